@@ -1,0 +1,69 @@
+// Package catalog describes machine types and the traffic that they serve: the profiles that everything plans from.
+package catalog
+
+import "time"
+
+// Money is a price or a budget, in millionths of a dollar an hour.
+type Money int64
+
+// Dollar is one dollar an hour.
+const Dollar Money = 1_000_000
+
+// USD returns the amount in dollars an hour, for display.
+func (m Money) USD() float64 { return float64(m) / float64(Dollar) }
+
+// Catalog lists the types that can be rented. It is never changed in place.
+type Catalog struct {
+	Name string `json:"name"`
+	// Features is how many features the model needs for each product. With 0 it needs none, and ignores any.
+	Features int    `json:"features,omitempty"`
+	Types    []Type `json:"types"`
+}
+
+// Type returns the type with that name, or nil.
+func (c *Catalog) Type(name string) *Type {
+	for i := range c.Types {
+		if c.Types[i].Name == name {
+			return &c.Types[i]
+		}
+	}
+	return nil
+}
+
+// Type is one kind of machine, with its offline profile.
+type Type struct {
+	Name        string        `json:"name"`
+	Price       Money         `json:"price"`
+	Preemptible bool          `json:"preemptible,omitempty"`
+	MaxCount    int           `json:"max_count,omitempty"` // 0 means no limit
+	Boot        time.Duration `json:"boot,omitempty"`
+	Slots       int           `json:"slots"`
+	Curve       Curve         `json:"curve"`
+	NoiseCV     float64       `json:"noise_cv,omitempty"`
+	SpeedSpread float64       `json:"speed_spread,omitempty"`
+	Burst       *Burst        `json:"burst,omitempty"`
+}
+
+// Burst describes a machine that is throttled once it has used up its credit.
+type Burst struct {
+	SustainedShare float64       `json:"sustained_share"`
+	Credit         time.Duration `json:"credit"` // for each slot
+	ThrottledSpeed float64       `json:"throttled_speed"`
+}
+
+// SustainedShare is the share of time that a slot can stay busy for ever.
+func (t *Type) SustainedShare() float64 {
+	if t.Burst == nil {
+		return 1
+	}
+	return t.Burst.SustainedShare
+}
+
+// Limit is the most products a second that one machine can serve in calls that take at most longest.
+func (t *Type) Limit(longest time.Duration) float64 {
+	n := t.Curve.Best(longest)
+	if n == 0 {
+		return 0
+	}
+	return float64(t.Slots) * t.SustainedShare() * t.Curve.Rate(n)
+}

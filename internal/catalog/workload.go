@@ -1,0 +1,42 @@
+package catalog
+
+import "time"
+
+// Workload is the mix of queries that a plan and its rating assume.
+type Workload struct {
+	Classes []Class `json:"classes"`
+	// GapCV is the coefficient of variation of the gaps between one client's queries; 1 is Poisson.
+	GapCV float64 `json:"gap_cv"`
+}
+
+// Class is one kind of query. Shares sum to 1 over a workload, and weights to 1 over a class.
+type Class struct {
+	Name     string        `json:"name"`
+	Share    float64       `json:"share"`
+	Deadline time.Duration `json:"deadline"`
+	Sizes    []Size        `json:"sizes"` // in rising order of products
+}
+
+// Size is how often a class's queries have that many products.
+type Size struct {
+	Products int     `json:"products"`
+	Weight   float64 `json:"weight"`
+}
+
+// MeanSize is the mean number of products in one of the class's queries.
+func (c *Class) MeanSize() float64 {
+	sum := 0.0
+	for _, s := range c.Sizes {
+		sum += float64(s.Products) * s.Weight
+	}
+	return sum
+}
+
+// MeanSize is the mean number of products in a query.
+func (w *Workload) MeanSize() float64 {
+	sum := 0.0
+	for i := range w.Classes {
+		sum += w.Classes[i].Share * w.Classes[i].MeanSize()
+	}
+	return sum
+}

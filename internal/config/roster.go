@@ -1,0 +1,44 @@
+// Package config holds what controllers tell dispatchers, and what dispatchers tell them back.
+package config
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Dispatcher says where one dispatcher listens.
+type Dispatcher struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"` // for workers and the client library
+	HTTP string `json:"http,omitempty"`
+	GRPC string `json:"grpc,omitempty"`
+}
+
+// Roster lists the dispatchers. Workers and clients keep the highest version that they have heard.
+type Roster struct {
+	Version     uint64       `json:"version"` // of the configuration that last changed it
+	Dispatchers []Dispatcher `json:"dispatchers"`
+	// Cells is how many of the first dispatchers hold machines while all is well. The others stand by, because a pool
+	// cut into cells that are too small can't absorb bursts. 0 means all.
+	Cells int `json:"cells,omitempty"`
+}
+
+// Preference orders the dispatchers for the machine in a seat, its number within its type. Consecutive seats have
+// different first choices, and seats that share a first choice have different second ones, so every cell gets a like
+// share of each type, and a lost cell spreads over all the others.
+func (r *Roster) Preference(machineType string, seat int) []Dispatcher {
+	cells := len(r.Dispatchers)
+	if r.Cells > 0 {
+		cells = min(cells, r.Cells)
+	}
+	left := slices.Clone(r.Dispatchers[:cells])
+	order := make([]Dispatcher, 0, len(r.Dispatchers))
+	for n := uint64(seat) + xxhash.Sum64String(machineType)>>32; len(left) > 0; {
+		i := int(n % uint64(len(left)))
+		n = n/uint64(len(left)) + uint64(i)
+		order = append(order, left[i])
+		left = slices.Delete(left, i, i+1)
+	}
+	return append(order, r.Dispatchers[cells:]...)
+}

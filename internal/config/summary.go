@@ -1,0 +1,85 @@
+package config
+
+import (
+	"math/bits"
+	"time"
+
+	"larkspur/internal/wire"
+)
+
+// Summary is what one dispatcher saw since its previous summary.
+type Summary struct {
+	Version uint64        `json:"version"` // in use
+	Span    time.Duration `json:"span"`
+	// Full says that Machines lists the whole cell. Otherwise it lists only the machines whose state changed.
+	Full     bool      `json:"full,omitempty"`
+	Machines []Machine `json:"machines,omitempty"`
+	Types    []Usage   `json:"types,omitempty"`
+	// Offered counts valid queries, refused ones too.
+	Offered []Offered `json:"offered,omitempty"`
+	// Outcomes counts replies, indexed by wire.Outcome. Late counts the predictions among them that missed the deadline.
+	Outcomes [wire.Outcomes]uint64 `json:"outcomes"`
+	Late     uint64                `json:"late,omitempty"`
+	// Latency counts predictions by LatencyBucket, without trailing zeros.
+	Latency []uint32 `json:"latency,omitempty"`
+	// Waiting and InFlight are the queries and calls that are open now. Both are 0 at rest.
+	Waiting  int `json:"waiting"`
+	InFlight int `json:"in_flight"`
+}
+
+// MachineState is a machine's standing with one dispatcher.
+type MachineState string
+
+// The states that a dispatcher reports.
+const (
+	Serving MachineState = "serving"
+	Silent  MachineState = "silent"  // attached, but it has stopped answering
+	Drained MachineState = "drained" // it gets no more calls, and has none left
+	Gone    MachineState = "gone"    // it died, or moved to another dispatcher
+)
+
+// Machine is one machine's state.
+type Machine struct {
+	Name  string       `json:"name"`
+	Type  string       `json:"type"`
+	Own   bool         `json:"own,omitempty"`
+	State MachineState `json:"state"`
+}
+
+// Usage describes the serving machines of one type.
+type Usage struct {
+	Type     string `json:"type"`
+	Machines int    `json:"machines"`
+	// Speed is their mean learned capacity, as a multiple of the profile's. It covers both speed and knee.
+	Speed     float64 `json:"speed"`
+	Throttled int     `json:"throttled,omitempty"` // found past their knee, and resting
+	Warned    int     `json:"warned,omitempty"`
+	Calls     uint64  `json:"calls"`
+	Products  uint64  `json:"products"`
+}
+
+// Offered counts the queries with one deadline and about one size: those whose sizes have the same number of bits.
+type Offered struct {
+	Deadline time.Duration `json:"deadline"`
+	Queries  uint64        `json:"queries"`
+	Products uint64        `json:"products"`
+}
+
+// latencyUnit and latencyBits give buckets that are at most 1/16 of their value wide, from 4 ms up.
+const (
+	latencyUnit = 250 * time.Microsecond
+	latencyBits = 4
+)
+
+// LatencyBucket returns the index in Summary.Latency that counts d.
+func LatencyBucket(d time.Duration) int {
+	v := uint64(max(d, 0) / latencyUnit)
+	shift := max(0, bits.Len64(v)-latencyBits-1)
+	return shift<<latencyBits + int(v>>shift)
+}
+
+// LatencyBound returns the upper edge of a bucket.
+func LatencyBound(bucket int) time.Duration {
+	shift := max(0, bucket>>latencyBits-1)
+	return time.Duration(bucket-shift<<latencyBits+1) << shift * latencyUnit
+}

@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"larkspur/internal/node"
+)
+
+// Query asks for the score of each row.
+type Query struct {
+	Tag      uint64        // the client's handle, echoed in the reply
+	Key      uint64        // of the query's ID
+	Due      time.Duration // when its deadline started to run, on the client's clock
+	Deadline time.Duration
+	Claimed  bool // the sender, which must be a dispatcher, claims the ID itself
+	Rows     Rows
+}
+
+const queryHeader = 33
+
+// Send writes the query, which may wait up to hold for company.
+func (q *Query) Send(c node.Conn, hold time.Duration) {
+	b := c.Reserve(KindQuery, queryHeader+q.Rows.size(), hold)
+	le.PutUint64(b, q.Tag)
+	le.PutUint64(b[8:], q.Key)
+	putTime(b[16:], q.Due)
+	putTime(b[24:], q.Deadline)
+	b[32] = flag(q.Claimed)
+	q.Rows.put(b[queryHeader:])
+}
+
+// Parse reads a query in place. It sets Tag whenever the frame is long enough to hold one.
+func (q *Query) Parse(b []byte) error {
+	if len(b) >= 8 {
+		q.Tag = le.Uint64(b)
+	}
+	if len(b) < queryHeader {
+		return ErrMalformed
+	}
+	q.Key, q.Due, q.Deadline, q.Claimed = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
+	rest, err := q.Rows.parse(b[queryHeader:])
+	if len(rest) != 0 {
+		return ErrMalformed
+	}
+	return err
+}
+
+// Check names the limit that the query breaks, if any.
+func (q *Query) Check() error {
+	switch r := &q.Rows; {
+	case r.Count < 1 || r.Count > MaxProducts:
+		return fmt.Errorf("a query needs 1 to %d products, and this one has %d", MaxProducts, r.Count)
+	case r.Format.Features > MaxFeatures:
+		return fmt.Errorf("a product may have %d features, and these have %d", MaxFeatures, r.Format.Features)
+	case len(r.Data) > MaxRowBytes:
+		return fmt.Errorf("products and features may take %d bytes, and these take %d", MaxRowBytes, len(r.Data))
+	case q.Deadline < MinDeadline || q.Deadline > MaxDeadline:
+		return fmt.Errorf("the deadline must be from %v to %v, and this one is %v", MinDeadline, MaxDeadline, q.Deadline)
+	}
+	return nil
+}
+
+// GiveUpAfter is how long after Due a client ends a query itself. It leaves room for a late timer within the promised
+// two deadlines. A dispatcher sends nothing that would arrive later.
+func GiveUpAfter(deadline time.Duration) time.Duration { return deadline + deadline*4/5 }
+
+// Outcome is how a query ended. The first three are responses; the rest say that the query wasn't accepted.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Predicted Outcome = iota
+	Overloaded
+	DeadlineExceeded
+	Duplicate
+	Unavailable
+	Invalid
+	Outcomes // how many there are
+)
+
+func (o Outcome) String() string {
+	if o >= Outcomes {
+		return "unknown"
+	}
+	return [...]string{"predicted", "overloaded", "deadline_exceeded", "duplicate", "unavailable", "invalid"}[o]
+}
+
+// Reply ends a query.
+type Reply struct {
+	Tag     uint64
+	Version uint64 // of the configuration that the dispatcher was using
+	Outcome Outcome
+	Body    []byte // a float32 for each row if Predicted; otherwise the cause as text, or nothing
+}
+
+const replyHeader = 17
+
+// Send writes the reply, which may wait up to hold for company.
+func (r *Reply) Send(c node.Conn, hold time.Duration) {
+	b := c.Reserve(KindReply, replyHeader+len(r.Body), hold)
+	le.PutUint64(b, r.Tag)
+	le.PutUint64(b[8:], r.Version)
+	b[16] = byte(r.Outcome)
+	copy(b[replyHeader:], r.Body)
+}
+
+// Parse reads a reply in place.
+func (r *Reply) Parse(b []byte) error {
+	if len(b) < replyHeader || Outcome(b[16]) >= Outcomes {
+		return ErrMalformed
+	}
+	*r = Reply{le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16]), b[replyHeader:]}
+	return nil
+}
+
+// Ping shows that a client is alive, and lets the dispatcher read its clock.
+type Ping struct {
+	Now       time.Duration
+	RoundTrip time.Duration // the quickest that the client has seen lately; 0 at first
+}
+
+// Send writes the ping.
+func (p *Ping) Send(c node.Conn) {
+	b := c.Reserve(KindPing, 16, 0)
+	putTime(b, p.Now)
+	putTime(b[8:], p.RoundTrip)
+}
+
+// Parse reads a ping.
+func (p *Ping) Parse(b []byte) error {
+	if len(b) != 16 {
+		return ErrMalformed
+	}
+	*p = Ping{getTime(b), getTime(b[8:])}
+	return nil
+}
+
+// Status tells a client how much of the load this dispatcher should get.
+type Status struct {
+	Echo    time.Duration // Now of the ping that this answers, or -1
+	Weight  float64       // its cell's capacity in products a second; 0 if it has none
+	Leaving bool          // it is stopping: send nothing more, even if no other dispatcher has a weight
+}
+
+// Send writes the status.
+func (s *Status) Send(c node.Conn) {
+	b := c.Reserve(KindStatus, 17, 0)
+	putTime(b, s.Echo)
+	le.PutUint64(b[8:], math.Float64bits(s.Weight))
+	b[16] = flag(s.Leaving)
+}
+
+// Parse reads a status.
+func (s *Status) Parse(b []byte) error {
+	if len(b) != 17 {
+		return ErrMalformed
+	}
+	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0}
+	if !(s.Weight >= 0) || math.IsInf(s.Weight, 0) {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// SendBurn asks the dispatcher to claim an ID that will get no response.
+func SendBurn(c node.Conn, key uint64) { le.PutUint64(c.Reserve(KindBurn, 8, 0), key) }
+
+// ParseBurn reads the key in a burn frame.
+func ParseBurn(b []byte) (uint64, error) {
+	if len(b) != 8 {
+		return 0, ErrMalformed
+	}
+	return le.Uint64(b), nil
+}
+
+func flag(on bool) byte {
+	if on {
+		return 1
+	}
+	return 0
+}

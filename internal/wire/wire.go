@@ -1,0 +1,134 @@
+// Package wire encodes the frames on a query's path: client to dispatcher, and dispatcher to worker.
+//
+// Frames sent for every query or call are fixed little-endian layouts, read in place. The rare ones are JSON.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// Frame kinds between a client and a dispatcher.
+const (
+	KindPing   byte = iota + 1 // client: Ping. It is the first frame, and repeats every PingEvery.
+	KindQuery                  // client: Query
+	KindBurn                   // client: the 8-byte key of a query that it ended itself, so that no one answers it later
+	KindReply                  // dispatcher: Reply
+	KindStatus                 // dispatcher: Status, in answer to each Ping and whenever its weight moves
+	KindRoster                 // dispatcher, to clients and workers: config.Roster as JSON, at first and on each change
+)
+
+// Frame kinds between a worker and a dispatcher. The worker dials.
+const (
+	KindHello   byte = iota + 16 // worker: Hello as JSON
+	KindWelcome                  // dispatcher: a Beat; the worker may attach. A roster comes first, either way.
+	KindReject                   // dispatcher: the reason as text; the worker tries its next choice
+	KindAttach                   // worker: Attach as JSON; from now on it takes calls from this dispatcher alone
+	KindCall                     // dispatcher: Call
+	KindResult                   // worker: Result
+	KindBeat                     // dispatcher: a Beat, after BeatEvery without a call; the worker answers with its own
+	KindWarn                     // worker: a Beat that holds the time left until the machine is reclaimed
+	KindMove                     // dispatcher, empty: please attach elsewhere
+	KindLeave                    // worker, empty: send no more calls
+	KindRelease                  // dispatcher, empty, in answer to Leave: no call follows. Calls already sent still finish.
+)
+
+// Limits on one query.
+const (
+	MaxProducts = 10_000
+	MaxFeatures = 1024
+	MaxRowBytes = 16 << 20
+	MaxIDBytes  = 256
+	MinDeadline = time.Millisecond
+	MaxDeadline = time.Minute
+)
+
+// The pace of the liveness checks.
+const (
+	PingEvery = 50 * time.Millisecond
+	BeatEvery = 125 * time.Millisecond
+	// WorkerPatience is how long a worker waits on a silent dispatcher before it attaches to the next.
+	WorkerPatience = 400 * time.Millisecond
+)
+
+// ErrMalformed means that a frame's length doesn't fit its content.
+var ErrMalformed = errors.New("malformed frame")
+
+var le = binary.LittleEndian
+
+// Key is the 64-bit form of a query ID, which is all that the cluster keeps of it.
+func Key(id string) uint64 { return xxhash.Sum64String(id) }
+
+// Format describes a row: one product's ID, then its float32 features.
+type Format struct {
+	// IDBytes is 4 or 8. It is 0 for hollow rows, which have a count and no bytes, and get no scores.
+	// Only the simulator sends or accepts those.
+	IDBytes  uint8
+	Features uint16
+}
+
+// RowBytes is the size of one row.
+func (f Format) RowBytes() int { return int(f.IDBytes) + 4*int(f.Features) }
+
+// ScoreBytes is the size of one row's score, a float32.
+func (f Format) ScoreBytes() int {
+	if f.IDBytes == 0 {
+		return 0
+	}
+	return 4
+}
+
+// Rows are the products to score for one shopper: a whole query, or a run of it.
+type Rows struct {
+	Shopper uint64
+	Count   int
+	Format  Format
+	Data    []byte
+}
+
+const rowsHeader = 15
+
+// Slice returns count rows, starting at row from.
+func (r *Rows) Slice(from, count int) Rows {
+	w := r.Format.RowBytes()
+	return Rows{r.Shopper, count, r.Format, r.Data[from*w : (from+count)*w]}
+}
+
+// Product returns the ID in row i.
+func (r *Rows) Product(i int) uint64 {
+	b := r.Data[i*r.Format.RowBytes():]
+	if r.Format.IDBytes == 4 {
+		return uint64(le.Uint32(b))
+	}
+	return le.Uint64(b)
+}
+
+func (r *Rows) size() int { return rowsHeader + len(r.Data) }
+
+func (r *Rows) put(b []byte) []byte {
+	le.PutUint64(b, r.Shopper)
+	le.PutUint32(b[8:], uint32(r.Count))
+	le.PutUint16(b[12:], r.Format.Features)
+	b[14] = r.Format.IDBytes
+	return b[rowsHeader+copy(b[rowsHeader:], r.Data):]
+}
+
+func (r *Rows) parse(b []byte) (rest []byte, err error) {
+	if len(b) < rowsHeader {
+		return nil, ErrMalformed
+	}
+	r.Shopper, r.Count = le.Uint64(b), int(le.Uint32(b[8:]))
+	r.Format = Format{Features: le.Uint16(b[12:]), IDBytes: b[14]}
+	end := rowsHeader + r.Count*r.Format.RowBytes()
+	if f := r.Format; end > len(b) || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
+		return nil, ErrMalformed
+	}
+	r.Data = b[rowsHeader:end]
+	return b[end:], nil
+}
+
+func putTime(b []byte, t time.Duration) { le.PutUint64(b, uint64(t)) }
+func getTime(b []byte) time.Duration    { return time.Duration(le.Uint64(b)) }
