@@ -1,0 +1,165 @@
+package match
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+)
+
+// Link describes the network between a dispatcher and its machines. They share one, which the dispatcher keeps current.
+type Link struct {
+	Hop time.Duration // one way, when nothing delays it
+	// Out and Back are how much longer than Hop all but a few calls and results take.
+	Out, Back time.Duration
+}
+
+// Machine predicts one machine from its profile and from the start and finish times that it reports.
+// All times are on the dispatcher's clock.
+type Machine struct {
+	Type *catalog.Type
+	Link *Link
+	// Owner belongs to whoever runs the policy, and State to the policy.
+	Owner, State any
+
+	pace   pace
+	credit credit
+	// open holds the unfinished calls in the order sent. The first Type.Slots of them have a slot; the rest wait.
+	open      []booking
+	slots     []time.Duration // scratch for replan
+	free      time.Duration   // when a slot is free for one more call
+	inherited time.Duration   // when the calls of an earlier dispatcher are done
+	tickets   Ticket
+}
+
+// Ticket names a booked call on its machine.
+type Ticket uint64
+
+type booking struct {
+	ticket         Ticket
+	arrives, start time.Duration
+	profile, takes time.Duration
+}
+
+// NewMachine returns an idle machine with full credit, which is expected to match its profile.
+func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
+	return &Machine{Type: t, Link: link, pace: newPace(t), credit: newCredit(t, now), free: now, inherited: now}
+}
+
+// Predict returns the mean time of a call of n products on this machine.
+func (m *Machine) Predict(n int) time.Duration { return scale(m.Type.Curve.Time(n), m.pace.expected()) }
+
+// Caution is the multiple of the profile's time that all but a few calls stay within.
+func (m *Machine) Caution() float64 { return m.pace.caution }
+
+// Noise is the coefficient of variation of its call times.
+func (m *Machine) Noise() float64 { return m.pace.sigma }
+
+// Strength is its lasting capacity, as a multiple of the profile's.
+func (m *Machine) Strength() float64 {
+	return m.credit.share / m.Type.SustainedShare() / m.pace.speed
+}
+
+// InFlight is the number of unfinished calls.
+func (m *Machine) InFlight() int { return len(m.open) }
+
+// FreeAt returns when a call sent now would start.
+func (m *Machine) FreeAt(now time.Duration) time.Duration { return max(m.free, now+m.Link.Hop) }
+
+// RestUntil returns the earliest start at which another call stays clear of the knee.
+func (m *Machine) RestUntil() time.Duration { return m.credit.restUntil(m.pace.sigma) }
+
+// Throttled reports whether the machine was found past its knee, or suddenly slow, and is resting for it.
+func (m *Machine) Throttled(now time.Duration) bool { return now < m.credit.benched }
+
+// DueBack returns when the next result should have arrived at the latest, or false if no call is open.
+func (m *Machine) DueBack() (time.Duration, bool) {
+	running := m.open[:min(len(m.open), m.Type.Slots)]
+	if len(running) == 0 {
+		return 0, false
+	}
+	due := running[0].start + scale(running[0].profile, m.pace.caution)
+	for _, b := range running[1:] {
+		due = min(due, b.start+scale(b.profile, m.pace.caution))
+	}
+	return due + m.Link.Out + m.Link.Hop + m.Link.Back, true
+}
+
+// Book notes that a call of n products is sent now.
+func (m *Machine) Book(now time.Duration, n int) Ticket {
+	m.tickets++
+	b := booking{ticket: m.tickets, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: m.Type.Curve.Time(n)}
+	b.takes = scale(b.profile, m.pace.expected())
+	m.credit.spend(b.start, b.takes)
+	m.open = append(m.open, b)
+	m.replan()
+	return b.ticket
+}
+
+// Finish notes when a call really started and finished, and learns from it.
+func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
+	b, ok := m.close(t, finished)
+	if !ok {
+		return
+	}
+	took := finished - started
+	m.credit.settle(took-b.takes, started, finished)
+	switch m.pace.observe(float64(max(took, 1))/float64(b.profile), started >= m.credit.benched) {
+	case slowed:
+		m.credit.bench(finished)
+	case recovered:
+		m.credit.lowerKnee(finished)
+	case steady:
+	}
+	for i := range m.open {
+		// A call is charged when it is booked, so a new estimate of its time changes the balance too.
+		takes := scale(m.open[i].profile, m.pace.expected())
+		m.credit.balance -= takes - m.open[i].takes
+		m.open[i].takes = takes
+	}
+	m.replan()
+}
+
+// Cancel notes that a call ended at now without running.
+func (m *Machine) Cancel(t Ticket, now time.Duration) {
+	if b, ok := m.close(t, now-m.Link.Hop); ok {
+		m.credit.balance += b.takes
+		m.replan()
+	}
+}
+
+// close removes a call, and gives its slot to the first call that waits.
+func (m *Machine) close(t Ticket, at time.Duration) (booking, bool) {
+	for i, b := range m.open {
+		if b.ticket != t {
+			continue
+		}
+		m.open = slices.Delete(m.open, i, i+1)
+		if last := m.Type.Slots - 1; i <= last && last < len(m.open) {
+			m.open[last].start = max(m.open[last].arrives, at)
+		}
+		return b, true
+	}
+	return booking{}, false
+}
+
+func (m *Machine) replan() {
+	if len(m.open) < m.Type.Slots {
+		m.free = m.inherited
+		return
+	}
+	m.slots = m.slots[:0]
+	for i := range m.open {
+		b := &m.open[i]
+		if i < m.Type.Slots {
+			m.slots = append(m.slots, b.start+b.takes)
+			continue
+		}
+		first := slices.Index(m.slots, slices.Min(m.slots))
+		b.start = max(b.arrives, m.slots[first])
+		m.slots[first] = b.start + b.takes
+	}
+	m.free = slices.Min(m.slots)
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -1,0 +1,45 @@
+package match
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"larkspur/internal/wire"
+)
+
+// Notes sums up what has been learned, for the machine to carry to its next dispatcher. Without them, that one would
+// take a box on the edge of its knee for a rested one.
+func (m *Machine) Notes(now time.Duration) (n wire.Notes) {
+	balance := m.credit.balance - scale(m.credit.at-now, m.credit.refill())
+	for i, v := range [4]float64{m.pace.speed, m.pace.sigma, m.credit.share, balance.Seconds()} {
+		binary.LittleEndian.PutUint32(n[4*i:], math.Float32bits(float32(v)))
+	}
+	return n
+}
+
+// Inherit starts a new Machine from an earlier dispatcher's notes and unfinished calls.
+func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
+	var v [4]float64
+	for i := range v {
+		v[i] = float64(math.Float32frombits(binary.LittleEndian.Uint32(a.Notes[4*i:])))
+	}
+	if speed, sigma, share, balance := v[0], v[1], v[2], v[3]; speed > 0 && sigma > 0 && share > 0 && !math.IsNaN(balance) {
+		m.pace.speed, m.pace.sigma, m.pace.doubt, m.pace.calls = speed, sigma, sigma*sigma/4, settledAfter
+		m.pace.refresh()
+		if share < 0.999*m.credit.profile {
+			m.credit.share, m.credit.ceiling = share, share
+		}
+		m.credit.balance, m.credit.at = scale(time.Second, balance), now-m.Link.Hop-a.NotesAge
+	}
+	var running, waiting time.Duration
+	for i, r := range a.Running {
+		if i < m.Type.Slots {
+			running = max(running, m.Predict(r.Products)-r.For)
+		} else {
+			waiting = max(waiting, m.Predict(r.Products))
+		}
+	}
+	m.inherited = now - m.Link.Hop + running + waiting
+	m.replan()
+}
