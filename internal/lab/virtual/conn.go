@@ -1,0 +1,173 @@
+package virtual
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/alarm"
+	"larkspur/internal/node/frame"
+)
+
+// DialTimeout is how long a dial to a frozen or cut-off node hangs.
+const DialTimeout = 5 * time.Second
+
+// socketBuffer is how many unread bytes the two hosts take before Pending grows.
+const socketBuffer = 1 << 20
+
+type state uint8
+
+const (
+	open state = iota
+	dialing
+	accepting
+	closed
+)
+
+// conn is one end of a connection.
+type conn struct {
+	node    *Node
+	other   *conn
+	handler node.Handler
+	out     []byte
+	held    []packet    // sent to this end, and held back by a cut
+	unread  int         // bytes sent to this end and not yet delivered
+	alarm   alarm.Alarm // the dial's timeout, and afterwards the end of a hold
+	state   state
+	dirty   bool
+
+	index    int // in node.conns
+	wantRole node.Role
+	accept   func(node.Conn) node.Handler
+}
+
+func newConn(n *Node, s state) *conn {
+	c := &conn{node: n, state: s}
+	c.alarm.Fire = func() {
+		if c.state == dialing {
+			c.fail(os.ErrDeadlineExceeded)
+		} else {
+			c.markDirty()
+		}
+	}
+	return c
+}
+
+func (c *conn) join() {
+	c.index = len(c.node.conns)
+	c.node.conns = append(c.node.conns, c)
+}
+
+func (c *conn) isCut() bool {
+	a, b := c.node, c.other.node
+	return len(a.cuts)+len(b.cuts) > 0 && (a.cuts.Blocks(a.self, b.self) || b.cuts.Blocks(b.self, a.self))
+}
+
+func (c *conn) Peer() node.Peer { return c.other.node.self }
+
+func (c *conn) Pending() int {
+	if c.state == closed {
+		return 0
+	}
+	return len(c.out) + max(0, c.other.unread-socketBuffer)
+}
+
+func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
+	n := c.node
+	if c.state == closed {
+		return make([]byte, size)
+	}
+	if c.out == nil {
+		c.out = n.world.buffer()
+	}
+	c.out, body = frame.Append(c.out, kind, size)
+	switch {
+	case c.dirty || c.state == dialing:
+	case hold <= 0:
+		c.markDirty()
+	case hold < n.timers.When(&c.alarm)-n.Now():
+		n.set(&c.alarm, n.Now()+hold)
+	}
+	return body
+}
+
+func (c *conn) markDirty() {
+	if n := c.node; !c.dirty {
+		c.dirty = true
+		n.dirty = append(n.dirty, c)
+		if !n.awake {
+			n.wake()
+		}
+	}
+}
+
+func (c *conn) flush() {
+	c.dirty = false
+	if c.state != open || len(c.out) == 0 {
+		return
+	}
+	if !c.alarm.Stopped() {
+		c.node.timers.Set(&c.alarm, node.Never)
+	}
+	c.other.unread += len(c.out)
+	c.node.world.send(c.other, packetData, c.out)
+	c.out = nil
+}
+
+func (c *conn) Close() {
+	if c.state != closed {
+		c.flush()
+		c.hangUp()
+	}
+}
+
+func (c *conn) hangUp() {
+	n := c.node
+	c.state, c.out = closed, nil
+	n.timers.Set(&c.alarm, node.Never)
+	last := n.conns[len(n.conns)-1]
+	n.conns[c.index], last.index = last, c.index
+	n.conns = n.conns[:len(n.conns)-1]
+	n.world.send(c.other, packetClose, nil)
+}
+
+func (c *conn) fail(err error) {
+	c.hangUp()
+	c.handler.Closed(c, err)
+}
+
+func (c *conn) receive(p *packet) {
+	switch {
+	case p.kind == packetData:
+		c.unread -= len(p.data)
+		for rest := p.data; len(rest) > 0 && c.state == open; {
+			kind, body, after := frame.Cut(rest)
+			c.handler.Frame(c, kind, body)
+			rest = after
+		}
+		c.node.world.recycle(p.data)
+	case c.state == closed:
+	case p.kind == packetDial:
+		c.state = open
+		c.node.world.send(c.other, packetAccept, nil)
+		if c.handler = c.accept(c); c.handler == nil {
+			c.Close()
+		} else if c.state == open {
+			c.handler.Opened(c)
+		}
+	case p.kind == packetAccept && c.Peer().Role != c.wantRole:
+		c.fail(fmt.Errorf("the peer is a %s, not a %s", c.Peer().Role, c.wantRole))
+	case p.kind == packetAccept:
+		c.state = open
+		c.node.timers.Set(&c.alarm, node.Never)
+		c.markDirty()
+		c.handler.Opened(c)
+	case c.state == dialing:
+		c.fail(syscall.ECONNREFUSED)
+	default:
+		c.fail(io.EOF)
+	}
+}

@@ -1,0 +1,208 @@
+package virtual
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/alarm"
+	"larkspur/internal/node/cut"
+)
+
+// WorkTime is how long the work given to Env.Go appears to take.
+const WorkTime = time.Millisecond
+
+// Node is one process. It implements node.Env. A restart is a new Node with the same Peer.
+type Node struct {
+	world  *World
+	origin time.Duration
+	timers alarm.Queue // on the node's clock
+	wakeUp alarm.Alarm // in the world's queue
+	inbox  []packet
+	posted []func()
+	hooks  []func()
+	dirty  []*conn // to write at the end of this turn
+
+	pace, notBefore time.Duration
+	awake           bool // it is in the world's ready list, or taking its turn
+	paused, dead    bool
+
+	self  node.Peer
+	rand  *rand.Rand
+	log   *slog.Logger
+	conns []*conn
+	cuts  cut.Set
+}
+
+var _ node.Env = (*Node)(nil)
+
+// Start adds a node, with a clock origin of its own. Its methods may also be called between turns.
+func (w *World) Start(self node.Peer) *Node {
+	n := &Node{
+		world:  w,
+		self:   self,
+		origin: time.Hour + time.Duration(w.rand.Int64N(int64(1000*time.Hour))),
+		rand:   rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
+		log:    w.Log.With("node", self.Name),
+	}
+	n.wakeUp.Fire = n.wake
+	return n
+}
+
+// Self implements node.Env.
+func (n *Node) Self() node.Peer { return n.self }
+
+// Now implements node.Env.
+func (n *Node) Now() time.Duration { return n.origin + n.world.now }
+
+// Origin is what the node's clock read at true time 0.
+func (n *Node) Origin() time.Duration { return n.origin }
+
+// Rand implements node.Env.
+func (n *Node) Rand() *rand.Rand { return n.rand }
+
+// Log implements node.Env.
+func (n *Node) Log() *slog.Logger { return n.log }
+
+// EachTurn implements node.Env.
+func (n *Node) EachTurn(hook func()) { n.hooks = append(n.hooks, hook) }
+
+// SetPace keeps the starts of two turns at least this far apart, like netloop's Pace option.
+func (n *Node) SetPace(pace time.Duration) { n.pace = pace }
+
+type timer struct {
+	alarm.Alarm
+	node *Node
+}
+
+func (t *timer) Set(at time.Duration) { t.node.set(&t.Alarm, at) }
+
+// NewTimer implements node.Env.
+func (n *Node) NewTimer(fire func()) node.Timer { return &timer{alarm.Alarm{Fire: fire}, n} }
+
+func (n *Node) set(a *alarm.Alarm, at time.Duration) {
+	if n.dead {
+		return
+	}
+	n.timers.Set(a, at)
+	if !n.awake {
+		n.wake()
+	}
+}
+
+// Go implements node.Env. The work runs at once, and done runs WorkTime later.
+func (n *Node) Go(work, done func()) {
+	if n.dead {
+		return
+	}
+	work()
+	if done != nil {
+		n.NewTimer(done).Set(n.Now() + WorkTime)
+	}
+}
+
+// Post implements node.Env, but only from the world's goroutine.
+func (n *Node) Post(fn func()) {
+	n.posted = append(n.posted, fn)
+	n.wake()
+}
+
+// Kill ends the process. What it hasn't written is lost, its peers get Closed, and dials to it are refused.
+// A node may kill itself from a callback, and gets no further call.
+func (n *Node) Kill() {
+	if n.dead {
+		return
+	}
+	n.dead = true
+	n.timers.Clear()
+	n.world.alarms.Set(&n.wakeUp, node.Never)
+	for len(n.conns) > 0 {
+		n.conns[len(n.conns)-1].hangUp()
+	}
+}
+
+// Exit ends the process at the end of its turn, once its frames are written.
+func (n *Node) Exit() {
+	n.Post(func() {
+		for _, c := range n.conns {
+			c.flush()
+		}
+		n.Kill()
+	})
+}
+
+// Alive reports whether the node has neither exited nor been killed.
+func (n *Node) Alive() bool { return !n.dead }
+
+// Pause freezes the process. Its frames and timers wait, and its clock runs on.
+func (n *Node) Pause() { n.paused = true }
+
+// Resume ends a Pause.
+func (n *Node) Resume() {
+	n.paused = false
+	n.wake()
+}
+
+// wake gives the node a turn as soon as its pace allows.
+func (n *Node) wake() {
+	w := n.world
+	switch {
+	case n.awake || n.paused || n.dead:
+	case w.now >= n.notBefore:
+		n.awake = true
+		w.ready = append(w.ready, n)
+	case w.alarms.When(&n.wakeUp) > n.notBefore:
+		w.alarms.Set(&n.wakeUp, n.notBefore)
+	}
+}
+
+func (n *Node) turn() {
+	if n.paused || n.dead {
+		n.awake = false
+		return
+	}
+	w := n.world
+	w.turns++
+	n.notBefore = w.now + n.pace
+	for i := range n.inbox {
+		p := &n.inbox[i]
+		p.to.receive(p)
+	}
+	n.inbox = n.inbox[:0]
+	if len(n.posted) > 0 {
+		posted := n.posted
+		n.posted = nil
+		n.callAll(posted)
+	}
+	n.timers.FireDue(n.Now())
+	n.callAll(n.hooks)
+	for _, c := range n.dirty {
+		c.flush()
+	}
+	n.dirty = n.dirty[:0]
+	n.awake = false
+	n.sleep()
+}
+
+func (n *Node) callAll(fns []func()) {
+	for _, fn := range fns {
+		if !n.dead {
+			fn()
+		}
+	}
+}
+
+// sleep books the next turn that no frame will cause.
+func (n *Node) sleep() {
+	w, next := n.world, n.timers.Next()
+	switch {
+	case len(n.posted) > 0 && !n.dead:
+		next = n.notBefore
+	case next != node.Never:
+		next = max(next-n.origin, n.notBefore)
+	}
+	if w.alarms.When(&n.wakeUp) != next {
+		w.alarms.Set(&n.wakeUp, next)
+	}
+}
