@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Disk is a member's stable storage.
+type Disk interface {
+	// Load returns what is stored. An empty disk gives the zero State.
+	Load() (State, error)
+	// Save makes a change durable, all of it or none. A change with a snapshot replaces everything that is stored.
+	// Otherwise its entries replace those at the same and later indexes.
+	Save(change State) error
+}
+
+// State is what a member stores, or a change to it. The snapshot and the entries are never modified once stored.
+type State struct {
+	Term   uint64 `json:"term"`
+	Vote   uint64 `json:"vote"`
+	Commit uint64 `json:"commit"`
+	// Founding marks the disk that starts a new or restored cluster, until that cluster has had a leader.
+	Founding bool         `json:"founding,omitempty"`
+	Snapshot *pb.Snapshot `json:"snapshot,omitempty"`
+	Entries  []*pb.Entry  `json:"entries,omitempty"`
+}
+
+// position identifies the end of a log.
+type position struct {
+	Term  uint64 `json:"term"`
+	Index uint64 `json:"index"`
+}
+
+// after reports whether p is the more up to date, as Raft's elections define it.
+func (p position) after(q position) bool {
+	return p.Term > q.Term || p.Term == q.Term && p.Index > q.Index
+}
+
+func (s *State) end() position {
+	if n := len(s.Entries); n > 0 {
+		return position{s.Entries[n-1].GetTerm(), s.Entries[n-1].GetIndex()}
+	}
+	return position{s.Snapshot.GetMetadata().GetTerm(), s.Snapshot.GetMetadata().GetIndex()}
+}
+
+// Empty reports whether the state has never been part of a cluster.
+func (s *State) Empty() bool { return s.Snapshot == nil }
+
+// MemoryDisk is a Disk for simulations. Its zero value is empty.
+type MemoryDisk struct{ state State }
+
+// Load implements Disk.
+func (d *MemoryDisk) Load() (State, error) { return d.Copy().state, nil }
+
+// Save implements Disk.
+func (d *MemoryDisk) Save(change State) error {
+	var kept []*pb.Entry
+	if change.Snapshot == nil {
+		change.Snapshot, kept = d.state.Snapshot, d.state.Entries
+		if len(change.Entries) > 0 {
+			kept = kept[:change.Entries[0].GetIndex()-change.Snapshot.GetMetadata().GetIndex()-1]
+		}
+	}
+	change.Entries = append(kept, change.Entries...)
+	d.state = change
+	return nil
+}
+
+// Copy returns a disk that holds what this one holds now.
+func (d *MemoryDisk) Copy() *MemoryDisk {
+	c := *d
+	c.state.Entries = slices.Clone(c.state.Entries)
+	return &c
+}

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Only a leader ticks Raft. Followers time out here instead, because Raft draws its own timeouts from a source that
+// can't be seeded, and because an idle follower then does no work between heartbeats.
+const (
+	heartbeat = 200 * time.Millisecond
+	// loyalty is how long after hearing its leader a follower refuses to help depose it.
+	loyalty = 3 * heartbeat
+	// A follower campaigns after electionTimeout of silence, plus up to electionJitter.
+	electionTimeout = 4 * heartbeat
+	electionJitter  = 2 * heartbeat
+	// quorumCheck is how often a leader checks that it has heard from a majority, and steps down if not.
+	quorumCheck = 5 * heartbeat
+	// ballotLife is how long a candidate counts the votes that it asked for. Recovery relies on it.
+	ballotLife      = electionTimeout + electionJitter
+	handoverTimeout = 4 * heartbeat
+)
+
+func (m *Member) onPulse() {
+	if m.raft.BasicStatus().RaftState == raft.StateLeader {
+		m.pulse.Set(m.env.Now() + heartbeat)
+		m.raft.Tick()
+	} else {
+		m.electAfter(electionTimeout)
+		_ = m.raft.Campaign() // fails only on messages that Campaign doesn't send
+	}
+	m.advance()
+}
+
+func (m *Member) electAfter(wait time.Duration) {
+	m.pulse.Set(m.env.Now() + wait + time.Duration(m.env.Rand().Int64N(int64(electionJitter))))
+}
+
+// electSoon skips the wait when there is no sign of a leader. The pre-vote keeps that from deposing a healthy one.
+func (m *Member) electSoon() {
+	m.heard = m.env.Now() - loyalty
+	m.electAfter(0)
+}
+
+// peerLost is told when a peer's connection closes, which is how a crash shows long before any timeout.
+func (m *Member) peerLost(peer int) {
+	if m.raft != nil && peer == m.status.Leader {
+		m.electSoon()
+	}
+}
+
+// step hands Raft a message from a peer.
+func (m *Member) step(msg *pb.Message) {
+	if m.raft == nil {
+		return
+	}
+	now := m.env.Now()
+	switch msg.GetType() {
+	case pb.MsgPreVote, pb.MsgVote:
+		if now-m.heard >= loyalty {
+			_ = m.raft.ForgetLeader() // as for Campaign
+		}
+	case pb.MsgVoteResp:
+		if now-m.campaigned > ballotLife {
+			return
+		}
+	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
+		if msg.GetTerm() >= m.stored.Term {
+			m.heard = now
+			m.electAfter(electionTimeout)
+		}
+	default:
+	}
+	if err := m.raft.Step(msg); err != nil {
+		m.env.Log().Warn("Raft refused a message", "type", msg.GetType(), "err", err)
+	}
+	m.advance()
+}
+
+// successor picks the connected follower with the longest log.
+func (m *Member) successor() (id uint64) {
+	var longest uint64
+	m.raft.WithProgress(func(peer uint64, _ raft.ProgressType, p tracker.Progress) {
+		if m.mesh.alive(peerIndex(peer)) && (id == raft.None || p.Match > longest) {
+			id, longest = peer, p.Match
+		}
+	})
+	return id
+}

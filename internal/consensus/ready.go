@@ -1,0 +1,179 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// snapshotEvery is the number of applied entries that makes a member replace them with a snapshot.
+const snapshotEvery = 256
+
+// advance does all the work that Raft has ready.
+func (m *Member) advance() {
+	for {
+		if len(m.unsent) > 0 {
+			m.sendRequests()
+		}
+		if m.raft == nil || !m.raft.HasReady() {
+			break
+		}
+		if err := m.handle(m.raft.Ready()); err != nil {
+			m.fail(err)
+		}
+	}
+	// A leader that is handing over stays until its successor has won, which may take its vote.
+	if m.stopping != nil && !m.status.Leading && (m.raft == nil || m.status.Leader != NoLeader) {
+		m.halt()
+	}
+}
+
+// sendRequests hands Raft the waiting proposals and reads. The reads share one round of heartbeats.
+func (m *Member) sendRequests() {
+	// A proposal's index is known only while every earlier entry is in the log.
+	if m.raft != nil && m.raft.HasReady() {
+		return
+	}
+	requests, appended, reading := m.unsent, uint64(0), false
+	m.unsent = nil
+	for _, r := range requests {
+		switch {
+		case !m.status.Leading || r.term != m.status.Term:
+			r.done(nil, ErrNotLeader)
+		case r.command == nil:
+			r.id, reading = m.lastRead+1, true
+			m.reads = append(m.reads, r)
+		case m.raft.Propose(r.command) != nil: // the leadership is being handed over
+			r.done(nil, ErrNotLeader)
+		default:
+			appended++
+			r.id = m.lastIndex() + appended
+			m.proposals = append(m.proposals, r)
+		}
+	}
+	if reading {
+		m.lastRead++
+		m.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, m.lastRead))
+	}
+	if len(m.unsent) > 0 {
+		m.work.Set(m.env.Now())
+	}
+}
+
+func (m *Member) handle(rd raft.Ready) error {
+	// Nothing leaves before it is on disk: recovery counts on a leader holding every entry that it has sent.
+	if err := m.persist(rd); err != nil {
+		return fmt.Errorf("writing the log: %w", err)
+	}
+	var snapshotsSent []uint64
+	for _, msg := range rd.Messages {
+		m.mesh.sendRaft(msg)
+		switch msg.GetType() {
+		case pb.MsgVote:
+			m.campaigned = m.env.Now()
+		case pb.MsgSnap:
+			snapshotsSent = append(snapshotsSent, msg.GetTo())
+		default:
+		}
+	}
+	if !raft.IsEmptySnap(rd.Snapshot) {
+		if err := m.restore(rd.Snapshot); err != nil {
+			return err
+		}
+	}
+	m.raft.Advance(rd)
+	for _, to := range snapshotsSent {
+		m.raft.ReportSnapshot(to, raft.SnapshotFinish) // if it was lost, the next probe finds that out
+	}
+	if rd.SoftState != nil && rd.RaftState == raft.StateLeader {
+		m.pulse.Set(m.env.Now() + heartbeat)
+	}
+	m.noteLeadership()
+	for _, e := range rd.CommittedEntries {
+		m.apply(e)
+	}
+	for _, read := range rd.ReadStates {
+		for id := binary.BigEndian.Uint64(read.RequestCtx); len(m.reads) > 0 && m.reads[0].id <= id; {
+			r := m.reads[0]
+			m.reads = m.reads[1:]
+			r.done(nil, nil)
+		}
+	}
+	return m.compact()
+}
+
+func (m *Member) persist(rd raft.Ready) error {
+	if !raft.IsEmptyHardState(rd.HardState) {
+		m.stored.Term, m.stored.Vote, m.stored.Commit = rd.GetTerm(), rd.GetVote(), rd.GetCommit()
+	}
+	founded := m.stored.Founding && len(rd.CommittedEntries) > 0
+	if founded {
+		m.stored.Founding = false
+	}
+	change := m.stored
+	change.Entries = rd.Entries
+	if !raft.IsEmptySnap(rd.Snapshot) {
+		change.Snapshot = rd.Snapshot
+		if err := m.log.ApplySnapshot(rd.Snapshot); err != nil {
+			return err
+		}
+	} else if !rd.MustSync && !founded {
+		return nil
+	}
+	return errors.Join(m.opts.Disk.Save(change), m.log.Append(rd.Entries))
+}
+
+func (m *Member) noteLeadership() {
+	s := m.raft.BasicStatus()
+	m.setStatus(Status{
+		Term:    m.stored.Term,
+		Leader:  peerIndex(s.Lead),
+		Leading: s.RaftState == raft.StateLeader && m.applied.Term == m.stored.Term,
+	})
+}
+
+func (m *Member) apply(e *pb.Entry) {
+	m.applied = position{e.GetTerm(), e.GetIndex()}
+	if len(e.GetData()) == 0 { // the entry that opens a term
+		m.noteLeadership()
+		return
+	}
+	result := m.opts.Machine.Apply(e.GetData())
+	if len(m.proposals) > 0 && m.proposals[0].id == e.GetIndex() {
+		r := m.proposals[0]
+		m.proposals = m.proposals[1:]
+		r.done(result, nil)
+	}
+}
+
+func (m *Member) restore(s *pb.Snapshot) error {
+	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
+	if len(s.GetData()) == 0 {
+		return nil
+	}
+	if err := m.opts.Machine.Restore(s.GetData()); err != nil {
+		return fmt.Errorf("restoring the snapshot at index %d: %w", m.applied.Index, err)
+	}
+	return nil
+}
+
+func (m *Member) compact() error {
+	if first, _ := m.log.FirstIndex(); m.applied.Index < first+snapshotEvery {
+		return nil
+	}
+	if _, err := m.log.CreateSnapshot(m.applied.Index, voters(len(m.opts.Peers)), m.opts.Machine.Snapshot()); err != nil {
+		return err
+	}
+	return errors.Join(m.log.Compact(m.applied.Index), m.opts.Disk.Save(m.state()))
+}
+
+func voters(members int) *pb.ConfState {
+	c := &pb.ConfState{AutoLeave: new(false)}
+	for i := range members {
+		c.Voters = append(c.Voters, raftID(i))
+	}
+	return c
+}
