@@ -1,0 +1,171 @@
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+type linkState uint8
+
+// The states of a link, in order. At most one link is attached or leaving, and only that one's calls are run.
+const (
+	greeting linkState = iota // Hello is sent
+	welcomed                  // waiting for the previous dispatcher's Release
+	attached
+	leaving  // Leave is sent
+	draining // answering the calls that it still has
+	closed
+)
+
+const (
+	// releaseWait bounds the wait for Release. The old dispatcher is served meanwhile, so waiting costs nothing.
+	releaseWait = 250 * time.Millisecond
+	// A drained link is closed once its last results are written, because Close doesn't wait for a full socket.
+	flushEvery, flushWait = 10 * time.Millisecond, 2 * time.Second
+)
+
+var (
+	errSilent   = errors.New("it is silent")
+	errRejected = errors.New("rejected")
+)
+
+// link is one connection to a dispatcher.
+type link struct {
+	w        *Worker
+	name     string
+	conn     node.Conn
+	state    linkState
+	unwanted bool // the dispatcher has sent Move
+	skew     node.Skew
+	open     int // calls not yet answered
+
+	timer      node.Timer
+	due, heard time.Duration
+}
+
+func (l *link) enter(s linkState, wait time.Duration) {
+	l.state = s
+	l.wakeAt(l.w.env.Now() + wait)
+}
+
+func (l *link) wakeAt(at time.Duration) {
+	l.due = at
+	l.timer.Set(at)
+}
+
+func (l *link) timeUp() {
+	now := l.w.env.Now()
+	switch {
+	case l.state == attached && now < l.heard+wire.WorkerPatience:
+		l.wakeAt(l.heard + wire.WorkerPatience)
+	case l.state == leaving:
+		l.w.released(l)
+	case l.state != draining:
+		l.w.drop(l, errSilent)
+	case l.open > 0: // the last answer sets the timer again
+	case l.conn.Pending() > 0 && now < l.due+flushWait:
+		l.timer.Set(now + flushEvery)
+	default:
+		l.w.drop(l, nil)
+	}
+}
+
+// Opened takes the dispatcher's own name, because a worker started by hand knows only addresses.
+func (l *link) Opened(c node.Conn) {
+	if name := c.Peer().Name; name != l.name {
+		if l.w.linkTo(name) != nil {
+			l.w.drop(l, fmt.Errorf("its address leads to %s", name))
+			return
+		}
+		l.name = name
+	}
+}
+
+func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connection closed: %w", err)) }
+
+func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
+	now := l.w.env.Now()
+	l.heard = now
+	// Pushing the timer on before it fires saves a wake-up. Doing so only now and then saves moving it for each call.
+	if l.state == attached && l.due-now < wire.WorkerPatience/2 {
+		l.wakeAt(now + wire.WorkerPatience)
+	}
+	if err := l.handle(now, kind, body); err != nil {
+		l.w.drop(l, err)
+	}
+}
+
+func (l *link) handle(now time.Duration, kind byte, body []byte) error {
+	switch kind {
+	case wire.KindCall:
+		return l.call(now, body)
+	case wire.KindBeat, wire.KindWelcome:
+		sent, err := wire.ParseBeat(body)
+		if err != nil {
+			return err
+		}
+		l.skew.Observe(sent, now)
+		if kind == wire.KindBeat {
+			wire.SendBeat(l.conn, wire.KindBeat, now)
+		} else if l.state == greeting {
+			l.w.welcome(l)
+		}
+	case wire.KindRoster:
+		var r config.Roster
+		if err := json.Unmarshal(body, &r); err != nil {
+			return fmt.Errorf("reading its roster: %w", err)
+		}
+		l.w.SetRoster(r)
+	case wire.KindReject:
+		return fmt.Errorf("%w: %s", errRejected, body)
+	case wire.KindMove:
+		if !l.unwanted {
+			l.unwanted = true
+			if l.state == attached {
+				l.w.search.restart("")
+			}
+		}
+	case wire.KindRelease:
+		if l.state == leaving {
+			l.w.released(l)
+		}
+	}
+	return nil
+}
+
+func (l *link) call(now time.Duration, body []byte) error {
+	w := l.w
+	j, call, err := w.queue.newJob(l, body)
+	if err != nil {
+		return err
+	}
+	l.open++
+	l.skew.Observe(call.Sent, now)
+	j.arrived, j.startBy = now, node.Never
+	if call.StartBy < node.Never/2 { // anything later would overflow
+		j.startBy = l.skew.Local(call.StartBy)
+	}
+	if l != w.serving {
+		w.queue.expire(j, now)
+		return nil
+	}
+	w.notes, w.notesAt = call.Notes, now
+	w.queue.add(j)
+	return nil
+}
+
+func (l *link) answer(r *wire.Result) {
+	if l.state == closed {
+		return
+	}
+	r.Send(l.conn)
+	if l.open--; l.open == 0 && l.state == draining {
+		l.enter(draining, flushEvery)
+	}
+}

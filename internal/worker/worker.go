@@ -1,0 +1,219 @@
+// Package worker is the role of one machine: it takes calls from one dispatcher at a time, and runs them on a backend.
+package worker
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+// complainEvery spaces out the warnings of a worker that no dispatcher takes.
+const complainEvery = 10 * time.Second
+
+// Options describe one machine. Its name is the node's.
+type Options struct {
+	Type string // in the catalog
+	Seat int    // its number within its type
+	Own  bool   // the operator started it, and no cloud bills it
+	// Roster is where to start. With version 0, the first dispatcher to answer replaces it.
+	Roster  config.Roster
+	Backend Backend
+}
+
+// Worker serves one machine. Its methods must be called on the node's goroutine.
+type Worker struct {
+	env     node.Env
+	options Options
+	order   []config.Dispatcher // best first
+	queue   queue
+	search  search
+
+	links         []*link
+	serving, next *link // next has welcomed the worker, and waits for serving to release it
+
+	notes        wire.Notes
+	notesAt      time.Duration
+	reclaimAt    time.Duration
+	nextComplain time.Duration
+	stopping     bool
+	stopped      func()
+}
+
+// New starts a worker.
+func New(env node.Env, o Options) *Worker {
+	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
+	w.order = o.Roster.Preference(o.Type, o.Seat)
+	w.nextComplain = env.Now() + time.Second
+	w.search = search{w: w, timer: env.NewTimer(w.search.step)}
+	w.search.restart("")
+	return w
+}
+
+// Dispatcher names the dispatcher whose calls the worker takes, or is empty.
+func (w *Worker) Dispatcher() string {
+	if w.serving == nil {
+		return ""
+	}
+	return w.serving.name
+}
+
+// SetRoster takes a roster, unless it is empty or the worker has seen one as new.
+func (w *Worker) SetRoster(r config.Roster) {
+	if r.Version <= w.options.Roster.Version || len(r.Dispatchers) == 0 {
+		return
+	}
+	w.options.Roster, w.order = r, r.Preference(w.options.Type, w.options.Seat)
+	w.search.restart(w.search.lost)
+}
+
+// Warn says that the machine will be reclaimed after left.
+func (w *Worker) Warn(left time.Duration) {
+	w.reclaimAt = w.env.Now() + left
+	if w.serving != nil {
+		wire.SendBeat(w.serving.conn, wire.KindWarn, left)
+	}
+}
+
+// Stop leaves the dispatcher, answers every call that it has sent, and then calls done.
+func (w *Worker) Stop(done func()) {
+	w.stopping, w.stopped = true, done
+	w.search.restart("")
+	for _, l := range slices.Clone(w.links) {
+		switch {
+		case l.state < attached:
+			w.drop(l, nil)
+		case l.state == attached:
+			w.leave()
+		}
+	}
+	w.stopIfIdle()
+}
+
+func (w *Worker) stopIfIdle() {
+	if done := w.stopped; done != nil && len(w.links) == 0 {
+		w.stopped = nil
+		done()
+	}
+}
+
+func (w *Worker) needsHome() bool { return w.serving == nil || w.serving.unwanted }
+
+// better lists the dispatchers that the worker would move to now.
+func (w *Worker) better() []config.Dispatcher {
+	if w.stopping || w.next != nil {
+		return nil
+	}
+	if w.needsHome() {
+		return w.order
+	}
+	return w.order[:w.rank(w.serving.name)]
+}
+
+// rank is a dispatcher's place in the order. One that isn't on the roster comes last.
+func (w *Worker) rank(name string) int {
+	if i := slices.IndexFunc(w.order, func(d config.Dispatcher) bool { return d.Name == name }); i >= 0 {
+		return i
+	}
+	return len(w.order)
+}
+
+func (w *Worker) linkTo(name string) *link {
+	if i := slices.IndexFunc(w.links, func(l *link) bool { return l.name == name }); i >= 0 {
+		return w.links[i]
+	}
+	return nil
+}
+
+func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *link {
+	l := &link{w: w, name: d.Name}
+	l.timer = w.env.NewTimer(l.timeUp)
+	l.conn = w.env.Dial(d.Addr, node.Dispatcher, l)
+	l.enter(greeting, wait)
+	node.SendJSON(l.conn, wire.KindHello, wire.Hello{Type: w.options.Type, Own: w.options.Own, Insist: insist})
+	w.links = append(w.links, l)
+	return l
+}
+
+// welcome starts a move, if it is still wanted: several dispatchers may have been asked.
+func (w *Worker) welcome(l *link) {
+	switch {
+	case w.serving == nil:
+		w.attach(l)
+	case w.next == nil && (w.serving.unwanted || w.rank(l.name) < w.rank(w.serving.name)):
+		w.next = l
+		l.enter(welcomed, 2*releaseWait)
+		w.search.restart("")
+		if w.serving.state == attached {
+			w.leave()
+		}
+	default:
+		w.drop(l, nil)
+	}
+}
+
+func (w *Worker) leave() {
+	w.serving.conn.Reserve(wire.KindLeave, 0, 0)
+	w.serving.enter(leaving, releaseWait)
+}
+
+func (w *Worker) released(l *link) {
+	l.enter(draining, flushEvery)
+	w.moveOn("")
+}
+
+// moveOn follows the end of the worker's time with one dispatcher.
+func (w *Worker) moveOn(lost string) {
+	if w.serving = nil; w.next != nil {
+		w.attach(w.next)
+	} else {
+		w.search.restart(lost)
+	}
+}
+
+func (w *Worker) attach(l *link) {
+	now := w.env.Now()
+	w.serving, w.next, l.heard = l, nil, now
+	l.enter(attached, wire.WorkerPatience)
+	a := wire.Attach{Now: now, Notes: w.notes, Running: w.queue.unfinished(now)}
+	if w.notes != (wire.Notes{}) {
+		a.NotesAge = now - w.notesAt
+	}
+	if w.reclaimAt != node.Never {
+		a.Warned = max(w.reclaimAt-now, 1)
+	}
+	node.SendJSON(l.conn, wire.KindAttach, a)
+	w.env.Log().Debug("attached", "dispatcher", l.name)
+	w.search.restart("")
+}
+
+// drop closes a link. The cause is nil if the worker has no more use for it.
+func (w *Worker) drop(l *link, cause error) {
+	if l.state == closed {
+		return
+	}
+	now := w.env.Now()
+	l.state = closed
+	l.timer.Set(node.Never)
+	l.conn.Close()
+	w.links = slices.DeleteFunc(w.links, func(other *link) bool { return other == l })
+	w.queue.drop(l, now)
+	switch l {
+	case w.serving:
+		w.env.Log().Debug("lost the dispatcher", "dispatcher", l.name, "cause", cause)
+		w.nextComplain = now + time.Second
+		w.moveOn(l.name)
+	case w.next:
+		w.next = nil // the search starts again once the old dispatcher has released the worker
+	default:
+		if cause != nil && w.serving == nil && now >= w.nextComplain {
+			w.nextComplain = now + complainEvery
+			w.env.Log().Warn("no dispatcher has taken this machine", "last_tried", l.name, "cause", cause)
+		}
+		w.search.refused(l, errors.Is(cause, errRejected))
+	}
+	w.stopIfIdle()
+}
