@@ -1,0 +1,121 @@
+// Package plan chooses a pool of machines and rates it, from profiles alone.
+//
+// Every function is deterministic and safe for concurrent use.
+package plan
+
+import (
+	"errors"
+
+	"larkspur/internal/catalog"
+)
+
+// Pool counts machines by the name of their type.
+type Pool map[string]int
+
+// Machines is the number of machines in the pool.
+func (p Pool) Machines() int {
+	sum := 0
+	for _, n := range p {
+		sum += n
+	}
+	return sum
+}
+
+// Price is what the pool costs at the catalog's prices.
+func (p Pool) Price(c *catalog.Catalog) catalog.Money {
+	var sum catalog.Money
+	for i := range c.Types {
+		sum += c.Types[i].Price * catalog.Money(p[c.Types[i].Name])
+	}
+	return sum
+}
+
+// Request is everything that a plan depends on.
+type Request struct {
+	Catalog  *catalog.Catalog
+	Workload *catalog.Workload
+	Policy   string // empty means the default
+	Budget   catalog.Money
+	// DemandQPS asks for the cheapest pool rated for that rate. 0 asks for the most capacity that the budget buys.
+	DemandQPS float64
+	// Pool, if set, is rated instead of a pool being chosen.
+	Pool Pool
+	// Dispatchers is how many there are. 0 lets the planner choose.
+	Dispatchers int
+	// Supply says, by type, how a running cluster differs from the catalog. It may be nil.
+	Supply map[string]Supply
+}
+
+// Supply is what a running cluster knows about one type.
+type Supply struct {
+	// Held machines are rented already and can be kept. They are part of the plan's pool, and are preferred a little
+	// over new ones, so that a near tie doesn't swap machines.
+	Held int
+	// HeldPrice is what they cost together. 0 means the catalog's price for each.
+	HeldPrice catalog.Money
+	// Leaving machines (warned, draining or dead) can't be kept, but still count against the quota.
+	// The caller takes their price off the budget if it must.
+	Leaving int
+	// SoldOut says that no new machine can be rented in time.
+	SoldOut bool
+	// Speed is the type's measured capacity as a multiple of its profile's. 0 means 1.
+	Speed float64
+}
+
+// Layout says how a pool is cut into cells.
+type Layout struct {
+	Dispatchers int `json:"dispatchers"`
+	// Cells is how many of the dispatchers hold machines while all is well: config.Roster's Cells.
+	Cells int `json:"cells"`
+}
+
+// Plan is a pool, and what it is good for.
+type Plan struct {
+	Policy string        `json:"policy"`
+	Pool   Pool          `json:"pool"` // has no zero counts
+	Price  catalog.Money `json:"price"`
+	Layout
+	RatedQPS float64 `json:"rated_qps"`
+	LimitQPS float64 `json:"limit_qps"`
+	// Short says that the budget or the quotas don't reach the demand, so this is the best pool that they do buy.
+	Short     bool      `json:"short,omitempty"`
+	Insurance Insurance `json:"insurance"`
+}
+
+// Insurance says how a plan for a demand rides out a reclaim of ReclaimShare of its preemptible machines.
+type Insurance struct {
+	// Reserve is the unspent budget that replacements would take. It costs nothing until then.
+	Reserve catalog.Money `json:"reserve"`
+	// Cost is what the pool costs over the cheapest one that is rated for the demand.
+	Cost catalog.Money `json:"cost"`
+	// Covered says that the demand would still be met.
+	Covered bool `json:"covered"`
+}
+
+// ReclaimShare is the share of preemptible machines whose loss a plan for a demand provides for.
+const ReclaimShare = 0.3
+
+// Solve chooses a pool and rates it. It fails if no pool within the budget can serve the workload.
+// The first call for a kind of cell rehearses it, which takes some tenths of a second. Later ones take about a millisecond.
+func Solve(r Request) (Plan, error) { return Plan{}, errNotYet }
+
+// Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
+// It uses the request's catalog, workload, policy, dispatchers and speeds, and costs what Solve does.
+func Rating(r Request, pool Pool) float64 { return 0 }
+
+// Arrange returns the dispatchers and cells for a pool. It keeps the request's number of dispatchers, if there is one.
+func Arrange(r Request, pool Pool) Layout { return Layout{2, 1} }
+
+// Limit returns the most queries a second that any policy could serve on a pool.
+func Limit(c *catalog.Catalog, w *catalog.Workload, pool Pool) float64 { return 0 }
+
+// BudgetLimit returns the Limit of the best pool that a budget rents, with fractions of machines allowed.
+func BudgetLimit(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) float64 { return 0 }
+
+// Floor returns the price of the cheapest pool whose Limit is qps, with fractions of machines allowed.
+// It returns false if the quotas don't reach that rate.
+func Floor(c *catalog.Catalog, w *catalog.Workload, qps float64) (catalog.Money, bool) {
+	return 0, false
+}
+
+var errNotYet = errors.New("the planner is not written yet")
