@@ -2,6 +2,8 @@
 package scenario
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -31,6 +33,8 @@ type Scenario struct {
 	Workload    catalog.Workload `json:"workload"`
 	Load        Load             `json:"load"`
 	Events      []Event          `json:"events,omitempty"` // in order of time
+	// Origin is the place in the file that decides the pool, for messages.
+	Origin string `json:"origin,omitempty"`
 }
 
 // Population is a set in which member k, counted from 1, has a share proportional to 1/k^Zipf.
@@ -45,6 +49,15 @@ func (s *Scenario) Request(policy string) plan.Request {
 		Catalog: &s.Catalog, Workload: &s.Workload, Policy: policy, Dispatchers: s.Dispatchers,
 		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool,
 	}
+}
+
+// Plan returns the scenario's first pool. Its errors give the place in the file.
+func (s *Scenario) Plan(policy string) (plan.Plan, error) {
+	p, err := plan.Solve(s.Request(policy))
+	if errors.Is(err, plan.ErrNoPool) {
+		err = fmt.Errorf("%s: %w", s.Origin, err)
+	}
+	return p, err
 }
 
 // Scale returns a copy with every budget, demand, rate, pool, quota and number of dispatchers multiplied by f > 0.

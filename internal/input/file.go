@@ -1,0 +1,100 @@
+// Package input reads the YAML and CSV files that people write, with errors that give the file, the line and the cause.
+package input
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"larkspur"
+)
+
+// MaxBytes is the size of the largest file.
+const MaxBytes = 4 << 20
+
+// File is a file on disk, or one that is built into the binary.
+type File struct {
+	path    string
+	builtin bool
+}
+
+// Find returns the file at path, which is relative to the folder of f. The zero File stands for the working folder.
+// If no file is there, and path is the bare name of one in the built-in folder, it returns that one.
+func (f File) Find(path, folder string) (File, error) {
+	found := File{path: path}
+	if !filepath.IsAbs(path) {
+		found = File{filepath.Join(filepath.Dir(f.path), path), f.builtin}
+	}
+	info, err := found.stat()
+	switch {
+	case err == nil && !info.IsDir():
+		return found, nil
+	case err == nil:
+		err = errors.New("it is a folder")
+	default:
+		err = errors.Unwrap(err)
+	}
+	if folder == "" || strings.Contains(path, "/") {
+		return found, fmt.Errorf("can't read %s: %w", found, err)
+	}
+	builtin := File{folder + "/" + path + ".yaml", true}
+	if _, missing := builtin.stat(); missing == nil {
+		return builtin, nil
+	}
+	return found, fmt.Errorf("can't read %s: %w; the built-in %s are %s", found, err, folder, strings.Join(Builtins(folder), ", "))
+}
+
+// Builtins lists the bare names of the YAML files in a built-in folder.
+func Builtins(folder string) []string {
+	paths, _ := fs.Glob(larkspur.Builtin, folder+"/*.yaml") // only a malformed pattern fails
+	for i, p := range paths {
+		paths[i] = strings.TrimSuffix(filepath.Base(p), ".yaml")
+	}
+	return paths
+}
+
+// String names the file in messages.
+func (f File) String() string {
+	if f.builtin {
+		return "built-in " + f.path
+	}
+	return f.path
+}
+
+func (f File) stat() (fs.FileInfo, error) {
+	if f.builtin {
+		return fs.Stat(larkspur.Builtin, f.path)
+	}
+	return os.Stat(f.path)
+}
+
+func (f File) open() (io.ReadCloser, error) {
+	if f.builtin {
+		return larkspur.Builtin.Open(f.path)
+	}
+	return os.Open(f.path)
+}
+
+// text returns the file's content. It is UTF-8 unless a byte-order mark says otherwise.
+func (f File) text() (string, error) {
+	r, err := f.open()
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = r.Close() }()
+	b, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), MaxBytes+1))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", f, err)
+	}
+	if len(b) > MaxBytes {
+		return "", fmt.Errorf("%s: the file is larger than %d MiB", f, MaxBytes>>20)
+	}
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(b)), nil
+}

@@ -1,0 +1,78 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"larkspur/internal/catalog"
+)
+
+// ErrNoPool is wrapped by every error which says that a request leaves no pool to serve on.
+var ErrNoPool = errors.New("no pool can serve")
+
+// CheckDeadline fails if no type has a call that is short enough for the deadline.
+func CheckDeadline(c *catalog.Catalog, deadline time.Duration) error {
+	quickest, by := time.Duration(0), ""
+	for i := range c.Types {
+		for _, p := range c.Types[i].Curve {
+			if by == "" || p.Time < quickest {
+				quickest, by = p.Time, c.Types[i].Name
+			}
+		}
+	}
+	if quickest > deadline {
+		return fmt.Errorf("no type can meet a deadline of %v: the quickest call takes %v, on %s", deadline, quickest, by)
+	}
+	return nil
+}
+
+// CheckBudget fails if the budget buys no machine that can meet the shortest deadline.
+func CheckBudget(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) error {
+	deadline := shortestDeadline(w)
+	var cheapest *catalog.Type
+	for i := range c.Types {
+		if t := &c.Types[i]; t.Limit(deadline) > 0 && (cheapest == nil || t.Price < cheapest.Price) {
+			cheapest = t
+		}
+	}
+	if cheapest == nil {
+		return CheckDeadline(c, deadline)
+	}
+	if cheapest.Price > budget {
+		return fmt.Errorf("a budget of $%g an hour buys nothing: the cheapest type that meets a deadline of %v is %s, at $%g",
+			budget.USD(), deadline, cheapest.Name, cheapest.Price.USD())
+	}
+	return nil
+}
+
+// CheckPool fails if a fixed pool is over the budget or a quota, or has no machine that can meet the shortest deadline.
+func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, pool Pool) error {
+	deadline, known, useful := shortestDeadline(w), 0, false
+	for i := range c.Types {
+		t := &c.Types[i]
+		n := pool[t.Name]
+		if n < 0 || (t.MaxCount > 0 && n > t.MaxCount) {
+			return fmt.Errorf("the pool has %d of %s, whose max_count is %d", n, t.Name, t.MaxCount)
+		}
+		known += n
+		useful = useful || (n > 0 && t.Limit(deadline) > 0)
+	}
+	switch price := pool.Price(c); {
+	case known != pool.Machines():
+		return errors.New("the pool has a type that is not in the catalog")
+	case !useful:
+		return fmt.Errorf("the pool has no machine that can meet a deadline of %v", deadline)
+	case price > budget:
+		return fmt.Errorf("the pool costs $%g an hour, which is over the budget of $%g", price.USD(), budget.USD())
+	}
+	return nil
+}
+
+func shortestDeadline(w *catalog.Workload) time.Duration {
+	shortest := w.Classes[0].Deadline
+	for i := range w.Classes {
+		shortest = min(shortest, w.Classes[i].Deadline)
+	}
+	return shortest
+}
