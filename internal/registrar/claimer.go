@@ -1,0 +1,240 @@
+package registrar
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"larkspur/internal/node"
+)
+
+// Verdict is how a claim ended.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Won       Verdict = iota // the claimer, and no one else, may respond
+	Duplicate                // earlier claims hold the key at too many registrars for this one to win
+	Unknown                  // too few registrars answered in time; the query must not be accepted
+)
+
+func (v Verdict) String() string { return [...]string{"won", "duplicate", "unknown"}[v] }
+
+// MaxRegistrars is the most registrars that a Claimer talks to. Any more count as unreachable.
+const MaxRegistrars = 16
+
+const (
+	// batchEvery is the longest that a claim waits for company. It waits at most 1/batchShare of the time that it has.
+	batchEvery = 4 * time.Millisecond
+	batchShare = 16
+	maxBatch   = 8192
+	beatEvery  = 100 * time.Millisecond
+)
+
+// voters is a set of registrars.
+type voters uint16
+
+func (v voters) count() int { return bits.OnesCount16(uint16(v)) }
+
+type claim struct {
+	key, handle uint64
+	by          time.Duration
+	held        voters // where an earlier claim has it
+	refused     voters // where it wasn't granted, for any reason
+	ended       bool
+	lost        bool // it ended Unknown, so its grants go back
+}
+
+// batch is the claims in one frame. It is reused once they have all ended and no registrar owes an answer.
+type batch struct {
+	claims   []claim
+	open     int // claims that have not ended
+	lost     int
+	sent     time.Duration
+	soonest  time.Duration // no open claim's time is up before this
+	awaited  voters
+	answered voters // on a connection that is still open
+	counted  voters // answered, and were voting
+	ticks    [MaxRegistrars]uint32
+}
+
+// Claimer wins keys for one dispatcher or gateway.
+type Claimer struct {
+	env      node.Env
+	verdict  func(handle uint64, v Verdict)
+	links    []*link
+	majority int
+	live     voters // answering promptly
+	voting   voters
+	clients  uint32
+
+	filling  *batch
+	sent     []*batch // those with open claims, oldest first
+	spare    []*batch
+	lastSent time.Duration
+
+	flushAt, expireAt   time.Duration
+	flush, expire, beat node.Timer
+}
+
+// NewClaimer connects to the registrars. It calls verdict once for each claim, and never inside Claim.
+func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Claimer {
+	c := &Claimer{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never}
+	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
+	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
+	c.beat = node.Every(env, beatEvery, c.checkLinks)
+	for i, addr := range addrs[:min(len(addrs), MaxRegistrars)] {
+		l := &link{claimer: c, addr: addr, index: i, bit: 1 << i}
+		c.links = append(c.links, l)
+		l.dial()
+	}
+	return c
+}
+
+// Claim asks for the key. The verdict comes at by at the latest, and is Unknown if it is read any later.
+// For Window to hold, by must be at most Patience after the client sent the query.
+func (c *Claimer) Claim(key, handle uint64, by time.Duration) {
+	now := c.env.Now()
+	by = min(by, now+Patience)
+	c.filling.open++
+	c.filling.soonest = min(c.filling.soonest, by)
+	c.add(claim{key: key, handle: handle, by: by}, now)
+}
+
+// Burn takes a key that must get no response, because its client has ended the query itself. It has no verdict.
+func (c *Claimer) Burn(key uint64) {
+	now := c.env.Now()
+	c.add(claim{key: key, by: now + Patience, ended: true}, now)
+}
+
+// Reachable reports whether a majority of registrars is answering and voting.
+func (c *Claimer) Reachable() bool { return (c.live & c.voting).count() >= c.majority }
+
+// SetClients sets the count of clients that this claimer reports.
+func (c *Claimer) SetClients(n int) { c.clients = uint32(n) }
+
+// MostClients is the most clients that any dispatcher has reported in about the last second.
+func (c *Claimer) MostClients() int {
+	var most uint32
+	for _, l := range c.links {
+		if c.live&l.bit != 0 {
+			most = max(most, l.mostClients)
+		}
+	}
+	return int(most)
+}
+
+// Close disconnects. Open and later claims end Unknown.
+func (c *Claimer) Close() {
+	c.beat.Set(node.Never)
+	for _, l := range c.links {
+		l.drop()
+	}
+}
+
+func (c *Claimer) add(cl claim, now time.Duration) {
+	c.filling.claims = append(c.filling.claims, cl)
+	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchShare)
+	if len(c.filling.claims) >= maxBatch || !c.Reachable() {
+		at = now
+	}
+	if at = max(at, now); at < c.flushAt {
+		c.flushAt = at
+		c.flush.Set(at)
+	}
+}
+
+func (c *Claimer) newBatch() *batch {
+	if n := len(c.spare); n > 0 {
+		b := c.spare[n-1]
+		c.spare = c.spare[:n-1]
+		*b = batch{claims: b.claims[:0], soonest: node.Never}
+		return b
+	}
+	return &batch{soonest: node.Never}
+}
+
+func (c *Claimer) recycle(b *batch) {
+	if b.open == 0 && b.awaited == 0 {
+		c.spare = append(c.spare, b)
+	}
+}
+
+// send sends the batch that has been filling to every live registrar.
+func (c *Claimer) send() {
+	b, now := c.filling, c.env.Now()
+	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
+	b.sent = now
+	if c.Reachable() {
+		for _, l := range c.links {
+			if c.live&l.bit != 0 {
+				l.send(b)
+			}
+		}
+	}
+	if b.open > 0 {
+		c.sent = append(c.sent, b)
+		if b.awaited == 0 {
+			b.soonest = now
+		}
+		c.settleAt(b.soonest)
+	}
+}
+
+func (c *Claimer) settleAt(at time.Duration) {
+	if at < c.expireAt {
+		c.expireAt = at
+		c.expire.Set(at)
+	}
+}
+
+// settleDue ends the claims whose time is up, or whose registrars have gone.
+func (c *Claimer) settleDue() {
+	c.expireAt = node.Never
+	for i := 0; i < len(c.sent); {
+		b := c.sent[i]
+		if c.settle(b); b.open > 0 {
+			c.settleAt(b.soonest)
+			i++
+		} else {
+			c.recycle(b)
+		}
+	}
+}
+
+// settle gives every verdict that can be given in a batch that has open claims.
+func (c *Claimer) settle(b *batch) {
+	now := c.env.Now()
+	hoped := b.awaited & c.live
+	b.soonest = node.Never
+	for i := range b.claims {
+		cl := &b.claims[i]
+		if cl.ended {
+			continue
+		}
+		grants, v := b.counted&^cl.refused, Unknown
+		switch {
+		case grants.count() >= c.majority && now <= cl.by:
+			// A claimer that wakes from a pause reads grants that may have expired, and been won by another since.
+			v = Won
+		case cl.held.count() >= c.majority:
+			v = Duplicate
+		case now < cl.by && max((grants|hoped).count(), (cl.held|hoped).count()) >= c.majority:
+			b.soonest = min(b.soonest, cl.by)
+			continue
+		default:
+			cl.lost = true
+			b.lost++
+			for _, l := range c.links {
+				l.giveBack(b, cl)
+			}
+		}
+		cl.ended = true
+		b.open--
+		c.verdict(cl.handle, v)
+	}
+	if b.open == 0 {
+		i := slices.Index(c.sent, b)
+		c.sent = slices.Delete(c.sent, i, i+1)
+	}
+}

@@ -1,0 +1,52 @@
+// Package registrar makes sure that a query ID gets one response, whichever dispatchers it reaches.
+//
+// Whoever would respond first wins the ID's key at a majority of registrars. A registrar grants a key once in Keep,
+// and any two majorities share a registrar, so there is one winner.
+package registrar
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+const (
+	// Window is the promise: of the queries with one ID that are sent within this time, at most one is responded to.
+	Window = 5 * time.Second
+	// Patience is the longest that a claim may take, counted from when the client sent the query. Without it, a copy
+	// that sat in a frozen dispatcher's socket could be won after the registrars had forgotten the other copy.
+	Patience = 900 * time.Millisecond
+	// Keep is how long a registrar holds a key, and how long it abstains after a restart. It exceeds
+	// Window + Patience by far more than two clocks drift apart in that time.
+	Keep = 6 * time.Second
+)
+
+// Frame kinds. Numbers are little-endian.
+const (
+	// kindClaim, from a claimer: its clock (8 bytes), its count of clients (4), then keys (8 each). With no keys it is a
+	// heartbeat.
+	kindClaim byte = iota + 1
+	// kindVotes answers each kindClaim in order: the tick of its grants (4), the most clients that any claimer has (4),
+	// whether its grants count (1), then for each key that was not granted its index (4) and why (1).
+	kindVotes
+	// kindGiveBack, from a claimer: a tick (4), then keys that it was granted in that tick (8 each).
+	kindGiveBack
+)
+
+const (
+	claimHeader    = 12
+	votesHeader    = 9
+	refusalBytes   = 5
+	giveBackHeader = 4
+	keyBytes       = 8
+)
+
+// vote is one registrar's answer for one key.
+type vote uint8
+
+const (
+	granted vote = iota
+	held         // by an earlier claim
+	passed       // not recorded: the registrar is full, or the claim was stale
+)
+
+var le = binary.LittleEndian

@@ -1,0 +1,144 @@
+package registrar
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// tickLength is the grain of expiry. A key is held for more than Keep, and at most a tick more.
+	tickLength = 250 * time.Millisecond
+	keepTicks  = uint32(Keep / tickLength)
+
+	// A key's top 8 bits choose its shard, which leaves 8 bits of its entry for a stamp. Shards also keep each rebuild
+	// short: all registrars see the same keys, so they would all stall on one big table at the same moment.
+	shardCount = 256
+	stampBits  = 8
+	stampMask  = 1<<stampBits - 1
+	givenBack  = 1 // a stamp that is always too old, yet doesn't end a probe as an empty entry would
+	// firstStamp is the stamp of a grant in the tick of a shard's rebuild.
+	firstStamp = givenBack + 1 + keepTicks
+)
+
+// keySet is a set of keys that expire. It does no work while idle.
+type keySet struct {
+	multiplier uint64 // odd and random: clients choose their keys, and could otherwise choose one probe chain
+	shardLimit int
+	shards     [shardCount]shard
+	live       []uint64 // scratch space for rebuilds
+	warmed     uint64   // keeps the loads in warm from being optimised away
+}
+
+// shard is a linear-probing table. Expired entries stay until it runs out of room and is rebuilt.
+type shard struct {
+	entries []uint64
+	room    int    // entries that may be added before the next rebuild
+	built   uint32 // the tick of the last rebuild
+}
+
+func newKeySet(maxKeys int, random uint64) *keySet {
+	return &keySet{multiplier: random | 1, shardLimit: max(1, maxKeys/shardCount)}
+}
+
+func (k *keySet) locate(key uint64) (s *shard, entry uint64) {
+	h := key * k.multiplier
+	return &k.shards[h>>(64-stampBits)], h << stampBits
+}
+
+// warm loads the cache lines of a batch of encoded keys, so that their misses overlap.
+func (k *keySet) warm(keys []byte) {
+	var sum uint64
+	for ; len(keys) >= keyBytes; keys = keys[keyBytes:] {
+		if s, entry := k.locate(le.Uint64(keys)); len(s.entries) > 0 {
+			sum += s.entries[s.home(entry)]
+		}
+	}
+	k.warmed = sum
+}
+
+// add grants the key unless it is held. Ticks never go back.
+func (k *keySet) add(key uint64, tick uint32) vote {
+	s, entry := k.locate(key)
+	// A full shard is rebuilt once a tick at most, since nothing more can have expired.
+	if age := tick - s.built; s.entries == nil || age > stampMask-firstStamp || (s.room == 0 && age > 0) || s.cramped(k.shardLimit) {
+		k.rebuild(s, tick)
+	}
+	stamp := uint64(tick - s.built + firstStamp)
+	at := s.find(entry)
+	switch {
+	case *at&stampMask+uint64(keepTicks) >= stamp:
+		return held
+	case *at != 0:
+	case s.room == 0:
+		return passed
+	default:
+		s.room--
+	}
+	*at = entry | stamp
+	return granted
+}
+
+// giveBack frees the key if it is still held by the grant made in that tick. The tick matters: a claimer that was
+// paused may give back a key that has since expired and been granted to another.
+func (k *keySet) giveBack(key uint64, tick uint32) {
+	s, entry := k.locate(key)
+	if s.entries == nil {
+		return
+	}
+	if at := s.find(entry); *at != 0 && uint32(*at&stampMask) == tick-s.built+firstStamp {
+		*at = entry | givenBack
+	}
+}
+
+// cramped reports whether the shard is out of room, but allowed to grow.
+func (s *shard) cramped(limit int) bool { return s.room == 0 && len(s.entries) < tableSize(limit) }
+
+func (s *shard) home(entry uint64) int {
+	i, _ := bits.Mul64(entry&^stampMask, uint64(len(s.entries)))
+	return int(i)
+}
+
+// find returns the key's entry, or the empty one where it belongs.
+func (s *shard) find(entry uint64) *uint64 {
+	for i := s.home(entry); ; i++ {
+		if i == len(s.entries) {
+			i = 0
+		}
+		if at := &s.entries[i]; *at == 0 || *at^entry <= stampMask {
+			return at
+		}
+	}
+}
+
+// tableSize is the size of a table that is half full with that many keys.
+func tableSize(keys int) int { return 2*keys + 2 }
+
+// rebuild drops what has expired, and leaves room for about as many keys again as are live.
+func (k *keySet) rebuild(s *shard, tick uint32) {
+	age := uint64(min(tick-s.built, stampMask))
+	if len(k.live) < len(s.entries) {
+		k.live = make([]uint64, len(s.entries))
+	}
+	n := 0
+	for _, e := range s.entries {
+		k.live[n] = e - age
+		if e&stampMask > age+givenBack {
+			n++
+		}
+	}
+	// Shards get different amounts of room, or they would all come up for a rebuild in the same few milliseconds.
+	want := min(2*n+16, k.shardLimit)
+	if size := tableSize(want); size > len(s.entries)+len(s.entries)/4 || size < len(s.entries)/2 ||
+		(size > len(s.entries) && want == k.shardLimit) {
+		s.entries = make([]uint64, size)
+	} else {
+		clear(s.entries)
+	}
+	for _, e := range k.live[:n] {
+		*s.find(e) = e
+	}
+	s.built, s.room = tick, len(s.entries)/2-1-n
+	if n > 0 && len(s.entries) < tableSize(k.shardLimit) {
+		s.room -= int(k.live[0]>>stampBits&0xff) * s.room / 1024
+	}
+}

@@ -1,0 +1,166 @@
+package registrar
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkspur/internal/node"
+)
+
+// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 512 MB when reached.
+const DefaultMaxKeys = 32 << 20
+
+const (
+	// clientsFor is how long a claimer's count of clients stands.
+	clientsFor = time.Second
+	// maxUnread is the most votes, in bytes, that are kept for a claimer that has stopped reading.
+	maxUnread = 8 << 20
+	// forgetAfter is how long a silent claimer's connection is kept. One whose host lost power never closes it.
+	forgetAfter = time.Minute
+)
+
+// Options configure a registrar.
+type Options struct {
+	Listen string
+	// Fresh says that the cluster is brand new, so that there is nothing to have forgotten, and the registrar votes at
+	// once. It must not be set on a restart.
+	Fresh bool
+	// MaxKeys bounds memory, at 16 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
+	MaxKeys int
+	// OnVoting, if set, is called when the registrar starts to vote. A rolling restart waits for it before going on.
+	OnVoting func()
+}
+
+// Server is one registrar.
+type Server struct {
+	env      node.Env
+	addr     string
+	keys     *keySet
+	started  time.Duration
+	voting   bool
+	claimers []*session
+	refusals []byte
+
+	mostClients uint32
+	surveyed    time.Duration
+}
+
+// New starts a registrar.
+func New(env node.Env, o Options) (*Server, error) {
+	s := &Server{env: env, started: env.Now(), voting: o.Fresh, keys: newKeySet(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand().Uint64())}
+	s.surveyed = s.started
+	addr, err := env.Listen(o.Listen, s.accept)
+	if err != nil {
+		return nil, fmt.Errorf("registrar: %w", err)
+	}
+	s.addr = addr
+	wait := Keep
+	if o.Fresh {
+		wait = 0
+	}
+	env.NewTimer(func() {
+		s.voting = true
+		env.Log().Info("voting")
+		if o.OnVoting != nil {
+			o.OnVoting()
+		}
+	}).Set(s.started + wait)
+	return s, nil
+}
+
+// Addr is the bound address.
+func (s *Server) Addr() string { return s.addr }
+
+// Voting reports whether the registrar's grants count. They don't for Keep after a restart, because it may have
+// granted the same keys before.
+func (s *Server) Voting() bool { return s.voting }
+
+func (s *Server) accept(c node.Conn) node.Handler {
+	if c.Peer().Role != node.Dispatcher {
+		s.env.Log().Warn("turned away a peer that isn't a dispatcher", "peer", c.Peer())
+		return nil
+	}
+	n := &session{server: s, conn: c, heard: s.env.Now()}
+	s.claimers = append(s.claimers, n)
+	return n
+}
+
+// survey recounts the most clients, and drops claimers that are long gone.
+func (s *Server) survey(now time.Duration) {
+	s.surveyed, s.mostClients = now, 0
+	s.claimers = slices.DeleteFunc(s.claimers, func(n *session) bool {
+		if now-n.heard < clientsFor {
+			s.mostClients = max(s.mostClients, n.clients)
+		}
+		gone := now-n.heard > forgetAfter || n.conn.Pending() > maxUnread
+		if gone {
+			n.conn.Close()
+		}
+		return gone
+	})
+}
+
+// session is one claimer's connection.
+type session struct {
+	server  *Server
+	conn    node.Conn
+	skew    node.Skew
+	heard   time.Duration
+	clients uint32
+}
+
+func (n *session) Opened(node.Conn) {}
+
+func (n *session) Closed(node.Conn, error) {
+	n.server.claimers = slices.DeleteFunc(n.server.claimers, func(o *session) bool { return o == n })
+}
+
+func (n *session) Frame(c node.Conn, kind byte, b []byte) {
+	switch {
+	case kind == kindClaim && len(b)%keyBytes == claimHeader%keyBytes && len(b) >= claimHeader:
+		n.clients = le.Uint32(b[8:])
+		n.claim(time.Duration(le.Uint64(b)), b[claimHeader:])
+	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
+		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
+			n.server.keys.giveBack(le.Uint64(keys), le.Uint32(b))
+		}
+	default:
+		n.server.env.Log().Warn("malformed frame", "peer", c.Peer(), "kind", kind)
+		c.Close()
+		n.Closed(c, nil)
+	}
+}
+
+// claim votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
+func (n *session) claim(sent time.Duration, keys []byte) {
+	s, now := n.server, n.server.env.Now()
+	n.heard = now
+	n.skew.Observe(sent, now)
+	if now-s.surveyed >= beatEvery {
+		s.survey(now)
+	}
+	// After a pause, the socket holds claims that ended Unknown long ago. Granting them would block their retries.
+	stale := now-n.skew.Local(sent) > Patience
+	tick := uint32((now - s.started) / tickLength)
+	s.keys.warm(keys)
+	s.refusals = s.refusals[:0]
+	for i := range len(keys) / keyBytes {
+		v := passed
+		if !stale {
+			v = s.keys.add(le.Uint64(keys[i*keyBytes:]), tick)
+		}
+		if v != granted {
+			s.refusals = append(le.AppendUint32(s.refusals, uint32(i)), byte(v))
+		}
+	}
+	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
+	le.PutUint32(b, tick)
+	le.PutUint32(b[4:], s.mostClients)
+	b[8] = 0
+	if s.voting {
+		b[8] = 1
+	}
+	copy(b[votesHeader:], s.refusals)
+}

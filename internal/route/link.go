@@ -1,0 +1,222 @@
+package route
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+// Silence is counted in pings, not in time, so that a client which was itself paused blames no one.
+const (
+	silentPings = 3  // a dispatcher gets no queries after this many without a frame
+	redialPings = 30 // and its connection is replaced after this many
+	// maxBackoffPings is the longest wait between attempts to connect.
+	maxBackoffPings = 8
+	// maxUnsent is the most bytes that may wait for one dispatcher before it is passed over.
+	maxUnsent = 32 << 20
+)
+
+var errSilent = errors.New("no answer")
+
+// link is the connection to one dispatcher.
+type link struct {
+	router *Router
+	addr   string
+	name   string
+	salt   uint64
+	listed bool      // in the roster; otherwise a seed, or on its way out
+	conn   node.Conn // nil between attempts
+	opened bool
+	err    error // why the last connection ended
+
+	quiet     int // pings since the last frame or, between attempts, since the last attempt
+	backoff   int
+	roundTrip time.Duration
+
+	live, leaving bool
+	weight        float64
+	share, owed   float64 // the spreader's
+}
+
+func (l *link) usable() bool   { return l.live && !l.leaving }
+func (l *link) backedUp() bool { return l.conn.Pending() > maxUnsent }
+
+// Err says why the dispatchers that aren't connected couldn't be reached, or is nil.
+func (r *Router) Err() error {
+	var errs []error
+	for _, l := range r.links {
+		if !l.live && l.err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", l.addr, l.err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// connect makes the links match the roster. Seeds are used only while no listed dispatcher answers, since a seed may
+// be another name for one of them. A link that isn't wanted stays until its queries have ended.
+func (r *Router) connect() {
+	for _, l := range r.links {
+		l.listed = false
+	}
+	for _, d := range r.roster.Dispatchers {
+		r.linkTo(d.Addr).listed = true
+	}
+	if !r.listedLive() {
+		for _, addr := range r.opts.Seeds {
+			r.linkTo(addr)
+		}
+	}
+}
+
+func (r *Router) listedLive() bool {
+	return slices.ContainsFunc(r.links, func(l *link) bool { return l.listed && l.live })
+}
+
+func (r *Router) linkTo(addr string) *link {
+	if i := slices.IndexFunc(r.links, func(l *link) bool { return l.addr == addr }); i >= 0 {
+		return r.links[i]
+	}
+	l := &link{router: r, addr: addr}
+	r.links = append(r.links, l)
+	l.dial()
+	return l
+}
+
+// housekeep pings, redials, and lets go of links and keys that are no longer needed.
+func (r *Router) housekeep() {
+	for _, l := range r.links {
+		l.tick()
+	}
+	if r.listedLive() {
+		r.retire()
+	} else {
+		r.connect()
+	}
+	r.burns.expire(r.env.Now())
+	if r.burns.unsent > 0 {
+		r.burns.send(r.randomLink(nil))
+	}
+}
+
+// retire stops using the links that aren't listed, and closes each once it is idle.
+func (r *Router) retire() {
+	for i := len(r.links) - 1; i >= 0; i-- {
+		l := r.links[i]
+		if l.listed {
+			continue
+		}
+		l.leaving = true
+		r.spread.reweigh(r.links)
+		if !slices.ContainsFunc(r.open.slots, func(p *pending) bool { return p.link == l }) {
+			l.drop(nil)
+			r.links = slices.Delete(r.links, i, i+1)
+		}
+	}
+}
+
+func (l *link) tick() {
+	l.quiet++
+	switch {
+	case l.conn == nil:
+		if l.quiet > l.backoff {
+			l.backoff = min(2*l.backoff+1, maxBackoffPings)
+			l.dial()
+		}
+	case l.quiet > redialPings:
+		l.drop(errSilent)
+	case l.opened:
+		if l.live && l.quiet >= silentPings {
+			l.live, l.err = false, errSilent
+			l.router.spread.reweigh(l.router.links)
+		}
+		l.ping()
+	}
+}
+
+func (l *link) dial() {
+	l.quiet = 0
+	l.conn = l.router.env.Dial(l.addr, node.Dispatcher, l)
+}
+
+func (l *link) ping() {
+	p := wire.Ping{Now: l.router.env.Now(), RoundTrip: l.roundTrip}
+	p.Send(l.conn)
+}
+
+// drop closes the connection, and ends the queries that were on it.
+func (l *link) drop(err error) {
+	if l.conn == nil {
+		return
+	}
+	r := l.router
+	l.conn.Close()
+	l.conn, l.err, l.opened, l.live, l.quiet, l.roundTrip = nil, err, false, false, 0, 0
+	r.spread.reweigh(r.links)
+	for _, p := range r.open.slots {
+		if p.link == l {
+			r.giveUp(p, causeLost)
+		}
+	}
+}
+
+func (l *link) Opened(c node.Conn) {
+	l.opened, l.name, l.salt = true, c.Peer().Name, wire.Key(c.Peer().Name)
+	l.ping()
+}
+
+func (l *link) Closed(_ node.Conn, err error) { l.drop(err) }
+
+func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
+	l.quiet = 0
+	var err error
+	switch kind {
+	case wire.KindReply:
+		var w wire.Reply
+		if err = w.Parse(body); err == nil {
+			l.router.reply(l, &w)
+		}
+	case wire.KindStatus:
+		var s wire.Status
+		if err = s.Parse(body); err == nil {
+			l.status(&s)
+		}
+	case wire.KindRoster:
+		var roster config.Roster
+		if err = json.Unmarshal(body, &roster); err == nil {
+			l.router.learn(roster)
+		}
+	}
+	if err != nil {
+		l.drop(fmt.Errorf("frame %d: %w", kind, err))
+	}
+}
+
+func (l *link) status(s *wire.Status) {
+	r := l.router
+	if s.Echo != -1 {
+		// The quickest trip lately: it follows a faster one at once, and a slower one by a little each time.
+		if trip := r.env.Now() - s.Echo; l.roundTrip == 0 {
+			l.roundTrip = trip
+		} else {
+			l.roundTrip = min(trip, l.roundTrip+l.roundTrip/64+1)
+		}
+	}
+	leaving := s.Leaving || (!l.listed && r.listedLive())
+	if !l.live || l.weight != s.Weight || l.leaving != leaving {
+		l.live, l.weight, l.leaving, l.backoff = true, s.Weight, leaving, 0
+		r.spread.reweigh(r.links)
+	}
+}
+
+func (r *Router) learn(roster config.Roster) {
+	if roster.Version > r.roster.Version || len(r.roster.Dispatchers) == 0 {
+		r.roster = roster
+		r.connect()
+	}
+}

@@ -1,0 +1,243 @@
+// Package route is the core of every client: it spreads queries over the dispatchers, and ends each one exactly once.
+package route
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+// A query's tag on the wire is its handle and its slot, so that even a stray reply names its query.
+const (
+	slotBits = 22
+	// MaxOpen is the most queries that a router keeps open. Past it they end Unavailable.
+	MaxOpen = 1 << slotBits
+	// MaxHandle is the largest handle.
+	MaxHandle = 1<<(64-slotBits) - 1
+)
+
+// Random, as a query's To, picks any live dispatcher with equal chances. No dispatcher has this name.
+const Random = "*"
+
+// Options configure a router.
+type Options struct {
+	// Seeds are addresses of dispatchers. One that answers is enough to learn the others.
+	Seeds []string
+	// Done is called once for each query, and never inside Send.
+	Done func(*Result)
+	// Stray, if set, is called with each reply to a query that had already ended.
+	Stray func(*Result)
+	// ByID sends each query to a home chosen by a weighted hash of its key. That loads cells less evenly and batches
+	// less than the default, and is kept to be measured against it.
+	ByID bool
+}
+
+// Query is one query to send.
+type Query struct {
+	// Handle comes back in the result. It is at most MaxHandle, and differs for every Send, resends included.
+	Handle   uint64
+	Key      uint64        // wire.Key of its ID
+	Due      time.Duration // when its deadline started to run, on the Env's clock
+	Deadline time.Duration
+	Rows     wire.Rows // copied by Send
+	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
+	To string
+	// Claimed says that the sender, which must be a dispatcher, claims the ID itself.
+	Claimed bool
+	// Repeat says that this client has sent the ID before. If its dispatcher is lost it ends Unavailable, since
+	// deadline-exceeded could be the ID's second response.
+	Repeat bool
+}
+
+// Result is how a query ended. It is valid only during the call that delivers it.
+type Result struct {
+	Handle  uint64
+	Outcome wire.Outcome
+	// Local says that the router gave this outcome, and no dispatcher did.
+	Local      bool
+	Dispatcher string // the name of the one that it was sent to, if any
+	Version    uint64 // of the configuration that the dispatcher was using; 0 if Local
+	Body       []byte // a float32 for each row if Predicted; otherwise the cause as text, or nothing
+}
+
+// The causes of local outcomes.
+var (
+	causeNoDispatcher = []byte("no dispatcher can be reached")
+	causeTooMany      = []byte("too many queries are open in this client")
+	causeRepeated     = []byte("this client has already sent the ID")
+	causeLost         = []byte("the connection to the dispatcher was lost")
+	causeSilent       = []byte("the dispatcher didn't answer")
+)
+
+// Router is one client's view of the dispatchers.
+type Router struct {
+	env  node.Env
+	opts Options
+
+	roster config.Roster
+	links  []*link
+	spread spreader
+	open   openSet
+	burns  burns
+	result Result
+
+	refused          []Result // ended in Send, and not yet delivered
+	wakeAt           time.Duration
+	wake, housekeeps node.Timer
+}
+
+// New starts to connect.
+func New(env node.Env, o Options) *Router {
+	r := &Router{env: env, opts: o, wakeAt: node.Never}
+	r.spread.rand = env.Rand()
+	r.wake = env.NewTimer(r.endDue)
+	r.housekeeps = node.Every(env, wire.PingEvery, r.housekeep)
+	r.connect()
+	return r
+}
+
+// Ready reports whether some dispatcher has capacity.
+func (r *Router) Ready() bool { return r.spread.weighted }
+
+// Settled reports whether the router is Ready and has heard from every dispatcher in the roster.
+// Load that starts earlier falls on the first few to answer.
+func (r *Router) Settled() bool {
+	return r.Ready() && len(r.roster.Dispatchers) > 0 && !slices.ContainsFunc(r.links, func(l *link) bool { return l.listed && !l.live })
+}
+
+// Live is the number of dispatchers that are answering.
+func (r *Router) Live() int {
+	n := 0
+	for _, l := range r.links {
+		if l.live {
+			n++
+		}
+	}
+	return n
+}
+
+// Roster is the newest roster that the router has heard. The caller must not change it.
+func (r *Router) Roster() *config.Roster { return &r.roster }
+
+// Open is the number of queries that have not ended.
+func (r *Router) Open() int { return r.open.count() + len(r.refused) }
+
+// Send sends the query once. It ends by wire.GiveUpAfter its deadline.
+func (r *Router) Send(q *Query) {
+	// While the first copy is open, a second could be answered just as the router ends the first itself.
+	if !q.Claimed && (r.burns.has(q.Key) || (q.Repeat && r.open.has(q.Key))) {
+		r.refuse(q, wire.Duplicate, causeRepeated)
+		return
+	}
+	if r.open.count() == MaxOpen {
+		r.refuse(q, wire.Unavailable, causeTooMany)
+		return
+	}
+	l, hold := r.choose(q)
+	if l == nil {
+		r.refuse(q, wire.Unavailable, causeNoDispatcher)
+		return
+	}
+	p := r.open.add(q.Key, q.Due+wire.GiveUpAfter(q.Deadline))
+	p.handle, p.link, p.claimed, p.repeat = q.Handle, l, q.Claimed, q.Repeat
+	r.wakeBy(p.giveUp)
+	w := wire.Query{Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Due: q.Due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows}
+	w.Send(l.conn, hold)
+}
+
+// Close disconnects, and ends every open query before it returns.
+func (r *Router) Close() {
+	r.housekeeps.Set(node.Never)
+	for _, l := range r.links {
+		l.drop(nil)
+	}
+	r.endDue()
+}
+
+func (r *Router) choose(q *Query) (l *link, hold time.Duration) {
+	switch {
+	case q.To == Random:
+		return r.randomLink(nil), 0
+	case q.To != "":
+		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.name == q.To && l.usable() }); i >= 0 {
+			return r.links[i], 0
+		}
+		return nil, 0
+	case r.opts.ByID:
+		return r.spread.byKey(q, r.env.Now())
+	}
+	return r.spread.next(q, r.env.Now())
+}
+
+// randomLink picks a usable link other than except, if there is one.
+func (r *Router) randomLink(except *link) (chosen *link) {
+	n := 0
+	for _, l := range r.links {
+		if l != except && l.usable() {
+			if n++; r.env.Rand().IntN(n) == 0 {
+				chosen = l
+			}
+		}
+	}
+	return chosen
+}
+
+func (r *Router) refuse(q *Query, o wire.Outcome, cause []byte) {
+	r.refused = append(r.refused, Result{Handle: q.Handle, Outcome: o, Local: true, Body: cause})
+	r.wakeBy(r.env.Now())
+}
+
+func (r *Router) wakeBy(at time.Duration) {
+	if at < r.wakeAt {
+		r.wakeAt = at
+		r.wake.Set(at)
+	}
+}
+
+// endDue delivers what Send refused, and gives up on the queries whose time has run out.
+func (r *Router) endDue() {
+	r.wakeAt = node.Never
+	refused := r.refused
+	r.refused = nil
+	for i := range refused {
+		r.opts.Done(&refused[i])
+	}
+	if r.refused == nil {
+		r.refused = refused[:0]
+	}
+	for p := r.open.first(); p != nil; p = r.open.first() {
+		if p.giveUp > r.env.Now() {
+			r.wakeBy(p.giveUp)
+			break
+		}
+		r.giveUp(p, causeSilent)
+	}
+}
+
+// giveUp ends a query whose dispatcher is lost. It is never sent again, because the first copy may yet be answered.
+func (r *Router) giveUp(p *pending, cause []byte) {
+	r.result = Result{Handle: p.handle, Outcome: wire.DeadlineExceeded, Local: true, Dispatcher: p.link.name, Body: cause}
+	switch {
+	case p.claimed:
+	case p.repeat:
+		r.result.Outcome = wire.Unavailable
+	default:
+		r.burns.add(r.open.keys[p.slot], r.env.Now())
+		r.burns.send(r.randomLink(p.link))
+	}
+	r.open.remove(p)
+	r.opts.Done(&r.result)
+}
+
+func (r *Router) reply(l *link, w *wire.Reply) {
+	r.result = Result{Handle: w.Tag >> slotBits, Outcome: w.Outcome, Dispatcher: l.name, Version: w.Version, Body: w.Body}
+	if p := r.open.at(int(w.Tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == r.result.Handle {
+		r.open.remove(p)
+		r.opts.Done(&r.result)
+	} else if r.opts.Stray != nil {
+		r.opts.Stray(&r.result)
+	}
+}

@@ -1,0 +1,129 @@
+package route
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// A run is the queries that go to one dispatcher in one write. Longer runs save it system calls, but reach its cell
+// as a burst.
+const (
+	runQueries  = 16
+	runProducts = 4096
+	// maxHold is the longest that a query waits for the rest of its run. It waits at most 1/holdShare of its deadline.
+	maxHold   = time.Millisecond
+	holdShare = 50
+)
+
+// spreader shares products among the dispatchers by weighted deficit round robin.
+type spreader struct {
+	rand     *rand.Rand
+	members  []*link // those with a share
+	weighted bool    // the shares come from weights, and aren't the last resort
+
+	run               *link
+	queries, products int
+	runEnds           time.Duration
+
+	lastSent, meanGap time.Duration
+}
+
+// reweigh works out the shares again, after any link's weight or health has changed.
+func (s *spreader) reweigh(links []*link) {
+	s.credit()
+	total, usable := 0.0, 0
+	for _, l := range links {
+		if l.usable() {
+			total += l.weight
+			usable++
+		}
+	}
+	s.weighted, s.members = total > 0, s.members[:0]
+	owed := 0.0
+	for _, l := range links {
+		if l.share == 0 {
+			// Clients that start together would otherwise visit the dispatchers in step.
+			l.owed = (s.rand.Float64() - 0.5) * runProducts / runQueries
+		}
+		switch {
+		case !l.usable():
+			l.share = 0
+		case s.weighted:
+			l.share = l.weight / total
+		default:
+			l.share = 1 / float64(usable)
+		}
+		if l.share > 0 {
+			s.members = append(s.members, l)
+			owed += l.owed
+		}
+	}
+	for _, l := range s.members {
+		l.owed -= owed * l.share
+	}
+	if s.run != nil && s.run.share == 0 {
+		s.run = nil
+	}
+}
+
+// credit charges the run's products so far to its dispatcher, and credits each one with its share of them.
+func (s *spreader) credit() {
+	if s.products == 0 {
+		return
+	}
+	for _, l := range s.members {
+		l.owed += float64(s.products) * l.share
+	}
+	s.run.owed -= float64(s.products)
+	s.products = 0
+}
+
+// next returns the query's dispatcher, or nil, and how long its frame may wait.
+func (s *spreader) next(q *Query, now time.Duration) (*link, time.Duration) {
+	hold := s.hold(q, now)
+	if s.run == nil || now > s.runEnds || s.full() {
+		s.credit()
+		s.run, s.queries, s.runEnds = nil, 0, now+hold
+		for _, l := range s.members {
+			if (s.run == nil || l.owed > s.run.owed) && !l.backedUp() {
+				s.run = l
+			}
+		}
+		if s.run == nil {
+			return nil, 0
+		}
+	}
+	s.queries++
+	s.products += q.Rows.Count
+	if s.full() {
+		return s.run, 0
+	}
+	s.runEnds = min(s.runEnds, now+hold)
+	return s.run, s.runEnds - now
+}
+
+func (s *spreader) full() bool { return s.queries >= runQueries || s.products >= runProducts }
+
+// hold is how long the query may wait for company: not at all, if none is likely to come.
+func (s *spreader) hold(q *Query, now time.Duration) time.Duration {
+	s.meanGap += (min(max(now-s.lastSent, 0), 8*maxHold) - s.meanGap) / 8
+	s.lastSent = now
+	if hold := min(maxHold, q.Deadline/holdShare); s.meanGap < hold {
+		return hold
+	}
+	return 0
+}
+
+// byKey returns the key's home under weighted rendezvous hashing.
+func (s *spreader) byKey(q *Query, now time.Duration) (home *link, hold time.Duration) {
+	best := math.Inf(1)
+	for _, l := range s.members {
+		h := (q.Key ^ l.salt) * 0x9e3779b97f4a7c15
+		h = (h ^ h>>32) * 0xd6e8feb86659fd93
+		if d := -math.Log((float64(h>>12)+0.5)/(1<<52)) / l.share; d < best && !l.backedUp() {
+			home, best = l, d
+		}
+	}
+	return home, s.hold(q, now)
+}
