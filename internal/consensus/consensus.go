@@ -5,6 +5,7 @@
 package consensus
 
 import (
+	"encoding/json"
 	"errors"
 
 	"larkspur/internal/node"
@@ -35,6 +36,8 @@ type Options struct {
 	Machine    StateMachine
 	// Accept gets the connections of peers that aren't controllers. If it is nil they are turned away.
 	Accept func(node.Conn) node.Handler
+	// Serve answers a request from CallLeader, once.
+	Serve func(request json.RawMessage, reply func(json.RawMessage))
 	// OnChange is called whenever Status changes.
 	OnChange func(Status)
 	// OnFailure is called once if the disk fails or a snapshot can't be restored. The member has stopped by then.

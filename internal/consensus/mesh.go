@@ -19,12 +19,15 @@ const (
 	kindRaft                    // a Raft message as protobuf
 	kindAsk                     // ask as JSON
 	kindAnswer                  // answer: answer as JSON
+	kindCall                    // envelope as JSON
+	kindReply                   // answer: envelope as JSON
 )
 
 const (
-	// linkCheck is how often a link is pinged, and so how long a ping or a dial may take. Without it a link would sit
-	// out TCP's backoff, many seconds, after a partition heals.
-	linkCheck = time.Second
+	// linkCheck is how often a link is pinged, and how long a dial may take. A link is dialed afresh after missedPings,
+	// or it would sit out TCP's backoff, many seconds, after a partition heals.
+	linkCheck   = time.Second
+	missedPings = 2
 	// redial is the pause after a refused or closed connection.
 	redial = 50 * time.Millisecond
 	// maxPending bounds what waits for a peer that has stopped reading. Raft resends what is dropped.
@@ -98,19 +101,18 @@ type link struct {
 	timer    node.Timer
 	conn     node.Conn
 	welcomed bool
-	answered bool // since the last check
-	failures int  // dials in a row that weren't welcomed
+	patience int // checks left before the link is given up
+	failures int // dials in a row that weren't welcomed
+	calls    []call
+	lastCall uint64
 }
 
 func (l *link) check() {
 	m := l.mesh.m
 	l.timer.Set(m.env.Now() + linkCheck)
-	if l.answered || l.welcomed && l.conn.Pending() > 1<<16 && l.failures == 0 {
-		// A ping behind a snapshot gets a second period.
-		if !l.answered {
-			l.failures++
-		}
-		l.answered = false
+	l.endCalls(func(c call) bool { return c.by <= m.env.Now() }, nil, ErrNoAnswer)
+	if l.patience > 0 {
+		l.patience--
 		l.conn.Reserve(kindPing, 0, 0)
 		return
 	}
@@ -123,25 +125,32 @@ func (l *link) hangUp() {
 	if l.conn != nil {
 		l.conn.Close()
 	}
-	l.conn, l.welcomed, l.answered = nil, false, false
+	l.conn, l.welcomed, l.patience = nil, false, 0
+	l.endCalls(func(call) bool { return true }, nil, ErrNoAnswer)
 }
 
 func (l *link) Opened(node.Conn) {}
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
-	first := !l.welcomed
-	l.welcomed, l.answered, l.failures = true, true, 0
-	switch r := l.mesh.m.recovery; {
-	case r == nil:
-	case first:
-		r.ask(l.peer)
-	case kind == kindAnswer:
-		var a answer
-		if err := json.Unmarshal(body, &a); err != nil {
-			l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.peer, "err", err)
-			return
+	first, r := !l.welcomed, l.mesh.m.recovery
+	l.welcomed, l.patience, l.failures = true, missedPings, 0
+	var err error
+	switch {
+	case kind == kindReply:
+		var e envelope
+		if err = json.Unmarshal(body, &e); err == nil {
+			l.endCalls(func(c call) bool { return c.id == e.ID }, e.Body, nil)
 		}
-		r.onAnswer(l.peer, a)
+	case r != nil && first:
+		r.ask(l.peer)
+	case r != nil && kind == kindAnswer:
+		var a answer
+		if err = json.Unmarshal(body, &a); err == nil {
+			r.onAnswer(l.peer, a)
+		}
+	}
+	if err != nil {
+		l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.peer, "err", err)
 	}
 }
 
@@ -189,6 +198,12 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 			return err
 		}
 		node.SendJSON(c, kindAnswer, m.answer(a))
+	case kind == kindCall && m.opts.Serve != nil:
+		var e envelope
+		if err := json.Unmarshal(body, &e); err != nil {
+			return err
+		}
+		m.opts.Serve(e.Body, func(reply json.RawMessage) { node.SendJSON(c, kindReply, envelope{e.ID, reply}) })
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
