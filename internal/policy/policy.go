@@ -8,12 +8,17 @@ import (
 	"strings"
 
 	"larkspur/internal/match"
+	"larkspur/internal/match/baseline"
 )
 
 // Default is the policy of a cluster that names none.
 const Default = "kairos-guarded"
 
-var factories = map[string]match.Factory{}
+var factories = map[string]match.Factory{
+	"kairos":         baseline.Kairos,
+	"kairos-guarded": baseline.Guarded,
+	"least-request":  baseline.LeastRequest,
+}
 
 // Names lists the policies in alphabetical order.
 func Names() []string { return slices.Sorted(maps.Keys(factories)) }
