@@ -1,0 +1,271 @@
+package registrar
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
+	"larkspur/internal/node/cut"
+)
+
+const ms = time.Millisecond
+
+type failer interface {
+	Helper()
+	Fatalf(string, ...any)
+}
+
+// asked is one claim, with true times.
+type asked struct {
+	key          uint64
+	at, by, when time.Duration
+	verdicts     []Verdict
+}
+
+type cluster struct {
+	*virtual.World
+	t          failer
+	addrs      []string
+	registrars []*virtual.Node
+	nodes      []*virtual.Node
+	claimers   []*Claimer
+	claims     []*asked
+}
+
+func newCluster(t failer, seed uint64, registrars, claimers int) *cluster {
+	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars)}
+	for i := range registrars {
+		c.addrs = append(c.addrs, fmt.Sprint("registrar-", i))
+		c.start(i, true)
+	}
+	for i := range claimers {
+		c.join(node.Peer{Role: node.Dispatcher, Name: fmt.Sprint("dispatcher-", i)})
+	}
+	c.RunFor(10 * ms)
+	return c
+}
+
+func (c *cluster) start(i int, fresh bool) {
+	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
+	if _, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh}); err != nil {
+		c.t.Fatalf("%v", err)
+	}
+}
+
+func (c *cluster) join(p node.Peer) {
+	n := c.Start(p)
+	c.nodes = append(c.nodes, n)
+	c.claimers = append(c.claimers, NewClaimer(n, c.addrs, func(h uint64, v Verdict) {
+		c.claims[h].verdicts, c.claims[h].when = append(c.claims[h].verdicts, v), c.Now()
+	}))
+}
+
+// claim stands for a query sent now, which the claimer may get to much later.
+func (c *cluster) claim(who int, key uint64, within time.Duration) *asked {
+	a, handle := &asked{key: key, at: c.Now(), by: c.Now() + within}, uint64(len(c.claims))
+	c.claims = append(c.claims, a)
+	by := c.nodes[who].Now() + within
+	c.nodes[who].Post(func() { c.claimers[who].Claim(key, handle, by) })
+	return a
+}
+
+func (c *cluster) expect(who int, key uint64, want Verdict, within time.Duration) {
+	c.t.Helper()
+	a := c.claim(who, key, 100*ms)
+	if c.RunFor(150 * ms); len(a.verdicts) != 1 || a.verdicts[0] != want || a.when-a.at > within {
+		c.t.Fatalf("key %d: got %v after %v, want %v within %v", key, a.verdicts, a.when-a.at, want, within)
+	}
+}
+
+func TestOneWinnerUntilTheKeyExpires(t *testing.T) {
+	for _, registrars := range []int{1, 3, 5} {
+		c := newCluster(t, 1, registrars, 2)
+		c.expect(0, 7, Won, ms)
+		c.expect(0, 7, Duplicate, ms)
+		c.RunFor(Keep - 400*ms)
+		c.expect(1, 7, Duplicate, ms)
+		c.RunFor(tickLength)
+		c.expect(1, 7, Won, ms)
+	}
+}
+
+func TestBurnedKeyIsADuplicate(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.nodes[0].Post(func() { c.claimers[0].Burn(7) })
+	c.RunFor(ms)
+	c.expect(1, 7, Duplicate, ms)
+}
+
+func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.registrars[0].Pause()
+	for key := range uint64(5000) {
+		c.claim(0, key, 100*ms)
+		c.RunFor(ms)
+		if owed := len(c.claimers[0].links[0].owed); owed > 110 {
+			t.Fatalf("%d batches are kept for the frozen registrar", owed)
+		}
+	}
+	c.RunFor(10 * ms)
+	for _, a := range c.claims {
+		if a.verdicts[0] != Won || a.when-a.at > batchEvery+ms {
+			t.Fatalf("key %d: %v after %v", a.key, a.verdicts, a.when-a.at)
+		}
+	}
+}
+
+func TestUnknownAtOnceWithoutAMajority(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.registrars[0].Kill()
+	c.registrars[1].Kill()
+	c.RunFor(ms)
+	c.expect(0, 7, Unknown, 0)
+	if c.claimers[0].Reachable() {
+		t.Fatal("one registrar of three counts as reachable")
+	}
+}
+
+func TestRestartedRegistrarsAbstain(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.expect(0, 7, Won, ms)
+	for i := range 2 {
+		c.registrars[i].Kill()
+		c.start(i, false)
+	}
+	c.RunFor(Keep - 200*ms)
+	c.expect(1, 7, Unknown, ms)
+	c.RunFor(200 * ms)
+	c.expect(1, 8, Won, ms)
+}
+
+func TestRetryWinsAfterUnknown(t *testing.T) {
+	for _, frozen := range []time.Duration{200 * ms, time.Second, 3 * time.Second} {
+		c := newCluster(t, 1, 3, 2)
+		c.registrars[0].Pause()
+		c.registrars[1].Pause()
+		c.expect(0, 7, Unknown, 100*ms)
+		c.RunFor(frozen)
+		c.registrars[0].Resume()
+		c.registrars[1].Resume()
+		c.RunFor(200 * ms)
+		c.expect(1, 7, Won, ms)
+	}
+}
+
+func TestGrantsReadAfterAPauseWinAndFreeNothing(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	first := c.claim(0, 7, Patience)
+	c.RunFor(virtual.Hop)
+	c.nodes[0].Pause()
+	c.RunFor(Keep + time.Second)
+	c.expect(1, 7, Won, ms)
+	c.nodes[0].Resume()
+	if c.RunFor(10 * ms); first.verdicts[0] != Unknown {
+		t.Fatalf("the paused claimer got %v", first.verdicts)
+	}
+	c.expect(1, 7, Duplicate, ms)
+}
+
+func TestOnlyDispatchersMayClaim(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.join(node.Peer{Role: node.Client, Name: "client"})
+	c.RunFor(time.Second)
+	c.expect(1, 7, Unknown, 0)
+	c.expect(0, 7, Won, ms)
+}
+
+func TestMostClientsFollowsTheLiving(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.claimers[0].SetClients(8)
+	c.claimers[1].SetClients(2)
+	c.RunFor(400 * ms)
+	before := c.claimers[1].MostClients()
+	c.nodes[0].Pause()
+	if c.RunFor(clientsFor + 300*ms); before != 8 || c.claimers[1].MostClients() != 2 {
+		t.Fatalf("got %d and then %d, want 8 and then 2", before, c.claimers[1].MostClients())
+	}
+}
+
+func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
+	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, Keep + 300*ms})
+	rapid.Check(t, func(t *rapid.T) {
+		c := newCluster(t, rapid.Uint64().Draw(t, "seed"), 3, 3)
+		anyNode := func() *virtual.Node {
+			if i := rapid.IntRange(0, 5).Draw(t, "node"); i < 3 {
+				return c.registrars[i]
+			}
+			return c.nodes[rapid.IntRange(0, 2).Draw(t, "claimer")]
+		}
+		for step := range 150 {
+			switch i := rapid.IntRange(0, 2).Draw(t, "who"); rapid.IntRange(0, 15).Draw(t, "action") {
+			case 15:
+				c.registrars[i].Kill()
+				c.start(i, false)
+			case 14, 13:
+				n := anyNode()
+				n.Pause()
+				c.At(c.Now()+spans.Draw(t, "pause"), n.Resume)
+			case 12, 11:
+				n := anyNode()
+				n.Cut(cut.Rule{ID: step, Peers: []node.Peer{anyNode().Self(), anyNode().Self()}})
+				c.At(c.Now()+spans.Draw(t, "cut"), func() { n.Heal(step) })
+			case 10, 9, 8:
+				c.RunFor(spans.Draw(t, "wait"))
+			default:
+				c.claim(i, rapid.Uint64Range(0, 5).Draw(t, "key"), min(spans.Draw(t, "within")+3*ms, Patience))
+			}
+		}
+		c.RunFor(3 * Keep)
+		lastWon := map[uint64]time.Duration{}
+		for _, a := range c.claims {
+			if len(a.verdicts) != 1 {
+				t.Fatalf("key %d got verdicts %v", a.key, a.verdicts)
+			}
+			if a.verdicts[0] != Won {
+				continue
+			}
+			if at, ok := lastWon[a.key]; (ok && a.at-at <= Window) || a.when > a.by {
+				t.Fatalf("key %d, sent at %v, was won at %v; it was last won by a query sent at %v", a.key, a.at, a.when, at)
+			}
+			lastWon[a.key] = a.at
+		}
+		for who := range c.claimers {
+			c.expect(who, uint64(100+who), Won, ms)
+		}
+	})
+}
+
+// BenchmarkClaim times one claimer, three registrars and the virtual network between them.
+func BenchmarkClaim(b *testing.B) {
+	for _, perSecond := range []int{2_000, 10_000, 100_000} {
+		b.Run(fmt.Sprint(perSecond), func(b *testing.B) {
+			c := newCluster(b, 1, 3, 0)
+			n := c.Start(node.Peer{Role: node.Dispatcher, Name: "dispatcher"})
+			claims, won := 0, 0
+			claimer := NewClaimer(n, c.addrs, func(_ uint64, v Verdict) {
+				if v == Won {
+					won++
+				}
+			})
+			node.Every(n, batchEvery, func() {
+				for range perSecond / int(time.Second/batchEvery) {
+					claimer.Claim(n.Rand().Uint64(), 0, n.Now()+100*ms)
+					claims++
+				}
+			})
+			c.RunFor(3 * Keep)
+			claims, won = 0, 0
+			for b.Loop() {
+				c.RunFor(100 * ms)
+			}
+			if won != claims {
+				b.Fatalf("won %d of %d", won, claims)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(claims), "ns/claim")
+		})
+	}
+}

@@ -1,0 +1,106 @@
+package registrar
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestKeySetMatchesAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rnd := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		keys := rapid.Uint64Range(1, 30_000).Draw(t, "keys")
+		set, model := newKeySet(DefaultMaxKeys, rnd.Uint64()), map[uint64]uint32{}
+		var tick uint32
+		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 1, 1, 5, keepTicks, 200, 256, 1000}), 1, 30).Draw(t, "steps") {
+			tick += step
+			for range 2000 {
+				key := rnd.Uint64N(keys)
+				at, known := model[key]
+				if rnd.IntN(8) == 0 {
+					off := rnd.Uint32N(2)
+					if set.giveBack(key, at+off); off == 0 {
+						delete(model, key)
+					}
+					continue
+				}
+				want := held
+				if !known || tick-at > keepTicks {
+					want, model[key] = granted, tick
+				}
+				if got := set.add(key, tick); got != want {
+					t.Fatalf("key %d, granted in tick %d, got vote %d in tick %d, want %d", key, at, got, tick, want)
+				}
+			}
+		}
+	})
+}
+
+func (k *keySet) bytes() (n int) {
+	for i := range k.shards {
+		n += 8 * len(k.shards[i].entries)
+	}
+	return n
+}
+
+func TestFullSetPassesAndForgetsNothing(t *testing.T) {
+	const limit = 1 << 16
+	set, rnd := newKeySet(limit, 12345), rand.New(rand.NewPCG(1, 1))
+	var kept []uint64
+	for range 4 * limit {
+		if key := rnd.Uint64(); set.add(key, 0) == granted {
+			kept = append(kept, key)
+		}
+	}
+	if len(kept) != limit || set.bytes() > 17*limit {
+		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
+	}
+	for _, key := range kept {
+		if set.add(key, keepTicks) != held {
+			t.Fatalf("key %d was forgotten", key)
+		}
+	}
+	if set.add(rnd.Uint64(), keepTicks+1) != granted {
+		t.Fatal("the set stayed full after its keys expired")
+	}
+}
+
+func TestMemoryIsFlat(t *testing.T) {
+	const perTick = 4000
+	set, rnd := newKeySet(DefaultMaxKeys, 12345), rand.New(rand.NewPCG(1, 1))
+	for tick := range uint32(600) {
+		for range perTick {
+			set.add(rnd.Uint64(), tick)
+		}
+		if most := 48 * perTick * int(keepTicks+1); set.bytes() > most {
+			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
+		}
+	}
+}
+
+// BenchmarkKeySet adds fresh keys as they come at 1,000,000 a second.
+func BenchmarkKeySet(b *testing.B) {
+	const perTick, perBatch = 250_000, 250
+	set, rnd := newKeySet(DefaultMaxKeys, 12345), rand.New(rand.NewPCG(1, 1))
+	keys := make([]byte, keyBytes*perBatch)
+	n := 0
+	addBatch := func() {
+		for i := range perBatch {
+			le.PutUint64(keys[keyBytes*i:], rnd.Uint64())
+		}
+		set.warm(keys)
+		for i := range perBatch {
+			set.add(le.Uint64(keys[keyBytes*i:]), uint32(n/perTick))
+		}
+		n += perBatch
+	}
+	for n < 80*perTick {
+		addBatch()
+	}
+	for b.Loop() {
+		addBatch()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*perBatch), "ns/key")
+	b.ReportMetric(float64(set.bytes())/1e6, "MB")
+}
