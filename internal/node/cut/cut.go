@@ -40,3 +40,9 @@ func (s Set) Blocks(self, p node.Peer) bool {
 func (s Set) Without(id int) Set {
 	return slices.DeleteFunc(slices.Clone(s), func(r Rule) bool { return r.ID == id })
 }
+
+// Command is a line that a parent process writes to a role's control pipe. One field is set.
+type Command struct {
+	Cut  *Rule `json:"cut,omitempty"`
+	Heal *int  `json:"heal,omitempty"` // a Rule's ID
+}

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"larkspur/internal/auth"
+)
+
+func init() {
+	register("certs", groupOperate, "Make a cluster's credentials: an authority, a certificate for each role, and tokens.", &certsCommand{})
+}
+
+type certsCommand struct {
+	Dir   string   `arg:"" optional:"" env:"LARKSPUR_CREDENTIALS" help:"The folder to make. Default: ~/.config/larkspur/credentials."`
+	Host  []string `placeholder:"NAME" help:"A name or IP address under which stock TLS clients, such as curl, reach dispatchers or controllers."`
+	Renew bool     `help:"Replace the role certificates, and keep the authority and the tokens."`
+}
+
+func (c *certsCommand) Run() error {
+	dir, generate := cmp.Or(c.Dir, auth.DefaultDir()), auth.Generate
+	if c.Renew {
+		generate = auth.Renew
+	}
+	if err := generate(dir, c.Host...); errors.Is(err, auth.ErrExists) {
+		return fmt.Errorf("%w; --renew makes new certificates under the same authority", err)
+	} else if err != nil {
+		return err
+	}
+	fmt.Printf(`Wrote %s. Give each machine only its own files:
+  a node       ca.crt, ROLE.crt, ROLE.key and *.sha256 (a host also needs the worker's)
+  a client     ca.crt and client.token
+  an operator  ca.crt and operator.*
+Keep ca.key to yourself: only --renew needs it.
+`, dir)
+	return nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"larkspur/internal/auth"
+	"larkspur/internal/node"
+	"larkspur/internal/node/cut"
+	"larkspur/internal/node/netloop"
+)
+
+// credentialsFlag names the folder that `larkspur certs` made.
+type credentialsFlag struct {
+	Credentials string `env:"LARKSPUR_CREDENTIALS" placeholder:"DIR" help:"The folder made by 'larkspur certs'. Default: ~/.config/larkspur/credentials."`
+}
+
+func (f *credentialsFlag) load(role node.Role) (*auth.Credentials, error) {
+	return auth.Load(cmp.Or(f.Credentials, auth.DefaultDir()), role)
+}
+
+// nodeFlags are the flags that every role's command embeds.
+type nodeFlags struct {
+	credentialsFlag
+	Name        string        `help:"This node's name, unique in its role. Default: the host's name and the process ID."`
+	AlwaysTLS   bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
+	LogLevel    slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
+	StopTimeout time.Duration `default:"30s" help:"The longest that a graceful stop may take."`
+	CPUProfile  string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
+	ControlPipe bool          `hidden:"" help:"Obey JSON lines on standard input, and exit when it closes."`
+}
+
+// running is what a started role gives to nodeFlags.run. Every field is optional.
+type running struct {
+	// Addrs is printed as one JSON line on standard output.
+	Addrs any
+	// Stop begins a graceful stop, on the loop, at SIGTERM or Ctrl-C. The loop ends when it calls done.
+	Stop func(done func())
+	// Control takes, on the loop, each line of the control pipe that is not a cut.Command.
+	Control func(line []byte)
+}
+
+// run builds a role on a new loop, and runs it until it has stopped. A role may also end itself with loop.Stop.
+// Pace is netloop.Options.Pace.
+func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration, start func(loop *netloop.Loop) (running, error)) error {
+	creds, err := f.load(role)
+	if err != nil {
+		return err
+	}
+	if f.Name == "" {
+		host, _ := os.Hostname() // the process ID alone will do
+		f.Name = fmt.Sprintf("%s-%d", host, os.Getpid())
+	}
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
+	loop, err := netloop.New(netloop.Options{Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace})
+	if err != nil {
+		return err
+	}
+	defer loop.Close()
+	if f.CPUProfile != "" {
+		stop, err := profileCPU(filepath.Join(f.CPUProfile, fmt.Sprintf("%s-%d.pprof", role, os.Getpid())))
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
+	r, err := start(loop)
+	if err != nil {
+		return err
+	}
+	if r.Addrs != nil {
+		if err := json.NewEncoder(os.Stdout).Encode(r.Addrs); err != nil {
+			return err
+		}
+	}
+	if f.ControlPipe {
+		go obeyParent(loop, r.Control)
+	}
+	defer context.AfterFunc(ctx, func() { loop.Post(func() { f.stop(loop, r) }) })()
+	err = loop.Run(context.WithoutCancel(ctx))
+	log.Debug("stopped", "loop", loop.Stats())
+	return err
+}
+
+func (f *nodeFlags) stop(loop *netloop.Loop, r running) {
+	if r.Stop == nil {
+		loop.Stop()
+		return
+	}
+	loop.NewTimer(func() {
+		loop.Log().Warn("the graceful stop took too long", "limit", f.StopTimeout)
+		loop.Stop()
+	}).Set(loop.Now() + f.StopTimeout)
+	r.Stop(loop.Stop)
+}
+
+// obeyParent reads the control pipe. Its end means that the parent is gone, even by SIGKILL, so the loop stops.
+func obeyParent(loop *netloop.Loop, control func(line []byte)) {
+	defer loop.Stop()
+	// A blocking read would take a thread, and a host may run thousands of these processes.
+	_ = syscall.SetNonblock(syscall.Stdin, true)
+	pipe := bufio.NewReader(os.NewFile(uintptr(syscall.Stdin), "control pipe"))
+	for {
+		line, err := pipe.ReadBytes('\n')
+		var command cut.Command
+		switch {
+		case errors.Is(err, io.EOF):
+			return
+		case err != nil:
+			loop.Log().Error("cannot read the control pipe", "error", err)
+			return
+		case json.Unmarshal(line, &command) == nil && command.Cut != nil:
+			loop.Cut(*command.Cut)
+		case command.Heal != nil:
+			loop.Heal(*command.Heal)
+		case control != nil:
+			loop.Post(func() { control(line) })
+		}
+	}
+}
+
+func profileCPU(path string) (stop func(), err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, fmt.Errorf("CPU profile: %w", err)
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		_ = file.Close()
+	}, pprof.StartCPUProfile(file)
+}

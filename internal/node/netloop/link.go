@@ -1,0 +1,87 @@
+package netloop
+
+import (
+	"bufio"
+	"crypto/tls"
+	"errors"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/node"
+)
+
+// link is a socket whose peer has proved who it is.
+type link struct {
+	fd     int
+	peer   node.Peer
+	tls    *tls.Conn // nil if frames travel in the clear
+	stream *stream
+	early  []byte // read from the socket behind the handshake
+	closed func()
+}
+
+func (k *link) close() {
+	_ = unix.Close(k.fd)
+	k.fd = -1
+	if k.closed != nil {
+		k.closed()
+	}
+}
+
+// seal appends the encrypted form of plain to queue.
+func (k *link) seal(queue, plain []byte) ([]byte, error) {
+	s := k.stream
+	s.out = append(queue, s.out...) //nolint:gocritic // what TLS wrote by itself, such as a key update, goes first
+	_, err := k.tls.Write(plain)
+	queue, s.out = s.out, nil
+	return queue, err
+}
+
+// stream is what crypto/tls takes for the socket. During the handshake it is. Afterwards it is two buffers that the
+// loop fills and empties, so that TLS never blocks and costs no further system call.
+type stream struct {
+	net.Conn
+	reader  *bufio.Reader // nil once detached
+	in, out []byte
+}
+
+func (s *stream) Read(b []byte) (int, error) {
+	if s.reader != nil {
+		// One byte at a time, or crypto/tls would swallow the clear frames that follow a handshake on loopback.
+		return s.reader.Read(b[:min(1, len(b))])
+	}
+	if len(s.in) == 0 {
+		return 0, unix.EAGAIN // crypto/tls carries on after an error that is temporary
+	}
+	n := copy(b, s.in)
+	s.in = s.in[n:]
+	return n, nil
+}
+
+func (s *stream) Write(b []byte) (int, error) {
+	if s.reader != nil {
+		return s.Conn.Write(b)
+	}
+	s.out = append(s.out, b...)
+	return len(b), nil
+}
+
+// detach returns a copy of the descriptor that the runtime's poller doesn't watch, and the bytes read ahead.
+// The net package has already made it non-blocking, with TCP_NODELAY and keep-alives.
+func (s *stream) detach() (fd int, early []byte, err error) {
+	early, _ = s.reader.Peek(s.reader.Buffered())
+	s.reader = nil
+	socket, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return -1, nil, errors.ErrUnsupported
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return -1, nil, err
+	}
+	var dupErr error
+	err = raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	return fd, early, errors.Join(err, dupErr)
+}

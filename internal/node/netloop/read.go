@@ -1,0 +1,86 @@
+package netloop
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/frame"
+)
+
+// maxReads bounds the reads of one connection in one turn, so that one flooding peer can't starve the others.
+const maxReads = 8
+
+func (c *conn) ready(events uint32) {
+	if events&unix.EPOLLOUT != 0 {
+		c.full = false
+		c.markDirty()
+	}
+	if events == unix.EPOLLOUT {
+		return
+	}
+	l := c.loop
+	for i, n := 0, readSize; i < maxReads && n == readSize && !c.closed; i++ {
+		l.stats.Reads++
+		l.stats.Syscalls++
+		var errno unix.Errno
+		n, errno = transfer(unix.SYS_READ, c.link.fd, scratch(&l.raw))
+		switch {
+		case n > 0:
+			c.receive(l.raw[:n])
+		case errno == 0:
+			c.fail(io.EOF)
+		case errno != unix.EAGAIN && errno != unix.EINTR:
+			c.fail(errno)
+		}
+	}
+}
+
+// receive takes bytes from the socket.
+func (c *conn) receive(raw []byte) {
+	k := c.link
+	if k.tls == nil {
+		c.deliver(raw)
+		return
+	}
+	k.stream.in = raw
+	for plain := scratch(&c.loop.plain); !c.closed; {
+		n, err := k.tls.Read(plain)
+		c.deliver(plain[:n])
+		if err != nil {
+			if !errors.Is(err, unix.EAGAIN) {
+				c.fail(err)
+			}
+			return
+		}
+	}
+}
+
+// deliver hands over whole frames in place, and copies only a frame that spans two reads.
+func (c *conn) deliver(data []byte) {
+	l := c.loop
+	for len(data) > 0 && !c.closed {
+		whole := data
+		if len(c.in) > 0 || frame.Length(data) > len(data) {
+			// The buffer grows with what has arrived, not with what is announced, which costs a peer nothing.
+			n := min(len(data), frame.Length(c.in)-len(c.in))
+			c.in, data = append(l.orSpare(c.in), data[:n]...), data[n:]
+			if size := frame.Length(c.in) - frame.Header; size > node.MaxFrame {
+				c.fail(fmt.Errorf("a frame of %d bytes is over the limit of %d", size, node.MaxFrame))
+			}
+			if len(c.in) < frame.Length(c.in) {
+				continue
+			}
+			whole = c.in
+		} else {
+			data = data[frame.Length(data):]
+		}
+		kind, body, _ := frame.Cut(whole)
+		l.stats.FramesIn++
+		c.handler.Frame(c, kind, body)
+		l.recycle(&c.in)
+	}
+}
