@@ -1,0 +1,133 @@
+package rehearsal
+
+import (
+	"slices"
+	"time"
+)
+
+// Allowance is the share that a trial may miss. The promise allows 1%: the rest is left for other luck and real hosts.
+const Allowance = 0.006
+
+// A window is the promise's 10 s. It slides by a tenth of itself.
+const (
+	windowSteps = 10
+	windowStep  = time.Second
+)
+
+// judge measures the part of a trial between its warm-up and the last queries, whose deadlines outlast it.
+type judge struct {
+	trial    *trial
+	from, to time.Duration
+	types    []Usage
+
+	// lost is set once one window has more misses than it may have, however the rest of it goes.
+	lost           bool
+	recent         []*query // missed in the latest window
+	recentProducts int
+	mayMiss        float64 // products
+}
+
+type tally struct{ queries, products, missedQueries, missedProducts float64 }
+
+func (a *tally) add(b tally) {
+	*a = tally{a.queries + b.queries, a.products + b.products, a.missedQueries + b.missedQueries, a.missedProducts + b.missedProducts}
+}
+
+func (a *tally) misses() float64        { return a.missedQueries / max(a.queries, 1) }
+func (a *tally) productMisses() float64 { return a.missedProducts / max(a.products, 1) }
+
+func newJudge(t *trial, qps float64) *judge {
+	end, deadline := t.queries[len(t.queries)-1].Arrived, longestDeadline(t.cell.Workload)
+	j := &judge{trial: t, types: make([]Usage, len(t.cell.Counts))}
+	j.from, j.to = min(end/3, max(1500*time.Millisecond, 5*deadline)), max(end-deadline, 2*end/3)
+	// The fifth more covers a window that happens to be offered more than the mean.
+	j.mayMiss = 1.2 * Allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*windowStep).Seconds()
+	return j
+}
+
+func (j *judge) ran(m *machine, c *call, products int) {
+	u := &j.types[m.typeIndex]
+	slots := j.trial.cell.Counts[m.typeIndex] * c.machine.Type.Slots
+	u.Busy += float64(max(0, min(c.finish, j.to)-max(c.start, j.from))) / float64(j.to-j.from) / float64(slots)
+	if c.start < j.from || c.start >= j.to {
+		return
+	}
+	u.Calls++
+	u.Products += products
+	if m.timeline.Throttled() {
+		u.ThrottledCalls++
+	}
+}
+
+func (j *judge) missed(q *query) {
+	j.recent, j.recentProducts = append(j.recent, q), j.recentProducts+q.size
+	for j.recent[0].Arrived < q.Arrived-windowSteps*windowStep {
+		j.recent, j.recentProducts = j.recent[1:], j.recentProducts-j.recent[0].size
+	}
+	j.lost = j.lost || float64(j.recentProducts) > j.mayMiss
+}
+
+func (j *judge) result() Result {
+	w := j.trial.cell.Workload
+	var all tally
+	var waits []time.Duration
+	steps := map[int]tally{}
+	groups := make([]tally, quartiles+len(w.Classes))
+	for i := range j.trial.queries {
+		q := &j.trial.queries[i]
+		if q.Arrived < j.from || q.Arrived >= j.to || (!q.Ended && q.Deadline > j.trial.now) {
+			continue
+		}
+		one := tally{queries: 1, products: float64(q.size)}
+		if q.took == 0 {
+			one.missedQueries, one.missedProducts = one.queries, one.products
+		} else if i%16 == 0 {
+			waits = append(waits, q.took)
+		}
+		all.add(one)
+		groups[q.quartile].add(one)
+		groups[quartiles+q.class].add(one)
+		step := steps[int((q.Arrived-j.from)/windowStep)]
+		step.add(one)
+		steps[int((q.Arrived-j.from)/windowStep)] = step
+	}
+	r := Result{Misses: all.misses(), ProductMisses: all.productMisses(), WorstWindow: j.worstWindow(steps), Types: j.types}
+	for i := range groups {
+		r.WorstGroup = max(r.WorstGroup, groups[i].misses())
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		r.Median = waits[len(waits)/2]
+	}
+	r.Held = all.queries > 0 && max(r.WorstWindow, r.WorstGroup) <= Allowance
+	r.SustainedQPS = (all.products - all.missedProducts - j.onCredit()) / (j.to - j.from).Seconds() / w.MeanSize()
+	return r
+}
+
+func (j *judge) worstWindow(steps map[int]tally) float64 {
+	worst, last := 0.0, max(0, int((j.to-j.from)/windowStep)+1-windowSteps)
+	for step, t := range steps {
+		if t.missedQueries == 0 {
+			continue
+		}
+		for first := max(0, step+1-windowSteps); first <= min(step, last); first++ {
+			var window tally
+			for i := range windowSteps {
+				window.add(steps[first+i])
+			}
+			worst = max(worst, window.misses(), window.productMisses())
+		}
+	}
+	return worst
+}
+
+// onCredit returns the products that were served by running above a sustained share, which can't go on.
+func (j *judge) onCredit() float64 {
+	products := 0.0
+	for i, u := range j.types {
+		// A throttled machine is over its share for good, and pays for that in speed.
+		if share := j.trial.catalog.Types[i].SustainedShare(); u.Busy > share && 2*u.ThrottledCalls < u.Calls {
+			products += float64(u.Products) * (1 - share/u.Busy)
+		}
+	}
+	return products
+}
