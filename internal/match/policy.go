@@ -50,3 +50,9 @@ type Policy interface {
 
 // Factory makes the policy for one cell. The workload is what the configuration assumes; real queries may differ.
 type Factory func(c *catalog.Catalog, w *catalog.Workload) Policy
+
+// Gauge is a Policy that can say how full its queue is.
+type Gauge interface {
+	// Pressure runs from 0, with no backlog, to 1, at which the policy refuses queries.
+	Pressure() float64
+}

@@ -1,0 +1,93 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/node"
+)
+
+const (
+	tickShift  = 20 // a tick is about a millisecond
+	wheelTicks = 1024
+)
+
+// alarm is a coarse timer that costs next to nothing to set and to clear. Nearly all are cleared before they ring.
+type alarm struct {
+	prev, next *alarm
+	tick       int64
+	owner      interface{ ring(now time.Duration) }
+}
+
+func (a *alarm) clear() {
+	if a.next != nil {
+		a.prev.next, a.next.prev = a.next, a.prev
+		a.prev, a.next = nil, nil
+	}
+}
+
+func (a *alarm) insertBefore(b *alarm) {
+	a.prev, a.next = b.prev, b
+	b.prev.next, b.prev = a, a
+}
+
+// alarms is a timing wheel on one Env timer.
+type alarms struct {
+	env         node.Env
+	timer       node.Timer
+	swept, wake int64 // the last tick that has rung, and the one that the timer is set for
+	spokes      [wheelTicks]alarm
+	due         alarm
+}
+
+const noTick = int64(node.Never >> tickShift)
+
+func (w *alarms) init(env node.Env) {
+	w.env, w.timer, w.swept, w.wake = env, env.NewTimer(w.sweep), int64(env.Now()>>tickShift), noTick
+	w.due.prev, w.due.next = &w.due, &w.due
+	for i := range w.spokes {
+		s := &w.spokes[i]
+		s.prev, s.next = s, s
+	}
+}
+
+func (w *alarms) spoke(tick int64) *alarm { return &w.spokes[tick&(wheelTicks-1)] }
+
+// set makes the alarm ring within a tick after at.
+func (w *alarms) set(a *alarm, at time.Duration) {
+	a.clear()
+	a.tick = max(int64(at>>tickShift), w.swept) + 1
+	a.insertBefore(w.spoke(a.tick))
+	w.wakeBy(a.tick)
+}
+
+func (w *alarms) wakeBy(tick int64) {
+	if tick < w.wake {
+		w.wake = tick
+		w.timer.Set(time.Duration(tick) << tickShift)
+	}
+}
+
+func (w *alarms) sweep() {
+	now := w.env.Now()
+	last := int64(now >> tickShift)
+	for t := max(w.swept+1, last-wheelTicks+1); t <= last; t++ {
+		head := w.spoke(t)
+		for a, next := head.next, head; a != head; a = next {
+			if next = a.next; a.tick <= last {
+				a.clear()
+				a.insertBefore(&w.due)
+			}
+		}
+	}
+	w.swept, w.wake = last, noTick
+	// One alarm may clear another that is due too, so each is unlinked only as it rings.
+	for a := w.due.next; a != &w.due; a = w.due.next {
+		a.clear()
+		a.owner.ring(now)
+	}
+	for t := last + 1; t <= last+wheelTicks && t < w.wake; t++ {
+		if head := w.spoke(t); head.next != head {
+			w.wakeBy(t)
+		}
+	}
+}

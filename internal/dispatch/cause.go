@@ -1,0 +1,36 @@
+package dispatch
+
+import "larkspur/internal/wire"
+
+// cause is why a query ended as it did.
+type cause uint8
+
+const (
+	undecided cause = iota
+	scored
+	backlog
+	noMachines
+	arrivedLate
+	unmatched
+	callExpired
+	callFailed
+	noResult
+	seenBefore
+	unclaimed
+)
+
+var causes = [...]struct {
+	outcome wire.Outcome
+	text    []byte
+}{
+	scored:      {wire.Predicted, nil},
+	backlog:     {wire.Overloaded, []byte("the queries ahead of it fill the time until its deadline")},
+	noMachines:  {wire.Overloaded, []byte("no machine is serving")},
+	arrivedLate: {wire.DeadlineExceeded, []byte("it reached the dispatcher too late")},
+	unmatched:   {wire.DeadlineExceeded, []byte("no machine could finish it in time")},
+	callExpired: {wire.DeadlineExceeded, []byte("its machine could not start it in time")},
+	callFailed:  {wire.DeadlineExceeded, []byte("the model failed on it")},
+	noResult:    {wire.DeadlineExceeded, []byte("its scores did not come in time")},
+	seenBefore:  {wire.Duplicate, []byte("duplicate ID")},
+	unclaimed:   {wire.Unavailable, []byte("no majority of registrars could say that its ID is new")},
+}

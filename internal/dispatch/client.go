@@ -1,0 +1,124 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+const (
+	// A reply with slack waits this long for others to the same client, since a write costs more than a query.
+	longestHold = 3 * time.Millisecond
+	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
+	sparseGap = 4 * longestHold
+)
+
+// client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
+type client struct {
+	d         *Dispatcher
+	conn      node.Conn
+	skew      node.Skew
+	hop       time.Duration // one way
+	heard     time.Duration
+	lastReply time.Duration
+	gap       time.Duration // the mean time between replies
+	closed    bool
+}
+
+func (c *client) Opened(node.Conn) {
+	c.heard, c.gap = c.d.env.Now(), 2*sparseGap
+	c.d.clients = append(c.d.clients, c)
+	c.d.sendRoster(c.conn)
+}
+
+func (c *client) Closed(node.Conn, error) {
+	c.closed = true
+	c.d.clients = remove(c.d.clients, c)
+}
+
+func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
+	now := c.d.env.Now()
+	c.heard = now
+	var err error
+	switch kind {
+	case wire.KindQuery:
+		c.query(now, body)
+	case wire.KindPing:
+		var p wire.Ping
+		if err = p.Parse(body); err == nil {
+			c.skew.Observe(p.Now, now)
+			c.hop = max(p.RoundTrip, 0) / 2
+			c.d.sendStatus(c, p.Now)
+		}
+	case wire.KindBurn:
+		var key uint64
+		if key, err = wire.ParseBurn(body); err == nil && c.d.view != nil {
+			c.d.claimer.Burn(key)
+		}
+	default:
+		err = fmt.Errorf("unknown frame kind %d", kind)
+	}
+	if err != nil {
+		c.d.env.Log().Warn("dropping a client", "client", c.conn.Peer().Name, "error", err)
+		c.conn.Close()
+		c.Closed(c.conn, err)
+	}
+}
+
+func (c *client) query(now time.Duration, body []byte) {
+	var q wire.Query
+	err := q.Parse(body)
+	if err == nil {
+		err = c.check(&q)
+	}
+	switch d := c.d; {
+	case err != nil:
+		c.turnAway(q.Tag, wire.Invalid, err.Error())
+	case d.view == nil:
+		c.turnAway(q.Tag, wire.Unavailable, "this dispatcher has no configuration yet")
+	case d.queries.open >= mostOpenQueries || d.queries.bytes >= mostOpenBytes:
+		c.turnAway(q.Tag, wire.Unavailable, "this dispatcher holds as many queries as it can")
+	default:
+		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
+		d.admit(now, c, &q, min(now, c.skew.Local(q.Due)-c.hop))
+	}
+}
+
+func (c *client) check(q *wire.Query) error {
+	switch d, format := c.d, q.Rows.Format; {
+	case !c.skew.Known():
+		return errors.New("a ping must come before the first query")
+	case q.Claimed && c.conn.Peer().Role != node.Dispatcher:
+		return errors.New("only a dispatcher may claim an ID itself")
+	case format.IDBytes == 0 && !d.opts.AllowHollow:
+		return errors.New("the rows have no product IDs")
+	case format.IDBytes != 0 && d.view != nil && d.view.Catalog.Features != 0 && int(format.Features) != d.view.Catalog.Features:
+		// The model would fail the whole call, and with it the other queries that were merged into it.
+		return fmt.Errorf("the model needs %d features for each product, and these have %d", d.view.Catalog.Features, format.Features)
+	}
+	return q.Check()
+}
+
+// turnAway says that a query wasn't accepted. That isn't a response, so it needs no claim.
+func (c *client) turnAway(tag uint64, outcome wire.Outcome, why string) {
+	r := wire.Reply{Tag: tag, Outcome: outcome, Body: []byte(why)}
+	if c.d.view != nil {
+		r.Version = c.d.view.Version
+	}
+	r.Send(c.conn, 0)
+	c.d.tally.outcomes[outcome]++
+}
+
+// hold returns how long a reply may wait for company, given the time that it has to spare.
+func (c *client) hold(now, spare time.Duration) time.Duration {
+	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16
+	c.lastReply = now
+	// A gateway's caller may be waiting on this reply to send its next query.
+	if c.gap > sparseGap || c.conn.Peer().Role == node.Dispatcher {
+		return 0
+	}
+	return max(0, min(longestHold, spare))
+}

@@ -1,0 +1,193 @@
+// Package dispatch is the dispatcher role: it admits queries, has a policy match them to the machines of its cell,
+// joins the results, and answers once. It keeps nothing on disk.
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/config"
+	"larkspur/internal/match"
+	"larkspur/internal/node"
+	"larkspur/internal/policy"
+	"larkspur/internal/registrar"
+	"larkspur/internal/uplink"
+	"larkspur/internal/wire"
+)
+
+// Options configure a Dispatcher.
+type Options struct {
+	Listen      string
+	Advertise   string // the address that others dial; by default the bound one
+	HTTP, GRPC  string // the gateway's addresses, for the roster
+	Controllers []string
+	// AllowHollow accepts rows without bytes, which only the simulator sends.
+	AllowHollow bool
+	// OnVersion is called just before a version is first used.
+	OnVersion func(version uint64, hash string)
+}
+
+// Dispatcher is one dispatcher. All its methods run on its Env.
+type Dispatcher struct {
+	env    node.Env
+	opts   Options
+	addr   string
+	uplink *uplink.Link
+
+	// These are nil until the first view.
+	view    *config.View
+	policy  match.Policy
+	claimer *registrar.Claimer
+
+	types    map[string]*catalog.Type
+	draining map[string]bool
+	deadline time.Duration // the workload's longest
+
+	clients []*client
+	workers []*worker // attached or not
+	link    link
+	queries queryPool
+	calls   callPool
+	alarms  alarms
+
+	rematch  bool // something has happened that the policy should see
+	matchAt  time.Duration
+	matchDue node.Timer
+
+	standing standing
+	tally    tally
+	traces   traces
+}
+
+// New starts a dispatcher. It refuses queries and workers until a leader has confirmed the current version to it.
+func New(env node.Env, opts Options) (*Dispatcher, error) {
+	if len(opts.Controllers) == 0 {
+		return nil, errors.New("a dispatcher needs the controllers' addresses")
+	}
+	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, matchAt: node.Never, link: newLink()}
+	addr, err := env.Listen(opts.Listen, d.accept)
+	if err != nil {
+		return nil, fmt.Errorf("dispatcher: %w", err)
+	}
+	d.addr = cmp.Or(opts.Advertise, addr)
+	d.alarms.init(env)
+	d.tally.init(env.Now())
+	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
+	env.EachTurn(d.turn)
+	node.Every(env, reviewEvery, d.review)
+	d.uplink = uplink.New(env, uplink.Options{
+		Controllers: opts.Controllers,
+		Self:        config.Dispatcher{Name: env.Self().Name, Addr: d.addr, HTTP: opts.HTTP, GRPC: opts.GRPC},
+		OnView:      d.use,
+		Summarize:   d.summarize,
+	})
+	return d, nil
+}
+
+// Addr is where workers and clients reach it.
+func (d *Dispatcher) Addr() string { return d.addr }
+
+// View returns the version in use, or nil before the first.
+func (d *Dispatcher) View() *config.View { return d.view }
+
+// Ready reports whether it accepts queries.
+func (d *Dispatcher) Ready() bool {
+	return d.view != nil && d.claimer.Reachable() && !d.standing.leaving
+}
+
+func (d *Dispatcher) accept(c node.Conn) node.Handler {
+	switch c.Peer().Role {
+	case node.Worker:
+		return &worker{d: d, conn: c}
+	case node.Client, node.Dispatcher, node.Operator:
+		return &client{d: d, conn: c}
+	default:
+		return nil
+	}
+}
+
+// turn lets the policy act once on everything that this turn brought.
+func (d *Dispatcher) turn() {
+	if d.standing.reweigh {
+		d.announce()
+	}
+	if !d.rematch {
+		return
+	}
+	d.rematch = false
+	// A timer that fires too early costs one idle Match, which is cheaper than moving it on every turn.
+	if next := d.policy.Match(d.env.Now(), (*sink)(d)); next < d.matchAt {
+		d.matchAt = next
+		d.matchDue.Set(next)
+	}
+}
+
+// use switches to a newer version. The policy and the registrars are fixed for a cluster's life.
+func (d *Dispatcher) use(v *config.View) {
+	if d.view == nil {
+		factory, err := policy.Lookup(v.Policy)
+		if err != nil {
+			d.env.Log().Error("cannot use the configuration", "version", v.Version, "error", err)
+			return
+		}
+		d.policy = factory(&v.Catalog, &v.Workload)
+		d.claimer = registrar.NewClaimer(d.env, v.Registrars, d.verdict)
+	}
+	if d.opts.OnVersion != nil {
+		d.opts.OnVersion(v.Version, v.Hash)
+	}
+	newRoster := d.view == nil || d.view.Roster.Version != v.Roster.Version
+	d.view = v
+	d.deadline = 0
+	for _, c := range v.Workload.Classes {
+		d.deadline = max(d.deadline, c.Deadline)
+	}
+	if d.adoptTypes(&v.Catalog) || len(d.draining)+len(v.Draining) > 0 {
+		d.draining = make(map[string]bool, len(v.Draining))
+		for _, name := range v.Draining {
+			d.draining[name] = true
+		}
+		for _, w := range d.workers {
+			w.reconsider()
+		}
+	}
+	if newRoster {
+		for _, c := range d.clients {
+			d.sendRoster(c.conn)
+		}
+		for _, w := range d.workers {
+			d.sendRoster(w.conn)
+		}
+	}
+}
+
+// adoptTypes reports whether any profile is new. A type keeps its pointer while its profile stands, so a change of
+// price or quota doesn't discard what has been learned about its machines.
+func (d *Dispatcher) adoptTypes(c *catalog.Catalog) (changed bool) {
+	for i := range c.Types {
+		t := &c.Types[i]
+		old := d.types[t.Name]
+		if old == nil || old.Slots != t.Slots || !slices.Equal(old.Curve, t.Curve) || !reflect.DeepEqual(old.Burst, t.Burst) {
+			d.types[t.Name], changed = t, true
+		}
+	}
+	return changed
+}
+
+func (d *Dispatcher) sendRoster(c node.Conn) {
+	if d.view != nil {
+		node.SendJSON(c, wire.KindRoster, &d.view.Roster)
+	}
+}
+
+func remove[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}

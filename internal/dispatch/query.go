@@ -1,0 +1,163 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/match"
+	"larkspur/internal/registrar"
+	"larkspur/internal/wire"
+)
+
+const (
+	mostOpenQueries = 200_000
+	mostOpenBytes   = 256 << 20
+	largestKept     = 32 << 10 // a larger buffer isn't kept for the next query
+
+	// replyMargin covers the end of the dispatcher's turn and the client's wake-up.
+	replyMargin = 500 * time.Microsecond
+)
+
+// query is an accepted query, from its arrival until nothing refers to it.
+type query struct {
+	match.Query
+	d      *Dispatcher
+	handle uint64
+	client *client
+	tag    uint64
+	limit  time.Duration // the deadline as the client gave it
+	rows   wire.Rows
+	scores []byte
+	buffer []byte // holds both
+	expiry alarm
+	trace  trace
+
+	unscored int // products without a score
+	held     int // products that the policy or a call holds
+	cause    cause
+	claiming bool
+	retried  bool // after a failed call
+}
+
+// queryPool reuses queries and their buffers, so that steady load allocates nothing.
+type queryPool struct {
+	all, free   []*query
+	open, bytes int
+}
+
+func (p *queryPool) get(d *Dispatcher) *query {
+	p.open++
+	if n := len(p.free); n > 0 {
+		q := p.free[n-1]
+		p.free = p.free[:n-1]
+		return q
+	}
+	q := &query{d: d, handle: uint64(len(p.all))}
+	q.Owner, q.expiry.owner = q, q
+	p.all = append(p.all, q)
+	return q
+}
+
+func (p *queryPool) put(q *query) {
+	p.open--
+	p.bytes -= len(q.buffer)
+	q.client, q.rows.Data, q.scores, q.buffer = nil, nil, nil, q.buffer[:0]
+	if cap(q.buffer) > largestKept {
+		q.buffer = nil
+	}
+	p.free = append(p.free, q)
+}
+
+// admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being claimed.
+func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due time.Duration) {
+	q := d.queries.get(d)
+	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
+	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.hop-replyMargin, in.Rows.Count, false
+	q.cause, q.claiming, q.retried, q.unscored = undecided, !in.Claimed, false, q.Size
+	q.trace.begin(in.Key, now-due)
+	d.tally.offer(in.Deadline, q.Size)
+	if q.claiming {
+		d.claimer.Claim(in.Key, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
+	}
+	switch {
+	case now >= q.Deadline:
+		q.end(now, arrivedLate)
+	case d.standing.serving == 0:
+		q.end(now, noMachines)
+	case !d.policy.Admit(now, &q.Query):
+		q.end(now, backlog)
+	default:
+		q.keep(&in.Rows)
+		q.held, d.rematch = q.Size, true
+		// The grace lets a result that is barely late still be used.
+		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
+	}
+}
+
+func (q *query) keep(rows *wire.Rows) {
+	n := len(rows.Data)
+	size := n + rows.Count*rows.Format.ScoreBytes()
+	q.buffer = slices.Grow(q.buffer, size)[:size]
+	q.d.queries.bytes += size
+	copy(q.buffer, rows.Data)
+	q.rows, q.scores = *rows, q.buffer[n:]
+	q.rows.Data = q.buffer[:n]
+}
+
+func (q *query) ring(now time.Duration) { q.end(now, noResult) }
+
+// end settles the outcome. It is sent once the ID is won. The first cause stands.
+func (q *query) end(now time.Duration, why cause) {
+	if q.Ended {
+		return
+	}
+	q.Ended, q.cause = true, why
+	q.expiry.clear()
+	if !q.claiming {
+		q.reply(now)
+		q.release(0)
+	}
+}
+
+func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
+	q := d.queries.all[handle]
+	q.claiming = false
+	why := q.cause
+	if v == registrar.Duplicate {
+		why = seenBefore
+	} else if v != registrar.Won {
+		why = unclaimed
+	}
+	if why != undecided {
+		q.Ended = false
+		q.end(d.env.Now(), why)
+	}
+}
+
+func (q *query) reply(now time.Duration) {
+	d, c, why := q.d, q.client, &causes[q.cause]
+	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
+	d.traces.add(q, now)
+	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
+	if c.closed || now+c.hop > q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {
+		return
+	}
+	r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
+	spare := time.Millisecond
+	if q.cause == scored {
+		r.Body, spare = q.scores, q.Deadline-now-time.Millisecond
+	}
+	r.Send(c.conn, c.hold(now, spare))
+}
+
+// release notes that a policy or a call has let go of some products, and frees the query if nothing else needs it.
+func (q *query) release(products int) {
+	if q.held -= products; q.held == 0 && q.Ended && !q.claiming {
+		q.d.queries.put(q)
+	}
+}
+
+func owner(p match.Part) *query {
+	q, _ := p.Query.Owner.(*query)
+	return q
+}

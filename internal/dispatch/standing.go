@@ -1,0 +1,127 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+
+	"larkspur/internal/match"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+const (
+	reviewEvery = 100 * time.Millisecond
+	// A client is counted while it has been heard this lately, and dropped after clientPatience.
+	clientHeard, clientPatience = 250 * time.Millisecond, 10 * time.Second
+	// cutOffAfter is how long a dispatcher is useless before it gives its machines to the others.
+	cutOffAfter = 300 * time.Millisecond
+	// Clients hear at once of a weight that has moved by this share, and otherwise with their next ping.
+	announceShare = 0.03
+	announceGap   = 2 * time.Millisecond
+	// A cell whose queue is as long as its policy allows asks for this much less load. That evens out what weights
+	// can't know, and makes the cells act more like one queue.
+	pressureRelief = 0.15
+)
+
+// standing is how much load the dispatcher asks for, and whether it should have machines at all.
+type standing struct {
+	serving  int     // machines
+	capacity float64 // products a second
+
+	reweigh     bool
+	announced   float64
+	announcedAt time.Duration
+
+	useless      string // why it can't use machines, if it can't
+	uselessSince time.Duration
+	stopping     bool
+	leaving      bool
+}
+
+func (d *Dispatcher) weight() float64 {
+	if d.standing.serving == 0 || !d.Ready() {
+		return 0
+	}
+	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.
+	return max(d.standing.capacity, 1)
+}
+
+func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
+	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.standing.leaving}
+	if g, ok := d.policy.(match.Gauge); ok {
+		s.Weight *= 1 - pressureRelief*g.Pressure()
+	}
+	s.Send(c.conn)
+}
+
+// announce tells every client of a weight that has really moved.
+func (d *Dispatcher) announce() {
+	s, now, weight := &d.standing, d.env.Now(), d.weight()
+	if math.Abs(weight-s.announced) <= announceShare*s.announced {
+		s.reweigh = false
+	} else if weight == 0 || now-s.announcedAt >= announceGap {
+		s.reweigh, s.announced, s.announcedAt = false, weight, now
+		for _, c := range d.clients {
+			d.sendStatus(c, -1)
+		}
+	}
+}
+
+// review looks for one-sided failures. Machines that stayed with a dispatcher which clients or registrars can't reach
+// would be paid for and idle, while the other cells took its load.
+func (d *Dispatcher) review() {
+	if d.view == nil {
+		return
+	}
+	s, now := &d.standing, d.env.Now()
+	heard := d.countClients(now)
+	d.claimer.SetClients(heard)
+	why := ""
+	if !d.claimer.Reachable() {
+		why = "this dispatcher can't reach the registrars"
+	} else if heard == 0 && d.claimer.MostClients() > 0 {
+		why = "clients reach other dispatchers, and not this one"
+	}
+	if s.useless == "" {
+		s.uselessSince = now
+	}
+	s.useless, s.reweigh = why, true
+	if why != "" && now-s.uselessSince >= cutOffAfter {
+		for _, w := range d.workers {
+			w.askToMove()
+		}
+	}
+}
+
+func (d *Dispatcher) countClients(now time.Duration) (heard int) {
+	for i := len(d.clients) - 1; i >= 0; i-- {
+		switch c := d.clients[i]; {
+		case now-c.heard > clientPatience:
+			c.conn.Close()
+			c.Closed(c.conn, nil)
+		case now-c.heard < clientHeard && c.conn.Peer().Role != node.Dispatcher:
+			heard++
+		}
+	}
+	return heard
+}
+
+// unfit returns why a machine should attach elsewhere, or nothing.
+func (d *Dispatcher) unfit(now time.Duration, insist bool) string {
+	switch s := &d.standing; {
+	case d.view == nil:
+		return "this dispatcher has no configuration yet"
+	case s.stopping:
+		return "this dispatcher is stopping"
+	case !insist && now-s.uselessSince >= cutOffAfter:
+		return s.useless
+	}
+	return ""
+}
+
+func (w *worker) askToMove() {
+	if w.machine != nil && !w.left && !w.asked {
+		w.asked = true
+		w.conn.Reserve(wire.KindMove, 0, 0)
+	}
+}

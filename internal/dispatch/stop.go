@@ -1,0 +1,83 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/node"
+)
+
+const (
+	stopStep = 10 * time.Millisecond
+	// Machines are handed over during handover, slowly enough for clients' shares to follow them.
+	handover = time.Second
+	// lastShare of the capacity stays until the queue is empty.
+	lastShare = 0.04
+	// clientsGone is how long clients get to hear that it is leaving.
+	clientsGone = 100 * time.Millisecond
+	// lastMove bounds the wait for machines that have nowhere else to go.
+	lastMove = 500 * time.Millisecond
+)
+
+// Stop hands the cell and its load to the other dispatchers, answers what it has accepted, and then calls done.
+func (d *Dispatcher) Stop(done func()) {
+	if d.standing.stopping {
+		return
+	}
+	d.standing.stopping = true
+	s := &stop{d: d, done: done, began: d.env.Now(), capacity: d.standing.capacity}
+	s.timer = node.Every(d.env, stopStep, s.step)
+}
+
+type stop struct {
+	d        *Dispatcher
+	done     func()
+	timer    node.Timer
+	began    time.Duration // the present stage
+	capacity float64
+	emptied  bool
+}
+
+func (s *stop) step() {
+	d := s.d
+	now := d.env.Now()
+	switch elapsed := now - s.began; {
+	case !d.standing.leaving:
+		s.shrink(s.capacity * max(lastShare, 1-float64(elapsed)/float64(handover)))
+		if elapsed >= handover || d.standing.serving == 0 {
+			d.standing.leaving, s.began = true, now
+			for _, c := range d.clients {
+				d.sendStatus(c, -1)
+			}
+		}
+	case !s.emptied:
+		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.deadline+dropAfter) {
+			s.emptied, s.began = true, now
+			for _, w := range d.workers {
+				w.askToMove()
+			}
+		}
+	case (len(d.workers) == 0 && d.queries.open == 0) || elapsed >= lastMove:
+		s.timer.Set(node.Never)
+		d.uplink.Close()
+		s.done()
+	}
+}
+
+// shrink asks machines to move, the largest first, while more than keep would stay.
+func (s *stop) shrink(keep float64) {
+	staying, capacity := []*worker(nil), 0.0
+	for _, w := range s.d.workers {
+		if w.serving && !w.asked {
+			staying, capacity = append(staying, w), capacity+w.weight
+		}
+	}
+	slices.SortStableFunc(staying, func(a, b *worker) int { return cmp.Compare(b.weight, a.weight) })
+	for _, w := range staying {
+		if capacity -= w.weight; capacity < keep {
+			return
+		}
+		w.askToMove()
+	}
+}

@@ -1,0 +1,137 @@
+package dispatch
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+const (
+	sizeGroups = 15 // bits in the largest size, and one
+	// Past mostDeadlines in one summary, a deadline is counted with the nearest one already there.
+	mostDeadlines = 12
+	// A dispatcher that reaches no controller stops noting changes. Its next summary is a full one anyway.
+	mostChanges = 100_000
+)
+
+// tally counts what has happened since the last summary.
+type tally struct {
+	since     time.Duration
+	outcomes  [wire.Outcomes]uint64
+	late      uint64
+	latency   []uint32
+	deadlines []time.Duration
+	offered   [mostDeadlines][sizeGroups]struct{ queries, products uint64 }
+	usage     []*config.Usage
+	changed   []config.Machine
+}
+
+func (t *tally) init(now time.Duration) { t.since = now }
+
+func (t *tally) offer(deadline time.Duration, size int) {
+	i := slices.Index(t.deadlines, deadline)
+	if i < 0 {
+		i = t.placeDeadline(deadline)
+	}
+	o := &t.offered[i][bits.Len(uint(size))]
+	o.queries++
+	o.products += uint64(size)
+}
+
+// placeDeadline keeps deadlines that differ by a few percent together, as they do when callers pass on what is left.
+func (t *tally) placeDeadline(deadline time.Duration) int {
+	nearest := -1
+	for i, d := range t.deadlines {
+		if nearest < 0 || (d-deadline).Abs() < (t.deadlines[nearest]-deadline).Abs() {
+			nearest = i
+		}
+	}
+	if len(t.deadlines) == mostDeadlines || (nearest >= 0 && (t.deadlines[nearest]-deadline).Abs() < deadline/16) {
+		return nearest
+	}
+	t.deadlines = append(t.deadlines, deadline)
+	return len(t.deadlines) - 1
+}
+
+func (t *tally) answer(outcome wire.Outcome, took, deadline time.Duration) {
+	t.outcomes[outcome]++
+	if outcome != wire.Predicted {
+		return
+	}
+	if took > deadline {
+		t.late++
+	}
+	bucket := config.LatencyBucket(took)
+	if missing := bucket + 1 - len(t.latency); missing > 0 {
+		t.latency = append(t.latency, make([]uint32, missing)...)
+	}
+	t.latency[bucket]++
+}
+
+func (t *tally) note(m config.Machine) {
+	if len(t.changed) < mostChanges {
+		t.changed = append(t.changed, m)
+	}
+}
+
+func (t *tally) usageOf(machineType string) *config.Usage {
+	for _, u := range t.usage {
+		if u.Type == machineType {
+			return u
+		}
+	}
+	t.usage = append(t.usage, &config.Usage{Type: machineType})
+	return t.usage[len(t.usage)-1]
+}
+
+func (d *Dispatcher) summarize(full bool) config.Summary {
+	t, now := &d.tally, d.env.Now()
+	s := config.Summary{
+		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Latency: t.latency,
+		Waiting: d.queries.open, InFlight: d.calls.open,
+	}
+	if d.view != nil {
+		s.Version = d.view.Version
+	}
+	if full {
+		s.Machines = nil
+	}
+	for _, w := range d.workers {
+		if full && w.machine != nil && !w.left {
+			s.Machines = append(s.Machines, w.config)
+		}
+		if w.serving {
+			w.weigh()
+			w.count(now)
+		}
+	}
+	for _, u := range t.usage {
+		u.Speed /= float64(max(u.Machines, 1))
+		s.Types = append(s.Types, *u)
+		*u = config.Usage{Type: u.Type}
+	}
+	for i, deadline := range t.deadlines {
+		for _, o := range t.offered[i] {
+			if o.queries > 0 {
+				s.Offered = append(s.Offered, config.Offered{Deadline: deadline, Queries: o.queries, Products: o.products})
+			}
+		}
+	}
+	*t = tally{since: now, usage: t.usage, deadlines: t.deadlines[:0], latency: make([]uint32, 0, len(t.latency))}
+	return s
+}
+
+func (w *worker) count(now time.Duration) {
+	w.usage.Machines++
+	w.usage.Speed += w.machine.Strength()
+	if w.machine.Throttled(now) {
+		w.usage.Throttled++
+	}
+	if w.retireAt != node.Never {
+		w.usage.Warned++
+	}
+}

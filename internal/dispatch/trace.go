@@ -1,0 +1,113 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/match"
+)
+
+const (
+	// TracedQueries is how many of its latest queries a dispatcher can explain.
+	TracedQueries = 1 << 16
+	tracedCalls   = 3
+)
+
+// Explanation says where a query went, and why it ended as it did. Times count from when its deadline began to run.
+type Explanation struct {
+	Dispatcher string        `json:"dispatcher"`
+	Version    uint64        `json:"version"`
+	Products   int           `json:"products"`
+	Deadline   time.Duration `json:"deadline_ns"`
+	Received   time.Duration `json:"received_ns"`
+	Answered   time.Duration `json:"answered_ns"`
+	Outcome    string        `json:"outcome"`
+	Cause      string        `json:"cause,omitempty"`
+	// Calls lists the first few of its CallCount calls.
+	Calls     []ExplainedCall `json:"calls"`
+	CallCount int             `json:"call_count"`
+}
+
+// ExplainedCall is one call that held some of a query's products.
+type ExplainedCall struct {
+	Machine   string        `json:"machine"`
+	Type      string        `json:"type"`
+	Products  int           `json:"products"`  // of this query
+	CallSize  int           `json:"call_size"` // with those of the queries merged with it
+	Sent      time.Duration `json:"sent_ns"`
+	Predicted time.Duration `json:"predicted_finish_ns"`
+}
+
+// micros is a time within a query's life, kept small because one trace is written for every query.
+type micros int32
+
+func toMicros(d time.Duration) micros    { return micros(min(d, 30*time.Minute) / time.Microsecond) }
+func (m micros) duration() time.Duration { return time.Duration(m) * time.Microsecond }
+
+type trace struct {
+	key, version                 uint64
+	deadline, received, answered micros
+	products, callCount          uint16
+	cause                        cause
+	calls                        [tracedCalls]tracedCall
+}
+
+type tracedCall struct {
+	machine         *config.Machine
+	products, size  int32
+	sent, predicted micros
+}
+
+func (t *trace) begin(key uint64, received time.Duration) {
+	t.key, t.received, t.callCount = key, toMicros(received), 0
+}
+
+func (t *trace) sent(m *config.Machine, p match.Part, size int, now, predicted time.Duration) {
+	if t.callCount < tracedCalls {
+		due := p.Query.Arrived
+		t.calls[t.callCount] = tracedCall{m, int32(p.Count), int32(size), toMicros(now - due), toMicros(predicted - due)}
+	}
+	t.callCount++
+}
+
+// traces is a ring of the latest queries.
+type traces struct {
+	ring []trace
+	next int
+}
+
+func (r *traces) add(q *query, now time.Duration) {
+	t := &q.trace
+	t.version, t.products, t.cause = q.d.view.Version, uint16(q.Size), q.cause
+	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
+	if len(r.ring) < TracedQueries {
+		r.ring = append(r.ring, *t)
+		return
+	}
+	r.ring[r.next] = *t
+	r.next = (r.next + 1) % TracedQueries
+}
+
+// Explain describes each recent query with that key, oldest first.
+func (d *Dispatcher) Explain(key uint64) []Explanation {
+	var found []Explanation
+	for i := range d.traces.ring {
+		t := &d.traces.ring[(d.traces.next+i)%TracedQueries]
+		if t.key != key {
+			continue
+		}
+		why := causes[t.cause]
+		e := Explanation{
+			Dispatcher: d.env.Self().Name, Version: t.version, Products: int(t.products), Deadline: t.deadline.duration(),
+			Received: t.received.duration(), Answered: t.answered.duration(),
+			Outcome: why.outcome.String(), Cause: string(why.text), CallCount: int(t.callCount),
+		}
+		for _, c := range t.calls[:min(t.callCount, tracedCalls)] {
+			e.Calls = append(e.Calls, ExplainedCall{
+				c.machine.Name, c.machine.Type, int(c.products), int(c.size), c.sent.duration(), c.predicted.duration(),
+			})
+		}
+		found = append(found, e)
+	}
+	return found
+}

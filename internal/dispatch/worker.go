@@ -1,0 +1,208 @@
+package dispatch
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/match"
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+// retireMargin is how long before a reclaim a machine's last call must be over.
+const retireMargin = 250 * time.Millisecond
+
+// worker is one machine's connection.
+type worker struct {
+	d       *Dispatcher
+	conn    node.Conn
+	config  config.Machine // its state as last noted for the controllers
+	usage   *config.Usage
+	machine *match.Machine // nil until it attaches
+	skew    node.Skew
+	calls   []*call
+	health
+
+	serving  bool    // the policy has it
+	weight   float64 // what it adds to the cell's capacity while serving
+	left     bool    // it has gone to another dispatcher, and is finishing its calls here
+	asked    bool    // to move
+	retireAt time.Duration
+}
+
+func (w *worker) Opened(node.Conn) {
+	w.config.Name, w.retireAt, w.alarm.owner = w.conn.Peer().Name, node.Never, w
+	w.heard = w.d.env.Now()
+	w.spoke = w.heard
+	w.d.workers = append(w.d.workers, w)
+	w.watch()
+}
+
+func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
+	now := w.d.env.Now()
+	w.heard, w.probed = now, false
+	if err := w.handle(now, kind, body); err != nil {
+		w.drop(err)
+		return
+	}
+	w.reconsider()
+	w.watch()
+}
+
+func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
+	if w.machine == nil {
+		switch {
+		case kind == wire.KindHello:
+			return w.hello(now, body)
+		case kind == wire.KindAttach && w.usage != nil:
+			return w.attach(now, body)
+		case kind == wire.KindBeat || kind == wire.KindWarn:
+			return nil // Attach will say the same
+		}
+		return fmt.Errorf("frame kind %d before attaching", kind)
+	}
+	switch kind {
+	case wire.KindResult:
+		return w.result(now, body)
+	case wire.KindBeat:
+		sent, err := wire.ParseBeat(body)
+		w.skew.Observe(sent, now)
+		return err
+	case wire.KindWarn:
+		left, err := wire.ParseBeat(body)
+		w.warn(now, left)
+		return err
+	case wire.KindLeave:
+		w.left = true
+		w.conn.Reserve(wire.KindRelease, 0, 0)
+		return nil
+	default:
+		return fmt.Errorf("unknown frame kind %d", kind)
+	}
+}
+
+func (w *worker) hello(now time.Duration, body []byte) error {
+	var h wire.Hello
+	if err := json.Unmarshal(body, &h); err != nil {
+		return err
+	}
+	d := w.d
+	d.sendRoster(w.conn)
+	why := d.unfit(now, h.Insist)
+	if why == "" && d.types[h.Type] == nil {
+		why = fmt.Sprintf("the catalog has no type %q", h.Type)
+	}
+	if why != "" {
+		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
+		return nil
+	}
+	w.config.Type, w.config.Own, w.usage = h.Type, h.Own, d.tally.usageOf(h.Type)
+	wire.SendBeat(w.conn, wire.KindWelcome, now)
+	return nil
+}
+
+func (w *worker) attach(now time.Duration, body []byte) error {
+	var a wire.Attach
+	if err := json.Unmarshal(body, &a); err != nil {
+		return err
+	}
+	// A machine that comes back after a partition may do so before its old connection is known to be dead.
+	for _, old := range w.d.workers {
+		if old.machine != nil && !old.left && old.config.Name == w.config.Name {
+			old.drop(errors.New("it has attached again"))
+			break
+		}
+	}
+	w.skew.Observe(a.Now, now)
+	w.newMachine(now)
+	w.machine.Inherit(now, &a)
+	if a.Warned > 0 {
+		w.warn(now, a.Warned)
+	}
+	return nil
+}
+
+func (w *worker) newMachine(now time.Duration) {
+	w.machine = match.NewMachine(w.d.types[w.config.Type], &w.d.link.Link, now)
+	w.machine.Owner = w
+}
+
+func (w *worker) warn(now, left time.Duration) {
+	curve := w.machine.Type.Curve
+	w.retireAt = now + left - retireMargin - min(w.d.deadline, 2*curve.Time(curve.Max()))
+}
+
+// reconsider puts the machine into the policy or takes it out, and notes its state for the controllers.
+func (w *worker) reconsider() {
+	if w.machine == nil {
+		return
+	}
+	d, now := w.d, w.d.env.Now()
+	if w.machine.Type != d.types[w.config.Type] {
+		w.serve(false)
+		w.newMachine(now)
+	}
+	retired := now >= w.retireAt || (len(d.draining) > 0 && d.draining[w.config.Name])
+	state := config.Serving
+	switch {
+	case w.left:
+		state = config.Gone
+	case w.silent(now):
+		state = config.Silent
+	case retired && len(w.calls) == 0:
+		state = config.Drained
+	}
+	w.serve(state == config.Serving && !retired)
+	if state != w.config.State {
+		w.config.State = state
+		d.tally.note(w.config)
+	}
+}
+
+func (w *worker) serve(on bool) {
+	if on == w.serving {
+		return
+	}
+	d := w.d
+	w.serving, d.rematch, d.standing.reweigh = on, true, true
+	if on {
+		d.policy.Add(w.machine)
+		d.standing.serving++
+	} else {
+		d.policy.Remove(w.machine)
+		d.standing.serving--
+	}
+	w.weigh()
+}
+
+// weigh brings the machine's part of the cell's capacity up to date.
+func (w *worker) weigh() {
+	weight := 0.0
+	if w.serving {
+		weight = w.machine.Type.Limit(w.d.deadline) * w.machine.Strength()
+	}
+	w.d.standing.capacity += weight - w.weight
+	w.weight = weight
+}
+
+func (w *worker) drop(err error) {
+	w.d.env.Log().Warn("dropping a worker", "worker", w.config.Name, "error", err)
+	w.conn.Close()
+	w.Closed(w.conn, err)
+}
+
+func (w *worker) Closed(node.Conn, error) {
+	d := w.d
+	w.left = true
+	w.reconsider()
+	w.retryCalls(d.env.Now(), false)
+	for _, c := range w.calls {
+		d.calls.put(c)
+	}
+	w.calls = nil
+	w.alarm.clear()
+	d.workers = remove(d.workers, w)
+}
