@@ -1,0 +1,190 @@
+package oip
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// LengthHeader gives the length of the JSON part of a body whose tensors follow it as raw bytes.
+const LengthHeader = "Inference-Header-Content-Length"
+
+const maxObjects = 1024
+
+type tensorJSON struct {
+	Name       string   `json:"name"`
+	Datatype   Datatype `json:"datatype,omitempty"`
+	Shape      []int64  `json:"shape,omitzero"`
+	Parameters struct {
+		BinarySize *int  `json:"binary_data_size,omitempty"`
+		Binary     *bool `json:"binary_data,omitempty"`
+	} `json:"parameters,omitzero"`
+	Data json.RawMessage `json:"data,omitempty"`
+}
+
+type requestJSON struct {
+	ID         string `json:"id,omitempty"`
+	Parameters struct {
+		Timeout float64 `json:"timeout,omitempty"`
+		Binary  bool    `json:"binary_data_output,omitempty"`
+	} `json:"parameters,omitzero"`
+	Inputs  []tensorJSON `json:"inputs"`
+	Outputs []tensorJSON `json:"outputs,omitempty"`
+}
+
+type responseJSON struct {
+	Model      string         `json:"model_name"`
+	Version    string         `json:"model_version,omitempty"`
+	ID         string         `json:"id,omitempty"`
+	Parameters map[string]any `json:"parameters,omitempty"`
+	Outputs    []tensorJSON   `json:"outputs"`
+}
+
+// ReadRequest parses a request's HTTP body. Its tensors may point into the body.
+func ReadRequest(h http.Header, body []byte) (*Request, error) {
+	var j requestJSON
+	tail, err := readJSON(h, body, &j)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkCount(len(j.Outputs)); err != nil {
+		return nil, err
+	}
+	r := &Request{ID: j.ID, Binary: j.Parameters.Binary}
+	for _, o := range j.Outputs {
+		r.Outputs = append(r.Outputs, o.Name)
+		if o.Parameters.Binary != nil {
+			r.Binary = *o.Parameters.Binary
+		}
+	}
+	if r.Timeout, err = timeout(j.Parameters.Timeout); err != nil {
+		return nil, err
+	}
+	r.Inputs, err = readTensors(j.Inputs, tail)
+	return r, err
+}
+
+// Write returns the request's HTTP body, and sets the headers that go with it. If Binary is set, the inputs go as raw
+// bytes too.
+func (r *Request) Write(h http.Header) []byte {
+	j := requestJSON{ID: r.ID, Inputs: describe(r.Inputs, r.Binary)}
+	j.Parameters.Timeout, j.Parameters.Binary = float64(r.Timeout/time.Microsecond), r.Binary
+	for _, name := range r.Outputs {
+		j.Outputs = append(j.Outputs, tensorJSON{Name: name})
+	}
+	return writeBody(h, &j, r.Inputs, r.Binary)
+}
+
+// ReadResponse parses the HTTP body of a successful response. It keeps only the parameters that are strings.
+func ReadResponse(h http.Header, body []byte) (*Response, error) {
+	var j responseJSON
+	tail, err := readJSON(h, body, &j)
+	if err != nil {
+		return nil, err
+	}
+	r := &Response{Model: j.Model, Version: j.Version, ID: j.ID, Parameters: map[string]string{}}
+	for name, v := range j.Parameters {
+		if s, ok := v.(string); ok {
+			r.Parameters[name] = s
+		}
+	}
+	r.Outputs, err = readTensors(j.Outputs, tail)
+	return r, err
+}
+
+// Write returns the response's HTTP body, and sets the headers that go with it.
+func (r *Response) Write(h http.Header, binary bool) []byte {
+	j := responseJSON{r.Model, r.Version, r.ID, map[string]any{}, describe(r.Outputs, binary)}
+	for name, v := range r.Parameters {
+		j.Parameters[name] = v
+	}
+	return writeBody(h, &j, r.Outputs, binary)
+}
+
+// readJSON decodes the JSON part of a body, and returns the bytes after it. Content-Type is ignored, because
+// tritonclient sends none and curl sends a wrong one.
+func readJSON(h http.Header, body []byte, v any) (tail []byte, err error) {
+	n := len(body)
+	if s := h.Get(LengthHeader); s != "" {
+		if n, err = strconv.Atoi(s); err != nil || n < 0 || n > len(body) {
+			return nil, fmt.Errorf("%s is %.32q, and the body has %d bytes", LengthHeader, s, len(body))
+		}
+	}
+	// Decoded, each "{}" takes 100 bytes, so a body full of them would take a gigabyte.
+	if bytes.Count(body[:n], []byte("{")) > maxObjects {
+		return nil, fmt.Errorf("the body has more than %d JSON objects", maxObjects)
+	}
+	err = json.Unmarshal(body[:n], v)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		return nil, fmt.Errorf("the body can't have a JSON %.64s at %q", wrong.Value, "."+wrong.Field)
+	} else if err != nil {
+		return nil, fmt.Errorf("the body isn't JSON: %w", err)
+	}
+	return body[n:], nil
+}
+
+func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
+	if err := checkCount(len(list)); err != nil {
+		return nil, err
+	}
+	tensors := make([]Tensor, len(list))
+	for i, j := range list {
+		t := Tensor{Name: j.Name, Datatype: j.Datatype, Shape: j.Shape}
+		var err error
+		switch size := j.Parameters.BinarySize; {
+		case t.Datatype.size() == 0: // check names it
+		case size == nil:
+			t.Raw, err = parseNumbers(string(j.Data), t.Datatype)
+		case j.Data != nil:
+			err = errors.New("it has both data and binary_data_size")
+		case *size < 0 || *size > len(tail):
+			err = fmt.Errorf("its binary_data_size is %d, and %d bytes are left in the body", *size, len(tail))
+		default:
+			t.Raw, tail = tail[:*size], tail[*size:]
+		}
+		if err != nil {
+			return nil, fmt.Errorf("tensor %.64q: %w", t.Name, err)
+		}
+		if err := t.check(); err != nil {
+			return nil, err
+		}
+		tensors[i] = t
+	}
+	if len(tail) > 0 {
+		return nil, fmt.Errorf("%d bytes at the end of the body belong to no tensor", len(tail))
+	}
+	return tensors, nil
+}
+
+func describe(tensors []Tensor, binary bool) []tensorJSON {
+	list := make([]tensorJSON, len(tensors))
+	for i, t := range tensors {
+		list[i] = tensorJSON{Name: t.Name, Datatype: t.Datatype, Shape: t.Shape}
+		if binary {
+			list[i].Parameters.BinarySize = new(len(t.Raw))
+		} else {
+			list[i].Data = formatNumbers(&t)
+		}
+	}
+	return list
+}
+
+func writeBody(h http.Header, message any, tensors []Tensor, binary bool) []byte {
+	body, err := json.Marshal(message)
+	if err != nil {
+		panic(err) // the messages hold only strings, integers and finite numbers
+	}
+	h.Set("Content-Type", "application/json")
+	if binary {
+		h.Set("Content-Type", "application/octet-stream")
+		h.Set(LengthHeader, strconv.Itoa(len(body)))
+		for _, t := range tensors {
+			body = append(body, t.Raw...)
+		}
+	}
+	return body
+}
