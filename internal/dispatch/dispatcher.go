@@ -3,7 +3,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -22,8 +21,9 @@ import (
 
 // Options configure a Dispatcher.
 type Options struct {
-	Listen      string
-	Advertise   string // the address that others dial; by default the bound one
+	Listen string
+	// Advertise, if set, turns the bound address into the one that others dial.
+	Advertise   func(bound string) string
 	HTTP, GRPC  string // the gateway's addresses, for the roster
 	Controllers []string
 	// AllowHollow accepts rows without bytes, which only the simulator sends.
@@ -74,7 +74,9 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("dispatcher: %w", err)
 	}
-	d.addr = cmp.Or(opts.Advertise, addr)
+	if d.addr = addr; opts.Advertise != nil {
+		d.addr = opts.Advertise(addr)
+	}
 	d.alarms.init(env)
 	d.tally.init(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"os"
+	"time"
+
+	"larkspur/internal/dispatch"
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+)
+
+func init() {
+	register("dispatcher", groupRole, "Admit queries, and match them to machines.", &dispatcherCmd{})
+}
+
+type dispatcherCmd struct {
+	nodeFlags
+	Listen      string        `default:"127.0.0.1:7100" help:"Where workers and the client library connect."`
+	HTTP        string        `help:"Where to serve the Open Inference Protocol over REST."`
+	GRPC        string        `help:"Where to serve the Open Inference Protocol over gRPC."`
+	Advertise   string        `placeholder:"HOST" help:"The name by which others reach this host. Default: the address that it listens on."`
+	Controllers []string      `required:"" placeholder:"ADDR" help:"Every controller's address."`
+	Pace        time.Duration `default:"300us" env:"LARKSPUR_DISPATCHER_PACE" hidden:"" help:"The shortest turn under load."`
+}
+
+func (c *dispatcherCmd) Run(ctx context.Context) error {
+	out := json.NewEncoder(os.Stdout)
+	return c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
+		d, err := dispatch.New(loop, dispatch.Options{
+			Listen: c.Listen, Advertise: c.advertise, Controllers: c.Controllers,
+			OnVersion: func(version uint64, hash string) { _ = out.Encode(map[string]any{"version": version, "hash": hash}) },
+		})
+		if err != nil {
+			return running{}, err
+		}
+		var waiting node.Timer
+		waiting = node.Every(loop, 10*time.Millisecond, func() {
+			if d.Ready() {
+				waiting.Set(node.Never)
+				_ = out.Encode(map[string]bool{"ready": true})
+			}
+		})
+		return running{Addrs: map[string]string{"addr": d.Addr()}, Stop: d.Stop}, nil
+	})
+}
+
+// advertise returns the address that others should dial to reach one that this process has bound.
+func (c *dispatcherCmd) advertise(bound string) string {
+	_, port, err := net.SplitHostPort(bound)
+	if c.Advertise == "" || err != nil {
+		return bound
+	}
+	return net.JoinHostPort(c.Advertise, port)
+}
