@@ -30,6 +30,7 @@ type Machine struct {
 	free      time.Duration   // when a slot is free for one more call
 	inherited time.Duration   // when the calls of an earlier dispatcher are done
 	tickets   Ticket
+	trusting  bool
 }
 
 // Ticket names a booked call on its machine.
@@ -45,6 +46,9 @@ type booking struct {
 func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
 	return &Machine{Type: t, Link: link, pace: newPace(t), credit: newCredit(t, now), free: now, inherited: now}
 }
+
+// TrustProfile turns learning off, to measure what it is worth.
+func (m *Machine) TrustProfile() { m.trusting, m.pace = true, newPace(m.Type) }
 
 // Predict returns the mean time of a call of n products on this machine.
 func (m *Machine) Predict(n int) time.Duration { return scale(m.Type.Curve.Time(n), m.pace.expected()) }
@@ -104,7 +108,14 @@ func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
 	}
 	took := finished - started
 	m.credit.settle(took-b.takes, started, finished)
-	switch m.pace.observe(float64(max(took, 1))/float64(b.profile), started >= m.credit.benched) {
+	if !m.trusting {
+		m.learn(float64(max(took, 1))/float64(b.profile), started, finished)
+	}
+	m.replan()
+}
+
+func (m *Machine) learn(multiple float64, started, finished time.Duration) {
+	switch m.pace.observe(multiple, started >= m.credit.benched) {
 	case slowed:
 		m.credit.bench(finished)
 	case recovered:
@@ -117,7 +128,6 @@ func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
 		m.credit.balance -= takes - m.open[i].takes
 		m.open[i].takes = takes
 	}
-	m.replan()
 }
 
 // Cancel notes that a call ended at now without running.

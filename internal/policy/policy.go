@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/match"
 	"larkspur/internal/match/baseline"
+	"larkspur/internal/match/pack"
 )
 
 // Default is the policy of a cluster that names none.
@@ -18,6 +19,12 @@ var factories = map[string]match.Factory{
 	"kairos":         baseline.Kairos,
 	"kairos-guarded": baseline.Guarded,
 	"least-request":  baseline.LeastRequest,
+
+	"pack":          pack.Factory(pack.Options{}),
+	"pack-no-merge": pack.Factory(pack.Options{NoMerge: true}),
+	"pack-no-split": pack.Factory(pack.Options{NoSplit: true}),
+	"pack-no-rest":  pack.Factory(pack.Options{NoRest: true}),
+	"pack-no-learn": pack.Factory(pack.Options{NoLearn: true}),
 }
 
 // Names lists the policies in alphabetical order.

@@ -1,0 +1,121 @@
+package pack
+
+import (
+	"time"
+
+	"larkspur/internal/node"
+)
+
+const (
+	fullShare = 0.9 // of the wanted size, at which a call stops waiting to fill
+	// A call that is made short for an urgent query keeps at least this share of the rate, unless it ends that query.
+	rescueShare = 0.3
+)
+
+// choice is what to do with a slot: run size products from an index of the queue, or else look again at retry.
+type choice struct {
+	index, size int
+	retry       time.Duration
+	gathering   bool // it waits for more products, which others should leave it
+}
+
+// choose picks a slot's call. reserved products are wanted by types that come before this one.
+func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
+	entries := p.queue.entries
+	// The best rate on offer is that of the youngest entries, down to where they fill the call that their time allows.
+	index, products, rate := len(entries), 0, 0.0
+	var best *fit
+	for index > 0 {
+		f := s.fitBy(entries[index-1].deadline)
+		if f.size == 0 || (f.size <= products && f.rate < rate) {
+			break
+		}
+		index--
+		products, best = products+entries[index].Count, f
+		if f.size <= products {
+			break
+		}
+		rate = s.Type.Curve.Rate(products)
+	}
+	if best == nil {
+		return choice{retry: node.Never}
+	}
+	// Of the entries that allow nearly that rate, the oldest go first.
+	if best.size <= products {
+		index = min(index, p.queue.first(s.needs(best.snug)))
+	}
+	if urgent := p.uncovered(now, s, index, best); urgent < index {
+		return choice{index: urgent, size: s.fitBy(entries[urgent].deadline).size}
+	}
+	size := s.fitBy(entries[index].deadline).size
+	if p.options.NoSplit && entries[index].Count > size {
+		return p.whole(s, index)
+	}
+	if until := entries[index].queued + p.patience(&entries[index]); now < until && !p.options.NoMerge {
+		full := int(fullShare * float64(min(s.group.want, s.fitBy(entries[len(entries)-1].deadline).size)))
+		if spare := p.queue.products - reserved; spare < full || (min(size, products) < full && spare < 2*full && best.rate < (1-snugShare)*s.group.fullRate()) {
+			return choice{retry: until, gathering: true}
+		}
+	}
+	return choice{index: index, size: size}
+}
+
+func (g *group) fullRate() float64 { return g.machineType.Curve.Rate(g.want) }
+
+func (p *Policy) patience(e *entry) time.Duration {
+	return min(p.traffic.patience, scale(e.deadline-e.queued, patienceShare))
+}
+
+// uncovered looks at the entries before index, which are too urgent for this slot's best call. It returns the first
+// that the types which lose less on a short call won't get to in time, or index if they will take them all.
+func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int {
+	if index == 0 {
+		return 0
+	}
+	p.helpers = p.helpers[:0]
+	for _, g := range p.groups {
+		if g.overhead < s.group.overhead && g.seats[0].ready != node.Never {
+			next := g.seats[0].slot(max(now, g.seats[0].ready))
+			p.helpers = append(p.helpers, next)
+		}
+	}
+	ahead := 0
+	for i := range index {
+		e := &p.queue.entries[i]
+		ahead += e.Count
+		if p.covers(e.deadline, ahead) {
+			continue
+		}
+		if f := s.fitBy(e.deadline); f.size >= e.Count || (f.rate >= rescueShare*best.rate && !p.options.NoSplit) {
+			return i
+		}
+		ahead -= e.Count
+	}
+	return index
+}
+
+// covers reports whether the helpers can score that many products by a deadline.
+func (p *Policy) covers(deadline time.Duration, products int) bool {
+	left := float64(products)
+	for i := range p.helpers {
+		h := &p.helpers[i]
+		if f := h.fitBy(deadline); f.size > 0 {
+			left -= float64(f.size) + h.group.slots()*f.rate*(deadline-h.needs(f.loose)).Seconds()
+			if left <= 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// whole is choose for a policy that may not split: the first entry from index on that fits in the slot in one piece.
+func (p *Policy) whole(s *slot, index int) choice {
+	curve := s.Type.Curve
+	for i := index; i < len(p.queue.entries); i++ {
+		if e := &p.queue.entries[i]; e.Count <= curve.Max() && s.needs(curve.Time(e.Count)) <= e.deadline {
+			return choice{index: i, size: max(e.Count, s.fitBy(e.deadline).size)}
+		}
+	}
+	return choice{retry: node.Never}
+}

@@ -1,0 +1,166 @@
+// Package pack is the default matching policy. Just before a slot frees, it packs the call that the slot runs best
+// from the queries that have time for it, merging small ones and splitting large ones. It rests a machine before its knee.
+//
+// So a type with a large fixed cost gets long calls of young queries, and urgent queries are left to the types that
+// lose little on a short call.
+package pack
+
+import (
+	"container/heap"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/match"
+	"larkspur/internal/node"
+)
+
+// Options each turn one technique off, to measure what it is worth.
+type Options struct {
+	NoMerge, NoSplit, NoRest, NoLearn bool
+}
+
+// Policy implements match.Policy.
+type Policy struct {
+	options   Options
+	groups    []*group // the types that have machines, in the order in which they choose
+	tables    map[*catalog.Type]sizes
+	link      *match.Link
+	shortest  time.Duration // the quickest call of any type
+	queue     queue
+	traffic   traffic
+	admission admission
+	capacity  float64 // products a second
+	retuneAt  time.Duration
+
+	parts   []match.Part // scratch
+	helpers []slot       // scratch
+}
+
+// Factory returns the policy's factory.
+func Factory(o Options) match.Factory {
+	return func(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
+		return &Policy{
+			options: o, tables: map[*catalog.Type]sizes{}, link: &match.Link{}, shortest: node.Never / 2,
+			traffic: newTraffic(w), retuneAt: -node.Never,
+		}
+	}
+}
+
+// Add implements match.Policy.
+func (p *Policy) Add(m *match.Machine) {
+	if p.options.NoLearn {
+		m.TrustProfile()
+	}
+	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.machineType == m.Type })
+	if i < 0 {
+		if _, ok := p.tables[m.Type]; !ok {
+			p.tables[m.Type] = newSizes(m.Type.Curve)
+		}
+		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.tables[m.Type]})
+		for _, point := range m.Type.Curve {
+			p.shortest = min(p.shortest, point.Time)
+		}
+	}
+	// Add isn't told the time, so the machine is due at once, and Match schedules it.
+	s := &seat{Machine: m, group: p.groups[i], ready: unscheduled, strength: m.Strength()}
+	m.State, p.link, p.retuneAt = s, m.Link, -node.Never
+	s.group.strength += s.strength
+	heap.Push(s.group, s)
+}
+
+const unscheduled = -node.Never
+
+// Remove implements match.Policy.
+func (p *Policy) Remove(m *match.Machine) {
+	s, _ := m.State.(*seat)
+	heap.Remove(s.group, s.index)
+	s.group.strength -= s.strength
+	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return len(g.seats) == 0 })
+	p.retuneAt = -node.Never
+}
+
+// Freed implements match.Policy.
+func (p *Policy) Freed(now time.Duration, m *match.Machine) {
+	s, _ := m.State.(*seat)
+	strength := m.Strength()
+	s.group.strength += strength - s.strength
+	s.strength = strength
+	s.schedule(now, &p.options)
+}
+
+// Retry implements match.Policy.
+func (p *Policy) Retry(now time.Duration, part match.Part) {
+	p.queue.insert(p.queue.first(part.Query.Deadline), now-p.traffic.slack, part)
+}
+
+// transit is the part of a query's time that goes on the way to a machine and back.
+func (p *Policy) transit() time.Duration {
+	return 2*p.link.Hop + p.link.Out + p.link.Back + turnSlack
+}
+
+// Match implements match.Policy.
+func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
+	tooLate := now + 2*p.link.Hop + p.shortest/2
+	if len(p.groups) == 0 {
+		tooLate = now // machines may yet come
+	}
+	p.queue.dropBefore(tooLate, out)
+	if len(p.queue.entries) == 0 {
+		return node.Never
+	}
+	if now >= p.retuneAt {
+		p.retune(now)
+	}
+	next, reserved := node.Never, 0
+	for _, g := range p.groups {
+		retry, wanted := p.serve(now, g, reserved, out)
+		next, reserved = min(next, retry), reserved+wanted
+	}
+	if len(p.queue.entries) == 0 {
+		return node.Never
+	}
+	return min(next, max(now+time.Millisecond, p.queue.entries[0].deadline-(tooLate-now)))
+}
+
+// serve gives calls to the group's ready machines. It returns when to look again, and how many of the products that
+// wait now its next call will want.
+func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink) (retry time.Duration, wanted int) {
+	for passed := false; len(p.queue.entries) > 0; {
+		s := g.seats[0]
+		switch {
+		case s.ready == unscheduled:
+			s.schedule(now, &p.options)
+			continue
+		case s.ready == node.Never:
+			return node.Never, 0
+		case s.ready > now:
+			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()/2))
+		case s.overdue(now):
+			s.setReady(node.Never) // until its result comes
+			continue
+		}
+		slot := s.slot(now)
+		c := p.choose(now, &slot, reserved)
+		switch {
+		case c.size > 0:
+			p.send(now, s, c, out)
+		case c.gathering:
+			return c.retry, g.want
+		case passed:
+			return c.retry, 0
+		default:
+			// Nothing fits on this machine. It may be a slow one, which mustn't stand in the way of the rest.
+			s.setReady(now)
+			passed = true
+		}
+	}
+	return node.Never, 0
+}
+
+func (p *Policy) send(now time.Duration, s *seat, c choice, out match.Sink) {
+	if p.parts = p.queue.take(p.parts[:0], c.index, c.size, &p.options, out); len(p.parts) > 0 {
+		out.Send(s.Machine, p.parts)
+		s.schedule(now, &p.options)
+	}
+}

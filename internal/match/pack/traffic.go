@@ -1,0 +1,110 @@
+package pack
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+)
+
+const (
+	retuneEvery = 10 * time.Millisecond
+	// Up to quietLoad calls take at most quietStretch of the deadline, so that shoppers don't wait for efficiency which
+	// nobody needs. From busyLoad on they may take all of it.
+	quietLoad, busyLoad, quietStretch = 0.4, 0.8, 0.3
+	// However quiet it is, calls stay this much more efficient than the load requires.
+	spareEfficiency = 0.25
+	// patienceShare is the most of its time that a query waits for a call to fill.
+	patienceShare = 0.12
+)
+
+// traffic describes recent queries.
+type traffic struct {
+	since    time.Duration
+	products float64       // since then
+	slackSum float64       // in product-nanoseconds
+	inflow   float64       // products a second, refused ones too
+	slack    time.Duration // the time that a typical product has on arrival
+	stretch  float64
+	patience time.Duration
+}
+
+func newTraffic(w *catalog.Workload) traffic {
+	t := traffic{stretch: 1}
+	for i := range w.Classes {
+		c := &w.Classes[i]
+		t.slack += time.Duration(c.Share * c.MeanSize() / w.MeanSize() * float64(c.Deadline))
+	}
+	return t
+}
+
+func (t *traffic) note(size int, slack time.Duration) {
+	t.products += float64(size)
+	t.slackSum += float64(size) * float64(slack)
+}
+
+func (t *traffic) fold(now time.Duration) {
+	span := now - t.since
+	gain := float64(span) / float64(span+2*t.slack)
+	if t.products > 0 {
+		weight := gain * t.products / span.Seconds()
+		t.slack += time.Duration(weight / (weight + (1-gain)*t.inflow) * (t.slackSum/t.products - float64(t.slack)))
+		t.inflow += weight - gain*t.inflow
+	} else {
+		t.inflow -= gain * t.inflow
+	}
+	t.since, t.products, t.slackSum = now, 0, 0
+}
+
+// retune sizes each type's calls for the present load, and orders the types.
+func (p *Policy) retune(now time.Duration) {
+	t := &p.traffic
+	if now > t.since {
+		t.fold(now)
+	}
+	p.retuneAt = now + max(retuneEvery, t.slack/4)
+	usable := t.slack - p.transit()
+	p.capacity = 0
+	for _, g := range p.groups {
+		g.caution = float64(len(g.seats)) / g.strength * (1 + 3*g.machineType.NoiseCV)
+		g.rate = g.slots() * g.sizes.within(scale(usable, 1/g.caution)).rate
+		p.capacity += g.rate
+	}
+	// A backlog counts as load, so that a sudden rise is met before the average shows it.
+	load := (t.inflow + float64(p.queue.products)/t.slack.Seconds()) / max(p.capacity, 1)
+	busy := max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
+	t.stretch = quietStretch + (1-quietStretch)*busy
+	t.patience = scale(t.slack, patienceShare*min(1, load)*t.stretch)
+	for _, g := range p.groups {
+		g.retune(scale(usable, 1/g.caution), t.stretch, load)
+	}
+	// Credit that isn't spent now can be spent later, so types with credit choose last. Among the others, the type
+	// that loses most on a small call chooses first.
+	slices.SortStableFunc(p.groups, func(a, b *group) int {
+		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
+	})
+	p.rebound(now, usable)
+}
+
+func (g *group) slots() float64 {
+	return g.strength * float64(g.machineType.Slots) * g.machineType.SustainedShare()
+}
+
+func (g *group) retune(usable time.Duration, stretch, load float64) {
+	best := g.sizes.within(usable)
+	g.longest = g.sizes.step * sizeSteps
+	if stretch < 1 && best.size > 0 {
+		d := scale(usable, stretch)
+		for d < usable && g.sizes.within(d).rate < min(1, load+spareEfficiency)*best.rate {
+			d += usable/8 + 1
+		}
+		g.longest = min(d, g.longest)
+	}
+	full := g.sizes.within(min(usable, g.longest))
+	g.want = full.size
+	half := full.size/2 + 1
+	g.overhead = max(0, g.machineType.Curve.Time(half).Seconds()*full.rate-float64(half))
+}
+
+func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
