@@ -18,7 +18,7 @@ type Batching struct {
 // LeastRequest is a weighted least-request balancer in front of servers that batch. It never refuses a query.
 // journal/baselines.md has the sweep that chose its batching.
 func LeastRequest(c *catalog.Catalog, w *catalog.Workload) match.Policy {
-	return Batching{Window: 0, Longest: 0.5}.LeastRequest(c, w)
+	return Batching{Window: 0, Longest: 0.6}.LeastRequest(c, w)
 }
 
 // LeastRequest is the same balancer with these settings.
