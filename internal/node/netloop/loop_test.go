@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -20,7 +21,13 @@ import (
 	"larkspur/internal/node/netloop"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if design := os.Getenv(designEnv); design != "" {
+		beWorker(design, os.Getenv(addrEnv))
+		return
+	}
+	goleak.VerifyTestMain(m)
+}
 
 // probe is a handler that passes its events to the test's goroutine.
 type probe struct {
