@@ -54,7 +54,7 @@ func New(env node.Env, opts Options) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n := len(state.Snapshot.GetMetadata().GetConfState().GetVoters()); !state.Empty() && n != len(opts.Peers) {
+	if n := state.Members(); !state.Empty() && n != len(opts.Peers) {
 		return nil, fmt.Errorf("the disk belongs to a cluster of %d controllers, but %d are listed", n, len(opts.Peers))
 	}
 	if opts.Listen == "" {

@@ -1,0 +1,58 @@
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster raises nothing
+    interval: 1m
+    input_series:
+      - {series: 'up{job="j",instance="a"}', values: 1+0x10}
+      - {series: 'larkspur_controller_term{job="j",instance="a"}', values: 2+0x10}
+      - {series: 'larkspur_controller_leading{job="j",instance="a"}', values: 1+0x10}
+      - {series: 'larkspur_controller_leading{job="j",instance="b"}', values: 0+0x10}
+      - {series: 'larkspur_saved_version{job="j",instance="a"}', values: 1+1x10}
+      - {series: 'larkspur_dispatcher_version{job="j",instance="a",dispatcher="d"}', values: 0+1x10}
+      - {series: 'larkspur_rated_qps{job="j",instance="a"}', values: 100+0x10}
+      - {series: 'larkspur_offered_queries_total{job="j",instance="a"}', values: 0+3000x10}
+      - {series: 'larkspur_queries_total{job="j",instance="a",outcome="in_time"}', values: 0+2990x10}
+      - {series: 'larkspur_queries_total{job="j",instance="a",outcome="late"}', values: 0+10x10}
+      - {series: 'larkspur_queries_total{job="j",instance="a",outcome="duplicate"}', values: 0+500x10}
+      - {series: 'larkspur_budget_dollars{job="j",instance="a"}', values: 6+0x10}
+      - {series: 'larkspur_ledger_dollars{job="j",instance="a"}', values: 6+0x10}
+      - {series: 'larkspur_committed_dollars{job="j",instance="a"}', values: 6+0x10}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 8m, exp_samples: []}
+
+  - name: each trouble raises its alert
+    interval: 15s
+    input_series:
+      - {series: 'up{job="j",instance="c"}', values: 0+0x40}
+      - {series: 'larkspur_controller_term{job="j",instance="a"}', values: 2+0x40}
+      - {series: 'larkspur_controller_leading{job="j",instance="a"}', values: 0+0x40}
+      - {series: 'larkspur_saved_version{job="j",instance="a"}', values: 5+0x40}
+      - {series: 'larkspur_dispatcher_version{job="j",instance="a",dispatcher="ahead"}', values: 9+0x40}
+      - {series: 'larkspur_dispatcher_version{job="j",instance="a",dispatcher="behind"}', values: 4+0x40}
+      - {series: 'larkspur_dispatcher_reporting{job="j",instance="a",dispatcher="gone"}', values: 0+0x40}
+      - {series: 'larkspur_rated_qps{job="j",instance="a"}', values: 100+0x40}
+      - {series: 'larkspur_offered_queries_total{job="j",instance="a"}', values: 0+750x40}
+      - {series: 'larkspur_queries_total{job="j",instance="a",outcome="in_time"}', values: 0+700x40}
+      - {series: 'larkspur_queries_total{job="j",instance="a",outcome="unavailable"}', values: 0+50x40}
+      - {series: 'larkspur_rated_qps{job="flooded",instance="a"}', values: 10+0x40}
+      - {series: 'larkspur_offered_queries_total{job="flooded",instance="a"}', values: 0+750x40}
+      - {series: 'larkspur_queries_total{job="flooded",instance="a",outcome="in_time"}', values: 0+150x40}
+      - {series: 'larkspur_queries_total{job="flooded",instance="a",outcome="overloaded"}', values: 0+600x40}
+      - {series: 'larkspur_budget_dollars{job="j",instance="a"}', values: 6+0x40}
+      - {series: 'larkspur_ledger_dollars{job="j",instance="a"}', values: 7+0x40}
+      - {series: 'larkspur_committed_dollars{job="j",instance="a"}', values: 5+0x40}
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="LarkspurCannotClaimIDs",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurDispatcherSilent",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurLateAtRatedLoad",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurLoadAboveRating",job="flooded"}', value: 1}
+          - {labels: '{alertname="LarkspurNoLeader",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurControllerMissing",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurVersionWentBack",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurDispatcherBehind",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurOverBudget",job="j"}', value: 1}
+          - {labels: '{alertname="LarkspurBilledOutsidePool",job="j"}', value: 1}

@@ -1,0 +1,154 @@
+// Polls the status and draws it. The types mirror those of the Go package telemetry.
+
+import { byId, drawPanel, drawTable, html } from "./draw.js";
+
+/** @typedef {{rated_qps: number, budget_usd_per_hour: number, usd_per_hour: number}} Limits */
+/**
+ * @typedef {Limits & {age_s: number, offered_qps: number, in_time_qps: number, missed_qps: Record<string, number>,
+ *   p50_ms: number, p99_ms: number}} Sample
+ * @typedef {{name: string, usd_per_hour: number, machines: number, booting: number, serving: number, warned: number,
+ *   throttled: number, speed: number, work_share: number}} MachineType
+ * @typedef {{name: string, reporting: boolean, version: number, machines: number, offered_qps: number,
+ *   waiting: number, in_flight: number}} Dispatcher
+ * @typedef {Limits & {version: number, hash: string, reason: string, machines: number}} Version
+ * @typedef {Limits & {controller: {name: string, term: number}, version: number, policy: string,
+ *   ledger_usd_per_hour: number, traffic: Sample, history?: Sample[], types: MachineType[],
+ *   dispatchers: Dispatcher[], versions?: Version[]}} Status
+ */
+
+const pollMs = 1000;
+const patienceMs = 5000;
+/** @type {[cause: string, color: string][]} */
+const causes = [
+  ["overloaded", "orange"],
+  ["deadline_exceeded", "red"],
+  ["late", "purple"],
+  ["unavailable", "blue"],
+  ["duplicate", "green"],
+  ["invalid", "grey"],
+];
+/** A duplicate or malformed query is the client's error, so it isn't a miss. */
+const misses = ["overloaded", "deadline_exceeded", "late", "unavailable"];
+
+const count = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+const usd = new Intl.NumberFormat("en", { style: "currency", currency: "USD" }).format;
+const price = new Intl.NumberFormat("en", { style: "currency", currency: "USD", maximumFractionDigits: 4 }).format;
+const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 }).format;
+
+/**
+ * @param {number} n
+ * @returns {string | Node}
+ */
+const warning = (n) => (n > 0 ? html("b", "orange", count(n)) : "0");
+
+/**
+ * @param {number} share
+ * @returns {Node}
+ */
+function bar(share) {
+  const progress = document.createElement("progress");
+  progress.value = share;
+  return html("span", "", progress, percent(share));
+}
+
+/**
+ * @param {Status} status
+ * @returns {void}
+ */
+function drawCharts(status) {
+  const history = status.history ?? [];
+  const now = status.traffic;
+  const ages = history.map((s) => s.age_s);
+  /** @type {(name: string, color: string, value: (s: Sample) => number) => import("./draw.js").Series} */
+  const line = (name, color, value) => ({ name, color, values: history.map(value) });
+
+  drawPanel("spend", ages, {
+    figure: `${usd(status.usd_per_hour)} an hour`,
+    note: `budget ${usd(status.budget_usd_per_hour)}; the cloud bills ${usd(status.ledger_usd_per_hour)}`,
+    alarm: status.ledger_usd_per_hour > status.budget_usd_per_hour,
+    series: [line("committed", "blue", (s) => s.usd_per_hour), line("budget", "limit", (s) => s.budget_usd_per_hour)],
+  });
+  drawPanel("load", ages, {
+    figure: `${count(now.offered_qps)} queries/s`,
+    note: `rated for ${count(status.rated_qps)}`,
+    alarm: now.offered_qps > status.rated_qps,
+    series: [
+      line("offered", "blue", (s) => s.offered_qps),
+      line("in time", "green", (s) => s.in_time_qps),
+      line("rating", "limit", (s) => s.rated_qps),
+    ],
+  });
+  drawPanel("latency", ages, {
+    figure: now.p99_ms > 0 ? `p99 ${now.p99_ms} ms` : "no answers",
+    note: now.p99_ms > 0 ? `median ${now.p50_ms} ms` : "in the last second",
+    alarm: false,
+    series: [line("p99", "blue", (s) => s.p99_ms), line("median", "green", (s) => s.p50_ms)],
+  });
+  const missed = misses.reduce((sum, cause) => sum + (now.missed_qps[cause] ?? 0), 0);
+  const ended = now.in_time_qps + missed;
+  drawPanel("misses", ages, {
+    figure: ended > 0 ? `${percent(now.in_time_qps / ended)} in time` : "no queries",
+    note: `${count(missed)} a second missed`,
+    alarm: missed > 0.01 * ended,
+    series: causes.map(([cause, color]) => line(cause.replace("_", " "), color, (s) => s.missed_qps[cause] ?? 0)),
+  });
+}
+
+/**
+ * @param {Status} status
+ * @returns {void}
+ */
+function drawTables(status) {
+  drawTable("types", status.types, [
+    { title: "type", text: true, cell: (t) => t.name },
+    { title: "price", cell: (t) => price(t.usd_per_hour) },
+    { title: "in pool", cell: (t) => count(t.machines) },
+    { title: "serving", cell: (t) => count(t.serving) },
+    { title: "booting", cell: (t) => count(t.booting) },
+    { title: "warned", cell: (t) => warning(t.warned) },
+    { title: "throttled", cell: (t) => warning(t.throttled) },
+    { title: "speed", cell: (t) => (t.serving > 0 ? `${t.speed.toFixed(2)}×` : "") },
+    { title: "share of work", cell: (t) => bar(t.work_share) },
+  ]);
+  drawTable("dispatchers", status.dispatchers, [
+    { title: "name", text: true, cell: (d) => d.name },
+    { title: "version", cell: (d) => (d.reporting ? String(d.version) : html("b", "red", "silent")) },
+    { title: "machines", cell: (d) => count(d.machines) },
+    { title: "queries/s", cell: (d) => count(d.offered_qps) },
+    { title: "waiting", cell: (d) => count(d.waiting) },
+    { title: "calls in flight", cell: (d) => count(d.in_flight) },
+  ]);
+  drawTable("versions", (status.versions ?? []).toReversed(), [
+    { title: "version", cell: (v) => String(v.version) },
+    { title: "reason", text: true, cell: (v) => v.reason },
+    { title: "machines", cell: (v) => count(v.machines) },
+    { title: "an hour", cell: (v) => usd(v.usd_per_hour) },
+    { title: "rating", cell: (v) => count(v.rated_qps) },
+    { title: "hash", cell: (v) => html("code", "grey", v.hash.slice(0, 8)) },
+  ]);
+}
+
+/** @returns {Promise<void>} */
+async function poll() {
+  const problem = byId("problem");
+  try {
+    const url = new URL("v1/status?history=true", location.origin);
+    const response = await fetch(url, { signal: AbortSignal.timeout(patienceMs) });
+    /** @type {Status & {error?: string}} */
+    const status = await response.json();
+    if (!response.ok) {
+      throw new Error(status.error);
+    }
+    const { name, term } = status.controller;
+    byId("identity").textContent = `version ${status.version} · policy ${status.policy} · led by ${name} in term ${term}`;
+    drawCharts(status);
+    drawTables(status);
+    problem.hidden = true;
+  } catch (error) {
+    problem.textContent = `Not live: ${error instanceof Error ? error.message : String(error)}`;
+    problem.hidden = false;
+  }
+  setTimeout(poll, pollMs);
+}
+
+void poll();

@@ -1,0 +1,150 @@
+// Package metrics exports a controller's view of the cluster to Prometheus.
+//
+// Only the leader hears from dispatchers. So its counters alone move and it alone has the cluster's gauges, and a sum
+// over the controllers is the cluster's figure.
+package metrics
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"larkspur/internal/config"
+	"larkspur/internal/telemetry"
+	"larkspur/internal/wire"
+)
+
+// maxDispatchers bounds the values of the dispatcher label. The cluster's totals cover the others too.
+const maxDispatchers = 128
+
+// latencyBounds, in milliseconds, are edges of the summaries' own buckets, so the counts under them are exact.
+var latencyBounds = []int{2, 4, 8, 12, 16, 20, 24, 30, 40, 50, 60, 80, 100, 120, 160, 256, 512, 1024, 4096}
+
+// Reading is everything that one scrape shows.
+type Reading struct {
+	telemetry.Status // beyond the controller and its version, only on the leader
+	Totals           telemetry.Totals
+}
+
+// Handler serves the metrics, from a fresh Reading for each scrape.
+func Handler(read func() (Reading, error)) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collector(read), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+}
+
+type collector func() (Reading, error)
+
+// Describe declares nothing, because the set of metrics follows the leadership.
+func (collector) Describe(chan<- *prometheus.Desc) {}
+
+func (read collector) Collect(ch chan<- prometheus.Metric) {
+	r, err := read()
+	if err != nil {
+		ch <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	out := sink(ch)
+	out.gauge("controller_leading", "1 on the leader.", one(r.Controller.Leading))
+	out.gauge("controller_recovering", "1 while a restarted controller can't vote yet.", one(r.Controller.Recovering != ""))
+	out.gauge("controller_term", "The Raft term.", float64(r.Controller.Term))
+	out.gauge("saved_version", "The last version that this controller has applied.", float64(r.Version))
+	out.totals(&r.Totals)
+	if r.Controller.Leading && r.Version > 0 {
+		out.cluster(&r.Status)
+	}
+}
+
+type sink chan<- prometheus.Metric
+
+func (out sink) totals(t *telemetry.Totals) {
+	const outcomes = "Queries by outcome, as the dispatchers saw them."
+	out.counter("offered_queries_total", "Valid queries, refused ones too.", t.Offered)
+	out.counter("queries_total", outcomes, t.InTime, "outcome", "in_time")
+	for o, n := range t.Missed {
+		out.counter("queries_total", outcomes, n, "outcome", telemetry.Cause(wire.Outcome(o)))
+	}
+	for name, work := range t.Types {
+		out.counter("calls_total", "Calls run.", work.Calls, "type", name)
+		out.counter("products_total", "Products scored.", work.Products, "type", name)
+	}
+
+	var count uint64
+	var sum float64
+	buckets := map[float64]uint64{}
+	for _, ms := range latencyBounds {
+		bound, under := time.Duration(ms)*time.Millisecond, uint64(0)
+		for _, n := range t.Latency[:min(config.LatencyBucket(bound), len(t.Latency))] {
+			under += n
+		}
+		buckets[bound.Seconds()] = under
+	}
+	for bucket, n := range t.Latency {
+		count, sum = count+n, sum+float64(n)*config.LatencyBound(bucket).Seconds()
+	}
+	desc := describe("latency_seconds", "Predictions' time in the dispatcher. The sum is rounded up by at most a sixteenth.")
+	out <- prometheus.MustNewConstHistogram(desc, count, sum, buckets)
+}
+
+func (out sink) cluster(s *telemetry.Status) {
+	out.gauge("budget_dollars", "The budget for an hour.", s.BudgetUSD)
+	out.gauge("committed_dollars", "An hour's price of the saved pool.", s.CommittedUSD)
+	out.gauge("ledger_dollars", "An hour's price of what the cloud last said that it bills.", s.LedgerUSD)
+	out.gauge("rated_qps", "The saved rating.", s.RatedQPS)
+	out.gauge("demand_qps", "The rate that the pool is rented for; 0 is the most that the budget buys.", s.DemandQPS)
+	for _, t := range s.Types {
+		out.gauge("pool_machines", "Machines in the saved pool.", float64(t.Machines), "type", t.Name)
+		out.gauge("speed_ratio", "Measured capacity over the profile's.", t.Speed, "type", t.Name)
+		for state, n := range map[string]int{
+			"booting": t.Booting, "serving": t.Serving, "warned": t.Warned, "draining": t.Draining, "throttled": t.Throttled,
+		} {
+			out.gauge("machines", "Machines by state. A warned or throttled one also serves.", float64(n), "type", t.Name, "state", state)
+		}
+	}
+	for _, d := range s.Dispatchers[:min(len(s.Dispatchers), maxDispatchers)] {
+		label := []string{"dispatcher", d.Name}
+		out.gauge("dispatcher_reporting", "1 while the leader hears from the dispatcher.", one(d.Reporting), label...)
+		if d.Reporting {
+			out.gauge("dispatcher_version", "The version in use.", float64(d.Version), label...)
+			out.gauge("dispatcher_machines", "Machines in the cell.", float64(d.Machines), label...)
+			out.gauge("dispatcher_offered_qps", "Queries a second.", d.OfferedQPS, label...)
+			out.gauge("dispatcher_waiting_queries", "Open queries.", float64(d.Waiting), label...)
+			out.gauge("dispatcher_in_flight_calls", "Open calls.", float64(d.InFlight), label...)
+		}
+	}
+}
+
+func (out sink) gauge(name, help string, value float64, labels ...string) {
+	out.send(describe(name, help, labels...), prometheus.GaugeValue, value)
+}
+
+func (out sink) counter(name, help string, value uint64, labels ...string) {
+	out.send(describe(name, help, labels...), prometheus.CounterValue, float64(value))
+}
+
+func (out sink) send(desc *prometheus.Desc, kind prometheus.ValueType, value float64) {
+	m, err := prometheus.NewConstMetric(desc, kind, value)
+	if err != nil {
+		m = prometheus.NewInvalidMetric(desc, err)
+	}
+	out <- m
+}
+
+// describe takes its labels as pairs of a name and a value.
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	pairs := prometheus.Labels{}
+	for i := 0; i < len(labels); i += 2 {
+		pairs[labels[i]] = labels[i+1]
+	}
+	return prometheus.NewDesc("larkspur_"+name, help, nil, pairs)
+}
+
+func one(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

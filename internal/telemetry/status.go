@@ -1,0 +1,106 @@
+// Package telemetry describes a running cluster to its operators, from what the dispatchers report.
+package telemetry
+
+import "time"
+
+// Status is the cluster as its leader sees it. Prices are in dollars an hour.
+type Status struct {
+	Controller Controller `json:"controller"` // the one that led when it answered
+	Version    uint64     `json:"version"`
+	Hash       string     `json:"hash"`
+	Policy     string     `json:"policy"`
+
+	BudgetUSD float64 `json:"budget_usd_per_hour"`
+	// CommittedUSD is the price of every machine in the saved pool. LedgerUSD is what the cloud last said that it bills.
+	CommittedUSD float64 `json:"usd_per_hour"`
+	LedgerUSD    float64 `json:"ledger_usd_per_hour"`
+
+	DemandQPS  float64 `json:"demand_qps"` // 0 asks for the most that the budget buys
+	AutoDemand bool    `json:"auto_demand"`
+	RatedQPS   float64 `json:"rated_qps"`
+
+	Traffic     Sample       `json:"traffic"` // the last second's
+	Types       []Type       `json:"types"`
+	Dispatchers []Dispatcher `json:"dispatchers"`
+	// History and Versions are the last minutes' samples and the last versions, oldest first, if they were asked for.
+	History  []Sample  `json:"history,omitempty"`
+	Versions []Version `json:"versions,omitempty"`
+}
+
+// Controller is one controller's own state.
+type Controller struct {
+	Name       string `json:"name"`
+	Term       uint64 `json:"term"`
+	Leading    bool   `json:"leading"`
+	Recovering string `json:"recovering,omitempty"`
+}
+
+// Sample is about one second of traffic, as the dispatchers saw it, beside the limits that were in force.
+type Sample struct {
+	AgeSeconds float64 `json:"age_s"`
+	Limits
+	OfferedQPS float64 `json:"offered_qps"`
+	InTimeQPS  float64 `json:"in_time_qps"`
+	// MissedQPS has the other outcomes, by the names that Cause gives.
+	MissedQPS map[string]float64 `json:"missed_qps"`
+	// P50 and P99 are the predictions' latency in milliseconds, rounded up by at most a sixteenth.
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+
+	at time.Duration
+}
+
+// Limits is the part of the saved configuration that a sample is judged against.
+type Limits struct {
+	RatedQPS     float64 `json:"rated_qps"`
+	BudgetUSD    float64 `json:"budget_usd_per_hour"`
+	CommittedUSD float64 `json:"usd_per_hour"`
+}
+
+// Type is the machines of one type.
+type Type struct {
+	Name     string  `json:"name"`
+	PriceUSD float64 `json:"usd_per_hour"` // of one new machine
+	// Machines counts those in the saved pool, whatever their state.
+	Machines int `json:"machines"`
+	Booting  int `json:"booting"`
+	Warned   int `json:"warned"`
+	Draining int `json:"draining"`
+	Work
+}
+
+// Work is what the dispatchers say of one type.
+type Work struct {
+	Serving   int     `json:"serving"`
+	Throttled int     `json:"throttled"`
+	Speed     float64 `json:"speed"`      // measured capacity, as a multiple of the profile's
+	Share     float64 `json:"work_share"` // of the products scored in the last sample
+}
+
+// Dispatcher is one member of the roster.
+type Dispatcher struct {
+	Name string `json:"name"`
+	Addr string `json:"addr"`
+	HTTP string `json:"http,omitempty"`
+	GRPC string `json:"grpc,omitempty"`
+	Cell
+}
+
+// Cell is what one dispatcher says of itself. It is zero if the dispatcher has stopped reporting.
+type Cell struct {
+	Reporting  bool    `json:"reporting"`
+	Version    uint64  `json:"version"`
+	Machines   int     `json:"machines"`
+	OfferedQPS float64 `json:"offered_qps"`
+	Waiting    int     `json:"waiting"`
+	InFlight   int     `json:"in_flight"`
+}
+
+// Version is one saved configuration, in brief.
+type Version struct {
+	Version uint64 `json:"version"`
+	Hash    string `json:"hash"`
+	Reason  string `json:"reason"`
+	Limits
+	Machines int `json:"machines"`
+}
