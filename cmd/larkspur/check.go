@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"larkspur/internal/lab/check"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/lab/report"
+)
+
+func init() {
+	register("check", groupTry, "Judge a record against the promises. Exits 1 on a violation.", &checkCommand{})
+}
+
+type checkCommand struct {
+	Record string `arg:"" help:"A file that bench or sim wrote with --record."`
+	resultFlags
+}
+
+func (c *checkCommand) Run() error {
+	f, err := os.Open(c.Record)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	r, err := record.NewReader(f)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Record, err)
+	}
+	tally := check.NewTally(r.Run)
+	facts, err := r.Read(tally)
+	if err != nil {
+		return fmt.Errorf("%s: %w", c.Record, err)
+	}
+	return c.show(report.New(r.Run, tally, facts))
+}
+
+// resultFlags say how a command that judges a run shows its result.
+type resultFlags struct {
+	JSON bool   `help:"Print the result as one JSON object."`
+	HTML string `help:"Also write a report with plots to this file." placeholder:"FILE"`
+}
+
+// show prints the result, and returns an error unless the run passed.
+func (f *resultFlags) show(r *report.Result) error {
+	write := r.WriteText
+	if f.JSON {
+		write = r.WriteJSON
+	}
+	err := write(os.Stdout)
+	if f.HTML != "" {
+		page, pageErr := os.Create(f.HTML)
+		if pageErr == nil {
+			pageErr = errors.Join(r.WriteHTML(page), page.Close())
+		}
+		err = errors.Join(err, pageErr)
+	}
+	return errors.Join(err, r.Err())
+}

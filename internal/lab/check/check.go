@@ -1,0 +1,142 @@
+// Package check judges a run against the four promises. docs/promises.md gives each clause and its exact edges.
+//
+// Rows stream into a Tally, one for each load generator. Judge reads their sum together with the run's facts.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"larkspur/internal/lab/record"
+)
+
+const (
+	// Window is the span over which 99% must be in time, the span that a fault excuses, and the time that the ledger
+	// has to follow the saved pool.
+	Window = 10 * time.Second
+	// IDWindow is how long an ID that is sent again gets no second response.
+	IDWindow = 5 * time.Second
+
+	// listedPerClause keeps a run that went badly wrong from burying its other violations.
+	listedPerClause = 10
+)
+
+// Clause names one part of a promise. It starts with the promise's number.
+type Clause string
+
+// The clauses.
+const (
+	OneResponse   Clause = "1.one-response"
+	Answered      Clause = "1.answered"
+	Accepted      Clause = "1.accepted"
+	RightScores   Clause = "1.right-scores"
+	LocalOutcome  Clause = "1.local-outcome"
+	InTimeQueries Clause = "2.queries"
+	InTimeProduct Clause = "2.products"
+	InTimeGroup   Clause = "2.group"
+	Shedding      Clause = "2.shedding"
+	Goodput       Clause = "2.goodput"
+	UnderRated    Clause = "2.under-rated"
+	OverRated     Clause = "2.over-rated"
+	OneContent    Clause = "3.one-content"
+	VersionsRise  Clause = "3.versions-rise"
+	SavedFirst    Clause = "3.saved"
+	Majority      Clause = "3.majority"
+	NoOlderUse    Clause = "3.no-older-use"
+	VersionBudget Clause = "4.version"
+	LedgerBudget  Clause = "4.ledger"
+	BudgetCut     Clause = "4.cut"
+	Orphan        Clause = "4.orphan"
+
+	// misfit counts rows that the run's scenario can't have produced. They make it invalid, and break no promise.
+	misfit Clause = "misfit"
+)
+
+// Violation is one broken clause.
+type Violation struct {
+	Clause Clause  `json:"clause"`
+	At     float64 `json:"at_s"`
+	Detail string  `json:"detail"`
+}
+
+func (v Violation) String() string { return fmt.Sprintf("%s at %.3f s: %s", v.Clause, v.At, v.Detail) }
+
+// Verdict is what Judge found.
+type Verdict struct {
+	// Invalid says why the run shows nothing, one way or the other. It is empty for a valid run.
+	Invalid    []string
+	Violations []Violation // in order of time; never nil
+	// Excused lists the stretches that faults excuse. AtRating and AboveRating divide the rest of the run.
+	Excused               []Span
+	AtRating, AboveRating time.Duration
+	// LowestShare is the lowest share in time, by queries, in any window at or below the rating.
+	LowestShare float64
+	Groups      []Group
+	// Versions has each version once, in order.
+	Versions History
+}
+
+// Group is a class, a size quartile or a client.
+type Group struct {
+	Name string `json:"name"`
+	// Offered and InTime cover the whole run, and the Judged pair only the time at or below the rating.
+	Offered      uint64 `json:"offered"`
+	InTime       uint64 `json:"in_time"`
+	Judged       uint64 `json:"judged"`
+	JudgedInTime uint64 `json:"judged_in_time"`
+}
+
+type judge struct {
+	Verdict
+	run   *record.Run
+	tally *Tally
+	facts *record.Facts
+	found map[Clause]int
+}
+
+// Judge checks every clause.
+func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
+	j := judge{run: run, tally: tally, facts: facts, found: map[Clause]int{}}
+	j.Violations, j.Versions, j.Excused = []Violation{}, newHistory(facts.Versions), excused(run, facts.Faults)
+	j.Invalid = generatorFaults(run, tally)
+	if len(j.Versions) == 0 || len(facts.Ledger) == 0 {
+		j.Invalid = append(j.Invalid, "the record lacks the saved versions or the cloud's ledger")
+	}
+	j.responses()
+	j.timeliness()
+	j.ratings()
+	j.configurations()
+	j.money()
+
+	slices.SortStableFunc(j.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })
+	for i, v := range slices.Backward(j.Violations) {
+		if unlisted := j.found[v.Clause] - listedPerClause; unlisted > 0 {
+			j.Violations[i].Detail += fmt.Sprintf(" (and %d more like it)", unlisted)
+			delete(j.found, v.Clause)
+		}
+	}
+	return j.Verdict
+}
+
+func (j *judge) violate(clause Clause, at time.Duration, format string, args ...any) {
+	if j.found[clause]++; j.found[clause] <= listedPerClause {
+		j.Violations = append(j.Violations, Violation{clause, at.Seconds(), fmt.Sprintf(format, args...)})
+	}
+}
+
+// Held reports whether a steady run kept 99% in time in every window, whatever the rating was.
+// It fails if the generator fell behind, because the run then says nothing about the pool.
+func Held(run *record.Run, tally *Tally) (bool, error) {
+	if why := generatorFaults(run, tally); len(why) > 0 {
+		return false, fmt.Errorf("the run is invalid: %s", strings.Join(why, "; "))
+	}
+	for w := range tally.windows(tally.everyBucket(), nil) {
+		if !w.QueriesHold() || !holds(w.InTimeProducts, w.Products) {
+			return false, nil
+		}
+	}
+	return true, nil
+}

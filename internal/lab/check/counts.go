@@ -1,0 +1,141 @@
+package check
+
+import (
+	"time"
+
+	"larkspur/internal/lab/record"
+)
+
+// Counts describe the queries that were due in some stretch of time.
+type Counts struct {
+	Offered        uint64 `json:"q,omitempty"`
+	Products       uint64 `json:"p,omitempty"`
+	InTime         uint64 `json:"iq,omitempty"`
+	InTimeProducts uint64 `json:"ip,omitempty"`
+	Shed           uint64 `json:"s,omitempty"` // refused at once as overloaded
+	Lagged         uint64 `json:"l,omitempty"` // sent late by the generator
+}
+
+// Add adds other counts.
+func (c *Counts) Add(o *Counts) {
+	c.Offered += o.Offered
+	c.Products += o.Products
+	c.InTime += o.InTime
+	c.InTimeProducts += o.InTimeProducts
+	c.Shed += o.Shed
+	c.Lagged += o.Lagged
+}
+
+func (c *Counts) remove(o *Counts) {
+	c.Offered -= o.Offered
+	c.Products -= o.Products
+	c.InTime -= o.InTime
+	c.InTimeProducts -= o.InTimeProducts
+	c.Shed -= o.Shed
+	c.Lagged -= o.Lagged
+}
+
+// QueriesHold reports whether 99% of the queries were in time.
+func (c *Counts) QueriesHold() bool { return holds(c.InTime, c.Offered) }
+
+// holds is in integers so that exactly 99% passes.
+func holds(good, all uint64) bool { return 100*good >= 99*all }
+
+// Share returns part as a share of whole, or 1 if there is no whole.
+func Share(part, whole uint64) float64 {
+	if whole == 0 {
+		return 1
+	}
+	return float64(part) / float64(whole)
+}
+
+// Totals say how a run's queries ended. Each offered query is in exactly one of the fields from InTime to Rejected.
+type Totals struct {
+	Offered          uint64 `json:"offered"`
+	InTime           uint64 `json:"in_time"`
+	Late             uint64 `json:"late"`
+	Wrong            uint64 `json:"wrong"`
+	Overloaded       uint64 `json:"overloaded"`
+	DeadlineExceeded uint64 `json:"deadline_exceeded"`
+	Unavailable      uint64 `json:"unavailable"`
+	Unanswered       uint64 `json:"unanswered"` // no outcome within twice the deadline
+	Rejected         uint64 `json:"rejected"`   // called invalid or a duplicate, though it was neither
+
+	Local      uint64 `json:"ended_by_client"`
+	Checked    uint64 `json:"scores_checked"` // predictions whose scores were recomputed
+	Resent     uint64 `json:"resent"`
+	Duplicates uint64 `json:"duplicates"` // second responses
+}
+
+func (t *Totals) add(o *Totals) {
+	t.Offered += o.Offered
+	t.InTime += o.InTime
+	t.Late += o.Late
+	t.Wrong += o.Wrong
+	t.Overloaded += o.Overloaded
+	t.DeadlineExceeded += o.DeadlineExceeded
+	t.Unavailable += o.Unavailable
+	t.Unanswered += o.Unanswered
+	t.Rejected += o.Rejected
+	t.Local += o.Local
+	t.Checked += o.Checked
+	t.Resent += o.Resent
+	t.Duplicates += o.Duplicates
+}
+
+// Offence counts the rows that broke one clause, and keeps the earliest.
+type Offence struct {
+	Count uint64       `json:"count"`
+	First record.Query `json:"first"`
+}
+
+func (o *Offence) add(more *Offence) {
+	if o.Count == 0 || more.First.Due < o.First.Due {
+		o.First = more.First
+	}
+	o.Count += more.Count
+}
+
+// Trail is what clients saw of one dispatcher.
+type Trail struct {
+	Versions map[uint32]*Use `json:"versions"`
+	// Local holds the outcomes that the library gave itself, by the bucket in which they were sent.
+	Local map[int]*Endings `json:"local"`
+
+	latest        *Use // saves a look-up for nearly every row
+	latestVersion uint32
+}
+
+// Use bounds when a dispatcher was using a version: it did so by FirstHeard, and still did after LastSent.
+type Use struct {
+	FirstHeard time.Duration `json:"first_heard"`
+	LastSent   time.Duration `json:"last_sent"`
+}
+
+func (u *Use) add(o *Use) {
+	u.FirstHeard, u.LastSent = min(u.FirstHeard, o.FirstHeard), max(u.LastSent, o.LastSent)
+}
+
+// Endings describe queries that the library ended. Each was open during a fault if the fault reaches both times.
+type Endings struct {
+	Count      uint64        `json:"count"`
+	LastSent   time.Duration `json:"last_sent"`
+	FirstEnded time.Duration `json:"first_ended"`
+}
+
+func (e *Endings) add(o *Endings) {
+	*e = Endings{e.Count + o.Count, max(e.LastSent, o.LastSent), min(e.FirstEnded, o.FirstEnded)}
+}
+
+// fold adds a value to a map's entry, or makes a copy of it the entry.
+func fold[K comparable, V any, P interface {
+	*V
+	add(P)
+}](m map[K]P, key K, v V) P {
+	if old := m[key]; old != nil {
+		old.add(&v)
+		return old
+	}
+	m[key] = &v
+	return &v
+}

@@ -1,0 +1,72 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/node"
+)
+
+// Span is the time from From up to, but not including, To.
+type Span struct{ From, To time.Duration }
+
+// spans are in order, and neither touch nor are empty.
+type spans []Span
+
+// union turns any list of spans into spans.
+func union(list []Span) spans {
+	var out spans
+	for _, s := range slices.SortedFunc(slices.Values(list), func(a, b Span) int { return cmp.Compare(a.From, b.From) }) {
+		out = out.extend(s)
+	}
+	return out
+}
+
+// extend adds a span that starts no earlier than the last one does.
+func (s spans) extend(next Span) spans {
+	switch last := len(s) - 1; {
+	case next.To <= next.From:
+	case last >= 0 && next.From <= s[last].To:
+		s[last].To = max(s[last].To, next.To)
+	default:
+		s = append(s, next)
+	}
+	return s
+}
+
+func (s spans) minus(holes spans) spans {
+	var out spans
+	for _, rest := range s {
+		for _, h := range holes {
+			if h.From < rest.To && h.To > rest.From {
+				out, rest.From = out.extend(Span{rest.From, h.From}), h.To
+			}
+		}
+		out = out.extend(rest)
+	}
+	return out
+}
+
+func (s spans) within(other spans) spans { return s.minus(s.minus(other)) }
+
+func (s spans) length() (sum time.Duration) {
+	for _, span := range s {
+		sum += span.To - span.From
+	}
+	return sum
+}
+
+// after returns when d has passed since from, on a clock that stands still during the spans.
+func (s spans) after(from, d time.Duration) time.Duration {
+	at := from + d
+	for _, stop := range s {
+		if stop.From < at && stop.To > from {
+			at = later(stop.To, at-max(stop.From, from))
+		}
+	}
+	return at
+}
+
+// later adds a span that isn't negative to a time that may be node.Never.
+func later(t, by time.Duration) time.Duration { return min(t, node.Never-by) + by }

@@ -1,0 +1,113 @@
+// Package load offers a scenario's traffic, open-loop, and turns everything that comes back into rows of the record.
+package load
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"larkspur/internal/lab/record"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+// Options configure a generator.
+type Options struct {
+	Dispatchers []string // addresses; one that answers is enough
+	Scenario    *scenario.Scenario
+	// Share says which of the Shares generators of a run this is, from 0. They divide the clients so that their loads
+	// are as even as can be. With Shares 0 it plays them all.
+	Share, Shares int
+	// RealEvery gives only one query in so many real products, and the others hollow rows, which only the simulator
+	// takes. With 0 every query is real, and every score checked.
+	RealEvery int
+	// ByID is route.Options.ByID.
+	ByID bool
+}
+
+// sender is what a generator needs of a route.Router.
+type sender interface {
+	Send(*route.Query)
+	Settled() bool
+}
+
+// Generator plays some of a scenario's clients, each with a router of its own.
+type Generator struct {
+	env       node.Env
+	realEvery uint64
+	clients   []int
+	routers   []sender
+	timer     node.Timer
+	rand      *rand.Rand
+
+	// Queries are numbered from 1 across runs. Salt keeps their IDs apart from those of other generators.
+	numbered, salt uint64
+	rows, scores   []byte
+	query          route.Query
+	run            *playing // nil between runs
+}
+
+// New starts to connect.
+func New(env node.Env, o Options) *Generator {
+	return newGenerator(env, o, func(ro route.Options) sender { return route.New(env, ro) })
+}
+
+func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *Generator {
+	g := &Generator{
+		env: env, realEvery: uint64(max(1, o.RealEvery)), clients: clientsOf(o.Scenario.Clients, o.Share, max(1, o.Shares)),
+		salt: env.Rand().Uint64(), rand: rand.New(rand.NewPCG(o.Scenario.Seed, uint64(o.Share))),
+	}
+	g.timer = env.NewTimer(g.wake)
+	for _, client := range g.clients {
+		g.routers = append(g.routers, connect(route.Options{
+			Seeds: o.Dispatchers, ByID: o.ByID, Done: g.ended, Stray: func(r *route.Result) { g.stray(client, r) },
+		}))
+	}
+	return g
+}
+
+// clientsOf deals the clients, busiest first, each to the generator that has least.
+func clientsOf(p scenario.Population, share, of int) (clients []int) {
+	loads := make([]float64, of)
+	for client, load := range shares(p) {
+		least := slices.Index(loads, slices.Min(loads))
+		if loads[least] += load; least == share {
+			clients = append(clients, client)
+		}
+	}
+	return clients
+}
+
+// Ready reports whether every client has heard from every dispatcher.
+func (g *Generator) Ready() bool {
+	return !slices.ContainsFunc(g.routers, func(r sender) bool { return !r.Settled() })
+}
+
+// Play offers a run's load, with its changes of classes and its resends, taking zero on the Env's clock as time 0.
+// Every row goes to sink before done is called. After that another run may be played, with the same clients.
+func (g *Generator) Play(run *record.Run, zero time.Duration, sink record.Sink, done func()) {
+	g.run = newPlaying(run, g.clients, zero, sink, done)
+	g.timer.Set(g.env.Now())
+}
+
+// Stop offers no more of the current run. Done is still called, once the open queries have ended.
+func (g *Generator) Stop() {
+	if p := g.run; p != nil {
+		p.schedule.due, p.end = node.Never, min(p.end, g.env.Now()-p.zero)
+		g.timer.Set(g.env.Now())
+	}
+}
+
+func (g *Generator) id(number uint64) uint64 { return scramble(g.salt + number) }
+
+// fill returns a query's rows, which are valid until the next call.
+func (g *Generator) fill(q *open) wire.Rows {
+	rows := wire.Rows{Shopper: q.shopper, Count: int(q.row.Size)}
+	if q.shopper != hollow {
+		g.rows = products(g.rows, q.row.ID, rows.Count)
+		rows.Format.IDBytes, rows.Data = 4, g.rows
+	}
+	return rows
+}

@@ -1,0 +1,167 @@
+// Package report turns a judged run into its result: as JSON, as text and as a page with plots.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"time"
+
+	"larkspur/internal/lab/check"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/plan"
+)
+
+// Result is everything that is reported of a run. docs/record.md describes each field.
+type Result struct {
+	Scenario  string   `json:"scenario"`
+	Policy    string   `json:"policy"`
+	Seed      uint64   `json:"seed"`
+	Simulated bool     `json:"simulated"`
+	Seconds   float64  `json:"seconds"`
+	Notes     []string `json:"notes,omitempty"` // the caller's, such as how the cluster was laid out
+
+	// The pool at time 0.
+	Pool       plan.Pool `json:"pool"`
+	USDPerHour float64   `json:"usd_per_hour"`
+	RatedQPS   float64   `json:"rated_qps"`
+	LimitQPS   float64   `json:"limit_qps"`
+
+	Valid          bool              `json:"valid"`
+	InvalidBecause []string          `json:"invalid_because,omitempty"`
+	Violations     []check.Violation `json:"violations"`
+
+	check.Totals
+	InTimeShare        float64 `json:"in_time_share"`
+	InTimeProductShare float64 `json:"in_time_product_share"`
+	// LowestShare is that of the worst 10 s which promise 2 covers. The next three divide the run.
+	LowestShare        float64 `json:"lowest_10s_share"`
+	SecondsAtRating    float64 `json:"seconds_at_or_below_rating"`
+	SecondsAboveRating float64 `json:"seconds_above_rating"`
+	SecondsExcused     float64 `json:"seconds_excused"`
+
+	// Latencies are of predictions, late ones too, from when each query was due.
+	P50    float64 `json:"p50_ms"`
+	P99    float64 `json:"p99_ms"`
+	P999   float64 `json:"p999_ms"`
+	Max    float64 `json:"max_ms"`
+	MaxLag float64 `json:"generator_max_lag_ms"`
+
+	USDBilled      float64 `json:"usd_billed"`
+	PeakUSDPerHour float64 `json:"peak_usd_per_hour"`
+	// USDPerBillion is nil if nothing was answered in time.
+	USDPerBillion *float64 `json:"usd_per_billion"`
+
+	// The caller sets these two, where they apply.
+	CapacityQPS *float64 `json:"capacity_qps,omitempty"`
+	*Bench
+
+	Groups   []Group   `json:"groups"`
+	Events   []Event   `json:"events"`
+	Versions []Version `json:"versions"`
+	Series   []Sample  `json:"series"`
+
+	excused []check.Span
+}
+
+// Bench is what only a run on real processes has. Cores are CPU seconds a second, from the operating system.
+type Bench struct {
+	WorkerProcesses int     `json:"worker_processes"`
+	DispatcherCores float64 `json:"dispatcher_cores"`
+	ControllerCores float64 `json:"controller_cores"`
+	// Roles gives every role's use of its hosts, by the role's name.
+	Roles map[string]Usage `json:"roles,omitempty"`
+}
+
+// Usage is what one role's processes took.
+type Usage struct {
+	Processes int     `json:"processes"`
+	Cores     float64 `json:"cores"`     // all together
+	MemoryMB  float64 `json:"memory_mb"` // of the largest
+}
+
+// Group is a class, a size quartile or a busy client.
+type Group struct {
+	check.Group
+	InTimeShare float64 `json:"in_time_share"`
+}
+
+// Version is one saved configuration, in brief.
+type Version struct {
+	At         float64   `json:"at_s"`
+	Version    uint64    `json:"version"`
+	Reason     string    `json:"reason,omitempty"`
+	Pool       plan.Pool `json:"pool"`
+	USDPerHour float64   `json:"usd_per_hour"`
+	RatedQPS   float64   `json:"rated_qps"`
+}
+
+// New judges a run, and sums it up.
+func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
+	verdict, spend, s := check.Judge(run, tally, facts), record.NewSpend(facts.Ledger), run.Scenario
+	all := sum(tally.Buckets)
+	billed, peak := spend.Between(0, run.End())
+	quantile := func(percent float64) float64 {
+		return ms(min(tally.Slowest, time.Duration(tally.Latency.ValueAtPercentile(percent))*time.Microsecond))
+	}
+	r := &Result{
+		Scenario: s.Name, Policy: run.Policy, Seed: s.Seed, Simulated: run.Simulated, Seconds: run.End().Seconds(), RatedQPS: run.RatedQPS,
+		Valid: len(verdict.Invalid) == 0, InvalidBecause: verdict.Invalid, Violations: verdict.Violations,
+		Totals: tally.Totals, InTimeShare: check.Share(all.InTime, all.Offered), InTimeProductShare: check.Share(all.InTimeProducts, all.Products),
+		LowestShare: verdict.LowestShare, SecondsAtRating: verdict.AtRating.Seconds(), SecondsAboveRating: verdict.AboveRating.Seconds(),
+		SecondsExcused: max(0, run.End()-verdict.AtRating-verdict.AboveRating).Seconds(),
+		P50:            quantile(50), P99: quantile(99), P999: quantile(99.9), Max: ms(tally.Slowest), MaxLag: ms(tally.MaxLag),
+		USDBilled: billed, PeakUSDPerHour: peak.USD(),
+		Events: events(run, tally, facts.Faults), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
+	}
+	if all.InTime > 0 {
+		r.USDPerBillion = new(billed / float64(all.InTime) * 1e9)
+	}
+	for _, g := range verdict.Groups {
+		r.Groups = append(r.Groups, Group{g, check.Share(g.InTime, g.Offered)})
+	}
+	for i := range verdict.Versions {
+		r.Versions = append(r.Versions, brief(&verdict.Versions[i]))
+	}
+	if v := verdict.Versions.At(0); v != nil {
+		first := brief(v)
+		r.Pool, r.USDPerHour, r.LimitQPS = first.Pool, first.USDPerHour, plan.Limit(&s.Catalog, &s.Workload, first.Pool)
+	}
+	return r
+}
+
+func brief(v *record.Version) Version {
+	b := Version{At: v.At.Seconds(), Version: v.Version, Reason: v.Reason, Pool: plan.Pool{}, USDPerHour: v.Price().USD(), RatedQPS: v.RatedQPS}
+	for _, g := range v.Pool {
+		b.Pool[g.Type] += len(g.Machines)
+	}
+	return b
+}
+
+func sum(buckets []check.Counts) (all check.Counts) {
+	for i := range buckets {
+		all.Add(&buckets[i])
+	}
+	return all
+}
+
+func ms(d time.Duration) float64 { return math.Round(float64(d)/1e3) / 1e3 }
+
+// Err says why the run didn't pass, or is nil.
+func (r *Result) Err() error {
+	switch n := len(r.Violations); {
+	case !r.Valid:
+		return errors.New("the run is invalid: " + strings.Join(r.InvalidBecause, "; "))
+	case n == 1:
+		return errors.New("1 violation of the promises")
+	case n > 1:
+		return fmt.Errorf("%d violations of the promises", n)
+	}
+	return nil
+}
+
+// WriteJSON writes the result as one object on one line.
+func (r *Result) WriteJSON(w io.Writer) error { return json.NewEncoder(w).Encode(r) }
