@@ -11,7 +11,7 @@ import (
 
 // Frame kinds between a dispatcher and a controller. The dispatcher dials.
 const (
-	KindJoin    byte = iota + 48 // dispatcher: config.Dispatcher as JSON
+	KindJoin    byte = iota + 48 // dispatcher: Join as JSON
 	KindSummary                  // dispatcher: config.Summary as JSON, from the first view on
 	// KindView holds a config.View as JSON. A leader sends the first one only after a majority has confirmed, later
 	// than the Join, that it still leads. So a restarted dispatcher never gets an older version than it used before.
@@ -19,6 +19,13 @@ const (
 	KindAck       // controller, empty: answers each summary
 	KindNotLeader // controller, empty: try another
 )
+
+// Join asks for a place in the roster.
+type Join struct {
+	config.Dispatcher
+	// Fresh says that the process has had no view yet. A dispatcher that was removed gets back in only then.
+	Fresh bool `json:"fresh,omitempty"`
+}
 
 // SummaryEvery is the time between summaries.
 const SummaryEvery = 250 * time.Millisecond
@@ -81,7 +88,7 @@ func (l *Link) dial() {
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
 	l.next = (l.next + 1) % len(l.opts.Controllers)
-	node.SendJSON(l.conn, KindJoin, l.opts.Self)
+	node.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.version == 0})
 	l.silence.Set(l.env.Now() + patience)
 }
 

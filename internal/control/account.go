@@ -1,0 +1,216 @@
+package control
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/provider"
+)
+
+const (
+	listEvery  = 2 * time.Second
+	retryAfter = 250 * time.Millisecond
+	// shunFor is how long a type isn't asked for after the cloud has refused it.
+	shunFor = 30 * time.Second
+)
+
+// account is the leader's copy of the cloud's ledger, and its only way to the cloud.
+//
+// It makes one call at a time, each with a higher fence. After a call that wasn't answered, and at the start of a
+// term, the next is a List. So whenever it rents, it knows the whole ledger, and no older call can still add to it.
+type account struct {
+	leader *leader
+	fence  provider.Fence
+	cursor uint64
+
+	leases map[string]lease // that haven't ended
+	rate   catalog.Money    // their prices
+	// news names the machines whose lease changed in a way that no round has dealt with yet.
+	news map[string]struct{}
+	// failed gives the cause for each requested machine that will never run.
+	failed  map[string]string
+	soldOut []string
+	shunned map[string]time.Duration // until when, by type
+	// doomed names the machines to release.
+	doomed map[string]struct{}
+
+	listed, settled  bool // a List has been answered in this term; the latest call has been answered
+	calling, renting bool
+	nextList         time.Duration
+}
+
+type lease struct {
+	price  catalog.Money
+	warned bool
+	end    time.Duration // if warned
+}
+
+func newAccount(l *leader) *account {
+	return &account{
+		leader: l, fence: provider.Fence{Term: l.term}, leases: map[string]lease{}, news: map[string]struct{}{},
+		failed: map[string]string{}, shunned: map[string]time.Duration{}, doomed: map[string]struct{}{},
+	}
+}
+
+// quiet reports whether no rent call can still take effect.
+func (a *account) quiet() bool { return a.leader.opts.Provider == nil || (a.settled && !a.renting) }
+
+// ended reports whether the cloud is known not to bill for a machine that was rented.
+func (a *account) ended(name string) bool {
+	_, live := a.leases[name]
+	return a.listed && !live
+}
+
+// offers reports whether the type can be rented, as far as is known.
+func (a *account) offers(machineType string, now time.Duration) bool {
+	until, shunned := a.shunned[machineType]
+	return a.leader.opts.Provider != nil && !slices.Contains(a.soldOut, machineType) && (!shunned || now >= until)
+}
+
+// forget deals with a name that the configuration doesn't list. If it is on the ledger, it is an orphan.
+func (a *account) forget(name string) {
+	if _, live := a.leases[name]; live {
+		a.doomed[name] = struct{}{}
+	}
+	delete(a.news, name)
+	delete(a.failed, name)
+}
+
+func (a *account) listSoon() {
+	a.nextList = 0
+	a.call()
+}
+
+// call makes the most urgent call, unless one is under way.
+func (a *account) call() {
+	l := a.leader
+	if a.calling || l.resigned || l.opts.Provider == nil || l.state.Version.Number == 0 {
+		return
+	}
+	switch {
+	case l.env.Now() >= a.nextList:
+		a.list()
+	case !a.settled:
+	case len(a.doomed) > 0:
+		a.release()
+	case !l.cutting():
+		a.rent()
+	}
+}
+
+func (a *account) begin() provider.Fence {
+	a.calling = true
+	a.fence.Seq++
+	return a.fence
+}
+
+// end closes a call. If it changed anything, a round follows at once.
+func (a *account) end(changed bool, err error) {
+	l := a.leader
+	if err != nil {
+		if a.settled || (errors.Is(err, provider.ErrFenced) && a.fence.Seq == 1) {
+			l.env.Log().Warn("a call to the cloud failed", "err", err)
+		}
+		a.nextList = l.env.Now() + retryAfter
+	}
+	a.calling, a.renting, a.settled = false, false, err == nil
+	if err == nil && changed {
+		l.wake()
+	}
+}
+
+func (a *account) list() {
+	l, whole := a.leader, a.cursor == 0
+	a.nextList = l.env.Now() + listEvery
+	l.opts.Provider.List(a.begin(), a.cursor, func(got provider.Listing, err error) {
+		if err == nil {
+			if whole {
+				a.leases, a.rate = map[string]lease{}, 0
+				for name := range l.state.machines {
+					a.news[name] = struct{}{}
+				}
+			}
+			a.learn(got.Leases)
+			a.cursor, a.soldOut, a.listed = got.Cursor, got.SoldOut, true
+		} else {
+			a.cursor = 0 // the cloud that answers next may not be the one that gave the cursor
+		}
+		a.end(whole || len(got.Leases) > 0, err)
+	})
+}
+
+func (a *account) learn(leases []provider.Lease) {
+	for _, got := range leases {
+		a.drop(got.Name)
+		if got.Ended {
+			a.failed[got.Name] = "ended before they were up"
+			continue
+		}
+		a.leases[got.Name] = lease{got.Price, got.Warned, a.leader.env.Now() + got.Left}
+		a.rate += got.Price
+	}
+}
+
+func (a *account) drop(name string) {
+	a.rate -= a.leases[name].price
+	delete(a.leases, name)
+	a.news[name] = struct{}{}
+}
+
+func (a *account) release() {
+	names := sortedKeys(a.doomed)
+	a.leader.opts.Provider.Release(a.begin(), names, func(err error) {
+		if err == nil {
+			for _, name := range names {
+				a.drop(name)
+				delete(a.doomed, name)
+			}
+		}
+		a.end(true, err)
+	})
+}
+
+// orders returns the saved machines that are still to be rented, if the ledger has room for them. It may not, while
+// it holds orphans or what a budget cut evicted.
+func (a *account) orders() []provider.Order {
+	saved, rate := &a.leader.state.Config, a.rate
+	var orders []provider.Order
+	for _, name := range sortedKeys(saved.passing) {
+		if m := saved.machines[name]; m.Stage == Requested && a.ended(name) && a.failed[name] == "" {
+			orders = append(orders, provider.Order{Name: name, Type: m.Type, Seat: m.Seat, MaxPrice: m.Price})
+			rate += m.Price
+		}
+	}
+	if rate > saved.Settings.Budget {
+		return nil
+	}
+	return orders
+}
+
+func (a *account) rent() {
+	l := a.leader
+	if len(a.orders()) == 0 {
+		return
+	}
+	// The fence stops a deposed leader only once its successor has reached the cloud. Until then, this does.
+	a.calling, a.renting = true, true
+	l.member.Confirm(func(err error) {
+		orders := a.orders()
+		if err != nil || l.resigned || len(orders) == 0 {
+			a.calling, a.renting = false, false
+			return
+		}
+		l.opts.Provider.Rent(a.begin(), orders, l.state.Roster, func(got provider.Rented, err error) {
+			a.learn(got.Leases)
+			for _, o := range orders {
+				if cause, refused := got.Refused[o.Name]; refused {
+					a.failed[o.Name] = "refused: " + string(cause)
+					a.shunned[o.Type] = l.env.Now() + shunFor
+				}
+			}
+			a.end(true, err)
+		})
+	})
+}

@@ -1,0 +1,156 @@
+// Package control is the controller role: the versioned configuration, and the leader that keeps the pool true to it.
+//
+// The leader works in rounds (leader.go). It notes what happened to each machine (stage_*.go), chooses what to rent
+// and to drop (moves.go), rates what is healthy (rating.go), and saves all that before it calls the cloud (account.go).
+package control
+
+import (
+	"slices"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/config"
+	"larkspur/internal/consensus"
+	"larkspur/internal/node"
+	"larkspur/internal/provider"
+)
+
+// Options configure a Controller. Callbacks may be nil.
+type Options struct {
+	// Consensus configures the Raft member. New sets its Machine. Its Accept gets the peers that are neither
+	// controllers nor dispatchers.
+	Consensus consensus.Options
+	// Provider rents the machines. Without one, the cluster runs on the operator's own.
+	Provider provider.Provider
+	// Initial becomes version 1. It is ignored once there is one.
+	Initial Settings
+	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
+	Dispatchers int
+	// OnSaved is called on every controller as it applies a version, and again for those it replays after a restart.
+	OnSaved func(*Config)
+	// OnSummary is called on the leader with each dispatcher's summaries.
+	OnSummary func(dispatcher string, s *config.Summary)
+}
+
+// Controller is one member of the control plane. Call its methods on the node's goroutine.
+type Controller struct {
+	env    node.Env
+	opts   Options
+	state  state
+	member *consensus.Member
+	leader *leader // nil unless this member leads
+}
+
+// Status is what one controller knows beyond the saved configuration.
+type Status struct {
+	consensus.Status
+	// The rest is known only while it leads.
+
+	// LedgerRate is what the cloud last said that it bills. CloudAnswers says whether its latest call was answered.
+	LedgerRate   catalog.Money `json:"ledger_rate"`
+	CloudAnswers bool          `json:"cloud_answers"`
+	// Dispatchers gives the version in use at each one that is reporting.
+	Dispatchers map[string]uint64 `json:"dispatchers,omitempty"`
+	// Ready says that the whole pool is up and rated, and that every dispatcher which reports uses this version.
+	Ready bool `json:"ready"`
+}
+
+// New starts a controller.
+func New(env node.Env, opts Options) (*Controller, error) {
+	if err := opts.Initial.check(); err != nil {
+		return nil, err
+	}
+	c := &Controller{env: env, opts: opts}
+	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
+	raft := opts.Consensus
+	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
+	var err error
+	if c.member, err = consensus.New(env, raft); err != nil {
+		return nil, err
+	}
+	if opts.Provider != nil {
+		opts.Provider.Watch(func() {
+			if c.leader != nil {
+				c.leader.account.listSoon()
+			}
+		})
+	}
+	return c, nil
+}
+
+// Addr is where the controller listens.
+func (c *Controller) Addr() string { return c.member.Addr() }
+
+// Member returns the Raft member.
+func (c *Controller) Member() *consensus.Member { return c.member }
+
+// Config returns the latest version that this controller has applied. Its number is 0 before the first.
+func (c *Controller) Config() *Config { return &c.state.Config }
+
+// History returns the latest versions, oldest first.
+func (c *Controller) History() []Version { return slices.Clone(c.state.history) }
+
+// Snapshot encodes the configuration, for a backup. Renumber reads it.
+func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
+
+// Status returns this controller's standing.
+func (c *Controller) Status() Status {
+	s := Status{Status: c.member.Status()}
+	if l := c.leader; l != nil {
+		s.LedgerRate, s.CloudAnswers = l.account.rate, l.account.settled
+		s.Dispatchers = map[string]uint64{}
+		s.Ready = c.state.Ready()
+		for _, link := range l.links {
+			if link.version > 0 && l.health.reporting(link.join.Name, c.env.Now()) {
+				s.Dispatchers[link.join.Name] = link.version
+				s.Ready = s.Ready && link.version == c.state.Version.Number
+			}
+		}
+	}
+	return s
+}
+
+// Stop hands the leadership over, and calls done.
+func (c *Controller) Stop(done func()) { c.member.Stop(done) }
+
+func (c *Controller) changed(s consensus.Status) {
+	if c.leader != nil && (!s.Leading || s.Term != c.leader.term) {
+		c.leader.resign()
+		c.leader = nil
+	}
+	if s.Leading && c.leader == nil {
+		c.leader = newLeader(c, s.Term)
+	}
+	if c.opts.Consensus.OnChange != nil {
+		c.opts.Consensus.OnChange(s)
+	}
+}
+
+func (c *Controller) saved() {
+	if c.opts.OnSaved != nil {
+		c.opts.OnSaved(&c.state.Config)
+	}
+	if c.leader != nil {
+		c.leader.publish()
+	}
+}
+
+func (c *Controller) unreadable(err error) {
+	c.env.Log().Error("stopping", "err", err)
+	c.env.Post(func() {
+		c.Stop(func() {
+			if c.opts.Consensus.OnFailure != nil {
+				c.opts.Consensus.OnFailure(err)
+			}
+		})
+	})
+}
+
+func (c *Controller) accept(conn node.Conn) node.Handler {
+	switch {
+	case conn.Peer().Role == node.Dispatcher:
+		return &link{controller: c, conn: conn}
+	case c.opts.Consensus.Accept != nil:
+		return c.opts.Consensus.Accept(conn)
+	}
+	return nil
+}

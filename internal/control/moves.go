@@ -1,0 +1,162 @@
+package control
+
+import (
+	"slices"
+	"sort"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/plan"
+)
+
+const (
+	// worthADip is the gain in capacity for which machines are released before their replacements can be paid for.
+	worthADip = 1.02
+	// dipWaves is the number of waves that swapping a whole budget's worth that way takes.
+	dipWaves = 20
+)
+
+// moves are the next steps from a situation towards its target. Each slice is in the catalog's order.
+type moves struct {
+	*situation
+	target plan.Plan
+
+	rent []int
+	// What to give up: lasting machines that aren't serving, those that are, and warned ones.
+	dropIdle, dropServing, dropWarned []int
+}
+
+// choose works out the moves. It makes before it breaks, unless money or a quota leaves no room for both.
+func choose(s *situation) *moves {
+	n := len(s.Stock)
+	m := &moves{s, s.target(), make([]int, n), make([]int, n), make([]int, n), make([]int, n)}
+	if s.Free < 0 {
+		return m // evict comes first
+	}
+	paid, blocked := m.rentWhatFits()
+	m.dropSpare()
+	if blocked > 0 && !m.any(func(k stock) bool { return k.Leaving > 0 }) {
+		m.makeRoom(paid, blocked)
+	}
+	return m
+}
+
+func (m *moves) wanted(i int) int { return m.target.Pool[m.Settings.Catalog.Types[i].Name] }
+
+func (m *moves) any(is func(stock) bool) bool { return slices.ContainsFunc(m.Stock, is) }
+
+func (m *moves) none() bool {
+	return !slices.ContainsFunc(slices.Concat(m.rent, m.dropIdle, m.dropServing, m.dropWarned), func(n int) bool { return n > 0 })
+}
+
+// rentWhatFits returns the price of what it rents, and of what the target needs beyond that.
+func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
+	for _, i := range slices.Backward(m.dearFirst()) {
+		t, k := &m.Settings.Catalog.Types[i], m.Stock[i]
+		lack := m.wanted(i) - k.held()
+		if lack <= 0 || k.SoldOut {
+			continue
+		}
+		n := lack
+		if t.Price > 0 {
+			n = min(n, int((m.Free-paid)/t.Price))
+		}
+		if t.MaxCount > 0 {
+			n = max(0, min(n, t.MaxCount-k.held()-k.Warned-k.Leaving))
+		}
+		m.rent[i] = n
+		paid += t.Price * money(n)
+		blocked += t.Price * money(lack-n)
+	}
+	return paid, blocked
+}
+
+// dropSpare gives up what the target has no place for, once the target itself is serving. Until then a spare machine
+// is the bridge to it, even one that is still booting: it may be up sooner than its cheaper successor.
+func (m *moves) dropSpare() {
+	behind := 0 // types that have fewer machines serving than the target
+	for i, k := range m.Stock {
+		if k.Serving < m.wanted(i) {
+			behind++
+		}
+	}
+	for i, k := range m.Stock {
+		spare := max(0, k.held()-m.wanted(i))
+		if behind == 0 || (behind == 1 && k.Serving < m.wanted(i)) {
+			m.dropIdle[i] = min(spare, k.Coming+k.Missing)
+			m.dropServing[i] = spare - m.dropIdle[i]
+		}
+		if behind == 0 && m.Settings.DemandQPS > 0 && !m.target.Short {
+			m.dropWarned[i] = k.Warned
+		}
+	}
+}
+
+// lot is a run of like machines that could be given up to make room.
+type lot struct {
+	drop   *int
+	count  int
+	price  catalog.Money // of each
+	warned bool
+}
+
+// makeRoom gives up machines so that blocked rentals can go ahead. It starts with those that the demand doesn't need.
+// If those aren't enough, it lets the rating dip, one wave at a time.
+func (m *moves) makeRoom(paid, blocked catalog.Money) {
+	var warned, spare []lot
+	for _, i := range m.dearFirst() {
+		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
+		warned = append(warned, lot{&m.dropWarned[i], k.Warned, price, true})
+		spare = append(spare, lot{&m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false})
+	}
+	goal := m.target.RatedQPS
+	if m.Settings.DemandQPS > 0 {
+		goal = min(goal, m.Settings.DemandQPS)
+	}
+	freed := money(0)
+	for _, l := range slices.Concat(warned, spare) {
+		most := min(l.count, machinesFor(blocked-freed, l.price))
+		*l.drop = sort.Search(most, func(n int) bool {
+			*l.drop = n + 1
+			return m.ratingLeft() < goal
+		})
+		if freed += l.price * money(*l.drop); l.warned && *l.drop < l.count {
+			break // or a lasting machine would go, on the strength of one that won't last
+		}
+	}
+	if m.any(func(k stock) bool { return k.Coming > 0 }) {
+		return // the last wave is still on its way
+	}
+	switch {
+	case m.Waves > 1:
+		dip(warned, (paid+blocked)/money(m.Waves)-paid-freed, paid+freed == 0)
+	case m.Waves == 0 && paid+freed == 0 && goal > worthADip*m.ratingLeft():
+		dip(spare, min(blocked, m.Settings.Budget/dipWaves), true)
+	}
+}
+
+// dip gives up machines worth up to an amount, and if stuck, one at least.
+func dip(lots []lot, amount catalog.Money, stuck bool) {
+	for _, l := range lots {
+		n := max(0, int(amount/max(1, l.price)))
+		if stuck {
+			n = max(n, 1)
+		}
+		n = min(n, l.count-*l.drop)
+		*l.drop += n
+		amount -= l.price * money(n)
+		stuck = stuck && n == 0
+	}
+}
+
+// machinesFor returns how many machines of a price it takes to free an amount.
+func machinesFor(amount, price catalog.Money) int {
+	price = max(1, price)
+	return int(max(0, amount+price-1) / price)
+}
+
+// ratingLeft is the rating once the moves so far are made.
+func (m *moves) ratingLeft() float64 {
+	return m.rating(m.pool(func(i int, k stock) int {
+		return k.Serving + k.Warned + k.Own - m.dropServing[i] - m.dropWarned[i]
+	}))
+}

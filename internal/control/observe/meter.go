@@ -1,0 +1,78 @@
+// Package observe turns dispatchers' summaries into what plans rest on: the load to rent for, the mix and the speeds.
+//
+// Nothing here does I/O or reads a clock. Each part takes one sample for each period of Every.
+package observe
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+)
+
+// Every is the time between samples.
+const Every = time.Second
+
+// Sample is what the whole cluster saw in one period.
+type Sample struct {
+	Heard    bool    // whether any dispatcher reported
+	Products float64 // offered a second
+	Offered  []config.Offered
+	Speeds   map[string]float64 // by type, over its machines
+}
+
+// Meter adds up summaries. Its zero value is ready.
+type Meter struct {
+	readings map[string]*reading
+	offered  []config.Offered
+}
+
+type reading struct {
+	span     time.Duration
+	products uint64
+	types    []config.Usage
+}
+
+// Add takes one summary.
+func (m *Meter) Add(dispatcher string, s *config.Summary) {
+	if m.readings == nil {
+		m.readings = map[string]*reading{}
+	}
+	r := m.readings[dispatcher]
+	if r == nil {
+		r = new(reading)
+		m.readings[dispatcher] = r
+	}
+	r.span, r.types = r.span+s.Span, s.Types
+	for _, o := range s.Offered {
+		r.products += o.Products
+	}
+	m.offered = append(m.offered, s.Offered...)
+}
+
+// Take returns the sample since the last one.
+func (m *Meter) Take() Sample {
+	s := Sample{Offered: m.offered, Speeds: map[string]float64{}}
+	machines := map[string]float64{}
+	for _, name := range slices.Sorted(maps.Keys(m.readings)) {
+		r := m.readings[name]
+		// Each rate is over the dispatcher's own span. Over ours, one summary more or less would move it by a quarter.
+		if r.span > 0 {
+			s.Heard = true
+			s.Products += float64(r.products) / r.span.Seconds()
+		}
+		for _, u := range r.types {
+			if u.Machines > 0 && u.Speed > 0 {
+				s.Speeds[u.Type] += u.Speed * float64(u.Machines)
+				machines[u.Type] += float64(u.Machines)
+			}
+		}
+	}
+	for name, n := range machines {
+		s.Speeds[name] /= n
+	}
+	clear(m.readings)
+	m.offered = nil
+	return s
+}

@@ -1,0 +1,52 @@
+package observe
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// drift is the least change of speed that is worth a new rating.
+	drift = 0.02
+	// luck is how much faster than its profile a type must be to count as faster. A few machines often are, by chance,
+	// and their replacements won't be.
+	luck = 0.1
+	// A fall must last this many samples, which fits in the 10 s that a slowdown excuses. A rise is in no such hurry.
+	fallSamples, riseSamples = 3, 6
+)
+
+// Speeds finds lasting drift in each type's speed. Its zero value is ready.
+type Speeds struct{ recent map[string][]float64 }
+
+// Observe takes one sample, and returns the speeds to save if they differ from the saved. A speed of 1 is left out.
+func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]float64, changed bool) {
+	if s.recent == nil {
+		s.recent = map[string][]float64{}
+	}
+	for name, speed := range measured {
+		if speed > 1-drift && speed < 1+luck {
+			speed = 1
+		}
+		recent := append(last(s.recent[name], riseSamples-1), speed)
+		s.recent[name] = recent
+		was := cmp.Or(saved[name], 1)
+		fell := len(recent) >= fallSamples && slices.Max(last(recent, fallSamples)) < was*(1-drift)
+		rose := len(recent) == riseSamples && (slices.Min(recent) > was*(1+drift) || (was < 1 && slices.Min(recent) == 1))
+		if !fell && !rose {
+			continue
+		}
+		if !changed {
+			speeds, changed = map[string]float64{}, true
+			maps.Copy(speeds, saved)
+		}
+		if speeds[name] = max(0.01, math.Round(speed*200)/200); speed == 1 {
+			delete(speeds, name)
+		}
+	}
+	return speeds, changed
+}
+
+// last returns the last n elements, or all if there are fewer.
+func last(s []float64, n int) []float64 { return s[max(0, len(s)-n):] }

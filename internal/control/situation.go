@@ -1,0 +1,182 @@
+package control
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/node"
+	"larkspur/internal/plan"
+)
+
+const (
+	// bootMargin is the time, beyond its boot, from planning a machine until it is in the rating.
+	bootMargin = 4 * time.Second
+	// briefNotice is a notice so short that waiting for the quota to come free beats booting another type.
+	briefNotice = 10 * time.Second
+)
+
+// situation is all that the choice of moves depends on. It shares nothing that changes, so it can leave the node's
+// goroutine. It holds no time, so that it stays equal from round to round until something calls for a new choice.
+type situation struct {
+	Settings    Settings
+	Dispatchers int
+	Stock       []stock // in the catalog's order
+	Free        catalog.Money
+	// Waves is how many swaps, one after another, fit in the shortest notice. The last starts when the notice ends.
+	Waves int
+	// Brief says that the shortest notice is under briefNotice.
+	Brief bool
+}
+
+// stock counts one type's machines.
+type stock struct {
+	Coming    int // requested or booting
+	Serving   int
+	Missing   int           // meant to be serving, but at no dispatcher
+	HeldPrice catalog.Money // of those three
+	Warned    int           // and still in the rating
+	Leaving   int           // no longer in the rating, but still in the quota
+	Own       int
+
+	SoldOut bool
+	Slow    bool // it can't boot before the shortest notice ends
+}
+
+func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
+
+// survey sums up a draft. Its work grows only with the machines that aren't simply serving.
+func (l *leader) survey(d *draft) *situation {
+	now, settings := l.env.Now(), d.settings()
+	s := &situation{
+		Settings: *settings, Dispatchers: len(d.roster().Dispatchers), Free: settings.Budget - d.spend(),
+		Stock: make([]stock, len(settings.Catalog.Types)),
+	}
+	of := func(machineType string) *stock {
+		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {
+			return &s.Stock[i]
+		}
+		return new(stock)
+	}
+	for i, t := range settings.Catalog.Types {
+		saved := d.base.tallies[group{t.Name, Serving}]
+		s.Stock[i] = stock{Serving: saved.count, HeldPrice: saved.price, SoldOut: !l.account.offers(t.Name, now)}
+	}
+	notice := node.Never
+	for name := range l.exceptions(d) {
+		if saved := d.base.machines[name]; saved.Stage == Serving {
+			of(saved.Type).Serving--
+			of(saved.Type).HeldPrice -= saved.Price
+		}
+		m, ok := d.machine(name)
+		if !ok || m.Own {
+			continue
+		}
+		k, present := of(m.Type), l.health.absence(name, now) < missingAfter
+		if m.lasting() {
+			k.HeldPrice += m.Price
+		}
+		switch {
+		case m.coming():
+			k.Coming++
+		case m.Stage == Serving && present:
+			k.Serving++
+		case m.Stage == Serving:
+			k.Missing++
+		case m.Stage == Warned && present && l.noticeLeft(name, now) > 0:
+			k.Warned++
+			notice = min(notice, l.noticeLeft(name, now))
+		default:
+			k.Leaving++
+		}
+	}
+	for name, machineType := range l.health.own {
+		if _, listed := d.machine(name); !listed && l.health.absence(name, now) < missingAfter {
+			of(machineType).Own++
+		}
+	}
+	if notice != node.Never {
+		s.fit(notice)
+	}
+	return s
+}
+
+// exceptions returns the names of the machines that the tally of serving ones doesn't describe.
+func (l *leader) exceptions(d *draft) map[string]struct{} {
+	names := maps.Clone(d.base.passing)
+	for name := range d.moved {
+		names[name] = struct{}{}
+	}
+	for name := range l.health.lost {
+		names[name] = struct{}{}
+	}
+	return names
+}
+
+// fit works out what there is time for within a notice.
+func (s *situation) fit(notice time.Duration) {
+	slowest := time.Duration(0)
+	for i, t := range s.Settings.Catalog.Types {
+		k := &s.Stock[i]
+		k.Slow = t.Boot+bootMargin > notice
+		if !k.Slow && !k.SoldOut && (t.MaxCount == 0 || k.held() < t.MaxCount) {
+			slowest = max(slowest, t.Boot+bootMargin)
+		}
+	}
+	s.Waves, s.Brief = 1, notice < briefNotice
+	if slowest > 0 {
+		s.Waves += min(int(notice/slowest), maxWaves-1)
+	}
+}
+
+// maxWaves bounds the waves where machines boot at once.
+const maxWaves = 10
+
+// pool counts each type's machines in some way, and leaves out the zeros.
+func (s *situation) pool(count func(i int, k stock) int) plan.Pool {
+	p := plan.Pool{}
+	for i, k := range s.Stock {
+		if n := count(i, k); n > 0 {
+			p[s.Settings.Catalog.Types[i].Name] = n
+		}
+	}
+	return p
+}
+
+// healthy returns the machines that the rating rests on.
+func (s *situation) healthy() plan.Pool {
+	return s.pool(func(_ int, k stock) int { return k.Serving + k.Warned + k.Own })
+}
+
+// dearFirst returns the indexes of the types, from the highest price for a product served to the lowest.
+func (s *situation) dearFirst() []int {
+	order, value := make([]int, len(s.Stock)), make([]float64, len(s.Stock))
+	for i, t := range s.Settings.Catalog.Types {
+		order[i] = i
+		value[i] = plan.Limit(&s.Settings.Catalog, &s.Settings.Workload, plan.Pool{t.Name: 1}) / float64(max(1, t.Price))
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(value[a], value[b]) })
+	return order
+}
+
+// request returns the planner's request, as if nothing were rented yet.
+func (s *situation) request() plan.Request {
+	r := plan.Request{
+		Catalog: &s.Settings.Catalog, Workload: &s.Settings.Workload, Policy: s.Settings.Policy,
+		Budget: s.Settings.Budget, DemandQPS: s.Settings.DemandQPS, Dispatchers: s.Dispatchers,
+		Supply: map[string]plan.Supply{},
+	}
+	for name, speed := range s.Settings.Speeds {
+		r.Supply[name] = plan.Supply{Speed: speed}
+	}
+	return r
+}
+
+func (s *situation) rating(p plan.Pool) float64 {
+	if len(p) == 0 {
+		return 0
+	}
+	return plan.Rating(s.request(), p)
+}

@@ -1,0 +1,20 @@
+package control
+
+import "time"
+
+// bootGrace is how long past its boot time a machine may take to reach a dispatcher.
+const bootGrace = time.Minute
+
+// booting waits for a dispatcher to report the machine.
+func (l *leader) booting(d *draft, m Machine, age time.Duration) {
+	switch t := d.settings().Catalog.Type(m.Type); {
+	case l.account.ended(m.Name):
+		d.remove(m, "reclaimed")
+	case l.health.attached(m.Name):
+		d.move(m, Serving, "up")
+	case l.account.leases[m.Name].warned:
+		d.move(m, Draining, "warned while booting")
+	case age > t.Boot+bootGrace+l.doubt():
+		d.move(m, Draining, "never came up")
+	}
+}

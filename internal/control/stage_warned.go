@@ -1,0 +1,25 @@
+package control
+
+import "time"
+
+// lastCall is how long before its reclaim a machine leaves the rating. Its dispatcher drains it later than that.
+const lastCall = 2 * time.Second
+
+// warned lets a machine serve until the cloud takes it. Moves may drain it sooner, once its replacement is up.
+func (l *leader) warned(d *draft, m Machine, now time.Duration) {
+	switch {
+	case l.account.ended(m.Name):
+		d.remove(m, "reclaimed")
+	case l.dead(m, now):
+		d.move(m, Draining, "dead")
+	}
+}
+
+// noticeLeft returns how much longer a warned machine may be counted on.
+func (l *leader) noticeLeft(name string, now time.Duration) time.Duration {
+	if !l.account.listed {
+		// A new leader doesn't know yet. It gives the cloud a moment to answer, and then assumes the worst.
+		return l.health.began + lastCall - now
+	}
+	return l.account.leases[name].end - lastCall - now
+}

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"reflect"
+
+	"larkspur/internal/plan"
+)
+
+// steer adds to a draft the moves that bring the pool closer to its target, and calls next. The target is left out
+// if nothing has changed since it last called for no move, unless the round is for an edit.
+func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
+	able := l.ableToSteer(d)
+	if !able && !edited {
+		next(plan.Plan{})
+		return
+	}
+	s := l.survey(d)
+	if !edited && reflect.DeepEqual(s, l.idle) {
+		next(plan.Plan{})
+		return
+	}
+	var m *moves
+	l.offLoop(func() { m = choose(s) }, func() {
+		l.evict(d, s, m.target.Pool)
+		if l.idle = nil; able {
+			l.carryOut(d, m)
+			if m.none() && !edited {
+				l.idle = s
+			}
+		}
+		next(m.target)
+	})
+}
+
+// ableToSteer reports whether the leader knows enough to change the pool.
+func (l *leader) ableToSteer(d *draft) bool {
+	now, joined := l.env.Now(), len(d.roster().Dispatchers)
+	if joined == 0 {
+		return false
+	}
+	if l.gathered == 0 {
+		l.gathered = now + gatherFor
+	}
+	if joined < l.opts.Dispatchers && l.state.Version.Machines == 0 && now < l.gathered {
+		return false
+	}
+	return l.health.informed(now) && (l.opts.Provider == nil || l.account.listed)
+}
+
+func (l *leader) carryOut(d *draft, m *moves) {
+	drain := func(n int, cause string, match func(Machine) bool) {
+		if n > 0 {
+			victims := l.victims(d, match)
+			for _, v := range victims[:min(n, len(victims))] {
+				d.move(v, Draining, cause)
+			}
+		}
+	}
+	for i := range m.Stock {
+		t := &m.Settings.Catalog.Types[i]
+		drain(m.dropIdle[i]+m.dropServing[i], "not needed", func(x Machine) bool { return x.Type == t.Name && x.lasting() })
+		drain(m.dropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })
+		if m.rent[i] > 0 {
+			order(d, t, m.rent[i])
+		}
+	}
+	if cells := m.target.Cells; cells > 0 && cells != d.roster().Cells {
+		d.editRoster().Cells = cells
+		d.note("cells set to %d", cells)
+	}
+}

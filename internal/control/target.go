@@ -1,0 +1,89 @@
+package control
+
+import (
+	"slices"
+
+	"larkspur/internal/plan"
+)
+
+// limits says which passing obstacles a target must work around.
+type limits struct {
+	inTime bool // rent only types that boot before the notice ends
+	quota  bool // warned machines keep their place in the quota
+}
+
+// target returns the pool to move to. Its Pool has only the rented machines, and its rating counts the operator's too.
+//
+// During a notice it prefers a pool that can be up before the warned machines go. If none meets the demand, it takes
+// the pool that is best once they have gone.
+func (s *situation) target() plan.Plan {
+	if len(s.Settings.Pool) > 0 {
+		return s.describe(s.fixedPool())
+	}
+	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
+		for _, lim := range []limits{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
+			if p, err := s.solve(lim); err == nil && !p.Short {
+				return p
+			}
+		}
+	}
+	p, err := s.solve(limits{})
+	if err != nil {
+		// Nothing that can be rented now would serve, which is no reason to give up what we have.
+		p = s.describe(s.pool(func(_ int, k stock) int { return k.held() }))
+		p.Short = true
+	}
+	return p
+}
+
+// ownSuffix makes the name of the type that stands for an operator's machines while planning. No file can hold it.
+const ownSuffix = "\x00own"
+
+func (s *situation) solve(lim limits) (plan.Plan, error) {
+	r, c := s.request(), s.Settings.Catalog
+	c.Types = slices.Clone(c.Types)
+	r.Catalog = &c
+	for i, t := range s.Settings.Catalog.Types {
+		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
+		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut || (lim.inTime && k.Slow), Speed: speed}
+		if lim.quota {
+			supply.Leaving = k.Warned
+		}
+		r.Supply[t.Name] = supply
+		if k.Own > 0 {
+			// They get the least price there is, because the planner compares types by what they do for a dollar.
+			t.Name, t.Price, t.MaxCount, t.Preemptible = t.Name+ownSuffix, 1, k.Own, false
+			c.Types = append(c.Types, t)
+			r.Supply[t.Name] = plan.Supply{Held: k.Own, SoldOut: true, Speed: speed}
+			r.Budget += money(k.Own)
+		}
+	}
+	p, err := plan.Solve(r)
+	for _, t := range c.Types[len(s.Stock):] {
+		p.Price -= money(p.Pool[t.Name])
+		delete(p.Pool, t.Name)
+	}
+	return p, err
+}
+
+// fixedPool returns the operator's pool, shrunk in proportion if a budget cut or a price rise calls for it.
+func (s *situation) fixedPool() plan.Pool {
+	types := s.Settings.Catalog.Types
+	p := s.pool(func(i int, _ stock) int { return s.Settings.Pool[types[i].Name] })
+	price := p.Price(&s.Settings.Catalog)
+	if price <= s.Settings.Budget {
+		return p
+	}
+	share := s.Settings.Budget.USD() / price.USD()
+	return s.pool(func(i int, _ stock) int { return int(share * float64(p[types[i].Name])) })
+}
+
+// describe returns a plan for a pool that the planner didn't choose.
+func (s *situation) describe(rented plan.Pool) plan.Plan {
+	c := &s.Settings.Catalog
+	p := plan.Plan{Policy: s.Settings.Policy, Pool: rented, Price: rented.Price(c)}
+	if all := s.pool(func(i int, k stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
+		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.request(), all), s.rating(all), plan.Limit(c, &s.Settings.Workload, all)
+	}
+	return p
+}
