@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"fmt"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/wire"
 )
 
@@ -24,6 +26,8 @@ type Job struct {
 	Started time.Duration
 	// Scores is empty at Start. The backend appends a little-endian float32 for each row.
 	Scores []byte
+	// Done belongs to whoever started the job.
+	Done func(j *Job, at time.Duration, err error)
 
 	from             *link
 	id               uint64
@@ -31,5 +35,13 @@ type Job struct {
 	frame            []byte // holds the parts' data
 }
 
+// Fits says why the job is no call for a machine of that type, if it isn't.
+func (j *Job) Fits(t *catalog.Type) error {
+	if most := t.Curve.Max(); j.Products < 1 || j.Products > most {
+		return fmt.Errorf("a call on %s needs 1 to %d products, and this one has %d", t.Name, most, j.Products)
+	}
+	return nil
+}
+
 // Finish frees the job's slot as of a time no later than now, and answers the call.
-func (j *Job) Finish(at time.Duration, err error) { j.from.w.queue.finish(j, at, err) }
+func (j *Job) Finish(at time.Duration, err error) { j.Done(j, at, err) }

@@ -33,11 +33,11 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Call, error) {
 	if n := len(q.spares); n > 0 {
 		j, q.spares = q.spares[n-1], q.spares[:n-1]
 	} else {
-		j = new(Job)
+		j = &Job{Done: q.finish}
 	}
 	frame, call := append(j.frame[:0], body...), wire.Call{Parts: j.Parts}
 	err := call.Parse(frame)
-	*j = Job{Parts: call.Parts, Scores: j.Scores[:0], from: from, id: call.ID, frame: frame}
+	*j = Job{Parts: call.Parts, Scores: j.Scores[:0], Done: j.Done, from: from, id: call.ID, frame: frame}
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
 	}

@@ -61,6 +61,9 @@ func (w *Worker) Dispatcher() string {
 	return w.serving.name
 }
 
+// Roster returns the newest roster that the worker has seen.
+func (w *Worker) Roster() config.Roster { return w.options.Roster }
+
 // SetRoster takes a roster, unless it is empty or the worker has seen one as new.
 func (w *Worker) SetRoster(r config.Roster) {
 	if r.Version <= w.options.Roster.Version || len(r.Dispatchers) == 0 {

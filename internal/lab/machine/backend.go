@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -54,12 +53,7 @@ func (b *Backend) Throttled() bool { return b.timeline.Throttled() }
 func (b *Backend) Slots() int { return b.profile.Slots }
 
 // Check implements worker.Backend.
-func (b *Backend) Check(j *worker.Job) error {
-	if most := b.profile.Curve.Max(); j.Products < 1 || j.Products > most {
-		return fmt.Errorf("a call on %s needs 1 to %d products, and this one has %d", b.profile.Name, most, j.Products)
-	}
-	return nil
-}
+func (b *Backend) Check(j *worker.Job) error { return j.Fits(&b.profile) }
 
 // Start implements worker.Backend.
 func (b *Backend) Start(j *worker.Job) {

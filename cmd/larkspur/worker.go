@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/config"
+	"larkspur/internal/lab/machine"
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+	"larkspur/internal/worker"
+	"larkspur/internal/worker/oipbackend"
+)
+
+func init() {
+	register("worker", groupRole, "Bring a machine of your own: a model server, or a simulated one.", &workerCmd{})
+}
+
+// tensorFlags say which of a model's tensors is which.
+type tensorFlags struct {
+	ShopperInput  string `placeholder:"NAME" help:"The model's input for shopper IDs, if it has one. Default: shopper."`
+	ProductsInput string `placeholder:"NAME" help:"The model's input for product IDs, if it has one. Default: products."`
+	FeaturesInput string `placeholder:"NAME" help:"The model's input for features. Default: its only floating-point input."`
+	ScoresOutput  string `placeholder:"NAME" help:"The model's output. Default: its only one."`
+}
+
+func (f *tensorFlags) connect(ctx context.Context, url string) (*oipbackend.Model, error) {
+	names := oipbackend.Names{Shopper: f.ShopperInput, Products: f.ProductsInput, Features: f.FeaturesInput, Scores: f.ScoresOutput}
+	return oipbackend.Connect(ctx, url, names)
+}
+
+type workerCmd struct {
+	Dispatchers []string `placeholder:"ADDR" help:"One or more dispatchers' addresses. The first to answer names the rest."`
+	Catalog     string   `placeholder:"FILE" help:"The catalog that the cluster uses."`
+	Type        string   `help:"This machine's type. Default: the catalog's only one."`
+	Seat        int      `help:"This machine's number within its type. Count from 0, so that dispatchers get like shares."`
+	Model       string   `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
+	Simulate    bool     `xor:"backend" help:"Simulate the machine instead."`
+	tensorFlags
+	nodeFlags
+	Spec string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes."`
+	Pack bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
+}
+
+func (c *workerCmd) Run(ctx context.Context) error {
+	start := c.startOwn
+	switch {
+	case c.Pack:
+		start = c.startPack
+	case c.Spec != "":
+		start = c.startRented
+	}
+	return c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) { return start(ctx, loop) })
+}
+
+func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running, error) {
+	var spec machine.Spec
+	if err := json.Unmarshal([]byte(c.Spec), &spec); err != nil {
+		return running{}, fmt.Errorf("--spec: %w", err)
+	}
+	if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
+		return running{}, errors.New("--spec: the type needs slots and a curve")
+	}
+	m := machine.New(loop, spec)
+	return running{Stop: m.Stop, Control: readOrders(loop, m.Obey)}, nil
+}
+
+func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, error) {
+	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log()})
+	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: readOrders(loop, p.Obey)}, nil
+}
+
+func readOrders(env node.Env, obey func(machine.Order)) func(line []byte) {
+	return func(line []byte) {
+		var o machine.Order
+		if err := json.Unmarshal(line, &o); err != nil {
+			env.Log().Error("cannot read an order", "error", err)
+			return
+		}
+		obey(o)
+	}
+}
+
+func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, error) {
+	if len(c.Dispatchers) == 0 || c.Catalog == "" || (c.Model == "" && !c.Simulate) {
+		return running{}, errors.New("a worker needs --dispatchers, --catalog, and either --model or --simulate")
+	}
+	cat, err := catalog.Read(c.Catalog)
+	if err != nil {
+		return running{}, err
+	}
+	if c.Type == "" && len(cat.Types) == 1 {
+		c.Type = cat.Types[0].Name
+	}
+	t := cat.Type(c.Type)
+	if t == nil {
+		return running{}, fmt.Errorf("--type must be one of %s's: %s", c.Catalog, strings.Join(cat.TypeNames(), ", "))
+	}
+	options := worker.Options{Type: t.Name, Seat: c.Seat, Own: true}
+	for _, addr := range c.Dispatchers {
+		options.Roster.Dispatchers = append(options.Roster.Dispatchers, config.Dispatcher{Name: addr, Addr: addr})
+	}
+	if c.Simulate {
+		options.Backend = machine.NewBackend(loop, *t, 1)
+		return running{Stop: worker.New(loop, options).Stop}, nil
+	}
+	model, err := c.connect(ctx, c.Model)
+	if err != nil {
+		return running{}, err
+	}
+	if n := model.Features(); n > 0 && n != cat.Features {
+		return running{}, fmt.Errorf("the model takes %d features for each product, and %s says %d", n, c.Catalog, cat.Features)
+	}
+	return running{Stop: oipbackend.Serve(loop, model, t, options).Stop}, nil
+}
