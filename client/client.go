@@ -1,0 +1,213 @@
+// Package client sends ranking queries to a larkspur cluster. It runs on Linux.
+//
+// A Client keeps one connection to each dispatcher, spreads queries by the dispatchers' capacity, and stops using one
+// that falls silent. Make one for the whole process: it is safe for concurrent use, and queries share its writes.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"larkspur/internal/auth"
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+	"larkspur/internal/registrar"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+// Limits and defaults.
+const (
+	MaxProducts = wire.MaxProducts
+	MaxFeatures = wire.MaxFeatures // for each product
+	MaxIDBytes  = wire.MaxIDBytes
+	MinDeadline = wire.MinDeadline
+	MaxDeadline = wire.MaxDeadline
+	// IDWindow is how long an ID that has been used is certain to be refused as a duplicate.
+	IDWindow = registrar.Window
+
+	DefaultDeadline = 60 * time.Millisecond
+	DefaultMaxOpen  = 1 << 16
+	// DialTimeout is the longest that Dial tries.
+	DialTimeout = 5 * time.Second
+)
+
+// Config says how to reach a cluster.
+type Config struct {
+	// Addrs are the host:port addresses of some dispatchers. One that answers is enough to learn the others.
+	Addrs []string
+	// CA and Token are the contents of ca.crt and client.token, from `larkspur certs`. Off loopback both are needed,
+	// and connections use TLS.
+	CA    []byte
+	Token string
+	// Deadline is that of a query which has none. 0 means DefaultDeadline.
+	Deadline time.Duration
+	// MaxOpen is the most queries that may be open at once. More fail with ErrUnavailable. 0 means DefaultMaxOpen.
+	MaxOpen int
+	// Name identifies this client in the dispatchers' logs.
+	Name string
+	// Log receives connection problems. By default they are dropped.
+	Log *slog.Logger
+}
+
+// Query asks for the scores of some products for one shopper. Its slices are copied before a call returns or blocks.
+type Query struct {
+	// ID gets at most one response within IDWindow, across the whole cluster. If it is empty, a fresh one is made.
+	ID       string
+	Shopper  uint64
+	Products []uint64
+	// Features, if the model needs any, holds the same number of values for each product, one product after another.
+	Features []float32
+	// Deadline counts from the call. The query ends within twice this time, whatever happens to the cluster.
+	Deadline time.Duration
+}
+
+// Result is a prediction.
+type Result struct {
+	ID         string    `json:"id"`
+	Scores     []float32 `json:"scores"` // in the order of Products
+	Dispatcher string    `json:"dispatcher"`
+	Version    uint64    `json:"version"` // of the configuration that the dispatcher was using
+}
+
+// Client is a connection to a cluster.
+type Client struct {
+	config Config
+	loop   *netloop.Loop
+	core   *core
+
+	mu     sync.Mutex
+	count  int // open queries
+	closed bool
+	idle   sync.Cond
+}
+
+// Dial connects to a cluster, and returns once a dispatcher answers.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	if len(config.Addrs) == 0 {
+		return nil, errors.New("no dispatcher's address is given")
+	}
+	options := netloop.Options{
+		Self: node.Peer{Role: node.Client, Name: cmp.Or(config.Name, "client-"+route.FreshID()[:8])},
+		Log:  cmp.Or(config.Log, slog.New(slog.DiscardHandler)),
+	}
+	var err error
+	if config.CA != nil || config.Token != "" {
+		if options.Credentials, err = auth.ForClient(config.CA, config.Token); err != nil {
+			return nil, err
+		}
+	}
+	loop, err := netloop.New(options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{config: config, loop: loop, core: newCore(loop, config.Addrs)}
+	c.idle.L = &c.mu
+	connected := c.core.connected(ctx)
+	go func() {
+		if err := loop.Run(context.WithoutCancel(ctx)); err != nil {
+			options.Log.Error("the client stopped", "error", err)
+		}
+	}()
+	if err := <-connected; err != nil {
+		c.Close()
+		return nil, fmt.Errorf("can't reach a dispatcher: %w", err)
+	}
+	return c, nil
+}
+
+// Score sends a query and waits for its end. The error is an *Error.
+//
+// A deadline on ctx shortens the query's. If ctx ends first Score returns, but the query isn't withdrawn.
+func (c *Client) Score(ctx context.Context, q Query) (Result, error) {
+	type end struct {
+		result Result
+		err    error
+	}
+	ended := make(chan end, 1)
+	id, err := c.send(ctx, q, func(r Result, err error) { ended <- end{r, err} })
+	if err != nil {
+		return Result{}, err
+	}
+	select {
+	case e := <-ended:
+		return e.result, e.err
+	case <-ctx.Done():
+		return Result{}, &Error{Kind: ctx.Err(), ID: id, Local: true}
+	}
+}
+
+// Go sends a query without waiting. If it returns nil, done is called exactly once. Errors are of type *Error.
+//
+// done runs on the client's own goroutine. It may call Go, but it must not block, and so must not call Score or Close.
+// ctx matters only until Go returns; a deadline on it shortens the query's.
+func (c *Client) Go(ctx context.Context, q Query, done func(Result, error)) error {
+	_, err := c.send(ctx, q, done)
+	return err
+}
+
+func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (id string, err error) {
+	due, id := c.loop.Now(), q.ID
+	if id == "" {
+		id = route.FreshID()
+	}
+	if err := ctx.Err(); err != nil {
+		return id, &Error{Kind: err, ID: id, Local: true}
+	}
+	deadline := cmp.Or(q.Deadline, c.config.Deadline, DefaultDeadline)
+	if at, ok := ctx.Deadline(); ok {
+		deadline = min(deadline, max(time.Until(at), MinDeadline))
+	}
+	packed, err := route.Pack(id, q.Shopper, q.Products, q.Features, deadline)
+	if err != nil {
+		return id, &Error{Kind: ErrInvalid, ID: id, Cause: err.Error(), Local: true}
+	}
+	if err := c.enter(id); err != nil {
+		return id, err
+	}
+	packed.Due = due
+	c.loop.Post(func() {
+		c.core.send(&packed, id, func(r Result, err error) {
+			c.leave()
+			done(r, err)
+		})
+	})
+	return id, nil
+}
+
+func (c *Client) enter(id string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return &Error{Kind: ErrClosed, ID: id, Local: true}
+	}
+	if limit := cmp.Or(c.config.MaxOpen, DefaultMaxOpen); c.count >= limit {
+		return &Error{Kind: ErrUnavailable, ID: id, Cause: fmt.Sprintf("this client already has %d queries open", limit), Local: true}
+	}
+	c.count++
+	return nil
+}
+
+func (c *Client) leave() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.count--; c.count == 0 {
+		c.idle.Broadcast()
+	}
+}
+
+// Close waits for the open queries to end, which takes at most twice their deadline, and disconnects.
+func (c *Client) Close() {
+	c.mu.Lock()
+	for c.closed = true; c.count > 0; {
+		c.idle.Wait()
+	}
+	c.mu.Unlock()
+	c.loop.Stop()
+	<-c.loop.Done()
+}

@@ -1,0 +1,83 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math"
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/registrar"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+// core is the part of a Client that runs on its loop.
+type core struct {
+	env        node.Env
+	router     *route.Router
+	calls      map[uint64]call
+	lastHandle uint64
+	// The keys sent lately, in two generations. Fresh IDs are among them, since a caller may send one again.
+	recent, older map[uint64]struct{}
+}
+
+type call struct {
+	id   string
+	done func(Result, error)
+}
+
+func newCore(env node.Env, seeds []string) *core {
+	c := &core{env: env, calls: map[uint64]call{}, recent: map[uint64]struct{}{}}
+	c.router = route.New(env, route.Options{Seeds: seeds, Done: c.ended})
+	node.Every(env, registrar.Keep, func() { c.older, c.recent = c.recent, make(map[uint64]struct{}, len(c.recent)) })
+	return c
+}
+
+// connected reports when the router can be used, or why it can't. It waits a little for all the dispatchers, because
+// the first to answer may have no machines.
+func (c *core) connected(ctx context.Context) <-chan error {
+	const lookEvery, waitForAll = time.Millisecond, 200 * time.Millisecond
+	result, start := make(chan error, 1), c.env.Now()
+	var looks node.Timer
+	looks = node.Every(c.env, lookEvery, func() {
+		switch waited := c.env.Now() - start; {
+		case c.router.Settled() || (waited > waitForAll && c.router.Live() > 0):
+			result <- nil
+		case ctx.Err() != nil:
+			result <- errors.Join(ctx.Err(), c.router.Err())
+		case waited > DialTimeout:
+			result <- cmp.Or(c.router.Err(), context.DeadlineExceeded)
+		default:
+			return
+		}
+		looks.Set(node.Never)
+	})
+	return result
+}
+
+func (c *core) send(q *route.Query, id string, done func(Result, error)) {
+	_, inRecent := c.recent[q.Key]
+	_, inOlder := c.older[q.Key]
+	c.recent[q.Key] = struct{}{}
+	c.lastHandle = (c.lastHandle + 1) & route.MaxHandle
+	q.Handle, q.Repeat = c.lastHandle, inRecent || inOlder
+	c.calls[q.Handle] = call{id, done}
+	c.router.Send(q)
+}
+
+func (c *core) ended(r *route.Result) {
+	call := c.calls[r.Handle]
+	delete(c.calls, r.Handle)
+	if r.Outcome != wire.Predicted {
+		call.done(Result{}, &Error{Kind: kinds[r.Outcome], ID: call.id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local})
+		return
+	}
+	scores := make([]float32, len(r.Body)/4)
+	for i := range scores {
+		scores[i] = math.Float32frombits(binary.LittleEndian.Uint32(r.Body[4*i:]))
+	}
+	call.done(Result{ID: call.id, Scores: scores, Dispatcher: r.Dispatcher, Version: r.Version}, nil)
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+	"larkspur/internal/registrar"
+)
+
+func init() {
+	register("registrar", groupRole, "Remember recent query IDs, so that none is answered twice.", &registrarCmd{})
+}
+
+type registrarCmd struct {
+	nodeFlags
+	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers."`
+	Fresh   bool   `help:"Vote at once, not after 6 s. Only for a new cluster's first start: on a restart it can let an ID be answered twice."`
+	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at 16 bytes each. Default: 33554432."`
+}
+
+func (c *registrarCmd) Run(ctx context.Context) error {
+	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
+		s, err := registrar.New(loop, registrar.Options{
+			Listen: c.Listen, Fresh: c.Fresh, MaxKeys: int(c.MaxKeys),
+			OnVoting: func() { fmt.Println(`{"voting":true}`) },
+		})
+		if err != nil {
+			return running{}, err
+		}
+		return running{Addrs: map[string]string{"addr": s.Addr()}}, nil
+	})
+}

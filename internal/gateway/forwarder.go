@@ -1,0 +1,163 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/node"
+	"larkspur/internal/registrar"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+// Stock requests carry no time, so one that waited in a socket while this process was frozen looks new, and another
+// copy of it may have been answered and forgotten since. The gateway therefore accepts nothing for a moment after a
+// stall. Shorter stalls come out of the time allowed for a claim.
+const (
+	lookEvery     = 50 * time.Millisecond
+	longestStall  = 400 * time.Millisecond
+	afterStall    = 250 * time.Millisecond
+	claimPatience = registrar.Patience - longestStall
+)
+
+// state is what request handlers may know without asking the loop.
+type state struct {
+	ready    bool
+	features int           // that the model needs for each product
+	deadline time.Duration // of a query that names none
+}
+
+// job is one query on its way through the loop.
+type job struct {
+	query    route.Query
+	answer   chan route.Result // has room for the one result
+	result   route.Result
+	won, got bool
+}
+
+// forwarder is the part of the gateway that runs on the dispatcher's loop.
+type forwarder struct {
+	env        node.Env
+	dispatcher Dispatcher
+	publish    func(state)
+	router     *route.Router
+	claimer    *registrar.Claimer // nil until the first view
+	registrars []string
+
+	jobs       map[uint64]*job
+	lastHandle uint64
+
+	looks            node.Timer
+	looked, waryTill time.Duration
+}
+
+func newForwarder(env node.Env, d Dispatcher, publish func(state)) *forwarder {
+	f := &forwarder{env: env, dispatcher: d, publish: publish, jobs: map[uint64]*job{}, looked: env.Now()}
+	f.router = route.New(env, route.Options{Seeds: []string{d.Addr}, Done: f.replied})
+	f.looks = node.Every(env, lookEvery, f.look)
+	return f
+}
+
+func (f *forwarder) close() {
+	f.looks.Set(node.Never)
+	f.router.Close()
+	if f.claimer != nil {
+		f.claimer.Close()
+	}
+}
+
+// look follows the dispatcher's view.
+func (f *forwarder) look() {
+	f.noticeStall()
+	view := f.dispatcher.View()
+	if view == nil {
+		return
+	}
+	if f.claimer == nil || !slices.Equal(f.registrars, view.Registrars) {
+		if f.claimer != nil {
+			f.claimer.Close()
+		}
+		f.claimer, f.registrars = registrar.NewClaimer(f.env, view.Registrars, f.decided), view.Registrars
+	}
+	s := state{ready: f.obstacle() == "" && f.router.Ready(), features: view.Catalog.Features}
+	if classes := view.Workload.Classes; len(classes) > 0 {
+		s.deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
+	}
+	f.publish(s)
+}
+
+func (f *forwarder) noticeStall() {
+	now := f.env.Now()
+	if now-f.looked > longestStall {
+		f.waryTill = now + afterStall
+	}
+	f.looked = now
+}
+
+// obstacle says why no query can be accepted now, or is empty.
+func (f *forwarder) obstacle() string {
+	switch {
+	case f.claimer == nil || !f.claimer.Reachable():
+		return "too few registrars can be reached to tell whether the ID is new"
+	case f.router.Live() == 0:
+		return "no dispatcher can be reached"
+	case f.looked < f.waryTill:
+		return "this server has just woken from a pause"
+	}
+	return ""
+}
+
+// start claims the ID and, without waiting for the verdict, sends the query to be scored.
+func (f *forwarder) start(j *job, age time.Duration) {
+	f.noticeStall()
+	if cause := f.obstacle(); cause != "" {
+		j.answer <- route.Result{Outcome: wire.Unavailable, Body: []byte(cause)}
+		return
+	}
+	f.lastHandle = (f.lastHandle + 1) & route.MaxHandle
+	q := &j.query
+	q.Handle, q.Due, q.Claimed = f.lastHandle, f.env.Now()-age, true
+	f.jobs[q.Handle] = j
+	f.claimer.Claim(q.Key, q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
+	f.router.Send(q)
+	q.Rows = wire.Rows{}
+}
+
+func (f *forwarder) decided(handle uint64, v registrar.Verdict) {
+	j := f.jobs[handle]
+	switch v {
+	case registrar.Won:
+		if j.won = true; !j.got {
+			return
+		}
+	case registrar.Duplicate:
+		j.result = route.Result{Outcome: wire.Duplicate}
+	case registrar.Unknown:
+		j.result = route.Result{Outcome: wire.Unavailable, Body: []byte("too few registrars answered in time to tell whether the ID is new")}
+	}
+	f.finish(j)
+}
+
+func (f *forwarder) replied(r *route.Result) {
+	j := f.jobs[r.Handle]
+	if j == nil {
+		return // its claim failed
+	}
+	j.result, j.got = *r, true
+	j.result.Body = bytes.Clone(r.Body)
+	// The ID is spent, so a retry after "unavailable" would get "duplicate ID", and the query would never be answered.
+	if r.Outcome == wire.Unavailable {
+		j.result.Outcome = wire.Overloaded
+	}
+	if j.won {
+		f.finish(j)
+	}
+}
+
+func (f *forwarder) finish(j *job) {
+	delete(f.jobs, j.query.Handle)
+	j.answer <- j.result
+}

@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"larkspur/internal/oip"
+	pb "larkspur/internal/oip/inference"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+func (g *Gateway) publish(s state) {
+	if old := g.state.Load(); old != nil && *old == s {
+		return
+	}
+	g.state.Store(&s)
+	serving := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if s.ready {
+		serving = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	g.health.SetServingStatus("", serving)
+	g.health.SetServingStatus(pb.GRPCInferenceService_ServiceDesc.ServiceName, serving)
+}
+
+func (g *Gateway) stopping() bool {
+	select {
+	case <-g.draining:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *Gateway) ready() bool { return g.state.Load().ready && !g.stopping() }
+
+// admit makes room for a query with a body of that size, until leave. A refusal here comes before any claim, so it
+// can only be "unavailable": "overloaded" is a response, and the ID may have had one.
+func (g *Gateway) admit(size int64) *failure {
+	open, held := g.open.Add(1), g.held.Add(size)
+	var cause string
+	switch {
+	case g.stopping():
+		cause = "this server is stopping"
+	case open > MaxOpen || held > MaxHeldBytes:
+		cause = "this server has too many queries open"
+	default:
+		return nil
+	}
+	g.leave(size)
+	return unavailable.because(cause)
+}
+
+func (g *Gateway) leave(size int64) {
+	g.open.Add(-1)
+	g.held.Add(-size)
+}
+
+// infer answers a request that had fully arrived at the given time, which is when its deadline starts to run.
+func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) (*oip.Response, *failure) {
+	if r.ID == "" {
+		r.ID = route.FreshID()
+	}
+	s := g.state.Load()
+	deadline := cmp.Or(r.Timeout, s.deadline)
+	if deadline == 0 {
+		return nil, &failure{unavailable, "this server has no configuration yet", r.ID}
+	}
+	if at, ok := ctx.Deadline(); ok {
+		deadline = min(deadline, max(at.Sub(arrived), wire.MinDeadline))
+	}
+	q, err := toQuery(r, s.features, deadline)
+	if err != nil {
+		return nil, &failure{invalid, err.Error(), r.ID}
+	}
+	j := &job{query: q, answer: make(chan route.Result, 1)}
+	g.env.Post(func() { g.forwarder.start(j, time.Since(arrived)) })
+	select {
+	case <-ctx.Done():
+		return nil, &failure{unavailable, "the request was cancelled", r.ID}
+	case result := <-j.answer:
+		if result.Outcome != wire.Predicted {
+			return nil, &failure{kinds[result.Outcome], string(result.Body), r.ID}
+		}
+		return &oip.Response{
+			Model: Model, Version: ModelVersion, ID: r.ID,
+			Parameters: map[string]string{"dispatcher": result.Dispatcher, "config_version": strconv.FormatUint(result.Version, 10)},
+			Outputs:    []oip.Tensor{{Name: Scores, Datatype: oip.Float32, Shape: []int64{int64(q.Rows.Count)}, Raw: result.Body}},
+		}, nil
+	}
+}

@@ -1,0 +1,213 @@
+package gateway
+
+import (
+	"bytes"
+	"compress/gzip"
+	"compress/zlib"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"larkspur/internal/oip"
+	"larkspur/internal/wire"
+)
+
+// ExplainPath is where a dispatcher tells what it did with the query whose ID is the parameter "id".
+const ExplainPath = "/larkspur/explain"
+
+// handler answers a request, or returns why it doesn't.
+type handler func(http.ResponseWriter, *http.Request) *failure
+
+func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	f := h(w, r)
+	if f == nil {
+		return
+	}
+	if f.kind == unauthenticated {
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(w, f.http, map[string]string{"error": f.Error()})
+}
+
+func writeJSON(w http.ResponseWriter, code int, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(v) // it fails only if the client has gone
+}
+
+func (g *Gateway) newRESTServer() *http.Server {
+	mux := http.NewServeMux()
+	guarded := func(pattern string, h handler) {
+		mux.Handle(pattern, handler(func(w http.ResponseWriter, r *http.Request) *failure {
+			if f := g.rest.authorize(r.Header.Get("Authorization")); f != nil {
+				return f
+			}
+			if name := r.PathValue("model"); name != "" {
+				if f := checkModel(name, r.PathValue("version")); f != nil {
+					return f
+				}
+			}
+			return h(w, r)
+		}))
+	}
+	// Probes need no token, since load balancers often can't send one.
+	mux.Handle("GET /v2/health/live", constant(func() any { return map[string]bool{"live": true} }))
+	mux.Handle("GET /v2/health/ready", handler(g.restReady))
+	guarded("GET /v2", constant(func() any { return g.serverMetadata() }))
+	for _, model := range []string{"/v2/models/{model}", "/v2/models/{model}/versions/{version}"} {
+		guarded("GET "+model, constant(func() any { return g.modelMetadata() }))
+		guarded("GET "+model+"/config", constant(g.restConfig))
+		guarded("GET "+model+"/ready", g.restReady)
+		guarded("POST "+model+"/infer", g.restInfer)
+	}
+	guarded("GET "+ExplainPath, g.restExplain)
+	guarded("/", func(_ http.ResponseWriter, r *http.Request) *failure {
+		return notFound.because(fmt.Sprintf("%.16s %.128q; queries go to POST /v2/models/%s/infer", r.Method, r.URL.Path, Model))
+	})
+	return &http.Server{
+		Handler:        mux,
+		TLSConfig:      g.rest.tls,
+		ReadTimeout:    transferTimeout,
+		WriteTimeout:   2*transferTimeout + 2*wire.MaxDeadline,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxPerConn},
+		ErrorLog:       slog.NewLogLogger(g.env.Log().Handler(), slog.LevelDebug),
+	}
+}
+
+func (g *Gateway) serveREST(l net.Listener) error {
+	if g.rest.tls != nil {
+		return g.restServer.ServeTLS(l, "", "")
+	}
+	return g.restServer.Serve(l)
+}
+
+func constant(body func() any) handler {
+	return func(w http.ResponseWriter, _ *http.Request) *failure {
+		writeJSON(w, http.StatusOK, body())
+		return nil
+	}
+}
+
+func (g *Gateway) restReady(w http.ResponseWriter, _ *http.Request) *failure {
+	if !g.ready() {
+		return unavailable.because("not ready")
+	}
+	writeJSON(w, http.StatusOK, map[string]bool{"ready": true})
+	return nil
+}
+
+// restConfig is the model's configuration as Triton prints it: enums by name, and dimensions as numbers.
+func (g *Gateway) restConfig() any {
+	config := g.modelConfig()
+	var inputs, outputs []map[string]any
+	for _, t := range config.GetInput() {
+		inputs = append(inputs, map[string]any{"name": t.GetName(), "data_type": t.GetDataType().String(), "dims": t.GetDims(), "optional": t.GetOptional()})
+	}
+	for _, t := range config.GetOutput() {
+		outputs = append(outputs, map[string]any{"name": t.GetName(), "data_type": t.GetDataType().String(), "dims": t.GetDims()})
+	}
+	return map[string]any{"name": config.GetName(), "platform": config.GetPlatform(), "max_batch_size": 0, "input": inputs, "output": outputs}
+}
+
+func (g *Gateway) restExplain(w http.ResponseWriter, r *http.Request) *failure {
+	id := r.URL.Query().Get("id")
+	if id == "" {
+		return invalid.because("the parameter id is missing")
+	}
+	answer := make(chan any, 1)
+	g.env.Post(func() { answer <- g.dispatcher.Explain(wire.Key(id)) })
+	select {
+	case v := <-answer:
+		writeJSON(w, http.StatusOK, v)
+	case <-r.Context().Done():
+	}
+	return nil
+}
+
+func (g *Gateway) restInfer(w http.ResponseWriter, r *http.Request) *failure {
+	if r.ContentLength > MaxBodyBytes {
+		return bodyTooLarge()
+	}
+	if f := g.admit(0); f != nil {
+		return f
+	}
+	metered := &meter{gateway: g}
+	defer func() { g.leave(metered.bytes) }()
+	body, f := metered.readBody(w, r)
+	if f != nil {
+		return f
+	}
+	arrived := time.Now()
+	request, err := oip.ReadRequest(r.Header, body)
+	if err != nil {
+		return invalid.because(err.Error())
+	}
+	response, f := g.infer(r.Context(), request, arrived)
+	if f != nil {
+		return f
+	}
+	body = response.Write(w.Header(), request.Binary)
+	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
+	_, _ = w.Write(body) // it fails only if the client has gone
+	return nil
+}
+
+func bodyTooLarge() *failure {
+	return tooLarge.because(fmt.Sprintf("a body may have %d bytes", MaxBodyBytes))
+}
+
+// meter counts a body against MaxHeldBytes as it arrives. Going by Content-Length would miss chunked and compressed
+// bodies, and let a few clients that send only headers shut out all others.
+type meter struct {
+	gateway *Gateway
+	source  io.Reader
+	bytes   int64
+}
+
+var errNoRoom = errors.New("this server holds too many request bodies")
+
+func (m *meter) Read(p []byte) (int, error) {
+	n, err := m.source.Read(p)
+	if m.bytes += int64(n); m.gateway.held.Add(int64(n)) > MaxHeldBytes {
+		return n, errNoRoom
+	}
+	return n, err
+}
+
+func (m *meter) readBody(w http.ResponseWriter, r *http.Request) ([]byte, *failure) {
+	var err error
+	source := r.Body
+	switch encoding := r.Header.Get("Content-Encoding"); encoding {
+	case "", "identity":
+	case "gzip":
+		source, err = gzip.NewReader(source)
+	case "deflate":
+		source, err = zlib.NewReader(source)
+	default:
+		err = fmt.Errorf("its Content-Encoding is %.32q; use gzip, deflate or none", encoding)
+	}
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 128<<10)+bytes.MinRead))
+	if err == nil {
+		m.source = http.MaxBytesReader(w, source, MaxBodyBytes)
+		_, err = body.ReadFrom(m)
+	}
+	switch _, large := errors.AsType[*http.MaxBytesError](err); {
+	case large:
+		return nil, bodyTooLarge()
+	case errors.Is(err, errNoRoom):
+		return nil, unavailable.because(err.Error())
+	case err != nil:
+		return nil, invalid.because("the body can't be read: " + err.Error())
+	}
+	return body.Bytes(), nil
+}
