@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/dispatch"
+	"larkspur/internal/gateway"
 	"larkspur/internal/node"
 	"larkspur/internal/node/netloop"
 )
@@ -29,21 +30,31 @@ type dispatcherCmd struct {
 func (c *dispatcherCmd) Run(ctx context.Context) error {
 	out := json.NewEncoder(os.Stdout)
 	return c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
+		g, err := gateway.Listen(gateway.Options{HTTP: c.HTTP, GRPC: c.GRPC, Credentials: loop.Credentials(), Version: version()})
+		if err != nil {
+			return running{}, err
+		}
+		rest, grpc := g.Addrs()
 		d, err := dispatch.New(loop, dispatch.Options{
-			Listen: c.Listen, Advertise: c.advertise, Controllers: c.Controllers,
+			Listen: c.Listen, Advertise: c.advertise, HTTP: c.advertise(rest), GRPC: c.advertise(grpc), Controllers: c.Controllers,
 			OnVersion: func(version uint64, hash string) { _ = out.Encode(map[string]any{"version": version, "hash": hash}) },
 		})
 		if err != nil {
 			return running{}, err
 		}
+		g.Serve(loop, gateway.Dispatcher{Addr: d.Addr(), View: d.View, Explain: func(key uint64) any { return d.Explain(key) }})
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
-			if d.Ready() {
+			if d.Ready() && g.Accepting() {
 				waiting.Set(node.Never)
 				_ = out.Encode(map[string]bool{"ready": true})
 			}
 		})
-		return running{Addrs: map[string]string{"addr": d.Addr()}, Stop: d.Stop}, nil
+		return running{
+			Addrs: map[string]string{"addr": d.Addr(), "http": c.advertise(rest), "grpc": c.advertise(grpc)},
+			// The gateway goes first, while its open queries can still be served here.
+			Stop: func(done func()) { g.Stop(func() { d.Stop(done) }) },
+		}, nil
 	})
 }
 

@@ -45,7 +45,6 @@ type forwarder struct {
 	publish    func(state)
 	router     *route.Router
 	claimer    *registrar.Claimer // nil until the first view
-	registrars []string
 
 	jobs       map[uint64]*job
 	lastHandle uint64
@@ -76,11 +75,8 @@ func (f *forwarder) look() {
 	if view == nil {
 		return
 	}
-	if f.claimer == nil || !slices.Equal(f.registrars, view.Registrars) {
-		if f.claimer != nil {
-			f.claimer.Close()
-		}
-		f.claimer, f.registrars = registrar.NewClaimer(f.env, view.Registrars, f.decided), view.Registrars
+	if f.claimer == nil {
+		f.claimer = registrar.NewClaimer(f.env, view.Registrars, f.decided)
 	}
 	s := state{ready: f.obstacle() == "" && f.router.Ready(), features: view.Catalog.Features}
 	if classes := view.Workload.Classes; len(classes) > 0 {

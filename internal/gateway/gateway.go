@@ -111,6 +111,11 @@ func (g *Gateway) serve(log *slog.Logger, l *listener, serve func(net.Listener) 
 	}
 }
 
+// Accepting reports whether the gateway is turned off, or can take queries. Call it on the loop.
+func (g *Gateway) Accepting() bool {
+	return g.forwarder == nil || g.forwarder.obstacle() == ""
+}
+
 // Stop takes no more queries, answers those that are open, and then calls done on the loop. Call it once, on the loop.
 func (g *Gateway) Stop(done func()) {
 	if g.env == nil {

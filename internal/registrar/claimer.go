@@ -110,8 +110,14 @@ func (c *Claimer) Burn(key uint64) {
 // Reachable reports whether a majority of registrars is answering and voting.
 func (c *Claimer) Reachable() bool { return (c.live & c.voting).count() >= c.majority }
 
-// SetClients sets the count of clients that this claimer reports.
-func (c *Claimer) SetClients(n int) { c.clients = uint32(n) }
+// SetClients sets the count of clients that this claimer reports. A change goes out at once: while the count of a
+// client that has left stands, every other dispatcher seems to be cut off from it.
+func (c *Claimer) SetClients(n int) {
+	if c.clients != uint32(n) {
+		c.clients = uint32(n)
+		c.sendBy(c.env.Now())
+	}
+}
 
 // MostClients is the most clients that any dispatcher has reported in about the last second.
 func (c *Claimer) MostClients() int {
@@ -138,7 +144,11 @@ func (c *Claimer) add(cl claim, now time.Duration) {
 	if len(c.filling.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}
-	if at = max(at, now); at < c.flushAt {
+	c.sendBy(max(at, now))
+}
+
+func (c *Claimer) sendBy(at time.Duration) {
+	if at < c.flushAt {
 		c.flushAt = at
 		c.flush.Set(at)
 	}

@@ -120,8 +120,7 @@ func (n *session) Closed(node.Conn, error) {
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
 	case kind == kindClaim && len(b)%keyBytes == claimHeader%keyBytes && len(b) >= claimHeader:
-		n.clients = le.Uint32(b[8:])
-		n.claim(time.Duration(le.Uint64(b)), b[claimHeader:])
+		n.claim(time.Duration(le.Uint64(b)), le.Uint32(b[8:]), b[claimHeader:])
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
 			n.server.keys.giveBack(le.Uint64(keys), le.Uint32(b))
@@ -134,11 +133,12 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 }
 
 // claim votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
-func (n *session) claim(sent time.Duration, keys []byte) {
+func (n *session) claim(sent time.Duration, clients uint32, keys []byte) {
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
-	if now-s.surveyed >= beatEvery {
+	if now-s.surveyed >= beatEvery || clients != n.clients {
+		n.clients = clients
 		s.survey(now)
 	}
 	// After a pause, the socket holds claims that ended Unknown long ago. Granting them would block their retries.
