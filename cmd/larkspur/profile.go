@@ -1,0 +1,80 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/profile"
+	"larkspur/internal/wire"
+)
+
+func init() {
+	register("profile", groupOperate, "Measure a model server's curve, noise and knee, and print a catalog.", &profileCmd{})
+}
+
+type profileCmd struct {
+	Model      string        `arg:"" help:"The model's URL, such as http://127.0.0.1:8000/v2/models/ranker. It must have no other load."`
+	Type       string        `required:"" placeholder:"NAME" help:"What to call this type of machine."`
+	USDPerHour float64       `required:"" name:"usd-per-hour" help:"What one costs."`
+	Largest    int           `default:"1000" help:"The largest call, in products."`
+	Slots      int           `default:"1" help:"How many calls the server runs side by side."`
+	Features   int           `help:"Features for each product. Default: what the model declares."`
+	Repeats    int           `default:"20" help:"How often to time each size."`
+	Duty       float64       `default:"0.25" help:"How busy to keep the server while its curve is timed. It must be below any knee."`
+	Soak       time.Duration `default:"20s" help:"How long to look for a knee. 0 doesn't look."`
+	JSON       bool          `help:"Print the catalog as JSON, with times in nanoseconds and prices in millionths."`
+	tensorFlags
+}
+
+// Validate is called by kong.
+func (c *profileCmd) Validate() error {
+	switch {
+	case c.Largest < 1 || c.Largest > 100*wire.MaxProducts || c.Largest*4*(1+c.Features) > 4*wire.MaxRowBytes:
+		return fmt.Errorf("--largest must be from 1 to %d, and its features must fit in %d MB", 100*wire.MaxProducts, 4*wire.MaxRowBytes>>20)
+	case c.Slots < 1 || c.Slots > 1024:
+		return errors.New("--slots must be from 1 to 1024")
+	case c.Features < 0 || c.Features > wire.MaxFeatures:
+		return fmt.Errorf("--features must be from 0 to %d", wire.MaxFeatures)
+	case c.Repeats < 2:
+		return errors.New("--repeats must be 2 or more")
+	case !(c.Duty >= 0.01 && c.Duty <= 1):
+		return errors.New("--duty must be from 0.01 to 1")
+	case c.Soak < 0:
+		return errors.New("--soak can't be negative")
+	}
+	return nil
+}
+
+func (c *profileCmd) Run(ctx context.Context) error {
+	if catalog.FromUSD(c.USDPerHour) < 1 {
+		return errors.New("--usd-per-hour must be more than 0")
+	}
+	model, err := c.connect(ctx, c.Model)
+	if err != nil {
+		return err
+	}
+	defer model.Close()
+	features := cmp.Or(c.Features, model.Features())
+	if features < 0 {
+		return errors.New("the model doesn't say how many features it takes: pass --features")
+	}
+	t, err := profile.Measure(ctx, profile.Live(model.Score, c.Largest, features), profile.Options{
+		Largest: c.Largest, Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
+		Progress: func(stage string) { fmt.Fprintln(os.Stderr, stage) },
+	})
+	if err != nil {
+		return err
+	}
+	t.Name, t.Price = c.Type, catalog.FromUSD(c.USDPerHour)
+	if c.JSON {
+		return json.NewEncoder(os.Stdout).Encode(catalog.Catalog{Name: t.Name, Features: features, Types: []catalog.Type{t}})
+	}
+	_, err = fmt.Print(profile.YAML(&t, features))
+	return err
+}
