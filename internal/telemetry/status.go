@@ -9,11 +9,14 @@ type Status struct {
 	Version    uint64     `json:"version"`
 	Hash       string     `json:"hash"`
 	Policy     string     `json:"policy"`
+	// Ready says that the whole pool is up and rated, and that every dispatcher which reports uses this version.
+	Ready bool `json:"ready"`
 
 	BudgetUSD float64 `json:"budget_usd_per_hour"`
 	// CommittedUSD is the price of every machine in the saved pool. LedgerUSD is what the cloud last said that it bills.
 	CommittedUSD float64 `json:"usd_per_hour"`
 	LedgerUSD    float64 `json:"ledger_usd_per_hour"`
+	CloudAnswers bool    `json:"cloud_answers"`
 
 	DemandQPS  float64 `json:"demand_qps"` // 0 asks for the most that the budget buys
 	AutoDemand bool    `json:"auto_demand"`

@@ -1,0 +1,78 @@
+# Controllers that come back with an empty or old disk
+
+## The problem
+
+C is down. A and B save version 2. A goes down, B returns with an empty or old disk, and C returns. B and C are a majority,
+neither has version 2, and they save another version 2. `TestLostDiskBreaksPlainRaft` plays this with the guard switched off,
+and gets two contents under one number for both kinds of disk. With the guard off, 299 of 300 random schedules ended in a
+violation, a panic or no progress. One panic is Raft's own `tocommit is out of range`: a leader remembers how long a follower's log
+is, and never lowers that.
+
+An old disk looks like any other, so whatever is done must be done at every start.
+
+## Options
+
+Only the last was built. The others were ruled out by the cases given.
+
+| option | why not |
+| --- | --- |
+| Refuse to start when the disk is empty | An old disk isn't empty |
+| Remove the member and add it again under a new ID | That takes a working majority, so restarting all three would need an operator |
+| Start as a non-voting follower, and vote once the leader has caught it up | It can't know that this leader wasn't deposed with its own forgotten vote. The leader's idea of its log is still wrong. And after a full restart there is no leader |
+| **Ask the others, and copy the best log before Raft starts** | Chosen |
+
+## The rule
+
+A starting member doesn't run Raft. It asks every other member for its term and the end of its log, and is sent the log
+itself if that is more up to date than the best it has. It joins, with the highest term and the best log, when
+
+- every other member has answered, recovering or not; or
+- a majority has answered, none of it recovering, with the leader of the highest term among it.
+
+With three members the second case is part of the first. With five it lets a member rejoin while another is dead.
+Raft itself is unchanged. A member that has copied its leader's log has everything that the leader remembers it to have,
+so the leader needs no correcting.
+
+Four details came from looking for counter-examples, before any test ran:
+
+1. **Forgotten votes.** The member counts itself as having voted in the term that it joins in.
+2. **Frames from its previous life.** An old acknowledgement may still sit in a peer's socket, and be read after the peer has
+   answered. So a member closes a peer's old connection when it greets the new one, and no Raft frame precedes that greeting.
+3. **An election that no one who answered knows of.** Of five, the silent member may be a candidate that holds our forgotten
+   vote, and win later with the vote of someone who has just told us of no such term. My first idea, to sit out one term more
+   than the highest reported, fails because a candidate can be any number of terms ahead. Instead a candidate counts votes for
+   only 1.2 s, and the second case accepts only answers asked for 1.5 s or more after the start. This depends on clocks running
+   at about the same rate, not on their agreeing, and only in that case.
+4. **A first boot.** A cluster is founded only if every member answers, every disk is empty, and `--new-cluster` is given. So a
+   forgotten flag does no harm while any one disk survives.
+
+## What is tolerated
+
+Any number of restarts that lose nothing, at once. Fewer than half of the members having lost data at one time, where a
+member counts as whole again once it has joined.
+
+Beyond that no rule can help, since every copy of a version may be gone. A majority of *empty* disks is visible, and the
+controllers stop and ask for a restore. A majority of *old* disks is not: they go on from the best log that is left.
+
+## The price
+
+With one of three controllers down, a second one that restarts can't rejoin until the first is back or replaced, even if its
+disk is fine. Plain Raft would carry on there. That is the very case at the top, as B sees it, so no safe rule avoids it.
+Five controllers have room for one dead and one restarting.
+
+## After a restore
+
+The lost majority may have saved any number of versions since the backup, and fenced the cloud with any term. Adding a large
+margin to both fails when one backup is restored twice. So the version, the term and the log index all jump to the time in
+milliseconds. The numbers are ugly, and they need no state that could have been lost.
+
+## Evidence
+
+In the simulator, 5,000 seeded schedules on three and five members, with kills, graceful stops, pauses, whole and partial
+partitions, and empty and old disks: 3.1 million versions under 78,691 leaders. No version had two contents, no term had two
+leaders, no confirmed read was stale, nothing refused was saved, and every cluster agreed again at the end.
+
+    go test -v -run 'TestRandomSchedules$' ./internal/consensus -schedules 5000
+
+The schedules found no bug in the guard. I haven't shown that they would catch the removal of details 1 to 3, whose windows
+are narrow. The candidate's half of detail 3 has a test of its own.
