@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"larkspur/internal/admin"
+)
+
+func init() {
+	register("budget", groupOperate, "Set the budget.", &budgetCommand{})
+	register("demand", groupOperate, "Set the rate to rent for.", &demandCommand{})
+	register("price", groupOperate, "Set the price of one type's new rentals.", &priceCommand{})
+	register("drain", groupOperate, "Take a machine out of service, and replace it.", &drainCommand{})
+	register("remove-dispatcher", groupOperate, "Take a stopped dispatcher off the roster.", &removeDispatcherCommand{})
+}
+
+// changeFlags are the flags that every command which saves a version embeds.
+type changeFlags struct {
+	operatorFlags
+	DryRun bool `help:"Show what would change, and save nothing."`
+}
+
+func (f *changeFlags) send(ctx context.Context, change admin.Change) error {
+	change.DryRun = f.DryRun
+	return call(&f.operatorFlags, func(a *admin.Client) (admin.Result, error) { return a.Change(ctx, change) }, showResult)
+}
+
+func showResult(t table, r admin.Result) {
+	before, after := r.Before, r.After
+	if r.Saved {
+		t.row("Saved as version %d: %s", r.Version.Version, r.Reason)
+	} else {
+		t.row("Dry run, nothing saved: %s", r.Reason)
+	}
+	t.row("\n\tBEFORE\tAFTER")
+	t.row("budget\t$%.2f\t$%.2f", before.BudgetUSD, after.BudgetUSD)
+	t.row("an hour\t$%.2f\t$%.2f", before.CommittedUSD, after.CommittedUSD)
+	t.row("rating\t%.0f\t%.0f", before.RatedQPS, after.RatedQPS)
+	types := slices.AppendSeq(slices.Collect(maps.Keys(before.Pool)), maps.Keys(after.Pool))
+	slices.Sort(types)
+	for _, name := range slices.Compact(types) {
+		t.row("%s\t%d\t%d", name, before.Pool[name], after.Pool[name])
+	}
+	if r.Short {
+		t.row("\nThe budget or the quotas don't reach the demand. Load above the rating is refused.")
+	}
+}
+
+type budgetCommand struct {
+	changeFlags
+	USD float64 `arg:"" name:"dollars" help:"Dollars an hour."`
+}
+
+func (c *budgetCommand) Run(ctx context.Context) error {
+	return c.send(ctx, admin.Change{BudgetUSD: &c.USD})
+}
+
+type demandCommand struct {
+	changeFlags
+	Rate string `arg:"" help:"Queries a second; 'auto' to follow the load; or 'max' for the most that the budget buys."`
+}
+
+func (c *demandCommand) Run(ctx context.Context) error {
+	switch c.Rate {
+	case "auto":
+		return c.send(ctx, admin.Change{AutoDemand: true})
+	case "max":
+		return c.send(ctx, admin.Change{DemandQPS: new(0.0)})
+	}
+	// To the API, 0 means the most that the budget buys, which is not what someone who types 0 is after.
+	qps, err := strconv.ParseFloat(c.Rate, 64)
+	if err != nil || !(qps > 0) || math.IsInf(qps, 0) {
+		return c.print(nil, fmt.Errorf("the demand must be a rate above 0, 'auto' or 'max', not %q", c.Rate), nil)
+	}
+	return c.send(ctx, admin.Change{DemandQPS: &qps})
+}
+
+type priceCommand struct {
+	changeFlags
+	Type string  `arg:"" help:"A type in the catalog."`
+	USD  float64 `arg:"" name:"dollars" help:"Dollars an hour. Running machines keep their price."`
+}
+
+func (c *priceCommand) Run(ctx context.Context) error {
+	return c.send(ctx, admin.Change{Price: &admin.Price{Type: c.Type, USD: c.USD}})
+}
+
+type drainCommand struct {
+	changeFlags
+	Machine string `arg:"" help:"A name from 'larkspur machines'."`
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	return c.send(ctx, admin.Change{Drain: c.Machine})
+}
+
+type removeDispatcherCommand struct {
+	changeFlags
+	Name string `arg:"" help:"A name from 'larkspur status'."`
+}
+
+func (c *removeDispatcherCommand) Run(ctx context.Context) error {
+	return c.send(ctx, admin.Change{RemoveDispatcher: c.Name})
+}

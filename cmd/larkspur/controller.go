@@ -1,0 +1,131 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"larkspur/internal/admin"
+	"larkspur/internal/consensus"
+	"larkspur/internal/control"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+	"larkspur/internal/policy"
+	"larkspur/internal/provider"
+)
+
+func init() {
+	register("controller", groupRole, "Run a controller, which keeps the configuration and rents the pool.", &controllerCommand{})
+}
+
+type controllerCommand struct {
+	nodeFlags
+	Controllers []string `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere."`
+	Index       int      `required:"" help:"This controller's place in that list, from 0."`
+	Listen      string   `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
+	Admin       string   `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
+	Dir         string   `required:"" help:"The folder of its log."`
+	Cloud       string   `placeholder:"ADDR" help:"The cloud's address. Without one, nothing is rented."`
+	NewCluster  bool     `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
+
+	// These make version 1, and are ignored once there is one.
+	Registrars   []string `required:"" placeholder:"ADDR" help:"For version 1: the registrars' addresses."`
+	Scenario     string   `required:"" xor:"scenario" placeholder:"FILE" help:"For version 1: the catalog, budget, demand and classes."`
+	ScenarioJSON string   `required:"" xor:"scenario" hidden:"" help:"A checked and scaled scenario, as JSON."`
+	Scale        float64  `default:"1" help:"For version 1: multiplies the scenario."`
+	Policy       string   `help:"For version 1: the matching policy."`
+}
+
+// leaderLine is printed on standard output at each change of leadership, as is {"saved": …} for each version.
+type leaderLine struct {
+	Leader bool   `json:"leader"`
+	Term   uint64 `json:"term"`
+	Ready  bool   `json:"ready"` // it has recovered, and votes
+}
+
+func (c *controllerCommand) Run(ctx context.Context) (err error) {
+	opts, err := c.firstVersion()
+	if err != nil {
+		return err
+	}
+	disk, err := consensus.OpenDisk(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+
+	var failure error
+	err = c.run(ctx, node.Controller, 0, func(loop *netloop.Loop) (running, error) {
+		out := json.NewEncoder(os.Stdout) // a controller carries on if no one reads its lines
+		opts.OnSaved = func(saved *control.Config) {
+			var line any = saved.Version
+			_ = out.Encode(map[string]any{"saved": line})
+		}
+		opts.Consensus = consensus.Options{
+			Peers: c.Controllers, Index: c.Index, Listen: c.Listen, Disk: disk, NewCluster: c.NewCluster,
+			OnChange: func(s consensus.Status) {
+				loop.Log().Info("standing", "term", s.Term, "leader", s.Leader, "leading", s.Leading, "recovering", s.Recovering)
+				_ = out.Encode(leaderLine{s.Leading, s.Term, s.Recovering == ""})
+			},
+			OnFailure: func(err error) {
+				failure = err
+				loop.Stop()
+			},
+		}
+		if c.Cloud != "" {
+			opts.Provider = provider.NewClient(loop, c.Cloud)
+		}
+		service, err := admin.NewService(loop, opts)
+		if err != nil {
+			return running{}, err
+		}
+		server, err := admin.Listen(c.Admin, loop.Credentials(), service)
+		if err != nil {
+			return running{}, err
+		}
+		return running{Addrs: map[string]string{"addr": service.Addr(), "admin": server.Addr()}, Stop: service.Stop}, nil
+	})
+	return errors.Join(err, failure)
+}
+
+// firstVersion returns the options that come from the scenario.
+func (c *controllerCommand) firstVersion() (control.Options, error) {
+	name := cmp.Or(c.Policy, policy.Default)
+	if _, err := policy.Lookup(name); err != nil {
+		return control.Options{}, err
+	}
+	s, err := c.readScenario()
+	if err != nil {
+		return control.Options{}, err
+	}
+	if c.Cloud != "" {
+		first, err := s.Plan(name)
+		if err != nil {
+			return control.Options{}, err
+		}
+		s.Dispatchers = first.Dispatchers
+	}
+	return control.Options{Dispatchers: s.Dispatchers, Initial: control.Settings{
+		Budget: s.Budget, Catalog: s.Catalog, Workload: s.Workload, Policy: name,
+		DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Pool: s.Pool, Registrars: c.Registrars,
+	}}, nil
+}
+
+func (c *controllerCommand) readScenario() (*scenario.Scenario, error) {
+	if c.ScenarioJSON == "" {
+		return scenario.ReadScaled(c.Scenario, c.Scale)
+	}
+	data, err := os.ReadFile(c.ScenarioJSON)
+	if err != nil {
+		return nil, err
+	}
+	s := new(scenario.Scenario)
+	if err := json.Unmarshal(data, s); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.ScenarioJSON, err)
+	}
+	return s, nil
+}

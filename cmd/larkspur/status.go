@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"larkspur/internal/admin"
+	"larkspur/internal/telemetry"
+)
+
+func init() {
+	register("status", groupOperate, "Show the pool, its price, its rating and its load.", &statusCommand{})
+	register("versions", groupOperate, "List the last saved versions, and the reason for each.", &versionsCommand{})
+	register("machines", groupOperate, "List the machines in the saved pool.", &machinesCommand{})
+}
+
+type statusCommand struct{ operatorFlags }
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	return call(&c.operatorFlags, func(a *admin.Client) (telemetry.Status, error) { return a.Status(ctx) }, showStatus)
+}
+
+func showStatus(t table, s telemetry.Status) {
+	demand := fmt.Sprintf("%.0f queries/s", s.DemandQPS)
+	if s.AutoDemand {
+		demand = "auto, now " + demand
+	} else if s.DemandQPS == 0 {
+		demand = "the most that the budget buys"
+	}
+	t.row("version\t%d (%.12s), policy %s, led by %s in term %d", s.Version, s.Hash, s.Policy, s.Controller.Name, s.Controller.Term)
+	t.row("spend\t$%.2f an hour, of a budget of $%.2f; the cloud bills $%.2f", s.CommittedUSD, s.BudgetUSD, s.LedgerUSD)
+	t.row("demand\t%s", demand)
+	t.row("load\t%.0f queries/s, of a rating of %.0f", s.Traffic.OfferedQPS, s.RatedQPS)
+	if s.Traffic.P99 > 0 {
+		t.row("in time\t%.0f queries/s; median %g ms, p99 %g ms", s.Traffic.InTimeQPS, s.Traffic.P50, s.Traffic.P99)
+	}
+	for _, cause := range slices.Sorted(maps.Keys(s.Traffic.MissedQPS)) {
+		if qps := s.Traffic.MissedQPS[cause]; qps > 0 {
+			t.row("%s\t%.1f queries/s", cause, qps)
+		}
+	}
+	t.row("\nTYPE\tPRICE\tIN POOL\tSERVING\tBOOTING\tWARNED\tDRAINING\tTHROTTLED\tWORK")
+	for _, m := range s.Types {
+		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%",
+			m.Name, m.PriceUSD, m.Machines, m.Serving, m.Booting, m.Warned, m.Draining, m.Throttled, 100*m.Share)
+	}
+	t.row("\nDISPATCHER\tVERSION\tMACHINES\tQUERIES/S\tADDRESS\tHTTP\tGRPC")
+	for _, d := range s.Dispatchers {
+		version := "silent"
+		if d.Reporting {
+			version = fmt.Sprint(d.Version)
+		}
+		t.row("%s\t%s\t%d\t%.0f\t%s\t%s\t%s", d.Name, version, d.Machines, d.OfferedQPS, d.Addr, d.HTTP, d.GRPC)
+	}
+}
+
+type versionsCommand struct{ operatorFlags }
+
+func (c *versionsCommand) Run(ctx context.Context) error {
+	list := func(a *admin.Client) ([]telemetry.Version, error) { return a.Versions(ctx) }
+	return call(&c.operatorFlags, list, func(t table, versions []telemetry.Version) {
+		t.row("VERSION\tHASH\tMACHINES\tAN HOUR\tBUDGET\tRATING\tREASON")
+		for _, v := range versions {
+			t.row("%d\t%.12s\t%d\t$%.2f\t$%.2f\t%.0f\t%s", v.Version, v.Hash, v.Machines, v.CommittedUSD, v.BudgetUSD, v.RatedQPS, v.Reason)
+		}
+	})
+}
+
+type machinesCommand struct{ operatorFlags }
+
+func (c *machinesCommand) Run(ctx context.Context) error {
+	list := func(a *admin.Client) ([]admin.Machine, error) { return a.Machines(ctx) }
+	return call(&c.operatorFlags, list, func(t table, machines []admin.Machine) {
+		t.row("NAME\tTYPE\tSTATE\tPRICE")
+		for _, m := range machines {
+			t.row("%s\t%s\t%s\t$%g", m.Name, m.Type, m.State, m.PriceUSD)
+		}
+	})
+}

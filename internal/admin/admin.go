@@ -1,0 +1,70 @@
+// Package admin is the operators' HTTP API, which every controller serves, and its client.
+//
+// A controller passes each request to the leader over the controllers' own connections.
+package admin
+
+import (
+	"fmt"
+
+	"larkspur/internal/telemetry"
+)
+
+// Change is an operator's request. All that it sets is saved as one version. Prices are in dollars an hour.
+type Change struct {
+	BudgetUSD *float64 `json:"budget_usd_per_hour,omitempty"`
+	// DemandQPS is the rate to rent for. 0 asks for the most capacity that the budget buys.
+	DemandQPS *float64 `json:"demand_qps,omitempty"`
+	// AutoDemand follows the measured load from now on.
+	AutoDemand bool   `json:"auto_demand,omitempty"`
+	Price      *Price `json:"price,omitempty"`
+	// Drain names a machine to take out of service.
+	Drain            string `json:"drain,omitempty"`
+	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
+	// DryRun works out the result, and saves nothing.
+	DryRun bool `json:"dry_run,omitempty"`
+}
+
+// Price is the price of one type's new rentals.
+type Price struct {
+	Type string  `json:"type"`
+	USD  float64 `json:"usd_per_hour"`
+}
+
+// Result is what a Change did, or would do.
+type Result struct {
+	Saved bool `json:"saved"`
+	// Version is the one that holds the change. In a dry run it has no hash.
+	telemetry.Version
+	// Before is the pool as it was, and After the planner's, which the cluster moves to as machines boot and drain.
+	Before Pool `json:"before"`
+	After  Pool `json:"after"`
+	// Short says that the budget or the quotas don't reach the demand.
+	Short bool `json:"short,omitempty"`
+}
+
+// Pool is a number of machines of each type, with their price and rating.
+type Pool struct {
+	telemetry.Limits
+	Pool map[string]int `json:"pool"`
+}
+
+// Machine is one machine of the saved pool.
+type Machine struct {
+	Name     string  `json:"name"`
+	Type     string  `json:"type"`
+	State    string  `json:"state"`
+	PriceUSD float64 `json:"usd_per_hour"`
+}
+
+// Error is a request's failure, and the body of every response that isn't 200.
+type Error struct {
+	// Code is the HTTP status. 503 means that nothing was saved, and 504 that the change may have been.
+	Code    int    `json:"code"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func errorf(code int, format string, args ...any) *Error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"fmt"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/control"
+	"larkspur/internal/telemetry"
+)
+
+// maxUSD bounds a budget, well inside what catalog.Money holds.
+const maxUSD = 1e9
+
+func (s *Service) change(c Change, done func(reply)) {
+	edit, err := c.edit()
+	if err != nil {
+		done(s.failure(fmt.Errorf("%w: %w", control.ErrInvalid, err)))
+		return
+	}
+	before := Pool{Limits: brief(s.Config().Version).Limits, Pool: map[string]int{}}
+	for _, t := range s.types() {
+		if t.Machines > 0 {
+			before.Pool[t.Name] = t.Machines
+		}
+	}
+	s.Change(edit, c.DryRun, func(o control.Outcome, err error) {
+		if err != nil {
+			done(s.failure(err))
+			return
+		}
+		limits := telemetry.Limits{RatedQPS: o.Plan.RatedQPS, BudgetUSD: o.Version.Budget.USD(), CommittedUSD: o.Plan.Price.USD()}
+		done(value(Result{Saved: !c.DryRun, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool}, Short: o.Plan.Short}))
+	})
+}
+
+// edit checks what must be checked before the change is put in the controller's units.
+func (c *Change) edit() (control.Edit, error) {
+	e := control.Edit{DemandQPS: c.DemandQPS, Auto: c.AutoDemand, Drain: c.Drain, RemoveDispatcher: c.RemoveDispatcher}
+	if usd := c.BudgetUSD; usd != nil {
+		if *usd < 0 || *usd > maxUSD {
+			return e, fmt.Errorf("the budget must be from $0 to $%.0f an hour, not %v", maxUSD, *usd)
+		}
+		e.Budget = new(catalog.FromUSD(*usd))
+	}
+	if p := c.Price; p != nil {
+		price := catalog.FromUSD(p.USD)
+		if p.USD > 1e6 || price <= 0 {
+			return e, fmt.Errorf("a price must be from $0.000001 to $1000000 an hour, not %v", p.USD)
+		}
+		e.Prices = map[string]catalog.Money{p.Type: price}
+	}
+	return e, nil
+}

@@ -1,0 +1,169 @@
+package admin
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"larkspur/internal/auth"
+	"larkspur/internal/dashboard"
+	"larkspur/internal/metrics"
+	"larkspur/internal/node"
+)
+
+const (
+	healthPath   = "/healthz"
+	statusPath   = "/v1/status"
+	versionsPath = "/v1/versions"
+	machinesPath = "/v1/machines"
+	backupPath   = "/v1/backup"
+	changesPath  = "/v1/changes"
+
+	maxBody        = 8 << 20
+	maxConnections = 256
+	requestTimeout = 10 * time.Second
+)
+
+// Server is the HTTP side of a Service.
+type Server struct {
+	service     *Service
+	credentials *auth.Credentials
+	addr        string
+	http        http.Server
+}
+
+// Listen serves the API, the metrics and the dashboard. On loopback, changes and backups need the operator's token.
+// Elsewhere it speaks TLS, and everything but the health check needs the token.
+func Listen(addr string, credentials *auth.Credentials, service *Service) (*Server, error) {
+	l, tlsConfig, err := credentials.Listen(addr)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{service: service, credentials: credentials, addr: l.Addr().String()}
+	s.http = http.Server{
+		Handler: s.routes(tlsConfig == nil), ReadTimeout: requestTimeout, WriteTimeout: 2 * requestTimeout,
+		ErrorLog: slog.NewLogLogger(service.env.Log().Handler(), slog.LevelDebug),
+	}
+	if l = netutil.LimitListener(l, maxConnections); tlsConfig != nil {
+		l = tls.NewListener(l, tlsConfig)
+	}
+	go s.serve(l)
+	return s, nil
+}
+
+func (s *Server) serve(l net.Listener) {
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		s.service.env.Log().Error("the operator API has stopped", "err", err)
+	}
+}
+
+// Addr is the bound address.
+func (s *Server) Addr() string { return s.addr }
+
+// Close stops serving.
+func (s *Server) Close() error { return s.http.Close() }
+
+func (s *Server) routes(loopback bool) http.Handler {
+	read := s.guard
+	if loopback {
+		read = func(h http.Handler) http.Handler { return h }
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+healthPath, s.health)
+	mux.Handle("GET /", read(dashboard.Handler()))
+	mux.Handle("GET /metrics", read(metrics.Handler(s.reading)))
+	for _, path := range []string{statusPath, versionsPath, machinesPath} {
+		mux.Handle("GET "+path, read(http.HandlerFunc(s.get)))
+	}
+	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get)))
+	mux.Handle("POST "+changesPath, s.guard(http.HandlerFunc(s.change)))
+	return mux
+}
+
+// guard wants the operator's token. A browser can give it as a password, but only to read: it would also attach that
+// password to a form that another site posts here.
+func (s *Server) guard(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := s.credentials.CheckBearer(node.Operator, r.Header.Get("Authorization"))
+		if _, password, ok := r.BasicAuth(); ok && r.Method == http.MethodGet {
+			err = s.credentials.CheckToken(node.Operator, password)
+		}
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="larkspur: the password is the operator token"`)
+			write(w, reply{Error: errorf(http.StatusUnauthorized, "%v", err)})
+			return
+		}
+		h.ServeHTTP(w, r)
+	})
+}
+
+func (s *Server) health(w http.ResponseWriter, _ *http.Request) {
+	r, err := await(s.service.env, func(done func(reply)) { done(s.service.health()) })
+	if err != nil {
+		r.Error = errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+	write(w, r)
+}
+
+func (s *Server) reading() (metrics.Reading, error) {
+	return await(s.service.env, func(done func(metrics.Reading)) { done(s.service.reading()) })
+}
+
+func (s *Server) get(w http.ResponseWriter, r *http.Request) {
+	s.pass(w, request{Path: r.URL.Path, History: r.URL.Query().Get("history") == "true"})
+}
+
+func (s *Server) change(w http.ResponseWriter, r *http.Request) {
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
+	body.DisallowUnknownFields() // a misspelt dry_run must not be a real change
+	var change Change
+	err := body.Decode(&change)
+	if err == nil && !errors.Is(body.Decode(new(any)), io.EOF) {
+		err = errors.New("something follows the first JSON value")
+	}
+	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+		write(w, reply{Error: errorf(http.StatusRequestEntityTooLarge, "the body is over %d MiB", maxBody>>20)})
+	} else if err != nil {
+		write(w, reply{Error: errorf(http.StatusBadRequest, "reading the change: %v", err)})
+	} else {
+		s.pass(w, request{Path: changesPath, Change: change})
+	}
+}
+
+func (s *Server) pass(w http.ResponseWriter, q request) {
+	r, err := await(s.service.env, func(done func(reply)) { s.service.pass(q, done) })
+	if err != nil {
+		r.Error = errorf(http.StatusGatewayTimeout, "%v: a change may or may not be saved", err)
+	}
+	write(w, r)
+}
+
+// await runs start on the node's goroutine, and waits for its result.
+func await[T any](env node.Env, start func(done func(T))) (T, error) {
+	result := make(chan T, 1)
+	env.Post(func() { start(func(v T) { result <- v }) })
+	select {
+	case v := <-result:
+		return v, nil
+	case <-time.After(requestTimeout):
+		return *new(T), errors.New("the controller didn't answer in time")
+	}
+}
+
+func write(w http.ResponseWriter, r reply) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	var body any = r.Value
+	if r.Error != nil {
+		w.WriteHeader(r.Error.Code)
+		body = r.Error
+	}
+	_ = json.NewEncoder(w).Encode(body) // the caller has gone
+}
