@@ -8,8 +8,8 @@ import (
 
 const (
 	fullShare = 0.9 // of the wanted size, at which a call stops waiting to fill
-	// A call that is made short for an urgent query keeps at least this share of the rate, unless it ends that query.
-	rescueShare = 0.3
+	// rescueLoss is what a call may lose, beyond what admission allows for, to save an urgent query from a backlog.
+	rescueLoss = 0.15
 )
 
 // choice is what to do with a slot: run size products from an index of the queue, or else look again at retry.
@@ -53,7 +53,9 @@ func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 	}
 	if until := entries[index].queued + p.patience(&entries[index]); now < until && !p.options.NoMerge {
 		full := int(fullShare * float64(min(s.group.want, s.fitBy(entries[len(entries)-1].deadline).size)))
-		if spare := p.queue.products - reserved; spare < full || (min(size, products) < full && spare < 2*full && best.rate < (1-snugShare)*s.group.fullRate()) {
+		// There may be enough products, and yet too few of them with time for a long call.
+		short := min(size, products) < full && best.rate < (1-snugShare)*s.group.fullRate()
+		if spare := p.queue.products - reserved; spare < full || (short && spare < 2*full) {
 			return choice{retry: until, gathering: true}
 		}
 	}
@@ -79,6 +81,8 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 			p.helpers = append(p.helpers, next)
 		}
 	}
+	// A short call takes time from the queries behind it. With a backlog, saving one that way would lose several.
+	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.tolerance)
 	ahead := 0
 	for i := range index {
 		e := &p.queue.entries[i]
@@ -86,7 +90,7 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 		if p.covers(e.deadline, ahead) {
 			continue
 		}
-		if f := s.fitBy(e.deadline); f.size >= e.Count || (f.rate >= rescueShare*best.rate && !p.options.NoSplit) {
+		if f := s.fitBy(e.deadline); f.size > 0 && f.rate >= worth && (f.size >= e.Count || !p.options.NoSplit) {
 			return i
 		}
 		ahead -= e.Count
@@ -100,7 +104,7 @@ func (p *Policy) covers(deadline time.Duration, products int) bool {
 	for i := range p.helpers {
 		h := &p.helpers[i]
 		if f := h.fitBy(deadline); f.size > 0 {
-			left -= float64(f.size) + h.group.slots()*f.rate*(deadline-h.needs(f.loose)).Seconds()
+			left -= float64(f.size) + h.group.slots()*f.rate*(deadline-h.needs(h.group.sizes.loosen(f, p.admission.tolerance))).Seconds()
 			if left <= 0 {
 				return true
 			}

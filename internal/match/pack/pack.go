@@ -135,7 +135,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		case s.ready == node.Never:
 			return node.Never, 0
 		case s.ready > now:
-			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()/2))
+			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()))
 		case s.overdue(now):
 			s.setReady(node.Never) // until its result comes
 			continue

@@ -11,22 +11,25 @@ const (
 	sizeSteps = 1024
 	// A larger call is preferred while its rate is within tieShare of the best: fewer calls mean fewer wake-ups.
 	tieShare = 0.003
-	// A call is snug if its rate is within snugShare of the best that time allows, and loose within looseShare.
-	snugShare, looseShare = 0.015, 0.15
+	// A call is snug if its rate is within snugShare of the best that time allows.
+	snugShare = 0.015
 )
 
 // fit is the call to run when there is a certain time for it.
 type fit struct {
 	size int
-	rate float64 // products a second in one slot
-	// snug and loose are the least times that allow nearly this rate.
-	snug, loose time.Duration
+	rate float64       // products a second in one slot
+	snug time.Duration // the least time that allows nearly this rate
+
+	loose    time.Duration // the least time that loses no more than looseFor of it
+	looseFor float64
 }
 
 // sizes tabulates a curve by the time available, so that matching never searches it.
 type sizes struct {
 	step time.Duration
 	fits []fit
+	best []float64 // the highest rate in each time, which never falls
 }
 
 func newSizes(c catalog.Curve) sizes {
@@ -34,8 +37,8 @@ func newSizes(c catalog.Curve) sizes {
 	for _, p := range c {
 		longest = max(longest, p.Time)
 	}
-	s := sizes{step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1)}
-	best := make([]float64, len(s.fits)) // never falls
+	s := sizes{step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1), best: make([]float64, sizeSteps+1)}
+	best := s.best
 	var chosen fit
 	for i := range s.fits {
 		available := time.Duration(i) * s.step
@@ -49,13 +52,25 @@ func newSizes(c catalog.Curve) sizes {
 		} else if chosen.rate < (1-tieShare)*best[i] {
 			chosen = fit{size: n, rate: best[i]}
 		}
-		least := func(share float64) time.Duration {
-			return time.Duration(sort.SearchFloat64s(best[:i], (1-share)*best[i])) * s.step
-		}
-		chosen.snug, chosen.loose = least(snugShare), least(looseShare)
 		s.fits[i] = chosen
 	}
+	for i := range s.fits {
+		s.fits[i].snug = s.least((1 - snugShare) * best[i])
+	}
 	return s
+}
+
+// least returns the least time that allows a rate.
+func (s *sizes) least(rate float64) time.Duration {
+	return time.Duration(sort.SearchFloat64s(s.best, rate)) * s.step
+}
+
+// loosen returns the least time in which a call loses no more than that share of f's rate.
+func (s *sizes) loosen(f *fit, share float64) time.Duration {
+	if f.looseFor != share {
+		f.loose, f.looseFor = s.least((1-share)*f.rate), share
+	}
+	return f.loose
 }
 
 // within returns the call to run in that much of the profile's time. Its size is 0 if none fits.

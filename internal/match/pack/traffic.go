@@ -16,7 +16,12 @@ const (
 	// However quiet it is, calls stay this much more efficient than the load requires.
 	spareEfficiency = 0.25
 	// patienceShare is the most of its time that a query waits for a call to fill.
-	patienceShare = 0.12
+	// Nor does it wait longer than the fixed cost that a fuller call would save, or leastPatience, which saves wake-ups.
+	patienceShare, leastPatience = 0.12, time.Millisecond
+	lastingDeadlines             = 5
+	// A call that takes a whole deadline uses up burstTimeUsed of the time in which a cell could absorb a burst.
+	// The capacity lost to bursts is about burstCost × bunching ÷ the share of that time which is left.
+	burstCost, burstTimeUsed = 1.5, 0.6
 )
 
 // traffic describes recent queries.
@@ -25,16 +30,22 @@ type traffic struct {
 	products float64       // since then
 	slackSum float64       // in product-nanoseconds
 	inflow   float64       // products a second, refused ones too
+	lasting  float64       // the same, over a longer time
+	size     float64       // of a query
+	spread   float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
 	slack    time.Duration // the time that a typical product has on arrival
 	stretch  float64
 	patience time.Duration
 }
 
 func newTraffic(w *catalog.Workload) traffic {
-	t := traffic{stretch: 1}
+	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1}
 	for i := range w.Classes {
 		c := &w.Classes[i]
 		t.slack += time.Duration(c.Share * c.MeanSize() / w.MeanSize() * float64(c.Deadline))
+		for _, s := range c.Sizes {
+			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
+		}
 	}
 	return t
 }
@@ -54,6 +65,7 @@ func (t *traffic) fold(now time.Duration) {
 	} else {
 		t.inflow -= gain * t.inflow
 	}
+	t.lasting += (t.products/span.Seconds() - t.lasting) * float64(span) / float64(span+lastingDeadlines*t.slack)
 	t.since, t.products, t.slackSum = now, 0, 0
 }
 
@@ -75,25 +87,43 @@ func (p *Policy) retune(now time.Duration) {
 	load := (t.inflow + float64(p.queue.products)/t.slack.Seconds()) / max(p.capacity, 1)
 	busy := max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
 	t.stretch = quietStretch + (1-quietStretch)*busy
-	t.patience = scale(t.slack, patienceShare*min(1, load)*t.stretch)
+	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.
+	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
+	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
-		g.retune(scale(usable, 1/g.caution), t.stretch, load)
+		g.retune(scale(usable, 1/g.caution), t.stretch, load, bunching)
+		fixedCost = max(fixedCost, scale(time.Second, g.overhead/max(1, g.fullRate())))
 	}
+	t.patience = min(scale(t.slack, patienceShare*min(1, load)*t.stretch), max(leastPatience, fixedCost))
 	// Credit that isn't spent now can be spent later, so types with credit choose last. Among the others, the type
 	// that loses most on a small call chooses first.
 	slices.SortStableFunc(p.groups, func(a, b *group) int {
 		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
 	})
-	p.rebound(now, usable)
+	p.rebound(usable, bunching)
 }
 
 func (g *group) slots() float64 {
 	return g.strength * float64(g.machineType.Slots) * g.machineType.SustainedShare()
 }
 
-func (g *group) retune(usable time.Duration, stretch, load float64) {
+func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
 	best := g.sizes.within(usable)
 	g.longest = g.sizes.step * sizeSteps
+	// A long call keeps work on one machine while others may idle, which leaves less time to absorb a burst.
+	const steps = 16
+	worth := func(step int) float64 {
+		return g.sizes.within(usable*time.Duration(step)/steps).rate * (1 - min(0.9, burstCost*bunching/(1-burstTimeUsed*float64(step)/steps)))
+	}
+	chosen := steps
+	for step := steps - 1; step > 0; step-- {
+		if worth(step) > (1+2*tieShare)*worth(chosen) {
+			chosen = step
+		}
+	}
+	if chosen < steps {
+		g.longest = min(g.longest, usable*time.Duration(chosen)/steps)
+	}
 	if stretch < 1 && best.size > 0 {
 		d := scale(usable, stretch)
 		for d < usable && g.sizes.within(d).rate < min(1, load+spareEfficiency)*best.rate {
