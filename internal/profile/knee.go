@@ -42,13 +42,13 @@ func (p *profiler) knee(ctx context.Context, t *catalog.Type) (*catalog.Burst, e
 	if hard.busy == 0 {
 		return nil, fmt.Errorf("a rested server ran at %.0f%% of the speed just measured: is something else using it?", 100*hard.speed)
 	}
-	share, top := p.Duty, hard.busy/hard.elapsed
-	for range 5 {
+	share, duty, top := p.Duty, p.Duty, hard.busy/hard.elapsed
+	for range 6 {
 		// From the lowest balance to the highest is twice the credit, and the share is at least what has held so far.
 		if err := p.server.Rest(ctx, time.Duration(2*hard.busy*(1-share)/share)+kneeLasts); err != nil {
 			return nil, err
 		}
-		duty := (share + top) / 2
+		duty = (duty + top) / 2
 		p.Progress(fmt.Sprintf("it has one; trying %.0f%% busy", 100*duty))
 		gentle, err := p.drive(ctx, t, size, duty, time.Duration(patience*hard.elapsed))
 		if err != nil {
