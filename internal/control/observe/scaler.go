@@ -9,22 +9,24 @@ const (
 	// block is the number of samples behind each estimate of the load. It is their median, so a blip shorter than half
 	// a block rents nothing.
 	block = 20
+	// blocks is how many blocks in a row must each be higher than the last for a rise to count as a ramp.
+	blocks = 4
 	// hold is the number of samples for which the need must stay low before the demand falls.
-	hold = 120
+	hold = 300
 	// margin is the least room that the demand leaves above the forecast, and step is how much more each change adds.
 	margin, step = 0.02, 0.02
 )
 
 // Scaler chooses the load to rent for. Its zero value is ready.
 type Scaler struct {
-	loads []float64 // the last three blocks
+	loads []float64
 	needs []float64 // the last hold
 }
 
 // Observe takes one sample of the load, and returns the demand, which is usually the present one. lead is how long new
 // machines take to serve. partial says that some of the load may be unseen, so the demand must not fall.
 func (s *Scaler) Observe(load, demand float64, lead time.Duration, partial bool) float64 {
-	s.loads = append(last(s.loads, 3*block-1), load)
+	s.loads = append(last(s.loads, blocks*block-1), load)
 	if len(s.loads) < block {
 		return demand
 	}
@@ -46,13 +48,16 @@ func (s *Scaler) Observe(load, demand float64, lead time.Duration, partial bool)
 // the next, so a single step isn't taken for a ramp.
 func (s *Scaler) forecast(lead time.Duration) float64 {
 	level := median(last(s.loads, block))
-	if len(s.loads) < 3*block {
+	if len(s.loads) < blocks*block {
 		return level
 	}
-	first, second := median(s.loads[:block]), median(s.loads[block:2*block])
-	rise := max(0, min(second-first, level-second))
+	rise, later := level, level
+	for end := len(s.loads) - block; end > 0 && rise > 0; end -= block {
+		earlier := median(s.loads[end-block : end])
+		rise, later = min(rise, later-earlier), earlier
+	}
 	// The level is that of the block's middle, half a block ago.
-	return level + rise*(0.5+float64(lead)/float64(block*Every))
+	return level + max(0, rise)*(0.5+float64(lead)/float64(block*Every))
 }
 
 func median(values []float64) float64 {
