@@ -1,0 +1,137 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/lab/report"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/plan"
+	"larkspur/internal/policy"
+)
+
+// With no scenario, commands play a small and short peak, which suits a laptop.
+const (
+	defaultScenario = "peak"
+	defaultScale    = 0.01
+	defaultDuration = 20 * time.Second
+)
+
+// clusterFlags choose the cluster that up, bench and sim start.
+type clusterFlags struct {
+	Scenario    string   `arg:"" optional:"" help:"A scenario file, or the name of a built-in one. Default: peak, at scale 0.01."`
+	Scale       *float64 `placeholder:"F" help:"Multiply the budget, demand, load and quotas."`
+	Policy      string   `placeholder:"NAME" help:"How dispatchers match queries to machines."`
+	Seed        *uint64  `placeholder:"N" help:"Use this seed, and not the scenario's."`
+	Dispatchers int      `placeholder:"N" help:"Run this many dispatchers, whatever the scenario and the scale."`
+}
+
+// read reads the scenario and plans its first pool, so that a bad one fails before anything starts.
+func (f *clusterFlags) read() (play.Options, plan.Plan, error) {
+	opts, scale := play.Options{Policy: cmp.Or(f.Policy, policy.Default), Progress: os.Stderr}, 1.0
+	if _, err := policy.Lookup(opts.Policy); err != nil {
+		return opts, plan.Plan{}, err
+	}
+	if f.Dispatchers < 0 {
+		return opts, plan.Plan{}, errors.New("--dispatchers can't be negative")
+	}
+	if f.Scale != nil {
+		scale = *f.Scale
+	} else if f.Scenario == "" {
+		scale = defaultScale
+	}
+	s, err := scenario.ReadScaled(cmp.Or(f.Scenario, defaultScenario), scale)
+	if err != nil {
+		return opts, plan.Plan{}, err
+	}
+	s.Seed, s.Dispatchers = *cmp.Or(f.Seed, &s.Seed), cmp.Or(f.Dispatchers, s.Dispatchers)
+	first, err := s.Plan(opts.Policy)
+	opts.Scenario, opts.Dispatchers = s, first.Dispatchers
+	return opts, first, err
+}
+
+// playFlags are the flags that bench and sim share.
+type playFlags struct {
+	clusterFlags
+	Duration     time.Duration `placeholder:"D" help:"End the run after this long: cut it short, or hold its last rate. Default: 20s with no scenario."`
+	QPS          float64       `name:"qps" xor:"load" placeholder:"Q" help:"Offer this steady rate, whatever the scenario and the scale."`
+	Rated        float64       `xor:"load" placeholder:"F" help:"Offer this multiple of the first pool's rating, steadily."`
+	FindCapacity bool          `xor:"load" help:"Search for the highest steady rate that the first pool holds at 99% for 30 s."`
+	Record       string        `placeholder:"FILE" help:"Write a record that 'larkspur check' can judge."`
+	resultFlags
+}
+
+// play reads the scenario, has a stage perform it, and reports. Perform returns the outcome, and may return a
+// function that adds the stage's own figures to the report.
+func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, func(*report.Result), error)) error {
+	opts, first, err := f.options()
+	if err != nil {
+		return err
+	}
+	// A long run must not be lost to a mistyped folder, nor an old record to a run that fails.
+	for _, path := range []string{f.HTML, f.Record} {
+		if path == "" {
+			continue
+		}
+		if opts.Folder, err = os.MkdirTemp(filepath.Dir(path), ".larkspur-"); err != nil {
+			return fmt.Errorf("can't write %s: %w", path, errors.Unwrap(err))
+		}
+		defer os.RemoveAll(opts.Folder) //nolint:errcheck // it holds only copies by then
+	}
+	if f.Record == "" {
+		opts.Folder = ""
+	}
+	outcome, annotate, err := perform(opts, first)
+	if err != nil {
+		return err
+	}
+	r := report.New(outcome.Run, outcome.Tally, outcome.Facts)
+	r.CapacityQPS = outcome.CapacityQPS
+	if annotate != nil {
+		annotate(r)
+	}
+	return errors.Join(f.show(r), f.writeRecord(outcome))
+}
+
+func (f *playFlags) options() (play.Options, plan.Plan, error) {
+	if sum := f.QPS + f.Rated; f.Duration < 0 || f.QPS < 0 || f.Rated < 0 || math.IsNaN(sum) || math.IsInf(sum, 0) {
+		return play.Options{}, plan.Plan{}, errors.New("--duration, --qps and --rated must be finite, and can't be negative")
+	}
+	opts, first, err := f.read()
+	if err != nil {
+		return opts, first, err
+	}
+	s, end := opts.Scenario, f.Duration
+	if end == 0 && f.Scenario == "" {
+		end = defaultDuration
+	}
+	end = cmp.Or(end, s.Load.End())
+	if f.QPS > 0 || f.Rated > 0 {
+		s.Load = scenario.Load{{QPS: f.QPS, Rated: f.Rated}}
+	}
+	s.Load = play.EndAt(s.Load, end)
+	s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.At > end })
+	if opts.FindCapacity = f.FindCapacity; f.FindCapacity {
+		s.Pool, s.DemandQPS, s.AutoDemand, s.Dispatchers, s.Events = first.Pool, 0, false, first.Dispatchers, nil
+	}
+	return opts, first, (&record.Run{Scenario: s}).Check()
+}
+
+func (f *playFlags) writeRecord(o *play.Outcome) error {
+	if f.Record == "" {
+		return nil
+	}
+	file, err := os.Create(f.Record)
+	if err != nil {
+		return err
+	}
+	return errors.Join(o.WriteRecord(file), file.Close())
+}

@@ -1,0 +1,148 @@
+package play
+
+import (
+	"fmt"
+	"time"
+
+	"larkspur/internal/control"
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/node"
+)
+
+// history is what the roles have reported, with times on the player's clock.
+type history struct {
+	facts  record.Facts
+	known  map[content]int // its place in facts.Versions
+	newest int
+	ready  bool              // the newest version's pool
+	inUse  map[string]uint64 // by dispatcher
+}
+
+type content struct {
+	version uint64
+	hash    string
+}
+
+func newHistory() history { return history{known: map[content]int{}, inUse: map[string]uint64{}} }
+
+// Saving is what a controller reports of a version that a majority has recorded.
+type Saving struct {
+	record.Version
+	// Ready says that the whole pool is up, and in the rating.
+	Ready bool `json:"ready"`
+}
+
+// Describe turns what control.Options.OnSaved gets into a report.
+func Describe(c *control.Config) Saving {
+	v := record.Version{
+		Version: c.Version.Number, Hash: c.Version.Hash, Reason: c.Version.Reason,
+		Budget: c.Settings.Budget, RatedQPS: c.Rating.QPS, Workload: c.Settings.Workload,
+	}
+	for _, m := range c.Pool() {
+		v.Add(m.Name, m.Type, m.Price, string(m.Stage))
+	}
+	return Saving{v, c.Ready()}
+}
+
+// Saved notes that a controller learned of a saved version, at a time on the player's clock.
+func (h *history) Saved(controller string, at time.Duration, s Saving) {
+	v := s.Version
+	v.At = at
+	h.facts.Saved = append(h.facts.Saved, record.Sighting{At: at, Node: controller, Version: v.Version, Hash: v.Hash})
+	if i, ok := h.known[content{v.Version, v.Hash}]; ok {
+		h.facts.Versions[i].At = min(h.facts.Versions[i].At, at)
+		return
+	}
+	h.known[content{v.Version, v.Hash}] = len(h.facts.Versions)
+	if h.facts.Versions = append(h.facts.Versions, v); v.Version >= h.latest().Version {
+		h.newest, h.ready = len(h.facts.Versions)-1, s.Ready
+	}
+}
+
+// Used notes that a dispatcher began to act on a version, at a time on the player's clock.
+func (h *history) Used(dispatcher string, at time.Duration, version uint64, hash string) {
+	h.facts.Used = append(h.facts.Used, record.Sighting{At: at, Node: dispatcher, Version: version, Hash: hash})
+	h.inUse[dispatcher] = version
+}
+
+func (h *history) latest() *record.Version { return &h.facts.Versions[h.newest] }
+
+// missing says what keeps the first pool from being ready, or nothing.
+func (p *Player) missing() string {
+	if len(p.facts.Versions) == 0 {
+		return "no version is saved"
+	}
+	v := p.latest()
+	serving, all, current := 0, 0, 0
+	for _, g := range v.Pool {
+		if all += len(g.Machines); g.State == string(control.Serving) {
+			serving += len(g.Machines)
+		}
+	}
+	for _, version := range p.inUse {
+		if version == v.Version {
+			current++
+		}
+	}
+	switch {
+	case !p.ready && v.Budget > 0:
+		return fmt.Sprintf("%d of %d machines serve", serving, all)
+	case current < p.opts.Dispatchers:
+		return fmt.Sprintf("%d of %d dispatchers use version %d", current, p.opts.Dispatchers, v.Version)
+	case !p.clientsUp && !p.opts.Idle:
+		return "the load generators have not reached the dispatchers"
+	}
+	return ""
+}
+
+// conclude adds the facts to an outcome, and ends the play.
+func (p *Player) conclude(o *Outcome) {
+	p.stage.Ledger(func(entries []cloud.Entry, now time.Duration, err error) {
+		if err != nil {
+			p.Fail(fmt.Errorf("reading the cloud's ledger: %w", err))
+			return
+		}
+		o.Facts = &record.Facts{Ledger: rentals(entries, now-(p.env.Now()-o.Zero))}
+		for _, v := range p.facts.Versions {
+			v.At -= o.Zero
+			o.Facts.Versions = append(o.Facts.Versions, v)
+		}
+		o.Facts.Saved, o.Facts.Used = since(o.Zero, p.facts.Saved), since(o.Zero, p.facts.Used)
+		for _, noted := range p.faults {
+			f := *noted
+			if f.At -= o.Zero; f.Until != node.Never {
+				f.Until -= o.Zero
+			}
+			o.Facts.Faults = append(o.Facts.Faults, f)
+		}
+		p.finish(o, nil)
+	})
+}
+
+func since(zero time.Duration, sightings []record.Sighting) []record.Sighting {
+	out := make([]record.Sighting, len(sightings))
+	for i, s := range sightings {
+		s.At -= zero
+		out[i] = s
+	}
+	return out
+}
+
+// rentals turns the ledger into a line for each machine. Zero is time 0 on the ledger's clock.
+func rentals(entries []cloud.Entry, zero time.Duration) []record.Rental {
+	var out []record.Rental
+	line := map[string]int{}
+	for _, e := range entries {
+		switch e.Event {
+		case cloud.Rented:
+			line[e.Name] = len(out)
+			out = append(out, record.Rental{Machine: e.Name, Type: e.Type, Price: e.Price, Rented: e.At - zero, Booted: node.Never, Ended: node.Never})
+		case cloud.Booted:
+			out[line[e.Name]].Booted = e.At - zero
+		case cloud.Released, cloud.Reclaimed:
+			out[line[e.Name]].Ended = e.At - zero
+		}
+	}
+	return out
+}
