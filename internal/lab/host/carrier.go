@@ -1,0 +1,144 @@
+package host
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"larkspur/internal/lab/machine"
+	"larkspur/internal/lab/proc"
+	"larkspur/internal/node"
+)
+
+// carrier runs the workers that the cloud places on this host. They carry on while the cloud is away.
+type carrier struct {
+	agent *Agent
+	Carry
+	tether   *tether
+	joined   bool
+	machines map[string]*carried
+	packs    []*pack
+	lastPack int
+}
+
+// carried is a machine that the cloud has booted and not ended. Its worker may be dead.
+type carried struct {
+	spec *machine.Spec
+	end  time.Duration // of its notice, or Never
+	pack *pack         // nil unless it is running in one
+}
+
+// pack is a process that runs many machines.
+type pack struct {
+	*child
+	machines map[string]bool
+}
+
+func newCarrier(a *Agent, carry Carry) *carrier {
+	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}}
+	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, opened: func(conn node.Conn) {
+		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, slices.Collect(maps.Keys(c.machines))})
+	}}
+	c.tether.start()
+	return c
+}
+
+func (c *carrier) frame(kind byte, body []byte) {
+	var orders []machine.Order
+	if kind != kindOrders || json.Unmarshal(body, &orders) != nil {
+		c.agent.env.Log().Warn("bad frame from the cloud", "kind", kind)
+		return
+	}
+	if !c.joined {
+		c.joined = true
+		c.agent.env.Log().Info("joined the cloud", "addr", c.Cloud, "cores", c.Cores)
+		c.agent.tell(Event{Carrying: true})
+	}
+	for _, o := range orders {
+		switch m := c.machines[o.Machine]; {
+		case o.Boot != nil && m == nil:
+			c.machines[o.Machine] = &carried{spec: o.Boot, end: node.Never}
+			c.boot(o.Machine)
+		case o.Kill && m != nil:
+			c.act(Act{Node: o.Machine, Signal: Kill})
+			delete(c.machines, o.Machine)
+			delete(c.agent.named, o.Machine)
+		case o.Warn != nil && m != nil:
+			m.end = c.agent.env.Now() + *o.Warn
+			c.warn(m)
+		}
+	}
+}
+
+// boot starts a machine's worker, and reports whether the cloud still has that machine.
+func (c *carrier) boot(name string) bool {
+	m, worker := c.machines[name], node.Peer{Role: node.Worker, Name: name}
+	if m == nil {
+		return false
+	}
+	if c.Pack > 1 {
+		m.pack = c.roomyPack()
+		m.pack.machines[name] = true
+		m.pack.send(machine.Order{Machine: name, Boot: m.spec})
+	} else {
+		spec, _ := json.Marshal(m.spec) // it came as JSON
+		c.spawn(worker, "--spec="+string(spec))
+	}
+	c.agent.tell(Event{Node: worker, Started: true, Type: m.spec.Type.Name})
+	c.warn(m)
+	return true
+}
+
+func (c *carrier) spawn(n node.Peer, arg string) *child {
+	// With a thread and a heap cache for each core, thousands of workers would use up the process IDs and the memory.
+	spec := proc.Spec{Args: []string{"worker", arg}, Env: []string{"GOMAXPROCS=1"}}
+	if c.agent.folder != "" {
+		spec.Log = filepath.Join(c.agent.folder, "workers.log")
+	}
+	return c.agent.spawn(n, spec)
+}
+
+func (c *carrier) warn(m *carried) {
+	if m.end != node.Never {
+		line, _ := json.Marshal(machine.Order{Machine: m.spec.Name, Warn: new(max(m.end-c.agent.env.Now(), 0))})
+		c.act(Act{Node: m.spec.Name, Line: line})
+	}
+}
+
+// act is Agent.act for a machine, which may be in a pack. There it takes orders, and can be killed, but nothing else.
+func (c *carrier) act(act Act) {
+	switch m := c.machines[act.Node]; {
+	case m.pack == nil:
+		c.agent.act(act)
+	case act.Signal == Kill:
+		m.pack.send(machine.Order{Machine: act.Node, Kill: true})
+		c.unpack(act.Node, "")
+	case act.Line != nil:
+		m.pack.Send(act.Line)
+	}
+}
+
+func (c *carrier) unpack(name, crash string) {
+	delete(c.machines[name].pack.machines, name)
+	c.machines[name].pack = nil
+	c.agent.tell(Event{Node: node.Peer{Role: node.Worker, Name: name}, Exited: true, Crash: crash})
+}
+
+func (c *carrier) roomyPack() *pack {
+	if i := slices.IndexFunc(c.packs, func(p *pack) bool { return len(p.machines) < c.Pack }); i >= 0 {
+		return c.packs[i]
+	}
+	c.lastPack++
+	p := &pack{c.spawn(node.Peer{Role: node.Worker, Name: fmt.Sprintf("pack.%d", c.lastPack)}, "--pack"), map[string]bool{}}
+	p.onExit = func(crash string) {
+		c.packs = slices.DeleteFunc(c.packs, func(q *pack) bool { return q == p })
+		for name := range p.machines {
+			c.unpack(name, crash)
+		}
+	}
+	c.packs = append(c.packs, p)
+	return p
+}

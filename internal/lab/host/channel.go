@@ -1,0 +1,92 @@
+package host
+
+import (
+	"encoding/json"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/node"
+)
+
+// Frames between an agent and its bench. The agent dials.
+const (
+	kindHello   byte = iota + 72 // agent: hello
+	kindWelcome                  // bench: welcome
+	kindBatch                    // either: a batch of requests or events
+)
+
+// hello introduces an agent to a bench.
+type hello struct {
+	Session uint64 `json:"session"` // new each time that the agent starts
+	Build   string `json:"build"`
+	Profile
+}
+
+// Profile says what a host offers.
+type Profile struct {
+	Cores int `json:"cores"`
+	// Roles are those that it runs; empty means all. Load generators have the role client.
+	Roles []node.Role `json:"roles,omitempty"`
+}
+
+// welcome answers a hello.
+type welcome struct {
+	Run uint64 `json:"run"`
+	// Known says that this carries on from an earlier connection. Otherwise the agent starts with nothing running.
+	Known   bool   `json:"known,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
+}
+
+type batch[T any] struct {
+	Sent  time.Duration `json:"sent"`  // on the sender's Clock
+	Got   int           `json:"got"`   // how many items the sender has received
+	First int           `json:"first"` // how many it sent before these
+	Items []T           `json:"items,omitempty"`
+}
+
+// channel delivers each item once and in order, over one connection after another. Without it, the versions that a
+// host's dispatchers used while the host was cut off would be missing from the record.
+type channel[Out, In any] struct {
+	conn    node.Conn // nil between connections
+	unacked []Out
+	acked   int
+	sent    int // of unacked, on this connection
+	got     int
+}
+
+func (c *channel[Out, In]) attach(conn node.Conn) { c.conn, c.sent = conn, 0 }
+
+func (c *channel[Out, In]) add(item Out) { c.unacked = append(c.unacked, item) }
+
+// flush sends the new items. Unless always is set, it sends no empty batch.
+func (c *channel[Out, In]) flush(always bool) {
+	if c.conn != nil && (always || c.sent < len(c.unacked)) {
+		node.SendJSON(c.conn, kindBatch, batch[Out]{Clock(), c.got, c.acked + c.sent, c.unacked[c.sent:]})
+		c.sent = len(c.unacked)
+	}
+}
+
+// receive returns a batch, without the items that were delivered before.
+func (c *channel[Out, In]) receive(body []byte) (b batch[In], err error) {
+	if err := json.Unmarshal(body, &b); err != nil {
+		return b, err
+	}
+	if n := min(b.Got-c.acked, len(c.unacked)); n > 0 {
+		clear(c.unacked[:n])
+		c.unacked, c.acked, c.sent = c.unacked[n:], c.acked+n, max(c.sent-n, 0)
+	}
+	b.Items = b.Items[min(max(c.got-b.First, 0), len(b.Items)):]
+	c.got += len(b.Items)
+	return b, nil
+}
+
+// Clock is a monotonic clock that every process on one host shares.
+func Clock() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // Linux always has this clock
+	return time.Duration(t.Nano())
+}
+
+// LedgerClock is the clock of a cloud's ledger, which must carry on when the host boots again.
+func LedgerClock() time.Duration { return time.Duration(time.Now().UnixNano()) }

@@ -1,0 +1,38 @@
+package host
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+// PortRange is the ports that an agent gives to roles. It should lie outside the kernel's ephemeral range, or an
+// outgoing connection could take a killed role's port before the role is back.
+type PortRange struct{ First, Last int }
+
+// UnmarshalText reads a range such as 10000-16383.
+func (r *PortRange) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text)+"\n", "%d-%d\n", &r.First, &r.Last); err != nil || r.First < 1 || r.Last < r.First || r.Last > 65535 {
+		return fmt.Errorf("%q is not a range of ports, such as 10000-16383", text)
+	}
+	return nil
+}
+
+// claimPort finds a free port. The lock keeps other agents on this host off it, also while its role is dead.
+func claimPort(r PortRange, listenHost string) (port int, lock net.Listener, err error) {
+	size := r.Last - r.First + 1
+	for i, first := 0, rand.IntN(size); i < size; i++ {
+		port = r.First + (first+i)%size
+		// A name in the abstract namespace is freed when its holder dies, unlike a lock file.
+		if lock, err = net.Listen("unix", "@larkspur-port-"+strconv.Itoa(port)); err != nil {
+			continue
+		}
+		var probe net.Listener
+		if probe, err = net.Listen("tcp", net.JoinHostPort(listenHost, strconv.Itoa(port))); err == nil {
+			return port, lock, probe.Close()
+		}
+		_ = lock.Close()
+	}
+	return 0, nil, fmt.Errorf("no free port in %d-%d: %w", r.First, r.Last, err)
+}
