@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,8 +42,8 @@ const (
 type Config struct {
 	// Addrs are the host:port addresses of some dispatchers. One that answers is enough to learn the others.
 	Addrs []string
-	// CA and Token are the contents of ca.crt and client.token, from `larkspur certs`. Off loopback both are needed,
-	// and connections use TLS.
+	// CA and Token are the contents of ca.crt and client.token, from `larkspur certs`. With them, connections use TLS.
+	// Without them, only loopback can be reached.
 	CA    []byte
 	Token string
 	// Deadline is that of a query which has none. 0 means DefaultDeadline.
@@ -98,7 +99,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	}
 	var err error
 	if config.CA != nil || config.Token != "" {
-		if options.Credentials, err = auth.ForClient(config.CA, config.Token); err != nil {
+		options.AlwaysTLS = true
+		if options.Credentials, err = auth.ForClient(config.CA, strings.TrimSpace(config.Token)); err != nil {
 			return nil, err
 		}
 	}

@@ -59,7 +59,7 @@ func (s service) ServerLive(context.Context, *pb.ServerLiveRequest) (*pb.ServerL
 }
 
 func (s service) ServerReady(context.Context, *pb.ServerReadyRequest) (*pb.ServerReadyResponse, error) {
-	return &pb.ServerReadyResponse{Ready: s.g.ready()}, nil
+	return &pb.ServerReadyResponse{Ready: s.g.Ready()}, nil
 }
 
 func (s service) ServerMetadata(context.Context, *pb.ServerMetadataRequest) (*pb.ServerMetadataResponse, error) {
@@ -67,7 +67,7 @@ func (s service) ServerMetadata(context.Context, *pb.ServerMetadataRequest) (*pb
 }
 
 func (s service) ModelReady(_ context.Context, r *pb.ModelReadyRequest) (*pb.ModelReadyResponse, error) {
-	return &pb.ModelReadyResponse{Ready: s.g.ready() && checkModel(r.GetName(), r.GetVersion()) == nil}, nil
+	return &pb.ModelReadyResponse{Ready: s.g.Ready() && checkModel(r.GetName(), r.GetVersion()) == nil}, nil
 }
 
 func (s service) ModelMetadata(_ context.Context, r *pb.ModelMetadataRequest) (*pb.ModelMetadataResponse, error) {

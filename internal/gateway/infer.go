@@ -36,7 +36,8 @@ func (g *Gateway) stopping() bool {
 	}
 }
 
-func (g *Gateway) ready() bool { return g.state.Load().ready && !g.stopping() }
+// Ready reports whether queries are accepted, and some dispatcher has machines for them.
+func (g *Gateway) Ready() bool { return g.state.Load().ready && !g.stopping() }
 
 // admit makes room for a query with a body of that size, until leave. A refusal here comes before any claim, so it
 // can only be "unavailable": "overloaded" is a response, and the ID may have had one.

@@ -98,7 +98,7 @@ func constant(body func() any) handler {
 }
 
 func (g *Gateway) restReady(w http.ResponseWriter, _ *http.Request) *failure {
-	if !g.ready() {
+	if !g.Ready() {
 		return unavailable.because("not ready")
 	}
 	writeJSON(w, http.StatusOK, map[string]bool{"ready": true})

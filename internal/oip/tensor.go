@@ -63,7 +63,7 @@ type Tensor struct {
 const (
 	maxRank     = 8
 	maxElements = math.MaxInt32
-	maxTensors = 64
+	maxTensors  = 64
 )
 
 var le = binary.LittleEndian

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"larkspur/client"
+	"larkspur/internal/admin"
+	"larkspur/internal/auth"
+	"larkspur/internal/config"
+	"larkspur/internal/node"
+)
+
+func init() {
+	register("query", groupOperate, "Ask for the scores of some products.", &queryCommand{})
+}
+
+type queryCommand struct {
+	operatorFlags
+	Products    []uint64      `arg:"" optional:"" default:"1,2,3" help:"The products' IDs. Default: 1 2 3."`
+	Shopper     uint64        `default:"42" help:"The shopper's ID."`
+	Features    []float32     `placeholder:"X" help:"The same number of values for each product, one product after another."`
+	ID          string        `help:"The query's ID. Default: a fresh one."`
+	Deadline    time.Duration `default:"60ms" help:"How long the answer may take."`
+	Dispatchers []string      `env:"LARKSPUR_DISPATCHERS" placeholder:"ADDR" help:"Some dispatchers' addresses. Default: ask the controllers."`
+}
+
+func (c *queryCommand) Run(ctx context.Context) error {
+	var out struct {
+		client.Result
+		Milliseconds float64 `json:"ms"`
+	}
+	conn, err := c.dial(ctx)
+	if err == nil {
+		start := time.Now()
+		out.Result, err = conn.Score(ctx, client.Query{ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Deadline: c.Deadline})
+		out.Milliseconds = float64(time.Since(start).Microseconds()) / 1000
+		conn.Close()
+	}
+	return c.print(out, err, func(t table) {
+		t.row("PRODUCT\tSCORE")
+		for i, score := range out.Scores {
+			t.row("%d\t%v", c.Products[i], score)
+		}
+		t.row("\nquery %s: answered in %.1f ms by %s, on version %d", out.ID, out.Milliseconds, out.Dispatcher, out.Version)
+	})
+}
+
+func (c *queryCommand) dial(ctx context.Context) (*client.Client, error) {
+	target, err := c.target()
+	to := client.Config{Addrs: c.Dispatchers}
+	if len(to.Addrs) == 0 {
+		if err != nil {
+			return nil, err
+		}
+		list, err := dispatchersOf(ctx, target)
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range list {
+			to.Addrs = append(to.Addrs, d.Addr)
+		}
+	}
+	ca, noCA := os.ReadFile(filepath.Join(target.Credentials, auth.CAFile))
+	token, noToken := os.ReadFile(filepath.Join(target.Credentials, auth.TokenFile(node.Client)))
+	missing := errors.Join(noCA, noToken)
+	if missing == nil {
+		to.CA, to.Token = ca, string(token)
+	}
+	conn, err := client.Dial(ctx, to)
+	if err != nil {
+		return nil, errors.Join(err, missing) // loopback needs no credentials, so they are missed only now
+	}
+	return conn, nil
+}
+
+// dispatchersOf lists a cluster's dispatchers. Those that `up` published need no controller to be found.
+func dispatchersOf(ctx context.Context, t admin.Target) ([]config.Dispatcher, error) {
+	if len(t.Dispatchers) > 0 {
+		return t.Dispatchers, nil
+	}
+	status, err := admin.NewClient(t).Status(ctx)
+	var list []config.Dispatcher
+	for _, d := range status.Dispatchers {
+		list = append(list, config.Dispatcher{Name: d.Name, Addr: d.Addr, HTTP: d.HTTP, GRPC: d.GRPC})
+	}
+	return list, err
+}

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"errors"
+	"io"
+	"net"
+	"testing"
+	"time"
+)
+
+// Load returns the open queries, and the bytes of their bodies.
+func (g *Gateway) Load() (open, held int64) { return g.open.Load(), g.held.Load() }
+
+func TestAdmissionIsBounded(t *testing.T) {
+	g, _ := Listen(Options{})
+	if g.admit(MaxHeldBytes) != nil || g.admit(1) == nil {
+		t.Error("the limit on bytes isn't MaxHeldBytes")
+	}
+	g.leave(MaxHeldBytes)
+	admitted := 0
+	for admitted <= MaxOpen && g.admit(1) == nil {
+		admitted++
+	}
+	if f := g.admit(1); admitted != MaxOpen || f.kind != unavailable {
+		t.Errorf("admitted %d queries, and then got %v", admitted, f)
+	}
+}
+
+func TestConnectionPastTheLimitIsClosed(t *testing.T) {
+	l, err := listen(nil, "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = l.Close() }()
+	l.limit = 1
+	accepted := make(chan net.Conn, 3)
+	go func() {
+		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
+			accepted <- c
+		}
+	}()
+	dial := func() net.Conn {
+		c, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", l.addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		_ = c.SetDeadline(time.Now().Add(10 * time.Second))
+		return c
+	}
+	dial()
+	first := <-accepted
+	if _, err := dial().Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("the second connection got %v", err)
+	}
+	_ = first.Close()
+	dial()
+	_ = (<-accepted).Close()
+}
