@@ -89,7 +89,8 @@ type Offence struct {
 	First record.Query `json:"first"`
 }
 
-func (o *Offence) add(more *Offence) {
+// Add takes in more rows.
+func (o *Offence) Add(more *Offence) {
 	if o.Count == 0 || more.First.Due < o.First.Due {
 		o.First = more.First
 	}
@@ -112,7 +113,8 @@ type Use struct {
 	LastSent   time.Duration `json:"last_sent"`
 }
 
-func (u *Use) add(o *Use) {
+// Add widens the bounds to take in others.
+func (u *Use) Add(o *Use) {
 	u.FirstHeard, u.LastSent = min(u.FirstHeard, o.FirstHeard), max(u.LastSent, o.LastSent)
 }
 
@@ -123,17 +125,18 @@ type Endings struct {
 	FirstEnded time.Duration `json:"first_ended"`
 }
 
-func (e *Endings) add(o *Endings) {
+// Add takes in more queries.
+func (e *Endings) Add(o *Endings) {
 	*e = Endings{e.Count + o.Count, max(e.LastSent, o.LastSent), min(e.FirstEnded, o.FirstEnded)}
 }
 
 // fold adds a value to a map's entry, or makes a copy of it the entry.
 func fold[K comparable, V any, P interface {
 	*V
-	add(P)
+	Add(P)
 }](m map[K]P, key K, v V) P {
 	if old := m[key]; old != nil {
-		old.add(&v)
+		old.Add(&v)
 		return old
 	}
 	m[key] = &v

@@ -187,7 +187,7 @@ func (t *Tally) follow(q *record.Query) {
 		fold(trail.Local, int(sent/t.step), Endings{1, sent, ended})
 	case !q.Responded():
 	case trail.latest != nil && trail.latestVersion == q.Version:
-		trail.latest.add(&Use{ended, sent})
+		trail.latest.Add(&Use{ended, sent})
 	default:
 		trail.latest, trail.latestVersion = fold(trail.Versions, q.Version, Use{ended, sent}), q.Version
 	}
