@@ -34,12 +34,12 @@ type leader struct {
 	requests []*request
 
 	// busy is set from the start of a round until its version is saved, so drafts never overlap.
-	busy bool
+	// skipped says that a round was due meanwhile.
+	busy, skipped bool
 	// entered is when this leader first saw each passing machine in its present stage.
 	entered  map[string]entry
 	gathered time.Duration // when to stop waiting for dispatchers; 0 until one has joined
-	// idle is the latest situation that called for no move. It isn't planned for again.
-	idle *situation
+	steering
 }
 
 type entry struct {
@@ -81,7 +81,7 @@ func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.account.call()
-	if l.busy {
+	if l.skipped = l.busy; l.busy {
 		return
 	}
 	d := newDraft(&l.state.Config)
@@ -159,13 +159,13 @@ func (l *leader) offLoop(work, next func()) {
 // conclude ends a round, by saving its draft if there is anything in it. r is the request that it serves, or nil.
 func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 	if d.empty() {
-		l.busy = false
+		l.rest()
 		return
 	}
 	ch := d.finish()
 	if r != nil && r.dryRun {
 		v, err := l.state.after(ch)
-		l.busy = false
+		l.rest()
 		l.answer(Outcome{v, p}, err)
 		return
 	}
@@ -173,7 +173,7 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		r.proposed = true
 	}
 	l.member.Propose(encode(ch), func(result any, err error) {
-		l.busy = false
+		l.rest()
 		if err == nil {
 			err, _ = result.(error)
 		}
@@ -189,6 +189,12 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		}
 		l.account.call()
 	})
+}
+
+func (l *leader) rest() {
+	if l.busy = false; l.skipped {
+		l.wake()
+	}
 }
 
 // advance moves machines on in their lives. It visits only those that aren't simply serving.

@@ -119,7 +119,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 			return err
 		}
 	}
-	if len(d.notes) == 0 {
+	if d.empty() {
 		return errors.New("it changes nothing")
 	}
 	return nil

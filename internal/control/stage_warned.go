@@ -2,8 +2,8 @@ package control
 
 import "time"
 
-// lastCall is how long before its reclaim a machine leaves the rating. Its dispatcher drains it later than that.
-const lastCall = 2 * time.Second
+// lastCall is how long before its reclaim a machine leaves the rating: time to rehearse the smaller pool, and to save.
+const lastCall = 3 * time.Second
 
 // warned lets a machine serve until the cloud takes it. Moves may drain it sooner, once its replacement is up.
 func (l *leader) warned(d *draft, m Machine, now time.Duration) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"larkspur/internal/config"
+	"larkspur/internal/consensus"
 )
 
 // format is the version of the encoding of changes and snapshots.
@@ -132,6 +133,14 @@ func (s *state) Restore(data []byte) error {
 		s.onSaved()
 	}
 	return nil
+}
+
+// Replay returns the snapshot and the version that a controller's log leads to.
+func Replay(log *consensus.State) ([]byte, Version, error) {
+	var unreadable error
+	s := state{Config: newConfig(), onSaved: func() {}, onUnreadable: func(err error) { unreadable = err }}
+	err := log.Replay(&s)
+	return s.Snapshot(), s.Version, errors.Join(err, unreadable)
 }
 
 // Renumber turns a snapshot into the start of a restored cluster: the same configuration under a later version, which

@@ -6,21 +6,27 @@ import (
 	"larkspur/internal/plan"
 )
 
-// steer adds to a draft the moves that bring the pool closer to its target, and calls next. The target is left out
-// if nothing has changed since it last called for no move, unless the round is for an edit.
+// steering is the leader's memory of its choices.
+type steering struct {
+	idle     *situation // the latest that called for no move; it isn't planned for again
+	choosing bool       // in the background
+	chosen   *moves     // what that gave
+}
+
+// steer adds to a draft the moves that bring the pool closer to its target, and calls next. Only an edit's round is
+// sure to get the target.
+//
+// A plan for a new kind of pool can take seconds, and a rating that must fall can't wait that long. So a routine round
+// starts the choice in the background, and a later round carries it out.
 func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 	able := l.ableToSteer(d)
-	if !able && !edited {
+	if !edited && (!able || l.choosing) {
 		next(plan.Plan{})
 		return
 	}
-	s := l.survey(d)
-	if !edited && reflect.DeepEqual(s, l.idle) {
-		next(plan.Plan{})
-		return
-	}
-	var m *moves
-	l.offLoop(func() { m = choose(s) }, func() {
+	s, m := l.survey(d), l.chosen
+	l.chosen = nil
+	finish := func() {
 		l.evict(d, s, m.target.Pool)
 		if l.idle = nil; able {
 			l.carryOut(d, m)
@@ -29,7 +35,23 @@ func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 			}
 		}
 		next(m.target)
-	})
+	}
+	switch {
+	case m != nil && reflect.DeepEqual(s, m.situation):
+		finish()
+	case edited || m != nil:
+		// Where things moved on meanwhile, the round waits, or it might never catch up. A second plan is quick.
+		l.offLoop(func() { m = choose(s) }, finish)
+	case reflect.DeepEqual(s, l.idle):
+		next(plan.Plan{})
+	default:
+		l.choosing = true
+		l.offLoop(func() { m = choose(s) }, func() {
+			l.choosing, l.chosen = false, m
+			l.wake()
+		})
+		next(plan.Plan{})
+	}
 }
 
 // ableToSteer reports whether the leader knows enough to change the pool.

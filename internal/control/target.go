@@ -29,9 +29,42 @@ func (s *situation) target() plan.Plan {
 	}
 	p, err := s.solve(limits{})
 	if err != nil {
-		// Nothing that can be rented now would serve, which is no reason to give up what we have.
-		p = s.describe(s.pool(func(_ int, k stock) int { return k.held() }))
-		p.Short = true
+		return s.held() // nothing that can be rented now would serve, which is no reason to give up what we have
+	}
+	return p
+}
+
+// worthASwap is the least share of the price, or of capacity, for which a pool that does its job is changed. Ratings
+// come from rehearsals and have some noise, so without it two pools could each look better from the other.
+const worthASwap = 0.01
+
+// steady returns the plan, or the pool that is held if that is about as good.
+func (s *situation) steady(p plan.Plan) plan.Plan {
+	held := s.held()
+	switch demand := s.Settings.DemandQPS; {
+	case held.Price > s.Settings.Budget:
+		return p
+	case demand > 0 && !p.Short:
+		if held.Short || p.Price.USD() < (1-worthASwap)*held.Price.USD() || (p.Insurance.Covered && p.Insurance.Cost > 0) {
+			return p
+		}
+	case p.RatedQPS > (1+worthASwap)*held.RatedQPS || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
+		return p
+	}
+	held.Insurance = p.Insurance
+	return held
+}
+
+func (s *situation) onlyAdds(p plan.Pool) bool {
+	return len(s.pool(func(i int, k stock) int { return k.held() - p[s.Settings.Catalog.Types[i].Name] })) == 0
+}
+
+// held returns the plan of keeping things as they are.
+func (s *situation) held() plan.Plan {
+	p := s.describe(s.pool(func(_ int, k stock) int { return k.held() }))
+	p.Price = 0
+	for _, k := range s.Stock {
+		p.Price += k.HeldPrice
 	}
 	return p
 }
@@ -59,11 +92,14 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 		}
 	}
 	p, err := plan.Solve(r)
+	if err != nil {
+		return p, err
+	}
 	for _, t := range c.Types[len(s.Stock):] {
 		p.Price -= money(p.Pool[t.Name])
 		delete(p.Pool, t.Name)
 	}
-	return p, err
+	return s.steady(p), nil
 }
 
 // fixedPool returns the operator's pool, shrunk in proportion if a budget cut or a price rise calls for it.
@@ -85,5 +121,6 @@ func (s *situation) describe(rented plan.Pool) plan.Plan {
 	if all := s.pool(func(i int, k stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
 		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.request(), all), s.rating(all), plan.Limit(c, &s.Settings.Workload, all)
 	}
+	p.Short = p.RatedQPS < s.Settings.DemandQPS
 	return p
 }
