@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/admin"
 	"larkspur/internal/consensus"
 	"larkspur/internal/control"
+	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
 	"larkspur/internal/node/netloop"
@@ -63,6 +64,9 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		out := json.NewEncoder(os.Stdout) // a controller carries on if no one reads its lines
 		opts.OnSaved = func(saved *control.Config) {
 			var line any = saved.Version
+			if c.ControlPipe {
+				line = play.Describe(saved)
+			}
 			_ = out.Encode(map[string]any{"saved": line})
 		}
 		opts.Consensus = consensus.Options{
@@ -119,13 +123,17 @@ func (c *controllerCommand) readScenario() (*scenario.Scenario, error) {
 	if c.ScenarioJSON == "" {
 		return scenario.ReadScaled(c.Scenario, c.Scale)
 	}
-	data, err := os.ReadFile(c.ScenarioJSON)
+	return readScenarioJSON(c.ScenarioJSON)
+}
+
+func readScenarioJSON(path string) (*scenario.Scenario, error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	s := new(scenario.Scenario)
 	if err := json.Unmarshal(data, s); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.ScenarioJSON, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return s, nil
 }

@@ -12,6 +12,9 @@ import (
 	"larkspur/internal/node"
 )
 
+// ErrRestarted ends the requests that were open when an agent came back with nothing running.
+var ErrRestarted = errors.New("its agent was restarted")
+
 // CrewOptions configure a Crew.
 type CrewOptions struct {
 	Listen string
@@ -117,7 +120,7 @@ func (c *Crew) greet(conn node.Conn, h *hello) (*Remote, error) {
 	if !known {
 		c.opts.Joined(r)
 		for _, id := range slices.Sorted(maps.Keys(lost)) {
-			lost[id](nil, fmt.Errorf("host %s was restarted", name))
+			lost[id](nil, fmt.Errorf("host %s: %w", name, ErrRestarted))
 		}
 	}
 	return r, nil

@@ -73,12 +73,8 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	case node.Client:
 		return []string{"loadgen", index, "--of=" + strconv.Itoa(c.Generators), "--dispatchers=" + strings.Join(c.Dispatchers, ","), "--rows=" + h.rows(), scenario}, nil
 	}
-	args := []string{
-		"controller", index, controllers, "--listen=" + listen[0], "--admin=" + listen[1], "--dir=" + h.disk(),
-		"--cloud=" + c.Cloud, "--registrars=" + strings.Join(c.Registrars, ","),
-	}
-	if s.First {
-		args = append(args, "--new-cluster", scenario, "--policy="+c.Policy)
-	}
-	return args, nil
+	return []string{
+		"controller", index, controllers, "--listen=" + listen[0], "--admin=" + listen[1], "--dir=" + h.disk(), "--cloud=" + c.Cloud,
+		"--registrars=" + strings.Join(c.Registrars, ","), "--new-cluster=" + strconv.FormatBool(s.First), "--policy=" + c.Policy, scenario,
+	}, nil
 }

@@ -79,7 +79,7 @@ func (p *Player) note(f record.Fault, victims []node.Peer) *record.Fault {
 	if len(victims) > 0 || f.Kind == record.Budget || f.Kind == record.Price {
 		p.faults = append(p.faults, &f)
 	}
-	p.say("%s", describe(&f))
+	p.Say("%s", describe(&f))
 	return &f
 }
 
@@ -147,7 +147,7 @@ func (p *Player) insist(f *record.Fault, try func(done func(error))) {
 		}
 		if err.Error() != said {
 			said = err.Error()
-			p.say("the %s is not saved yet: %v", f.Kind, err)
+			p.Say("the %s is not saved yet: %v", f.Kind, err)
 		}
 		p.after(retryEvery, func() { try(done) })
 	}

@@ -86,7 +86,7 @@ func (p *Player) missing() string {
 		}
 	}
 	switch {
-	case !p.ready && v.Budget > 0:
+	case !p.ready && !p.opts.NoCloud:
 		return fmt.Sprintf("%d of %d machines serve", serving, all)
 	case current < p.opts.Dispatchers:
 		return fmt.Sprintf("%d of %d dispatchers use version %d", current, p.opts.Dispatchers, v.Version)

@@ -28,6 +28,8 @@ type Options struct {
 	FindCapacity bool
 	// Idle ends the play when the first pool serves, and leaves the cluster running.
 	Idle bool
+	// NoCloud, in an idle play, says that no pool is rented, so there is none to wait for.
+	NoCloud bool
 	// Simulated and ClockError go into the record.Run.
 	Simulated  bool
 	ClockError time.Duration
@@ -39,12 +41,12 @@ type Options struct {
 
 // Player plays one scenario. Its methods are for the stage, which passes on what the roles report.
 type Player struct {
-	env      node.Env
-	stage    Stage
-	opts     Options
-	scenario *scenario.Scenario
-	done     func(*Outcome, error)
-	over     bool
+	env         node.Env
+	stage       Stage
+	opts        Options
+	scenario    *scenario.Scenario
+	done        func(*Outcome, error)
+	begun, over bool
 
 	history
 	leader    string
@@ -84,6 +86,9 @@ func (p *Player) Leader() string { return p.leader }
 // ClientsReady notes that every load generator has reached the dispatchers.
 func (p *Player) ClientsReady() { p.clientsUp = true }
 
+// Begun reports whether the first pool has been ready.
+func (p *Player) Begun() bool { return p.begun }
+
 // Fail ends the play, because the stage is broken.
 func (p *Player) Fail(err error) { p.finish(nil, err) }
 
@@ -108,11 +113,12 @@ func (p *Player) awaitPool(limit time.Duration) {
 	if len(p.facts.Versions) > 0 {
 		limit = min(limit, p.env.Now()+startLimit)
 	}
-	switch missing := p.missing(); {
-	case missing == "" && p.opts.Idle:
+	missing := p.missing()
+	switch p.begun = missing == ""; {
+	case p.begun && p.opts.Idle:
 		p.finish(&Outcome{Facts: &p.facts}, nil)
-	case missing == "":
-		p.say("%s", describeVersion(p.latest()))
+	case p.begun:
+		p.Say("%s", describeVersion(p.latest()))
 		p.stage.CopyDisks(p.unlessFailed(p.begin))
 	case p.env.Now() > limit:
 		p.Fail(fmt.Errorf("the cluster was not ready after %v: %s", startLimit, missing))

@@ -31,7 +31,8 @@ func (p *Player) Progress(generator string, t check.Totals) {
 	}
 }
 
-func (p *Player) say(format string, args ...any) {
+// Say shows a line of progress.
+func (p *Player) Say(format string, args ...any) {
 	if p.opts.Progress == nil {
 		return
 	}
@@ -45,7 +46,7 @@ func (p *Player) say(format string, args ...any) {
 func (p *Player) showWait(missing string) {
 	if now := p.env.Now(); len(p.facts.Versions) > 0 && now-p.progress.lastShown >= showEvery {
 		p.progress.lastShown = now
-		p.say("waiting: %s", missing)
+		p.Say("waiting: %s", missing)
 	}
 }
 
@@ -60,7 +61,7 @@ func (p *Player) showProgress(run *record.Run) node.Timer {
 		}
 		offered, inTime := sum.Offered-p.progress.shown.Offered, sum.InTime-p.progress.shown.InTime
 		p.progress.shown = sum
-		p.say("%7.0f queries/s, %6.2f%% in time; %s", float64(offered)/period.Seconds(), 100*check.Share(inTime, offered), describeVersion(p.latest()))
+		p.Say("%7.0f queries/s, %6.2f%% in time; %s", float64(offered)/period.Seconds(), 100*check.Share(inTime, offered), describeVersion(p.latest()))
 	})
 	if p.opts.FindCapacity || p.opts.Progress == nil {
 		timer.Set(node.Never)
@@ -77,7 +78,7 @@ func (p *Player) showTrial(o *Outcome) {
 		verdict = "held"
 	}
 	t := &o.Tally.Totals
-	p.say("%7.0f queries/s, %6.2f%% in time: %s", o.Run.Scenario.Load.Peak(o.Run.RatedQPS), 100*check.Share(t.InTime, t.Offered), verdict)
+	p.Say("%7.0f queries/s, %6.2f%% in time: %s", o.Run.Scenario.Load.Peak(o.Run.RatedQPS), 100*check.Share(t.InTime, t.Offered), verdict)
 }
 
 func describeVersion(v *record.Version) string {

@@ -81,6 +81,8 @@ type Usage struct {
 	Processes int     `json:"processes"`
 	Cores     float64 `json:"cores"`     // all together
 	MemoryMB  float64 `json:"memory_mb"` // of the largest
+	// TotalMB is the resident memory of them all, at even steps through the run.
+	TotalMB []float64 `json:"total_mb"`
 }
 
 // Group is a class, a size quartile or a busy client.

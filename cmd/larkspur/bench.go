@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+
+	"larkspur/internal/lab/bench"
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/report"
+	"larkspur/internal/plan"
+)
+
+func init() {
+	register("bench", groupTry, "Play a scenario on a real cluster, and check every score and promise. Exits 1 on a violation.", &benchCmd{})
+}
+
+// hostsFlags say where up and bench run their cluster.
+type hostsFlags struct {
+	portsFlag
+	Dir         string `type:"path" placeholder:"DIR" help:"Keep each role's disk and log here, until the next run. Default: a temporary folder."`
+	Pack        int    `placeholder:"N" help:"Run up to N machines in each worker process, which is cheaper. The result says so."`
+	Listen      string `placeholder:"ADDR" help:"Run nothing here: wait at this address for 'larkspur host --bench' on other hosts."`
+	Hosts       int    `placeholder:"N" help:"How many hosts to wait for."`
+	Credentials string `type:"path" placeholder:"DIR" help:"The folder made by 'larkspur certs'. Default: new credentials for this cluster."`
+}
+
+func (f *hostsFlags) options(opts play.Options, first plan.Plan) (bench.Options, error) {
+	agent, err := f.agentOptions()
+	return bench.Options{
+		Play: opts, Plan: first, Agent: agent, Dir: f.Dir, Pack: f.Pack, Listen: f.Listen, Hosts: f.Hosts, Credentials: f.Credentials,
+	}, err
+}
+
+type benchCmd struct {
+	playFlags
+	hostsFlags
+	Generators    int    `placeholder:"N" help:"Run this many load generators. Default: enough for the load."`
+	OutsideFaults string `placeholder:"FILE" help:"A list of the faults that someone else causes, read when the run ends."`
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	return c.play(func(opts play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
+		o, err := c.hostsFlags.options(opts, first)
+		if err != nil {
+			return nil, nil, err
+		}
+		o.Generators, o.Outside = c.Generators, c.OutsideFaults
+		run, err := bench.Play(ctx, o)
+		if err != nil {
+			return nil, nil, err
+		}
+		return run.Outcome, run.Annotate, nil
+	})
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"larkspur/internal/lab/bench"
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/host"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
+)
+
+func init() {
+	register("cloud", groupRole, "Be the simulated provider. Its workers run on the hosts that join it.", &cloudCmd{})
+}
+
+type cloudCmd struct {
+	Listen       string  `default:"127.0.0.1:7400" help:"Where controllers and hosts connect."`
+	Dir          string  `required:"" placeholder:"DIR" help:"The folder for the ledger."`
+	Scenario     string  `xor:"scenario" placeholder:"FILE" help:"The scenario whose machines it rents."`
+	Scale        float64 `default:"1" placeholder:"F" help:"Multiply the scenario's quotas."`
+	ScenarioJSON string  `name:"scenario-json" xor:"scenario" hidden:""`
+	nodeFlags
+}
+
+func (c *cloudCmd) Run(ctx context.Context) (err error) {
+	var s *scenario.Scenario
+	switch {
+	case c.ScenarioJSON != "":
+		s, err = readScenarioJSON(c.ScenarioJSON)
+	case c.Scenario != "":
+		s, err = scenario.ReadScaled(c.Scenario, c.Scale)
+	default:
+		err = errors.New("a cloud needs --scenario, for its catalog")
+	}
+	if err != nil {
+		return err
+	}
+	ledger, err := cloud.OpenFile(c.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.run(ctx, node.Cloud, 0, func(loop *netloop.Loop) (running, error) {
+		fleet := host.NewFleet(loop, s.Seed)
+		provider, err := cloud.New(loop, cloud.Options{
+			Listen: c.Listen, Catalog: s.Actual, Store: ledger, Launcher: fleet, Accept: fleet.Accept, Clock: host.LedgerClock,
+		})
+		if err != nil {
+			return running{}, err
+		}
+		fleet.Running = provider.Running
+		return running{Addrs: map[string]string{"addr": provider.Addr()}, Control: bench.ServeCloud(provider, os.Stdout)}, nil
+	}), ledger.Close())
+}
