@@ -2,6 +2,8 @@
 package load
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,7 +39,7 @@ type sender interface {
 type Generator struct {
 	env       node.Env
 	realEvery uint64
-	clients   []int
+	seats     []seat
 	routers   []sender
 	timer     node.Timer
 	rand      *rand.Rand
@@ -56,28 +58,46 @@ func New(env node.Env, o Options) *Generator {
 
 func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *Generator {
 	g := &Generator{
-		env: env, realEvery: uint64(max(1, o.RealEvery)), clients: clientsOf(o.Scenario.Clients, o.Share, max(1, o.Shares)),
+		env: env, realEvery: uint64(max(1, o.RealEvery)), seats: seatsOf(o.Scenario.Clients, o.Share, max(1, o.Shares)),
 		salt: env.Rand().Uint64(), rand: rand.New(rand.NewPCG(o.Scenario.Seed, uint64(o.Share))),
 	}
 	g.timer = env.NewTimer(g.wake)
-	for _, client := range g.clients {
+	for _, s := range g.seats {
 		g.routers = append(g.routers, connect(route.Options{
-			Seeds: o.Dispatchers, ByID: o.ByID, Done: g.ended, Stray: func(r *route.Result) { g.stray(client, r) },
+			Seeds: o.Dispatchers, ByID: o.ByID, Done: g.ended, Stray: func(r *route.Result) { g.stray(s.client, r) },
 		}))
 	}
 	return g
 }
 
-// clientsOf deals the clients, busiest first, each to the generator that has least.
-func clientsOf(p scenario.Population, share, of int) (clients []int) {
-	loads := make([]float64, of)
-	for client, load := range shares(p) {
-		least := slices.Index(loads, slices.Min(loads))
-		if loads[least] += load; least == share {
-			clients = append(clients, client)
+// seat is a client, or the part of one that a generator plays: every so many of its queries.
+type seat struct {
+	client      int
+	part, parts int
+	share       float64 // of the whole client
+}
+
+func (s seat) load() float64 { return s.share / float64(s.parts) }
+
+// seatsOf deals the clients, busiest first, each to the generator that has least. One that is more than a generator's
+// share is cut into parts first: the busiest client alone can be more than a process can send.
+func seatsOf(p scenario.Population, generator, generators int) (own []seat) {
+	var all []seat
+	for client, share := range shares(p) {
+		parts := max(1, int(math.Ceil(share*float64(generators)-1e-9)))
+		for part := range parts {
+			all = append(all, seat{client, part, parts, share})
 		}
 	}
-	return clients
+	slices.SortStableFunc(all, func(a, b seat) int { return cmp.Compare(b.load(), a.load()) })
+	loads := make([]float64, generators)
+	for _, s := range all {
+		least := slices.Index(loads, slices.Min(loads))
+		if loads[least] += s.load(); least == generator {
+			own = append(own, s)
+		}
+	}
+	return own
 }
 
 // Ready reports whether every client has heard from every dispatcher.
@@ -88,7 +108,7 @@ func (g *Generator) Ready() bool {
 // Play offers a run's load, with its changes of classes and its resends, taking zero on the Env's clock as time 0.
 // Every row goes to sink before done is called. After that another run may be played, with the same clients.
 func (g *Generator) Play(run *record.Run, zero time.Duration, sink record.Sink, done func()) {
-	g.run = newPlaying(run, g.clients, zero, sink, done)
+	g.run = newPlaying(run, g.seats, zero, sink, done)
 	g.timer.Set(g.env.Now())
 }
 

@@ -47,7 +47,7 @@ func TestScheduleFollowsRampsAndSteps(t *testing.T) {
 	}
 	var perSecond [6]float64
 	last := time.Duration(0)
-	for s := newSchedule(run, []int{0, 1, 2, 3, 4}); s.due != node.Never; s.advance() {
+	for s := newSchedule(run, seatsOf(run.Scenario.Clients, 0, 1)); s.due != node.Never; s.advance() {
 		if s.due < last {
 			t.Fatalf("%v came after %v", s.due, last)
 		}
@@ -65,8 +65,8 @@ func TestEachClientHasItsShareAndItsGaps(t *testing.T) {
 		run.Scenario.Clients, run.Scenario.Workload.GapCV = scenario.Population{Count: 3, Zipf: 1}, cv
 		var gaps [3][]float64
 		var last [3]time.Duration
-		for s := newSchedule(run, []int{0, 1, 2}); s.due != node.Never; s.advance() {
-			gaps[s.client], last[s.client] = append(gaps[s.client], (s.due-last[s.client]).Seconds()), s.due
+		for s := newSchedule(run, seatsOf(run.Scenario.Clients, 0, 1)); s.due != node.Never; s.advance() {
+			gaps[s.seat], last[s.seat] = append(gaps[s.seat], (s.due-last[s.seat]).Seconds()), s.due
 		}
 		for k, share := range []float64{6.0 / 11, 3.0 / 11, 2.0 / 11} {
 			mean, deviation := stat.MeanStdDev(gaps[k], nil)
@@ -82,7 +82,7 @@ func TestMixAndItsChange(t *testing.T) {
 		{Name: "new", Share: 1, Deadline: time.Second, Sizes: []catalog.Size{{Products: 7, Weight: 1}}},
 	}}}
 	var largeBaskets float64
-	for s := newSchedule(run, []int{0, 1, 2, 3, 4}); s.due != node.Never; s.advance() {
+	for s := newSchedule(run, seatsOf(run.Scenario.Clients, 0, 1)); s.due != node.Never; s.advance() {
 		if (s.shape.size == 7) != (s.due >= time.Second) {
 			t.Fatalf("%+v at %v", s.shape, s.due)
 		}
@@ -244,9 +244,13 @@ func TestLocalOutcomesAreMarked(t *testing.T) {
 
 func TestTrafficIsTheSameHoweverItIsDivided(t *testing.T) {
 	run := steady(1000, time.Second)
+	run.Scenario.Clients.Zipf = 2
 	due := func(generators int) (times []time.Duration) {
 		for i := range generators {
 			_, all := newRig(t, Options{Scenario: run.Scenario, Share: i, Shares: generators}).play(t, run)
+			if len(all) > 1500/generators {
+				t.Errorf("one of %d generators sent %d queries of 1,000", generators, len(all))
+			}
 			for _, q := range all {
 				times = append(times, q.Due)
 			}
@@ -292,13 +296,16 @@ func TestProductsFollowFromTheID(t *testing.T) {
 
 func TestSearch(t *testing.T) {
 	for _, capacity := range []float64{0, 90, 990, 1000, 1040, 5000} {
-		s, trials := NewSearch(steady(1, time.Second)), 0
-		for trial, ok := s.Next(); ok; trial, ok = s.Next() {
-			s.Report(trial.Scenario.Load.At(trial.End(), 0) <= capacity)
-			trials++
-		}
-		if got := s.Capacity(); got > capacity || got < capacity/(1+precision) {
-			t.Errorf("found %v in %d trials, want %v", got, trials, capacity)
+		for _, briefly := range []float64{1, 1.07} { // what credit adds to a short probe
+			s, trials := NewSearch(steady(1, time.Second)), 0
+			for trial, ok := s.Next(); ok; trial, ok = s.Next() {
+				qps := trial.Scenario.Load.At(0, 0)
+				s.Report(qps <= capacity || trial.End() < TrialTime && qps <= capacity*briefly)
+				trials++
+			}
+			if got := s.Capacity(); got > capacity || got < capacity/(1+precision) {
+				t.Errorf("found %v in %d trials, want %v", got, trials, capacity)
+			}
 		}
 	}
 }

@@ -63,9 +63,9 @@ type resends struct {
 	waiting []*twin
 }
 
-func newPlaying(run *record.Run, clients []int, zero time.Duration, sink record.Sink, done func()) *playing {
+func newPlaying(run *record.Run, seats []seat, zero time.Duration, sink record.Sink, done func()) *playing {
 	p := &playing{
-		zero: zero, end: run.End(), sink: sink, done: done, schedule: newSchedule(run, clients), shoppers: newZipf(run.Scenario.Shoppers),
+		zero: zero, end: run.End(), sink: sink, done: done, schedule: newSchedule(run, seats), shoppers: newZipf(run.Scenario.Shoppers),
 		open: ring{slots: make([]open, 64)}, twins: map[uint64]*twin{},
 	}
 	for _, e := range run.Scenario.Events {
@@ -121,21 +121,21 @@ func (g *Generator) offer(now time.Duration) {
 	q.shopper, q.twin = hollow, nil
 	q.row = record.Query{
 		ID: g.id(q.number), Due: s.due, Sent: record.RoundUp(now - s.due), Deadline: record.RoundUp(s.shape.deadline),
-		Client: uint16(g.clients[s.client]), Size: s.shape.size, Class: s.shape.class, Outcome: record.Unanswered,
+		Client: uint16(g.seats[s.seat].client), Size: s.shape.size, Class: s.shape.class, Outcome: record.Unanswered,
 	}
 	if g.realEvery == 1 || q.number%g.realEvery == 0 {
 		q.shopper = p.shoppers.draw(g.rand)
 	}
 	for i := range p.resends {
 		if r := &p.resends[i]; s.due >= r.from && s.due-r.from < r.For && g.rand.Float64() < r.Share {
-			t := &twin{router: s.client, first: q.row, again: *q, open: 2}
+			t := &twin{router: s.seat, first: q.row, again: *q, open: 2}
 			q.twin, p.twins[q.number], r.waiting = t, t, append(r.waiting, t)
 			break
 		}
 	}
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{Handle: handle(q.number, 0), Key: q.row.ID, Due: p.zero + s.due, Deadline: s.shape.deadline, Rows: g.fill(q)}
-	g.routers[s.client].Send(&g.query)
+	g.routers[s.seat].Send(&g.query)
 }
 
 // resend gives the second copy a whole deadline of its own, or it would only ever be refused as too late.

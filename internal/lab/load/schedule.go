@@ -26,20 +26,21 @@ type schedule struct {
 	mixes   []*mix  // likewise
 
 	// The next query. Due is node.Never after the last.
-	due    time.Duration
-	client int // an index into the clients that newSchedule was given
-	shape  *shape
+	due   time.Duration
+	seat  int // an index into the seats that newSchedule was given
+	shape *shape
 }
 
 type arrivals struct {
 	source  rand.PCG
 	rand    *rand.Rand
 	meanGap float64
+	others  int // queries that other generators send, after each of ours
 }
 
 type turn struct {
-	count  float64
-	client int
+	count float64
+	seat  int
 }
 
 // piece is a stretch in which the rate changes linearly.
@@ -49,9 +50,9 @@ type piece struct {
 	rate, slope float64
 }
 
-func newSchedule(run *record.Run, clients []int) *schedule {
+func newSchedule(run *record.Run, seats []seat) *schedule {
 	sc := run.Scenario
-	s := &schedule{clients: make([]arrivals, len(clients)), gapCV: sc.Workload.GapCV}
+	s := &schedule{clients: make([]arrivals, len(seats)), gapCV: sc.Workload.GapCV}
 	for _, p := range run.Phases() {
 		s.mixes = append(s.mixes, newMix(p.At, p.Classes))
 	}
@@ -65,16 +66,15 @@ func newSchedule(run *record.Run, clients []int) *schedule {
 		}
 		from = to
 	}
-	share := shares(sc.Clients)
-	for i, k := range clients {
+	for i, seat := range seats {
 		c := &s.clients[i]
-		c.source.Seed(scramble(sc.Seed), scramble(uint64(k)+1))
-		c.rand, c.meanGap = rand.New(&c.source), 1/share[k]
+		c.source.Seed(scramble(sc.Seed), scramble(uint64(seat.client)+1))
+		c.rand, c.meanGap, c.others = rand.New(&c.source), 1/seat.share, seat.parts-1
 		first := s.gap(c)
 		if s.gapCV < 1 {
 			first *= c.rand.Float64() // or clients with even gaps would all send in step
 		}
-		s.heap = append(s.heap, turn{first, i})
+		s.heap = append(s.heap, turn{s.skip(c, first, seat.part), i})
 	}
 	slices.SortFunc(s.heap, func(a, b turn) int { return cmp.Compare(a.count, b.count) })
 	s.advance()
@@ -92,6 +92,15 @@ func (s *schedule) gap(c *arrivals) float64 {
 	return c.meanGap * distuv.Gamma{Alpha: k, Beta: k, Src: &c.source}.Rand()
 }
 
+// skip makes the draws for n queries that other generators send, and returns the count at the query after them.
+func (s *schedule) skip(c *arrivals, count float64, n int) float64 {
+	for range n {
+		c.source.Uint64()
+		count += s.gap(c)
+	}
+	return count
+}
+
 // advance moves to the next query.
 func (s *schedule) advance() {
 	for len(s.heap) > 0 && len(s.pieces) > 0 && !(s.heap[0].count < s.pieces[0].last) {
@@ -102,15 +111,16 @@ func (s *schedule) advance() {
 		return
 	}
 	next := s.heap[0]
-	c := &s.clients[next.client]
-	s.due, s.client = s.pieces[0].time(next.count), next.client
+	c := &s.clients[next.seat]
+	s.due, s.seat = s.pieces[0].time(next.count), next.seat
 	for len(s.mixes) > 1 && s.mixes[1].at <= s.due {
 		s.mixes = s.mixes[1:]
 	}
 	s.shape = s.mixes[0].pick(c.source.Uint64())
 
+	next.count = s.skip(c, next.count+s.gap(c), c.others)
+
 	// container/heap would cost as much as the rest of a query does.
-	next.count += s.gap(c)
 	h, i := s.heap, 0
 	for child := 1; child < len(h); i, child = child, 2*child+1 {
 		if child+1 < len(h) && h[child+1].count < h[child].count {
