@@ -70,13 +70,22 @@ func Append(scores []byte, rows *wire.Rows) []byte {
 	scores = slices.Grow(scores, size)[:len(scores)+size]
 	out, s, le := scores[len(scores)-size:], NewShopper(rows.Shopper), binary.LittleEndian
 	if rows.Format == (wire.Format{IDBytes: 4}) {
-		for in := rows.Data; len(in) >= 4 && len(out) >= 4; in, out = in[4:], out[4:] {
-			le.PutUint32(out, math.Float32bits(s.Score(uint64(le.Uint32(in)))))
-		}
+		s.scoreNarrow(out, rows.Data)
 		return scores
 	}
 	for i := range rows.Count {
 		le.PutUint32(out[4*i:], math.Float32bits(s.Score(rows.Product(i))))
 	}
 	return scores
+}
+
+// scoreNarrow is the common case, in a function of its own so that everything stays in registers.
+//
+//go:noinline
+func (s Shopper) scoreNarrow(out, ids []byte) {
+	ids = ids[:len(out)]
+	for i := 0; i+4 <= len(out); i += 4 {
+		score := s.Score(uint64(binary.LittleEndian.Uint32(ids[i : i+4 : i+4])))
+		binary.LittleEndian.PutUint32(out[i:i+4:i+4], math.Float32bits(score))
+	}
 }

@@ -1,0 +1,87 @@
+"""Serves one LightGBM model over the Open Inference Protocol, on loopback, and prints the model's URL."""
+
+import argparse
+import json
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+
+import lightgbm
+import numpy as np
+
+MODEL = "/v2/models/ranker"
+JSON_LENGTH = "Inference-Header-Content-Length"  # raw tensors follow the JSON
+MAX_BODY = 64 << 20
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"  # keeps connections open
+    disable_nagle_algorithm = True  # or each answer waits 40 ms for an acknowledgement
+    booster: lightgbm.Booster
+
+    def do_GET(self) -> None:
+        if self.path == "/v2":
+            self.answer({"name": "lightgbm", "version": lightgbm.__version__, "extensions": ["binary_tensor_data"]})
+        elif self.path == MODEL:
+            inputs = [{"name": "features", "datatype": "FP32", "shape": [-1, self.booster.num_feature()]}]
+            outputs = [{"name": "scores", "datatype": "FP64", "shape": [-1]}]
+            self.answer({"name": "ranker", "platform": "lightgbm", "inputs": inputs, "outputs": outputs})
+        elif self.path in (f"{MODEL}/ready", "/v2/health/ready", "/v2/health/live"):
+            self.answer({})
+        else:
+            self.refuse(HTTPStatus.NOT_FOUND, "no such path")
+
+    def do_POST(self) -> None:
+        if self.path != f"{MODEL}/infer":
+            self.refuse(HTTPStatus.NOT_FOUND, "no such path")
+            return
+        try:
+            self.infer()
+        except (ValueError, LookupError, TypeError) as error:
+            self.refuse(HTTPStatus.BAD_REQUEST, repr(error))
+
+    def infer(self) -> None:
+        length = int(self.headers["Content-Length"])
+        if not 0 < length <= MAX_BODY:
+            raise ValueError(f"the body must have 1 to {MAX_BODY} bytes")
+        body = self.rfile.read(length)
+        split = int(self.headers.get(JSON_LENGTH, length))
+        (tensor,) = json.loads(body[:split])["inputs"]
+        if tensor["datatype"] != "FP32" or tensor["shape"][1:] != [self.booster.num_feature()]:
+            raise ValueError(f"features must be FP32 of shape [-1, {self.booster.num_feature()}]")
+        binary = split < length
+        rows = np.frombuffer(body[split:], "<f4") if binary else np.array(tensor["data"], np.float32)
+        scores = np.asarray(self.booster.predict(rows.reshape(tensor["shape"]), num_threads=1), "<f8")
+        data = {"parameters": {"binary_data_size": scores.nbytes}} if binary else {"data": scores.tolist()}
+        output = {"name": "scores", "datatype": "FP64", "shape": [len(scores)], **data}
+        self.answer({"model_name": "ranker", "outputs": [output]}, scores.tobytes() if binary else b"")
+
+    def refuse(self, status: HTTPStatus, cause: str) -> None:
+        self.close_connection = True  # the body may be unread
+        self.answer({"error": cause}, status=status)
+
+    def answer(self, message: dict[str, Any], raw: bytes = b"", status: HTTPStatus = HTTPStatus.OK) -> None:
+        text = json.dumps(message).encode()
+        self.send_response_only(status)
+        self.send_header("Content-Type", "application/octet-stream" if raw else "application/json")
+        self.send_header("Content-Length", str(len(text) + len(raw)))
+        if raw:
+            self.send_header(JSON_LENGTH, str(len(text)))
+        self.end_headers()
+        self.wfile.write(text + raw)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model", type=Path, help="a LightGBM model file")
+    parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
+    args = parser.parse_args()
+    Handler.booster = lightgbm.Booster(model_file=args.model)
+    with ThreadingHTTPServer(("127.0.0.1", args.port), Handler) as server:
+        print(f"http://127.0.0.1:{server.server_port}{MODEL}", flush=True)
+        server.serve_forever()
+
+
+if __name__ == "__main__":
+    main()
