@@ -72,6 +72,7 @@ type Claimer struct {
 	sent     []*batch // those with open claims, oldest first
 	spare    []*batch
 	lastSent time.Duration
+	lonely   bool // the last batch held one claim at most
 
 	flushAt, expireAt   time.Duration
 	flush, expire, beat node.Timer
@@ -141,7 +142,9 @@ func (c *Claimer) Close() {
 func (c *Claimer) add(cl claim, now time.Duration) {
 	c.filling.claims = append(c.filling.claims, cl)
 	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchShare)
-	if len(c.filling.claims) >= maxBatch || !c.Reachable() {
+	// A caller that sends one query after another would otherwise wait batchEvery for company that never comes.
+	alone := c.lonely && len(c.sent) == 0
+	if alone || len(c.filling.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}
 	c.sendBy(max(at, now))
@@ -174,7 +177,7 @@ func (c *Claimer) recycle(b *batch) {
 func (c *Claimer) send() {
 	b, now := c.filling, c.env.Now()
 	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
-	b.sent = now
+	b.sent, c.lonely = now, len(b.claims) <= 1
 	if c.Reachable() {
 		for _, l := range c.links {
 			if c.live&l.bit != 0 {
