@@ -3,6 +3,7 @@ package oip
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -60,10 +61,10 @@ func parseFloat(word string, size int) (bits uint64, err error) {
 	return math.Float64bits(v), err
 }
 
-// formatNumbers returns the tensor's elements as a flat JSON array.
-func formatNumbers(t *Tensor) []byte {
+// appendNumbers appends the tensor's elements as a flat JSON array.
+func appendNumbers(b []byte, t *Tensor) []byte {
 	size, float, signed := t.Datatype.size(), t.Datatype.float(), t.Datatype.signed()
-	b := append(make([]byte, 0, 2+16*t.Len()), '[')
+	b = append(slices.Grow(b, 16*t.Len()), '[')
 	for i := range t.Len() {
 		if i > 0 {
 			b = append(b, ',')

@@ -32,7 +32,7 @@ type requestJSON struct {
 		Timeout float64 `json:"timeout,omitempty"`
 		Binary  bool    `json:"binary_data_output,omitempty"`
 	} `json:"parameters,omitzero"`
-	Inputs  []tensorJSON `json:"inputs"`
+	Inputs  []tensorJSON `json:"inputs,omitempty"`
 	Outputs []tensorJSON `json:"outputs,omitempty"`
 }
 
@@ -41,7 +41,7 @@ type responseJSON struct {
 	Version    string         `json:"model_version,omitempty"`
 	ID         string         `json:"id,omitempty"`
 	Parameters map[string]any `json:"parameters,omitempty"`
-	Outputs    []tensorJSON   `json:"outputs"`
+	Outputs    []tensorJSON   `json:"outputs,omitempty"`
 }
 
 // ReadRequest parses a request's HTTP body. Its tensors may point into the body.
@@ -71,12 +71,12 @@ func ReadRequest(h http.Header, body []byte) (*Request, error) {
 // Write returns the request's HTTP body, and sets the headers that go with it. If Binary is set, the inputs go as raw
 // bytes too.
 func (r *Request) Write(h http.Header) []byte {
-	j := requestJSON{ID: r.ID, Inputs: describe(r.Inputs, r.Binary)}
+	j := requestJSON{ID: r.ID}
 	j.Parameters.Timeout, j.Parameters.Binary = float64(r.Timeout/time.Microsecond), r.Binary
 	for _, name := range r.Outputs {
 		j.Outputs = append(j.Outputs, tensorJSON{Name: name})
 	}
-	return writeBody(h, &j, r.Inputs, r.Binary)
+	return writeBody(h, &j, "inputs", r.Inputs, r.Binary)
 }
 
 // ReadResponse parses the HTTP body of a successful response. It keeps only the parameters that are strings.
@@ -98,11 +98,11 @@ func ReadResponse(h http.Header, body []byte) (*Response, error) {
 
 // Write returns the response's HTTP body, and sets the headers that go with it.
 func (r *Response) Write(h http.Header, binary bool) []byte {
-	j := responseJSON{r.Model, r.Version, r.ID, map[string]any{}, describe(r.Outputs, binary)}
+	j := responseJSON{Model: r.Model, Version: r.Version, ID: r.ID, Parameters: map[string]any{}}
 	for name, v := range r.Parameters {
 		j.Parameters[name] = v
 	}
-	return writeBody(h, &j, r.Outputs, binary)
+	return writeBody(h, &j, "outputs", r.Outputs, binary)
 }
 
 // readJSON decodes the JSON part of a body, and returns the bytes after it. Content-Type is ignored, because
@@ -160,24 +160,32 @@ func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
 	return tensors, nil
 }
 
-func describe(tensors []Tensor, binary bool) []tensorJSON {
-	list := make([]tensorJSON, len(tensors))
-	for i, t := range tensors {
-		list[i] = tensorJSON{Name: t.Name, Datatype: t.Datatype, Shape: t.Shape}
-		if binary {
-			list[i].Parameters.BinarySize = new(len(t.Raw))
-		} else {
-			list[i].Data = formatNumbers(&t)
-		}
-	}
-	return list
-}
-
-func writeBody(h http.Header, message any, tensors []Tensor, binary bool) []byte {
-	body, err := json.Marshal(message)
+// appendOpen appends v as a JSON object, up to the value of one more field. Numbers are added to the body that way
+// because json.Marshal would scan them all again, which takes longer than writing them.
+func appendOpen(b []byte, v any, field string) []byte {
+	object, err := json.Marshal(v)
 	if err != nil {
 		panic(err) // the messages hold only strings, integers and finite numbers
 	}
+	if b = append(b, object[:len(object)-1]...); len(object) > len("{}") {
+		b = append(b, ',')
+	}
+	return fmt.Appendf(b, "%q:", field)
+}
+
+func writeBody(h http.Header, message any, field string, tensors []Tensor, binary bool) []byte {
+	body := append(appendOpen(nil, message, field), '[')
+	for i, t := range tensors {
+		if i > 0 {
+			body = append(body, ',')
+		}
+		if j := (tensorJSON{Name: t.Name, Datatype: t.Datatype, Shape: t.Shape}); binary {
+			body = fmt.Appendf(appendOpen(body, j, "parameters"), `{"binary_data_size":%d}}`, len(t.Raw))
+		} else {
+			body = append(appendNumbers(appendOpen(body, j, "data"), &t), '}')
+		}
+	}
+	body = append(body, "]}"...)
 	h.Set("Content-Type", "application/json")
 	if binary {
 		h.Set("Content-Type", "application/octet-stream")

@@ -143,7 +143,7 @@ func (c *Claimer) add(cl claim, now time.Duration) {
 	c.filling.claims = append(c.filling.claims, cl)
 	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchShare)
 	// A caller that sends one query after another would otherwise wait batchEvery for company that never comes.
-	alone := c.lonely && len(c.sent) == 0
+	alone := c.lonely && !slices.ContainsFunc(c.links, func(l *link) bool { return c.live&l.bit != 0 && len(l.owed) > 0 })
 	if alone || len(c.filling.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}

@@ -3,6 +3,9 @@ package registrar
 import (
 	"math/bits"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -25,19 +28,25 @@ type keySet struct {
 	multiplier uint64 // odd and random: clients choose their keys, and could otherwise choose one probe chain
 	shardLimit int
 	shards     [shardCount]shard
+	arena      []uint64
 	live       []uint64 // scratch space for rebuilds
 	warmed     uint64   // keeps the loads in warm from being optimised away
 }
 
 // shard is a linear-probing table. Expired entries stay until it runs out of room and is rebuilt.
 type shard struct {
+	index   int
 	entries []uint64
 	room    int    // entries that may be added before the next rebuild
 	built   uint32 // the tick of the last rebuild
 }
 
 func newKeySet(maxKeys int, random uint64) *keySet {
-	return &keySet{multiplier: random | 1, shardLimit: max(1, maxKeys/shardCount)}
+	k := &keySet{multiplier: random | 1, shardLimit: max(1, maxKeys/shardCount)}
+	for i := range k.shards {
+		k.shards[i].index = i
+	}
+	return k
 }
 
 func (k *keySet) locate(key uint64) (s *shard, entry uint64) {
@@ -126,19 +135,27 @@ func (k *keySet) rebuild(s *shard, tick uint32) {
 			n++
 		}
 	}
-	// Shards get different amounts of room, or they would all come up for a rebuild in the same few milliseconds.
-	want := min(2*n+16, k.shardLimit)
-	if size := tableSize(want); size > len(s.entries)+len(s.entries)/4 || size < len(s.entries)/2 ||
-		(size > len(s.entries) && want == k.shardLimit) {
-		s.entries = make([]uint64, size)
-	} else {
-		clear(s.entries)
-	}
+	s.entries = k.region(s.index, tableSize(min(2*n+16, k.shardLimit)))
+	clear(s.entries)
 	for _, e := range k.live[:n] {
 		*s.find(e) = e
 	}
 	s.built, s.room = tick, len(s.entries)/2-1-n
-	if n > 0 && len(s.entries) < tableSize(k.shardLimit) {
-		s.room -= int(k.live[0]>>stampBits&0xff) * s.room / 1024
+	// Shards get different amounts of room, or they would all come up for a rebuild in the same few milliseconds.
+	if len(s.entries) < tableSize(k.shardLimit) {
+		s.room -= s.room * s.index / (4 * shardCount)
 	}
+}
+
+// region returns a shard's part of the arena, with room for at least size entries. If that takes a new arena, the
+// other shards move to it as they are rebuilt.
+func (k *keySet) region(index, size int) []uint64 {
+	each := len(k.arena) / shardCount
+	if size > each || size < each/8 {
+		each = min(size+size/8+64, tableSize(k.shardLimit))
+		k.arena = make([]uint64, each*shardCount)
+		// On a virtual machine, most of a lookup's time goes on address translation. This is only advice, and may fail.
+		_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&k.arena[0])), 8*len(k.arena)), unix.MADV_HUGEPAGE)
+	}
+	return k.arena[index*each : (index+1)*each]
 }

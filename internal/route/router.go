@@ -158,6 +158,9 @@ func (r *Router) Close() {
 }
 
 func (r *Router) choose(q *Query) (l *link, hold time.Duration) {
+	if r.spread.serial++; r.open.count() > 0 {
+		r.spread.serial = 0
+	}
 	switch {
 	case q.To == Random:
 		return r.randomLink(nil), 0

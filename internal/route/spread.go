@@ -27,6 +27,7 @@ type spreader struct {
 	runEnds           time.Duration
 
 	lastSent, meanGap time.Duration
+	serial            int // queries in a row that found no other open
 }
 
 // reweigh works out the shares again, after any link's weight or health has changed.
@@ -109,7 +110,8 @@ func (s *spreader) full() bool { return s.queries >= runQueries || s.products >=
 func (s *spreader) hold(q *Query, now time.Duration) time.Duration {
 	s.meanGap += (min(max(now-s.lastSent, 0), 8*maxHold) - s.meanGap) / 8
 	s.lastSent = now
-	if hold := min(maxHold, q.Deadline/holdShare); s.meanGap < hold {
+	// A caller that waits for each answer can be quick, and yet never has a second query to add.
+	if hold := min(maxHold, q.Deadline/holdShare); s.meanGap < hold && s.serial < 2 {
 		return hold
 	}
 	return 0
