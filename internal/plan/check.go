@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/plan/rehearsal"
 )
 
 // ErrNoPool is wrapped by every error which says that a request leaves no pool to serve on.
@@ -13,16 +14,15 @@ var ErrNoPool = errors.New("no pool can serve")
 
 // CheckDeadline fails if no type has a call that is short enough for the deadline.
 func CheckDeadline(c *catalog.Catalog, deadline time.Duration) error {
-	quickest, by := time.Duration(0), ""
+	best := &c.Types[0]
 	for i := range c.Types {
-		for _, p := range c.Types[i].Curve {
-			if by == "" || p.Time < quickest {
-				quickest, by = p.Time, c.Types[i].Name
-			}
+		if t := &c.Types[i]; quickest(t) < quickest(best) {
+			best = t
 		}
 	}
-	if quickest > deadline {
-		return fmt.Errorf("no type can meet a deadline of %v: the quickest call takes %v, on %s", deadline, quickest, by)
+	if !meets(best, deadline) {
+		return fmt.Errorf("no type can meet a deadline of %v: the quickest call takes %v, on %s, and the network is allowed %v",
+			deadline, quickest(best), best.Name, rehearsal.Overhead)
 	}
 	return nil
 }
@@ -32,7 +32,7 @@ func CheckBudget(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) 
 	deadline := shortestDeadline(w)
 	var cheapest *catalog.Type
 	for i := range c.Types {
-		if t := &c.Types[i]; t.Limit(deadline) > 0 && (cheapest == nil || t.Price < cheapest.Price) {
+		if t := &c.Types[i]; meets(t, deadline) && (cheapest == nil || t.Price < cheapest.Price) {
 			cheapest = t
 		}
 	}
@@ -56,7 +56,7 @@ func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, po
 			return fmt.Errorf("the pool has %d of %s, whose max_count is %d", n, t.Name, t.MaxCount)
 		}
 		known += n
-		useful = useful || (n > 0 && t.Limit(deadline) > 0)
+		useful = useful || (n > 0 && meets(t, deadline))
 	}
 	switch price := pool.Price(c); {
 	case known != pool.Machines():
@@ -75,4 +75,9 @@ func shortestDeadline(w *catalog.Workload) time.Duration {
 		shortest = min(shortest, w.Classes[i].Deadline)
 	}
 	return shortest
+}
+
+// meets reports whether any call on the type is quick enough for the deadline.
+func meets(t *catalog.Type, deadline time.Duration) bool {
+	return quickest(t)+rehearsal.Overhead <= deadline
 }

@@ -1,10 +1,12 @@
 // Package plan chooses a pool of machines and rates it, from profiles alone.
 //
+// A linear model proposes mixes, and a rehearsal of the real policy on one cell says what each of them holds.
 // Every function is deterministic and safe for concurrent use.
 package plan
 
 import (
-	"errors"
+	"fmt"
+	"strings"
 
 	"larkspur/internal/catalog"
 )
@@ -26,6 +28,46 @@ func (p Pool) Price(c *catalog.Catalog) catalog.Money {
 	var sum catalog.Money
 	for i := range c.Types {
 		sum += c.Types[i].Price * catalog.Money(p[c.Types[i].Name])
+	}
+	return sum
+}
+
+// Describe lists the pool in the catalog's order, as in "4 accel + 30 small".
+func (p Pool) Describe(c *catalog.Catalog) string {
+	var parts []string
+	for _, name := range c.TypeNames() {
+		if p[name] > 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", p[name], name))
+		}
+	}
+	return strings.Join(parts, " + ")
+}
+
+// counts lists a pool's machines in the order of a catalog's types.
+type counts []int
+
+func (p Pool) counts(c *catalog.Catalog) counts {
+	n := make(counts, len(c.Types))
+	for i := range n {
+		n[i] = max(0, p[c.Types[i].Name])
+	}
+	return n
+}
+
+func (n counts) pool(c *catalog.Catalog) Pool {
+	p := Pool{}
+	for i, count := range n {
+		if count > 0 {
+			p[c.Types[i].Name] = count
+		}
+	}
+	return p
+}
+
+func (n counts) machines() int {
+	sum := 0
+	for _, count := range n {
+		sum += count
 	}
 	return sum
 }
@@ -77,6 +119,8 @@ type Plan struct {
 	Layout
 	RatedQPS float64 `json:"rated_qps"`
 	LimitQPS float64 `json:"limit_qps"`
+	// Method says how the mix was found.
+	Method string `json:"method"`
 	// Short says that the budget or the quotas don't reach the demand, so this is the best pool that they do buy.
 	Short     bool      `json:"short,omitempty"`
 	Insurance Insurance `json:"insurance"`
@@ -94,28 +138,3 @@ type Insurance struct {
 
 // ReclaimShare is the share of preemptible machines whose loss a plan for a demand provides for.
 const ReclaimShare = 0.3
-
-// Solve chooses a pool and rates it. It fails if no pool within the budget can serve the workload.
-// The first call for a kind of cell rehearses it, which takes some tenths of a second. Later ones take about a millisecond.
-func Solve(r Request) (Plan, error) { return Plan{}, errNotYet }
-
-// Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
-// It uses the request's catalog, workload, policy, dispatchers and speeds, and costs what Solve does.
-func Rating(r Request, pool Pool) float64 { return 0 }
-
-// Arrange returns the dispatchers and cells for a pool. It keeps the request's number of dispatchers, if there is one.
-func Arrange(r Request, pool Pool) Layout { return Layout{2, 1} }
-
-// Limit returns the most queries a second that any policy could serve on a pool.
-func Limit(c *catalog.Catalog, w *catalog.Workload, pool Pool) float64 { return 0 }
-
-// BudgetLimit returns the Limit of the best pool that a budget rents, with fractions of machines allowed.
-func BudgetLimit(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) float64 { return 0 }
-
-// Floor returns the price of the cheapest pool whose Limit is qps, with fractions of machines allowed.
-// It returns false if the quotas don't reach that rate.
-func Floor(c *catalog.Catalog, w *catalog.Workload, qps float64) (catalog.Money, bool) {
-	return 0, false
-}
-
-var errNotYet = errors.New("the planner is not written yet")

@@ -1,0 +1,24 @@
+package plan
+
+import "sync"
+
+// Alternative is a plan to set beside the chosen one, or the reason why there is none.
+type Alternative struct {
+	Name string
+	Plan Plan
+	Err  error
+}
+
+// Alternatives returns the best pool of one type under the request's policy, and KAIROS's own pick under its own
+// policy, for the same budget and demand.
+func Alternatives(r Request) []Alternative {
+	r.Pool = nil
+	published := r
+	published.Policy = "kairos"
+	single, kairos := Alternative{Name: "best single type"}, Alternative{Name: "KAIROS as published"}
+	var wg sync.WaitGroup
+	wg.Go(func() { single.Plan, single.Err = r.describe(r.bestOf(r.singleTypeMethods(), candidate{})) })
+	wg.Go(func() { kairos.Plan, kairos.Err = published.describe(published.fit(published.firstMethod(), false)) })
+	wg.Wait()
+	return []Alternative{single, kairos}
+}

@@ -1,0 +1,52 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"strings"
+
+	"larkspur/internal/policy"
+)
+
+const (
+	// dispatcherQPS is about half of what a dispatcher's one core can carry, so that even two can lose one.
+	dispatcherQPS = 50_000
+	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
+	smallestCell = 30
+	// largestBaselineCell keeps KAIROS's assignment, which is cubic in the machines, quick enough for real time.
+	largestBaselineCell = 50
+)
+
+// Arrange returns the dispatchers and cells for a pool. It keeps the request's number of dispatchers, if there is one.
+func Arrange(r Request, pool Pool) Layout { return r.arrange(pool.counts(r.Catalog)) }
+
+func (r *Request) arrange(n counts) Layout {
+	// Every cell must be able to serve every query, so it needs one of these machines.
+	anchors := 1
+	for t, count := range n {
+		if r.servesAll(t) {
+			anchors = max(anchors, count)
+		}
+	}
+	cells := int(math.Ceil(r.ideal().estimate(n) / dispatcherQPS))
+	if r.isBaseline() {
+		cells = max(cells, (n.machines()+largestBaselineCell-1)/largestBaselineCell)
+	}
+	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells, anchors)))
+	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, n.machines()/smallestCell)))}
+}
+
+// servesAll reports whether the type's machines could serve every query by themselves.
+func (r *Request) servesAll(typeIndex int) bool {
+	if r.isBaseline() {
+		return r.beyond(typeIndex) == 0
+	}
+	return meets(&r.Catalog.Types[typeIndex], shortestDeadline(r.Workload))
+}
+
+func (r *Request) policy() string { return cmp.Or(r.Policy, policy.Default) }
+
+func (r *Request) isBaseline() bool { return IsBaseline(r.policy()) }
+
+// IsBaseline reports whether a policy is one of those kept for comparison, rather than pack or a variant of it.
+func IsBaseline(policyName string) bool { return !strings.HasPrefix(policyName, "pack") }

@@ -1,0 +1,175 @@
+package plan
+
+import (
+	"math"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/plan/ilp"
+)
+
+const (
+	// heldBonus makes a machine that is rented already look this much stronger than a new one.
+	heldBonus = 0.02
+	// longestBoot is what two minutes' notice leaves for a replacement, after the time to see the notice and to drain.
+	longestBoot = 105 * time.Second
+)
+
+// offer is what can be had of one type.
+type offer struct {
+	held, fresh      int           // the most that can be kept, and newly rented
+	quota            int           // for both together
+	heldPrice, price catalog.Money // each
+}
+
+func (r *Request) offer(typeIndex int) offer {
+	t := &r.Catalog.Types[typeIndex]
+	s := r.Supply[t.Name]
+	o := offer{held: s.Held, quota: catalog.MaxMachines, heldPrice: t.Price, price: t.Price}
+	if t.MaxCount > 0 {
+		o.quota = max(s.Held, t.MaxCount-s.Leaving)
+	}
+	if s.Held > 0 && s.HeldPrice > 0 {
+		o.heldPrice = (s.HeldPrice + catalog.Money(s.Held) - 1) / catalog.Money(s.Held)
+	}
+	if !s.SoldOut {
+		o.fresh = min(o.quota, int(r.Budget/max(t.Price, 1)))
+	}
+	return o
+}
+
+// price is what a pool costs, if it keeps the machines that are held before it rents any.
+func (r *Request) price(n counts) catalog.Money {
+	var sum catalog.Money
+	for t, count := range n {
+		o := r.offer(t)
+		kept := min(count, o.held)
+		sum += catalog.Money(kept)*o.heldPrice + catalog.Money(count-kept)*o.price
+	}
+	return sum
+}
+
+// market is an integer programme over the pools that the budget and the quotas allow.
+type market struct {
+	ilp.Problem
+	request  *Request
+	machines []ilp.Sum // by type
+	favoured []ilp.Sum // the same, with heldBonus
+	price    ilp.Sum
+}
+
+func (r *Request) market() *market {
+	m := &market{request: r}
+	for t := range r.Catalog.Types {
+		o := r.offer(t)
+		fresh := m.Whole(0, o.fresh).Times(1)
+		all, favoured := fresh, fresh
+		m.price = m.price.Plus(o.price.USD(), fresh)
+		if o.held > 0 {
+			held := m.Whole(0, o.held).Times(1)
+			all, favoured = fresh.Plus(1, held), fresh.Plus(1+heldBonus, held)
+			m.price = m.price.Plus(o.heldPrice.USD(), held)
+			m.AtMost(all, float64(o.quota))
+			if o.price < o.heldPrice {
+				// A pool can't say "swap these for the same type at today's price", so it rents only once it keeps all.
+				rents := m.Whole(0, 1).Times(1)
+				m.AtMost(fresh.Plus(-float64(o.fresh), rents), 0)
+				m.AtLeast(held.Plus(-float64(o.held), rents), 0)
+			}
+		}
+		m.machines, m.favoured = append(m.machines, all), append(m.favoured, favoured)
+	}
+	m.AtMost(m.price, r.Budget.USD())
+	return m
+}
+
+// mix is a pool that a model proposes, with the model's estimate of it.
+type mix struct {
+	counts
+	model    model
+	estimate float64
+}
+
+// most returns up to n pools with the highest estimates, best first.
+func (r *Request) most(estimate model, n int) []mix {
+	m := r.market()
+	qps := estimate(&m.Problem, m.favoured)
+	x := m.Relaxed(qps.Times(1))
+	if x == nil || x[qps] == 0 {
+		return nil
+	}
+	// Without a slight cost for money, what a quota leaves unspent would go on machines that add nothing.
+	const thrift = 1e-5
+	return m.mixes(m.Best(qps.Times(1).Plus(-thrift*x[qps]/r.Budget.USD(), m.price), n, ilp.Down), estimate)
+}
+
+// cheapest returns the cheapest pool whose estimate reaches the target, if there is one. An insured pool still reaches
+// it after a reclaim.
+func (r *Request) cheapest(estimate model, target float64, insured bool) []mix {
+	m := r.market()
+	qps := estimate(&m.Problem, m.favoured)
+	m.AtLeast(qps.Times(1), target)
+	if insured {
+		m.insure(estimate, m.favoured, target)
+	}
+	return m.mixes(m.Best(ilp.Sum{}.Plus(-1, m.price), 1, ilp.Up), estimate)
+}
+
+// reserve returns the unspent budget that a pool needs to reach the target again after a reclaim, or false if the
+// budget has no such room.
+func (r *Request) reserve(estimate model, n counts, target float64) (catalog.Money, bool) {
+	m := r.market()
+	for t, count := range n {
+		m.AtLeast(m.machines[t], float64(count))
+		m.AtMost(m.machines[t], float64(count))
+	}
+	price := m.insure(estimate, m.favoured, target)
+	best := m.Best(ilp.Sum{}.Plus(-1, price), 1, ilp.Up)
+	if len(best) == 0 {
+		return 0, false
+	}
+	return catalog.FromUSD(best[0].Of(price)), true
+}
+
+// insure requires that the target is still reached once ReclaimShare of the preemptible machines are gone and no more
+// can be rented. Replacements must boot within the notice, and be paid for while the warned machines still are.
+// It returns their price.
+func (m *market) insure(estimate model, before []ilp.Sum, target float64) (price ilp.Sum) {
+	after := make([]ilp.Sum, len(before))
+	for i := range after {
+		t, o := &m.request.Catalog.Types[i], m.request.offer(i)
+		switch after[i] = before[i]; {
+		case t.Preemptible:
+			lost := m.Whole(0, o.quota).Times(1)
+			m.AtLeast(lost.Plus(-ReclaimShare, m.machines[i]), 0)
+			after[i] = before[i].Plus(-1, lost)
+		case t.Boot <= longestBoot:
+			added := m.Whole(0, o.fresh).Times(1)
+			m.AtMost(m.machines[i].Plus(1, added), float64(o.quota))
+			after[i], price = before[i].Plus(1, added), price.Plus(o.price.USD(), added)
+		}
+	}
+	m.AtMost(m.price.Plus(1, price), m.request.Budget.USD())
+	m.AtLeast(estimate(&m.Problem, after).Times(1), target)
+	return price
+}
+
+func (m *market) mixes(solutions []ilp.Solution, estimate model) []mix {
+	var mixes []mix
+	for _, x := range solutions {
+		n := make(counts, len(m.machines))
+		for t, sum := range m.machines {
+			n[t] = int(math.Round(x.Of(sum)))
+		}
+		// The solver works in floating point, and the budget is exact.
+		if e := m.request.favouredEstimate(estimate, n); e > 0 && m.request.price(n) <= m.request.Budget {
+			mixes = append(mixes, mix{n, estimate, e})
+		}
+	}
+	return mixes
+}
+
+// favouredEstimate is the model's estimate as the market sees it.
+func (r *Request) favouredEstimate(estimate model, n counts) float64 {
+	return estimate.at(len(n), func(t int) float64 { return float64(n[t]) + heldBonus*float64(min(n[t], r.offer(t).held)) })
+}

@@ -1,0 +1,116 @@
+package plan
+
+import (
+	"encoding/json"
+	"math"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/plan/rehearsal"
+	"larkspur/internal/policy"
+)
+
+const (
+	// slack is what a rating gives up for what a rehearsal lacks: hosts that stall, and cells that are loaded unevenly.
+	slack = 0.01
+	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.
+	unluckySigmas = 2
+	// largestRehearsal is the cell past which more machines add under a percent of efficiency.
+	largestRehearsal = 200
+)
+
+// Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
+// It uses the request's catalog, workload, policy, dispatchers and speeds. The first call for a shape of cell rehearses
+// it, which takes some tenths of a second. Later ones take a fraction of a millisecond.
+func Rating(r Request, pool Pool) float64 { return r.rating(pool.counts(r.Catalog)) }
+
+func (r *Request) rating(n counts) float64 {
+	limit := r.ideal().estimate(n)
+	if limit == 0 {
+		return 0
+	}
+	return limit * r.efficiency(r.shape(n)) * (1 - slack - unluckySigmas*r.speedDoubt(n))
+}
+
+// speedDoubt is the deviation of the pool's capacity, as a share of it, that comes from its machines' own speeds.
+func (r *Request) speedDoubt(n counts) float64 {
+	var sum, variance float64
+	for i, count := range n {
+		t := &r.Catalog.Types[i]
+		each := t.Limit(shortestDeadline(r.Workload))
+		sum += float64(count) * each
+		variance += float64(count) * each * each * t.SpeedSpread * t.SpeedSpread / 3
+	}
+	const most = 0.3 // so that one machine with a huge spread still has a rating
+	return min(most, math.Sqrt(variance)/max(sum, 1))
+}
+
+// shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
+// so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
+func (r *Request) shape(n counts) counts {
+	largest, digits := float64(largestRehearsal), 3
+	if r.isBaseline() {
+		largest, digits = largestBaselineCell, 4 // a baseline's efficiency turns on its share of base machines
+	}
+	cells := r.arrange(n).Cells
+	limit := Limit(r.Catalog, r.Workload, n.pool(r.Catalog))
+	cuts := max(float64(cells), float64(n.machines())/largest, limit/rehearsal.MostQPS(r.Workload))
+
+	cell := make(counts, len(n))
+	for t, count := range n {
+		if count < cells {
+			continue // some cells have none
+		}
+		each := float64(count) / cuts
+		if !r.isBaseline() || !r.servesAll(t) {
+			each = math.Round(each) // else round down, to the cell with the fewest base machines
+		}
+		cell[t] = max(1, int(each))
+		cell[t] &^= 1<<max(0, bits.Len(uint(cell[t]))-digits) - 1
+	}
+	return cell
+}
+
+// efficiencies remembers rehearsals, because a controller rates its pool again whenever a machine comes or goes.
+var efficiencies = struct {
+	sync.Mutex
+	byCell map[string]func() float64
+}{byCell: map[string]func() float64{}}
+
+// efficiency returns the share of its limit that a cell holds in rehearsal.
+func (r *Request) efficiency(cell counts) float64 {
+	factory, err := policy.Lookup(r.policy())
+	if err != nil {
+		return 0
+	}
+	profiles := catalog.Catalog{Types: slices.Clone(r.Catalog.Types)}
+	for i := range profiles.Types {
+		profiles.Types[i].Price, profiles.Types[i].MaxCount = 0, 0 // so that a new price needs no new rehearsal
+	}
+	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell})
+	if err != nil {
+		return 0 // a profile with a number that isn't finite
+	}
+
+	const mostRemembered = 2048
+	efficiencies.Lock()
+	rehearse := efficiencies.byCell[string(key)]
+	if rehearse == nil {
+		if len(efficiencies.byCell) == mostRemembered {
+			clear(efficiencies.byCell)
+		}
+		rehearse = sync.OnceValue(func() float64 {
+			limit := Limit(&profiles, r.Workload, cell.pool(&profiles))
+			if limit == 0 {
+				return 0
+			}
+			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell}
+			return min(1, c.Capacity(limit)/limit)
+		})
+		efficiencies.byCell[string(key)] = rehearse
+	}
+	efficiencies.Unlock()
+	return rehearse()
+}

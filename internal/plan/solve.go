@@ -1,0 +1,167 @@
+package plan
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"larkspur/internal/policy"
+)
+
+// goodEnough is the share of its estimate at which a mix's rating ends the search: no other is likely to beat it.
+const goodEnough = 0.92
+
+// candidate is a mix with its rating. The zero candidate is no pool at all.
+type candidate struct {
+	mix
+	method method
+	rated  float64
+}
+
+// Solve chooses a pool and rates it. It fails if no pool within the budget can serve the workload.
+// It costs a few calls of Rating, and about a millisecond more.
+func Solve(r Request) (Plan, error) {
+	if err := r.check(); err != nil {
+		return Plan{}, err
+	}
+	if r.Pool != nil {
+		n := r.Pool.counts(r.Catalog)
+		return r.describe(candidate{mix{counts: n}, method{name: "a fixed pool"}, r.rating(n)})
+	}
+	best := r.fit(r.firstMethod(), false)
+	if best.rated < goodEnough*best.estimate || best.rated == 0 {
+		best = r.bestOf(r.otherMethods(), best)
+	}
+	if r.DemandQPS == 0 || best.rated < r.DemandQPS {
+		return r.describe(best)
+	}
+	best, insurance := r.insure(best)
+	p, err := r.describe(best)
+	p.Insurance = insurance
+	return p, err
+}
+
+func (r *Request) check() error {
+	if _, err := policy.Lookup(r.policy()); err != nil {
+		return err
+	}
+	var err error
+	if r.Pool != nil {
+		err = CheckPool(r.Catalog, r.Workload, r.Budget, r.Pool)
+	} else if r.Supply == nil { // machines that are held may cost less than the catalog says
+		err = CheckBudget(r.Catalog, r.Workload, r.Budget)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrNoPool, err)
+	}
+	return nil
+}
+
+// bestOf returns the best of a candidate and those of the methods, whose rehearsals run side by side.
+func (r *Request) bestOf(methods []method, best candidate) candidate {
+	found := make([]candidate, len(methods))
+	var wg sync.WaitGroup
+	for i, m := range methods {
+		wg.Go(func() { found[i] = r.fit(m, false) })
+	}
+	wg.Wait()
+	for _, c := range found {
+		if r.better(c, best) {
+			best = c
+		}
+	}
+	return best
+}
+
+func (r *Request) better(a, b candidate) bool {
+	if r.DemandQPS > 0 && min(a.rated, b.rated) >= r.DemandQPS {
+		return r.price(a.counts) < r.price(b.counts)
+	}
+	return a.rated > b.rated
+}
+
+// fit returns the method's cheapest mix that is rated for the demand, or else its mix for the whole budget.
+//
+// The model proposes a mix for a target, and the mix's rating shows how far off the model is, which sets the next target.
+func (r *Request) fit(m method, insured bool) candidate {
+	const rounds, closeEnough = 12, 0.001
+	var best, last candidate
+	var tooLow float64 // the highest estimate whose mix fell short
+	target := r.DemandQPS / r.expectedEfficiency()
+	for round := 0; r.DemandQPS > 0 && round < rounds; round++ {
+		found, ok := m.cheapest(r, target, insured)
+		if !ok && best.rated == 0 && !insured {
+			found, ok = m.most(r)
+		}
+		if !ok || slices.Equal(found.counts, last.counts) || (best.rated > 0 && found.estimate >= best.estimate) {
+			break
+		}
+		last = candidate{found, m, r.rating(found.counts)}
+		if last.rated < r.DemandQPS {
+			tooLow = max(tooLow, found.estimate)
+		} else if best.rated == 0 || r.better(last, best) {
+			best = last
+		}
+		target = found.estimate * min(r.DemandQPS/last.rated, 3)
+		if best.rated == 0 {
+			target *= 1 + closeEnough*float64(round*round) // ever bolder, so that the rounds don't run out just short
+		} else if target = max(target, tooLow*(1+closeEnough)); target > best.estimate*(1-closeEnough) {
+			break
+		}
+	}
+	if best.rated > 0 || insured {
+		return best
+	}
+	found, ok := m.most(r)
+	if !ok {
+		return candidate{}
+	}
+	return candidate{found, m, r.rating(found.counts)}
+}
+
+// expectedEfficiency is only where a search starts.
+func (r *Request) expectedEfficiency() float64 {
+	if r.isBaseline() {
+		return 0.85
+	}
+	return 0.97
+}
+
+// insure provides for a reclaim: from unspent budget if there is enough, and else with a dearer pool if there is one.
+func (r *Request) insure(plain candidate) (candidate, Insurance) {
+	reserve := func(c candidate) Insurance {
+		money, ok := r.reserve(c.model, c.counts, c.estimate*r.DemandQPS/c.rated)
+		return Insurance{Reserve: money, Cost: max(0, r.price(c.counts)-r.price(plain.counts)), Covered: ok}
+	}
+	if free := reserve(plain); free.Covered {
+		return plain, free
+	}
+	if dearer := r.fit(plain.method, true); dearer.rated > 0 {
+		if bought := reserve(dearer); bought.Covered {
+			return dearer, bought
+		}
+	}
+	return plain, Insurance{}
+}
+
+func (r *Request) describe(c candidate) (Plan, error) {
+	if c.rated == 0 {
+		return Plan{}, fmt.Errorf("%w: %s", ErrNoPool, r.whyNone(c))
+	}
+	pool := c.pool(r.Catalog)
+	return Plan{
+		Policy: r.policy(), Pool: pool, Price: r.price(c.counts), Layout: r.arrange(c.counts), Method: c.method.name,
+		RatedQPS: c.rated, LimitQPS: Limit(r.Catalog, r.Workload, pool), Short: c.rated < r.DemandQPS,
+	}, nil
+}
+
+func (r *Request) whyNone(c candidate) string {
+	if k := r.kairos(); r.isBaseline() && k.beyond(k.base()) > 0 {
+		return fmt.Sprintf("%s runs each query whole, and no type can do that in time for %.2g%% of them", r.policy(), 100*k.beyond(k.base()))
+	}
+	if c.counts == nil {
+		return fmt.Sprintf("$%g an hour rents no machines that can serve every query in time under %s", r.Budget.USD(), r.policy())
+	}
+	return fmt.Sprintf("under %s, %v answers fewer than 99%% in time at any rate: it needs more or quicker machines, or longer deadlines",
+		r.policy(), c.pool(r.Catalog).Describe(r.Catalog))
+}
