@@ -13,8 +13,13 @@ import (
 // queries that are too large for the other types, and as many of the rest as it has time for.
 type kairos struct {
 	*Request
-	knees bool // count a type with a knee at its sustained share
+	// shunKnees leaves out the types that have a knee. A policy that doesn't rest them gets them throttled, and then
+	// misses deadlines at any load.
+	shunKnees bool
 }
+
+// rests reports whether the policy keeps machines clear of their knees. KAIROS as published knows nothing of them.
+func (k kairos) rests() bool { return k.policy() == "kairos-guarded" }
 
 // whole returns the time of one query in one call on a type, and whether that is in time.
 func whole(t *catalog.Type, c *catalog.Class, products int) (time.Duration, bool) {
@@ -90,8 +95,10 @@ func (k kairos) rate(on, by int, inTime bool) float64 {
 	}
 	t := &k.Catalog.Types[on]
 	slots := float64(t.Slots) * k.speed(on)
-	if k.knees {
+	if k.rests() {
 		slots *= t.SustainedShare()
+	} else if k.shunKnees && t.Burst != nil {
+		return 0
 	}
 	return slots * share / seconds
 }

@@ -13,7 +13,7 @@ const (
 	dispatcherQPS = 50_000
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	smallestCell = 30
-	// largestBaselineCell keeps KAIROS's assignment, which is cubic in the machines, quick enough for real time.
+	// largestBaselineCell is in slots. It keeps KAIROS's assignment, which is cubic in them, quick enough for real time.
 	largestBaselineCell = 50
 )
 
@@ -30,7 +30,11 @@ func (r *Request) arrange(n counts) Layout {
 	}
 	cells := int(math.Ceil(r.ideal().estimate(n) / dispatcherQPS))
 	if r.isBaseline() {
-		cells = max(cells, (n.machines()+largestBaselineCell-1)/largestBaselineCell)
+		cells = max(cells, (r.slots(n)+largestBaselineCell-1)/largestBaselineCell)
+		// The cell with the fewest base machines sets the rating, so give all the same number.
+		if base := n[r.kairos().base()]; base > cells && cells > 0 {
+			cells = base / int(math.Round(float64(base)/float64(cells)))
+		}
 	}
 	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells, anchors)))
 	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, n.machines()/smallestCell)))}

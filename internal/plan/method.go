@@ -28,9 +28,9 @@ func (r *Request) firstMethod() method {
 func (r *Request) otherMethods() []method {
 	var methods []method
 	if r.isBaseline() {
-		for _, busy := range []float64{0.6, 0.4, 0.25} {
+		for _, busy := range []float64{0.6, 0.35} {
 			name := fmt.Sprintf("KAIROS's estimate, with large queries filling at most %.0f%% of the base machines' time", 100*busy)
-			methods = append(methods, method{name: name, models: r.kairos().models(busy)})
+			methods = append(methods, method{name: name, models: kairos{Request: r, shunKnees: true}.models(busy)})
 		}
 	} else {
 		for _, share := range []float64{0.5, 0.3} {
@@ -68,7 +68,7 @@ func (r *Request) singleTypeMethods() []method {
 	return methods
 }
 
-func (r *Request) kairos() kairos { return kairos{Request: r, knees: r.policy() != "kairos"} }
+func (r *Request) kairos() kairos { return kairos{Request: r} }
 
 // most returns the method's mix for the whole budget.
 func (m method) most(r *Request) (mix, bool) {

@@ -3,7 +3,6 @@ package plan
 import (
 	"encoding/json"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -17,8 +16,6 @@ const (
 	slack = 0.01
 	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.
 	unluckySigmas = 2
-	// largestRehearsal is the cell past which more machines add under a percent of efficiency.
-	largestRehearsal = 200
 )
 
 // Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
@@ -45,32 +42,6 @@ func (r *Request) speedDoubt(n counts) float64 {
 	}
 	const most = 0.3 // so that one machine with a huge spread still has a rating
 	return min(most, math.Sqrt(variance)/max(sum, 1))
-}
-
-// shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
-// so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
-func (r *Request) shape(n counts) counts {
-	largest, digits := float64(largestRehearsal), 3
-	if r.isBaseline() {
-		largest, digits = largestBaselineCell, 4 // a baseline's efficiency turns on its share of base machines
-	}
-	cells := r.arrange(n).Cells
-	limit := Limit(r.Catalog, r.Workload, n.pool(r.Catalog))
-	cuts := max(float64(cells), float64(n.machines())/largest, limit/rehearsal.MostQPS(r.Workload))
-
-	cell := make(counts, len(n))
-	for t, count := range n {
-		if count < cells {
-			continue // some cells have none
-		}
-		each := float64(count) / cuts
-		if !r.isBaseline() || !r.servesAll(t) {
-			each = math.Round(each) // else round down, to the cell with the fewest base machines
-		}
-		cell[t] = max(1, int(each))
-		cell[t] &^= 1<<max(0, bits.Len(uint(cell[t]))-digits) - 1
-	}
-	return cell
 }
 
 // efficiencies remembers rehearsals, because a controller rates its pool again whenever a machine comes or goes.
@@ -106,7 +77,7 @@ func (r *Request) efficiency(cell counts) float64 {
 			if limit == 0 {
 				return 0
 			}
-			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell}
+			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell)}
 			return min(1, c.Capacity(limit)/limit)
 		})
 		efficiencies.byCell[string(key)] = rehearse

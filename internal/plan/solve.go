@@ -84,10 +84,13 @@ func (r *Request) better(a, b candidate) bool {
 //
 // The model proposes a mix for a target, and the mix's rating shows how far off the model is, which sets the next target.
 func (r *Request) fit(m method, insured bool) candidate {
-	const rounds, closeEnough = 12, 0.001
+	const rounds = 12
+	target, closeEnough := r.DemandQPS/0.97, 0.001
+	if r.isBaseline() {
+		target, closeEnough = r.DemandQPS/0.85, 0.015 // its ratings are coarser, and each takes longer
+	}
 	var best, last candidate
 	var tooLow float64 // the highest estimate whose mix fell short
-	target := r.DemandQPS / r.expectedEfficiency()
 	for round := 0; r.DemandQPS > 0 && round < rounds; round++ {
 		found, ok := m.cheapest(r, target, insured)
 		if !ok && best.rated == 0 && !insured {
@@ -117,14 +120,6 @@ func (r *Request) fit(m method, insured bool) candidate {
 		return candidate{}
 	}
 	return candidate{found, m, r.rating(found.counts)}
-}
-
-// expectedEfficiency is only where a search starts.
-func (r *Request) expectedEfficiency() float64 {
-	if r.isBaseline() {
-		return 0.85
-	}
-	return 0.97
 }
 
 // insure provides for a reclaim: from unspent budget if there is enough, and else with a dearer pool if there is one.

@@ -60,8 +60,9 @@ func (c Cell) Run(qps float64) Result { return newTrial(c, newStream(c), qps, fa
 
 // Capacity returns the highest rate that the cell holds, or 0 if it holds none. The search starts from limitQPS.
 func (c Cell) Capacity(limitQPS float64) float64 {
-	const firstStep, precision, lowest = 0.02, 0.007, 0.002
+	const firstStep, lowest = 0.02, 0.002
 	stream := newStream(c)
+	precision := 2 / math.Sqrt(float64(len(stream))) // any finer would measure the stream's luck
 	var held, sustained float64
 	failed := limitQPS * (1 + firstStep/2)
 	try := func(qps float64) {

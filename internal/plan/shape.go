@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"math"
+	"math/bits"
+
+	"larkspur/internal/plan/rehearsal"
+)
+
+const (
+	// largestRehearsal is the number of machines past which a cell gains under a percent of efficiency.
+	largestRehearsal = 200
+	// largestBaselineRehearsal is in slots. KAIROS's assignment is cubic in them, and takes 200 µs a query at 58.
+	largestBaselineRehearsal = 36
+	// shapeBits is how many binary digits of each count a shape keeps.
+	shapeBits = 3
+)
+
+// shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
+// so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
+func (r *Request) shape(n counts) counts {
+	cells := r.arrange(n).Cells
+	cuts := max(float64(cells), Limit(r.Catalog, r.Workload, n.pool(r.Catalog))/rehearsal.MostQPS(r.Workload))
+	if !r.isBaseline() {
+		return n.cut(cells, max(cuts, float64(n.machines())/largestRehearsal), shapeBits)
+	}
+	// A baseline's efficiency turns on its share of base machines. So the shape keeps that share as it is in the cell
+	// with the fewest, and is rounded more finely.
+	cuts = max(cuts, float64(r.slots(n))/largestBaselineRehearsal)
+	base := r.kairos().base()
+	fewest := math.Floor(float64(n[base])/float64(cells) + 0.1) // one cell in ten may have one less
+	if fewest == 0 || cuts == 1 || r.slots(n) == n[base]*r.Catalog.Types[base].Slots {
+		return n.cut(cells, cuts, shapeBits+1)
+	}
+	kept := max(1, math.Round(fewest*float64(cells)/cuts))
+	// A pool with very few base machines would otherwise not be cut down at all.
+	cell := n.cut(cells, max(fewest*float64(cells)/kept, cuts/2), shapeBits+1)
+	cell[base] = int(kept)
+	return cell
+}
+
+// cut divides the counts, and keeps that many binary digits of each. It leaves out the types that some cells lack.
+func (n counts) cut(cells int, by float64, digits int) counts {
+	cell := make(counts, len(n))
+	for t, count := range n {
+		if count >= cells {
+			cell[t] = max(1, int(math.Round(float64(count)/by)))
+			cell[t] &^= 1<<max(0, bits.Len(uint(cell[t]))-digits) - 1
+		}
+	}
+	return cell
+}
+
+func (r *Request) slots(n counts) int {
+	sum := 0
+	for t, count := range n {
+		sum += count * r.Catalog.Types[t].Slots
+	}
+	return sum
+}
+
+// trialLength returns how many queries each trial plays. A baseline gets fewer as its assignment gets dearer.
+func (r *Request) trialLength(cell counts) int {
+	const fewest, cheapUpTo = 10_000, 14.0 // queries, slots
+	if !r.isBaseline() {
+		return rehearsal.DefaultQueries
+	}
+	dearness := max(1, float64(r.slots(cell))/cheapUpTo)
+	return max(fewest, int(rehearsal.DefaultQueries/math.Pow(dearness, 3)))
+}
