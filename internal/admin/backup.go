@@ -1,12 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"larkspur/internal/consensus"
+	"larkspur/internal/control"
 )
 
 const backupFormat = 1
@@ -37,4 +42,86 @@ func (b *Backup) Write(path string) error {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return nil
+}
+
+func readBackup(path string) (Backup, error) {
+	var b Backup
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return b, err
+	}
+	switch err := json.Unmarshal(data, &b); {
+	case err != nil:
+		return b, fmt.Errorf("%s isn't a backup: %w", path, err)
+	case b.Format != backupFormat:
+		return b, fmt.Errorf("%s has format %d, and this version of larkspur reads backups of format %d", path, b.Format, backupFormat)
+	case b.SHA256 != newBackup(b.Members, b.Version, b.State).SHA256:
+		return b, fmt.Errorf("%s is damaged: its checksum is wrong", path)
+	}
+	return b, nil
+}
+
+// RestoreOptions say what Restore starts from.
+type RestoreOptions struct {
+	File    string // a backup; without one, the log in Dir is used
+	Dir     string // a stopped controller's folder
+	Members int    // 0 means as many as before
+	Force   bool   // use File even if Dir holds a later version
+	Now     time.Time
+}
+
+// Restored describes a restore.
+type Restored struct {
+	From    uint64 `json:"from_version"`
+	Version uint64 `json:"version"`
+	Members int    `json:"controllers"`
+}
+
+// Restore makes a folder the start of a new history, which the other controllers copy when they start.
+//
+// The lost controllers may have saved any number of versions, and fenced the cloud with any term, since the source was
+// written. Adding a margin wouldn't do, as restoring one backup twice would then use the same numbers twice. So the
+// version, the term and the log index all jump to the time in milliseconds, which rises faster than they do.
+func Restore(opts RestoreOptions) (r Restored, err error) {
+	var source Backup
+	if opts.File != "" {
+		source, err = readBackup(opts.File)
+	} else {
+		_, err = os.Stat(opts.Dir)
+	}
+	if err != nil {
+		return r, err
+	}
+	disk, err := consensus.OpenDisk(opts.Dir)
+	if err != nil {
+		return r, err
+	}
+	defer func() { err = errors.Join(err, disk.Close()) }()
+	log, err := disk.Load()
+	if err != nil {
+		return r, err
+	}
+	state, own, err := control.Replay(&log)
+	switch {
+	case err != nil:
+		return r, err
+	case opts.File == "" && own.Number == 0:
+		return r, fmt.Errorf("%s holds no saved version: name a backup file", opts.Dir)
+	case opts.File == "":
+		source = newBackup(log.Members(), own.Number, state)
+	case own.Number > source.Version && !opts.Force:
+		return r, fmt.Errorf("%s holds version %d, and the backup only %d: leave the file out to keep the later one, or pass --force",
+			opts.Dir, own.Number, source.Version)
+	}
+	r = Restored{From: source.Version, Version: uint64(max(opts.Now.UnixMilli(), 0)), Members: cmp.Or(opts.Members, source.Members)}
+	if r.Members < 1 {
+		return r, fmt.Errorf("a cluster can't have %d controllers", r.Members)
+	}
+	if r.Version <= max(source.Version, own.Number, log.Term) {
+		return r, fmt.Errorf("this host's clock, %s, is behind an earlier restore's", opts.Now.Format(time.RFC3339))
+	}
+	if state, err = control.Renumber(source.State, r.Version); err != nil {
+		return r, err
+	}
+	return r, disk.Save(consensus.Found(r.Members, r.Version, state))
 }
