@@ -1,0 +1,119 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
+	"larkspur/internal/uplink"
+)
+
+// fleet is what controllers can see of dispatchers and workers. Each dispatcher has a real uplink, and reports the
+// running machines that prefer it among those that they can reach.
+type fleet struct {
+	world       *virtual.World
+	dispatchers []*standIn
+	running     map[string]cloud.Machine
+	own         map[string]bool
+	frozen      map[string]bool
+	// undrained names the machines that were killed while a dispatcher was still sending them calls.
+	undrained []string
+
+	// The traffic, spread evenly, and each type's speed.
+	qps      func(now time.Duration) float64
+	size     int
+	deadline time.Duration
+	speeds   map[string]float64
+}
+
+type standIn struct {
+	*fleet
+	name        string
+	node        *virtual.Node
+	view        *config.View
+	reported    map[string]config.MachineState
+	unreachable bool // by workers
+}
+
+func newFleet(w *virtual.World, dispatchers int) *fleet {
+	f := &fleet{
+		world: w, running: map[string]cloud.Machine{}, own: map[string]bool{}, frozen: map[string]bool{},
+		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond,
+	}
+	for range dispatchers {
+		f.addDispatcher()
+	}
+	return f
+}
+
+func (f *fleet) addDispatcher() {
+	d := &standIn{fleet: f, name: fmt.Sprint("d", len(f.dispatchers))}
+	f.dispatchers = append(f.dispatchers, d)
+	d.boot()
+}
+
+func (d *standIn) boot() {
+	d.node, d.view, d.reported = d.world.Start(node.Peer{Role: node.Dispatcher, Name: d.name}), nil, nil
+	uplink.New(d.node, uplink.Options{
+		Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name},
+		OnView: func(v *config.View) { d.view = v }, Summarize: d.summarize,
+	})
+}
+
+func (f *fleet) Start(m cloud.Machine)    { f.running[m.Name] = m }
+func (*fleet) Warn(string, time.Duration) {}
+
+func (f *fleet) Kill(name string) {
+	if slices.ContainsFunc(f.dispatchers, func(d *standIn) bool { return d.reported[name] == config.Serving }) {
+		f.undrained = append(f.undrained, name)
+	}
+	delete(f.running, name)
+}
+
+func (d *standIn) holds(m cloud.Machine) bool {
+	for _, choice := range d.view.Roster.Preference(m.Type.Name, m.Seat) {
+		other := d.dispatchers[slices.IndexFunc(d.dispatchers, func(x *standIn) bool { return x.name == choice.Name })]
+		if other.node.Alive() && !other.unreachable {
+			return other == d
+		}
+	}
+	return false
+}
+
+func (d *standIn) summarize(full bool) config.Summary {
+	s := config.Summary{Version: d.view.Version, Span: uplink.SummaryEvery}
+	states := map[string]config.MachineState{}
+	for _, name := range sortedKeys(d.running) {
+		m := d.running[name]
+		switch {
+		case !d.holds(m):
+			continue
+		case slices.Contains(d.view.Draining, name):
+			states[name] = config.Drained
+		case d.frozen[name]:
+			states[name] = config.Silent
+		default:
+			states[name] = config.Serving
+		}
+		if full || states[name] != d.reported[name] {
+			s.Machines = append(s.Machines, config.Machine{Name: name, Type: m.Type.Name, Own: d.own[name], State: states[name]})
+		}
+	}
+	for _, name := range sortedKeys(d.reported) {
+		if states[name] == "" && !full {
+			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone})
+		}
+	}
+	d.reported = states
+	for _, name := range sortedKeys(d.speeds) {
+		s.Types = append(s.Types, config.Usage{Type: name, Machines: 1, Speed: d.speeds[name]})
+	}
+	if n := uint64(d.qps(d.world.Now()) * s.Span.Seconds() / float64(len(d.dispatchers))); n > 0 {
+		s.Offered = []config.Offered{{Deadline: d.deadline, Queries: n, Products: n * uint64(d.size)}}
+	}
+	return s
+}

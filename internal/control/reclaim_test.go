@@ -1,0 +1,79 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/lab/cloud"
+)
+
+func TestReclaimWithRoomKeepsTheDemandMet(t *testing.T) {
+	for name, c := range map[string]struct {
+		demand             float64
+		notice, soldOutFor time.Duration
+	}{
+		"the same type":                 {3000, 2 * time.Minute, 0},
+		"the same type, just in time":   {3000, 39 * time.Second, 0},
+		"another, as the quota is full": {6000, 2 * time.Minute, 0},
+		"another, as it is sold out":    {3000, 2 * time.Minute, 200 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ready(t, settings(150, c.demand))
+			before, began := r.latest(), r.Now()
+			r.reclaim(0.3, c.notice, c.soldOutFor)
+			r.RunFor(c.notice + c.soldOutFor + time.Minute)
+			r.expect(r.lowestRating(began) >= c.demand, "the rating fell to %.0f", r.lowestRating(began))
+			r.expect(r.steady() && r.billed == before.Spend, "the pool didn't return to its price of %d", before.Spend)
+			r.expect(r.count(cloud.Reclaimed) > 0 || len(r.undrained) == 0, "released before they had drained: %v", r.undrained)
+		})
+	}
+}
+
+func TestRatingFallsBeforeWarnedMachinesGo(t *testing.T) {
+	r := ready(t, settings(150, 3000))
+	before := r.latest().RatedQPS
+	warned := r.reclaim(0.3, 20*time.Second, 0)
+	r.RunFor(20*time.Second - lastCall - roundEvery)
+	r.expect(r.latest().RatedQPS == before && r.live[warned[0]] != "", "warned machines didn't serve to the end")
+	r.RunFor(2 * time.Second)
+	r.expect(r.latest().RatedQPS < 0.75*before, "a second before the reclaim, the rating is %.0f of %.0f", r.latest().RatedQPS, before)
+	r.await("the replacements", 15*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
+}
+
+func TestReclaimWithoutNotice(t *testing.T) {
+	r := ready(t, settings(150, 3000))
+	before := r.latest().RatedQPS
+	r.reclaim(0.5, 0, 0)
+	r.await("a lower rating", time.Second, func() bool { return r.latest().RatedQPS < 0.6*before })
+	r.await("the replacements", 35*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
+}
+
+func TestTightBudgetSwapsInWaves(t *testing.T) {
+	r := ready(t, settings(40, 0))
+	before, began := r.latest(), r.Now()
+	r.reclaim(0.4, 2*time.Minute, 0)
+	r.RunFor(3 * time.Minute)
+	r.expect(r.lowestRating(began) > 0.85*before.RatedQPS, "the rating fell from %.0f to %.0f", before.RatedQPS, r.lowestRating(began))
+	r.expect(r.steady() && r.latest().RatedQPS == before.RatedQPS, "the pool didn't recover")
+}
+
+func TestTightBudgetReturnsToCheapMachines(t *testing.T) {
+	r := ready(t, settings(60, 0))
+	before := r.latest()
+	r.reclaim(0.5, 0, time.Minute)
+	r.RunFor(55 * time.Second)
+	r.expect(len(r.rented("dear")) > 0, "no other type was rented")
+	r.await("the first rating", 5*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/worthADip })
+}
+
+func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
+	r := ready(t, settings(150, 3000))
+	before, began := r.latest().RatedQPS, r.Now()
+	r.reclaim(0.3, 25*time.Second, 0)
+	r.RunFor(2 * time.Second)
+	r.nodes[r.leading()].Kill()
+	r.Run(began + 25*time.Second - lastCall - roundEvery)
+	r.expect(r.lowestRating(began) == before, "the rating fell early, to %.0f", r.lowestRating(began))
+	r.Run(began + 24*time.Second)
+	r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
+}
