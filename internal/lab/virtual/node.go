@@ -122,14 +122,12 @@ func (n *Node) Kill() {
 	}
 }
 
-// Exit ends the process at the end of its turn, once its frames are written.
+// Exit is Kill, after writing what the node has reserved.
 func (n *Node) Exit() {
-	n.Post(func() {
-		for _, c := range n.conns {
-			c.flush()
-		}
-		n.Kill()
-	})
+	for _, c := range n.conns {
+		c.flush()
+	}
+	n.Kill()
 }
 
 // Alive reports whether the node has neither exited nor been killed.

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/report"
+	"larkspur/internal/lab/sim"
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/plan"
+)
+
+func init() {
+	register("sim", groupTry, "Play a scenario in virtual time, on the same code, and check every promise.", &simCommand{})
+}
+
+type simCommand struct {
+	playFlags
+	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
+	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
+	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
+}
+
+func (c *simCommand) Run(ctx context.Context) error {
+	if c.ScoreEvery < 0 {
+		return errors.New("--score-every can't be negative")
+	}
+	return c.play(func(played play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
+		opts := sim.Options{Options: played, ScoreEvery: cmp.Or(c.ScoreEvery, sim.DefaultScoreEvery(played, first.RatedQPS))}
+		if c.LogLevel != nil {
+			opts.Log = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})
+		}
+		if c.CPUProfile != "" {
+			stop, err := profileCPU(c.CPUProfile)
+			if err != nil {
+				return nil, nil, err
+			}
+			defer stop()
+		}
+		began := time.Now()
+		result, err := sim.Run(ctx, opts)
+		if err != nil {
+			return nil, nil, err
+		}
+		if took, queries := time.Since(began).Seconds(), float64(result.Tally.Totals.Offered); !played.FindCapacity {
+			fmt.Fprintf(os.Stderr, "Simulated %.0f queries in %.1f s: %.0f a second, in %d turns.\n", queries, took, queries/took, result.Turns)
+		}
+		return result.Outcome, func(r *report.Result) { r.Notes = append(r.Notes, simNote(opts.ScoreEvery)) }, nil
+	})
+}
+
+func simNote(scoreEvery int) string {
+	note := fmt.Sprintf("Virtual time: each hop takes %v, and processing is free.", virtual.Hop)
+	if scoreEvery > 1 {
+		note += fmt.Sprintf(" One query in %d had real products and checked scores; the others had only a size.", scoreEvery)
+	}
+	return note
+}

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"time"
+
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/machine"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+)
+
+// fleet runs the cloud's machines, and outlives it. It implements cloud.Launcher.
+type fleet struct {
+	stage    *stage
+	machines map[string]*rented
+}
+
+// rented is a machine that the cloud has booted and not ended. Its worker may be dead.
+type rented struct {
+	*machine.Machine
+	process   *process
+	spec      machine.Spec
+	reclaimAt time.Duration // in true time
+}
+
+func (r *rented) typeName() string {
+	if r == nil {
+		return ""
+	}
+	return r.spec.Type.Name
+}
+
+func (f *fleet) Start(m cloud.Machine) {
+	s := f.stage
+	r := &rented{spec: machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Roster: m.Roster, Seed: s.opts.Scenario.Seed}, reclaimAt: node.Never}
+	f.machines[m.Name] = r
+	s.add(node.Peer{Role: node.Worker, Name: m.Name}, func(p *process, _ scenario.Disk) error {
+		r.process, r.Machine = p, machine.New(p.Node, r.spec)
+		p.stop = r.Stop
+		if r.reclaimAt != node.Never {
+			r.Warn(r.reclaimAt - s.world.Now())
+		}
+		when(p.Node, func() bool { return r.Dispatcher() != "" }, func() { s.becomeReady(p) })
+		return nil
+	})
+}
+
+func (f *fleet) Warn(name string, left time.Duration) {
+	if r, world := f.machines[name], f.stage.world; r != nil {
+		r.reclaimAt = world.Now() + left
+		r.process.Post(func() { r.Warn(r.reclaimAt - world.Now()) })
+	}
+}
+
+func (f *fleet) Kill(name string) {
+	if r, peer := f.machines[name], (node.Peer{Role: node.Worker, Name: name}); r != nil {
+		f.stage.Kill(peer)
+		f.stage.tell(&r.process.onReady) // it never will be
+		delete(f.machines, name)
+		delete(f.stage.processes, peer)
+	}
+}
+
+func (s *stage) Slow(worker string, factor float64) {
+	if r := s.fleet.machines[worker]; r != nil {
+		r.Slow(factor)
+	}
+}

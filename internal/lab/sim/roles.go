@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"larkspur/internal/consensus"
+	"larkspur/internal/control"
+	"larkspur/internal/dispatch"
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/load"
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+	"larkspur/internal/provider"
+	"larkspur/internal/registrar"
+)
+
+const (
+	registrars = 3
+	// dispatcherPace is the dispatcher command's default.
+	dispatcherPace = 300 * time.Microsecond
+)
+
+// Each node's address is its name.
+var cloudPeer = node.Peer{Role: node.Cloud, Name: "cloud"}
+
+func names(role node.Role, count int) []string {
+	list := make([]string, count)
+	for i := range list {
+		list[i] = fmt.Sprintf("%s-%d", role, i+1)
+	}
+	return list
+}
+
+func (s *stage) Start(player *play.Player) {
+	s.player = player
+	sc := s.opts.Scenario
+	controllers, dispatchers := names(node.Controller, sc.Controllers), names(node.Dispatcher, s.opts.Dispatchers)
+	s.add(cloudPeer, s.bootCloud)
+	for _, name := range names(node.Registrar, registrars) {
+		s.add(node.Peer{Role: node.Registrar, Name: name}, s.bootRegistrar)
+	}
+	for i, name := range controllers {
+		c := &controller{stage: s, peers: controllers, index: i, disk: &consensus.MemoryDisk{}}
+		s.controllers[name] = c
+		s.add(node.Peer{Role: node.Controller, Name: name}, c.boot)
+	}
+	for _, name := range dispatchers {
+		s.add(node.Peer{Role: node.Dispatcher, Name: name}, s.bootDispatcher)
+	}
+	s.clients = s.world.Start(node.Peer{Role: node.Client, Name: "load"})
+	s.generator = load.New(s.clients, load.Options{Dispatchers: dispatchers, Scenario: sc, RealEvery: s.opts.ScoreEvery})
+	when(s.clients, s.generator.Ready, player.ClientsReady)
+}
+
+func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
+	s.cloud, err = cloud.New(p.Node, cloud.Options{
+		Listen: cloudPeer.Name, Catalog: s.opts.Scenario.Actual, Store: &s.ledger, Launcher: &s.fleet, Clock: s.world.Now,
+	})
+	s.becomeReady(p)
+	return err
+}
+
+func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
+	_, err := registrar.New(p.Node, registrar.Options{Listen: p.Self().Name, Fresh: p.first(), OnVoting: func() { s.becomeReady(p) }})
+	return err
+}
+
+func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
+	name := p.Self().Name
+	p.SetPace(dispatcherPace)
+	d, err := dispatch.New(p.Node, dispatch.Options{
+		Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), AllowHollow: true,
+		OnVersion: func(version uint64, hash string) { s.player.Used(name, s.env.Now(), version, hash) },
+	})
+	if err != nil {
+		return err
+	}
+	p.stop = d.Stop
+	when(p.Node, d.Ready, func() { s.becomeReady(p) })
+	return nil
+}
+
+// controller is one controller and its disk.
+type controller struct {
+	*control.Controller
+	stage     *stage
+	peers     []string
+	index     int
+	disk, old *consensus.MemoryDisk
+}
+
+func (c *controller) boot(p *process, disk scenario.Disk) (err error) {
+	s, sc, name := c.stage, c.stage.opts.Scenario, p.Self().Name
+	switch disk {
+	case scenario.DiskEmpty:
+		c.disk = &consensus.MemoryDisk{}
+	case scenario.DiskOld:
+		c.disk = c.old.Copy()
+	case scenario.DiskKept:
+	}
+	c.Controller, err = control.New(p.Node, control.Options{
+		Consensus: consensus.Options{
+			Peers: c.peers, Index: c.index, Disk: c.disk, NewCluster: p.first(), OnFailure: s.player.Fail,
+			OnChange: func(status consensus.Status) {
+				if s.player.Leads(name, status.Term, status.Leading); status.Recovering == "" {
+					s.becomeReady(p)
+				}
+			},
+		},
+		Provider:    provider.NewClient(p.Node, cloudPeer.Name),
+		Dispatchers: s.opts.Dispatchers,
+		Initial: control.Settings{
+			Budget: sc.Budget, Catalog: sc.Catalog, Workload: sc.Workload, Policy: s.opts.Policy,
+			DemandQPS: sc.DemandQPS, Auto: sc.AutoDemand, Pool: sc.Pool, Registrars: names(node.Registrar, registrars),
+		},
+		OnSaved: func(config *control.Config) { s.player.Saved(name, s.env.Now(), play.Describe(config)) },
+	})
+	p.stop = func(done func()) { c.Stop(done) }
+	return err
+}

@@ -1,0 +1,80 @@
+// Package sim plays a scenario in virtual time, on the same code for every role that a real cluster runs.
+package sim
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"time"
+
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/virtual"
+)
+
+// scoredQueries is about how many of a run's queries carry real products by default. Filling, copying and scoring
+// them costs several times as much as everything else that happens to a query.
+const scoredQueries = 500_000
+
+// Options say what to simulate. The same options always give the same outcome.
+type Options struct {
+	play.Options
+	// ScoreEvery gives real products and checked scores to one query in so many. The others have only a size, which
+	// takes the same time on a simulated machine. 0 means every query.
+	ScoreEvery int
+	// Log, if set, receives every node's log, with the virtual time.
+	Log slog.Handler
+}
+
+// Result is a finished simulation.
+type Result struct {
+	*play.Outcome
+	// Turns counts the turns of all nodes. Two runs that differ at all are very unlikely to have the same number.
+	Turns uint64
+}
+
+// DefaultScoreEvery returns the ScoreEvery that scores every query of a small run, and a sample of a large one.
+func DefaultScoreEvery(opts play.Options, ratedQPS float64) int {
+	load := opts.Scenario.Load
+	queries := load.Peak(ratedQPS) * load.End().Seconds()
+	if opts.FindCapacity {
+		queries = ratedQPS * (5 * time.Minute).Seconds() // a dozen trials
+	}
+	return max(1, int(math.Ceil(queries/scoredQueries)))
+}
+
+// Run plays the scenario to its end, unless ctx ends first.
+func Run(ctx context.Context, opts Options) (*Result, error) {
+	world := virtual.NewWorld(opts.Scenario.Seed)
+	if opts.Log != nil {
+		world.Log = slog.New(virtualTime{opts.Log, world})
+	}
+	opts.Simulated = true
+	s := newStage(world, opts)
+	var outcome *play.Outcome
+	var failure error
+	play.Play(s.env, s, opts.Options, func(o *play.Outcome, err error) { outcome, failure = o, err })
+	for outcome == nil && cmp.Or(failure, ctx.Err()) == nil {
+		world.RunFor(100 * time.Millisecond)
+	}
+	if outcome == nil {
+		return nil, fmt.Errorf("at %v of virtual time: %w", world.Now(), cmp.Or(failure, ctx.Err()))
+	}
+	return &Result{outcome, world.Turns()}, nil
+}
+
+// virtualTime replaces the time of each log record with the world's.
+type virtualTime struct {
+	slog.Handler
+	world *virtual.World
+}
+
+func (h virtualTime) Handle(ctx context.Context, r slog.Record) error {
+	r.Time = time.Unix(0, 0).UTC().Add(h.world.Now())
+	return h.Handler.Handle(ctx, r)
+}
+
+func (h virtualTime) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return virtualTime{h.Handler.WithAttrs(attrs), h.world}
+}

@@ -1,0 +1,141 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/control"
+	"larkspur/internal/lab/check"
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/load"
+	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
+)
+
+// answerWithin is how long the operator waits for a node that may be dead or frozen.
+const answerWithin = 3 * time.Second
+
+var errNoAnswer = errors.New("no answer")
+
+// stage is a cluster in a virtual world. It implements play.Stage.
+type stage struct {
+	world  *virtual.World
+	env    *virtual.Node // the player's
+	opts   Options
+	player *play.Player
+
+	processes   map[node.Peer]*process
+	controllers map[string]*controller
+	fleet       fleet
+	cloud       *cloud.Cloud
+	ledger      cloud.Memory
+	clients     *virtual.Node
+	generator   *load.Generator
+}
+
+func newStage(world *virtual.World, opts Options) *stage {
+	s := &stage{
+		world: world, env: world.Start(node.Peer{Role: node.Operator, Name: "player"}), opts: opts,
+		processes: map[node.Peer]*process{}, controllers: map[string]*controller{},
+	}
+	s.fleet = fleet{s, map[string]*rented{}}
+	return s
+}
+
+func (s *stage) Alive(role node.Role, machineType string) (names []string) {
+	for peer, p := range s.processes {
+		if peer.Role == role && p.Alive() && (machineType == "" || s.fleet.machines[peer.Name].typeName() == machineType) {
+			names = append(names, peer.Name)
+		}
+	}
+	return names
+}
+
+func (s *stage) CopyDisks(done func(error)) {
+	for _, c := range s.controllers {
+		c.old = c.disk.Copy()
+	}
+	done(nil)
+}
+
+// ask runs a command on a node, as an operator's call would. One that the node finds too late is not run.
+func (s *stage) ask(n node.Peer, done func(error), command func(reply func(error))) {
+	over := false
+	reply := func(err error) {
+		if !over {
+			over = true
+			s.env.Post(func() { done(err) })
+		}
+	}
+	p := s.processes[n]
+	if p == nil || !p.Alive() {
+		reply(fmt.Errorf("the %s is down", n.Role))
+		return
+	}
+	s.env.NewTimer(func() { reply(errNoAnswer) }).Set(s.env.Now() + answerWithin)
+	p.Post(func() {
+		if !over {
+			command(reply)
+		}
+	})
+}
+
+func (s *stage) Reclaim(r cloud.Reclaim, done func([]string, error)) {
+	var warned []string
+	s.ask(cloudPeer, func(err error) { done(warned, err) }, func(reply func(error)) {
+		var err error
+		warned, err = s.cloud.Reclaim(r)
+		reply(err)
+	})
+}
+
+func (s *stage) change(e control.Edit, done func(error)) {
+	leader := s.player.Leader()
+	s.ask(node.Peer{Role: node.Controller, Name: leader}, done, func(reply func(error)) {
+		s.controllers[leader].Change(e, false, func(_ control.Outcome, err error) { reply(err) })
+	})
+}
+
+func (s *stage) SetBudget(budget catalog.Money, done func(error)) {
+	s.change(control.Edit{Budget: &budget}, done)
+}
+
+func (s *stage) SetPrice(machineType string, price catalog.Money, done func(error)) {
+	s.ask(cloudPeer, func(err error) {
+		if err != nil {
+			done(err)
+		} else {
+			s.change(control.Edit{Prices: map[string]catalog.Money{machineType: price}}, done)
+		}
+	}, func(reply func(error)) { reply(s.cloud.SetPrice(machineType, price)) })
+}
+
+func (s *stage) Ledger(done func([]cloud.Entry, time.Duration, error)) {
+	done(s.ledger.Entries, s.world.Now(), nil)
+}
+
+func (s *stage) Offer(o play.Offer, done func([]play.Part, error)) {
+	part := play.Part{Tally: check.NewTally(o.Run)}
+	sink, finish := record.Sink(part.Tally), func() error { return nil }
+	if o.Folder != "" {
+		file, err := os.CreateTemp(o.Folder, "rows-")
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		rows := record.NewWriter(file, o.Run)
+		part.Rows, sink = file.Name(), record.Tee{sink, rows}
+		finish = func() error { return errors.Join(rows.Close(), file.Close()) }
+	}
+	progress := node.Every(s.env, time.Second, func() { s.player.Progress(s.clients.Self().Name, part.Tally.Totals) })
+	progress.Set(o.Zero)
+	s.generator.Play(o.Run, o.Zero-s.env.Origin()+s.clients.Origin(), sink, func() {
+		progress.Set(node.Never)
+		s.env.Post(func() { done([]play.Part{part}, finish()) })
+	})
+}
