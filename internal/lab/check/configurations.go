@@ -76,7 +76,12 @@ func (j *judge) saving(first map[uint64]record.Sighting) {
 			stopped := f.Role == node.Controller && (f.Kind == record.Kill || f.Kind == record.Pause)
 			if stopped && f.At+newsDelay < s.At && s.At < f.Until-j.run.ClockError {
 				for _, name := range f.Nodes {
-					down[name] = true
+					// A fault lasts until its last victim is back. Another shows that it is back by saving something.
+					if !slices.ContainsFunc(j.facts.Saved, func(own record.Sighting) bool {
+						return own.Node == name && own.At > f.At+newsDelay && own.At < s.At+newsDelay
+					}) {
+						down[name] = true
+					}
 				}
 			}
 		}

@@ -281,6 +281,10 @@ func TestSavedConfigurations(t *testing.T) {
 		{"a version is used before it is saved", func(r *run) { r.Save(30*s, 1000, 40); r.Facts.Used[1].At = 20 * s }, breaks(SavedFirst)},
 		{"a reply names an unsaved version", func(r *run) { r.Rows[len(r.Rows)-1].Version = 9 }, breaks(SavedFirst)},
 		{"saved by two of three", withDown("c1"), nil},
+		{"saved with the first of two victims to come back", func(r *run) {
+			withDown("c1", "c2")(r)
+			r.Facts.Saved = append(r.Facts.Saved, sighting(20*s, "c1", 2, "hash-2"))
+		}, nil},
 		{"saved by one of three", withDown("c1", "c2"), breaks(Majority)},
 	})
 }
