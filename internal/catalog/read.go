@@ -15,7 +15,7 @@ const (
 	maxSlots    = 1024
 	maxPoints   = 1000
 	maxCall     = 1_000_000 // products
-	maxPrice    = 1e6       // dollars an hour, so that MaxMachines of them fit in Money
+	MaxPriceUSD = 1e6       // dollars an hour, so that MaxMachines of them fit in Money
 )
 
 // Read reads and checks a catalog file. A bare name, such as "larkspur", is a built-in catalog unless a file has it.
@@ -27,6 +27,26 @@ func ReadNear(near input.File, path string) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
+	return readFile(f)
+}
+
+// Parse is Read for a catalog's content. The name is for messages.
+func Parse(name string, yaml []byte) (*Catalog, error) { return readFile(input.Bytes(name, yaml)) }
+
+// Text returns the content of the catalog that Read would read, once it has passed the same checks.
+func Text(path string) (string, error) {
+	f, err := input.File{}.Find(path, "catalogs")
+	if err != nil {
+		return "", err
+	}
+	text, err := f.Text()
+	if err == nil {
+		_, err = Parse(f.String(), []byte(text))
+	}
+	return text, err
+}
+
+func readFile(f input.File) (*Catalog, error) {
 	c := new(Catalog)
 	if err := input.ReadYAML(f, c.read); err != nil {
 		return nil, err
@@ -38,7 +58,7 @@ func ReadNear(near input.File, path string) (*Catalog, error) {
 func FromUSD(usd float64) Money { return Money(math.Round(usd * float64(Dollar))) }
 
 // ReadPrice reads one machine's dollars an hour.
-func ReadPrice(v input.Value) Money { return FromUSD(v.Float(Money(1).USD(), maxPrice)) }
+func ReadPrice(v input.Value) Money { return FromUSD(v.Float(Money(1).USD(), MaxPriceUSD)) }
 
 // TypeNames lists the types' names, in order.
 func (c *Catalog) TypeNames() []string {

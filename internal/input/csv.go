@@ -25,7 +25,7 @@ var (
 // ReadCSV calls read on the rows of a table whose first two columns are numbers with the given names.
 // It skips titles, the header, comments and empty rows, and returns the first failure that read met.
 func ReadCSV(f File, names [2]string, read func([]Row)) error {
-	text, err := f.text()
+	text, err := f.Text()
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@
 package input
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,12 @@ const MaxBytes = 4 << 20
 type File struct {
 	path    string
 	builtin bool
+	content []byte // if it came some other way
+}
+
+// Bytes returns a file whose content is in hand. The name is for messages.
+func Bytes(name string, content []byte) File {
+	return File{path: name, content: append([]byte{}, content...)}
 }
 
 // Find returns the file at path, which is relative to the folder of f. The zero File stands for the working folder.
@@ -30,7 +37,7 @@ type File struct {
 func (f File) Find(path, folder string) (File, error) {
 	found := File{path: path}
 	if !filepath.IsAbs(path) {
-		found = File{filepath.Join(filepath.Dir(f.path), path), f.builtin}
+		found = File{path: filepath.Join(filepath.Dir(f.path), path), builtin: f.builtin}
 	}
 	info, err := found.stat()
 	switch {
@@ -44,7 +51,7 @@ func (f File) Find(path, folder string) (File, error) {
 	if folder == "" || strings.Contains(path, "/") {
 		return found, fmt.Errorf("can't read %s: %w", found, err)
 	}
-	builtin := File{folder + "/" + path + ".yaml", true}
+	builtin := File{path: folder + "/" + path + ".yaml", builtin: true}
 	if _, missing := builtin.stat(); missing == nil {
 		return builtin, nil
 	}
@@ -76,14 +83,17 @@ func (f File) stat() (fs.FileInfo, error) {
 }
 
 func (f File) open() (io.ReadCloser, error) {
+	if f.content != nil {
+		return io.NopCloser(bytes.NewReader(f.content)), nil
+	}
 	if f.builtin {
 		return larkspur.Builtin.Open(f.path)
 	}
 	return os.Open(f.path)
 }
 
-// text returns the file's content. It is UTF-8 unless a byte-order mark says otherwise.
-func (f File) text() (string, error) {
+// Text returns the file's content. It is UTF-8 unless a byte-order mark says otherwise.
+func (f File) Text() (string, error) {
 	r, err := f.open()
 	if err != nil {
 		return "", err

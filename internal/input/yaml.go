@@ -32,7 +32,7 @@ type tree struct {
 // ReadYAML parses the file, which holds one document, and calls read on its root.
 // It returns the first failure that read met.
 func ReadYAML(f File, read func(root Value)) error {
-	text, err := f.text()
+	text, err := f.Text()
 	if err != nil {
 		return err
 	}

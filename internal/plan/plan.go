@@ -86,6 +86,8 @@ type Request struct {
 	Dispatchers int
 	// Supply says, by type, how a running cluster differs from the catalog. It may be nil.
 	Supply map[string]Supply
+
+	byQueries bool // rate as ByQueries does
 }
 
 // Supply is what a running cluster knows about one type.

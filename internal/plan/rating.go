@@ -13,7 +13,7 @@ import (
 
 const (
 	// slack is what a rating gives up for what a rehearsal lacks: hosts that stall, and cells that are loaded unevenly.
-	slack = 0.01
+	slack = 0.02
 	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.
 	unluckySigmas = 2
 )
@@ -28,7 +28,18 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 {
 		return 0
 	}
-	return limit * r.efficiency(r.shape(n)) * (1 - slack - unluckySigmas*r.speedDoubt(n))
+	held := limit * r.efficiency(r.shape(n))
+	if r.byQueries {
+		return held
+	}
+	return held * (1 - slack - unluckySigmas*r.speedDoubt(n))
+}
+
+// ByQueries returns a pool's capacity as the KAIROS paper counts it: 99% of queries in time over a whole run. It is no
+// rating, since the 1% may fall on the largest queries, or all in one moment.
+func ByQueries(r Request, pool Pool) float64 {
+	r.byQueries = true
+	return Rating(r, pool)
 }
 
 // speedDoubt is the deviation of the pool's capacity, as a share of it, that comes from its machines' own speeds.
@@ -60,7 +71,7 @@ func (r *Request) efficiency(cell counts) float64 {
 	for i := range profiles.Types {
 		profiles.Types[i].Price, profiles.Types[i].MaxCount = 0, 0 // so that a new price needs no new rehearsal
 	}
-	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell})
+	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell, r.byQueries})
 	if err != nil {
 		return 0 // a profile with a number that isn't finite
 	}
@@ -77,7 +88,7 @@ func (r *Request) efficiency(cell counts) float64 {
 			if limit == 0 {
 				return 0
 			}
-			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell)}
+			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell), ByQueries: r.byQueries}
 			return min(1, c.Capacity(limit)/limit)
 		})
 		efficiencies.byCell[string(key)] = rehearse

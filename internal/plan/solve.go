@@ -28,10 +28,7 @@ func Solve(r Request) (Plan, error) {
 		n := r.Pool.counts(r.Catalog)
 		return r.describe(candidate{mix{counts: n}, method{name: "a fixed pool"}, r.rating(n)})
 	}
-	best := r.fit(r.firstMethod(), false)
-	if best.rated < goodEnough*best.estimate || best.rated == 0 {
-		best = r.bestOf(r.otherMethods(), best)
-	}
+	best := r.choose()
 	if r.DemandQPS == 0 || best.rated < r.DemandQPS {
 		return r.describe(best)
 	}
@@ -39,6 +36,25 @@ func Solve(r Request) (Plan, error) {
 	p, err := r.describe(best)
 	p.Insurance = insurance
 	return p, err
+}
+
+func (r *Request) choose() candidate {
+	if r.isBaseline() && r.DemandQPS == 0 && !r.byQueries {
+		// A baseline spends its 1% on large queries, so its rating would favour base machines alone, and undo the result
+		// that it stands for. Its mix is chosen by the paper's count, and only then rated.
+		paper := *r
+		paper.byQueries = true
+		if best := paper.choose(); best.rated > 0 {
+			if best.rated = r.rating(best.counts); best.rated > 0 {
+				return best
+			}
+		}
+	}
+	best := r.fit(r.firstMethod(), false)
+	if best.rated < goodEnough*best.estimate || best.rated == 0 {
+		best = r.bestOf(r.otherMethods(), best)
+	}
+	return best
 }
 
 func (r *Request) check() error {

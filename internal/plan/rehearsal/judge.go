@@ -8,6 +8,8 @@ import (
 // Allowance is the share that a trial may miss. The promise allows 1%: the rest is left for other luck and real hosts.
 const Allowance = 0.006
 
+const paperAllowance = 0.01
+
 // A window is the promise's 10 s. It slides by a tenth of itself.
 const (
 	windowSteps = 10
@@ -25,6 +27,7 @@ type judge struct {
 	recent         []*query // missed in the latest window
 	recentProducts int
 	mayMiss        float64 // products
+	misses         int
 }
 
 type tally struct{ queries, products, missedQueries, missedProducts float64 }
@@ -60,6 +63,11 @@ func (j *judge) ran(m *machine, c *call, products int) {
 }
 
 func (j *judge) missed(q *query) {
+	if j.trial.cell.ByQueries {
+		j.misses++
+		j.lost = float64(j.misses) > paperAllowance*float64(len(j.trial.queries))
+		return
+	}
 	j.recent, j.recentProducts = append(j.recent, q), j.recentProducts+q.size
 	for j.recent[0].Arrived < q.Arrived-windowSteps*windowStep {
 		j.recent, j.recentProducts = j.recent[1:], j.recentProducts-j.recent[0].size
@@ -98,8 +106,13 @@ func (j *judge) result() Result {
 	if slices.Sort(waits); len(waits) > 0 {
 		r.Median = waits[len(waits)/2]
 	}
+	served := all.products - all.missedProducts
 	r.Held = all.queries > 0 && max(r.WorstWindow, r.WorstGroup) <= Allowance
-	r.SustainedQPS = (all.products - all.missedProducts - j.onCredit()) / (j.to - j.from).Seconds() / w.MeanSize()
+	if j.trial.cell.ByQueries {
+		r.Held = all.queries > 0 && r.Misses <= paperAllowance
+		served = all.products * (1 - r.Misses)
+	}
+	r.SustainedQPS = (served - j.onCredit()) / (j.to - j.from).Seconds() / w.MeanSize()
 	return r
 }
 

@@ -33,11 +33,13 @@ type Cell struct {
 	Counts   []int // of machines, in the catalog's order
 	Queries  int   // in each trial; 0 means DefaultQueries
 	Seed     uint64
+	// ByQueries judges as the KAIROS paper does: 99% of all the queries in the trial, whatever their sizes and times.
+	ByQueries bool
 }
 
 // Result describes one trial, after its warm-up.
 type Result struct {
-	// Held says that the misses stayed within Allowance in every window, class and size quartile.
+	// Held says that the misses stayed within Allowance in every window, class and size quartile, or as ByQueries asks.
 	Held bool
 	// SustainedQPS is the in-time rate, in queries of the mean size, less what was paid for with starting credit.
 	SustainedQPS float64
