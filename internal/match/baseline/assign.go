@@ -13,19 +13,27 @@ type assigner struct {
 	colOf, rowOf, via, open  []int
 }
 
-// solve gives each row a column of its own at the least total cost. cost holds one row after another, and there must be
-// no more rows than columns. The result is valid until the next call.
-func (a *assigner) solve(cost []float64, rows, cols int) (colOf []int) {
+// reset starts a problem with nothing matched, and every price at 0. There must be no more rows than columns.
+func (a *assigner) reset(rows, cols int) {
 	a.rowPrice, a.colPrice = fill(a.rowPrice, rows, 0), fill(a.colPrice, cols, 0)
 	a.colOf, a.rowOf, a.via = fill(a.colOf, rows, unmatched), fill(a.rowOf, cols, unmatched), fill(a.via, cols, 0)
-	for row := range rows {
-		for col := a.shortestPath(cost, row, cols); col != unmatched; {
+}
+
+func (a *assigner) pair(row, col int) { a.colOf[row], a.rowOf[col] = col, row }
+
+// complete gives each unmatched row a column of its own, at the least total cost. cost holds one row after another.
+// Each matched row must be at its cheapest column, prices included. Prices may differ from 0 only in a square problem.
+func (a *assigner) complete(cost []float64) {
+	for row := range a.colOf {
+		if a.colOf[row] != unmatched {
+			continue
+		}
+		for col := a.shortestPath(cost, row, len(a.rowOf)); col != unmatched; {
 			from := a.via[col]
 			a.rowOf[col] = from
 			col, a.colOf[from] = a.colOf[from], col
 		}
 	}
-	return a.colOf
 }
 
 // shortestPath runs Dijkstra's algorithm from a new row to the nearest free column, and returns that column.

@@ -33,7 +33,7 @@ type kairos struct {
 	fastest   time.Duration // the best type's time for it
 	boxes     []*box
 	types     []*catalog.Type // of the boxes
-	queue     []match.Part    // oldest first
+	queue     []waiting       // oldest first
 	changed   bool            // since the last matching
 	wake      time.Duration   // when a machine with a free slot ends its rest
 
@@ -41,7 +41,8 @@ type kairos struct {
 	slots   []slot
 	cost    []float64
 	profile []float64
-	solver  assigner
+	matcher matcher
+	call    [1]match.Part
 }
 
 // box is what KAIROS keeps about one machine.
@@ -91,12 +92,16 @@ func (k *kairos) Freed(_ time.Duration, m *match.Machine) {
 }
 
 func (k *kairos) Admit(_ time.Duration, q *match.Query) bool {
-	k.queue, k.changed = append(k.queue, match.Part{Query: q, Count: q.Size}), true
+	k.queue, k.changed = append(k.queue, waiting{Part: match.Part{Query: q, Count: q.Size}}), true
 	return true
 }
 
 func (k *kairos) Retry(_ time.Duration, p match.Part) {
-	k.queue, k.changed = insertByAge(k.queue, p), true
+	i := slices.IndexFunc(k.queue, func(w waiting) bool { return w.Query.Arrived > p.Query.Arrived })
+	if i < 0 {
+		i = len(k.queue)
+	}
+	k.queue, k.changed = slices.Insert(k.queue, i, waiting{Part: p}), true
 }
 
 func (k *kairos) Match(now time.Duration, out match.Sink) time.Duration {
@@ -144,11 +149,11 @@ func (k *kairos) survey(now time.Duration) (anyIdle bool) {
 }
 
 // oldest returns the front of the queue, up to n queries, once those that have ended are out of it.
-func (k *kairos) oldest(n int, out match.Sink) []match.Part {
+func (k *kairos) oldest(n int, out match.Sink) []waiting {
 	seen, live := 0, 0
 	for ; seen < len(k.queue) && live < n; seen++ {
 		if p := &k.queue[seen]; p.Query.Ended {
-			out.Drop(*p)
+			out.Drop(p.Part)
 			p.Query = nil
 		} else {
 			live++
@@ -173,18 +178,9 @@ func (k *kairos) closeGaps(n int) {
 	k.queue = k.queue[to:]
 }
 
-// strides lays out the costs so that the shorter side, queries or slots, forms the solver's rows.
-func (k *kairos) strides(queries int) (perQuery, perSlot int) {
-	if queries <= len(k.slots) {
-		return len(k.slots), 1
-	}
-	return 1, queries
-}
-
-func (k *kairos) price(now time.Duration, window []match.Part) {
+func (k *kairos) price(now time.Duration, window []waiting) {
 	size := len(window) * len(k.slots)
 	k.cost = slices.Grow(k.cost[:0], size)[:size]
-	perQuery, perSlot := k.strides(len(window))
 	for i, p := range window {
 		k.profile = k.profile[:0]
 		for _, t := range k.types {
@@ -209,57 +205,47 @@ func (k *kairos) price(now time.Duration, window []match.Part) {
 			case penalize && remaining-margin < s.left+takes*s.safe+s.allowed:
 				cost = costClose
 			}
-			k.cost[i*perQuery+j*perSlot] = cost
+			k.cost[i*len(k.slots)+j] = cost
 		}
 	}
 }
 
 // send matches the window to the slots, sends the pairs whose slot is idle, and leaves gaps where queries went.
-func (k *kairos) send(now time.Duration, window []match.Part, out match.Sink) {
-	queries, slots := len(window), len(k.slots)
-	perQuery, perSlot := k.strides(queries)
-	barred := func(i, j int) bool {
-		cost := k.cost[i*perQuery+j*perSlot]
-		return cost == costTooLarge || (k.guarded && cost == costLate)
-	}
-	for row, col := range k.solver.solve(k.cost, min(queries, slots), max(queries, slots)) {
-		i, j := row, col
-		if queries > slots {
-			i, j = col, row
-		}
-		s := &k.slots[j]
-		if !s.idle || barred(i, j) {
-			continue
-		}
-		if ready := s.RestUntil() - s.Link.Hop; k.guarded && ready > now {
-			k.wake = min(k.wake, ready) // a call to another of its slots has just spent the credit
-			continue
-		}
-		due := now + 2*s.Link.Hop + time.Duration(float64(s.Type.Curve.Time(window[i].Count))*s.speed)
-		at, _ := slices.BinarySearch(s.due, due)
-		s.due = slices.Insert(s.due, at, due)
-		out.Send(s.Machine, window[i:i+1])
-		window[i].Query = nil
-	}
-	for i, p := range window {
-		j := 0
-		for j < slots && barred(i, j) {
-			j++
-		}
-		if j == slots && p.Query != nil {
-			out.Drop(p)
-			window[i].Query, k.changed, k.wake = nil, true, now // the window has room for more
+func (k *kairos) send(now time.Duration, window []waiting, out match.Sink) {
+	slots := len(k.slots)
+	allowed := func(cost float64) bool { return cost != costTooLarge && (!k.guarded || cost != costLate) }
+	worthSolving := false
+	for i := range window {
+		for j := 0; j < slots && !worthSolving; j++ {
+			worthSolving = k.slots[j].idle && allowed(k.cost[i*slots+j])
 		}
 	}
+	if worthSolving {
+		k.matcher.match(k.cost, window, slots)
+	}
+	for i := range window {
+		w, costs := &window[i], k.cost[i*slots:][:slots]
+		switch {
+		case worthSolving && w.slot != unmatched && k.slots[w.slot].idle && allowed(costs[w.slot]):
+			k.start(now, &k.slots[w.slot], w, out)
+		case !slices.ContainsFunc(costs, allowed):
+			out.Drop(w.Part)
+			w.Query, k.changed, k.wake = nil, true, now // the window has room for more
+		}
+	}
+}
+
+func (k *kairos) start(now time.Duration, s *slot, w *waiting, out match.Sink) {
+	if ready := s.RestUntil() - s.Link.Hop; k.guarded && ready > now {
+		k.wake = min(k.wake, ready) // a call to another of its slots has just spent the credit
+		return
+	}
+	due := now + 2*s.Link.Hop + time.Duration(float64(s.Type.Curve.Time(w.Count))*s.speed)
+	at, _ := slices.BinarySearch(s.due, due)
+	s.due = slices.Insert(s.due, at, due)
+	k.call[0] = w.Part
+	out.Send(s.Machine, k.call[:])
+	w.Query = nil
 }
 
 func ms(d time.Duration) float64 { return float64(d) / float64(time.Millisecond) }
-
-// insertByAge puts a part back among those that arrived when its query did.
-func insertByAge(queue []match.Part, p match.Part) []match.Part {
-	i := slices.IndexFunc(queue, func(other match.Part) bool { return other.Query.Arrived > p.Query.Arrived })
-	if i < 0 {
-		i = len(queue)
-	}
-	return slices.Insert(queue, i, p)
-}
