@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -154,7 +155,9 @@ func TestRandomSchedules(t *testing.T) {
 				i := r.leading()
 				r.nodes[i].Kill()
 				r.RunFor(seconds(3))
-				if rapid.Bool().Draw(t, "empty disk") {
+				// Two empty disks of three is a lost majority, at which the controllers rightly stop and ask for a backup.
+				recovering := slices.ContainsFunc(r.controllers[:], func(c *Controller) bool { return c.Status().Recovering != "" })
+				if rapid.Bool().Draw(t, "empty disk") && !recovering {
 					r.disks[i] = consensus.MemoryDisk{}
 				}
 				r.start(i)
