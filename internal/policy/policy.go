@@ -20,11 +20,13 @@ var factories = map[string]match.Factory{
 	"kairos-guarded": baseline.Guarded,
 	"least-request":  baseline.LeastRequest,
 
-	"pack":          pack.Factory(pack.Options{}),
-	"pack-no-merge": pack.Factory(pack.Options{NoMerge: true}),
-	"pack-no-split": pack.Factory(pack.Options{NoSplit: true}),
-	"pack-no-rest":  pack.Factory(pack.Options{NoRest: true}),
-	"pack-no-learn": pack.Factory(pack.Options{NoLearn: true}),
+	"pack":              pack.Factory(pack.Options{}),
+	"pack-oldest-first": pack.Factory(pack.Options{OldestFirst: true}),
+	"pack-min-cost":     pack.Factory(pack.Options{MinCost: true}),
+	"pack-no-merge":     pack.Factory(pack.Options{NoMerge: true}),
+	"pack-no-split":     pack.Factory(pack.Options{NoSplit: true}),
+	"pack-no-rest":      pack.Factory(pack.Options{NoRest: true}),
+	"pack-no-learn":     pack.Factory(pack.Options{NoLearn: true}),
 }
 
 // Names lists the policies in alphabetical order.

@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	"larkspur/internal/match"
+	"larkspur/internal/match/assign"
 )
+
+const unmatched = assign.Unmatched
 
 const (
 	// fewQueries is the most that are quicker to match afresh than by repairing the previous matching.
@@ -28,7 +31,7 @@ type waiting struct {
 // So it keeps the pairs that are still provably best, and searches only for the rest. A stale price costs time, and
 // never changes the total.
 type matcher struct {
-	assigner
+	assign.Solver
 	square []float64
 }
 
@@ -43,37 +46,37 @@ func (m *matcher) match(cost []float64, queries []waiting, slots int) {
 
 // afresh has the queries as its rows.
 func (m *matcher) afresh(cost []float64, queries []waiting, slots int) {
-	m.reset(len(queries), slots)
-	m.complete(cost)
+	m.Reset(len(queries), slots)
+	m.Complete(cost)
 	for i := range queries {
 		q := &queries[i]
-		q.priced, q.slot, q.price = true, m.colOf[i], m.rowPrice[i]
+		q.priced, q.slot, q.price = true, m.ColOf[i], m.RowPrice[i]
 	}
 }
 
 // repair has the slots as its rows. Dummy slots or queries, which cost nothing, make the problem square.
 func (m *matcher) repair(cost []float64, queries []waiting, slots int) {
 	n := max(slots, len(queries))
-	m.reset(n, n)
+	m.Reset(n, n)
 	m.square = slices.Grow(m.square[:0], n*n)[:n*n]
 	clear(m.square)
 	for i, q := range queries {
 		for j, c := range cost[i*slots:][:slots] {
 			m.square[j*n+i] = c
 		}
-		m.colPrice[i] = math.Inf(-1) // keeps every row away from a new query until it is priced
+		m.ColPrice[i] = math.Inf(-1) // keeps every row away from a new query until it is priced
 		if q.priced {
-			m.colPrice[i] = q.price
+			m.ColPrice[i] = q.price
 		}
 	}
 	m.keep(queries, slots)
 	m.priceNewcomers(queries)
-	m.complete(m.square)
+	m.Complete(m.square)
 
-	dearest := slices.Max(m.rowPrice[:slots])
+	dearest := slices.Max(m.RowPrice[:slots])
 	for i := range queries {
 		q := &queries[i]
-		q.priced, q.slot, q.price = true, m.rowOf[i], m.colPrice[i]+dearest
+		q.priced, q.slot, q.price = true, m.RowOf[i], m.ColPrice[i]+dearest
 		if q.slot >= slots {
 			q.slot = unmatched
 		}
@@ -82,25 +85,25 @@ func (m *matcher) repair(cost []float64, queries []waiting, slots int) {
 
 // keep pairs each row with a column that is cheapest for it: its previous one if it can, else any that is free.
 func (m *matcher) keep(queries []waiting, slots int) {
-	n := len(m.rowOf)
+	n := len(m.RowOf)
 	for row := range min(slots+1, n) {
 		least := math.Inf(1)
 		for col, c := range m.square[row*n:][:n] {
-			if c -= m.colPrice[col]; c < least {
+			if c -= m.ColPrice[col]; c < least {
 				least = c
 			}
 		}
 		if math.IsInf(least, 1) {
 			least = 0 // every query is new
 		}
-		m.rowPrice[row] = least
+		m.RowPrice[row] = least
 	}
 	for row := slots + 1; row < n; row++ {
-		m.rowPrice[row] = m.rowPrice[slots]
+		m.RowPrice[row] = m.RowPrice[slots]
 	}
 	try := func(row, col int) {
-		if m.rowOf[col] == unmatched && m.colOf[row] == unmatched && m.square[row*n+col]-m.colPrice[col] <= m.rowPrice[row]+rounding {
-			m.pair(row, col)
+		if m.RowOf[col] == unmatched && m.ColOf[row] == unmatched && m.square[row*n+col]-m.ColPrice[col] <= m.RowPrice[row]+rounding {
+			m.Pair(row, col)
 		}
 	}
 	for i, q := range queries {
@@ -109,7 +112,7 @@ func (m *matcher) keep(queries []waiting, slots int) {
 		}
 	}
 	for row := n - 1; row >= 0; row-- { // dummies first, which have the least choice
-		for col := n - 1; col >= 0 && m.colOf[row] == unmatched; col-- {
+		for col := n - 1; col >= 0 && m.ColOf[row] == unmatched; col-- {
 			try(row, col)
 		}
 	}
@@ -117,14 +120,14 @@ func (m *matcher) keep(queries []waiting, slots int) {
 
 // priceNewcomers gives each new query the highest price at which no row would rather have it.
 func (m *matcher) priceNewcomers(queries []waiting) {
-	n := len(m.rowOf)
+	n := len(m.RowOf)
 	for i, q := range queries {
 		if q.priced {
 			continue
 		}
-		m.colPrice[i] = math.Inf(1)
+		m.ColPrice[i] = math.Inf(1)
 		for row := range n {
-			m.colPrice[i] = min(m.colPrice[i], m.square[row*n+i]-m.rowPrice[row])
+			m.ColPrice[i] = min(m.ColPrice[i], m.square[row*n+i]-m.RowPrice[row])
 		}
 	}
 }

@@ -76,7 +76,7 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 	}
 	p.helpers = p.helpers[:0]
 	for _, g := range p.groups {
-		if g.overhead < s.group.overhead && g.seats[0].ready != node.Never {
+		if g.overhead < s.group.overhead && g.seats[0].ready != node.Never && !p.options.OldestFirst {
 			next := g.seats[0].slot(max(now, g.seats[0].ready))
 			p.helpers = append(p.helpers, next)
 		}

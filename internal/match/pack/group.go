@@ -57,6 +57,20 @@ func (g *group) Pop() any {
 	return s
 }
 
+// first returns the machine that is ready soonest.
+func (g *group) first(now time.Duration, o *Options) *seat {
+	for {
+		switch s := g.seats[0]; {
+		case s.ready == unscheduled:
+			s.schedule(now, o)
+		case s.ready <= now && s.overdue(now):
+			s.setReady(node.Never) // until its result comes
+		default:
+			return s
+		}
+	}
+}
+
 func (s *seat) setReady(at time.Duration) {
 	if at != s.ready {
 		s.ready = at

@@ -15,9 +15,14 @@ import (
 	"larkspur/internal/node"
 )
 
-// Options each turn one technique off, to measure what it is worth.
+// Options give variants of the policy, to measure it against.
 type Options struct {
+	// These each turn one technique off.
 	NoMerge, NoSplit, NoRest, NoLearn bool
+	// OldestFirst gives every slot the most urgent query, however short that makes its call.
+	OldestFirst bool
+	// MinCost assigns packed calls to slots at the least total cost.
+	MinCost bool
 }
 
 // Policy implements match.Policy.
@@ -35,6 +40,7 @@ type Policy struct {
 
 	parts   []match.Part // scratch
 	helpers []slot       // scratch
+	minCost minCost
 }
 
 // Factory returns the policy's factory.
@@ -113,9 +119,13 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 		p.retune(now)
 	}
 	next, reserved := node.Never, 0
-	for _, g := range p.groups {
-		retry, wanted := p.serve(now, g, reserved, out)
-		next, reserved = min(next, retry), reserved+wanted
+	if p.options.MinCost {
+		next = p.minCost.match(p, now, out)
+	} else {
+		for _, g := range p.groups {
+			retry, wanted := p.serve(now, g, reserved, out)
+			next, reserved = min(next, retry), reserved+wanted
+		}
 	}
 	if len(p.queue.entries) == 0 {
 		return node.Never
@@ -127,18 +137,12 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 // wait now its next call will want.
 func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink) (retry time.Duration, wanted int) {
 	for passed := false; len(p.queue.entries) > 0; {
-		s := g.seats[0]
-		switch {
-		case s.ready == unscheduled:
-			s.schedule(now, &p.options)
-			continue
-		case s.ready == node.Never:
+		s := g.first(now, &p.options)
+		if s.ready == node.Never {
 			return node.Never, 0
-		case s.ready > now:
+		}
+		if s.ready > now {
 			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()))
-		case s.overdue(now):
-			s.setReady(node.Never) // until its result comes
-			continue
 		}
 		slot := s.slot(now)
 		c := p.choose(now, &slot, reserved)
