@@ -50,7 +50,7 @@ func (r *Request) singleTypeMethods() []method {
 	}
 	var all []ranked
 	for t := range r.Catalog.Types {
-		m := method{name: r.Catalog.Types[t].Name + " alone", models: []model{r.practical(0.85).only(t)}}
+		m := method{name: "the limit of " + r.Catalog.Types[t].Name + " alone", models: []model{r.practical(0.85).only(t)}}
 		if best, ok := m.most(r); ok && r.servesAll(t) {
 			all = append(all, ranked{m, best.estimate, r.price(best.counts).USD()})
 		}

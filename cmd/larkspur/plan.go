@@ -1,0 +1,73 @@
+package main
+
+import (
+	"errors"
+	"os"
+	"strings"
+
+	"larkspur/internal/chart"
+	"larkspur/internal/plan/explain"
+)
+
+func init() {
+	register("plan", groupTry, "Show a scenario's pool, its price and rating, and why, from the profiles alone.", &planCommand{})
+}
+
+type planCommand struct {
+	clusterFlags
+	jsonFlag
+	HTML string `help:"Also write a report with a plot to this file." placeholder:"FILE"`
+}
+
+func (c *planCommand) Run() error {
+	opts, first, err := c.read()
+	if err != nil {
+		return err
+	}
+	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first)
+	page := summary.Page()
+	// The plan is shown first, because the others that it is set beside take longer to rate.
+	if err := c.print(summary, nil, func(t table) { showPage(t, page) }); err != nil || (c.JSON && c.HTML == "") {
+		return err
+	}
+	comparison := summary.Comparison()
+	if !c.JSON {
+		err = c.print(nil, nil, func(t table) { showSection(t, comparison) })
+	}
+	if c.HTML == "" {
+		return err
+	}
+	page.Sections = append(page.Sections, comparison)
+	file, fileErr := os.Create(c.HTML)
+	if fileErr != nil {
+		return fileErr
+	}
+	return errors.Join(err, page.Write(file), file.Close())
+}
+
+func showPage(t table, p *chart.Page) {
+	t.row("%s\n%s\n", p.Title, p.Subtitle)
+	for _, f := range p.Figures {
+		t.row("  %s\t%s", f.Value, f.Label)
+	}
+	for _, s := range p.Sections {
+		showSection(t, s)
+	}
+}
+
+func showSection(t table, s chart.Section) {
+	t.row("\n%s", s.Title)
+	for _, cells := range s.Table {
+		args := make([]any, len(cells))
+		for i, cell := range cells {
+			args[i] = cell
+		}
+		t.row("  %s"+strings.Repeat("\t%s", len(cells)-1), args...)
+	}
+	if len(s.Text) > 0 {
+		t.row("")
+	}
+	for _, line := range s.Text {
+		t.row("  %s", line)
+	}
+}
