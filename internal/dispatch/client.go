@@ -25,6 +25,7 @@ type client struct {
 	heard     time.Duration
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
+	open      int           // queries without a reply
 	closed    bool
 }
 
@@ -116,8 +117,8 @@ func (c *client) turnAway(tag uint64, outcome wire.Outcome, why string) {
 func (c *client) hold(now, spare time.Duration) time.Duration {
 	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16
 	c.lastReply = now
-	// A gateway's caller may be waiting on this reply to send its next query.
-	if c.gap > sparseGap || c.conn.Peer().Role == node.Dispatcher {
+	// A caller with nothing else open, or one behind a gateway, may be waiting on this reply to send its next query.
+	if c.gap > sparseGap || c.open == 0 || c.conn.Peer().Role == node.Dispatcher {
 		return 0
 	}
 	return max(0, min(longestHold, spare))

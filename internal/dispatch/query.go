@@ -71,6 +71,7 @@ func (p *queryPool) put(q *query) {
 // admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being claimed.
 func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due time.Duration) {
 	q := d.queries.get(d)
+	c.open++
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.hop-replyMargin, in.Rows.Count, false
 	q.cause, q.claiming, q.retried, q.unscored = undecided, !in.Claimed, false, q.Size
@@ -138,6 +139,7 @@ func (q *query) reply(now time.Duration) {
 	d, c, why := q.d, q.client, &causes[q.cause]
 	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
 	d.traces.add(q, now)
+	c.open--
 	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
 	if c.closed || now+c.hop > q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {
 		return
