@@ -40,7 +40,7 @@ type Error struct {
 
 func (e *Error) Error() string {
 	text := fmt.Sprintf("%v: query %.*q", e.Kind, wire.MaxIDBytes, e.ID)
-	if e.Cause != "" {
+	if e.Cause != "" && e.Cause != e.Kind.Error() {
 		text += ": " + e.Cause
 	}
 	return text

@@ -20,7 +20,7 @@ func init() {
 
 type queryCommand struct {
 	operatorFlags
-	Products    []uint64      `arg:"" optional:"" default:"1,2,3" help:"The products' IDs. Default: 1 2 3."`
+	Products    []uint64      `arg:"" optional:"" help:"The products' IDs. Default: 1 2 3."`
 	Shopper     uint64        `default:"42" help:"The shopper's ID."`
 	Features    []float32     `placeholder:"X" help:"The same number of values for each product, one product after another."`
 	ID          string        `help:"The query's ID. Default: a fresh one."`
@@ -31,7 +31,12 @@ type queryCommand struct {
 func (c *queryCommand) Run(ctx context.Context) error {
 	var out struct {
 		client.Result
-		Milliseconds float64 `json:"ms"`
+		// Exact replaces Scores, so that a reader which parses doubles gets the very same numbers.
+		Exact        []float64 `json:"scores"`
+		Milliseconds float64   `json:"ms"`
+	}
+	if len(c.Products) == 0 {
+		c.Products = []uint64{1, 2, 3}
 	}
 	conn, err := c.dial(ctx)
 	if err == nil {
@@ -40,9 +45,12 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		out.Milliseconds = float64(time.Since(start).Microseconds()) / 1000
 		conn.Close()
 	}
+	for _, score := range out.Scores {
+		out.Exact = append(out.Exact, float64(score))
+	}
 	return c.print(out, err, func(t table) {
 		t.row("PRODUCT\tSCORE")
-		for i, score := range out.Scores {
+		for i, score := range out.Exact {
 			t.row("%d\t%v", c.Products[i], score)
 		}
 		t.row("\nquery %s: answered in %.1f ms by %s, on version %d", out.ID, out.Milliseconds, out.Dispatcher, out.Version)
