@@ -42,8 +42,9 @@ type workerCmd struct {
 	Simulate    bool     `xor:"backend" help:"Simulate the machine instead."`
 	tensorFlags
 	nodeFlags
-	Spec string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes."`
-	Pack bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
+	Announce bool   `hidden:"" help:"With --spec: print a line once a dispatcher has taken the machine."`
+	Spec     string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes."`
+	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {
@@ -66,6 +67,12 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 		return running{}, errors.New("--spec: the type needs slots and a curve")
 	}
 	m := machine.New(loop, spec)
+	loop.EachTurn(func() {
+		if c.Announce && m.Dispatcher() != "" {
+			c.Announce = false
+			fmt.Println(`{"ready":true}`)
+		}
+	})
 	return running{Stop: m.Stop, Control: readOrders(loop, m.Obey)}, nil
 }
 

@@ -1,4 +1,4 @@
-package baseline
+package baseline_test
 
 import (
 	"fmt"
@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/match"
+	"larkspur/internal/match/baseline"
 )
 
 const msec = time.Millisecond
@@ -22,7 +23,7 @@ const (
 	small
 )
 
-var policies = map[string]match.Factory{"kairos": Kairos, "guarded": Guarded, "least-request": LeastRequest}
+var policies = map[string]match.Factory{"kairos": baseline.Kairos, "guarded": baseline.Guarded, "least-request": baseline.LeastRequest}
 
 func peak(t testing.TB) (*catalog.Catalog, *catalog.Workload) {
 	t.Helper()
@@ -46,14 +47,14 @@ func (r *rig) expectSent(t *testing.T, want ...string) {
 
 func TestKairosKeepsTheFastTypeForLargeQueries(t *testing.T) {
 	c, w := peak(t)
-	r := newRig(Kairos, c, w, 1, 0, 1)
+	r := newRig(baseline.Kairos, c, w, 1, 0, 1)
 	r.offer(60*msec, 50, 900)
 	r.expectSent(t, "small[50]", "accel[900]")
 }
 
 func TestKairosWaitsForABusyMachineRatherThanBeLate(t *testing.T) {
 	c, w := peak(t)
-	r := newRig(Kairos, c, w, 1, 0, 1)
+	r := newRig(baseline.Kairos, c, w, 1, 0, 1)
 	r.offer(60*msec, 1000)
 	r.offer(60*msec, 900)
 	r.expectSent(t, "accel[1000]")
@@ -63,14 +64,14 @@ func TestKairosWaitsForABusyMachineRatherThanBeLate(t *testing.T) {
 
 func TestKairosSeesOnlyTheOldestTwoQueriesAMachine(t *testing.T) {
 	c, w := peak(t)
-	r := newRig(Kairos, c, w, 1)
+	r := newRig(baseline.Kairos, c, w, 1)
 	r.offer(60*msec, 300, 200, 100)
 	r.expectSent(t, "accel[200]")
 }
 
 func TestOnlyGuardedDropsAQueryThatCannotBeInTime(t *testing.T) {
 	c, w := peak(t)
-	plain, guarded := newRig(Kairos, c, w, 0, 0, 1), newRig(Guarded, c, w, 0, 0, 1)
+	plain, guarded := newRig(baseline.Kairos, c, w, 0, 0, 1), newRig(baseline.Guarded, c, w, 0, 0, 1)
 	plain.offer(60*msec, 1000)
 	guarded.offer(60*msec, 1000)
 	plain.expectSent(t, "small[1000]")
@@ -93,7 +94,7 @@ func TestOnlyGuardedRestsBeforeTheKnee(t *testing.T) {
 
 func TestLeastRequestBatchesWhatWaits(t *testing.T) {
 	c, w := peak(t)
-	r := newRig(LeastRequest, c, w, 1)
+	r := newRig(baseline.LeastRequest, c, w, 1)
 	r.offer(60*msec, 10)
 	r.offer(60*msec, 1000, 1000, 1000)
 	r.RunFor(60 * msec)
@@ -102,7 +103,7 @@ func TestLeastRequestBatchesWhatWaits(t *testing.T) {
 
 func TestBatchWindowHoldsAFreeSlot(t *testing.T) {
 	c, w := peak(t)
-	r := newRig(Batching{Window: 0.1, Longest: 0.5}.LeastRequest, c, w, 1)
+	r := newRig(baseline.Batching{Window: 0.1, Longest: 0.5}.LeastRequest, c, w, 1)
 	r.offer(60*msec, 10)
 	r.RunFor(5 * msec)
 	r.offer(60*msec, 20)
@@ -175,7 +176,7 @@ func BenchmarkGuardedCell(b *testing.B) {
 	c, w := peak(b)
 	for _, qps := range []float64{2000, 2400, 7000} {
 		b.Run(fmt.Sprint(qps), func(b *testing.B) {
-			r := newRig(Guarded, c, w, 4, 3, 30)
+			r := newRig(baseline.Guarded, c, w, 4, 3, 30)
 			for b.Loop() {
 				r.stream(&w.Classes[0], qps, 3*time.Second)
 			}

@@ -1,4 +1,4 @@
-package baseline
+package baseline_test
 
 import (
 	"math"
