@@ -9,11 +9,13 @@ import (
 	"strconv"
 
 	"larkspur/internal/admin"
+	"larkspur/internal/catalog"
 )
 
 func init() {
 	register("budget", groupOperate, "Set the budget.", &budgetCommand{})
 	register("demand", groupOperate, "Set the rate to rent for.", &demandCommand{})
+	register("catalog", groupOperate, "Replace the catalog.", &catalogCommand{})
 	register("price", groupOperate, "Set the price of one type's new rentals.", &priceCommand{})
 	register("drain", groupOperate, "Take a machine out of service, and replace it.", &drainCommand{})
 	register("remove-dispatcher", groupOperate, "Take a stopped dispatcher off the roster.", &removeDispatcherCommand{})
@@ -78,6 +80,19 @@ func (c *demandCommand) Run(ctx context.Context) error {
 		return c.print(nil, fmt.Errorf("the demand must be a rate above 0, 'auto' or 'max', not %q", c.Rate), nil)
 	}
 	return c.send(ctx, admin.Change{DemandQPS: &qps})
+}
+
+type catalogCommand struct {
+	changeFlags
+	File string `arg:"" help:"A catalog file, or the name of a built-in one."`
+}
+
+func (c *catalogCommand) Run(ctx context.Context) error {
+	text, err := catalog.Text(c.File)
+	if err != nil {
+		return c.print(nil, err, nil)
+	}
+	return c.send(ctx, admin.Change{Catalog: text})
 }
 
 type priceCommand struct {

@@ -15,8 +15,10 @@ type Change struct {
 	// DemandQPS is the rate to rent for. 0 asks for the most capacity that the budget buys.
 	DemandQPS *float64 `json:"demand_qps,omitempty"`
 	// AutoDemand follows the measured load from now on.
-	AutoDemand bool   `json:"auto_demand,omitempty"`
-	Price      *Price `json:"price,omitempty"`
+	AutoDemand bool `json:"auto_demand,omitempty"`
+	// Catalog is the text of a catalog file.
+	Catalog string `json:"catalog,omitempty"`
+	Price   *Price `json:"price,omitempty"`
 	// Drain names a machine to take out of service.
 	Drain            string `json:"drain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`

@@ -44,10 +44,14 @@ func (c *Change) edit() (control.Edit, error) {
 	}
 	if p := c.Price; p != nil {
 		price := catalog.FromUSD(p.USD)
-		if p.USD > 1e6 || price <= 0 {
-			return e, fmt.Errorf("a price must be from $0.000001 to $1000000 an hour, not %v", p.USD)
+		if p.USD > catalog.MaxPriceUSD || price <= 0 {
+			return e, fmt.Errorf("a price must be from $%f to $%.0f an hour, not %v", catalog.Money(1).USD(), float64(catalog.MaxPriceUSD), p.USD)
 		}
 		e.Prices = map[string]catalog.Money{p.Type: price}
 	}
-	return e, nil
+	var err error
+	if c.Catalog != "" {
+		e.Catalog, err = catalog.Parse("the catalog", []byte(c.Catalog))
+	}
+	return e, err
 }

@@ -74,7 +74,7 @@ func (c *Client) Change(ctx context.Context, change Change) (r Result, err error
 	}
 	body, err := json.Marshal(change)
 	if err != nil {
-		return r, err
+		return r, fmt.Errorf("every amount must be a finite number: %w", err)
 	}
 	err = c.do(ctx, changesPath, body, &r)
 	return r, err

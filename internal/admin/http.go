@@ -40,7 +40,7 @@ type Server struct {
 }
 
 // Listen serves the API, the metrics and the dashboard. On loopback, changes and backups need the operator's token.
-// Elsewhere it speaks TLS, and everything but the health check needs the token.
+// Elsewhere it speaks TLS, and everything but the health check needs a token.
 func Listen(addr string, credentials *auth.Credentials, service *Service) (*Server, error) {
 	l, tlsConfig, err := credentials.Listen(addr)
 	if err != nil {
@@ -71,32 +71,35 @@ func (s *Server) Addr() string { return s.addr }
 func (s *Server) Close() error { return s.http.Close() }
 
 func (s *Server) routes(loopback bool) http.Handler {
-	read := s.guard
-	if loopback {
-		read = func(h http.Handler) http.Handler { return h }
+	read := func(h http.Handler, role node.Role) http.Handler {
+		if loopback {
+			return h
+		}
+		return s.guard(h, role)
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+healthPath, s.health)
-	mux.Handle("GET /", read(dashboard.Handler()))
-	mux.Handle("GET /metrics", read(metrics.Handler(s.reading)))
+	mux.Handle("GET /", read(dashboard.Handler(), node.Operator))
+	// A scraper shouldn't have to hold the token that changes the budget.
+	mux.Handle("GET /metrics", read(metrics.Handler(s.reading), node.Client))
 	for _, path := range []string{statusPath, versionsPath, machinesPath} {
-		mux.Handle("GET "+path, read(http.HandlerFunc(s.get)))
+		mux.Handle("GET "+path, read(http.HandlerFunc(s.get), node.Operator))
 	}
-	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get)))
-	mux.Handle("POST "+changesPath, s.guard(http.HandlerFunc(s.change)))
+	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get), node.Operator))
+	mux.Handle("POST "+changesPath, s.guard(http.HandlerFunc(s.change), node.Operator))
 	return mux
 }
 
-// guard wants the operator's token. A browser can give it as a password, but only to read: it would also attach that
+// guard wants a role's token. A browser can give it as a password, but only to read: it would also attach that
 // password to a form that another site posts here.
-func (s *Server) guard(h http.Handler) http.Handler {
+func (s *Server) guard(h http.Handler, role node.Role) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := s.credentials.CheckBearer(node.Operator, r.Header.Get("Authorization"))
+		err := s.credentials.CheckBearer(role, r.Header.Get("Authorization"))
 		if _, password, ok := r.BasicAuth(); ok && r.Method == http.MethodGet {
-			err = s.credentials.CheckToken(node.Operator, password)
+			err = s.credentials.CheckToken(role, password)
 		}
 		if err != nil {
-			w.Header().Set("WWW-Authenticate", `Basic realm="larkspur: the password is the operator token"`)
+			w.Header().Set("WWW-Authenticate", `Basic realm="larkspur: the password is the `+string(role)+` token"`)
 			write(w, reply{Error: errorf(http.StatusUnauthorized, "%v", err)})
 			return
 		}
