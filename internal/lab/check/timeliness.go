@@ -24,18 +24,12 @@ func excused(run *record.Run, faults []record.Fault) spans {
 			}
 		}
 	}
-	var longest time.Duration
-	for i, p := range run.Phases() {
-		if i > 0 {
-			starts = append(starts, p.At)
-		}
-		for _, c := range p.Classes {
-			longest = max(longest, c.Deadline)
-		}
+	for _, p := range run.Phases()[1:] {
+		starts = append(starts, p.At)
 	}
 	list := make([]Span, len(starts))
 	for i, at := range starts {
-		list[i] = Span{at - longest - run.ClockError, at + Window}
+		list[i] = Span{at - run.LongestDeadline() - run.ClockError, at + Window}
 	}
 	return union(list)
 }

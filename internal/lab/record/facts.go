@@ -67,6 +67,16 @@ func (r *Run) Phases() []Phase {
 	return phases
 }
 
+// LongestDeadline is that of any class at any time.
+func (r *Run) LongestDeadline() (longest time.Duration) {
+	for _, p := range r.Phases() {
+		for _, c := range p.Classes {
+			longest = max(longest, c.Deadline)
+		}
+	}
+	return longest
+}
+
 // Facts are everything that happened off the queries' path. Each list may be in any order.
 type Facts struct {
 	// Versions holds each version's content. A version may appear many times: it must, if it had two hashes.

@@ -68,16 +68,18 @@ func TestFigures(t *testing.T) {
 
 func TestRecovery(t *testing.T) {
 	r := recordtest.Clean()
-	for _, at := range []time.Duration{10 * s, 25 * s, 55 * s} {
+	for _, at := range []time.Duration{10 * s, 25 * s, 40 * s, 55 * s} {
 		r.Facts.Faults = append(r.Facts.Faults, record.Fault{Kind: record.Kill, Role: node.Dispatcher, Nodes: []string{"d0"}, At: at})
 	}
 	r.Each(2, 10*s, 10*s+700*time.Millisecond, refuse)
+	r.Each(1, 40*s-50*time.Millisecond, 40*s, refuse) // open at the kill
 	r.Each(2, 55*s, 60*s, refuse)
 	var got []string
 	for _, row := range resultOf(r).eventTable()[1:] {
 		got = append(got, strings.Join(row[1:], ", "))
 	}
-	want := "kill 1 dispatcher, after 0.70 s, 350; kill 1 dispatcher, never below, 0; kill 1 dispatcher, not back, 2,500"
+	want := "kill 1 dispatcher, after 0.70 s, 350; " +
+		"kill 1 dispatcher, never below, 0; kill 1 dispatcher, after 0.00 s, 50; kill 1 dispatcher, not back, 2,500"
 	if strings.Join(got, "; ") != want {
 		t.Errorf("got %q", got)
 	}

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -62,10 +63,10 @@ func percentile(counts []uint32, share float64) float64 {
 type Event struct {
 	At   float64 `json:"at_s"`
 	What string  `json:"what"`
-	// Recovery is how long after the event the share in time was back at 99% for good: 0 if it never fell below, and
+	// Recovery is how long after the event the share in time was back at 99% for good: 0 if no later query suffered, and
 	// nil if it wasn't back by the next event or the end.
 	Recovery *float64 `json:"recovery_s"`
-	Missed   uint64   `json:"missed"` // queries due in that time, or until the next event
+	Missed   uint64   `json:"missed"` // queries open at the event or due in that time
 }
 
 // leastSpell is the shortest stretch, and leastQueries the fewest queries, whose share says whether service is back.
@@ -95,18 +96,19 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault) []Event {
 	}
 	slices.SortStableFunc(list, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 
-	step := t.Step().Seconds()
+	// An event's victims include the queries that were open when it came, and those were due before it.
+	step, reach := t.Step().Seconds(), run.LongestDeadline().Seconds()
+	bucket := func(e *Event) int { return int(max(0, e.At-reach) / step) }
 	for i := range list {
 		e, to := &list[i], len(t.Buckets)
-		// The next event's victims include queries that were due a little before it.
 		if k := slices.IndexFunc(list, func(next Event) bool { return next.At > e.At+1 }); k >= 0 {
-			to = int((list[k].At - 0.5) / step)
+			to = bucket(&list[k])
 		}
-		from := min(int(e.At/step), to)
+		from := bucket(e)
 		back, recovered := recovery(t.Buckets[from:to], int(leastSpell/t.Step()))
 		lost := sum(t.Buckets[from : from+back])
 		if e.Missed = lost.Offered - lost.InTime; recovered {
-			e.Recovery = new(ms(time.Duration(back)*t.Step()) / 1e3)
+			e.Recovery = new(max(0, math.Round(1e3*(float64(from+back)*step-e.At))/1e3))
 		}
 	}
 	return list

@@ -109,11 +109,14 @@ func (r *Result) perBillion() string {
 func (r *Result) eventTable() [][]string {
 	rows := [][]string{{"at", "event", "back to 99%", "missed"}}
 	for _, e := range r.Events {
-		back := "not back"
-		if e.Recovery != nil {
-			if back = format("after %.2f s", *e.Recovery); *e.Recovery == 0 {
-				back = "never below"
-			}
+		var back string
+		switch {
+		case e.Recovery == nil:
+			back = "not back"
+		case e.Missed == 0:
+			back = "never below"
+		default:
+			back = format("after %.2f s", *e.Recovery)
 		}
 		rows = append(rows, []string{format("%.1f s", e.At), e.What, back, format("%d", e.Missed)})
 	}
