@@ -88,7 +88,8 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		u.Cores = math.Round(u.Cores*1000) / 1000
 		for _, sample := range r.samples {
 			if usage, ok := sample[role]; ok {
-				u.MemoryMB, u.TotalMB = max(u.MemoryMB, megabytes(usage.Largest)), append(u.TotalMB, megabytes(usage.Resident))
+				u.MemoryMB, u.OwnMB = max(u.MemoryMB, megabytes(usage.Largest)), max(u.OwnMB, megabytes(usage.LargestOwn))
+				u.TotalMB = append(u.TotalMB, megabytes(usage.Resident))
 			}
 		}
 		roles[roleName(role)] = u

@@ -206,7 +206,7 @@ func (a *Agent) measure(done func(map[node.Role]Usage)) {
 		for _, c := range children {
 			if got, err := c.Usage(); err == nil {
 				sum := usage[c.node.Role]
-				sum.Add(Usage{Processes: 1, CPU: got.CPU, Resident: got.Resident, Largest: got.Resident})
+				sum.Add(Usage{Processes: 1, CPU: got.CPU, Resident: got.Resident, Largest: got.Resident, LargestOwn: got.Own})
 				usage[c.node.Role] = sum
 			}
 		}
@@ -215,5 +215,5 @@ func (a *Agent) measure(done func(map[node.Role]Usage)) {
 
 // Add adds other processes' usage.
 func (u *Usage) Add(o Usage) {
-	*u = Usage{u.Processes + o.Processes, u.CPU + o.CPU, u.Resident + o.Resident, max(u.Largest, o.Largest)}
+	*u = Usage{u.Processes + o.Processes, u.CPU + o.CPU, u.Resident + o.Resident, max(u.Largest, o.Largest), max(u.LargestOwn, o.LargestOwn)}
 }

@@ -94,10 +94,11 @@ type Reply struct {
 
 // Usage is what the operating system has charged to one role's processes.
 type Usage struct {
-	Processes int           `json:"processes"`
-	CPU       time.Duration `json:"cpu"`      // since the run began, ended processes included
-	Resident  int64         `json:"resident"` // bytes, of them all
-	Largest   int64         `json:"largest"`  // bytes, of one
+	Processes  int           `json:"processes"`
+	CPU        time.Duration `json:"cpu"`         // since the run began, ended processes included
+	Resident   int64         `json:"resident"`    // bytes, of them all
+	Largest    int64         `json:"largest"`     // bytes, of one
+	LargestOwn int64         `json:"largest_own"` // the same, without shared pages
 }
 
 // Event is one thing that an agent tells its bench.

@@ -44,7 +44,9 @@ func (p *Player) Say(format string, args ...any) {
 }
 
 func (p *Player) showWait(missing string) {
-	if now := p.env.Now(); len(p.facts.Versions) > 0 && now-p.progress.lastShown >= showEvery {
+	if now := p.env.Now(); len(p.facts.Versions) == 0 {
+		p.progress.lastShown = now
+	} else if now-p.progress.lastShown >= showEvery {
 		p.progress.lastShown = now
 		p.Say("waiting: %s", missing)
 	}

@@ -13,8 +13,9 @@ const tick = 10 * time.Millisecond
 
 // Usage is what the operating system has charged to a process.
 type Usage struct {
-	CPU      time.Duration `json:"cpu"`      // user and system, over its life
-	Resident int64         `json:"resident"` // bytes, the shared pages of its binary included
+	CPU time.Duration // user and system, over its life
+	// Resident is in bytes. Own leaves out the pages of files, such as the binary, which all its processes share.
+	Resident, Own int64
 }
 
 // Usage reads the child's usage. It fails unless the child is running.
@@ -22,20 +23,29 @@ func (c *Child) Usage() (Usage, error) {
 	c.mu.Lock()
 	pid := c.pid
 	c.mu.Unlock()
-	stat, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/stat")
+	// The places are those in proc_pid_stat(5), after the command's name, and in proc_pid_statm(5).
+	ticks, err := readFields(pid, "stat", 11, 12)
 	if err != nil {
 		return Usage{}, err
 	}
-	// The second field is the command's name in brackets, which may hold anything. proc_pid_stat(5) numbers the rest.
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
-	var values [3]int64
-	for i, number := range [3]int{14, 15, 24} {
-		if len(fields) <= number-3 {
-			return Usage{}, fmt.Errorf("process %d: its stat file has no field %d", pid, number)
-		}
-		if values[i], err = strconv.ParseInt(string(fields[number-3]), 10, 64); err != nil {
-			return Usage{}, err
-		}
+	pages, err := readFields(pid, "statm", 1, 2)
+	page := int64(os.Getpagesize())
+	return Usage{time.Duration(ticks[0]+ticks[1]) * tick, pages[0] * page, (pages[0] - pages[1]) * page}, err
+}
+
+// readFields reads two numbers from one of a process's files. It counts from after the command's name, if there is
+// one, which is in brackets and may hold anything.
+func readFields(pid int, file string, first, second int) (values [2]int64, err error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	if err != nil {
+		return values, err
 	}
-	return Usage{CPU: time.Duration(values[0]+values[1]) * tick, Resident: values[2] * int64(os.Getpagesize())}, nil
+	fields := bytes.Fields(text[bytes.LastIndexByte(text, ')')+1:])
+	if len(fields) <= second {
+		return values, fmt.Errorf("process %d: %s is too short", pid, file)
+	}
+	if values[0], err = strconv.ParseInt(string(fields[first]), 10, 64); err == nil {
+		values[1], err = strconv.ParseInt(string(fields[second]), 10, 64)
+	}
+	return values, err
 }

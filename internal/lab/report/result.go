@@ -81,6 +81,7 @@ type Usage struct {
 	Processes int     `json:"processes"`
 	Cores     float64 `json:"cores"`     // all together
 	MemoryMB  float64 `json:"memory_mb"` // of the largest
+	OwnMB     float64 `json:"own_mb"`    // the same, without the binary's pages, which they all share
 	// TotalMB is the resident memory of them all, at even steps through the run.
 	TotalMB []float64 `json:"total_mb"`
 }

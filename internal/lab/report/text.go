@@ -124,11 +124,11 @@ func (r *Result) eventTable() [][]string {
 }
 
 func (r *Result) roleTable() [][]string {
-	rows := [][]string{{"role", "processes", "cores", "largest"}}
+	rows := [][]string{{"role", "processes", "cores", "largest", "unshared"}}
 	if r.Bench != nil {
 		for _, role := range slices.Sorted(maps.Keys(r.Roles)) {
 			u := r.Roles[role]
-			rows = append(rows, []string{role, format("%d", u.Processes), format("%.2f", u.Cores), format("%.0f MB", u.MemoryMB)})
+			rows = append(rows, []string{role, format("%d", u.Processes), format("%.2f", u.Cores), format("%.0f MB", u.MemoryMB), format("%.0f MB", u.OwnMB)})
 		}
 	}
 	return rows

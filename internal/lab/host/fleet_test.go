@@ -1,0 +1,162 @@
+package host
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/machine"
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
+	"larkspur/internal/node/cut"
+)
+
+// yard is a cloud's fleet, with hosts that only note their orders.
+type yard struct {
+	*virtual.World
+	t       *testing.T
+	cloud   *virtual.Node
+	fleet   *Fleet
+	running map[string]bool
+}
+
+type notingHost struct {
+	*virtual.Node
+	machines map[string]bool
+	notices  map[string]time.Duration
+}
+
+func newYard(t *testing.T) *yard {
+	y := &yard{World: virtual.NewWorld(1), t: t, running: map[string]bool{}}
+	y.startCloud()
+	return y
+}
+
+func (y *yard) startCloud() {
+	y.cloud = y.Start(node.Peer{Role: node.Cloud, Name: "cloud"})
+	y.fleet = NewFleet(y.cloud, 1)
+	y.fleet.Running = func(name string) bool { return y.running[name] }
+	if _, err := y.cloud.Listen("cloud", y.fleet.Accept); err != nil {
+		y.t.Fatal(err)
+	}
+}
+
+func (y *yard) addHost(name string, cores float64) *notingHost {
+	h := &notingHost{y.Start(node.Peer{Role: node.Host, Name: name}), map[string]bool{}, map[string]time.Duration{}}
+	session := h.Rand().Uint64()
+	(&tether{env: h.Node, addr: "cloud", role: node.Cloud, opened: func(c node.Conn) {
+		node.SendJSON(c, kindJoin, joining{session, cores, slices.Collect(maps.Keys(h.machines))})
+	}, frame: func(_ byte, body []byte) {
+		var orders []machine.Order
+		if err := json.Unmarshal(body, &orders); err != nil {
+			y.t.Fatal(err)
+		}
+		for _, o := range orders {
+			switch {
+			case o.Boot != nil:
+				h.machines[o.Machine] = true
+			case o.Kill:
+				delete(h.machines, o.Machine)
+			default:
+				h.notices[o.Machine] = *o.Warn
+			}
+		}
+	}}).start()
+	y.RunFor(time.Second)
+	return h
+}
+
+// inCloud runs fn in the cloud's turn, and lets its orders arrive.
+func (y *yard) inCloud(fn func()) {
+	y.cloud.Post(fn)
+	y.RunFor(time.Second)
+}
+
+func (y *yard) boot(names ...string) {
+	y.inCloud(func() {
+		for _, name := range names {
+			y.running[name] = true
+			y.fleet.Start(cloud.Machine{Name: name})
+		}
+	})
+}
+
+func (y *yard) release(name string) {
+	delete(y.running, name)
+	y.inCloud(func() { y.fleet.Kill(name) })
+}
+
+func (y *yard) expect(h *notingHost, want ...string) {
+	y.t.Helper()
+	if got := slices.Sorted(maps.Keys(h.machines)); !slices.Equal(got, want) {
+		y.t.Errorf("host %s runs %v, want %v", h.Self().Name, got, want)
+	}
+}
+
+func TestWorkersArePlacedByCores(t *testing.T) {
+	y := newYard(t)
+	small, large := y.addHost("small", 2), y.addHost("large", 6)
+	var names []string
+	for i := range 400 {
+		names = append(names, fmt.Sprint("m", i))
+	}
+	y.boot(names...)
+	if len(small.machines) != 100 || len(large.machines) != 300 {
+		t.Errorf("%d and %d machines", len(small.machines), len(large.machines))
+	}
+}
+
+func TestAMachineWaitsForAHost(t *testing.T) {
+	y := newYard(t)
+	y.boot("kept", "released")
+	y.release("released")
+	y.expect(y.addHost("h", 1), "kept")
+}
+
+func TestARestartedCloudFindsItsMachinesAgain(t *testing.T) {
+	y := newYard(t)
+	h := y.addHost("h", 1)
+	y.boot("a", "b", "c")
+	y.cloud.Kill()
+	y.RunFor(time.Second)
+	y.expect(h, "a", "b", "c")
+
+	y.startCloud()
+	y.fleet.Warn("a", time.Minute)
+	y.release("b")
+	y.release("c")
+	y.expect(h, "a")
+	if left := h.notices["a"]; left <= 59*time.Second || left > time.Minute {
+		t.Errorf("the notice has %v left", left)
+	}
+}
+
+func TestAHostCatchesUpAfterAPartition(t *testing.T) {
+	y := newYard(t)
+	h := y.addHost("h", 1)
+	y.boot("old")
+	h.Cut(cut.Rule{ID: 1})
+	y.boot("sent")
+	y.release("old")
+	y.RunFor(2 * patience)
+	other := y.addHost("other", 0.01)
+	y.boot("later")
+	h.Heal(1)
+	y.RunFor(2 * patience)
+	y.expect(h, "sent")
+	y.expect(other, "later")
+}
+
+func TestMachinesDieWithTheirHost(t *testing.T) {
+	y := newYard(t)
+	h := y.addHost("h", 1)
+	y.boot("a")
+	h.Kill()
+	h = y.addHost("h", 1)
+	y.boot("b")
+	y.expect(h, "b")
+}
