@@ -21,6 +21,23 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
+// fetch gets a URL, or posts to it if there is a body.
+func fetch(t *testing.T, caller *http.Client, url, authorization, body string) (code int, text string) {
+	t.Helper()
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request := must(http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body)))
+	request.Header.Set("Authorization", authorization)
+	response, err := caller.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
 func TestChangesThroughAFollower(t *testing.T) {
 	c := startCluster(t)
 	ctx, client := t.Context(), c.client((c.leader()+1)%3)
@@ -88,17 +105,9 @@ func TestRequests(t *testing.T) {
 		{changesPath, operator, `{"remove_dispatcher": "d"}`, 400, "only dispatcher"},
 		{changesPath, operator, strings.Repeat(" ", maxBody+1), 413, "over 8 MiB"},
 	} {
-		method := http.MethodGet
-		if test.body != "" {
-			method = http.MethodPost
-		}
-		request := must(http.NewRequest(method, "http://"+c.admins[leader]+test.path, strings.NewReader(test.body)))
-		request.Header.Set("Authorization", test.authorization)
-		response := must(http.DefaultClient.Do(request))
-		text := string(must(io.ReadAll(response.Body)))
-		_ = response.Body.Close()
-		if response.StatusCode != test.code || !strings.Contains(text, test.text) {
-			t.Errorf("%s %.80s: got %d %.200s, want %d with %q", test.path, test.body, response.StatusCode, text, test.code, test.text)
+		code, text := fetch(t, http.DefaultClient, "http://"+c.admins[leader]+test.path, test.authorization, test.body)
+		if code != test.code || !strings.Contains(text, test.text) {
+			t.Errorf("%s %.80s: got %d %.200s, want %d with %q", test.path, test.body, code, text, test.code, test.text)
 		}
 	}
 	if s := must(c.client().Status(t.Context())); s.BudgetUSD != 4 || s.Types[0].PriceUSD != 1 {
@@ -147,11 +156,8 @@ func TestOffLoopbackReadsNeedTLSAndAToken(t *testing.T) {
 		{url + statusPath, client.Token(), 401},
 		{strings.Replace(url, "https", "http", 1) + healthPath, "", 400},
 	} {
-		request := must(http.NewRequest(http.MethodGet, test.url, nil))
-		request.Header.Set("Authorization", "Bearer "+test.token)
-		response := must(caller.Do(request))
-		if _ = response.Body.Close(); response.StatusCode != test.code {
-			t.Errorf("%s: got %d, want %d", test.url, response.StatusCode, test.code)
+		if code, _ := fetch(t, &caller, test.url, "Bearer "+test.token, ""); code != test.code {
+			t.Errorf("%s: got %d, want %d", test.url, code, test.code)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -54,8 +55,9 @@ func must[T any](v T, err error) T {
 	return v
 }
 
+// freeAddr picks a loopback IP of its own. On 127.0.0.1 another test's socket often took the port before it was used.
 func freeAddr() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must(net.Listen("tcp", fmt.Sprintf("127.%d.%d.2:0", 1+rand.IntN(250), rand.IntN(250))))
 	defer func() { _ = l.Close() }()
 	return l.Addr().String()
 }

@@ -28,7 +28,9 @@ const (
 
 	maxBody        = 8 << 20
 	maxConnections = 256
-	requestTimeout = 10 * time.Second
+	readTimeout    = 10 * time.Second
+	// requestTimeout leaves room to plan for a new catalog, which can take many seconds on a busy host.
+	requestTimeout = time.Minute
 )
 
 // Server is the HTTP side of a Service.
@@ -48,7 +50,7 @@ func Listen(addr string, credentials *auth.Credentials, service *Service) (*Serv
 	}
 	s := &Server{service: service, credentials: credentials, addr: l.Addr().String()}
 	s.http = http.Server{
-		Handler: s.routes(tlsConfig == nil), ReadTimeout: requestTimeout, WriteTimeout: 2 * requestTimeout,
+		Handler: s.routes(tlsConfig == nil), ReadTimeout: readTimeout, WriteTimeout: 2 * requestTimeout,
 		ErrorLog: slog.NewLogLogger(service.env.Log().Handler(), slog.LevelDebug),
 	}
 	if l = netutil.LimitListener(l, maxConnections); tlsConfig != nil {

@@ -3,13 +3,10 @@ package consensus
 import (
 	"encoding/json"
 	"errors"
-	"time"
+	"slices"
 
 	"larkspur/internal/node"
 )
-
-// callTimeout is longer than a leader without a majority takes to say so itself.
-const callTimeout = 8 * time.Second
 
 // ErrNoAnswer means that a request was passed to the leader, which may or may not have acted on it.
 var ErrNoAnswer = errors.New("the leader didn't answer: the change may or may not be saved")
@@ -21,7 +18,8 @@ type envelope struct {
 }
 
 // CallLeader passes a JSON request to Options.Serve on the member that this one takes for the leader, which may be
-// itself. It fails with ErrNotLeader if the request wasn't sent, or else with ErrNoAnswer.
+// itself. It fails with ErrNotLeader if the request wasn't sent, or with ErrNoAnswer once the leader has died or been
+// silent for a few seconds. A leader that is alive may take as long as it needs.
 func (m *Member) CallLeader(request json.RawMessage, done func(reply json.RawMessage, err error)) {
 	m.env.Post(func() {
 		switch leader := m.status.Leader; {
@@ -38,25 +36,27 @@ func (m *Member) CallLeader(request json.RawMessage, done func(reply json.RawMes
 // call is a request that waits for its reply.
 type call struct {
 	id   uint64
-	by   time.Duration
 	done func(json.RawMessage, error)
 }
 
 func (l *link) call(request json.RawMessage, done func(json.RawMessage, error)) {
 	l.lastCall++
-	l.calls = append(l.calls, call{l.lastCall, l.mesh.m.env.Now() + callTimeout, done})
+	l.calls = append(l.calls, call{l.lastCall, done})
 	node.SendJSON(l.conn, kindCall, envelope{l.lastCall, request})
 }
 
-// endCalls gives an outcome to the waiting calls that match.
-func (l *link) endCalls(match func(call) bool, reply json.RawMessage, err error) {
+func (l *link) onReply(e envelope) {
+	if i := slices.IndexFunc(l.calls, func(c call) bool { return c.id == e.ID }); i >= 0 {
+		done := l.calls[i].done
+		l.calls = slices.Delete(l.calls, i, i+1)
+		done(e.Body, nil)
+	}
+}
+
+func (l *link) failCalls() {
 	calls := l.calls
 	l.calls = nil
 	for _, c := range calls {
-		if match(c) {
-			c.done(reply, err)
-		} else {
-			l.calls = append(l.calls, c)
-		}
+		c.done(nil, ErrNoAnswer)
 	}
 }

@@ -14,7 +14,8 @@ func TestFileDiskAgreesWithMemoryDisk(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		dir, memory := t.TempDir(), new(MemoryDisk)
 		for step := range rapid.Uint64Range(1, 4).Draw(r, "steps") {
-			change, next := State{Term: step, Vote: step % 3, Commit: step}, uint64(0)
+			change := State{Term: step, Vote: step % 3, Commit: step}
+			var next uint64
 			if step == 0 || rapid.Bool().Draw(r, "snapshot") {
 				change = Found(3, rapid.Uint64Range(1, 300).Draw(r, "epoch"), []byte("state"))
 				next = change.Commit + 1

@@ -110,7 +110,6 @@ type link struct {
 func (l *link) check() {
 	m := l.mesh.m
 	l.timer.Set(m.env.Now() + linkCheck)
-	l.endCalls(func(c call) bool { return c.by <= m.env.Now() }, nil, ErrNoAnswer)
 	if l.patience > 0 {
 		l.patience--
 		l.conn.Reserve(kindPing, 0, 0)
@@ -126,7 +125,7 @@ func (l *link) hangUp() {
 		l.conn.Close()
 	}
 	l.conn, l.welcomed, l.patience = nil, false, 0
-	l.endCalls(func(call) bool { return true }, nil, ErrNoAnswer)
+	l.failCalls()
 }
 
 func (l *link) Opened(node.Conn) {}
@@ -139,7 +138,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case kind == kindReply:
 		var e envelope
 		if err = json.Unmarshal(body, &e); err == nil {
-			l.endCalls(func(c call) bool { return c.id == e.ID }, e.Body, nil)
+			l.onReply(e)
 		}
 	case r != nil && first:
 		r.ask(l.peer)
