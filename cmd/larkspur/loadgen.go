@@ -21,6 +21,7 @@ type loadgenCmd struct {
 	Dispatchers  []string      `required:""`
 	Index        int           `help:"Which generator this is, from 0."`
 	Of           int           `help:"How many generators there are."`
+	ByID         bool          `name:"by-id" help:"Route each query by its ID."`
 	Rows         string        `help:"The file for the rows of a record."`
 	Pace         time.Duration `default:"300us" env:"LARKSPUR_LOADGEN_PACE" help:"The shortest turn under load."`
 }
@@ -31,7 +32,7 @@ func (c *loadgenCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.run(ctx, node.Client, c.Pace, func(loop *netloop.Loop) (running, error) {
-		g := load.New(loop, load.Options{Dispatchers: c.Dispatchers, Scenario: s, Share: c.Index, Shares: c.Of})
+		g := load.New(loop, load.Options{Dispatchers: c.Dispatchers, Scenario: s, Share: c.Index, Shares: c.Of, ByID: c.ByID})
 		return running{Control: bench.ServeLoad(loop, g, c.Rows, os.Stdout)}, nil
 	})
 }

@@ -66,6 +66,7 @@ type playFlags struct {
 	Rated        float64       `xor:"load" placeholder:"F" help:"Offer this multiple of the first pool's rating, steadily."`
 	FindCapacity bool          `xor:"load" help:"Search for the highest steady rate that the first pool holds at 99% for 30 s."`
 	Record       string        `placeholder:"FILE" help:"Write a record that 'larkspur check' can judge."`
+	RouteByID    bool          `name:"route-by-id" hidden:"" help:"Have clients send each query to its ID's home."`
 	resultFlags
 }
 
@@ -84,7 +85,7 @@ func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, f
 		if opts.Folder, err = os.MkdirTemp(filepath.Dir(path), ".larkspur-"); err != nil {
 			return fmt.Errorf("can't write %s: %w", path, errors.Unwrap(err))
 		}
-		defer os.RemoveAll(opts.Folder) //nolint:errcheck // it holds only copies by then
+		defer os.RemoveAll(opts.Folder)
 	}
 	if f.Record == "" {
 		opts.Folder = ""
@@ -109,6 +110,7 @@ func (f *playFlags) options() (play.Options, plan.Plan, error) {
 	if err != nil {
 		return opts, first, err
 	}
+	opts.ByID = f.RouteByID
 	s, end := opts.Scenario, f.Duration
 	if end == 0 && f.Scenario == "" {
 		end = defaultDuration

@@ -76,7 +76,7 @@ func (c *cluster) joined(r *host.Remote) {
 // lay places every role, and reserves its addresses.
 func (c *cluster) lay() error {
 	s := c.opts.Play.Scenario
-	c.shared = host.Cluster{Scenario: s, Policy: c.opts.Play.Policy, Generators: c.opts.generators()}
+	c.shared = host.Cluster{Scenario: s, Policy: c.opts.Play.Policy, Generators: c.opts.generators(), ByID: c.opts.Play.ByID}
 	var profiles []host.Profile
 	for _, r := range c.crew.Remotes {
 		profiles = append(profiles, r.Profile)
@@ -182,14 +182,11 @@ func (c *cluster) startRest() {
 
 // startAll starts a role in a new cluster. Ready may be nil.
 func (c *cluster) startAll(role node.Role, ready func()) {
-	left := len(c.roles[role])
+	all := newGathering(len(c.roles[role])+1, func(error) { once(&ready) })
 	for _, m := range c.roles[role] {
-		c.start(m, true, scenario.DiskKept, func() {
-			if left--; left == 0 && ready != nil {
-				ready()
-			}
-		})
+		c.start(m, true, scenario.DiskKept, func() { all.add(nil) })
 	}
+	all.add(nil) // the role may have no members
 }
 
 func (c *cluster) start(m *member, first bool, disk scenario.Disk, ready func()) {
@@ -198,7 +195,7 @@ func (c *cluster) start(m *member, first bool, disk scenario.Disk, ready func())
 	m.alive, m.fallen, m.onReady = true, false, ready
 	m.host.Ask(host.Request{Start: &start}, func(_ *host.Reply, err error) {
 		switch {
-		case m.Node.Role == node.Worker:
+		case m.Node.Role == node.Worker && (err != nil || c.opts.Pack > 1): // it won't say that it is ready
 			m.alive = err == nil
 			once(&m.onReady)
 		case err != nil && !errors.Is(err, host.ErrRestarted):
@@ -250,6 +247,9 @@ func (c *cluster) gone(m *member) {
 		done(nil, fmt.Errorf("%s has ended", m.Node.Name))
 	}
 	once(&m.onExit)
+	if m.Node.Role == node.Worker && !m.alive {
+		once(&m.onReady) // the cloud has ended it, so it never will be
+	}
 }
 
 func (c *cluster) event(r *host.Remote, e *host.Event) {

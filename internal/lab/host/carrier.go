@@ -61,7 +61,7 @@ func (c *carrier) frame(kind byte, body []byte) {
 		switch m := c.machines[o.Machine]; {
 		case o.Boot != nil && m == nil:
 			c.machines[o.Machine] = &carried{spec: o.Boot, end: node.Never}
-			c.boot(o.Machine)
+			c.boot(o.Machine, false)
 		case o.Kill && m != nil:
 			c.act(Act{Node: o.Machine, Signal: Kill})
 			delete(c.machines, o.Machine)
@@ -74,7 +74,8 @@ func (c *carrier) frame(kind byte, body []byte) {
 }
 
 // boot starts a machine's worker, and reports whether the cloud still has that machine.
-func (c *carrier) boot(name string) bool {
+// One that announces itself says when it serves, which takes a second pipe.
+func (c *carrier) boot(name string, announce bool) bool {
 	m, worker := c.machines[name], node.Peer{Role: node.Worker, Name: name}
 	if m == nil {
 		return false
@@ -85,16 +86,19 @@ func (c *carrier) boot(name string) bool {
 		m.pack.send(machine.Order{Machine: name, Boot: m.spec})
 	} else {
 		spec, _ := json.Marshal(m.spec) // it came as JSON
-		c.spawn(worker, "--spec="+string(spec))
+		c.spawn(worker, "--spec="+string(spec), announce)
 	}
 	c.agent.tell(Event{Node: worker, Started: true, Type: m.spec.Type.Name})
 	c.warn(m)
 	return true
 }
 
-func (c *carrier) spawn(n node.Peer, arg string) *child {
+func (c *carrier) spawn(n node.Peer, arg string, announce bool) *child {
 	// With a thread and a heap cache for each core, thousands of workers would use up the process IDs and the memory.
 	spec := proc.Spec{Args: []string{"worker", arg}, Env: []string{"GOMAXPROCS=1"}}
+	if announce {
+		spec.Args, spec.Line = append(spec.Args, "--announce"), c.agent.relay(n)
+	}
 	if c.agent.folder != "" {
 		spec.Log = filepath.Join(c.agent.folder, "workers.log")
 	}
@@ -132,7 +136,7 @@ func (c *carrier) roomyPack() *pack {
 		return c.packs[i]
 	}
 	c.lastPack++
-	p := &pack{c.spawn(node.Peer{Role: node.Worker, Name: fmt.Sprintf("pack.%d", c.lastPack)}, "--pack"), map[string]bool{}}
+	p := &pack{c.spawn(node.Peer{Role: node.Worker, Name: fmt.Sprintf("pack.%d", c.lastPack)}, "--pack", false), map[string]bool{}}
 	p.onExit = func(crash string) {
 		c.packs = slices.DeleteFunc(c.packs, func(q *pack) bool { return q == p })
 		for name := range p.machines {

@@ -54,6 +54,7 @@ type Cluster struct {
 	Registrars  []string           `json:"registrars"`
 	Dispatchers []string           `json:"dispatchers"`
 	Generators  int                `json:"generators"`
+	ByID        bool               `json:"by_id,omitempty"`
 }
 
 // Act signals a node's process, or writes a line to its control pipe.

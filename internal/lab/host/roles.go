@@ -17,7 +17,7 @@ var Ports = map[node.Role]int{node.Cloud: 1, node.Registrar: 1, node.Controller:
 
 func (a *Agent) start(s *Start) error {
 	if s.Node.Role == node.Worker {
-		if a.carrier == nil || !a.carrier.boot(s.Node.Name) {
+		if a.carrier == nil || !a.carrier.boot(s.Node.Name, true) {
 			return fmt.Errorf("the cloud has no machine %s here", s.Node.Name)
 		}
 		return nil
@@ -30,21 +30,22 @@ func (a *Agent) start(s *Start) error {
 	if err != nil {
 		return err
 	}
-	shift := a.shift
-	a.spawn(s.Node, proc.Spec{
-		Args: args, Log: h.log(),
-		Prepare: func() error { return h.prepare(s.Disk, s.Cluster.Scenario) },
-		Line: func(line []byte) {
-			if at := Clock(); json.Valid(line) {
-				a.env.Post(func() {
-					if shift == a.shift {
-						a.tell(Event{At: at, Node: s.Node, Line: line})
-					}
-				})
-			}
-		},
-	})
+	a.spawn(s.Node, proc.Spec{Args: args, Log: h.log(), Line: a.relay(s.Node), Prepare: func() error { return h.prepare(s.Disk, s.Cluster.Scenario) }})
 	return nil
+}
+
+// relay returns the function that passes a process's lines on to the bench.
+func (a *Agent) relay(n node.Peer) func(line []byte) {
+	shift := a.shift
+	return func(line []byte) {
+		if at := Clock(); json.Valid(line) {
+			a.env.Post(func() {
+				if shift == a.shift {
+					a.tell(Event{At: at, Node: n, Line: line})
+				}
+			})
+		}
+	}
 }
 
 // arguments builds a role's command line. Every value goes after an equals sign, so none can pass for a flag.
@@ -69,9 +70,14 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	case node.Registrar:
 		return []string{"registrar", "--listen=" + listen[0], "--fresh=" + strconv.FormatBool(s.First)}, nil
 	case node.Dispatcher:
-		return []string{"dispatcher", "--listen=" + listen[0], "--http=" + listen[1], "--grpc=" + listen[2], "--advertise=" + a.opts.Advertise, controllers}, nil
+		return []string{
+			"dispatcher", "--listen=" + listen[0], "--http=" + listen[1], "--grpc=" + listen[2], "--advertise=" + a.opts.Advertise, controllers,
+		}, nil
 	case node.Client:
-		return []string{"loadgen", index, "--of=" + strconv.Itoa(c.Generators), "--dispatchers=" + strings.Join(c.Dispatchers, ","), "--rows=" + h.rows(), scenario}, nil
+		return []string{
+			"loadgen", index, "--of=" + strconv.Itoa(c.Generators), "--dispatchers=" + strings.Join(c.Dispatchers, ","),
+			"--by-id=" + strconv.FormatBool(c.ByID), "--rows=" + h.rows(), scenario,
+		}, nil
 	}
 	return []string{
 		"controller", index, controllers, "--listen=" + listen[0], "--admin=" + listen[1], "--dir=" + h.disk(), "--cloud=" + c.Cloud,

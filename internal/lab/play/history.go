@@ -90,8 +90,8 @@ func (p *Player) missing() string {
 		return fmt.Sprintf("%d of %d machines serve", serving, all)
 	case current < p.opts.Dispatchers:
 		return fmt.Sprintf("%d of %d dispatchers use version %d", current, p.opts.Dispatchers, v.Version)
-	case !p.clientsUp && !p.opts.Idle:
-		return "the load generators have not reached the dispatchers"
+	case !p.clientsUp:
+		return "clients can't reach every dispatcher"
 	}
 	return ""
 }

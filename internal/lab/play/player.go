@@ -26,6 +26,8 @@ type Options struct {
 	// Dispatchers is how many the stage starts.
 	Dispatchers  int
 	FindCapacity bool
+	// ByID is for the stage to pass to load.Options.
+	ByID bool
 	// Idle ends the play when the first pool serves, and leaves the cluster running.
 	Idle bool
 	// NoCloud, in an idle play, says that no pool is rented, so there is none to wait for.
@@ -83,7 +85,7 @@ func (p *Player) Leads(controller string, term uint64, leads bool) {
 // Leader names the controller that leads, if any.
 func (p *Player) Leader() string { return p.leader }
 
-// ClientsReady notes that every load generator has reached the dispatchers.
+// ClientsReady notes that the dispatchers take queries, and that every load generator has reached them.
 func (p *Player) ClientsReady() { p.clientsUp = true }
 
 // Begun reports whether the first pool has been ready.

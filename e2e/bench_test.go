@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"larkspur/internal/lab/report"
+)
+
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	u := newUser(t)
+	r := u.start("bench", "testdata/faults.yaml", "--json", "--generators=2", "--record", u.path("record")).passed()
+	if len(r.Events) != 11 || r.SecondsAtRating < 10 || r.Resent == 0 {
+		t.Errorf("%d events, %v s at the rating, %d IDs sent twice", len(r.Events), r.SecondsAtRating, r.Resent)
+	}
+	if checked := u.start("check", u.path("record"), "--json").passed(); checked.Totals != r.Totals {
+		t.Errorf("the run had %+v, and its record %+v", r.Totals, checked.Totals)
+	}
+}
+
+func TestAReclaimWithNoticeLosesNothing(t *testing.T) {
+	r := newUser(t).start("bench", "testdata/reclaim.yaml", "--json").passed()
+	if r.SecondsExcused > 0 || r.SecondsAboveRating > 0 || r.InTimeShare < 0.99 {
+		t.Errorf("%v in time, with %v s excused and %v s above the rating", r.InTimeShare, r.SecondsExcused, r.SecondsAboveRating)
+	}
+	if !slices.ContainsFunc(r.Versions, func(v report.Version) bool { return v.Pool["big"] > r.Pool["big"] }) {
+		t.Errorf("nothing replaced the small boxes: %+v", r.Versions)
+	}
+}
+
+func TestOverloadIsRefusedAndPasses(t *testing.T) {
+	r := newUser(t).start("bench", "testdata/overload.yaml", "--json").passed()
+	if r.Overloaded < r.Offered/3 || r.SecondsAboveRating < 10 || r.SecondsAtRating < 10 {
+		t.Errorf("%+v, with %v s above the rating and %v s below", r.Totals, r.SecondsAboveRating, r.SecondsAtRating)
+	}
+}
+
+func TestEachMachineIsAProcessUnlessTheResultSaysOtherwise(t *testing.T) {
+	u := newUser(t)
+	plain, packed := u.start("bench", "testdata/calm.yaml", "--json"), u.start("bench", "testdata/calm.yaml", "--json", "--pack=100")
+	if r := plain.passed(); r.WorkerProcesses != r.Pool.Machines() || len(r.Notes) > 0 || r.Checked != r.Offered || r.DispatcherCores <= 0 {
+		t.Errorf("%+v for %v, with %+v and notes %q", r.Bench, r.Pool, r.Totals, r.Notes)
+	}
+	if r := packed.passed(); r.WorkerProcesses != 1 || !strings.Contains(strings.Join(r.Notes, ""), "packed") {
+		t.Errorf("%d worker processes, and notes %q", r.WorkerProcesses, r.Notes)
+	}
+}
+
+func TestBadInputFailsBeforeAnythingStarts(t *testing.T) {
+	u := newUser(t)
+	for flags, want := range map[string]string{
+		"testdata/slow.yaml":                            "slow.yaml",
+		"testdata/calm.yaml --scale=0.01":               "budget",
+		"testdata/calm.yaml --policy=best":              `"best"`,
+		"testdata/calm.yaml --qps=NaN":                  "--qps",
+		"testdata/calm.yaml --record=no/folder":         "no/folder",
+		"testdata/calm.yaml --listen=127.0.0.1:0":       "--hosts",
+		"testdata/calm.yaml --outside-faults=not-there": "not-there",
+		"testdata/faults.yaml --pack=10":                "--pack",
+	} {
+		c := u.start(append([]string{"bench", "--dir", u.path("run")}, strings.Fields(flags)...)...)
+		if c.exit() == 0 || !strings.Contains(c.stderr.String(), want) {
+			t.Errorf("%s: exit status %d", flags, c.exit())
+		}
+	}
+	if left, _ := os.ReadDir(u.home); len(left) > 0 {
+		t.Errorf("left %v", left)
+	}
+}

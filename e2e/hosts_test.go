@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// startBench starts a bench that waits for hosts, and returns its address.
+func (u user) startBench(listen string, args ...string) (*command, string) {
+	c := u.start(append([]string{"bench", "testdata/calm.yaml", "--json", "--listen", listen, "--credentials", u.path("certs")}, args...)...)
+	c.awaitText("hosts at")
+	return c, regexp.MustCompile(`hosts at (\S+)`).FindStringSubmatch(c.stderr.String())[1]
+}
+
+func (u user) startHost(bench, name string, args ...string) *command {
+	return u.start(append([]string{"host", "--bench", bench, "--name", name, "--cores=2", "--always-tls", "--credentials", u.path("certs")}, args...)...)
+}
+
+func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
+	u := newUser(t)
+	u.start("certs", u.path("certs")).succeed()
+	var declared strings.Builder
+	declare := func(kind, host string, length time.Duration) {
+		fmt.Fprintf(&declared, "%s %s @%.3f %v\n", kind, host, float64(time.Now().UnixMilli())/1e3, length)
+		if err := os.WriteFile(u.path("faults"), []byte(declared.String()), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := os.WriteFile(u.path("faults"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	bench, addr := u.startBench("127.0.0.1:0", "--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))
+	rest := u.startHost(addr, "rest")
+	controllers := u.startHost(addr, "controllers", "--roles=controller")
+	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
+	u.startHost(addr, "awake", "--roles=dispatcher")
+	bench.awaitText("rated")
+	time.Sleep(time.Second)
+
+	declare("kill", "controllers", time.Second)
+	controllers.signal(syscall.SIGKILL)
+	time.Sleep(time.Second)
+	controllers = u.startHost(addr, "controllers", "--roles=controller")
+	declare("pause", "frozen", 5*time.Second)
+	frozen.signalFamily(syscall.SIGSTOP)
+	time.Sleep(4 * time.Second)
+	frozen.signalFamily(syscall.SIGCONT)
+	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 4 })
+
+	if r := bench.passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
+	}
+	u.start("check", u.path("record")).succeed()
+	for _, h := range []*command{rest, controllers, frozen} {
+		h.succeed()
+	}
+}
+
+func TestAHostOutlivesItsBenchAndItsProcessesDont(t *testing.T) {
+	u := newUser(t)
+	u.start("certs", u.path("certs")).succeed()
+	bench, addr := u.startBench("127.0.0.1:0", "--hosts=1")
+	h := u.startHost(addr, "only", "--stay")
+	bench.awaitText("rated")
+	bench.signal(syscall.SIGKILL)
+	u.await("the host to end the run", func() bool { return len(h.family()) == 1 })
+
+	bench, _ = u.startBench(addr, "--hosts=1", "--duration=2s")
+	bench.passed()
+}
+
+func TestAHostWithOtherCredentialsCantJoin(t *testing.T) {
+	u := newUser(t)
+	u.start("certs", u.path("certs")).succeed()
+	u.start("certs", u.path("other")).succeed()
+	bench, addr := u.startBench("127.0.0.1:0", "--hosts=2")
+	u.startHost(addr, "stranger", "--credentials", u.path("other")).awaitText("can't reach the bench")
+	if strings.Contains(bench.stderr.String(), "joined") {
+		t.Error("it joined")
+	}
+}

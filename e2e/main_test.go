@@ -1,0 +1,184 @@
+// Package e2e tests the larkspur binary from outside, on real processes.
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"larkspur/internal/lab/report"
+)
+
+// patience is how long anything may take on a busy host before a test gives up on it.
+const patience = 2 * time.Minute
+
+var binary string
+
+func TestMain(m *testing.M) {
+	// The tests wait on the clock, and need little CPU.
+	_ = flag.Set("test.parallel", "8")
+	if flag.Parse(); testing.Short() {
+		return
+	}
+	dir, err := os.MkdirTemp("", "larkspur-e2e-")
+	if err != nil {
+		panic(err)
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	binary = filepath.Join(dir, "larkspur")
+	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/larkspur").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("%v\n%s", err, out))
+	}
+	m.Run()
+}
+
+// user runs commands with folders of their own, so that tests don't find each other's clusters.
+type user struct {
+	*testing.T
+	home string
+}
+
+func newUser(t *testing.T) user {
+	t.Parallel()
+	return user{t, t.TempDir()}
+}
+
+func (u user) path(name string) string { return filepath.Join(u.home, name) }
+
+// command is a running larkspur.
+type command struct {
+	user
+	cmd            *exec.Cmd
+	stdout, stderr output
+	mark           string // in the environment of every process that descends from it
+	done           chan struct{}
+}
+
+type output struct {
+	sync.Mutex
+	text strings.Builder
+}
+
+func (o *output) Write(b []byte) (int, error) {
+	o.Lock()
+	defer o.Unlock()
+	return o.text.Write(b)
+}
+
+func (o *output) String() string {
+	o.Lock()
+	defer o.Unlock()
+	return o.text.String()
+}
+
+func (u user) start(args ...string) *command {
+	u.Helper()
+	c := &command{user: u, cmd: exec.Command(binary, args...), mark: "E2E_MARK=" + rand.Text(), done: make(chan struct{})}
+	c.cmd.Env = []string{c.mark, "HOME=" + u.home, "TMPDIR=" + u.home}
+	c.cmd.Stdout, c.cmd.Stderr = &c.stdout, &c.stderr
+	if err := c.cmd.Start(); err != nil {
+		u.Fatal(err)
+	}
+	go func() {
+		_ = c.cmd.Wait() // exit gives the status
+		close(c.done)
+	}()
+	u.Cleanup(func() {
+		c.signal(syscall.SIGKILL)
+		<-c.done
+		if c.expectNothingLeft(); u.Failed() {
+			u.Logf("larkspur %s\n%s", strings.Join(args, " "), &c.stderr)
+		}
+	})
+	return c
+}
+
+func (c *command) signal(s syscall.Signal) { _ = c.cmd.Process.Signal(s) } // it may have ended
+
+func (u user) await(what string, ok func() bool) {
+	u.Helper()
+	for limit := time.Now().Add(patience); !ok(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(limit) {
+			u.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (c *command) ended() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// awaitText waits until the command has written some text.
+func (c *command) awaitText(text string) {
+	c.Helper()
+	said := func() bool { return strings.Contains(c.stdout.String()+c.stderr.String(), text) }
+	if c.await(strconv.Quote(text), func() bool { return said() || c.ended() }); !said() {
+		c.Fatalf("it ended without saying %q", text)
+	}
+}
+
+func (c *command) exit() int {
+	c.Helper()
+	c.await("its end", c.ended)
+	return c.cmd.ProcessState.ExitCode()
+}
+
+func (c *command) succeed() string {
+	if c.Helper(); c.exit() != 0 {
+		c.Fatalf("exit status %d\n%s", c.exit(), &c.stdout)
+	}
+	return c.stdout.String()
+}
+
+// passed returns the result of a run that must have kept every promise.
+func (c *command) passed() *report.Result {
+	c.Helper()
+	status, r := c.exit(), new(report.Result)
+	if err := json.Unmarshal([]byte(c.stdout.String()), r); err != nil || status != 0 || !r.Valid || len(r.Violations) > 0 {
+		c.Fatalf("exit status %d, violations %+v: %v", status, r.Violations, err)
+	}
+	return r
+}
+
+// family returns the command lines of the command's living descendants, and its own, by process ID.
+func (c *command) family() map[int]string {
+	found := map[int]string{}
+	entries, _ := os.ReadDir("/proc")
+	for _, e := range entries {
+		if pid, err := strconv.Atoi(e.Name()); err == nil {
+			if env, _ := os.ReadFile(filepath.Join("/proc", e.Name(), "environ")); bytes.Contains(env, []byte(c.mark)) {
+				line, _ := os.ReadFile(filepath.Join("/proc", e.Name(), "cmdline"))
+				found[pid] = string(bytes.ReplaceAll(line, []byte{0}, []byte{' '}))
+			}
+		}
+	}
+	return found
+}
+
+func (c *command) signalFamily(s syscall.Signal) {
+	for pid := range c.family() {
+		_ = syscall.Kill(pid, s) // it may have ended
+	}
+}
+
+func (c *command) expectNothingLeft() {
+	c.Helper()
+	defer c.signalFamily(syscall.SIGKILL)
+	c.await("its processes to end", func() bool { return len(c.family()) == 0 })
+}
