@@ -72,6 +72,7 @@ func TestRecovery(t *testing.T) {
 		r.Facts.Faults = append(r.Facts.Faults, record.Fault{Kind: record.Kill, Role: node.Dispatcher, Nodes: []string{"d0"}, At: at})
 	}
 	r.Each(2, 10*s, 10*s+700*time.Millisecond, refuse)
+	r.Each(1, 20*s, 20*s+50*time.Millisecond, refuse) // long after, so not the kill's doing
 	r.Each(1, 40*s-50*time.Millisecond, 40*s, refuse) // open at the kill
 	r.Each(2, 55*s, 60*s, refuse)
 	var got []string
