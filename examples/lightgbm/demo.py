@@ -22,6 +22,7 @@ import numpy.typing as npt
 from train import train
 
 HERE = Path(__file__).parent
+POLICY = "--policy=pack"  # the baselines don't split a query
 DEADLINE_MICROSECONDS = 5_000_000  # the check is of scores, so a slow host mustn't fail it
 
 type Rows = npt.NDArray[np.float32]
@@ -60,17 +61,18 @@ def ask(address: str, rows: Rows) -> Rows:
         return np.array(json.load(response)["outputs"][0]["data"], np.float32)
 
 
-def wait_for_workers(address: str, rows: Rows) -> None:
+def insist(address: str, rows: Rows) -> Rows:
+    """Asks again after a refusal, which a cluster gives until its workers have joined, or when it is overloaded."""
     give_up = time.monotonic() + 30
     while True:
         try:
-            ask(address, rows)
+            return ask(address, rows)
         except urllib.error.HTTPError as refusal:
-            if time.monotonic() > give_up:
-                sys.exit(f"the cluster still answers {refusal.code}: {refusal.read().decode()}")
-            time.sleep(0.2)
-        else:
-            return
+            cause = f"{refusal.code} {refusal.read().decode().strip()}"
+            if refusal.code not in (429, 503) or time.monotonic() > give_up:
+                sys.exit(f"the cluster answered {cause}")
+            print("asking again after", cause)
+            time.sleep(0.5)
 
 
 def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> list[Rows]:
@@ -86,12 +88,12 @@ def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> 
         catalog.write_text(run(larkspur, "profile", urls[0], *options))
         print(catalog.read_text())
 
-        print(run(larkspur, "plan", scenario))
-        machines = json.loads(run(larkspur, "plan", scenario, "--json"))["pool"]["cpu"]
+        print(run(larkspur, "plan", scenario, POLICY))
+        machines = json.loads(run(larkspur, "plan", scenario, POLICY, "--json"))["pool"]["cpu"]
         urls += [start_server() for _ in range(machines - 1)]
 
         cluster = json.loads(
-            first_line(started.enter_context(background(larkspur, "up", scenario, "--no-cloud", "--json")))
+            first_line(started.enter_context(background(larkspur, "up", scenario, POLICY, "--no-cloud", "--json")))
         )
         dispatchers = cluster["dispatchers"]
         for seat, url in enumerate(urls):
@@ -99,11 +101,10 @@ def serve(larkspur: str, model: Path, folder: Path, queries: Sequence[Rows]) -> 
             started.enter_context(
                 background(larkspur, "worker", f"--model={url}", f"--catalog={catalog}", f"--seat={seat}", *where)
             )
-        for dispatcher in dispatchers:
-            wait_for_workers(dispatcher["http"], queries[0])
+        insist(dispatchers[0]["http"], queries[0])
         with ThreadPoolExecutor(8) as clients:
             addresses = [dispatchers[i % len(dispatchers)]["http"] for i in range(len(queries))]
-            return list(clients.map(ask, addresses, queries))
+            return list(clients.map(insist, addresses, queries))
 
 
 def main() -> None:
