@@ -121,7 +121,11 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		if err := json.Unmarshal(body, &r); err != nil {
 			return fmt.Errorf("reading its roster: %w", err)
 		}
-		l.w.SetRoster(r)
+		// A machine that settled for the first address it knew would leave within a second, and strand what was queued.
+		w, known := l.w, l.w.Roster().Version
+		if w.SetRoster(r); w.Roster().Version > known && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
+			w.drop(l, nil)
+		}
 	case wire.KindReject:
 		return fmt.Errorf("%w: %s", errRejected, body)
 	case wire.KindMove:

@@ -185,9 +185,10 @@ func TestStartsFromABareAddress(t *testing.T) {
 	seed := config.Roster{Dispatchers: []config.Dispatcher{{Name: c.d[2].Addr, Addr: c.d[2].Addr}}}
 	c.machine = machine.New(c.Start(node.Peer{Role: node.Worker, Name: "m2"}), machine.Spec{Type: box, Roster: seed})
 	c.RunFor(10 * ms)
-	c.expectAt(t, 2)
-	c.RunFor(1200 * ms)
 	c.expectAt(t, 0)
+	if c.d[2].attach.Now != 0 {
+		t.Fatal("it attached to a dispatcher that it was about to leave")
+	}
 }
 
 func TestStopFinishesWhatWasSent(t *testing.T) {
