@@ -49,11 +49,13 @@ func newCluster(t failer, seed uint64, registrars, claimers int) *cluster {
 	return c
 }
 
-func (c *cluster) start(i int, fresh bool) {
+func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
-	if _, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh}); err != nil {
+	s, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh})
+	if err != nil {
 		c.t.Fatalf("%v", err)
 	}
+	return s
 }
 
 func (c *cluster) join(p node.Peer) {
@@ -140,6 +142,22 @@ func TestRestartedRegistrarsAbstain(t *testing.T) {
 	c.expect(1, 7, Unknown, ms)
 	c.RunFor(200 * ms)
 	c.expect(1, 8, Won, ms)
+}
+
+func TestRollingRestartLosesNoClaim(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	for i := range 3 {
+		c.registrars[i].Kill()
+		for s := c.start(i, false); !s.Voting(); c.RunFor(7 * ms) {
+			c.claim(0, uint64(len(c.claims)), 100*ms)
+		}
+	}
+	c.RunFor(10 * ms)
+	for _, a := range c.claims {
+		if a.verdicts[0] != Won {
+			t.Fatalf("the claim made at %v ended %v", a.at, a.verdicts)
+		}
+	}
 }
 
 func TestRetryWinsAfterUnknown(t *testing.T) {

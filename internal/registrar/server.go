@@ -29,19 +29,20 @@ type Options struct {
 	Fresh bool
 	// MaxKeys bounds memory, at 16 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
-	// OnVoting, if set, is called when the registrar starts to vote. A rolling restart waits for it before going on.
+	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
 	OnVoting func()
 }
 
 // Server is one registrar.
 type Server struct {
-	env      node.Env
-	addr     string
-	keys     *keySet
-	started  time.Duration
-	voting   bool
-	claimers []*session
-	refusals []byte
+	env       node.Env
+	addr      string
+	keys      *keySet
+	started   time.Duration
+	votesFrom time.Duration
+	voting    bool // and claimers have had time to hear of it
+	claimers  []*session
+	refusals  []byte
 
 	mostClients uint32
 	surveyed    time.Duration
@@ -56,9 +57,10 @@ func New(env node.Env, o Options) (*Server, error) {
 		return nil, fmt.Errorf("registrar: %w", err)
 	}
 	s.addr = addr
-	wait := Keep
+	s.votesFrom = s.started + Keep
+	known := s.votesFrom + silentAfter
 	if o.Fresh {
-		wait = 0
+		s.votesFrom, known = s.started, s.started
 	}
 	env.NewTimer(func() {
 		s.voting = true
@@ -66,7 +68,7 @@ func New(env node.Env, o Options) (*Server, error) {
 		if o.OnVoting != nil {
 			o.OnVoting()
 		}
-	}).Set(s.started + wait)
+	}).Set(known)
 	return s, nil
 }
 
@@ -74,7 +76,8 @@ func New(env node.Env, o Options) (*Server, error) {
 func (s *Server) Addr() string { return s.addr }
 
 // Voting reports whether the registrar's grants count. They don't for Keep after a restart, because it may have
-// granted the same keys before.
+// granted the same keys before. It turns true a few heartbeats late: were the next registrar stopped before the
+// claimers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting }
 
 func (s *Server) accept(c node.Conn) node.Handler {
@@ -159,7 +162,7 @@ func (n *session) claim(sent time.Duration, clients uint32, keys []byte) {
 	le.PutUint32(b, tick)
 	le.PutUint32(b[4:], s.mostClients)
 	b[8] = 0
-	if s.voting {
+	if now >= s.votesFrom {
 		b[8] = 1
 	}
 	copy(b[votesHeader:], s.refusals)
