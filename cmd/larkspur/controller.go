@@ -106,14 +106,19 @@ func (c *controllerCommand) firstVersion() (control.Options, error) {
 	if err != nil {
 		return control.Options{}, err
 	}
-	if c.Cloud != "" {
+	dispatchers := s.Dispatchers
+	if c.Cloud != "" && c.NewCluster {
 		first, err := s.Plan(name)
 		if err != nil {
 			return control.Options{}, err
 		}
-		s.Dispatchers = first.Dispatchers
+		dispatchers = first.Dispatchers
+	} else if c.Cloud != "" {
+		// A process's first plan takes seconds. Recovery mustn't wait for that, and nor should this controller's
+		// first round as the leader, so it fills the planner's cache meanwhile.
+		go func() { _, _ = s.Plan(name) }()
 	}
-	return control.Options{Dispatchers: s.Dispatchers, Initial: control.Settings{
+	return control.Options{Dispatchers: dispatchers, Initial: control.Settings{
 		Budget: s.Budget, Catalog: s.Catalog, Workload: s.Workload, Policy: name,
 		DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Pool: s.Pool, Registrars: c.Registrars,
 	}}, nil

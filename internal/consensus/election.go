@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // Only a leader ticks Raft. Followers time out here instead, because Raft draws its own timeouts from a source that
@@ -80,13 +79,23 @@ func (m *Member) step(msg *pb.Message) {
 	m.advance()
 }
 
-// successor picks the connected follower with the longest log.
-func (m *Member) successor() (id uint64) {
-	var longest uint64
-	m.raft.WithProgress(func(peer uint64, _ raft.ProgressType, p tracker.Progress) {
-		if m.mesh.alive(peerIndex(peer)) && (id == raft.None || p.Match > longest) {
-			id, longest = peer, p.Match
+// Yield hands the leadership to another member, if this one has it and reaches one. Proposals fail with ErrNotLeader
+// until that is done, or for a second if it doesn't succeed.
+func (m *Member) Yield() {
+	m.work.Set(m.env.Now())
+	if m.raft == nil || m.raft.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	// The longest log wins, and among equals the next in the list. Two members that both yield would otherwise pass
+	// the leadership back and forth, and never try the third.
+	progress, successor := m.raft.Status().Progress, raft.None
+	for step := range m.opts.Peers {
+		peer := (m.opts.Index + step) % len(m.opts.Peers)
+		if m.mesh.alive(peer) && (successor == raft.None || progress[raftID(peer)].Match > progress[successor].Match) {
+			successor = raftID(peer)
 		}
-	})
-	return id
+	}
+	if successor != raft.None {
+		m.raft.TransferLeader(successor)
+	}
 }

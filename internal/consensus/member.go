@@ -113,10 +113,7 @@ func (m *Member) submit(command []byte, done func(any, error)) {
 // Stop hands the leadership over if this member has it, leaves the cluster and calls done, within a second.
 func (m *Member) Stop(done func()) {
 	m.stopping = done
-	m.work.Set(m.env.Now())
-	if m.raft != nil && m.raft.BasicStatus().RaftState == raft.StateLeader {
-		m.raft.TransferLeader(m.successor())
-	}
+	m.Yield()
 	m.env.NewTimer(m.halt).Set(m.env.Now() + handoverTimeout)
 }
 

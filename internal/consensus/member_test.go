@@ -68,6 +68,19 @@ func TestTimeToNewLeader(t *testing.T) {
 	}
 }
 
+func TestYieldVisitsEveryMember(t *testing.T) {
+	c := boot(t, 1, 5)
+	for range 6 {
+		c.world.RunFor(time.Second)
+		old := c.leader()
+		c.seats[old].Yield()
+		c.world.RunFor(10 * time.Millisecond)
+		if got := c.leader(); got != (old+1)%5 {
+			t.Fatalf("%d yielded to %d", old, got)
+		}
+	}
+}
+
 func TestFollowerThatReturnsDoesNotDeposeTheLeader(t *testing.T) {
 	c := boot(t, 1, 3)
 	i := (c.leader() + 1) % 3

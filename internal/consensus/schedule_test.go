@@ -114,6 +114,8 @@ func (c *chaos) disturb(id int) {
 		c.world.At(end, func() { n.Heal(id) })
 	case 7:
 		c.copies[i] = append(c.copies[i], s.disk.Copy())
+	case 8:
+		s.Yield()
 	}
 }
 
