@@ -36,6 +36,7 @@ type health struct {
 type cell struct {
 	machines map[string]struct{}
 	heard    time.Duration
+	died     bool // its connection closed while it was reporting, which a partition or a freeze doesn't do
 }
 
 func newHealth(c *Config, now time.Duration) *health {
@@ -84,7 +85,7 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 		c = &cell{machines: map[string]struct{}{}}
 		h.cells[dispatcher] = c
 	}
-	c.heard = now
+	c.heard, c.died = now, false
 	if s.Full {
 		h.disclaimAll(c.machines, now)
 	}
@@ -98,6 +99,13 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 			h.disclaim(c.machines, m.Name, now)
 		}
 		h.disclaim(h.inherited, m.Name, now)
+	}
+}
+
+// hungUp notes that a dispatcher's end of its link has closed.
+func (h *health) hungUp(dispatcher string, now time.Duration) {
+	if h.reporting(dispatcher, now) {
+		h.cells[dispatcher].died = true
 	}
 }
 
@@ -115,7 +123,7 @@ func (h *health) judge(roster *config.Roster, now time.Duration) {
 				moved++
 			}
 		}
-		if 2*moved >= len(c.machines) {
+		if c.died || 2*moved >= len(c.machines) {
 			h.disclaimAll(c.machines, now)
 		} else {
 			h.blind = true

@@ -74,6 +74,16 @@ func TestAMachineThatDiesWithItsDispatcherIsReplaced(t *testing.T) {
 	r.await("its release", 15*time.Second, func() bool { return r.live[victim] == "" })
 }
 
+func TestACellThatDiesWithItsDispatcherLeavesTheRating(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before, d := r.latest().RatedQPS, r.dispatchers[0]
+	d.node.Kill()
+	for name := range d.reported {
+		delete(r.running, name)
+	}
+	r.await("a lower rating", 5*time.Second, func() bool { return r.latest().RatedQPS < 0.8*before })
+}
+
 func TestScalingDownKeepsCellsEven(t *testing.T) {
 	r := ready(t, settings(100, 5000))
 	r.change(Edit{DemandQPS: new(2500.0)})

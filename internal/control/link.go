@@ -23,6 +23,13 @@ type link struct {
 func (*link) Opened(node.Conn) {}
 
 func (k *link) Closed(node.Conn, error) {
+	if k.leader != nil {
+		k.leader.health.hungUp(k.join.Name, k.leader.env.Now())
+	}
+	k.leave()
+}
+
+func (k *link) leave() {
 	if l := k.leader; l != nil {
 		l.links = slices.DeleteFunc(slices.Clone(l.links), func(other *link) bool { return other == k })
 	}
@@ -31,7 +38,7 @@ func (k *link) Closed(node.Conn, error) {
 func (k *link) turnAway() {
 	k.conn.Reserve(uplink.KindNotLeader, 0, 0)
 	k.conn.Close()
-	k.Closed(k.conn, nil)
+	k.leave()
 }
 
 func (k *link) Frame(_ node.Conn, kind byte, body []byte) {

@@ -92,7 +92,11 @@ func (l *leader) edit(d *draft, e Edit) error {
 	}
 	if e.DemandQPS != nil {
 		s.DemandQPS, s.Auto, s.Pool = *e.DemandQPS, false, nil
-		d.note("demand set to %.0f queries a second", s.DemandQPS)
+		if s.DemandQPS == 0 {
+			d.note("demand set to the most that the budget buys")
+		} else {
+			d.note("demand set to %.0f queries a second", s.DemandQPS)
+		}
 	}
 	if e.Auto {
 		s.Auto, s.Pool = true, nil
