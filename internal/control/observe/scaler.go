@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -11,10 +12,12 @@ const (
 	block = 20
 	// blocks is how many blocks in a row must each be higher than the last for a rise to count as a ramp.
 	blocks = 4
+	// standsOut is how many standard errors make a block differ from those before it.
+	standsOut = 4
 	// hold is the number of samples for which the need must stay low before the demand falls.
 	hold = 300
 	// margin is the least room that the demand leaves above the forecast, and step is how much more each change adds.
-	margin, step = 0.02, 0.02
+	margin, step = 0.02, 0.01
 )
 
 // Scaler chooses the load to rent for. Its zero value is ready.
@@ -26,7 +29,7 @@ type Scaler struct {
 // Observe takes one sample of the load, and returns the demand, which is usually the present one. lead is how long new
 // machines take to serve. partial says that some of the load may be unseen, so the demand must not fall.
 func (s *Scaler) Observe(load, demand float64, lead time.Duration, partial bool) float64 {
-	s.loads = append(last(s.loads, blocks*block-1), load)
+	s.loads = append(last(s.loads, blocks*blocks*block-1), load)
 	if len(s.loads) < block {
 		return demand
 	}
@@ -44,20 +47,43 @@ func (s *Scaler) Observe(load, demand float64, lead time.Duration, partial bool)
 	return demand
 }
 
-// forecast returns the load expected after lead. It carries on a rise only at the pace that held from each block to
-// the next, so a single step isn't taken for a ramp.
+// forecast returns the load expected after lead. At low rates one block's median is noisy, and a demand that followed
+// each of its peaks would stay too high. So it is believed only if it stands out from that of a longer block.
 func (s *Scaler) forecast(lead time.Duration) float64 {
-	level := median(last(s.loads, block))
-	if len(s.loads) < blocks*block {
+	const long = blocks * block
+	if len(s.loads) < long || math.Abs(s.level(block)-s.level(long)) > standsOut*s.doubt(block) {
+		return s.project(block, lead)
+	}
+	return s.project(long, lead)
+}
+
+func (s *Scaler) level(size int) float64 { return median(last(s.loads, size)) }
+
+// project forecasts from blocks of one size. It carries on a rise only at the pace that held from each block to the
+// next, so a step isn't taken for a ramp.
+func (s *Scaler) project(size int, lead time.Duration) float64 {
+	level := s.level(size)
+	if len(s.loads) < blocks*size {
 		return level
 	}
 	rise, later := level, level
-	for end := len(s.loads) - block; end > 0 && rise > 0; end -= block {
-		earlier := median(s.loads[end-block : end])
+	for i := 1; i < blocks && rise > 0; i++ {
+		earlier := median(last(s.loads, (i+1)*size)[:size])
 		rise, later = min(rise, later-earlier), earlier
 	}
 	// The level is that of the block's middle, half a block ago.
-	return level + max(0, rise)*(0.5+float64(lead)/float64(block*Every))
+	return level + max(0, rise)*(0.5+lead.Seconds()/Every.Seconds()/float64(size))
+}
+
+// doubt estimates the standard error of a block's median, from the typical change between one sample and the next.
+func (s *Scaler) doubt(size int) float64 {
+	recent := last(s.loads, blocks*size)
+	changes := make([]float64, len(recent)-1)
+	for i := range changes {
+		changes[i] = math.Abs(recent[i+1] - recent[i])
+	}
+	// For normal noise the median change is 0.95 of its deviation, and a median errs 1.25 times as much as a mean.
+	return median(changes) / 0.95 * 1.25 / math.Sqrt(float64(size))
 }
 
 func median(values []float64) float64 {

@@ -26,7 +26,7 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 		s.recent = map[string][]float64{}
 	}
 	for name, speed := range measured {
-		if speed > 1-drift && speed < 1+luck {
+		if speed > 1-drift/2 && speed < 1+luck {
 			speed = 1
 		}
 		recent := append(last(s.recent[name], riseSamples-1), speed)
