@@ -36,9 +36,9 @@ type account struct {
 	// doomed names the machines to release.
 	doomed map[string]struct{}
 
-	listed, settled  bool // a List has been answered in this term; the latest call has been answered
-	calling, renting bool
-	nextList         time.Duration
+	listed, settled    bool // a List has been answered in this term; the latest call has been answered
+	calling, renting   bool
+	answered, nextList time.Duration
 }
 
 type lease struct {
@@ -49,7 +49,7 @@ type lease struct {
 
 func newAccount(l *leader) *account {
 	return &account{
-		leader: l, fence: provider.Fence{Term: l.term}, leases: map[string]lease{}, news: map[string]struct{}{},
+		leader: l, answered: l.env.Now(), fence: provider.Fence{Term: l.term}, leases: map[string]lease{}, news: map[string]struct{}{},
 		failed: map[string]string{}, shunned: map[string]time.Duration{}, doomed: map[string]struct{}{},
 	}
 }
@@ -74,7 +74,7 @@ func (a *account) forget(name string) {
 	if _, live := a.leases[name]; live {
 		a.doomed[name] = struct{}{}
 	}
-	delete(a.news, name)
+	discard(&a.news, name)
 	delete(a.failed, name)
 }
 
@@ -114,6 +114,8 @@ func (a *account) end(changed bool, err error) {
 			l.env.Log().Warn("a call to the cloud failed", "err", err)
 		}
 		a.nextList = l.env.Now() + retryAfter
+	} else {
+		a.answered = l.env.Now()
 	}
 	a.calling, a.renting, a.settled = false, false, err == nil
 	if err == nil && changed {

@@ -162,7 +162,7 @@ func (c *Config) put(m Machine) {
 func (c *Config) remove(name string) {
 	if m, ok := c.machines[name]; ok {
 		delete(c.machines, name)
-		delete(c.passing, name)
+		discard(&c.passing, name)
 		c.count(m, -1)
 	}
 }

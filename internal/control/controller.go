@@ -6,6 +6,7 @@ package control
 
 import (
 	"slices"
+	"time"
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/config"
@@ -38,6 +39,8 @@ type Controller struct {
 	state  state
 	member *consensus.Member
 	leader *leader // nil unless this member leads
+
+	nextYield time.Duration
 }
 
 // Status is what one controller knows beyond the saved configuration.

@@ -126,4 +126,15 @@ func sortedKeys[V any](m map[string]V) []string {
 	return slices.Sorted(maps.Keys(m))
 }
 
+// discard deletes from a map that every round reads. A Go map never shrinks, and takes as long to range over as when it
+// was largest, so one that held a whole booting pool is replaced once it is empty.
+func discard[V any](m *map[string]V, name string) {
+	if _, ok := (*m)[name]; !ok {
+		return
+	}
+	if delete(*m, name); len(*m) == 0 {
+		*m = map[string]V{}
+	}
+}
+
 func money(n int) catalog.Money { return catalog.Money(n) }

@@ -24,7 +24,8 @@ type health struct {
 	inherited map[string]struct{}
 	pool      int // how many were inherited
 	began     time.Duration
-	complete  bool // every dispatcher in the roster has reported
+	heard     time.Duration // from any dispatcher
+	complete  bool          // every dispatcher in the roster has reported
 
 	claims map[string]int           // how many cells claim each machine, inherited included
 	lost   map[string]time.Duration // when the last claim ended
@@ -41,7 +42,7 @@ type cell struct {
 
 func newHealth(c *Config, now time.Duration) *health {
 	h := &health{
-		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now,
+		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, heard: now,
 		claims: map[string]int{}, lost: map[string]time.Duration{}, own: map[string]string{},
 	}
 	for name, m := range c.machines {
@@ -57,7 +58,7 @@ func (h *health) claim(set map[string]struct{}, name string) {
 	if _, ok := set[name]; !ok {
 		set[name] = struct{}{}
 		h.claims[name]++
-		delete(h.lost, name)
+		discard(&h.lost, name)
 	}
 }
 
@@ -85,7 +86,7 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 		c = &cell{machines: map[string]struct{}{}}
 		h.cells[dispatcher] = c
 	}
-	c.heard, c.died = now, false
+	h.heard, c.heard, c.died = now, now, false
 	if s.Full {
 		h.disclaimAll(c.machines, now)
 	}
@@ -162,7 +163,7 @@ func (h *health) absence(name string, now time.Duration) time.Duration {
 // forget drops what is known of a machine that the configuration doesn't list, once it can't be merely moving.
 func (h *health) forget(name string, now time.Duration) {
 	if h.absence(name, now) >= missingAfter {
-		delete(h.lost, name)
+		discard(&h.lost, name)
 		delete(h.own, name)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 )
 
@@ -82,6 +83,17 @@ func TestACellThatDiesWithItsDispatcherLeavesTheRating(t *testing.T) {
 		delete(r.running, name)
 	}
 	r.await("a lower rating", 5*time.Second, func() bool { return r.latest().RatedQPS < 0.8*before })
+}
+
+func TestALeaderThatIsCutOffStepsAside(t *testing.T) {
+	for _, from := range []node.Role{node.Cloud, node.Dispatcher} {
+		r := ready(t, settings(100, 3000))
+		before := r.latest().RatedQPS
+		r.nodes[r.leading()].Cut(cut.Rule{Roles: []node.Role{from}})
+		delete(r.running, r.rented("cheap")[0])
+		r.await("a lower rating", 10*time.Second, func() bool { return r.latest().RatedQPS < before })
+		r.await("the replacement", 45*time.Second, func() bool { return r.latest().RatedQPS == before })
+	}
 }
 
 func TestScalingDownKeepsCellsEven(t *testing.T) {

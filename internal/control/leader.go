@@ -18,6 +18,9 @@ const (
 	// settleFor is how long a budget cut waits to hear how a rent call ended. Were it saved meanwhile, that call
 	// could add to a ledger that is over the new budget.
 	settleFor = 3 * time.Second
+	// A leader steps aside after yieldAfter without the cloud, or without any dispatcher. A controller does that at most
+	// once in yieldEvery, because the others may be no better off.
+	yieldAfter, yieldEvery = 4 * time.Second, time.Minute
 )
 
 // leader is one term of leadership. All that it holds is relearned by the next one.
@@ -81,6 +84,7 @@ func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.account.call()
+	l.yieldIfCutOff(now)
 	if l.skipped = l.busy; l.busy {
 		return
 	}
@@ -105,6 +109,19 @@ func (l *leader) round() {
 	l.steer(d, r != nil, func(p plan.Plan) {
 		l.rate(d, func() { l.conclude(d, r, p) })
 	})
+}
+
+// yieldIfCutOff hands the leadership on if this controller has a majority and little else. Otherwise a reclaim notice,
+// or a dead machine, would go unseen for as long as the partition lasted.
+func (l *leader) yieldIfCutOff(now time.Duration) {
+	deaf := len(l.state.Roster.Dispatchers) > 0 && now-l.health.heard > yieldAfter
+	// Only the cloud could tell a successor when a notice ends, so a leader that knows stays on.
+	unserved := l.opts.Provider != nil && l.state.Version.Number > 0 && now-l.account.answered > listEvery+yieldAfter && !l.knowsOfNotice()
+	if (deaf || unserved) && now >= l.nextYield {
+		l.env.Log().Warn("stepping aside", "hears_dispatchers", !deaf, "reaches_cloud", !unserved)
+		l.nextYield = now + yieldEvery
+		l.member.Yield()
+	}
 }
 
 // found saves version 1.
@@ -202,7 +219,7 @@ func (l *leader) advance(d *draft, now time.Duration) {
 	for _, name := range l.unsettled() {
 		m, ok := d.machine(name)
 		if !ok {
-			delete(l.entered, name)
+			discard(&l.entered, name)
 			l.account.forget(name)
 			l.health.forget(name, now)
 			continue

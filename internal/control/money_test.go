@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
+	"larkspur/internal/plan"
 	"larkspur/internal/provider"
 )
 
@@ -99,6 +100,15 @@ func TestBudgetCutWaitsForARentOnItsWay(t *testing.T) {
 	r.change(Edit{DemandQPS: new(5000.0)})
 	r.change(Edit{Budget: new(10 * catalog.Dollar)}) // the rig fails the test if that rent lands after this is saved
 	r.await("the smaller pool", 10*time.Second, r.steady)
+}
+
+func TestNothingIsRentedUntilTheLedgerIsUnderACut(t *testing.T) {
+	s := settings(100, 0)
+	s.Pool = plan.Pool{"dear": 8}
+	r := ready(t, s)
+	// The new pool needs cheap machines at once, while the evicted ones are still draining, and billed.
+	r.change(Edit{Budget: new(20 * catalog.Dollar), DemandQPS: new(0.0)})
+	r.await("the cheap machines", 2*time.Second, func() bool { return len(r.rented("cheap")) > 0 })
 }
 
 func TestReplanningReleasesBootingMachinesFirst(t *testing.T) {

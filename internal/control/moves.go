@@ -128,7 +128,7 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	}
 	switch {
 	case m.Waves > 1:
-		dip(warned, (paid+blocked)/money(m.Waves)-paid-freed, paid+freed == 0)
+		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 	case m.Waves == 0 && paid+freed == 0 && goal > worthADip*m.ratingLeft():
 		dip(spare, min(blocked, m.Settings.Budget/dipWaves), true)
 	}

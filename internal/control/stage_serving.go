@@ -19,8 +19,8 @@ func (l *leader) serving(d *draft, m Machine, now time.Duration) {
 	case l.dead(m, now):
 		d.move(m, Draining, "dead")
 	default:
-		delete(l.account.news, m.Name)
-		delete(l.entered, m.Name)
+		discard(&l.account.news, m.Name)
+		discard(&l.entered, m.Name)
 	}
 }
 

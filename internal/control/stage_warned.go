@@ -23,3 +23,13 @@ func (l *leader) noticeLeft(name string, now time.Duration) time.Duration {
 	}
 	return l.account.leases[name].end - lastCall - now
 }
+
+// knowsOfNotice reports whether the leader has heard of a reclaim that is still to come.
+func (l *leader) knowsOfNotice() bool {
+	for name := range l.state.passing {
+		if lease := l.account.leases[name]; lease.warned && lease.end > l.env.Now() {
+			return true
+		}
+	}
+	return false
+}

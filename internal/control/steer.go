@@ -86,7 +86,9 @@ func (l *leader) carryOut(d *draft, m *moves) {
 			order(d, t, m.rent[i])
 		}
 	}
-	if cells := m.target.Cells; cells > 0 && cells != d.roster().Cells {
+	// A new number of cells moves most machines, so it doesn't fall for a pool that is only passing through.
+	settled := m.none() && !m.any(func(k stock) bool { return k.Coming+k.Warned+k.Leaving > 0 })
+	if cells, was := m.target.Cells, d.roster().Cells; cells > was || (cells > 0 && cells < was && settled) {
 		d.editRoster().Cells = cells
 		d.note("cells set to %d", cells)
 	}
