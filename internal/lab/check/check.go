@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/record"
+	"larkspur/internal/plan"
 )
 
 const (
@@ -128,10 +129,15 @@ func (j *judge) violate(clause Clause, at time.Duration, format string, args ...
 }
 
 // Held reports whether a steady run kept 99% in time in every window, whatever the rating was.
+// A baseline is judged as the KAIROS paper judges it, by 99% of all the run's queries, because it may spend its 1% on the
+// largest ones at any load, and would then have no capacity at all.
 // It fails if the generator fell behind, because the run then says nothing about the pool.
 func Held(run *record.Run, tally *Tally) (bool, error) {
 	if why := generatorFaults(run, tally); len(why) > 0 {
 		return false, fmt.Errorf("the run is invalid: %s", strings.Join(why, "; "))
+	}
+	if plan.IsBaseline(run.Policy) {
+		return holds(tally.Totals.InTime, tally.Totals.Offered), nil
 	}
 	for w := range tally.windows(tally.everyBucket(), nil) {
 		if !w.QueriesHold() || !holds(w.InTimeProducts, w.Products) {

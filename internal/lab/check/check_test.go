@@ -62,6 +62,20 @@ func TestHeldIgnoresTheRating(t *testing.T) {
 	}
 }
 
+func TestABaselineIsHeldByQueriesOverTheRun(t *testing.T) {
+	r := recordtest.Clean()
+	r.Run.Policy = "kairos"
+	for until, want := range map[time.Duration]bool{2400 * ms: true, 2404 * ms: false} {
+		r.Each(1, 0, 3*s, func(q *record.Query) { q.Took = 0 })
+		r.Each(4, 3*ms, until, late) // the largest
+		tally := NewTally(&r.Run)
+		r.Feed(tally)
+		if got, err := Held(&r.Run, tally); got != want || err != nil {
+			t.Errorf("got %v, %v; want %v", got, err, want)
+		}
+	}
+}
+
 func TestMergedTalliesJudgeAsOne(t *testing.T) {
 	r := recordtest.Clean()
 	r.Each(7, 10*s, 13*s, late)

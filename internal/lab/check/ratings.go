@@ -19,7 +19,8 @@ const (
 	mostRating = 1.02
 )
 
-// baselines are the policies that the promise exempts from the clause on under-rating.
+// baselines are the policies that the promise exempts from the clause on under-rating. They are named here, and not
+// asked of the planner, so that no new policy can become exempt by accident.
 var baselines = []string{"kairos", "kairos-guarded", "least-request"}
 
 // change is a step in the number of machines of one type.

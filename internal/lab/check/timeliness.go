@@ -51,13 +51,11 @@ func (j *judge) timeliness() {
 			continue
 		}
 		middle := end - t.step/2
-		v := j.Versions.At(middle)
-		// The scheduled rate decides, not the count that happened to arrive: at exactly the rating, chance would put
-		// half of all windows above it, and out of the promise.
-		if v == nil || j.run.Scenario.Load.At(middle, j.run.RatedQPS) <= v.RatedQPS*(1+1e-9) {
+		if !j.Versions.Exceeded(j.run, middle) {
 			atRating = append(atRating, i)
 			continue
 		}
+		v := j.Versions.At(middle)
 		if v != current {
 			current, meanSize = v, v.Workload.MeanSize()
 		}

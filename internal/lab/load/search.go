@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/scenario"
+	"larkspur/internal/plan"
 )
 
 const (
@@ -32,7 +33,15 @@ type Search struct {
 
 // NewSearch starts a search on a run's pool and first classes.
 func NewSearch(run *record.Run) *Search {
-	return &Search{run: *run, next: max(run.RatedQPS, 1), step: firstStep, length: probeTime}
+	s := &Search{run: *run, next: max(run.RatedQPS, 1), step: firstStep, length: probeTime}
+	if plan.IsBaseline(run.Policy) {
+		// It is judged over a whole trial, so a probe settles nothing, and by queries, so its rating may be far too low.
+		s.length = TrialTime
+		if p, err := run.Scenario.Plan(run.Policy); err == nil {
+			s.next = max(s.next, plan.ByQueries(run.Scenario.Request(run.Policy), p.Pool))
+		}
+	}
+	return s
 }
 
 // Next returns the trial to play: a steady load, and no events. It returns false once the search is over.

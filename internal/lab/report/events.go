@@ -19,6 +19,8 @@ type Event struct {
 	// if it wasn't back by the next event or the end.
 	Recovery *float64 `json:"recovery_s"`
 	Missed   uint64   `json:"missed"` // queries open at the event or due in that time
+	// AboveRating says that the load was above the rating when the next event came, or the end.
+	AboveRating bool `json:"above_rating"`
 
 	from, until time.Duration // when it could do new harm
 }
@@ -33,7 +35,7 @@ const (
 	calm = 3 * time.Second
 )
 
-func events(run *record.Run, t *check.Tally, faults []record.Fault) []Event {
+func events(run *record.Run, t *check.Tally, faults []record.Fault, versions check.History) []Event {
 	list := []Event{}
 	add := func(at, until time.Duration, what string) {
 		if at >= 0 && at < run.End() {
@@ -64,6 +66,7 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault) []Event {
 		if k := slices.IndexFunc(list, func(next Event) bool { return next.from > e.from+time.Second }); k >= 0 {
 			to = bucket(&list[k])
 		}
+		e.AboveRating = versions.Exceeded(run, time.Duration(to)*step-step/2)
 		back, recovered := recovery(t.Buckets[from:to], step, int(e.until/step)-from)
 		lost := sum(t.Buckets[from : from+back])
 		if e.Missed = lost.Offered - lost.InTime; recovered {

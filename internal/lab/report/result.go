@@ -118,7 +118,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 		SecondsExcused: max(0, run.End()-verdict.AtRating-verdict.AboveRating).Seconds(),
 		P50:            quantile(50), P99: quantile(99), P999: quantile(99.9), Max: ms(tally.Slowest), MaxLag: ms(tally.MaxLag),
 		USDBilled: billed, PeakUSDPerHour: peak.USD(),
-		Events: events(run, tally, facts.Faults), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
+		Events: events(run, tally, facts.Faults, verdict.Versions), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
 	}
 	if all.InTime > 0 {
 		r.USDPerBillion = new(billed / float64(all.InTime) * 1e9)

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
+
+	"larkspur/internal/plan"
 )
 
 // format is fmt.Sprintf with commas in long numbers.
@@ -91,7 +93,11 @@ func (r *Result) summary() [][]string {
 		add("cost", r.perBillion()+" a billion in-time answers")
 	}
 	if r.CapacityQPS != nil {
-		add("capacity", format("%.0f queries a second", *r.CapacityQPS))
+		counting := "by queries and by products, in every 10 s"
+		if plan.IsBaseline(r.Policy) {
+			counting = "by queries over a whole trial, as the KAIROS paper counts"
+		}
+		add("capacity", format("%.0f queries a second at 99%%, %s", *r.CapacityQPS, counting))
 	}
 	for _, note := range r.Notes {
 		add("note", note)
@@ -111,6 +117,8 @@ func (r *Result) eventTable() [][]string {
 	for _, e := range r.Events {
 		var back string
 		switch {
+		case e.Recovery == nil && e.AboveRating:
+			back = "not back: load is above the rating"
 		case e.Recovery == nil:
 			back = "not back"
 		case e.Missed == 0:
