@@ -6,23 +6,26 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// Row is the first two cells of one line of a CSV file.
+// Row is two cells of one line of a CSV file.
 type Row [2]Value
 
 var (
 	// dataLine finds the separator: what ends the first cell of the first line that starts with a number.
-	dataLine = regexp.MustCompile(`(?m)^ *(?:"[0-9][^"\n]*"|[0-9][0-9.]*) *([,;\t|]) *"?[-+.0-9]`)
+	dataLine = regexp.MustCompile(`(?m)^ *(?:"[0-9][^"\n]*"|[0-9][0-9.\p{Zs}]*) *([,;\t|]) *"?[-+.0-9]`)
 	// grouped is a number whose one mark may group thousands or start a fraction.
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 	// thousands is a number with commas that can only group thousands, where the decimal mark is a point.
 	thousands = regexp.MustCompile(`^[1-9][0-9]{0,2}(,[0-9]{3})+(\.[0-9]*)?$`)
+	// spaced is a whole number with its thousands set apart.
+	spaced = regexp.MustCompile(`^[1-9][0-9]{0,2}(\p{Zs}[0-9]{3})+$`)
 )
 
-// ReadCSV calls read on the rows of a table whose first two columns are numbers with the given names.
+// ReadCSV calls read on the rows of a table whose first two columns, or those with the given names, are numbers.
 // It skips titles, the header, comments and empty rows, and returns the first failure that read met.
 func ReadCSV(f File, names [2]string, read func([]Row)) error {
 	text, err := f.Text()
@@ -38,7 +41,7 @@ func ReadCSV(f File, names [2]string, read func([]Row)) error {
 
 	doc := &document{file: f}
 	var rows []Row
-	width := 0 // of the header
+	width, columns := 0, [2]int{0, 1} // as the header says
 	for doc.err == nil {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
@@ -50,9 +53,9 @@ func ReadCSV(f File, names [2]string, read func([]Row)) error {
 		if strings.TrimSpace(strings.Join(cells, "")) == "" {
 			continue
 		}
-		row := Row{doc.cell(cells, 0, line, names[0], r.Comma), doc.cell(cells, 1, line, names[1], r.Comma)}
+		row := Row{doc.cell(cells, columns[0], line, names[0], r.Comma), doc.cell(cells, columns[1], line, names[1], r.Comma)}
 		if len(rows) == 0 && !row.hasNumber() {
-			width = len(cells)
+			width, columns = len(cells), findColumns(cells, names)
 			continue
 		}
 		// An unquoted 1,000 or 0,25 would otherwise be read as two cells.
@@ -68,6 +71,17 @@ func ReadCSV(f File, names [2]string, read func([]Row)) error {
 		read(rows)
 	}
 	return doc.err
+}
+
+// findColumns trusts a header that has both names. Whole-number weights in the first column would read as sizes.
+func findColumns(header []string, names [2]string) (columns [2]int) {
+	for i, name := range names {
+		columns[i] = slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
+		if columns[i] < 0 {
+			return [2]int{0, 1}
+		}
+	}
+	return columns
 }
 
 func (r Row) hasNumber() bool {
@@ -86,6 +100,8 @@ func (d *document) cell(cells []string, i, line int, name string, separator rune
 	number, percent := strings.CutSuffix(text, "%")
 	number = strings.TrimSpace(number)
 	switch {
+	case spaced.MatchString(number):
+		number = strings.Join(strings.Fields(number), "")
 	case separator == ',' && thousands.MatchString(number):
 		number = strings.ReplaceAll(number, ",", "")
 	case grouped.MatchString(number) && (separator != ',' || i == 0):

@@ -8,7 +8,9 @@ import (
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
+	"github.com/goccy/go-yaml/lexer"
 	"github.com/goccy/go-yaml/parser"
+	"github.com/goccy/go-yaml/token"
 )
 
 type kind int
@@ -36,7 +38,11 @@ func ReadYAML(f File, read func(root Value)) error {
 	if err != nil {
 		return err
 	}
-	parsed, err := parser.ParseBytes([]byte(text), 0)
+	tokens := lexer.Tokenize(text)
+	if line := tooDeep(tokens); line > 0 {
+		return fmt.Errorf("%s:%d: lists and sets of keys are nested too deeply", f, line)
+	}
+	parsed, err := parser.Parse(tokens, 0)
 	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
 		return fmt.Errorf("%s:%d: not valid YAML: %s", f, syntax.GetToken().Position.Line, syntax.GetMessage())
 	} else if err != nil {
@@ -58,6 +64,29 @@ func ReadYAML(f File, read func(root Value)) error {
 		read(Value{doc: doc, tree: root})
 	}
 	return doc.err
+}
+
+// tooDeep returns the line at which nesting passes all reason, or 0. The parser's memory grows with its square.
+func tooDeep(tokens token.Tokens) int {
+	const deepest = 100
+	brackets, dashes := 0, 0
+	for _, t := range tokens {
+		switch t.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			brackets++
+		case token.SequenceEndType, token.MappingEndType:
+			brackets--
+		case token.SequenceEntryType:
+			if dashes++; t.Prev == nil || t.Prev.Position.Line != t.Position.Line {
+				dashes = 1
+			}
+		default:
+		}
+		if brackets+dashes > deepest {
+			return t.Position.Line
+		}
+	}
+	return 0
 }
 
 type document struct {

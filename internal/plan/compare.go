@@ -9,16 +9,16 @@ type Alternative struct {
 	Err  error
 }
 
-// Alternatives returns the best pool of one type under the request's policy, and KAIROS's own pick under its own
+// Alternatives returns the best pool of one type under the request's policy, and KAIROS's plan under its own
 // policy, for the same budget and demand.
 func Alternatives(r Request) []Alternative {
 	r.Pool = nil
 	published := r
 	published.Policy = "kairos"
-	single, kairos := Alternative{Name: "best single type"}, Alternative{Name: "KAIROS as published"}
+	single, kairos := Alternative{Name: "best single type"}, Alternative{Name: "KAIROS"}
 	var wg sync.WaitGroup
 	wg.Go(func() { single.Plan, single.Err = r.describe(r.bestOf(r.singleTypeMethods(), candidate{})) })
-	wg.Go(func() { kairos.Plan, kairos.Err = published.describe(published.fit(published.firstMethod(), false)) })
+	wg.Go(func() { kairos.Plan, kairos.Err = Solve(published) })
 	wg.Wait()
 	return []Alternative{single, kairos}
 }

@@ -50,6 +50,10 @@ func (r *Request) choose() candidate {
 			}
 		}
 	}
+	if r.isBaseline() {
+		// KAIROS's estimate is seldom good enough, and waiting to find that out would double the time.
+		return r.bestOf(append([]method{r.firstMethod()}, r.otherMethods()...), candidate{})
+	}
 	best := r.fit(r.firstMethod(), false)
 	if best.rated < goodEnough*best.estimate || best.rated == 0 {
 		best = r.bestOf(r.otherMethods(), best)
@@ -82,7 +86,7 @@ func (r *Request) bestOf(methods []method, best candidate) candidate {
 	}
 	wg.Wait()
 	for _, c := range found {
-		if r.better(c, best) {
+		if best.counts == nil || r.better(c, best) {
 			best = c
 		}
 	}

@@ -1,0 +1,144 @@
+package input
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func readTable(text string) (got [][2]float64, err error) {
+	err = ReadCSV(Bytes("t.csv", []byte(text)), [2]string{"products", "weight"}, func(rows []Row) {
+		for _, r := range rows {
+			got = append(got, [2]float64{float64(r[0].Int(1, 10_000)), r[1].Float(0, 1e9)})
+		}
+	})
+	return got, err
+}
+
+func savedTables(t testing.TB) map[string]string {
+	const clean = "products,weight\n20,0.25\n1000,3\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("products\tweight\r\n20\t0.25\r\n1000\t3\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return map[string]string{
+		"clean":                 clean,
+		"byte-order mark":       "\ufeff" + clean,
+		"UTF-16 with tabs":      utf16,
+		"old Mac line ends":     strings.ReplaceAll(clean, "\n", "\r"),
+		"no header":             "20,0.25\n1000,3",
+		"title and gaps":        "Sizes, March\n\nproducts,weight\n20,0.25\n,\n# the rest\n1000,3\n\n",
+		"decimal commas":        "products;weight\n20;0,25\n1000;3\n",
+		"quoted and padded":     "\"products\", \"weight\"\n\"20\", \"0.25\"\n\"1,000\", 3.0\n",
+		"spaced thousands":      "products;weight\n20;0,25\n1\u00a0000;3\n",
+		"percentages":           "products,weight\n20,25%\n1000,300 %\n",
+		"more columns":          "n,share,note\n20,0.25,a basket\n1000,3,\n",
+		"columns the other way": "Weight,Products\n0.25,20\n3,1000\n",
+	}
+}
+
+func TestTablesAsPeopleSaveThem(t *testing.T) {
+	for name, text := range savedTables(t) {
+		if got, err := readTable(text); err != nil || !reflect.DeepEqual(got, [][2]float64{{20, 0.25}, {1000, 3}}) {
+			t.Errorf("%s: got %v, %v", name, got, err)
+		}
+	}
+}
+
+func TestDoubtfulTablesAreRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"products,weight\n":               "t.csv:1: found no rows",
+		"products,weight\n1.000,2\n":      `t.csv:2: products: "1.000" may have a thousands mark`,
+		"products;weight\n10;1,500\n":     `t.csv:2: weight: "1,500" may have a thousands mark`,
+		"products,weight\n1,000,2\n":      "t.csv:2: the row has 3 cells",
+		"products,weight\nlO,2\n20,1\n":   `t.csv:2: products: must be a plain number`,
+		"products,weight\n10,1\n20\n":     "t.csv:3: weight: missing",
+		"products,weight\n10,NaN\n":       "t.csv:2: weight: must be a plain number",
+		"products,weight\n10,1\n\"20,1\n": "line 3",
+	} {
+		if _, err := readTable(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func FuzzTable(f *testing.F) {
+	for _, text := range savedTables(f) {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if rows, err := readTable(text); err == nil && len(rows) == 0 {
+			t.Error("no rows and no error")
+		} else if err != nil && !strings.HasPrefix(err.Error(), "t.csv") {
+			t.Errorf("the error doesn't name the file: %v", err)
+		}
+	})
+}
+
+func TestYAMLKeepsWhatWasWritten(t *testing.T) {
+	const text = `---
+base: &base {name: 007, count: 010, wait: 1 h 30 m}
+copy:
+  <<: *base
+  count: 1_000
+`
+	err := ReadYAML(Bytes("t.yaml", []byte(text)), func(v Value) {
+		base, other := v.Get("base"), v.Get("copy")
+		got := []any{other.Get("name").Name(), base.Get("count").Int(0, 1e6), other.Get("count").Int(0, 1e6), other.Get("wait").Duration(0, 2*time.Hour)}
+		if want := []any{"007", 10, 1000, 90 * time.Minute}; !reflect.DeepEqual(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestBadYAML(t *testing.T) {
+	for text, want := range map[string]string{
+		"# nothing\n":                        "t.yaml:1: the file is empty",
+		"a: 1\n---\na: 2\n":                  "t.yaml:3: a second YAML document",
+		"a: 1\na: 2\n":                       "t.yaml:2:",
+		"a: *b\n":                            `t.yaml:1: no anchor named "b"`,
+		"a: [1, 2\n":                         "not valid YAML",
+		"a: 1\nb: 2\n":                       `t.yaml:2: unknown key "b"; the keys here are a`,
+		"- a\n":                              "t.yaml:1: must be a set of keys",
+		"a: " + strings.Repeat("[", 100_000): "t.yaml:1: lists and sets of keys are nested too deeply",
+		strings.Repeat("#", MaxBytes+1):      "larger than 4 MiB",
+	} {
+		err := ReadYAML(Bytes("t.yaml", []byte(text)), func(v Value) { v.Keys("a") })
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.20q: got %v, want %s", text, err, want)
+		}
+	}
+}
+
+func TestFind(t *testing.T) {
+	t.Chdir(t.TempDir())
+	find := func(near File, path, folder string) File {
+		t.Helper()
+		f, err := near.Find(path, folder)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return f
+	}
+	peak := find(File{}, "peak", "scenarios")
+	if got := find(peak, "../catalogs/larkspur.yaml", "catalogs").String(); got != "built-in catalogs/larkspur.yaml" {
+		t.Errorf("a built-in scenario's catalog is %s", got)
+	}
+	if err := os.WriteFile(filepath.Join(".", "peak"), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if got := find(File{}, "peak", "scenarios").String(); got != "peak" {
+		t.Errorf("a file on disk lost to %s", got)
+	}
+	if _, err := (File{}).Find("peek", "scenarios"); err == nil || !strings.Contains(err.Error(), "overload, paper-dien") {
+		t.Errorf("an unknown name doesn't list the built-in ones: %v", err)
+	}
+}
