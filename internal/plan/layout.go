@@ -13,7 +13,7 @@ const (
 	dispatcherQPS = 50_000
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	smallestCell = 30
-	// largestBaselineCell is in slots. It keeps KAIROS's assignment, which is cubic in them, quick enough for real time.
+	// largestBaselineCell is in slots. It keeps KAIROS's assignment, whose cost grows steeply with them, quick enough for real time.
 	largestBaselineCell = 50
 )
 

@@ -2,18 +2,13 @@ package plan
 
 import (
 	"math"
-	"time"
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/plan/ilp"
 )
 
-const (
-	// heldBonus makes a machine that is rented already look this much stronger than a new one.
-	heldBonus = 0.02
-	// longestBoot is what two minutes' notice leaves for a replacement, after the time to see the notice and to drain.
-	longestBoot = 105 * time.Second
-)
+// heldBonus makes a machine that is rented already look this much stronger than a new one.
+const heldBonus = 0.02
 
 // offer is what can be had of one type.
 type offer struct {
@@ -110,48 +105,9 @@ func (r *Request) cheapest(estimate model, target float64, insured bool) []mix {
 	qps := estimate(&m.Problem, m.favoured)
 	m.AtLeast(qps.Times(1), target)
 	if insured {
-		m.insure(estimate, m.favoured, target)
+		m.insure(estimate, target)
 	}
 	return m.mixes(m.Best(ilp.Sum{}.Plus(-1, m.price), 1, ilp.Up), estimate)
-}
-
-// reserve returns the unspent budget that a pool needs to reach the target again after a reclaim, or false if the
-// budget has no such room.
-func (r *Request) reserve(estimate model, n counts, target float64) (catalog.Money, bool) {
-	m := r.market()
-	for t, count := range n {
-		m.AtLeast(m.machines[t], float64(count))
-		m.AtMost(m.machines[t], float64(count))
-	}
-	price := m.insure(estimate, m.favoured, target)
-	best := m.Best(ilp.Sum{}.Plus(-1, price), 1, ilp.Up)
-	if len(best) == 0 {
-		return 0, false
-	}
-	return catalog.FromUSD(best[0].Of(price)), true
-}
-
-// insure requires that the target is still reached once ReclaimShare of the preemptible machines are gone and no more
-// can be rented. Replacements must boot within the notice, and be paid for while the warned machines still are.
-// It returns their price.
-func (m *market) insure(estimate model, before []ilp.Sum, target float64) (price ilp.Sum) {
-	after := make([]ilp.Sum, len(before))
-	for i := range after {
-		t, o := &m.request.Catalog.Types[i], m.request.offer(i)
-		switch after[i] = before[i]; {
-		case t.Preemptible:
-			lost := m.Whole(0, o.quota).Times(1)
-			m.AtLeast(lost.Plus(-ReclaimShare, m.machines[i]), 0)
-			after[i] = before[i].Plus(-1, lost)
-		case t.Boot <= longestBoot:
-			added := m.Whole(0, o.fresh).Times(1)
-			m.AtMost(m.machines[i].Plus(1, added), float64(o.quota))
-			after[i], price = before[i].Plus(1, added), price.Plus(o.price.USD(), added)
-		}
-	}
-	m.AtMost(m.price.Plus(1, price), m.request.Budget.USD())
-	m.AtLeast(estimate(&m.Problem, after).Times(1), target)
-	return price
 }
 
 func (m *market) mixes(solutions []ilp.Solution, estimate model) []mix {

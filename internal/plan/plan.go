@@ -130,7 +130,7 @@ type Plan struct {
 
 // Insurance says how a plan for a demand rides out a reclaim of ReclaimShare of its preemptible machines.
 type Insurance struct {
-	// Reserve is the unspent budget that replacements would take. It costs nothing until then.
+	// Reserve is the unspent budget that the swap would need. It costs nothing until then.
 	Reserve catalog.Money `json:"reserve"`
 	// Cost is what the pool costs over the cheapest one that is rated for the demand.
 	Cost catalog.Money `json:"cost"`

@@ -25,7 +25,7 @@ func Rating(r Request, pool Pool) float64 { return r.rating(pool.counts(r.Catalo
 
 func (r *Request) rating(n counts) float64 {
 	limit := r.ideal().estimate(n)
-	if limit == 0 {
+	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
 	held := limit * r.efficiency(r.shape(n))
@@ -84,7 +84,7 @@ func (r *Request) efficiency(cell counts) float64 {
 			clear(efficiencies.byCell)
 		}
 		rehearse = sync.OnceValue(func() float64 {
-			limit := Limit(&profiles, r.Workload, cell.pool(&profiles))
+			limit := r.profileLimit(cell)
 			if limit == 0 {
 				return 0
 			}

@@ -10,8 +10,8 @@ import (
 const (
 	// largestRehearsal is the number of machines past which a cell gains under a percent of efficiency.
 	largestRehearsal = 200
-	// largestBaselineRehearsal is in slots. KAIROS's assignment is cubic in them, and takes 200 µs a query at 58.
-	largestBaselineRehearsal = 36
+	// largestBaselineRehearsal is in slots, because the cost of KAIROS's assignment grows steeply with them.
+	largestBaselineRehearsal = 40
 	// shapeBits is how many binary digits of each count a shape keeps.
 	shapeBits = 3
 )
@@ -20,9 +20,10 @@ const (
 // so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
 func (r *Request) shape(n counts) counts {
 	cells := r.arrange(n).Cells
-	cuts := max(float64(cells), Limit(r.Catalog, r.Workload, n.pool(r.Catalog))/rehearsal.MostQPS(r.Workload))
+	queries := r.profileLimit(n) * rehearsal.ShortestTrial(r.Workload).Seconds()
+	cuts := max(float64(cells), queries/rehearsal.DefaultQueries)
 	if !r.isBaseline() {
-		return n.cut(cells, max(cuts, float64(n.machines())/largestRehearsal), shapeBits)
+		return n.cut(cells, max(cuts, queries/float64(r.trialLength(n)), float64(n.machines())/largestRehearsal), shapeBits)
 	}
 	// A baseline's efficiency turns on its share of base machines. So the shape keeps that share as it is in the cell
 	// with the fewest, and is rounded more finely.
@@ -59,12 +60,24 @@ func (r *Request) slots(n counts) int {
 	return sum
 }
 
-// trialLength returns how many queries each trial plays. A baseline gets fewer as its assignment gets dearer.
+// trialLength returns how many queries each trial plays: fewer where each costs more, so that rating stays quick.
 func (r *Request) trialLength(cell counts) int {
-	const fewest, cheapUpTo = 10_000, 14.0 // queries, slots
-	if !r.isBaseline() {
-		return rehearsal.DefaultQueries
+	if r.isBaseline() {
+		const fewest, cheapUpTo = 10_000, 14.0 // queries, slots
+		dearness := max(1, float64(r.slots(cell))/cheapUpTo)
+		return max(fewest, int(rehearsal.DefaultQueries/(dearness*dearness)))
 	}
-	dearness := max(1, float64(r.slots(cell))/cheapUpTo)
-	return max(fewest, int(rehearsal.DefaultQueries/math.Pow(dearness, 3)))
+	const fewest, cheapUpTo = 4000, 2.0 // queries, calls for each
+	calls, deadline := 0.0, shortestDeadline(r.Workload)
+	for i, count := range cell {
+		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
+			calls += float64(count) * t.Limit(deadline) / float64(t.Curve.Best(deadline))
+		}
+	}
+	return max(fewest, int(rehearsal.DefaultQueries/max(1, calls/r.profileLimit(cell)/cheapUpTo)))
+}
+
+// profileLimit is the limit without measured speeds, which a rehearsal doesn't have.
+func (r *Request) profileLimit(n counts) float64 {
+	return Limit(r.Catalog, r.Workload, n.pool(r.Catalog))
 }

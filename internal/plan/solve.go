@@ -142,23 +142,6 @@ func (r *Request) fit(m method, insured bool) candidate {
 	return candidate{found, m, r.rating(found.counts)}
 }
 
-// insure provides for a reclaim: from unspent budget if there is enough, and else with a dearer pool if there is one.
-func (r *Request) insure(plain candidate) (candidate, Insurance) {
-	reserve := func(c candidate) Insurance {
-		money, ok := r.reserve(c.model, c.counts, c.estimate*r.DemandQPS/c.rated)
-		return Insurance{Reserve: money, Cost: max(0, r.price(c.counts)-r.price(plain.counts)), Covered: ok}
-	}
-	if free := reserve(plain); free.Covered {
-		return plain, free
-	}
-	if dearer := r.fit(plain.method, true); dearer.rated > 0 {
-		if bought := reserve(dearer); bought.Covered {
-			return dearer, bought
-		}
-	}
-	return plain, Insurance{}
-}
-
 func (r *Request) describe(c candidate) (Plan, error) {
 	if c.rated == 0 {
 		return Plan{}, fmt.Errorf("%w: %s", ErrNoPool, r.whyNone(c))

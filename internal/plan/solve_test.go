@@ -80,21 +80,27 @@ func TestInsuranceIsBoughtOnlyWhereTheBudgetHasNoRoom(t *testing.T) {
 	r := request(t, "peak", 1)
 	free := solve(t, r)
 
-	r.Budget = free.Price + free.Insurance.Reserve*3/4
+	// One wave of replacements takes $72 an hour, so this budget needs two.
+	r.Budget = free.Price + 60*catalog.Dollar
+	if waves := solve(t, r); !waves.Insurance.Covered || waves.Insurance.Cost != 0 {
+		t.Errorf("with room for two waves, got %+v", waves)
+	}
+
+	r.Budget, r.Catalog.Type("mid").Boot = 650*catalog.Dollar, 10*time.Minute
 	bought := solve(t, r)
 	if i := bought.Insurance; !i.Covered || i.Cost <= 0 || i.Cost != bought.Price-free.Price || bought.Price+i.Reserve > r.Budget {
-		t.Fatalf("got %+v", bought)
+		t.Fatalf("with replacements that boot too slowly, got %+v", bought)
 	}
 	after := plan.Pool{
-		"accel": bought.Pool["accel"], "small": int(float64(bought.Pool["small"]) * (1 - plan.ReclaimShare)),
-		"mid": bought.Pool["mid"] + int(bought.Insurance.Reserve/r.Catalog.Type("mid").Price),
+		"accel": bought.Pool["accel"] + int(bought.Insurance.Reserve/r.Catalog.Type("accel").Price),
+		"mid":   bought.Pool["mid"], "small": int(float64(bought.Pool["small"]) * (1 - plan.ReclaimShare)),
 	}
 	if got := plan.Rating(r, after); got < 0.99*r.DemandQPS {
 		t.Errorf("after a reclaim, %v is rated at %.0f", after, got)
 	}
 
-	r.Budget = free.Price + catalog.Dollar
-	if bare := solve(t, r); bare.Insurance.Covered || bare.Price != free.Price {
+	r.Budget, r.Catalog.Type("mid").Boot = free.Price+catalog.Dollar, 0
+	if bare := solve(t, r); bare.Insurance.Covered || bare.Price > free.Price+catalog.Dollar/10 {
 		t.Errorf("where no pool can be insured, got %+v", bare)
 	}
 }

@@ -166,11 +166,11 @@ func (s *Summary) hasPreemptible() bool {
 
 func (i *Insurance) outcome(unspent float64) string {
 	if !i.Covered {
-		return "the rating falls below the demand: no pool within the budget can insure against that"
+		return "the rating may fall below the demand: no pool within the budget can insure against that"
 	}
 	how := "the rest still serve the demand"
 	if i.ReserveUSD > 0 {
-		how = fmt.Sprintf("replacements take %s of the %s an hour left unspent", dollars(i.ReserveUSD), dollars(unspent))
+		how = fmt.Sprintf("replacing them needs %s of the %s an hour left unspent", dollars(i.ReserveUSD), dollars(unspent))
 	}
 	if i.CostUSD == 0 {
 		return how + ". That insurance costs nothing"

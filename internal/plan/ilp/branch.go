@@ -10,10 +10,11 @@ const (
 	// gap is the share by which a solution may fall short of the best. Proving the last machine of 12,000 costs much
 	// and saves nothing.
 	gap = 1e-4
-	// effort caps the search, in tableau cells summed over its steps, so that its result doesn't depend on a clock.
-	effort       = 1_000_000
+	// effort caps the search, in tableau cells updated, so that its result doesn't depend on a clock.
+	effort       = 10_000_000
+	stepEffort   = 2000 // to set up one programme
 	nearlyWhole  = 1e-6
-	hopelessness = 20 // times effort, if it has found nothing at all
+	hopelessness = 10 // times effort, if it has found nothing at all
 )
 
 // Rounding says which way a fraction should be tried first: the way that is likelier to stay feasible.
@@ -69,7 +70,7 @@ func (s *search) promising(bound float64) bool {
 func (s *search) dive(ranges []span) {
 	for !s.tired() {
 		x := s.relax(s.goal, ranges)
-		if s.spent += 100 + len(s.scratch.cells); x == nil || !s.promising(x.Of(s.goal)) {
+		if s.spent += stepEffort + len(s.scratch.cells)*s.scratch.pivots; x == nil || !s.promising(x.Of(s.goal)) {
 			return
 		}
 		i := slices.IndexFunc(s.whole, func(v Var) bool { return math.Abs(x[v]-math.Round(x[v])) > nearlyWhole })

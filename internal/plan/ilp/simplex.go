@@ -10,13 +10,14 @@ const tolerance = 1e-9
 type tableau struct {
 	m, n          int
 	cells         []float64
+	pivots        int
 	basic, others []int // the variable of each row, and of each column
 }
 
 const artificial = -1
 
 func (t *tableau) reset(m, n int) {
-	t.m, t.n = m, n
+	t.m, t.n, t.pivots = m, n, 0
 	t.cells = append(t.cells[:0], make([]float64, (m+2)*(n+2))...)
 	t.basic, t.others = t.basic[:0], t.others[:0]
 	for i := range m {
@@ -121,6 +122,7 @@ func (t *tableau) leaving(column int) int {
 }
 
 func (t *tableau) pivot(r, c int) {
+	t.pivots++
 	source := t.row(r)
 	inverse := 1 / source[c]
 	for i := range t.m + 2 {

@@ -87,9 +87,9 @@ func (c Cell) Capacity(limitQPS float64) float64 {
 	return sustained
 }
 
-// MostQPS is the limit of the largest cell whose trial still lasts long enough for queues and credit to settle.
-func MostQPS(w *catalog.Workload) float64 {
-	return DefaultQueries / max(6*time.Second, 30*longestDeadline(w)).Seconds()
+// ShortestTrial is how long a trial should last, for queues and credit to settle.
+func ShortestTrial(w *catalog.Workload) time.Duration {
+	return max(6*time.Second, 30*longestDeadline(w))
 }
 
 func longestDeadline(w *catalog.Workload) time.Duration {
