@@ -21,12 +21,14 @@ the fourth within 620 ms.
 
 **A mistake that the LightGBM example found.** A worker started with one address attached there, and moved to its first choice a
 second later. It was that dispatcher's only machine, so four queued queries waited out their deadline. A worker that learns the roster
-from its first Hello now goes straight to its first choice.
+from its first Hello now goes straight to its first choice. That was half of it: a roster change can still take a cell's last
+machine, and only the dispatcher knows whether queries wait for it.
 
 **Wake-ups.** The silence timer is pushed on before it fires, so a healthy worker wakes only for frames and for the end of a call.
 
 **Call times.** `go test -run - -bench Real ./internal/lab/machine` times every point of each reference curve through a real worker
-process, round trip included. REALTIMES The first form of the test compared medians with
+process, round trip included. The worst mean of 20 calls used 73% of the allowance of 3% or 1 ms on the accelerator, 65% on the
+mid box and 64% on the small one, on a 32-core virtual machine at a load of 11. The first form of the test compared medians with
 the curve, and failed on the noisiest type: the curve is the mean, and a lognormal's median is lower.
 
 **The model.** Eight 7-bit dimensions let two multiplications do the dot product, and keep every score exact in a float32. The aim was

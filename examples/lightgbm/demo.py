@@ -62,14 +62,14 @@ def ask(address: str, rows: Rows) -> Rows:
 
 
 def insist(address: str, rows: Rows) -> Rows:
-    """Asks again after a refusal, which a cluster gives until its workers have joined, or when it is overloaded."""
+    """Asks again after a refusal, which a cluster gives until its workers have settled, or when it is overloaded."""
     give_up = time.monotonic() + 30
     while True:
         try:
             return ask(address, rows)
         except urllib.error.HTTPError as refusal:
             cause = f"{refusal.code} {refusal.read().decode().strip()}"
-            if refusal.code not in (429, 503) or time.monotonic() > give_up:
+            if refusal.code not in (429, 503, 504) or time.monotonic() > give_up:
                 sys.exit(f"the cluster answered {cause}")
             print("asking again after", cause)
             time.sleep(0.5)
