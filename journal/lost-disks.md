@@ -74,5 +74,11 @@ leaders, no confirmed read was stale, nothing refused was saved, and every clust
 
     go test -v -run 'TestRandomSchedules$' ./internal/consensus -schedules 5000
 
-The schedules found no bug in the guard. I haven't shown that they would catch the removal of details 1 to 3, whose windows
-are narrow. The candidate's half of detail 3 has a test of its own.
+The schedules found no bug in the guard, and I took that for more than it was. When I broke the guard in six ways (keep the
+disk's term, leave the vote open, keep the old connection, skip the wait, don't need the leader, trust the leader alone), the
+whole suite still passed each time, with its default 80 schedules. Random faults seldom line up in those windows. Each of the
+six now fails a scripted test in `recovery_test.go`. "Trust the leader alone" is the third option above, and gives version 2 two
+contents in `TestDeposedLeaderAloneCannotVouch`.
+
+On real processes, under load at scale 0.01: the leader killed and returned with an old disk, then with an empty one, then cut off,
+then frozen, then all three killed, then a rolling restart, with four changes of budget among them. The checker found no violation.

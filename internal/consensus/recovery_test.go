@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 )
 
@@ -100,9 +103,104 @@ func TestFiveRecoverWithOneGoneForGood(t *testing.T) {
 	c.kill(0, 1)
 	c.seats[1].disk = new(MemoryDisk)
 	c.start(1)
+	started := c.world.Now()
 	c.await("recovery", c.seats[1].joined)
+	if took := c.world.Now() - started; took < ballotLife {
+		t.Errorf("it joined after %v, while the silent member could still count a vote that it has forgotten", took)
+	}
 	c.kill(2)
 	c.mustSave(1) // which takes the recovered member
+}
+
+// The silent leader may count an acknowledgement that the member has forgotten, for an entry that no one else has yet.
+func TestFollowersAloneCannotVouch(t *testing.T) {
+	c := boot(t, 1, 5)
+	c.mustSave(1)
+	leader := c.seats[c.leader()].node
+	i := (c.leader() + 1) % 5
+	c.kill(i)
+	c.seats[i].disk = new(MemoryDisk)
+	leader.Cut(cut.Rule{Peers: []node.Peer{c.seats[i].node.Self()}})
+	c.start(i)
+	c.world.RunFor(time.Minute)
+	if c.seats[i].joined() {
+		t.Error("it joined without hearing from the leader")
+	}
+	leader.Heal(0)
+	c.awaitAgreement()
+}
+
+// A sleeps while B and C save a version without it. B returns with an old disk, and finds A, which still thinks it leads.
+func TestDeposedLeaderAloneCannotVouch(t *testing.T) {
+	c := boot(t, 1, 3)
+	c.mustSave(1)
+	c.awaitAgreement()
+	a := c.leader()
+	b, third := (a+1)%3, (a+2)%3
+	old := c.seats[b].disk.Copy()
+	c.seats[a].node.Pause()
+	c.seats[a].node.Cut(cut.Rule{})
+	// No election until their connections to A have timed out, or A would find the new term waiting in its sockets.
+	c.seats[b].node.Cut(cut.Rule{})
+	c.world.RunFor(5 * time.Second)
+	c.seats[b].node.Heal(0)
+	c.world.RunFor(5 * time.Second)
+	if err := c.save(c.seats[b].Status().Leader); err != nil {
+		t.Fatal(err)
+	}
+	c.kill(b, third)
+	c.seats[b].disk = old
+	c.start(b)
+	c.world.RunFor(5 * time.Second)
+	c.seats[a].node.Heal(0)
+	c.seats[a].node.Resume()
+	c.world.RunFor(quorumCheck / 2)
+	if err := c.save(a); err == nil || c.seats[b].joined() {
+		t.Errorf("B took A's word, and A's proposal gave %v", err)
+	}
+	c.start(third)
+	c.awaitAgreement()
+}
+
+func TestForgottenVoteIsNotGivenAgain(t *testing.T) {
+	const term = 9
+	c := boot(t, 1, 3)
+	c.mustSave(1)
+	c.kill(0, 1, 2)
+	// Member 0 had campaigned, and member 1 may have voted for it before losing its disk.
+	c.seats[0].disk.state.Term, c.seats[0].disk.state.Vote = term, raftID(0)
+	c.seats[1].disk = new(MemoryDisk)
+	c.start(0, 1, 2)
+	s := c.seats[1]
+	c.await("recovery", s.joined)
+	s.step(&pb.Message{
+		Type: pb.MsgVote.Enum(), From: new(raftID(2)), To: new(raftID(1)),
+		Term: new(uint64(term)), LogTerm: new(uint64(term - 1)), Index: new(uint64(100)),
+	})
+	if s.disk.state.Vote == raftID(2) {
+		t.Errorf("it voted for a second candidate in term %d", s.disk.state.Term)
+	}
+}
+
+// closeWatcher is a connection's handler that notes its end.
+type closeWatcher struct{ closed bool }
+
+func (*closeWatcher) Opened(node.Conn)              {}
+func (*closeWatcher) Frame(node.Conn, byte, []byte) {}
+func (w *closeWatcher) Closed(node.Conn, error)     { w.closed = true }
+
+func TestGreetingClosesThePreviousLifesConnection(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.start(0)
+	var lives [2]closeWatcher
+	for i := range lives {
+		conn := c.world.Start(node.Peer{Role: node.Controller, Name: c.peers[1]}).Dial(c.peers[0], node.Controller, &lives[i])
+		node.SendJSON(conn, kindHello, hello{From: 1, To: 0, Members: 3})
+		c.world.RunFor(time.Second)
+	}
+	if !lives[0].closed || lives[1].closed {
+		t.Errorf("closed: %v, want only the first", lives)
+	}
 }
 
 func TestLateBallotsAreNotCounted(t *testing.T) {
