@@ -8,7 +8,7 @@ A reclaim, a dead machine, a new demand and a new price all leave the pool diffe
 both cost money while they overlap, and a warned box keeps its place in the quota, which the reference pool has filled.
 
 There is one mechanism for all of them. The leader sums the pool up as counts by type, asks the planner for a target, rents what
-fits, and drops what is spare once the target is serving. It remembers no plan in progress, so a new leader just carries on.
+fits, and drops what is spare once the target is serving. No plan in progress is saved: a new leader asks again, and carries on.
 
 ## Should a warned box serve to the end?
 
@@ -50,7 +50,12 @@ its machines turn up elsewhere, or its connection closed.
 ## What I had wrong
 
 - **Planning inside the round.** A plan for a new shape of cell is rehearsed, which takes up to seconds, and a rating that had to
-  fall would have waited behind it. Moves are now chosen in the background.
+  fall would have waited behind it. I moved it to the background, and that was not enough. The simulator charges 1 ms for a plan,
+  and on real processes under `kairos-guarded` the replacement for an 11 s notice was ordered after 7.5 s. Now a round waits
+  400 ms, and then rents a stopgap and saves a provisional rating, both from the pool's limit and the last known efficiency.
+- **Asking the planner again after every move.** It favours what is held, and its ratings have some noise. At 09:57 of the
+  simulated day it wanted one accelerator more than we had, and then one fewer: 20,000 versions in three minutes. A target now
+  stands until something other than our own moves changes.
 - **A leader with a majority is a working leader.** Cut off from the cloud alone, it never heard a 60 s notice, and cut off from the
   dispatchers, it missed the death of a fifth of the pool. The checker found it over-rated both times. It now steps aside, and the
   same run has no violation.

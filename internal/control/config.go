@@ -57,6 +57,8 @@ type Rating struct {
 	LimitQPS float64 `json:"limit_qps"`
 	// Healthy counts the machines that it rests on, the operator's own too.
 	Healthy plan.Pool `json:"healthy,omitempty"`
+	// Provisional marks a rating that had to be saved before the planner had rehearsed its pool. A final one follows.
+	Provisional bool `json:"provisional,omitempty"`
 }
 
 // Version sums up one saved version.
@@ -124,7 +126,7 @@ func (c *Config) Ready() bool {
 			return false
 		}
 	}
-	return c.Rating.QPS > 0
+	return c.Rating.QPS > 0 && !c.Rating.Provisional
 }
 
 // View returns what dispatchers get of this version.

@@ -1,12 +1,15 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
+	"larkspur/internal/plan"
 )
 
 func TestFirstPoolIsRatedAndThenNothingChanges(t *testing.T) {
@@ -93,6 +96,20 @@ func TestALeaderThatIsCutOffStepsAside(t *testing.T) {
 		delete(r.running, r.rented("cheap")[0])
 		r.await("a lower rating", 10*time.Second, func() bool { return r.latest().RatedQPS < before })
 		r.await("the replacement", 45*time.Second, func() bool { return r.latest().RatedQPS == before })
+	}
+}
+
+func TestATargetStandsWhileThePoolMovesTowardsIt(t *testing.T) {
+	before := &situation{Settings: settings(100, 3000), Dispatchers: 2, Stock: make([]stock, 2), Free: 100 * catalog.Dollar}
+	previous := newMoves(before, plan.Plan{Pool: plan.Pool{"dear": 9}}) // not what the planner would say now
+	after := *before
+	after.Stock = []stock{{Coming: 4, HeldPrice: 32 * catalog.Dollar}, {}}
+	if got := choose(&after, previous).rent; !slices.Equal(got, []int{5, 0}) {
+		t.Fatalf("it rents %v", got)
+	}
+	after.Stock[0].SoldOut = true
+	if got := choose(&after, previous).rent; got[1] == 0 {
+		t.Fatalf("with its type sold out, it rents %v", got)
 	}
 }
 

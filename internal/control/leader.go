@@ -2,8 +2,6 @@ package control
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"larkspur/internal/consensus"
@@ -43,6 +41,10 @@ type leader struct {
 	entered  map[string]entry
 	gathered time.Duration // when to stop waiting for dispatchers; 0 until one has joined
 	steering
+	rater
+	// impatience calls late, when the work that a round waits for takes too long.
+	impatience node.Timer
+	late       func()
 }
 
 type entry struct {
@@ -56,6 +58,8 @@ func newLeader(c *Controller, term uint64) *leader {
 	l.account = newAccount(l)
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
+	l.impatience = c.env.NewTimer(func() { l.late() })
+	l.learnEfficiency(c.state.Rating)
 	l.wake()
 	return l
 }
@@ -69,6 +73,7 @@ func (l *leader) wake() {
 func (l *leader) resign() {
 	l.resigned = true
 	l.timer.Set(node.Never)
+	l.impatience.Set(node.Never)
 	for _, link := range l.links {
 		link.turnAway()
 	}
@@ -164,15 +169,6 @@ func (l *leader) answer(o Outcome, err error) {
 	r.done(o, err)
 }
 
-// offLoop runs work away from the node's goroutine, and then next if this term still lasts.
-func (l *leader) offLoop(work, next func()) {
-	l.env.Go(work, func() {
-		if !l.resigned {
-			next()
-		}
-	})
-}
-
 // conclude ends a round, by saving its draft if there is anything in it. r is the request that it serves, or nil.
 func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 	if d.empty() {
@@ -212,43 +208,4 @@ func (l *leader) rest() {
 	if l.busy = false; l.skipped {
 		l.wake()
 	}
-}
-
-// advance moves machines on in their lives. It visits only those that aren't simply serving.
-func (l *leader) advance(d *draft, now time.Duration) {
-	for _, name := range l.unsettled() {
-		m, ok := d.machine(name)
-		if !ok {
-			discard(&l.entered, name)
-			l.account.forget(name)
-			l.health.forget(name, now)
-			continue
-		}
-		if l.entered[name].stage != m.Stage {
-			l.entered[name] = entry{m.Stage, now}
-		}
-		age := now - l.entered[name].at
-		switch m.Stage {
-		case Requested:
-			l.requested(d, m)
-		case Booting:
-			l.booting(d, m, age)
-		case Serving:
-			l.serving(d, m, now)
-		case Warned:
-			l.warned(d, m, now)
-		case Draining, Evicted:
-			l.draining(d, m, age)
-		}
-	}
-}
-
-// unsettled returns the names of the machines that may need a move, in order.
-func (l *leader) unsettled() []string {
-	names := slices.Collect(maps.Keys(l.state.passing))
-	names = slices.AppendSeq(names, maps.Keys(l.entered))
-	names = slices.AppendSeq(names, maps.Keys(l.health.lost))
-	names = slices.AppendSeq(names, maps.Keys(l.account.news))
-	slices.Sort(names)
-	return slices.Compact(names)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -73,7 +74,7 @@ func TestDeposedLeaderCannotRent(t *testing.T) {
 	var got error
 	held(func(_ provider.Rented, err error) { got = err })
 	r.RunFor(time.Second)
-	r.expect(got == provider.ErrFenced, "the deposed leader's rent ended with %v", got)
+	r.expect(errors.Is(got, provider.ErrFenced), "the deposed leader's rent ended with %v", got)
 }
 
 func TestBudgetCutIsSavedWithTheSmallerPool(t *testing.T) {
@@ -148,6 +149,7 @@ func TestRandomSchedules(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := newRig(t, rapid.Uint64().Draw(t, "seed"), settings(20, 1000))
 		r.await("the first pool", 15*time.Second, r.steady)
+		r.slowness = rapid.SampledFrom([]time.Duration{0, 0, time.Second}).Draw(t, "slowness")
 		seconds := func(most int) time.Duration {
 			return time.Duration(rapid.IntRange(0, most*10).Draw(t, "tenths")) * time.Second / 10
 		}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"reflect"
 	"slices"
 	"sort"
 
@@ -25,10 +26,20 @@ type moves struct {
 	dropIdle, dropServing, dropWarned []int
 }
 
-// choose works out the moves. It makes before it breaks, unless money or a quota leaves no room for both.
-func choose(s *situation) *moves {
+func newMoves(s *situation, target plan.Plan) *moves {
 	n := len(s.Stock)
-	m := &moves{s, s.target(), make([]int, n), make([]int, n), make([]int, n), make([]int, n)}
+	return &moves{s, target, make([]int, n), make([]int, n), make([]int, n), make([]int, n)}
+}
+
+// choose works out the moves. It makes before it breaks, unless money or a quota leaves no room for both.
+// It keeps the target of the previous moves, which may be nil, if nothing that it rests on has changed.
+func choose(s *situation, previous *moves) *moves {
+	m := newMoves(s, plan.Plan{})
+	if previous != nil && reflect.DeepEqual(s.question(), previous.question()) {
+		m.target = previous.target
+	} else {
+		m.target = s.target()
+	}
 	if s.Free < 0 {
 		return m // evict comes first
 	}
@@ -56,13 +67,7 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 		if lack <= 0 || k.SoldOut {
 			continue
 		}
-		n := lack
-		if t.Price > 0 {
-			n = min(n, int((m.Free-paid)/t.Price))
-		}
-		if t.MaxCount > 0 {
-			n = max(0, min(n, t.MaxCount-k.held()-k.Warned-k.Leaving))
-		}
+		n := min(lack, k.room(t, m.Free-paid))
 		m.rent[i] = n
 		paid += t.Price * money(n)
 		blocked += t.Price * money(lack-n)

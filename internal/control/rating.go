@@ -1,10 +1,24 @@
 package control
 
-import (
-	"maps"
+import "maps"
 
-	"larkspur/internal/plan"
-)
+// rater is the leader's memory of its ratings.
+type rater struct {
+	efficiency float64 // the latest rehearsed rating, as a share of its limit
+	overdue    int     // rehearsals that ran late, and are still running
+	// rehearsed is what the latest of those gave. basis counts the changes that would void it.
+	rehearsed *Rating
+	basis     int
+}
+
+// mostOverdue bounds the rehearsals that run at once while a pool keeps changing.
+const mostOverdue = 2
+
+func (r *rater) learnEfficiency(of Rating) {
+	if of.LimitQPS > 0 && (!of.Provisional || r.efficiency == 0) {
+		r.efficiency = of.QPS / of.LimitQPS
+	}
+}
 
 // rate gives a draft the rating of its healthy machines, and calls next. Machines that the draft drains are out of
 // it, so the lower rating is saved no later than the order that takes them away.
@@ -13,21 +27,50 @@ func (l *leader) rate(d *draft, next func()) {
 		next()
 		return
 	}
-	s := l.survey(d)
-	r, old := Rating{Healthy: s.healthy()}, d.base.Rating
-	if maps.Equal(r.Healthy, old.Healthy) && d.change.Settings == nil && d.change.Roster == nil {
+	s, old := l.survey(d), d.base.Rating
+	r := &Rating{Healthy: s.healthy()}
+	rehearse := func() { r.QPS, r.LimitQPS = s.rating(r.Healthy), s.limit(r.Healthy) }
+	adopt := func(r *Rating) {
+		l.setRating(d, r)
 		next()
-		return
 	}
-	l.offLoop(func() {
-		if r.QPS = s.rating(r.Healthy); r.QPS > 0 {
-			r.LimitQPS = plan.Limit(&s.Settings.Catalog, &s.Settings.Workload, r.Healthy)
-		}
-	}, func() {
-		if d.empty() {
-			d.note("%d machines are healthy, against %d before", r.Healthy.Machines(), old.Healthy.Machines())
-		}
-		d.change.Rating = &r
+	guess := func() { adopt(provisional(s, old, l.efficiency)) }
+
+	rebased := d.change.Settings != nil || d.change.Roster != nil
+	if rebased {
+		l.rehearsed = nil
+		l.basis++
+	}
+	same, basis := maps.Equal(r.Healthy, old.Healthy) && !rebased, l.basis
+	switch {
+	case same && !old.Provisional:
 		next()
-	})
+	case l.rehearsed != nil && maps.Equal(r.Healthy, l.rehearsed.Healthy):
+		adopt(l.rehearsed)
+	case d.change.Settings != nil || l.efficiency == 0: // the last efficiency says nothing of this pool
+		l.offLoop(rehearse, func() { adopt(r) })
+	case same && l.overdue > 0:
+		next()
+	case l.overdue >= mostOverdue:
+		guess()
+	default:
+		l.promptly(rehearse, func() { adopt(r) },
+			func() { l.overdue++; guess() },
+			func() {
+				if l.overdue--; l.basis == basis {
+					l.rehearsed = r
+				}
+			})
+	}
+}
+
+func (l *leader) setRating(d *draft, r *Rating) {
+	switch was, is := d.base.Rating.Healthy.Machines(), r.Healthy.Machines(); {
+	case !d.empty():
+	case !maps.Equal(r.Healthy, d.base.Rating.Healthy):
+		d.note("%d machines are healthy, against %d before", is, was)
+	case !r.Provisional:
+		d.note("the provisional rating was rehearsed")
+	}
+	d.change.Rating = r
 }

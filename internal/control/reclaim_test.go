@@ -77,3 +77,14 @@ func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
 	r.Run(began + 24*time.Second)
 	r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
 }
+
+func TestASlowPlannerDelaysNeitherReplacementsNorALowerRating(t *testing.T) {
+	r := ready(t, settings(150, 3000))
+	before := r.latest()
+	r.slowness = 8 * time.Second
+	r.reclaim(0.3, 5*time.Second, time.Hour)
+	r.await("replacements", time.Second, func() bool { return len(r.rented("dear")) > 0 })
+	r.await("a lower rating", 3*time.Second, func() bool { return r.latest().RatedQPS < 0.75*before.RatedQPS })
+	r.await("a final rating", 2*time.Minute, r.steady)
+	r.expect(r.latest().RatedQPS >= 3000, "the demand isn't met")
+}

@@ -51,6 +51,8 @@ type rig struct {
 	nodes       [3]*virtual.Node
 	controllers [3]*Controller
 	disks       [3]consensus.MemoryDisk
+	// slowness is added to the planner's time.
+	slowness time.Duration
 	// around, if set, is put around every rent call.
 	around func(controller int, rent func(done func(provider.Rented, error)), done func(provider.Rented, error))
 
@@ -91,13 +93,22 @@ var peers = []string{"c0", "c1", "c2"}
 
 func (r *rig) start(i int) {
 	n := r.world.Start(node.Peer{Role: node.Controller, Name: peers[i]})
-	c, err := New(n, Options{
+	c, err := New(slowed{n, r}, Options{
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
 		Provider:  tapped{provider.NewClient(n, "cloud"), r, i},
 		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved,
 	})
 	r.must(err)
 	r.nodes[i], r.controllers[i] = n, c
+}
+
+type slowed struct {
+	*virtual.Node
+	rig *rig
+}
+
+func (n slowed) Go(work, done func()) {
+	n.Node.Go(work, func() { n.NewTimer(done).Set(n.Now() + n.rig.slowness) })
 }
 
 type tapped struct {

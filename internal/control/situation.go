@@ -47,6 +47,18 @@ type stock struct {
 
 func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
 
+// room is how many more machines the quota and an amount of money allow.
+func (s stock) room(t *catalog.Type, free catalog.Money) int {
+	n := catalog.MaxMachines
+	if t.Price > 0 {
+		n = int(free / t.Price)
+	}
+	if t.MaxCount > 0 {
+		n = min(n, t.MaxCount-s.held()-s.Warned-s.Leaving)
+	}
+	return max(0, n)
+}
+
 // survey sums up a draft. Its work grows only with the machines that aren't simply serving.
 func (l *leader) survey(d *draft) *situation {
 	now, settings := l.env.Now(), d.settings()
@@ -155,7 +167,7 @@ func (s *situation) dearFirst() []int {
 	order, value := make([]int, len(s.Stock)), make([]float64, len(s.Stock))
 	for i, t := range s.Settings.Catalog.Types {
 		order[i] = i
-		value[i] = plan.Limit(&s.Settings.Catalog, &s.Settings.Workload, plan.Pool{t.Name: 1}) / float64(max(1, t.Price))
+		value[i] = s.limit(plan.Pool{t.Name: 1}) / float64(max(1, t.Price))
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(value[a], value[b]) })
 	return order
@@ -179,4 +191,8 @@ func (s *situation) rating(p plan.Pool) float64 {
 		return 0
 	}
 	return plan.Rating(s.request(), p)
+}
+
+func (s *situation) limit(p plan.Pool) float64 {
+	return plan.Limit(&s.Settings.Catalog, &s.Settings.Workload, p)
 }

@@ -9,48 +9,49 @@ import (
 // steering is the leader's memory of its choices.
 type steering struct {
 	idle     *situation // the latest that called for no move; it isn't planned for again
-	choosing bool       // in the background
+	choosing bool       // a choice that ran late is still being worked out
 	chosen   *moves     // what that gave
+	previous *moves     // the latest choice
 }
 
 // steer adds to a draft the moves that bring the pool closer to its target, and calls next. Only an edit's round is
-// sure to get the target.
-//
-// A plan for a new kind of pool can take seconds, and a rating that must fall can't wait that long. So a routine round
-// starts the choice in the background, and a later round carries it out.
+// sure to get the target. Any other waits for the planner briefly, and then makes do with a stopgap.
 func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 	able := l.ableToSteer(d)
-	if !edited && (!able || l.choosing) {
+	if !edited && !able {
 		next(plan.Plan{})
 		return
 	}
-	s, m := l.survey(d), l.chosen
+	s, m, previous := l.survey(d), l.chosen, l.previous
 	l.chosen = nil
 	finish := func() {
 		l.evict(d, s, m.target.Pool)
 		if l.idle = nil; able {
 			l.carryOut(d, m)
+			l.previous = m
 			if m.none() && !edited {
 				l.idle = s
 			}
 		}
 		next(m.target)
 	}
+	makeDo := func() {
+		l.carryOut(d, stopgap(s, l.efficiency))
+		next(plan.Plan{})
+	}
 	switch {
 	case m != nil && reflect.DeepEqual(s, m.situation):
 		finish()
-	case edited || m != nil:
-		// Where things moved on meanwhile, the round waits, or it might never catch up. A second plan is quick.
-		l.offLoop(func() { m = choose(s) }, finish)
+	case edited:
+		l.offLoop(func() { m = choose(s, previous) }, finish)
+	case l.choosing:
+		makeDo()
 	case reflect.DeepEqual(s, l.idle):
 		next(plan.Plan{})
 	default:
-		l.choosing = true
-		l.offLoop(func() { m = choose(s) }, func() {
-			l.choosing, l.chosen = false, m
-			l.wake()
-		})
-		next(plan.Plan{})
+		l.promptly(func() { m = choose(s, previous) }, finish,
+			func() { l.choosing = true; makeDo() },
+			func() { l.choosing, l.chosen, l.previous = false, m, m })
 	}
 }
 

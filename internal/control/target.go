@@ -12,6 +12,23 @@ type limits struct {
 	quota  bool // warned machines keep their place in the quota
 }
 
+// question returns the situation without what the leader's own moves change. A target stands while this does.
+//
+// The planner favours what is held, and its ratings have some noise. Asked again after each move, it once wanted one
+// machine more whenever we had n, and one fewer whenever we had n+1, and that machine was rented over and over.
+func (s *situation) question() *situation {
+	q := &situation{Settings: s.Settings, Dispatchers: s.Dispatchers, Waves: min(s.Waves, 1), Brief: s.Brief}
+	for i, k := range s.Stock {
+		kept := stock{Warned: k.Warned, Own: k.Own, SoldOut: k.SoldOut, Slow: k.Slow}
+		kept.HeldPrice = k.HeldPrice - money(k.held())*s.Settings.Catalog.Types[i].Price
+		if k.SoldOut {
+			kept.Serving = k.held() // they can't be replaced like for like
+		}
+		q.Stock = append(q.Stock, kept)
+	}
+	return q
+}
+
 // target returns the pool to move to. Its Pool has only the rented machines, and its rating counts the operator's too.
 //
 // During a notice it prefers a pool that can be up before the warned machines go. If none meets the demand, it takes
@@ -34,8 +51,7 @@ func (s *situation) target() plan.Plan {
 	return p
 }
 
-// worthASwap is the least share of the price, or of capacity, for which a pool that does its job is changed. Ratings
-// come from rehearsals and have some noise, so without it two pools could each look better from the other.
+// worthASwap is the least share of the price, or of capacity, for which a pool that does its job is changed.
 const worthASwap = 0.01
 
 // steady returns the plan, or the pool that is held if that is about as good.
@@ -119,7 +135,7 @@ func (s *situation) describe(rented plan.Pool) plan.Plan {
 	c := &s.Settings.Catalog
 	p := plan.Plan{Policy: s.Settings.Policy, Pool: rented, Price: rented.Price(c)}
 	if all := s.pool(func(i int, k stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
-		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.request(), all), s.rating(all), plan.Limit(c, &s.Settings.Workload, all)
+		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.request(), all), s.rating(all), s.limit(all)
 	}
 	p.Short = p.RatedQPS < s.Settings.DemandQPS
 	return p
