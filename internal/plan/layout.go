@@ -13,6 +13,8 @@ const (
 	dispatcherQPS = 50_000
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	smallestCell = 30
+	// shallowestCell is the same in work: how many of the largest queries a cell should serve within one deadline.
+	shallowestCell = 40
 	// largestBaselineCell is in slots. It keeps KAIROS's assignment, whose cost grows steeply with them, quick enough for real time.
 	largestBaselineCell = 50
 )
@@ -37,7 +39,18 @@ func (r *Request) arrange(n counts) Layout {
 		}
 	}
 	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells, anchors)))
-	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, n.machines()/smallestCell)))}
+	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, min(n.machines()/smallestCell, int(r.mostCuts(n))))))}
+}
+
+// mostCuts returns into how many parts a pool can be cut before its largest queries come in lumps too big for a part.
+func (r *Request) mostCuts(n counts) float64 {
+	products, burstiness := r.profileLimit(n)*r.Workload.MeanSize(), max(1, r.Workload.GapCV*r.Workload.GapCV)
+	cuts := float64(n.machines())
+	for _, c := range r.Workload.Classes {
+		largest := float64(c.Sizes[len(c.Sizes)-1].Products)
+		cuts = min(cuts, products*c.Deadline.Seconds()/(largest*shallowestCell*burstiness))
+	}
+	return cuts
 }
 
 // servesAll reports whether the type's machines could serve every query by themselves.

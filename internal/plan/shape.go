@@ -10,6 +10,8 @@ import (
 const (
 	// largestRehearsal is the number of machines past which a cell gains under a percent of efficiency.
 	largestRehearsal = 200
+	// largestDeepRehearsal bounds a cell that needs more machines than that to absorb its largest queries.
+	largestDeepRehearsal = 2000
 	// largestBaselineRehearsal is in slots, because the cost of KAIROS's assignment grows steeply with them.
 	largestBaselineRehearsal = 40
 	// shapeBits is how many binary digits of each count a shape keeps.
@@ -23,7 +25,13 @@ func (r *Request) shape(n counts) counts {
 	queries := r.profileLimit(n) * rehearsal.ShortestTrial(r.Workload).Seconds()
 	cuts := max(float64(cells), queries/rehearsal.DefaultQueries)
 	if !r.isBaseline() {
-		return n.cut(cells, max(cuts, queries/float64(r.trialLength(n)), float64(n.machines())/largestRehearsal), shapeBits)
+		machines := float64(n.machines())
+		cuts = min(r.mostCuts(n), max(cuts, queries/float64(r.cheapQueries(n)), machines/largestRehearsal))
+		digits := shapeBits
+		if r.mostCuts(n) < 0.25 {
+			digits += 2 // one large query needs much of this pool at once, so every machine counts
+		}
+		return n.cut(cells, max(cuts, float64(cells), machines/largestDeepRehearsal), digits)
 	}
 	// A baseline's efficiency turns on its share of base machines. So the shape keeps that share as it is in the cell
 	// with the fewest, and is rounded more finely.
@@ -67,6 +75,12 @@ func (r *Request) trialLength(cell counts) int {
 		dearness := max(1, float64(r.slots(cell))/cheapUpTo)
 		return max(fewest, int(rehearsal.DefaultQueries/(dearness*dearness)))
 	}
+	enough := int(r.profileLimit(cell) * rehearsal.ShortestTrial(r.Workload).Seconds())
+	return max(r.cheapQueries(cell), min(enough, rehearsal.DefaultQueries))
+}
+
+// cheapQueries returns how many queries a trial can afford, given how many calls each is split into.
+func (r *Request) cheapQueries(cell counts) int {
 	const fewest, cheapUpTo = 4000, 2.0 // queries, calls for each
 	calls, deadline := 0.0, shortestDeadline(r.Workload)
 	for i, count := range cell {

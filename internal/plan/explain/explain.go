@@ -135,6 +135,9 @@ func (s *Summary) reasons() []string {
 	if s.request.Pool == nil {
 		text = append([]string{"The mix is the best in whole machines by " + s.Method + "."}, text...)
 	}
+	if !plan.IsBaseline(s.Policy) && s.RatedQPS < 0.8*s.LimitQPS {
+		text = append(text, "That is under 80% of the limit: the pool is small for its largest queries, or its deadlines leave little room to queue.")
+	}
 	if s.Short {
 		text = append(text, format("The budget and quotas don't reach the demand of %.0f queries a second.", s.DemandQPS))
 	}
