@@ -51,12 +51,12 @@ func (v Value) Or(text string) Value {
 }
 
 func (v Value) is(k kind, want string) bool {
-	switch {
-	case v.tree.kind == k:
+	switch v.tree.kind {
+	case k:
 		return true
-	case v.tree.kind == absent:
+	case absent:
 		v.Failf("missing; it must be %s", want)
-	case v.tree.kind == scalar:
+	case scalar:
 		v.Failf("must be %s, not %.40q", want, v.tree.text)
 	default:
 		v.Failf("must be %s", want)
