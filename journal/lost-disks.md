@@ -68,8 +68,8 @@ milliseconds. The numbers are ugly, and they need no state that could have been 
 
 ## Evidence
 
-In the simulator, 5,000 seeded schedules on three and five members, with kills, graceful stops, pauses, whole and partial
-partitions, and empty and old disks: 3.1 million versions under 78,691 leaders. No version had two contents, no term had two
+In the simulator, 5,000 seeded schedules on three and five members, with kills, handovers, pauses, whole and partial
+partitions, and empty and old disks: 3.0 million versions under 93,447 leaders. No version had two contents, no term had two
 leaders, no confirmed read was stale, nothing refused was saved, and every cluster agreed again at the end.
 
     go test -v -run 'TestRandomSchedules$' ./internal/consensus -schedules 5000
