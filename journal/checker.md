@@ -23,6 +23,7 @@ Rows are a fixed 40 bytes, which Python unpacks in one call. Varints were not bu
 | generator and tally, hollow rows with 1 in 100 real (`BenchmarkQuery`, no router) | 167 ns a query |
 | the same with every score real, including the stand-in server's own scoring | 2.7 µs |
 | a whole generator process in `bench` at 14,000 queries a second, with sockets | 0.41 cores |
+| a generator's thread on loopback sockets, 4 clients and 4 stand-in dispatchers, every score checked: 25,000, 100,000 and 150,000 queries a second | 0.29, 0.55 and 0.58 cores |
 | `check` on 5.1 million queries (207 MB) | 0.45 s |
 
 ## Readings that had a rival
