@@ -43,6 +43,10 @@ func main() {
 		kong.Vars{"version": version()},
 	}
 	slices.SortFunc(commands, func(a, b command) int { return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.name, b.name)) })
+	// Describing every command would cost each of a host's thousands of workers 2 MB.
+	if i := slices.IndexFunc(commands, func(c command) bool { return len(os.Args) > 1 && c.name == os.Args[1] }); i >= 0 {
+		commands = commands[i : i+1]
+	}
 	for _, c := range commands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group[len("1. "):], c.flags, c.tags...))
 	}

@@ -9,13 +9,6 @@ import (
 	"larkspur/internal/wire"
 )
 
-const (
-	// A reply with slack waits this long for others to the same client, since a write costs more than a query.
-	longestHold = 3 * time.Millisecond
-	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
-	sparseGap = 4 * longestHold
-)
-
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
 type client struct {
 	d         *Dispatcher
@@ -26,6 +19,8 @@ type client struct {
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
 	open      int           // queries without a reply
+	replies   []*query      // waiting for company, until replyBy
+	replyBy   time.Duration
 	closed    bool
 }
 
@@ -111,15 +106,4 @@ func (c *client) turnAway(tag uint64, outcome wire.Outcome, why string) {
 	}
 	r.Send(c.conn, 0)
 	c.d.tally.outcomes[outcome]++
-}
-
-// hold returns how long a reply may wait for company, given the time that it has to spare.
-func (c *client) hold(now, spare time.Duration) time.Duration {
-	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16
-	c.lastReply = now
-	// A caller with nothing else open, or one behind a gateway, may be waiting on this reply to send its next query.
-	if c.gap > sparseGap || c.open == 0 || c.conn.Peer().Role == node.Dispatcher {
-		return 0
-	}
-	return max(0, min(longestHold, spare))
 }

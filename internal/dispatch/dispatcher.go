@@ -54,6 +54,7 @@ type Dispatcher struct {
 	queries queryPool
 	calls   callPool
 	alarms  alarms
+	outbox  outbox
 
 	rematch  bool // something has happened that the policy should see
 	matchAt  time.Duration
@@ -77,9 +78,11 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	if d.addr = addr; opts.Advertise != nil {
 		d.addr = opts.Advertise(addr)
 	}
+	d.standing.closingUntil = env.Now()
 	d.alarms.init(env)
 	d.tally.init(env.Now())
 	d.matchDue = env.NewTimer(func() { d.matchAt, d.rematch = node.Never, true })
+	d.outbox = outbox{next: node.Never, timer: env.NewTimer(func() {})}
 	env.EachTurn(d.turn)
 	node.Every(env, reviewEvery, d.review)
 	d.uplink = uplink.New(env, uplink.Options{
@@ -118,15 +121,14 @@ func (d *Dispatcher) turn() {
 	if d.standing.reweigh {
 		d.announce()
 	}
-	if !d.rematch {
-		return
+	if d.rematch {
+		d.rematch = false
+		if next := d.policy.Match(d.env.Now(), (*sink)(d)); next != d.matchAt {
+			d.matchAt = next
+			d.matchDue.Set(next)
+		}
 	}
-	d.rematch = false
-	// A timer that fires too early costs one idle Match, which is cheaper than moving it on every turn.
-	if next := d.policy.Match(d.env.Now(), (*sink)(d)); next < d.matchAt {
-		d.matchAt = next
-		d.matchDue.Set(next)
-	}
+	d.writeReplies()
 }
 
 // use switches to a newer version. The policy and the registrars are fixed for a cluster's life.

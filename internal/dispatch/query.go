@@ -33,7 +33,7 @@ type query struct {
 	trace  trace
 
 	unscored int // products without a score
-	held     int // products that the policy or a call holds
+	held     int // products that the policy or a call holds, and one more while its reply waits
 	cause    cause
 	claiming bool
 	retried  bool // after a failed call
@@ -115,8 +115,7 @@ func (q *query) end(now time.Duration, why cause) {
 	q.Ended, q.cause = true, why
 	q.expiry.clear()
 	if !q.claiming {
-		q.reply(now)
-		q.release(0)
+		q.answer(now)
 	}
 }
 
@@ -133,23 +132,6 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 		q.Ended = false
 		q.end(d.env.Now(), why)
 	}
-}
-
-func (q *query) reply(now time.Duration) {
-	d, c, why := q.d, q.client, &causes[q.cause]
-	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
-	d.traces.add(q, now)
-	c.open--
-	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
-	if c.closed || now+c.hop > q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {
-		return
-	}
-	r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
-	spare := time.Millisecond
-	if q.cause == scored {
-		r.Body, spare = q.scores, q.Deadline-now-time.Millisecond
-	}
-	r.Send(c.conn, c.hold(now, spare))
 }
 
 // release notes that a policy or a call has let go of some products, and frees the query if nothing else needs it.

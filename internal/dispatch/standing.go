@@ -28,6 +28,8 @@ type standing struct {
 	serving  int     // machines
 	capacity float64 // products a second
 
+	closingUntil time.Duration // when the cell's last machine goes
+
 	reweigh     bool
 	announced   float64
 	announcedAt time.Duration
@@ -39,7 +41,7 @@ type standing struct {
 }
 
 func (d *Dispatcher) weight() float64 {
-	if d.standing.serving == 0 || !d.Ready() {
+	if s := &d.standing; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || !d.Ready() {
 		return 0
 	}
 	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.

@@ -76,8 +76,7 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		w.warn(now, left)
 		return err
 	case wire.KindLeave:
-		w.left = true
-		w.conn.Reserve(wire.KindRelease, 0, 0)
+		w.leave(now)
 		return nil
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
@@ -123,6 +122,22 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 		w.warn(now, a.Warned)
 	}
 	return nil
+}
+
+// leave lets the machine go. The cell's last one stays a moment, for the queries that wait or are on their way.
+func (w *worker) leave(now time.Duration) {
+	release := func() {
+		w.left = true
+		w.conn.Reserve(wire.KindRelease, 0, 0)
+		w.reconsider()
+	}
+	s := &w.d.standing
+	if !w.serving || s.serving > 1 || s.leaving {
+		release()
+		return
+	}
+	s.closingUntil, s.reweigh = now+clientsGone, true
+	w.d.env.NewTimer(release).Set(s.closingUntil)
 }
 
 func (w *worker) newMachine(now time.Duration) {

@@ -13,7 +13,7 @@ import (
 )
 
 // Default is the policy of a cluster that names none.
-const Default = "kairos-guarded"
+const Default = "pack"
 
 var factories = map[string]match.Factory{
 	"kairos":         baseline.Kairos,

@@ -12,6 +12,9 @@ const (
 	admitShare        = 0.85
 	bunchingTolerance = 2.5
 	mostTolerance     = 0.3
+	// Each admitted query that has to be dropped takes distrust off the bound, and each admission gives a little back.
+	// The two balance where dropShare of the admitted are dropped.
+	distrust, dropShare, leastTrust = 0.05, 0.0015, 0.2
 )
 
 // admission bounds the backlog. The longer a query waits, the shorter and so the less efficient its call must be.
@@ -19,6 +22,13 @@ const (
 type admission struct {
 	tolerance float64 // the share of its rate that a call may lose
 	room      float64 // for a typical query
+	trust     float64 // the share of the bound that is used, since an estimate can't suit every pool
+}
+
+func (a *admission) dropped(queries int) {
+	for range min(queries, 4) { // one stall of this process drops hundreds, and says little about the bound
+		a.trust = max(leastTrust, a.trust*(1-distrust))
+	}
 }
 
 // room returns how many products may be ahead of a query that has that much time for waiting and running.
@@ -30,11 +40,24 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 			products += admitShare*g.slots()*f.rate*wait.Seconds() + float64(f.size)/2
 		}
 	}
-	return products
+	return products * p.admission.trust
+}
+
+// idleRoom reports whether the machines that are ready now could take that many products at once.
+func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
+	for _, g := range p.groups {
+		if size := g.sizes.within(min(g.longest, scale(usable, 1/g.caution))).size; size > 0 {
+			products -= size * g.countReady(now, 0, products/size+1)
+		}
+		if products <= 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *Policy) rebound(usable time.Duration, bunching float64) {
-	spare := 1 - p.traffic.lasting/max(p.capacity, 1)
+	spare := 1 - max(p.traffic.lasting, p.traffic.inflow/2)/max(p.capacity, 1)
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
@@ -48,9 +71,12 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.retune(now)
 	}
 	index, ahead := p.queue.place(q.Deadline)
-	if ahead > 0 && float64(ahead) > p.room(q.Deadline-now-p.transit()) {
-		return false
+	if usable := q.Deadline - now - p.transit(); ahead > 0 {
+		if excess := ahead - int(p.room(usable)); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
+			return false
+		}
 	}
+	p.admission.trust = min(1, p.admission.trust*(1+distrust*dropShare))
 	p.queue.insert(index, now, match.Part{Query: q, Count: q.Size})
 	return true
 }

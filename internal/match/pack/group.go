@@ -71,6 +71,15 @@ func (g *group) first(now time.Duration, o *Options) *seat {
 	}
 }
 
+// countReady counts the ready machines under an index of the heap, and stops at about enough.
+func (g *group) countReady(now time.Duration, index, enough int) int {
+	if index >= len(g.seats) || enough <= 0 || g.seats[index].ready > now {
+		return 0
+	}
+	n := 1 + g.countReady(now, 2*index+1, enough-1)
+	return n + g.countReady(now, 2*index+2, enough-n)
+}
+
 func (s *seat) setReady(at time.Duration) {
 	if at != s.ready {
 		s.ready = at

@@ -48,7 +48,7 @@ func Factory(o Options) match.Factory {
 	return func(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 		return &Policy{
 			options: o, tables: map[*catalog.Type]sizes{}, link: &match.Link{}, shortest: node.Never / 2,
-			traffic: newTraffic(w), retuneAt: -node.Never,
+			traffic: newTraffic(w), retuneAt: -node.Never, admission: admission{trust: 1},
 		}
 	}
 }
@@ -111,7 +111,7 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	if len(p.groups) == 0 {
 		tooLate = now // machines may yet come
 	}
-	p.queue.dropBefore(tooLate, out)
+	p.admission.dropped(p.queue.dropBefore(tooLate, out))
 	if len(p.queue.entries) == 0 {
 		return node.Never
 	}

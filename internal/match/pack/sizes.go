@@ -13,6 +13,9 @@ const (
 	tieShare = 0.003
 	// A call is snug if its rate is within snugShare of the best that time allows.
 	snugShare = 0.015
+	// A call leaves up to comfortShare of its time unused, as long as that costs no more than comfortCost of its rate.
+	// Otherwise nearly every answer comes just at its deadline, and a host's stall of 3 ms makes them all late.
+	comfortShare, comfortCost = 0.2, 0.01
 )
 
 // fit is the call to run when there is a certain time for it.
@@ -54,7 +57,13 @@ func newSizes(c catalog.Curve) sizes {
 		}
 		s.fits[i] = chosen
 	}
-	for i := range s.fits {
+	for i := len(s.fits) - 1; i >= 0; i-- {
+		cheap := sort.SearchFloat64s(best, (1-comfortCost)*best[i])
+		early := min(i, max(cheap, int(float64(i)*(1-comfortShare))))
+		for float64(s.fits[early].size) < (1-2*comfortShare)*float64(s.fits[i].size) {
+			early++ // on a curve that dips, a little less time can mean far smaller calls, and so far more of them
+		}
+		s.fits[i] = s.fits[early]
 		s.fits[i].snug = s.least((1 - snugShare) * best[i])
 	}
 	return s

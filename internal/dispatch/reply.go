@@ -1,0 +1,97 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/wire"
+)
+
+const (
+	// A reply with time to spare waits this long for others to the same client, since a write costs more than a query.
+	longestHold = 3 * time.Millisecond
+	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
+	sparseGap = 4 * longestHold
+)
+
+// outbox holds the replies that wait for company. They wait here and not in the connection, which after a pause would
+// write them out to a client that has ended their queries itself.
+type outbox struct {
+	clients []*client // those with replies waiting
+	next    time.Duration
+	timer   node.Timer
+}
+
+// answer queues the reply to a query that has ended, and whose ID is won or lost.
+func (q *query) answer(now time.Duration) {
+	c, box := q.client, &q.d.outbox
+	q.held++ // until it is written
+	c.open--
+	spare := time.Millisecond
+	if q.cause == scored {
+		spare = q.Deadline - q.limit/20 - now
+	}
+	by := now + c.hold(now, spare)
+	if len(c.replies) == 0 {
+		box.clients, c.replyBy = append(box.clients, c), by
+	}
+	c.replies, c.replyBy = append(c.replies, q), min(c.replyBy, by)
+	if by < box.next {
+		box.next = by
+		if by > now {
+			box.timer.Set(by)
+		}
+	}
+}
+
+// hold returns how long a reply may wait for company, given the time that it has to spare.
+func (c *client) hold(now, spare time.Duration) time.Duration {
+	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16
+	c.lastReply = now
+	// A caller with nothing else open, or one behind a gateway, may be waiting on this reply to send its next query.
+	if c.gap > sparseGap || c.open == 0 || c.conn.Peer().Role == node.Dispatcher {
+		return 0
+	}
+	return max(0, min(longestHold, spare))
+}
+
+// writeReplies is the last thing in a turn, so that the time which it checks is as near the write as can be.
+func (d *Dispatcher) writeReplies() {
+	box := &d.outbox
+	if box.next == node.Never {
+		return
+	}
+	now := d.env.Now()
+	if now < box.next {
+		return
+	}
+	waiting := box.clients[:0]
+	box.next = node.Never
+	for _, c := range box.clients {
+		if c.replyBy > now {
+			waiting, box.next = append(waiting, c), min(box.next, c.replyBy)
+			continue
+		}
+		for _, q := range c.replies {
+			q.write(now)
+		}
+		c.replies = c.replies[:0]
+	}
+	box.clients = waiting
+	box.timer.Set(box.next)
+}
+
+func (q *query) write(now time.Duration) {
+	d, c, why := q.d, q.client, &causes[q.cause]
+	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
+	d.traces.add(q, now)
+	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
+	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {
+		r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
+		if q.cause == scored {
+			r.Body = q.scores
+		}
+		r.Send(c.conn, 0)
+	}
+	q.release(1)
+}
