@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/report"
@@ -23,16 +26,18 @@ func init() {
 type simCommand struct {
 	playFlags
 	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
+	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: half of those that are idle."`
 	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
 	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
-	if c.ScoreEvery < 0 {
-		return errors.New("--score-every can't be negative")
+	if c.ScoreEvery < 0 || c.Threads < 0 {
+		return errors.New("--score-every and --threads can't be negative")
 	}
 	return c.play(func(played play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
-		opts := sim.Options{Options: played, ScoreEvery: cmp.Or(c.ScoreEvery, sim.DefaultScoreEvery(played, first.RatedQPS))}
+		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, idleCores()/2)}
+		opts.ScoreEvery = cmp.Or(c.ScoreEvery, opts.DefaultScoreEvery())
 		if c.LogLevel != nil {
 			opts.Log = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})
 		}
@@ -53,6 +58,13 @@ func (c *simCommand) Run(ctx context.Context) error {
 		}
 		return result.Outcome, func(r *report.Result) { r.Notes = append(r.Notes, simNote(opts.ScoreEvery)) }, nil
 	})
+}
+
+// idleCores goes by the load average, because threads that spin for each other crawl on a machine that is full.
+func idleCores() int {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // without it, every core counts
+	return runtime.NumCPU() - int(info.Loads[0]>>unix.SI_LOAD_SHIFT)
 }
 
 func simNote(scoreEvery int) string {

@@ -30,15 +30,17 @@ func (r *rented) typeName() string {
 	return r.spec.Type.Name
 }
 
+func (r *rented) warn() { r.Warn(r.reclaimAt - r.process.TrueTime()) }
+
 func (f *fleet) Start(m cloud.Machine) {
 	s := f.stage
 	r := &rented{spec: machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Roster: m.Roster, Seed: s.opts.Scenario.Seed}, reclaimAt: node.Never}
 	f.machines[m.Name] = r
-	s.add(node.Peer{Role: node.Worker, Name: m.Name}, func(p *process, _ scenario.Disk) error {
+	s.add(pick(s.lanes.workers, m.Seat), node.Peer{Role: node.Worker, Name: m.Name}, func(p *process, _ scenario.Disk) error {
 		r.process, r.Machine = p, machine.New(p.Node, r.spec)
 		p.stop = r.Stop
 		if r.reclaimAt != node.Never {
-			r.Warn(r.reclaimAt - s.world.Now())
+			r.warn()
 		}
 		when(p.Node, func() bool { return r.Dispatcher() != "" }, func() { s.becomeReady(p) })
 		return nil
@@ -48,7 +50,7 @@ func (f *fleet) Start(m cloud.Machine) {
 func (f *fleet) Warn(name string, left time.Duration) {
 	if r, world := f.machines[name], f.stage.world; r != nil {
 		r.reclaimAt = world.Now() + left
-		r.process.Post(func() { r.Warn(r.reclaimAt - world.Now()) })
+		r.process.Post(r.warn)
 	}
 }
 

@@ -14,7 +14,8 @@ const stopTimeout = 30 * time.Second
 
 // process is a named node through all its restarts.
 type process struct {
-	*virtual.Node                 // the latest start
+	*virtual.Node // the latest start
+	lane          *virtual.Lane
 	former        []*virtual.Node // a cut still holds back their last words
 
 	// boot builds the role on Node. It sets stop if the role has a graceful stop, and sees that becomeReady is called.
@@ -26,18 +27,17 @@ type process struct {
 }
 
 // add starts a node for the first time.
-func (s *stage) add(peer node.Peer, boot func(*process, scenario.Disk) error) *process {
-	p := &process{boot: boot}
+func (s *stage) add(lane *virtual.Lane, peer node.Peer, boot func(*process, scenario.Disk) error) {
+	p := &process{lane: lane, boot: boot}
 	s.processes[peer] = p
 	s.launch(p, peer, scenario.DiskKept)
-	return p
 }
 
 func (s *stage) launch(p *process, peer node.Peer, disk scenario.Disk) {
 	if p.Node != nil {
 		p.former = append(p.former, p.Node)
 	}
-	p.Node, p.ready = s.world.Start(peer), false
+	p.Node, p.ready = p.lane.Start(peer), false
 	if err := p.boot(p, disk); err != nil {
 		s.player.Fail(err)
 	}
@@ -48,7 +48,7 @@ func (p *process) first() bool { return len(p.former) == 0 }
 
 func (s *stage) becomeReady(p *process) {
 	p.ready = true
-	s.tell(&p.onReady)
+	p.Report(func() { s.tell(&p.onReady) })
 }
 
 // when polls a role that has no way to say that it is ready.
@@ -86,7 +86,7 @@ func (s *stage) Stop(n node.Peer, done func()) {
 	p.onGone = append(p.onGone, done)
 	exit := func() {
 		p.Exit()
-		s.tell(&p.onGone)
+		p.Report(func() { s.tell(&p.onGone) })
 	}
 	p.Post(func() {
 		if p.stop == nil {

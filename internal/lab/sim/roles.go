@@ -8,7 +8,6 @@ import (
 	"larkspur/internal/control"
 	"larkspur/internal/dispatch"
 	"larkspur/internal/lab/cloud"
-	"larkspur/internal/lab/load"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -37,21 +36,19 @@ func (s *stage) Start(player *play.Player) {
 	s.player = player
 	sc := s.opts.Scenario
 	controllers, dispatchers := names(node.Controller, sc.Controllers), names(node.Dispatcher, s.opts.Dispatchers)
-	s.add(cloudPeer, s.bootCloud)
-	for _, name := range names(node.Registrar, registrars) {
-		s.add(node.Peer{Role: node.Registrar, Name: name}, s.bootRegistrar)
+	s.add(s.world.Main(), cloudPeer, s.bootCloud)
+	for i, name := range names(node.Registrar, registrars) {
+		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, s.bootRegistrar)
 	}
 	for i, name := range controllers {
 		c := &controller{stage: s, peers: controllers, index: i, disk: &consensus.MemoryDisk{}}
 		s.controllers[name] = c
-		s.add(node.Peer{Role: node.Controller, Name: name}, c.boot)
+		s.add(s.world.Main(), node.Peer{Role: node.Controller, Name: name}, c.boot)
 	}
-	for _, name := range dispatchers {
-		s.add(node.Peer{Role: node.Dispatcher, Name: name}, s.bootDispatcher)
+	for i, name := range dispatchers {
+		s.add(pick(s.lanes.dispatchers, i), node.Peer{Role: node.Dispatcher, Name: name}, s.bootDispatcher)
 	}
-	s.clients = s.world.Start(node.Peer{Role: node.Client, Name: "load"})
-	s.generator = load.New(s.clients, load.Options{Dispatchers: dispatchers, Scenario: sc, RealEvery: s.opts.ScoreEvery})
-	when(s.clients, s.generator.Ready, player.ClientsReady)
+	s.startGenerators(dispatchers)
 }
 
 func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
@@ -72,7 +69,10 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	p.SetPace(dispatcherPace)
 	d, err := dispatch.New(p.Node, dispatch.Options{
 		Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), AllowHollow: true,
-		OnVersion: func(version uint64, hash string) { s.player.Used(name, s.env.Now(), version, hash) },
+		OnVersion: func(version uint64, hash string) {
+			at := s.env.Origin() + p.TrueTime()
+			p.Report(func() { s.player.Used(name, at, version, hash) })
+		},
 	})
 	if err != nil {
 		return err

@@ -24,7 +24,7 @@ const (
 	calm = 90 * time.Second
 )
 
-func pick[T any](s *schedule, choices ...T) T { return choices[s.IntN(len(choices))] }
+func oneOf[T any](s *schedule, choices ...T) T { return choices[s.IntN(len(choices))] }
 
 func (s *schedule) span(most time.Duration) time.Duration {
 	return time.Duration(1+s.Int64N(most.Milliseconds())) * time.Millisecond
@@ -32,8 +32,8 @@ func (s *schedule) span(most time.Duration) time.Duration {
 
 func randomScenario(seed uint64, storm bool) (text string, end time.Duration) {
 	s := &schedule{Rand: rand.New(rand.NewPCG(seed, 0)), storm: storm}
-	demand := pick(s, 1500, 2000, 3000)
-	s.budget = float64(demand) * pick(s, 0.0022, 0.003)
+	demand := oneOf(s, 1500, 2000, 3000)
+	s.budget = float64(demand) * oneOf(s, 0.0022, 0.003)
 	at := time.Second
 	for range eventsEach {
 		at += s.span(3 * time.Second)
@@ -46,7 +46,7 @@ func randomScenario(seed uint64, storm bool) (text string, end time.Duration) {
 	if end = s.over + 21*time.Second; storm {
 		end = s.over + calm
 	}
-	load := pick(s, 0.5, 0.9, 0.97)
+	load := oneOf(s, 0.5, 0.9, 0.97)
 	return fmt.Sprintf(`name: random
 catalog: larkspur
 seed: %d
@@ -60,7 +60,7 @@ load: [{at: 0s, rated: %v}, {at: %v, rated: %v}]
 events:
   - {at: 0s, resend: {share: 0.02, after: %v, for: %v}}
 %s
-`, seed, s.budget, demand, pick(s, 3, 3, 5), pick(s, 2, 3, 4), classes(60, 1000), load, end, load,
+`, seed, s.budget, demand, oneOf(s, 3, 3, 5), oneOf(s, 2, 3, 4), classes(60, 1000), load, end, load,
 		s.span(4500*time.Millisecond), end, strings.Join(s.events, "\n")), end
 }
 
@@ -70,31 +70,31 @@ func classes(deadlineMS, largest int) string {
 
 // event returns one event, and how long it lasts.
 func (s *schedule) event() (string, time.Duration) {
-	lasts := s.span(pick(s, time.Second, 15*time.Second))
+	lasts := s.span(oneOf(s, time.Second, 15*time.Second))
 	switch s.IntN(14) {
 	case 0, 1, 2:
 		return s.kill(lasts), lasts + 6*time.Second // a registrar abstains for a while
 	case 3, 4:
 		return fmt.Sprintf("pause: {%s, for: %v}", s.victims(), lasts), lasts
 	case 5, 6, 7:
-		from := pick(s, "", "", "worker", "client", "dispatcher", "controller", "leader", "cloud", "registrar", "client, worker")
+		from := oneOf(s, "", "", "worker", "client", "dispatcher", "controller", "leader", "cloud", "registrar", "client, worker")
 		if from != "" {
 			from = fmt.Sprintf(", from: [%s]", from)
 		}
 		return fmt.Sprintf("partition: {%s%s, for: %v}", s.victims(), from, lasts), lasts
 	case 8:
-		return fmt.Sprintf("restart: {role: %s}", pick(s, "dispatcher", "controller", "leader", "cloud", "registrar", "worker")), 20 * time.Second
+		return fmt.Sprintf("restart: {role: %s}", oneOf(s, "dispatcher", "controller", "leader", "cloud", "registrar", "worker")), 20 * time.Second
 	case 9:
-		notice := pick(s, 0, 5*time.Second, 39*time.Second)
-		return fmt.Sprintf("reclaim: {type: small, share: %v, notice: %v, sold_out_for: %v}", pick(s, 0.05, 0.3), notice, pick(s, 0, lasts)), max(notice, lasts)
+		notice := oneOf(s, 0, 5*time.Second, 39*time.Second)
+		return fmt.Sprintf("reclaim: {type: small, share: %v, notice: %v, sold_out_for: %v}", oneOf(s, 0.05, 0.3), notice, oneOf(s, 0, lasts)), max(notice, lasts)
 	case 10:
-		return fmt.Sprintf("slow: {type: small, share: %v, factor: %v, for: %v}", pick(s, 0.05, 0.3), pick(s, 1.3, 3), lasts), lasts
+		return fmt.Sprintf("slow: {type: small, share: %v, factor: %v, for: %v}", oneOf(s, 0.05, 0.3), oneOf(s, 1.3, 3), lasts), lasts
 	case 11:
-		return fmt.Sprintf("budget: {usd_per_hour: %.2f}", s.budget*pick(s, 0.6, 0.8, 1.5)), 0
+		return fmt.Sprintf("budget: {usd_per_hour: %.2f}", s.budget*oneOf(s, 0.6, 0.8, 1.5)), 0
 	case 12:
-		return fmt.Sprintf("price: {type: %s, usd_per_hour: %v}", pick(s, "small", "mid", "accel"), pick(s, 0.04, 0.2, 0.9)), 0
+		return fmt.Sprintf("price: {type: %s, usd_per_hour: %v}", oneOf(s, "small", "mid", "accel"), oneOf(s, 0.04, 0.2, 0.9)), 0
 	default:
-		return "classes: " + classes(pick(s, 45, 60, 100), pick(s, 500, 2000)), 0
+		return "classes: " + classes(oneOf(s, 45, 60, 100), oneOf(s, 500, 2000)), 0
 	}
 }
 
@@ -105,17 +105,17 @@ func (s *schedule) kill(lasts time.Duration) string {
 	// Nothing can bring back a version whose every copy is lost, so a storm loses one controller's disk at most.
 	case s.IntN(3) == 0 && (!s.storm || !s.lostDisk):
 		s.lostDisk = true
-		return fmt.Sprintf("kill: {role: %s, count: 1, restart_after: %v, disk: %s}", pick(s, "leader", "controller"), lasts, pick(s, "empty", "old"))
+		return fmt.Sprintf("kill: {role: %s, count: 1, restart_after: %v, disk: %s}", oneOf(s, "leader", "controller"), lasts, oneOf(s, "empty", "old"))
 	}
 	return fmt.Sprintf("kill: {%s, restart_after: %v}", s.victims(), lasts)
 }
 
 func (s *schedule) victims() string {
-	switch role := pick(s, "worker", "dispatcher", "dispatcher", "controller", "leader", "cloud", "registrar"); {
+	switch role := oneOf(s, "worker", "dispatcher", "dispatcher", "controller", "leader", "cloud", "registrar"); {
 	case s.storm:
-		return fmt.Sprintf("role: %s, share: %v", role, pick(s, 0.1, 0.6, 1))
+		return fmt.Sprintf("role: %s, share: %v", role, oneOf(s, 0.1, 0.6, 1))
 	case role == "worker":
-		return fmt.Sprintf("role: worker, share: %v", pick(s, 0.03, 0.3))
+		return fmt.Sprintf("role: worker, share: %v", oneOf(s, 0.03, 0.3))
 	default:
 		return fmt.Sprintf("role: %s, count: 1", role)
 	}

@@ -20,9 +20,13 @@ const scoredQueries = 500_000
 // Options say what to simulate. The same options always give the same outcome.
 type Options struct {
 	play.Options
+	// RatedQPS is the planned rating, by which the size of the run is judged before it starts.
+	RatedQPS float64
 	// ScoreEvery gives real products and checked scores to one query in so many. The others have only a size, which
 	// takes the same time on a simulated machine. 0 means every query.
 	ScoreEvery int
+	// Threads is how many cores a large run may keep busy. It does not change the outcome.
+	Threads int
 	// Log, if set, receives every node's log, with the virtual time.
 	Log slog.Handler
 }
@@ -35,11 +39,11 @@ type Result struct {
 }
 
 // DefaultScoreEvery returns the ScoreEvery that scores every query of a small run, and a sample of a large one.
-func DefaultScoreEvery(opts play.Options, ratedQPS float64) int {
+func (opts *Options) DefaultScoreEvery() int {
 	load := opts.Scenario.Load
-	queries := load.Peak(ratedQPS) * load.End().Seconds()
+	queries := load.Peak(opts.RatedQPS) * load.End().Seconds()
 	if opts.FindCapacity {
-		queries = ratedQPS * (5 * time.Minute).Seconds() // a dozen trials
+		queries = opts.RatedQPS * (5 * time.Minute).Seconds() // a dozen trials
 	}
 	return max(1, int(math.Ceil(queries/scoredQueries)))
 }
@@ -50,13 +54,13 @@ func Run(ctx context.Context, opts Options) (*Result, error) {
 	if opts.Log != nil {
 		world.Log = slog.New(virtualTime{opts.Log, world})
 	}
-	opts.Simulated = true
+	opts.Simulated, opts.ClockError, world.Threads = true, virtual.Hop, opts.Threads
 	s := newStage(world, opts)
 	var outcome *play.Outcome
 	var failure error
 	play.Play(s.env, s, opts.Options, func(o *play.Outcome, err error) { outcome, failure = o, err })
 	for outcome == nil && cmp.Or(failure, ctx.Err()) == nil {
-		world.RunFor(100 * time.Millisecond)
+		world.RunFor(500 * time.Millisecond)
 	}
 	if outcome == nil {
 		return nil, fmt.Errorf("at %v of virtual time: %w", world.Now(), cmp.Or(failure, ctx.Err()))

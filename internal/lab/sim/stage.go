@@ -3,16 +3,12 @@ package sim
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/control"
-	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/cloud"
-	"larkspur/internal/lab/load"
 	"larkspur/internal/lab/play"
-	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 )
@@ -28,19 +24,19 @@ type stage struct {
 	env    *virtual.Node // the player's
 	opts   Options
 	player *play.Player
+	lanes  lanes
 
 	processes   map[node.Peer]*process
 	controllers map[string]*controller
 	fleet       fleet
 	cloud       *cloud.Cloud
 	ledger      cloud.Memory
-	clients     *virtual.Node
-	generator   *load.Generator
+	generators  []generator
 }
 
 func newStage(world *virtual.World, opts Options) *stage {
 	s := &stage{
-		world: world, env: world.Start(node.Peer{Role: node.Operator, Name: "player"}), opts: opts,
+		world: world, env: world.Start(node.Peer{Role: node.Operator, Name: "player"}), opts: opts, lanes: newLanes(world, opts),
 		processes: map[node.Peer]*process{}, controllers: map[string]*controller{},
 	}
 	s.fleet = fleet{s, map[string]*rented{}}
@@ -117,25 +113,4 @@ func (s *stage) SetPrice(machineType string, price catalog.Money, done func(erro
 
 func (s *stage) Ledger(done func([]cloud.Entry, time.Duration, error)) {
 	done(s.ledger.Entries, s.world.Now(), nil)
-}
-
-func (s *stage) Offer(o play.Offer, done func([]play.Part, error)) {
-	part := play.Part{Tally: check.NewTally(o.Run)}
-	sink, finish := record.Sink(part.Tally), func() error { return nil }
-	if o.Folder != "" {
-		file, err := os.CreateTemp(o.Folder, "rows-")
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		rows := record.NewWriter(file, o.Run)
-		part.Rows, sink = file.Name(), record.Tee{sink, rows}
-		finish = func() error { return errors.Join(rows.Close(), file.Close()) }
-	}
-	progress := node.Every(s.env, time.Second, func() { s.player.Progress(s.clients.Self().Name, part.Tally.Totals) })
-	progress.Set(o.Zero)
-	s.generator.Play(o.Run, o.Zero-s.env.Origin()+s.clients.Origin(), sink, func() {
-		progress.Set(node.Never)
-		s.env.Post(func() { done([]play.Part{part}, finish()) })
-	})
 }

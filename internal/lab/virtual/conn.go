@@ -15,7 +15,7 @@ import (
 // DialTimeout is how long a dial to a frozen or cut-off node hangs.
 const DialTimeout = 5 * time.Second
 
-// socketBuffer is how many unread bytes the two hosts take before Pending grows.
+// socketBuffer is how many unread bytes the two hosts take before Pending grows. Between lanes they take any amount.
 const socketBuffer = 1 << 20
 
 type state uint8
@@ -29,23 +29,24 @@ const (
 
 // conn is one end of a connection.
 type conn struct {
-	node    *Node
-	other   *conn
-	handler node.Handler
-	out     []byte
-	held    []packet    // sent to this end, and held back by a cut
-	unread  int         // bytes sent to this end and not yet delivered
-	alarm   alarm.Alarm // the dial's timeout, and afterwards the end of a hold
-	state   state
-	dirty   bool
+	node      *Node
+	other     *conn
+	otherLane *Lane
+	handler   node.Handler
+	out       []byte
+	held      []packet    // sent to this end, and held back by a cut
+	unread    int         // bytes sent from this end and not yet delivered
+	alarm     alarm.Alarm // the dial's timeout, and afterwards the end of a hold
+	state     state
+	dirty     bool
 
 	index    int // in node.conns
 	wantRole node.Role
 	accept   func(node.Conn) node.Handler
 }
 
-func newConn(n *Node, s state) *conn {
-	c := &conn{node: n, state: s}
+func newConn(n, peer *Node, s state) *conn {
+	c := &conn{node: n, otherLane: peer.lane, state: s}
 	c.alarm.Fire = func() {
 		if c.state == dialing {
 			c.fail(os.ErrDeadlineExceeded)
@@ -63,8 +64,10 @@ func (c *conn) join() {
 
 func (c *conn) isCut() bool {
 	a, b := c.node, c.other.node
-	return len(a.cuts)+len(b.cuts) > 0 && (a.cuts.Blocks(a.self, b.self) || b.cuts.Blocks(b.self, a.self))
+	return a.cuts.Blocks(a.self, b.self) || b.cuts.Blocks(b.self, a.self)
 }
+
+func (c *conn) send(kind packetKind, data []byte) { c.node.lane.send(c.otherLane, c.other, kind, data) }
 
 func (c *conn) Peer() node.Peer { return c.other.node.self }
 
@@ -72,7 +75,7 @@ func (c *conn) Pending() int {
 	if c.state == closed {
 		return 0
 	}
-	return len(c.out) + max(0, c.other.unread-socketBuffer)
+	return len(c.out) + max(0, c.unread-socketBuffer)
 }
 
 func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
@@ -81,7 +84,7 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 		return make([]byte, size)
 	}
 	if c.out == nil {
-		c.out = n.world.buffer()
+		c.out = n.lane.buffer()
 	}
 	c.out, body = frame.Append(c.out, kind, size)
 	switch {
@@ -112,8 +115,10 @@ func (c *conn) flush() {
 	if !c.alarm.Stopped() {
 		c.node.timers.Set(&c.alarm, node.Never)
 	}
-	c.other.unread += len(c.out)
-	c.node.world.send(c.other, packetData, c.out)
+	if c.otherLane == c.node.lane {
+		c.unread += len(c.out)
+	}
+	c.send(packetData, c.out)
 	c.out = nil
 }
 
@@ -131,7 +136,7 @@ func (c *conn) hangUp() {
 	last := n.conns[len(n.conns)-1]
 	n.conns[c.index], last.index = last, c.index
 	n.conns = n.conns[:len(n.conns)-1]
-	n.world.send(c.other, packetClose, nil)
+	c.send(packetClose, nil)
 }
 
 func (c *conn) fail(err error) {
@@ -142,17 +147,19 @@ func (c *conn) fail(err error) {
 func (c *conn) receive(p *packet) {
 	switch {
 	case p.kind == packetData:
-		c.unread -= len(p.data)
+		if c.otherLane == c.node.lane {
+			c.other.unread -= len(p.data)
+		}
 		for rest := p.data; len(rest) > 0 && c.state == open; {
 			kind, body, after := frame.Cut(rest)
 			c.handler.Frame(c, kind, body)
 			rest = after
 		}
-		c.node.world.recycle(p.data)
+		c.node.lane.recycle(p.data)
 	case c.state == closed:
 	case p.kind == packetDial:
 		c.state = open
-		c.node.world.send(c.other, packetAccept, nil)
+		c.send(packetAccept, nil)
 		if c.handler = c.accept(c); c.handler == nil {
 			c.Close()
 		} else if c.state == open {

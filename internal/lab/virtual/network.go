@@ -63,52 +63,25 @@ type listener struct {
 	accept func(node.Conn) node.Handler
 }
 
-type network struct {
-	wire      wire
-	listeners map[string]listener
-	spare     [][]byte // buffers, the latest used on top
-	stalled   []*conn  // those with packets held back by a cut
-}
-
-func (w *World) send(to *conn, kind packetKind, data []byte) {
-	w.wire.push(packet{w.now + Hop, to, data, kind})
-}
-
-func (w *World) buffer() []byte {
-	last := len(w.spare) - 1
-	if last < 0 {
-		return nil
-	}
-	b := w.spare[last]
-	w.spare = w.spare[:last]
-	return b
-}
-
-func (w *World) recycle(b []byte) {
-	if cap(b) > 0 {
-		w.spare = append(w.spare, b[:0])
-	}
-}
-
 // arrive brings a packet to its host, unless a cut is in the way.
-func (w *World) arrive(p packet) {
+func (l *Lane) arrive(p packet) {
 	c := p.to
 	switch {
 	case p.kind == packetHeal:
 		held := c.held
 		c.held = nil
 		for _, h := range held {
-			w.arrive(h)
+			l.arrive(h)
 		}
-	case c.held != nil || c.isCut(): // once one packet waits, the later ones queue behind it
+	case c.held != nil || l.world.cuts > 0 && c.isCut(): // once one packet waits, the later ones queue behind it
 		if c.held == nil {
-			w.stalled = append(w.stalled, c)
+			l.stalled = append(l.stalled, c)
 		}
 		c.held = append(c.held, p)
 	case c.node.dead && p.kind == packetDial:
-		w.send(c.other, packetClose, nil)
+		c.send(packetClose, nil)
 	case c.node.dead || c.state == closed:
-		w.recycle(p.data)
+		l.recycle(p.data)
 	default:
 		if p.kind == packetDial {
 			c.join() // the host has the connection now, so it is reset if the process dies before accepting
@@ -120,21 +93,27 @@ func (w *World) arrive(p packet) {
 
 // Cut silently stops all traffic between the node and the rule's peers. As with TCP, nothing is lost: frames, closes
 // and dials arrive in order after Heal.
-func (n *Node) Cut(rule cut.Rule) { n.cuts = append(n.cuts, rule) }
+func (n *Node) Cut(rule cut.Rule) {
+	n.cuts = append(n.cuts, rule)
+	n.lane.world.cuts++
+}
 
 // Heal lifts the rule with this ID. It works on a dead node too.
 func (n *Node) Heal(id int) {
-	n.cuts = n.cuts.Without(id)
-	w := n.world
-	for _, c := range w.stalled {
-		w.send(c, packetHeal, nil) // one that another rule still cuts stalls again
+	w, left := n.lane.world, n.cuts.Without(id)
+	w.cuts -= len(n.cuts) - len(left)
+	n.cuts = left
+	for _, l := range w.lanes {
+		for _, c := range l.stalled {
+			l.send(l, c, packetHeal, nil) // one that another rule still cuts stalls again
+		}
+		l.stalled = nil
 	}
-	w.stalled = nil
 }
 
 // Listen implements node.Env. An address is any string. One that is empty or ends in ":0" is replaced by a fresh one.
 func (n *Node) Listen(addr string, accept func(node.Conn) node.Handler) (string, error) {
-	w := n.world
+	w := n.lane.world
 	if addr == "" || strings.HasSuffix(addr, ":0") {
 		addr = fmt.Sprintf("%s:%d", n.self.Name, len(w.listeners)+1)
 	}
@@ -147,20 +126,20 @@ func (n *Node) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 
 // Dial implements node.Env.
 func (n *Node) Dial(addr string, role node.Role, h node.Handler) node.Conn {
-	c := newConn(n, dialing)
+	l, ok := n.lane.world.listeners[addr]
+	if !ok {
+		l.node = &Node{lane: n.lane, dead: true}
+	}
+	c := newConn(n, l.node, dialing)
 	if n.dead {
 		c.state = closed
 		return c
 	}
 	c.handler, c.wantRole = h, role
 	c.join()
-	l, ok := n.world.listeners[addr]
-	if !ok {
-		l.node = &Node{world: n.world, dead: true}
-	}
-	c.other = newConn(l.node, accepting)
+	c.other = newConn(l.node, n, accepting)
 	c.other.other, c.other.accept = c, l.accept
-	n.world.send(c.other, packetDial, nil)
+	c.send(packetDial, nil)
 	n.set(&c.alarm, n.Now()+DialTimeout)
 	return c
 }

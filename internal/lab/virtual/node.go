@@ -15,17 +15,17 @@ const WorkTime = time.Millisecond
 
 // Node is one process. It implements node.Env. A restart is a new Node with the same Peer.
 type Node struct {
-	world  *World
+	lane   *Lane
 	origin time.Duration
 	timers alarm.Queue // on the node's clock
-	wakeUp alarm.Alarm // in the world's queue
+	wakeUp alarm.Alarm // in the lane's queue
 	inbox  []packet
 	posted []func()
 	hooks  []func()
 	dirty  []*conn // to write at the end of this turn
 
 	pace, notBefore time.Duration
-	awake           bool // it is in the world's ready list, or taking its turn
+	awake           bool // it is in the lane's ready list, or taking its turn
 	paused, dead    bool
 
 	self  node.Peer
@@ -38,9 +38,10 @@ type Node struct {
 var _ node.Env = (*Node)(nil)
 
 // Start adds a node, with a clock origin of its own. Its methods may also be called between turns.
-func (w *World) Start(self node.Peer) *Node {
+func (l *Lane) Start(self node.Peer) *Node {
+	w := l.world
 	n := &Node{
-		world:  w,
+		lane:   l,
 		self:   self,
 		origin: time.Hour + time.Duration(w.rand.Int64N(int64(1000*time.Hour))),
 		rand:   rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
@@ -54,10 +55,13 @@ func (w *World) Start(self node.Peer) *Node {
 func (n *Node) Self() node.Peer { return n.self }
 
 // Now implements node.Env.
-func (n *Node) Now() time.Duration { return n.origin + n.world.now }
+func (n *Node) Now() time.Duration { return n.origin + n.lane.now }
 
 // Origin is what the node's clock read at true time 0.
 func (n *Node) Origin() time.Duration { return n.origin }
+
+// TrueTime is World.Now as of this node's lane.
+func (n *Node) TrueTime() time.Duration { return n.lane.now }
 
 // Rand implements node.Env.
 func (n *Node) Rand() *rand.Rand { return n.rand }
@@ -116,7 +120,7 @@ func (n *Node) Kill() {
 	}
 	n.dead = true
 	n.timers.Clear()
-	n.world.alarms.Set(&n.wakeUp, node.Never)
+	n.lane.alarms.Set(&n.wakeUp, node.Never)
 	for len(n.conns) > 0 {
 		n.conns[len(n.conns)-1].hangUp()
 	}
@@ -144,14 +148,14 @@ func (n *Node) Resume() {
 
 // wake gives the node a turn as soon as its pace allows.
 func (n *Node) wake() {
-	w := n.world
+	l := n.lane
 	switch {
 	case n.awake || n.paused || n.dead:
-	case w.now >= n.notBefore:
+	case l.now >= n.notBefore:
 		n.awake = true
-		w.ready = append(w.ready, n)
-	case w.alarms.When(&n.wakeUp) > n.notBefore:
-		w.alarms.Set(&n.wakeUp, n.notBefore)
+		l.ready = append(l.ready, n)
+	case l.alarms.When(&n.wakeUp) > n.notBefore:
+		l.alarms.Set(&n.wakeUp, n.notBefore)
 	}
 }
 
@@ -160,9 +164,9 @@ func (n *Node) turn() {
 		n.awake = false
 		return
 	}
-	w := n.world
-	w.turns++
-	n.notBefore = w.now + n.pace
+	l := n.lane
+	l.turns++
+	n.notBefore = l.now + n.pace
 	for i := range n.inbox {
 		p := &n.inbox[i]
 		p.to.receive(p)
@@ -193,14 +197,14 @@ func (n *Node) callAll(fns []func()) {
 
 // sleep books the next turn that no frame will cause.
 func (n *Node) sleep() {
-	w, next := n.world, n.timers.Next()
+	l, next := n.lane, n.timers.Next()
 	switch {
 	case len(n.posted) > 0 && !n.dead:
 		next = n.notBefore
 	case next != node.Never:
 		next = max(next-n.origin, n.notBefore)
 	}
-	if w.alarms.When(&n.wakeUp) != next {
-		w.alarms.Set(&n.wakeUp, next)
+	if l.alarms.When(&n.wakeUp) != next {
+		l.alarms.Set(&n.wakeUp, next)
 	}
 }

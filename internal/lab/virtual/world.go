@@ -1,6 +1,6 @@
-// Package virtual is node.Env in virtual time: many nodes and their network on one goroutine, repeatable from a seed.
+// Package virtual is node.Env in virtual time: many nodes and their network, repeatable from a seed.
 //
-// Nothing here is safe for concurrent use, not even Post.
+// Nothing here is safe for concurrent use, not even Post. A world runs on its caller's goroutine unless it has lanes.
 package virtual
 
 import (
@@ -19,71 +19,69 @@ const Hop = 500 * time.Microsecond
 type World struct {
 	// Log receives the logs of nodes started from now on. By default they are dropped.
 	Log *slog.Logger
+	// Threads is how many goroutines Run may spread the lanes over. It never changes what happens.
+	Threads int
 
-	now    time.Duration
-	rand   *rand.Rand
-	alarms alarm.Queue // each node's next turn, and the functions given to At
-	ready  []*Node     // nodes that take a turn at this instant
-	turns  uint64
-	network
+	rand      *rand.Rand
+	listeners map[string]listener
+	cuts      int // rules in force, on all nodes
+	main      *Lane
+	lanes     []*Lane // main is the first
+	windows   uint64
 }
 
 // NewWorld returns an empty world at time 0.
 func NewWorld(seed uint64) *World {
-	return &World{
-		Log:     slog.New(slog.DiscardHandler),
-		rand:    rand.New(rand.NewPCG(seed, 0)),
-		network: network{listeners: map[string]listener{}},
-	}
+	w := &World{Log: slog.New(slog.DiscardHandler), rand: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]listener{}}
+	w.main = w.NewLane()
+	return w
 }
 
+// Main returns the lane that every world has.
+func (w *World) Main() *Lane { return w.main }
+
+// Start adds a node to the main lane.
+func (w *World) Start(self node.Peer) *Node { return w.main.Start(self) }
+
 // Now is the true time, which no node knows.
-func (w *World) Now() time.Duration { return w.now }
+func (w *World) Now() time.Duration { return w.main.now }
 
 // Turns counts the turns that all nodes have taken.
-func (w *World) Turns() uint64 { return w.turns }
+func (w *World) Turns() (turns uint64) {
+	for _, l := range w.lanes {
+		turns += l.turns
+	}
+	return turns
+}
 
 // At calls fn at a true time, outside any node's turn.
-func (w *World) At(at time.Duration, fn func()) { w.alarms.Set(&alarm.Alarm{Fire: fn}, at) }
+func (w *World) At(at time.Duration, fn func()) { w.main.alarms.Set(&alarm.Alarm{Fire: fn}, at) }
 
-// Run advances the true time to until. Events at that very time are run too.
+// Run advances the true time to until, and runs the events at that very time too. With lanes it may go on for a Hop.
 func (w *World) Run(until time.Duration) {
-	for w.step(until) {
+	if len(w.lanes) == 1 {
+		w.main.run(until)
+		return
 	}
-	w.now = max(w.now, until)
+	c := hire(w)
+	defer c.dismiss()
+	for w.Now() <= until {
+		c.window()
+	}
 }
 
 // RunFor advances the true time by d.
-func (w *World) RunFor(d time.Duration) { w.Run(w.now + d) }
+func (w *World) RunFor(d time.Duration) { w.Run(w.Now() + d) }
 
 // RunUntil runs until done reports true, for at most limit, and returns done's last answer.
 func (w *World) RunUntil(limit time.Duration, done func() bool) bool {
-	until := w.now + limit
-	for !done() {
-		if !w.step(until) {
-			w.now = until
+	for until := w.Now() + limit; !done(); {
+		if len(w.lanes) > 1 && w.Now() < until {
+			w.RunFor(0)
+		} else if len(w.lanes) > 1 || !w.main.step(until) {
+			w.main.now = max(w.main.now, until)
 			return done()
 		}
 	}
-	return true
-}
-
-// step runs the next instant at which anything happens, unless that is after until.
-func (w *World) step(until time.Duration) bool {
-	if len(w.ready) == 0 {
-		next := min(w.wire.next(), w.alarms.Next())
-		if next > until || next == node.Never {
-			return false
-		}
-		w.now = max(w.now, next)
-	}
-	for w.wire.next() <= w.now {
-		w.arrive(w.wire.pop())
-	}
-	w.alarms.FireDue(w.now)
-	for i := 0; i < len(w.ready); i++ { // a turn may add to it
-		w.ready[i].turn()
-	}
-	w.ready = w.ready[:0]
 	return true
 }

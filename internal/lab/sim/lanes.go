@@ -1,0 +1,30 @@
+package sim
+
+import "larkspur/internal/lab/virtual"
+
+// parallelQPS is the load from which one hop's worth of events is enough work to share among cores.
+const parallelQPS = 15_000
+
+// lanes spreads the busy roles over a world's lanes. The player, the cloud and the controllers stay in the main one.
+// The layout follows from the scenario and never from the host, because it decides the order of simultaneous events.
+type lanes struct {
+	dispatchers, workers, registrars, generators []*virtual.Lane
+}
+
+func newLanes(world *virtual.World, opts Options) lanes {
+	s := opts.Scenario
+	if s.Load.Peak(opts.RatedQPS) < parallelQPS {
+		main := []*virtual.Lane{world.Main()}
+		return lanes{main, main, main, main}
+	}
+	add := func(count int) (added []*virtual.Lane) {
+		for range count {
+			added = append(added, world.NewLane())
+		}
+		return added
+	}
+	n := opts.Dispatchers
+	return lanes{add(n), add(n), add(min(registrars, (n+2)/3)), add(min(s.Clients.Count, (n+1)/2))}
+}
+
+func pick(lanes []*virtual.Lane, i int) *virtual.Lane { return lanes[i%len(lanes)] }

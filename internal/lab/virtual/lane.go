@@ -1,0 +1,130 @@
+package virtual
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/alarm"
+)
+
+// maxSpare bounds a lane's buffers, as one that hears more than it says would collect them for ever.
+const maxSpare = 4096
+
+// Lane is a group of nodes that take their turns one at a time. Lanes run side by side, a Hop at a time, which is safe
+// because nothing that a node sends can arrive sooner.
+//
+// The main lane runs each Hop first and alone, so its nodes may do anything to any node, which then sees that up to a
+// Hop early. A node in another lane may touch only its own state, can't Listen in its turn, and has Report for the rest.
+type Lane struct {
+	world  *World
+	index  int
+	now    time.Duration
+	alarms alarm.Queue // each node's next turn
+	ready  []*Node     // nodes that take a turn at this instant
+	turns  uint64
+
+	wire    wire     // packets within the lane
+	inbound wire     // those from other lanes that arrive in this window
+	merging []packet // scratch space for filling inbound
+	// outbound is by the window's parity and then by lane: one half is written while the other is collected.
+	outbound [2][][]packet
+	spare    [][]byte // buffers, the latest used on top
+	stalled  []*conn  // those with packets held back by a cut
+	reports  []func()
+
+	_       [64]byte      // other threads poll what follows
+	claimed atomic.Uint64 // the latest window that a thread has taken on
+	_       [64]byte
+}
+
+// NewLane adds a lane. It must be called before the world first runs.
+func (w *World) NewLane() *Lane {
+	added := &Lane{world: w, index: len(w.lanes)}
+	w.lanes = append(w.lanes, added)
+	for _, l := range w.lanes {
+		l.outbound = [2][][]packet{make([][]packet, len(w.lanes)), make([][]packet, len(w.lanes))}
+	}
+	return added
+}
+
+// Report runs fn in the main lane, within a Hop.
+func (n *Node) Report(fn func()) {
+	if l := n.lane; l == l.world.main {
+		fn()
+	} else {
+		l.reports = append(l.reports, fn)
+	}
+}
+
+func (l *Lane) run(until time.Duration) {
+	for l.step(until) {
+	}
+	l.now = max(l.now, until)
+}
+
+// step runs the next instant at which anything happens, unless that is after until.
+func (l *Lane) step(until time.Duration) bool {
+	if len(l.ready) == 0 {
+		next := min(l.wire.next(), l.inbound.next(), l.alarms.Next())
+		if next > until || next == node.Never {
+			return false
+		}
+		l.now = max(l.now, next)
+	}
+	for l.inbound.next() <= l.now {
+		l.arrive(l.inbound.pop())
+	}
+	for l.wire.next() <= l.now {
+		l.arrive(l.wire.pop())
+	}
+	l.alarms.FireDue(l.now)
+	for i := 0; i < len(l.ready); i++ { // a turn may add to it
+		l.ready[i].turn()
+	}
+	l.ready = l.ready[:0]
+	return true
+}
+
+// window collects what other lanes sent during the last Hop, and runs the next.
+func (l *Lane) window() {
+	l.merging = l.merging[:0]
+	for _, from := range l.world.lanes {
+		if sent := &from.outbound[^l.world.windows&1][l.index]; len(*sent) > 0 {
+			l.merging, *sent = append(l.merging, *sent...), (*sent)[:0]
+		}
+	}
+	slices.SortStableFunc(l.merging, func(a, b packet) int { return cmp.Compare(a.at, b.at) })
+	for _, p := range l.merging {
+		l.inbound.push(p)
+	}
+	l.run(l.now + Hop - 1)
+	l.now++
+}
+
+func (l *Lane) send(to *Lane, c *conn, kind packetKind, data []byte) {
+	if p := (packet{l.now + Hop, c, data, kind}); to == l {
+		l.wire.push(p)
+	} else {
+		box := &l.outbound[l.world.windows&1][to.index]
+		*box = append(*box, p)
+	}
+}
+
+func (l *Lane) buffer() []byte {
+	last := len(l.spare) - 1
+	if last < 0 {
+		return nil
+	}
+	b := l.spare[last]
+	l.spare = l.spare[:last]
+	return b
+}
+
+func (l *Lane) recycle(b []byte) {
+	if cap(b) > 0 && len(l.spare) < maxSpare {
+		l.spare = append(l.spare, b[:0])
+	}
+}
