@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +27,7 @@ func init() {
 type simCommand struct {
 	playFlags
 	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
-	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: half of those that are idle."`
+	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: most of those that are idle."`
 	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
 	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
 }
@@ -36,7 +37,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		return errors.New("--score-every and --threads can't be negative")
 	}
 	return c.play(func(played play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
-		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, idleCores()/2)}
+		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, idleCores()*3/4)}
 		opts.ScoreEvery = cmp.Or(c.ScoreEvery, opts.DefaultScoreEvery())
 		if c.LogLevel != nil {
 			opts.Log = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})
@@ -48,6 +49,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 			}
 			defer stop()
 		}
+		tuneMemory()
 		began := time.Now()
 		result, err := sim.Run(ctx, opts)
 		if err != nil {
@@ -65,6 +67,14 @@ func idleCores() int {
 	var info unix.Sysinfo_t
 	_ = unix.Sysinfo(&info) // without it, every core counts
 	return runtime.NumCPU() - int(info.Loads[0]>>unix.SI_LOAD_SHIFT)
+}
+
+// tuneMemory suits the heap to a simulation, which spends most of its time waiting for memory. It grows the heap
+// without touching it, and asks for huge pages there, which the runtime no longer does by itself.
+func tuneMemory() {
+	_ = unix.Madvise(make([]byte, 512<<20), unix.MADV_HUGEPAGE) // only advice
+	runtime.GC()
+	debug.SetGCPercent(300)
 }
 
 func simNote(scoreEvery int) string {

@@ -24,7 +24,9 @@ func (s *stage) startGenerators(dispatchers []string) {
 	waiting := count
 	for i, name := range names("load", count) {
 		env := s.lanes.generators[i].Start(node.Peer{Role: node.Client, Name: name})
-		g := load.New(env, load.Options{Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery})
+		g := load.New(env, load.Options{
+			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,
+		})
 		s.generators = append(s.generators, generator{g, env})
 		when(env, g.Ready, func() {
 			env.Report(func() {

@@ -21,10 +21,9 @@ import (
 // schedulesEnv sets how many random schedules each of the two fault tests plays.
 const schedulesEnv = "LARKSPUR_SCHEDULES"
 
-// playRandom returns the run's report, and shows its scenario if the test fails.
-func playRandom(t *testing.T, seed uint64, storm bool) (r *report.Result, turns uint64, end time.Duration) {
+// playText returns the report of a scenario file's run, and shows the file if the test fails.
+func playText(t *testing.T, text string, threads int) (r *report.Result, turns uint64) {
 	t.Helper()
-	text, end := randomScenario(seed, storm)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("to play it again, give this to `larkspur sim --policy pack --score-every 50`:\n%s", text)
@@ -38,14 +37,15 @@ func playRandom(t *testing.T, seed uint64, storm bool) (r *report.Result, turns 
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := sim.Run(t.Context(), sim.Options{Options: play.Options{Scenario: s, Policy: "pack", Dispatchers: s.Dispatchers}, ScoreEvery: 50})
+	played := play.Options{Scenario: s, Policy: "pack", Dispatchers: s.Dispatchers}
+	result, err := sim.Run(t.Context(), sim.Options{Options: played, ScoreEvery: 50, Threads: threads})
 	if err != nil {
 		t.Fatal(err)
 	}
 	if r = report.New(result.Run, result.Tally, result.Facts); !r.Valid {
 		t.Fatal(r.Err())
 	}
-	return r, result.Turns, end
+	return r, result.Turns
 }
 
 func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
@@ -64,7 +64,8 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 
 func TestOneFaultAtATimeBreaksNoPromise(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		r, _, _ := playRandom(t, seed, false)
+		text, _ := randomScenario(seed, false)
+		r, _ := playText(t, text, 1)
 		for _, v := range r.Violations {
 			t.Error(v)
 		}
@@ -75,7 +76,8 @@ func TestOneFaultAtATimeBreaksNoPromise(t *testing.T) {
 // window, once everything is back. The other promises hold throughout.
 func TestStormsAreSafeAndEndInRecovery(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		r, _, end := playRandom(t, seed, true)
+		text, end := randomScenario(seed, true)
+		r, _ := playText(t, text, 1)
 		for _, v := range r.Violations {
 			if !strings.HasPrefix(string(v.Clause), "2.") {
 				t.Error(v)
@@ -100,15 +102,39 @@ func checkRecovered(t *testing.T, r *report.Result, from time.Duration) {
 
 func TestOneSeedGivesOneRun(t *testing.T) {
 	t.Parallel()
-	var runs [2]bytes.Buffer
-	for i := range runs {
-		r, turns, _ := playRandom(t, 1, true)
-		if err := r.WriteJSON(&runs[i]); err != nil {
-			t.Fatal(err)
-		}
-		fmt.Fprint(&runs[i], turns)
-	}
-	if !bytes.Equal(runs[0].Bytes(), runs[1].Bytes()) {
-		t.Error("two runs of one scenario differ")
+	storm, _ := randomScenario(1, true)
+	for name, text := range map[string]string{"one lane": storm, "many lanes": busyScenario} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var runs [2]bytes.Buffer
+			for i, threads := range []int{1, 4} {
+				r, turns := playText(t, text, threads)
+				if err := r.WriteJSON(&runs[i]); err != nil || r.InTime == 0 {
+					t.Fatalf("%d in time: %v", r.InTime, err)
+				}
+				fmt.Fprint(&runs[i], turns)
+			}
+			if !bytes.Equal(runs[0].Bytes(), runs[1].Bytes()) {
+				t.Error("two runs of one scenario differ")
+			}
+		})
 	}
 }
+
+// busyScenario is large enough for lanes, and has each fault that reaches from the main lane into another.
+const busyScenario = `name: busy
+catalog: larkspur
+budget_usd_per_hour: 20
+demand_qps: 16000
+dispatchers: 3
+classes: [{name: ranking, share: 1, deadline: 60ms, sizes: [[50, 1]]}]
+load: [{at: 0s, qps: 15000}, {at: 5s, qps: 15000}]
+events:
+  - {at: 100ms, restart: {role: dispatcher}}
+  - {at: 200ms, kill: {role: registrar, count: 1, restart_after: 1s}}
+  - {at: 300ms, reclaim: {type: small, share: 0.1, notice: 1s}}
+  - {at: 400ms, slow: {type: small, share: 0.1, factor: 2, for: 1s}}
+  - {at: 500ms, pause: {role: worker, share: 0.1, for: 1s}}
+  - {at: 600ms, kill: {role: worker, share: 0.1, restart_after: 1s}}
+  - {at: 3s, partition: {role: dispatcher, count: 1, for: 1s}}
+`

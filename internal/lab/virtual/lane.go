@@ -81,7 +81,7 @@ func (l *Lane) step(until time.Duration) bool {
 		l.arrive(l.wire.pop())
 	}
 	l.alarms.FireDue(l.now)
-	for i := 0; i < len(l.ready); i++ { // a turn may add to it
+	for i := 0; i < len(l.ready); i++ { //nolint:intrange // a turn may add to it
 		l.ready[i].turn()
 	}
 	l.ready = l.ready[:0]
