@@ -22,6 +22,10 @@ const (
 	maxUnsent = 32 << 20
 )
 
+// hangUpAfter is the least silence for which a query that runs out of time costs its whole connection. Without it, one
+// query with a deadline too short for any reply would end all the others on a healthy connection.
+const hangUpAfter = 5 * time.Millisecond
+
 var errSilent = errors.New("no answer")
 
 // link is the connection to one dispatcher.
@@ -38,6 +42,7 @@ type link struct {
 	quiet     int // pings since the last frame or, between attempts, since the last attempt
 	backoff   int
 	roundTrip time.Duration
+	heard     time.Duration
 
 	live, leaving bool
 	weight        float64
@@ -173,7 +178,7 @@ func (l *link) Opened(c node.Conn) {
 func (l *link) Closed(_ node.Conn, err error) { l.drop(err) }
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
-	l.quiet = 0
+	l.quiet, l.heard = 0, l.router.env.Now()
 	var err error
 	switch kind {
 	case wire.KindReply:

@@ -10,7 +10,7 @@ type pending struct {
 	prev, next      *pending
 	link            *link // nil in a free slot
 	handle          uint64
-	giveUp          time.Duration
+	sent, giveUp    time.Duration
 	slot            int32
 	claimed, repeat bool
 }

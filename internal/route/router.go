@@ -136,13 +136,14 @@ func (r *Router) Send(q *Query) {
 		r.refuse(q, wire.Unavailable, causeTooMany)
 		return
 	}
-	l, hold := r.choose(q)
+	now := r.env.Now()
+	l, hold := r.choose(q, now)
 	if l == nil {
 		r.refuse(q, wire.Unavailable, causeNoDispatcher)
 		return
 	}
 	p := r.open.add(q.Key, q.Due+wire.GiveUpAfter(q.Deadline))
-	p.handle, p.link, p.claimed, p.repeat = q.Handle, l, q.Claimed, q.Repeat
+	p.handle, p.link, p.claimed, p.repeat, p.sent = q.Handle, l, q.Claimed, q.Repeat, now
 	r.wakeBy(p.giveUp)
 	w := wire.Query{Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Due: q.Due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows}
 	w.Send(l.conn, hold)
@@ -157,7 +158,7 @@ func (r *Router) Close() {
 	r.endDue()
 }
 
-func (r *Router) choose(q *Query) (l *link, hold time.Duration) {
+func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duration) {
 	if r.spread.serial++; r.open.count() > 0 {
 		r.spread.serial = 0
 	}
@@ -170,9 +171,9 @@ func (r *Router) choose(q *Query) (l *link, hold time.Duration) {
 		}
 		return nil, 0
 	case r.opts.ByID:
-		return r.spread.byKey(q, r.env.Now())
+		return r.spread.byKey(q, now)
 	}
-	return r.spread.next(q, r.env.Now())
+	return r.spread.next(q, now)
 }
 
 // randomLink picks a usable link other than except, if there is one.
@@ -216,7 +217,13 @@ func (r *Router) endDue() {
 			r.wakeBy(p.giveUp)
 			break
 		}
-		r.giveUp(p, causeSilent)
+		// The reply may be behind a partition, or in a frozen dispatcher's buffer, where no one can recall it. Only
+		// hanging up keeps it from arriving as a second response. A gateway's caller never sees this connection.
+		l := p.link
+		hangUp := !p.claimed && r.env.Now()-max(l.heard, p.sent) >= hangUpAfter
+		if r.giveUp(p, causeSilent); hangUp {
+			l.drop(errSilent)
+		}
 	}
 }
 

@@ -187,11 +187,23 @@ func TestFrozenDispatcher(t *testing.T) {
 	r.load(50, ms)
 	r.stubs[0].Resume()
 	r.RunFor(10 * ms)
-	if r.stubs[0].products != 2 || len(r.strays) != 2 || r.strays[0].Handle != lost {
-		t.Errorf("the frozen dispatcher got %d products, and its late replies were reported as %+v", r.stubs[0].products, r.strays)
+	if r.stubs[0].products != 2 || len(r.strays) != 0 {
+		t.Errorf("the frozen dispatcher got %d products, and these late replies arrived: %+v", r.stubs[0].products, r.strays)
 	}
 	r.RunFor(7 * time.Second)
 	r.expect(t, r.send(Query{Key: 7, To: "d0"}), wire.Predicted, false)
+}
+
+func TestHopelessQueryHarmsNoOther(t *testing.T) {
+	r := newRig(Options{}, 1)
+	r.stubs[0].Pause()
+	r.At(r.Now()+3*ms, r.stubs[0].Resume)
+	hopeless, other := r.send(Query{Deadline: ms}), r.send(Query{})
+	r.expect(t, hopeless, wire.DeadlineExceeded, true)
+	r.expect(t, other, wire.Predicted, false)
+	if len(r.strays) != 1 || r.strays[0].Handle != hopeless {
+		t.Errorf("the late reply was reported as %+v", r.strays)
+	}
 }
 
 func TestSecondReplyIsReported(t *testing.T) {
