@@ -1,0 +1,38 @@
+# How clients choose a dispatcher
+
+**Problem.** The starting design sent each query to a home given by a hash of its ID, so that copies would meet. Registrars made
+that unnecessary. What is left is to load cells evenly, in few system calls.
+
+Simulator, `peak` at scale 0.1 under `pack` for 30 s, one seed, offered 1.05 times the rating. Share in time:
+
+| choice | 4 dispatchers | 16 dispatchers | median at 16 |
+| --- | --- | --- | --- |
+| hash of the ID (`--route-by-id`) | 98.60% | 99.67% | 51.1 ms |
+| deficit round robin on products, one query at a time | 98.62% | 99.99% | 48.4 ms |
+| **the same, in runs of up to 16 queries and 1 ms** | 98.54% | 99.96% | 50.4 ms |
+| the same, up to 64 queries and 4 ms | 98.34% | 99.29% | 54.4 ms |
+
+Compare within a column: the pools for 4 and 16 dispatchers were planned separately. At the rating itself, all four
+held 99.99%.
+
+Real processes, `peak` at scale 0.1 with 8 dispatchers, one 10 s run each on a busy 32-core machine:
+
+| choice | in time | dispatcher cores | load generator cores |
+| --- | --- | --- | --- |
+| hash of the ID | 99.50% | 2.78 | 0.92 |
+| one query at a time | 99.80% | 3.07 | 1.04 |
+| **runs of up to 16** | 99.94% | 2.82 | 0.86 |
+
+With 2 dispatchers, the three used 1.15, 1.24 and 1.15 cores, and were 98.9%, 98.3% and 98.6% in time, which is within that
+machine's noise.
+
+Runs of 16 keep nearly all of the evenness, and use 7 to 8% less dispatcher CPU than single queries. We expected them to beat hashing on
+CPU as well. At this scale they don't, probably because few clients send more than one or two queries in a millisecond.
+
+## Ending a query in the client
+
+At first the router ended a silent query itself and kept the connection. Simulated pauses and partitions shorter than the 1.5 s
+redial then delivered the old replies as second responses: 3 or 4 for each 0.5 s pause at about 4,000 queries a second. A stalled host did the
+same to 40 queries on real processes. A dispatcher can't recall what it has written, so the router now closes the connection
+when it ends a query, unless it has heard from the dispatcher in the last 5 ms. The price is that queries with longer
+deadlines on that connection end too.
