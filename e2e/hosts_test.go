@@ -79,7 +79,7 @@ func TestAHostWithOtherCredentialsCantJoin(t *testing.T) {
 	u.start("certs", u.path("certs")).succeed()
 	u.start("certs", u.path("other")).succeed()
 	bench, addr := u.startBench("127.0.0.1:0", "--hosts=2")
-	u.startHost(addr, "stranger", "--credentials", u.path("other")).awaitText("can't reach the bench")
+	u.startHost(addr, "stranger", "--credentials", u.path("other")).awaitText("can't join the bench")
 	if strings.Contains(bench.stderr.String(), "joined") {
 		t.Error("it joined")
 	}

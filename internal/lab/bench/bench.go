@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"time"
 
 	"larkspur/internal/admin"
@@ -30,8 +29,6 @@ const (
 	generatorQPS = 25_000
 	// clockError covers a line's way through a pipe, and a frame's between hosts, on a busy machine.
 	clockError = 100 * time.Millisecond
-	// hostPatience is how long a host that the run can't end without may be silent.
-	hostPatience = 2 * time.Minute
 	// endPatience is how long hosts get to hear that the run is over. One that misses it finds the port closed.
 	endPatience = 200 * time.Millisecond
 )
@@ -126,7 +123,7 @@ func (c *cluster) run(loop *netloop.Loop, end func()) (run *Run, err error) {
 			end()
 		}
 	})
-	node.Every(loop, time.Second, c.checkHosts)
+	node.Every(loop, time.Second, c.watch)
 	defer context.AfterFunc(c.ctx, func() {
 		loop.Post(func() {
 			c.player.Fail(errors.New("interrupted"))
@@ -150,44 +147,6 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 		}
 	}
 	return &Run{o, c.meter.summary(o.Zero), c.notes}
-}
-
-// checkHosts gives up on a run whose tallies or ledger would never come.
-func (c *cluster) checkHosts() {
-	for _, role := range []node.Role{node.Client, node.Cloud} {
-		for _, m := range c.roles[role] {
-			if m.host.Silence() > hostPatience {
-				c.player.Fail(fmt.Errorf("host %s, which runs %s, has been silent for %v", m.host.Name, m.Node.Name, hostPatience))
-			}
-		}
-	}
-}
-
-// describeLayout notes how the cluster differs from one host with a process for each machine.
-func (c *cluster) describeLayout() {
-	if c.opts.Pack > 1 {
-		c.notes = append(c.notes, fmt.Sprintf("packed: up to %d machines in each worker process", c.opts.Pack))
-	}
-	if c.opts.Listen == "" {
-		return
-	}
-	cores := 0
-	for _, r := range c.crew.Remotes {
-		var runs []string
-		for _, a := range appetites {
-			for _, m := range c.roles[a.role] {
-				if m.host == r {
-					runs = append(runs, m.Node.Name)
-				}
-			}
-		}
-		if carry := c.carries[r]; carry != nil {
-			runs = append(runs, fmt.Sprintf("workers on %.1f cores", carry.Cores))
-		}
-		c.say("host %s: %s", r.Name, cmp.Or(strings.Join(runs, ", "), "nothing"))
-		cores += r.Cores
-	}
-	c.notes = append(c.notes, fmt.Sprintf("%d hosts with %d cores in all", len(c.crew.Remotes), cores))
 }
 
 func (o *Options) check() error {

@@ -32,7 +32,8 @@ type cluster struct {
 	roles    map[node.Role][]*member // all but workers
 	members  map[string]*member
 	carries  map[*host.Remote]*host.Carry
-	carrying int
+	carrying map[*host.Remote]bool
+	laid     time.Duration // when the roles were placed
 	meter    meter
 	notes    []string
 }
@@ -92,6 +93,7 @@ func (c *cluster) lay() error {
 		return err
 	}
 	c.roles, c.carries = map[node.Role][]*member{}, map[*host.Remote]*host.Carry{}
+	c.carrying, c.laid = map[*host.Remote]bool{}, c.env.Now()
 	for i, cores := range l.workerCores {
 		if cores > 0 {
 			c.carries[c.crew.Remotes[i]] = &host.Carry{Cores: cores, Pack: c.opts.Pack}
@@ -255,8 +257,8 @@ func (c *cluster) gone(m *member) {
 func (c *cluster) event(r *host.Remote, e *host.Event) {
 	m := c.members[e.Node.Name]
 	switch {
-	case e.Carrying:
-		if c.carrying++; c.carrying == len(c.carries) {
+	case e.Carrying && !c.carrying[r]:
+		if c.carrying[r] = true; len(c.carrying) == len(c.carries) {
 			c.startRest()
 		}
 	case e.Started && m == nil:

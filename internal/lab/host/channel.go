@@ -36,6 +36,8 @@ type welcome struct {
 	// Known says that this carries on from an earlier connection. Otherwise the agent starts with nothing running.
 	Known   bool   `json:"known,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
+	// Later says that the refusal may pass. A host that lost power closed no connection, so it seems present for a while.
+	Later bool `json:"later,omitempty"`
 }
 
 type batch[T any] struct {

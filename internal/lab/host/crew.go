@@ -15,6 +15,8 @@ import (
 // ErrRestarted ends the requests that were open when an agent came back with nothing running.
 var ErrRestarted = errors.New("its agent was restarted")
 
+var errNameTaken = errors.New("another agent has joined under this name")
+
 // CrewOptions configure a Crew.
 type CrewOptions struct {
 	Listen string
@@ -94,7 +96,7 @@ func (c *Crew) greet(conn node.Conn, h *hello) (*Remote, error) {
 	i, found := slices.BinarySearchFunc(c.Remotes, name, func(r *Remote, name string) int { return cmp.Compare(r.Name, name) })
 	switch {
 	case h.Build != c.opts.Build:
-		return nil, fmt.Errorf("host %s runs larkspur %s, and the bench runs %s", name, h.Build, c.opts.Build)
+		return nil, fmt.Errorf("host %s runs %s, and the bench runs %s", name, h.Build, c.opts.Build)
 	case h.Cores < 1:
 		return nil, fmt.Errorf("host %s has no cores", name)
 	case !found && len(c.Remotes) == c.opts.Hosts:
@@ -105,7 +107,7 @@ func (c *Crew) greet(conn node.Conn, h *hello) (*Remote, error) {
 	r := c.Remotes[i]
 	known := found && r.session == h.Session
 	if !known && r.Present() {
-		return nil, fmt.Errorf("another agent is here under the name %s", name)
+		return nil, fmt.Errorf("%w: %s", errNameTaken, name)
 	}
 	if r.channel.conn != nil {
 		r.channel.conn.Close()
@@ -168,7 +170,7 @@ func (l *call) Frame(conn node.Conn, kind byte, body []byte) {
 	switch {
 	case kind == kindHello && l.remote == nil && json.Unmarshal(body, &h) == nil:
 		if l.remote, err = l.crew.greet(conn, &h); err != nil {
-			node.SendJSON(conn, kindWelcome, welcome{Refusal: err.Error()})
+			node.SendJSON(conn, kindWelcome, welcome{Refusal: err.Error(), Later: errors.Is(err, errNameTaken)})
 		}
 	case kind == kindBeat && l.remote != nil:
 		l.remote.heard = l.crew.env.Now()

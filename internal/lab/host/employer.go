@@ -22,10 +22,10 @@ const abandonAfter = 5 * time.Minute
 // employer is an agent's link to its bench.
 type employer struct {
 	*Agent
-	tether  *tether
-	channel channel[Event, Request]
-	heard   time.Duration
-	refusal string
+	tether     *tether
+	channel    channel[Event, Request]
+	heard      time.Duration
+	quietUntil time.Duration
 }
 
 func newEmployer(a *Agent) *employer {
@@ -45,9 +45,16 @@ func (e *employer) lost(err error) {
 	switch {
 	case e.folder != "" && (refused || e.env.Now()-e.heard > abandonAfter):
 		e.quit(errors.New("the bench has gone"))
-	case e.folder == "" && err != nil && !refused && err.Error() != e.refusal:
-		e.refusal = err.Error()
-		e.env.Log().Warn("can't reach the bench; trying again", "addr", e.opts.Bench, "err", err)
+	case e.folder == "" && err != nil && !refused && !errors.Is(err, io.EOF):
+		e.complain(err.Error())
+	}
+}
+
+// complain says why the agent hasn't joined, but not at every attempt.
+func (e *employer) complain(why string) {
+	if now := e.env.Now(); now >= e.quietUntil {
+		e.quietUntil = now + 10*time.Second
+		e.env.Log().Warn("can't join the bench; trying again", "addr", e.opts.Bench, "why", why)
 	}
 }
 
@@ -83,6 +90,9 @@ func (e *employer) welcome(body []byte) error {
 	switch err := json.Unmarshal(body, &w); {
 	case err != nil:
 		return err
+	case w.Later:
+		e.complain(w.Refusal)
+		return nil
 	case w.Refusal != "":
 		return errors.New(w.Refusal)
 	case !w.Known:
