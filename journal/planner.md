@@ -19,7 +19,7 @@ formula as published.
 the best, or after a fixed amount of arithmetic, so its answer doesn't depend on a clock.
 
 A cold plan of 16 types, rehearsals included (`go test -run xx -bench Solve ./internal/plan`, 32 busy cores): 0.3 s for
-12,500 machines under `pack`, and 0.6 to 1.0 s for 17,000 under `kairos-guarded`, whose rehearsals run side by side. On the
+12,500 machines under `pack`, and 0.6 to 1.2 s for 17,000 under `kairos-guarded`, whose rehearsals run side by side. On the
 reference catalogs a baseline's plan has taken up to 4 s, nearly all of it rehearsal.
 
 ## KAIROS's own pick is not the baseline's best
@@ -41,7 +41,7 @@ started from.
 | paper-dien | 214 (208) | 219 (205) | 188 (152) |
 | paper-wnd | 478 (466) | 496 (472) | 551 (519) |
 
-Ratings, which are stricter, at scale 0.1: `peak` 389 (407), 458 (505), 389 (393); `tight` 289 (278), 270 (281);
+Ratings, which are stricter, at scale 0.1 and with the 1% of slack that they then had: `peak` 389 (407), 458 (505), 389 (393); `tight` 289 (278), 270 (281);
 `wide-deep` 1,118 (1,066), 1,120 (1,166), 1,153 (1,191). Guarded on `peak` is 9% under. Its pool must reach 30,000 queries
 a second with only 300 small boxes, and the rating also holds the largest quartile to 0.6%.
 
@@ -50,5 +50,8 @@ a second with only 300 small boxes, and the rating also holds the largest quarti
 The first version paid for all replacements at once: $72 an hour on top of `peak`'s $525. A test with a smaller budget
 showed that trading small boxes for mid ones barely lowers that sum, about $0.001 for each $0.023 added to the bill. So a
 budget a dollar short would have bought a far dearer pool, where swapping in two waves is free. The model now has two waves.
+
+A catalog with only preemptible boxes was called uninsurable, although spares were affordable. The search had judged the
+insured pool by its own efficiency, not by that of the smaller pool that a reclaim leaves.
 
 Whole replacements for 16 types and three deadlines took 2 s to find. Large pools now allow fractions there.

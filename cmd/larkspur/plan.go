@@ -40,7 +40,7 @@ func (c *planCommand) Run() error {
 	page.Sections = append(page.Sections, comparison)
 	file, fileErr := os.Create(c.HTML)
 	if fileErr != nil {
-		return fileErr
+		return errors.Join(err, fileErr)
 	}
 	return errors.Join(err, page.Write(file), file.Close())
 }

@@ -17,17 +17,23 @@ const manyMachines = 10
 
 // insure provides for a reclaim: from unspent budget if there is enough, and else with a dearer pool if there is one.
 func (r *Request) insure(plain candidate) (candidate, Insurance) {
-	reserve := func(c candidate) Insurance {
-		money, ok := r.reserve(c.model, c.counts, c.estimate*r.DemandQPS/c.rated)
-		return Insurance{Reserve: money, Cost: max(0, r.price(c.counts)-r.price(plain.counts)), Covered: ok}
+	// What is left after a reclaim is about as large as the plain pool, so the model is taken to be as far off there.
+	target := plain.estimate * r.DemandQPS / plain.rated
+	if reserve, ok := r.reserve(plain.model, plain.counts, target); ok {
+		return plain, Insurance{Reserve: reserve, Covered: true}
 	}
-	if free := reserve(plain); free.Covered {
-		return plain, free
-	}
-	if dearer := r.fit(plain.method, true); dearer.rated > 0 {
-		if bought := reserve(dearer); bought.Covered {
-			return dearer, bought
+	const rounds, nudge = 4, 1.001
+	for range rounds {
+		found, ok := plain.method.cheapest(r, target, true)
+		if !ok {
+			break
 		}
+		rated := r.rating(found.counts)
+		if reserve, ok := r.reserve(found.model, found.counts, target); ok && rated >= r.DemandQPS {
+			cost := max(0, r.price(found.counts)-r.price(plain.counts))
+			return candidate{found, plain.method, rated}, Insurance{Reserve: reserve, Cost: cost, Covered: true}
+		}
+		target *= nudge * min(2, max(1, r.DemandQPS/rated)) // another mix may rehearse a little worse
 	}
 	return plain, Insurance{}
 }

@@ -54,7 +54,7 @@ func (r *Request) choose() candidate {
 		// KAIROS's estimate is seldom good enough, and waiting to find that out would double the time.
 		return r.bestOf(append([]method{r.firstMethod()}, r.otherMethods()...), candidate{})
 	}
-	best := r.fit(r.firstMethod(), false)
+	best := r.fit(r.firstMethod())
 	if best.rated < goodEnough*best.estimate || best.rated == 0 {
 		best = r.bestOf(r.otherMethods(), best)
 	}
@@ -82,7 +82,7 @@ func (r *Request) bestOf(methods []method, best candidate) candidate {
 	found := make([]candidate, len(methods))
 	var wg sync.WaitGroup
 	for i, m := range methods {
-		wg.Go(func() { found[i] = r.fit(m, false) })
+		wg.Go(func() { found[i] = r.fit(m) })
 	}
 	wg.Wait()
 	for _, c := range found {
@@ -103,7 +103,7 @@ func (r *Request) better(a, b candidate) bool {
 // fit returns the method's cheapest mix that is rated for the demand, or else its mix for the whole budget.
 //
 // The model proposes a mix for a target, and the mix's rating shows how far off the model is, which sets the next target.
-func (r *Request) fit(m method, insured bool) candidate {
+func (r *Request) fit(m method) candidate {
 	const rounds = 12
 	target, closeEnough := r.DemandQPS/0.97, 0.001
 	if r.isBaseline() {
@@ -112,8 +112,8 @@ func (r *Request) fit(m method, insured bool) candidate {
 	var best, last candidate
 	var tooLow float64 // the highest estimate whose mix fell short
 	for round := 0; r.DemandQPS > 0 && round < rounds; round++ {
-		found, ok := m.cheapest(r, target, insured)
-		if !ok && best.rated == 0 && !insured {
+		found, ok := m.cheapest(r, target, false)
+		if !ok && best.rated == 0 {
 			found, ok = m.most(r)
 		}
 		if !ok || slices.Equal(found.counts, last.counts) || (best.rated > 0 && found.estimate >= best.estimate) {
@@ -132,7 +132,7 @@ func (r *Request) fit(m method, insured bool) candidate {
 			break
 		}
 	}
-	if best.rated > 0 || insured {
+	if best.rated > 0 {
 		return best
 	}
 	found, ok := m.most(r)

@@ -105,6 +105,17 @@ func TestInsuranceIsBoughtOnlyWhereTheBudgetHasNoRoom(t *testing.T) {
 	}
 }
 
+func TestPreemptibleMachinesAloneAreInsuredWithSpares(t *testing.T) {
+	t.Parallel()
+	r := request(t, "peak", 0.02)
+	r.Catalog.Types, r.DemandQPS = r.Catalog.Types[2:], 1200
+	p := solve(t, r)
+	left := plan.Pool{"small": int(float64(p.Pool["small"]) * (1 - plan.ReclaimShare))}
+	if !p.Insurance.Covered || p.Insurance.Cost == 0 || plan.Rating(r, left) < r.DemandQPS {
+		t.Errorf("got %+v, of which %v would be left", p, left)
+	}
+}
+
 func TestARunningCluster(t *testing.T) {
 	t.Parallel()
 	r := request(t, "peak", 1)
@@ -161,7 +172,8 @@ func TestArrange(t *testing.T) {
 	}{
 		{"pack", 0, plan.Pool{"accel": 4, "mid": 4, "small": 30}, plan.Layout{Dispatchers: 2, Cells: 1}},
 		{"pack", 0, plan.Pool{"accel": 400, "mid": 330, "small": 3000}, plan.Layout{Dispatchers: 7, Cells: 7}},
-		{"pack", 16, plan.Pool{"small": 100}, plan.Layout{Dispatchers: 16, Cells: 3}},
+		{"pack", 16, plan.Pool{"accel": 100}, plan.Layout{Dispatchers: 16, Cells: 3}},
+		{"pack", 16, plan.Pool{"small": 100}, plan.Layout{Dispatchers: 16, Cells: 1}}, // too weak to cut, for queries of 1,000
 		{"pack", 0, plan.Pool{}, plan.Layout{Dispatchers: 2, Cells: 1}},
 		{"kairos", 0, plan.Pool{"accel": 40, "mid": 40, "small": 300}, plan.Layout{Dispatchers: 10, Cells: 10}},
 		{"kairos", 8, plan.Pool{"accel": 3, "small": 300}, plan.Layout{Dispatchers: 8, Cells: 3}},

@@ -85,7 +85,7 @@ func (s *Summary) Page() *chart.Page {
 			{Value: dollars(s.USDPerHour), Label: "an hour, of a budget of " + dollars(s.BudgetUSD)},
 			{Value: format("%.0f", s.RatedQPS), Label: format("queries a second rated, %.1f%% of the pool's limit", 100*s.RatedQPS/s.LimitQPS)},
 			{Value: format("$%.0f", s.USDPerBillion), Label: "a billion answers"},
-			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, of which %d hold machines", s.Cells)},
+			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, %d of them with machines", s.Cells)},
 		},
 		Sections: []chart.Section{{Title: "Why", Table: s.types(), Text: s.reasons(), Plots: []chart.Plot{s.costPlot()}}},
 	}
