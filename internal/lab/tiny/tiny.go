@@ -51,6 +51,15 @@ func (n Node) Freeze(t testing.TB) (thaw func()) {
 	return thaw
 }
 
+// await waits until a condition, which is checked on the loop, holds.
+func (n Node) await(t testing.TB, what string, holds func() bool) {
+	Eventually(t, n.Self().Name+": "+what, func() bool {
+		answer := make(chan bool)
+		n.Post(func() { answer <- holds() })
+		return <-answer
+	})
+}
+
 // Kill ends the loop, and closes its connections.
 func (n Node) Kill() {
 	n.Stop()
@@ -98,10 +107,15 @@ func Start(t testing.TB, o Options) *Cluster {
 			c.startDispatcher(i, addr)
 		}
 	})
+	// A worker that found its first choice without a view would settle on the other dispatcher.
+	for _, d := range c.Dispatchers {
+		d.await(t, "it accepts queries", d.Gateway.Accepting)
+	}
 	for seat := range 4 {
+		var m *machine.Machine
 		c.start(node.Worker, seat, func(loop *netloop.Loop) {
-			machine.New(loop, machine.Spec{Name: loop.Self().Name, Type: box, Seat: seat, Roster: c.view.Roster})
-		})
+			m = machine.New(loop, machine.Spec{Name: loop.Self().Name, Type: box, Seat: seat, Roster: c.view.Roster})
+		}).await(t, "it is attached", func() bool { return m.Dispatcher() != "" })
 	}
 	for _, d := range c.Dispatchers {
 		Eventually(t, d.Name+" is ready", d.Gateway.Ready)
