@@ -25,8 +25,8 @@ import (
 )
 
 const (
-	// generatorQPS is the load for each load generator, which leaves it idle for much of the time.
-	generatorQPS = 25_000
+	// generatorQPS is the load for each load generator, which leaves it idle for half of the time.
+	generatorQPS = 60_000
 	// clockError covers a line's way through a pipe, and a frame's between hosts, on a busy machine.
 	clockError = 100 * time.Millisecond
 	// endPatience is how long hosts get to hear that the run is over. One that misses it finds the port closed.
@@ -146,7 +146,11 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 			c.notes = append(c.notes, "the outside faults were not counted: "+err.Error())
 		}
 	}
-	return &Run{o, c.meter.summary(o.Zero), c.notes}
+	usage := c.meter.summary(o.Zero)
+	if usage.StolenCores >= 0.1 {
+		c.notes = append(c.notes, fmt.Sprintf("the hypervisor withheld %.1f cores on average", usage.StolenCores))
+	}
+	return &Run{o, usage, c.notes}
 }
 
 func (o *Options) check() error {

@@ -26,16 +26,20 @@ type meter struct {
 
 // readings describe one run.
 type readings struct {
-	// cpu and span are, for each host, what was used between its samples and how long they cover.
-	cpu     map[*host.Remote]map[node.Role]time.Duration
-	span    map[*host.Remote]time.Duration
+	hosts   map[*host.Remote]*charges
 	samples []map[node.Role]host.Usage // summed over the hosts
+}
+
+// charges are what one host used between its samples, which cover span.
+type charges struct {
+	cpu          map[node.Role]time.Duration
+	span, stolen time.Duration
 }
 
 // follow samples a run.
 func (m *meter) follow(o play.Offer) {
 	gaps := min(max(int(o.Run.End()/sampleEvery), 1), mostSamples)
-	r := &readings{cpu: map[*host.Remote]map[node.Role]time.Duration{}, span: map[*host.Remote]time.Duration{}}
+	r := &readings{hosts: map[*host.Remote]*charges{}}
 	m.runs[o.Zero] = r
 	for i := range gaps + 1 {
 		sum := map[node.Role]host.Usage{}
@@ -65,12 +69,13 @@ func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remo
 	if first || last == nil {
 		return
 	}
-	if r.cpu[remote] == nil {
-		r.cpu[remote] = map[node.Role]time.Duration{}
+	if r.hosts[remote] == nil {
+		r.hosts[remote] = &charges{cpu: map[node.Role]time.Duration{}}
 	}
-	r.span[remote] += reply.At - last.At
+	c := r.hosts[remote]
+	c.span, c.stolen = c.span+reply.At-last.At, c.stolen+reply.Stolen-last.Stolen
 	for role, usage := range reply.Usage {
-		r.cpu[remote][role] += usage.CPU - last.Usage[role].CPU
+		c.cpu[role] += usage.CPU - last.Usage[role].CPU
 	}
 }
 
@@ -82,10 +87,7 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 	r, roles := m.runs[zero], map[string]result.Usage{}
 	for role, first := range r.samples[0] {
 		u := result.Usage{Processes: first.Processes}
-		for remote, cpu := range r.cpu {
-			u.Cores += cpu[role].Seconds() / r.span[remote].Seconds()
-		}
-		u.Cores = math.Round(u.Cores*1000) / 1000
+		u.Cores = r.cores(func(c *charges) time.Duration { return c.cpu[role] })
 		for _, sample := range r.samples {
 			if usage, ok := sample[role]; ok {
 				u.MemoryMB, u.OwnMB = max(u.MemoryMB, megabytes(usage.Largest)), max(u.OwnMB, megabytes(usage.LargestOwn))
@@ -95,9 +97,17 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		roles[roleName(role)] = u
 	}
 	return &result.Bench{
-		Roles: roles, WorkerProcesses: roles[string(node.Worker)].Processes,
+		Roles: roles, WorkerProcesses: roles[string(node.Worker)].Processes, StolenCores: r.cores(func(c *charges) time.Duration { return c.stolen }),
 		DispatcherCores: roles[string(node.Dispatcher)].Cores, ControllerCores: roles[string(node.Controller)].Cores,
 	}
+}
+
+// cores returns the seconds a second, over all hosts, of one of their charges.
+func (r *readings) cores(of func(*charges) time.Duration) (sum float64) {
+	for _, c := range r.hosts {
+		sum += of(c).Seconds() / c.span.Seconds()
+	}
+	return math.Round(sum*1000) / 1000
 }
 
 func megabytes(bytes int64) float64 { return math.Round(float64(bytes)/1e5) / 10 }

@@ -7,15 +7,20 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
 	"larkspur/internal/lab/proc"
 	"larkspur/internal/node"
 )
+
+// endPatience is how long processes get to end by themselves, and write their CPU profiles, once a run is over.
+const endPatience = time.Second
 
 // Options configure an Agent.
 type Options struct {
@@ -81,7 +86,7 @@ func newShift(folder string) *shift {
 	return &shift{folder: folder, named: map[string]*child{}, running: map[*child]bool{}, spent: map[node.Role]time.Duration{}}
 }
 
-// Stop kills every process, and calls done when they have all gone.
+// Stop ends every process, and calls done when they have all gone.
 func (a *Agent) Stop(done func()) {
 	if a.bench != nil {
 		a.bench.tether.stop()
@@ -95,15 +100,14 @@ func (a *Agent) endShift(done func()) {
 	if old.carrier != nil {
 		old.carrier.tether.stop()
 	}
-	var children []*child
-	for c := range old.running {
-		c.Signal(syscall.SIGKILL)
-		children = append(children, c)
-	}
+	children := slices.Collect(maps.Keys(old.running))
 	a.env.Go(func() {
+		var all sync.WaitGroup
+		limit := time.Now().Add(endPatience)
 		for _, c := range children {
-			<-c.Done()
+			all.Go(func() { c.End(limit) })
 		}
+		all.Wait()
 		for _, lock := range old.reserved {
 			_ = lock.Close()
 		}
@@ -198,10 +202,7 @@ func (a *Agent) measure(done func(map[node.Role]Usage)) {
 	for role, cpu := range a.spent {
 		usage[role] = Usage{CPU: cpu}
 	}
-	children := make([]*child, 0, len(a.running))
-	for c := range a.running {
-		children = append(children, c)
-	}
+	children := slices.Collect(maps.Keys(a.running))
 	a.env.Go(func() {
 		for _, c := range children {
 			if got, err := c.Usage(); err == nil {

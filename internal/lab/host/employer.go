@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/proc"
 	"larkspur/internal/node"
 )
 
@@ -137,7 +138,7 @@ func (e *employer) obey(req *Request) {
 	}
 	switch {
 	case req.Measure:
-		e.measure(func(usage map[node.Role]Usage) { reply.Usage = usage; answer() })
+		e.measure(func(usage map[node.Role]Usage) { reply.Usage, reply.Stolen = usage, proc.Stolen(); answer() })
 		return
 	case req.CopyDisks:
 		e.env.Go(func() { err = copyDisks(s.folder) }, answer)

@@ -88,6 +88,7 @@ type Reply struct {
 	Error  string              `json:"error,omitempty"`
 	Addrs  []string            `json:"addrs,omitempty"`
 	Usage  map[node.Role]Usage `json:"usage,omitempty"`
+	Stolen time.Duration       `json:"stolen,omitempty"` // see proc.Stolen
 	Ledger []cloud.Entry       `json:"ledger,omitempty"`
 	Now    time.Duration       `json:"now,omitempty"`  // on the ledger's clock
 	Rows   []byte              `json:"rows,omitempty"` // empty at the end

@@ -88,6 +88,18 @@ func (c *Child) Signal(sig syscall.Signal) {
 	}
 }
 
+// End closes the child's standard input, and kills it unless that ends it by the limit. It waits for the child.
+func (c *Child) End(limit time.Time) {
+	<-c.begun
+	_ = c.in.Close()
+	select {
+	case <-c.done:
+	case <-time.After(time.Until(limit)):
+		c.Signal(syscall.SIGKILL)
+		<-c.done
+	}
+}
+
 // Send queues a line for the child's standard input. It doesn't wait, so the child may be stopped.
 func (c *Child) Send(line []byte) {
 	c.mu.Lock()

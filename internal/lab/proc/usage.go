@@ -49,3 +49,11 @@ func readFields(pid int, file string, first, second int) (values [2]int64, err e
 	}
 	return values, err
 }
+
+// Stolen returns how long a hypervisor has kept this host's cores from running, summed over them. It is 0 if unknown.
+func Stolen() time.Duration {
+	text, _ := os.ReadFile("/proc/stat")
+	var ticks [8]int64
+	_, _ = fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &ticks[0], &ticks[1], &ticks[2], &ticks[3], &ticks[4], &ticks[5], &ticks[6], &ticks[7])
+	return time.Duration(ticks[7]) * tick
+}

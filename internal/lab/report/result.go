@@ -72,6 +72,8 @@ type Bench struct {
 	WorkerProcesses int     `json:"worker_processes"`
 	DispatcherCores float64 `json:"dispatcher_cores"`
 	ControllerCores float64 `json:"controller_cores"`
+	// StolenCores is what hypervisors withheld from the hosts. It explains a poor run, and excuses nothing.
+	StolenCores float64 `json:"stolen_cores"`
 	// Roles gives every role's use of its hosts, by the role's name.
 	Roles map[string]Usage `json:"roles,omitempty"`
 }
