@@ -24,6 +24,7 @@ func (s *stage) startGenerators(dispatchers []string) {
 	waiting := count
 	for i, name := range names("load", count) {
 		env := s.lanes.generators[i].Start(node.Peer{Role: node.Client, Name: name})
+		env.SetPace(pace)
 		g := load.New(env, load.Options{
 			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,
 		})

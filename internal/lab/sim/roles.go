@@ -17,8 +17,8 @@ import (
 
 const (
 	registrars = 3
-	// dispatcherPace is the dispatcher command's default.
-	dispatcherPace = 300 * time.Microsecond
+	// pace is the default of the dispatcher and load generator commands.
+	pace = 300 * time.Microsecond
 )
 
 // Each node's address is its name.
@@ -66,7 +66,7 @@ func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
 
 func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	name := p.Self().Name
-	p.SetPace(dispatcherPace)
+	p.SetPace(pace)
 	d, err := dispatch.New(p.Node, dispatch.Options{
 		Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), AllowHollow: true,
 		OnVersion: func(version uint64, hash string) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -198,6 +199,31 @@ func TestWhoMayConnect(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOffLoopbackAClientNeedsTLSAndItsToken(t *testing.T) {
+	own, err := net.InterfaceAddrs()
+	i := slices.IndexFunc(own, func(a net.Addr) bool { ip, ok := a.(*net.IPNet); return ok && ip.IP.IsGlobalUnicast() })
+	if err != nil || i < 0 {
+		t.Skip("this host has no address off loopback")
+	}
+	ip, _, _ := net.ParseCIDR(own[i].String())
+	creds, heard, addr := authority(t), newProbe(), ""
+	server := start(t, node.Dispatcher, netloop.Options{Credentials: creds(node.Dispatcher)})
+	server.do(func() {
+		addr, err = server.Listen(net.JoinHostPort(ip.String(), "0"), func(node.Conn) node.Handler { return heard })
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, c := range map[string]*auth.Credentials{"needs TLS": nil, "token is required": creds(node.Worker)} {
+		_, p := start(t, node.Client, netloop.Options{Credentials: c}).dial(addr)
+		if err := next(t, p.closed); !strings.Contains(err.Error(), want) || len(heard.opened) > 0 {
+			t.Errorf("got %q, want %q", err, want)
+		}
+	}
+	start(t, node.Client, netloop.Options{Credentials: creds(node.Client)}).dial(addr)
+	next(t, heard.opened)
 }
 
 func TestCutHoldsEverythingUntilHealed(t *testing.T) {
