@@ -84,3 +84,15 @@ func TestAHostWithOtherCredentialsCantJoin(t *testing.T) {
 		t.Error("it joined")
 	}
 }
+
+func TestAHostJoinsACloudThatWasStartedByHand(t *testing.T) {
+	u := newUser(t)
+	u.start("certs", u.path("certs")).succeed()
+	cloud := u.start("cloud", "--scenario=testdata/calm.yaml", "--listen=127.0.0.1:0", "--dir", u.path("ledger"), "--credentials", u.path("certs"))
+	cloud.awaitText(`"addr"`)
+	addr := regexp.MustCompile(`"addr":"(.*)"`).FindStringSubmatch(cloud.stdout.String())[1]
+	h := u.start("host", "--cloud", addr, "--credentials", u.path("certs"))
+	h.awaitText("joined the cloud")
+	h.signal(syscall.SIGTERM)
+	h.succeed()
+}

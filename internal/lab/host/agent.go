@@ -59,7 +59,7 @@ type shift struct {
 	running  map[*child]bool
 	spent    map[node.Role]time.Duration // CPU of ended processes
 	carrier  *carrier
-	reserved []io.Closer // locks on ports
+	reserved []io.Closer // locks on its folder and ports
 }
 
 // child is one process.

@@ -33,7 +33,7 @@ type Profile struct {
 // welcome answers a hello.
 type welcome struct {
 	Run uint64 `json:"run"`
-	// Known says that this carries on from an earlier connection. Otherwise the agent starts with nothing running.
+	// Known says that this carries on from an earlier connection. Otherwise the agent must have nothing running.
 	Known   bool   `json:"known,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
 	// Later says that the refusal may pass. A host that lost power closed no connection, so it seems present for a while.

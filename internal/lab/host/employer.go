@@ -3,16 +3,12 @@ package host
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
 
-	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/proc"
 	"larkspur/internal/node"
 )
@@ -96,33 +92,19 @@ func (e *employer) welcome(body []byte) error {
 		return nil
 	case w.Refusal != "":
 		return errors.New(w.Refusal)
+	case !w.Known && e.folder != "":
+		return errors.New("another bench has taken the place of the last")
 	case !w.Known:
-		e.endShift(func() {})
-		e.channel = channel[Event, Request]{}
-		if e.folder, err = runFolder(e.opts.Dir, w.Run); err != nil {
+		folder, err := openRunFolder(e.opts.Dir, w.Run)
+		if err != nil {
 			return err
 		}
+		e.folder, e.reserved = folder.Name(), append(e.reserved, folder)
 		e.env.Log().Info("joined a bench", "folder", e.folder)
 	}
 	e.channel.attach(e.tether.conn)
 	e.channel.flush(true)
 	return nil
-}
-
-// runFolder returns a run's folder, which is still there if the host lost power, and deletes those of earlier runs.
-func runFolder(dir string, run uint64) (string, error) {
-	const prefix = "larkspur-run-"
-	name := fmt.Sprintf("%s%016x", prefix, run)
-	if err := os.MkdirAll(filepath.Join(dir, name), 0o700); err != nil {
-		return "", err
-	}
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		if old, _ := filepath.Match(prefix+"????????????????", entry.Name()); old && entry.Name() != name {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
-		}
-	}
-	return filepath.Join(dir, name), err
 }
 
 func (e *employer) obey(req *Request) {
@@ -198,28 +180,3 @@ func (a *Agent) listenHost() string {
 
 // IsLoopback reports whether a host's name or address stands for this host alone.
 func IsLoopback(name string) bool { return name == "localhost" || net.ParseIP(name).IsLoopback() }
-
-func readLedger(folder, name string) ([]cloud.Entry, error) {
-	h, err := homeOf(folder, name)
-	if err != nil {
-		return nil, err
-	}
-	return cloud.ReadLedger(h.disk())
-}
-
-func readRows(folder string, e *Extract) ([]byte, error) {
-	h, err := homeOf(folder, e.Node)
-	if err != nil {
-		return nil, err
-	}
-	f, err := os.Open(h.rows())
-	if err != nil {
-		return nil, err
-	}
-	piece := make([]byte, 4<<20)
-	n, err := f.ReadAt(piece, e.Offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return piece[:n], errors.Join(err, f.Close())
-}

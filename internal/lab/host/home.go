@@ -4,13 +4,49 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
+	"syscall"
 
+	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/scenario"
 )
+
+// openRunFolder opens and locks a run's folder, which is still there if the host lost power. It deletes those of
+// other runs, unless they are still going.
+func openRunFolder(dir string, run uint64) (*os.File, error) {
+	const prefix = "larkspur-run-"
+	path := filepath.Join(dir, fmt.Sprintf("%s%016x", prefix, run))
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := lockFolder(path)
+	if err != nil {
+		return nil, err
+	}
+	others, _ := fs.Glob(os.DirFS(dir), prefix+strings.Repeat("[0-9a-f]", 16)) // the pattern is well formed
+	for _, name := range others {
+		if old, err := lockFolder(filepath.Join(dir, name)); err == nil {
+			_, _ = os.RemoveAll(old.Name()), old.Close() // what is left only takes space
+		}
+	}
+	return folder, nil
+}
+
+func lockFolder(path string) (*os.File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use: %w", path, err), f.Close())
+	}
+	return f, nil
+}
 
 // home is one role's own folder.
 type home string
@@ -54,4 +90,29 @@ func copyDisks(folder string) error {
 		err = errors.Join(err, os.CopyFS(h.oldDisk(), os.DirFS(h.disk())))
 	}
 	return err
+}
+
+func readLedger(folder, name string) ([]cloud.Entry, error) {
+	h, err := homeOf(folder, name)
+	if err != nil {
+		return nil, err
+	}
+	return cloud.ReadLedger(h.disk())
+}
+
+func readRows(folder string, e *Extract) ([]byte, error) {
+	h, err := homeOf(folder, e.Node)
+	if err != nil {
+		return nil, err
+	}
+	f, err := os.Open(h.rows())
+	if err != nil {
+		return nil, err
+	}
+	piece := make([]byte, 4<<20)
+	n, err := f.ReadAt(piece, e.Offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return piece[:n], errors.Join(err, f.Close())
 }

@@ -55,9 +55,17 @@ func TestANewRunDeletesOnlyOldRuns(t *testing.T) {
 	if err := os.Mkdir(other, 0o700); err != nil {
 		t.Fatal(err)
 	}
-	first, _ := runFolder(dir, 1)
-	second, _ := runFolder(dir, 2)
-	for path, want := range map[string]bool{other: true, first: false, second: true} {
+	open := func(run uint64) *os.File {
+		folder, err := openRunFolder(dir, run)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = folder.Close() })
+		return folder
+	}
+	ended, going := open(1), open(2)
+	_ = ended.Close()
+	for path, want := range map[string]bool{other: true, ended.Name(): false, going.Name(): true, open(3).Name(): true} {
 		if _, err := os.Stat(path); (err == nil) != want {
 			t.Errorf("%s: %v", path, err)
 		}

@@ -1,0 +1,44 @@
+# Running thousands of worker processes on one host
+
+The peak needs about 3,700 workers, each a process, and should fit on one 32-core host whose `pid_max` is 32,768 and
+whose limit is 20,000 open files. Nothing may outlive the parent's SIGKILL. All figures are from real processes on a
+32-core virtual machine that other jobs were using.
+
+## Starting and reaping
+
+| option | measured |
+| --- | --- |
+| `os/exec`, with a goroutine in `Wait` for each child | 303 threads for 300 children |
+| `ForkExec` on a few locked threads, one SIGCHLD reaper, pipes on the runtime's poller | 28 threads and 3,814 files for 3,748 children |
+
+Workers take 5 or 6 threads each, 20,631 for the whole cluster. One more for each would have fitted, but with a quarter
+of the process IDs left for everything else. I chose the second. `up peak --scale 1` was serving after 4.6 s, planning
+included, and stopped in 1.1 s.
+
+A closed control pipe can't end a stopped process, so children also get `Pdeathsig`. That signal follows the thread that
+forked, which is why those threads are locked and never end.
+
+I first gave each child one socket for both standard input and output, to save files. Reading the roles' code showed that
+they make their input non-blocking, which would have made their large writes fail too. They now have two pipes, and
+workers only the first.
+
+## Keeping workers off the dispatchers' cores
+
+I expected dispatchers to need protecting from hundreds of workers' wake-ups, and built two ways to do it. Each was run
+alternately with no protection, three times, on `peak` under `pack` for 7 or 8 s. The figures are shares in time.
+
+| option | setting | with | without |
+| --- | --- | --- | --- |
+| pin workers away from the cores set aside | scale 0.2, 14 cores | 68, 76, 86% | 97, 97, 98% |
+| workers at nice 10 | scale 0.1, 32 cores | 99.57, 99.49, 99.47% | 99.66, 99.51, 99.75% |
+| workers at nice 10 | scale 0.1, 4 cores | 98.6, 96.3, 95.6% | 99.5, 96.1, 96.4% |
+
+Pinning was much worse and nice no better, so neither is in the product. A late worker misses a deadline just as a late
+dispatcher does. The host's load average was between 25 and 106 during these runs, which hurts pinned workers most, since
+they can't move to an idle core: on a quiet host pinning may do less harm. Across hosts, the cores are kept clear by
+placing fewer workers beside dispatchers and load generators.
+
+## Memory
+
+A worker's resident size is 20 to 25 MB, but only 3 to 7 MB of that is its own. The rest is the binary, mapped once for
+all of them. Results give both.
