@@ -8,12 +8,12 @@ linters:
     depguard:
       rules:
         serving:
-          files: ["**/internal/**", "**/client/**", "!**/internal/lab/**", "!$test"]
+          files: ["${config-path}/internal/**", "${config-path}/client/**", "!${config-path}/internal/lab/**", "!$test"]
           deny:
             - pkg: larkspur/internal/lab
               desc: the serving system must not depend on what simulates or tests it
         policies:
-          files: ["**/internal/match/**", "!$test"]
+          files: ["${config-path}/internal/match/**", "!$test"]
           deny:
             - {pkg: net, desc: a policy does no I/O}
             - {pkg: os, desc: a policy does no I/O}
