@@ -72,7 +72,8 @@ func (w *alarms) sweep() {
 	last := int64(now >> tickShift)
 	for t := max(w.swept+1, last-wheelTicks+1); t <= last; t++ {
 		head := w.spoke(t)
-		for a, next := head.next, head; a != head; a = next {
+		var next *alarm
+		for a := head.next; a != head; a = next {
 			if next = a.next; a.tick <= last {
 				a.clear()
 				a.insertBefore(&w.due)

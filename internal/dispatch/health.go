@@ -86,7 +86,8 @@ func (w *worker) ring(now time.Duration) {
 	}
 	if now >= w.beatDue() {
 		wire.SendBeat(w.conn, wire.KindBeat, now)
-		if w.spoke = now; !w.probed {
+		// A busy machine may leave a beat unread until its call ends.
+		if w.spoke = now; !w.probed && (!busy || now >= due) {
 			w.probed, w.probedAt = true, now
 		}
 	}

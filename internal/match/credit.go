@@ -61,6 +61,14 @@ func (c *credit) restUntil(noise float64) time.Duration {
 	return max(c.benched, c.at+scale(guard-c.balance, 1/c.refill()))
 }
 
+// level is the balance as a share of the most that it can be.
+func (c *credit) level() float64 {
+	if c.share >= 1 {
+		return 1
+	}
+	return float64(c.balance) / float64(c.full)
+}
+
 // settle corrects the balance by how much longer a call took than was paid for it.
 func (c *credit) settle(extra, started, finished time.Duration) {
 	c.balance = max(-c.full-c.lastCall, c.balance-extra)

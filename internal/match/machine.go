@@ -73,6 +73,9 @@ func (m *Machine) FreeAt(now time.Duration) time.Duration { return max(m.free, n
 // RestUntil returns the earliest start at which another call stays clear of the knee.
 func (m *Machine) RestUntil() time.Duration { return m.credit.restUntil(m.pace.sigma) }
 
+// Credit is the share of its credit that is left, with every booked call paid for. It is 1 without a knee.
+func (m *Machine) Credit() float64 { return m.credit.level() }
+
 // Throttled reports whether the machine was found past its knee, or suddenly slow, and is resting for it.
 func (m *Machine) Throttled(now time.Duration) bool { return now < m.credit.benched }
 

@@ -86,6 +86,14 @@ type Conn interface {
 	Close()
 }
 
+// Dozer is a Conn whose frames can wait for the node's next turn instead of causing one. That saves a wake-up, which
+// costs the sender too, whenever the node could do nothing with a frame before a timer fires anyway.
+type Dozer interface {
+	Doze(on bool)
+	// Waited is how long ago the frame that is being delivered arrived, if it came while dozing.
+	Waited() time.Duration
+}
+
 // Handler receives one connection's events.
 type Handler interface {
 	Opened(c Conn)

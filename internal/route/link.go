@@ -22,8 +22,9 @@ const (
 	maxUnsent = 32 << 20
 )
 
-// hangUpAfter is the least silence for which a query that runs out of time costs its whole connection. Without it, one
-// query with a deadline too short for any reply would end all the others on a healthy connection.
+// A query that runs out of time costs its whole connection only after a silence of a quarter of that time, and of
+// hangUpAfter at least. A reply that is stuck on its way was sent longer ago than that. With less, a busy host's every
+// hiccup, or one query with a deadline too short for any reply, would end all the others on a healthy connection.
 const hangUpAfter = 5 * time.Millisecond
 
 var errSilent = errors.New("no answer")

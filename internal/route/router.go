@@ -220,7 +220,7 @@ func (r *Router) endDue() {
 		// The reply may be behind a partition, or in a frozen dispatcher's buffer, where no one can recall it. Only
 		// hanging up keeps it from arriving as a second response. A gateway's caller never sees this connection.
 		l := p.link
-		hangUp := !p.claimed && r.env.Now()-max(l.heard, p.sent) >= hangUpAfter
+		hangUp := !p.claimed && r.env.Now()-max(l.heard, p.sent) >= max(hangUpAfter, (p.giveUp-p.sent)/4)
 		if r.giveUp(p, causeSilent); hangUp {
 			l.drop(errSilent)
 		}

@@ -24,6 +24,8 @@ type Job struct {
 	Products int // in all parts
 	// Started is when the job got its slot. After a late timer that is earlier than now.
 	Started time.Duration
+	// Expected is when the job will finish. A backend that knows sets it in Start.
+	Expected time.Duration
 	// Scores is empty at Start. The backend appends a little-endian float32 for each row.
 	Scores []byte
 	// Done belongs to whoever started the job.

@@ -40,6 +40,7 @@ type link struct {
 	w        *Worker
 	name     string
 	conn     node.Conn
+	dozer    node.Dozer // the same connection, if it can doze
 	state    linkState
 	unwanted bool // the dispatcher has sent Move
 	skew     node.Skew
@@ -150,6 +151,9 @@ func (l *link) call(now time.Duration, body []byte) error {
 		return err
 	}
 	l.open++
+	if l.dozer != nil {
+		now -= l.dozer.Waited()
+	}
 	l.skew.Observe(call.Sent, now)
 	j.arrived, j.startBy = now, node.Never
 	if call.StartBy < node.Never/2 { // anything later would overflow

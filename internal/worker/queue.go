@@ -63,7 +63,7 @@ func (q *queue) start(j *Job, at time.Duration) {
 		q.expire(j, at)
 		return
 	}
-	j.Started = at
+	j.Started, j.Expected = at, node.Never
 	q.running = append(q.running, j)
 	q.backend.Start(j)
 }
@@ -106,6 +106,17 @@ func (q *queue) end(j *Job, started, finished time.Duration, end wire.CallEnd, b
 	if len(q.spares) < maxSpares && cap(j.frame) <= maxSpareFrame {
 		q.spares = append(q.spares, j)
 	}
+}
+
+// busyUntil returns when a slot is known to free, or node.Never if one is free or there is no telling.
+func (q *queue) busyUntil() time.Duration {
+	until := node.Never
+	if len(q.running) == q.backend.Slots() {
+		for _, j := range q.running {
+			until = min(until, j.Expected)
+		}
+	}
+	return until
 }
 
 // unfinished lists the calls that a new dispatcher must plan around.

@@ -14,6 +14,9 @@ import (
 // complainEvery spaces out the warnings of a worker that no dispatcher takes.
 const complainEvery = 10 * time.Second
 
+// longestDoze is short enough for the dispatcher's next beat to find the worker awake.
+const longestDoze = wire.BeatEvery * 3 / 4
+
 // Options describe one machine. Its name is the node's.
 type Options struct {
 	Type string // in the catalog
@@ -50,7 +53,17 @@ func New(env node.Env, o Options) *Worker {
 	w.nextComplain = env.Now() + time.Second
 	w.search = search{w: w, timer: env.NewTimer(w.search.step)}
 	w.search.restart("")
+	env.EachTurn(w.doze)
 	return w
+}
+
+// doze lets the next call wait in the socket while every slot is busy for just a little longer.
+func (w *Worker) doze() {
+	for _, l := range w.links {
+		if l.dozer != nil {
+			l.dozer.Doze(l.state == attached && w.queue.busyUntil() < w.env.Now()+longestDoze)
+		}
+	}
 }
 
 // Dispatcher names the dispatcher whose calls the worker takes, or is empty.
@@ -135,6 +148,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	l := &link{w: w, name: d.Name}
 	l.timer = w.env.NewTimer(l.timeUp)
 	l.conn = w.env.Dial(d.Addr, node.Dispatcher, l)
+	l.dozer, _ = l.conn.(node.Dozer)
 	l.enter(greeting, wait)
 	node.SendJSON(l.conn, wire.KindHello, wire.Hello{Type: w.options.Type, Own: w.options.Own, Insist: insist})
 	w.links = append(w.links, l)

@@ -61,6 +61,7 @@ func (b *Backend) Start(j *worker.Job) {
 	work := float64(b.profile.Curve.Time(j.Products)) * b.multiplier * noise * b.slow
 	r := run{job: j}
 	j.Started, r.finish = b.timeline.Run(j.Started, time.Duration(work))
+	j.Expected = r.finish
 	for i := range j.Parts {
 		j.Scores = twotower.Append(j.Scores, &j.Parts[i])
 	}

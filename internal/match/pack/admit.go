@@ -21,6 +21,7 @@ const (
 // Once that loss exceeds the spare capacity the backlog can only grow, so the bound is set where the two meet.
 type admission struct {
 	tolerance float64 // the share of its rate that a call may lose
+	promised  float64 // the tolerance under which the queries that wait now may have been admitted
 	room      float64 // for a typical query
 	trust     float64 // the share of the bound that is used, since an estimate can't suit every pool
 }
@@ -47,7 +48,7 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	for _, g := range p.groups {
 		if size := g.sizes.within(min(g.longest, scale(usable, 1/g.caution))).size; size > 0 {
-			products -= size * g.countReady(now, 0, products/size+1)
+			products -= size * g.cold.countReady(now, 0, products/size+1)
 		}
 		if products <= 0 {
 			return true
@@ -57,10 +58,11 @@ func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 }
 
 func (p *Policy) rebound(usable time.Duration, bunching float64) {
-	spare := 1 - max(p.traffic.lasting, p.traffic.inflow/2)/max(p.capacity, 1)
+	spare := 1 - max(p.traffic.lasting, p.traffic.latest/2)/max(p.capacity, 1)
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
+	p.admission.promised = max(p.admission.tolerance, 0.9*p.admission.promised)
 	p.admission.room = p.room(usable)
 }
 

@@ -76,13 +76,12 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 	}
 	p.helpers = p.helpers[:0]
 	for _, g := range p.groups {
-		if g.overhead < s.group.overhead && g.seats[0].ready != node.Never && !p.options.OldestFirst {
-			next := g.seats[0].slot(max(now, g.seats[0].ready))
-			p.helpers = append(p.helpers, next)
+		if next := g.peek(now); g.overhead < s.group.overhead && next.ready != node.Never && !p.options.OldestFirst {
+			p.helpers = append(p.helpers, next.slot(max(now, next.ready)))
 		}
 	}
 	// A short call takes time from the queries behind it. With a backlog, saving one that way would lose several.
-	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.tolerance)
+	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.promised)
 	ahead := 0
 	for i := range index {
 		e := &p.queue.entries[i]

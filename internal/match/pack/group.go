@@ -1,7 +1,6 @@
 package pack
 
 import (
-	"container/heap"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -12,21 +11,27 @@ import (
 // turnSlack covers the dispatcher's own late wake-up when it sends a call just before a slot frees.
 const turnSlack = 400 * time.Microsecond
 
+// warmCredit is the share of its credit down to which a machine is preferred to idle ones. The rest is kept for bursts.
+const warmCredit = 0.4
+
 // seat is a machine's place in its group.
 type seat struct {
 	*match.Machine
 	group    *group
 	ready    time.Duration // when its next call should be sent
+	frees    time.Duration
+	heap     *seats
 	index    int
 	strength float64 // as counted in the group
 }
 
-// group is the machines of one type, in a heap by when each wants its next call.
+// group is the machines of one type, by when each wants its next call.
 type group struct {
 	machineType *catalog.Type
 	sizes       sizes
-	seats       []*seat
-	strength    float64 // summed
+	// warm machines are busy, and have the credit to go straight on. cold holds the rest.
+	warm, cold seats
+	strength   float64 // summed
 
 	// These follow the traffic; see retune.
 	caution  float64       // of a typical machine
@@ -36,69 +41,49 @@ type group struct {
 	rate     float64       // of the whole group, in products a second
 }
 
-func (g *group) Len() int           { return len(g.seats) }
-func (g *group) Less(i, j int) bool { return g.seats[i].ready < g.seats[j].ready }
+func (g *group) size() int { return len(g.warm) + len(g.cold) }
 
-func (g *group) Swap(i, j int) {
-	g.seats[i], g.seats[j] = g.seats[j], g.seats[i]
-	g.seats[i].index, g.seats[j].index = i, j
-}
-
-func (g *group) Push(x any) {
-	s, _ := x.(*seat)
-	s.index = len(g.seats)
-	g.seats = append(g.seats, s)
-}
-
-func (g *group) Pop() any {
-	last := len(g.seats) - 1
-	s := g.seats[last]
-	g.seats[last], g.seats = nil, g.seats[:last]
-	return s
-}
-
-// first returns the machine that is ready soonest.
+// first returns the machine to give a call next: one that is about to free, or else the one that is ready soonest.
+// A machine that runs calls back to back is woken once for each, and one that idles in between twice.
 func (g *group) first(now time.Duration, o *Options) *seat {
 	for {
-		switch s := g.seats[0]; {
+		s := g.peek(now)
+		switch {
 		case s.ready == unscheduled:
 			s.schedule(now, o)
 		case s.ready <= now && s.overdue(now):
-			s.setReady(node.Never) // until its result comes
+			s.place(&g.cold, node.Never) // until its result comes
+		case s.heap == &g.warm && s.frees < now:
+			s.place(&g.cold, s.ready)
 		default:
 			return s
 		}
 	}
 }
 
-// countReady counts the ready machines under an index of the heap, and stops at about enough.
-func (g *group) countReady(now time.Duration, index, enough int) int {
-	if index >= len(g.seats) || enough <= 0 || g.seats[index].ready > now {
-		return 0
+func (g *group) peek(now time.Duration) *seat {
+	if len(g.cold) == 0 || (len(g.warm) > 0 && g.warm[0].ready <= max(now, g.cold[0].ready)) {
+		return g.warm[0]
 	}
-	n := 1 + g.countReady(now, 2*index+1, enough-1)
-	return n + g.countReady(now, 2*index+2, enough-n)
-}
-
-func (s *seat) setReady(at time.Duration) {
-	if at != s.ready {
-		s.ready = at
-		heap.Fix(s.group, s.index)
-	}
+	return g.cold[0]
 }
 
 // schedule sets when the machine's next call should be sent.
 func (s *seat) schedule(now time.Duration, o *Options) {
-	link, free := s.Link, s.FreeAt(now)
-	ready := free - link.Hop - link.Out - turnSlack
+	link, g := s.Link, s.group
+	s.frees = s.FreeAt(now)
+	ready, busy := s.frees-link.Hop-link.Out-turnSlack, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestUntil(); {
-	case s.InFlight() >= s.Type.Slots && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack):
+	case busy && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack):
 		// A call queued behind a noisy one would have to allow for both. It costs less to wait for the result.
-		ready = node.Never
-	case rest > free && !o.NoRest:
-		ready = rest - link.Hop // no sooner, since an idle machine starts a call as it arrives
+		s.place(&g.cold, node.Never)
+	case rest > s.frees && !o.NoRest:
+		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
+	case busy && s.Credit() > warmCredit:
+		s.place(&g.warm, ready)
+	default:
+		s.place(&g.cold, ready)
 	}
-	s.setReady(ready)
 }
 
 // doubt is how much later than predicted the machine's slot may free.

@@ -71,9 +71,11 @@ func (a *minCost) survey(p *Policy, now time.Duration) time.Duration {
 	a.slots = a.slots[:0]
 	for _, g := range p.groups {
 		// The top of a heap is near enough to its earliest members.
-		for _, s := range g.seats[:min(len(g.seats), mostSlots/len(p.groups))] {
-			if s.ready < now+p.traffic.slack {
-				a.slots = append(a.slots, s.slot(max(now, s.ready)))
+		for _, h := range []seats{g.warm, g.cold} {
+			for _, s := range h[:min(len(h), mostSlots/2/len(p.groups)+1)] {
+				if s.ready < now+p.traffic.slack {
+					a.slots = append(a.slots, s.slot(max(now, s.ready)))
+				}
 			}
 		}
 	}

@@ -6,7 +6,6 @@
 package pack
 
 import (
-	"container/heap"
 	"slices"
 	"time"
 
@@ -69,10 +68,10 @@ func (p *Policy) Add(m *match.Machine) {
 		}
 	}
 	// Add isn't told the time, so the machine is due at once, and Match schedules it.
-	s := &seat{Machine: m, group: p.groups[i], ready: unscheduled, strength: m.Strength()}
+	s := &seat{Machine: m, group: p.groups[i], strength: m.Strength()}
 	m.State, p.link, p.retuneAt = s, m.Link, -node.Never
 	s.group.strength += s.strength
-	heap.Push(s.group, s)
+	s.place(&s.group.cold, unscheduled)
 }
 
 const unscheduled = -node.Never
@@ -80,9 +79,9 @@ const unscheduled = -node.Never
 // Remove implements match.Policy.
 func (p *Policy) Remove(m *match.Machine) {
 	s, _ := m.State.(*seat)
-	heap.Remove(s.group, s.index)
+	s.leave()
 	s.group.strength -= s.strength
-	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return len(g.seats) == 0 })
+	p.groups = slices.DeleteFunc(p.groups, func(g *group) bool { return g.size() == 0 })
 	p.retuneAt = -node.Never
 }
 
@@ -155,7 +154,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 			return c.retry, 0
 		default:
 			// Nothing fits on this machine. It may be a slow one, which mustn't stand in the way of the rest.
-			s.setReady(now)
+			s.place(&g.cold, now)
 			passed = true
 		}
 	}

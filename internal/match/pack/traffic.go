@@ -30,6 +30,7 @@ type traffic struct {
 	products float64       // since then
 	slackSum float64       // in product-nanoseconds
 	inflow   float64       // products a second, refused ones too
+	latest   float64       // the same, since the last fold
 	lasting  float64       // the same, over a longer time
 	size     float64       // of a query
 	spread   float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
@@ -65,6 +66,7 @@ func (t *traffic) fold(now time.Duration) {
 	} else {
 		t.inflow -= gain * t.inflow
 	}
+	t.latest = t.products / max(span, t.slack/4).Seconds()
 	t.lasting += (t.products/span.Seconds() - t.lasting) * float64(span) / float64(span+lastingDeadlines*t.slack)
 	t.since, t.products, t.slackSum = now, 0, 0
 }
@@ -79,7 +81,7 @@ func (p *Policy) retune(now time.Duration) {
 	usable := t.slack - p.transit()
 	p.capacity = 0
 	for _, g := range p.groups {
-		g.caution = float64(len(g.seats)) / g.strength * (1 + 3*g.machineType.NoiseCV)
+		g.caution = float64(g.size()) / g.strength * (1 + 3*g.machineType.NoiseCV)
 		g.rate = g.slots() * g.sizes.within(scale(usable, 1/g.caution)).rate
 		p.capacity += g.rate
 	}

@@ -25,13 +25,15 @@ type conn struct {
 	queue []byte // bytes ready for the socket, of which sent have gone
 	sent  int
 
-	alarm    alarm.Alarm // the end of a hold, or the report of err
-	err      error
-	watching uint32
-	dirty    bool
-	full     bool // the socket took no more
-	cut      bool
-	closed   bool
+	alarm           alarm.Alarm // the end of a hold, or the report of err
+	err             error
+	watching        uint32
+	waited          time.Duration // in the socket, by the frames being delivered
+	dozing, stamped bool
+	dirty           bool
+	full            bool // the socket took no more
+	cut             bool
+	closed          bool
 }
 
 func (l *Loop) newConn() *conn {
@@ -136,7 +138,7 @@ func (c *conn) write() {
 // rewatch tells epoll what the connection now waits for.
 func (c *conn) rewatch() {
 	var events uint32
-	if !c.cut {
+	if !c.cut && (!c.dozing || c.full) {
 		if events = unix.EPOLLIN; c.full {
 			events |= unix.EPOLLOUT
 		}

@@ -68,9 +68,11 @@ type Loop struct {
 	hooks  []func()
 	conns  map[int32]*conn // by file descriptor
 	dirty  []*conn
+	dozers []*conn // those that have ever dozed
 	cuts   cut.Set
 	stats  Stats
 	buffers
+	stampedRead stampedRead
 
 	stopping bool
 	stalled  bool
@@ -189,6 +191,7 @@ func (l *Loop) Run(ctx context.Context) error {
 				c.ready(e.Events)
 			}
 		}
+		l.readDozers()
 		l.finishTurn(began)
 	}
 	return nil

@@ -27,7 +27,7 @@ func (c *conn) ready(events uint32) {
 		l.stats.Reads++
 		l.stats.Syscalls++
 		var errno unix.Errno
-		n, errno = transfer(unix.SYS_READ, c.link.fd, scratch(&l.raw))
+		n, errno = c.read(scratch(&l.raw))
 		switch {
 		case n > 0:
 			c.receive(l.raw[:n])

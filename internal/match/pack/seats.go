@@ -1,0 +1,59 @@
+package pack
+
+import (
+	"container/heap"
+	"time"
+)
+
+// seats is a heap of machines, by when each is ready.
+type seats []*seat
+
+func (h *seats) Len() int           { return len(*h) }
+func (h *seats) Less(i, j int) bool { return (*h)[i].ready < (*h)[j].ready }
+
+func (h *seats) Swap(i, j int) {
+	s := *h
+	s[i], s[j] = s[j], s[i]
+	s[i].index, s[j].index = i, j
+}
+
+func (h *seats) Push(x any) {
+	s, _ := x.(*seat)
+	s.heap, s.index = h, len(*h)
+	*h = append(*h, s)
+}
+
+func (h *seats) Pop() any {
+	last := len(*h) - 1
+	s := (*h)[last]
+	(*h)[last], *h, s.heap = nil, (*h)[:last], nil
+	return s
+}
+
+// place puts the machine in a heap, as ready at that time.
+func (s *seat) place(h *seats, ready time.Duration) {
+	switch {
+	case s.heap != h:
+		s.leave()
+		s.ready = ready
+		heap.Push(h, s)
+	case ready != s.ready:
+		s.ready = ready
+		heap.Fix(h, s.index)
+	}
+}
+
+func (s *seat) leave() {
+	if s.heap != nil {
+		heap.Remove(s.heap, s.index)
+	}
+}
+
+// countReady counts the ready machines under an index, and stops at about enough.
+func (h *seats) countReady(now time.Duration, index, enough int) int {
+	if index >= len(*h) || enough <= 0 || (*h)[index].ready > now {
+		return 0
+	}
+	n := 1 + h.countReady(now, 2*index+1, enough-1)
+	return n + h.countReady(now, 2*index+2, enough-n)
+}

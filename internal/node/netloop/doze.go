@@ -1,0 +1,69 @@
+package netloop
+
+import (
+	"slices"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Doze implements node.Dozer.
+func (c *conn) Doze(on bool) {
+	if on == c.dozing || c.closed || c.link == nil || c.link.fd < 0 {
+		return
+	}
+	if on && !c.stamped {
+		if unix.SetsockoptInt(c.link.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) != nil {
+			return
+		}
+		c.stamped, c.loop.dozers = true, append(c.loop.dozers, c)
+	}
+	c.dozing = on
+	c.rewatch()
+}
+
+// Waited implements node.Dozer.
+func (c *conn) Waited() time.Duration { return c.waited }
+
+// readDozers reads the connections that epoll isn't watching.
+func (l *Loop) readDozers() {
+	l.dozers = slices.DeleteFunc(l.dozers, func(c *conn) bool { return c.closed })
+	for _, c := range l.dozers {
+		if c.dozing && !c.cut {
+			c.ready(unix.EPOLLIN)
+		}
+	}
+}
+
+// read takes what has arrived. On a dozing connection it also notes how long the last of it has waited.
+func (c *conn) read(b []byte) (int, unix.Errno) {
+	if c.waited = 0; !c.dozing {
+		return transfer(unix.SYS_READ, c.link.fd, b)
+	}
+	r := &c.loop.stampedRead
+	r.data.Base, r.control.Type = &b[0], 0
+	r.data.SetLen(len(b))
+	r.message = unix.Msghdr{Iov: &r.data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.control))}
+	r.message.SetControllen(int(unsafe.Sizeof(r.control)))
+	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(c.link.fd), uintptr(unsafe.Pointer(&r.message)), 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	if r.control.Type == unix.SCM_TIMESTAMPNS {
+		// The kernel's stamp is wall time, so a step of that clock could make it any size.
+		if waited := time.Since(time.Unix(r.control.at.Unix())); waited > 0 && waited < time.Second {
+			c.waited = waited
+		}
+	}
+	return int(n), 0
+}
+
+type stampedRead struct {
+	message unix.Msghdr
+	data    unix.Iovec
+	control struct {
+		unix.Cmsghdr
+		at unix.Timespec
+	}
+}
