@@ -33,7 +33,7 @@ func (g *gauges) read(d *draft, h *health, now time.Duration) {
 	feasible := func(deadline time.Duration) bool { return plan.CheckDeadline(&was.Catalog, deadline) == nil }
 	if w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); changed {
 		d.editSettings().Workload = w
-		d.note("the traffic changed: %d classes, with %.0f products a query", len(w.Classes), w.MeanSize())
+		d.note("the traffic changed: %.0f products a query, with deadlines from %v", w.MeanSize(), w.Classes[0].Deadline)
 	}
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds

@@ -136,7 +136,7 @@ func (h *histogram) differs(expected *histogram) bool {
 	return excess > shapeTolerance || math.Abs(h.total.size()-mean) > meanTolerance*mean+sigmas*math.Sqrt(variance/n)
 }
 
-// workload turns the counts into classes. Those that the old workload had keep their names.
+// workload turns the counts into classes, by rising deadline. Those that the old workload had keep their names.
 func (h *histogram) workload(old *catalog.Workload) catalog.Workload {
 	w := catalog.Workload{GapCV: old.GapCV}
 	kept := 0.0
