@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"larkspur/internal/lab/check"
@@ -51,11 +52,15 @@ func (f *resultFlags) show(r *report.Result) error {
 	}
 	err := write(os.Stdout)
 	if f.HTML != "" {
-		page, pageErr := os.Create(f.HTML)
-		if pageErr == nil {
-			pageErr = errors.Join(r.WriteHTML(page), page.Close())
-		}
-		err = errors.Join(err, pageErr)
+		err = errors.Join(err, writeFile(f.HTML, r.WriteHTML))
 	}
 	return errors.Join(err, r.Err())
+}
+
+func writeFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"os"
 	"strings"
 
 	"larkspur/internal/chart"
@@ -38,11 +37,7 @@ func (c *planCommand) Run() error {
 		return err
 	}
 	page.Sections = append(page.Sections, comparison)
-	file, fileErr := os.Create(c.HTML)
-	if fileErr != nil {
-		return errors.Join(err, fileErr)
-	}
-	return errors.Join(err, page.Write(file), file.Close())
+	return errors.Join(err, writeFile(c.HTML, page.Write))
 }
 
 func showPage(t table, p *chart.Page) {

@@ -1,7 +1,6 @@
 package machine
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,13 +15,9 @@ import (
 
 // Backend is a simulated model server. It computes real scores, and holds them for as long as its type would take.
 type Backend struct {
-	env      node.Env
-	profile  catalog.Type
-	timeline *catalog.Timeline
-	rand     *rand.Rand
-
-	multiplier, slow float64
-	sigma            float64 // of the noise's logarithm
+	env     node.Env
+	profile catalog.Type
+	box     *catalog.Box
 
 	running []run // earliest finish first
 	timer   node.Timer
@@ -35,19 +30,17 @@ type run struct {
 
 // NewBackend boots a machine. Its speed and noise follow from the seed and the node's name.
 func NewBackend(env node.Env, t catalog.Type, seed uint64) *Backend {
-	b := &Backend{env: env, profile: t, slow: 1, sigma: math.Sqrt(math.Log1p(t.NoiseCV * t.NoiseCV))}
-	b.timeline = catalog.NewTimeline(&b.profile, env.Now())
-	b.rand = rand.New(rand.NewPCG(seed, xxhash.Sum64String(env.Self().Name)))
-	b.multiplier = 1 + t.SpeedSpread*(2*b.rand.Float64()-1)
+	random := rand.New(rand.NewPCG(seed, xxhash.Sum64String(env.Self().Name)))
+	b := &Backend{env: env, profile: t, box: catalog.NewBox(&t, env.Now(), random.Float64(), random)}
 	b.timer = env.NewTimer(b.finishDue)
 	return b
 }
 
 // Slow multiplies the work of calls that start from now on. A factor of 1 ends the slowdown.
-func (b *Backend) Slow(factor float64) { b.slow = factor }
+func (b *Backend) Slow(factor float64) { b.box.Slow = factor }
 
 // Throttled reports whether the latest call was throttled. It is for checkers: serving code never sees it.
-func (b *Backend) Throttled() bool { return b.timeline.Throttled() }
+func (b *Backend) Throttled() bool { return b.box.Throttled() }
 
 // Slots implements worker.Backend.
 func (b *Backend) Slots() int { return b.profile.Slots }
@@ -57,10 +50,8 @@ func (b *Backend) Check(j *worker.Job) error { return j.Fits(&b.profile) }
 
 // Start implements worker.Backend.
 func (b *Backend) Start(j *worker.Job) {
-	noise := math.Exp(b.sigma*b.rand.NormFloat64() - b.sigma*b.sigma/2)
-	work := float64(b.profile.Curve.Time(j.Products)) * b.multiplier * noise * b.slow
 	r := run{job: j}
-	j.Started, r.finish = b.timeline.Run(j.Started, time.Duration(work))
+	j.Started, r.finish = b.box.Call(j.Started, j.Products)
 	j.Expected = r.finish
 	for i := range j.Parts {
 		j.Scores = twotower.Append(j.Scores, &j.Parts[i])

@@ -1,7 +1,6 @@
 package baseline_test
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -30,17 +29,12 @@ type call struct {
 	sizes   []int
 }
 
-type hardware struct {
-	*catalog.Timeline
-	multiplier float64
-}
-
 func newRig(f match.Factory, c *catalog.Catalog, w *catalog.Workload, pool ...int) *rig {
 	r := &rig{World: virtual.NewWorld(1), policy: f(c, w), rand: rand.New(rand.NewPCG(1, 2)), link: match.Link{Hop: virtual.Hop}}
 	for i, count := range pool {
 		for t := &c.Types[i]; count > 0; count-- {
 			m := match.NewMachine(t, &r.link, 0)
-			m.Owner = hardware{catalog.NewTimeline(t, 0), 1 + t.SpeedSpread*(2*r.rand.Float64()-1)}
+			m.Owner = catalog.NewBox(t, 0, r.rand.Float64(), r.rand)
 			r.machines = append(r.machines, m)
 			r.policy.Add(m)
 		}
@@ -91,9 +85,8 @@ func (r *rig) Send(m *match.Machine, parts []match.Part) {
 		c.sizes, size, queries = append(c.sizes, p.Count), size+p.Count, append(queries, p.Query)
 	}
 	r.sent, r.departed = append(r.sent, c), r.departed+len(parts)
-	h, ticket := m.Owner.(hardware), m.Book(r.Now(), size)
-	work := float64(m.Type.Curve.Time(size)) * h.multiplier * math.Exp(m.Type.NoiseCV*r.rand.NormFloat64())
-	start, finish := h.Run(r.Now()+virtual.Hop, time.Duration(work))
+	h, ticket := m.Owner.(*catalog.Box), m.Book(r.Now(), size)
+	start, finish := h.Call(r.Now()+virtual.Hop, size)
 	if h.Throttled() {
 		r.throttled++
 	}

@@ -57,7 +57,7 @@ func (j *judge) ran(m *machine, c *call, products int) {
 	}
 	u.Calls++
 	u.Products += products
-	if m.timeline.Throttled() {
+	if m.Throttled() {
 		u.ThrottledCalls++
 	}
 }

@@ -2,7 +2,6 @@ package rehearsal
 
 import (
 	"container/heap"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -36,9 +35,8 @@ type query struct {
 }
 
 type machine struct {
-	timeline     *catalog.Timeline
-	typeIndex    int
-	speed, sigma float64 // its multiplier, and the deviation of its noise's logarithm
+	*catalog.Box
+	typeIndex int
 }
 
 type call struct {
@@ -57,11 +55,7 @@ func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
 		// Speeds are spread evenly, not drawn, so that a small cell isn't rated on a lucky draw.
 		for _, rank := range t.random.Perm(count) {
 			m := match.NewMachine(profile, link, 0)
-			m.Owner = &machine{
-				timeline: catalog.NewTimeline(profile, 0), typeIndex: i,
-				speed: 1 + profile.SpeedSpread*(float64(2*rank+1)/float64(count)-1),
-				sigma: math.Sqrt(math.Log1p(profile.NoiseCV * profile.NoiseCV)),
-			}
+			m.Owner = &machine{catalog.NewBox(profile, 0, (float64(rank)+0.5)/float64(count), t.random), i}
 			t.policy.Add(m)
 		}
 	}
@@ -116,8 +110,7 @@ func (t *trial) Send(m *match.Machine, parts []match.Part) {
 	c.machine, c.ticket, c.parts = m, m.Book(t.now, products), append(c.parts[:0], parts...)
 
 	box := m.Owner.(*machine)
-	noise := math.Exp(box.sigma*t.random.NormFloat64() - box.sigma*box.sigma/2)
-	c.start, c.finish = box.timeline.Run(t.now+Hop, time.Duration(float64(m.Type.Curve.Time(products))*box.speed*noise))
+	c.start, c.finish = box.Call(t.now+Hop, products)
 	heap.Push(&t.running, c)
 	t.judge.ran(box, c, products)
 }

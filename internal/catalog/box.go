@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+)
+
+// Box is an imagined machine of a type: a Timeline, with its own speed and its own noise.
+type Box struct {
+	*Timeline
+	// Slow multiplies the work of later calls. It starts at 1.
+	Slow float64
+
+	curve             Curve
+	multiplier, sigma float64 // sigma is the deviation of the noise's logarithm
+	random            *rand.Rand
+}
+
+// NewBox returns an idle machine. Its rank in the type's speed spread is from 0, the fastest, to 1.
+func NewBox(t *Type, now time.Duration, rank float64, random *rand.Rand) *Box {
+	return &Box{
+		Timeline: NewTimeline(t, now), Slow: 1, curve: t.Curve, random: random,
+		multiplier: 1 + t.SpeedSpread*(2*rank-1), sigma: math.Sqrt(math.Log1p(t.NoiseCV * t.NoiseCV)),
+	}
+}
+
+// Call draws the work of a call of that size, and runs it.
+func (b *Box) Call(arrived time.Duration, products int) (start, finish time.Duration) {
+	noise := math.Exp(b.sigma*b.random.NormFloat64() - b.sigma*b.sigma/2)
+	return b.Run(arrived, time.Duration(float64(b.curve.Time(products))*b.multiplier*noise*b.Slow))
+}
