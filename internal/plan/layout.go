@@ -15,6 +15,9 @@ const (
 	smallestCell = 30
 	// shallowestCell is the same in work: how many of the largest queries a cell should serve within one deadline.
 	shallowestCell = 40
+	// A type matters to the layout if it holds majorShare of the capacity. A cell's traffic should fill its best call
+	// within gatherShare of a deadline, since the time that a call spends filling is lost to running it.
+	majorShare, gatherShare = 0.05, 0.125
 	// largestBaselineCell is in slots. It keeps KAIROS's assignment, whose cost grows steeply with them, quick enough for real time.
 	largestBaselineCell = 50
 )
@@ -42,13 +45,20 @@ func (r *Request) arrange(n counts) Layout {
 	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, min(n.machines()/smallestCell, int(r.mostCuts(n))))))}
 }
 
-// mostCuts returns into how many parts a pool can be cut before its largest queries come in lumps too big for a part.
+// mostCuts returns into how many parts a pool can be cut before its largest queries, calls or machines are too big for a part.
 func (r *Request) mostCuts(n counts) float64 {
 	products, burstiness := r.profileLimit(n)*r.Workload.MeanSize(), max(1, r.Workload.GapCV*r.Workload.GapCV)
 	cuts := float64(n.machines())
 	for _, c := range r.Workload.Classes {
 		largest := float64(c.Sizes[len(c.Sizes)-1].Products)
 		cuts = min(cuts, products*c.Deadline.Seconds()/(largest*shallowestCell*burstiness))
+	}
+	deadline := shortestDeadline(r.Workload)
+	for i, count := range n {
+		if t := &r.Catalog.Types[i]; count > 0 && float64(count)*t.Limit(deadline) > majorShare*products && !r.isBaseline() {
+			// A part that lacked the type would be rehearsed without it, however much of the pool it is.
+			cuts = min(cuts, float64(count), products*deadline.Seconds()*gatherShare/float64(t.Curve.Best(deadline)))
+		}
 	}
 	return cuts
 }
