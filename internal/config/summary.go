@@ -15,7 +15,7 @@ type Summary struct {
 	Full     bool      `json:"full,omitempty"`
 	Machines []Machine `json:"machines,omitempty"`
 	Types    []Usage   `json:"types,omitempty"`
-	// Offered counts valid queries, refused ones too.
+	// Offered counts valid queries as they end, refused ones too, but not duplicates.
 	Offered []Offered `json:"offered,omitempty"`
 	// Outcomes counts replies, indexed by wire.Outcome. Late counts the predictions among them that missed the deadline.
 	Outcomes [wire.Outcomes]uint64 `json:"outcomes"`

@@ -76,7 +76,6 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.hop-replyMargin, in.Rows.Count, false
 	q.cause, q.claiming, q.retried, q.unscored = undecided, !in.Claimed, false, q.Size
 	q.trace.begin(in.Key, now-due)
-	d.tally.offer(in.Deadline, q.Size)
 	if q.claiming {
 		d.claimer.Claim(in.Key, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
 	}

@@ -83,6 +83,9 @@ func (d *Dispatcher) writeReplies() {
 
 func (q *query) write(now time.Duration) {
 	d, c, why := q.d, q.client, &causes[q.cause]
+	if q.cause != seenBefore {
+		d.tally.offer(q.limit, q.Size)
+	}
 	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
 	d.traces.add(q, now)
 	// After a pause the client has already ended the query itself, and a reply would be its second outcome.

@@ -11,16 +11,19 @@ const (
 	assumedCredit = 200 * time.Millisecond
 	dutyMemory    = 2 * time.Second
 	// A lowered share climbs back by climbRate a second to just under the duty at which the knee was met. That ceiling
-	// itself rises by retryRate a second, so a knee that has gone away is found out, at the price of meeting a real
-	// one again about once a minute.
-	climbRate, retryRate = 0.01, 0.0005
+	// itself rises, quickly at first, because a passing slowdown that ends during the rest looks just like a knee. Each
+	// further knee slows the rise by retryBackoff, until a real one is met about once a minute.
+	climbRate                              = 0.01
+	firstRetry, retryBackoff, slowestRetry = 0.1, 12, 0.0005
+	forgiveAfter                           = time.Minute
 )
 
 // credit mirrors a machine's credit balance from the call times that it reports, and learns where its knee really is.
 type credit struct {
 	slots          float64
 	share, profile float64 // the sustained share: as learned, and as profiled
-	ceiling        float64
+	ceiling, retry float64
+	lowered        time.Duration // when it last had a lowered share
 	full           time.Duration
 	balance, at    time.Duration // with every booked call paid for, as of the latest one's start
 	lastCall       time.Duration // the length of the latest call
@@ -79,8 +82,9 @@ func (c *credit) settle(extra, started, finished time.Duration) {
 		c.busy, c.span = scale(c.busy, float64(dutyMemory)/float64(c.span)), dutyMemory
 	}
 	if c.share < c.profile {
-		c.ceiling = min(c.profile, c.ceiling+retryRate*elapsed.Seconds())
-		c.share = max(c.share, min(c.ceiling, c.share+climbRate*elapsed.Seconds()))
+		c.ceiling = min(c.profile, c.ceiling+c.retry*elapsed.Seconds())
+		c.share = max(c.share, min(c.ceiling, c.share+max(climbRate, c.retry)*elapsed.Seconds()))
+		c.lowered = finished
 	}
 }
 
@@ -93,6 +97,11 @@ func (c *credit) bench(now time.Duration) {
 
 // lowerKnee sets the share to what would have kept the machine clear of the knee that it met.
 func (c *credit) lowerKnee(now time.Duration) {
+	if c.retry == 0 || now-c.lowered > forgiveAfter {
+		c.retry = firstRetry
+	} else {
+		c.retry = max(slowestRetry, c.retry/retryBackoff)
+	}
 	span := c.slots * float64(max(c.kneeSpan, time.Millisecond))
 	c.ceiling = 0.95 * min(c.share, max(c.share/2, float64(c.kneeBusy)/span))
 	c.share = min(c.ceiling, max(c.share/2, float64(c.kneeBusy-2*c.full)/span))

@@ -131,3 +131,15 @@ func TestFreeAtFollowsTheMachinesOwnTimeline(t *testing.T) {
 		}
 	})
 }
+
+func TestAPassingSlowdownIsNotTakenForALastingKnee(t *testing.T) {
+	kind := box(0.8, 200*time.Millisecond)
+	d := newDriver(kind, kind, 1)
+	d.run(5*time.Second, 400)
+	d.speed = 1.3
+	d.run(300*time.Millisecond, 400)
+	d.speed = 1
+	if d.run(5*time.Second, 400); d.Strength() < 0.99 {
+		t.Errorf("strength %.3f five seconds later", d.Strength())
+	}
+}

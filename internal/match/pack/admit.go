@@ -58,7 +58,7 @@ func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 }
 
 func (p *Policy) rebound(usable time.Duration, bunching float64) {
-	spare := 1 - max(p.traffic.lasting, p.traffic.latest/2)/max(p.capacity, 1)
+	spare := 1 - p.traffic.lasting/max(p.capacity, 1)
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))

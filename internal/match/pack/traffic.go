@@ -2,6 +2,7 @@ package pack
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ const (
 	// patienceShare is the most of its time that a query waits for a call to fill.
 	// Nor does it wait longer than the fixed cost that a fuller call would save, or leastPatience, which saves wake-ups.
 	patienceShare, leastPatience = 0.12, time.Millisecond
+	stepSigmas                   = 2.5
 	lastingDeadlines             = 5
 	// A call that takes a whole deadline uses up burstTimeUsed of the time in which a cell could absorb a burst.
 	// The capacity lost to bursts is about burstCost × bunching ÷ the share of that time which is left.
@@ -30,7 +32,6 @@ type traffic struct {
 	products float64       // since then
 	slackSum float64       // in product-nanoseconds
 	inflow   float64       // products a second, refused ones too
-	latest   float64       // the same, since the last fold
 	lasting  float64       // the same, over a longer time
 	size     float64       // of a query
 	spread   float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
@@ -66,8 +67,10 @@ func (t *traffic) fold(now time.Duration) {
 	} else {
 		t.inflow -= gain * t.inflow
 	}
-	t.latest = t.products / max(span, t.slack/4).Seconds()
 	t.lasting += (t.products/span.Seconds() - t.lasting) * float64(span) / float64(span+lastingDeadlines*t.slack)
+	// A step in the load shouldn't take several deadlines to show. Whatever chance can't explain is believed at once.
+	chance := stepSigmas * math.Sqrt(t.spread*t.size*max(t.products, t.size))
+	t.lasting = max((t.products-chance)/span.Seconds(), min(t.lasting, (t.products+chance)/span.Seconds()))
 	t.since, t.products, t.slackSum = now, 0, 0
 }
 
