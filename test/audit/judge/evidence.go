@@ -1,0 +1,254 @@
+// Package judge holds what was seen of one run against the promises. It shares no code with the product's checker.
+package judge
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Never is the end of something that didn't end.
+const Never = time.Duration(math.MaxInt64)
+
+// Outcome is how one copy of a query ended. The values up to Invalid, and Silence, are those of docs/record.md.
+type Outcome uint8
+
+// The outcomes. The first three are responses.
+const (
+	Predicted Outcome = iota
+	Overloaded
+	DeadlineExceeded
+	Duplicate
+	Unavailable
+	Invalid
+	Broken // a stock client's connection failed
+	Silence
+)
+
+func (o Outcome) String() string {
+	return [...]string{"predicted", "overloaded", "deadline-exceeded", "duplicate", "unavailable", "invalid", "broken", "silence"}[o]
+}
+
+// Purpose says why a copy was sent.
+type Purpose uint8
+
+// The purposes. Only Load counts under promise 2.
+const (
+	Load      Purpose = iota // an ID's first copy
+	Again                    // a later copy
+	Probe                    // valid, with a deadline too short to be timed on a shared host
+	Malformed                // must be called invalid
+	Stray                    // not a copy: a reply that nothing was waiting for
+)
+
+// Copy is one sending of an ID, and what came back.
+type Copy struct {
+	ID                         uint64
+	Due, Sent, Ended, Deadline time.Duration
+	Via                        string // the interface, or the record's client
+	Gateway                    string // the dispatcher that a stock client called
+	Dispatcher                 string // the one named in the reply
+	Text                       string
+	Version                    uint64
+	Size                       int
+	Purpose                    Purpose
+	Outcome                    Outcome
+	Local, Wrong               bool
+}
+
+func (c *Copy) String() string {
+	return fmt.Sprintf("[id %d by %s %s, sent %.3fs, %v after %v of %v, local=%t %s %s]", c.ID, c.Via, c.Gateway,
+		c.Sent.Seconds(), c.Outcome, (c.Ended - c.Due).Round(100*time.Microsecond), c.Deadline, c.Local, c.Dispatcher, c.Text)
+}
+
+// Sighting says that a controller learned of a version, or that a dispatcher began to use it.
+type Sighting struct {
+	At      time.Duration
+	Node    string
+	Version uint64
+	Hash    string
+}
+
+// Version is a saved configuration. Money is in millionths of a dollar an hour.
+type Version struct {
+	Sighting
+	Reason   string
+	Budget   int64
+	RatedQPS float64 `json:"rated_qps"`
+	Workload struct{ Classes []Class }
+	Pool     []Group
+}
+
+// Class is a kind of query that a rating assumes.
+type Class struct {
+	Share    float64
+	Deadline time.Duration
+	Sizes    []Size
+}
+
+// Size is one point of a size mix.
+type Size struct{ Products, Weight float64 }
+
+// Group is a version's machines of one type, price and state.
+type Group struct {
+	Type, State string
+	Price       int64
+	Machines    []string
+}
+
+// Type is a machine type.
+type Type struct {
+	Name  string
+	Slots float64
+	Curve []Point
+	Burst struct {
+		Share float64 `json:"sustained_share"`
+	}
+}
+
+// Point is the time of one call.
+type Point struct {
+	Products float64
+	Time     time.Duration
+}
+
+// Rental is one machine in the cloud's ledger.
+type Rental struct {
+	Machine, Type         string
+	Price                 int64
+	Rented, Booted, Ended time.Duration
+}
+
+// Fault is something that was done to the cluster. Kinds and roles are those of docs/record.md.
+type Fault struct {
+	Kind, Role  string
+	At, Until   time.Duration
+	Nodes, From []string
+	Amount      int64
+	// Unsaved and Unsure are set on a budget if the operator was told that nothing was saved, or wasn't told.
+	Unsaved, Unsure bool
+}
+
+func (f *Fault) stops() bool { return f.Kind == "kill" || f.Kind == "pause" }
+
+func (f *Fault) cuts(role string) bool {
+	return f.stops() || f.Kind == "partition" && (len(f.From) == 0 || slices.Contains(f.From, role))
+}
+
+func (f *Fault) during(from, to time.Duration) bool { return f.At <= to && from <= f.Until }
+
+// Span is a stretch of time.
+type Span struct{ From, To time.Duration }
+
+// Evidence is all that was seen of a run. Its load lasts from Start to End.
+type Evidence struct {
+	Copies      []Copy
+	Versions    []Version
+	Saved, Used []Sighting
+	Ledger      []Rental
+	Faults      []Fault
+	Types       []Type
+	Controllers int
+	Budget      int64                          // at the start
+	Rate        func(at time.Duration) float64 // scheduled, in queries a second
+	Start, End  time.Duration
+	Slack       time.Duration // between times that two processes noted
+	Stalls      []Span        // when the host didn't run the audit itself
+}
+
+// latest returns the highest version first seen by then. Versions must be in order.
+func (e *Evidence) latest(at time.Duration) *Version {
+	for i := len(e.Versions) - 1; i > 0; i-- {
+		if e.Versions[i].At <= at {
+			return &e.Versions[i]
+		}
+	}
+	return &e.Versions[0]
+}
+
+func (e *Evidence) anyFault(match func(*Fault) bool) bool {
+	for i := range e.Faults {
+		if match(&e.Faults[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// stalled is how long the host stood still between two times.
+func (e *Evidence) stalled(from, to time.Duration) (sum time.Duration) {
+	for _, s := range e.Stalls {
+		sum += max(0, min(to, s.To)-max(from, s.From))
+	}
+	return sum
+}
+
+// Grade says what a finding shows.
+type Grade string
+
+// The grades. Only a violation fails a run.
+const (
+	Violation Grade = "VIOLATION"
+	Edge      Grade = "edge"  // against the customer's sentence, in a case that no server could prevent
+	Noise     Grade = "noise" // a timing clause, missed while the host stalled
+)
+
+// Finding is one clause that didn't hold, with the first few instances.
+type Finding struct {
+	Clause   string
+	Grade    Grade
+	Count    int
+	Examples []string
+}
+
+// Report is the judgement of one run.
+type Report struct {
+	Findings []*Finding
+	Summary  string
+}
+
+// Add notes an instance of a finding.
+func (r *Report) Add(grade Grade, clause, format string, args ...any) {
+	i := slices.IndexFunc(r.Findings, func(f *Finding) bool { return f.Clause == clause && f.Grade == grade })
+	if i < 0 {
+		i, r.Findings = len(r.Findings), append(r.Findings, &Finding{Clause: clause, Grade: grade})
+	}
+	f := r.Findings[i]
+	if f.Count++; f.Count <= 3 {
+		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
+	}
+}
+
+// Failed reports whether there is a violation.
+func (r *Report) Failed() bool {
+	return slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Grade == Violation })
+}
+
+// Judge checks every clause. It reorders the evidence.
+func Judge(e *Evidence) *Report {
+	r := new(Report)
+	if len(e.Versions) == 0 || len(e.Copies) == 0 || len(e.Ledger) == 0 || len(e.Used) == 0 {
+		r.Add(Violation, "evidence", "the run has no queries, versions or ledger")
+		return r
+	}
+	slices.SortStableFunc(e.Versions, func(a, b Version) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.At, b.At)) })
+	slices.SortStableFunc(e.Copies, func(a, b Copy) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Sent, b.Sent)) })
+	e.responses(r)
+	e.timeliness(r)
+	e.ratings(r)
+	e.configurations(r)
+	e.money(r)
+	return r
+}
+
+// eachID visits the copies of each ID, in the order of sending.
+func (e *Evidence) eachID(visit func(copies []Copy)) {
+	for from, to := 0, 0; from < len(e.Copies); from = to {
+		for to < len(e.Copies) && e.Copies[to].ID == e.Copies[from].ID {
+			to++
+		}
+		visit(e.Copies[from:to])
+	}
+}

@@ -1,0 +1,179 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	step   = 100 * time.Millisecond
+	excuse = 10 * time.Second
+	window = int(excuse / step)
+)
+
+// share is a part of a whole.
+type share struct{ part, whole float64 }
+
+func (s *share) add(weight float64, counts bool) {
+	if s.whole += weight; counts {
+		s.part += weight
+	}
+}
+
+func (s share) under(goal float64) bool { return s.part < goal*s.whole }
+func (s share) String() string {
+	return fmt.Sprintf("%.0f of %.0f (%.2f%%)", s.part, s.whole, 100*s.part/s.whole)
+}
+
+// moment is the queries that were due in one step.
+type moment struct {
+	at                          time.Duration
+	excused, above              bool
+	rated                       float64 // products
+	queries, products, admitted share
+	misses                      [Silence + 1]int
+	stalled                     float64 // misses that were open while the host stalled
+}
+
+func (e *Evidence) excused(from, to time.Duration) bool {
+	return e.anyFault(func(f *Fault) bool {
+		excuses := f.stops() || f.Kind == "partition" || f.Kind == "slow" || f.Kind == "reclaim" && f.Until-f.At < excuse
+		return excuses && f.At <= to && from < f.At+excuse
+	})
+}
+
+// timeliness checks the clauses of promise 2 that are about queries.
+func (e *Evidence) timeliness(r *Report) {
+	moments := make([]moment, e.End/step+1)
+	deadline := e.Versions[0].Workload.Classes[0].Deadline
+	for i := range moments {
+		at := time.Duration(i) * step
+		v := e.latest(at)
+		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: v.RatedQPS * v.meanSize() * step.Seconds()}
+		moments[i].above = e.Rate(at+step/2) > min(v.RatedQPS, e.latest(at+step).RatedQPS)*(1+1e-9)
+	}
+	groups, quartiles := map[string]share{}, e.quartiles()
+	var all, judged share
+	e.eachID(func(copies []Copy) {
+		i := slices.IndexFunc(copies, func(c Copy) bool { return c.Purpose == Load })
+		if i < 0 {
+			return
+		}
+		c := &copies[i]
+		inTime := slices.ContainsFunc(copies, func(o Copy) bool { return o.Outcome == Predicted && !o.Wrong && o.Ended <= c.Due+c.Deadline })
+		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
+		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
+		if all.add(1, inTime); m.excused || m.above {
+			return
+		}
+		judged.add(1, inTime)
+		quartile, _ := slices.BinarySearch(quartiles, c.Size)
+		for _, name := range []string{fmt.Sprint("size quartile ", quartile+1), "client " + c.Via} {
+			g := groups[name]
+			g.add(1, inTime)
+			groups[name] = g
+		}
+	})
+	// Stalls can't be laid to one group, so they excuse all groups or none.
+	stalled := e.windows(r, moments, false)
+	e.windows(r, moments, true)
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		if g := groups[name]; g.whole >= 1000 && g.under(0.99) {
+			r.Add(gradeShare(g, stalled*g.whole/judged.whole, 0.99), "2.group", "%s: %v in time", name, g)
+		}
+	}
+	r.Summary = fmt.Sprintf("%d copies; in time %v, and %v where promised; %d versions, %d rentals, %d faults; host stalled %v",
+		len(e.Copies), all, judged, e.latest(Never).Version, len(e.Ledger), len(e.Faults), e.stalled(e.Start, e.End).Round(time.Millisecond))
+}
+
+func (m *moment) count(c *Copy, inTime, stalled bool) {
+	m.queries.add(1, inTime)
+	m.products.add(float64(c.Size), inTime)
+	if shed := c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond); !shed {
+		m.admitted.add(1, inTime)
+	}
+	if !inTime {
+		m.misses[c.Outcome]++
+	}
+	if stalled {
+		m.stalled++
+	}
+}
+
+func (m *moment) merge(o *moment) {
+	m.rated, m.stalled = m.rated+o.rated, m.stalled+o.stalled
+	m.queries = share{m.queries.part + o.queries.part, m.queries.whole + o.queries.whole}
+	m.products = share{m.products.part + o.products.part, m.products.whole + o.products.whole}
+	m.admitted = share{m.admitted.part + o.admitted.part, m.admitted.whole + o.admitted.whole}
+	for i, n := range o.misses {
+		m.misses[i] += n
+	}
+}
+
+func gradeShare(s share, stalled, goal float64) Grade {
+	if (share{s.part + stalled, s.whole}).under(goal) {
+		return Violation
+	}
+	return Noise
+}
+
+// windows slides over the time above the rating, or the rest, and reports each clause's worst window.
+// It returns how many misses of that time met a stall.
+func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64) {
+	moments := slices.DeleteFunc(slices.Clone(all), func(m moment) bool { return m.excused || m.above != above })
+	for i := range moments {
+		stalled += moments[i].stalled
+	}
+	if len(moments) < window {
+		return stalled // less than 10 s holds no window
+	}
+	type result struct {
+		share
+		goal, stalled float64
+		in            *moment
+	}
+	worst := map[string]result{}
+	for i := 0; i+window <= len(moments); i++ {
+		w := &moment{at: moments[i].at}
+		for j := range window {
+			w.merge(&moments[i+j])
+		}
+		stalledProducts := w.stalled * w.products.whole / w.queries.whole
+		results := map[string]result{"2.queries": {w.queries, 0.99, w.stalled, w}, "2.products": {w.products, 0.99, stalledProducts, w}}
+		if above {
+			goodput := share{w.products.part, min(w.rated, w.products.whole)}
+			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalled, w}, "2.goodput": {goodput, 0.97, stalledProducts, w}}
+		}
+		for clause, now := range results {
+			rank := func(x result) float64 { return (x.part+x.stalled)/x.whole - x.goal }
+			if old, ok := worst[clause]; now.under(now.goal) && (!ok || rank(now) < rank(old)) {
+				worst[clause] = now
+			}
+		}
+	}
+	for _, clause := range slices.Sorted(maps.Keys(worst)) {
+		x := worst[clause]
+		r.Add(gradeShare(x.share, x.stalled, x.goal), clause, "window from %v: %v; misses: %s", x.in.at, x.share, x.in.causes())
+	}
+	return stalled
+}
+
+func (m *moment) causes() (text string) {
+	for outcome, n := range m.misses {
+		if n > 0 {
+			text += fmt.Sprintf("%d %v, ", n, Outcome(outcome))
+		}
+	}
+	return fmt.Sprintf("%s%.0f in stalls", text, m.stalled)
+}
+
+func (e *Evidence) quartiles() []int {
+	sizes := make([]int, len(e.Copies))
+	for i := range e.Copies {
+		sizes[i] = e.Copies[i].Size
+	}
+	slices.Sort(sizes)
+	return []int{sizes[len(sizes)/4], sizes[len(sizes)/2], sizes[len(sizes)*3/4]}
+}

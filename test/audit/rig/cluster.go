@@ -1,0 +1,278 @@
+package rig
+
+import (
+	"context"
+	_ "embed"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"larkspur/test/audit/judge"
+)
+
+//go:embed catalog.yaml
+var catalog []byte
+
+// types repeats catalog.yaml for the judge.
+func types() []judge.Type {
+	const ms = time.Millisecond
+	small := judge.Type{Name: "small", Slots: 1, Curve: []judge.Point{{Products: 10, Time: 3 * ms}, {Products: 1000, Time: 84 * ms}}}
+	small.Burst.Share = 0.8
+	return []judge.Type{small, {Name: "accel", Slots: 1, Curve: []judge.Point{{Products: 10, Time: 6 * ms}, {Products: 4096, Time: 57 * ms}}}}
+}
+
+const (
+	// Deadline is that of the load. It is long, so that a shared host's stalls seldom decide a verdict.
+	Deadline = 250 * time.Millisecond
+	// Budget is the first budget, in dollars an hour.
+	Budget = 3.2
+
+	scenario = `name: audit
+catalog: catalog.yaml
+seed: %d
+budget_usd_per_hour: %v
+demand_qps: 1000
+dispatchers: %d
+classes: [{name: ranking, share: 1, deadline: %v, sizes: [[10, 1], [100, 1], [300, 1], [900, 1]]}]
+load: [{at: 0s, qps: 1000}, {at: 60s, qps: 1000}]
+`
+)
+
+// sizes are those of the scenario.
+var sizes = []int{10, 100, 300, 900}
+
+// Options describe one run.
+type Options struct {
+	Binary, Dir              string
+	Seed                     uint64
+	Controllers, Dispatchers int
+}
+
+// Cluster is a running cluster under load. Its methods end the case if they can't do their job.
+type Cluster struct {
+	Controllers, Registrars, Dispatchers, Hosts []*Node
+	Cloud                                       *Node
+	Rand                                        *rand.Rand
+
+	ctx         context.Context
+	binary, dir string
+	host        string
+	nodes       []*Node
+	cuts        int
+	frozen      []*os.Process
+	load        *load
+	began       time.Time
+	log         *os.File
+
+	mu         sync.Mutex
+	evidence   judge.Evidence
+	complaints [][2]string
+}
+
+// Run starts a cluster, plays the case under load, ends every process, and judges what was seen.
+func Run(ctx context.Context, o Options, play func(*Cluster)) *judge.Report {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &Cluster{ctx: ctx, binary: o.Binary, dir: o.Dir, began: time.Now(), Rand: rand.New(rand.NewPCG(o.Seed, 0))}
+	// A loopback address of its own keeps a port free while its node is dead, and other clusters out of reach.
+	c.host = fmt.Sprintf("127.%d.%d.%d", 64+rand.IntN(128), rand.IntN(256), 1+rand.IntN(254))
+	c.evidence = judge.Evidence{Types: types(), Controllers: o.Controllers, Budget: micros(Budget), Slack: 100 * time.Millisecond}
+	c.attempt(func() {
+		c.boot(o)
+		c.load = newLoad(c, o.Seed)
+		c.Sleep(1)
+		play(c)
+	})
+	if c.load != nil {
+		c.load.finish()
+	}
+	c.shutDown()
+	report := new(judge.Report)
+	if c.load != nil {
+		c.attempt(func() { report = judge.Judge(c.gather()) })
+	}
+	for _, complaint := range c.complaints {
+		report.Add(judge.Violation, complaint[0], "%s", complaint[1])
+	}
+	return report
+}
+
+func (c *Cluster) attempt(steps func()) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case abort:
+			c.Complain("stuck", "%v", p.error)
+		default:
+			panic(p)
+		}
+	}()
+	steps()
+}
+
+func (c *Cluster) credentials() string { return filepath.Join(c.dir, "credentials") }
+
+func (c *Cluster) add(role string, group *[]*Node) *Node {
+	port := 21000 + 3*len(c.nodes)
+	addr := func(i int) string { return fmt.Sprint(c.host, ":", port+i) }
+	n := &Node{Role: role, Name: fmt.Sprint(role, "-", len(*group)), cluster: c, addr: addr(0), http: addr(1), grpc: addr(2)}
+	c.nodes, *group = append(c.nodes, n), append(*group, n)
+	return n
+}
+
+func addrs(nodes []*Node) (list []string) {
+	for _, n := range nodes {
+		list = append(list, n.addr)
+	}
+	return list
+}
+
+func (c *Cluster) boot(o Options) {
+	file := filepath.Join(c.dir, "scenario.yaml")
+	check(os.MkdirAll(c.dir, 0o700))
+	c.log = must(os.Create(filepath.Join(c.dir, "audit.log")))
+	check(os.WriteFile(filepath.Join(c.dir, "catalog.yaml"), catalog, 0o600))
+	check(os.WriteFile(file, fmt.Appendf(nil, scenario, o.Seed, Budget, o.Dispatchers, Deadline), 0o600))
+	if out, err := exec.Command(c.binary, "certs", c.credentials()).CombinedOutput(); err != nil {
+		abortf("certs: %w: %s", err, out)
+	}
+	c.Cloud = c.add("cloud", new([]*Node))
+	c.Cloud.args = []string{"--listen", c.Cloud.addr, "--dir", c.Cloud.dir(), "--scenario", file}
+	c.Cloud.start()
+	for range 3 {
+		h, r := c.add("host", &c.Hosts), c.add("registrar", &c.Registrars)
+		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr}
+		h.start()
+		r.start("--fresh")
+	}
+	for range o.Controllers {
+		c.add("controller", &c.Controllers)
+	}
+	for i, n := range c.Controllers {
+		n.args = []string{
+			"--controllers", strings.Join(addrs(c.Controllers), ","), "--index", fmt.Sprint(i), "--admin", n.http, "--dir", n.dir(),
+			"--cloud", c.Cloud.addr, "--registrars", strings.Join(addrs(c.Registrars), ","), "--scenario", file,
+		}
+		n.start("--new-cluster")
+	}
+	for range o.Dispatchers {
+		c.startDispatcher()
+	}
+	c.await("the first pool", time.Minute, func() bool {
+		v := c.Latest()
+		return v.RatedQPS > 0 && !slices.ContainsFunc(v.Pool, func(g judge.Group) bool { return g.State != "serving" })
+	})
+	for _, n := range c.Controllers {
+		check(n.process.Signal(syscall.SIGSTOP)) // so that the copy is of one moment
+		check(os.CopyFS(n.dir()+".old", os.DirFS(n.dir())))
+		check(n.process.Signal(syscall.SIGCONT))
+	}
+	for _, n := range c.Dispatchers {
+		n.AwaitReady()
+	}
+	c.Sleep(1)
+}
+
+func (c *Cluster) startDispatcher() *Node {
+	n := c.add("dispatcher", &c.Dispatchers)
+	n.args = []string{"--listen", n.addr, "--http", n.http, "--grpc", n.grpc, "--controllers", strings.Join(addrs(c.Controllers), ",")}
+	n.start()
+	return n
+}
+
+// AddDispatcher starts one more dispatcher, and puts it behind the stock clients' balancer.
+func (c *Cluster) AddDispatcher() *Node {
+	n := c.startDispatcher()
+	c.Logf("add %s", n.Name)
+	n.AwaitReady()
+	c.load.addGateway(n)
+	return n
+}
+
+func (c *Cluster) shutDown() {
+	for _, p := range c.frozen {
+		_ = p.Kill() // a stopped worker wouldn't see its host go
+	}
+	for _, n := range slices.Backward(c.nodes) {
+		if n.process != nil {
+			n.end(syscall.SIGKILL)
+		}
+	}
+}
+
+func (c *Cluster) now() time.Duration { return time.Since(c.began) }
+
+func (c *Cluster) note(change func(*judge.Evidence)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(&c.evidence)
+}
+
+// fault notes the start of a fault. It lasts until end is called.
+func (c *Cluster) fault(f judge.Fault) (end func()) {
+	c.Logf("%s %v %v", f.Kind, f.Nodes, f.From)
+	var i int
+	f.At, f.Until = c.now(), judge.Never
+	c.note(func(e *judge.Evidence) { i, e.Faults = len(e.Faults), append(e.Faults, f) })
+	return func() {
+		c.Logf("end of %s %v", f.Kind, f.Nodes)
+		c.note(func(e *judge.Evidence) { e.Faults[i].Until = c.now() })
+	}
+}
+
+// Complain reports a violation that the judge can't see in the evidence.
+func (c *Cluster) Complain(clause, format string, args ...any) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.complaints = append(c.complaints, [2]string{clause, fmt.Sprintf("at %.1fs ", c.now().Seconds()) + fmt.Sprintf(format, args...)})
+}
+
+// Logf adds a line to the run's audit.log.
+func (c *Cluster) Logf(format string, args ...any) {
+	fmt.Fprintf(c.log, "%s %7.3fs %s\n", time.Now().Format("15:04:05.000"), c.now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// Latest returns the highest version that any controller has reported.
+func (c *Cluster) Latest() (latest judge.Version) {
+	c.note(func(e *judge.Evidence) {
+		for _, v := range e.Versions {
+			if v.Version > latest.Version {
+				latest = v
+			}
+		}
+	})
+	return latest
+}
+
+// Leader waits for a leader, and returns the one with the highest term.
+func (c *Cluster) Leader() (leader *Node) {
+	c.await("a leader", 20*time.Second, func() bool {
+		leader = slices.MaxFunc(c.Controllers, func(a, b *Node) int { return int(a.term.Load()) - int(b.term.Load()) })
+		return leader.term.Load() > 0
+	})
+	return leader
+}
+
+// Sleep lets the load run.
+func (c *Cluster) Sleep(seconds float64) {
+	select {
+	case <-c.ctx.Done():
+		check(c.ctx.Err())
+	case <-time.After(time.Duration(seconds * float64(time.Second))):
+	}
+}
+
+func (c *Cluster) await(what string, limit time.Duration, done func() bool) {
+	for start := time.Now(); !done(); c.Sleep(0.001) {
+		if time.Since(start) > limit {
+			abortf("waited %v for %s", limit, what)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"larkspur/client"
+	pb "larkspur/internal/oip/inference"
+	"larkspur/test/audit/judge"
+)
+
+// interfaces are the ways to send a query. The first two are separate instances of the Go client.
+var interfaces = []string{"go-a", "go-b", "json", "binary", "unary", "stream"}
+
+// gateway is a stock client's view of one dispatcher.
+type gateway struct {
+	*Node
+	web  *http.Client
+	conn *grpc.ClientConn
+	rpc  pb.GRPCInferenceServiceClient
+
+	mu     sync.Mutex
+	stream *stream
+}
+
+func (n *Node) dialGRPC() *grpc.ClientConn {
+	retry := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 20 * time.Second}
+	return must(grpc.NewClient("passthrough:///"+n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(retry), grpc.WithNoProxy()))
+}
+
+func (l *load) addGateway(n *Node) {
+	g := &gateway{Node: n, conn: n.dialGRPC(), web: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 512}}}
+	g.rpc = pb.NewGRPCInferenceServiceClient(g.conn)
+	g.conn.Connect()
+	g.probe()
+	go func() {
+		for ; n.cluster.ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			g.probe()
+		}
+		g.web.CloseIdleConnections()
+		_ = g.conn.Close()
+	}()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.gateways = append(l.gateways, g)
+}
+
+// probe asks as a balancer would.
+func (g *gateway) probe() {
+	ctx, cancel := context.WithTimeout(g.cluster.ctx, 2*Deadline)
+	defer cancel()
+	ready, _ := g.rpc.ServerReady(ctx, &pb.ServerReadyRequest{}) // an error means no
+	g.healthy.Store(ready.GetReady())
+}
+
+// pick returns a healthy gateway other than the one named, or any if there is none.
+func (l *load) pick(except string, r *rand.Rand) *gateway {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	choices := slices.DeleteFunc(slices.Clone(l.gateways), func(g *gateway) bool { return !g.healthy.Load() || g.Name == except })
+	if len(choices) == 0 {
+		choices = l.gateways
+	}
+	return choices[r.Uint64()%uint64(len(choices))]
+}
+
+func (g *gateway) ask(ctx context.Context, via string, q *query) reply {
+	switch via {
+	case "unary":
+		return g.unary(ctx, q)
+	case "stream":
+		return g.streamed(ctx, q)
+	}
+	body, jsonLength := q.restBody(via == "binary")
+	return g.post(ctx, q, body, jsonLength)
+}
+
+var clientErrors = map[error]judge.Outcome{
+	client.ErrOverloaded: judge.Overloaded, client.ErrDeadlineExceeded: judge.DeadlineExceeded, client.ErrDuplicate: judge.Duplicate,
+	client.ErrUnavailable: judge.Unavailable, client.ErrInvalid: judge.Invalid,
+}
+
+func askLibrary(ctx context.Context, c *client.Client, q *query) reply {
+	result, err := c.Score(ctx, client.Query{ID: q.name(), Shopper: q.shopper, Products: q.products, Deadline: q.deadline})
+	if err == nil {
+		return reply{scores: result.Scores, dispatcher: result.Dispatcher, version: result.Version}
+	}
+	if failure := new(client.Error); errors.As(err, &failure) {
+		if outcome, ok := clientErrors[failure.Kind]; ok {
+			return reply{outcome: outcome, dispatcher: failure.Dispatcher, local: failure.Local, text: failure.Cause}
+		}
+	}
+	return broken(ctx, err)
+}

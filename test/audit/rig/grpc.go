@@ -1,0 +1,148 @@
+package rig
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "larkspur/internal/oip/inference"
+	"larkspur/test/audit/judge"
+)
+
+// failures are the table in docs/api.md. A unary call must match both the text and the code.
+var failures = []struct {
+	prefix  string
+	code    codes.Code
+	outcome judge.Outcome
+}{
+	{"overloaded", codes.ResourceExhausted, judge.Overloaded},
+	{"deadline exceeded", codes.DeadlineExceeded, judge.DeadlineExceeded},
+	{"duplicate ID", codes.AlreadyExists, judge.Duplicate},
+	{"unavailable", codes.Unavailable, judge.Unavailable},
+	{"invalid", codes.InvalidArgument, judge.Invalid},
+}
+
+func (q *query) proto() *pb.ModelInferRequest {
+	r := &pb.ModelInferRequest{ModelName: "ranker", Id: q.name(), Parameters: map[string]*pb.InferParameter{
+		"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: q.deadline.Microseconds()}},
+	}}
+	for i, ids := range [][]uint64{{q.shopper}, q.products} {
+		input := &pb.ModelInferRequest_InferInputTensor{Name: [...]string{"shopper", "products"}[i], Datatype: "UINT64", Shape: []int64{int64(len(ids))}}
+		if r.Inputs = append(r.Inputs, input); q.shopper%2 == 0 {
+			input.Contents = &pb.InferTensorContents{Uint64Contents: ids}
+		} else {
+			r.RawInputContents = append(r.RawInputContents, rawIDs(ids...))
+		}
+	}
+	return r
+}
+
+func fromProto(p *pb.ModelInferResponse) reply {
+	r := reply{dispatcher: p.GetParameters()["dispatcher"].GetStringParam(), scores: floats(slices.Concat(p.GetRawOutputContents()...))}
+	r.version, _ = strconv.ParseUint(p.GetParameters()["config_version"].GetStringParam(), 10, 64) // 0 means none
+	for _, output := range p.GetOutputs() {
+		r.scores = append(r.scores, output.GetContents().GetFp32Contents()...)
+	}
+	return r
+}
+
+// fromFailure reads an error. One on a stream has no code, so it passes codes.OK.
+func fromFailure(text string, code codes.Code) reply {
+	for _, f := range failures {
+		if strings.HasPrefix(text, f.prefix) && (code == codes.OK || code == f.code) {
+			return reply{outcome: f.outcome, text: text}
+		}
+	}
+	return reply{outcome: judge.Broken, text: text}
+}
+
+func (g *gateway) unary(ctx context.Context, q *query) reply {
+	response, err := g.rpc.ModelInfer(ctx, q.proto())
+	switch {
+	case err == nil:
+		return fromProto(response)
+	case ctx.Err() != nil:
+		return broken(ctx, err)
+	}
+	return fromFailure(status.Convert(err).Message(), status.Code(err))
+}
+
+// stream is one ModelStreamInfer call. Copies of one ID on it are alike, so any may take any reply.
+type stream struct {
+	call    pb.GRPCInferenceService_ModelStreamInferClient
+	sending sync.Mutex
+	mu      sync.Mutex
+	waiting map[string][]chan reply // nil once the stream has ended
+}
+
+func (g *gateway) openStream() (*stream, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.stream != nil {
+		return g.stream, nil
+	}
+	call, err := g.rpc.ModelStreamInfer(g.cluster.ctx)
+	if err == nil {
+		g.stream = &stream{call: call, waiting: map[string][]chan reply{}}
+		go g.receive(g.stream)
+	}
+	return g.stream, err
+}
+
+func (g *gateway) streamed(ctx context.Context, q *query) reply {
+	s, err := g.openStream()
+	if err != nil {
+		return broken(ctx, err)
+	}
+	answer := make(chan reply, 1)
+	s.mu.Lock()
+	if s.waiting == nil {
+		s.mu.Unlock()
+		return reply{outcome: judge.Unavailable, text: "the stream had ended"}
+	}
+	s.waiting[q.name()] = append(s.waiting[q.name()], answer)
+	s.mu.Unlock()
+	s.sending.Lock()
+	_ = s.call.Send(q.proto()) // Recv tells why
+	s.sending.Unlock()
+	select {
+	case r := <-answer:
+		return r
+	case <-ctx.Done():
+		return broken(ctx, nil)
+	}
+}
+
+func (g *gateway) receive(s *stream) {
+	message, err := s.call.Recv()
+	for ; err == nil; message, err = s.call.Recv() {
+		r, id := fromProto(message.GetInferResponse()), message.GetInferResponse().GetId()
+		if text := message.GetErrorMessage(); text != "" {
+			r = fromFailure(text, codes.OK)
+		}
+		s.mu.Lock()
+		if waiting := s.waiting[id]; len(waiting) == 0 {
+			g.cluster.Complain("1.one-response", "a stream from %s brought a reply to %q, which wasn't open", g.Name, id)
+		} else {
+			waiting[0] <- r
+			s.waiting[id] = waiting[1:]
+		}
+		s.mu.Unlock()
+	}
+	g.mu.Lock()
+	g.stream = nil
+	g.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, waiting := range s.waiting {
+		for _, answer := range waiting {
+			answer <- fromFailure(status.Convert(err).Message(), status.Code(err))
+		}
+	}
+	s.waiting = nil
+}

@@ -1,0 +1,171 @@
+package rig
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"larkspur/client"
+	"larkspur/test/audit/judge"
+)
+
+// Traffic describes the load.
+type Traffic struct {
+	// Rated is the rate, as a multiple of the first rating.
+	Rated float64
+	// Interfaces carry the load in equal shares. Empty means all.
+	Interfaces []string
+	// Resent is the share of IDs that are sent again, by any interface, at once or up to 4.7 s later.
+	Resent float64
+}
+
+// Usual is the traffic that every case starts with.
+var Usual = Traffic{Rated: 0.85, Resent: 0.03}
+
+var resendDelays = []time.Duration{0, 0, time.Millisecond, 20 * time.Millisecond, Deadline, 3 * Deadline, 2 * time.Second, 4700 * time.Millisecond}
+
+// patience is how long a copy is waited for before it counts as never answered.
+const patience = 12 * time.Second
+
+type phase struct {
+	Traffic
+	from time.Duration
+}
+
+// load sends open-loop Poisson traffic. Each query has a goroutine, so no answer delays another query.
+type load struct {
+	cluster   *Cluster
+	seed      uint64
+	rating    float64
+	libraries map[string]*client.Client
+	lastID    atomic.Uint64
+	stopped   atomic.Bool
+	running   sync.WaitGroup
+
+	mu       sync.Mutex
+	gateways []*gateway
+	phases   []phase
+}
+
+func newLoad(c *Cluster, seed uint64) *load {
+	l := &load{cluster: c, seed: seed, rating: c.Latest().RatedQPS, libraries: map[string]*client.Client{}}
+	for _, name := range interfaces[:2] {
+		l.libraries[name] = must(client.Dial(c.ctx, client.Config{Addrs: addrs(c.Dispatchers), Name: name}))
+	}
+	for _, n := range c.Dispatchers {
+		l.addGateway(n)
+	}
+	l.phases = []phase{{Usual, c.now()}}
+	c.note(func(e *judge.Evidence) {
+		e.Start, e.Rate = c.now(), func(at time.Duration) float64 { return l.traffic(at).Rated * l.rating }
+	})
+	l.running.Go(l.generate)
+	l.running.Go(l.watchHost)
+	return l
+}
+
+// SetTraffic changes the load from now on.
+func (c *Cluster) SetTraffic(t Traffic) {
+	c.Logf("traffic %+v", t)
+	c.load.mu.Lock()
+	defer c.load.mu.Unlock()
+	c.load.phases = append(c.load.phases, phase{t, c.now()})
+}
+
+func (l *load) traffic(at time.Duration) Traffic {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, p := range slices.Backward(l.phases) {
+		if p.from <= at {
+			return p.Traffic
+		}
+	}
+	return Usual
+}
+
+func (l *load) finish() {
+	c := l.cluster
+	c.note(func(e *judge.Evidence) { e.End = c.now() })
+	l.stopped.Store(true)
+	l.running.Wait()
+	for _, library := range l.libraries {
+		library.Close()
+	}
+}
+
+// watchHost notes when a short sleep overruns. It can't see a stall that hits only other processes' cores.
+func (l *load) watchHost() {
+	for c := l.cluster; !l.stopped.Load(); {
+		from := c.now()
+		time.Sleep(2 * time.Millisecond)
+		if to := c.now(); to-from > 20*time.Millisecond {
+			c.note(func(e *judge.Evidence) { e.Stalls = append(e.Stalls, judge.Span{From: from, To: to}) })
+		}
+	}
+}
+
+func (l *load) fresh() (id uint64, r *rand.Rand) {
+	id = l.lastID.Add(1)
+	return id, rand.New(rand.NewPCG(l.seed, id))
+}
+
+func draw[T any](r *rand.Rand, choices []T) T { return choices[r.IntN(len(choices))] }
+
+func (l *load) generate() {
+	c := l.cluster
+	for due := c.now(); !l.stopped.Load(); {
+		time.Sleep(due - c.now())
+		t := l.traffic(due)
+		if len(t.Interfaces) == 0 {
+			t.Interfaces = interfaces
+		}
+		id, r := l.fresh()
+		q := newQuery(id, draw(r, sizes), Deadline, r)
+		l.offer(q, judge.Load, draw(r, t.Interfaces), due, r)
+		if r.Float64() < t.Resent {
+			for range 1 + r.IntN(3) {
+				l.offer(q, judge.Again, draw(r, t.Interfaces), due+draw(r, resendDelays), r)
+			}
+		}
+		due += time.Duration(r.ExpFloat64() / (t.Rated * l.rating) * float64(time.Second))
+	}
+}
+
+// offer sends a copy when it is due. If it isn't accepted, it is sent once more, as docs/api.md advises.
+func (l *load) offer(q *query, purpose judge.Purpose, via string, due time.Duration, seeds *rand.Rand) {
+	c, r := l.cluster, rand.New(rand.NewPCG(seeds.Uint64(), 0))
+	l.running.Go(func() {
+		time.Sleep(due - c.now())
+		first := l.send(q, purpose, via, l.pick("", r), due)
+		if purpose == judge.Load && (first.Outcome == judge.Unavailable || first.Outcome == judge.Broken) {
+			l.send(q, judge.Again, via, l.pick(first.Gateway, r), c.now())
+		}
+	})
+}
+
+func (l *load) send(q *query, purpose judge.Purpose, via string, g *gateway, due time.Duration) judge.Copy {
+	sent := judge.Copy{Purpose: purpose, Via: via, Due: due}
+	if library := l.libraries[via]; library != nil {
+		return l.observe(q, sent, func(ctx context.Context) reply { return askLibrary(ctx, library, q) })
+	}
+	sent.Gateway = g.Name
+	return l.observe(q, sent, func(ctx context.Context) reply { return g.ask(ctx, via, q) })
+}
+
+// observe adds one exchange to the evidence.
+func (l *load) observe(q *query, x judge.Copy, exchange func(context.Context) reply) judge.Copy {
+	c := l.cluster
+	// A deadline on the context would reach the server, and shorten the query's own.
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	defer time.AfterFunc(max(patience, 3*q.deadline), cancel).Stop()
+	x.ID, x.Size, x.Deadline, x.Sent = q.id, len(q.products), q.deadline, c.now()
+	r := exchange(ctx)
+	x.Ended, x.Outcome, x.Dispatcher, x.Version, x.Local, x.Text = c.now(), r.outcome, r.dispatcher, r.version, r.local, r.text
+	x.Wrong = r.outcome == judge.Predicted && !q.right(r.scores)
+	c.note(func(e *judge.Evidence) { e.Copies = append(e.Copies, x) })
+	return x
+}

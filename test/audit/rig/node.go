@@ -1,0 +1,198 @@
+// Package rig runs a real cluster from the binary, loads it through every interface, and notes what it sees.
+package rig
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"larkspur/test/audit/judge"
+)
+
+// Node is one role's process, across its restarts. Only a case's own goroutine may act on it.
+type Node struct {
+	Role, Name string
+	cluster    *Cluster
+	args       []string
+	addr       string
+	http, grpc string // a controller's operator API is its http
+
+	process *os.Process
+	pipe    io.Writer
+	exited  chan struct{}
+	meant   atomic.Bool // the audit is ending it
+	down    func()      // ends the fault that keeps it from running
+	ready   atomic.Bool
+	term    atomic.Uint64 // in which it leads, or 0
+	healthy atomic.Bool   // as a balancer's probe sees a dispatcher
+}
+
+func (n *Node) dir() string { return filepath.Join(n.cluster.dir, n.Name) }
+
+func (n *Node) start(extra ...string) {
+	c := n.cluster
+	log := must(os.OpenFile(n.dir()+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600))
+	defer log.Close()
+	args := append([]string{n.Role, "--name", n.Name, "--control-pipe", "--credentials", c.credentials()}, n.args...)
+	cmd := exec.Command(c.binary, append(args, extra...)...)
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
+	pipe, out := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	check(cmd.Start())
+	exited := make(chan struct{})
+	n.process, n.pipe, n.exited = cmd.Process, pipe, exited
+	n.meant.Store(false)
+	go func() {
+		defer close(exited)
+		lines := bufio.NewScanner(out)
+		for lines.Buffer(nil, 1<<24); lines.Scan(); {
+			n.hear(lines.Bytes())
+		}
+		if err := cmd.Wait(); !n.meant.Load() {
+			c.Complain("crash", "%s ended unasked: %v", n.Name, err)
+		}
+		n.ready.Store(false)
+		n.term.Store(0)
+	}()
+}
+
+func (n *Node) hear(text []byte) {
+	var line struct {
+		Ready, Voting bool
+		Leader        *bool
+		Term, Version uint64
+		Hash          string
+		Saved         *judge.Version
+	}
+	c := n.cluster
+	if err := json.Unmarshal(text, &line); err != nil {
+		c.Complain("output", "%s printed %q", n.Name, text)
+		return
+	}
+	if line.Ready || line.Voting || n.Role == "cloud" {
+		n.ready.Store(true)
+	}
+	if line.Leader != nil && *line.Leader {
+		n.term.Store(line.Term)
+	} else if line.Leader != nil {
+		n.term.Store(0)
+	}
+	c.note(func(e *judge.Evidence) {
+		if v := line.Saved; v != nil {
+			v.At, v.Node = c.now(), n.Name
+			e.Versions, e.Saved = append(e.Versions, *v), append(e.Saved, v.Sighting)
+		} else if line.Hash != "" {
+			e.Used = append(e.Used, judge.Sighting{At: c.now(), Node: n.Name, Version: line.Version, Hash: line.Hash})
+		}
+	})
+}
+
+func (n *Node) order(line any) { check(json.NewEncoder(n.pipe).Encode(line)) }
+
+func (n *Node) end(signal syscall.Signal) {
+	n.meant.Store(true)
+	_ = n.process.Signal(signal) // a crash has been noted already
+	<-n.exited
+}
+
+func (n *Node) fault(kind string, from ...string) (end func()) {
+	return n.cluster.fault(judge.Fault{Kind: kind, Role: n.Role, Nodes: []string{n.Name}, From: from})
+}
+
+// Kill sends SIGKILL. A host's workers die with it.
+func (n *Node) Kill() {
+	if n.Role == "host" {
+		var names []string
+		for _, w := range n.workers() {
+			names = append(names, w.name)
+		}
+		n.cluster.fault(judge.Fault{Kind: "kill", Role: "worker", Nodes: names})
+	}
+	n.down = n.fault("kill")
+	n.end(syscall.SIGKILL)
+}
+
+// Stop sends SIGTERM, and waits for the end.
+func (n *Node) Stop() {
+	n.down = n.fault("restart")
+	n.end(syscall.SIGTERM)
+}
+
+// Disk is what a node finds in its folder when it starts again.
+type Disk string
+
+// The disks. An old one is a copy from before the load began.
+const (
+	Kept  Disk = "kept"
+	Empty Disk = "empty"
+	Old   Disk = "old"
+)
+
+// Start brings back a node that was killed or stopped.
+func (n *Node) Start(disk Disk) {
+	n.cluster.Logf("start %s, disk %s", n.Name, disk)
+	if disk != Kept && n.Role == "controller" {
+		check(os.RemoveAll(n.dir()))
+		if disk == Old {
+			check(os.CopyFS(n.dir(), os.DirFS(n.dir()+".old")))
+		}
+	}
+	n.start()
+	n.down()
+	n.down = nil
+}
+
+// AwaitReady waits until a dispatcher serves, or a controller or registrar votes.
+func (n *Node) AwaitReady() { n.cluster.await(n.Name+" to be ready", 20*time.Second, n.ready.Load) }
+
+// Restart is a graceful restart, as docs/operating.md describes an upgrade.
+func (n *Node) Restart() {
+	n.Stop()
+	n.Start(Kept)
+	n.AwaitReady()
+}
+
+// Pause sends SIGSTOP.
+func (n *Node) Pause() (resume func()) {
+	end := n.fault("pause")
+	check(n.process.Signal(syscall.SIGSTOP))
+	return func() {
+		check(n.process.Signal(syscall.SIGCONT))
+		end()
+	}
+}
+
+// Cut silently parts the node from those roles, or from all. Stock clients and operators still reach it.
+func (n *Node) Cut(from ...string) (heal func()) {
+	end := n.fault("partition", from...)
+	n.cluster.cuts++
+	id := n.cluster.cuts
+	n.order(map[string]any{"cut": map[string]any{"id": id, "roles": from}})
+	return func() {
+		n.order(map[string]int{"heal": id})
+		end()
+	}
+}
+
+// abort carries what ends a case early up to Run, which reports it.
+type abort struct{ error }
+
+func check(err error) {
+	if err != nil {
+		panic(abort{err})
+	}
+}
+
+func must[T any](value T, err error) T {
+	check(err)
+	return value
+}
+
+func abortf(format string, args ...any) { check(fmt.Errorf(format, args...)) }

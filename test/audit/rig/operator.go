@@ -1,0 +1,63 @@
+package rig
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"larkspur/test/audit/judge"
+)
+
+func micros(usd float64) int64 { return int64(math.Round(usd * 1e6)) }
+
+// Change posts an operator's change to one controller. It returns the HTTP status, or 0 if no answer came.
+func (n *Node) Change(change map[string]any) (status int) {
+	c := n.cluster
+	request := must(http.NewRequestWithContext(c.ctx, http.MethodPost, "http://"+n.http+"/v1/changes", bytes.NewReader(must(json.Marshal(change)))))
+	token := must(os.ReadFile(filepath.Join(c.credentials(), "operator.token")))
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
+	client := http.Client{Timeout: 15 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		c.Logf("%v at %s: %v", change, n.Name, err)
+		if errors.Is(err, syscall.ECONNREFUSED) {
+			return http.StatusServiceUnavailable
+		}
+		return 0
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // only for the log
+	c.Logf("%v at %s: %d %.160s", change, n.Name, response.StatusCode, bytes.TrimSpace(body))
+	return response.StatusCode
+}
+
+// TryBudget asks one controller for a budget, and reports whether it was acknowledged. A case should ask for each amount
+// once only, so that the judge can tell which request a version came from.
+func (n *Node) TryBudget(usd float64) bool {
+	c := n.cluster
+	f := judge.Fault{Kind: "budget", At: c.now(), Amount: micros(usd)}
+	status := n.Change(map[string]any{"budget_usd_per_hour": float64(f.Amount) / 1e6})
+	f.Until, f.Unsure = c.now(), status == 0 || status == http.StatusGatewayTimeout
+	f.Unsaved = status != http.StatusOK && !f.Unsure
+	c.note(func(e *judge.Evidence) { e.Faults = append(e.Faults, f) })
+	return status == http.StatusOK
+}
+
+// SetBudget asks the leader until about that budget is saved, which must be soon.
+func (c *Cluster) SetBudget(usd float64) {
+	c.await("a budget to be saved", 25*time.Second, func() bool {
+		if usd += 1e-6; c.Leader().TryBudget(usd) {
+			return true
+		}
+		c.Sleep(0.2)
+		return false
+	})
+}

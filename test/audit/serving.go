@@ -1,0 +1,170 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"syscall"
+	"time"
+
+	"larkspur/test/audit/rig"
+)
+
+func overload(c *rig.Cluster) {
+	for _, rated := range []float64{1, 1.1, 3, 1} {
+		c.SetTraffic(rig.Traffic{Rated: rated, Resent: 0.005})
+		c.Sleep(11)
+	}
+}
+
+func badQueries(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.6, Resent: 0.03})
+	for range 10 {
+		c.SendMalformed()
+		c.Sleep(1)
+		c.SendOdd(10_000, 5*time.Second)
+		c.Sleep(1)
+	}
+}
+
+// shortDeadlines puts hopeless queries beside good ones, on the same connections.
+func shortDeadlines(c *rig.Cluster) {
+	for range 400 {
+		c.SendOdd(1, time.Duration(1+c.Rand.IntN(20))*time.Millisecond)
+		c.Sleep(0.05)
+	}
+}
+
+func racingCopies(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.1})
+	for range 4000 {
+		c.Race()
+		c.Sleep(0.004)
+	}
+}
+
+func deafClient(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03})
+	d := c.Dispatchers[0]
+	defer d.StopReading()()
+	c.Sleep(12)
+	d.Restart()
+	c.Sleep(5)
+}
+
+// upgrade restarts everything gracefully, which excuses nothing. Slow queries are open throughout.
+func upgrade(c *rig.Cluster) {
+	for _, n := range slices.Concat(c.Dispatchers, c.Controllers, []*rig.Node{c.Cloud}, c.Registrars, c.Dispatchers) {
+		c.SendOdd(1000, 10*time.Second)
+		n.Restart()
+	}
+	c.Sleep(5)
+}
+
+func roster(c *rig.Cluster) {
+	remove := func(n *rig.Node) {
+		if status := c.Leader().Change(map[string]any{"remove_dispatcher": n.Name}); status != http.StatusOK {
+			c.Complain("operator", "removing %s gave %d", n.Name, status)
+		}
+	}
+	for range 3 {
+		c.AddDispatcher()
+		c.Sleep(3)
+	}
+	remove(c.Dispatchers[0])
+	c.Sleep(8)
+	c.Dispatchers[0].Stop()
+	c.Dispatchers[1].Stop()
+	remove(c.Dispatchers[1])
+	c.Sleep(4)
+	c.Dispatchers[0].Start(rig.Kept)
+	c.Sleep(10)
+}
+
+func dispatcherKill(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.1})
+	for _, d := range c.Dispatchers {
+		crash(c, 0.1, rig.Empty, d)
+		c.Sleep(1.5)
+	}
+	crash(c, 0.5, rig.Empty, c.Dispatchers...)
+	c.Sleep(2)
+	c.Dispatchers[0].Kill()
+	c.Sleep(settle)
+}
+
+func dispatcherPause(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.1})
+	for i, seconds := range []float64{0.1, 0.35, 0.44, 0.9, 2, 7} {
+		hold(c, seconds, c.Dispatchers[i%2].Pause())
+		c.Sleep(1)
+	}
+	c.Sleep(settle - 7)
+}
+
+func dispatcherCuts(c *rig.Cluster) {
+	for i, from := range []string{"client", "registrar", "worker"} {
+		hold(c, 16, c.Dispatchers[i%2].Cut(from))
+		c.Sleep(5)
+	}
+}
+
+// dispatcherCutStock has no Go clients' load. The balancer's probe must notice a gateway that reaches nothing.
+func dispatcherCutStock(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.03, Interfaces: []string{"json", "binary", "unary", "stream"}})
+	for i, from := range [][]string{{"dispatcher"}, nil, {"controller"}} {
+		hold(c, 20, c.Dispatchers[i].Cut(from...))
+		c.Sleep(2)
+	}
+}
+
+func dispatcherAlone(c *rig.Cluster) {
+	d := c.Dispatchers[0]
+	crash(c, 1, rig.Empty, d)
+	c.Sleep(2)
+	hold(c, 3, d.Pause())
+	c.Sleep(1)
+	hold(c, 8, d.Cut())
+	c.Sleep(settle - 7)
+}
+
+func registrars(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.1})
+	r := c.Registrars
+	crash(c, 0, rig.Empty, r[0])
+	hold(c, 1, r[1].Pause())
+	crash(c, 0, rig.Empty, r[2])
+	c.Sleep(7)
+	crash(c, 0, rig.Empty, r...)
+	c.Sleep(7)
+	hold(c, 2, r[0].Cut())
+	r[1].Kill()
+	c.Sleep(settle)
+}
+
+func workers(c *rig.Cluster) {
+	hold(c, 0.3, c.SignalWorkers(syscall.SIGSTOP, 10))
+	hold(c, 5, c.SignalWorkers(syscall.SIGSTOP, 5))
+	c.SignalWorkers(syscall.SIGSTOP, 3)
+	c.SignalWorkers(syscall.SIGKILL, 8)
+	c.Sleep(settle)
+	c.SignalWorkers(syscall.SIGTERM, 1)
+	c.Sleep(5)
+}
+
+func hosts(c *rig.Cluster) {
+	crash(c, 2, rig.Kept, c.Cloud, c.Hosts[0])
+	c.Sleep(3)
+	defer c.Hosts[1].Pause()()
+	c.Hosts[2].Kill()
+	c.Sleep(2 * settle)
+}
+
+func reclaims(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.97, Resent: 0.01})
+	c.Reclaim(0.3, 12*time.Second, 0)
+	c.Sleep(14)
+	c.Reclaim(0.5, 12*time.Second, 20*time.Second)
+	c.Sleep(14)
+	c.Reclaim(0.5, 0, 0)
+	c.Sleep(settle)
+}
