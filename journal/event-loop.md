@@ -39,9 +39,28 @@ fallback for it weren't needed.
 
 Pacing saved wake-ups but little CPU here, where every call needs its own read and write whatever the turn length.
 
+## What is left in a dispatcher
+
+A profile of `bench peak --scale 0.1 --policy pack` put 63% of the dispatchers' CPU in `read` and `write`: about 20 µs a
+write, which on loopback includes delivering the packet and waking the peer, and 5 µs a read, at 0.7 writes and 0.9 reads a
+query. So what matters now is frames for each write, which the roles decide.
+
+The host's congestion control is BBR, whose pacing looked like a suspect. Setting Reno on every socket changed nothing:
+0.94, 0.88 and 0.85 dispatcher cores with BBR against 0.96, 0.94 and 0.82, alternately, while the host's load fell from 29
+to 19. The sockets keep the host's default.
+
 ## Proving roles on loopback
 
 A stranger on the same host must not join as a worker or vote. A shared secret would let whoever checks it pose as its
 owner, and a process that took over a dead node's port would be handed it. So on loopback nodes run the same mutual TLS
 handshake as elsewhere, and then send frames in the clear. The handshake runs on its own goroutine. Off loopback
 `crypto/tls` then works on the loop's buffers, so encryption adds no system call.
+
+With `LARKSPUR_ALWAYS_TLS=true`, on the same bench for 12 s, two runs each, alternately, on a host busy with other work (load 32 to 56):
+
+| cores | dispatchers | workers | load generator |
+| --- | --- | --- | --- |
+| clear | 0.93, 1.01 | 1.14, 1.19 | 0.57, 0.61 |
+| TLS | 1.17, 1.12 | 1.38, 1.33 | 0.69, 0.68 |
+
+About 18% more, which is why loopback isn't encrypted by default.
