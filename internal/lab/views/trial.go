@@ -46,12 +46,9 @@ type tally struct{ queries, products float64 }
 
 // machine is a machine as it really is, which no design may look into.
 type machine struct {
-	profile      *catalog.Type // as designs know it
-	seat         int
-	actual       *catalog.Type
-	timeline     *catalog.Timeline
-	rand         *rand.Rand
-	speed, sigma float64
+	profile *catalog.Type // as designs know it
+	seat    int
+	actual  *catalog.Box
 }
 
 func newTrial(s Setup) *trial {
@@ -62,10 +59,7 @@ func newTrial(s Setup) *trial {
 		actual := &sc.Actual.Types[i]
 		for seat := range s.Pool[actual.Name] {
 			random := rand.New(rand.NewPCG(sc.Seed, uint64(len(t.machines)+1)))
-			t.machines = append(t.machines, &machine{
-				profile: &sc.Catalog.Types[i], seat: seat, actual: actual, timeline: catalog.NewTimeline(actual, 0), rand: random,
-				speed: 1 + actual.SpeedSpread*(2*random.Float64()-1), sigma: math.Sqrt(math.Log1p(actual.NoiseCV * actual.NoiseCV)),
-			})
+			t.machines = append(t.machines, &machine{&sc.Catalog.Types[i], seat, catalog.NewBox(actual, 0, random.Float64(), random)})
 		}
 	}
 	return t
@@ -132,10 +126,9 @@ func (t *trial) count(n int) {
 
 // call runs a call that reaches the machine at that time.
 func (t *trial) call(m *machine, at time.Duration, products int) (start, finish time.Duration) {
-	noise := math.Exp(m.sigma*m.rand.NormFloat64() - m.sigma*m.sigma/2)
-	start, finish = m.timeline.Run(at, scale(m.actual.Curve.Time(products), m.speed*noise))
+	start, finish = m.actual.Call(at, products)
 	if t.measures(start) {
-		if t.calls++; m.timeline.Throttled() {
+		if t.calls++; m.actual.Throttled() {
 			t.throttled++
 		}
 	}
