@@ -32,7 +32,7 @@ shared ones 299,000. At scale 1 the two were close. Separate lanes stayed: they 
 needn't know where a worker will attach.
 
 **The goal is met only at full scale.** At scale 0.1 a hop holds 15 queries, and gives 400,000 a second. `day` at scale 0.01
-holds about one, so it stays on one thread.
+holds about one, so it stays on one thread: the whole day took 468 s, or 320,000 a second.
 
 ## What random faults found
 
