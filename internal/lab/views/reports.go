@@ -3,12 +3,14 @@ package views
 import (
 	"slices"
 	"time"
+
+	"larkspur/internal/node"
 )
 
 // reportChoices is how many workers a dispatcher compares. Taking the best of all would send every dispatcher to the same one.
-const reportChoices = 8
+const reportChoices = 4
 
-var reportTuning = tuning{admitLoad: 0.6, ownFor: 100 * time.Millisecond}
+var reportTuning = tuning{admitLoad: 0.7, ownFor: node.Never}
 
 // reporter is a worker's series of reports. Each is written down only when it is first needed, since sending them
 // all to every dispatcher would take most of a trial's time.
