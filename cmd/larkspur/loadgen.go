@@ -27,6 +27,7 @@ type loadgenCmd struct {
 }
 
 func (c *loadgenCmd) Run(ctx context.Context) error {
+	warmHeap(32 << 20)
 	s, err := readScenarioJSON(c.ScenarioJSON)
 	if err != nil {
 		return err

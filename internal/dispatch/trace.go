@@ -11,6 +11,7 @@ const (
 	// TracedQueries is how many of its latest queries a dispatcher can explain.
 	TracedQueries = 1 << 16
 	tracedCalls   = 3
+	traceBlock    = 256
 )
 
 // Explanation says where a query went, and why it ended as it did. Times count from when its deadline began to run.
@@ -70,29 +71,33 @@ func (t *trace) sent(m *config.Machine, p match.Part, size int, now, predicted t
 	t.callCount++
 }
 
-// traces is a ring of the latest queries.
+// traces is a ring of the latest queries. It is filled a block at a time, since copying it to grow would be a stall.
 type traces struct {
-	ring []trace
-	next int
+	blocks [TracedQueries / traceBlock]*[traceBlock]trace
+	count  int
+}
+
+func (r *traces) at(i int) *trace {
+	block := &r.blocks[i%TracedQueries/traceBlock]
+	if *block == nil {
+		*block = new([traceBlock]trace)
+	}
+	return &(*block)[i%traceBlock]
 }
 
 func (r *traces) add(q *query, now time.Duration) {
 	t := &q.trace
 	t.version, t.products, t.cause = q.d.view.Version, uint16(q.Size), q.cause
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
-	if len(r.ring) < TracedQueries {
-		r.ring = append(r.ring, *t)
-		return
-	}
-	r.ring[r.next] = *t
-	r.next = (r.next + 1) % TracedQueries
+	*r.at(r.count) = *t
+	r.count++
 }
 
 // Explain describes each recent query with that key, oldest first.
 func (d *Dispatcher) Explain(key uint64) []Explanation {
 	var found []Explanation
-	for i := range d.traces.ring {
-		t := &d.traces.ring[(d.traces.next+i)%TracedQueries]
+	for i := max(0, d.traces.count-TracedQueries); i < d.traces.count; i++ {
+		t := d.traces.at(i)
 		if t.key != key {
 			continue
 		}

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// dispatcherQPS is about half of what a dispatcher's one core can carry, so that even two can lose one.
-	dispatcherQPS = 50_000
+	// dispatcherQPS is what a dispatcher's one core carries on a busy host, with time to spare for bursts.
+	dispatcherQPS = 45_000
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	smallestCell = 30
 	// shallowestCell is the same in work: how many of the largest queries a cell should serve within one deadline.
@@ -34,14 +34,16 @@ func (r *Request) arrange(n counts) Layout {
 		}
 	}
 	cells := int(math.Ceil(r.ideal().estimate(n) / dispatcherQPS))
+	spare := 1 // so that the others can carry the load of one that is lost
 	if r.isBaseline() {
+		spare = 0
 		cells = max(cells, (r.slots(n)+largestBaselineCell-1)/largestBaselineCell)
 		// The cell with the fewest base machines sets the rating, so give all the same number.
 		if base := n[r.kairos().base()]; base > cells && cells > 0 {
 			cells = base / int(math.Round(float64(base)/float64(cells)))
 		}
 	}
-	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells, anchors)))
+	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells+spare, anchors)))
 	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, min(n.machines()/smallestCell, int(r.mostCuts(n))))))}
 }
 

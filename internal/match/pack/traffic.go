@@ -89,7 +89,7 @@ func (p *Policy) retune(now time.Duration) {
 		p.capacity += g.rate
 	}
 	// A backlog counts as load, so that a sudden rise is met before the average shows it.
-	load := (t.inflow + float64(p.queue.products)/t.slack.Seconds()) / max(p.capacity, 1)
+	load := (max(t.inflow, t.lasting) + float64(p.queue.products)/t.slack.Seconds()) / max(p.capacity, 1)
 	busy := max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
 	t.stretch = quietStretch + (1-quietStretch)*busy
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.

@@ -1,0 +1,22 @@
+package main
+
+import (
+	"os"
+	"runtime"
+)
+
+// ballast is never touched, so it takes no memory. It only keeps the runtime from returning the warmed pages.
+var ballast []byte
+
+// warmHeap has the system back that many bytes of heap before any load arrives. On a virtual machine a page's first
+// touch can take 100 µs, so a role whose heap grew under load would stall for whole deadlines in its first seconds.
+func warmHeap(size int) {
+	ballast = make([]byte, size/2)
+	pages := make([]byte, size)
+	for i := 0; i < size; i += os.Getpagesize() {
+		pages[i] = 1
+	}
+	runtime.KeepAlive(pages)
+	runtime.GC()
+	runtime.KeepAlive(ballast)
+}
