@@ -152,7 +152,7 @@ func (k *keySet) rebuild(s *shard, tick uint32) {
 func (k *keySet) region(index, size int) []uint64 {
 	each := len(k.arena) / shardCount
 	if size > each || size < each/8 {
-		each = min(size+size/2+64, tableSize(k.shardLimit))
+		each = min(size+size/3+64, tableSize(k.shardLimit))
 		k.arena = make([]uint64, each*shardCount)
 		// On a virtual machine, most of a lookup's time goes on address translation. This is only advice, and may fail.
 		_ = unix.Madvise(unsafe.Slice((*byte)(unsafe.Pointer(&k.arena[0])), 8*len(k.arena)), unix.MADV_HUGEPAGE)
