@@ -27,6 +27,18 @@ type queue struct {
 	held                     int
 }
 
+// warm makes the jobs that steady load will need, for calls of that many products. Thousands of workers that all
+// took their first pages in the same instant would stall their host.
+func (q *queue) warm(products int) {
+	const usualRow, usualParts = 4, 32
+	for range min(q.backend.Slots()+1, maxSpares) {
+		size := min(maxSpareFrame/4, usualRow*products+1024)
+		j := &Job{Done: q.finish, frame: slices.Repeat([]byte{1}, size), Scores: slices.Repeat([]byte{1}, size)}
+		j.Parts = slices.Repeat([]wire.Rows{{Count: 1}}, usualParts)
+		q.spares = append(q.spares, j)
+	}
+}
+
 // newJob copies a call out of the connection's buffer, and parses it.
 func (q *queue) newJob(from *link, body []byte) (*Job, wire.Call, error) {
 	var j *Job

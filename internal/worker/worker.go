@@ -25,6 +25,8 @@ type Options struct {
 	// Roster is where to start. With version 0, the first dispatcher to answer replaces it.
 	Roster  config.Roster
 	Backend Backend
+	// LargestCall, if known, is the most products in a call.
+	LargestCall int
 }
 
 // Worker serves one machine. Its methods must be called on the node's goroutine.
@@ -49,6 +51,7 @@ type Worker struct {
 // New starts a worker.
 func New(env node.Env, o Options) *Worker {
 	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
+	w.queue.warm(o.LargestCall)
 	w.order = o.Roster.Preference(o.Type, o.Seat)
 	w.nextComplain = env.Now() + time.Second
 	w.search = search{w: w, timer: env.NewTimer(w.search.step)}

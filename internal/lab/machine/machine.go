@@ -41,7 +41,7 @@ type Machine struct {
 // New boots a machine on a node that has the spec's name.
 func New(env node.Env, s Spec) *Machine {
 	b := NewBackend(env, s.Type, s.Seed)
-	return &Machine{worker.New(env, worker.Options{Type: s.Type.Name, Seat: s.Seat, Roster: s.Roster, Backend: b}), b}
+	return &Machine{worker.New(env, worker.Options{Type: s.Type.Name, LargestCall: s.Type.Curve.Max(), Seat: s.Seat, Roster: s.Roster, Backend: b}), b}
 }
 
 // Obey carries out an order's Warn, Slow and Roster.

@@ -18,7 +18,7 @@ import (
 const (
 	registrars = 3
 	// pace is the default of the dispatcher and load generator commands.
-	pace = 300 * time.Microsecond
+	pace = 500 * time.Microsecond
 )
 
 // Each node's address is its name.

@@ -9,7 +9,7 @@ import (
 )
 
 // turnSlack covers the dispatcher's own late wake-up when it sends a call just before a slot frees.
-const turnSlack = 400 * time.Microsecond
+const turnSlack = 550 * time.Microsecond
 
 // warmCredit is the share of its credit down to which a machine is preferred to idle ones. The rest is kept for bursts.
 const warmCredit = 0.4

@@ -1,5 +1,7 @@
 package netloop
 
+import "bytes"
+
 const (
 	readSize = 256 << 10
 	// The loop keeps at most maxSpare buffers of at most maxKept bytes, so memory returns after a burst.
@@ -18,6 +20,13 @@ func scratch(b *[]byte) []byte {
 		*b = make([]byte, readSize)
 	}
 	return *b
+}
+
+// warm touches the buffers that the first frames will use, so that those don't wait for the system to find pages.
+func (p *buffers) warm() {
+	const usual = 20 << 10
+	clear(scratch(&p.raw)[:usual])
+	p.spare = append(p.spare, bytes.Repeat([]byte{1}, usual)[:0])
 }
 
 // orSpare returns b, or a spare buffer if b is nil.

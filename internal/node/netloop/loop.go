@@ -105,6 +105,7 @@ func New(opts Options) (*Loop, error) {
 		conns:    map[int32]*conn{},
 		arrivals: map[*link]struct{}{},
 	}
+	l.warm()
 	var err error
 	if l.poller, err = newPoller(&l.stats); err != nil {
 		return nil, err
