@@ -8,34 +8,44 @@ import (
 
 // cases each end with over 20 s after their last fault: 10 s are excused, and the next 10 s show whether it came back.
 var cases = []struct {
-	name                     string
-	controllers, dispatchers int
-	play                     func(*rig.Cluster)
+	name                            string
+	controllers, dispatchers, scale int
+	play                            func(*rig.Cluster)
 }{
-	{"overload", 3, 2, overload},
-	{"bad-queries", 3, 2, badQueries},
-	{"short-deadlines", 3, 2, shortDeadlines},
-	{"racing-copies", 3, 4, racingCopies},
-	{"deaf-client", 3, 2, deafClient},
-	{"upgrade", 3, 2, upgrade},
-	{"roster", 3, 1, roster},
-	{"dispatcher-kill", 3, 3, dispatcherKill},
-	{"dispatcher-pause", 3, 2, dispatcherPause},
-	{"dispatcher-cuts", 3, 2, dispatcherCuts},
-	{"dispatcher-alone", 3, 1, dispatcherAlone},
-	{"dispatcher-cut-stock", 3, 3, dispatcherCutStock},
-	{"registrars", 3, 2, registrars},
-	{"workers", 3, 2, workers},
-	{"hosts", 3, 2, hosts},
-	{"reclaims", 3, 2, reclaims},
-	{"empty-disk", 3, 2, lostDisk(rig.Empty)},
-	{"old-disk", 3, 2, lostDisk(rig.Old)},
-	{"no-majority", 3, 2, noMajority},
-	{"deposed-leader", 3, 2, deposedLeader},
-	{"rent-in-flight", 3, 2, rentInFlight},
-	{"cut-then-crash", 3, 2, cutThenCrash},
-	{"storm-2", 3, 2, storm},
-	{"storm-8", 5, 8, storm},
+	{"overload", 3, 2, 1, overload},
+	{"bad-queries", 3, 2, 1, badQueries},
+	{"short-deadlines", 3, 2, 1, shortDeadlines},
+	{"racing-copies", 3, 4, 1, racingCopies},
+	{"deaf-client", 3, 2, 1, deafClient},
+	{"upgrade", 3, 2, 1, upgrade},
+	{"roster", 3, 1, 1, roster},
+	{"dispatcher-kill", 3, 3, 1, dispatcherKill},
+	{"dispatcher-pause", 3, 2, 1, dispatcherPause},
+	{"dispatcher-cuts", 3, 2, 1, dispatcherCuts},
+	{"dispatcher-alone", 3, 1, 1, dispatcherAlone},
+	{"dispatcher-cut-stock", 3, 3, 1, dispatcherCutStock},
+	{"registrars", 3, 2, 1, registrars},
+	{"workers", 3, 2, 1, workers},
+	{"hosts", 3, 2, 1, hosts},
+	{"reclaims", 3, 2, 1, reclaims},
+	{"empty-disk", 3, 2, 1, lostDisk(rig.Empty)},
+	{"old-disk", 3, 2, 1, lostDisk(rig.Old)},
+	{"no-majority", 3, 2, 1, noMajority},
+	{"deposed-leader", 3, 2, 1, deposedLeader},
+	{"rent-in-flight", 3, 2, 1, rentInFlight},
+	{"cut-then-crash", 3, 2, 1, cutThenCrash},
+	{"cells-upgrade", 3, 4, 2, upgrade},
+	{"cells-cuts", 3, 2, 2, dispatcherCuts},
+	{"cells-cuts-stock", 3, 2, 2, dispatcherCutStock},
+	{"cells-unled", 3, 2, 2, unled},
+	{"leader-cuts", 3, 2, 1, leaderCuts},
+	{"one-sided-client", 3, 2, 1, oneSidedClient},
+	{"operator", 3, 2, 1, operator},
+	{"zero-budget", 3, 2, 1, zeroBudget},
+	{"two-of-five-disks", 5, 2, 1, twoOfFiveDisks},
+	{"reclaim-unheard", 3, 2, 1, reclaimUnheard},
+	{"storm-2", 3, 2, 1, storm},
+	{"storm-8", 5, 8, 1, storm},
 }
 
 const settle = 21

@@ -40,7 +40,7 @@ func noMajority(c *rig.Cluster) {
 	leader.TryBudget(3.01)
 	c.Sleep(3)
 	leader.TryBudget(1.02)
-	c.Dispatchers[0].Kill()
+	c.Busy().Kill()
 	c.Sleep(settle)
 	resume()
 	others[0].Start(rig.Old)
@@ -89,12 +89,84 @@ func rentInFlight(c *rig.Cluster) {
 
 // cutThenCrash takes away, one after another, what a cut would like to have.
 func cutThenCrash(c *rig.Cluster) {
-	defer c.Dispatchers[0].Pause()()
+	defer c.Busy().Pause()()
 	leader := c.Leader()
 	c.SetBudget(1.5)
 	crash(c, 3, rig.Empty, leader)
 	leader.AwaitReady()
 	c.Leader().Kill()
+	c.Sleep(settle)
+}
+
+// unled has a dispatcher that no controller hears, through a reclaim of machines that it holds.
+func unled(c *rig.Cluster) {
+	heal := c.Busy().Cut("controller")
+	c.Sleep(11)
+	c.Reclaim(0.3, 12*time.Second, 0)
+	hold(c, settle, heal)
+}
+
+// leaderCuts leaves a leader its majority, but not the cloud, and then not the dispatchers.
+func leaderCuts(c *rig.Cluster) {
+	heal := c.Leader().Cut("cloud")
+	c.SetBudget(1.9)
+	hold(c, 13, heal)
+	heal = c.Leader().Cut("dispatcher")
+	c.SignalWorkers(syscall.SIGKILL, 8)
+	hold(c, settle, heal)
+}
+
+// operator changes the pool in every way, near the rating. None of it excuses a miss.
+func operator(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.95, Resent: 0.01})
+	c.Change("demand_qps", 1400)
+	c.Sleep(5)
+	c.Change("drain", c.Latest().Pool[0].Machines[0])
+	c.Change("price", map[string]any{"type": "small", "usd_per_hour": 0.2})
+	c.Sleep(4)
+	c.Reclaim(0.5, 11*time.Second, 0)
+	c.Sleep(5)
+	c.SetBudget(2.4)
+	c.Sleep(8)
+	c.Change("price", map[string]any{"type": "small", "usd_per_hour": 0.02})
+	c.Change("demand_qps", 1000)
+	c.Sleep(15)
+}
+
+func zeroBudget(c *rig.Cluster) {
+	c.SetBudget(0)
+	c.Sleep(11)
+	c.SetBudget(rig.Budget)
+	c.Sleep(0.5)
+	c.SetBudget(0.6)
+	c.SetBudget(rig.Budget + 0.1)
+	c.Sleep(16)
+}
+
+// twoOfFiveDisks leaves a version on one disk only, which is the most that the docs say can be survived.
+func twoOfFiveDisks(c *rig.Cluster) {
+	leader := c.Leader()
+	others := except(c.Controllers, leader)
+	others[0].Kill()
+	others[1].Kill()
+	c.SetBudget(3.01)
+	resume := leader.Pause()
+	crash(c, 0, rig.Old, others[2])
+	crash(c, 0, rig.Empty, others[3])
+	others[0].Start(rig.Kept)
+	others[1].Start(rig.Kept)
+	c.Sleep(5)
+	others[0].TryBudget(3.02)
+	resume()
+	c.SetBudget(3.03)
+	c.Sleep(settle)
+}
+
+// reclaimUnheard loses the cloud and the leader just after a notice, and brings them back just before its end.
+func reclaimUnheard(c *rig.Cluster) {
+	c.Reclaim(0.6, 14*time.Second, 0)
+	c.Sleep(0.05)
+	crash(c, 12, rig.Kept, c.Cloud, c.Leader())
 	c.Sleep(settle)
 }
 

@@ -108,7 +108,7 @@ func playCases(dir string) error {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, caseLimit)
 			defer cancel()
-			o := rig.Options{Binary: *binary, Dir: filepath.Join(dir, c.name), Seed: *seed, Controllers: c.controllers, Dispatchers: c.dispatchers}
+			o := rig.Options{Binary: *binary, Dir: filepath.Join(dir, c.name), Seed: *seed, Controllers: c.controllers, Dispatchers: c.dispatchers, Scale: c.scale}
 			return show(c.name, rig.Run(ctx, o, c.play))
 		})
 	}

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net/http"
 	"slices"
 	"syscall"
 	"time"
@@ -44,7 +43,7 @@ func racingCopies(c *rig.Cluster) {
 
 func deafClient(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03})
-	d := c.Dispatchers[0]
+	d := c.Busy()
 	defer d.StopReading()()
 	c.Sleep(12)
 	d.Restart()
@@ -61,11 +60,7 @@ func upgrade(c *rig.Cluster) {
 }
 
 func roster(c *rig.Cluster) {
-	remove := func(n *rig.Node) {
-		if status := c.Leader().Change(map[string]any{"remove_dispatcher": n.Name}); status != http.StatusOK {
-			c.Complain("operator", "removing %s gave %d", n.Name, status)
-		}
-	}
+	remove := func(n *rig.Node) { c.Change("remove_dispatcher", n.Name) }
 	for range 3 {
 		c.AddDispatcher()
 		c.Sleep(3)
@@ -82,28 +77,28 @@ func roster(c *rig.Cluster) {
 
 func dispatcherKill(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.1})
-	for _, d := range c.Dispatchers {
-		crash(c, 0.1, rig.Empty, d)
+	for range 3 {
+		crash(c, 0.1, rig.Empty, c.Busy())
 		c.Sleep(1.5)
 	}
 	crash(c, 0.5, rig.Empty, c.Dispatchers...)
 	c.Sleep(2)
-	c.Dispatchers[0].Kill()
+	c.Busy().Kill()
 	c.Sleep(settle)
 }
 
 func dispatcherPause(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.1})
-	for i, seconds := range []float64{0.1, 0.35, 0.44, 0.9, 2, 7} {
-		hold(c, seconds, c.Dispatchers[i%2].Pause())
+	for _, seconds := range []float64{0.1, 0.35, 0.44, 0.9, 2, 7} {
+		hold(c, seconds, c.Busy().Pause())
 		c.Sleep(1)
 	}
 	c.Sleep(settle - 7)
 }
 
 func dispatcherCuts(c *rig.Cluster) {
-	for i, from := range []string{"client", "registrar", "worker"} {
-		hold(c, 16, c.Dispatchers[i%2].Cut(from))
+	for _, from := range []string{"client", "registrar", "worker"} {
+		hold(c, 16, c.Busy().Cut(from))
 		c.Sleep(5)
 	}
 }
@@ -111,11 +106,14 @@ func dispatcherCuts(c *rig.Cluster) {
 // dispatcherCutStock has no Go clients' load. The balancer's probe must notice a gateway that reaches nothing.
 func dispatcherCutStock(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.03, Interfaces: []string{"json", "binary", "unary", "stream"}})
-	for i, from := range [][]string{{"dispatcher"}, nil, {"controller"}} {
-		hold(c, 20, c.Dispatchers[i].Cut(from...))
+	for _, from := range [][]string{{"dispatcher"}, nil, {"controller"}} {
+		hold(c, 20, c.Busy().Cut(from...))
 		c.Sleep(2)
 	}
 }
+
+// oneSidedClient cuts the dispatcher that has the machines from one of the two Go clients only.
+func oneSidedClient(c *rig.Cluster) { hold(c, settle, c.Busy().CutClient("go-a")) }
 
 func dispatcherAlone(c *rig.Cluster) {
 	d := c.Dispatchers[0]

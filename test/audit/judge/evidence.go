@@ -155,7 +155,7 @@ type Evidence struct {
 	Rate        func(at time.Duration) float64 // scheduled, in queries a second
 	Start, End  time.Duration
 	Slack       time.Duration // between times that two processes noted
-	Stalls      []Span        // when the host didn't run the audit itself
+	Stalls      []Span        // when the host didn't run the audit or a dispatcher
 }
 
 // latest returns the highest version first seen by then. Versions must be in order.

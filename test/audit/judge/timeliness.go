@@ -52,7 +52,7 @@ func (e *Evidence) timeliness(r *Report) {
 		at := time.Duration(i) * step
 		v := e.latest(at)
 		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: v.RatedQPS * v.meanSize() * step.Seconds()}
-		moments[i].above = e.Rate(at+step/2) > min(v.RatedQPS, e.latest(at+step).RatedQPS)*(1+1e-9)
+		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > min(v.RatedQPS, e.latest(at+step).RatedQPS)*(1+1e-9)
 	}
 	groups, quartiles := map[string]share{}, e.quartiles()
 	var all, judged share

@@ -53,6 +53,8 @@ type Options struct {
 	Binary, Dir              string
 	Seed                     uint64
 	Controllers, Dispatchers int
+	// Scale multiplies the budget, the quotas and the load. It must divide Dispatchers. From 2 up, there are several cells.
+	Scale int
 }
 
 // Cluster is a running cluster under load. Its methods end the case if they can't do their job.
@@ -83,7 +85,7 @@ func Run(ctx context.Context, o Options, play func(*Cluster)) *judge.Report {
 	c := &Cluster{ctx: ctx, binary: o.Binary, dir: o.Dir, began: time.Now(), Rand: rand.New(rand.NewPCG(o.Seed, 0))}
 	// A loopback address of its own keeps a port free while its node is dead, and other clusters out of reach.
 	c.host = fmt.Sprintf("127.%d.%d.%d", 64+rand.IntN(128), rand.IntN(256), 1+rand.IntN(254))
-	c.evidence = judge.Evidence{Types: types(), Controllers: o.Controllers, Budget: micros(Budget), Slack: 100 * time.Millisecond}
+	c.evidence = judge.Evidence{Types: types(), Controllers: o.Controllers, Budget: micros(Budget * float64(o.Scale)), Slack: 100 * time.Millisecond}
 	c.attempt(func() {
 		c.boot(o)
 		c.load = newLoad(c, o.Seed)
@@ -135,16 +137,16 @@ func addrs(nodes []*Node) (list []string) {
 }
 
 func (c *Cluster) boot(o Options) {
-	file := filepath.Join(c.dir, "scenario.yaml")
+	file, scale := filepath.Join(c.dir, "scenario.yaml"), fmt.Sprint(o.Scale)
 	check(os.MkdirAll(c.dir, 0o700))
 	c.log = must(os.Create(filepath.Join(c.dir, "audit.log")))
 	check(os.WriteFile(filepath.Join(c.dir, "catalog.yaml"), catalog, 0o600))
-	check(os.WriteFile(file, fmt.Appendf(nil, scenario, o.Seed, Budget, o.Dispatchers, Deadline), 0o600))
+	check(os.WriteFile(file, fmt.Appendf(nil, scenario, o.Seed, Budget, o.Dispatchers/o.Scale, Deadline), 0o600))
 	if out, err := exec.Command(c.binary, "certs", c.credentials()).CombinedOutput(); err != nil {
 		abortf("certs: %w: %s", err, out)
 	}
 	c.Cloud = c.add("cloud", new([]*Node))
-	c.Cloud.args = []string{"--listen", c.Cloud.addr, "--dir", c.Cloud.dir(), "--scenario", file}
+	c.Cloud.args = []string{"--listen", c.Cloud.addr, "--dir", c.Cloud.dir(), "--scenario", file, "--scale", scale}
 	c.Cloud.start()
 	for range 3 {
 		h, r := c.add("host", &c.Hosts), c.add("registrar", &c.Registrars)
@@ -158,7 +160,7 @@ func (c *Cluster) boot(o Options) {
 	for i, n := range c.Controllers {
 		n.args = []string{
 			"--controllers", strings.Join(addrs(c.Controllers), ","), "--index", fmt.Sprint(i), "--admin", n.http, "--dir", n.dir(),
-			"--cloud", c.Cloud.addr, "--registrars", strings.Join(addrs(c.Registrars), ","), "--scenario", file,
+			"--cloud", c.Cloud.addr, "--registrars", strings.Join(addrs(c.Registrars), ","), "--scenario", file, "--scale", scale,
 		}
 		n.start("--new-cluster")
 	}
@@ -258,6 +260,20 @@ func (c *Cluster) Leader() (leader *Node) {
 		return leader.term.Load() > 0
 	})
 	return leader
+}
+
+// Busy returns a dispatcher that holds machines: the one that gave the latest prediction.
+func (c *Cluster) Busy() *Node {
+	var name string
+	c.await("a prediction", 20*time.Second, func() bool {
+		c.note(func(e *judge.Evidence) {
+			if n := len(e.Copies); n > 0 && e.Copies[n-1].Outcome == judge.Predicted {
+				name = e.Copies[n-1].Dispatcher
+			}
+		})
+		return name != ""
+	})
+	return c.Dispatchers[slices.IndexFunc(c.Dispatchers, func(n *Node) bool { return n.Name == name })]
 }
 
 // Sleep lets the load run.

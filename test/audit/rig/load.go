@@ -96,17 +96,6 @@ func (l *load) finish() {
 	}
 }
 
-// watchHost notes when a short sleep overruns. It can't see a stall that hits only other processes' cores.
-func (l *load) watchHost() {
-	for c := l.cluster; !l.stopped.Load(); {
-		from := c.now()
-		time.Sleep(2 * time.Millisecond)
-		if to := c.now(); to-from > 20*time.Millisecond {
-			c.note(func(e *judge.Evidence) { e.Stalls = append(e.Stalls, judge.Span{From: from, To: to}) })
-		}
-	}
-}
-
 func (l *load) fresh() (id uint64, r *rand.Rand) {
 	id = l.lastID.Add(1)
 	return id, rand.New(rand.NewPCG(l.seed, id))

@@ -49,6 +49,9 @@ func (n *Node) start(extra ...string) {
 	exited := make(chan struct{})
 	n.process, n.pipe, n.exited = cmd.Process, pipe, exited
 	n.meant.Store(false)
+	if n.Role == "dispatcher" {
+		go c.watchWaits(cmd.Process.Pid, exited)
+	}
 	go func() {
 		defer close(exited)
 		lines := bufio.NewScanner(out)
@@ -171,10 +174,20 @@ func (n *Node) Pause() (resume func()) {
 
 // Cut silently parts the node from those roles, or from all. Stock clients and operators still reach it.
 func (n *Node) Cut(from ...string) (heal func()) {
+	return n.cut(map[string]any{"roles": from}, from...)
+}
+
+// CutClient parts a dispatcher from one Go client.
+func (n *Node) CutClient(name string) (heal func()) {
+	return n.cut(map[string]any{"peers": []map[string]string{{"role": "client", "name": name}}}, "client")
+}
+
+func (n *Node) cut(rule map[string]any, from ...string) (heal func()) {
 	end := n.fault("partition", from...)
 	n.cluster.cuts++
 	id := n.cluster.cuts
-	n.order(map[string]any{"cut": map[string]any{"id": id, "roles": from}})
+	rule["id"] = id
+	n.order(map[string]any{"cut": rule})
 	return func() {
 		n.order(map[string]int{"heal": id})
 		end()

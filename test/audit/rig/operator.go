@@ -18,8 +18,8 @@ import (
 
 func micros(usd float64) int64 { return int64(math.Round(usd * 1e6)) }
 
-// Change posts an operator's change to one controller. It returns the HTTP status, or 0 if no answer came.
-func (n *Node) Change(change map[string]any) (status int) {
+// post sends an operator's change to one controller. It returns the HTTP status, or 0 if no answer came.
+func (n *Node) post(change map[string]any) (status int) {
 	c := n.cluster
 	request := must(http.NewRequestWithContext(c.ctx, http.MethodPost, "http://"+n.http+"/v1/changes", bytes.NewReader(must(json.Marshal(change)))))
 	token := must(os.ReadFile(filepath.Join(c.credentials(), "operator.token")))
@@ -39,12 +39,19 @@ func (n *Node) Change(change map[string]any) (status int) {
 	return response.StatusCode
 }
 
+// Change asks the leader for a change that must be saved.
+func (c *Cluster) Change(key string, value any) {
+	if status := c.Leader().post(map[string]any{key: value}); status != http.StatusOK {
+		c.Complain("operator", "%s %v gave %d", key, value, status)
+	}
+}
+
 // TryBudget asks one controller for a budget, and reports whether it was acknowledged. A case should ask for each amount
 // once only, so that the judge can tell which request a version came from.
 func (n *Node) TryBudget(usd float64) bool {
 	c := n.cluster
 	f := judge.Fault{Kind: "budget", At: c.now(), Amount: micros(usd)}
-	status := n.Change(map[string]any{"budget_usd_per_hour": float64(f.Amount) / 1e6})
+	status := n.post(map[string]any{"budget_usd_per_hour": float64(f.Amount) / 1e6})
 	f.Until, f.Unsure = c.now(), status == 0 || status == http.StatusGatewayTimeout
 	f.Unsaved = status != http.StatusOK && !f.Unsure
 	c.note(func(e *judge.Evidence) { e.Faults = append(e.Faults, f) })
