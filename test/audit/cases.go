@@ -24,6 +24,7 @@ var cases = []struct {
 	{"dispatcher-cuts", 3, 2, 1, dispatcherCuts},
 	{"dispatcher-alone", 3, 1, 1, dispatcherAlone},
 	{"dispatcher-cut-stock", 3, 3, 1, dispatcherCutStock},
+	{"lost-claims", 3, 2, 1, lostClaims},
 	{"registrars", 3, 2, 1, registrars},
 	{"workers", 3, 2, 1, workers},
 	{"hosts", 3, 2, 1, hosts},

@@ -139,6 +139,24 @@ func registrars(c *rig.Cluster) {
 	c.Sleep(settle)
 }
 
+// lostClaims has the Go clients end queries that no dispatcher has claimed, just when another can't claim them either.
+func lostClaims(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.5})
+	d := c.Busy()
+	heal := except(c.Dispatchers, d)[0].Cut("registrar")
+	c.Sleep(0.5)
+	healClients := d.Cut("client")
+	hold(c, 0.8, heal)
+	hold(c, 5, healClients)
+	c.Sleep(2)
+	first, second := c.Dispatchers[0].Cut("client"), c.Dispatchers[1].Cut("client")
+	c.Sleep(0.1)
+	crash(c, 0.5, rig.Empty, c.Dispatchers...)
+	first()
+	second()
+	c.Sleep(settle)
+}
+
 func workers(c *rig.Cluster) {
 	hold(c, 0.3, c.SignalWorkers(syscall.SIGSTOP, 10))
 	hold(c, 5, c.SignalWorkers(syscall.SIGSTOP, 5))

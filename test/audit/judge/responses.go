@@ -26,8 +26,8 @@ func (e *Evidence) responses(r *Report) {
 			}
 			if response != nil && c.Sent-response.Sent <= idWindow {
 				grade, clause := Violation, "1.one-response"
-				if (c.Local || response.Local) && c.Via != response.Via {
-					// A library that has lost its dispatcher can't know what another client was told.
+				// A library that has lost its dispatcher can't know what another client was told, or is about to be.
+				if c.Via != response.Via && (c.Local || response.Local && c.Sent < response.Ended+e.Slack) {
 					grade, clause = Edge, "1.one-response-across-clients"
 				}
 				r.Add(grade, clause, "%v and %v", response, c)

@@ -70,6 +70,10 @@ var plants = []struct {
 	{"", func(e *Evidence) { e.cut(); e.Ledger[0].Ended = 14 * time.Second }},
 	{"1.one-response", func(e *Evidence) { e.resend(9, Overloaded) }},
 	{"1.one-response", func(e *Evidence) { e.Copies[9].Purpose = Stray }},
+	{"1.one-response", func(e *Evidence) {
+		e.Copies[9].Outcome, e.Copies[9].Local = DeadlineExceeded, true
+		e.Copies[500].ID = 9
+	}},
 	{"1.answered", func(e *Evidence) { e.Copies[9].Ended += 2 * time.Second }},
 	{"1.answered", func(e *Evidence) { e.Copies[9].Outcome = Silence }},
 	{"1.accepted", func(e *Evidence) { e.Copies[9].Outcome = Duplicate }},

@@ -51,8 +51,9 @@ func (e *Evidence) timeliness(r *Report) {
 	for i := range moments {
 		at := time.Duration(i) * step
 		v := e.latest(at)
-		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: v.RatedQPS * v.meanSize() * step.Seconds()}
-		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > min(v.RatedQPS, e.latest(at+step).RatedQPS)*(1+1e-9)
+		rating := min(v.RatedQPS, e.latest(at+step).RatedQPS)
+		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: rating * v.meanSize() * step.Seconds()}
+		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > rating*(1+1e-9)
 	}
 	groups, quartiles := map[string]share{}, e.quartiles()
 	var all, judged share
@@ -63,6 +64,9 @@ func (e *Evidence) timeliness(r *Report) {
 		}
 		c := &copies[i]
 		inTime := slices.ContainsFunc(copies, func(o Copy) bool { return o.Outcome == Predicted && !o.Wrong && o.Ended <= c.Due+c.Deadline })
+		if j := slices.IndexFunc(copies, func(o Copy) bool { return o.Outcome <= DeadlineExceeded }); j >= 0 && c.Outcome == Duplicate {
+			c = &copies[j] // a racing copy took the ID
+		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
 		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
 		if all.add(1, inTime); m.excused || m.above {
@@ -139,6 +143,9 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 		w := &moment{at: moments[i].at}
 		for j := range window {
 			w.merge(&moments[i+j])
+		}
+		if w.rated == 0 {
+			continue // with no machines, the only queries that aren't refused are those that were waiting when the last went
 		}
 		stalledProducts := w.stalled * w.products.whole / w.queries.whole
 		results := map[string]result{"2.queries": {w.queries, 0.99, w.stalled, w}, "2.products": {w.products, 0.99, stalledProducts, w}}

@@ -61,9 +61,10 @@ func (n *Node) TryBudget(usd float64) bool {
 // SetBudget asks the leader until about that budget is saved, which must be soon.
 func (c *Cluster) SetBudget(usd float64) {
 	c.await("a budget to be saved", 25*time.Second, func() bool {
-		if usd += 1e-6; c.Leader().TryBudget(usd) {
+		if c.Leader().TryBudget(usd) {
 			return true
 		}
+		usd += 1e-6
 		c.Sleep(0.2)
 		return false
 	})

@@ -1,0 +1,82 @@
+# An independent check of the promises
+
+This is an independent, model-run check. Its author wrote none of the product, and read neither `internal/lab/check` nor
+`internal/lab/load`. It did read the serving code, to choose where to aim. The program is `test/audit`:
+
+    go run ./test/audit                        # a self-test, then every case on real processes
+    go run ./test/audit --cases disk --seed 2  # some cases
+    go run ./test/audit faults.record          # records from bench or sim
+
+## What is promised
+
+| promise | under faults | checked as |
+| --- | --- | --- |
+| 1 | One response for an ID within 5 s, by any protocol or dispatcher, after a crash too, and none on the wire after the end | `1.one-response` |
+| 1 | An outcome within two deadlines. "Duplicate" means that another copy has the ID, and gets its response | `1.answered`, `1.accepted`, `1.no-response` |
+| 1 | Every score is right and in order | `1.right-scores` |
+| 1 | The library ends a query itself only if its dispatcher died, froze or was cut off. No connection breaks otherwise | `1.local-outcome`, `1.connection` |
+| 1 | A malformed or oversized query gets an error. Neither it nor a client that stops reading harms other queries | `1.malformed`, and every other clause |
+| 2 | At or below the rating, 99% are in time in every 10 s, by queries and products, and for each client and size quartile | `2.queries`, `2.products`, `2.group` |
+| 2 | A fault excuses 10 s, however long it lasts. Failover needs no controller. Graceful restarts, long notices, roster changes, new pools and budgets excuse nothing | the same |
+| 2 | Above the rating the excess is refused at once, and goodput stays at 97% | `2.shedding`, `2.goodput` |
+| 2 | The rating follows lost capacity within 10 s, and is at least 80% of the healthy limit | `2.over-rated`, `2.under-rated` |
+| 3 | A version has one content, through empty and old disks. Numbers only rise. Dispatchers use only saved versions, and never go back | `3.one-content`, `3.versions-rise`, `3.saved`, `3.no-older-use` |
+| 3 | Without a majority nothing is saved. An acknowledged change lasts, and one refused with 503 never appears | `3.majority`, `4.operator` |
+| 3 | Controllers that all restart need no operator. No process ends unasked | `stuck`, `crash` |
+| 4 | No version is over its budget, and no rent takes the ledger over it: not by a deposed leader, nor after a lost reply | `4.version`, `4.ledger`, `4.rented-twice` |
+| 4 | A cut is met, and an orphan released, within 10 s while the cloud answers | `4.cut`, `4.orphan` |
+
+## How it checks
+
+Each case starts a cloud, three hosts, three registrars, 3 or 5 controllers and 1 to 8 dispatchers by their role commands, with
+37 or 73 workers. Poisson load at 85% of the rating (about 860 queries a second on 37) goes in equal shares through two Go clients,
+REST with JSON and binary tensors, and gRPC calls and streams. 3% of IDs or more are sent again by any of these, from 0 to 4.7 s
+later. Stock clients probe readiness as a balancer would, and retry once if not accepted. The ledger is read from the cloud's file.
+
+The deadline is 250 ms, because the machine was shared and busy. A miss is graded *noise* only if the audit's own timer overran,
+or the kernel kept a dispatcher waiting for a core, while the query was open. Safety clauses get no such allowance.
+An *edge* is against the customer's sentence, in a case that no server could prevent. Both are printed, and neither fails a run.
+
+It can't see that a disk was synced, a reply that the Go client drops (records do show those), or a class's own share. Partitions
+use the control pipe, so they don't part stock clients from their dispatcher. All of it is on one host, without TLS for clients.
+
+## What it found
+
+| case | clause | what happened |
+| --- | --- | --- |
+| `rent-in-flight` | `4.ledger` | A rent call waited in a frozen cloud's socket while a cut was saved. On waking the cloud obeyed it: $2.11 against $1.10, for 0.5 s |
+| `dispatcher-alone` | `1.one-response` | After a 3 s pause, a stream's backlog outlasted the 250 ms for which a gateway is wary. 4 IDs, resent at 4.7 s, got a second response |
+| `lost-claims` | `1.one-response` | The library had an ID marked as used by a dispatcher that couldn't reach the registrars. The mark was lost, and 4 IDs got a prediction 2 to 5 s after a local outcome |
+| `racing-copies` | `1.no-response` | Three or more copies at once can take one registrar each. All were called duplicates, and none was answered: 26 of 4,000 IDs |
+| `short-deadlines` | `1.local-outcome` | A query with a deadline of a few ms made the library hang up on a healthy dispatcher, which ended 13 others |
+| `short-deadlines` | `2.under-rated` | Such queries became a class that no pool could hold. The rating fell to 0 while 37 machines served, so promise 2 was void |
+| `roster` | `2.queries` | Removing a running dispatcher that held machines refused all load for about 350 ms: 96.5% in that window |
+| `one-sided-client` | `2.queries` | A client cut from the only cell, but not from the standby, was refused for as long as the cut lasted |
+| `dispatcher-cut-stock` | `2.under-rated` | Machines that moved to a dispatcher just as it lost the controllers left the rating: 76% of the limit for 20 s |
+
+The docs also claimed more than any design could give. These remain, as edges:
+
+- A local outcome is an ID's only response among one client's copies alone. Another client's copy may be answered before it, or meanwhile.
+- A stock client hears nothing from a frozen dispatcher, and may get a late answer when it wakes.
+- From reading the code: promise 2 can't hold past its 10 s without two registrars and a dispatcher, and without a majority of
+  controllers no rating falls and no cut is carried out.
+
+## What held from the first run
+
+The lost-disk case with empty and old disks, and with two of five. No majority. A deposed or frozen leader, and one killed
+with the cloud 0 to 200 ms after a budget was raised. Dead and frozen hosts and workers. Reclaims with 12 s of notice and none.
+Registrars killed together. Each kind of one-sided partition of a dispatcher from a whole role. A graceful restart of every
+node. Malformed queries, and a client that stops reading. No score was wrong.
+
+Records of `faults`, `reclaim` and `overload` at scale 0.01 were judged from `sim` and from `bench`, with the same verdicts as the
+product's checker. Five were clean. In `reclaim` on real processes, both checkers found one window at 95% and 210 local outcomes,
+586 s in. That was long after the last reclaim, and within seconds of the audit's starting five clusters, a build and a linter on the same
+machine. It is probably host noise, but a record can't show that.
+
+## The audit's own mistakes
+
+- It timed a resent copy from the `due` in its row, which is the first copy's, and called 4,956 duplicates late.
+- Its first faults hit dispatchers by number. A pool this small has one cell, so some hit a standby and showed nothing.
+- It gave a step that straddled the end of an overload to the time at the rating, and got 98.2% there. With that corrected, the
+  next run gave over 99%. The first also had 97% of admitted queries in time above the rating, which didn't recur.
+- At a budget of 0 it failed `2.shedding` on 11 queries that were waiting when the last machine went. Windows rated 0 are now skipped.
