@@ -8,14 +8,15 @@ A reply is lost, a request arrives late, a leader dies between two steps, or doe
 
 ## Options
 
-Only the last was built. The others fall to the case beside them.
+Only the last two were built. The others fall to the case beside them.
 
 | option | the case that breaks it |
 | --- | --- |
 | Rent, then save what was rented | The leader dies in between, and its successor rents again |
 | Save first, with the machine's name as idempotency key | A machine is saved, its rent is delayed, a budget cut drops it, and then the rent arrives |
 | That, and the cloud refuses an older Raft term | The same, with one leader: its own abandoned request has the right term |
-| **That, with a fence of term and sequence number** | Chosen |
+| That, with a fence of term and sequence number | The cloud freezes with a rent in its socket. No later fence reaches it, and a cut can't wait for ever |
+| **That, and each rent expires on the cloud's clock** | Chosen |
 
 The leader makes one call at a time, each with a higher fence. A term starts with a list, and so does the next call after one
 that got no answer. Once that list is answered no earlier call can land, so the leader knows the whole ledger whenever it rents.
@@ -31,7 +32,7 @@ Each guard was then switched off, to see its test fail.
 | guard | without it |
 | --- | --- |
 | The cloud checks fences | `TestDeposedLeaderCannotRent` fails |
-| A cut waits up to 3 s to hear how a rent call ended, and no new one starts meanwhile | `TestBudgetCutWaitsForARentOnItsWay` fails: the rent lands after the cut |
+| A cut waits until every rent call has ended or expired, and no new one starts meanwhile | `TestBudgetCutWaitsForARentOnItsWay` fails: the rent lands after the cut |
 | Nothing is rented unless the ledger, evicted machines and orphans included, has room for it | `TestNothingIsRentedUntilTheLedgerIsUnderACut` fails: $65 an hour on a budget of $20 |
 
 At first no test failed without the third guard, the random schedules included. Its test was written then.
@@ -43,9 +44,18 @@ every ledger entry. 1,500 random schedules of cuts, reclaims, killed, frozen and
 cloud ended with the ledger equal to the pool. An earlier run of 100 had one that stalled. It had emptied a second disk before the
 first had recovered, and the controllers stopped and asked for a backup, as they should. The schedules now lose one disk at a time.
 
+## Rents that expire
+
+At first a cut waited 3 s for a silent cloud and was then saved anyway, and I listed that as a gap that no controller could close.
+The audit hit it on real processes: a frozen cloud woke half a second after a cut to $1.10, obeyed the old call, and billed $2.11.
+
+Making the cut wait for the cloud would close it, but an operator must be able to cut the budget during an outage. So each list now
+gives the cloud's time, and each rent carries an expiry 2 s ahead on that clock. The leader's copy of the clock can only be behind,
+so it knows when the call is dead without hearing anything. The expiry is fixed before the leader confirms its majority, and so
+before any successor's term began. A successor that can't reach the cloud therefore waits 2.5 s from the start of its term, which
+closes the second gap, of a leader frozen between confirming and renting.
+
 ## What is left
 
-- If the cloud is silent for 3 s with a rent outstanding, the cut is saved anyway, because the operator must not wait on the
-  cloud. That rent may still land, within the old budget, and is released once the cloud answers.
-- A leader confirms its majority just before each rent. If it is frozen between the two, and its successor cuts the budget
-  without being able to reach the cloud, the same can happen. No controller could prevent it: only the cloud can refuse.
+- A provider whose clock is set back, or that stalls for over half a second between checking a call and billing it, can still
+  rent late. A real one would need an expiry of its own on requests.

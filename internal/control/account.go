@@ -14,6 +14,9 @@ const (
 	retryAfter = 250 * time.Millisecond
 	// shunFor is how long a type isn't asked for after the cloud has refused it.
 	shunFor = 30 * time.Second
+	// rentLife is how long after it was begun a rent call can take effect. rentWait adds room for clocks that run at
+	// different rates, and for the cloud to write its ledger.
+	rentLife, rentWait = 2 * time.Second, 2500 * time.Millisecond
 )
 
 // account is the leader's copy of the cloud's ledger, and its only way to the cloud.
@@ -39,6 +42,10 @@ type account struct {
 	listed, settled    bool // a List has been answered in this term; the latest call has been answered
 	calling, renting   bool
 	answered, nextList time.Duration
+	// ahead is the least by which the cloud's clock is ahead of ours.
+	ahead time.Duration
+	// lastRent is when the latest rent call was begun. A predecessor's were all begun before this term.
+	lastRent time.Duration
 }
 
 type lease struct {
@@ -49,13 +56,17 @@ type lease struct {
 
 func newAccount(l *leader) *account {
 	return &account{
-		leader: l, answered: l.env.Now(), fence: provider.Fence{Term: l.term}, leases: map[string]lease{}, news: map[string]struct{}{},
+		leader: l, answered: l.env.Now(), lastRent: l.env.Now(), fence: provider.Fence{Term: l.term},
+		leases: map[string]lease{}, news: map[string]struct{}{},
 		failed: map[string]string{}, shunned: map[string]time.Duration{}, doomed: map[string]struct{}{},
 	}
 }
 
-// quiet reports whether no rent call can still take effect.
+// quiet reports whether no rent call can still take effect, and what each did is known.
 func (a *account) quiet() bool { return a.leader.opts.Provider == nil || (a.settled && !a.renting) }
+
+// expired reports whether every rent call is too old to take effect, whatever became of it.
+func (a *account) expired(now time.Duration) bool { return now >= a.lastRent+rentWait }
 
 // ended reports whether the cloud is known not to bill for a machine that was rented.
 func (a *account) ended(name string) bool {
@@ -136,6 +147,7 @@ func (a *account) list() {
 			}
 			a.learn(got.Leases)
 			a.cursor, a.soldOut, a.listed = got.Cursor, got.SoldOut, true
+			a.ahead = got.Now - l.env.Now()
 		} else {
 			a.cursor = 0 // the cloud that answers next may not be the one that gave the cursor
 		}
@@ -196,15 +208,17 @@ func (a *account) rent() {
 	if len(a.orders()) == 0 {
 		return
 	}
-	// The fence stops a deposed leader only once its successor has reached the cloud. Until then, this does.
-	a.calling, a.renting = true, true
+	// The fence stops a deposed leader only once its successor has reached the cloud. Until then, confirming does.
+	// The expiry is fixed first, so that it also stops a leader that freezes once it has been confirmed.
+	a.calling, a.renting, a.lastRent = true, true, l.env.Now()
+	expires := a.lastRent + a.ahead + rentLife
 	l.member.Confirm(func(err error) {
 		orders := a.orders()
 		if err != nil || l.resigned || len(orders) == 0 {
 			a.calling, a.renting = false, false
 			return
 		}
-		l.opts.Provider.Rent(a.begin(), orders, l.state.Roster, func(got provider.Rented, err error) {
+		l.opts.Provider.Rent(a.begin(), expires, orders, l.state.Roster, func(got provider.Rented, err error) {
 			a.learn(got.Leases)
 			for _, o := range orders {
 				if cause, refused := got.Refused[o.Name]; refused {

@@ -13,9 +13,6 @@ const (
 	roundEvery = 250 * time.Millisecond
 	// gatherFor is how long the first pool waits for the expected dispatchers, once one has joined.
 	gatherFor = 5 * time.Second
-	// settleFor is how long a budget cut waits to hear how a rent call ended. Were it saved meanwhile, that call
-	// could add to a ledger that is over the new budget.
-	settleFor = 3 * time.Second
 	// A leader steps aside after yieldAfter without the cloud, or without any dispatcher. A controller does that at most
 	// once in yieldEvery, because the others may be no better off.
 	yieldAfter, yieldEvery = 4 * time.Second, time.Minute
@@ -145,11 +142,10 @@ func (l *leader) nextRequest(now time.Duration) *request {
 	if len(l.requests) == 0 {
 		return nil
 	}
-	r := l.requests[0]
-	if l.cutting() && !l.account.quiet() && now < r.at+settleFor {
-		return nil
+	if l.cutting() && !l.account.quiet() && !l.account.expired(now) {
+		return nil // or a rent on its way could add to a ledger that is over the new budget
 	}
-	return r
+	return l.requests[0]
 }
 
 // cutting reports whether a budget cut is about to be saved.

@@ -103,6 +103,46 @@ func TestBudgetCutWaitsForARentOnItsWay(t *testing.T) {
 	r.await("the smaller pool", 10*time.Second, r.steady)
 }
 
+// In both tests the rig fails if the rent lands, since it would take the ledger over the new budget.
+func TestARentHeldByAFrozenCloudExpiresBeforeACutIsSaved(t *testing.T) {
+	r := ready(t, settings(100, 2000))
+	r.around = func(_ int, rent rentCall, done rentDone) {
+		r.around = nil
+		r.cloudNode.Pause()
+		rent(done)
+	}
+	r.change(Edit{DemandQPS: new(5000.0)})
+	asked := r.Now()
+	r.change(Edit{Budget: new(30 * catalog.Dollar)})
+	r.expect(r.around == nil && r.Now()-asked < 3*time.Second, "the cut took %v", r.Now()-asked)
+	r.cloudNode.Resume()
+	r.await("the smaller pool", time.Minute, r.steady)
+}
+
+func TestADeposedLeadersRentExpiresThoughNoSuccessorReachesTheCloud(t *testing.T) {
+	r := ready(t, settings(100, 2000))
+	var held rentCall
+	r.around = func(leader int, rent rentCall, _ rentDone) {
+		r.around, held = nil, rent
+		for i, n := range r.nodes {
+			if i == leader {
+				n.Cut(cut.Rule{Roles: []node.Role{node.Controller, node.Dispatcher}})
+			} else {
+				n.Cut(cut.Rule{Roles: []node.Role{node.Cloud}})
+			}
+		}
+	}
+	deposed := r.leader()
+	r.change(Edit{DemandQPS: new(5000.0)})
+	r.await("a successor", 10*time.Second, func() bool { return r.leader() != deposed })
+	r.change(Edit{Budget: new(15 * catalog.Dollar)})
+
+	var got error
+	held(func(_ provider.Rented, err error) { got = err })
+	r.RunFor(time.Second)
+	r.expect(errors.Is(got, provider.ErrExpired), "the deposed leader's rent ended with %v", got)
+}
+
 func TestNothingIsRentedUntilTheLedgerIsUnderACut(t *testing.T) {
 	s := settings(100, 0)
 	s.Pool = plan.Pool{"dear": 8}
@@ -130,7 +170,7 @@ func TestOrphansAreReleased(t *testing.T) {
 	r := ready(t, settings(100, 2000))
 	stray := r.world.Start(node.Peer{Role: node.Controller, Name: "stray"})
 	r.pool["orphan"] = Machine{} // so that the rig lets it be rented
-	provider.NewClient(stray, "cloud").Rent(r.leader().leader.account.fence,
+	provider.NewClient(stray, "cloud").Rent(r.leader().leader.account.fence, node.Never,
 		[]provider.Order{{Name: "orphan", Type: "cheap", MaxPrice: catalog.Dollar}}, config.Roster{}, func(provider.Rented, error) {})
 	r.await("the orphan's rent", time.Second, func() bool { return r.live["orphan"] != "" })
 	r.await("the orphan's release", 5*time.Second, func() bool { return r.live["orphan"] == "" })

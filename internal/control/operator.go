@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/config"
@@ -45,7 +44,6 @@ var ErrInvalid = errors.New("invalid change")
 type request struct {
 	edit   Edit
 	dryRun bool
-	at     time.Duration
 	done   func(Outcome, error)
 
 	proposed bool
@@ -58,7 +56,7 @@ func (c *Controller) Change(e Edit, dryRun bool, done func(Outcome, error)) {
 		c.env.Post(func() { done(Outcome{}, consensus.ErrNotLeader) })
 		return
 	}
-	c.leader.requests = append(c.leader.requests, &request{edit: e, dryRun: dryRun, at: c.env.Now(), done: done})
+	c.leader.requests = append(c.leader.requests, &request{edit: e, dryRun: dryRun, done: done})
 	c.leader.wake()
 }
 

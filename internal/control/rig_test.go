@@ -117,8 +117,8 @@ type tapped struct {
 	index int
 }
 
-func (p tapped) Rent(f provider.Fence, orders []provider.Order, roster config.Roster, done func(provider.Rented, error)) {
-	rent := func(done func(provider.Rented, error)) { p.Provider.Rent(f, orders, roster, done) }
+func (p tapped) Rent(f provider.Fence, expires time.Duration, orders []provider.Order, roster config.Roster, done rentDone) {
+	rent := func(done rentDone) { p.Provider.Rent(f, expires, orders, roster, done) }
 	if p.rig.around == nil {
 		rent(done)
 		return

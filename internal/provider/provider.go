@@ -18,6 +18,7 @@ const (
 	// ErrNoReply means that the call may or may not have taken effect. A later call's Fence settles it.
 	ErrNoReply Error = "the cloud did not answer"
 	ErrFenced  Error = "the cloud has heard from a later leader"
+	ErrExpired Error = "the rent call reached the cloud after it had expired"
 	ErrLedger  Error = "the cloud could not write its ledger"
 )
 
@@ -71,6 +72,8 @@ type Listing struct {
 	// Cursor is what to pass to List to get only later changes.
 	Cursor uint64  `json:"cursor"`
 	Leases []Lease `json:"leases,omitempty"`
+	// Now is the time on the provider's own clock, which carries on across its restarts.
+	Now time.Duration `json:"now"`
 	// SoldOut names the types that can't be rented at present.
 	SoldOut []string `json:"sold_out,omitempty"`
 }
@@ -78,7 +81,8 @@ type Listing struct {
 // Provider rents machines. Each call ends with exactly one call of done, on the node's goroutine and never inside it.
 type Provider interface {
 	// Rent starts machines, which look for the dispatchers in the roster once they have booted.
-	Rent(f Fence, orders []Order, roster config.Roster, done func(Rented, error))
+	// It does nothing once the provider's clock has reached expires, so a caller that gets no answer can wait it out.
+	Rent(f Fence, expires time.Duration, orders []Order, roster config.Roster, done func(Rented, error))
 	// Release ends machines. It ignores names that aren't rented.
 	Release(f Fence, names []string, done func(error))
 	// List returns the leases that changed since a cursor, or with cursor 0 every lease that hasn't ended.

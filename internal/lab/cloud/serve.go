@@ -56,6 +56,9 @@ func (s session) Frame(conn node.Conn, kind byte, body []byte) {
 
 func (c *Cloud) rent(req *provider.Request) (provider.Rented, error) {
 	now, firstPool := c.opts.Clock(), len(c.leases) == 0
+	if now >= req.Expires {
+		return provider.Rented{}, provider.ErrExpired
+	}
 	out := provider.Rented{Refused: map[string]provider.Error{}}
 	entries := []Entry{{Event: Fenced, Fence: req.Fence, Roster: &req.Roster}}
 	added, seen := map[string]int{}, map[string]bool{}
@@ -118,7 +121,7 @@ func (c *Cloud) list(req *provider.Request) (provider.Listing, error) {
 			}
 		}
 	}
-	out := provider.Listing{Cursor: uint64(len(c.ledger))}
+	out := provider.Listing{Cursor: uint64(len(c.ledger)), Now: c.opts.Clock()}
 	for _, l := range sorted(changed) {
 		out.Leases = append(out.Leases, c.describe(l))
 	}
