@@ -28,6 +28,7 @@ type fleet struct {
 	size     int
 	deadline time.Duration
 	speeds   map[string]float64
+	odd      []config.Offered // added to each summary
 }
 
 type standIn struct {
@@ -115,5 +116,6 @@ func (d *standIn) summarize(full bool) config.Summary {
 	if n := uint64(d.qps(d.world.Now()) * s.Span.Seconds() / float64(len(d.dispatchers))); n > 0 {
 		s.Offered = []config.Offered{{Deadline: d.deadline, Queries: n, Products: n * uint64(d.size)}}
 	}
+	s.Offered = append(s.Offered, d.odd...)
 	return s
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/config"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/plan"
@@ -17,23 +18,52 @@ type gauges struct {
 	scaler observe.Scaler
 	mix    observe.Mix
 	speeds observe.Speeds
+	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
+	vetting bool
+	vetted  *catalog.Workload // that the next draft should adopt
 }
 
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }
 
 func (g *gauges) hear(dispatcher string, s *config.Summary) { g.meter.Add(dispatcher, s) }
 
-// read writes into a draft whatever the measurements call for.
-func (g *gauges) read(d *draft, h *health, now time.Duration) {
+// vet has a measured workload adopted, less any classes that no pool can serve.
+func (l *leader) vet(d *draft, w catalog.Workload) {
+	g, s, upTo := l.gauges, l.survey(d), time.Duration(0)
+	g.vetting = true
+	l.offLoop(func() { upTo = s.unservable(&w) }, func() {
+		changed := true
+		if upTo > 0 {
+			l.env.Log().Warn("the rating leaves out queries whose deadlines no pool holds", "up_to", upTo)
+			w, changed = g.mix.Ignore(upTo, &l.state.Settings.Workload)
+		}
+		if g.vetting = false; changed {
+			g.vetted = &w
+			l.wake()
+		}
+	})
+}
+
+// readGauges writes into a draft whatever the measurements call for.
+func (l *leader) readGauges(d *draft, now time.Duration) {
+	g := l.gauges
+	if w := g.vetted; w != nil {
+		g.vetted = nil
+		s := d.editSettings()
+		if s.Auto { // the load to rent for is counted in products
+			s.DemandQPS *= s.Workload.MeanSize() / w.MeanSize()
+		}
+		s.Workload = *w
+		d.note("the traffic changed: %.0f products a query, with deadlines from %v", w.MeanSize(), w.Classes[0].Deadline)
+	}
 	if now < g.next {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
 	sample, was := g.meter.Take(), *d.settings()
 	feasible := func(deadline time.Duration) bool { return plan.CheckDeadline(&was.Catalog, deadline) == nil }
-	if w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); changed {
-		d.editSettings().Workload = w
-		d.note("the traffic changed: %.0f products a query, with deadlines from %v", w.MeanSize(), w.Classes[0].Deadline)
+	if w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); changed && !g.vetting {
+		l.vet(d, w)
 	}
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds
@@ -51,11 +81,11 @@ func (g *gauges) read(d *draft, h *health, now time.Duration) {
 	for _, t := range was.Catalog.Types {
 		lead = max(lead, t.Boot+bootMargin)
 	}
-	products := g.scaler.Observe(sample.Products, was.DemandQPS*was.Workload.MeanSize(), lead, h.blind)
+	products := g.scaler.Observe(sample.Products, was.DemandQPS*was.Workload.MeanSize(), lead, l.health.blind)
 	if products == 0 && was.DemandQPS == 0 {
 		return // with no demand to start from, the pool stays at its largest until there is a load to follow
 	}
-	if demand := max(1, products/d.settings().Workload.MeanSize()); math.Abs(demand-was.DemandQPS) > 1e-6*demand {
+	if demand := max(1, products/was.Workload.MeanSize()); math.Abs(demand-was.DemandQPS) > 1e-6*demand {
 		d.editSettings().DemandQPS = demand
 		d.note("the load calls for %.0f queries a second", demand)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/config"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
@@ -153,6 +154,31 @@ func TestDriftChangesTheRatingAndThePlan(t *testing.T) {
 			r.await("the demand met", 45*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
 		})
 	}
+}
+
+func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
+	hopeless := config.Offered{Deadline: 5100 * time.Microsecond, Queries: 30, Products: 30}
+	r := ready(t, settings(100, 3000))
+	before := r.latest()
+	r.qps, r.odd = func(time.Duration) float64 { return 3000 }, []config.Offered{hopeless}
+	r.RunFor(150 * time.Second)
+	r.expect(r.latest() == before, "they changed the configuration")
+
+	// They hide no real change, and a short deadline that can be held still gets its class.
+	r.odd = append(r.odd, config.Offered{Deadline: 40 * time.Millisecond, Queries: 30, Products: 300})
+	r.await("a second class", 7*time.Second, func() bool { return len(r.leader().Config().Settings.Workload.Classes) == 2 })
+	shortest := r.leader().Config().Settings.Workload.Classes[0].Deadline
+	r.expect(shortest == 40*time.Millisecond && r.latest().RatedQPS > 0.9*before.RatedQPS, "deadlines start at %v", shortest)
+}
+
+func TestAClassThatOnlyOtherMachinesHoldGetsThem(t *testing.T) {
+	s := settings(100, 3000)
+	s.Catalog.Types[1].Curve[0].Time = 10 * time.Millisecond
+	r := ready(t, s)
+	r.expect(len(r.rented("dear")) == 0, "it has the quick type already")
+	r.qps = func(time.Duration) float64 { return 3000 }
+	r.odd = []config.Offered{{Deadline: 13 * time.Millisecond, Queries: 30, Products: 300}}
+	r.await("the quick type", 7*time.Second, func() bool { return len(r.rented("dear")) > 0 })
 }
 
 func TestAutoStaysAheadOfARampAndComesBackDown(t *testing.T) {

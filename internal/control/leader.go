@@ -105,7 +105,7 @@ func (l *leader) round() {
 		l.enrol(d)
 		l.health.judge(&l.state.Roster, now)
 		l.advance(d, now)
-		l.gauges.read(d, l.health, now)
+		l.readGauges(d, now)
 	}
 	l.busy = true
 	l.steer(d, r != nil, func(p plan.Plan) {

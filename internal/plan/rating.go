@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// LeastShare is the share of its limit under which a pool of 30 machines or more is under-rated.
+	LeastShare = 0.8
 	// slack is what a rating gives up for what a rehearsal lacks: hosts that stall, and cells that are loaded unevenly.
 	slack = 0.02
 	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.

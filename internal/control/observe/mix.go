@@ -23,6 +23,8 @@ const (
 	sigmas                        = 5
 	// rare is the share of queries and of products under which a deadline makes no class. It is well inside the 1%.
 	rare = 0.002
+	// ignoreSamples is how long Ignore lasts, since another budget or other sizes may make those queries servable.
+	ignoreSamples = 60
 )
 
 // Mix notices when the queries stop looking like the workload that the rating assumes. Its zero value is ready.
@@ -30,25 +32,29 @@ type Mix struct {
 	window, long     histogram
 	samples, windows int
 	differed         bool // the previous window
+	// For ignoring more samples, deadlines whose key is at most ignored aren't counted.
+	ignored, ignoring int
 }
 
 // Observe takes one sample, and returns the measured workload if it should replace the assumed one. Deadlines that
 // aren't feasible are left out, because no pool would help those queries.
 func (m *Mix) Observe(offered []config.Offered, assumed *catalog.Workload, feasible func(time.Duration) bool) (catalog.Workload, bool) {
+	m.ignoring = max(0, m.ignoring-1)
 	for _, o := range offered {
-		if o.Queries > 0 && o.Products >= o.Queries && feasible(o.Deadline) {
-			m.window.add(bin{o.Deadline, float64(o.Queries), float64(o.Products)})
+		b := bin{o.Deadline, float64(o.Queries), float64(o.Products)}
+		if o.Queries > 0 && o.Products >= o.Queries && feasible(o.Deadline) && m.counts(b) {
+			m.window.add(b)
 		}
 	}
 	if m.samples++; m.samples < windowSamples || m.window.total.queries < windowQueries {
 		return catalog.Workload{}, false
 	}
-	window, expected := m.window, expect(assumed)
+	window := m.window
 	m.window, m.samples = histogram{}, 0
 
 	// The first window that differs may straddle the change, or be a blip. The second is all new traffic.
 	differed := m.differed
-	if m.differed = window.differs(expected); m.differed || m.windows == longWindows {
+	if m.differed = window.differs(expect(assumed)); m.differed || m.windows == longWindows {
 		m.long, m.windows = histogram{}, 0
 	}
 	if m.differed && !differed {
@@ -58,7 +64,21 @@ func (m *Mix) Observe(offered []config.Offered, assumed *catalog.Workload, feasi
 		m.long.add(b)
 	}
 	m.windows++
-	if !m.long.differs(expected) {
+	return m.measured(assumed)
+}
+
+// Ignore leaves out the deadlines up to one, from what was counted and for a minute more. It returns what Observe would
+// have without them.
+func (m *Mix) Ignore(upTo time.Duration, assumed *catalog.Workload) (catalog.Workload, bool) {
+	m.ignored, m.ignoring = deadlineKey(upTo), ignoreSamples
+	m.window, m.long = m.window.only(m.counts), m.long.only(m.counts)
+	return m.measured(assumed)
+}
+
+func (m *Mix) counts(b bin) bool { return m.ignoring == 0 || deadlineKey(b.deadline) > m.ignored }
+
+func (m *Mix) measured(assumed *catalog.Workload) (catalog.Workload, bool) {
+	if m.long.total.queries < windowQueries || !m.long.differs(expect(assumed)) {
 		return catalog.Workload{}, false
 	}
 	m.differed = false
@@ -80,9 +100,9 @@ func (b bin) plus(o bin) bin {
 // key groups deadlines within a fifth of each other, because some protocols give every query a slightly different one.
 type key struct{ deadline, size int }
 
-func (b bin) key() key {
-	return key{int(4 * math.Log2(float64(b.deadline))), bits.Len(uint(math.Round(b.size())))}
-}
+func (b bin) key() key { return key{deadlineKey(b.deadline), bits.Len(uint(math.Round(b.size())))} }
+
+func deadlineKey(d time.Duration) int { return int(4 * math.Log2(float64(d))) }
 
 type histogram struct {
 	bins  map[key]bin
@@ -95,6 +115,15 @@ func (h *histogram) add(b bin) {
 	}
 	k := b.key()
 	h.bins[k], h.total = h.bins[k].plus(b), h.total.plus(b)
+}
+
+func (h *histogram) only(keep func(bin) bool) (kept histogram) {
+	for _, b := range h.sorted() {
+		if keep(b) {
+			kept.add(b)
+		}
+	}
+	return kept
 }
 
 func (h *histogram) sorted() []bin {

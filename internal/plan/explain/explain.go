@@ -135,7 +135,7 @@ func (s *Summary) reasons() []string {
 	if s.request.Pool == nil {
 		text = append([]string{"The mix is the best in whole machines by " + s.Method + "."}, text...)
 	}
-	if !plan.IsBaseline(s.Policy) && s.RatedQPS < 0.8*s.LimitQPS {
+	if !plan.IsBaseline(s.Policy) && s.RatedQPS < plan.LeastShare*s.LimitQPS {
 		text = append(text, "That is under 80% of the limit: the pool is small for its largest queries, or its deadlines leave little room to queue.")
 	}
 	if s.Short {
