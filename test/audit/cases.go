@@ -46,6 +46,7 @@ var cases = []struct {
 	{"two-of-five-disks", 5, 2, 1, twoOfFiveDisks},
 	{"reclaim-unheard", 3, 2, 1, reclaimUnheard},
 	{"storm-2", 3, 2, 1, storm},
+	{"storm-cells", 3, 4, 2, storm},
 	{"storm-8", 5, 8, 1, storm},
 }
 

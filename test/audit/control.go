@@ -173,6 +173,7 @@ func reclaimUnheard(c *rig.Cluster) {
 // storm overlaps random faults. It keeps to the stated bound of one lost disk at a time.
 func storm(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.7, Resent: 0.1})
+	budget := float64(c.Latest().Budget) / 1e6
 	undo := map[*rig.Node]func(){}
 	nodes := slices.Concat(c.Dispatchers, c.Dispatchers, c.Controllers, c.Registrars, c.Hosts[:1], []*rig.Node{c.Cloud})
 	mend := func(n *rig.Node) {
@@ -192,7 +193,7 @@ func storm(c *rig.Cluster) {
 		hurt, undo[n] = append(hurt, n), harm(c, n)
 		if c.Rand.IntN(4) == 0 {
 			if i := c.Rand.IntN(len(c.Controllers)); undo[c.Controllers[i]] == nil {
-				c.Controllers[i].TryBudget(1.5 + 2*c.Rand.Float64())
+				c.Controllers[i].TryBudget(budget * (0.45 + 0.65*c.Rand.Float64()))
 			}
 		}
 		c.Sleep(c.Rand.ExpFloat64() / 2)
@@ -200,7 +201,7 @@ func storm(c *rig.Cluster) {
 	for _, n := range hurt {
 		mend(n)
 	}
-	c.SetBudget(rig.Budget)
+	c.SetBudget(budget)
 	c.Sleep(settle + 5)
 }
 

@@ -177,10 +177,11 @@ func (e *Evidence) anyFault(match func(*Fault) bool) bool {
 	return false
 }
 
-// stalled is how long the host stood still between two times.
+// stalled is how long the host stood still between two times. Stalls must be in order, and may overlap.
 func (e *Evidence) stalled(from, to time.Duration) (sum time.Duration) {
 	for _, s := range e.Stalls {
 		sum += max(0, min(to, s.To)-max(from, s.From))
+		from = max(from, s.To)
 	}
 	return sum
 }
@@ -235,6 +236,7 @@ func Judge(e *Evidence) *Report {
 	}
 	slices.SortStableFunc(e.Versions, func(a, b Version) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.At, b.At)) })
 	slices.SortStableFunc(e.Copies, func(a, b Copy) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Sent, b.Sent)) })
+	slices.SortFunc(e.Stalls, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	e.responses(r)
 	e.timeliness(r)
 	e.ratings(r)
