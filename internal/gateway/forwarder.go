@@ -13,16 +13,6 @@ import (
 	"larkspur/internal/wire"
 )
 
-// Stock requests carry no time, so one that waited in a socket while this process was frozen looks new, and another
-// copy of it may have been answered and forgotten since. The gateway therefore accepts nothing for a moment after a
-// stall. Shorter stalls come out of the time allowed for a claim.
-const (
-	lookEvery     = 50 * time.Millisecond
-	longestStall  = 400 * time.Millisecond
-	afterStall    = 250 * time.Millisecond
-	claimPatience = registrar.Patience - longestStall
-)
-
 // state is what request handlers may know without asking the loop.
 type state struct {
 	ready    bool
@@ -33,6 +23,7 @@ type state struct {
 // job is one query on its way through the loop.
 type job struct {
 	query    route.Query
+	conn     *conn
 	answer   chan route.Result // has room for the one result
 	result   route.Result
 	won, got bool
@@ -49,12 +40,13 @@ type forwarder struct {
 	jobs       map[uint64]*job
 	lastHandle uint64
 
-	looks            node.Timer
-	looked, waryTill time.Duration
+	looks  node.Timer
+	stalls stalls
 }
 
-func newForwarder(env node.Env, d Dispatcher, publish func(state)) *forwarder {
-	f := &forwarder{env: env, dispatcher: d, publish: publish, jobs: map[uint64]*job{}, looked: env.Now()}
+func newForwarder(env node.Env, d Dispatcher, publish func(state), conns func() []*conn) *forwarder {
+	f := &forwarder{env: env, dispatcher: d, publish: publish, jobs: map[uint64]*job{}}
+	f.stalls = stalls{env: env, conns: conns, looked: env.Now()}
 	f.router = route.New(env, route.Options{Seeds: []string{d.Addr}, Done: f.replied})
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
@@ -70,7 +62,8 @@ func (f *forwarder) close() {
 
 // look follows the dispatcher's view.
 func (f *forwarder) look() {
-	f.noticeStall()
+	f.stalls.notice()
+	f.stalls.sweep()
 	view := f.dispatcher.View()
 	if view == nil {
 		return
@@ -85,14 +78,6 @@ func (f *forwarder) look() {
 	f.publish(s)
 }
 
-func (f *forwarder) noticeStall() {
-	now := f.env.Now()
-	if now-f.looked > longestStall {
-		f.waryTill = now + afterStall
-	}
-	f.looked = now
-}
-
 // obstacle says why no query can be accepted now, or is empty.
 func (f *forwarder) obstacle() string {
 	switch {
@@ -100,7 +85,7 @@ func (f *forwarder) obstacle() string {
 		return "too few registrars can be reached to tell whether the ID is new"
 	case f.router.Live() == 0:
 		return "no dispatcher can be reached"
-	case f.looked < f.waryTill:
+	case f.stalls.wary():
 		return "this server has just woken from a pause"
 	}
 	return ""
@@ -108,8 +93,12 @@ func (f *forwarder) obstacle() string {
 
 // start claims the ID and, without waiting for the verdict, sends the query to be scored.
 func (f *forwarder) start(j *job, age time.Duration) {
-	f.noticeStall()
-	if cause := f.obstacle(); cause != "" {
+	f.stalls.notice()
+	cause := f.obstacle()
+	if f.stalls.spoiled(j.conn) {
+		cause = "this server was paused while the connection was open, and is about to close it"
+	}
+	if cause != "" {
 		j.answer <- route.Result{Outcome: wire.Unavailable, Body: []byte(cause)}
 		return
 	}
@@ -117,6 +106,7 @@ func (f *forwarder) start(j *job, age time.Duration) {
 	q := &j.query
 	q.Handle, q.Due, q.Claimed = f.lastHandle, f.env.Now()-age, true
 	f.jobs[q.Handle] = j
+	j.conn.open++
 	f.claimer.Claim(q.Key, q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
 	f.router.Send(q)
 	q.Rows = wire.Rows{}
@@ -155,5 +145,7 @@ func (f *forwarder) replied(r *route.Result) {
 
 func (f *forwarder) finish(j *job) {
 	delete(f.jobs, j.query.Handle)
+	j.conn.open--
+	j.conn.answered = f.env.Now()
 	j.answer <- j.result
 }

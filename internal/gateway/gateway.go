@@ -93,7 +93,7 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 		return
 	}
 	g.env, g.dispatcher = env, d
-	g.forwarder = newForwarder(env, d, g.publish)
+	g.forwarder = newForwarder(env, d, g.publish, func() []*conn { return append(g.rest.open(), g.grpc.open()...) })
 	if g.rest != nil {
 		g.restServer = g.newRESTServer()
 		go g.serve(env.Log(), g.rest, g.serveREST)

@@ -78,7 +78,7 @@ func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) 
 	if err != nil {
 		return nil, &failure{invalid, err.Error(), r.ID}
 	}
-	j := &job{query: q, answer: make(chan route.Result, 1)}
+	j := &job{query: q, conn: connOf(ctx), answer: make(chan route.Result, 1)}
 	g.env.Post(func() { g.forwarder.start(j, time.Since(arrived)) })
 	select {
 	case <-ctx.Done():

@@ -26,6 +26,28 @@ func TestAdmissionIsBounded(t *testing.T) {
 	}
 }
 
+func TestConnectionIsAsOldAsItsHandshake(t *testing.T) {
+	l, err := listen(nil, "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, err := (&net.Dialer{}).DialContext(t.Context(), "tcp", l.addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	time.Sleep(200 * time.Millisecond)
+	if _, err := l.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	c := l.open()[0]
+	defer c.Close()
+	if age := time.Since(c.born); age < 150*time.Millisecond || age > time.Minute {
+		t.Errorf("after 200 ms in the backlog, it is %v old", age)
+	}
+}
+
 func TestConnectionPastTheLimitIsClosed(t *testing.T) {
 	l, err := listen(nil, "127.0.0.1:0")
 	if err != nil {

@@ -1,10 +1,17 @@
 package gateway
 
 import (
+	"context"
 	"crypto/tls"
+	"maps"
 	"net"
+	"net/http"
+	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc/peer"
 
 	"larkspur/internal/auth"
 	"larkspur/internal/node"
@@ -15,8 +22,10 @@ type listener struct {
 	net.Listener
 	creds *auth.Credentials
 	tls   *tls.Config // nil on loopback
-	limit int64
-	conns atomic.Int64
+	limit int
+
+	mu    sync.Mutex
+	conns map[*conn]struct{}
 }
 
 func listen(creds *auth.Credentials, addr string) (*listener, error) {
@@ -27,7 +36,7 @@ func listen(creds *auth.Credentials, addr string) (*listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &listener{Listener: l, creds: creds, tls: config, limit: MaxConns}, nil
+	return &listener{Listener: l, creds: creds, tls: config, limit: MaxConns, conns: map[*conn]struct{}{}}, nil
 }
 
 func (l *listener) addr() string {
@@ -50,25 +59,84 @@ func (l *listener) authorize(header string) *failure {
 
 func (l *listener) Accept() (net.Conn, error) {
 	for {
-		c, err := l.Listener.Accept()
+		socket, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if l.conns.Add(1) <= l.limit {
-			return &countedConn{Conn: c, listener: l}, nil
+		if c := (&conn{Conn: socket, listener: l, born: time.Now().Add(-backlogged(socket))}); l.add(c) {
+			return c, nil
 		}
-		l.conns.Add(-1)
-		_ = c.Close()
+		_ = socket.Close()
 	}
 }
 
-type countedConn struct {
-	net.Conn
-	listener *listener
-	closed   sync.Once
+func (l *listener) add(c *conn) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.conns) >= l.limit {
+		return false
+	}
+	l.conns[c] = struct{}{}
+	return true
 }
 
-func (c *countedConn) Close() error {
-	c.closed.Do(func() { c.listener.conns.Add(-1) })
+func (l *listener) open() []*conn {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.conns))
+}
+
+// backlogged is how long a socket waited to be accepted. The kernel completes connections for a frozen process too,
+// and counts the time since data was last sent from then.
+func backlogged(socket net.Conn) (waited time.Duration) {
+	tcp, ok := socket.(*net.TCPConn)
+	if !ok {
+		return 0
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // it fails only on a closed socket, which brings no query
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				waited = time.Duration(info.Last_data_sent) * time.Millisecond
+			}
+		})
+	}
+	return waited
+}
+
+// conn is a stock client's connection.
+type conn struct {
+	net.Conn
+	listener *listener
+	born     time.Time
+
+	// These belong to the loop.
+	open     int // accepted queries without an answer
+	answered time.Duration
+	retiring bool
+}
+
+func (c *conn) Close() error {
+	c.listener.mu.Lock()
+	delete(c.listener.conns, c)
+	c.listener.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// localAddr leads from a request back to its connection. The address is all of it that gRPC shows to a handler.
+type localAddr struct {
+	net.Addr
+	conn *conn
+}
+
+func (c *conn) LocalAddr() net.Addr { return localAddr{c.Conn.LocalAddr(), c} }
+
+// connOf returns the connection of a REST or gRPC request.
+func connOf(ctx context.Context) *conn {
+	if p, ok := peer.FromContext(ctx); ok {
+		return p.LocalAddr.(localAddr).conn
+	}
+	return ctx.Value(http.LocalAddrContextKey).(localAddr).conn
 }
