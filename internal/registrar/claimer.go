@@ -14,7 +14,7 @@ type Verdict uint8
 // The verdicts.
 const (
 	Won       Verdict = iota // the claimer, and no one else, may respond
-	Duplicate                // earlier claims hold the key at too many registrars for this one to win
+	Duplicate                // another claim has won the key, or is left to win it
 	Unknown                  // too few registrars answered in time; the query must not be accepted
 )
 
@@ -39,10 +39,11 @@ func (v voters) count() int { return bits.OnesCount16(uint16(v)) }
 type claim struct {
 	key, handle uint64
 	by          time.Duration
-	held        voters // where an earlier claim has it
-	refused     voters // where it wasn't granted, for any reason
+	contestEnds time.Duration // Never until the votes have split
+	held        voters        // where an earlier claim has it
+	refused     voters        // where it wasn't granted, for any reason
 	ended       bool
-	lost        bool // it ended Unknown, so its grants go back
+	lost        bool // it didn't win, so its grants go back
 }
 
 // batch is the claims in one frame. It is reused once they have all ended and no registrar owes an answer.
@@ -99,7 +100,7 @@ func (c *Claimer) Claim(key, handle uint64, by time.Duration) {
 	by = min(by, now+Patience)
 	c.filling.open++
 	c.filling.soonest = min(c.filling.soonest, by)
-	c.add(claim{key: key, handle: handle, by: by}, now)
+	c.add(claim{key: key, handle: handle, by: by, contestEnds: node.Never}, now)
 }
 
 // Burn takes a key that must get no response, because its client has ended the query itself. It has no verdict.
@@ -212,42 +213,5 @@ func (c *Claimer) settleDue() {
 		} else {
 			c.recycle(b)
 		}
-	}
-}
-
-// settle gives every verdict that can be given in a batch that has open claims.
-func (c *Claimer) settle(b *batch) {
-	now := c.env.Now()
-	hoped := b.awaited & c.live
-	b.soonest = node.Never
-	for i := range b.claims {
-		cl := &b.claims[i]
-		if cl.ended {
-			continue
-		}
-		grants, v := b.counted&^cl.refused, Unknown
-		switch {
-		case grants.count() >= c.majority && now <= cl.by:
-			// A claimer that wakes from a pause reads grants that may have expired, and been won by another since.
-			v = Won
-		case cl.held.count() >= c.majority:
-			v = Duplicate
-		case now < cl.by && max((grants|hoped).count(), (cl.held|hoped).count()) >= c.majority:
-			b.soonest = min(b.soonest, cl.by)
-			continue
-		default:
-			cl.lost = true
-			b.lost++
-			for _, l := range c.links {
-				l.giveBack(b, cl)
-			}
-		}
-		cl.ended = true
-		b.open--
-		c.verdict(cl.handle, v)
-	}
-	if b.open == 0 {
-		i := slices.Index(c.sent, b)
-		c.sent = slices.Delete(c.sent, i, i+1)
 	}
 }

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,6 +93,55 @@ func TestOneWinnerUntilTheKeyExpires(t *testing.T) {
 		c.expect(1, 7, Duplicate, ms)
 		c.RunFor(tickLength)
 		c.expect(1, 7, Won, ms)
+	}
+}
+
+// split has each claimer reach its own registrar first, as a race can. The others hear of it after late.
+func (c *cluster) split(key uint64, late time.Duration) (copies []*asked) {
+	for who, n := range c.nodes {
+		rule := cut.Rule{ID: 1}
+		for i, r := range c.registrars {
+			if i != who {
+				rule.Peers = append(rule.Peers, r.Self())
+			}
+		}
+		n.Cut(rule)
+		c.At(c.Now()+late, func() { n.Heal(1) })
+		copies = append(copies, c.claim(who, key, 500*ms))
+	}
+	c.RunFor(time.Second)
+	return copies
+}
+
+func TestSplitVotesStillHaveOneWinner(t *testing.T) {
+	for _, size := range [][2]int{{3, 2}, {3, 3}, {3, 4}, {5, 3}, {5, 6}} {
+		c := newCluster(t, 1, size[0], size[1])
+		var got [3]int
+		for _, a := range c.split(7, 2*ms) {
+			got[a.verdicts[0]]++
+		}
+		if got[Won] != 1 || (size[0] == 3 && got[Unknown] != 0) {
+			t.Errorf("%d registrars: won, duplicate and unknown are %v", size[0], got)
+		}
+		c.expect(1, 7, Duplicate, 2*contestFor)
+	}
+}
+
+func TestSlowSplitIsNeverAllDuplicates(t *testing.T) {
+	for late := ms; late < 300*ms; late += 7 * ms {
+		copies := newCluster(t, 1, 3, 3).split(7, late)
+		if !slices.ContainsFunc(copies, func(a *asked) bool { return a.verdicts[0] != Duplicate }) {
+			t.Errorf("with votes %v late, every copy is a duplicate", late)
+		}
+	}
+}
+
+func TestCopyThatHoldsAMinorityOfAWonKeyIsADuplicate(t *testing.T) {
+	for missed := range 3 {
+		c := newCluster(t, 1, 3, 2)
+		c.nodes[0].Cut(cut.Rule{ID: 1, Peers: []node.Peer{c.registrars[missed].Self()}})
+		c.expect(0, 7, Won, ms)
+		c.expect(1, 7, Duplicate, contestFor+2*batchEvery)
 	}
 }
 
