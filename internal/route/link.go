@@ -22,14 +22,9 @@ const (
 	maxUnsent = 32 << 20
 )
 
-// A query that runs out of time costs its whole connection only after a silence of a quarter of that time, and of
-// hangUpAfter at least. A reply that is stuck on its way was sent longer ago than that. With less, a busy host's every
-// hiccup, or one query with a deadline too short for any reply, would end all the others on a healthy connection.
-const hangUpAfter = 5 * time.Millisecond
-
 var errSilent = errors.New("no answer")
 
-// link is the connection to one dispatcher.
+// link is a connection to one dispatcher: the main one, or one of its sides.
 type link struct {
 	router *Router
 	addr   string
@@ -44,6 +39,12 @@ type link struct {
 	backoff   int
 	roundTrip time.Duration
 	heard     time.Duration
+	open      int // queries
+
+	main        *link // itself, unless it is a side
+	sides       []*link
+	band        int // of a side
+	neededUntil time.Duration
 
 	live, leaving bool
 	weight        float64
@@ -89,7 +90,7 @@ func (r *Router) linkTo(addr string) *link {
 		return r.links[i]
 	}
 	l := &link{router: r, addr: addr}
-	r.links = append(r.links, l)
+	l.main, r.links = l, append(r.links, l)
 	l.dial()
 	return l
 }
@@ -98,6 +99,7 @@ func (r *Router) linkTo(addr string) *link {
 func (r *Router) housekeep() {
 	for _, l := range r.links {
 		l.tick()
+		l.tickSides()
 	}
 	if r.listedLive() {
 		r.retire()
@@ -110,17 +112,25 @@ func (r *Router) housekeep() {
 	}
 }
 
-// retire stops using the links that aren't listed, and closes each once it is idle.
+// wanted reports whether the link should get queries while listed dispatchers answer. One that was removed from the
+// roster does until its machines have moved, or the others would get its load without them. Its name tells it from a
+// seed that is another address of a listed dispatcher.
+func (l *link) wanted() bool {
+	named := func(d config.Dispatcher) bool { return d.Name == l.name }
+	return l.listed || (l.live && l.weight > 0 && !slices.ContainsFunc(l.router.roster.Dispatchers, named))
+}
+
+// retire stops using the links that aren't wanted, and closes each once it is idle.
 func (r *Router) retire() {
 	for i := len(r.links) - 1; i >= 0; i-- {
 		l := r.links[i]
-		if l.listed {
+		if l.wanted() {
 			continue
 		}
 		l.leaving = true
 		r.spread.reweigh(r.links)
-		if !slices.ContainsFunc(r.open.slots, func(p *pending) bool { return p.link == l }) {
-			l.drop(nil)
+		if !l.busy() {
+			l.close()
 			r.links = slices.Delete(r.links, i, i+1)
 		}
 	}
@@ -148,6 +158,10 @@ func (l *link) tick() {
 func (l *link) dial() {
 	l.quiet = 0
 	l.conn = l.router.env.Dial(l.addr, node.Dispatcher, l)
+	if l.main != l {
+		l.name = l.main.name
+		l.ping() // queries may follow at once
+	}
 }
 
 func (l *link) ping() {
@@ -213,9 +227,14 @@ func (l *link) status(s *wire.Status) {
 			l.roundTrip = min(trip, l.roundTrip+l.roundTrip/64+1)
 		}
 	}
-	leaving := s.Leaving || (!l.listed && r.listedLive())
-	if !l.live || l.weight != s.Weight || l.leaving != leaving {
-		l.live, l.weight, l.leaving, l.backoff = true, s.Weight, leaving, 0
+	if l.main != l {
+		l.live, l.backoff = true, 0
+		return
+	}
+	changed := !l.live || l.weight != s.Weight
+	l.live, l.weight, l.backoff = true, s.Weight, 0
+	if leaving := s.Leaving || (!l.wanted() && r.listedLive()); changed || l.leaving != leaving {
+		l.leaving = leaving
 		r.spread.reweigh(r.links)
 	}
 }

@@ -44,14 +44,15 @@ func (s *openSet) has(key uint64) bool {
 	return false
 }
 
-func (s *openSet) add(key uint64, giveUp time.Duration) *pending {
+func (s *openSet) add(l *link, key uint64, giveUp time.Duration) *pending {
 	if len(s.free) == 0 {
 		p := &pending{slot: int32(len(s.slots))}
 		s.slots, s.keys, s.free = append(s.slots, p), append(s.keys, 0), append(s.free, p)
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.keys[p.slot], p.giveUp = key, giveUp
+	s.keys[p.slot], p.link, p.giveUp = key, l, giveUp
+	l.open++
 
 	i := slices.IndexFunc(s.lanes, func(lane *pending) bool { return lane.prev == lane || lane.prev.giveUp <= giveUp })
 	if i < 0 {
@@ -67,6 +68,7 @@ func (s *openSet) add(key uint64, giveUp time.Duration) *pending {
 
 func (s *openSet) remove(p *pending) {
 	p.prev.next, p.next.prev = p.next, p.prev
+	p.link.open--
 	p.link = nil
 	s.free = append(s.free, p)
 }

@@ -77,12 +77,13 @@ type Router struct {
 	env  node.Env
 	opts Options
 
-	roster config.Roster
-	links  []*link
-	spread spreader
-	open   openSet
-	burns  burns
-	result Result
+	roster  config.Roster
+	links   []*link
+	spread  spreader
+	open    openSet
+	burns   burns
+	longest longest
+	result  Result
 
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
@@ -142,8 +143,11 @@ func (r *Router) Send(q *Query) {
 		r.refuse(q, wire.Unavailable, causeNoDispatcher)
 		return
 	}
-	p := r.open.add(q.Key, q.Due+wire.GiveUpAfter(q.Deadline))
-	p.handle, p.link, p.claimed, p.repeat, p.sent = q.Handle, l, q.Claimed, q.Repeat, now
+	if !q.Claimed && r.longest.note(q.Deadline, now) {
+		l = l.sideFor(q.Deadline, now)
+	}
+	p := r.open.add(l, q.Key, q.Due+wire.GiveUpAfter(q.Deadline))
+	p.handle, p.claimed, p.repeat, p.sent = q.Handle, q.Claimed, q.Repeat, now
 	r.wakeBy(p.giveUp)
 	w := wire.Query{Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Due: q.Due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows}
 	w.Send(l.conn, hold)
@@ -153,7 +157,7 @@ func (r *Router) Send(q *Query) {
 func (r *Router) Close() {
 	r.housekeeps.Set(node.Never)
 	for _, l := range r.links {
-		l.drop(nil)
+		l.close()
 	}
 	r.endDue()
 }
@@ -217,13 +221,7 @@ func (r *Router) endDue() {
 			r.wakeBy(p.giveUp)
 			break
 		}
-		// The reply may be behind a partition, or in a frozen dispatcher's buffer, where no one can recall it. Only
-		// hanging up keeps it from arriving as a second response. A gateway's caller never sees this connection.
-		l := p.link
-		hangUp := !p.claimed && r.env.Now()-max(l.heard, p.sent) >= max(hangUpAfter, (p.giveUp-p.sent)/4)
-		if r.giveUp(p, causeSilent); hangUp {
-			l.drop(errSilent)
-		}
+		r.expire(p)
 	}
 }
 
@@ -236,7 +234,7 @@ func (r *Router) giveUp(p *pending, cause []byte) {
 		r.result.Outcome = wire.Unavailable
 	default:
 		r.burns.add(r.open.keys[p.slot], r.env.Now())
-		r.burns.send(r.randomLink(p.link))
+		r.burns.send(r.randomLink(p.link.main))
 	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)

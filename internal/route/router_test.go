@@ -194,15 +194,23 @@ func TestFrozenDispatcher(t *testing.T) {
 	r.expect(t, r.send(Query{Key: 7, To: "d0"}), wire.Predicted, false)
 }
 
-func TestHopelessQueryHarmsNoOther(t *testing.T) {
-	r := newRig(Options{}, 1)
-	r.stubs[0].Pause()
-	r.At(r.Now()+3*ms, r.stubs[0].Resume)
-	hopeless, other := r.send(Query{Deadline: ms}), r.send(Query{})
-	r.expect(t, hopeless, wire.DeadlineExceeded, true)
-	r.expect(t, other, wire.Predicted, false)
-	if len(r.strays) != 1 || r.strays[0].Handle != hopeless {
-		t.Errorf("the late reply was reported as %+v", r.strays)
+// The stub answers whatever it has read, however late, as a dispatcher whose reply is stuck on its way does.
+func TestShortDeadlineEndsAloneAndNoReplyFollows(t *testing.T) {
+	for _, short := range []time.Duration{ms, 3 * ms, 12 * ms, 40 * ms} {
+		r := newRig(Options{}, 1)
+		for range 3 {
+			r.RunFor(10 * ms)
+			r.stubs[0].Pause()
+			r.At(r.Now()+2*short, r.stubs[0].Resume)
+			before, hopeless, after := r.send(Query{Deadline: 250 * ms}), r.send(Query{Deadline: short}), r.send(Query{Deadline: 250 * ms})
+			r.expect(t, hopeless, wire.DeadlineExceeded, true)
+			r.expect(t, before, wire.Predicted, false)
+			r.expect(t, after, wire.Predicted, false)
+			r.expect(t, r.send(Query{Deadline: short}), wire.Predicted, false)
+		}
+		if r.RunFor(2 * forgetAfter); len(r.strays) != 0 || len(r.links[0].sides) != 0 {
+			t.Errorf("%v: %d side connections are left, and these late replies arrived: %+v", short, len(r.links[0].sides), r.strays)
+		}
 	}
 }
 
