@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
+	"larkspur/internal/route"
 	"larkspur/internal/wire"
 )
 
@@ -61,6 +62,45 @@ func TestLoadIsServedThroughFaults(t *testing.T) {
 				t.Errorf("%.2f%% in time", 100*share)
 			}
 		})
+	}
+}
+
+// oneCell moves every machine to a, and leaves b standing by.
+func (r *rig) oneCell() {
+	r.view.Roster.Cells = 1
+	r.view.Roster.Version++
+	r.publish()
+	r.world.RunFor(3 * time.Second)
+}
+
+func TestRemovingARunningDispatcherLosesNothing(t *testing.T) {
+	for name, prepare := range map[string]func(*rig){"one cell": (*rig).oneCell, "two cells": func(*rig) {}} {
+		r := newRig(t, pool)
+		prepare(r)
+		share := r.play(3400, func() {
+			r.view.Roster.Dispatchers = r.view.Roster.Dispatchers[1:]
+			r.view.Roster.Version++
+			r.publish()
+		}, 0)
+		if share < 0.999 || r.router.Live() != 1 {
+			t.Errorf("%s: %.2f%% in time, and the client still has %d dispatchers", name, 100*share, r.router.Live())
+		}
+	}
+}
+
+func TestAClientThatReachesOnlyAStandbyIsServed(t *testing.T) {
+	r := newRig(t, pool)
+	r.oneCell()
+	// Another client reaches a, which therefore keeps its machines.
+	route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
+	share := r.play(3400, func() { r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["a"].Self()}}) }, 300*time.Millisecond)
+	if share < 0.997 || r.machines[0].Dispatcher() != "a" {
+		t.Errorf("%.2f%% in time, with the machines at %s", 100*share, r.machines[0].Dispatcher())
+	}
+	first, again := r.send(0, "same", 100, deadline, ""), r.send(time.Second, "same", 100, deadline, "")
+	r.world.RunFor(2 * time.Second)
+	if a, b := r.sent[first].result.Outcome, r.sent[again].result.Outcome; a != wire.Predicted || b != wire.Duplicate {
+		t.Errorf("two copies were %v and %v", a, b)
 	}
 }
 

@@ -55,6 +55,7 @@ type Dispatcher struct {
 	calls   callPool
 	alarms  alarms
 	outbox  outbox
+	relay   relay
 
 	rematch  bool // something has happened that the policy should see
 	matchAt  time.Duration

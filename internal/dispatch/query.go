@@ -37,6 +37,7 @@ type query struct {
 	cause    cause
 	claiming bool
 	retried  bool // after a failed call
+	passedOn bool // to another cell, which counts it
 }
 
 // queryPool reuses queries and their buffers, so that steady load allocates nothing.
@@ -74,7 +75,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	c.open++
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.hop-replyMargin, in.Rows.Count, false
-	q.cause, q.claiming, q.retried, q.unscored = undecided, !in.Claimed, false, q.Size
+	q.cause, q.claiming, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
 		d.claimer.Claim(in.Key, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
@@ -83,12 +84,16 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	case now >= q.Deadline:
 		q.end(now, arrivedLate)
 	case d.standing.serving == 0:
-		q.end(now, noMachines)
+		if !d.passOn(now, q, in) {
+			q.end(now, noMachines)
+		}
 	case !d.policy.Admit(now, &q.Query):
 		q.end(now, backlog)
 	default:
 		q.keep(&in.Rows)
 		q.held, d.rematch = q.Size, true
+	}
+	if !q.Ended {
 		// The grace lets a result that is barely late still be used.
 		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
 	}

@@ -83,10 +83,12 @@ func (d *Dispatcher) writeReplies() {
 
 func (q *query) write(now time.Duration) {
 	d, c, why := q.d, q.client, &causes[q.cause]
-	if q.cause != seenBefore {
-		d.tally.offer(q.limit, q.Size)
+	if !q.passedOn {
+		if q.cause != seenBefore {
+			d.tally.offer(q.limit, q.Size)
+		}
+		d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
 	}
-	d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
 	d.traces.add(q, now)
 	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
 	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {

@@ -104,8 +104,8 @@ func (r *rig) addMachine(kind catalog.Type, seat int) {
 func (r *rig) publish() {
 	r.view.Version++
 	r.nodes["controller"].Post(func() {
-		for _, d := range r.view.Roster.Dispatchers {
-			node.SendJSON(r.links[d.Name], uplink.KindView, &r.view)
+		for _, name := range []string{"a", "b"} {
+			node.SendJSON(r.links[name], uplink.KindView, &r.view)
 		}
 	})
 }

@@ -76,6 +76,7 @@ func (d *Dispatcher) review() {
 		return
 	}
 	s, now := &d.standing, d.env.Now()
+	d.relay.rest(now)
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
 	why := ""
