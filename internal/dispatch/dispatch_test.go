@@ -82,7 +82,7 @@ func TestRemovingARunningDispatcherLosesNothing(t *testing.T) {
 			r.view.Roster.Version++
 			r.publish()
 		}, 0)
-		if share < 0.999 || r.router.Live() != 1 {
+		if share < 1 || r.router.Live() != 1 {
 			t.Errorf("%s: %.2f%% in time, and the client still has %d dispatchers", name, 100*share, r.router.Live())
 		}
 	}

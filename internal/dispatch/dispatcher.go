@@ -162,6 +162,9 @@ func (d *Dispatcher) use(v *config.View) {
 		}
 	}
 	if newRoster {
+		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
+		s := &d.standing
+		s.removed, s.capacityWhenRemoved = !slices.ContainsFunc(v.Roster.Dispatchers, self), s.capacity
 		for _, c := range d.clients {
 			d.sendRoster(c.conn)
 		}

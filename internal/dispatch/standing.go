@@ -21,6 +21,8 @@ const (
 	// A cell whose queue is as long as its policy allows asks for this much less load. That evens out what weights
 	// can't know, and makes the cells act more like one queue.
 	pressureRelief = 0.15
+	// tailShare is the part of its capacity at which a removed dispatcher turns its clients away.
+	tailShare = 0.1
 )
 
 // standing is how much load the dispatcher asks for, and whether it should have machines at all.
@@ -38,6 +40,11 @@ type standing struct {
 	uselessSince time.Duration
 	stopping     bool
 	leaving      bool
+
+	// Machines leave a dispatcher that is off the roster by themselves, and clients follow its weight down. It turns
+	// them away before the end, since the last few machines couldn't finish a large query in time.
+	removed             bool
+	capacityWhenRemoved float64
 }
 
 func (d *Dispatcher) weight() float64 {
@@ -66,6 +73,14 @@ func (d *Dispatcher) announce() {
 		for _, c := range d.clients {
 			d.sendStatus(c, -1)
 		}
+	}
+}
+
+// sayLeaving tells the clients to send nothing more.
+func (d *Dispatcher) sayLeaving() {
+	d.standing.leaving = true
+	for _, c := range d.clients {
+		d.sendStatus(c, -1)
 	}
 }
 

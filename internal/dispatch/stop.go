@@ -46,10 +46,8 @@ func (s *stop) step() {
 	case !d.standing.leaving:
 		s.shrink(s.capacity * max(lastShare, 1-float64(elapsed)/float64(handover)))
 		if elapsed >= handover || d.standing.serving == 0 {
-			d.standing.leaving, s.began = true, now
-			for _, c := range d.clients {
-				d.sendStatus(c, -1)
-			}
+			s.began = now
+			d.sayLeaving()
 		}
 	case !s.emptied:
 		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.deadline+dropAfter) {

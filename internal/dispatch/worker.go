@@ -124,7 +124,7 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	return nil
 }
 
-// leave lets the machine go. The cell's last one stays a moment, for the queries that wait or are on their way.
+// leave lets the machine go. The cell's last ones stay a moment, for the queries that wait or are on their way.
 func (w *worker) leave(now time.Duration) {
 	release := func() {
 		w.left = true
@@ -132,11 +132,18 @@ func (w *worker) leave(now time.Duration) {
 		w.reconsider()
 	}
 	s := &w.d.standing
-	if !w.serving || s.serving > 1 || s.leaving {
+	switch {
+	case !w.serving || s.leaving:
+	case s.removed && s.capacity-w.weight <= tailShare*s.capacityWhenRemoved:
+		s.closingUntil = now + clientsGone
+		w.d.sayLeaving()
+	case s.serving == 1:
+		s.closingUntil, s.reweigh = now+clientsGone, true
+	}
+	if !w.serving || now >= s.closingUntil || (s.serving > 1 && !s.leaving) {
 		release()
 		return
 	}
-	s.closingUntil, s.reweigh = now+clientsGone, true
 	w.d.env.NewTimer(release).Set(s.closingUntil)
 }
 
