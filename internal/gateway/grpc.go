@@ -2,10 +2,7 @@ package gateway
 
 import (
 	"context"
-	"errors"
-	"io"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -103,57 +100,4 @@ func (s service) infer(ctx context.Context, r *pb.ModelInferRequest, arrived tim
 		return nil, f
 	}
 	return response.Proto(request.Binary), nil
-}
-
-// ModelStreamInfer answers each request as soon as it can, so responses may come out of order.
-func (s service) ModelStreamInfer(stream pb.GRPCInferenceService_ModelStreamInferServer) error {
-	requests, ended := make(chan *pb.ModelInferRequest), make(chan error, 1)
-	go func() { ended <- receive(stream, requests) }()
-
-	var sending sync.Mutex
-	var open sync.WaitGroup
-	defer open.Wait()
-	room := make(chan struct{}, maxPerConn) // a client that stops reading stops being read
-	for {
-		select {
-		case err := <-ended:
-			return err
-		case <-s.g.draining:
-			return unavailable.because("this server is stopping; queries that have no answer on this stream were not accepted").status()
-		case r := <-requests:
-			arrived := time.Now()
-			room <- struct{}{}
-			open.Go(func() {
-				message := s.streamed(stream.Context(), r, arrived)
-				sending.Lock()
-				_ = stream.Send(message) // a broken stream also fails its next Recv
-				sending.Unlock()
-				<-room
-			})
-		}
-	}
-}
-
-func receive(stream pb.GRPCInferenceService_ModelStreamInferServer, requests chan<- *pb.ModelInferRequest) error {
-	for {
-		r, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		select {
-		case requests <- r:
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		}
-	}
-}
-
-func (s service) streamed(ctx context.Context, r *pb.ModelInferRequest, arrived time.Time) *pb.ModelStreamInferResponse {
-	response, f := s.infer(ctx, r, arrived)
-	if f != nil {
-		return &pb.ModelStreamInferResponse{ErrorMessage: f.Error(), InferResponse: &pb.ModelInferResponse{ModelName: Model, Id: f.id}}
-	}
-	return &pb.ModelStreamInferResponse{InferResponse: response}
 }

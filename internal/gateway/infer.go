@@ -42,7 +42,7 @@ func (g *Gateway) Ready() bool { return g.state.Load().ready && !g.stopping() }
 // admit makes room for a query with a body of that size, until leave. A refusal here comes before any claim, so it
 // can only be "unavailable": "overloaded" is a response, and the ID may have had one.
 func (g *Gateway) admit(size int64) *failure {
-	open, held := g.open.Add(1), g.held.Add(size)
+	open, held := g.enter(size)
 	var cause string
 	switch {
 	case g.stopping():
@@ -55,6 +55,8 @@ func (g *Gateway) admit(size int64) *failure {
 	g.leave(size)
 	return unavailable.because(cause)
 }
+
+func (g *Gateway) enter(size int64) (open, held int64) { return g.open.Add(1), g.held.Add(size) }
 
 func (g *Gateway) leave(size int64) {
 	g.open.Add(-1)
