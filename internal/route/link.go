@@ -107,8 +107,8 @@ func (r *Router) housekeep() {
 		r.connect()
 	}
 	r.burns.expire(r.env.Now())
-	if r.burns.unsent > 0 {
-		r.burns.send(r.randomLink(nil))
+	if len(r.burns.order) > 0 {
+		r.burns.repeat(r.env.Now(), r.randomLink(nil))
 	}
 }
 

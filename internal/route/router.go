@@ -233,8 +233,7 @@ func (r *Router) giveUp(p *pending, cause []byte) {
 	case p.repeat:
 		r.result.Outcome = wire.Unavailable
 	default:
-		r.burns.add(r.open.keys[p.slot], r.env.Now())
-		r.burns.send(r.randomLink(p.link.main))
+		r.burns.add(r.open.keys[p.slot], r.env.Now(), r.randomLink(p.link.main))
 	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)

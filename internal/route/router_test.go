@@ -181,7 +181,7 @@ func TestFrozenDispatcher(t *testing.T) {
 	r.expect(t, repeat, wire.Unavailable, true)
 	r.expect(t, twin, wire.Duplicate, true)
 	r.expect(t, r.send(Query{Key: 7}), wire.Duplicate, true)
-	if !slices.Equal(r.stubs[1].burned, []uint64{7}) {
+	if !slices.Equal(slices.Compact(r.stubs[1].burned), []uint64{7}) {
 		t.Errorf("the other dispatcher was asked to burn %v", r.stubs[1].burned)
 	}
 	r.load(50, ms)
