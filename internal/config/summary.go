@@ -44,6 +44,8 @@ type Machine struct {
 	Type  string       `json:"type"`
 	Own   bool         `json:"own,omitempty"`
 	State MachineState `json:"state"`
+	// To names the dispatcher that had welcomed a machine which is Gone, if one had.
+	To string `json:"to,omitempty"`
 }
 
 // Usage describes the serving machines of one type.

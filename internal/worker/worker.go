@@ -176,7 +176,11 @@ func (w *Worker) welcome(l *link) {
 }
 
 func (w *Worker) leave() {
-	w.serving.conn.Reserve(wire.KindLeave, 0, 0)
+	to := ""
+	if w.next != nil {
+		to = w.next.name
+	}
+	copy(w.serving.conn.Reserve(wire.KindLeave, len(to), 0), to)
 	w.serving.enter(leaving, releaseWait)
 }
 
