@@ -75,14 +75,19 @@ func (f *fleet) Kill(name string) {
 	delete(f.running, name)
 }
 
-func (d *standIn) holds(m cloud.Machine) bool {
+// holder names the dispatcher that a machine is at, if any.
+func (d *standIn) holder(name string) string {
+	m, running := d.running[name]
+	if !running {
+		return ""
+	}
 	for _, choice := range d.view.Roster.Preference(m.Type.Name, m.Seat) {
 		other := d.dispatchers[slices.IndexFunc(d.dispatchers, func(x *standIn) bool { return x.name == choice.Name })]
 		if other.node.Alive() && !other.unreachable {
-			return other == d
+			return other.name
 		}
 	}
-	return false
+	return ""
 }
 
 func (d *standIn) summarize(full bool) config.Summary {
@@ -91,7 +96,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 	for _, name := range sortedKeys(d.running) {
 		m := d.running[name]
 		switch {
-		case !d.holds(m):
+		case d.holder(name) != d.name:
 			continue
 		case slices.Contains(d.view.Draining, name):
 			states[name] = config.Drained
@@ -106,7 +111,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 	}
 	for _, name := range sortedKeys(d.reported) {
 		if states[name] == "" && !full {
-			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone})
+			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone, To: d.holder(name)})
 		}
 	}
 	d.reported = states

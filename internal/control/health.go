@@ -30,6 +30,7 @@ type health struct {
 	claims map[string]int           // how many cells claim each machine, inherited included
 	lost   map[string]time.Duration // when the last claim ended
 	own    map[string]string        // the types of the operator's machines
+	bound  map[string]string        // the dispatcher that each machine left for, until one claims it
 	// blind says that a silent dispatcher seems to be serving still, so machines may have moved to it unseen.
 	blind bool
 }
@@ -43,7 +44,7 @@ type cell struct {
 func newHealth(c *Config, now time.Duration) *health {
 	h := &health{
 		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, heard: now,
-		claims: map[string]int{}, lost: map[string]time.Duration{}, own: map[string]string{},
+		claims: map[string]int{}, lost: map[string]time.Duration{}, own: map[string]string{}, bound: map[string]string{},
 	}
 	for name, m := range c.machines {
 		if !m.coming() {
@@ -98,6 +99,9 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 			}
 		} else {
 			h.disclaim(c.machines, m.Name, now)
+			if m.State == config.Gone && m.To != "" {
+				h.bound[m.Name] = m.To
+			}
 		}
 		h.disclaim(h.inherited, m.Name, now)
 	}
@@ -110,9 +114,26 @@ func (h *health) hungUp(dispatcher string, now time.Duration) {
 	}
 }
 
+// follow credits a silent dispatcher with the machines that it welcomed. It can't report them, and they would otherwise
+// be out of the rating for as long as it was cut off from the controllers, while they served.
+func (h *health) follow(now time.Duration) {
+	for name, to := range h.bound {
+		c := h.cells[to]
+		switch {
+		case h.attached(name) || c == nil || c.died:
+		case !h.reporting(to, now):
+			h.claim(c.machines, name)
+		case h.absence(name, now) < missingAfter:
+			continue
+		}
+		discard(&h.bound, name)
+	}
+}
+
 // judge decides what to believe of silent dispatchers. Workers leave one that is dead or frozen within a second, and
 // show up elsewhere. If most have not, it is only cut off from the controllers, and its claims stand.
 func (h *health) judge(roster *config.Roster, now time.Duration) {
+	h.follow(now)
 	h.blind = false
 	for _, c := range h.cells {
 		if now-c.heard < quietAfter || len(c.machines) == 0 {
@@ -165,6 +186,7 @@ func (h *health) forget(name string, now time.Duration) {
 	if h.absence(name, now) >= missingAfter {
 		discard(&h.lost, name)
 		delete(h.own, name)
+		discard(&h.bound, name)
 	}
 }
 

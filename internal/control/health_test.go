@@ -55,6 +55,12 @@ func TestDispatcherFaultsCostNoMachineAndNoRating(t *testing.T) {
 		"frozen":               func(_ *rig, d *standIn) { d.node.Pause(); d.unreachable = true },
 		"cut from workers":     func(_ *rig, d *standIn) { d.unreachable = true },
 		"cut from controllers": func(_ *rig, d *standIn) { d.node.Cut(cut.Rule{}) },
+		"cut from controllers as its machines come back": func(r *rig, d *standIn) {
+			d.unreachable = true
+			r.RunFor(5 * time.Second)
+			d.unreachable = false
+			d.node.Cut(cut.Rule{})
+		},
 		"cut from controllers, whose leader then dies": func(r *rig, d *standIn) {
 			d.node.Cut(cut.Rule{})
 			r.nodes[r.leading()].Kill()
