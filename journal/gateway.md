@@ -8,6 +8,18 @@ was to forward first and let the serving dispatcher claim. It wasn't built: if t
 within two deadlines for an ID that it didn't hold. Two things follow. The gateway's own limits answer 503, never 429, because
 they come before the claim. And once it has won an ID, it turns `unavailable` from further in into `overloaded`, since a retry could only get 409.
 
+## Requests that age unseen
+
+After a stall the gateway refused everything for 0.25 s, on the guess that any backlog drains in that time. In the audit, a gRPC
+stream's backlog from a 3 s pause took longer. Its tail looked new, the first copies' keys had expired, and 4 IDs got two responses.
+A longer wait would be the same guess. Waiting until a connection is idle fails both ways: a busy one never is, and one held back by
+flow control looks idle. So a connection from before the stall never brings another query, and is closed. Its age comes from the kernel,
+which goes on completing connections for a frozen process.
+
+Writing a test for a client that stops reading showed a second way to the same place. Such a stream stopped being read, so its
+requests aged, and its 1,024 unsent answers counted against no limit and stayed for ever. They now count, and are dropped after 10 s.
+With queries of 2,000 products, the test's process grows by 16 MiB.
+
 ## Timing
 
 `BenchmarkInterfaces`, one query after another, milliseconds, single runs on a busy machine:

@@ -19,7 +19,24 @@ them. In return dispatchers keep no state, and clients may send any query anywhe
 - Grants that are read too late win nothing. A restarted registrar abstains for 6 s. Removing either rule made
   `TestNoKeyIsWonTwiceUnderFaults` fail, within 36 and 9 random schedules. With both, it passed 5,000.
 - A claim that ends unknown gives its grants back, naming the tick of the grant, so a late give-back can't free another's key.
-- Stock requests carry no time, so a gateway that finds it has stalled for 0.4 s accepts nothing for 0.25 s.
+- Stock requests carry no time, so a gateway that finds it has stalled for 0.4 s accepts nothing more on the connections
+  that were open then (`gateway.md`).
+
+## Copies that split the votes
+
+The audit sent 4,000 IDs to four dispatchers at once, and 26 got `duplicate ID` on every copy. Three claims had taken one registrar
+each, and each read "held at a majority" as "won by another". Our property test checked only that no key is won twice, and our
+race test had two dispatchers, which can't split three registrars.
+
+| option | |
+| --- | --- |
+| a claim that holds a minority says `unavailable` | A fourth copy still says `duplicate ID` of no response, and the loser of an ordinary two-way race is told to try again |
+| registrars say who holds a key | An entry has no bits to spare, so every query would pay for a wider table |
+| **the copy with the first registrar asks again for 50 ms, and the others give back** | Costs nothing without a split |
+
+Only the last was built. A copy that learns of the split more than 25 ms after it asked says `unavailable`, because the asker may
+have stopped. The prices: a true duplicate that holds the first registrar hears so 50 ms late, and a duplicate now waits for
+every live registrar, so it ends `unavailable` in the 0.3 to 0.4 s before a frozen one is noticed. The audit's case then found none of 4,000.
 
 ## Cost
 

@@ -34,5 +34,24 @@ CPU as well. At this scale they don't, probably because few clients send more th
 At first the router ended a silent query itself and kept the connection. Simulated pauses and partitions shorter than the 1.5 s
 redial then delivered the old replies as second responses: 3 or 4 for each 0.5 s pause at about 4,000 queries a second. A stalled host did the
 same to 40 queries on real processes. A dispatcher can't recall what it has written, so the router now closes the connection
-when it ends a query, unless it has heard from the dispatcher in the last 5 ms. The price is that queries with longer
-deadlines on that connection end too.
+when it ends a query, unless it has heard from the dispatcher in the last 5 ms. Queries with longer
+deadlines on that connection ended too.
+
+We took that for a price paid only in faults. The audit paid it without one: beside queries of 3 to 20 ms, a 10 ms hiccup ended
+13 healthy 250 ms queries. The first fix kept the connection while the pings were answered, for queries sent before a
+connection of their own had opened. Its own test had to allow the late reply, so it was dropped. Short deadlines now get
+side connections by factors of 4, and are written before the handshake ends. A client with one deadline opens none. Deadlines
+within a factor of 4 still share their fate.
+
+The mark that keeps others from answering such an ID was sent once. In the audit's storms it was often lost, to a dispatcher that
+was itself cut from the registrars. An acknowledgement wouldn't be enough: the mark may find the key held by the frozen dispatcher, which
+gives it back on waking. So marks are repeated with each ping for 5 s. `TestAnIDThatItsClientEndedStaysUsed` has both cases.
+
+## Clients and machines must move together
+
+- Clients dropped a dispatcher as soon as it left the roster, while its machines took up to a second to follow. The audit saw
+  300 queries refused. Clients now follow its weight down instead. That alone still lost 4 or 5 of about 10,000 queries in virtual time, sent to
+  the last few machines. Turning clients away at 4% of the capacity, as a stop does, lost 1 with two cells; at 10%, none.
+- A client cut off from the only cell was refused 94% of the time, while another client kept the machines there. Moving them can't
+  suit both. A dispatcher without machines now claims the ID and passes the query on through a router, as a gateway does. The
+  router is made on first use, so a standby pays nothing for it, and the queries that arrive while it connects are still refused.
