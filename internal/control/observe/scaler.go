@@ -12,12 +12,13 @@ const (
 	block = 20
 	// blocks is how many blocks in a row must each be higher than the last for a rise to count as a ramp.
 	blocks = 4
-	// standsOut is how many standard errors make a block differ from those before it.
-	standsOut = 4
+	// standsOut is how many standard errors make a block differ from those before it. The error is itself an estimate,
+	// and at 4 a steady load stood out often enough to rent for it.
+	standsOut = 6
 	// hold is the number of samples for which the need must stay low before the demand falls.
 	hold = 300
 	// margin is the least room that the demand leaves above the forecast, and step is how much more each change adds.
-	margin, step = 0.02, 0.01
+	margin, step = 0.015, 0.0075
 )
 
 // Scaler chooses the load to rent for. Its zero value is ready.
