@@ -66,6 +66,7 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 	if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
 		return running{}, errors.New("--spec: the type needs slots and a curve")
 	}
+	yieldCPU()
 	m := machine.New(loop, spec)
 	loop.EachTurn(func() {
 		if c.Announce && m.Dispatcher() != "" {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/match"
+	"larkspur/internal/node"
 )
 
 const (
@@ -44,6 +45,21 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 	return products * p.admission.trust
 }
 
+// unearned is, in overload, what the machines will score before they next take from the queue. Without it a few slots
+// that free together would fill the queue at once and then refuse everything until their next turn, even if the
+// overload had ended by then.
+func (p *Policy) unearned(now time.Duration) (products float64) {
+	if p.traffic.lasting <= p.capacity {
+		return 0
+	}
+	for _, g := range p.groups {
+		if ready := g.peek(now).ready; ready > now && ready != node.Never {
+			products += g.rate * min(ready-now, p.traffic.slack).Seconds()
+		}
+	}
+	return products
+}
+
 // idleRoom reports whether the machines that are ready now could take that many products at once.
 func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	for _, g := range p.groups {
@@ -74,7 +90,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	}
 	index, ahead := p.queue.place(q.Deadline)
 	if usable := q.Deadline - now - p.transit(); ahead > 0 {
-		if excess := ahead - int(p.room(usable)); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
+		if excess := ahead - int(p.room(usable)-p.unearned(now)); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
 			return false
 		}
 	}
