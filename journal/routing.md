@@ -55,3 +55,6 @@ gives it back on waking. So marks are repeated with each ping for 5 s. `TestAnID
 - A client cut off from the only cell was refused 94% of the time, while another client kept the machines there. Moving them can't
   suit both. A dispatcher without machines now claims the ID and passes the query on through a router, as a gateway does. The
   router is made on first use, so a standby pays nothing for it, and the queries that arrive while it connects are still refused.
+- A dispatcher that woke from a 13 s pause took 17 of 41 machines back before any client had dialled it again, and one random schedule
+  in 400 fell to 98.8% in time. We guessed that the pool was briefly cut into cells too small; a trace showed the machines standing idle. A machine
+  that already has a dispatcher is now turned away until clients are back.

@@ -88,6 +88,21 @@ func TestRemovingARunningDispatcherLosesNothing(t *testing.T) {
 	}
 }
 
+func TestMachinesReturnOnlyAfterTheClients(t *testing.T) {
+	r := newRig(t, pool)
+	r.oneCell()
+	r.nodes["a"].Pause()
+	r.world.RunFor(4 * time.Second)
+	share := r.play(3400, func() {
+		cutOff(node.Client)(r) // as if they were slow to dial again
+		r.nodes["a"].Resume()
+		r.world.At(r.world.Now()+400*time.Millisecond, func() { r.nodes["a"].Heal(1) })
+	}, 0)
+	if share < 0.997 || r.machines[0].Dispatcher() != "a" {
+		t.Errorf("%.2f%% in time, with the machines at %s", 100*share, r.machines[0].Dispatcher())
+	}
+}
+
 func TestAClientThatReachesOnlyAStandbyIsServed(t *testing.T) {
 	r := newRig(t, pool)
 	r.oneCell()

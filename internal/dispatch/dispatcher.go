@@ -140,6 +140,7 @@ func (d *Dispatcher) use(v *config.View) {
 			d.env.Log().Error("cannot use the configuration", "version", v.Version, "error", err)
 			return
 		}
+		d.standing.reviewed = d.env.Now()
 		d.policy = factory(&v.Catalog, &v.Workload)
 		d.claimer = registrar.NewClaimer(d.env, v.Registrars, d.verdict)
 	}

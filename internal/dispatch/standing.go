@@ -38,6 +38,8 @@ type standing struct {
 
 	useless      string // why it can't use machines, if it can't
 	uselessSince time.Duration
+	reviewed     time.Duration
+	waryUntil    time.Duration // after a pause, old pings make clients that have left seem present
 	stopping     bool
 	leaving      bool
 
@@ -46,6 +48,9 @@ type standing struct {
 	removed             bool
 	capacityWhenRemoved float64
 }
+
+// paused reports whether a review has been missed.
+func (s *standing) paused(now time.Duration) bool { return now-s.reviewed > 2*reviewEvery }
 
 func (d *Dispatcher) weight() float64 {
 	if s := &d.standing; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || !d.Ready() {
@@ -91,6 +96,9 @@ func (d *Dispatcher) review() {
 		return
 	}
 	s, now := &d.standing, d.env.Now()
+	if s.paused(now) {
+		s.waryUntil = now + clientHeard + reviewEvery
+	}
 	d.relay.rest(now)
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
@@ -103,7 +111,7 @@ func (d *Dispatcher) review() {
 	if s.useless == "" {
 		s.uselessSince = now
 	}
-	s.useless, s.reweigh = why, true
+	s.useless, s.reviewed, s.reweigh = why, now, true
 	if why != "" && now-s.uselessSince >= cutOffAfter {
 		for _, w := range d.workers {
 			w.askToMove()
@@ -125,13 +133,16 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 }
 
 // unfit returns why a machine should attach elsewhere, or nothing.
-func (d *Dispatcher) unfit(now time.Duration, insist bool) string {
+func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 	switch s := &d.standing; {
 	case d.view == nil:
 		return "this dispatcher has no configuration yet"
 	case s.stopping:
 		return "this dispatcher is stopping"
-	case !insist && now-s.uselessSince >= cutOffAfter:
+	case h.Settled && (s.paused(now) || now < s.waryUntil):
+		return "this dispatcher has just woken from a pause"
+	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):
+		// A machine that is of use where it is would stand idle here until the clients had come back.
 		return s.useless
 	}
 	return ""

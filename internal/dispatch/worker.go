@@ -91,7 +91,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	}
 	d := w.d
 	d.sendRoster(w.conn)
-	why := d.unfit(now, h.Insist)
+	why := d.unfit(now, &h)
 	if why == "" && d.types[h.Type] == nil {
 		why = fmt.Sprintf("the catalog has no type %q", h.Type)
 	}

@@ -13,6 +13,8 @@ type Hello struct {
 	Own bool `json:"own,omitempty"`
 	// Insist says that every dispatcher has rejected the worker, so any that isn't stopping should take it.
 	Insist bool `json:"insist,omitempty"`
+	// Settled says that it has a dispatcher, and is only asking a better one.
+	Settled bool `json:"settled,omitempty"`
 }
 
 // Notes are what a dispatcher has learned about a machine. The worker keeps the latest for its next dispatcher.

@@ -153,7 +153,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	l.conn = w.env.Dial(d.Addr, node.Dispatcher, l)
 	l.dozer, _ = l.conn.(node.Dozer)
 	l.enter(greeting, wait)
-	node.SendJSON(l.conn, wire.KindHello, wire.Hello{Type: w.options.Type, Own: w.options.Own, Insist: insist})
+	node.SendJSON(l.conn, wire.KindHello, wire.Hello{Type: w.options.Type, Own: w.options.Own, Insist: insist, Settled: !w.needsHome()})
 	w.links = append(w.links, l)
 	return l
 }
