@@ -37,6 +37,32 @@ The goal was 0.95 or more, and two pools of 6 and 16 machines miss it. There, on
 lucky. On 20 seeds, `paper-dien` kept the promise for its whole minute 19 times at 663 queries a second, and 12 times at 716.
 `paper-rm2` kept it for three minutes 18 times at 140, and 5 times at 145. The promise comes first.
 
+## Near 80% of the limit
+
+Five of 400 random schedules once failed `2.under-rated`, at 70 to 80% of the limit. All five passed by the time I replayed them,
+after changes to the policy. But pools like theirs were still close to the line: small boxes, and one query in ten of 2,000 products.
+Some held 80% in rehearsal, and only the 2% and 2σ took them under. I tried giving those up, as far as 80% and no further.
+Each run is a minute in `sim` at exactly the rating, on another seed.
+
+| pool, deadline | rating | runs under-rated | runs with a window under 99% |
+| --- | --- | --- | --- |
+| 30 boxes, 45 ms | 78.2% | all | 0 of 80 |
+| | **80.1%** | none | 1 of 140 |
+| 34 boxes, 40 ms | 77.7% | all | 1 of 80 |
+| | **80.1%** | none | 4 of 116 |
+
+It isn't free, but it trades a sure violation for a rare one, and stays within what was rehearsed. Where the rehearsal itself is
+under 80% nothing is done. With queries of 3,000 products, 42 boxes are rated at 71%, though three runs at 80% had 99.6% in
+time overall. Misses rise slowly with the load there, so allowing 0.6% and not 1% costs many points of rating.
+
+## Deadlines that no pool holds
+
+In the audit, a few one-product queries with deadlines of 1 to 20 ms took the rating of 37 healthy boxes to 0. The mix kept any
+deadline that the quickest call could meet, and those boxes can't answer 99% within 7 ms at any rate. A fixed least deadline
+wouldn't do: with 2% of such queries beside a 250 ms class, the planner found no pool at 8 ms, one rated at 74% of its limit at
+10 ms, and one at 92% at 14 ms. So a new, shorter class is rehearsed before it is adopted, on the pool and then on the plan for it.
+A class that only other machines can hold is still adopted, and the rating is low until they have booted.
+
 ## What went wrong
 
 - The first baseline plan took over two minutes. KAIROS's assignment cost 200 to 330 µs a query near capacity on 58 slots.

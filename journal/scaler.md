@@ -39,6 +39,24 @@ the rating.
 | Median of 20 s; 2%, 2%, 300 s | $80.31 | 1.225 |
 | **The chosen one** | $77.76 | 1.186 |
 
+## Widening the margin
+
+Later changes to the policy took that bill to $78.42, against a goal of $78.65. The real controllers and cloud, with stand-ins for
+dispatchers and a noisy load, play the day in a minute and billed $78.53, so the options were tried there. Of that, $1.03 was
+machines that were booting or draining, and the demand was 4.7% over the load. The load was never above the rating in any of them.
+
+| a block stands out at | margin, step | swaps | demand ÷ load | billed |
+| --- | --- | --- | --- | --- |
+| 4 errors | 2%, 1% | any that saves 1% | 1.047 | $78.53 |
+| 6 | 2%, 1% | | 1.041 | $78.02 |
+| 6 | 2%, 1% | only if the overlap is repaid in 5 minutes | 1.041 | $78.00 |
+| 6 | 2%, 1% | the same, in 15 | 1.041 | $78.02 |
+| 6 | 2%, 0.5% | | 1.036 | $77.61 |
+| 6 | 1.5%, 0.5% | | 1.031 | $77.16 |
+
+I expected swaps to be the waste, but holding them back lost as much in dearer pools as it saved. A step of 0.5% failed
+`TestScalerDoesNotFlapOnNoise`, with 16 changes in an hour. So it is now **6 errors, 1.5% and 0.75%**.
+
 ## What I had wrong
 
 - I took three rising blocks to be proof against a step. A step in the middle of the second makes two equal rises, and a doubling

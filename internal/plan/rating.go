@@ -12,12 +12,14 @@ import (
 )
 
 const (
-	// LeastShare is the share of its limit under which a pool of 30 machines or more is under-rated.
-	LeastShare = 0.8
+	// LeastShare is the share of its limit under which a pool of leastMachines or more is under-rated.
+	LeastShare, leastMachines = 0.8, 30
 	// slack is what a rating gives up for what a rehearsal lacks: hosts that stall, and cells that are loaded unevenly.
 	slack = 0.02
 	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.
 	unluckySigmas = 2
+	// rounding keeps a rating that is lifted to LeastShare from falling just short of it.
+	rounding = 1e-3
 )
 
 // Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
@@ -34,7 +36,12 @@ func (r *Request) rating(n counts) float64 {
 	if r.byQueries {
 		return held
 	}
-	return held * (1 - slack - unluckySigmas*r.speedDoubt(n))
+	rated := held * (1 - slack - unluckySigmas*r.speedDoubt(n))
+	if least := LeastShare * limit * (1 + rounding); !r.isBaseline() && n.machines() >= leastMachines && held >= least {
+		// The pool held that in rehearsal, so caution alone would be what under-rates it.
+		return max(rated, least)
+	}
+	return rated
 }
 
 // ByQueries returns a pool's capacity as the KAIROS paper counts it: 99% of queries in time over a whole run. It is no

@@ -209,3 +209,28 @@ func BenchmarkSolve(b *testing.B) {
 		}
 	}
 }
+
+// These pools are small for their largest queries, so they hold about 80% of their limit, or less.
+func TestCautionAloneDoesNotUnderRateAPool(t *testing.T) {
+	t.Parallel()
+	factory, _ := policy.Lookup("pack")
+	r := request(t, "peak", 0.01)
+	share := func(largest, boxes int) float64 {
+		r.Workload = &catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: 45 * time.Millisecond, Sizes: []catalog.Size{
+			{Products: 30, Weight: 0.3}, {Products: 150, Weight: 0.4}, {Products: 400, Weight: 0.2}, {Products: largest, Weight: 0.1},
+		}}}}
+		pool := plan.Pool{"small": boxes}
+		rated := plan.Rating(r, pool)
+		cell := rehearsal.Cell{Catalog: r.Catalog, Workload: r.Workload, Policy: factory, Counts: []int{0, 0, boxes}, Seed: 1}
+		if got := cell.Run(rated); max(got.WorstWindow, got.WorstGroup) > 0.01 {
+			t.Errorf("%d boxes don't hold their rating on another seed: %+v", boxes, got)
+		}
+		return rated / plan.Limit(r.Catalog, r.Workload, pool)
+	}
+	if got := share(2000, 30); got < plan.LeastShare {
+		t.Errorf("a pool that holds 80%% of its limit is rated at %.3f of it", got)
+	}
+	if got := share(4000, 30); got >= plan.LeastShare {
+		t.Errorf("a pool that can't hold 80%% of its limit is rated at %.3f of it", got)
+	}
+}
