@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larkspur/internal/match"
-	"larkspur/internal/node"
 )
 
 const (
@@ -53,9 +52,7 @@ func (p *Policy) unearned(now time.Duration) (products float64) {
 		return 0
 	}
 	for _, g := range p.groups {
-		if ready := g.peek(now).ready; ready > now && ready != node.Never {
-			products += g.rate * min(ready-now, p.traffic.slack).Seconds()
-		}
+		products += g.rate * min(g.nextTake(now)-now, p.traffic.slack).Seconds()
 	}
 	return products
 }
