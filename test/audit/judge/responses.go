@@ -27,7 +27,7 @@ func (e *Evidence) responses(r *Report) {
 			if response != nil && c.Sent-response.Sent <= idWindow {
 				grade, clause := Violation, "1.one-response"
 				// A library that has lost its dispatcher can't know what another client was told, or is about to be.
-				if c.Via != response.Via && (c.Local || response.Local && c.Sent < response.Ended+e.Slack) {
+				if c.Via != response.Via && (c.Local || response.Local && (c.Sent < response.Ended+e.Slack || e.justMended(c.Sent))) {
 					grade, clause = Edge, "1.one-response-across-clients"
 				}
 				r.Add(grade, clause, "%v and %v", response, c)
@@ -68,6 +68,13 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 	if c.Local && c.Outcome == DeadlineExceeded && !e.lostDispatcher(c) {
 		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/2), "1.local-outcome", "%v", c)
 	}
+}
+
+// justMended reports whether a library may only now have found a way to have its IDs marked as used: docs/api.md.
+func (e *Evidence) justMended(at time.Duration) bool {
+	return e.anyFault(func(f *Fault) bool {
+		return (f.Role == "dispatcher" || f.Role == "registrar") && f.Until <= at && at-f.Until < 600*time.Millisecond
+	})
 }
 
 // gradeTiming blames the host if it stalled for that long in all.

@@ -11,6 +11,9 @@ import (
 	"larkspur/test/audit/judge"
 )
 
+// oversized is made once, because all cases share this process, and its pauses count against their queries.
+var oversized = bytes.Repeat([]byte(" "), 33<<20)
+
 // SendMalformed sends queries that break each stated limit, on the connections that carry the load.
 func (c *Cluster) SendMalformed() {
 	l := c.load
@@ -28,7 +31,7 @@ func (c *Cluster) SendMalformed() {
 	}
 	for _, spoil := range []func([]byte) []byte{
 		func(b []byte) []byte { return b[:len(b)/2] },
-		func(b []byte) []byte { return append(bytes.Repeat([]byte(" "), 33<<20), b...) },
+		func([]byte) []byte { return oversized },
 		replace(`"shape":[5]`, `"shape":[6]`), replace(`"shape":[5]`, `"shape":[4294967296,4294967296,5]`),
 		replace(`"shape":[5]`, `"shape":[-1,-5]`), replace("UINT64", "BYTES"), replace(`"data":[`, `"data":[-`),
 		replace("audit-", string(bytes.Repeat([]byte("x"), 300))), replace("products", "shopper"),
