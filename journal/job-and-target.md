@@ -24,4 +24,4 @@ Three things followed from this table before any code was written.
 Every role is a single-threaded state machine on one small interface, `node.Env`. The other option was the usual one:
 goroutines and gRPC in the product, and a simulator that shares only the planner and the policy. That simulator could
 not have tested failover, ID claims, Raft or money, which is where the promises are at risk. The price is an event loop
-of our own (see wire-protocol.md), and a simulator that pays for encoding every frame (see simulator.md).
+of our own (see event-loop.md), and a simulator that pays for encoding every frame (see simulator.md).

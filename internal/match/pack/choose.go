@@ -62,6 +62,25 @@ func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 	return choice{index: index, size: size}
 }
 
+// trim shrinks a call that the queue can't fill, if on a curve that dips the smaller call would take too long.
+func (p *Policy) trim(s *slot, c choice) choice {
+	if !s.group.sizes.dips || c.size == 0 {
+		return c
+	}
+	entries, products := p.queue.entries[c.index:], 0
+	for i := 0; i < len(entries) && products < c.size && (i == 0 || !p.options.NoMerge); i++ {
+		if !entries[i].Query.Ended {
+			products += entries[i].Count
+		}
+	}
+	c.size = min(c.size, max(products, 1))
+	for c.size > 0 && s.needs(s.Type.Curve.Time(c.size)) > entries[0].deadline+1 {
+		c.size -= c.size/16 + 1
+	}
+	c.retry = node.Never
+	return c
+}
+
 func (g *group) fullRate() float64 { return g.machineType.Curve.Rate(g.want) }
 
 func (p *Policy) patience(e *entry) time.Duration {

@@ -42,8 +42,9 @@ func (a *minCost) match(p *Policy, now time.Duration, out match.Sink) time.Durat
 		a.solver.Complete(a.cost)
 		for i, call := range slices.Backward(a.calls) { // from the back, so that the other indexes stay right
 			s := &a.slots[a.solver.ColOf[i]]
-			if size := min(call.size, s.fitBy(p.queue.entries[call.index].deadline).size); s.ready <= now && size > 0 {
-				p.send(now, s.seat, choice{index: call.index, size: size}, out)
+			c := p.trim(s, choice{index: call.index, size: min(call.size, s.fitBy(p.queue.entries[call.index].deadline).size)})
+			if s.ready <= now && c.size > 0 {
+				p.send(now, s.seat, c, out)
 				sent = true
 			}
 		}

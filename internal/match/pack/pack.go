@@ -144,7 +144,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()))
 		}
 		slot := s.slot(now)
-		c := p.choose(now, &slot, reserved)
+		c := p.trim(&slot, p.choose(now, &slot, reserved))
 		switch {
 		case c.size > 0:
 			p.send(now, s, c, out)

@@ -31,16 +31,17 @@ type fit struct {
 // sizes tabulates a curve by the time available, so that matching never searches it.
 type sizes struct {
 	step time.Duration
+	dips bool // some call takes longer than a larger one
 	fits []fit
 	best []float64 // the highest rate in each time, which never falls
 }
 
 func newSizes(c catalog.Curve) sizes {
-	longest := time.Duration(0)
+	longest, dips := time.Duration(0), false
 	for _, p := range c {
-		longest = max(longest, p.Time)
+		longest, dips = max(longest, p.Time), dips || p.Time < longest
 	}
-	s := sizes{step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1), best: make([]float64, sizeSteps+1)}
+	s := sizes{dips: dips, step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1), best: make([]float64, sizeSteps+1)}
 	best := s.best
 	var chosen fit
 	for i := range s.fits {
