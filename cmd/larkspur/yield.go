@@ -10,8 +10,12 @@ import (
 // yieldCPU keeps this process from taking a core away from another when it wakes. It is for simulated machines, which
 // share a host with the dispatchers that wake them: otherwise each call sent can push its own sender off the core.
 // Where the system refuses, the process merely keeps its priority.
-func yieldCPU() {
+func yieldCPU(crowded bool) {
 	attr := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: 8}
+	if crowded {
+		// This works better, but would let one busy compiler starve the few workers on a laptop.
+		attr = unix.SchedAttr{Policy: unix.SCHED_IDLE}
+	}
 	threads, _ := os.ReadDir("/proc/self/task") // later threads inherit it
 	for _, t := range threads {
 		if id, err := strconv.Atoi(t.Name()); err == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -22,7 +23,11 @@ type carrier struct {
 	machines map[string]*carried
 	packs    []*pack
 	lastPack int
+	crowded  bool
 }
+
+// crowd is the number of workers for each core past which they give way to every other process.
+const crowd = 32
 
 // carried is a machine that the cloud has booted and not ended. Its worker may be dead.
 type carried struct {
@@ -57,6 +62,13 @@ func (c *carrier) frame(kind byte, body []byte) {
 		c.agent.env.Log().Info("joined the cloud", "addr", c.Cloud, "cores", c.Cores)
 		c.agent.tell(Event{Carrying: true})
 	}
+	booting := 0
+	for _, o := range orders {
+		if o.Boot != nil {
+			booting++
+		}
+	}
+	c.crowded = len(c.machines)+booting > crowd*runtime.NumCPU()
 	for _, o := range orders {
 		switch m := c.machines[o.Machine]; {
 		case o.Boot != nil && m == nil:
@@ -96,6 +108,9 @@ func (c *carrier) boot(name string, announce bool) bool {
 func (c *carrier) spawn(n node.Peer, arg string, announce bool) *child {
 	// With a thread and a heap cache for each core, thousands of workers would use up the process IDs and the memory.
 	spec := proc.Spec{Args: []string{"worker", arg}, Env: []string{"GOMAXPROCS=1"}}
+	if c.crowded {
+		spec.Args = append(spec.Args, "--crowded")
+	}
 	if announce {
 		spec.Args, spec.Line = append(spec.Args, "--announce"), c.agent.relay(n)
 	}
