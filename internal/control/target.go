@@ -46,7 +46,10 @@ func (s *situation) target() plan.Plan {
 	}
 	p, err := s.solve(limits{})
 	if err != nil {
-		return s.held() // nothing that can be rented now would serve, which is no reason to give up what we have
+		if held := s.held(); held.Price <= s.Settings.Budget {
+			return held // nothing that can be rented now would serve, which is no reason to give up what we have
+		}
+		return s.describe(plan.Pool{})
 	}
 	return p
 }

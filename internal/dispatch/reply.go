@@ -91,7 +91,7 @@ func (q *query) write(now time.Duration) {
 	}
 	d.traces.add(q, now)
 	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
-	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/20 {
+	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/8 {
 		r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
 		if q.cause == scored {
 			r.Body = q.scores
