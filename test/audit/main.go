@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -38,13 +39,21 @@ var (
 	errViolated = errors.New("a promise was broken")
 )
 
+// totals counts the findings of all cases by grade, so that a run with known misses doesn't end as if it were clean.
+var totals = struct {
+	sync.Mutex
+	count map[judge.Grade]int
+}{count: map[judge.Grade]int{}}
+
 func main() {
 	flag.Parse()
-	if err := run(); err != nil {
+	err := run()
+	fmt.Printf("In all: %d violations, %d known misses, %d edges, %d laid to host noise.\n",
+		totals.count[judge.Violation], totals.count[judge.KnownMiss], totals.count[judge.Edge], totals.count[judge.Noise])
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)
 	}
-	fmt.Println("No violation.")
 }
 
 func run() error {
@@ -116,8 +125,11 @@ func playCases(dir string) error {
 }
 
 func show(name string, r *judge.Report) error {
+	totals.Lock()
+	defer totals.Unlock()
 	text := fmt.Sprintf("%s: %s\n", name, r.Summary)
 	for _, f := range r.Findings {
+		totals.count[f.Grade] += f.Count
 		text += fmt.Sprintf("  %s %s, %d times\n      %s\n", f.Grade, f.Clause, f.Count, strings.Join(f.Examples, "\n      "))
 	}
 	if fmt.Print(text); r.Failed() {

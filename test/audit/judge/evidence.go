@@ -192,8 +192,9 @@ type Grade string
 // The grades. Only a violation fails a run.
 const (
 	Violation Grade = "VIOLATION"
-	Edge      Grade = "edge"  // against the customer's sentence, in a case that no server could prevent
-	Noise     Grade = "noise" // a timing clause, missed while the host stalled
+	KnownMiss Grade = "KNOWN MISS" // against a promise, in a way that docs/promises.md lists as a known miss
+	Edge      Grade = "edge"       // against the customer's sentence, in a case that no server could prevent
+	Noise     Grade = "noise"      // a timing clause, missed while the host stalled
 )
 
 // Finding is one clause that didn't hold, with the first few instances.

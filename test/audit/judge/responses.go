@@ -26,9 +26,13 @@ func (e *Evidence) responses(r *Report) {
 			}
 			if response != nil && c.Sent-response.Sent <= idWindow {
 				grade, clause := Violation, "1.one-response"
-				// A library that has lost its dispatcher can't know what another client was told, or is about to be.
-				if c.Via != response.Via && (c.Local || response.Local && (c.Sent < response.Ended+e.Slack || e.justMended(c.Sent))) {
+				switch {
+				case c.Via == response.Via:
+				case c.Local || response.Local && c.Sent < response.Ended+e.Slack:
+					// A library that has lost its dispatcher can't know what another client was told, or is about to be.
 					grade, clause = Edge, "1.one-response-across-clients"
+				case response.Local && e.markHeldUp(response, c.Sent):
+					grade = KnownMiss
 				}
 				r.Add(grade, clause, "%v and %v", response, c)
 			}
@@ -70,10 +74,12 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 	}
 }
 
-// justMended reports whether a library may only now have found a way to have its IDs marked as used: docs/api.md.
-func (e *Evidence) justMended(at time.Duration) bool {
+// markHeldUp reports whether a fault that has only just ended may have kept a library from having the ID of a local
+// outcome marked as used. The promise makes no such allowance, so a second response is still a miss.
+func (e *Evidence) markHeldUp(local *Copy, at time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return (f.Role == "dispatcher" || f.Role == "registrar") && f.Until <= at && at-f.Until < 600*time.Millisecond
+		inTheWay := f.Role == "dispatcher" && (f.cuts("client") || f.cuts("registrar")) || f.Role == "registrar" && f.cuts("dispatcher")
+		return inTheWay && local.Ended <= f.Until && f.Until <= at && at-f.Until < 600*time.Millisecond
 	})
 }
 
