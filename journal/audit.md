@@ -35,7 +35,8 @@ later. Stock clients probe readiness as a balancer would, and retry once if not 
 
 The deadline is 250 ms, because the machine was shared and busy. A miss is graded *noise* only if the audit's own timer overran,
 or the kernel kept a dispatcher waiting for a core, while the query was open. Safety clauses get no such allowance.
-An *edge* is against the customer's sentence, in a case that no server could prevent. Both are printed, and neither fails a run.
+An *edge* is against the customer's sentence, in a case that no server could prevent. A *known miss* is one that
+the product could prevent and doesn't: see [the second check](#a-second-check). All three are printed and counted, and none fails a run.
 
 It can't see that a disk was synced, a reply that the Go client drops (records do show those), or a class's own share. Partitions
 use the control pipe, so they don't part stock clients from their dispatcher. All of it is on one host, without TLS for clients.
@@ -57,7 +58,7 @@ use the control pipe, so they don't part stock clients from their dispatcher. Al
 All nine were then changed in the product, and each of those cases has run without a violation since, on seed 10. The lost mark had
 also come up unprompted in 5 of 15 storms; one storm has been run since. Part of it is left: another client's copy can still win if it
 comes within about half a second of a dispatcher's or a registrar's return, before the mark is repeated. After that fix the judge was
-changed to grade those 0.6 s as an edge.
+changed to grade those 0.6 s as an edge. The second check made them a known miss.
 
 The docs also claimed more than any design could give. These remain, as edges:
 
@@ -87,4 +88,28 @@ machine. It is probably host noise, but a record can't show that.
 - Cases share one process. Twice, the four that ran with `bad-queries` all had late answers in the same seconds, outside any stall that
   it had noticed. They passed alone, and together once it stopped making a new 33 MiB body every round. The host may have played a
   part too, so confirm a miss under promise 2 with `--parallel 1`.
-- At a budget of 0 it failed `2.shedding` on 11 queries that were waiting when the last machine went. Windows rated 0 are now skipped.
+- At a budget of 0 it failed `2.shedding` on 11 queries that were waiting when the last machine went. Windows rated 0 were then skipped.
+  The second check found that the failure had been right.
+
+## A second check
+
+Another model-run checker, which wrote neither the product nor the audit, reviewed the two changes that were made to the judge
+after failures. Both were loosenings.
+
+**A copy within 0.6 s of a fault's end.** The promise is no second response within 5 s, by any dispatcher or protocol, after a crash
+too. The local outcome is that response, and here the other copy is sent well after it. Nor is it beyond any server: a dispatcher that
+can't tell may say `unavailable`, and could do so for a while after a heal, at a cost under promise 2. The allowance was also wider than
+its reason, since the end of any fault at a dispatcher or registrar opened it, a graceful restart or a cut from workers too. It is
+now a known miss of `1.one-response`, and only after a fault that could have held the mark up. The 0.6 s is no bound in the code:
+marks are repeated 512 at a time through a random dispatcher.
+
+**Windows rated 0.** At a rating of 0 all load is excess, which must be refused at once, and a new budget excuses nothing. The product's
+own checker judges such windows. The skip would have passed a cluster that refused everything at its deadline. Without it,
+`zero-budget` on seed 10 at 2edc2b4 failed again, with no stall: 9 of 8,628 queries in the window were refused at their deadline.
+Those weren't waiting when the machines were evicted, as 3 others were. They were sent half a second later, 2 to 18 ms after the
+machines were released. The likely cause, from reading the code: a released machine leaves the view's draining list while its
+connection is still open, so the dispatcher takes it back. Such windows are judged again. Late refusals within a deadline of the
+eviction or the release are a known miss of `2.shedding`, and any other miss there counts towards a violation.
+
+The run used to end on "No violation." whatever it had let pass. It now ends on a total for each grade. The older edges are still
+second responses or late answers by the letter of promise 1, and are in that total.
