@@ -157,11 +157,12 @@ func (h *histogram) differs(expected *histogram) bool {
 		beyondChance := b.queries - n*e.queries - sigmas*math.Sqrt(max(1, n*e.queries))
 		excess += max(0, beyondChance) * max(b.size()/h.total.products, 1/n)
 	}
+	// Rare large queries make up much of the spread. A sample that is short of them also understates its own error.
+	assumed := 0.0
 	for _, e := range expected.sorted() {
-		if _, seen := h.bins[e.key()]; !seen { // rare large queries make up much of the spread, and often aren't drawn
-			variance += e.queries * math.Pow(e.size()-mean, 2)
-		}
+		assumed += e.queries * (math.Pow(e.size()-mean, 2) + math.Pow(e.size()/5, 2))
 	}
+	variance = max(variance, assumed)
 	return excess > shapeTolerance || math.Abs(h.total.size()-mean) > meanTolerance*mean+sigmas*math.Sqrt(variance/n)
 }
 
