@@ -9,7 +9,8 @@ Runs below are 9 to 15 s, on a host that did nothing else, but whose hypervisor 
 | start | 18.6, 93.4, 88.5% | 8–44% | 6.4–7.0 | 11.3–13.7 |
 | 1. one wake-up a call; fewer hang-ups | 88.2, 93.4, 94.5% | 14–53% | 5.6–5.8 | 10.2–10.8 |
 | 2 and 3. warm memory; turns of 500 µs | 97.9, 98.0, 98.7% | 83–88% | 5.2 | 9.4–9.5 |
-| 4. simulated workers don't preempt | see docs/performance.md | | | |
+| 4. workers in `SCHED_BATCH`, nice 8 | 99.3, 99.9, 99.6%; in an earlier set 96.7, 99.3, 99.6% | | 4.6–5.4 | 8.1–8.9 |
+| 4. workers in `SCHED_IDLE`, 60 s | 99.55, 99.96, 99.96% | | 4.6–4.8 | 8.4–8.7 |
 
 ## 1. Wake-ups
 
@@ -50,8 +51,8 @@ and push it off. Three runs of each setting, as the share in time in the first s
 
 \* The hypervisor withheld 8 cores during these.
 
-`SCHED_IDLE` was best, but would starve the workers on a laptop that is also compiling. Simulated workers now use `SCHED_BATCH`
-with nice 8. An earlier trial of nice alone, at scale 0.1, had shown nothing: the effect needs a crowded host.
+`SCHED_IDLE` was best, but would starve the workers on a laptop that is also compiling. Simulated workers use it past 32 to a
+core, and otherwise `SCHED_BATCH` with nice 8. An earlier trial of nice alone, at scale 0.1, had shown nothing: the effect needs a crowded host.
 
 ## 5. What a stall must not do
 
@@ -63,7 +64,16 @@ At first it did so after 5 ms of silence, which turned each hiccup into a storm 
 ## Still open
 
 - **A host that is short of CPU collapses instead of degrading.** Late results make calls shorter, shorter calls mean more of
-  them, and that takes more CPU. With 8 of 32 cores withheld, 10 to 20% of answers were in time. Admission knows the machines'
+  them, and that takes more CPU. With 4 to 8 of 32 cores withheld, 10 to 23% of answers were in time, and in one such run 4,037 replies
+  reached a client that had just given up. A reply now needs an eighth of its deadline to spare, not a twentieth; I could not
+  make the hypervisor starve the host again to see how many that leaves. Admission knows the machines'
   capacity, and not the dispatcher's own.
 - **A stall of 0.8 deadlines breaks promise 1's letter.** The client ends those queries itself, which is allowed only when a
   dispatcher was paused. The checker counts it as a violation, since no fault was declared. I left that strict.
+
+## Across hosts
+
+One run was made, before steps 2 to 4: scale 1 on twelve 8-core hosts, with TLS, joined by tunnels in user space. Every role
+came up and the pool was rated, but only 44% of answers were in time. On the hosts that held two dispatchers and a
+generator, the tunnel process took 95 to 98% of a core, and about half of each host was idle. So the tunnels look like the limit, and the next run
+was to give each dispatcher a host of its own. No hosts could be had for it.

@@ -33,7 +33,8 @@ alternately with no protection, three times, on `peak` under `pack` for 7 or 8 s
 | workers at nice 10 | scale 0.1, 32 cores | 99.57, 99.49, 99.47% | 99.66, 99.51, 99.75% |
 | workers at nice 10 | scale 0.1, 4 cores | 98.6, 96.3, 95.6% | 99.5, 96.1, 96.4% |
 
-Pinning was much worse and nice no better, so neither is in the product. A late worker misses a deadline just as a late
+Pinning was much worse and nice no better, so neither went into the product then.
+(On a crowded host, priority did matter: see stalls.md.) A late worker misses a deadline just as a late
 dispatcher does. The host's load average was between 25 and 106 during these runs, which hurts pinned workers most, since
 they can't move to an idle core: on a quiet host pinning may do less harm. Across hosts, the cores are kept clear by
 placing fewer workers beside dispatchers and load generators.
