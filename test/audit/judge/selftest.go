@@ -88,6 +88,12 @@ var plants = []struct {
 	{"2.products", func(e *Evidence) { e.Copies[9].Outcome, e.Copies[9].Size = Overloaded, 500 }},
 	{"2.group", func(e *Evidence) { e.spoil(0, 6000, 200, Overloaded) }},
 	{"2.shedding", func(e *Evidence) { e.overload(); e.spoil(0, 6000, 50, DeadlineExceeded) }},
+	{"2.shedding", func(e *Evidence) { // a stall that met only prompt refusals excuses no late answer
+		e.overload()
+		e.spoil(0, 30, 1, DeadlineExceeded)
+		e.spoil(1000, 1040, 1, Overloaded)
+		e.Stalls = []Span{{5 * time.Second, 5200 * time.Millisecond}}
+	}},
 	{"2.goodput", func(e *Evidence) { e.overload(); e.spoil(0, 6000, 20, Overloaded) }},
 	{"2.over-rated", func(e *Evidence) { e.Faults = []Fault{kill("worker", "m0", "m1", "m2", "m3", "m4", "m5")} }},
 	{"2.under-rated", func(e *Evidence) { e.Versions[1].RatedQPS = 190 }},

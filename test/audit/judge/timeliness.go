@@ -35,6 +35,7 @@ type moment struct {
 	queries, products, admitted share
 	misses                      [Silence + 1]int
 	stalled                     float64 // misses that were open while the host stalled
+	stalledAdmitted             float64 // those of them that weren't refused at once
 	stranded                    float64 // late refusals of queries that came as the last machines went
 }
 
@@ -121,11 +122,15 @@ func (m *moment) count(c *Copy, inTime, stalled bool) {
 	}
 	if stalled {
 		m.stalled++
+		if !c.shed() {
+			m.stalledAdmitted++
+		}
 	}
 }
 
 func (m *moment) merge(o *moment) {
 	m.rated, m.stalled, m.stranded = m.rated+o.rated, m.stalled+o.stalled, m.stranded+o.stranded
+	m.stalledAdmitted += o.stalledAdmitted
 	m.queries = share{m.queries.part + o.queries.part, m.queries.whole + o.queries.whole}
 	m.products = share{m.products.part + o.products.part, m.products.whole + o.products.whole}
 	m.admitted = share{m.admitted.part + o.admitted.part, m.admitted.whole + o.admitted.whole}
@@ -173,7 +178,7 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 		results := map[string]result{"2.queries": {w.queries, 0.99, w.stalled, w}, "2.products": {w.products, 0.99, stalledProducts, w}}
 		if above {
 			goodput := share{w.products.part, min(w.rated, w.products.whole)}
-			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalled, w}, "2.goodput": {goodput, 0.97, stalledProducts, w}}
+			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalledAdmitted, w}, "2.goodput": {goodput, 0.97, stalledProducts, w}}
 		}
 		for clause, now := range results {
 			rank := func(x result) float64 { return (x.part+x.stalled)/x.whole - x.goal }
@@ -198,7 +203,7 @@ func (m *moment) causes() (text string) {
 			text += fmt.Sprintf("%d %v, ", n, Outcome(outcome))
 		}
 	}
-	return fmt.Sprintf("%s%.0f in stalls", text, m.stalled)
+	return fmt.Sprintf("%s%.0f in stalls (%.0f not refused at once)", text, m.stalled, m.stalledAdmitted)
 }
 
 func (e *Evidence) quartiles() []int {
