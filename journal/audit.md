@@ -113,3 +113,63 @@ eviction or the release are a known miss of `2.shedding`, and any other miss the
 
 The run used to end on "No violation." whatever it had let pass. It now ends on a total for each grade. The older edges are still
 second responses or late answers by the letter of promise 1, and are in that total.
+
+### The whole audit on a new seed
+
+One run, not repeated: commit 6da534f, `--seed 4177 --parallel 4`, real processes held to 12 cores of a shared 32-core machine, 7 minutes.
+2dc53ef, a small change to how the controller measures the mix, came after it and wasn't audited.
+
+**36 cases: 0 violations, 2 known misses, 3,653 edges, and 2 windows laid to host noise.**
+
+- `lost-claims`: one ID got a prediction on a stream 0.73 s after a Go client had ended it.
+- `zero-budget`: 16 queries weren't refused at once as the last machines went. The total counts their window once.
+- The edges are 96 second responses across clients, and 3,557 copies that a frozen dispatcher left late or unanswered.
+- `cut-then-crash` had 7,118 of 7,204 admitted queries in time above the rating (98.81%), and `rent-in-flight` 6,671 of 6,740 (98.98%).
+  That was the host. The two are separate clusters, yet their late answers fell in the same two seconds, in each of which the audit
+  started a cluster of 73 workers on the same cores. The other misses in `rent-in-flight`'s window came as it started a third. Every
+  other second of both windows had none.
+
+The grade of those two wasn't itself good evidence. The judge let every prompt refusal that met a stall cancel a miss of `2.shedding`,
+though it is no miss there: 297 "in stalls" against 69 misses. That was corrected after the run, with a planted violation, and
+the run wasn't judged again. The attribution above is from the cases' counts by second.
+
+| case | copies | in time where promised | host stalled | second responses across clients | frozen dispatcher | other |
+| --- | --- | --- | --- | --- | --- | --- |
+| `racing-copies` | 18,527 | 2,495 of 2,495 | 0s |  |  |  |
+| `short-deadlines` | 21,440 | 18,021 of 18,021 | 32ms |  |  |  |
+| `bad-queries` | 14,165 | 12,992 of 12,992 | 0s |  |  |  |
+| `deaf-client` | 11,226 | 10,674 of 10,674 | 0s |  |  |  |
+| `overload` | 69,574 | 22,836 of 22,862 | 124ms |  |  |  |
+| `upgrade` | 26,401 | 24,836 of 24,865 | 105ms |  |  |  |
+| `roster` | 29,751 | 28,113 of 28,113 | 56ms |  |  |  |
+| `dispatcher-kill` | 30,792 | 9,980 of 9,980 | 125ms | 4 |  |  |
+| `dispatcher-pause` | 33,178 | 10,813 of 10,813 | 59ms | 20 | 526 |  |
+| `dispatcher-alone` | 37,702 | 10,847 of 10,847 | 97ms | 2 | 1,515 |  |
+| `lost-claims` | 32,006 | 6,364 of 6,364 | 0s | 29 |  | known miss: `1.one-response` |
+| `dispatcher-cuts` | 58,904 | 28,680 of 28,685 | 83ms | 3 |  |  |
+| `registrars` | 50,631 | 10,068 of 10,068 | 48ms |  |  |  |
+| `dispatcher-cut-stock` | 61,347 | 31,419 of 31,420 | 95ms |  |  |  |
+| `workers` | 29,304 | 13,883 of 13,883 | 126ms |  |  |  |
+| `hosts` | 43,831 | 27,809 of 27,809 | 127ms |  |  |  |
+| `empty-disk` | 26,380 | 10,467 of 10,467 | 77ms |  |  |  |
+| `old-disk` | 26,519 | 10,438 of 10,438 | 115ms |  |  |  |
+| `reclaims` | 50,030 | 38,714 of 38,714 | 184ms |  |  |  |
+| `no-majority` | 26,290 | 11,956 of 11,956 | 28ms |  |  |  |
+| `deposed-leader` | 29,298 | 582 of 582 | 160ms |  |  |  |
+| `cut-then-crash` | 22,911 | 559 of 559 | 146ms | 2 | 227 | noise: `2.shedding` |
+| `rent-in-flight` | 36,476 | 1,065 of 1,065 | 288ms |  |  | noise: `2.shedding` |
+| `cells-upgrade` | 59,391 | 55,920 of 55,925 | 345ms |  |  |  |
+| `cells-unled` | 59,865 | 30,106 of 30,106 | 43ms |  |  |  |
+| `cells-cuts` | 116,107 | 56,588 of 56,591 | 517ms | 3 |  |  |
+| `leader-cuts` | 31,789 | 8,542 of 8,542 | 0s |  |  |  |
+| `cells-cuts-stock` | 121,413 | 61,159 of 61,159 | 550ms |  |  |  |
+| `one-sided-client` | 19,854 | 9,953 of 9,953 | 80ms | 3 |  |  |
+| `zero-budget` | 26,102 | 12,498 of 12,498 | 100ms |  |  | known miss: `2.shedding` |
+| `two-of-five-disks` | 24,728 | 14,563 of 14,563 | 76ms |  |  |  |
+| `operator` | 37,772 | 29,336 of 29,336 | 89ms |  |  |  |
+| `reclaim-unheard` | 30,872 | 16,964 of 16,964 | 195ms |  |  |  |
+| `storm-2` | 44,905 | 12,771 of 12,771 | 114ms | 2 | 912 |  |
+| `storm-cells` | 97,604 | 24,096 of 24,096 | 241ms | 27 | 206 |  |
+| `storm-8` | 51,479 | 12,186 of 12,186 | 0s | 1 | 171 |  |
+
+`deposed-leader`, `cut-then-crash` and `rent-in-flight` spend nearly all their time excused or above the rating, so they say little about the 99%.
