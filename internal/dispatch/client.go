@@ -15,6 +15,7 @@ type client struct {
 	conn      node.Conn
 	skew      node.Skew
 	hop       time.Duration // one way
+	jitter    time.Duration // how much longer than hop its slower frames take
 	heard     time.Duration
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
@@ -46,6 +47,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		var p wire.Ping
 		if err = p.Parse(body); err == nil {
 			c.skew.Observe(p.Now, now)
+			c.noteDelay(now - c.skew.Local(p.Now))
 			c.hop = max(p.RoundTrip, 0) / 2
 			c.d.sendStatus(c, p.Now)
 		}
@@ -62,6 +64,22 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		c.conn.Close()
 		c.Closed(c.conn, err)
 	}
+}
+
+// noteDelay follows the slow end of the pings' delays, which stands for that of replies. On a network with 10 ms of
+// jitter, answers timed for its quickest trip were late by the percent. One stall moves it only a little.
+func (c *client) noteDelay(delay time.Duration) {
+	const mostRise = 1500 * time.Microsecond
+	if delay > c.jitter {
+		c.jitter += min(delay-c.jitter, mostRise)
+	} else {
+		c.jitter -= (c.jitter - delay) / 128
+	}
+}
+
+// margin is how long before its deadline a reply must leave.
+func (c *client) margin(deadline time.Duration) time.Duration {
+	return c.hop + max(replyMargin, min(c.jitter, deadline/6))
 }
 
 func (c *client) query(now time.Duration, body []byte) {

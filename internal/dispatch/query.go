@@ -74,7 +74,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q := d.queries.get(d)
 	c.open++
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
-	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.hop-replyMargin, in.Rows.Count, false
+	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.claiming, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
