@@ -147,9 +147,6 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 		}
 	}
 	usage := c.meter.summary(o.Zero)
-	if usage.StolenCores >= 0.1 {
-		c.notes = append(c.notes, fmt.Sprintf("the hypervisor withheld %.1f cores on average", usage.StolenCores))
-	}
 	return &Run{o, usage, c.notes}
 }
 

@@ -99,6 +99,9 @@ func (r *Result) summary() [][]string {
 		}
 		add("capacity", format("%.0f queries a second at 99%%, %s", *r.CapacityQPS, counting))
 	}
+	if r.Bench != nil && r.StolenCores >= 0.1 {
+		add("host", format("the hypervisor withheld %.1f cores on average", r.StolenCores))
+	}
 	for _, note := range r.Notes {
 		add("note", note)
 	}
