@@ -65,8 +65,8 @@ At first it did so after 5 ms of silence, which turned each hiccup into a storm 
 
 - **A host that is short of CPU collapses instead of degrading.** Late results make calls shorter, shorter calls mean more of
   them, and that takes more CPU. With 4 to 8 of 32 cores withheld, 10 to 23% of answers were in time, and in one such run 4,037 replies
-  reached a client that had just given up. A reply now needs an eighth of its deadline to spare, not a twentieth; I could not
-  make the hypervisor starve the host again to see how many that leaves. Admission knows the machines'
+  reached a client that had just given up. A reply now needs an eighth of its deadline to spare, not a twentieth; later runs
+  with 0.05 to 2.4 cores withheld still had 10 to 95. Admission knows the machines'
   capacity, and not the dispatcher's own.
 - **A stall of 0.8 deadlines breaks promise 1's letter.** The client ends those queries itself, which is allowed only when a
   dispatcher was paused. The checker counts it as a violation, since no fault was declared. I left that strict.
@@ -77,3 +77,9 @@ One run was made, before steps 2 to 4: scale 1 on twelve 8-core hosts, with TLS,
 came up and the pool was rated, but only 44% of answers were in time. On the hosts that held two dispatchers and a
 generator, the tunnel process took 95 to 98% of a core, and about half of each host was idle. So the tunnels look like the limit, and the next run
 was to give each dispatcher a host of its own. No hosts could be had for it.
+
+A small run on six hosts, with a power loss, a partition and a frozen dispatcher, then broke promise 2 between the faults: 1 to 6% of answers
+were late in many seconds, and 98.43% were in time overall. Replies were timed for the quickest round trip, and the tunnels had about 10 ms
+of jitter. The dispatcher now follows the slow end of each client's ping delays, and leaves that much. The same run then kept every promise, at
+99.43%. The hypervisor withheld half as much the second time, so some of that gain may be luck. On one host, three alternating pairs at
+scale 1 showed no cost: 98.32, 99.93 and 99.95% before, and 99.91, 99.94 and 99.96% after.
