@@ -173,3 +173,8 @@ the run wasn't judged again. The attribution above is from the cases' counts by 
 | `storm-8` | 51,479 | 12,186 of 12,186 | 0s | 1 | 171 |  |
 
 `deposed-leader`, `cut-then-crash` and `rent-in-flight` spend nearly all their time excused or above the rating, so they say little about the 99%.
+
+## After the last fix
+
+The whole audit ran once more, unchanged, at `62d4450` with seed 9021 and `--parallel 4`. Its 36 cases gave 0 violations, 1 known miss
+(`1.one-response` in `lost-claims`), 3,702 edges, and nothing laid to host noise.
