@@ -8,12 +8,12 @@ import (
 
 // Counts describe the queries that were due in some stretch of time.
 type Counts struct {
-	Offered        uint64 `json:"q,omitempty"`
-	Products       uint64 `json:"p,omitempty"`
-	InTime         uint64 `json:"iq,omitempty"`
-	InTimeProducts uint64 `json:"ip,omitempty"`
-	Shed           uint64 `json:"s,omitempty"` // refused at once as overloaded
-	Lagged         uint64 `json:"l,omitempty"` // sent late by the generator
+	Offered        uint64
+	Products       uint64
+	InTime         uint64
+	InTimeProducts uint64
+	Shed           uint64 // refused at once as overloaded
+	Lagged         uint64 // sent late by the generator
 }
 
 // Add adds other counts.

@@ -14,10 +14,10 @@ import (
 // Tally is a record.Sink that keeps all that Judge needs of the rows, in memory that doesn't grow with their number.
 // It survives a trip through JSON well enough to be given to Merge.
 type Tally struct {
-	Totals  Totals   `json:"totals"`
-	Buckets []Counts `json:"buckets"` // by due time
+	Totals  Totals         `json:"totals"`
+	Buckets Packed[Counts] `json:"buckets"` // by due time
 	// Groups holds, for each bucket and each of the layout's groups, the queries offered and those missed.
-	Groups   [][2]uint32         `json:"groups"`
+	Groups   Packed[[2]uint32]   `json:"groups"`
 	Offences map[Clause]*Offence `json:"offences"`
 	Trails   map[string]*Trail   `json:"trails"`
 	// Latency counts predictions by microseconds. Slots count them again, by due time and config.LatencyBucket.
@@ -236,16 +236,4 @@ func (t *Tally) Merge(o *Tally) error {
 		}
 	}
 	return nil
-}
-
-// Histogram is an HDR histogram that JSON can hold.
-type Histogram struct{ *hdr.Histogram }
-
-// MarshalText implements encoding.TextMarshaler.
-func (h Histogram) MarshalText() ([]byte, error) { return h.Encode(hdr.V2CompressedEncodingCookieBase) }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (h *Histogram) UnmarshalText(b []byte) (err error) {
-	h.Histogram, err = hdr.Decode(b)
-	return err
 }
