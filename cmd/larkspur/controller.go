@@ -118,10 +118,7 @@ func (c *controllerCommand) firstVersion() (control.Options, error) {
 		// first round as the leader, so it fills the planner's cache meanwhile.
 		go func() { _, _ = s.Plan(name) }()
 	}
-	return control.Options{Dispatchers: dispatchers, Initial: control.Settings{
-		Budget: s.Budget, Catalog: s.Catalog, Workload: s.Workload, Policy: name,
-		DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Pool: s.Pool, Registrars: c.Registrars,
-	}}, nil
+	return control.Options{Dispatchers: dispatchers, Initial: play.Settings(s, name, c.Registrars)}, nil
 }
 
 func (c *controllerCommand) readScenario() (*scenario.Scenario, error) {

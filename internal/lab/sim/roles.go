@@ -111,11 +111,8 @@ func (c *controller) boot(p *process, disk scenario.Disk) (err error) {
 		},
 		Provider:    provider.NewClient(p.Node, cloudPeer.Name),
 		Dispatchers: s.opts.Dispatchers,
-		Initial: control.Settings{
-			Budget: sc.Budget, Catalog: sc.Catalog, Workload: sc.Workload, Policy: s.opts.Policy,
-			DemandQPS: sc.DemandQPS, Auto: sc.AutoDemand, Pool: sc.Pool, Registrars: names(node.Registrar, registrars),
-		},
-		OnSaved: func(config *control.Config) { s.player.Saved(name, s.env.Now(), play.Describe(config)) },
+		Initial:     play.Settings(sc, s.opts.Policy, names(node.Registrar, registrars)),
+		OnSaved:     func(config *control.Config) { s.player.Saved(name, s.env.Now(), play.Describe(config)) },
 	})
 	p.stop = func(done func()) { c.Stop(done) }
 	return err
