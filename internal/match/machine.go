@@ -26,7 +26,7 @@ type Machine struct {
 	credit credit
 	// open holds the unfinished calls in the order sent. The first Type.Slots of them have a slot; the rest wait.
 	open      []booking
-	slots     []time.Duration // scratch for replan
+	slots     []time.Duration // when each busy slot will have run its booked calls
 	free      time.Duration   // when a slot is free for one more call
 	inherited time.Duration   // when the calls of an earlier dispatcher are done
 	tickets   Ticket
@@ -69,6 +69,19 @@ func (m *Machine) InFlight() int { return len(m.open) }
 
 // FreeAt returns when a call sent now would start.
 func (m *Machine) FreeAt(now time.Duration) time.Duration { return max(m.free, now+m.Link.Hop) }
+
+// AppendFrees appends, for each slot, when it will have run the calls that are booked, and rested.
+func (m *Machine) AppendFrees(frees []time.Duration, now time.Duration) []time.Duration {
+	earliest := max(now, m.RestUntil())
+	for i := range m.Type.Slots {
+		at := earliest
+		if i < len(m.slots) {
+			at = max(at, m.slots[i])
+		}
+		frees = append(frees, at)
+	}
+	return frees
+}
 
 // RestUntil returns the earliest start at which another call stays clear of the knee.
 func (m *Machine) RestUntil() time.Duration { return m.credit.restUntil(m.pace.sigma) }
@@ -157,10 +170,6 @@ func (m *Machine) close(t Ticket, at time.Duration) (booking, bool) {
 }
 
 func (m *Machine) replan() {
-	if len(m.open) < m.Type.Slots {
-		m.free = m.inherited
-		return
-	}
 	m.slots = m.slots[:0]
 	for i := range m.open {
 		b := &m.open[i]
@@ -172,7 +181,10 @@ func (m *Machine) replan() {
 		b.start = max(b.arrives, m.slots[first])
 		m.slots[first] = b.start + b.takes
 	}
-	m.free = slices.Min(m.slots)
+	m.free = m.inherited
+	if len(m.open) >= m.Type.Slots {
+		m.free = slices.Min(m.slots)
+	}
 }
 
 func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -44,19 +44,6 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 	return products * p.admission.trust
 }
 
-// unearned is, in overload, what the machines will score before they next take from the queue. Without it a few slots
-// that free together would fill the queue at once and then refuse everything until their next turn, even if the
-// overload had ended by then.
-func (p *Policy) unearned(now time.Duration) (products float64) {
-	if p.traffic.lasting <= p.capacity {
-		return 0
-	}
-	for _, g := range p.groups {
-		products += g.rate * min(g.nextTake(now)-now, p.traffic.slack).Seconds()
-	}
-	return products
-}
-
 // idleRoom reports whether the machines that are ready now could take that many products at once.
 func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	for _, g := range p.groups {
@@ -70,24 +57,26 @@ func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	return false
 }
 
-func (p *Policy) rebound(usable time.Duration, bunching float64) {
+func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 	spare := 1 - p.traffic.lasting/max(p.capacity, 1)
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
-	p.admission.promised = max(p.admission.tolerance, 0.9*p.admission.promised)
+	p.admission.promised = max(p.admission.tolerance, p.admission.promised*math.Exp(-since.Seconds()/(lastingDeadlines*p.traffic.slack.Seconds())))
 	p.admission.room = p.room(usable)
 }
 
 // Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals.
 func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.traffic.note(q.Size, q.Deadline-now)
-	if now >= p.retuneAt {
+	if now >= p.retuneAt || p.traffic.surging(p.capacity) {
 		p.retune(now)
 	}
+	p.noteArrival(now, q.Size)
 	index, ahead := p.queue.place(q.Deadline)
-	if usable := q.Deadline - now - p.transit(); ahead > 0 {
-		if excess := ahead - int(p.room(usable)-p.unearned(now)); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
+	if usable := q.Deadline - now - p.transit(); p.queue.products > 0 {
+		if excess := p.excess(now, usable, ahead); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
+			p.deepen(float64(q.Size))
 			return false
 		}
 	}

@@ -68,21 +68,6 @@ func (g *group) peek(now time.Duration) *seat {
 	return g.cold[0]
 }
 
-// nextTake estimates when one of the machines will next want a call.
-func (g *group) nextTake(now time.Duration) time.Duration {
-	const few = 16 // among more machines than this, one is always about to free
-	next := g.peek(now).ready
-	if next == node.Never { // all wait for their results
-		if len(g.cold) > few {
-			return now
-		}
-		for _, s := range g.cold {
-			next = min(next, s.frees)
-		}
-	}
-	return max(next, now)
-}
-
 // schedule sets when the machine's next call should be sent.
 func (s *seat) schedule(now time.Duration, o *Options) {
 	link, g := s.Link, s.group

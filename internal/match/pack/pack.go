@@ -34,6 +34,7 @@ type Policy struct {
 	queue     queue
 	traffic   traffic
 	admission admission
+	overload  overload
 	capacity  float64 // products a second
 	retuneAt  time.Duration
 
@@ -47,7 +48,7 @@ func Factory(o Options) match.Factory {
 	return func(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 		return &Policy{
 			options: o, tables: map[*catalog.Type]sizes{}, link: &match.Link{}, shortest: node.Never / 2,
-			traffic: newTraffic(w), retuneAt: -node.Never, admission: admission{trust: 1},
+			traffic: newTraffic(w), retuneAt: -node.Never, admission: admission{trust: 1}, overload: overload{size: w.MeanSize()},
 		}
 	}
 }

@@ -20,6 +20,7 @@ const (
 	// Nor does it wait longer than the fixed cost that a fuller call would save, or leastPatience, which saves wake-ups.
 	patienceShare, leastPatience = 0.12, time.Millisecond
 	stepSigmas                   = 2.5
+	surgeDeadlines               = 0.3
 	lastingDeadlines             = 5
 	// A call that takes a whole deadline uses up burstTimeUsed of the time in which a cell could absorb a burst.
 	// The capacity lost to bursts is about burstCost × bunching ÷ the share of that time which is left.
@@ -57,6 +58,12 @@ func (t *traffic) note(size int, slack time.Duration) {
 	t.slackSum += float64(size) * float64(slack)
 }
 
+// surging reports whether so much has arrived since the last fold that the next shouldn't wait for its time. A step to
+// six times the capacity would otherwise fill the queue unseen, with more than can be served.
+func (t *traffic) surging(capacity float64) bool {
+	return t.products > surgeDeadlines*capacity*t.slack.Seconds()+stepSigmas*t.spread*t.size
+}
+
 func (t *traffic) fold(now time.Duration) {
 	span := now - t.since
 	gain := float64(span) / float64(span+2*t.slack)
@@ -77,7 +84,8 @@ func (t *traffic) fold(now time.Duration) {
 // retune sizes each type's calls for the present load, and orders the types.
 func (p *Policy) retune(now time.Duration) {
 	t := &p.traffic
-	if now > t.since {
+	since := max(0, now-t.since)
+	if since > 0 {
 		t.fold(now)
 	}
 	p.retuneAt = now + max(retuneEvery, t.slack/4)
@@ -105,7 +113,7 @@ func (p *Policy) retune(now time.Duration) {
 	slices.SortStableFunc(p.groups, func(a, b *group) int {
 		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
 	})
-	p.rebound(usable, bunching)
+	p.rebound(since, usable, bunching)
 }
 
 func (g *group) slots() float64 {

@@ -1,0 +1,90 @@
+package pack
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// An overload has set in once the excess comes to onsetDeadlines of the cell's work. It is forgotten in forgetDeadlines.
+	onsetDeadlines, forgetDeadlines = 0.2, 5
+	// The reserve is reserveQueries of the mean size, times the traffic's spread, but at most reserveShare of the room.
+	reserveQueries, reserveShare = 12, 0.3
+	// lullWorth is how many products of room are given back for each that fails to arrive.
+	lullWorth = 6
+	sizeGain  = 1.0 / 64
+	// Among more slots than fewSlots, one is always about to free.
+	fewSlots = 32
+)
+
+// overload keeps the backlog short of its bound while more arrives than the cell can serve. A queue that stood at its
+// bound when the overload ended would have no room for chance, and would go on refusing queries that the rating covers.
+type overload struct {
+	depth float64 // from 0, with no overload or just a burst, to 1 in one that lasts
+	// lull is the evidence that it has ended: by how many products the latest arrivals fall short of a rate between the
+	// overload's and the cell's. That is a CUSUM test, which needs a few queries where an average needs a deadline.
+	lull float64
+	// size is the mean of recent queries. Each counts as that, so a query's own size has no bearing on its admission.
+	size  float64
+	at    time.Duration
+	frees []time.Duration // scratch
+}
+
+func (p *Policy) noteArrival(now time.Duration, size int) {
+	o, t := &p.overload, &p.traffic
+	span, offered := (now - o.at).Seconds(), max(t.lasting, p.capacity)
+	p.deepen((offered - p.capacity*(1+onsetDeadlines/forgetDeadlines)) * span)
+	o.lull = max(0, min(p.admission.room, o.lull+math.Sqrt(offered*p.capacity)*span-o.size))
+	o.at, o.size = now, o.size+sizeGain*(float64(size)-o.size)
+}
+
+// deepen counts products that the cell has no time for. Both refusals and the average rate do, since a cell may
+// serve less than its estimate, and long deadlines put off the first refusal.
+func (p *Policy) deepen(products float64) {
+	onset := max(1, onsetDeadlines*p.capacity*p.traffic.slack.Seconds())
+	p.overload.depth = max(0, min(1, p.overload.depth+products/onset))
+}
+
+// excess returns by how many products the backlog is too long for a query with that much time and that many ahead.
+func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
+	o := &p.overload
+	withheld := 0.0
+	if o.depth > 0 {
+		reserve := min(reserveQueries*p.traffic.spread*o.size, reserveShare*p.admission.room)
+		withheld = max(0, o.depth*(p.unearned(now)+reserve)-lullWorth*o.lull)
+	}
+	if ahead > 0 {
+		products = ahead - int(p.room(usable)-withheld)
+	}
+	// In an overload that lasts, every query gets the typical one's room. Long deadlines would otherwise build a backlog
+	// that shuts out the short ones for seconds after the overload has ended.
+	if backlog := float64(p.queue.products); (backlog+withheld)*o.depth > p.admission.room {
+		products = max(products, int(backlog+withheld-p.admission.room/o.depth))
+	}
+	return products
+}
+
+// unearned is the most that the queue will grow by if it is fed just as fast as the machines score.
+// Without it a few slots that free close together would fill the queue at once, and then refuse everything until
+// their next turn. It looks past the next slot to free, since the long gap may come after any of them.
+func (p *Policy) unearned(now time.Duration) (products float64) {
+	for _, g := range p.groups {
+		if g.size()*g.machineType.Slots > fewSlots {
+			continue
+		}
+		frees := p.overload.frees[:0]
+		for _, heap := range [...]seats{g.warm, g.cold} {
+			for _, s := range heap {
+				frees = s.AppendFrees(frees, now)
+			}
+		}
+		slices.Sort(frees)
+		most := 0.0
+		for taken, at := range frees {
+			most = max(most, g.rate*min(at-now, p.traffic.slack).Seconds()-float64(taken*g.want))
+		}
+		products, p.overload.frees = products+most, frees
+	}
+	return products
+}
