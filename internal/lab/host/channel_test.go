@@ -65,3 +65,21 @@ func TestAChannelDeliversOnceAndInOrderOverBrokenConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestRowsTravelBesideTheirBatch(t *testing.T) {
+	var from, to channel[Event, Event]
+	w := &wire{}
+	from.attach(w)
+	for _, e := range []Event{{Reply: &Reply{Rows: []byte("a\nb")}}, {Started: true}, {Reply: &Reply{}}, {Reply: &Reply{Rows: []byte("c")}}} {
+		from.add(e)
+	}
+	from.flush(false)
+	frame := w.frames[0]
+	if _, err := to.receive(frame[:len(frame)-1]); err == nil {
+		t.Error("a batch that was cut short was taken")
+	}
+	b, err := to.receive(frame)
+	if err != nil || string(b.Items[0].Reply.Rows) != "a\nb" || len(b.Items[2].Reply.Rows) != 0 || string(b.Items[3].Reply.Rows) != "c" {
+		t.Errorf("got %+v, %v", b, err)
+	}
+}

@@ -109,7 +109,7 @@ func readRows(folder string, e *Extract) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	piece := make([]byte, 4<<20)
+	piece := make([]byte, 1<<20) // pieces of 4 MB came half as fast
 	n, err := f.ReadAt(piece, e.Offset)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -90,8 +90,8 @@ type Reply struct {
 	Usage  map[node.Role]Usage `json:"usage,omitempty"`
 	Stolen time.Duration       `json:"stolen,omitempty"` // see proc.Stolen
 	Ledger []cloud.Entry       `json:"ledger,omitempty"`
-	Now    time.Duration       `json:"now,omitempty"`  // on the ledger's clock
-	Rows   []byte              `json:"rows,omitempty"` // empty at the end
+	Now    time.Duration       `json:"now,omitempty"` // on the ledger's clock
+	Rows   []byte              `json:"-"`             // the event's cargo; empty at the end
 }
 
 // Usage is what the operating system has charged to one role's processes.
@@ -118,4 +118,11 @@ type Event struct {
 	Exited  bool            `json:"exited,omitempty"`
 	// Crash says why it exited, unless it was asked to.
 	Crash string `json:"crash,omitempty"`
+}
+
+func (e *Event) cargo() *[]byte {
+	if e.Reply == nil {
+		return nil
+	}
+	return &e.Reply.Rows
 }

@@ -31,7 +31,7 @@ func (o *Outcome) WriteRecord(out io.Writer) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(w.Merge(part, 0), part.Close()); err != nil {
+		if err := errors.Join(w.Merge(part), part.Close()); err != nil {
 			return err
 		}
 	}

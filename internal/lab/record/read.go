@@ -46,12 +46,17 @@ func NewReader(in io.Reader) (*Reader, error) {
 
 // Read gives every row to sink, and returns the facts.
 func (r *Reader) Read(sink Sink) (*Facts, error) {
+	return r.blocks(func(body []byte) error { return readBlock(body, sink) })
+}
+
+// blocks hands every chunk of rows to use, and returns the facts.
+func (r *Reader) blocks(use func(body []byte) error) (*Facts, error) {
 	facts := new(Facts)
 	for done := false; !done; {
 		err := r.next(func(kind byte, body []byte) error {
 			switch kind {
 			case kindQueries:
-				return readBlock(body, sink)
+				return use(body)
 			case kindFacts:
 				var more Facts
 				err := json.Unmarshal(body, &more)

@@ -72,17 +72,14 @@ func TestRoundTrip(t *testing.T) {
 	})
 }
 
-func TestMergeMovesDueTimesAlone(t *testing.T) {
+func TestMergeKeepsEveryRow(t *testing.T) {
 	part := small()
 	var b bytes.Buffer
 	w := record.NewWriter(&b, &part.Run)
-	if err := errors.Join(w.Merge(bytes.NewReader(written(part)), 0), w.Merge(bytes.NewReader(written(part)), time.Second), w.Close()); err != nil {
+	if err := errors.Join(w.Merge(bytes.NewReader(written(part))), w.Merge(bytes.NewReader(written(part))), w.Close()); err != nil {
 		t.Fatal(err)
 	}
 	want := slices.Concat(part.Rows, part.Rows)
-	for i := 3; i < 6; i++ {
-		want[i].Due += time.Second
-	}
 	if got, err := read(b.Bytes()); err != nil || !slices.Equal(got.Rows, want) {
 		t.Errorf("got %v, %v", got, err)
 	}

@@ -2,11 +2,9 @@ package record
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"time"
 )
 
 // A record is the magic line, then chunks: a kind, a 32-bit length, that many bytes, and their CRC-32.
@@ -65,25 +63,18 @@ func (w *Writer) Facts(f *Facts) {
 	w.json(kindFacts, &rest)
 }
 
-// Merge copies in the queries of a record that another load generator wrote. Late is how long after this record's
-// time 0 that generator's fell, if that is known. It moves due times alone: latencies come from one clock already.
-func (w *Writer) Merge(part io.Reader, late time.Duration) error {
+// Merge copies in the queries of a record that another load generator wrote. It copies whole chunks, whose checksums
+// it verifies, and doesn't read their rows.
+func (w *Writer) Merge(part io.Reader) error {
 	r, err := NewReader(part)
 	if err != nil {
 		return err
 	}
-	_, err = r.Read(shifted{w, late})
-	return errors.Join(err, w.err)
-}
-
-type shifted struct {
-	Sink
-	by time.Duration
-}
-
-func (s shifted) Add(q *Query) {
-	q.Due += s.by
-	s.Sink.Add(q)
+	_, err = r.blocks(func(body []byte) error {
+		w.chunk(kindQueries, body)
+		return w.err
+	})
+	return err
 }
 
 // Close marks the record as whole. It doesn't close the underlying writer.
