@@ -154,13 +154,7 @@ func (d *Dispatcher) use(v *config.View) {
 		d.deadline = max(d.deadline, c.Deadline)
 	}
 	if d.adoptTypes(&v.Catalog) || len(d.draining)+len(v.Draining) > 0 {
-		d.draining = make(map[string]bool, len(v.Draining))
-		for _, name := range v.Draining {
-			d.draining[name] = true
-		}
-		for _, w := range d.workers {
-			w.reconsider()
-		}
+		d.drain(v.Draining)
 	}
 	if newRoster {
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
