@@ -51,10 +51,10 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 			c.hop = max(p.RoundTrip, 0) / 2
 			c.d.sendStatus(c, p.Now)
 		}
-	case wire.KindBurn:
-		var key uint64
-		if key, err = wire.ParseBurn(body); err == nil && c.d.view != nil {
-			c.d.claimer.Burn(key)
+	case wire.KindClaim:
+		var m wire.Claim
+		if err = m.Parse(body); err == nil {
+			c.claim(m)
 		}
 	default:
 		err = fmt.Errorf("unknown frame kind %d", kind)
@@ -63,6 +63,15 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		c.d.env.Log().Warn("dropping a client", "client", c.conn.Peer().Name, "error", err)
 		c.conn.Close()
 		c.Closed(c.conn, err)
+	}
+}
+
+// claim wins an ID for a query that the client sent elsewhere, and may have to end itself.
+func (c *client) claim(m wire.Claim) {
+	if c.d.view != nil && c.skew.Known() {
+		c.d.claimer.ClaimForClient(m.Key, m.Copy, c.skew.Local(m.By)-c.hop, func(won bool) {
+			(&wire.Verdict{Copy: m.Copy, Won: won}).Send(c.conn)
+		})
 	}
 }
 

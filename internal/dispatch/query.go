@@ -78,7 +78,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.cause, q.claiming, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
-		d.claimer.Claim(in.Key, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
+		d.claimer.Claim(in.Key, in.Copy, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
 	}
 	switch {
 	case now >= q.Deadline:

@@ -90,8 +90,8 @@ func (q *query) write(now time.Duration) {
 		d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
 	}
 	d.traces.add(q, now)
-	// After a pause the client has already ended the query itself, and a reply would be its second outcome.
-	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit)-q.limit/8 {
+	// After a pause the client has already ended the query itself. There is no margin: each reply withheld costs a hang-up.
+	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit) {
 		r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
 		if q.cause == scored {
 			r.Body = q.scores

@@ -13,8 +13,8 @@ type Verdict uint8
 
 // The verdicts.
 const (
-	Won       Verdict = iota // the claimer, and no one else, may respond
-	Duplicate                // another claim has won the key, or is left to win it
+	Won       Verdict = iota // this copy, and no other, may get a response
+	Duplicate                // another copy has won the key, or is left to win it
 	Unknown                  // too few registrars answered in time; the query must not be accepted
 )
 
@@ -40,8 +40,9 @@ type claim struct {
 	key, handle uint64
 	by          time.Duration
 	contestEnds time.Duration // Never until the votes have split
-	held        voters        // where an earlier claim has it
-	refused     voters        // where it wasn't granted, for any reason
+	holder      holder
+	held        voters // where an earlier claim has it
+	refused     voters // where it wasn't granted, for any reason
 	ended       bool
 	lost        bool // it didn't win, so its grants go back
 }
@@ -69,6 +70,8 @@ type Claimer struct {
 	voting   voters
 	clients  uint32
 
+	errands errands
+
 	filling  *batch
 	sent     []*batch // those with open claims, oldest first
 	spare    []*batch
@@ -93,20 +96,10 @@ func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verd
 	return c
 }
 
-// Claim asks for the key. The verdict comes at by at the latest, and is Unknown if it is read any later.
-// For Window to hold, by must be at most Patience after the client sent the query.
-func (c *Claimer) Claim(key, handle uint64, by time.Duration) {
-	now := c.env.Now()
-	by = min(by, now+Patience)
-	c.filling.open++
-	c.filling.soonest = min(c.filling.soonest, by)
-	c.add(claim{key: key, handle: handle, by: by, contestEnds: node.Never}, now)
-}
-
-// Burn takes a key that must get no response, because its client has ended the query itself. It has no verdict.
-func (c *Claimer) Burn(key uint64) {
-	now := c.env.Now()
-	c.add(claim{key: key, by: now + Patience, ended: true}, now)
+// Claim asks for the key, for the copy with that number. The verdict comes at by at the latest, and is Unknown if it is
+// read any later. For Window to hold, by must be at most Patience after the client sent the query.
+func (c *Claimer) Claim(key uint64, copyNumber uint32, handle uint64, by time.Duration) {
+	c.add(key, holder(copyNumber)&copyMask, handle, by)
 }
 
 // Reachable reports whether a majority of registrars is answering and voting.
@@ -140,12 +133,16 @@ func (c *Claimer) Close() {
 	}
 }
 
-func (c *Claimer) add(cl claim, now time.Duration) {
-	c.filling.claims = append(c.filling.claims, cl)
-	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchShare)
+func (c *Claimer) add(key uint64, h holder, handle uint64, by time.Duration) {
+	b, now := c.filling, c.env.Now()
+	by = min(by, now+Patience)
+	b.open++
+	b.soonest = min(b.soonest, by)
+	b.claims = append(b.claims, claim{key: key, holder: h, handle: handle, by: by, contestEnds: node.Never})
+	at := min(c.lastSent+batchEvery, now+(by-now)/batchShare)
 	// A caller that sends one query after another would otherwise wait batchEvery for company that never comes.
 	alone := c.lonely && !slices.ContainsFunc(c.links, func(l *link) bool { return c.live&l.bit != 0 && len(l.owed) > 0 })
-	if alone || len(c.filling.claims) >= maxBatch || !c.Reachable() {
+	if alone || len(b.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}
 	c.sendBy(max(at, now))

@@ -72,7 +72,7 @@ func (c *cluster) claim(who int, key uint64, within time.Duration) *asked {
 	a, handle := &asked{key: key, at: c.Now(), by: c.Now() + within}, uint64(len(c.claims))
 	c.claims = append(c.claims, a)
 	by := c.nodes[who].Now() + within
-	c.nodes[who].Post(func() { c.claimers[who].Claim(key, handle, by) })
+	c.nodes[who].Post(func() { c.claimers[who].Claim(key, uint32(handle), handle, by) })
 	return a
 }
 
@@ -145,11 +145,32 @@ func TestCopyThatHoldsAMinorityOfAWonKeyIsADuplicate(t *testing.T) {
 	}
 }
 
-func TestBurnedKeyIsADuplicate(t *testing.T) {
+func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
-	c.nodes[0].Post(func() { c.claimers[0].Burn(7) })
-	c.RunFor(ms)
+	ask := func(key uint64, copyNumber uint32, want Verdict) {
+		t.Helper()
+		got, n := Unknown, c.nodes[1]
+		done := func(won bool) { got = map[bool]Verdict{true: Won, false: Duplicate}[won] }
+		n.Post(func() { c.claimers[1].ClaimForClient(key, copyNumber, n.Now()+100*ms, done) })
+		if c.RunFor(10 * ms); got != want {
+			t.Fatalf("key %d for copy %d: got %v, want %v", key, copyNumber, got, want)
+		}
+	}
+	// Copy 0 is granted key 7, and its dispatcher freezes until it is too late to use the grants, so it gives them back.
+	c.claim(0, 7, 100*ms)
+	c.RunFor(virtual.Hop)
+	c.nodes[0].Pause()
+	ask(7, 5, Duplicate)
+	ask(7, 0, Won)
+	c.RunFor(time.Second)
+	c.nodes[0].Resume()
+	c.RunFor(10 * ms)
 	c.expect(1, 7, Duplicate, ms)
+
+	// Copy 2's client is quicker than its own dispatcher.
+	ask(8, 2, Won)
+	c.expect(0, 8, Won, ms)
+	c.expect(0, 8, Duplicate, ms)
 }
 
 func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
@@ -321,7 +342,7 @@ func BenchmarkClaim(b *testing.B) {
 			})
 			node.Every(n, batchEvery, func() {
 				for range perSecond / int(time.Second/batchEvery) {
-					claimer.Claim(n.Rand().Uint64(), 0, n.Now()+100*ms)
+					claimer.Claim(n.Rand().Uint64(), 0, 0, n.Now()+100*ms)
 					claims++
 				}
 			})

@@ -1,7 +1,7 @@
 // Package registrar makes sure that a query ID gets one response, whichever dispatchers it reaches.
 //
-// Whoever would respond first wins the ID's key at a majority of registrars. A registrar grants a key once in Keep,
-// and any two majorities share a registrar, so there is one winner.
+// Before a query gets a response, it wins its ID's key at a majority of registrars. A registrar grants a key to one
+// copy in Keep, and any two majorities share a registrar, so there is one winner.
 package registrar
 
 import (
@@ -22,8 +22,8 @@ const (
 
 // Frame kinds. Numbers are little-endian.
 const (
-	// kindClaim, from a claimer: its clock (8 bytes), its count of clients (4), then keys (8 each). With no keys it is a
-	// heartbeat.
+	// kindClaim, from a claimer: its clock (8 bytes), its count of clients (4), then for each claim its key (8) and its
+	// holder (4). With no claims it is a heartbeat.
 	kindClaim byte = iota + 1
 	// kindVotes answers each kindClaim in order: the tick of its grants (4), the most clients that any claimer has (4),
 	// whether its grants count (1), then for each key that was not granted its index (4) and why (1).
@@ -38,7 +38,23 @@ const (
 	refusalBytes   = 5
 	giveBackHeader = 4
 	keyBytes       = 8
+	claimBytes     = keyBytes + 4
 )
+
+// holder is the copy that a key is claimed for or granted to, and two flags.
+type holder uint32
+
+const (
+	// byClient marks a claim that a client asked for. Only such a claim shares a grant with another for the same copy.
+	// Were that so of any two, one ordinary duplicate in 2^30 would win because its number happened to match.
+	byClient holder = 1 << 30
+	// shared marks a grant that two claims rest on. Neither can give it back: a frozen dispatcher would do so on waking,
+	// after the client had responded.
+	shared   holder = 1 << 31
+	copyMask        = byClient - 1
+)
+
+func (h holder) sharesWith(o holder) bool { return (h^o)&copyMask == 0 && (h|o)&byClient != 0 }
 
 // vote is one registrar's answer for one key.
 type vote uint8

@@ -11,26 +11,39 @@ func TestKeySetMatchesAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rnd := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		keys := rapid.Uint64Range(1, 30_000).Draw(t, "keys")
-		set, model := newKeySet(DefaultMaxKeys, rnd.Uint64()), map[uint64]uint32{}
+		type grant struct {
+			tick, copyNumber uint32
+			byClient, shared bool
+		}
+		set, model := newKeySet(DefaultMaxKeys, rnd.Uint64()), map[uint64]grant{}
 		var tick uint32
 		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 1, 1, 5, keepTicks, 200, 256, 1000}), 1, 30).Draw(t, "steps") {
 			tick += step
 			for range 2000 {
 				key := rnd.Uint64N(keys)
-				at, known := model[key]
+				old, known := model[key]
 				if rnd.IntN(8) == 0 {
 					off := rnd.Uint32N(2)
-					if set.giveBack(key, at+off); off == 0 {
+					if set.giveBack(key, old.tick+off); off == 0 && !old.shared {
 						delete(model, key)
 					}
 					continue
 				}
-				want := held
-				if !known || tick-at > keepTicks {
-					want, model[key] = granted, tick
+				asked := grant{tick: tick, copyNumber: rnd.Uint32N(3), byClient: rnd.IntN(4) == 0}
+				h, want := holder(asked.copyNumber), granted
+				if asked.byClient {
+					h |= byClient
 				}
-				if got := set.add(key, tick); got != want {
-					t.Fatalf("key %d, granted in tick %d, got vote %d in tick %d, want %d", key, at, got, tick, want)
+				switch {
+				case !known || tick-old.tick > keepTicks:
+					model[key] = asked
+				case old.copyNumber == asked.copyNumber && (old.byClient || asked.byClient):
+					model[key] = grant{old.tick, old.copyNumber, true, true}
+				default:
+					want = held
+				}
+				if got := set.add(key, h, tick); got != want {
+					t.Fatalf("key %d, granted as %+v, got vote %d for %+v, want %d", key, old, got, asked, want)
 				}
 			}
 		}
@@ -39,7 +52,7 @@ func TestKeySetMatchesAMap(t *testing.T) {
 
 func (k *keySet) bytes() (n int) {
 	for i := range k.shards {
-		n += 8 * len(k.shards[i].entries)
+		n += slotBytes * len(k.shards[i].entries)
 	}
 	return n
 }
@@ -49,19 +62,19 @@ func TestFullSetPassesAndForgetsNothing(t *testing.T) {
 	set, rnd := newKeySet(limit, 12345), rand.New(rand.NewPCG(1, 1))
 	var kept []uint64
 	for range 4 * limit {
-		if key := rnd.Uint64(); set.add(key, 0) == granted {
+		if key := rnd.Uint64(); set.add(key, 0, 0) == granted {
 			kept = append(kept, key)
 		}
 	}
-	if len(kept) != limit || set.bytes() > 17*limit {
+	if len(kept) != limit || set.bytes() > (2*slotBytes+1)*limit {
 		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
 	}
 	for _, key := range kept {
-		if set.add(key, keepTicks) != held {
+		if set.add(key, 0, keepTicks) != held {
 			t.Fatalf("key %d was forgotten", key)
 		}
 	}
-	if set.add(rnd.Uint64(), keepTicks+1) != granted {
+	if set.add(rnd.Uint64(), 0, keepTicks+1) != granted {
 		t.Fatal("the set stayed full after its keys expired")
 	}
 }
@@ -71,9 +84,9 @@ func TestMemoryIsFlat(t *testing.T) {
 	set, rnd := newKeySet(DefaultMaxKeys, 12345), rand.New(rand.NewPCG(1, 1))
 	for tick := range uint32(600) {
 		for range perTick {
-			set.add(rnd.Uint64(), tick)
+			set.add(rnd.Uint64(), 0, tick)
 		}
-		if most := 48 * perTick * int(keepTicks+1); set.bytes() > most {
+		if most := 6 * slotBytes * perTick * int(keepTicks+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
@@ -83,15 +96,15 @@ func TestMemoryIsFlat(t *testing.T) {
 func BenchmarkKeySet(b *testing.B) {
 	const perTick, perBatch = 250_000, 250
 	set, rnd := newKeySet(DefaultMaxKeys, 12345), rand.New(rand.NewPCG(1, 1))
-	keys := make([]byte, keyBytes*perBatch)
+	keys := make([]byte, claimBytes*perBatch)
 	n := 0
 	addBatch := func() {
 		for i := range perBatch {
-			le.PutUint64(keys[keyBytes*i:], rnd.Uint64())
+			le.PutUint64(keys[claimBytes*i:], rnd.Uint64())
 		}
 		set.warm(keys)
 		for i := range perBatch {
-			set.add(le.Uint64(keys[keyBytes*i:]), uint32(n/perTick))
+			set.add(le.Uint64(keys[claimBytes*i:]), holder(i), uint32(n/perTick))
 		}
 		n += perBatch
 	}

@@ -42,11 +42,13 @@ func (l *link) heartbeat() {
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	f := l.conn.Reserve(kindClaim, claimHeader+keyBytes*len(b.claims), 0)
+	f := l.conn.Reserve(kindClaim, claimHeader+claimBytes*len(b.claims), 0)
 	le.PutUint64(f, uint64(b.sent))
 	le.PutUint32(f[8:], l.claimer.clients)
 	for i := range b.claims {
-		le.PutUint64(f[claimHeader+keyBytes*i:], b.claims[i].key)
+		at := f[claimHeader+claimBytes*i:]
+		le.PutUint64(at, b.claims[i].key)
+		le.PutUint32(at[keyBytes:], uint32(b.claims[i].holder))
 	}
 }
 
@@ -77,6 +79,7 @@ func (c *Claimer) checkLinks() {
 			l.lose()
 		}
 	}
+	c.retryErrands()
 }
 
 // lose stops counting on the registrar.
@@ -112,6 +115,7 @@ func (l *link) Closed(node.Conn, error) { l.drop() }
 
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.claimer
+	wasReachable := c.Reachable()
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
 		c.env.Log().Warn("malformed frame from a registrar", "addr", l.addr, "kind", kind)
 		l.drop()
@@ -121,6 +125,9 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	l.owed = slices.Delete(l.owed, 0, 1)
 	if len(l.owed) == 0 {
 		c.live |= l.bit
+	}
+	if !wasReachable && c.Reachable() {
+		c.retryErrands()
 	}
 	for i := 0; b.lost > 0 && i < len(b.claims); i++ {
 		if cl := &b.claims[i]; cl.lost {

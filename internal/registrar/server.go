@@ -9,7 +9,7 @@ import (
 	"larkspur/internal/node"
 )
 
-// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 512 MB when reached.
+// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 768 MB when reached.
 const DefaultMaxKeys = 32 << 20
 
 const (
@@ -27,7 +27,7 @@ type Options struct {
 	// Fresh says that the cluster is brand new, so that there is nothing to have forgotten, and the registrar votes at
 	// once. It must not be set on a restart.
 	Fresh bool
-	// MaxKeys bounds memory, at 16 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
+	// MaxKeys bounds memory, at 24 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
 	OnVoting func()
@@ -122,7 +122,7 @@ func (n *session) Closed(node.Conn, error) {
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
-	case kind == kindClaim && len(b)%keyBytes == claimHeader%keyBytes && len(b) >= claimHeader:
+	case kind == kindClaim && len(b) >= claimHeader && (len(b)-claimHeader)%claimBytes == 0:
 		n.claim(time.Duration(le.Uint64(b)), le.Uint32(b[8:]), b[claimHeader:])
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
@@ -136,7 +136,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 }
 
 // claim votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
-func (n *session) claim(sent time.Duration, clients uint32, keys []byte) {
+func (n *session) claim(sent time.Duration, clients uint32, claims []byte) {
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
@@ -147,12 +147,12 @@ func (n *session) claim(sent time.Duration, clients uint32, keys []byte) {
 	// After a pause, the socket holds claims that ended Unknown long ago. Granting them would block their retries.
 	stale := now-n.skew.Local(sent) > Patience
 	tick := uint32((now - s.started) / tickLength)
-	s.keys.warm(keys)
+	s.keys.warm(claims)
 	s.refusals = s.refusals[:0]
-	for i := range len(keys) / keyBytes {
+	for i := range len(claims) / claimBytes {
 		v := passed
-		if !stale {
-			v = s.keys.add(le.Uint64(keys[i*keyBytes:]), tick)
+		if at := claims[i*claimBytes:]; !stale {
+			v = s.keys.add(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick)
 		}
 		if v != granted {
 			s.refusals = append(le.AppendUint32(s.refusals, uint32(i)), byte(v))

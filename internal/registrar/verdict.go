@@ -30,6 +30,9 @@ func (c *Claimer) judge(b *batch, cl *claim, now time.Duration) Verdict {
 	case grants.count() >= c.majority && now <= cl.by:
 		// A claimer that wakes from a pause reads grants that may have expired, and been won by another since.
 		return Won
+	case cl.holder&byClient != 0 && cl.held.count() >= c.majority:
+		// A client can't wait out a contest or a frozen registrar, and one that hears nothing gives a response of its own.
+		return Duplicate
 	case hoped != 0:
 		if inTime && (grants|cl.held|hoped).count() >= c.majority {
 			return wait
@@ -69,9 +72,12 @@ func (c *Claimer) settle(b *batch) {
 				l.giveBack(b, cl)
 			}
 		}
-		if v == askAgain {
+		switch {
+		case v == askAgain:
 			c.contest(cl, now)
-		} else {
+		case cl.holder&byClient != 0:
+			c.errandEnded(cl.handle, v)
+		default:
 			c.verdict(cl.handle, v)
 		}
 	}
@@ -84,7 +90,8 @@ func (c *Claimer) settle(b *batch) {
 // contest puts the claim in the next batch.
 func (c *Claimer) contest(cl *claim, now time.Duration) {
 	b := c.filling
-	b.claims = append(b.claims, claim{key: cl.key, handle: cl.handle, by: cl.by, contestEnds: min(cl.contestEnds, now+contestFor)})
+	ends := min(cl.contestEnds, now+contestFor)
+	b.claims = append(b.claims, claim{key: cl.key, holder: cl.holder, handle: cl.handle, by: cl.by, contestEnds: ends})
 	b.open++
 	b.soonest = min(b.soonest, cl.by)
 	c.sendBy(now + min(batchEvery, (cl.by-now)/2))

@@ -39,7 +39,12 @@ type link struct {
 	backoff   int
 	roundTrip time.Duration
 	heard     time.Duration
-	open      int // queries
+	pinged    time.Duration
+	open      int  // queries
+	redialed  bool // since the last tick
+	// cutShort says that the last connection was hung up on before it had answered. The next takes no query until it has,
+	// or deadlines shorter than a handshake would never let one finish.
+	cutShort bool
 
 	main        *link // itself, unless it is a side
 	sides       []*link
@@ -106,10 +111,7 @@ func (r *Router) housekeep() {
 	} else {
 		r.connect()
 	}
-	r.burns.expire(r.env.Now())
-	if len(r.burns.order) > 0 {
-		r.burns.repeat(r.env.Now(), r.randomLink(nil))
-	}
+	r.marks.expire(r.env.Now())
 }
 
 // wanted reports whether the link should get queries while listed dispatchers answer. One that was removed from the
@@ -138,9 +140,11 @@ func (r *Router) retire() {
 
 func (l *link) tick() {
 	l.quiet++
+	l.redialed = false
 	switch {
 	case l.conn == nil:
-		if l.quiet > l.backoff {
+		// A dispatcher that is back may be asked about a marked ID at any moment.
+		if l.quiet > l.backoff || len(l.router.marks.unheard) > 0 {
 			l.backoff = min(2*l.backoff+1, maxBackoffPings)
 			l.dial()
 		}
@@ -150,6 +154,7 @@ func (l *link) tick() {
 		if l.live && l.quiet >= silentPings {
 			l.live, l.err = false, errSilent
 			l.router.spread.reweigh(l.router.links)
+			l.suspectAll(nil) // a long deadline would otherwise leave its ID unclaimed for seconds
 		}
 		l.ping()
 	}
@@ -165,11 +170,28 @@ func (l *link) dial() {
 }
 
 func (l *link) ping() {
-	p := wire.Ping{Now: l.router.env.Now(), RoundTrip: l.roundTrip}
+	l.pinged = l.router.env.Now()
+	p := wire.Ping{Now: l.pinged, RoundTrip: l.roundTrip}
 	p.Send(l.conn)
 }
 
-// drop closes the connection, and ends the queries that were on it.
+// redial connects without waiting for the next tick, but only once in each: a starved host must not spend itself on handshakes.
+func (l *link) redial() {
+	if l.conn == nil && !l.redialed {
+		l.redialed = true
+		l.dial()
+	}
+}
+
+// hangUp replaces the connection, because a query on it has run out of time. The reply may be on its way, behind a
+// partition or in a frozen dispatcher's buffer, where no one can recall it. Nothing else keeps it from arriving.
+func (l *link) hangUp() {
+	l.cutShort = !l.live
+	l.drop(errSilent)
+	l.redial()
+}
+
+// drop closes the connection. The queries that were on it end once it is known who has their IDs.
 func (l *link) drop(err error) {
 	if l.conn == nil {
 		return
@@ -178,9 +200,13 @@ func (l *link) drop(err error) {
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.live, l.quiet, l.roundTrip = nil, err, false, false, 0, 0
 	r.spread.reweigh(r.links)
-	for _, p := range r.open.slots {
+	l.suspectAll(causeLost)
+}
+
+func (l *link) suspectAll(lost []byte) {
+	for _, p := range l.router.open.slots {
 		if p.link == l {
-			r.giveUp(p, causeLost)
+			l.router.suspect(p, lost)
 		}
 	}
 }
@@ -206,10 +232,16 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		if err = s.Parse(body); err == nil {
 			l.status(&s)
 		}
+	case wire.KindVerdict:
+		var v wire.Verdict
+		if err = v.Parse(body); err == nil {
+			l.router.hear(v)
+		}
 	case wire.KindRoster:
 		var roster config.Roster
 		if err = json.Unmarshal(body, &roster); err == nil {
 			l.router.learn(roster)
+			l.router.marks.sendAll(l) // a dispatcher can take claims from when it has a roster
 		}
 	}
 	if err != nil {
@@ -219,6 +251,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 
 func (l *link) status(s *wire.Status) {
 	r := l.router
+	l.cutShort = false
 	if s.Echo != -1 {
 		// The quickest trip lately: it follows a faster one at once, and a slower one by a little each time.
 		if trip := r.env.Now() - s.Echo; l.roundTrip == 0 {

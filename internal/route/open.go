@@ -8,14 +8,17 @@ import (
 // pending is a query that has been sent and has not ended.
 type pending struct {
 	prev, next      *pending
-	link            *link // nil in a free slot
+	link            *link  // nil in a free slot
+	doubt           *doubt // nil until lookAt, or until the connection is lost
 	handle          uint64
-	sent, giveUp    time.Duration
+	sent, deadline  time.Duration
+	lookAt, giveUp  time.Duration
 	slot            int32
+	copyNumber      uint32
 	claimed, repeat bool
 }
 
-// openSet holds the open queries by slot, and by the time to give up on them.
+// openSet holds the open queries by slot, and by the time at which they fall into doubt.
 //
 // Queries with one deadline arrive in the order of that time, so a few sorted lists do the work of a heap in
 // constant time: there is about one list for each deadline in use.
@@ -44,17 +47,17 @@ func (s *openSet) has(key uint64) bool {
 	return false
 }
 
-func (s *openSet) add(l *link, key uint64, giveUp time.Duration) *pending {
+func (s *openSet) add(l *link, key uint64, lookAt time.Duration) *pending {
 	if len(s.free) == 0 {
 		p := &pending{slot: int32(len(s.slots))}
 		s.slots, s.keys, s.free = append(s.slots, p), append(s.keys, 0), append(s.free, p)
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.keys[p.slot], p.link, p.giveUp = key, l, giveUp
+	s.keys[p.slot], p.link, p.lookAt = key, l, lookAt
 	l.open++
 
-	i := slices.IndexFunc(s.lanes, func(lane *pending) bool { return lane.prev == lane || lane.prev.giveUp <= giveUp })
+	i := slices.IndexFunc(s.lanes, func(lane *pending) bool { return lane.prev == lane || lane.prev.lookAt <= lookAt })
 	if i < 0 {
 		lane := &pending{}
 		lane.prev, lane.next = lane, lane
@@ -66,17 +69,23 @@ func (s *openSet) add(l *link, key uint64, giveUp time.Duration) *pending {
 	return p
 }
 
-func (s *openSet) remove(p *pending) {
+// unlist takes the query out of its lane. It stays open.
+func (p *pending) unlist() {
 	p.prev.next, p.next.prev = p.next, p.prev
+	p.prev, p.next = p, p
+}
+
+func (s *openSet) remove(p *pending) {
+	p.unlist()
 	p.link.open--
-	p.link = nil
+	p.link, p.doubt = nil, nil
 	s.free = append(s.free, p)
 }
 
-// first returns the query to give up on soonest, or nil.
+// first returns the listed query to look at soonest, or nil.
 func (s *openSet) first() (first *pending) {
 	for _, lane := range s.lanes {
-		if p := lane.next; p != lane && (first == nil || p.giveUp < first.giveUp) {
+		if p := lane.next; p != lane && (first == nil || p.lookAt < first.lookAt) {
 			first = p
 		}
 	}

@@ -47,8 +47,8 @@ type Query struct {
 	To string
 	// Claimed says that the sender, which must be a dispatcher, claims the ID itself.
 	Claimed bool
-	// Repeat says that this client has sent the ID before. If its dispatcher is lost it ends Unavailable, since
-	// deadline-exceeded could be the ID's second response.
+	// Repeat says that this client has sent the ID before. If its dispatcher is lost and no other can tell who has the
+	// ID, it ends Unavailable, since deadline-exceeded could be the ID's second response.
 	Repeat bool
 }
 
@@ -70,6 +70,9 @@ var (
 	causeRepeated     = []byte("this client has already sent the ID")
 	causeLost         = []byte("the connection to the dispatcher was lost")
 	causeSilent       = []byte("the dispatcher didn't answer")
+	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
+	causeTaken        = []byte("its dispatcher was lost, and another copy has the ID")
+	causeRedialing    = []byte("the connection for this deadline is being replaced")
 )
 
 // Router is one client's view of the dispatchers.
@@ -81,9 +84,11 @@ type Router struct {
 	links   []*link
 	spread  spreader
 	open    openSet
-	burns   burns
+	doubts  map[uint32]*doubt // by copy
+	marks   marks
 	longest longest
 	result  Result
+	copies  uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
@@ -92,8 +97,8 @@ type Router struct {
 
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
-	r := &Router{env: env, opts: o, wakeAt: node.Never}
-	r.spread.rand = env.Rand()
+	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*doubt{}}
+	r.spread.rand, r.copies = env.Rand(), env.Rand().Uint32()
 	r.wake = env.NewTimer(r.endDue)
 	r.housekeeps = node.Every(env, wire.PingEvery, r.housekeep)
 	r.connect()
@@ -126,10 +131,10 @@ func (r *Router) Roster() *config.Roster { return &r.roster }
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.refused) }
 
-// Send sends the query once. It ends by wire.GiveUpAfter its deadline.
+// Send sends the query once. It ends by wire.GiveUpAfter its deadline, unless that had passed before the call.
 func (r *Router) Send(q *Query) {
 	// While the first copy is open, a second could be answered just as the router ends the first itself.
-	if !q.Claimed && (r.burns.has(q.Key) || (q.Repeat && r.open.has(q.Key))) {
+	if !q.Claimed && (r.marks.has(q.Key) || (q.Repeat && r.open.has(q.Key))) {
 		r.refuse(q, wire.Duplicate, causeRepeated)
 		return
 	}
@@ -144,12 +149,26 @@ func (r *Router) Send(q *Query) {
 		return
 	}
 	if !q.Claimed && r.longest.note(q.Deadline, now) {
-		l = l.sideFor(q.Deadline, now)
+		if l = l.sideFor(q.Deadline, now); l == nil {
+			r.refuse(q, wire.Unavailable, causeRedialing)
+			return
+		}
 	}
-	p := r.open.add(l, q.Key, q.Due+wire.GiveUpAfter(q.Deadline))
-	p.handle, p.claimed, p.repeat, p.sent = q.Handle, q.Claimed, q.Repeat, now
-	r.wakeBy(p.giveUp)
-	w := wire.Query{Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Due: q.Due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows}
+	due := q.Due
+	lookAt := due + wire.GiveUpAfter(q.Deadline)
+	if !q.Claimed {
+		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
+		due = max(due, now-q.Deadline)
+		lookAt = due + overdueAfter(q.Deadline)
+	}
+	r.copies++
+	p := r.open.add(l, q.Key, lookAt)
+	p.handle, p.copyNumber, p.claimed, p.repeat = q.Handle, r.copies, q.Claimed, q.Repeat
+	p.sent, p.deadline, p.giveUp = now, q.Deadline, due+wire.GiveUpAfter(q.Deadline)
+	r.wakeBy(lookAt)
+	w := wire.Query{
+		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: p.copyNumber, Due: due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows,
+	}
 	w.Send(l.conn, hold)
 }
 
@@ -159,6 +178,7 @@ func (r *Router) Close() {
 	for _, l := range r.links {
 		l.close()
 	}
+	r.abandonDoubts()
 	r.endDue()
 }
 
@@ -168,7 +188,7 @@ func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duratio
 	}
 	switch {
 	case q.To == Random:
-		return r.randomLink(nil), 0
+		return r.randomLink(), 0
 	case q.To != "":
 		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.name == q.To && l.usable() }); i >= 0 {
 			return r.links[i], 0
@@ -180,11 +200,11 @@ func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duratio
 	return r.spread.next(q, now)
 }
 
-// randomLink picks a usable link other than except, if there is one.
-func (r *Router) randomLink(except *link) (chosen *link) {
+// randomLink picks a usable link, if there is one.
+func (r *Router) randomLink() (chosen *link) {
 	n := 0
 	for _, l := range r.links {
-		if l != except && l.usable() {
+		if l.usable() {
 			if n++; r.env.Rand().IntN(n) == 0 {
 				chosen = l
 			}
@@ -205,7 +225,7 @@ func (r *Router) wakeBy(at time.Duration) {
 	}
 }
 
-// endDue delivers what Send refused, and gives up on the queries whose time has run out.
+// endDue delivers what Send refused, and sees to the queries that are overdue.
 func (r *Router) endDue() {
 	r.wakeAt = node.Never
 	refused := r.refused
@@ -217,24 +237,17 @@ func (r *Router) endDue() {
 		r.refused = refused[:0]
 	}
 	for p := r.open.first(); p != nil; p = r.open.first() {
-		if p.giveUp > r.env.Now() {
-			r.wakeBy(p.giveUp)
+		if p.lookAt > r.env.Now() {
+			r.wakeBy(p.lookAt)
 			break
 		}
-		r.expire(p)
+		r.suspect(p, nil)
 	}
 }
 
-// giveUp ends a query whose dispatcher is lost. It is never sent again, because the first copy may yet be answered.
-func (r *Router) giveUp(p *pending, cause []byte) {
-	r.result = Result{Handle: p.handle, Outcome: wire.DeadlineExceeded, Local: true, Dispatcher: p.link.name, Body: cause}
-	switch {
-	case p.claimed:
-	case p.repeat:
-		r.result.Outcome = wire.Unavailable
-	default:
-		r.burns.add(r.open.keys[p.slot], r.env.Now(), r.randomLink(p.link.main))
-	}
+// end gives a query a local outcome. It is never sent again, because the first copy may yet be answered.
+func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
+	r.result = Result{Handle: p.handle, Outcome: o, Local: true, Dispatcher: p.link.name, Body: cause}
 	r.open.remove(p)
 	r.opts.Done(&r.result)
 }
@@ -242,6 +255,9 @@ func (r *Router) giveUp(p *pending, cause []byte) {
 func (r *Router) reply(l *link, w *wire.Reply) {
 	r.result = Result{Handle: w.Tag >> slotBits, Outcome: w.Outcome, Dispatcher: l.name, Version: w.Version, Body: w.Body}
 	if p := r.open.at(int(w.Tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == r.result.Handle {
+		if p.doubt != nil {
+			p.doubt.forget()
+		}
 		r.open.remove(p)
 		r.opts.Done(&r.result)
 	} else if r.opts.Stray != nil {

@@ -26,16 +26,22 @@ type stub struct {
 	*virtual.Node
 	rig      *rig
 	status   wire.Status
-	copies   int // replies to each query
+	copies   int                  // replies to each query
+	delay    func() time.Duration // of a reply, if set
+	opened   int
 	products int
-	burned   []uint64
+	claimed  []uint64 // it gives no verdicts
 	// Queries that arrive at one instant came in one write.
 	arrived              time.Duration
 	writes, run, longest int
 	longestWait          time.Duration
 }
 
-func (s *stub) Opened(c node.Conn)      { node.SendJSON(c, wire.KindRoster, s.rig.roster) }
+func (s *stub) Opened(c node.Conn) {
+	s.opened++
+	node.SendJSON(c, wire.KindRoster, s.rig.roster)
+}
+
 func (s *stub) Closed(node.Conn, error) {}
 func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 	switch kind {
@@ -44,9 +50,10 @@ func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 		_ = p.Parse(b)
 		s.status.Echo = p.Now
 		s.status.Send(c)
-	case wire.KindBurn:
-		key, _ := wire.ParseBurn(b)
-		s.burned = append(s.burned, key)
+	case wire.KindClaim:
+		var m wire.Claim
+		_ = m.Parse(b)
+		s.claimed = append(s.claimed, m.Key)
 	case wire.KindQuery:
 		var q wire.Query
 		_ = q.Parse(b)
@@ -57,6 +64,11 @@ func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 		s.run++
 		s.longest, s.products = max(s.longest, s.run), s.products+q.Rows.Count
 		s.longestWait = max(s.longestWait, s.rig.client.Now()-q.Due-virtual.Hop)
+		if s.delay != nil {
+			reply := wire.Reply{Tag: q.Tag}
+			s.NewTimer(func() { reply.Send(c, 0) }).Set(s.Now() + s.delay())
+			return
+		}
 		for range s.copies {
 			(&wire.Reply{Tag: q.Tag, Version: 3}).Send(c, 0)
 		}
@@ -181,8 +193,8 @@ func TestFrozenDispatcher(t *testing.T) {
 	r.expect(t, repeat, wire.Unavailable, true)
 	r.expect(t, twin, wire.Duplicate, true)
 	r.expect(t, r.send(Query{Key: 7}), wire.Duplicate, true)
-	if !slices.Equal(slices.Compact(r.stubs[1].burned), []uint64{7}) {
-		t.Errorf("the other dispatcher was asked to burn %v", r.stubs[1].burned)
+	if got := slices.Compact(slices.Sorted(slices.Values(r.stubs[1].claimed))); !slices.Equal(got, []uint64{7, 8}) {
+		t.Errorf("the other dispatcher was asked to claim %v", got)
 	}
 	r.load(50, ms)
 	r.stubs[0].Resume()

@@ -36,6 +36,7 @@ func (m *longest) note(deadline, now time.Duration) (short bool) {
 }
 
 // sideFor returns the side connection for a short deadline, or l itself if that can't take the query.
+// It returns nil if neither should.
 func (l *link) sideFor(deadline, now time.Duration) *link {
 	band := (bits.Len64(uint64(deadline/wire.MinDeadline)) + 1) / 2 // 1 to 3 ms, 4 to 15, 16 to 63, and so on
 	i := slices.IndexFunc(l.sides, func(s *link) bool { return s.band == band })
@@ -44,10 +45,13 @@ func (l *link) sideFor(deadline, now time.Duration) *link {
 	}
 	s := l.sides[i]
 	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
-	if s.conn == nil {
-		s.dial()
-	}
-	if s.backedUp() || (!s.live && deadline > longestEarly) {
+	s.redial()
+	switch {
+	case !s.live && deadline > longestEarly:
+		return l
+	case s.conn == nil || s.cutShort:
+		return nil
+	case s.backedUp():
 		return l
 	}
 	return s
@@ -72,25 +76,5 @@ func (l *link) close() {
 	l.drop(nil)
 	for _, s := range l.sides {
 		s.drop(nil)
-	}
-}
-
-// A query that runs out of time costs the others on its connection only after a silence of a quarter of that time,
-// and of hangUpAfter at least. A reply that is stuck on its way was sent longer ago than that. With less, a busy
-// host's every hiccup would end them on a healthy connection.
-const hangUpAfter = 5 * time.Millisecond
-
-// expire ends a query whose time has run out. Its reply may be behind a partition, or in a frozen dispatcher's buffer,
-// where no one can recall it. Only hanging up keeps it from arriving as a second response.
-func (r *Router) expire(p *pending) {
-	l := p.link
-	silent := r.env.Now()-max(l.heard, p.sent) >= max(hangUpAfter, (p.giveUp-p.sent)/4)
-	// A gateway's caller never sees this connection.
-	hangUp := !p.claimed && (silent || (l.main != l && l.open == 1))
-	if r.giveUp(p, causeSilent); !hangUp {
-		return
-	}
-	if l.drop(errSilent); l.main != l && l.conn == nil {
-		l.dial()
 	}
 }

@@ -12,13 +12,14 @@ import (
 type Query struct {
 	Tag      uint64        // the client's handle, echoed in the reply
 	Key      uint64        // of the query's ID
+	Copy     uint32        // tells it from other queries with that ID
 	Due      time.Duration // when its deadline started to run, on the client's clock
 	Deadline time.Duration
 	Claimed  bool // the sender, which must be a dispatcher, claims the ID itself
 	Rows     Rows
 }
 
-const queryHeader = 33
+const queryHeader = 37
 
 // Send writes the query, which may wait up to hold for company.
 func (q *Query) Send(c node.Conn, hold time.Duration) {
@@ -28,6 +29,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	putTime(b[16:], q.Due)
 	putTime(b[24:], q.Deadline)
 	b[32] = flag(q.Claimed)
+	le.PutUint32(b[33:], q.Copy)
 	q.Rows.put(b[queryHeader:])
 }
 
@@ -40,6 +42,7 @@ func (q *Query) Parse(b []byte) error {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Claimed = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
+	q.Copy = le.Uint32(b[33:])
 	rest, err := q.Rows.parse(b[queryHeader:])
 	if len(rest) != 0 {
 		return ErrMalformed
@@ -63,7 +66,7 @@ func (q *Query) Check() error {
 }
 
 // GiveUpAfter is how long after Due a client ends a query itself. It leaves room for a late timer within the promised
-// two deadlines. A dispatcher sends nothing that would arrive later.
+// two deadlines. The client hangs up then, so no reply arrives later.
 func GiveUpAfter(deadline time.Duration) time.Duration { return deadline + deadline*4/5 }
 
 // Outcome is how a query ended. The first three are responses; the rest say that the query wasn't accepted.
@@ -162,17 +165,6 @@ func (s *Status) Parse(b []byte) error {
 		return ErrMalformed
 	}
 	return nil
-}
-
-// SendBurn asks the dispatcher to claim an ID that will get no response.
-func SendBurn(c node.Conn, key uint64) { le.PutUint64(c.Reserve(KindBurn, 8, 0), key) }
-
-// ParseBurn reads the key in a burn frame.
-func ParseBurn(b []byte) (uint64, error) {
-	if len(b) != 8 {
-		return 0, ErrMalformed
-	}
-	return le.Uint64(b), nil
 }
 
 func flag(on bool) byte {

@@ -13,12 +13,13 @@ import (
 
 // Frame kinds between a client and a dispatcher.
 const (
-	KindPing   byte = iota + 1 // client: Ping. It is the first frame, and repeats every PingEvery.
-	KindQuery                  // client: Query
-	KindBurn                   // client: the 8-byte key of a query that it ended itself, so that no one answers it later
-	KindReply                  // dispatcher: Reply
-	KindStatus                 // dispatcher: Status, in answer to each Ping and whenever its weight moves
-	KindRoster                 // dispatcher, to clients and workers: config.Roster as JSON, at first and on each change
+	KindPing    byte = iota + 1 // client: Ping. It is the first frame, and repeats every PingEvery.
+	KindQuery                   // client: Query
+	KindClaim                   // client: Claim
+	KindReply                   // dispatcher: Reply
+	KindStatus                  // dispatcher: Status, in answer to each Ping and whenever its weight moves
+	KindRoster                  // dispatcher, to clients and workers: config.Roster as JSON, at first and on each change
+	KindVerdict                 // dispatcher: Verdict, in answer to a Claim
 )
 
 // Frame kinds between a worker and a dispatcher. The worker dials.

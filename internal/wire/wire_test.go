@@ -32,6 +32,10 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Status{Echo: 1, Weight: 2}).Send(&c)
 	f.Add(c.body)
+	(&wire.Claim{Key: 1, Copy: 2, By: 3}).Send(&c)
+	f.Add(c.body)
+	(&wire.Verdict{Copy: 1, Won: true}).Send(&c)
+	f.Add(c.body)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var c capture
 		same := func(what string, flagAt int) {
@@ -65,6 +69,14 @@ func FuzzParse(f *testing.F) {
 		if s := new(wire.Status); s.Parse(b) == nil {
 			s.Send(&c)
 			same("status", 16)
+		}
+		if m := new(wire.Claim); m.Parse(b) == nil {
+			m.Send(&c)
+			same("claim", -1)
+		}
+		if v := new(wire.Verdict); v.Parse(b) == nil {
+			v.Send(&c)
+			same("verdict", 4)
 		}
 	})
 }
