@@ -16,6 +16,8 @@ const (
 	largestBaselineRehearsal = 40
 	// shapeBits is how many binary digits of each count a shape keeps.
 	shapeBits = 3
+	// A trial's usual length suits a squared gap_cv of up to usualClumps. It grows with that, up to mostClumps times.
+	usualClumps, mostClumps = 4, 4
 )
 
 // shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
@@ -76,7 +78,9 @@ func (r *Request) trialLength(cell counts) int {
 		return max(fewest, int(rehearsal.DefaultQueries/(dearness*dearness)))
 	}
 	enough := int(r.profileLimit(cell) * rehearsal.ShortestTrial(r.Workload).Seconds())
-	return max(r.cheapQueries(cell), min(enough, rehearsal.DefaultQueries))
+	// Queries that come in clumps say less each. With gap_cv 4, the usual length rated a pool 6% over what it held.
+	clumps := max(1, min(mostClumps, r.Workload.GapCV*r.Workload.GapCV/usualClumps))
+	return int(clumps * float64(max(r.cheapQueries(cell), min(enough, rehearsal.DefaultQueries))))
 }
 
 // cheapQueries returns how many queries a trial can afford, given how many calls each is split into.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -8,8 +9,15 @@ import (
 	"larkspur/internal/policy"
 )
 
-// goodEnough is the share of its estimate at which a mix's rating ends the search: no other is likely to beat it.
-const goodEnough = 0.92
+const (
+	// likelyShare of its estimate is what a good mix is rated for.
+	likelyShare = 0.97
+	// goodEnough is the share of its estimate at which a mix's rating ends the search: no other is likely to beat it.
+	// What it is rated for beyond the demand doesn't count, since that is paid for and not used.
+	goodEnough = 0.92
+	// tieShare is how far the ratings of two small pools may differ through the luck of their rehearsals.
+	tieShare = 0.03
+)
 
 // candidate is a mix with its rating. The zero candidate is no pool at all.
 type candidate struct {
@@ -55,10 +63,17 @@ func (r *Request) choose() candidate {
 		return r.bestOf(append([]method{r.firstMethod()}, r.otherMethods()...), candidate{})
 	}
 	best := r.fit(r.firstMethod())
-	if best.rated < goodEnough*best.estimate || best.rated == 0 {
-		best = r.bestOf(r.otherMethods(), best)
+	if min(best.rated, cmp.Or(r.DemandQPS, unlimited)) < goodEnough*best.estimate || best.rated == 0 {
+		return r.bestOf(r.otherMethods(), best)
 	}
-	return best
+	if r.DemandQPS == 0 {
+		return best
+	}
+	// The model may favour a mix by less than the mix loses in rehearsal, and then one type alone is cheaper.
+	return r.bestOf(slices.DeleteFunc(r.singleTypeMethods(), func(m method) bool {
+		found, ok := m.cheapest(r, r.DemandQPS/likelyShare, false)
+		return !ok || r.price(found.counts) >= r.price(best.counts)
+	}), best)
 }
 
 func (r *Request) check() error {
@@ -97,6 +112,9 @@ func (r *Request) better(a, b candidate) bool {
 	if r.DemandQPS > 0 && min(a.rated, b.rated) >= r.DemandQPS {
 		return r.price(a.counts) < r.price(b.counts)
 	}
+	if r.DemandQPS == 0 && !r.isBaseline() && min(a.rated, b.rated) > (1-tieShare)*max(a.rated, b.rated) {
+		return a.rated/r.price(a.counts).USD() > b.rated/r.price(b.counts).USD()
+	}
 	return a.rated > b.rated
 }
 
@@ -105,7 +123,7 @@ func (r *Request) better(a, b candidate) bool {
 // The model proposes a mix for a target, and the mix's rating shows how far off the model is, which sets the next target.
 func (r *Request) fit(m method) candidate {
 	const rounds = 12
-	target, closeEnough := r.DemandQPS/0.97, 0.001
+	target, closeEnough := r.DemandQPS/likelyShare, 0.001
 	if r.isBaseline() {
 		target, closeEnough = r.DemandQPS/0.85, 0.015 // its ratings are coarser, and each takes longer
 	}
