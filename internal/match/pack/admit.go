@@ -75,7 +75,8 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.noteArrival(now, q.Size)
 	index, ahead := p.queue.place(q.Deadline)
 	if usable := q.Deadline - now - p.transit(); p.queue.products > 0 {
-		if excess := p.excess(now, usable, ahead); excess > 0 && (p.traffic.lasting > busyLoad*p.capacity || !p.idleRoom(now, usable, excess)) {
+		// On a slow host a turn's arrivals alone can pass the bound, while the machines that freed meanwhile stand idle.
+		if excess := p.excess(now, usable, ahead); excess > 0 && !p.idleRoom(now, usable, excess) {
 			p.deepen(float64(q.Size))
 			return false
 		}
