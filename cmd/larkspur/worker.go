@@ -42,7 +42,7 @@ type workerCmd struct {
 	Simulate    bool     `xor:"backend" help:"Simulate the machine instead."`
 	tensorFlags
 	nodeFlags
-	Crowded  bool   `hidden:"" help:"With --spec: this host runs very many workers."`
+	Yield    string `hidden:"" enum:"never,waking,always" default:"never" help:"With --spec: when to give way to the host's other processes."`
 	Announce bool   `hidden:"" help:"With --spec: print a line once a dispatcher has taken the machine."`
 	Spec     string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes."`
 	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
@@ -67,7 +67,9 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 	if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
 		return running{}, errors.New("--spec: the type needs slots and a curve")
 	}
-	yieldCPU(c.Crowded)
+	if c.Yield != "never" {
+		yieldCPU(c.Yield == "always")
+	}
 	m := machine.New(loop, spec)
 	loop.EachTurn(func() {
 		if c.Announce && m.Dispatcher() != "" {

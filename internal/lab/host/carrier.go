@@ -108,8 +108,12 @@ func (c *carrier) boot(name string, announce bool) bool {
 func (c *carrier) spawn(n node.Peer, arg string, announce bool) *child {
 	// With a thread and a heap cache for each core, thousands of workers would use up the process IDs and the memory.
 	spec := proc.Spec{Args: []string{"worker", arg}, Env: []string{"GOMAXPROCS=1"}}
-	if c.crowded {
-		spec.Args = append(spec.Args, "--crowded")
+	switch {
+	case slices.Equal(c.agent.opts.Roles, []node.Role{node.Worker}): // there is no one to give way to
+	case c.crowded:
+		spec.Args = append(spec.Args, "--yield=always")
+	default:
+		spec.Args = append(spec.Args, "--yield=waking")
 	}
 	if announce {
 		spec.Args, spec.Line = append(spec.Args, "--announce"), c.agent.relay(n)
