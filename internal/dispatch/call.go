@@ -96,7 +96,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		}
 		w.skew.Observe(r.Finished, now)
 		finished := w.skew.Local(r.Finished)
-		d.link.observe(now, now-c.sent-(r.Finished-r.Arrived), now-finished)
+		w.timeTrip(now, now-c.sent-(r.Finished-r.Arrived), now-finished)
 		finished -= d.link.Hop
 		c.machine.Finish(c.ticket, finished-(r.Finished-r.Started), finished)
 		w.failures = 0

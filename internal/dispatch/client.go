@@ -79,6 +79,7 @@ func (c *client) claim(m wire.Claim) {
 // jitter, answers timed for its quickest trip were late by the percent. One stall moves it only a little.
 func (c *client) noteDelay(delay time.Duration) {
 	const mostRise = 1500 * time.Microsecond
+	c.d.noteLag(delay)
 	if delay > c.jitter {
 		c.jitter += min(delay-c.jitter, mostRise)
 	} else {

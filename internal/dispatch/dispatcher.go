@@ -62,6 +62,7 @@ type Dispatcher struct {
 	matchDue node.Timer
 
 	standing standing
+	strain   strain
 	tally    tally
 	traces   traces
 }

@@ -100,6 +100,7 @@ func (d *Dispatcher) review() {
 		s.waryUntil = now + clientHeard + reviewEvery
 	}
 	d.relay.rest(now)
+	d.reviewStrain(now)
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
 	why := ""
@@ -141,6 +142,8 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.waryUntil):
 		return "this dispatcher has just woken from a pause"
+	case now < d.strain.closedUntil && !h.Insist:
+		return "this dispatcher is slower than the others"
 	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):
 		// A machine that is of use where it is would stand idle here until the clients had come back.
 		return s.useless

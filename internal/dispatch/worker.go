@@ -23,6 +23,7 @@ type worker struct {
 	usage   *config.Usage
 	machine *match.Machine // nil until it attaches
 	skew    node.Skew
+	detour  detour
 	calls   []*call
 	health
 
@@ -30,6 +31,7 @@ type worker struct {
 	weight   float64 // what it adds to the cell's capacity while serving
 	left     bool    // it has gone to another dispatcher, and is finishing its calls here
 	asked    bool    // to move
+	parked   bool    // by a dispatcher under strain
 	retireAt time.Duration
 }
 
@@ -178,7 +180,7 @@ func (w *worker) reconsider() {
 	case retired && len(w.calls) == 0:
 		state = config.Drained
 	}
-	w.serve(state == config.Serving && !retired)
+	w.serve(state == config.Serving && !retired && !w.parked)
 	if state != w.config.State {
 		w.config.State = state
 		d.tally.note(w.config)

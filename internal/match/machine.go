@@ -19,6 +19,8 @@ type Link struct {
 type Machine struct {
 	Type *catalog.Type
 	Link *Link
+	// Detour is how much later than the Link allows this machine's results may come. The dispatcher keeps it current.
+	Detour time.Duration
 	// Owner belongs to whoever runs the policy, and State to the policy.
 	Owner, State any
 
@@ -102,7 +104,7 @@ func (m *Machine) DueBack() (time.Duration, bool) {
 	for _, b := range running[1:] {
 		due = min(due, b.start+scale(b.profile, m.pace.caution))
 	}
-	return due + m.Link.Out + m.Link.Hop + m.Link.Back, true
+	return due + m.Link.Out + m.Link.Hop + m.Link.Back + m.Detour, true
 }
 
 // Book notes that a call of n products is sent now.

@@ -274,7 +274,7 @@ func TestMostClientsFollowsTheLiving(t *testing.T) {
 	c.RunFor(400 * ms)
 	before := c.claimers[1].MostClients()
 	c.nodes[0].Pause()
-	if c.RunFor(clientsFor + 300*ms); before != 8 || c.claimers[1].MostClients() != 2 {
+	if c.RunFor(reportFor + 300*ms); before != 8 || c.claimers[1].MostClients() != 2 {
 		t.Fatalf("got %d and then %d, want 8 and then 2", before, c.claimers[1].MostClients())
 	}
 }

@@ -18,14 +18,14 @@ const (
 
 // link is a claimer's connection to one registrar.
 type link struct {
-	claimer     *Claimer
-	addr        string
-	index       int
-	bit         voters
-	conn        node.Conn // nil between attempts
-	owed        []*batch  // sent and not answered, oldest first
-	lastSent    time.Duration
-	mostClients uint32
+	claimer  *Claimer
+	addr     string
+	index    int
+	bit      voters
+	conn     node.Conn // nil between attempts
+	owed     []*batch  // sent and not answered, oldest first
+	lastSent time.Duration
+	survey   report
 }
 
 func (l *link) dial() {
@@ -44,7 +44,7 @@ func (l *link) send(b *batch) {
 	l.owed, l.lastSent = append(l.owed, b), b.sent
 	f := l.conn.Reserve(kindClaim, claimHeader+claimBytes*len(b.claims), 0)
 	le.PutUint64(f, uint64(b.sent))
-	le.PutUint32(f[8:], l.claimer.clients)
+	l.claimer.report.put(f[8:])
 	for i := range b.claims {
 		at := f[claimHeader+claimBytes*i:]
 		le.PutUint64(at, b.claims[i].key)
@@ -157,11 +157,11 @@ func (l *link) record(b *batch, f []byte) bool {
 			b.claims[i].held |= l.bit
 		}
 	}
-	b.ticks[l.index], l.mostClients = le.Uint32(f), le.Uint32(f[4:])
+	b.ticks[l.index], l.survey = le.Uint32(f), readReport(f[4:])
 	b.awaited &^= l.bit
 	b.answered |= l.bit
 	l.claimer.voting &^= l.bit
-	if f[8] != 0 {
+	if f[12] != 0 {
 		b.counted |= l.bit
 		l.claimer.voting |= l.bit
 	}

@@ -13,8 +13,8 @@ import (
 const DefaultMaxKeys = 32 << 20
 
 const (
-	// clientsFor is how long a claimer's count of clients stands.
-	clientsFor = time.Second
+	// reportFor is how long a claimer's report stands.
+	reportFor = time.Second
 	// maxUnread is the most votes, in bytes, that are kept for a claimer that has stopped reading.
 	maxUnread = 8 << 20
 	// forgetAfter is how long a silent claimer's connection is kept. One whose host lost power never closes it.
@@ -44,8 +44,9 @@ type Server struct {
 	claimers  []*session
 	refusals  []byte
 
-	mostClients uint32
-	surveyed    time.Duration
+	overall  report
+	lags     []uint32 // scratch
+	surveyed time.Duration
 }
 
 // New starts a registrar.
@@ -90,12 +91,15 @@ func (s *Server) accept(c node.Conn) node.Handler {
 	return n
 }
 
-// survey recounts the most clients, and drops claimers that are long gone.
+// survey sums up the reports, and drops claimers that are long gone.
 func (s *Server) survey(now time.Duration) {
-	s.surveyed, s.mostClients = now, 0
+	s.surveyed, s.overall, s.lags = now, report{}, s.lags[:0]
 	s.claimers = slices.DeleteFunc(s.claimers, func(n *session) bool {
-		if now-n.heard < clientsFor {
-			s.mostClients = max(s.mostClients, n.clients)
+		if now-n.heard < reportFor {
+			s.overall.clients = max(s.overall.clients, n.report.clients)
+			if n.report.lag > 0 {
+				s.lags = append(s.lags, n.report.lag)
+			}
 		}
 		gone := now-n.heard > forgetAfter || n.conn.Pending() > maxUnread
 		if gone {
@@ -103,15 +107,18 @@ func (s *Server) survey(now time.Duration) {
 		}
 		return gone
 	})
+	if slices.Sort(s.lags); len(s.lags) > 0 {
+		s.overall.lag = s.lags[(len(s.lags)-1)/2]
+	}
 }
 
 // session is one claimer's connection.
 type session struct {
-	server  *Server
-	conn    node.Conn
-	skew    node.Skew
-	heard   time.Duration
-	clients uint32
+	server *Server
+	conn   node.Conn
+	skew   node.Skew
+	heard  time.Duration
+	report report
 }
 
 func (n *session) Opened(node.Conn) {}
@@ -123,7 +130,7 @@ func (n *session) Closed(node.Conn, error) {
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
 	case kind == kindClaim && len(b) >= claimHeader && (len(b)-claimHeader)%claimBytes == 0:
-		n.claim(time.Duration(le.Uint64(b)), le.Uint32(b[8:]), b[claimHeader:])
+		n.claim(time.Duration(le.Uint64(b)), readReport(b[8:]), b[claimHeader:])
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
 			n.server.keys.giveBack(le.Uint64(keys), le.Uint32(b))
@@ -136,12 +143,12 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 }
 
 // claim votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
-func (n *session) claim(sent time.Duration, clients uint32, claims []byte) {
+func (n *session) claim(sent time.Duration, r report, claims []byte) {
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
-	if now-s.surveyed >= beatEvery || clients != n.clients {
-		n.clients = clients
+	changed := r.clients != n.report.clients
+	if n.report = r; changed || now-s.surveyed >= beatEvery {
 		s.survey(now)
 	}
 	// After a pause, the socket holds claims that ended Unknown long ago. Granting them would block their retries.
@@ -160,10 +167,10 @@ func (n *session) claim(sent time.Duration, clients uint32, claims []byte) {
 	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)
-	le.PutUint32(b[4:], s.mostClients)
-	b[8] = 0
+	s.overall.put(b[4:])
+	b[12] = 0
 	if now >= s.votesFrom {
-		b[8] = 1
+		b[12] = 1
 	}
 	copy(b[votesHeader:], s.refusals)
 }

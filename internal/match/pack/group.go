@@ -111,7 +111,7 @@ func (s *seat) slot(now time.Duration) slot {
 	if s.InFlight() >= s.Type.Slots {
 		start += s.lag()
 	}
-	return slot{s, start + link.Hop + link.Back, s.Caution()}
+	return slot{s, start + link.Hop + link.Back + s.Detour, s.Caution()}
 }
 
 // lag is how much later than predicted the running call may end. It adds little to the next call's own caution,
