@@ -141,12 +141,8 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		if s.ready == node.Never {
 			return node.Never, 0
 		}
-		ready := s.ready
-		if !passed {
-			s, ready = p.spareWakeUp(now, s)
-		}
-		if ready > now {
-			return ready, max(0, g.want-int(p.traffic.inflow*(ready-now).Seconds()))
+		if s.ready > now {
+			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()))
 		}
 		slot := s.slot(now)
 		c := p.trim(&slot, p.choose(now, &slot, reserved))
