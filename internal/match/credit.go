@@ -10,28 +10,40 @@ const (
 	// assumedCredit stands in, for each slot, on a type that turns out to have a knee which its profile lacks.
 	assumedCredit = 200 * time.Millisecond
 	dutyMemory    = 2 * time.Second
-	// A lowered share climbs back by climbRate a second to just under the duty at which the knee was met. That ceiling
-	// itself rises, quickly at first, because a passing slowdown that ends during the rest looks just like a knee. Each
-	// further knee slows the rise by retryBackoff, until a real one is met about once a minute.
-	climbRate                              = 0.01
-	firstRetry, retryBackoff, slowestRetry = 0.1, 12, 0.0005
-	forgiveAfter                           = time.Minute
+	// restStages is how many ever longer rests a slow machine gets before it is taken to be slow and not throttled.
+	restStages = 4
+	// A knee is confirmed by another within confirmWithin. The share that it costs is given back over
+	// retryOver, or up to retrySpread times that, but idleRetry times sooner if the machine had little to do.
+	confirmWithin, retryOver = time.Minute, 5 * time.Minute
+	retrySpread, idleRetry   = 4, 30
+	// The share is set kneeMargin under the duty between two knees. In case the machine idled, it is set no lower than
+	// would have saved mostOverdraft of work between them: knees that are far apart mean that it was nearly right.
+	kneeMargin, mostOverdraft = 0.01, 2 * time.Second
+	// Each knee may divide the credit by creditCut, down to leastCredit for each slot.
+	creditCut, leastCredit = 3, 30 * time.Millisecond
 )
 
 // credit mirrors a machine's credit balance from the call times that it reports, and learns where its knee really is.
 type credit struct {
 	slots          float64
-	share, profile float64 // the sustained share: as learned, and as profiled
-	ceiling, retry float64
-	lowered        time.Duration // when it last had a lowered share
-	full           time.Duration
+	share, profile float64       // the sustained share: as learned, and as profiled
+	retry          float64       // how fast a lowered share climbs, each second
+	full, listed   time.Duration // the most that the balance can be: as learned, and as profiled
 	balance, at    time.Duration // with every booked call paid for, as of the latest one's start
 	lastCall       time.Duration // the length of the latest call
 	benched        time.Duration // no call may start before this
+	stage          int           // how many rests the present slowdown has had
 	// busy and span measure its recent duty, and fade together.
 	busy, span, seen time.Duration
-	kneeBusy         time.Duration // busy and span when it was last benched
-	kneeSpan         time.Duration
+	worked           time.Duration // in all
+	slowed, knee     slowdown      // the latest one, and the latest that a rest cured
+}
+
+// slowdown is how things stood when a machine turned slow.
+type slowdown struct {
+	at, worked time.Duration
+	spent      time.Duration // of its credit
+	duty       float64
 }
 
 func newCredit(t *catalog.Type, now time.Duration) credit {
@@ -40,7 +52,7 @@ func newCredit(t *catalog.Type, now time.Duration) credit {
 		c.full = t.Burst.Credit
 	}
 	c.full *= time.Duration(t.Slots)
-	c.profile, c.ceiling, c.balance = c.share, c.share, c.full
+	c.profile, c.listed, c.balance, c.knee.at = c.share, c.full, c.full, now-confirmWithin
 	return c
 }
 
@@ -77,34 +89,63 @@ func (c *credit) settle(extra, started, finished time.Duration) {
 	c.balance = max(-c.full-c.lastCall, c.balance-extra)
 	elapsed := max(0, finished-c.seen)
 	c.seen += elapsed
-	c.busy += finished - started
+	c.busy, c.worked = c.busy+finished-started, c.worked+finished-started
 	if c.span += elapsed; c.span > dutyMemory {
 		c.busy, c.span = scale(c.busy, float64(dutyMemory)/float64(c.span)), dutyMemory
 	}
-	if c.share < c.profile {
-		c.ceiling = min(c.profile, c.ceiling+c.retry*elapsed.Seconds())
-		c.share = max(c.share, min(c.ceiling, c.share+max(climbRate, c.retry)*elapsed.Seconds()))
-		c.lowered = finished
+	c.share = min(c.profile, c.share+c.retry*elapsed.Seconds())
+	if !c.doubted(finished) {
+		c.full = c.listed
 	}
 }
 
-// bench rests the machine for long enough to climb from the lowest balance to the half at which throttling ends,
-// even if credit comes at half the expected rate.
+// doubted reports whether a knee that the machine met still counts against it.
+func (c *credit) doubted(now time.Duration) bool {
+	return c.share < c.profile || now-c.knee.at < confirmWithin
+}
+
+// bench starts to rest a machine that has turned slow.
 func (c *credit) bench(now time.Duration) {
-	c.benched = now + c.lastCall + scale(c.full, 3/c.refill())
-	c.kneeBusy, c.kneeSpan = c.busy, c.span
+	c.slowed = slowdown{now, c.worked, c.full - c.balance, float64(c.busy) / c.slots / float64(max(c.span, time.Millisecond))}
+	c.stage = 0
+	c.rest(now)
 }
 
-// lowerKnee sets the share to what would have kept the machine clear of the knee that it met.
-func (c *credit) lowerKnee(now time.Duration) {
-	if c.retry == 0 || now-c.lowered > forgiveAfter {
-		c.retry = firstRetry
-	} else {
-		c.retry = max(slowestRetry, c.retry/retryBackoff)
+// rest gives a slow machine its next rest, or returns false if it has had them all. Together they are long enough to
+// climb from the lowest balance to the half at which throttling ends, even if credit comes at half the listed rate.
+// Most need far less, and boxes meet a wrong knee together: one rest of the whole length took a pool out for 8 s.
+func (c *credit) rest(now time.Duration) bool {
+	if c.stage == restStages {
+		return false
 	}
-	span := c.slots * float64(max(c.kneeSpan, time.Millisecond))
-	c.ceiling = 0.95 * min(c.share, max(c.share/2, float64(c.kneeBusy)/span))
-	c.share = min(c.ceiling, max(c.share/2, float64(c.kneeBusy-2*c.full)/span))
+	whole := scale(c.listed, 3/(c.profile*c.slots))
+	c.benched = now + scale(c.lastCall, 2/c.share) + whole>>(restStages-max(1, c.stage))
+	c.stage++
+	return true
+}
+
+// lowerKnee learns from a slowdown that a rest has cured. One alone may have passed by itself, so it only lowers the
+// credit. From one knee to the next the balance goes from zero to zero, so the duty in between is the real share, or
+// less if the machine idled with full credit.
+func (c *credit) lowerKnee(now time.Duration) {
+	s := c.slowed
+	if c.doubted(s.at) {
+		gap := float64(max(s.at-c.knee.at, time.Millisecond))
+		between := float64(s.worked-c.knee.worked) / c.slots / gap
+		least := min(c.share, s.duty) * (1 - float64(mostOverdraft)/gap)
+		idle := s.duty < c.share/2
+		c.setShare(max(c.share/2, least, (1-kneeMargin)*min(c.share, between)))
+		if idle {
+			c.retry *= idleRetry // a machine that was mostly idle more likely had two hiccups
+		}
+	}
+	c.knee = s
+	c.full = min(c.full, max(s.spent, c.full/creditCut, scale(leastCredit, c.slots)))
 	c.balance, c.at = min(c.balance, c.full/4), max(c.at, now)
-	c.busy, c.span = 0, 0
+}
+
+func (c *credit) setShare(share float64) {
+	// Boxes that met their knees together shouldn't all meet them together again, so each takes its own time.
+	own := 1 + float64(c.worked%1009)/1009*(retrySpread-1)
+	c.share, c.retry = share, (c.profile-share)/retryOver.Seconds()/own
 }

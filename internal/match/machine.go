@@ -136,6 +136,10 @@ func (m *Machine) learn(multiple float64, started, finished time.Duration) {
 	switch m.pace.observe(multiple, started >= m.credit.benched) {
 	case slowed:
 		m.credit.bench(finished)
+	case stillSlow:
+		if !m.credit.rest(finished) {
+			m.pace.accept()
+		}
 	case recovered:
 		m.credit.lowerKnee(finished)
 	case steady:

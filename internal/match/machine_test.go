@@ -70,6 +70,7 @@ func TestAKneeThatTheProfileHasWrongIsLearned(t *testing.T) {
 	}{
 		"lower share": {box(0.8, 200*time.Millisecond), box(0.6, 200*time.Millisecond)},
 		"less credit": {box(0.8, 200*time.Millisecond), box(0.8, 60*time.Millisecond)},
+		"half":        {box(1, 0), box(0.5, 200*time.Millisecond)},
 		"not listed":  {box(1, 0), box(0.7, 200*time.Millisecond)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -77,10 +78,23 @@ func TestAKneeThatTheProfileHasWrongIsLearned(t *testing.T) {
 			d.run(10*time.Second, 400)
 			duty := d.run(2*time.Minute, 400)
 			t.Logf("duty %.3f, %d of %d calls throttled, strength %.2f", duty, d.throttled, d.calls, d.Strength())
-			if duty < 0.85*c.actual.SustainedShare() || d.throttled > d.calls/200 {
+			if duty < 0.95*c.actual.SustainedShare() || d.throttled > d.calls/200 {
 				t.Error("it is either rested too much or throttled too often")
 			}
 		})
+	}
+}
+
+func TestAWrongKneeCostsLittleRestAndStaysLearned(t *testing.T) {
+	const listed, actual = 0.7, 0.55
+	d := newDriver(box(listed, 2*time.Second), box(actual, 500*time.Millisecond), 1)
+	for i := range 24 {
+		if duty := d.run(5*time.Second, 400); duty < 0.7*actual {
+			t.Errorf("a duty of %.2f from %v s", duty, 5*i)
+		}
+		if off := d.Strength()/(actual/listed) - 1; i >= 2 && !d.Throttled(d.now) && math.Abs(off) > 0.08 {
+			t.Errorf("its strength is off by %.2f at %v", off, d.now)
+		}
 	}
 }
 
@@ -141,5 +155,23 @@ func TestAPassingSlowdownIsNotTakenForALastingKnee(t *testing.T) {
 	d.speed = 1
 	if d.run(5*time.Second, 400); d.Strength() < 0.99 {
 		t.Errorf("strength %.3f five seconds later", d.Strength())
+	}
+}
+
+func TestHiccupsOfAQuietMachineAreSoonForgiven(t *testing.T) {
+	kind := box(1, 0)
+	d := newDriver(kind, kind, 1)
+	quietly := func(calls int, speed float64) {
+		for d.speed = speed; calls > 0; calls-- {
+			d.run(time.Millisecond, 400)
+			d.now += 150 * time.Millisecond
+		}
+	}
+	for range 2 {
+		quietly(50, 1)
+		quietly(2, 2)
+	}
+	if quietly(250, 1); d.Strength() < 0.99 {
+		t.Errorf("strength %.3f at %v", d.Strength(), d.now)
 	}
 }

@@ -28,7 +28,8 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 		m.pace.speed, m.pace.sigma, m.pace.doubt, m.pace.calls = speed, sigma, sigma*sigma/4, settledAfter
 		m.pace.refresh()
 		if share < 0.999*m.credit.profile {
-			m.credit.share, m.credit.ceiling, m.credit.retry = share, share, firstRetry/retryBackoff
+			m.credit.setShare(share)
+			m.credit.full /= creditCut
 		}
 		m.credit.balance, m.credit.at = scale(time.Second, balance), now-m.Link.Hop-a.NotesAge
 	}

@@ -35,6 +35,7 @@ type change int
 const (
 	steady    change = iota
 	slowed           // it has turned slow, for a cause that only a rest can tell
+	stillSlow        // a rest has not cured it
 	recovered        // a rest cured it, so it had passed its knee
 )
 
@@ -92,14 +93,15 @@ func (p *pace) diagnose(multiple float64, rested bool) change {
 	if !rested {
 		return steady
 	}
-	before := p.before
-	p.before = 0
-	if multiple*multiple < before*p.speed { // nearer the old speed than the new
-		p.speed = before
+	if multiple*multiple < p.before*p.speed { // nearer the old speed than the new
+		p.speed, p.before = p.before, 0
 		return recovered
 	}
-	return steady
+	return stillSlow
 }
+
+// accept ends a diagnosis: the machine has simply become slower.
+func (p *pace) accept() { p.before = 0 }
 
 func (p *pace) learnNoise(off float64) {
 	p.sigma = max(leastNoise, math.Sqrt(p.sigma*p.sigma+noiseGain*(off*off-p.sigma*p.sigma)))
