@@ -63,6 +63,10 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
 	p.admission.promised = max(p.admission.tolerance, p.admission.promised*math.Exp(-since.Seconds()/(lastingDeadlines*p.traffic.slack.Seconds())))
+	if spare > 0 {
+		// Admissions alone restore it too slowly in a small cell, where one stall would cost a minute of refusals.
+		p.admission.trust = min(1, p.admission.trust+distrust*since.Seconds()/p.traffic.slack.Seconds())
+	}
 	p.admission.room = p.room(usable)
 }
 

@@ -41,15 +41,7 @@ func TestATinyPoolKeepsItsPromisesThroughAnOverload(t *testing.T) {
 			t.Parallel()
 			s, missed := readScenario(t, text), uint64(0)
 			for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
-				played, err := sim.Run(t.Context(), sim.Options{Options: play.Options{Scenario: s, Policy: "pack", Dispatchers: s.Dispatchers}, Threads: 1})
-				if err != nil {
-					t.Fatal(err)
-				}
-				r := report.New(played.Run, played.Tally, played.Facts)
-				if err := r.Err(); err != nil {
-					t.Errorf("seed %d: %v: %v", s.Seed, err, r.Violations)
-				}
-				for _, g := range r.Groups {
+				for _, g := range keepsPromises(t, s).Groups {
 					if g.Name == "class a" || g.Name == "class b" {
 						missed += g.Judged - g.JudgedInTime
 					}
@@ -61,6 +53,38 @@ func TestATinyPoolKeepsItsPromisesThroughAnOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+const stallScenario = `name: stalls
+catalog: two.yaml
+budget_usd_per_hour: 1.2
+dispatchers: 2
+classes: [{name: a, share: 1, deadline: 1s, sizes: [[10, 3], [40, 1]]}]
+load: [{at: 0s, rated: 0.95}, {at: 60s, rated: 0.95}]
+events:
+  - {at: 3s, pause: {role: worker, share: 1, for: 900ms}}
+  - {at: 6s, pause: {role: worker, share: 1, for: 900ms}}
+  - {at: 9s, pause: {role: worker, share: 1, for: 1500ms}}
+`
+
+func TestATinyPoolStopsRefusingSoonAfterAStall(t *testing.T) {
+	s := readScenario(t, stallScenario)
+	for s.Seed = 1; s.Seed <= 8; s.Seed++ {
+		keepsPromises(t, s)
+	}
+}
+
+func keepsPromises(t *testing.T, s *scenario.Scenario) *report.Result {
+	t.Helper()
+	played, err := sim.Run(t.Context(), sim.Options{Options: play.Options{Scenario: s, Policy: "pack", Dispatchers: s.Dispatchers}, Threads: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := report.New(played.Run, played.Tally, played.Facts)
+	if err := r.Err(); err != nil {
+		t.Errorf("seed %d: %v: %v", s.Seed, err, r.Violations)
+	}
+	return r
 }
 
 func readScenario(t *testing.T, text string) *scenario.Scenario {
