@@ -55,10 +55,14 @@ func (r *Router) suspect(p *pending, lost []byte) {
 		p.doubt, r.doubts[p.copyNumber] = d, d
 		p.unlist()
 	}
-	if d.lost == nil {
-		d.lost = lost
-		d.timer.Set(now)
+	if d.lost != nil {
+		return
 	}
+	if d.lost = lost; lost != nil {
+		// Were they all to wait until the last moment, a late timer on a starved host would take them past two deadlines.
+		d.claim.By = min(d.claim.By, now+p.deadline/2)
+	}
+	d.timer.Set(now)
 }
 
 func (d *doubt) look() {

@@ -131,7 +131,8 @@ func (r *Router) Roster() *config.Roster { return &r.roster }
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.refused) }
 
-// Send sends the query once. It ends by wire.GiveUpAfter its deadline, unless that had passed before the call.
+// Send sends the query once. It ends by wire.GiveUpAfter its deadline, or later by as much as it was older than
+// oldestSent.
 func (r *Router) Send(q *Query) {
 	// While the first copy is open, a second could be answered just as the router ends the first itself.
 	if !q.Claimed && (r.marks.has(q.Key) || (q.Repeat && r.open.has(q.Key))) {
@@ -158,7 +159,7 @@ func (r *Router) Send(q *Query) {
 	lookAt := due + wire.GiveUpAfter(q.Deadline)
 	if !q.Claimed {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
-		due = max(due, now-q.Deadline)
+		due = max(due, now-oldestSent(q.Deadline))
 		lookAt = due + overdueAfter(q.Deadline)
 	}
 	r.copies++
@@ -171,6 +172,9 @@ func (r *Router) Send(q *Query) {
 	}
 	w.Send(l.conn, hold)
 }
+
+// oldestSent is the greatest age that a query is sent with. It leaves the dispatcher two fifths of a deadline.
+func oldestSent(deadline time.Duration) time.Duration { return deadline + deadline*2/5 }
 
 // Close disconnects, and ends every open query before it returns.
 func (r *Router) Close() {
