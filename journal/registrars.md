@@ -9,7 +9,9 @@ crashed. Separately, the others should answer a dead dispatcher's share within 1
 | homes that copy each ID to a buddy before answering | With two dispatchers, neither can tell a crash from a partition. Either both go on and answer twice, or both stop. It needs a third voter and agreed membership, which failover isn't supposed to wait for | no |
 | **a majority of three registrars** | Nothing to hand over | yes |
 
-The first two were rejected by argument, not measured. Registrars cost a new role, and nothing is served without two of
+The first two were rejected by argument alone: neither was built, and nothing here was measured of them. The first would by
+arithmetic lose 12.5% of queries for 5 s with eight dispatchers. With registrars, the simulator loses 0.6% of one second in that case
+(`peak` at scale 1, one of eight killed). Registrars cost a new role, and nothing is served without two of
 them. In return dispatchers keep no state, and clients may send any query anywhere (`routing.md`).
 
 ## Rules, and the case behind each
@@ -38,6 +40,49 @@ Only the last was built. A copy that learns of the split more than 25 ms after i
 have stopped. The prices: a true duplicate that holds the first registrar hears so 50 ms late, and a duplicate now waits for
 every live registrar, so it ends `unavailable` in the 0.3 to 0.4 s before a frozen one is noticed. The audit's case then found none of 4,000.
 
+## The client's own response
+
+The client used to say deadline-exceeded first, and then send a mark, repeated 512 at a time through a random dispatcher. The audit
+found second responses both when the mark was lost and when another client's copy had come first, and we had called the second kind
+beyond any server. It wasn't: the client could have asked. The obstacle was that "held" didn't say by whom, and after a kill the
+holder is usually the query's own dead dispatcher.
+
+| option | | built |
+| --- | --- | --- |
+| acknowledged marks, after the response | Closes the lost mark, and not the copy that came first | as the fallback |
+| claim every ID through two dispatchers | Every query pays for a second frame and claim | no |
+| **registrars keep a 30-bit number for the copy, and the client wins the ID before it responds** | 4 more bytes in each query, claim and entry | yes |
+| the same, and `unavailable` when no one answers | No second response at all, but promise 1 says that the library ends such a query as deadline-exceeded | written, and dropped before it was run |
+
+- Only a claim that a client asked for may share a grant by number. If any two could, one ordinary duplicate in 2^30 would win:
+  about one in two days at 300,000 queries a second with 2% resent.
+- A shared grant can't be given back, or a frozen dispatcher would free it on waking.
+- The client pings before it asks. A dispatcher that is cut from the registrars says `unavailable` at 1.6 deadlines, and a win before
+  that would turn the retry into a duplicate.
+- A client's claim doesn't contest a split vote, which takes longer than it has. Three copies that race while a dispatcher is lost
+  can therefore all end as duplicates.
+
+`TestTwoClientsGetOneResponseWhenADispatcherIsLost` failed on its first schedule before, and passed 1,000 after. On real processes, the
+audit's `dispatcher-pause` had 20 second responses across clients before (seed 4177) and none after (seed 7311). `dispatcher-kill` had 4
+and 2, and `lost-claims` 29 and 47: both have stretches in which no dispatcher reaches both clients and registrars.
+
+## Replies after the client's own response
+
+The client hung up only on a connection that had been silent, for fear of storms. Otherwise it trusted the dispatcher to withhold a
+reply in the last eighth of a deadline, which a starved host defeats. Now it always hangs up. Three things keep that rare and cheap:
+the dispatcher withholds nothing that could still arrive in time, a query that is sent late is given two fifths of a deadline, and the client
+dials again at once. Without the first, storm seed 31 hung up on dispatchers that had just woken, and ended queries sent after the pause.
+
+Real `bench` on a shared 32-core host, one run each, alternately:
+
+| | stray responses before | after | no outcome in two deadlines, before | after |
+| --- | --- | --- | --- | --- |
+| `peak` at scale 0.25, two dispatchers, one killed and one paused | 261, 41 | 0, 0 | 0, 0 | 5,503, 0 |
+| `peak` at scale 0.15 squeezed onto 2 cores (invalid runs) | 513, 612 | 0, 0 | 20,954, 25,035 | 63,799, 23,953 |
+
+The host was crowded, and under 72% were in time in all of these. The last column was a warning all the same. In that build, queries on a
+lost connection waited for their verdict until 1.8 deadlines, and a late one was given four fifths. They now wait half a deadline at most.
+
 ## Cost
 
 On a 32-core AMD EPYC virtual machine that was busy with other work.
@@ -47,6 +92,9 @@ On a 32-core AMD EPYC virtual machine that was busy with other work.
 | three registrar processes, real `bench`, 30,000 queries a second, 8 dispatchers | 0.28 cores in all; 0.47 before `GOMAXPROCS=1` |
 | one registrar's set at 1,000,000 keys a second (`BenchmarkKeySet`) | 70 to 82 ns a key, 219 MB |
 | claimer and three registrars in virtual time (`BenchmarkClaim`), at 2,000 to 100,000 a second | 170 to 220 ns a query at best, and up to 430 in other runs |
+
+Those rows are from before entries held a copy's number. In three alternating runs, that took the set from 61–69 ns a key to 69–80, and
+from 263 MB to 395. The last row moved by less than its noise.
 
 The aim for the last row was 150 ns, and it was missed. The profile is mostly cache and address-translation misses. Moving
 the tables into huge pages took the set from 111–122 ns a key to 78–82, in alternating runs.
