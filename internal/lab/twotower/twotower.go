@@ -15,6 +15,8 @@ const (
 	shopperSalt = 0x5348_4f50_5045_5253
 	productSalt = 0x5052_4f44_5543_5453
 
+	firstFactor, secondFactor = 0x9e37_79b9_7f4a_7c15, 0xd6e8_feb8_6659_fd93
+
 	// An embedding has 8 entries: the low 7 bits of each byte of a hash, less centre.
 	centre = 64
 	scale  = 1.0 / (centre * centre)
@@ -24,9 +26,9 @@ const (
 )
 
 func hash(x uint64) uint64 {
-	x *= 0x9e37_79b9_7f4a_7c15
+	x *= firstFactor
 	x ^= x >> 32
-	x *= 0xd6e8_feb8_6659_fd93
+	x *= secondFactor
 	return x ^ x>>32
 }
 
@@ -36,7 +38,8 @@ func hash(x uint64) uint64 {
 // laneBias keeps every lane from borrowing from the next.
 type Shopper struct {
 	even, odd uint64
-	offset    int32 // undoes laneBias, and centres the product's entries
+	entries   uint64 // the same in plain order, a signed byte each
+	offset    int32  // undoes laneBias, and centres the product's entries
 }
 
 // NewShopper embeds a shopper.
@@ -46,6 +49,7 @@ func NewShopper(id uint64) Shopper {
 		even, odd := int64(h>>(16*lane)&0x7f)-centre, int64(h>>(16*lane+8)&0x7f)-centre
 		s.even += uint64(even) << (48 - 16*lane)
 		s.odd += uint64(odd) << (48 - 16*lane)
+		s.entries |= uint64(byte(even))<<(16*lane) | uint64(byte(odd))<<(16*lane+8)
 		s.offset += centre * int32(even+odd)
 	}
 	return s
@@ -70,7 +74,8 @@ func Append(scores []byte, rows *wire.Rows) []byte {
 	scores = slices.Grow(scores, size)[:len(scores)+size]
 	out, s, le := scores[len(scores)-size:], NewShopper(rows.Shopper), binary.LittleEndian
 	if rows.Format == (wire.Format{IDBytes: 4}) {
-		s.scoreNarrow(out, rows.Data)
+		done := s.scoreWide(out, rows.Data)
+		s.scoreNarrow(out[done:], rows.Data[done:])
 		return scores
 	}
 	for i := range rows.Count {
