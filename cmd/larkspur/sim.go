@@ -27,7 +27,7 @@ func init() {
 type simCommand struct {
 	playFlags
 	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
-	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: most of those that are idle."`
+	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: as many as the host leaves free."`
 	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
 	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
 }
@@ -37,7 +37,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 		return errors.New("--score-every and --threads can't be negative")
 	}
 	return c.play(func(played play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
-		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, idleCores()*3/4)}
+		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, runtime.NumCPU())}
 		opts.ScoreEvery = cmp.Or(c.ScoreEvery, opts.DefaultScoreEvery())
 		if c.LogLevel != nil {
 			opts.Log = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})
@@ -62,17 +62,16 @@ func (c *simCommand) Run(ctx context.Context) error {
 	})
 }
 
-// idleCores goes by the load average, because threads that spin for each other crawl on a machine that is full.
-func idleCores() int {
-	var info unix.Sysinfo_t
-	_ = unix.Sysinfo(&info) // without it, every core counts
-	return runtime.NumCPU() - int(info.Loads[0]>>unix.SI_LOAD_SHIFT)
-}
-
 // tuneMemory suits the heap to a simulation, which spends most of its time waiting for memory. It grows the heap
 // without touching it, and asks for huge pages there, which the runtime no longer does by itself.
 func tuneMemory() {
-	_ = unix.Madvise(make([]byte, 512<<20), unix.MADV_HUGEPAGE) // only advice
+	// In one piece, all 512 MB were cleared whenever they began in memory that had been used.
+	pieces := make([][]byte, 64)
+	for i := range pieces {
+		pieces[i] = make([]byte, 8<<20)
+		_ = unix.Madvise(pieces[i], unix.MADV_HUGEPAGE) // only advice
+	}
+	runtime.KeepAlive(pieces)
 	runtime.GC()
 	debug.SetGCPercent(300)
 }

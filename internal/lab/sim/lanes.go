@@ -23,8 +23,9 @@ func newLanes(world *virtual.World, opts Options) lanes {
 		}
 		return added
 	}
+	// Threads take lanes in turn, so as many threads as dispatchers get one of each, and a dispatcher with its own workers.
 	n := opts.Dispatchers
-	return lanes{add(n), add(n), add(min(registrars, (n+2)/3)), add(min(s.Clients.Count, (n+1)/2))}
+	return lanes{add(n), add(n), add(min(registrars, n)), add(min(s.Clients.Count, n))}
 }
 
 func pick(lanes []*virtual.Lane, i int) *virtual.Lane { return lanes[i%len(lanes)] }

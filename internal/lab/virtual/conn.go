@@ -31,7 +31,7 @@ const (
 type conn struct {
 	node      *Node
 	other     *conn
-	otherLane *Lane
+	otherLane int
 	handler   node.Handler
 	out       []byte
 	held      []packet    // sent to this end, and held back by a cut
@@ -40,13 +40,14 @@ type conn struct {
 	state     state
 	dirty     bool
 
-	index    int // in node.conns
+	peer     node.Peer // a copy, as its node is in another core's cache
+	index    int       // in node.conns
 	wantRole node.Role
 	accept   func(node.Conn) node.Handler
 }
 
 func newConn(n, peer *Node, s state) *conn {
-	c := &conn{node: n, otherLane: peer.lane, state: s}
+	c := &conn{node: n, otherLane: peer.lane.index, peer: peer.self, state: s}
 	c.alarm.Fire = func() {
 		if c.state == dialing {
 			c.fail(os.ErrDeadlineExceeded)
@@ -69,7 +70,7 @@ func (c *conn) isCut() bool {
 
 func (c *conn) send(kind packetKind, data []byte) { c.node.lane.send(c.otherLane, c.other, kind, data) }
 
-func (c *conn) Peer() node.Peer { return c.other.node.self }
+func (c *conn) Peer() node.Peer { return c.peer }
 
 func (c *conn) Pending() int {
 	if c.state == closed {
@@ -115,7 +116,7 @@ func (c *conn) flush() {
 	if !c.alarm.Stopped() {
 		c.node.timers.Set(&c.alarm, node.Never)
 	}
-	if c.otherLane == c.node.lane {
+	if c.otherLane == c.node.lane.index {
 		c.unread += len(c.out)
 	}
 	c.send(packetData, c.out)
@@ -147,7 +148,7 @@ func (c *conn) fail(err error) {
 func (c *conn) receive(p *packet) {
 	switch {
 	case p.kind == packetData:
-		if c.otherLane == c.node.lane {
+		if c.otherLane == c.node.lane.index {
 			c.other.unread -= len(p.data)
 		}
 		for rest := p.data; len(rest) > 0 && c.state == open; {

@@ -7,26 +7,46 @@ import (
 	"time"
 )
 
-// A window takes tens of microseconds, which is less than waking a thread, so helpers spin between windows. They sleep
-// once the main lane has been busy for this many tries, as it is while a controller plans.
-const spins = 1 << 18
+// A window takes less time than waking a thread, so helpers spin between windows. They sleep only once the main lane has
+// been busy for this long, as it is while a controller plans. A sleep lasts a millisecond however short it is asked to
+// be, so a helper that dozed off behind one slow lane would miss the next ten windows.
+const sleepAfter = 5 * time.Millisecond
 
 // crew is the goroutines that run a world's lanes during one Run.
 type crew struct {
-	world     *World
-	threads   int
-	helpers   sync.WaitGroup
+	world   *World
+	shares  []share // by thread
+	helpers sync.WaitGroup
+
+	hired      time.Time
+	usedBefore time.Duration // the process's CPU time by then
+	slept      atomic.Int64  // nanoseconds, by all helpers
+
+	_         [cacheLine]byte
 	dismissed atomic.Bool
-	open      atomic.Uint64 // the number of the window whose lanes may be claimed, from 1
-	_         [64]byte
+	open      atomic.Uint64 // the window whose lanes may be taken
+	_         [cacheLine]byte
 	left      atomic.Int64 // its lanes that haven't finished
+	_         [cacheLine]byte
+}
+
+// share is one thread's own lanes, whose memory is in its core's cache.
+type share struct {
+	lanes []*Lane
+	taken atomic.Uint64 // counts its lanes over all windows
+	_     [2 * cacheLine]byte
 }
 
 func hire(w *World) *crew {
-	c := &crew{world: w, threads: max(1, min(w.Threads, len(w.lanes)-1, runtime.GOMAXPROCS(0)))}
-	done := w.windows
+	threads, done := w.staffing.count(max(1, min(w.Threads, len(w.lanes)-1, runtime.GOMAXPROCS(0)))), w.main.windows-1
+	c := &crew{world: w, shares: make([]share, threads), hired: time.Now(), usedBefore: processTime()}
 	c.open.Store(done)
-	for thread := 1; thread < c.threads; thread++ {
+	for i, l := range w.lanes[1:] {
+		s := &c.shares[i%threads]
+		s.lanes = append(s.lanes, l)
+		s.taken.Add(done + 1)
+	}
+	for thread := 1; thread < threads; thread++ {
 		c.helpers.Go(func() { c.help(thread, done) })
 	}
 	return c
@@ -35,15 +55,17 @@ func hire(w *World) *crew {
 func (c *crew) dismiss() {
 	c.dismissed.Store(true)
 	c.helpers.Wait()
+	c.world.staffing.note(time.Since(c.hired), processTime()-c.usedBefore+time.Duration(c.slept.Load()))
 }
 
 func (c *crew) help(thread int, done uint64) {
-	for idle := 0; !c.dismissed.Load(); idle++ {
+	for worked := time.Now(); !c.dismissed.Load(); {
 		if open := c.open.Load(); open != done {
 			c.work(thread, open)
-			done, idle = open, 0
-		} else if idle > spins {
-			time.Sleep(100 * time.Microsecond)
+			done, worked = open, time.Now()
+		} else if idle := time.Since(worked); idle > sleepAfter {
+			time.Sleep(time.Millisecond)
+			c.slept.Add(int64(time.Since(worked) - idle))
 		}
 	}
 }
@@ -51,36 +73,32 @@ func (c *crew) help(thread int, done uint64) {
 // window advances every lane by one Hop.
 func (c *crew) window() {
 	w := c.world
-	for _, l := range w.lanes {
-		for _, fn := range l.reports {
-			fn()
-		}
-		if l.reports != nil {
-			l.reports = nil
-		}
-	}
+	w.hearReports()
+	window := w.main.windows
 	w.main.window()
 	c.left.Store(int64(len(w.lanes) - 1))
-	c.open.Store(w.windows + 1)
-	for c.work(0, w.windows+1); c.left.Load() > 0; {
+	c.open.Store(window)
+	for c.work(0, window); c.left.Load() > 0; {
 	}
-	w.windows++
 }
 
-// work runs a thread's own lanes, whose memory is in its core's cache, and then any that another is late for.
+// work runs a thread's own lanes, and then any that another is late for.
 func (c *crew) work(thread int, window uint64) {
-	lanes := c.world.lanes[1:]
-	for i := thread; i < len(lanes); i += c.threads {
-		c.claim(lanes[i], window)
-	}
-	for i := len(lanes) - 1; i >= 0; i-- {
-		c.claim(lanes[i], window)
+	for i := range c.shares {
+		if ran := c.shares[(thread+i)%len(c.shares)].run(window); ran > 0 {
+			c.left.Add(-ran)
+		}
 	}
 }
 
-func (c *crew) claim(l *Lane, window uint64) {
-	if l.claimed.Load() < window && l.claimed.CompareAndSwap(window-1, window) {
-		l.window()
-		c.left.Add(-1)
+// run runs the lanes that no other thread has taken for this window, and counts them.
+func (s *share) run(window uint64) (ran int64) {
+	count := uint64(len(s.lanes))
+	for next := s.taken.Load(); next < (window+1)*count; next = s.taken.Load() {
+		if s.taken.CompareAndSwap(next, next+1) {
+			s.lanes[next%count].window()
+			ran++
+		}
 	}
+	return ran
 }

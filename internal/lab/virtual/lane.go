@@ -1,9 +1,6 @@
 package virtual
 
 import (
-	"cmp"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"larkspur/internal/node"
@@ -26,27 +23,22 @@ type Lane struct {
 	ready  []*Node     // nodes that take a turn at this instant
 	turns  uint64
 
+	windows uint64 // the number of the current one, from 1
+
 	wire    wire     // packets within the lane
 	inbound wire     // those from other lanes that arrive in this window
 	merging []packet // scratch space for filling inbound
-	// outbound is by the window's parity and then by lane: one half is written while the other is collected.
-	outbound [2][][]packet
-	spare    [][]byte // buffers, the latest used on top
-	stalled  []*conn  // those with packets held back by a cut
-	reports  []func()
-
-	_       [64]byte      // other threads poll what follows
-	claimed atomic.Uint64 // the latest window that a thread has taken on
-	_       [64]byte
+	spare   [][]byte // buffers, the latest used on top
+	stalled []*conn  // those with packets held back by a cut
+	reports []func()
+	_       [cacheLine]byte // from the next lane
 }
 
 // NewLane adds a lane. It must be called before the world first runs.
 func (w *World) NewLane() *Lane {
-	added := &Lane{world: w, index: len(w.lanes)}
+	added := &Lane{world: w, index: len(w.lanes), windows: 1}
 	w.lanes = append(w.lanes, added)
-	for _, l := range w.lanes {
-		l.outbound = [2][][]packet{make([][]packet, len(w.lanes)), make([][]packet, len(w.lanes))}
-	}
+	w.mail = make([]mailbox, 2*len(w.lanes)*len(w.lanes))
 	return added
 }
 
@@ -56,6 +48,21 @@ func (n *Node) Report(fn func()) {
 		fn()
 	} else {
 		l.reports = append(l.reports, fn)
+		l.world.reported.Store(true)
+	}
+}
+
+func (w *World) hearReports() {
+	if !w.reported.Load() {
+		return
+	}
+	w.reported.Store(false)
+	for _, l := range w.lanes {
+		reports := l.reports
+		l.reports = nil
+		for _, fn := range reports {
+			fn()
+		}
 	}
 }
 
@@ -88,29 +95,12 @@ func (l *Lane) step(until time.Duration) bool {
 	return true
 }
 
-// window collects what other lanes sent during the last Hop, and runs the next.
+// window runs the next Hop.
 func (l *Lane) window() {
-	l.merging = l.merging[:0]
-	for _, from := range l.world.lanes {
-		if sent := &from.outbound[^l.world.windows&1][l.index]; len(*sent) > 0 {
-			l.merging, *sent = append(l.merging, *sent...), (*sent)[:0]
-		}
-	}
-	slices.SortStableFunc(l.merging, func(a, b packet) int { return cmp.Compare(a.at, b.at) })
-	for _, p := range l.merging {
-		l.inbound.push(p)
-	}
+	l.collect()
 	l.run(l.now + Hop - 1)
 	l.now++
-}
-
-func (l *Lane) send(to *Lane, c *conn, kind packetKind, data []byte) {
-	if p := (packet{l.now + Hop, c, data, kind}); to == l {
-		l.wire.push(p)
-	} else {
-		box := &l.outbound[l.world.windows&1][to.index]
-		*box = append(*box, p)
-	}
+	l.windows++
 }
 
 func (l *Lane) buffer() []byte {

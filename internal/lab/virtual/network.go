@@ -105,7 +105,7 @@ func (n *Node) Heal(id int) {
 	n.cuts = left
 	for _, l := range w.lanes {
 		for _, c := range l.stalled {
-			l.send(l, c, packetHeal, nil) // one that another rule still cuts stalls again
+			l.send(l.index, c, packetHeal, nil) // one that another rule still cuts stalls again
 		}
 		l.stalled = nil
 	}

@@ -6,6 +6,7 @@ package virtual
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"larkspur/internal/node"
@@ -19,7 +20,7 @@ const Hop = 500 * time.Microsecond
 type World struct {
 	// Log receives the logs of nodes started from now on. By default they are dropped.
 	Log *slog.Logger
-	// Threads is how many goroutines Run may spread the lanes over. It never changes what happens.
+	// Threads is the most goroutines that Run may spread the lanes over. It never changes what happens.
 	Threads int
 
 	rand      *rand.Rand
@@ -27,7 +28,9 @@ type World struct {
 	cuts      int // rules in force, on all nodes
 	main      *Lane
 	lanes     []*Lane // main is the first
-	windows   uint64
+	staffing  staffing
+	mail      []mailbox
+	reported  atomic.Bool // some lane has reports
 }
 
 // NewWorld returns an empty world at time 0.

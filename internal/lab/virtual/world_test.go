@@ -1,8 +1,10 @@
 package virtual_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -145,5 +147,69 @@ func TestEventsAllocateNothing(t *testing.T) {
 	node.Every(p.client, time.Millisecond, func() {})
 	if n := testing.AllocsPerRun(5, func() { p.RunFor(time.Second) }); n > 0 {
 		t.Errorf("%v allocations a second", n)
+	}
+}
+
+// chatter sends numbered frames of many sizes, and logs those that it hears.
+type chatter struct {
+	*virtual.Node
+	t     *testing.T
+	heard map[node.Conn]byte
+	log   []string
+}
+
+func (c *chatter) Closed(node.Conn, error) { c.t.Error("a connection closed") }
+
+func (c *chatter) Opened(conn node.Conn) {
+	var number byte
+	micros := 100 + 233*int(c.Self().Name[0]-'0') + 171*int(conn.Peer().Name[0]-'0')
+	node.Every(c, time.Duration(micros)*time.Microsecond, func() {
+		number++
+		copy(conn.Reserve(number, int(number), 0), bytes.Repeat([]byte{number}, int(number)))
+	})
+}
+
+func (c *chatter) Frame(conn node.Conn, number byte, body []byte) {
+	if c.heard[conn]++; number != c.heard[conn] || !bytes.Equal(body, bytes.Repeat([]byte{number}, int(number))) {
+		c.t.Errorf("frame %d came as %d, with %v", c.heard[conn], number, body)
+	}
+	c.log = append(c.log, fmt.Sprint(c.TrueTime(), c.Self(), conn.Peer(), number))
+}
+
+func TestLanesChangeNoFrameAndThreadsNoOrder(t *testing.T) {
+	play := func(lanes bool, threads int) (log []string) {
+		w, all := virtual.NewWorld(1), make([]*chatter, 6)
+		w.Threads = threads
+		for i := range all {
+			lane := w.Main()
+			if lanes && i > 0 {
+				lane = w.NewLane()
+			}
+			c := &chatter{Node: lane.Start(node.Peer{Role: node.Worker, Name: strconv.Itoa(i)}), t: t, heard: map[node.Conn]byte{}}
+			if _, err := c.Listen(c.Self().Name, func(node.Conn) node.Handler { return c }); err != nil {
+				t.Fatal(err)
+			}
+			all[i] = c
+		}
+		for i, c := range all {
+			c.Dial(strconv.Itoa((i+1)%len(all)), node.Worker, c)
+			c.Dial(strconv.Itoa((i+2)%len(all)), node.Worker, c)
+		}
+		w.Run(100*time.Millisecond - 1)
+		all[2].Pause() // its frames must outlast the mailboxes that brought them
+		w.Run(150*time.Millisecond - 1)
+		w.At(150*time.Millisecond, all[2].Resume)
+		w.Run(300*time.Millisecond - 1)
+		for _, c := range all {
+			log = append(log, c.log...)
+		}
+		return log
+	}
+	plain, one, four := play(false, 1), play(true, 1), play(true, 4)
+	if len(one) < 1000 || !slices.Equal(one, four) {
+		t.Errorf("one thread heard %d frames, and four heard %d or another order", len(one), len(four))
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(plain)), slices.Sorted(slices.Values(one))) {
+		t.Errorf("one lane heard %d frames, and six heard %d or at other times", len(plain), len(one))
 	}
 }

@@ -1,0 +1,50 @@
+package virtual
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// reviewEvery is long enough for the kernel's count of CPU time to be exact to a few percent.
+	reviewEvery  = 100 * time.Millisecond
+	mostPatience = 32
+)
+
+// staffing fits the number of threads to the cores that the host really gives. A thread that loses its core in the
+// middle of a lane stalls all the others, so eight threads on a busy host were slower than one.
+type staffing struct {
+	threads   int
+	wall, had time.Duration // since the last review; had is summed over the threads
+	// After patience calm reviews in a row it tries more threads. Patience grows each time that they prove too many.
+	calm, patience int
+}
+
+// count returns how many threads to hire. It starts with the most.
+func (s *staffing) count(most int) int {
+	if s.threads == 0 || s.threads > most {
+		s.threads = most
+	}
+	return s.threads
+}
+
+// note takes in a stretch of wall time, and how long the threads ran or chose to sleep in it.
+func (s *staffing) note(wall, had time.Duration) {
+	if s.wall, s.had = s.wall+wall, s.had+had; s.wall < reviewEvery {
+		return
+	}
+	cores := int(float64(s.had)/float64(s.wall)*1.04 + 0.25)
+	s.wall, s.had = 0, 0
+	if cores < s.threads {
+		s.threads, s.calm, s.patience = max(1, cores), 0, min(2*s.patience+2, mostPatience)
+	} else if s.calm++; s.calm > s.patience {
+		s.threads, s.calm, s.patience = s.threads+1+s.threads/4, 0, s.patience*3/4
+	}
+}
+
+func processTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Linux always has this clock
+	return time.Duration(t.Nano())
+}
