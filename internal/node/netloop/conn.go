@@ -119,7 +119,7 @@ func (c *conn) write() {
 	l := c.loop
 	l.stats.Writes++
 	l.stats.Syscalls++
-	n, errno := transfer(unix.SYS_WRITE, c.link.fd, c.queue[c.sent:])
+	n, errno := transfer(unix.SYS_SENDTO, c.link.fd, c.queue[c.sent:])
 	c.sent += n
 	switch {
 	// After an error the read side reports the end, once it has delivered the peer's last frames.

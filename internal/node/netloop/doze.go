@@ -39,7 +39,7 @@ func (l *Loop) readDozers() {
 // read takes what has arrived. On a dozing connection it also notes how long the last of it has waited.
 func (c *conn) read(b []byte) (int, unix.Errno) {
 	if c.waited = 0; !c.dozing {
-		return transfer(unix.SYS_READ, c.link.fd, b)
+		return transfer(unix.SYS_RECVFROM, c.link.fd, b)
 	}
 	r := &c.loop.stampedRead
 	r.data.Base, r.control.Type = &b[0], 0

@@ -19,7 +19,7 @@ import (
 type poller struct {
 	epoll, timer, wake int
 	events             []unix.EpollEvent
-	armed              time.Duration
+	armed, yielded     time.Duration
 	stats              *Stats
 
 	file     *os.File // the epoll descriptor, when parking
@@ -113,6 +113,7 @@ func (p *poller) nap(d time.Duration) {
 func (p *poller) wait(now, until time.Duration) ([]unix.EpollEvent, error) {
 	switch {
 	case p.park == nil:
+		p.yield(now)
 		if p.poll(); p.ready == 0 && until > now {
 			p.arm(now, until)
 			p.stats.Sleeps++
@@ -134,6 +135,16 @@ func (p *poller) wait(now, until time.Duration) ([]unix.EpollEvent, error) {
 	}
 	p.unrested++
 	return p.events[:p.ready], os.NewSyscallError("epoll_wait", p.err)
+}
+
+// yield passes through the runtime's scheduler now and then. Its monitor takes a goroutine that hasn't for 10 ms as
+// stuck: it takes the P away at each nap, and goes on checking every 20 µs, which cost a dispatcher 5% of its time.
+func (p *poller) yield(now time.Duration) {
+	const every = 8 * time.Millisecond
+	if now-p.yielded >= every {
+		p.yielded = now
+		runtime.Gosched()
+	}
 }
 
 func (p *poller) pollBeforeParking(uintptr) bool {
@@ -176,8 +187,9 @@ func (p *poller) arm(now, at time.Duration) {
 }
 
 // transfer reads or writes a descriptor that never blocks, without telling the runtime, which would wake its monitor.
+// On a socket, recvfrom and sendto skip the checks that read and write make on files.
 func transfer(trap uintptr, fd int, b []byte) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall(trap, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)))
+	n, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
