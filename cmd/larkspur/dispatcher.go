@@ -24,7 +24,7 @@ type dispatcherCmd struct {
 	GRPC        string        `help:"Where to serve the Open Inference Protocol over gRPC."`
 	Advertise   string        `placeholder:"HOST" help:"The name by which others reach this host. Default: the address that it listens on."`
 	Controllers []string      `required:"" placeholder:"ADDR" help:"Every controller's address."`
-	Pace        time.Duration `default:"500us" env:"LARKSPUR_DISPATCHER_PACE" hidden:"" help:"The shortest turn under load."`
+	Pace        time.Duration `default:"${pace}" env:"LARKSPUR_DISPATCHER_PACE" hidden:"" help:"The shortest turn under load."`
 }
 
 func (c *dispatcherCmd) Run(ctx context.Context) error {

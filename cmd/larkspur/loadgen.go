@@ -23,7 +23,7 @@ type loadgenCmd struct {
 	Of           int           `help:"How many generators there are."`
 	ByID         bool          `name:"by-id" help:"Route each query by its ID."`
 	Rows         string        `help:"The file for the rows of a record."`
-	Pace         time.Duration `default:"500us" env:"LARKSPUR_LOADGEN_PACE" help:"The shortest turn under load."`
+	Pace         time.Duration `default:"${pace}" env:"LARKSPUR_LOADGEN_PACE" help:"The shortest turn under load."`
 }
 
 func (c *loadgenCmd) Run(ctx context.Context) error {

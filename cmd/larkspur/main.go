@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"larkspur/internal/node/netloop"
 )
 
 // Command groups, in the order that help shows them.
@@ -40,7 +42,7 @@ func main() {
 		kong.Description("Serves ranking queries in time, on the cheapest mix of machines."),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.Vars{"version": version()},
+		kong.Vars{"version": version(), "pace": netloop.BusyPace.String()},
 	}
 	slices.SortFunc(commands, func(a, b command) int { return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.name, b.name)) })
 	// Describing every command would cost each of a host's thousands of workers 2 MB.

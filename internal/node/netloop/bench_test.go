@@ -37,7 +37,7 @@ func BenchmarkCall(b *testing.B) {
 		{"goroutines", "goroutines", sendWithGoroutines},
 		{"loop-blocking", "blocking", sendWithLoop(netloop.Options{})},
 		{"loop", "parking", sendWithLoop(netloop.Options{})},
-		{"loop-paced", "parking", sendWithLoop(netloop.Options{Pace: 500 * time.Microsecond})},
+		{"loop-paced", "parking", sendWithLoop(netloop.Options{Pace: netloop.BusyPace})},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var children []*exec.Cmd

@@ -24,6 +24,9 @@ const (
 	DefaultHandshakeTimeout = 5 * time.Second
 )
 
+// BusyPace is the Pace of the roles that handle every query: dispatchers and load generators.
+const BusyPace = 500 * time.Microsecond
+
 // stall is a turn so long that the process was probably frozen in the middle of it.
 const stall = 25 * time.Millisecond
 
