@@ -39,7 +39,7 @@ type Cell struct {
 
 // Result describes one trial, after its warm-up.
 type Result struct {
-	// Held says that the misses stayed within Allowance in every window, class and size quartile, or as ByQueries asks.
+	// Held says that the misses stayed within their allowance in every window, class and size quartile, or as ByQueries asks.
 	Held bool
 	// SustainedQPS is the in-time rate, in queries of the mean size, less what was paid for with starting credit.
 	SustainedQPS float64
