@@ -60,7 +60,7 @@ func (c *credit) refill() float64 { return c.share * c.slots }
 
 func (c *credit) spend(start, takes time.Duration) {
 	if start > c.at {
-		c.balance, c.at = min(c.full, c.balance+scale(start-c.at, c.refill())), start
+		c.balance, c.at = min(c.full, c.balance+Scale(start-c.at, c.refill())), start
 	}
 	c.balance -= takes
 	c.lastCall = takes
@@ -72,8 +72,8 @@ func (c *credit) restUntil(noise float64) time.Duration {
 	if c.share >= 1 {
 		return c.benched
 	}
-	guard := min(c.full/2, c.full/10+scale(c.lastCall, 3*noise*c.slots))
-	return max(c.benched, c.at+scale(guard-c.balance, 1/c.refill()))
+	guard := min(c.full/2, c.full/10+Scale(c.lastCall, 3*noise*c.slots))
+	return max(c.benched, c.at+Scale(guard-c.balance, 1/c.refill()))
 }
 
 // level is the balance as a share of the most that it can be.
@@ -91,7 +91,7 @@ func (c *credit) settle(extra, started, finished time.Duration) {
 	c.seen += elapsed
 	c.busy, c.worked = c.busy+finished-started, c.worked+finished-started
 	if c.span += elapsed; c.span > dutyMemory {
-		c.busy, c.span = scale(c.busy, float64(dutyMemory)/float64(c.span)), dutyMemory
+		c.busy, c.span = Scale(c.busy, float64(dutyMemory)/float64(c.span)), dutyMemory
 	}
 	c.share = min(c.profile, c.share+c.retry*elapsed.Seconds())
 	if !c.doubted(finished) {
@@ -118,8 +118,8 @@ func (c *credit) rest(now time.Duration) bool {
 	if c.stage == restStages {
 		return false
 	}
-	whole := scale(c.listed, 3/(c.profile*c.slots))
-	c.benched = now + scale(c.lastCall, 2/c.share) + whole>>(restStages-max(1, c.stage))
+	whole := Scale(c.listed, 3/(c.profile*c.slots))
+	c.benched = now + Scale(c.lastCall, 2/c.share) + whole>>(restStages-max(1, c.stage))
 	c.stage++
 	return true
 }
@@ -140,7 +140,7 @@ func (c *credit) lowerKnee(now time.Duration) {
 		}
 	}
 	c.knee = s
-	c.full = min(c.full, max(s.spent, c.full/creditCut, scale(leastCredit, c.slots)))
+	c.full = min(c.full, max(s.spent, c.full/creditCut, Scale(leastCredit, c.slots)))
 	c.balance, c.at = min(c.balance, c.full/4), max(c.at, now)
 }
 

@@ -53,7 +53,7 @@ func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
 func (m *Machine) TrustProfile() { m.trusting, m.pace = true, newPace(m.Type) }
 
 // Predict returns the mean time of a call of n products on this machine.
-func (m *Machine) Predict(n int) time.Duration { return scale(m.Type.Curve.Time(n), m.pace.expected()) }
+func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Curve.Time(n), m.pace.expected()) }
 
 // Caution is the multiple of the profile's time that all but a few calls stay within.
 func (m *Machine) Caution() float64 { return m.pace.caution }
@@ -100,9 +100,9 @@ func (m *Machine) DueBack() (time.Duration, bool) {
 	if len(running) == 0 {
 		return 0, false
 	}
-	due := running[0].start + scale(running[0].profile, m.pace.caution)
+	due := running[0].start + Scale(running[0].profile, m.pace.caution)
 	for _, b := range running[1:] {
-		due = min(due, b.start+scale(b.profile, m.pace.caution))
+		due = min(due, b.start+Scale(b.profile, m.pace.caution))
 	}
 	return due + m.Link.Out + m.Link.Hop + m.Link.Back + m.Detour, true
 }
@@ -111,7 +111,7 @@ func (m *Machine) DueBack() (time.Duration, bool) {
 func (m *Machine) Book(now time.Duration, n int) Ticket {
 	m.tickets++
 	b := booking{ticket: m.tickets, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: m.Type.Curve.Time(n)}
-	b.takes = scale(b.profile, m.pace.expected())
+	b.takes = Scale(b.profile, m.pace.expected())
 	m.credit.spend(b.start, b.takes)
 	m.open = append(m.open, b)
 	m.replan()
@@ -146,7 +146,7 @@ func (m *Machine) learn(multiple float64, started, finished time.Duration) {
 	}
 	for i := range m.open {
 		// A call is charged when it is booked, so a new estimate of its time changes the balance too.
-		takes := scale(m.open[i].profile, m.pace.expected())
+		takes := Scale(m.open[i].profile, m.pace.expected())
 		m.credit.balance -= takes - m.open[i].takes
 		m.open[i].takes = takes
 	}
@@ -193,4 +193,5 @@ func (m *Machine) replan() {
 	}
 }
 
-func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
+// Scale multiplies a duration.
+func Scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

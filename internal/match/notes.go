@@ -11,7 +11,7 @@ import (
 // Notes sums up what has been learned, for the machine to carry to its next dispatcher. Without them, that one would
 // take a box on the edge of its knee for a rested one.
 func (m *Machine) Notes(now time.Duration) (n wire.Notes) {
-	balance := m.credit.balance - scale(m.credit.at-now, m.credit.refill())
+	balance := m.credit.balance - Scale(m.credit.at-now, m.credit.refill())
 	for i, v := range [4]float64{m.pace.speed, m.pace.sigma, m.credit.share, balance.Seconds()} {
 		binary.LittleEndian.PutUint32(n[4*i:], math.Float32bits(float32(v)))
 	}
@@ -31,7 +31,7 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 			m.credit.setShare(share)
 			m.credit.full /= creditCut
 		}
-		m.credit.balance, m.credit.at = scale(time.Second, balance), now-m.Link.Hop-a.NotesAge
+		m.credit.balance, m.credit.at = Scale(time.Second, balance), now-m.Link.Hop-a.NotesAge
 	}
 	var running, waiting time.Duration
 	for i, r := range a.Running {

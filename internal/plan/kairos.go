@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/match"
 	"larkspur/internal/plan/ilp"
 	"larkspur/internal/plan/rehearsal"
 )
@@ -24,7 +25,7 @@ func (k kairos) rests() bool { return k.policy() == "kairos-guarded" }
 // whole returns the time of one query in one call on a type, and whether that is in time.
 func whole(t *catalog.Type, c *catalog.Class, products int) (time.Duration, bool) {
 	if most := t.Curve.Max(); products > most {
-		return scaled(t.Curve.Time(most), float64(products)/float64(most)), false
+		return match.Scale(t.Curve.Time(most), float64(products)/float64(most)), false
 	}
 	takes := t.Curve.Time(products)
 	return takes, takes+rehearsal.Overhead <= c.Deadline

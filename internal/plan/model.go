@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/match"
 	"larkspur/internal/plan/ilp"
 	"larkspur/internal/plan/rehearsal"
 )
@@ -72,7 +73,7 @@ func flow(w *catalog.Workload, rate func(typeIndex int, deadline time.Duration) 
 // ideal is the limit: every call has its type's best size, and may take the whole deadline.
 func (r *Request) ideal() model {
 	return flow(r.Workload, func(t int, deadline time.Duration) float64 {
-		return r.speed(t) * r.Catalog.Types[t].Limit(scaled(deadline, r.speed(t)))
+		return r.speed(t) * r.Catalog.Types[t].Limit(match.Scale(deadline, r.speed(t)))
 	})
 }
 
@@ -81,9 +82,9 @@ func (r *Request) practical(share float64) model {
 	const noiseSigmas = 2
 	return flow(r.Workload, func(i int, deadline time.Duration) float64 {
 		t := &r.Catalog.Types[i]
-		room := scaled(deadline-rehearsal.Overhead, r.speed(i)/(1+noiseSigmas*t.NoiseCV))
+		room := match.Scale(deadline-rehearsal.Overhead, r.speed(i)/(1+noiseSigmas*t.NoiseCV))
 		// A type whose quickest call needs more than the share is still of use.
-		return r.speed(i) * t.Limit(max(scaled(room, share), min(room, quickest(t))))
+		return r.speed(i) * t.Limit(max(match.Scale(room, share), min(room, quickest(t))))
 	})
 }
 
@@ -113,5 +114,3 @@ func quickest(t *catalog.Type) time.Duration {
 	}
 	return least
 }
-
-func scaled(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

@@ -68,7 +68,7 @@ func (b *batcher) state(now time.Duration) state {
 	s := state{worker: b, at: now, start: b.nextStart(now), products: b.products, caution: b.predict.Caution(), usual: time.Duration(b.usual)}
 	if s.after = s.start; b.products > 0 {
 		t := b.box.profile
-		s.after += scale(b.predict.Predict(b.products), 1/float64(t.Slots)/t.SustainedShare())
+		s.after += match.Scale(b.predict.Predict(b.products), 1/float64(t.Slots)/t.SustainedShare())
 	}
 	return s
 }
@@ -76,7 +76,7 @@ func (b *batcher) state(now time.Duration) state {
 // fit returns the largest call that can wait so long and still end within the time left.
 func (b *batcher) fit(wait, left time.Duration, caution float64) int {
 	t := b.box.profile
-	return t.Curve.Largest(scale(left-hop-scale(wait, 1+3*t.NoiseCV), 1/caution))
+	return t.Curve.Largest(match.Scale(left-hop-match.Scale(wait, 1+3*t.NoiseCV), 1/caution))
 }
 
 // take accepts what it can of a part, and returns how many products that is.

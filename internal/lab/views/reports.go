@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/match"
 	"larkspur/internal/node"
 )
 
@@ -39,7 +40,7 @@ func reportsEvery(period time.Duration) func(*pool) []source {
 		reporters, first := make([]reporter, len(p.workers)), make([]state, len(p.workers))
 		for i, w := range p.workers {
 			first[i] = w.state(0)
-			reporters[i] = reporter{worker: w, period: period, next: scale(period, p.rand.Float64()), latest: first[i], last: first[i]}
+			reporters[i] = reporter{worker: w, period: period, next: match.Scale(period, p.rand.Float64()), latest: first[i], last: first[i]}
 			w.changing = reporters[i].catchUp
 		}
 		p.messages += float64(len(p.workers)*p.dispatchers) * p.Span.Seconds() / period.Seconds()

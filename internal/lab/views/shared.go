@@ -109,7 +109,7 @@ func (s *sharer) choose(deadline time.Duration) (best *state, room int, least fl
 		if fit > 0 && ahead >= fit {
 			// That call is full, so these products would wait for a later one.
 			t := w.box.profile
-			wait += scale(t.Curve.Time(fit), float64(ahead/fit)/float64(t.Slots)/t.SustainedShare())
+			wait += match.Scale(t.Curve.Time(fit), float64(ahead/fit)/float64(t.Slots)/t.SustainedShare())
 			fit, ahead = w.fit(wait, deadline-arrives, c.caution), 0
 		}
 		if fit == 0 { // the worker itself may know better

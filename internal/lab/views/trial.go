@@ -144,5 +144,3 @@ func (t *trial) deliver(parts []match.Part) {
 		}
 	}
 }
-
-func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }

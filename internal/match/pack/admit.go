@@ -36,8 +36,8 @@ func (a *admission) dropped(queries int) {
 // By Little's law, each type holds its rate times the longest that its queries can wait.
 func (p *Policy) room(usable time.Duration) (products float64) {
 	for _, g := range p.groups {
-		if f := g.sizes.within(min(g.longest, scale(usable, 1/g.caution))); f.size > 0 {
-			wait := usable - scale(g.sizes.loosen(f, p.admission.tolerance), g.caution)
+		if f := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))); f.size > 0 {
+			wait := usable - match.Scale(g.sizes.loosen(f, p.admission.tolerance), g.caution)
 			products += admitShare*g.slots()*f.rate*wait.Seconds() + float64(f.size)/2
 		}
 	}
@@ -47,7 +47,7 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 // idleRoom reports whether the machines that are ready now could take that many products at once.
 func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	for _, g := range p.groups {
-		if size := g.sizes.within(min(g.longest, scale(usable, 1/g.caution))).size; size > 0 {
+		if size := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))).size; size > 0 {
 			products -= size * g.cold.countReady(now, 0, products/size+1)
 		}
 		if products <= 0 {

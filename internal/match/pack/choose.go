@@ -3,6 +3,7 @@ package pack
 import (
 	"time"
 
+	"larkspur/internal/match"
 	"larkspur/internal/node"
 )
 
@@ -84,7 +85,7 @@ func (p *Policy) trim(s *slot, c choice) choice {
 func (g *group) fullRate() float64 { return g.machineType.Curve.Rate(g.want) }
 
 func (p *Policy) patience(e *entry) time.Duration {
-	return min(p.traffic.patience, scale(e.deadline-e.queued, patienceShare))
+	return min(p.traffic.patience, match.Scale(e.deadline-e.queued, patienceShare))
 }
 
 // uncovered looks at the entries before index, which are too urgent for this slot's best call. It returns the first

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/match"
 )
 
 const (
@@ -93,7 +94,7 @@ func (p *Policy) retune(now time.Duration) {
 	p.capacity = 0
 	for _, g := range p.groups {
 		g.caution = float64(g.size()) / g.strength * (1 + 3*g.machineType.NoiseCV)
-		g.rate = g.slots() * g.sizes.within(scale(usable, 1/g.caution)).rate
+		g.rate = g.slots() * g.sizes.within(match.Scale(usable, 1/g.caution)).rate
 		p.capacity += g.rate
 	}
 	// A backlog counts as load, so that a sudden rise is met before the average shows it.
@@ -104,10 +105,10 @@ func (p *Policy) retune(now time.Duration) {
 	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
-		g.retune(scale(usable, 1/g.caution), t.stretch, load, bunching)
-		fixedCost = max(fixedCost, scale(time.Second, g.overhead/max(1, g.fullRate())))
+		g.retune(match.Scale(usable, 1/g.caution), t.stretch, load, bunching)
+		fixedCost = max(fixedCost, match.Scale(time.Second, g.overhead/max(1, g.fullRate())))
 	}
-	t.patience = min(scale(t.slack, patienceShare*min(1, load)*t.stretch), max(leastPatience, fixedCost))
+	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)*t.stretch), max(leastPatience, fixedCost))
 	// Credit that isn't spent now can be spent later, so types with credit choose last. Among the others, the type
 	// that loses most on a small call chooses first.
 	slices.SortStableFunc(p.groups, func(a, b *group) int {
@@ -138,7 +139,7 @@ func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
 		g.longest = min(g.longest, usable*time.Duration(chosen)/steps)
 	}
 	if stretch < 1 && best.size > 0 {
-		d := scale(usable, stretch)
+		d := match.Scale(usable, stretch)
 		for d < usable && g.sizes.within(d).rate < min(1, load+spareEfficiency)*best.rate {
 			d += usable/8 + 1
 		}
@@ -149,5 +150,3 @@ func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
 	half := full.size/2 + 1
 	g.overhead = max(0, g.machineType.Curve.Time(half).Seconds()*full.rate-float64(half))
 }
-
-func scale(d time.Duration, by float64) time.Duration { return time.Duration(float64(d) * by) }
