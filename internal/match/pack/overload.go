@@ -55,7 +55,9 @@ func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
 		withheld = max(0, o.depth*(p.unearned(now)+reserve)-lullWorth*o.lull)
 	}
 	if ahead > 0 {
-		products = ahead - int(p.room(usable)-withheld)
+		// A short deadline gives up no larger a share of its room than a typical one, or it would have none left.
+		room := p.room(usable)
+		products = ahead - int(room-withheld*min(1, room/max(p.admission.room, 1)))
 	}
 	// In an overload that lasts, every query gets the typical one's room. Long deadlines would otherwise build a backlog
 	// that shuts out the short ones for seconds after the overload has ended.
