@@ -21,6 +21,21 @@ start below; a test holds the three peak figures at or above the design's.
 30 small boxes. KAIROS favours the slowest type, drives the small boxes past their knee, and goes on predicting their profile's
 times. With 2 accelerators and 10 mid boxes it scores 438.
 
+## Counting alike
+
+`--find-capacity` holds `pack` to 99% of queries and of products in every 10 s, and a baseline only to 99% of the whole run's queries.
+That favours KAIROS, whose misses are its largest queries: where it misses 1% of queries, it misses 2.4 to 3.7% of products. One search is
+also a lucky or unlucky 30 s. Here each figure is the rate that half of 28 seeds held for 30 s, in `larkspur sim NAME --qps Q --seed N`,
+in queries a second for a dollar an hour.
+
+| | by queries: `pack`, `kairos` | ratio | in every 10 s: `pack`, `kairos` | ratio | each as `--find-capacity` counts it |
+| --- | --- | --- | --- | --- | --- |
+| paper-rm2 | 66, 52 | 1.26 | 64, under 8 | over 8 | 1.23 |
+| paper-dien | 325, 220 | 1.48 | 308, 193 | 1.59 | 1.40 |
+| paper-wnd | 729, 484 | 1.50 | 712, 438 | 1.63 | 1.47 |
+
+By queries, 1.4 times KAIROS on `paper-rm2` would be 73, and the limit of any pool there is 68.
+
 ## Where the paper is silent
 
 - A machine with several slots counts once for each.

@@ -18,22 +18,41 @@ boxes for rested ones.
 ## Slow, or throttled?
 
 Both look like calls that suddenly take longer, and they want opposite things: a slow box should keep working, and a throttled
-one should stop. Only a rest tells them apart. After two surprises in a row (about 90 ms) the box rests for long enough to
-recover. If its next call is quick, its sustained share is lowered to what its recent duty implies; if not, its speed.
-
-| the real machine, driven flat out for 2 minutes | duty reached | its real share | calls throttled |
-| --- | --- | --- | --- |
-| share 0.6, listed as 0.8 | 0.552 | 0.6 | 6 of 1,898 |
-| credit 60 ms, listed as 200 | 0.800 | 0.8 | 0 of 2,751 |
-| a knee at 0.7, listed with none | 0.648 | 0.7 | 6 of 2,229 |
+one should stop. Only a rest tells them apart. After two surprises in a row (about 90 ms) the box rests, and is tried again, up to
+four times and for ever longer. If a call is then quick it has met a knee; if not, its speed is lowered.
 
 **Wrong guess:** that a rest which cures proves a knee. A random fault schedule slowed some boxes for 850 ms. The slowdown
 ended during their rest, they were marked as having a knee at half their share, and the type's strength was still 0.94 after
-28 s, which lowered the saved rating. The first knee is now forgiven within seconds, and each further one 12 times more slowly.
+28 s, which lowered the saved rating. So the first knee was forgiven within seconds.
+
+That was tested on one box, and failed on a pool. With `extra/wrong-knee.yaml` at its rating, 80 boxes met their knee together, took one long rest of
+8.6 s, were rated at half, were forgiven, and met it again. The rating swung between 3,155 and 6,010, for a real limit of 5,357.
+
+Now one knee lowers only the credit, which is cheap to be wrong about. A second gives the share almost exactly: the balance is zero at both, so the
+duty between them is the rate of refill. The share comes back over 5 to 20 minutes, each box at its own pace. With one pace, all met the knee
+together again after 150 s.
+
+| in time over 180 s in the simulator, one seed | before | now |
+| --- | --- | --- |
+| `wrong-knee` at 5,200, 5,600 and 6,000 a second | 94.8, 93.1, 92.1% | 99.6, 98.8, 97.9% |
+| peak's types at the rating, small boxes' share 0.72 or 0.6 for a listed 0.8 | 99.3, 97.6% | 99.9, 98.7% |
+| credit 60 ms for a listed 200 | 98.1% | 99.9% |
+| share 0.45 and credit 400 ms | 97.0% | 96.1% |
+
+Much of what is still missed is the wait for new machines to boot. The last row got worse, and I didn't find why.
+
+| one machine, driven flat out for 2 minutes | duty reached: before | now | its real share | calls throttled |
+| --- | --- | --- | --- | --- |
+| share 0.6, listed as 0.8 | 0.552 | 0.591 | 0.6 | 2 of 2,031 |
+| credit 60 ms, listed as 200 | 0.800 | 0.800 | 0.8 | 0 of 2,750 |
+| a knee at 0.7, listed with none | 0.648 | 0.693 | 0.7 | 2 of 2,383 |
+
+The rests assume that credit comes at half the listed rate or more. An unlisted knee at 0.4 was still learned, with 8 of 1,360 calls throttled.
+One at 0.3 was taken for a slow machine, both before and with slightly shorter rests than today's.
 
 **Not solved:** a knee that the load never reaches can't be seen. In `extra/wrong-knee.yaml` every answer is in time, and
 the rating stays 12% above the real limit. Probing one box to its knee on purpose would find it, at the price of some late
-answers. It isn't built.
+answers, and the rating would still be too high for the first seconds. It isn't built.
 
 ## What it is worth
 

@@ -30,7 +30,7 @@ every query is young and any rule does. What earns the capacity is *gathering*: 
 that is about to free, and waiting a millisecond for a call to fill. The rule matters in overload and with several deadlines.
 The assignment is no better anywhere, at 30 times the CPU.
 
-## Admission took four tries
+## Admission
 
 1. **A fixed bound by Little's law**, at the wait where calls lose 15%, tightened once a backlog had stood for four
    deadlines. At 110% load goodput fell to 0.73–0.84. A longer wait means shorter calls, which means a longer wait. The
@@ -42,7 +42,33 @@ The assignment is no better anywhere, at 30 times the CPU.
 4. **Slots in phase.** With four slots that free together, the queue filled at once and then everything was refused for a
    whole call, even after the overload had ended: 16 of 30 seeds of a two-machine test broke promise 2. Counting products in
    flight against the bound, above and below their mean, made it much worse (8 of 8), because it raised the peak. Only
-   *lowering* the bound by what is yet to be scored before the next slot frees worked: 2 of 100 seeds still fail.
+   *lowering* the bound by what is yet to be scored before the next slot frees worked. That left 2 of 100 seeds failing.
+
+## The end of an overload
+
+`e2e/testdata/overload.yaml` failed in CI, and in 58 of 3,000 simulated seeds. Every miss was a refusal, nine in ten of them within
+0.2 s of the load falling. In overload the queue stands at its bound, so at 80% load it has no room for chance until it has drained.
+Fourteen more small pools and steps, 100 seeds each, showed three more faults:
+
+- The bound looked only at the next slot to free. When the long gap came after the fourth, everything was refused for 170 ms.
+- A step to six times the rating filled the queue before the next estimate of the load, and over 1% of the admitted were dropped.
+- With deadlines of 0.6 and 2 s, the long class built a backlog that shut out the short one for seconds. That failed every seed.
+
+An overload now holds back a reserve, and gives all classes one bound. A few long gaps between arrivals give the reserve back.
+
+| | `overload.yaml`, seeds failed | misses after each overload | the other 14 |
+| --- | --- | --- | --- |
+| before | 58 of 3,000 | 2.8 | 258 of 1,400 |
+| looking past the next slot, with no reserve | 1 of 200 | 1.2 | |
+| **with a reserve, given back in proportion to the lull** | 2 of 6,000 | 0.5 | 8 of 1,400 |
+| given back by the likelihood ratio | 0 of 1,000 | 0.45 | the same on five, and worse on bursts and on two deadlines |
+
+The reserve costs 1% of that pool's goodput in overload, and nothing on large cells. A reserve twice as large changed nothing. What is left is
+chance: in the failure that I read, nine queries came within 14 ms just after the load fell, which is faster than the overload was. Half of the other
+eight are on a pool rated at 53 a second, where two misses are 1% of a size quartile.
+
+Trust had a like fault. It came back only with admissions, so after three stalls two machines broke promise 2 in 57 of 100 seeds.
+It now also comes back with time while there is capacity to spare: 0 of 100.
 
 ## Long calls cost small cells their buffer
 
@@ -61,5 +87,11 @@ leaves up to a fifth of its time unused where that costs under 1% of its rate. T
 
 ## What is left
 
-Pools of 6 to 16 machines reach only 0.64 to 0.87 of their limit, since a deadline holds just 25 to 55 queries there, and the
-rehearsal allows 5 ms of it for hops and jitter. With several deadlines at three times the rating, goodput is 0.92.
+Pools of 6 to 16 machines reach only 0.68 to 0.88 of their limit, since a deadline holds just 25 to 55 queries there, and the
+rehearsal allows 5 ms of it for hops and jitter. I expected a better policy to gain much of the rest. Two checks say that it can't:
+
+- Each of 24 constants was moved both ways, on 14 cells, by the load at which a long trial misses 0.5%. None gained half a point on average.
+- A throwaway model with exact admission, which books each query into a future call on noiseless machines, reached 0.709 on four of
+  `paper-dien`'s GPUs and 0.842 on four of `paper-wnd`'s. `pack` reaches 0.692 and 0.847.
+
+On `bursty-classes` at three times the limit, goodput is 0.90 on the two mixes with many GPUs that were tried.

@@ -45,6 +45,15 @@ Ratings, which are stricter, at scale 0.1 and with the 1% of slack that they the
 `wide-deep` 1,118 (1,066), 1,120 (1,166), 1,153 (1,191). Guarded on `peak` is 9% under. Its pool must reach 30,000 queries
 a second with only 300 small boxes, and the rating also holds the largest quartile to 0.6%.
 
+## Luck chose the pool
+
+On `extra/bursty-classes` the planner rented $19.42 an hour, though 51 CPUs for $18.36 would do. After a small change to the policy it rented
+another mix, rated at 12,761, which broke promise 2 at 12,000. With `gap_cv` 4 a trial of 6 s holds few bursts, so like mixes were rated
+anywhere from 83 to 95% of their limit, and a lucky one ended the search, since capacity beyond the demand counted in its favour.
+
+Trials now grow with burstiness, surplus doesn't count, and a single type is tried whenever it could be cheaper. The pool costs $17.46, and
+kept the promise at its rating in 14 of 14 minutes. That plan takes 6 s, against 2 s before. The other scenarios' plans take as long as they did.
+
 ## Insurance
 
 The first version paid for all replacements at once: $72 an hour on top of `peak`'s $525. A test with a smaller budget

@@ -37,6 +37,18 @@ The goal was 0.95 or more, and two pools of 6 and 16 machines miss it. There, on
 lucky. On 20 seeds, `paper-dien` kept the promise for its whole minute 19 times at 663 queries a second, and 12 times at 716.
 `paper-rm2` kept it for three minutes 18 times at 140, and 5 times at 145. The promise comes first.
 
+A trial on such a pool has a dozen windows or more, and holding the worst to 0.6% counts luck twice. Each cell below is the rating, and
+how many of 70 runs at it kept every window (60 s, and 180 s for `paper-rm2`).
+
+| worst window may miss | paper-dien | paper-wnd | paper-rm2 | one machine of 100 a second |
+| --- | --- | --- | --- | --- |
+| 0.6% | 638: 70 | 1,586: 70 | 137: 66 | 102: 70 |
+| 0.8% | 660: 70 | 1,601: 70 | 137: 66 | 104: 67 |
+| 1% | 673: 70 | 1,619: 69 | 139: 64 | 104: 67 |
+
+So 0.8% is allowed, but only where a window holds 5,000 queries. Eight such pools then kept the promise in all of 448 minutes.
+None of these brings `paper-dien` or `paper-rm2` to 95% of its capacity.
+
 ## Near 80% of the limit
 
 Five of 400 random schedules once failed `2.under-rated`, at 70 to 80% of the limit. All five passed by the time I replayed them,
