@@ -50,7 +50,7 @@ The assignment is no better anywhere, at 30 times the CPU.
 0.2 s of the load falling. In overload the queue stands at its bound, so at 80% load it has no room for chance until it has drained.
 Fourteen more small pools and steps, 100 seeds each, showed three more faults:
 
-- The bound looked only at the next slot to free. When the long gap came after the fourth, everything was refused for 170 ms.
+- The bound looked only at the next slot to free. The long gap can come after any of them, and then everything is refused through it.
 - A step to six times the rating filled the queue before the next estimate of the load, and over 1% of the admitted were dropped.
 - With deadlines of 0.6 and 2 s, the long class built a backlog that shut out the short one for seconds. That failed every seed.
 
