@@ -23,6 +23,8 @@ const (
 	pressureRelief = 0.15
 	// tailShare is the part of its capacity at which a removed dispatcher turns its clients away.
 	tailShare = 0.1
+	// clientRun is about the most products that a client sends to one dispatcher at once, however small its weight.
+	clientRun = 4096
 )
 
 // standing is how much load the dispatcher asks for, and whether it should have machines at all.
@@ -30,6 +32,7 @@ type standing struct {
 	serving  int     // machines
 	capacity float64 // products a second
 
+	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
 
 	reweigh     bool
@@ -54,6 +57,10 @@ func (s *standing) paused(now time.Duration) bool { return now-s.reviewed > 2*re
 
 func (d *Dispatcher) weight() float64 {
 	if s := &d.standing; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || !d.Ready() {
+		return 0
+	}
+	// Machines move one by one. A standby that asked for load with its first small box got five queries, and refused one.
+	if s := &d.standing; d.env.Now() < s.openedAt+reviewEvery && s.capacity*d.deadline.Seconds() < clientRun {
 		return 0
 	}
 	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.

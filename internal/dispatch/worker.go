@@ -195,7 +195,9 @@ func (w *worker) serve(on bool) {
 	w.serving, d.rematch, d.standing.reweigh = on, true, true
 	if on {
 		d.policy.Add(w.machine)
-		d.standing.serving++
+		if d.standing.serving++; d.standing.serving == 1 {
+			d.standing.openedAt = d.env.Now()
+		}
 	} else {
 		d.policy.Remove(w.machine)
 		d.standing.serving--
