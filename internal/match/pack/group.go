@@ -79,7 +79,8 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
-	case busy && s.Credit() > warmCredit:
+	case busy && s.Credit() > warmCredit && s.Detour == 0:
+		// A machine on a slow path may have started late unseen. Preferring those made up to 2% of answers late.
 		s.place(&g.warm, ready)
 	default:
 		s.place(&g.cold, ready)
