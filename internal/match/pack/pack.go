@@ -141,8 +141,12 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		if s.ready == node.Never {
 			return node.Never, 0
 		}
-		if s.ready > now {
-			return s.ready, max(0, g.want-int(p.traffic.inflow*(s.ready-now).Seconds()))
+		ready := s.ready
+		if !passed {
+			s, ready = p.spareWakeUp(now, s)
+		}
+		if ready > now {
+			return ready, max(0, g.want-int(p.traffic.inflow*(ready-now).Seconds()))
 		}
 		slot := s.slot(now)
 		c := p.trim(&slot, p.choose(now, &slot, reserved))
