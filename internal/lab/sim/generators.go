@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
 )
 
 // generator is a load generator, which plays a share of the clients, and its node.
@@ -24,7 +25,7 @@ func (s *stage) startGenerators(dispatchers []string) {
 	waiting := count
 	for i, name := range names("load", count) {
 		env := s.lanes.generators[i].Start(node.Peer{Role: node.Client, Name: name})
-		env.SetPace(pace)
+		env.SetPace(netloop.BusyPace)
 		g := load.New(env, load.Options{
 			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,
 		})

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"time"
 
 	"larkspur/internal/consensus"
 	"larkspur/internal/control"
@@ -11,15 +10,12 @@ import (
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
+	"larkspur/internal/node/netloop"
 	"larkspur/internal/provider"
 	"larkspur/internal/registrar"
 )
 
-const (
-	registrars = 3
-	// pace is the default of the dispatcher and load generator commands.
-	pace = 500 * time.Microsecond
-)
+const registrars = 3
 
 // Each node's address is its name.
 var cloudPeer = node.Peer{Role: node.Cloud, Name: "cloud"}
@@ -66,7 +62,7 @@ func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
 
 func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	name := p.Self().Name
-	p.SetPace(pace)
+	p.SetPace(netloop.BusyPace)
 	d, err := dispatch.New(p.Node, dispatch.Options{
 		Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), AllowHollow: true,
 		OnVersion: func(version uint64, hash string) {
