@@ -59,9 +59,7 @@ func Run(ctx context.Context, opts Options) (*Result, error) {
 	var outcome *play.Outcome
 	var failure error
 	play.Play(s.env, s, opts.Options, func(o *play.Outcome, err error) { outcome, failure = o, err })
-	for outcome == nil && cmp.Or(failure, ctx.Err()) == nil {
-		world.RunFor(500 * time.Millisecond)
-	}
+	world.RunWhile(500*time.Millisecond, func() bool { return outcome == nil && cmp.Or(failure, ctx.Err()) == nil })
 	if outcome == nil {
 		return nil, fmt.Errorf("at %v of virtual time: %w", world.Now(), cmp.Or(failure, ctx.Err()))
 	}

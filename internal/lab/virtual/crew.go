@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,15 +11,11 @@ import (
 // be, so a helper that dozed off behind one slow lane would miss the next ten windows.
 const sleepAfter = 5 * time.Millisecond
 
-// crew is the goroutines that run a world's lanes during one Run.
+// crew is the goroutines that run a world's lanes.
 type crew struct {
 	world   *World
 	shares  []share // by thread
 	helpers sync.WaitGroup
-
-	hired      time.Time
-	usedBefore time.Duration // the process's CPU time by then
-	slept      atomic.Int64  // nanoseconds, by all helpers
 
 	_         [cacheLine]byte
 	dismissed atomic.Bool
@@ -37,9 +32,9 @@ type share struct {
 	_     [2 * cacheLine]byte
 }
 
-func hire(w *World) *crew {
-	threads, done := w.staffing.count(max(1, min(w.Threads, len(w.lanes)-1, runtime.GOMAXPROCS(0)))), w.main.windows-1
-	c := &crew{world: w, shares: make([]share, threads), hired: time.Now(), usedBefore: processTime()}
+func hire(w *World, threads int) *crew {
+	done := w.main.windows - 1
+	c := &crew{world: w, shares: make([]share, threads)}
 	c.open.Store(done)
 	for i, l := range w.lanes[1:] {
 		s := &c.shares[i%threads]
@@ -53,9 +48,10 @@ func hire(w *World) *crew {
 }
 
 func (c *crew) dismiss() {
-	c.dismissed.Store(true)
-	c.helpers.Wait()
-	c.world.staffing.note(time.Since(c.hired), processTime()-c.usedBefore+time.Duration(c.slept.Load()))
+	if c != nil {
+		c.dismissed.Store(true)
+		c.helpers.Wait()
+	}
 }
 
 func (c *crew) help(thread int, done uint64) {
@@ -65,7 +61,7 @@ func (c *crew) help(thread int, done uint64) {
 			done, worked = open, time.Now()
 		} else if idle := time.Since(worked); idle > sleepAfter {
 			time.Sleep(time.Millisecond)
-			c.slept.Add(int64(time.Since(worked) - idle))
+			c.world.slept.Add(int64(time.Since(worked) - idle))
 		}
 	}
 }

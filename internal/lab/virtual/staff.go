@@ -43,8 +43,9 @@ func (s *staffing) note(wall, had time.Duration) {
 	}
 }
 
-func processTime() time.Duration {
+// threadTime is how long the process's threads have run, or chosen to sleep.
+func (w *World) threadTime() time.Duration {
 	var t unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &t) // Linux always has this clock
-	return time.Duration(t.Nano())
+	return time.Duration(t.Nano() + w.slept.Load())
 }

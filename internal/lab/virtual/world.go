@@ -6,6 +6,7 @@ package virtual
 import (
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type World struct {
 	main      *Lane
 	lanes     []*Lane // main is the first
 	staffing  staffing
+	slept     atomic.Int64 // nanoseconds, by all helpers
 	mail      []mailbox
 	reported  atomic.Bool // some lane has reports
 }
@@ -66,11 +68,34 @@ func (w *World) Run(until time.Duration) {
 		w.main.run(until)
 		return
 	}
-	c := hire(w)
-	defer c.dismiss()
+	w.runLanes(nil, until).dismiss()
+}
+
+// RunWhile calls RunFor(step) for as long as more reports true. It keeps its threads meanwhile, and they their caches.
+func (w *World) RunWhile(step time.Duration, more func() bool) {
+	var c *crew
+	defer func() { c.dismiss() }()
+	for more() {
+		if len(w.lanes) == 1 {
+			w.RunFor(step)
+		} else {
+			c = w.runLanes(c, w.Now()+step)
+		}
+	}
+}
+
+// runLanes runs with the given crew, or with a new one if that is nil or of the wrong size. It returns the one it used.
+func (w *World) runLanes(c *crew, until time.Duration) *crew {
+	if threads := w.staffing.count(max(1, min(w.Threads, len(w.lanes)-1, runtime.GOMAXPROCS(0)))); c == nil || len(c.shares) != threads {
+		c.dismiss()
+		c = hire(w, threads)
+	}
+	began, had := time.Now(), w.threadTime()
 	for w.Now() <= until {
 		c.window()
 	}
+	w.staffing.note(time.Since(began), w.threadTime()-had)
+	return c
 }
 
 // RunFor advances the true time by d.
