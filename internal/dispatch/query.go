@@ -118,7 +118,9 @@ func (q *query) end(now time.Duration, why cause) {
 	}
 	q.Ended, q.cause = true, why
 	q.expiry.clear()
-	if !q.claiming {
+	if q.claiming {
+		q.d.claimer.Hurry()
+	} else {
 		q.answer(now)
 	}
 }

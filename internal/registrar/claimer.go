@@ -27,8 +27,11 @@ const (
 	// batchEvery is the longest that a claim waits for company. It waits at most 1/batchShare of the time that it has.
 	batchEvery = 4 * time.Millisecond
 	batchShare = 16
-	maxBatch   = 8192
-	beatEvery  = 100 * time.Millisecond
+	// A batch costs a write and a wake-up for each registrar, which was 3% of a full dispatcher's time. After a batch of
+	// crowd claims, those that nothing waits for yet may therefore wait crowdWait times as long.
+	crowd, crowdWait = 64, 3
+	maxBatch         = 8192
+	beatEvery        = 100 * time.Millisecond
 )
 
 // voters is a set of registrars.
@@ -76,7 +79,7 @@ type Claimer struct {
 	sent     []*batch // those with open claims, oldest first
 	spare    []*batch
 	lastSent time.Duration
-	lonely   bool // the last batch held one claim at most
+	lastSize int // of the last batch
 
 	flushAt, expireAt   time.Duration
 	flush, expire, beat node.Timer
@@ -100,6 +103,13 @@ func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verd
 // read any later. For Window to hold, by must be at most Patience after the client sent the query.
 func (c *Claimer) Claim(key uint64, copyNumber uint32, handle uint64, by time.Duration) {
 	c.add(key, holder(copyNumber)&copyMask, handle, by)
+}
+
+// Hurry says that a verdict is now being waited for.
+func (c *Claimer) Hurry() {
+	if len(c.filling.claims) > 0 {
+		c.sendBy(max(c.env.Now(), c.lastSent+batchEvery))
+	}
 }
 
 // Reachable reports whether a majority of registrars is answering and voting.
@@ -146,9 +156,13 @@ func (c *Claimer) add(key uint64, h holder, handle uint64, by time.Duration) {
 	b.open++
 	b.soonest = min(b.soonest, by)
 	b.claims = append(b.claims, claim{key: key, holder: h, handle: handle, by: by, contestEnds: node.Never})
-	at := min(c.lastSent+batchEvery, now+(by-now)/batchShare)
+	every, share := batchEvery, (by-now)/batchShare
+	if c.lastSize >= crowd && h&byClient == 0 {
+		every, share = crowdWait*every, crowdWait*share
+	}
+	at := min(c.lastSent+every, now+share)
 	// A caller that sends one query after another would otherwise wait batchEvery for company that never comes.
-	alone := c.lonely && !slices.ContainsFunc(c.links, func(l *link) bool { return c.live&l.bit != 0 && len(l.owed) > 0 })
+	alone := c.lastSize <= 1 && !slices.ContainsFunc(c.links, func(l *link) bool { return c.live&l.bit != 0 && len(l.owed) > 0 })
 	if alone || len(b.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}
@@ -182,7 +196,7 @@ func (c *Claimer) recycle(b *batch) {
 func (c *Claimer) send() {
 	b, now := c.filling, c.env.Now()
 	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
-	b.sent, c.lonely = now, len(b.claims) <= 1
+	b.sent, c.lastSize = now, len(b.claims)
 	if c.Reachable() {
 		for _, l := range c.links {
 			if c.live&l.bit != 0 {

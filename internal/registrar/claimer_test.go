@@ -191,6 +191,32 @@ func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
 	}
 }
 
+func TestACrowdOfClaimsWaitsLongerUnlessHurried(t *testing.T) {
+	for _, hurried := range []bool{false, true} {
+		c := newCluster(t, 1, 3, 1)
+		for key := range uint64(4000) {
+			c.claim(0, key, 100*ms)
+			if hurried {
+				c.nodes[0].Post(c.claimers[0].Hurry)
+			}
+			c.RunFor(25 * time.Microsecond)
+		}
+		c.RunFor(20 * ms)
+		longest, want := time.Duration(0), crowdWait*batchEvery+ms
+		for _, a := range c.claims {
+			if longest = max(longest, a.when-a.at); !slices.Equal(a.verdicts, []Verdict{Won}) {
+				t.Fatalf("key %d: %v", a.key, a.verdicts)
+			}
+		}
+		if hurried {
+			want = batchEvery + ms
+		}
+		if longest > want || longest < want-ms {
+			t.Errorf("hurried %v: the longest wait was %v, want about %v", hurried, longest, want)
+		}
+	}
+}
+
 func TestUnknownAtOnceWithoutAMajority(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	c.registrars[0].Kill()
