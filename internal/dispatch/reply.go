@@ -9,9 +9,11 @@ import (
 
 const (
 	// A reply with time to spare waits this long for others to the same client, since a write costs more than a query.
-	longestHold = 3 * time.Millisecond
+	// It waits at most 1/holdShare of the time that its query has taken.
+	longestHold = 6 * time.Millisecond
+	holdShare   = 8
 	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
-	sparseGap = 4 * longestHold
+	sparseGap = 2 * longestHold
 )
 
 // outbox holds the replies that wait for company. They wait here and not in the connection, which after a pause would
@@ -29,7 +31,7 @@ func (q *query) answer(now time.Duration) {
 	c.open--
 	spare := time.Millisecond
 	if q.cause == scored {
-		spare = q.Deadline - q.limit/20 - now
+		spare = min(q.Deadline-q.limit/20-now, (now-q.Arrived)/holdShare)
 	}
 	by := now + c.hold(now, spare)
 	if len(c.replies) == 0 {

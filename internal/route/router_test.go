@@ -177,6 +177,22 @@ func TestDenseTrafficGoesInShortRuns(t *testing.T) {
 	}
 }
 
+func TestASlowClientStaysOnlyWithALargeCell(t *testing.T) {
+	for weight, want := range map[float64][2]int{1e7: {25, 50}, 1e5: {250, 400}} {
+		r := newRig(Options{}, weight, weight)
+		r.load(400, 1100*time.Microsecond)
+		moves := 0
+		for handle := uint64(2); handle <= r.sent; handle++ {
+			if r.done[handle][0].Dispatcher != r.done[handle-1][0].Dispatcher {
+				moves++
+			}
+		}
+		if moves < want[0] || moves > want[1] || r.stubs[0].longestWait > maxHold {
+			t.Errorf("between cells of %v products a second it moved %d times, and held a query for %v", weight, moves, r.stubs[0].longestWait)
+		}
+	}
+}
+
 func TestSparseTrafficIsNotHeld(t *testing.T) {
 	r := newRig(Options{}, 1)
 	if r.load(100, 3*ms); r.stubs[0].longestWait != 0 {

@@ -14,6 +14,11 @@ const (
 	// maxHold is the longest that a query waits for the rest of its run. It waits at most 1/holdShare of its deadline.
 	maxHold   = time.Millisecond
 	holdShare = 50
+	// A slower client stays with a dispatcher for several writes, so that its replies can share writes too. It stays
+	// for a run's products, or for as many as the cell scores in stayWork if those are fewer, since a small cell can't
+	// absorb a run. After longestStay the replies would be too far apart.
+	stayWork    = 450 * time.Microsecond
+	longestStay = 15 * time.Millisecond
 )
 
 // spreader shares products among the dispatchers by weighted deficit round robin.
@@ -24,7 +29,7 @@ type spreader struct {
 
 	run               *link
 	queries, products int
-	runEnds           time.Duration
+	runEnds, stayEnds time.Duration
 
 	lastSent, meanGap time.Duration
 	serial            int // queries in a row that found no other open
@@ -83,9 +88,12 @@ func (s *spreader) credit() {
 // next returns the query's dispatcher, or nil, and how long its frame may wait.
 func (s *spreader) next(q *Query, now time.Duration) (*link, time.Duration) {
 	hold := s.hold(q, now)
+	if s.run != nil && now > s.runEnds && s.mayStay(now) {
+		s.runEnds = now + hold
+	}
 	if s.run == nil || now > s.runEnds || s.full() {
 		s.credit()
-		s.run, s.queries, s.runEnds = nil, 0, now+hold
+		s.run, s.queries, s.runEnds, s.stayEnds = nil, 0, now+hold, now+longestStay
 		for _, l := range s.members {
 			if (s.run == nil || l.owed > s.run.owed) && !l.backedUp() {
 				s.run = l
@@ -102,6 +110,10 @@ func (s *spreader) next(q *Query, now time.Duration) (*link, time.Duration) {
 	}
 	s.runEnds = min(s.runEnds, now+hold)
 	return s.run, s.runEnds - now
+}
+
+func (s *spreader) mayStay(now time.Duration) bool {
+	return now < s.stayEnds && float64(s.products) < s.run.weight*stayWork.Seconds() && !s.run.backedUp()
 }
 
 func (s *spreader) full() bool { return s.queries >= runQueries || s.products >= runProducts }
