@@ -41,7 +41,7 @@ func (w *worker) timeTrip(now, transit, slowBack time.Duration) {
 	d.noteLag(slowBack)
 	delay := max(slowBack, transit-2*l.Hop-l.Out)
 	excess := delay - l.Back
-	if delay < commonFactor*l.latest {
+	if delay < commonFactor*l.latest || d.strain.parked > 0 {
 		excess = 0
 	}
 	w.machine.Detour = w.detour.observe(excess, d.deadline/detourShare)

@@ -12,7 +12,7 @@ const (
 	// A dispatcher is behind the others if its lag is over behindFactor times the usual one, plus 1/behindShare.
 	behindFactor, behindShare = 1.5, 150
 	// It is swamped if its lag is 1/swampedShare above that of its network at rest.
-	swampedShare = 10
+	swampedShare = 15
 )
 
 const (
@@ -24,6 +24,8 @@ const (
 	// It keeps leastCell machines and leastShare of them at work. Fewer can't be what strains a host, and may not finish
 	// a large query in time.
 	leastCell, leastShare = 24, 0.3
+	// Parking has failed if that many reviews with the fewest machines haven't cut the lag to cureShare of what it was.
+	futileReviews, cureShare = 20, 0.75
 	// closedFor is how long after it was last behind it takes no machine that has a choice.
 	closedFor = 2 * time.Second
 )
@@ -40,7 +42,9 @@ type strain struct {
 	rest            time.Duration // the lag that load doesn't explain
 	behind, swamped int           // reviews in a row
 	closedUntil     time.Duration
-	parked          float64 // the share of the cell
+	parked          float64       // the share of the cell
+	before          time.Duration // the lag at which parking began
+	futile          int           // reviews in a row
 }
 
 // noteLag takes how much later than its quickest a peer's frame was read.
@@ -88,11 +92,15 @@ func (s *strain) judge(lag, limit time.Duration) {
 		s.rest -= (s.rest - lag) / 8
 	}
 	s.swamped = streak(s.swamped, lag > s.rest+limit)
+	s.futile = streak(s.futile, s.parked >= 1-leastShare && float64(lag) > cureShare*float64(s.before))
 	switch {
-	case s.swamped >= strainReviews && s.parked >= 1-leastShare:
-		// Less load hasn't helped, so the network is just that slow, and parking only loses answers.
-		s.rest = lag
+	case s.futile >= futileReviews:
+		// The network is just that slow, and parking only loses answers.
+		s.rest, s.parked = lag, 0
 	case s.swamped >= strainReviews:
+		if s.parked == 0 {
+			s.before = lag
+		}
 		s.parked = min(1-leastShare, s.parked+parkShare*(1-s.parked))
 	case lag < s.rest+limit/2:
 		s.parked = max(0, s.parked-unparkShare)
