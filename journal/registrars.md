@@ -73,15 +73,21 @@ reply in the last eighth of a deadline, which a starved host defeats. Now it alw
 the dispatcher withholds nothing that could still arrive in time, a query that is sent late is given two fifths of a deadline, and the client
 dials again at once. Without the first, storm seed 31 hung up on dispatchers that had just woken, and ended queries sent after the pause.
 
-Real `bench` on a shared 32-core host, one run each, alternately:
+Real `bench`, every run, on a host that other work kept crowded. Under 72% were in time in all of them, before and after.
 
-| | stray responses before | after | no outcome in two deadlines, before | after |
+| build | `peak` at scale 0.25, two dispatchers, one killed and one paused: strays | no outcome in two deadlines | `peak` at 0.15 on 2 cores (invalid runs): strays | no outcome |
 | --- | --- | --- | --- | --- |
-| `peak` at scale 0.25, two dispatchers, one killed and one paused | 261, 41 | 0, 0 | 0, 0 | 5,503, 0 |
-| `peak` at scale 0.15 squeezed onto 2 cores (invalid runs) | 513, 612 | 0, 0 | 20,954, 25,035 | 63,799, 23,953 |
+| before, 7265bf0 | 261, 41, 48, 121 | 0, 0, 23, 0 | 513, 612, 157 | 20,954, 25,035, 1,809 |
+| fcfc2ca | 0, 0 | 5,503, 0 | 0, 0 | 63,799, 23,953 |
+| that, with the shorter waits of 51583a1 | 0, 0 | 0, 0 | | |
+| 183da60, with other changes too | 0, 0, 0, 0 | 140, 4, 0, 0 | 0, 0 | 1,398, 27,176 |
 
-The host was crowded, and under 72% were in time in all of these. The last column was a warning all the same. In that build, queries on a
-lost connection waited for their verdict until 1.8 deadlines, and a late one was given four fifths. They now wait half a deadline at most.
+In fcfc2ca, queries on a lost connection waited for their verdict until 1.8 deadlines, and one sent late was given four fifths of a
+deadline. Either could take a starved client past two. They now get half and two fifths. The runs are too noisy to show that this was the cause.
+
+Eleven of the audit's cases then passed at 183da60, four at a time, on seed 8420, with no known miss. A first try with 14 at a time stalled the audit's
+own process for 20 to 40 s in each, and gave 174,226 violations, 1,816 of them second responses. In the two dozen that were read, a copy
+had been held up for seconds, which a stock request can't show. Those under promises 3 and 4 weren't examined.
 
 ## Cost
 
