@@ -62,6 +62,11 @@ holder is usually the query's own dead dispatcher.
 - A client's claim doesn't contest a split vote, which takes longer than it has. Three copies that race while a dispatcher is lost
   can therefore all end as duplicates.
 
+The first version had no budget, and that was a bad mistake. In a real run of `peak` at scale 1 on a busy host, the dispatchers fell behind, every
+query was asked about up to 16 times, and every unheard mark was sent again after each hang-up. One dispatcher got 820,000 to 950,000
+frames a second where 38,000 is normal, and never recovered: 0.1% in time, against 57% for the build before. A client now earns one
+claim for each query that it sends (`TestClaimsStayWithinTheirBudget`).
+
 `TestTwoClientsGetOneResponseWhenADispatcherIsLost` failed on its first schedule before, and passed 1,000 after. On real processes, the
 audit's `dispatcher-pause` had 20 second responses across clients before (seed 4177) and none after (seed 7311). `dispatcher-kill` had 4
 and 2, and `lost-claims` 29 and 47: both have stretches in which no dispatcher reaches both clients and registrars.

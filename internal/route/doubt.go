@@ -92,19 +92,25 @@ func (d *doubt) look() {
 
 // ask sends the claim to the next dispatchers in turn, and to the query's own only if too few others are live.
 func (d *doubt) ask() {
-	links, own, wanted := d.router.links, d.query.link.main, laterAsks
-	if !d.asked {
-		d.asked, wanted = true, 1
+	r, own := d.router, d.query.link.main
+	wanted, keep := 1, int64(0)
+	if d.asked {
+		wanted, keep = laterAsks, mostClaims/2 // first asks and marks matter more
 	}
-	for i := 0; i < len(links) && wanted > 0; i++ {
-		d.turn++
-		if l := links[d.turn%len(links)]; l.live && l != own {
+	send := func(l *link) {
+		if wanted--; r.afford(keep) {
+			d.asked = true
 			d.claim.Send(l.conn)
-			wanted--
+		}
+	}
+	for i := 0; i < len(r.links) && wanted > 0; i++ {
+		d.turn++
+		if l := r.links[d.turn%len(r.links)]; l.live && l != own {
+			send(l)
 		}
 	}
 	if wanted > 0 && own.live {
-		d.claim.Send(own.conn)
+		send(own)
 	}
 }
 
@@ -112,8 +118,8 @@ func (r *Router) hear(v wire.Verdict) {
 	verdict := registrar.Duplicate
 	if v.Won {
 		verdict = registrar.Won
-		delete(r.marks.unheard, v.Copy)
 	}
+	r.marks.hear(v.Copy)
 	if d := r.doubts[v.Copy]; d != nil && d.verdict != registrar.Won && r.env.Now() <= d.claim.By {
 		if d.verdict = verdict; d.lost != nil {
 			d.end()
@@ -134,7 +140,8 @@ func (d *doubt) end() {
 	default:
 		// No one could say, and a response is due.
 		d.claim.By = p.sent + registrar.Window + registrar.Patience
-		r.marks.add(d.claim, r.env.Now(), r.links)
+		r.marks.add(d.claim, r.env.Now())
+		r.sendMarks()
 		r.end(p, wire.DeadlineExceeded, d.lost)
 	}
 }

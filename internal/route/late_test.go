@@ -39,6 +39,23 @@ func TestNoReplyFollowsALocalOutcome(t *testing.T) {
 	})
 }
 
+// Every reply is too late and no claim gets a verdict, as when all the dispatchers have fallen behind.
+func TestClaimsStayWithinTheirBudget(t *testing.T) {
+	r := newRig(Options{}, 1, 1, 1, 1)
+	for _, s := range r.stubs {
+		s.delay = func() time.Duration { return time.Second }
+	}
+	const queries, gap = 40_000, 50 * time.Microsecond
+	r.load(queries, gap)
+	claims := 0
+	for _, s := range r.stubs {
+		claims += len(s.claimed)
+	}
+	if most := queries + mostClaims + int(queries*gap/claimEvery); claims < queries/2 || claims > most {
+		t.Errorf("%d claims for %d queries, want at most %d", claims, queries, most)
+	}
+}
+
 func TestAHangUpCostsAHealthyDispatcherNoMoreThanAHandshake(t *testing.T) {
 	r := newRig(Options{}, 1)
 	r.stubs[0].delay = func() time.Duration { return time.Second }

@@ -41,6 +41,7 @@ type link struct {
 	heard     time.Duration
 	pinged    time.Duration
 	open      int  // queries
+	nextMark  int  // the number of the first that this connection lacks
 	redialed  bool // since the last tick
 	// cutShort says that the last connection was hung up on before it had answered. The next takes no query until it has,
 	// or deadlines shorter than a handshake would never let one finish.
@@ -112,6 +113,7 @@ func (r *Router) housekeep() {
 		r.connect()
 	}
 	r.marks.expire(r.env.Now())
+	r.sendMarks()
 }
 
 // wanted reports whether the link should get queries while listed dispatchers answer. One that was removed from the
@@ -241,7 +243,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		var roster config.Roster
 		if err = json.Unmarshal(body, &roster); err == nil {
 			l.router.learn(roster)
-			l.router.marks.sendAll(l) // a dispatcher can take claims from when it has a roster
+			l.nextMark = 0 // a dispatcher can take claims from when it has a roster
+			l.router.sendMarks()
 		}
 	}
 	if err != nil {

@@ -86,6 +86,7 @@ type Router struct {
 	open    openSet
 	doubts  map[uint32]*doubt // by copy
 	marks   marks
+	budget  budget
 	longest longest
 	result  Result
 	copies  uint32 // the last query's number; it starts at random, so as to differ from other clients'
