@@ -12,7 +12,7 @@ const (
 	// A dispatcher is behind the others if its lag is over behindFactor times the usual one, plus 1/behindShare.
 	behindFactor, behindShare = 1.5, 150
 	// It is swamped if its lag is 1/swampedShare above that of its network at rest.
-	swampedShare = 15
+	swampedShare = 10
 )
 
 const (
