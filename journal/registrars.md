@@ -114,5 +114,7 @@ the tables into huge pages took the set from 111–122 ns a key to 78–82, in a
 
 - Claims waited up to 4 ms for a batch, on the guess that scoring would always hide it. With a quick model and one query
   after another, every interface took 4.06 ms. A lone claim now goes at once, and they take about 1.1 ms.
+- A refusal waited up to 4 ms for its claim's batch, which is too long at a 20 ms deadline: `sim scenarios/extra/bursty-classes.yaml --rated 3`
+  had 76% under `2.shedding`. A claim that is waited for now goes within 1/32 of its time, and three seeds pass.
 - A rolling restart stopped the next registrar the moment the last one began to vote. Claimers hadn't heard yet, saw no majority
   until the next heartbeat, and a simulated run fell to 97.7% in time. A registrar now reports that it votes 0.3 s after it does.

@@ -27,6 +27,8 @@ const (
 	// batchEvery is the longest that a claim waits for company. It waits at most 1/batchShare of the time that it has.
 	batchEvery = 4 * time.Millisecond
 	batchShare = 16
+	// hurryShare is batchShare once a verdict is waited for. At a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
+	hurryShare = 32
 	// A batch costs a write and a wake-up for each registrar, which was 3% of a full dispatcher's time. After a batch of
 	// crowd claims, those that nothing waits for yet may therefore wait crowdWait times as long.
 	crowd, crowdWait = 64, 3
@@ -108,7 +110,8 @@ func (c *Claimer) Claim(key uint64, copyNumber uint32, handle uint64, by time.Du
 // Hurry says that a verdict is now being waited for.
 func (c *Claimer) Hurry() {
 	if len(c.filling.claims) > 0 {
-		c.sendBy(max(c.env.Now(), c.lastSent+batchEvery))
+		now := c.env.Now()
+		c.sendBy(max(now, min(c.lastSent+batchEvery, now+(c.filling.soonest-now)/hurryShare)))
 	}
 }
 

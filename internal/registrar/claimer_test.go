@@ -191,6 +191,21 @@ func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
 	}
 }
 
+func TestAHurriedClaimWithLittleTimeWaitsLittle(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	for key := range uint64(4000) {
+		c.claim(0, key, 32*ms)
+		c.nodes[0].Post(c.claimers[0].Hurry)
+		c.RunFor(25 * time.Microsecond)
+	}
+	c.RunFor(20 * ms)
+	for _, a := range c.claims {
+		if a.verdicts[0] != Won || a.when-a.at > ms+2*virtual.Hop {
+			t.Fatalf("key %d: %v after %v", a.key, a.verdicts, a.when-a.at)
+		}
+	}
+}
+
 func TestACrowdOfClaimsWaitsLongerUnlessHurried(t *testing.T) {
 	for _, hurried := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 1)
