@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/node/netloop"
 	"larkspur/internal/worker"
 	"larkspur/internal/worker/oipbackend"
+	"larkspur/internal/worker/resident"
 )
 
 func init() {
@@ -56,7 +57,13 @@ func (c *workerCmd) Run(ctx context.Context) error {
 	case c.Spec != "":
 		start = c.startRented
 	}
-	return c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) { return start(ctx, loop) })
+	return c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
+		r, err := start(ctx, loop)
+		if err := resident.Shed(); err != nil {
+			loop.Log().Debug("keeping the pages that starting touched", "error", err)
+		}
+		return r, err
+	})
 }
 
 func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running, error) {
