@@ -20,7 +20,7 @@ const (
 	// strainReviews is how many reviews in a row it takes, since any host stalls now and then.
 	strainReviews = 2
 	// In each review these shares of the cell are given away, set aside, or taken up again.
-	giveShare, parkShare, unparkShare = 0.05, 0.1, 0.02
+	giveShare, parkShare, unparkShare = 0.05, 0.1, 0.05
 	// It keeps leastCell machines and leastShare of them at work. Fewer can't be what strains a host, and may not finish
 	// a large query in time.
 	leastCell, leastShare = 24, 0.3
@@ -104,6 +104,8 @@ func (s *strain) judge(lag, limit time.Duration) {
 		s.parked = min(1-leastShare, s.parked+parkShare*(1-s.parked))
 	case lag < s.rest+limit/2:
 		s.parked = max(0, s.parked-unparkShare)
+	case s.swamped == 0:
+		s.parked = max(0, s.parked-unparkShare/5)
 	}
 }
 
