@@ -65,7 +65,8 @@ holder is usually the query's own dead dispatcher.
 The first version had no budget, and that was a bad mistake. In a real run of `peak` at scale 1 on a busy host, the dispatchers fell behind, every
 query was asked about up to 16 times, and every unheard mark was sent again after each hang-up. One dispatcher got 820,000 to 950,000
 frames a second where 38,000 is normal, and never recovered: 0.1% in time, against 57% for the build before. A client now earns one
-claim for each query that it sends (`TestClaimsStayWithinTheirBudget`).
+claim for each query that it sends (`TestClaimsStayWithinTheirBudget`). A real run at scale 0.8 on 16 cores didn't bring the collapse
+back even without the budget: 19% in time at 7265bf0, 34% at 183da60 and 39% with the budget, at 019ee17. So only the test shows the bound.
 
 `TestTwoClientsGetOneResponseWhenADispatcherIsLost` failed on its first schedule before, and passed 1,000 after. On real processes, the
 audit's `dispatcher-pause` had 20 second responses across clients before (seed 4177) and none after (seed 7311). `dispatcher-kill` had 4
