@@ -26,6 +26,19 @@ Rows are a fixed 40 bytes, which Python unpacks in one call. Varints were not bu
 | a generator's thread on loopback sockets, 4 clients and 4 stand-in dispatchers, every score checked: 25,000, 100,000 and 150,000 queries a second | 0.29, 0.55 and 0.58 cores |
 | `check` on 5.1 million queries (207 MB) | 0.45 s |
 
+## Long runs
+
+A rented cluster waits while `bench` collects the results, so that was timed for 600 s at 300,000 queries a second. The tallies
+were synthetic, and the record was a simulated one of 18 million rows, repeated. The host had 8 cores for it, and was busy.
+
+| step | before | after | the change |
+| --- | --- | --- | --- |
+| one generator's tally | 17 MB | 2.3 MB | its lists are compressed binary. Four in one batch would have passed the 64 MB limit of a frame |
+| reading and merging five, and judging | 4.9 s | 1.1 s | the same |
+| fetching rows for `--record` | 90 MB/s, for decoding alone | 310 MB/s over loopback, so about 23 s | they travel beside the JSON, not in it. Pieces of 4 MB gave 160 MB/s, and those of 1 MB are kept |
+| merging 180 million rows | about 15 s, from a tenth of them | 4 s | chunks are copied whole |
+| `check` on them | 12 s and 26 MB | | none |
+
 ## Readings that had a rival
 
 - **Offered load is the scheduled rate.** By the measured rate, about half the windows of a run at exactly its rating would be

@@ -31,8 +31,52 @@ The first seconds are the slowest, as the registrars' tables grow. At scale 0.1,
 shared ones 299,000. At scale 1 the two were close. Separate lanes stayed: they win at the smaller scale, and the simulator
 needn't know where a worker will attach.
 
-**The goal is met only at full scale.** At scale 0.1 a hop holds 15 queries, and gives 400,000 a second. `day` at scale 0.01
+That met the goal only at full scale. At scale 0.1 a hop holds 15 queries, and gave 400,000 a second. `day` at scale 0.01
 holds about one, so it stays on one thread: the whole day took 468 s, or 320,000 a second.
+
+## A million on 8 cores
+
+On 8 cores `peak` gave only 550,000 to 690,000. A test program showed that a cache line takes about 250 ns to pass between two
+cores of this machine, and the lanes passed many that they needn't. Each send read the other lane's index, which lay beside its
+clock. Each reply read the peer's name from the peer's own node. Buffers went with their frames, so some lanes kept growing new
+ones: clearing memory was 21% of one profile. And a helper slept after a short spin, which on a busy host it did all the time.
+
+Now frames are copied through mailboxes that only the sender writes, there is a load generator for each dispatcher, and helpers
+sleep only after 5 ms. Both builds below have the same roles. Figures are thousands of queries a second, with `--seed 7`.
+
+| | cores | before | after |
+| --- | --- | --- | --- |
+| `peak` | 1 | 125 | 135 |
+| | 2 | 235 | 263 |
+| | 8 | 690 | 963, 1,023 |
+| `reclaim --scale 0.1` | 1 | 205 | 228 |
+| | 2 | 377 | 361 |
+| | 8 | 463 | 753 |
+| `day --scale 0.01 --duration 3h` | 1 | 167 | 170, 224 |
+
+The host was loaded, and one binary's runs differed by up to two times, so only the gain on 8 cores is clear. One-thread
+changes were compared by running both builds on one core at once, and reading their CPU time.
+
+| tried | result | kept |
+| --- | --- | --- |
+| threads follow the CPU time that the process gets, not the load average | beside four busy loops on 8 cores, 384 and 564 at scale 0.1, against 149 and 166 with 8 threads throughout | yes |
+| AVX-512 for the model's scores | 0.43 ns a product against 3.4. Scoring had been a fifth of `peak --scale 0.01` | yes |
+| no taking of other threads' lanes | the same on a calm host, and 219 against 372 on a busy one | no |
+| lanes dealt to threads by their measured time | median 746 against 814 for dealing in turn | no |
+| workers in their dispatcher's lane | median 490 against 650 at scale 0.1, and no different at scale 1 | no |
+| lanes for small runs | `peak --scale 0.01` gave 130 to 220 on 8 threads, against 260 to 330 without lanes | no |
+| prefetching the mailboxes | no gain that could be seen | no |
+| prefetching all of a worker's memory, found by reflection, before its turn | 5 to 8% on one thread | no: too little for such a trick |
+| a timer heap without branches | no gain | no |
+| profile-guided optimisation | 1 to 3% | no |
+
+**Wrong guesses.** Taking lanes from other threads was expected to lose, since their memory is in another cache. It doesn't,
+and it covers for threads that the host stops. The timer heap was suspected a second time, and again wasn't the cost.
+
+**Small runs stay far from the goal.** A query costs 3 to 8 µs of one core, mostly in the roles themselves, and no line of theirs
+takes more than about 3%. At scale 0.01 a hop holds one or two queries, which is less work than handing it to another core.
+At scale 1, threads still wait for the slowest lane for about 45% of each hop. Letting some lanes run ahead of others would
+recover part of that, but the main lane could then no longer act on any node within a hop. It wasn't built.
 
 ## What random faults found
 
