@@ -41,5 +41,17 @@ placing fewer workers beside dispatchers and load generators.
 
 ## Memory
 
-A worker's resident size is 20 to 25 MB, but only 3 to 7 MB of that is its own. The rest is the binary, mapped once for
-all of them. Results give both.
+A worker's resident size was 19 to 22 MB, against a goal of 20, though only about 3 MB is its own. The rest is the binary, mapped once
+for all of them. Results give both. `smaps` showed 7.6 of 10 MB of code and 7.2 of 11 MB of constants resident: every role's packages
+initialise in every process, and the kernel maps a touched page's neighbours too.
+
+A second, smaller binary would have ended "one binary for every role", and wasn't built. Instead a worker unmaps its read-only file pages
+once it has started, and before it dials, so that the handshake's code is mapped again before a failover needs it. Largest worker
+through a kill, a pause and restarts of both dispatchers, at 1,500 queries a second, one run each:
+
+| | static | with cgo |
+| --- | --- | --- |
+| before | 18.5 MB | 20.7 MB |
+| after | 13.7 MB | 14.8 MB |
+
+The pages stay in the page cache, so this corrects what each worker is charged for, and frees almost nothing on the host.
