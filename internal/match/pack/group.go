@@ -79,8 +79,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
-	case busy && s.Credit() > warmCredit && s.Detour == 0:
-		// A machine on a slow path may have started late unseen. Preferring those made up to 2% of answers late.
+	case busy && s.Credit() > warmCredit:
 		s.place(&g.warm, ready)
 	default:
 		s.place(&g.cold, ready)
@@ -110,7 +109,8 @@ func (s *seat) slot(now time.Duration) slot {
 	link := s.Link
 	start := max(s.FreeAt(now), now+link.Hop+link.Out)
 	if s.InFlight() >= s.Type.Slots {
-		start += s.lag()
+		// On a slow path the running call may have started late unseen. Ignoring that made 2% of all answers late.
+		start += s.lag() + s.Detour
 	}
 	return slot{s, start + link.Hop + link.Back + s.Detour, s.Caution()}
 }
