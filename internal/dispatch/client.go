@@ -85,6 +85,7 @@ func (c *client) noteDelay(delay time.Duration) {
 	} else {
 		c.jitter -= (c.jitter - delay) / 128
 	}
+	c.jitter = c.d.held(c.jitter)
 }
 
 // margin is how long before its deadline a reply must leave.

@@ -38,10 +38,11 @@ func (t *detour) observe(excess, most time.Duration) time.Duration {
 func (w *worker) timeTrip(now, transit, slowBack time.Duration) {
 	d, l := w.d, &w.d.link
 	l.observe(now, transit, slowBack)
+	l.Out, l.Back = d.held(2*l.Out)/2, d.held(l.Back)
 	d.noteLag(slowBack)
 	delay := max(slowBack, transit-2*l.Hop-l.Out)
 	excess := delay - l.Back
-	if delay < commonFactor*l.latest || d.strain.parked > 0 {
+	if delay < commonFactor*l.latest || d.strain.busy > 0 {
 		excess = 0
 	}
 	w.machine.Detour = w.detour.observe(excess, d.deadline/detourShare)

@@ -3,6 +3,8 @@ package dispatch
 import (
 	"math"
 	"time"
+
+	"larkspur/internal/match"
 )
 
 // Lags are compared in shares of the workload's deadline.
@@ -11,40 +13,44 @@ const (
 	lagCapShare = 4
 	// A dispatcher is behind the others if its lag is over behindFactor times the usual one, plus 1/behindShare.
 	behindFactor, behindShare = 1.5, 150
-	// It is swamped if its lag is 1/swampedShare above that of its network at rest.
-	swampedShare = 10
+	// It is busy, or swamped, if its lag is that far above the one at rest.
+	busyShare, swampedShare = 30, 10
+	// While it is busy, a margin for delay is at most 1/heldShare, plus heldFactor times the lag at rest.
+	heldShare, heldFactor = 24, 4
+)
+
+// Counts of reviews in a row. Giving and parking both cost answers, so neither may follow a mere hiccup.
+const (
+	giveReviews, parkReviews = 6, 10
+	// A lag that holding the margins hasn't cured by then, or parking hasn't cut to cureShare, is the network's own.
+	futileReviews, cureShare = 20, 0.75
 )
 
 const (
 	leastLags = 8 // in one review; fewer say nothing
-	// strainReviews is how many reviews in a row it takes, since any host stalls now and then.
-	strainReviews = 2
 	// In each review these shares of the cell are given away, set aside, or taken up again.
-	giveShare, parkShare, unparkShare = 0.05, 0.1, 0.05
+	giveShare, parkShare, unparkShare = 0.03, 0.1, 0.03
 	// It keeps leastCell machines and leastShare of them at work. Fewer can't be what strains a host, and may not finish
 	// a large query in time.
 	leastCell, leastShare = 24, 0.3
-	// Parking has failed if that many reviews with the fewest machines haven't cut the lag to cureShare of what it was.
-	futileReviews, cureShare = 20, 0.75
 	// closedFor is how long after it was last behind it takes no machine that has a choice.
 	closedFor = 2 * time.Second
 )
 
 // strain notices when the dispatcher's host, or the way to it, can't keep up. Left alone that feeds on itself: late
-// frames leave less time for each call, shorter calls are more calls, and those make frames later still.
+// frames widen the margins, which shortens the calls, shorter calls are more calls, and those make frames later still.
 //
-// The cure is fewer machines. Load follows them, and unlike a refused query each one takes its calls along.
-// They go to other dispatchers if those are doing better. If not they are parked, and the excess load is refused.
+// So first the margins are held down. If the lag lasts, the cure is fewer machines, because unlike a refused query each
+// takes its calls along. They go to other dispatchers if those are well. If not they are parked, and load is refused.
 type strain struct {
 	sum  time.Duration // of the lags since the last review
 	lags int
 
-	rest            time.Duration // the lag that load doesn't explain
-	behind, swamped int           // reviews in a row
-	closedUntil     time.Duration
-	parked          float64       // the share of the cell
-	before          time.Duration // the lag at which parking began
-	futile          int           // reviews in a row
+	rest                          time.Duration // the lag that load doesn't explain
+	behind, busy, swamped, futile int           // reviews in a row
+	closedUntil                   time.Duration
+	parked                        float64       // the share of the cell
+	before                        time.Duration // the lag at which parking began
 }
 
 // noteLag takes how much later than its quickest a peer's frame was read.
@@ -53,30 +59,44 @@ func (d *Dispatcher) noteLag(lag time.Duration) {
 	d.strain.lags++
 }
 
+// held limits a margin for delay.
+func (d *Dispatcher) held(margin time.Duration) time.Duration {
+	if d.strain.busy == 0 {
+		return margin
+	}
+	return min(margin, d.deadline/heldShare+heldFactor*d.strain.rest)
+}
+
 func (d *Dispatcher) reviewStrain(now time.Duration) {
 	s, lag := &d.strain, time.Duration(0)
 	if s.lags >= leastLags {
 		lag = max(s.sum/time.Duration(s.lags), time.Microsecond)
 	}
 	s.sum, s.lags = 0, 0
-	// One that stands by is always quick, which says nothing of how it would do with machines.
-	d.claimer.SetLag(lag * time.Duration(min(d.standing.serving, 1)))
-	usual := d.claimer.UsualLag()
-	s.behind = streak(s.behind, usual > 0 && lag > time.Duration(behindFactor*float64(usual))+d.deadline/behindShare)
-	if s.behind >= strainReviews {
-		if now >= s.closedUntil {
-			d.env.Log().Info("this dispatcher hears its peers later than the others do, and gives them machines", "lag", lag, "usual", usual)
-		}
-		s.closedUntil = now + closedFor
-		d.giveMachines()
-	}
+	d.compare(now, lag)
 	was := s.parked
-	if s.judge(lag, d.deadline/swampedShare); was+s.parked > 0 {
+	if s.judge(lag, d.deadline); was+s.parked > 0 {
 		d.park()
 	}
 	if was == 0 && s.parked > 0 {
 		d.env.Log().Warn("this dispatcher or its machines can't keep up, so it uses fewer of them", "lag", lag)
 	}
+}
+
+// compare gives machines away if the other dispatchers are well, and this one isn't.
+func (d *Dispatcher) compare(now, lag time.Duration) {
+	// One that stands by is always quick, which says nothing of how it would do with machines.
+	d.claimer.SetLag(lag * time.Duration(min(d.standing.serving, 1)))
+	s, usual := &d.strain, d.claimer.UsualLag()
+	well := usual > 0 && usual < s.rest+d.deadline/busyShare
+	if s.behind = streak(s.behind, well && lag > match.Scale(usual, behindFactor)+d.deadline/behindShare); s.behind < giveReviews {
+		return
+	}
+	if now >= s.closedUntil {
+		d.env.Log().Info("this dispatcher hears its peers later than the others do, and gives them machines", "lag", lag, "usual", usual)
+	}
+	s.closedUntil = now + closedFor
+	d.giveMachines()
 }
 
 func streak(n int, goesOn bool) int {
@@ -86,26 +106,26 @@ func streak(n int, goesOn bool) int {
 	return 0
 }
 
-// judge moves the parked share, so as to keep the lag within a limit of its level at rest.
-func (s *strain) judge(lag, limit time.Duration) {
+// judge moves the parked share, and the lag that counts as the network's own.
+func (s *strain) judge(lag, deadline time.Duration) {
 	if lag > 0 && lag < s.rest {
 		s.rest -= (s.rest - lag) / 8
 	}
-	s.swamped = streak(s.swamped, lag > s.rest+limit)
-	s.futile = streak(s.futile, s.parked >= 1-leastShare && float64(lag) > cureShare*float64(s.before))
+	s.busy = streak(s.busy, lag > s.rest+deadline/busyShare)
+	s.swamped = streak(s.swamped, lag > s.rest+deadline/swampedShare)
+	s.futile = streak(s.futile, s.busy > 0 && (s.parked == 0 || (s.parked >= 1-leastShare && lag > match.Scale(s.before, cureShare))))
 	switch {
 	case s.futile >= futileReviews:
-		// The network is just that slow, and parking only loses answers.
-		s.rest, s.parked = lag, 0
-	case s.swamped >= strainReviews:
+		s.rest, s.parked, s.futile = lag, 0, 0
+	case s.swamped >= parkReviews || (s.swamped > 0 && s.parked > 0):
 		if s.parked == 0 {
 			s.before = lag
 		}
 		s.parked = min(1-leastShare, s.parked+parkShare*(1-s.parked))
-	case lag < s.rest+limit/2:
+	case s.busy == 0:
 		s.parked = max(0, s.parked-unparkShare)
-	case s.swamped == 0:
-		s.parked = max(0, s.parked-unparkShare/5)
+	default:
+		s.parked = max(0, s.parked-unparkShare/3)
 	}
 }
 
