@@ -29,6 +29,21 @@ machine's noise.
 Runs of 16 keep nearly all of the evenness, and use 7 to 8% less dispatcher CPU than single queries. We expected them to beat hashing on
 CPU as well. At this scale they don't, probably because few clients send more than one or two queries in a millisecond.
 
+## Staying with a dispatcher
+
+A run ended after 1 ms, so most clients' replies came from every dispatcher, a few to a write. Simulator, one of the peak's 8 dispatchers, 7 s:
+
+| a client stays for | a reply waits up to | writes to clients a second | small boxes' calls that find them busy | median |
+| --- | --- | --- | --- | --- |
+| one write | 3 ms | 5,200 | 86% | 52.8 ms |
+| 4,096 products | 3 ms | 3,400 | 76% | 52.6 ms |
+| 8,192 products | 3 ms | 2,700 | 67% | 52.4 ms |
+| 4,096 products | 5 ms | 2,600 | 77% | 53.2 ms |
+
+Longer stays reach a cell less evenly, so more calls [wake a worker](event-loop.md#calls-that-wake-a-worker), which costs about what the writes save.
+A client now stays for one run's worth, and less with a small cell. A reply waits up to 6 ms, and at most an eighth of what its query has taken, so
+light loads don't pay for it. That gives 3,000 writes, against 5,100 with the same policy. The median at the rating rose by up to 1.4 ms.
+
 ## Ending a query in the client
 
 At first the router ended a silent query itself and kept the connection. Simulated pauses and partitions shorter than the 1.5 s
