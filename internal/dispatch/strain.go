@@ -12,7 +12,7 @@ const (
 	// One frame counts for at most 1/lagCapShare of it, so that a few frozen machines don't look like a slow host.
 	lagCapShare = 4
 	// A dispatcher is behind the others if its lag is over behindFactor times the usual one, plus 1/behindShare.
-	behindFactor, behindShare = 1.5, 150
+	behindFactor, behindShare = 1.5, 60
 	// It is busy, or swamped, if its lag is that far above the one at rest.
 	busyShare, swampedShare = 30, 10
 	// While it is busy, a margin for delay is at most 1/heldShare, plus heldFactor times the lag at rest.
@@ -34,7 +34,7 @@ const (
 	// a large query in time.
 	leastCell, leastShare = 24, 0.3
 	// closedFor is how long after it was last behind it takes no machine that has a choice.
-	closedFor = 2 * time.Second
+	closedFor = 5 * time.Second
 )
 
 // strain notices when the dispatcher's host, or the way to it, can't keep up. Left alone that feeds on itself: late
