@@ -41,7 +41,7 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 			products += admitShare*g.slots()*f.rate*wait.Seconds() + float64(f.size)/2
 		}
 	}
-	return products * p.admission.trust
+	return p.shorten(products, usable) * p.admission.trust
 }
 
 // idleRoom reports whether the machines that are ready now could take that many products at once.

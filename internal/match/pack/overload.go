@@ -14,6 +14,9 @@ const (
 	// lullWorth is how many products of room are given back for each that fails to arrive.
 	lullWorth = 6
 	sizeGain  = 1.0 / 64
+	// In an overload the backlog is at most shortWait of the cell's work in a deadline, if that is over fewestWaiting
+	// queries, times the traffic's spread.
+	shortWait, fewestWaiting = 0.12, 60
 	// Among more slots than fewSlots, one is always about to free.
 	fewSlots = 32
 )
@@ -44,6 +47,17 @@ func (p *Policy) noteArrival(now time.Duration, size int) {
 func (p *Policy) deepen(products float64) {
 	onset := max(1, onsetDeadlines*p.capacity*p.traffic.slack.Seconds())
 	p.overload.depth = max(0, min(1, p.overload.depth+products/onset))
+}
+
+// shorten cuts a large cell's room in an overload, when a long queue has no lull to fill. It would only leave each query
+// less time: at the peak that doubled the calls, just when the hosts had least CPU to spare.
+func (p *Policy) shorten(room float64, usable time.Duration) float64 {
+	// A few machines make few calls, and need the queue to find a query that fits each.
+	if p.overload.depth == 0 || !slices.ContainsFunc(p.groups, func(g *group) bool { return g.size()*g.machineType.Slots > fewSlots }) {
+		return room
+	}
+	enough := max(shortWait*p.capacity*usable.Seconds(), fewestWaiting*p.traffic.spread*p.traffic.size)
+	return room - p.overload.depth*max(0, room-enough)
 }
 
 // excess returns by how many products the backlog is too long for a query with that much time and that many ahead.

@@ -39,7 +39,9 @@ func (s *sleepers) Send(m *match.Machine, parts []match.Part) {
 	s.running = append(s.running, running{m, m.Book(s.now, size), start, start + took})
 }
 
-func TestFewCallsWakeAMachineInALargeBusyCell(t *testing.T) {
+// playLargeCell offers a cell of the peak that share of its limit, and counts the calls of the last three seconds.
+func playLargeCell(t *testing.T, load float64) *sleepers {
+	t.Helper()
 	s, err := scenario.Read("peak")
 	if err != nil {
 		t.Fatal(err)
@@ -66,13 +68,24 @@ func TestFewCallsWakeAMachineInALargeBusyCell(t *testing.T) {
 			}
 			return r.end <= out.now
 		})
-		for ; arrival <= out.now; arrival += time.Duration(random.ExpFloat64() / (0.94 * limit) * float64(time.Second)) {
+		for ; arrival <= out.now; arrival += time.Duration(random.ExpFloat64() / (load * limit) * float64(time.Second)) {
 			if !p.Admit(out.now, &match.Query{Arrived: arrival, Deadline: arrival + 60*time.Millisecond, Size: size}) {
 				out.dropped++
 			}
 		}
 		p.Match(out.now, out)
 	}
+	return out
+}
+
+func TestAnOverloadAddsFewCallsInALargeCell(t *testing.T) {
+	if usual, over := playLargeCell(t, 0.94).calls, playLargeCell(t, 1.1).calls; over > usual*4/3 {
+		t.Errorf("%d calls near the limit, and %d past it", usual, over)
+	}
+}
+
+func TestFewCallsWakeAMachineInALargeBusyCell(t *testing.T) {
+	out := playLargeCell(t, 0.94)
 	if share := float64(out.woken) / float64(out.calls); share > 0.15 || out.dropped > 0 {
 		t.Errorf("%.0f%% of %d calls woke a machine, and %d queries were lost", 100*share, out.calls, out.dropped)
 	}
