@@ -39,7 +39,7 @@ var (
 	errViolated = errors.New("a promise was broken")
 )
 
-// totals counts the findings of all cases by grade, so that a run with known misses doesn't end as if it were clean.
+// totals counts the findings of all cases by grade, so that a run with edges or noise doesn't end as if it were clean.
 var totals = struct {
 	sync.Mutex
 	count map[judge.Grade]int
@@ -48,8 +48,8 @@ var totals = struct {
 func main() {
 	flag.Parse()
 	err := run()
-	fmt.Printf("In all: %d violations, %d known misses, %d edges, %d laid to host noise.\n",
-		totals.count[judge.Violation], totals.count[judge.KnownMiss], totals.count[judge.Edge], totals.count[judge.Noise])
+	fmt.Printf("In all: %d violations, %d edges, %d laid to host noise.\n",
+		totals.count[judge.Violation], totals.count[judge.Edge], totals.count[judge.Noise])
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
 		os.Exit(1)

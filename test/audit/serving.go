@@ -41,6 +41,13 @@ func racingCopies(c *rig.Cluster) {
 	}
 }
 
+// manyCopies has no fault. Its IDs come at 85% of the rating, and with their copies at 136%. If copies count as load,
+// goodput must still be 97% of the IDs offered.
+func manyCopies(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.85, Resent: 0.3})
+	c.Sleep(20)
+}
+
 func deafClient(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03})
 	d := c.Busy()
@@ -94,6 +101,30 @@ func dispatcherPause(c *rig.Cluster) {
 		c.Sleep(1)
 	}
 	c.Sleep(settle - 7)
+}
+
+// stutter starves a dispatcher of time, in turns given in milliseconds, until it gives its machines away or parks them.
+func stutter(seconds float64, stopped, running time.Duration) func(*rig.Cluster) {
+	return func(c *rig.Cluster) {
+		c.SetTraffic(rig.Traffic{Rated: 0.7, Resent: 0.15}) // 91% of the rating, with the copies
+		c.Busy().Stutter(seconds, stopped*time.Millisecond, running*time.Millisecond)
+		c.Sleep(max(settle-seconds, 5))
+	}
+}
+
+// someoneToAsk loses one dispatcher at a time, so the Go clients can always ask another, and no ID may get a second response.
+// The pauses end before, during and after the asking, which lasts from 1.3 to 1.8 deadlines.
+func someoneToAsk(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.8})
+	for _, seconds := range []float64{0.16, 0.33, 0.4, 0.45, 0.47, 0.6} {
+		hold(c, seconds, c.Busy().Pause())
+		c.Sleep(1.5)
+		hold(c, seconds, c.Busy().Cut("client"))
+		c.Sleep(1.5)
+		crash(c, seconds, rig.Empty, c.Busy())
+		c.Sleep(1.5)
+	}
+	c.Sleep(settle)
 }
 
 func dispatcherCuts(c *rig.Cluster) {

@@ -127,6 +127,7 @@ type Fault struct {
 	At, Until   time.Duration
 	Nodes, From []string
 	Amount      int64
+	Client      string // if set, the only client that a partition cuts off
 	// Unsaved and Unsure are set on a budget if the operator was told that nothing was saved, or wasn't told.
 	Unsaved, Unsure bool
 }
@@ -135,6 +136,10 @@ func (f *Fault) stops() bool { return f.Kind == "kill" || f.Kind == "pause" }
 
 func (f *Fault) cuts(role string) bool {
 	return f.stops() || f.Kind == "partition" && (len(f.From) == 0 || slices.Contains(f.From, role))
+}
+
+func (f *Fault) cutsClient(name string) bool {
+	return f.cuts("client") && (f.Client == "" || f.Client == name)
 }
 
 func (f *Fault) during(from, to time.Duration) bool { return f.At <= to && from <= f.Until }
@@ -147,6 +152,7 @@ type Evidence struct {
 	Copies      []Copy
 	Versions    []Version
 	Saved, Used []Sighting
+	Voting      []Sighting // when nodes said that they had begun to vote
 	Ledger      []Rental
 	Faults      []Fault
 	Types       []Type
@@ -192,9 +198,8 @@ type Grade string
 // The grades. Only a violation fails a run.
 const (
 	Violation Grade = "VIOLATION"
-	KnownMiss Grade = "KNOWN MISS" // against a promise, in a way that docs/promises.md lists as a known miss
-	Edge      Grade = "edge"       // against the customer's sentence, in a case that no server could prevent
-	Noise     Grade = "noise"      // a timing clause, missed while the host stalled
+	Edge      Grade = "edge"  // against the customer's sentence, in a case that no server could prevent
+	Noise     Grade = "noise" // a timing clause, missed while the host stalled
 )
 
 // Finding is one clause that didn't hold, with the first few instances.

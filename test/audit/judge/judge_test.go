@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -12,14 +13,26 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 	}
 }
 
-// TestKnownMissesAreCountedAndNarrow plants each known miss, and its neighbours that must stay violations.
-func TestKnownMissesAreCountedAndNarrow(t *testing.T) {
-	// A local outcome at 2.5 s, and another client's copy predicted at 4.005 s.
-	secondResponse := func(kind string, until time.Duration, from ...string) func(*Evidence) {
+// TestOnlyTheStatedEdgeIsLetPass plants the edge of a client that can ask no one, and what must be violations beside it.
+func TestOnlyTheStatedEdgeIsLetPass(t *testing.T) {
+	const ms = time.Millisecond
+	// Client 0 loses d0, and ends a query at 2.501 s. Copy n is due at 5n ms, from client n%5, and is predicted.
+	secondResponse := func(n int, faults ...Fault) func(*Evidence) {
 		return func(e *Evidence) {
 			e.Copies[500].Outcome, e.Copies[500].Local = DeadlineExceeded, true
-			e.Copies[801].ID = 500
-			e.Faults = []Fault{kill("dispatcher", "d0"), {Kind: kind, Role: "dispatcher", Nodes: []string{"d1"}, From: from, At: 2 * time.Second, Until: until}}
+			e.Copies[n].ID, e.Slack = 500, 100*ms
+			e.Used = append(e.Used, Sighting{0, "d1", 1, "a"})
+			e.Faults = append([]Fault{kill("dispatcher", "d0")}, faults...)
+		}
+	}
+	atOther := func(kind string, until time.Duration, client string, from ...string) Fault {
+		return Fault{Kind: kind, Role: "dispatcher", Nodes: []string{"d1"}, From: from, Client: client, At: 2 * time.Second, Until: until}
+	}
+	cutOff := func(until time.Duration) Fault { return atOther("partition", until, "", "registrar") }
+	restarted := func(votes time.Duration) func(*Evidence) {
+		return func(e *Evidence) {
+			secondResponse(401, kill("registrar", "r0"), Fault{Kind: "kill", Role: "registrar", Nodes: []string{"r1"}, Until: ms})(e)
+			e.Voting = []Sighting{{At: votes, Node: "r1"}}
 		}
 	}
 	// The rating falls to 0 at 5 s, where copy 1000 is due.
@@ -35,12 +48,24 @@ func TestKnownMissesAreCountedAndNarrow(t *testing.T) {
 		want         Grade
 		plant        func(*Evidence)
 	}{
-		{"just after a heal", "1.one-response", KnownMiss, secondResponse("partition", 3900*time.Millisecond, "registrar")},
-		{"long after a heal", "1.one-response", Violation, secondResponse("partition", 3*time.Second, "registrar")},
-		{"after a cut that holds up no mark", "1.one-response", Violation, secondResponse("partition", 3900*time.Millisecond, "worker")},
-		{"after a graceful restart", "1.one-response", Violation, secondResponse("restart", 3900*time.Millisecond)},
-		{"as the rating falls to 0", "2.shedding", KnownMiss, ratedZero(1000, 1011)},
-		{"as a machine is released", "2.shedding", KnownMiss, func(e *Evidence) { ratedZero(4000, 4011)(e); e.Ledger[0].Ended = 20 * time.Second }},
+		{"an earlier copy, and no one to ask", "1.one-response", Edge, secondResponse(401, cutOff(Never))},
+		{"an earlier copy, and someone to ask", "1.one-response", Violation, secondResponse(401)},
+		{"a copy meanwhile, and someone to ask", "1.one-response", Violation, secondResponse(501)},
+		{"the same client's copy", "1.one-response", Violation, secondResponse(400, cutOff(Never))},
+		{"this client cut off", "1.one-response", Edge, secondResponse(401, atOther("partition", Never, "0", "client"))},
+		{"another client cut off", "1.one-response", Violation, secondResponse(401, atOther("partition", Never, "1", "client"))},
+		{"one registrar down", "1.one-response", Violation, secondResponse(401, kill("registrar", "r0"))},
+		{"two registrars down", "1.one-response", Edge, secondResponse(401, kill("registrar", "r0", "r1"))},
+		{"one down, and one not yet voting", "1.one-response", Edge, restarted(6000 * ms)},
+		{"one down, and one voting again", "1.one-response", Violation, restarted(1000 * ms)},
+		{"a later copy, before the heal", "1.one-response", Violation, secondResponse(801, cutOff(Never))},
+		{"as a cut heals", "1.one-response", Edge, secondResponse(801, cutOff(3950*ms))},
+		{"0.2 s after a heal", "1.one-response", Violation, secondResponse(801, cutOff(3800*ms))},
+		{"long after a heal", "1.one-response", Violation, secondResponse(801, cutOff(3000*ms))},
+		{"after a cut that holds up no mark", "1.one-response", Violation, secondResponse(801, atOther("partition", 3950*ms, "", "worker"))},
+		{"after a graceful restart", "1.one-response", Violation, secondResponse(801, atOther("restart", 3950*ms, ""))},
+		{"as the rating falls to 0", "2.shedding", Violation, ratedZero(1000, 1011)},
+		{"as a machine is released", "2.shedding", Violation, func(e *Evidence) { ratedZero(4000, 4011)(e); e.Ledger[0].Ended = 20 * time.Second }},
 		{"long after it fell", "2.shedding", Violation, ratedZero(4000, 4011)},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -48,7 +73,7 @@ func TestKnownMissesAreCountedAndNarrow(t *testing.T) {
 			c.plant(e)
 			var got []Grade
 			for _, f := range Judge(e).Findings {
-				if f.Clause == c.clause {
+				if strings.HasPrefix(f.Clause, c.clause) {
 					got = append(got, f.Grade)
 				}
 			}

@@ -10,7 +10,6 @@ const idWindow = 5 * time.Second
 // responses checks promise 1.
 func (e *Evidence) responses(r *Report) {
 	e.eachID(func(copies []Copy) {
-		var response *Copy
 		for i := range copies {
 			c := &copies[i]
 			if c.Purpose == Stray {
@@ -24,19 +23,11 @@ func (e *Evidence) responses(r *Report) {
 			if c.Outcome > DeadlineExceeded {
 				continue
 			}
-			if response != nil && c.Sent-response.Sent <= idWindow {
-				grade, clause := Violation, "1.one-response"
-				switch {
-				case c.Via == response.Via:
-				case c.Local || response.Local && c.Sent < response.Ended+e.Slack:
-					// A library that has lost its dispatcher can't know what another client was told, or is about to be.
-					grade, clause = Edge, "1.one-response-across-clients"
-				case response.Local && e.markHeldUp(response, c.Sent):
-					grade = KnownMiss
+			for j := range i {
+				if o := &copies[j]; o.Purpose != Stray && o.Outcome <= DeadlineExceeded && c.Sent-o.Sent <= idWindow {
+					e.secondResponse(r, o, c)
 				}
-				r.Add(grade, clause, "%v and %v", response, c)
 			}
-			response = c
 		}
 	})
 }
@@ -74,13 +65,16 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 	}
 }
 
-// markHeldUp reports whether a fault that has only just ended may have kept a library from having the ID of a local
-// outcome marked as used. The promise makes no such allowance, so a second response is still a miss.
-func (e *Evidence) markHeldUp(local *Copy, at time.Duration) bool {
-	return e.anyFault(func(f *Fault) bool {
-		inTheWay := f.Role == "dispatcher" && (f.cuts("client") || f.cuts("registrar")) || f.Role == "registrar" && f.cuts("dispatcher")
-		return inTheWay && local.Ended <= f.Until && f.Until <= at && at-f.Until < 600*time.Millisecond
-	})
+func (e *Evidence) secondResponse(r *Report, first, second *Copy) {
+	if first.Via != second.Via && (e.couldNotTell(first, second) || e.couldNotTell(second, first)) {
+		r.Add(Edge, "1.one-response-across-clients", "%v and %v", first, second)
+		return
+	}
+	var note string
+	if first.Via != second.Via && first.Local && e.askedNoOne(first) && e.stillNoWay(first, second.Sent) {
+		note = "sent before the first client had a way again, which docs/promises.md states as an edge: "
+	}
+	r.Add(Violation, "1.one-response", "%s%v and %v", note, first, second)
 }
 
 // gradeTiming blames the host if it stalled for that long in all.
@@ -123,6 +117,6 @@ func (e *Evidence) gatewayDown(c *Copy) bool { return e.gatewayHit(c, "kill", "r
 
 func (e *Evidence) lostDispatcher(c *Copy) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return f.Role == "dispatcher" && f.cuts("client") && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack, c.Ended+e.Slack)
+		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack, c.Ended+e.Slack)
 	})
 }

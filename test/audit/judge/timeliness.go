@@ -36,7 +36,6 @@ type moment struct {
 	misses                      [Silence + 1]int
 	stalled                     float64 // misses that were open while the host stalled
 	stalledAdmitted             float64 // those of them that weren't refused at once
-	stranded                    float64 // late refusals of queries that came as the last machines went
 }
 
 func (e *Evidence) excused(from, to time.Duration) bool {
@@ -71,9 +70,6 @@ func (e *Evidence) timeliness(r *Report) {
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
 		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
-		if e.stranded(c) {
-			m.stranded++
-		}
 		if all.add(1, inTime); m.excused || m.above {
 			return
 		}
@@ -101,16 +97,6 @@ func (c *Copy) shed() bool {
 	return c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond)
 }
 
-// stranded reports whether a query was admitted just as the last machines were evicted or released, and refused only later.
-func (e *Evidence) stranded(c *Copy) bool {
-	refusedLate := (c.Outcome == Overloaded || c.Outcome == DeadlineExceeded) && !c.Local && !c.shed()
-	if !refusedLate || e.latest(c.Due+c.Deadline).RatedQPS > 0 {
-		return false
-	}
-	released := func(m Rental) bool { return c.Due-c.Deadline <= m.Ended && m.Ended <= c.Due+c.Deadline }
-	return e.latest(c.Due-c.Deadline).RatedQPS > 0 || slices.ContainsFunc(e.Ledger, released)
-}
-
 func (m *moment) count(c *Copy, inTime, stalled bool) {
 	m.queries.add(1, inTime)
 	m.products.add(float64(c.Size), inTime)
@@ -129,8 +115,7 @@ func (m *moment) count(c *Copy, inTime, stalled bool) {
 }
 
 func (m *moment) merge(o *moment) {
-	m.rated, m.stalled, m.stranded = m.rated+o.rated, m.stalled+o.stalled, m.stranded+o.stranded
-	m.stalledAdmitted += o.stalledAdmitted
+	m.rated, m.stalled, m.stalledAdmitted = m.rated+o.rated, m.stalled+o.stalled, m.stalledAdmitted+o.stalledAdmitted
 	m.queries = share{m.queries.part + o.queries.part, m.queries.whole + o.queries.whole}
 	m.products = share{m.products.part + o.products.part, m.products.whole + o.products.whole}
 	m.admitted = share{m.admitted.part + o.admitted.part, m.admitted.whole + o.admitted.whole}
@@ -162,17 +147,10 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 		in            *moment
 	}
 	worst := map[string]result{}
-	var stranded *moment // the worst window rated 0 that misses by stranded queries alone
 	for i := 0; i+window <= len(moments); i++ {
 		w := &moment{at: moments[i].at}
 		for j := range window {
 			w.merge(&moments[i+j])
-		}
-		if w.rated == 0 && w.admitted.under(0.99) && !(share{w.admitted.part + w.stranded, w.admitted.whole}).under(0.99) {
-			if stranded == nil || w.stranded > stranded.stranded {
-				stranded = w
-			}
-			continue
 		}
 		stalledProducts := w.stalled * w.products.whole / w.queries.whole
 		results := map[string]result{"2.queries": {w.queries, 0.99, w.stalled, w}, "2.products": {w.products, 0.99, stalledProducts, w}}
@@ -186,9 +164,6 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 				worst[clause] = now
 			}
 		}
-	}
-	if stranded != nil {
-		r.Add(KnownMiss, "2.shedding", "window from %v, rated 0: %.0f queries that came as the last machines went weren't refused at once", stranded.at, stranded.stranded)
 	}
 	for _, clause := range slices.Sorted(maps.Keys(worst)) {
 		x := worst[clause]

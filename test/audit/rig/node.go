@@ -91,6 +91,8 @@ func (n *Node) hear(text []byte) {
 		if v := line.Saved; v != nil {
 			v.At, v.Node = c.now(), n.Name
 			e.Versions, e.Saved = append(e.Versions, *v), append(e.Saved, v.Sighting)
+		} else if line.Voting {
+			e.Voting = append(e.Voting, judge.Sighting{At: c.now(), Node: n.Name})
 		} else if line.Hash != "" {
 			e.Used = append(e.Used, judge.Sighting{At: c.now(), Node: n.Name, Version: line.Version, Hash: line.Hash})
 		}
@@ -105,8 +107,8 @@ func (n *Node) end(signal syscall.Signal) {
 	<-n.exited
 }
 
-func (n *Node) fault(kind string, from ...string) (end func()) {
-	return n.cluster.fault(judge.Fault{Kind: kind, Role: n.Role, Nodes: []string{n.Name}, From: from})
+func (n *Node) fault(kind string) (end func()) {
+	return n.cluster.fault(judge.Fault{Kind: kind, Role: n.Role, Nodes: []string{n.Name}})
 }
 
 // Kill sends SIGKILL. A host's workers die with it.
@@ -172,18 +174,30 @@ func (n *Node) Pause() (resume func()) {
 	}
 }
 
+// Stutter stops and continues the node for some seconds, as a starved host would. It counts as one slowdown,
+// so it excuses 10 s in all, and no local outcome or late answer.
+func (n *Node) Stutter(seconds float64, stopped, running time.Duration) {
+	c := n.cluster
+	defer n.fault("slow")()
+	for start := c.now(); (c.now() - start).Seconds() < seconds; c.Sleep(running.Seconds()) {
+		check(n.process.Signal(syscall.SIGSTOP))
+		time.Sleep(stopped)
+		check(n.process.Signal(syscall.SIGCONT))
+	}
+}
+
 // Cut silently parts the node from those roles, or from all. Stock clients and operators still reach it.
 func (n *Node) Cut(from ...string) (heal func()) {
-	return n.cut(map[string]any{"roles": from}, from...)
+	return n.cut(map[string]any{"roles": from}, "", from...)
 }
 
 // CutClient parts a dispatcher from one Go client.
 func (n *Node) CutClient(name string) (heal func()) {
-	return n.cut(map[string]any{"peers": []map[string]string{{"role": "client", "name": name}}}, "client")
+	return n.cut(map[string]any{"peers": []map[string]string{{"role": "client", "name": name}}}, name, "client")
 }
 
-func (n *Node) cut(rule map[string]any, from ...string) (heal func()) {
-	end := n.fault("partition", from...)
+func (n *Node) cut(rule map[string]any, client string, from ...string) (heal func()) {
+	end := n.cluster.fault(judge.Fault{Kind: "partition", Role: n.Role, Nodes: []string{n.Name}, From: from, Client: client})
 	n.cluster.cuts++
 	id := n.cluster.cuts
 	rule["id"] = id
