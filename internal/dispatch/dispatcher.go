@@ -63,6 +63,7 @@ type Dispatcher struct {
 
 	standing standing
 	strain   strain
+	repeats  registrar.Repeats
 	tally    tally
 	traces   traces
 }

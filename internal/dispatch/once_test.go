@@ -176,3 +176,29 @@ func TestARetryWinsAfterItsDispatcherLostTheRegistrars(t *testing.T) {
 		t.Errorf("ended as %+v", got)
 	}
 }
+
+func TestRepeatedIDsTakeNoTimeFromFirstCopies(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, map[string]int{"accel": 2, "mid": 1, "small": 10})
+	r.oneCell()
+	const span = 8 * time.Second
+	random := r.client.Rand()
+	var firsts []int
+	for at := time.Duration(0); at < span; at += time.Duration(random.ExpFloat64() / 1000 * 1e9) {
+		id, size := fmt.Sprint("q", len(firsts)), 1+random.IntN(500)
+		firsts = append(firsts, r.send(at, id, size, deadline, ""))
+		if random.IntN(2) == 0 {
+			r.send(at+200*time.Millisecond, id, size, deadline, "")
+		}
+	}
+	r.world.RunFor(span + time.Second)
+	missed := 0
+	for _, i := range firsts {
+		if s := r.sent[i]; s.result.Outcome != wire.Predicted || s.took > deadline {
+			missed++
+		}
+	}
+	if missed > len(firsts)/200 {
+		t.Errorf("%d of %d first copies were missed", missed, len(firsts))
+	}
+}

@@ -36,6 +36,7 @@ type query struct {
 	held     int // products that the policy or a call holds, and one more while its reply waits
 	cause    cause
 	claiming bool
+	vetting  bool // it is kept from the policy until its ID is won
 	retried  bool // after a failed call
 	passedOn bool // to another cell, which counts it
 }
@@ -69,13 +70,15 @@ func (p *queryPool) put(q *query) {
 	p.free = append(p.free, q)
 }
 
-// admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being claimed.
+// admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being claimed,
+// unless many IDs have been repeats.
 func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due time.Duration) {
 	q := d.queries.get(d)
 	c.open++
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.claiming, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, q.Size
+	q.vetting = q.claiming && d.repeats.Common()
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
 		d.claimer.Claim(in.Key, in.Copy, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
@@ -87,16 +90,26 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 		if !d.passOn(now, q, in) {
 			q.end(now, noMachines)
 		}
-	case !d.policy.Admit(now, &q.Query):
-		q.end(now, backlog)
-	default:
+	case q.vetting:
 		q.keep(&in.Rows)
-		q.held, d.rematch = q.Size, true
+		d.claimer.Hurry()
+	case q.enqueue(now):
+		q.keep(&in.Rows)
 	}
 	if !q.Ended {
 		// The grace lets a result that is barely late still be used.
 		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
 	}
+}
+
+// enqueue gives the query to the policy, or refuses it.
+func (q *query) enqueue(now time.Duration) bool {
+	if !q.d.policy.Admit(now, &q.Query) {
+		q.end(now, backlog)
+		return false
+	}
+	q.held, q.d.rematch = q.Size, true
+	return true
 }
 
 func (q *query) keep(rows *wire.Rows) {
@@ -128,15 +141,19 @@ func (q *query) end(now time.Duration, why cause) {
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	q := d.queries.all[handle]
 	q.claiming = false
+	d.repeats.Note(v)
 	why := q.cause
 	if v == registrar.Duplicate {
 		why = seenBefore
 	} else if v != registrar.Won {
 		why = unclaimed
 	}
-	if why != undecided {
+	switch {
+	case why != undecided:
 		q.Ended = false
 		q.end(d.env.Now(), why)
+	case q.vetting:
+		q.enqueue(d.env.Now())
 	}
 }
 

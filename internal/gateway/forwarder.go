@@ -27,6 +27,7 @@ type job struct {
 	answer   chan route.Result // has room for the one result
 	result   route.Result
 	won, got bool
+	vetting  bool // it is not sent until its ID is won
 }
 
 // forwarder is the part of the gateway that runs on the dispatcher's loop.
@@ -37,6 +38,7 @@ type forwarder struct {
 	router     *route.Router
 	claimer    *registrar.Claimer // nil until the first view
 
+	repeats    registrar.Repeats
 	jobs       map[uint64]*job
 	lastHandle uint64
 
@@ -91,7 +93,7 @@ func (f *forwarder) obstacle() string {
 	return ""
 }
 
-// start claims the ID and, without waiting for the verdict, sends the query to be scored.
+// start claims the ID and sends the query to be scored, without waiting for the verdict unless many IDs have been repeats.
 func (f *forwarder) start(j *job, age time.Duration) {
 	f.stalls.notice()
 	cause := f.obstacle()
@@ -108,14 +110,26 @@ func (f *forwarder) start(j *job, age time.Duration) {
 	f.jobs[q.Handle] = j
 	j.conn.open++
 	f.claimer.Claim(q.Key, 0, q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
-	f.router.Send(q)
-	q.Rows = wire.Rows{}
+	if j.vetting = f.repeats.Common(); j.vetting {
+		f.claimer.Hurry()
+	} else {
+		f.send(j)
+	}
+}
+
+func (f *forwarder) send(j *job) {
+	f.router.Send(&j.query)
+	j.query.Rows = wire.Rows{}
 }
 
 func (f *forwarder) decided(handle uint64, v registrar.Verdict) {
 	j := f.jobs[handle]
+	f.repeats.Note(v)
 	switch v {
 	case registrar.Won:
+		if j.vetting {
+			f.send(j)
+		}
 		if j.won = true; !j.got {
 			return
 		}
