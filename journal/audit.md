@@ -3,7 +3,7 @@
 This is an independent, model-run check. Its author wrote none of the product, and read neither `internal/lab/check` nor
 `internal/lab/load`. It did read the serving code, to choose where to aim. The program is `test/audit`:
 
-    go run ./test/audit                        # a self-test, then 36 cases: 7 minutes, four at a time
+    go run ./test/audit                        # a self-test, then 42 cases: 8 minutes, four at a time
     go run ./test/audit --cases disk --seed 2  # some cases
     go run ./test/audit faults.record          # records from bench or sim
 
@@ -35,8 +35,8 @@ later. Stock clients probe readiness as a balancer would, and retry once if not 
 
 The deadline is 250 ms, because the machine was shared and busy. A miss is graded *noise* only if the audit's own timer overran,
 or the kernel kept a dispatcher waiting for a core, while the query was open. Safety clauses get no such allowance.
-An *edge* is against the customer's sentence, in a case that no server could prevent. A *known miss* is one that
-the product could prevent and doesn't: see [the second check](#a-second-check). All three are printed and counted, and none fails a run.
+An *edge* is against the customer's sentence, in a case that no server could prevent. Both are printed and counted, and neither fails a run.
+There was also a grade for *known misses*, until [the third check](#a-third-check).
 
 It can't see that a disk was synced, a reply that the Go client drops (records do show those), or a class's own share. Partitions
 use the control pipe, so they don't part stock clients from their dispatcher. All of it is on one host, without TLS for clients.
@@ -178,3 +178,30 @@ the run wasn't judged again. The attribution above is from the cases' counts by 
 
 The whole audit ran once more, unchanged, at `62d4450` with seed 9021 and `--parallel 4`. Its 36 cases gave 0 violations, 1 known miss
 (`1.one-response` in `lost-claims`), 3,702 edges, and nothing laid to host noise.
+
+## A third check
+
+A third model-run checker, which wrote none of the product, refitted the judge once `docs/promises.md` had dropped both known misses.
+
+- Late refusals at a rating of 0 are plain misses of `2.shedding`.
+- A second response across clients is an edge only if the client that ended the query had no way to two registrars through another
+  dispatcher, or was stalled, in its last half deadline. Before, any local outcome would do.
+- A later copy passes only within 0.1 s of that way's opening, not 0.6 s. Every pair of an ID's responses is compared, not only neighbours.
+- Six new cases: four stop and continue a dispatcher, `someone-to-ask` loses one of three at a time, and `many-copies` resends 30% of IDs.
+  The logs show that the stutters reach both parking and the giving of machines.
+
+At `9bdbdfe`, with `--seed 52817 --parallel 4` on real processes: **42 cases, 25 violations in 3 of them, 2,972 edges, no host noise.**
+The edges are 41 second responses and 2,931 copies at a frozen dispatcher. `zero-budget` and `someone-to-ask` had no violation.
+
+| case | clause | what happened |
+| --- | --- | --- |
+| `many-copies` | `2.queries`, `2.products`, `2.group` | With no fault and IDs at 85% of the rating, 89% were in time in the worst window. If copies count as load, it is 136%, and goodput is 76% of the rating. `de1e4fd` gave 87%, so this isn't new. With IDs and copies together at 96%, all were in time. The likely cause is that a duplicate is matched before its verdict comes |
+| `stutter-lasts` | the same | The one serving dispatcher ran for 10 ms in every 100, for 25 s. After the excused 10 s, 75% were in time in the worst window. The rating stayed, though a healthy dispatcher stood by. This counts the stutter as one slowdown: as 250 pauses it would all be excused |
+| `lost-claims` | `1.one-response` | Two IDs were predicted 0.3 s after a local outcome, and just before its client had a way again. `docs/promises.md` states that as an edge. The judge never let it pass, and wasn't loosened, but says so beside each |
+
+An earlier run on that seed, at `fbb1d4e`, had the same three in `lost-claims`, and 34 more violations that changed the audit:
+
+- The three stutter cases of that run had the traffic of `many-copies`, and failed as it does, after the stutter had ended too (33).
+  That traffic became its own case, and theirs was lowered to 91% of the rating with copies.
+- The new rule took a restarted registrar to vote after 5 s, and so called a true edge in `storm-cells` a violation (1). That one took
+  6.4 s. The judge now uses the time at which it says that it votes.
