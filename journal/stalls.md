@@ -61,22 +61,20 @@ had ended the query: a second outcome. Replies now wait in the dispatcher, which
 A pause can still fall between that check and the write, so the client also closes a silent connection when it ends a query.
 At first it did so after 5 ms of silence, which turned each hiccup into a storm of reconnections.
 
-## Still open
+## What was left
 
-- **A host that is short of CPU collapses instead of degrading.** Late results make calls shorter, shorter calls mean more of
-  them, and that takes more CPU. With 4 to 8 of 32 cores withheld, 10 to 23% of answers were in time, and in one such run 4,037 replies
-  reached a client that had just given up. A reply now needs an eighth of its deadline to spare, not a twentieth; later runs
-  with 0.05 to 2.4 cores withheld still had 10 to 95. Admission knows the machines'
-  capacity, and not the dispatcher's own.
+- **A host that is short of CPU collapsed instead of degrading.** With 4 to 8 of 32 cores withheld, 10 to 23% of answers were in time,
+  and in one such run 4,037 replies reached a client that had just given up. [strain.md](strain.md) takes up the first, and
+  [registrars.md](registrars.md) the second.
 - **A stall of 0.8 deadlines breaks promise 1's letter.** The client ends those queries itself, which is allowed only when a
   dispatcher was paused. The checker counts it as a violation, since no fault was declared. I left that strict.
 
-## Across hosts
+## The first runs across hosts
 
 One run was made, before steps 2 to 4: scale 1 on twelve 8-core hosts, with TLS, joined by tunnels in user space. Every role
 came up and the pool was rated, but only 44% of answers were in time. On the hosts that held two dispatchers and a
 generator, the tunnel process took 95 to 98% of a core, and about half of each host was idle. So the tunnels look like the limit, and the next run
-was to give each dispatcher a host of its own. No hosts could be had for it.
+was to give each dispatcher a host of its own. [separate-hosts.md](separate-hosts.md) has it.
 
 A small run on six hosts, with a power loss, a partition and a frozen dispatcher, then broke promise 2 between the faults: 1 to 6% of answers
 were late in many seconds, and 98.43% were in time overall. Replies were timed for the quickest round trip, and the tunnels had about 10 ms

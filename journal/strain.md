@@ -1,0 +1,67 @@
+# A dispatcher whose host can't keep up
+
+**Problem.** On sixteen separate dispatcher hosts the peak had 97.2% in time. Notes taken in each dispatcher showed that fourteen were
+well, and two made nearly all the misses. One had 0.3 of a core withheld, and the other a slow processor. Their weights counted machines, so
+they kept their whole share. On one host that was short of CPU, the same thing happened to all at once, and 5% were in time.
+
+| in one second | median lag of results | margin for replies | calls |
+| --- | --- | --- | --- |
+| the fourteen | 0.3–0.6 ms | 2.7–4.5 ms | 6,000–6,900 |
+| the two | 2.7 and 6.5 ms | 11.5 and 12.9 ms | 11,500 and 11,000 |
+
+So it feeds on itself. Late frames widen the margins, wider margins shorten the calls, and more calls make frames later.
+A second loop was in admission: a queue at its bound halved each query's time, and 8% of overload more than doubled the calls.
+
+## Options
+
+`bench peak` under `taskset`, on a host that did nothing else. Scale 0.27 needs about 4.6 cores. Each figure is the share in time of one
+8 s run, and the variants took turns.
+
+| variant | 5 cores | 4 cores |
+| --- | --- | --- |
+| nothing | 68, 36, 38, 47, 30, 74% | 5, 7, 6, 16, 10, 11% |
+| park machines, at a lag of a seventh of the deadline | 89, 38, 45, 43, 31, 71% | 27, 27, 22, 31, 18, 32% |
+| hold the margins down, and park at a tenth | 78, 35, 74, 94, 58, 93% | 15, 18, 17, 20, 20, 20% |
+
+- **Refusing a share of queries** wasn't built. Below 80% load `pack` shortens its calls, so fewer queries aren't fewer calls.
+- **Parking** takes a machine's calls along with it, and admission then refuses the excess. It helps only in deep starvation. A parked
+  machine still answers eight beats a second, and those that remain ran shorter calls, so half the machines made nearly as many calls as all.
+- **Holding the margins** makes some answers late at first, and lets the backlog clear. On a network that is really that slow it would be
+  wrong for ever, so after 2 s without a cure the lag is accepted as the network's own.
+- **Giving machines to the other dispatchers** loses no capacity. Each reports its lag to the registrars and gets the median back, so this
+  too needs no controller. In virtual time, with one of two hosts weak, 70% were in time without it and 99.98% with it.
+- **A short queue in an overload**, in the simulator at 108% of the rating:
+
+  | longest wait, as a share of the deadline | calls a second in one cell (11,500 at the rating) | goodput |
+  | --- | --- | --- |
+  | as before | 25,600 | 95.1% |
+  | 0.3 | 21,900 | 95.6% |
+  | 0.2 | 15,000 | 95.7% |
+  | **0.12** | 12,400 | 95.8% |
+
+  A floor under each type's call time did little (21,500 at best): the accelerators' room kept the queue long. On a two-machine pool the
+  short queue broke `2.goodput`, so it is only for cells with over 32 slots of one type.
+
+**Chosen:** all four, in order of harm. Margins are held at once, machines are given after 0.6 s, and parked after 1 s.
+
+## Wrong guesses
+
+- **I acted after 200 ms at first.** That made a borderline host worse: 48–73% in time against 85–94% with nothing. On a noisy host it turned
+  a hiccup into a collapse (84 and 94%, against 99.5%), partly because each move is a TLS handshake.
+- **A relative test alone** gave machines away on a quiet host, at 0.9 ms against 0.2. It now needs a sixtieth of the deadline more.
+- **The first escape from parking** took one late review at the floor as proof that the network was slow, and brought every machine back.
+- **Admission refused beside idle machines.** On a slow host one turn's arrivals passed the bound by themselves. Looking for idle machines
+  at any load took the virtual test with two weak hosts from 21% to 69%.
+
+## One machine's slow path
+
+One crowded worker host of eighteen made 2% of all answers late for seconds. The link's allowance is shared, so covering that host would
+have cost every machine. Each machine now gets its own recent worst delay added, once over 8% of its results are tardy. An average would
+have charged healthy machines for single hiccups, and still left a fifth of the slow ones' results late. That is by arithmetic, and wasn't
+built. In virtual time, with 14 of 150 machines up to 22 ms late, 98.1% were in time without it and 99.8% with it.
+
+## Still open
+
+- A host with much too little CPU still answers far less than it could.
+- A dispatcher never gives up its last 24 machines, and a standby's lag isn't counted. So a lone cell on a host that keeps stalling stays there.
+- The rating doesn't fall for parked machines.
