@@ -24,10 +24,17 @@ type carrier struct {
 	packs    []*pack
 	lastPack int
 	crowded  bool
+
+	firstBoot time.Duration // Never before it
+	nextBoot  time.Duration
 }
 
 // crowd is the number of workers for each core past which they give way to every other process.
 const crowd = 32
+
+// Once its first pool has been up for settled, a host starts one worker for each core in bootGap. Real machines boot on
+// their own processors, but here fifty that started together starved the host's others for a second.
+const settled, bootGap = 5 * time.Second, 120 * time.Millisecond
 
 // carried is a machine that the cloud has booted and not ended. Its worker may be dead.
 type carried struct {
@@ -43,7 +50,7 @@ type pack struct {
 }
 
 func newCarrier(a *Agent, carry Carry) *carrier {
-	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}}
+	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}, firstBoot: node.Never}
 	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, opened: func(conn node.Conn) {
 		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, slices.Collect(maps.Keys(c.machines))})
 	}}
@@ -73,7 +80,7 @@ func (c *carrier) frame(kind byte, body []byte) {
 		switch m := c.machines[o.Machine]; {
 		case o.Boot != nil && m == nil:
 			c.machines[o.Machine] = &carried{spec: o.Boot, end: node.Never}
-			c.boot(o.Machine, false)
+			c.bootInTurn(o.Machine)
 		case o.Kill && m != nil:
 			c.act(Act{Node: o.Machine, Signal: Kill})
 			delete(c.machines, o.Machine)
@@ -83,6 +90,25 @@ func (c *carrier) frame(kind byte, body []byte) {
 			c.warn(m)
 		}
 	}
+}
+
+func (c *carrier) bootInTurn(name string) {
+	env := c.agent.env
+	now := env.Now()
+	c.firstBoot = min(c.firstBoot, now)
+	at := max(now, c.nextBoot)
+	if now > c.firstBoot+settled && c.Pack <= 1 {
+		c.nextBoot = at + bootGap/time.Duration(runtime.NumCPU())
+	}
+	if at == now {
+		c.boot(name, false)
+		return
+	}
+	env.NewTimer(func() {
+		if c.agent.carrier == c {
+			c.boot(name, false)
+		}
+	}).Set(at)
 }
 
 // boot starts a machine's worker, and reports whether the cloud still has that machine.
