@@ -107,7 +107,12 @@ func ServeLoad(env node.Env, g *load.Generator, rows string, out io.Writer) func
 			sink, finish = record.Tee{tally, w}, func() error { return errors.Join(w.Close(), file.Close()) }
 		}
 		zero := env.Now() + o.Zero - host.Clock()
-		progress := node.Every(env, time.Second, func() { say(out, report{Totals: &tally.Totals}) })
+		var progress node.Timer
+		progress = env.NewTimer(func() {
+			// On the whole second: reports that drifted would fall out of step with the lines that show them.
+			progress.Set(zero + (env.Now() - zero).Truncate(time.Second) + time.Second)
+			say(out, report{Totals: &tally.Totals})
+		})
 		progress.Set(zero + time.Second)
 		g.Play(o.Run, zero, sink, func() {
 			progress.Set(node.Never)
