@@ -66,7 +66,7 @@ func TestFullSetPassesAndForgetsNothing(t *testing.T) {
 			kept = append(kept, key)
 		}
 	}
-	if len(kept) != limit || set.bytes() > (2*slotBytes+1)*limit {
+	if len(kept) != limit || set.bytes() > 25*limit {
 		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
 	}
 	for _, key := range kept {
@@ -86,7 +86,7 @@ func TestMemoryIsFlat(t *testing.T) {
 		for range perTick {
 			set.add(rnd.Uint64(), 0, tick)
 		}
-		if most := 6 * slotBytes * perTick * int(keepTicks+1); set.bytes() > most {
+		if most := 72 * perTick * int(keepTicks+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
