@@ -39,7 +39,7 @@ var (
 	errViolated = errors.New("a promise was broken")
 )
 
-// totals counts the findings of all cases by grade, so that a run with edges or noise doesn't end as if it were clean.
+// totals counts the findings of all cases by grade, so that a run with known misses, edges or noise doesn't end as if it were clean.
 var totals = struct {
 	sync.Mutex
 	count map[judge.Grade]int
@@ -48,10 +48,12 @@ var totals = struct {
 func main() {
 	flag.Parse()
 	err := run()
-	fmt.Printf("In all: %d violations, %d edges, %d laid to host noise.\n",
-		totals.count[judge.Violation], totals.count[judge.Edge], totals.count[judge.Noise])
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "audit:", err)
+	}
+	fmt.Printf("In all: %d violations, %d KNOWN MISS, %d edges, %d laid to host noise.\n",
+		totals.count[judge.Violation], totals.count[judge.KnownMiss], totals.count[judge.Edge], totals.count[judge.Noise])
+	if err != nil {
 		os.Exit(1)
 	}
 }

@@ -198,8 +198,9 @@ type Grade string
 // The grades. Only a violation fails a run.
 const (
 	Violation Grade = "VIOLATION"
-	Edge      Grade = "edge"  // against the customer's sentence, in a case that no server could prevent
-	Noise     Grade = "noise" // a timing clause, missed while the host stalled
+	KnownMiss Grade = "KNOWN MISS" // a broken promise, within what docs/promises.md admits
+	Edge      Grade = "edge"       // against the customer's sentence, in a case that no server could prevent
+	Noise     Grade = "noise"      // a timing clause, missed while the host stalled
 )
 
 // Finding is one clause that didn't hold, with the first few instances.

@@ -66,15 +66,11 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 }
 
 func (e *Evidence) secondResponse(r *Report, first, second *Copy) {
+	grade := Violation
 	if first.Via != second.Via && (e.couldNotTell(first, second) || e.couldNotTell(second, first)) {
-		r.Add(Edge, "1.one-response-across-clients", "%v and %v", first, second)
-		return
+		grade = KnownMiss
 	}
-	var note string
-	if first.Via != second.Via && first.Local && e.askedNoOne(first) && e.stillNoWay(first, second.Sent) {
-		note = "sent before the first client had a way again, which docs/promises.md states as an edge: "
-	}
-	r.Add(Violation, "1.one-response", "%s%v and %v", note, first, second)
+	r.Add(grade, "1.one-response", "%v and %v", first, second)
 }
 
 // gradeTiming blames the host if it stalled for that long in all.

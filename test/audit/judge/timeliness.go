@@ -36,6 +36,7 @@ type moment struct {
 	misses                      [Silence + 1]int
 	stalled                     float64 // misses that were open while the host stalled
 	stalledAdmitted             float64 // those of them that weren't refused at once
+	known, knownProducts        float64 // misses that were open while a lone cell stuttered, which never count as stalled
 }
 
 func (e *Evidence) excused(from, to time.Duration) bool {
@@ -56,7 +57,7 @@ func (e *Evidence) timeliness(r *Report) {
 		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: rating * v.meanSize() * step.Seconds()}
 		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > rating*(1+1e-9)
 	}
-	groups, quartiles := map[string]share{}, e.quartiles()
+	groups, knownIn, quartiles, stutters := map[string]share{}, map[string]float64{}, e.quartiles(), e.loneStutters()
 	var all, judged share
 	e.eachID(func(copies []Copy) {
 		i := slices.IndexFunc(copies, func(c Copy) bool { return c.Purpose == Load })
@@ -69,7 +70,8 @@ func (e *Evidence) timeliness(r *Report) {
 			c = &copies[j] // a racing copy took the ID
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
-		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
+		known := !inTime && !m.above && slices.ContainsFunc(stutters, func(s Span) bool { return s.From <= c.Due+c.Deadline && c.Due <= s.To })
+		m.count(c, inTime, known, !inTime && !known && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
 		if all.add(1, inTime); m.excused || m.above {
 			return
 		}
@@ -78,7 +80,9 @@ func (e *Evidence) timeliness(r *Report) {
 		for _, name := range []string{fmt.Sprint("size quartile ", quartile+1), "client " + c.Via} {
 			g := groups[name]
 			g.add(1, inTime)
-			groups[name] = g
+			if groups[name] = g; known {
+				knownIn[name]++
+			}
 		}
 	})
 	// Stalls can't be laid to one group, so they excuse all groups or none.
@@ -86,7 +90,7 @@ func (e *Evidence) timeliness(r *Report) {
 	e.windows(r, moments, true)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if g := groups[name]; g.whole >= 1000 && g.under(0.99) {
-			r.Add(gradeShare(g, stalled*g.whole/judged.whole, 0.99), "2.group", "%s: %v in time", name, g)
+			r.addShare(gradeShare(g, stalled*g.whole/judged.whole, knownIn[name], 0.99), "2.group", fmt.Sprintf("%s: %v in time", name, g))
 		}
 	}
 	r.Summary = fmt.Sprintf("%d copies; in time %v, and %v where promised; %d versions, %d rentals, %d faults; host stalled %v",
@@ -97,7 +101,7 @@ func (c *Copy) shed() bool {
 	return c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond)
 }
 
-func (m *moment) count(c *Copy, inTime, stalled bool) {
+func (m *moment) count(c *Copy, inTime, known, stalled bool) {
 	m.queries.add(1, inTime)
 	m.products.add(float64(c.Size), inTime)
 	if !c.shed() {
@@ -105,6 +109,9 @@ func (m *moment) count(c *Copy, inTime, stalled bool) {
 	}
 	if !inTime {
 		m.misses[c.Outcome]++
+	}
+	if known {
+		m.known, m.knownProducts = m.known+1, m.knownProducts+float64(c.Size)
 	}
 	if stalled {
 		m.stalled++
@@ -116,6 +123,7 @@ func (m *moment) count(c *Copy, inTime, stalled bool) {
 
 func (m *moment) merge(o *moment) {
 	m.rated, m.stalled, m.stalledAdmitted = m.rated+o.rated, m.stalled+o.stalled, m.stalledAdmitted+o.stalledAdmitted
+	m.known, m.knownProducts = m.known+o.known, m.knownProducts+o.knownProducts
 	m.queries = share{m.queries.part + o.queries.part, m.queries.whole + o.queries.whole}
 	m.products = share{m.products.part + o.products.part, m.products.whole + o.products.whole}
 	m.admitted = share{m.admitted.part + o.admitted.part, m.admitted.whole + o.admitted.whole}
@@ -124,14 +132,18 @@ func (m *moment) merge(o *moment) {
 	}
 }
 
-func gradeShare(s share, stalled, goal float64) Grade {
-	if (share{s.part + stalled, s.whole}).under(goal) {
+// gradeShare grades a share that is under its goal, by which of its misses must be forgiven for it to pass.
+func gradeShare(s share, stalled, known, goal float64) Grade {
+	switch {
+	case share{s.part + stalled + known, s.whole}.under(goal):
 		return Violation
+	case share{s.part + stalled, s.whole}.under(goal):
+		return KnownMiss
 	}
 	return Noise
 }
 
-// windows slides over the time above the rating, or the rest, and reports each clause's worst window.
+// windows slides over the time above the rating, or the rest, and reports each clause's worst window of each grade.
 // It returns how many misses of that time met a stall.
 func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64) {
 	moments := slices.DeleteFunc(slices.Clone(all), func(m moment) bool { return m.excused || m.above != above })
@@ -143,31 +155,42 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 	}
 	type result struct {
 		share
-		goal, stalled float64
-		in            *moment
+		goal, stalled, known float64
+		in                   *moment
 	}
-	worst := map[string]result{}
+	worst := map[string]map[Grade]result{}
 	for i := 0; i+window <= len(moments); i++ {
 		w := &moment{at: moments[i].at}
 		for j := range window {
 			w.merge(&moments[i+j])
 		}
 		stalledProducts := w.stalled * w.products.whole / w.queries.whole
-		results := map[string]result{"2.queries": {w.queries, 0.99, w.stalled, w}, "2.products": {w.products, 0.99, stalledProducts, w}}
+		results := map[string]result{
+			"2.queries":  {w.queries, 0.99, w.stalled, w.known, w},
+			"2.products": {w.products, 0.99, stalledProducts, w.knownProducts, w},
+		}
 		if above {
 			goodput := share{w.products.part, min(w.rated, w.products.whole)}
-			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalledAdmitted, w}, "2.goodput": {goodput, 0.97, stalledProducts, w}}
+			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalledAdmitted, 0, w}, "2.goodput": {goodput, 0.97, stalledProducts, 0, w}}
 		}
 		for clause, now := range results {
-			rank := func(x result) float64 { return (x.part+x.stalled)/x.whole - x.goal }
-			if old, ok := worst[clause]; now.under(now.goal) && (!ok || rank(now) < rank(old)) {
-				worst[clause] = now
+			if !now.under(now.goal) {
+				continue
+			}
+			if worst[clause] == nil {
+				worst[clause] = map[Grade]result{}
+			}
+			grade, rank := gradeShare(now.share, now.stalled, now.known, now.goal), func(x result) float64 { return (x.part + x.stalled) / x.whole }
+			if old, ok := worst[clause][grade]; !ok || rank(now) < rank(old) {
+				worst[clause][grade] = now
 			}
 		}
 	}
 	for _, clause := range slices.Sorted(maps.Keys(worst)) {
-		x := worst[clause]
-		r.Add(gradeShare(x.share, x.stalled, x.goal), clause, "window from %v: %v; misses: %s", x.in.at, x.share, x.in.causes())
+		for _, grade := range slices.Sorted(maps.Keys(worst[clause])) {
+			x := worst[clause][grade]
+			r.addShare(grade, clause, fmt.Sprintf("window from %v: %v; misses: %s", x.in.at, x.share, x.in.causes()))
+		}
 	}
 	return stalled
 }

@@ -6,13 +6,9 @@ import (
 )
 
 // couldNotTell reports whether a local outcome and another client's response fall under "A client that can ask no one"
-// in docs/promises.md. That page allows any copy until the client has a way to the registrars again. This allows only
-// those sent by the time of the local outcome, or just as the way opens.
+// in docs/promises.md: the other copy came before the client had a way to the registrars again.
 func (e *Evidence) couldNotTell(local, other *Copy) bool {
-	if !local.Local || !e.askedNoOne(local) {
-		return false
-	}
-	return other.Sent < local.Ended+e.Slack || e.markHeldUp(local, other.Sent)
+	return local.Local && local.Outcome == DeadlineExceeded && e.askedNoOne(local) && e.stillNoWay(local, other.Sent)
 }
 
 // askedNoOne reports whether the client was stalled, or lacked a way at some time in the half deadline that it has for asking.
@@ -29,15 +25,6 @@ func (e *Evidence) stillNoWay(local *Copy, at time.Duration) bool {
 		}
 	}
 	return true
-}
-
-// markHeldUp reports whether the client's first way since a local outcome had only just opened. A dispatcher that was
-// restarted takes a while after the fault's end to get its version.
-func (e *Evidence) markHeldUp(local *Copy, at time.Duration) bool {
-	return e.stillNoWay(local, at) && e.anyFault(func(f *Fault) bool {
-		inTheWay := f.Role == "dispatcher" && (f.cutsClient(local.Via) || f.cuts("registrar")) || f.Role == "registrar" && f.cuts("dispatcher")
-		return inTheWay && local.Ended <= f.Until && f.Until <= at && at-f.Until < 600*time.Millisecond
-	})
 }
 
 // hasWay reports whether, all through a stretch of time, a client could reach two of the three registrars through
