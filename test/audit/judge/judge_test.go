@@ -82,8 +82,10 @@ func TestOnlyTheStatedMissesAreLetPass(t *testing.T) {
 			e.Used = append(e.Used, Sighting{3800 * ms, "d1", 1, "a"})
 		}},
 		{"a lone cell stutters", "2.queries", KnownMiss, stutter("d0", 3600)},
-		{"its products", "2.products", Violation, stutter("d0", 3600)},
-		{"its groups", "2.group", Violation, stutter("d0", 3600)},
+		{"its products", "2.products", KnownMiss, stutter("d0", 3600)},
+		{"products after it", "2.products", Violation, stutter("d0", 3700)},
+		{"its groups", "2.group", KnownMiss, stutter("d0", 3600)},
+		{"groups after it", "2.group", Violation, stutter("d0", 3900)},
 		{"misses outlast the stutter", "2.queries", Violation, stutter("d0", 3700)},
 		{"a standby stutters", "2.queries", Violation, stutter("d1", 3600)},
 		{"one of two cells stutters", "2.queries", Violation, func(e *Evidence) { stutter("d0", 3600)(e); e.Copies[300].Dispatcher = "d1" }},

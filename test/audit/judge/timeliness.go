@@ -90,7 +90,7 @@ func (e *Evidence) timeliness(r *Report) {
 	e.windows(r, moments, true)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if g := groups[name]; g.whole >= 1000 && g.under(0.99) {
-			r.addShare(gradeShare(g, stalled*g.whole/judged.whole, knownIn[name], 0.99), "2.group", fmt.Sprintf("%s: %v in time", name, g))
+			r.Add(gradeShare(g, stalled*g.whole/judged.whole, knownIn[name], 0.99), "2.group", "%s: %v in time", name, g)
 		}
 	}
 	r.Summary = fmt.Sprintf("%d copies; in time %v, and %v where promised; %d versions, %d rentals, %d faults; host stalled %v",
@@ -189,7 +189,7 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 	for _, clause := range slices.Sorted(maps.Keys(worst)) {
 		for _, grade := range slices.Sorted(maps.Keys(worst[clause])) {
 			x := worst[clause][grade]
-			r.addShare(grade, clause, fmt.Sprintf("window from %v: %v; misses: %s", x.in.at, x.share, x.in.causes()))
+			r.Add(grade, clause, "window from %v: %v; misses: %s", x.in.at, x.share, x.in.causes())
 		}
 	}
 	return stalled
