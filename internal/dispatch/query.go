@@ -77,8 +77,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	c.open++
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
-	q.cause, q.claiming, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, q.Size
-	q.vetting = q.claiming && d.repeats.Common()
+	q.cause, q.claiming, q.vetting, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
 		d.claimer.Claim(in.Key, in.Copy, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
@@ -90,7 +89,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 		if !d.passOn(now, q, in) {
 			q.end(now, noMachines)
 		}
-	case q.vetting:
+	case q.claiming && d.repeats.Common():
+		q.vetting = true
 		q.keep(&in.Rows)
 		d.claimer.Hurry()
 	case q.enqueue(now):
