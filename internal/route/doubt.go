@@ -119,7 +119,7 @@ func (r *Router) hear(v wire.Verdict) {
 	if v.Won {
 		verdict = registrar.Won
 	}
-	r.marks.hear(v.Copy)
+	r.marks.hear(v)
 	if d := r.doubts[v.Copy]; d != nil && d.verdict != registrar.Won && r.env.Now() <= d.claim.By {
 		if d.verdict = verdict; d.lost != nil {
 			d.end()

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/registrar"
@@ -16,6 +17,8 @@ type marks struct {
 	oldest  int    // no mark before this number awaits a verdict
 	keys    map[uint64]struct{}
 	unheard map[uint32]int // the numbers of those without a verdict, by copy
+	// outbid holds those whose key another copy had. That one may never learn so, and give the key back.
+	outbid []wire.Claim
 }
 
 type mark struct {
@@ -40,7 +43,16 @@ func (m *marks) add(c wire.Claim, now time.Duration) {
 	m.order = append(m.order, mark{claim: c, made: now})
 }
 
-func (m *marks) hear(copyNumber uint32) {
+func (m *marks) hear(v wire.Verdict) {
+	if v.Won {
+		m.outbid = slices.DeleteFunc(m.outbid, func(c wire.Claim) bool { return c.Copy == v.Copy })
+	} else if n, ok := m.unheard[v.Copy]; ok {
+		m.outbid = append(m.outbid, m.order[n-m.first].claim)
+	}
+	m.retire(v.Copy)
+}
+
+func (m *marks) retire(copyNumber uint32) {
 	if n, ok := m.unheard[copyNumber]; ok {
 		delete(m.unheard, copyNumber)
 		m.order[n-m.first].heard = true
@@ -52,12 +64,23 @@ func (m *marks) hear(copyNumber uint32) {
 
 func (m *marks) expire(now time.Duration) {
 	for len(m.order) > 0 && now-m.order[0].made > registrar.Keep {
-		m.hear(m.order[0].claim.Copy)
+		m.retire(m.order[0].claim.Copy)
 		delete(m.keys, m.order[0].claim.Key)
 		m.order, m.first = m.order[1:], m.first+1
 	}
 	if len(m.order) == 0 {
 		m.order, m.keys, m.unheard = nil, nil, nil
+	}
+}
+
+// retryMarks asks again for the keys that other copies had, until their windows end. It leaves half of the budget.
+func (r *Router) retryMarks() {
+	m, now := &r.marks, r.env.Now()
+	m.outbid = slices.DeleteFunc(m.outbid, func(c wire.Claim) bool { return now >= c.By })
+	for i := range m.outbid {
+		if l := r.randomLink(); l != nil && r.afford(mostClaims/2) {
+			m.outbid[i].Send(l.conn)
+		}
 	}
 }
 
