@@ -119,3 +119,15 @@ the tables into huge pages took the set from 111–122 ns a key to 78–82, in a
   had 76% under `2.shedding`. A claim that is waited for now goes within 1/32 of its time, and three seeds pass.
 - A rolling restart stopped the next registrar the moment the last one began to vote. Claimers hadn't heard yet, saw no majority
   until the next heartbeat, and a simulated run fell to 97.7% in time. A registrar now reports that it votes 0.3 s after it does.
+
+## Copies that took machine time
+
+The audit resent 30% of its IDs at 85% of the rating, and a tenth of the first copies were refused: a copy was scored while its claim was out.
+Waiting for every verdict would cost each query 2 to 4 ms of its deadline. So a dispatcher or gateway waits only while over 2% of its
+claims are duplicates. On 13 machines in virtual time, with half of the IDs resent, 6.6% of first copies were missed before, and under 0.5% after.
+
+**The first version gave wrong scores.** A dispatcher with no machines both passed such a query on and queued it, without its rows. My test
+and the random schedules had no standby under many repeats. A review by someone else found it, and the audit then crashed two dispatchers on it.
+
+The same audit found a mark that met another copy's grant, was dropped as a duplicate, and left the ID free when that copy gave it back.
+The client now asks again every 50 ms. Pinning the grant at the registrars would close the gap, but needs a flag that the claim has no room for.
