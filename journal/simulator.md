@@ -39,7 +39,7 @@ holds about one, so it stays on one thread: the whole day took 468 s, or 320,000
 On 8 cores `peak` gave only 550,000 to 690,000. A test program showed that a cache line takes about 250 ns to pass between two
 cores of this machine, and the lanes passed many that they needn't. Each send read the other lane's index, which lay beside its
 clock. Each reply read the peer's name from the peer's own node. Buffers went with their frames, so some lanes kept growing new
-ones: clearing memory was 21% of one profile. And a helper slept after a short spin, which on a busy host it did all the time.
+ones: clearing memory was 21% of one profile. And a waiting thread slept after a short spin, which on a busy host it did all the time.
 
 Now frames are copied through mailboxes that only the sender writes, there is a load generator for each dispatcher, and helpers
 sleep only after 5 ms. Both builds below have the same roles. Figures are thousands of queries a second, with `--seed 7`.

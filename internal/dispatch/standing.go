@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/match"
 	"larkspur/internal/node"
+	"larkspur/internal/route"
 	"larkspur/internal/wire"
 )
 
@@ -23,8 +24,6 @@ const (
 	pressureRelief = 0.15
 	// tailShare is the part of its capacity at which a removed dispatcher turns its clients away.
 	tailShare = 0.1
-	// clientRun is about the most products that a client sends to one dispatcher at once, however small its weight.
-	clientRun = 4096
 )
 
 // standing is how much load the dispatcher asks for, and whether it should have machines at all.
@@ -60,7 +59,7 @@ func (d *Dispatcher) weight() float64 {
 		return 0
 	}
 	// Machines move one by one. A standby that asked for load with its first small box got five queries, and refused one.
-	if s := &d.standing; d.env.Now() < s.openedAt+reviewEvery && s.capacity*d.deadline.Seconds() < clientRun {
+	if s := &d.standing; d.env.Now() < s.openedAt+reviewEvery && s.capacity*d.deadline.Seconds() < route.RunProducts {
 		return 0
 	}
 	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.

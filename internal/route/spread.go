@@ -9,8 +9,9 @@ import (
 // A run is the queries that go to one dispatcher in one write. Longer runs save it system calls, but reach its cell
 // as a burst.
 const (
-	runQueries  = 16
-	runProducts = 4096
+	runQueries = 16
+	// RunProducts is about the most that a client sends to one dispatcher at once, however small its weight.
+	RunProducts = 4096
 	// maxHold is the longest that a query waits for the rest of its run. It waits at most 1/holdShare of its deadline.
 	maxHold   = time.Millisecond
 	holdShare = 50
@@ -50,7 +51,7 @@ func (s *spreader) reweigh(links []*link) {
 	for _, l := range links {
 		if l.share == 0 {
 			// Clients that start together would otherwise visit the dispatchers in step.
-			l.owed = (s.rand.Float64() - 0.5) * runProducts / runQueries
+			l.owed = (s.rand.Float64() - 0.5) * RunProducts / runQueries
 		}
 		switch {
 		case !l.usable():
@@ -116,7 +117,7 @@ func (s *spreader) mayStay(now time.Duration) bool {
 	return now < s.stayEnds && float64(s.products) < s.run.weight*stayWork.Seconds() && !s.run.backedUp()
 }
 
-func (s *spreader) full() bool { return s.queries >= runQueries || s.products >= runProducts }
+func (s *spreader) full() bool { return s.queries >= runQueries || s.products >= RunProducts }
 
 // hold is how long the query may wait for company: not at all, if none is likely to come.
 func (s *spreader) hold(q *Query, now time.Duration) time.Duration {
