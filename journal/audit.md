@@ -35,8 +35,8 @@ later. Stock clients probe readiness as a balancer would, and retry once if not 
 
 The deadline is 250 ms, because the machine was shared and busy. A miss is graded *noise* only if the audit's own timer overran,
 or the kernel kept a dispatcher waiting for a core, while the query was open. Safety clauses get no such allowance.
-An *edge* is against the customer's sentence, in a case that no server could prevent. Both are printed and counted, and neither fails a run.
-There was also a grade for *known misses*, until [the third check](#a-third-check).
+An *edge* is against the customer's sentence, in a case that no server could prevent. A *known miss* breaks a promise, within what
+`docs/promises.md` [admits](#a-fourth-check). All three are printed and counted, and none fails a run.
 
 It can't see that a disk was synced, a reply that the Go client drops (records do show those), or a class's own share. Partitions
 use the control pipe, so they don't part stock clients from their dispatcher. All of it is on one host, without TLS for clients.
@@ -205,3 +205,50 @@ An earlier run on that seed, at `fbb1d4e`, had the same three in `lost-claims`, 
   That traffic became its own case, and theirs was lowered to 91% of the rating with copies.
 - The new rule took a restarted registrar to vote after 5 s, and so called a true edge in `storm-cells` a violation (1). That one took
   6.4 s. The judge now uses the time at which it says that it votes.
+
+## A fourth check
+
+A fourth model-run checker, which wrote none of the product, reviewed the last fixes and brought back the grade `KNOWN MISS`, for two things:
+
+- **A client that can ask no one.** Another client's copy was sent before the first client had a way to the registrars again. These were
+  edges, or violations if sent well after the local outcome. The audit sees when a copy was sent and a fault ended, not when an ID was
+  claimed or a connection came back, so it allows 0.1 s for that. It can't see whether the lost dispatcher had claimed the ID.
+- **A lone cell that keeps stalling.** `2.queries`, `2.products` and `2.group` fail only by misses that were open during the stalls.
+  A stalling standby, one cell of two, misses after the stalls and load above the rating are still violations.
+
+### The runs
+
+Each is `go run ./test/audit --seed 73309 --parallel 4`: 42 cases on real processes, 8 minutes, with the same judge. Each rerun followed a change to the product.
+
+| commit | violations | known misses | edges | host noise | violations in |
+| --- | --- | --- | --- | --- | --- |
+| `c715472` | 85 | 47 | 3,692 | 0 | `someone-to-ask` (35), `lost-claims` (43), `one-sided-client` (6), `storm-cells` (1) |
+| `ac5c238` | 1 | 68 | 3,438 | 0 | `storm-8` |
+| `7ce854d` | 0 | 72 | 4,019 | 0 | |
+
+The last run didn't meet the split vote below, but nothing had fixed it. `5b1fe1a` came after that run, and wasn't audited.
+
+`many-copies` had every ID in time in all three runs. Every known miss was a second response, 49 of the last 72 in `lost-claims`, and every edge
+was a copy at a frozen dispatcher. `stutter-lasts` had 99.89% or more in time where promised, so its known miss didn't show on this seed.
+Nothing had been changed to cure it.
+
+There were three causes. Each was reproduced in virtual time, where it went away without the suspected step. For the last two, the real
+run's faults fit the mechanism, but its logs don't show the votes.
+
+| cause | what happened | since |
+| --- | --- | --- |
+| `e5ead14` | While repeats were common, a dispatcher without machines passed a query on, and also queued it without rows. Two dispatchers crashed, and a client behind a standby had 8% in time. In virtual time it also gave wrong scores and leaked queries. It was found by reading, before the run | fixed in `ac5c238` |
+| a mark that was outbid | An ID was predicted 4.2 s after a local outcome, and 3 s after that client first had a way again. A mark that finds the key held is dropped, and the holder may give the key back | `7ce854d` asks again every 50 ms. The docs admit the gap between asks, which the audit still calls a violation |
+| a split vote | An ID won at two registrars while the third was cut off. Then that one healed, and another was cut. A second client lost its dispatcher, and its ask met one grant and one hold. With no verdict it responded, though it reached a majority | **open at `7ce854d`** |
+
+### Starting workers in turn
+
+`caba09e` changed the harness after `reclaim` failed on separate hosts. It leaves load, notices, kills, budget and checker as they were.
+But the test isn't quite as strict, and machines no longer serve exactly `boot` after their rent:
+
+- Of 50 on a 4-core host the last starts 1.5 s late. The delay has no bound: 900 on one 8-core host take 13.5 s.
+- The ledger still has them booted on time. That is harder on the product under `2.under-rated`, and easier under `2.over-rated`.
+- Dispatchers now meet at most 33 new machines a second from such a host. The whole wave took 1.3 to 2 s before, so the mean rate is
+  about the same, but no real run tests a simultaneous one. The simulator does, and charges no CPU for it.
+- The workers' hosts rose by a core-second and the dispatchers' by 0.2 to 0.3, which points to the harness. Pacing eases both, so a pass
+  with it doesn't show that the dispatchers had no part.
