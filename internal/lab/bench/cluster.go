@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"larkspur/internal/admin"
@@ -110,6 +109,9 @@ func (c *cluster) lay() error {
 			left++
 			m.host.Ask(host.Request{Reserve: host.Ports[a.role]}, c.unlessFailed(func(r *host.Reply) {
 				m.Addrs = r.Addrs
+				for _, addr := range r.Addrs {
+					host.HoldPort(c.ctx, addr)
+				}
 				if left--; left == 0 {
 					c.startCloud()
 				}
@@ -287,8 +289,7 @@ func (c *cluster) crashed(m *member, how string) {
 		c.player.Fail(err)
 		return
 	}
-	first, _, _ := strings.Cut(err.Error(), "\n")
-	c.say("%s", first)
+	c.say("%s", err)
 	c.gone(m)
 	m.fallen = true
 }

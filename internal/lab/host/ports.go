@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -19,17 +20,36 @@ func (r *PortRange) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// lockPort takes a name in the abstract namespace, which unlike a lock file is freed when its holder dies.
+func lockPort(port, holder string) (net.Listener, error) {
+	return net.Listen("unix", "@larkspur-port-"+port+"-"+holder)
+}
+
+// HoldPort keeps agents on this host off a role's port until ctx ends. An agent's own lock dies with it, and another
+// cluster could take the port before the agent is back.
+func HoldPort(ctx context.Context, addr string) {
+	_, port, _ := net.SplitHostPort(addr)
+	// It fails if a role on another host has the same number, and then the port is held already.
+	if lock, err := lockPort(port, "bench"); err == nil {
+		context.AfterFunc(ctx, func() { _ = lock.Close() })
+	}
+}
+
 // claimPort finds a free port. The lock keeps other agents on this host off it, also while its role is dead.
 func claimPort(r PortRange, listenHost string) (port int, lock net.Listener, err error) {
 	size := r.Last - r.First + 1
 	for i, first := 0, rand.IntN(size); i < size; i++ {
 		port = r.First + (first+i)%size
-		// A name in the abstract namespace is freed when its holder dies, unlike a lock file.
-		if lock, err = net.Listen("unix", "@larkspur-port-"+strconv.Itoa(port)); err != nil {
+		number := strconv.Itoa(port)
+		if lock, err = lockPort(number, "agent"); err != nil {
 			continue
 		}
 		var probe net.Listener
-		if probe, err = net.Listen("tcp", net.JoinHostPort(listenHost, strconv.Itoa(port))); err == nil {
+		if probe, err = lockPort(number, "bench"); err == nil {
+			_ = probe.Close()
+			probe, err = net.Listen("tcp", net.JoinHostPort(listenHost, number))
+		}
+		if err == nil {
 			return port, lock, probe.Close()
 		}
 		_ = lock.Close()

@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"testing"
 
 	"larkspur/internal/lab/scenario"
@@ -89,5 +90,17 @@ func TestAPortIsClaimedOnce(t *testing.T) {
 		if r.UnmarshalText([]byte(bad)) == nil {
 			t.Errorf("%q passed for a range", bad)
 		}
+	}
+}
+
+func TestAPortThatABenchHoldsIsNotClaimed(t *testing.T) {
+	port, lock, err := claimPort(PortRange{20000, 20999}, "127.0.0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	HoldPort(t.Context(), "127.0.0.1:"+strconv.Itoa(port))
+	_ = lock.Close() // its agent dies
+	if _, _, err := claimPort(PortRange{port, port}, "127.0.0.1"); err == nil {
+		t.Error("another agent got the port")
 	}
 }
