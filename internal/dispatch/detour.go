@@ -42,7 +42,8 @@ func (w *worker) timeTrip(now, transit, slowBack time.Duration) {
 	d.noteLag(slowBack)
 	delay := max(slowBack, transit-2*l.Hop-l.Out)
 	excess := delay - l.Back
-	if delay < commonFactor*l.latest || d.strain.busy > 0 {
+	// In a small cell each machine is much of the capacity, and makes so few calls that one stall would shorten them for seconds.
+	if delay < commonFactor*l.latest || d.strain.busy > 0 || len(d.workers) < leastCell {
 		excess = 0
 	}
 	w.machine.Detour = w.detour.observe(excess, d.deadline/detourShare)
