@@ -22,8 +22,11 @@ type registrarCmd struct {
 }
 
 func (c *registrarCmd) Run(ctx context.Context) error {
+	if c.MaxKeys > registrar.MostKeys {
+		return fmt.Errorf("--max-keys may be at most %d", registrar.MostKeys)
+	}
 	runtime.GOMAXPROCS(1) // it has one goroutine, and the loop waits more cheaply without spare threads
-	warmHeap(32 << 20)
+	warmHeap(48 << 20)
 	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
 		s, err := registrar.New(loop, registrar.Options{
 			Listen: c.Listen, Fresh: c.Fresh, MaxKeys: int(c.MaxKeys),

@@ -3,9 +3,6 @@ package registrar
 import (
 	"math/bits"
 	"time"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -13,169 +10,153 @@ const (
 	tickLength = 250 * time.Millisecond
 	keepTicks  = uint32(Keep / tickLength)
 
-	// A key's top 8 bits choose its shard, which leaves 8 bits of its entry for a stamp. Shards also keep each rebuild
-	// short: all registrars see the same keys, so they would all stall on one big table at the same moment.
-	shardCount = 256
-	stampBits  = 8
-	stampMask  = 1<<stampBits - 1
-	givenBack  = 1 // a stamp that is always too old, yet doesn't end a probe as an empty entry would
-	// firstStamp is the stamp of a grant in the tick of a shard's rebuild.
-	firstStamp = givenBack + 1 + keepTicks
+	chunkGrants = 1 << 14
+	// longestChain is the mean length of a chain in a full set.
+	longestChain = 8
 )
 
-// keySet is a set of keys that expire. It does no work while idle.
+// keySet is a set of keys that expire: a log of grants, chained by hash from newest to oldest.
+//
+// Grants expire in the order of the log, so nothing is ever swept or moved, and memory grows only as fast as keys come.
+// That matters because every registrar sees the same keys, and whatever stalled one would stall them all.
 type keySet struct {
-	multiplier uint64 // odd and random: clients choose their keys, and could otherwise choose one probe chain
-	shardLimit int
-	shards     [shardCount]shard
-	arena      []slot
-	live       []slot // scratch space for rebuilds
-	warmed     uint64 // keeps the loads in warm from being optimised away
+	multiplier uint64 // odd and random: clients choose their keys, and could otherwise choose one chain
+	limit      uint32
+	// heads has the place of each chain's newest grant. Places wrap, so one that is left over from long ago may lead into
+	// another chain. That does no harm, since keys are compared whole.
+	heads        []uint32
+	chunks       []*chunk // a ring, whose length is a power of two
+	spare        []*chunk
+	oldest, next uint32      // places in the log
+	ticks        []tickStart // of the grants that are held, oldest first
+	cursors      []uint32    // scratch space for warm
 }
 
-// slot is an entry and its holder, side by side so that one cache miss fetches both. A struct would be padded to 16 bytes.
-type slot [slotBytes]byte
+type chunk [chunkGrants]entry
 
-const slotBytes = 12
-
-func (s *slot) entry() uint64  { return le.Uint64(s[:]) }
-func (s *slot) holder() holder { return holder(le.Uint32(s[8:])) }
-
-func (s *slot) set(entry uint64, h holder) {
-	le.PutUint64(s[:], entry)
-	le.PutUint32(s[8:], uint32(h))
+type entry struct {
+	key    uint64
+	holder holder
+	older  uint32 // the place of the next in its chain; an expired one ends it
 }
 
-// shard is a linear-probing table. Expired entries stay until it runs out of room and is rebuilt.
-type shard struct {
-	index   int
-	entries []slot
-	room    int    // entries that may be added before the next rebuild
-	built   uint32 // the tick of the last rebuild
-}
+type tickStart struct{ tick, place uint32 }
 
 func newKeySet(maxKeys int, random uint64) *keySet {
-	k := &keySet{multiplier: random | 1, shardLimit: max(1, maxKeys/shardCount)}
-	for i := range k.shards {
-		k.shards[i].index = i
-	}
+	k := &keySet{multiplier: random | 1, limit: uint32(min(maxKeys, MostKeys)), oldest: 1, next: 1}
+	k.heads = make([]uint32, k.limit/longestChain+1)
+	k.chunks = make([]*chunk, 1<<bits.Len32(k.limit/chunkGrants+1))
 	return k
 }
 
-func (k *keySet) locate(key uint64) (s *shard, entry uint64) {
-	h := key * k.multiplier
-	return &k.shards[h>>(64-stampBits)], h << stampBits
+func (k *keySet) head(key uint64) *uint32 {
+	i, _ := bits.Mul64(key*k.multiplier, uint64(len(k.heads)))
+	return &k.heads[i]
 }
 
-// warm loads the cache lines of a batch of encoded claims, so that their misses overlap.
-func (k *keySet) warm(claims []byte) {
-	var sum uint64
-	for ; len(claims) >= claimBytes; claims = claims[claimBytes:] {
-		if s, entry := k.locate(le.Uint64(claims)); len(s.entries) > 0 {
-			sum += s.entries[s.home(entry)].entry()
+func (k *keySet) chunkAt(place uint32) **chunk {
+	return &k.chunks[int(place/chunkGrants)&(len(k.chunks)-1)]
+}
+
+func (k *keySet) at(place uint32) *entry { return &(*k.chunkAt(place))[place%chunkGrants] }
+
+// heldBefore reports whether a place is held, and older than another.
+func (k *keySet) heldBefore(place, other uint32) bool { return place-k.oldest < other-k.oldest }
+
+// find returns the link that leads to the key's grant, or nil.
+func (k *keySet) find(key uint64) *uint32 {
+	for link, from := k.head(key), k.next; k.heldBefore(*link, from); {
+		e := k.at(*link)
+		if e.key == key {
+			return link
 		}
+		link, from = &e.older, *link
 	}
-	k.warmed = sum
+	return nil
+}
+
+// warm walks the chains of a batch of encoded claims in step, so that their cache misses overlap.
+func (k *keySet) warm(claims []byte) {
+	places := k.cursors[:0]
+	for ; len(claims) >= claimBytes; claims = claims[claimBytes:] {
+		places = append(places, *k.head(le.Uint64(claims)))
+	}
+	k.cursors = places
+	for range longestChain {
+		n := 0
+		for _, place := range places {
+			if k.heldBefore(place, k.next) {
+				places[n] = k.at(place).older
+				n++
+			}
+		}
+		places = places[:n]
+	}
 }
 
 // add grants the key unless it is held for another copy. Ticks never go back.
 func (k *keySet) add(key uint64, h holder, tick uint32) vote {
-	s, entry := k.locate(key)
-	// A full shard is rebuilt once a tick at most, since nothing more can have expired.
-	if age := tick - s.built; s.entries == nil || age > stampMask-firstStamp || (s.room == 0 && age > 0) || s.cramped(k.shardLimit) {
-		k.rebuild(s, tick)
+	if n := len(k.ticks); n == 0 || k.ticks[n-1].tick != tick {
+		k.begin(tick)
 	}
-	stamp := uint64(tick - s.built + firstStamp)
-	at := s.find(entry)
-	switch {
-	case at.entry()&stampMask+uint64(keepTicks) >= stamp:
-		if !at.holder().sharesWith(h) {
+	if link := k.find(key); link != nil {
+		e := k.at(*link)
+		if !e.holder.sharesWith(h) {
 			return held
 		}
-		// The stamp stands: the first grant came after this copy was sent, which is when its Window began.
-		at.set(at.entry(), h|byClient|shared)
+		// Its place stands: the first grant came after this copy was sent, which is when its Window began.
+		e.holder = h | byClient | shared
 		return granted
-	case at.entry() != 0:
-	case s.room == 0:
-		return passed
-	default:
-		s.room--
 	}
-	at.set(entry|stamp, h)
+	if k.next-k.oldest == k.limit {
+		return passed
+	}
+	if c := k.chunkAt(k.next); *c == nil {
+		*c = k.newChunk()
+	}
+	head := k.head(key)
+	if !k.heldBefore(*head, k.next) {
+		*head = k.oldest - 1 // a leftover could be this grant's own place, and keep it in its chain once given back
+	}
+	*k.at(k.next), *head = entry{key, h, *head}, k.next
+	k.next++
 	return granted
+}
+
+func (k *keySet) newChunk() (c *chunk) {
+	if last := len(k.spare) - 1; last >= 0 {
+		c, k.spare = k.spare[last], k.spare[:last]
+		return c
+	}
+	return new(chunk)
+}
+
+// begin starts a tick, and lets go of the grants that have expired.
+func (k *keySet) begin(tick uint32) {
+	k.ticks = append(k.ticks, tickStart{tick, k.next})
+	for tick-k.ticks[0].tick > keepTicks {
+		k.ticks = k.ticks[1:]
+	}
+	oldest := k.ticks[0].place
+	for place := k.oldest; place/chunkGrants != oldest/chunkGrants; place += chunkGrants {
+		c := k.chunkAt(place)
+		k.spare, *c = append(k.spare, *c), nil
+	}
+	k.oldest = oldest
 }
 
 // giveBack frees the key if it is still held by the grant made in that tick, and by that alone. The tick matters:
 // a claimer that was paused may give back a key that has since expired and been granted to another.
 func (k *keySet) giveBack(key uint64, tick uint32) {
-	s, entry := k.locate(key)
-	if s.entries == nil {
-		return
-	}
-	if at := s.find(entry); at.entry() != 0 && uint32(at.entry()&stampMask) == tick-s.built+firstStamp && at.holder()&shared == 0 {
-		at.set(entry|givenBack, 0)
+	if link := k.find(key); link != nil && k.tickOf(*link) == tick && k.at(*link).holder&shared == 0 {
+		*link = k.at(*link).older
 	}
 }
 
-// cramped reports whether the shard is out of room, but allowed to grow.
-func (s *shard) cramped(limit int) bool { return s.room == 0 && len(s.entries) < tableSize(limit) }
-
-func (s *shard) home(entry uint64) int {
-	i, _ := bits.Mul64(entry&^stampMask, uint64(len(s.entries)))
-	return int(i)
-}
-
-// find returns the key's entry, or the empty one where it belongs.
-func (s *shard) find(entry uint64) *slot {
-	for i := s.home(entry); ; i++ {
-		if i == len(s.entries) {
-			i = 0
-		}
-		if at := &s.entries[i]; at.entry() == 0 || at.entry()^entry <= stampMask {
-			return at
-		}
+func (k *keySet) tickOf(place uint32) uint32 {
+	i := len(k.ticks) - 1
+	for k.heldBefore(place, k.ticks[i].place) {
+		i--
 	}
-}
-
-// tableSize is the size of a table that is half full with that many keys.
-func tableSize(keys int) int { return 2*keys + 2 }
-
-// rebuild drops what has expired, and leaves room for about as many keys again as are live.
-func (k *keySet) rebuild(s *shard, tick uint32) {
-	age := uint64(min(tick-s.built, stampMask))
-	if len(k.live) < len(s.entries) {
-		k.live = make([]slot, len(s.entries))
-	}
-	n := 0
-	for i := range s.entries {
-		e := &s.entries[i]
-		k.live[n].set(e.entry()-age, e.holder())
-		if e.entry()&stampMask > age+givenBack {
-			n++
-		}
-	}
-	s.entries = k.region(s.index, tableSize(min(2*n+16, k.shardLimit)))
-	clear(s.entries)
-	for i := range k.live[:n] {
-		e := &k.live[i]
-		s.find(e.entry()).set(e.entry(), e.holder())
-	}
-	s.built, s.room = tick, len(s.entries)/2-1-n
-	// Shards get different amounts of room, or they would all come up for a rebuild in the same few milliseconds.
-	if len(s.entries) < tableSize(k.shardLimit) {
-		s.room -= s.room * s.index / (4 * shardCount)
-	}
-}
-
-// region returns a shard's part of the arena, with room for at least size entries. If that takes a new arena, the
-// other shards move to it as they are rebuilt.
-func (k *keySet) region(index, size int) []slot {
-	each := len(k.arena) / shardCount
-	if size > each || size < each/8 {
-		each = min(size+size/3+64, tableSize(k.shardLimit))
-		k.arena = make([]slot, each*shardCount)
-		// On a virtual machine, most of a lookup's time goes on address translation. This is only advice, and may fail.
-		_ = unix.Madvise(unsafe.Slice(&k.arena[0][0], slotBytes*len(k.arena)), unix.MADV_HUGEPAGE)
-	}
-	return k.arena[index*each : (index+1)*each]
+	return k.ticks[i].tick
 }

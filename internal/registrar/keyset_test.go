@@ -2,7 +2,10 @@ package registrar
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
+	"time"
+	"unsafe"
 
 	"pgregory.net/rapid"
 )
@@ -15,7 +18,9 @@ func TestKeySetMatchesAMap(t *testing.T) {
 			tick, copyNumber uint32
 			byClient, shared bool
 		}
-		set, model := newKeySet(DefaultMaxKeys, rnd.Uint64()), map[uint64]grant{}
+		set, model := newKeySet(1<<16, rnd.Uint64()), map[uint64]grant{}
+		set.oldest = -rapid.Uint32Range(0, 50_000).Draw(t, "grants before places wrap")
+		set.next = set.oldest
 		var tick uint32
 		for _, step := range rapid.SliceOfN(rapid.SampledFrom([]uint32{0, 1, 1, 5, keepTicks, 200, 256, 1000}), 1, 30).Draw(t, "steps") {
 			tick += step
@@ -50,11 +55,14 @@ func TestKeySetMatchesAMap(t *testing.T) {
 	})
 }
 
-func (k *keySet) bytes() (n int) {
-	for i := range k.shards {
-		n += slotBytes * len(k.shards[i].entries)
+func (k *keySet) bytes() int {
+	chunks := len(k.spare)
+	for _, c := range k.chunks {
+		if c != nil {
+			chunks++
+		}
 	}
-	return n
+	return chunks * int(unsafe.Sizeof(chunk{}))
 }
 
 func TestFullSetPassesAndForgetsNothing(t *testing.T) {
@@ -86,34 +94,36 @@ func TestMemoryIsFlat(t *testing.T) {
 		for range perTick {
 			set.add(rnd.Uint64(), 0, tick)
 		}
-		if most := 72 * perTick * int(keepTicks+1); set.bytes() > most {
+		if most := 21 * perTick * int(keepTicks+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
 }
 
-// BenchmarkKeySet adds fresh keys as they come at 1,000,000 a second.
-func BenchmarkKeySet(b *testing.B) {
-	const perTick, perBatch = 250_000, 250
-	set, rnd := newKeySet(DefaultMaxKeys, 12345), rand.New(rand.NewPCG(1, 1))
-	keys := make([]byte, claimBytes*perBatch)
-	n := 0
-	addBatch := func() {
-		for i := range perBatch {
-			le.PutUint64(keys[claimBytes*i:], rnd.Uint64())
-		}
-		set.warm(keys)
-		for i := range perBatch {
-			set.add(le.Uint64(keys[claimBytes*i:]), holder(i), uint32(n/perTick))
-		}
-		n += perBatch
-	}
-	for n < 80*perTick {
-		addBatch()
-	}
+// BenchmarkStepToAMillion offers a new set 1,000,000 keys a second for 20 s of real time, and reports how far it fell behind.
+// Every registrar sees the same keys, so what stalls one stalls all.
+func BenchmarkStepToAMillion(b *testing.B) {
+	const perBatch, batchEvery, length = 250, 250 * time.Microsecond, 20 * time.Second
+	rnd, keys := rand.New(rand.NewPCG(1, 1)), make([]byte, claimBytes*perBatch)
+	var worst, busy time.Duration
 	for b.Loop() {
-		addBatch()
+		set, start := newKeySet(DefaultMaxKeys, 12345), time.Now()
+		for due := time.Duration(0); due < length; due += batchEvery {
+			for i := range perBatch {
+				le.PutUint64(keys[claimBytes*i:], rnd.Uint64())
+			}
+			time.Sleep(due - time.Since(start))
+			began := time.Now()
+			set.warm(keys)
+			for i := range perBatch {
+				set.add(le.Uint64(keys[claimBytes*i:]), holder(i), uint32(due/tickLength))
+			}
+			busy, worst = busy+time.Since(began), max(worst, time.Since(start)-due)
+		}
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*perBatch), "ns/key")
-	b.ReportMetric(float64(set.bytes())/1e6, "MB")
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(worst.Seconds()*1e3, "worst-ms")
+	b.ReportMetric(float64(busy)/float64(b.N*perBatch*int(length/batchEvery)), "ns/key")
+	b.ReportMetric(float64(memory.HeapSys)/1e6, "MB")
 }

@@ -9,8 +9,12 @@ import (
 	"larkspur/internal/node"
 )
 
-// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 768 MB when reached.
-const DefaultMaxKeys = 32 << 20
+const (
+	// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 554 MB when reached.
+	DefaultMaxKeys = 32 << 20
+	// MostKeys is the largest MaxKeys.
+	MostKeys = 1 << 30
+)
 
 const (
 	// reportFor is how long a claimer's report stands.
@@ -27,7 +31,7 @@ type Options struct {
 	// Fresh says that the cluster is brand new, so that there is nothing to have forgotten, and the registrar votes at
 	// once. It must not be set on a restart.
 	Fresh bool
-	// MaxKeys bounds memory, at 24 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
+	// MaxKeys bounds memory, at 16.5 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
 	OnVoting func()
