@@ -51,7 +51,7 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 	w, _ := m.Owner.(*worker)
 	now, c, frame := s.env.Now(), s.calls.get(), &s.calls.frame
 	c.machine, c.sent, c.products, c.parts = m, now, 0, append(c.parts, parts...)
-	*frame = wire.Call{ID: c.id, Sent: now, StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
+	*frame = wire.Call{ID: c.id, Sent: now, StartBy: parts[0].Query.Deadline, Linger: m.Linger, Parts: frame.Parts[:0]}
 	for _, p := range parts {
 		c.products += p.Count
 		frame.Parts = append(frame.Parts, owner(p).rows.Slice(p.From, p.Count))
@@ -94,10 +94,10 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		if err := c.deliver(now, r.Body); err != nil {
 			return err
 		}
-		w.skew.Observe(r.Finished, now)
-		finished := w.skew.Local(r.Finished)
-		w.timeTrip(now, now-c.sent-(r.Finished-r.Arrived), now-finished)
-		finished -= d.link.Hop
+		left := r.Finished + r.Lingered
+		w.skew.Observe(left, now)
+		w.timeTrip(now, now-c.sent-(left-r.Arrived), now-w.skew.Local(left))
+		finished := w.skew.Local(r.Finished) - d.link.Hop
 		c.machine.Finish(c.ticket, finished-(r.Finished-r.Started), finished)
 		w.failures = 0
 	} else {

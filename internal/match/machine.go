@@ -21,6 +21,8 @@ type Machine struct {
 	Link *Link
 	// Detour is how much later than the Link allows this machine's results may come. The dispatcher keeps it current.
 	Detour time.Duration
+	// Linger is how long a result may wait at the machine for those of its other slots. The policy sets it.
+	Linger time.Duration
 	// Owner belongs to whoever runs the policy, and State to the policy.
 	Owner, State any
 
@@ -55,6 +57,11 @@ func (m *Machine) TrustProfile() { m.trusting, m.pace = true, newPace(m.Type) }
 // Predict returns the mean time of a call of n products on this machine.
 func (m *Machine) Predict(n int) time.Duration { return Scale(m.Type.Curve.Time(n), m.pace.expected()) }
 
+// Within returns the most products that the machine is expected to score in that time.
+func (m *Machine) Within(d time.Duration) int {
+	return m.Type.Curve.Largest(Scale(d, 1/m.pace.expected()))
+}
+
 // Caution is the multiple of the profile's time that all but a few calls stay within.
 func (m *Machine) Caution() float64 { return m.pace.caution }
 
@@ -71,6 +78,25 @@ func (m *Machine) InFlight() int { return len(m.open) }
 
 // FreeAt returns when a call sent now would start.
 func (m *Machine) FreeAt(now time.Duration) time.Duration { return max(m.free, now+m.Link.Hop) }
+
+// FreeBy returns how many slots will have run their booked calls by then.
+func (m *Machine) FreeBy(at time.Duration) int {
+	free := m.Type.Slots
+	for _, end := range m.slots {
+		if end > at {
+			free--
+		}
+	}
+	return free
+}
+
+// BusyUntil returns when the last booked call should end.
+func (m *Machine) BusyUntil() time.Duration {
+	if len(m.slots) == 0 {
+		return m.inherited
+	}
+	return slices.Max(m.slots)
+}
 
 // AppendFrees appends, for each slot, when it will have run the calls that are booked, and rested.
 func (m *Machine) AppendFrees(frees []time.Duration, now time.Duration) []time.Duration {
@@ -104,7 +130,7 @@ func (m *Machine) DueBack() (time.Duration, bool) {
 	for _, b := range running[1:] {
 		due = min(due, b.start+Scale(b.profile, m.pace.caution))
 	}
-	return due + m.Link.Out + m.Link.Hop + m.Link.Back + m.Detour, true
+	return due + m.Link.Out + m.Link.Hop + m.Link.Back + m.Detour + m.Linger, true
 }
 
 // Book notes that a call of n products is sent now.

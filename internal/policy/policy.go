@@ -26,6 +26,7 @@ var factories = map[string]match.Factory{
 	"pack-no-merge":     pack.Factory(pack.Options{NoMerge: true}),
 	"pack-no-split":     pack.Factory(pack.Options{NoSplit: true}),
 	"pack-no-rest":      pack.Factory(pack.Options{NoRest: true}),
+	"pack-no-gang":      pack.Factory(pack.Options{NoGang: true}),
 	"pack-no-learn":     pack.Factory(pack.Options{NoLearn: true}),
 }
 

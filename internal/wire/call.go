@@ -43,11 +43,12 @@ type Call struct {
 	ID      uint64
 	Sent    time.Duration // on the dispatcher's clock
 	StartBy time.Duration // likewise. The worker doesn't start it later, and answers Expired.
+	Linger  time.Duration // how long its result may wait for those of the other slots
 	Notes   Notes
 	Parts   []Rows
 }
 
-const callHeader = 40
+const callHeader = 48
 
 // Send writes the call.
 func (c *Call) Send(conn node.Conn) {
@@ -59,7 +60,8 @@ func (c *Call) Send(conn node.Conn) {
 	le.PutUint64(b, c.ID)
 	putTime(b[8:], c.Sent)
 	putTime(b[16:], c.StartBy)
-	copy(b[24:], c.Notes[:])
+	putTime(b[24:], c.Linger)
+	copy(b[32:], c.Notes[:])
 	b = b[callHeader:]
 	for i := range c.Parts {
 		b = c.Parts[i].put(b)
@@ -71,7 +73,7 @@ func (c *Call) Parse(b []byte) (err error) {
 	if len(b) < callHeader {
 		return ErrMalformed
 	}
-	*c = Call{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), Notes(b[24:callHeader]), c.Parts[:0]}
+	*c = Call{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:callHeader]), c.Parts[:0]}
 	for b = b[callHeader:]; len(b) > 0; {
 		var r Rows
 		if b, err = r.parse(b); err != nil {
@@ -96,11 +98,12 @@ const (
 type Result struct {
 	ID                         uint64
 	Arrived, Started, Finished time.Duration // on the worker's clock
+	Lingered                   time.Duration // how long it then waited for other results
 	End                        CallEnd
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
 }
 
-const resultHeader = 33
+const resultHeader = 41
 
 // Send writes the result.
 func (r *Result) Send(c node.Conn) {
@@ -109,16 +112,17 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[8:], r.Arrived)
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
-	b[32] = byte(r.End)
+	putTime(b[32:], r.Lingered)
+	b[40] = byte(r.End)
 	copy(b[resultHeader:], r.Body)
 }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || CallEnd(b[32]) > Failed {
+	if len(b) < resultHeader || CallEnd(b[40]) > Failed {
 		return ErrMalformed
 	}
-	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), CallEnd(b[32]), b[resultHeader:]}
+	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), getTime(b[32:]), CallEnd(b[40]), b[resultHeader:]}
 	return nil
 }
 

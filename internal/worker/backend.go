@@ -26,6 +26,8 @@ type Job struct {
 	Started time.Duration
 	// Expected is when the job will finish. A backend that knows sets it in Start.
 	Expected time.Duration
+	// Linger is how long its result may wait for others. A backend may use that time to finish several jobs at once.
+	Linger time.Duration
 	// Scores is empty at Start. The backend appends a little-endian float32 for each row.
 	Scores []byte
 	// Done belongs to whoever started the job.
@@ -35,6 +37,7 @@ type Job struct {
 	id               uint64
 	arrived, startBy time.Duration
 	frame            []byte // holds the parts' data
+	result           wire.Result
 }
 
 // Fits says why the job is no call for a machine of that type, if it isn't.

@@ -30,14 +30,19 @@ type cluster struct {
 
 func newCluster(t *testing.T, dispatchers int) *cluster {
 	t.Helper()
+	return newClusterOf(t, dispatchers, box)
+}
+
+func newClusterOf(t *testing.T, dispatchers int, kind catalog.Type) *cluster {
+	t.Helper()
 	c := &cluster{World: virtual.NewWorld(1), roster: config.Roster{Version: 1}}
 	for i := range dispatchers {
 		c.roster.Dispatchers = append(c.roster.Dispatchers, config.Dispatcher{Name: fmt.Sprint("d", i), Addr: fmt.Sprint("host", i, ":1")})
 	}
-	for _, d := range c.roster.Preference(box.Name, 0) {
+	for _, d := range c.roster.Preference(kind.Name, 0) {
 		c.d = append(c.d, c.startDispatcher(t, d))
 	}
-	spec := machine.Spec{Name: "m", Type: box, Roster: c.roster}
+	spec := machine.Spec{Name: "m", Type: kind, Roster: c.roster}
 	c.node = c.Start(node.Peer{Role: node.Worker, Name: spec.Name})
 	c.machine = machine.New(c.node, spec)
 	c.RunFor(20 * ms)
@@ -63,6 +68,8 @@ type dispatcher struct {
 	attach   wire.Attach
 	hellos   []wire.Hello
 	results  map[uint64]wire.Result
+	heard    map[uint64]time.Duration // when each result came
+	linger   time.Duration            // for the next calls
 	warned   time.Duration
 	calls    uint64
 	beats    int
@@ -72,7 +79,7 @@ type dispatcher struct {
 func (c *cluster) startDispatcher(t *testing.T, self config.Dispatcher) *dispatcher {
 	t.Helper()
 	d := &dispatcher{Node: c.Start(node.Peer{Role: node.Dispatcher, Name: self.Name}), Dispatcher: self, t: t, cluster: c}
-	d.results = map[uint64]wire.Result{}
+	d.results, d.heard = map[uint64]wire.Result{}, map[uint64]time.Duration{}
 	if _, err := d.Listen(self.Addr, func(node.Conn) node.Handler { return d }); err != nil {
 		t.Fatal(err)
 	}
@@ -88,6 +95,7 @@ func (c *cluster) startDispatcher(t *testing.T, self config.Dispatcher) *dispatc
 func (d *dispatcher) call(products int, within time.Duration) uint64 {
 	d.calls++
 	c := wire.Call{ID: d.calls, Sent: d.Now(), StartBy: node.Never, Notes: wire.Notes{byte(d.calls)}, Parts: []wire.Rows{{Count: products}}}
+	c.Linger = d.linger
 	if within != node.Never {
 		c.StartBy = d.Now() + within
 	}
@@ -139,7 +147,7 @@ func (d *dispatcher) Frame(c node.Conn, kind byte, body []byte) {
 		if _, again := d.results[r.ID]; again {
 			d.t.Errorf("call %d was answered twice", r.ID)
 		}
-		d.results[r.ID] = r
+		d.results[r.ID], d.heard[r.ID] = r, d.Now()
 	case wire.KindWarn:
 		d.warned, err = wire.ParseBeat(body)
 	case wire.KindBeat:

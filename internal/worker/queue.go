@@ -16,6 +16,8 @@ const (
 	jobCost = 16 << 10
 	// Only a few small jobs are kept for reuse, so that one burst doesn't leave the process large.
 	maxSpares, maxSpareFrame = 16, 256 << 10
+	// longestLinger keeps a result ahead of the beat that would ask after it.
+	longestLinger = wire.BeatEvery / 2
 )
 
 var errFull = errors.New("too many calls are waiting")
@@ -25,6 +27,7 @@ type queue struct {
 	backend                  Backend
 	running, waiting, spares []*Job
 	held                     int
+	lingering                lingering
 }
 
 // warm makes the jobs that steady load will need, for calls of that many products. Thousands of workers that all
@@ -49,7 +52,7 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Call, error) {
 	}
 	frame, call := append(j.frame[:0], body...), wire.Call{Parts: j.Parts}
 	err := call.Parse(frame)
-	*j = Job{Parts: call.Parts, Scores: j.Scores[:0], Done: j.Done, from: from, id: call.ID, frame: frame}
+	*j = Job{Parts: call.Parts, Scores: j.Scores[:0], Linger: min(call.Linger, longestLinger), Done: j.Done, from: from, id: call.ID, frame: frame}
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
 	}
@@ -114,7 +117,14 @@ func (q *queue) drop(from *link, now time.Duration) {
 func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Expired, nil) }
 
 func (q *queue) end(j *Job, started, finished time.Duration, end wire.CallEnd, body []byte) {
-	j.from.answer(&wire.Result{ID: j.id, Arrived: j.arrived, Started: started, Finished: finished, End: end, Body: body})
+	j.result = wire.Result{ID: j.id, Arrived: j.arrived, Started: started, Finished: finished, End: end, Body: body}
+	if end != wire.Scored {
+		j.Linger = 0 // it may be retried elsewhere
+	}
+	q.report(j)
+}
+
+func (q *queue) recycle(j *Job) {
 	if len(q.spares) < maxSpares && cap(j.frame) <= maxSpareFrame {
 		q.spares = append(q.spares, j)
 	}

@@ -51,6 +51,7 @@ type Worker struct {
 // New starts a worker.
 func New(env node.Env, o Options) *Worker {
 	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
+	w.queue.lingering.timer = env.NewTimer(func() { w.queue.release(w.queue.lingering.until) })
 	w.queue.warm(o.LargestCall)
 	w.order = o.Roster.Preference(o.Type, o.Seat)
 	w.nextComplain = env.Now() + time.Second

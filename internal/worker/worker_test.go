@@ -239,3 +239,23 @@ func TestAlwaysFindsItsWayHome(t *testing.T) {
 		}
 	})
 }
+
+func TestResultsThatEndTogetherLeaveTogether(t *testing.T) {
+	wide := box
+	wide.Slots = 3
+	c := newClusterOf(t, 1, wide)
+	d := c.d[0]
+	d.linger = 2 * ms
+	first, second, far, queued := d.call(10, ms), d.call(11, ms), d.call(15, ms), d.call(20, node.Never)
+	c.RunFor(50 * ms)
+	a, b := d.expect(first, wire.Scored), d.expect(second, wire.Scored)
+	if d.heard[first] != d.heard[second] || a.Lingered != ms || b.Lingered != 0 {
+		t.Errorf("they came %v apart, and lingered for %v and %v", d.heard[second]-d.heard[first], a.Lingered, b.Lingered)
+	}
+	if gap := d.heard[far] - d.heard[second]; gap != 4*ms {
+		t.Errorf("a result that ended 4 ms after the others came %v after them", gap)
+	}
+	if late := d.expect(queued, wire.Scored).Started - a.Finished; late != 0 {
+		t.Errorf("lingering delayed the next call by %v", late)
+	}
+}

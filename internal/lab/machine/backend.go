@@ -60,19 +60,27 @@ func (b *Backend) Start(j *worker.Job) {
 	for i > 0 && b.running[i-1].finish > r.finish {
 		i--
 	}
-	if b.running = slices.Insert(b.running, i, r); i == 0 {
-		b.timer.Set(r.finish)
+	b.running = slices.Insert(b.running, i, r)
+	b.arm()
+}
+
+// arm sets the timer for the next job's end, or for a later one's that its result may wait for.
+func (b *Backend) arm() {
+	at, limit := node.Never, node.Never
+	for _, r := range b.running {
+		if r.finish > limit {
+			break
+		}
+		at, limit = r.finish, min(limit, r.finish+r.job.Linger)
 	}
+	b.timer.Set(at)
 }
 
 func (b *Backend) finishDue() {
-	for now := b.env.Now(); len(b.running) > 0; {
+	for now := b.env.Now(); len(b.running) > 0 && b.running[0].finish <= now; {
 		r := b.running[0]
-		if r.finish > now {
-			b.timer.Set(r.finish)
-			return
-		}
 		b.running = slices.Delete(b.running, 0, 1)
 		r.job.Finish(r.finish, nil)
 	}
+	b.arm()
 }

@@ -20,6 +20,11 @@ type choice struct {
 	gathering   bool // it waits for more products, which others should leave it
 }
 
+// pick settles a slot's call.
+func (p *Policy) pick(now time.Duration, s *slot, reserved int) choice {
+	return p.trim(s, s.inPhase(now, p.choose(now, s, reserved)))
+}
+
 // choose picks a slot's call. reserved products are wanted by types that come before this one.
 func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 	entries := p.queue.entries
@@ -56,7 +61,7 @@ func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 		full := int(fullShare * float64(min(s.group.want, s.fitBy(entries[len(entries)-1].deadline).size)))
 		// There may be enough products, and yet too few of them with time for a long call.
 		short := min(size, products) < full && best.rate < (1-snugShare)*s.group.fullRate()
-		if spare := p.queue.products - reserved; spare < full || (short && spare < 2*full) {
+		if spare := p.queue.products - reserved - (s.calls-1)*s.group.want; spare < full || (short && spare < 2*full) {
 			return choice{retry: until, gathering: true}
 		}
 	}

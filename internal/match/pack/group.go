@@ -39,6 +39,7 @@ type group struct {
 	want     int           // the size of a full call
 	overhead float64       // the products that one more call costs
 	rate     float64       // of the whole group, in products a second
+	linger   time.Duration // of a result, if its slots run as gangs
 }
 
 func (g *group) size() int { return len(g.warm) + len(g.cold) }
@@ -71,8 +72,8 @@ func (g *group) peek(now time.Duration) *seat {
 // schedule sets when the machine's next call should be sent.
 func (s *seat) schedule(now time.Duration, o *Options) {
 	link, g := s.Link, s.group
-	s.frees = s.FreeAt(now)
-	ready, busy := s.frees-link.Hop-link.Out-turnSlack, s.InFlight() >= s.Type.Slots
+	s.frees, s.Linger = s.FreeAt(now), g.linger
+	ready, busy := s.frees-link.Hop-link.Out-turnSlack-s.Linger/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestUntil(); {
 	case busy && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack):
 		// A call queued behind a noisy one would have to allow for both. It costs less to wait for the result.
@@ -103,6 +104,7 @@ type slot struct {
 	// A call whose profile time is d can hold an entry if d × caution ≤ its deadline − opens.
 	opens   time.Duration
 	caution float64
+	calls   int // that the machine will take at once
 }
 
 func (s *seat) slot(now time.Duration) slot {
@@ -112,7 +114,7 @@ func (s *seat) slot(now time.Duration) slot {
 		// On a slow path the running call may have started late unseen. Ignoring that made 2% of all answers late.
 		start += s.lag() + s.Detour
 	}
-	return slot{s, start + link.Hop + link.Back + s.Detour, s.Caution()}
+	return slot{s, start + link.Hop + link.Back + s.Detour + s.Linger, s.Caution(), 1}
 }
 
 // lag is how much later than predicted the running call may end. It adds little to the next call's own caution,

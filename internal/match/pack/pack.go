@@ -18,6 +18,8 @@ import (
 type Options struct {
 	// These each turn one technique off.
 	NoMerge, NoSplit, NoRest, NoLearn bool
+	// NoGang lets the slots of a machine drift apart.
+	NoGang bool
 	// OldestFirst gives every slot the most urgent query, however short that makes its call.
 	OldestFirst bool
 	// MinCost assigns packed calls to slots at the least total cost.
@@ -146,15 +148,17 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 			s, ready = p.spareWakeUp(now, s)
 		}
 		if ready > now {
-			return ready, max(0, g.want-int(p.traffic.inflow*(ready-now).Seconds()))
+			return ready, max(0, g.appetite()-int(p.traffic.inflow*(ready-now).Seconds()))
 		}
 		slot := s.slot(now)
-		c := p.trim(&slot, p.choose(now, &slot, reserved))
+		slot.calls = s.gang(now)
+		c := p.pick(now, &slot, reserved)
 		switch {
 		case c.size > 0:
 			p.send(now, s, c, out)
+			p.follow(now, s, slot.calls-1, reserved, out)
 		case c.gathering:
-			return c.retry, g.want
+			return c.retry, slot.calls * g.want
 		case passed:
 			return c.retry, 0
 		default:

@@ -106,6 +106,9 @@ func (p *Policy) retune(now time.Duration) {
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
 		g.retune(match.Scale(usable, 1/g.caution), t.stretch, load, bunching)
+		if p.options.gangs() {
+			g.regang(usable, t)
+		}
 		fixedCost = max(fixedCost, match.Scale(time.Second, g.overhead/max(1, g.fullRate())))
 	}
 	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)*t.stretch), max(leastPatience, fixedCost))

@@ -20,7 +20,7 @@ import (
 const (
 	magic = "larkspur"
 	// Version is that of the handshake and of every frame. Both ends must have the same.
-	Version      = 1
+	Version      = 2
 	maxHelloSize = 1024
 )
 

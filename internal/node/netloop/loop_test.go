@@ -288,14 +288,15 @@ func TestLimitOnConnections(t *testing.T) {
 }
 
 func TestBadPeersAreDisconnected(t *testing.T) {
-	const greeting = "larkspur\x01\x00" + "\x11\x00\x00\x00\x00" + `{"role":"client"}`
+	const preface = "larkspur" + string(rune(netloop.Version)) + "\x00"
+	const greeting = preface + "\x11\x00\x00\x00\x00" + `{"role":"client"}`
 	heard := newProbe()
 	addr := start(t, node.Dispatcher, netloop.Options{HandshakeTimeout: 500 * time.Millisecond}).listen(t, heard)
 	for name, text := range map[string]string{
 		"silent":          "",
 		"HTTP":            "GET / HTTP/1.1\r\n\r\n",
 		"another version": "larkspur\x09\x00",
-		"huge hello":      "larkspur\x01\x00\xff\xff\xff\xff\x00",
+		"huge hello":      preface + "\xff\xff\xff\xff\x00",
 		"huge frame":      greeting + "\xff\xff\xff\xff\x01",
 	} {
 		socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr)

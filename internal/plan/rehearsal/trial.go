@@ -44,6 +44,7 @@ type call struct {
 	ticket        match.Ticket
 	parts         []match.Part
 	start, finish time.Duration
+	back          time.Duration // when its result arrives, if it lingers as long as it may
 }
 
 func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
@@ -76,9 +77,9 @@ func (t *trial) run() Result {
 	for next := 0; next < len(t.queries); {
 		t.now = min(wake, t.queries[next].Arrived)
 		if len(t.running) > 0 {
-			t.now = min(t.now, t.running[0].finish+Hop)
+			t.now = min(t.now, t.running[0].back)
 		}
-		for len(t.running) > 0 && t.running[0].finish+Hop <= t.now {
+		for len(t.running) > 0 && t.running[0].back <= t.now {
 			t.finish(heap.Pop(&t.running).(*call))
 		}
 		for ; next < len(t.queries) && t.queries[next].Arrived <= t.now; next++ {
@@ -111,6 +112,7 @@ func (t *trial) Send(m *match.Machine, parts []match.Part) {
 
 	box := m.Owner.(*machine)
 	c.start, c.finish = box.Call(t.now+Hop, products)
+	c.back = c.finish + m.Linger + Hop
 	heap.Push(&t.running, c)
 	t.judge.ran(box, c, products)
 }
@@ -139,11 +141,11 @@ func (t *trial) miss(q *query) {
 	}
 }
 
-// calls is a heap, by finish time.
+// calls is a heap, by when each is back.
 type calls []*call
 
 func (h *calls) Len() int           { return len(*h) }
-func (h *calls) Less(i, j int) bool { return (*h)[i].finish < (*h)[j].finish }
+func (h *calls) Less(i, j int) bool { return (*h)[i].back < (*h)[j].back }
 func (h *calls) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
 func (h *calls) Push(c any)         { *h = append(*h, c.(*call)) }
 
