@@ -47,6 +47,7 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 		fleet := host.NewFleet(loop, s.Seed)
 		provider, err := cloud.New(loop, cloud.Options{
 			Listen: c.Listen, Catalog: s.Actual, Store: ledger, Launcher: fleet, Accept: fleet.Accept, Clock: host.LedgerClock,
+			OnEntry: fleet.Note,
 		})
 		if err != nil {
 			return running{}, err

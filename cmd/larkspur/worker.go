@@ -45,7 +45,7 @@ type workerCmd struct {
 	nodeFlags
 	Yield    string `hidden:"" enum:"never,waking,always" default:"never" help:"With --spec: when to give way to the host's other processes."`
 	Announce bool   `hidden:"" help:"With --spec: print a line once a dispatcher has taken the machine."`
-	Spec     string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes."`
+	Spec     string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes, or with - the one that the control pipe boots."`
 	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
 }
 
@@ -67,24 +67,40 @@ func (c *workerCmd) Run(ctx context.Context) error {
 }
 
 func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running, error) {
-	var spec machine.Spec
-	if err := json.Unmarshal([]byte(c.Spec), &spec); err != nil {
-		return running{}, fmt.Errorf("--spec: %w", err)
-	}
-	if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
-		return running{}, errors.New("--spec: the type needs slots and a curve")
-	}
 	if c.Yield != "never" {
 		yieldCPU(c.Yield == "always")
 	}
-	m := machine.New(loop, spec)
+	var m *machine.Machine
+	if c.Spec != "-" {
+		var spec machine.Spec
+		if err := json.Unmarshal([]byte(c.Spec), &spec); err != nil {
+			return running{}, fmt.Errorf("--spec: %w", err)
+		}
+		if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
+			return running{}, errors.New("--spec: the type needs slots and a curve")
+		}
+		m = machine.New(loop, spec)
+	}
 	loop.EachTurn(func() {
-		if c.Announce && m.Dispatcher() != "" {
+		if c.Announce && m != nil && m.Dispatcher() != "" {
 			c.Announce = false
 			fmt.Println(`{"ready":true}`)
 		}
 	})
-	return running{Stop: m.Stop, Control: readOrders(loop, m.Obey)}, nil
+	stop := func(done func()) {
+		if m == nil {
+			done()
+		} else {
+			m.Stop(done)
+		}
+	}
+	return running{Stop: stop, Control: readOrders(loop, func(o machine.Order) {
+		if m != nil {
+			m.Obey(o)
+		} else if o.Boot != nil {
+			m = machine.New(loop, *o.Boot)
+		}
+	})}, nil
 }
 
 func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, error) {

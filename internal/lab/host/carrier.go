@@ -24,17 +24,14 @@ type carrier struct {
 	packs    []*pack
 	lastPack int
 	crowded  bool
-
-	firstBoot time.Duration // Never before it
-	nextBoot  time.Duration
+	early    map[string]*child // processes whose machines are still booting
 }
 
 // crowd is the number of workers for each core past which they give way to every other process.
 const crowd = 32
 
-// Once its first pool has been up for settled, a host starts one worker for each core in bootGap. Real machines boot on
-// their own processors, but here fifty that started together starved the host's others for a second.
-const settled, bootGap = 5 * time.Second, 120 * time.Millisecond
+// earlyPatience is how long past its boot time a process waits for a machine that may have been released.
+const earlyPatience = 10 * time.Second
 
 // carried is a machine that the cloud has booted and not ended. Its worker may be dead.
 type carried struct {
@@ -50,7 +47,7 @@ type pack struct {
 }
 
 func newCarrier(a *Agent, carry Carry) *carrier {
-	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}, firstBoot: node.Never}
+	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}, early: map[string]*child{}}
 	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, opened: func(conn node.Conn) {
 		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, slices.Collect(maps.Keys(c.machines))})
 	}}
@@ -80,7 +77,9 @@ func (c *carrier) frame(kind byte, body []byte) {
 		switch m := c.machines[o.Machine]; {
 		case o.Boot != nil && m == nil:
 			c.machines[o.Machine] = &carried{spec: o.Boot, end: node.Never}
-			c.bootInTurn(o.Machine)
+			c.boot(o.Machine, false)
+		case o.BootsIn > 0 && c.Pack <= 1:
+			c.startEarly(o.Machine, o.BootsIn)
 		case o.Kill && m != nil:
 			c.act(Act{Node: o.Machine, Signal: Kill})
 			delete(c.machines, o.Machine)
@@ -92,23 +91,28 @@ func (c *carrier) frame(kind byte, body []byte) {
 	}
 }
 
-func (c *carrier) bootInTurn(name string) {
+// startEarly starts a machine's process at some time during its boot. Real machines boot on their own processors, but
+// here fifty that started together starved the host's other workers for a second.
+func (c *carrier) startEarly(name string, bootsIn time.Duration) {
 	env := c.agent.env
-	now := env.Now()
-	c.firstBoot = min(c.firstBoot, now)
-	at := max(now, c.nextBoot)
-	if now > c.firstBoot+settled && c.Pack <= 1 {
-		c.nextBoot = at + bootGap/time.Duration(runtime.NumCPU())
-	}
-	if at == now {
-		c.boot(name, false)
-		return
-	}
+	booted := env.Now() + bootsIn
 	env.NewTimer(func() {
-		if c.agent.carrier == c {
-			c.boot(name, false)
+		if c.agent.carrier != c || c.machines[name] != nil {
+			return
 		}
-	}).Set(at)
+		p := c.spawn(node.Peer{Role: node.Worker, Name: name}, "--spec=-", false)
+		c.early[name], p.onExit = p, func(string) {
+			if c.early[name] == p {
+				delete(c.early, name)
+				delete(c.agent.named, name)
+			}
+		}
+		env.NewTimer(func() {
+			if c.early[name] == p {
+				p.signal(Kill)
+			}
+		}).Set(booted + earlyPatience)
+	}).Set(env.Now() + time.Duration(0.9*env.Rand().Float64()*float64(bootsIn)))
 }
 
 // boot starts a machine's worker, and reports whether the cloud still has that machine.
@@ -118,11 +122,17 @@ func (c *carrier) boot(name string, announce bool) bool {
 	if m == nil {
 		return false
 	}
-	if c.Pack > 1 {
+	early := c.early[name]
+	delete(c.early, name)
+	switch {
+	case c.Pack > 1:
 		m.pack = c.roomyPack()
 		m.pack.machines[name] = true
 		m.pack.send(machine.Order{Machine: name, Boot: m.spec})
-	} else {
+	case early != nil && !early.asked:
+		early.onExit = nil
+		early.send(machine.Order{Boot: m.spec})
+	default:
 		spec, _ := json.Marshal(m.spec) // it came as JSON
 		c.spawn(worker, "--spec="+string(spec), announce)
 	}

@@ -43,6 +43,7 @@ type member struct {
 	conn     node.Conn // nil while it is away
 	heard    time.Duration
 	machines int
+	coming   map[string]bool // machines that are still booting, whose processes it starts meanwhile
 	orders   []machine.Order
 }
 
@@ -72,6 +73,19 @@ func (f *Fleet) Accept(c node.Conn) node.Handler {
 	return &visit{fleet: f}
 }
 
+// Note is for cloud.Options.OnEntry. It has a host start each machine's process while the machine boots.
+func (f *Fleet) Note(e cloud.Entry) {
+	switch {
+	case e.Event == cloud.Released || e.Event == cloud.Reclaimed:
+		f.forget(e.Name)
+	case e.Event == cloud.Rented && e.Until > e.At:
+		if m := f.choose(e.Name); m != nil {
+			m.coming[e.Name] = true
+			m.order(machine.Order{Machine: e.Name, BootsIn: e.Until - e.At})
+		}
+	}
+}
+
 // Start implements cloud.Launcher.
 func (f *Fleet) Start(m cloud.Machine) {
 	p := &placement{spec: &machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Roster: m.Roster, Seed: f.seed}}
@@ -95,16 +109,39 @@ func (f *Fleet) Kill(name string) {
 	delete(f.ends, name)
 }
 
-func (f *Fleet) place(p *placement) {
-	load := func(m *member) float64 { return float64(m.machines+1) / m.joined.Cores }
+// choose returns the host that expects the machine, or else the emptiest, or nil if none is in touch.
+func (f *Fleet) choose(name string) (best *member) {
+	expecting := f.forget(name)
+	load := func(m *member) float64 {
+		if m == expecting {
+			return 0
+		}
+		return float64(m.machines+len(m.coming)+1) / m.joined.Cores
+	}
 	// Ties go by chance. In turn, seats would fall in step with hosts, and one host would hold a whole cell.
 	first := f.env.Rand().IntN(max(len(f.hosts), 1))
 	for i := range f.hosts {
 		m := f.hosts[(first+i)%len(f.hosts)]
-		if m.conn != nil && f.env.Now()-m.heard < patience && (p.host == nil || load(m) < load(p.host)) {
-			p.host = m
+		if m.conn != nil && f.env.Now()-m.heard < patience && (best == nil || load(m) < load(best)) {
+			best = m
 		}
 	}
+	return best
+}
+
+// forget returns the host that expected the machine, if any, which no longer does.
+func (f *Fleet) forget(name string) *member {
+	for _, m := range f.hosts {
+		if m.coming[name] {
+			delete(m.coming, name)
+			return m
+		}
+	}
+	return nil
+}
+
+func (f *Fleet) place(p *placement) {
+	p.host = f.choose(p.spec.Name)
 	if p.host == nil {
 		f.homeless = append(f.homeless, p)
 		return
@@ -142,7 +179,7 @@ func (f *Fleet) join(c node.Conn, j joining) *member {
 		m.conn.Close()
 	}
 	restarted := m.joined.Session != j.Session
-	*m = member{name: m.name, joined: j, conn: c}
+	*m = member{name: m.name, joined: j, conn: c, coming: map[string]bool{}}
 
 	has := map[string]bool{}
 	for _, name := range j.Machines {

@@ -59,6 +59,8 @@ func (y *yard) addHost(name string, cores float64) *notingHost {
 			switch {
 			case o.Boot != nil:
 				h.machines[o.Machine] = true
+			case o.BootsIn > 0:
+				h.notices[o.Machine] = o.BootsIn
 			case o.Kill:
 				delete(h.machines, o.Machine)
 			default:
@@ -107,6 +109,25 @@ func TestWorkersArePlacedByCores(t *testing.T) {
 	y.boot(names...)
 	if len(small.machines) != 100 || len(large.machines) != 300 {
 		t.Errorf("%d and %d machines", len(small.machines), len(large.machines))
+	}
+}
+
+func TestAMachineBootsWhereItsProcessWasStarted(t *testing.T) {
+	y := newYard(t)
+	hosts := []*notingHost{y.addHost("a", 1), y.addHost("b", 1), y.addHost("c", 1)}
+	var names []string
+	y.inCloud(func() {
+		for i := range 30 {
+			names = append(names, fmt.Sprint("m", i))
+			y.fleet.Note(cloud.Entry{Event: cloud.Rented, Name: names[i], Until: time.Minute})
+		}
+	})
+	slices.Reverse(names)
+	y.boot(names...)
+	for _, h := range hosts {
+		if y.expect(h, slices.Sorted(maps.Keys(h.notices))...); len(h.machines) != 10 {
+			t.Errorf("%d machines", len(h.machines))
+		}
 	}
 }
 

@@ -26,8 +26,11 @@ type Order struct {
 	Slow   float64        `json:"slow,omitempty"` // multiplies its work from now on; 1 ends that
 	Roster *config.Roster `json:"roster,omitempty"`
 
+	// BootsIn tells a host that Boot is to come.
+	BootsIn time.Duration `json:"boots_in,omitempty"`
+	Boot    *Spec         `json:"boot,omitempty"`
+
 	// The rest is for `larkspur worker --pack`, which runs many machines.
-	Boot    *Spec  `json:"boot,omitempty"`
 	Machine string `json:"machine,omitempty"` // which one the order is for
 	Kill    bool   `json:"kill,omitempty"`
 }
