@@ -56,6 +56,7 @@ type Dispatcher struct {
 	alarms  alarms
 	outbox  outbox
 	relay   relay
+	pace    pace
 
 	rematch  bool // something has happened that the policy should see
 	matchAt  time.Duration
@@ -124,9 +125,11 @@ func (d *Dispatcher) turn() {
 	if d.standing.reweigh {
 		d.announce()
 	}
+	now := d.env.Now()
+	d.repace(now)
 	if d.rematch {
 		d.rematch = false
-		if next := d.policy.Match(d.env.Now(), (*sink)(d)); next != d.matchAt {
+		if next := d.policy.Match(now, (*sink)(d)); next != d.matchAt {
 			d.matchAt = next
 			d.matchDue.Set(next)
 		}

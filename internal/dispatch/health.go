@@ -50,7 +50,8 @@ func (w *worker) failed(now time.Duration, why string) {
 
 // beatDue returns when the machine should next get a beat: to keep it from leaving, or because it is overdue.
 func (w *worker) beatDue() time.Duration {
-	at := w.spoke + wire.BeatEvery
+	// A result shows that the machine is alive too. Counting from the call alone woke half of the resting small boxes.
+	at := min(max(w.spoke, w.heard)+wire.BeatEvery, w.spoke+wire.WorkerPatience/2)
 	if due, busy := w.machine.DueBack(); busy && !w.probed {
 		at = min(at, max(due+overdueGrace, w.heard+probeGrace))
 	}

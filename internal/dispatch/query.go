@@ -75,6 +75,7 @@ func (p *queryPool) put(q *query) {
 func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due time.Duration) {
 	q := d.queries.get(d)
 	c.open++
+	d.pace.note(in.Deadline)
 	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.claiming, q.vetting, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, false, q.Size

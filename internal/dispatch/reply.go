@@ -70,7 +70,8 @@ func (d *Dispatcher) writeReplies() {
 	waiting := box.clients[:0]
 	box.next = node.Never
 	for _, c := range box.clients {
-		if c.replyBy > now {
+		// If some other frame is about to cause a write, the replies go with it.
+		if c.replyBy > now && c.conn.Pending() == 0 {
 			waiting, box.next = append(waiting, c), min(box.next, c.replyBy)
 			continue
 		}

@@ -12,6 +12,8 @@ type Link struct {
 	Hop time.Duration // one way, when nothing delays it
 	// Out and Back are how much longer than Hop all but a few calls and results take.
 	Out, Back time.Duration
+	// Turn is how far apart the dispatcher's turns are, if it has spaced them out.
+	Turn time.Duration
 }
 
 // Machine predicts one machine from its profile and from the start and finish times that it reports.

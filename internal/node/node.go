@@ -94,6 +94,12 @@ type Dozer interface {
 	Waited() time.Duration
 }
 
+// Pacer is an Env whose turns can be spaced further apart than it was set up for.
+type Pacer interface {
+	// Pace sets the least time from the start of one turn to the next. 0 restores the Env's own.
+	Pace(least time.Duration)
+}
+
 // Handler receives one connection's events.
 type Handler interface {
 	Opened(c Conn)

@@ -30,7 +30,7 @@ const (
 	KindAttach                   // worker: Attach as JSON; from now on it takes calls from this dispatcher alone
 	KindCall                     // dispatcher: Call
 	KindResult                   // worker: Result
-	KindBeat                     // dispatcher: a Beat, after BeatEvery without a call; the worker answers with its own
+	KindBeat                     // dispatcher: a Beat, after BeatEvery without a call or result; the worker answers with its own
 	KindWarn                     // worker: a Beat that holds the time left until the machine is reclaimed
 	KindMove                     // dispatcher, empty: please attach elsewhere
 	KindLeave                    // worker, the name of its next dispatcher if it has one: send no more calls

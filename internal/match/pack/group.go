@@ -9,7 +9,10 @@ import (
 )
 
 // turnSlack covers the dispatcher's own late wake-up when it sends a call just before a slot frees.
-const turnSlack = 550 * time.Microsecond
+func turnSlack(l *match.Link) time.Duration {
+	const usualTurn, lateness = 500 * time.Microsecond, 50 * time.Microsecond
+	return max(usualTurn, l.Turn) + lateness
+}
 
 // warmCredit is the share of its credit down to which a machine is preferred to idle ones. The rest is kept for bursts.
 const warmCredit = 0.4
@@ -73,9 +76,9 @@ func (g *group) peek(now time.Duration) *seat {
 func (s *seat) schedule(now time.Duration, o *Options) {
 	link, g := s.Link, s.group
 	s.frees, s.Linger = s.FreeAt(now), g.linger
-	ready, busy := s.frees-link.Hop-link.Out-turnSlack-s.Linger/2, s.InFlight() >= s.Type.Slots
+	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.Linger/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestUntil(); {
-	case busy && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack):
+	case busy && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack(link)):
 		// A call queued behind a noisy one would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
@@ -95,7 +98,7 @@ func (s *seat) doubt(now time.Duration) time.Duration {
 // overdue reports whether a result is so late that the machine's timeline can't be trusted.
 func (s *seat) overdue(now time.Duration) bool {
 	due, busy := s.DueBack()
-	return busy && now > due+turnSlack
+	return busy && now > due+turnSlack(s.Link)
 }
 
 // slot is a machine's next call, before anything has been put in it.

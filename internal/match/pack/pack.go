@@ -104,7 +104,7 @@ func (p *Policy) Retry(now time.Duration, part match.Part) {
 
 // transit is the part of a query's time that goes on the way to a machine and back.
 func (p *Policy) transit() time.Duration {
-	return 2*p.link.Hop + p.link.Out + p.link.Back + turnSlack
+	return 2*p.link.Hop + p.link.Out + p.link.Back + turnSlack(p.link)
 }
 
 // Match implements match.Policy.

@@ -77,6 +77,7 @@ type Loop struct {
 	buffers
 	stampedRead stampedRead
 
+	pace     time.Duration // as the role has set it
 	stopping bool
 	stalled  bool
 	running  []func() // the posted functions of this turn; kept for its capacity
@@ -135,6 +136,9 @@ func (l *Loop) Credentials() *auth.Credentials { return l.opts.Credentials }
 // Stats returns the counters. Call it on the loop's goroutine, or after Run.
 func (l *Loop) Stats() Stats { return l.stats }
 
+// Pace implements node.Pacer.
+func (l *Loop) Pace(least time.Duration) { l.pace = least }
+
 // EachTurn implements node.Env.
 func (l *Loop) EachTurn(hook func()) { l.hooks = append(l.hooks, hook) }
 
@@ -181,8 +185,8 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Stop)()
 	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = l.timers.Next() {
-		if l.opts.Pace > 0 {
-			l.poller.nap(began + l.opts.Pace - l.Now())
+		if pace := max(l.opts.Pace, l.pace); pace > 0 {
+			l.poller.nap(began + pace - l.Now())
 		}
 		events, err := l.poller.wait(l.Now(), next)
 		if err != nil {
