@@ -16,6 +16,7 @@ type client struct {
 	skew      node.Skew
 	hop       time.Duration // one way
 	jitter    time.Duration // how much longer than hop its slower frames take
+	delayed   time.Duration // when a ping last came later than that
 	heard     time.Duration
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
@@ -47,7 +48,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		var p wire.Ping
 		if err = p.Parse(body); err == nil {
 			c.skew.Observe(p.Now, now)
-			c.noteDelay(now - c.skew.Local(p.Now))
+			c.noteDelay(now, now-c.skew.Local(p.Now))
 			c.hop = max(p.RoundTrip, 0) / 2
 			c.d.sendStatus(c, p.Now)
 		}
@@ -76,12 +77,16 @@ func (c *client) claim(m wire.Claim) {
 }
 
 // noteDelay follows the slow end of the pings' delays, which stands for that of replies. On a network with 10 ms of
-// jitter, answers timed for its quickest trip were late by the percent. One stall moves it only a little.
-func (c *client) noteDelay(delay time.Duration) {
+// jitter, answers timed for its quickest trip were late by the percent.
+// The pings that a stall held up come together, and count as one. If it outlasted a deadline, no margin would have helped.
+func (c *client) noteDelay(now, delay time.Duration) {
 	const mostRise = 1500 * time.Microsecond
 	c.d.noteLag(delay)
 	if delay > c.jitter {
-		c.jitter += min(delay-c.jitter, mostRise)
+		if now-c.delayed > wire.PingEvery/2 && delay < c.d.deadline {
+			c.jitter += min(delay-c.jitter, mostRise)
+		}
+		c.delayed = now
 	} else {
 		c.jitter -= (c.jitter - delay) / 128
 	}

@@ -46,12 +46,13 @@ type sent struct {
 	result   *route.Result
 }
 
-func newRig(t *testing.T, pool map[string]int) *rig {
+// newCells starts the roles that need no machine.
+func newCells(t *testing.T, seed uint64, dispatchers ...string) *rig {
 	t.Helper()
 	s, err := scenario.Read("peak")
 	must(t, err)
 	r := &rig{
-		t: t, world: virtual.NewWorld(1), view: config.View{Version: 1, Policy: "pack", Catalog: s.Catalog, Workload: s.Workload},
+		t: t, world: virtual.NewWorld(seed), view: config.View{Version: 1, Policy: "pack", Catalog: s.Catalog, Workload: s.Workload},
 		links: map[string]node.Conn{}, summaries: map[string]config.Summary{},
 		nodes: map[string]*virtual.Node{}, dispatchers: map[string]*dispatch.Dispatcher{},
 	}
@@ -63,14 +64,20 @@ func newRig(t *testing.T, pool map[string]int) *rig {
 		r.view.Registrars = append(r.view.Registrars, server.Addr())
 	}
 	r.view.Roster.Version = 1
-	for i, name := range []string{"a", "b"} {
-		d, err := dispatch.New(r.start(node.Dispatcher, name), dispatch.Options{Listen: fmt.Sprint("127.0.0.1:710", i), Controllers: []string{controller}})
+	for i, name := range dispatchers {
+		d, err := dispatch.New(r.start(node.Dispatcher, name), dispatch.Options{Listen: fmt.Sprint("127.0.0.1:710", i), Controllers: []string{controller}, AllowHollow: true})
 		must(t, err)
 		r.dispatchers[name] = d
 		r.view.Roster.Dispatchers = append(r.view.Roster.Dispatchers, config.Dispatcher{Name: name, Addr: d.Addr()})
 	}
 	r.world.RunFor(500 * time.Millisecond)
-	for _, kind := range s.Catalog.Types {
+	return r
+}
+
+func newRig(t *testing.T, pool map[string]int) *rig {
+	t.Helper()
+	r := newCells(t, 1, "a", "b")
+	for _, kind := range r.view.Catalog.Types {
 		for seat := range pool[kind.Name] {
 			r.addMachine(kind, seat)
 		}

@@ -105,7 +105,7 @@ func (d *doubt) ask() {
 	}
 	for i := 0; i < len(r.links) && wanted > 0; i++ {
 		d.turn++
-		if l := r.links[d.turn%len(r.links)]; l.live && l != own {
+		if l := r.links[d.turn%len(r.links)]; l.live && !l.stalled && l != own {
 			send(l)
 		}
 	}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -40,9 +41,10 @@ type link struct {
 	roundTrip time.Duration
 	heard     time.Duration
 	pinged    time.Duration
-	open      int  // queries
-	nextMark  int  // the number of the first that this connection lacks
-	redialed  bool // since the last tick
+	owesSince time.Duration // the first ping since the last frame, or 0
+	open      int           // queries
+	nextMark  int           // the number of the first that this connection lacks
+	redialed  bool          // since the last tick
 	// cutShort says that the last connection was hung up on before it had answered. The next takes no query until it has,
 	// or deadlines shorter than a handshake would never let one finish.
 	cutShort bool
@@ -53,11 +55,13 @@ type link struct {
 	neededUntil time.Duration
 
 	live, leaving bool
+	stalled       bool // passed over until its next frame
 	weight        float64
 	share, owed   float64 // the spreader's
 }
 
-func (l *link) usable() bool   { return l.live && !l.leaving }
+func (l *link) willing() bool  { return l.live && !l.leaving }
+func (l *link) usable() bool   { return l.willing() && !l.stalled }
 func (l *link) backedUp() bool { return l.conn.Pending() > maxUnsent }
 
 // Err says why the dispatchers that aren't connected couldn't be reached, or is nil.
@@ -174,6 +178,7 @@ func (l *link) dial() {
 
 func (l *link) ping() {
 	l.pinged = l.router.env.Now()
+	l.owesSince = cmp.Or(l.owesSince, l.pinged)
 	p := wire.Ping{Now: l.pinged, RoundTrip: l.roundTrip}
 	p.Send(l.conn)
 }
@@ -222,7 +227,7 @@ func (l *link) Opened(c node.Conn) {
 func (l *link) Closed(_ node.Conn, err error) { l.drop(err) }
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
-	l.quiet, l.heard = 0, l.router.env.Now()
+	l.wake()
 	var err error
 	switch kind {
 	case wire.KindReply:

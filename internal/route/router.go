@@ -195,14 +195,14 @@ func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duratio
 	case q.To == Random:
 		return r.randomLink(), 0
 	case q.To != "":
-		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.name == q.To && l.usable() }); i >= 0 {
+		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.name == q.To && l.willing() }); i >= 0 {
 			return r.links[i], 0
 		}
 		return nil, 0
 	case r.opts.ByID:
 		return r.spread.byKey(q, now)
 	}
-	return r.spread.next(q, now)
+	return r.nextAwake(q, now)
 }
 
 // randomLink picks a usable link, if there is one.

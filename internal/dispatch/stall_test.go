@@ -1,0 +1,38 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// No answer can be saved that was on its way through a host when it stalled, which is up to a deadline of its load.
+// A generator also loses all that is due meanwhile.
+func TestAStallCostsLittleMoreThanItHeld(t *testing.T) {
+	const cells, lasts = 4, 180 * time.Millisecond
+	for name, c := range map[string]struct {
+		host        string
+		share, held float64 // of the load, and for how many seconds
+		handshakes  int
+	}{
+		"dispatcher": {"d1", 1.0 / cells, 1.2 * deadline.Seconds(), 2 * clients},
+		"workers":    {"w1", 1.0 / workerHosts, 1.5 * deadline.Seconds(), 0},
+		"generator":  {"g0", 0.3, (lasts + deadline).Seconds(), 2 * cells * clients / loadHosts},
+		"registrar":  {"r0", 0, 0, 0},
+	} {
+		for _, network := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, network %v", name, network), func(t *testing.T) {
+				t.Parallel()
+				const load = 0.7 // three cells can carry it
+				h := newHosts(t, 1, cells, load)
+				from := h.world.Now()
+				h.all[c.host].stall(network, lasts)
+				h.world.RunFor(time.Second)
+				got := h.sum(from-bucket, h.world.Now())
+				if most := int(load * cellQPS * cells * c.share * c.held); got.missed > most || got.handshakes > c.handshakes {
+					t.Errorf("%d missed and %d handshakes, against at most %d and %d", got.missed, got.handshakes, most, c.handshakes)
+				}
+			})
+		}
+	}
+}
