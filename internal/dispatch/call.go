@@ -89,14 +89,13 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if i < 0 {
 		return errors.New("a result for no open call")
 	}
-	d, c := w.d, w.calls[i]
+	d, c, left := w.d, w.calls[i], r.Finished+r.Lingered
+	w.skew.Observe(left, now)
+	w.timeTrip(now, now-c.sent-(left-r.Arrived), now-w.skew.Local(left)) // on a starved host most calls expire
 	if r.End == wire.Scored {
 		if err := c.deliver(now, r.Body); err != nil {
 			return err
 		}
-		left := r.Finished + r.Lingered
-		w.skew.Observe(left, now)
-		w.timeTrip(now, now-c.sent-(left-r.Arrived), now-w.skew.Local(left))
 		finished := w.skew.Local(r.Finished) - d.link.Hop
 		c.machine.Finish(c.ticket, finished-(r.Finished-r.Started), finished)
 		w.failures = 0

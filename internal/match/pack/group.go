@@ -78,8 +78,8 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	s.frees, s.Linger = s.FreeAt(now), g.linger
 	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.Linger/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestUntil(); {
-	case busy && s.doubt(now) > 4*(2*link.Hop+link.Out+turnSlack(link)):
-		// A call queued behind a noisy one would have to allow for both. It costs less to wait for the result.
+	case busy && s.doubt(now)+2*s.Detour > 4*(2*link.Hop+link.Out+turnSlack(link)):
+		// A call queued behind a noisy one, or on a slow path, would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
