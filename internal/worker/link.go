@@ -26,6 +26,9 @@ const (
 const (
 	// releaseWait bounds the wait for Release. The old dispatcher is served meanwhile, so waiting costs nothing.
 	releaseWait = 250 * time.Millisecond
+	// silentWait is how long a silent dispatcher is kept while no other answers. The silence may be this host's own, and
+	// then its machines would all move twice, with their handshakes, just as it recovered.
+	silentWait = time.Second
 	// A drained link is closed once its last results are written, because Close doesn't wait for a full socket.
 	flushEvery, flushWait = 10 * time.Millisecond, 2 * time.Second
 )
@@ -43,6 +46,7 @@ type link struct {
 	dozer    node.Dozer // the same connection, if it can doze
 	state    linkState
 	unwanted bool // the dispatcher has sent Move
+	silent   bool // for WorkerPatience, so any other will do
 	skew     node.Skew
 	open     int // calls not yet answered
 
@@ -65,6 +69,10 @@ func (l *link) timeUp() {
 	switch {
 	case l.state == attached && now < l.heard+wire.WorkerPatience:
 		l.wakeAt(l.heard + wire.WorkerPatience)
+	case l.state == attached && !l.silent:
+		l.silent = true
+		l.wakeAt(now + silentWait)
+		l.w.search.restart(l.name)
 	case l.state == leaving:
 		l.w.released(l)
 	case l.state != draining:
@@ -93,6 +101,11 @@ func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connecti
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	now := l.w.env.Now()
 	l.heard = now
+	if l.silent {
+		l.silent = false
+		l.wakeAt(now + wire.WorkerPatience)
+		l.w.stay()
+	}
 	// Pushing the timer on before it fires saves a wake-up. Doing so only now and then saves moving it for each call.
 	if l.state == attached && l.due-now < wire.WorkerPatience/2 {
 		l.wakeAt(now + wire.WorkerPatience)

@@ -120,7 +120,17 @@ func (w *Worker) stopIfIdle() {
 	}
 }
 
-func (w *Worker) needsHome() bool { return w.serving == nil || w.serving.unwanted }
+func (w *Worker) needsHome() bool { return w.serving == nil || w.serving.unwanted || w.serving.silent }
+
+// stay calls off the search that a silence began.
+func (w *Worker) stay() {
+	for _, l := range slices.Clone(w.links) {
+		if l.state == greeting {
+			w.drop(l, nil)
+		}
+	}
+	w.search.restart("")
+}
 
 // better lists the dispatchers that the worker would move to now.
 func (w *Worker) better() []config.Dispatcher {
@@ -161,6 +171,9 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 
 // welcome starts a move, if it is still wanted: several dispatchers may have been asked.
 func (w *Worker) welcome(l *link) {
+	if w.serving != nil && w.serving.silent {
+		w.drop(w.serving, errSilent)
+	}
 	switch {
 	case w.serving == nil:
 		w.attach(l)
