@@ -124,7 +124,8 @@ func (c *call) deliver(now time.Duration, scores []byte) error {
 	for _, p := range c.parts {
 		q := owner(p)
 		width := q.rows.Format.ScoreBytes()
-		scores = scores[copy(q.scores[p.From*width:], scores[:p.Count*width]):]
+		q.score(p.From*width, q.Size*width, scores[:p.Count*width])
+		scores = scores[p.Count*width:]
 		if q.unscored -= p.Count; q.unscored == 0 {
 			q.end(now, scored)
 		}

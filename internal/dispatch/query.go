@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"slices"
 	"time"
 
 	"larkspur/internal/match"
@@ -12,7 +11,6 @@ import (
 const (
 	mostOpenQueries = 200_000
 	mostOpenBytes   = 256 << 20
-	largestKept     = 32 << 10 // a larger buffer isn't kept for the next query
 
 	// replyMargin covers the end of the dispatcher's turn and the client's wake-up.
 	replyMargin = 500 * time.Microsecond
@@ -27,8 +25,7 @@ type query struct {
 	tag    uint64
 	limit  time.Duration // the deadline as the client gave it
 	rows   wire.Rows
-	scores []byte
-	buffer []byte // holds both
+	scores []byte // nil until the first arrive
 	expiry alarm
 	trace  trace
 
@@ -43,8 +40,9 @@ type query struct {
 
 // queryPool reuses queries and their buffers, so that steady load allocates nothing.
 type queryPool struct {
-	all, free   []*query
-	open, bytes int
+	all, free []*query
+	open      int
+	buffers
 }
 
 func (p *queryPool) get(d *Dispatcher) *query {
@@ -62,11 +60,9 @@ func (p *queryPool) get(d *Dispatcher) *query {
 
 func (p *queryPool) put(q *query) {
 	p.open--
-	p.bytes -= len(q.buffer)
-	q.client, q.rows.Data, q.scores, q.buffer = nil, nil, nil, q.buffer[:0]
-	if cap(q.buffer) > largestKept {
-		q.buffer = nil
-	}
+	p.buffers.put(&q.rows.Data)
+	p.buffers.put(&q.scores)
+	q.client = nil
 	p.free = append(p.free, q)
 }
 
@@ -114,13 +110,17 @@ func (q *query) enqueue(now time.Duration) bool {
 }
 
 func (q *query) keep(rows *wire.Rows) {
-	n := len(rows.Data)
-	size := n + rows.Count*rows.Format.ScoreBytes()
-	q.buffer = slices.Grow(q.buffer, size)[:size]
-	q.d.queries.bytes += size
-	copy(q.buffer, rows.Data)
-	q.rows, q.scores = *rows, q.buffer[n:]
-	q.rows.Data = q.buffer[:n]
+	q.rows = *rows
+	q.rows.Data = q.d.queries.buffers.get(len(rows.Data))
+	copy(q.rows.Data, rows.Data)
+}
+
+// score stores scores at an offset among that many bytes of them.
+func (q *query) score(offset, total int, scores []byte) {
+	if q.scores == nil {
+		q.scores = q.d.queries.buffers.get(total)
+	}
+	copy(q.scores[offset:], scores)
 }
 
 func (q *query) ring(now time.Duration) { q.end(now, noResult) }

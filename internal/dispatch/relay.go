@@ -42,8 +42,8 @@ func (d *Dispatcher) passedBack(r *route.Result) {
 	case r.Outcome == wire.DeadlineExceeded:
 		why = lateElsewhere
 	case r.Outcome == wire.Predicted && !q.Ended:
-		why, q.buffer = scored, append(q.buffer, r.Body...)
-		q.scores, d.queries.bytes = q.buffer, d.queries.bytes+len(r.Body)
+		why = scored
+		q.score(0, len(r.Body), r.Body)
 	}
 	q.end(d.env.Now(), why)
 	q.release(1)

@@ -1,0 +1,46 @@
+package dispatch
+
+import "math/bits"
+
+const (
+	// Buffers come in the sizes from 1<<smallestShift to 1<<largestShift bytes. A larger one isn't kept.
+	smallestShift, largestShift = 7, 15
+	mostSpareBytes              = 32 << 20
+)
+
+// buffers reuses the memory of rows and scores, the latest first, as it may still be in a cache.
+//
+// They are kept by size. When each query kept its own, all grew to the largest query's size, and for its first half
+// minute at the peak a dispatcher took a thousand page faults a second.
+type buffers struct {
+	spare       [largestShift - smallestShift + 1][][]byte
+	bytes, idle int // in use, and spare
+}
+
+func sizeClass(size int) int { return max(0, bits.Len(uint(size-1))-smallestShift) }
+
+// get returns a buffer of that length, with whatever it last held.
+func (p *buffers) get(size int) []byte {
+	p.bytes += size
+	if size == 0 || size > 1<<largestShift {
+		return make([]byte, size)
+	}
+	class := sizeClass(size)
+	last := len(p.spare[class]) - 1
+	if last < 0 {
+		return make([]byte, size, 1<<(class+smallestShift))
+	}
+	b := p.spare[class][last]
+	p.spare[class], p.idle = p.spare[class][:last], p.idle-cap(b)
+	return b[:size]
+}
+
+// put takes back what get returned, and leaves nil in its place.
+func (p *buffers) put(b *[]byte) {
+	size := len(*b)
+	if p.bytes -= size; size > 0 && size <= 1<<largestShift && p.idle < mostSpareBytes {
+		class := sizeClass(size)
+		p.spare[class], p.idle = append(p.spare[class], *b), p.idle+cap(*b)
+	}
+	*b = nil
+}
