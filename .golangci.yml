@@ -30,7 +30,7 @@ linters:
           list-mode: lax
           deny: [{pkg: larkspur/, desc: decisions use only each other and the shared terms}]
           allow: [larkspur/internal/plan, larkspur/internal/policy, larkspur/internal/match, larkspur/internal/catalog,
-                  larkspur/internal/chart, larkspur/internal/wire, larkspur/internal/node$]
+                  larkspur/internal/chart, larkspur/internal/wire, larkspur/internal/node$, larkspur/internal/node/prefetch]
         terms:
           files: ["${config-path}/internal/{telemetry,config,catalog,wire,oip,input,chart,auth,node}/**", "!$test"]
           list-mode: lax

@@ -1,6 +1,10 @@
 package dispatch
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"larkspur/internal/node/prefetch"
+)
 
 const (
 	// Buffers come in the sizes from 1<<smallestShift to 1<<largestShift bytes. A larger one isn't kept.
@@ -32,6 +36,9 @@ func (p *buffers) get(size int) []byte {
 	}
 	b := p.spare[class][last]
 	p.spare[class], p.idle = p.spare[class][:last], p.idle-cap(b)
+	if last > 0 {
+		prefetch.Slice(p.spare[class][last-1][:size])
+	}
 	return b[:size]
 }
 

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"larkspur/internal/match"
+	"larkspur/internal/node"
+	"larkspur/internal/node/prefetch"
 	"larkspur/internal/wire"
 )
 
@@ -20,10 +22,11 @@ type call struct {
 }
 
 type callPool struct {
-	free  []*call
-	open  int
-	last  uint64
-	frame wire.Call // scratch
+	free   []*call
+	open   int
+	last   uint64
+	frame  wire.Call // scratch
+	unsent node.Conn // that of the latest call
 }
 
 func (p *callPool) get() *call {
@@ -49,12 +52,20 @@ type sink Dispatcher
 
 func (s *sink) Send(m *match.Machine, parts []match.Part) {
 	w, _ := m.Owner.(*worker)
+	prefetch.Value(w)
+	m.Prefetch()
+	prefetchQueries(parts)
+	if last := s.calls.unsent; last != w.conn {
+		node.Flush(last) // its machine has had all its calls
+		s.calls.unsent = w.conn
+	}
 	now, c, frame := s.env.Now(), s.calls.get(), &s.calls.frame
 	c.machine, c.sent, c.products, c.parts = m, now, 0, append(c.parts, parts...)
 	*frame = wire.Call{ID: c.id, Sent: now, StartBy: parts[0].Query.Deadline, Linger: m.Linger, Parts: frame.Parts[:0]}
 	for _, p := range parts {
 		c.products += p.Count
 		frame.Parts = append(frame.Parts, owner(p).rows.Slice(p.From, p.Count))
+		prefetch.Slice(frame.Parts[len(frame.Parts)-1].Data)
 		frame.StartBy = max(frame.StartBy, p.Query.Deadline)
 	}
 	frame.StartBy -= 2 * s.link.Hop // the worker reads this clock one hop late, and the result needs another

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/match"
+	"larkspur/internal/node/prefetch"
 	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
@@ -50,6 +51,9 @@ func (p *queryPool) get(d *Dispatcher) *query {
 	if n := len(p.free); n > 0 {
 		q := p.free[n-1]
 		p.free = p.free[:n-1]
+		if n >= 3 {
+			prefetch.Value(p.free[n-3])
+		}
 		return q
 	}
 	q := &query{d: d, handle: uint64(len(p.all))}

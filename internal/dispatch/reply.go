@@ -75,10 +75,13 @@ func (d *Dispatcher) writeReplies() {
 			waiting, box.next = append(waiting, c), min(box.next, c.replyBy)
 			continue
 		}
+		prefetchReplies(c.replies)
 		for _, q := range c.replies {
 			q.write(now)
 		}
 		c.replies = c.replies[:0]
+		node.Flush(c.conn)
+		now = d.env.Now()
 	}
 	box.clients = waiting
 	box.timer.Set(box.next)

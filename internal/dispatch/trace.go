@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/config"
 	"larkspur/internal/match"
+	"larkspur/internal/node/prefetch"
 )
 
 const (
@@ -91,6 +92,7 @@ func (r *traces) add(q *query, now time.Duration) {
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
 	*r.at(r.count) = *t
 	r.count++
+	prefetch.Value(r.at(r.count + 2))
 }
 
 // Explain describes each recent query with that key, oldest first.

@@ -21,6 +21,7 @@ type worker struct {
 	conn    node.Conn
 	config  config.Machine // its state as last noted for the controllers
 	usage   *config.Usage
+	view    *config.View   // in which its profile was last looked up
 	machine *match.Machine // nil until it attaches
 	skew    node.Skew
 	detour  detour
@@ -166,9 +167,11 @@ func (w *worker) reconsider() {
 		return
 	}
 	d, now := w.d, w.d.env.Now()
-	if w.machine.Type != d.types[w.config.Type] {
-		w.serve(false)
-		w.newMachine(now)
+	if w.view != d.view {
+		if w.view = d.view; w.machine.Type != d.types[w.config.Type] {
+			w.serve(false)
+			w.newMachine(now)
+		}
 	}
 	retired := now >= w.retireAt || (len(d.draining) > 0 && d.draining[w.config.Name])
 	state := config.Serving

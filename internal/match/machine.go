@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/node/prefetch"
 )
 
 // Link describes the network between a dispatcher and its machines. They share one, which the dispatcher keeps current.
@@ -51,6 +52,12 @@ type booking struct {
 // NewMachine returns an idle machine with full credit, which is expected to match its profile.
 func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
 	return &Machine{Type: t, Link: link, pace: newPace(t), credit: newCredit(t, now), free: now, inherited: now}
+}
+
+// Prefetch asks for the memory that Book and Finish use.
+func (m *Machine) Prefetch() {
+	prefetch.Slice(m.open[:cap(m.open)])
+	prefetch.Slice(m.slots)
 }
 
 // TrustProfile turns learning off, to measure what it is worth.

@@ -94,6 +94,14 @@ type Dozer interface {
 	Waited() time.Duration
 }
 
+// Flush writes a connection's frames now, if the Env can, instead of at the end of the turn.
+// A node that writes to many peers then fills one buffer again and again, which stays in the cache.
+func Flush(c Conn) {
+	if f, ok := c.(interface{ Flush() }); ok {
+		f.Flush()
+	}
+}
+
 // Pacer is an Env whose turns can be spaced further apart than it was set up for.
 type Pacer interface {
 	// Pace sets the least time from the start of one turn to the next. 0 restores the Env's own.
@@ -106,6 +114,15 @@ type Handler interface {
 	// Frame delivers one frame. The body is valid only during the call.
 	Frame(c Conn, kind byte, body []byte)
 	Closed(c Conn, err error)
+}
+
+// ExpectSteps is how many times Expect is called for one connection.
+const ExpectSteps = 5
+
+// Expecter is a Handler that wants to know when bytes have arrived for it, so that it can prefetch what they will need.
+// Each step is taken for all of a turn's connections before the next, and all before the first Frame.
+type Expecter interface {
+	Expect(step int)
 }
 
 // SendJSON writes a frame that is off the query path. It panics on a value that JSON can't hold, which is a bug.

@@ -67,9 +67,9 @@ func (g *group) first(now time.Duration, o *Options) *seat {
 
 func (g *group) peek(now time.Duration) *seat {
 	if len(g.cold) == 0 || (len(g.warm) > 0 && g.warm[0].ready <= max(now, g.cold[0].ready)) {
-		return g.warm[0]
+		return g.warm[0].seat
 	}
-	return g.cold[0]
+	return g.cold[0].seat
 }
 
 // schedule sets when the machine's next call should be sent.

@@ -172,6 +172,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 
 func (p *Policy) send(now time.Duration, s *seat, c choice, out match.Sink) {
 	if p.parts = p.queue.take(p.parts[:0], c.index, c.size, &p.options, out); len(p.parts) > 0 {
+		s.group.warm.prefetch()
 		out.Send(s.Machine, p.parts)
 		s.schedule(now, &p.options)
 	}

@@ -3,10 +3,18 @@ package pack
 import (
 	"container/heap"
 	"time"
+
+	"larkspur/internal/node/prefetch"
 )
 
 // seats is a heap of machines, by when each is ready.
-type seats []*seat
+type seats []placed
+
+// placed repeats a seat's time, so that sifting reads no seat: each would be a cache miss.
+type placed struct {
+	ready time.Duration
+	*seat
+}
 
 func (h *seats) Len() int           { return len(*h) }
 func (h *seats) Less(i, j int) bool { return (*h)[i].ready < (*h)[j].ready }
@@ -20,13 +28,13 @@ func (h *seats) Swap(i, j int) {
 func (h *seats) Push(x any) {
 	s, _ := x.(*seat)
 	s.heap, s.index = h, len(*h)
-	*h = append(*h, s)
+	*h = append(*h, placed{s.ready, s})
 }
 
 func (h *seats) Pop() any {
 	last := len(*h) - 1
-	s := (*h)[last]
-	(*h)[last], *h, s.heap = nil, (*h)[:last], nil
+	s := (*h)[last].seat
+	(*h)[last], *h, s.heap = placed{}, (*h)[:last], nil
 	return s
 }
 
@@ -38,7 +46,7 @@ func (s *seat) place(h *seats, ready time.Duration) {
 		s.ready = ready
 		heap.Push(h, s)
 	case ready != s.ready:
-		s.ready = ready
+		s.ready, (*h)[s.index].ready = ready, ready
 		heap.Fix(h, s.index)
 	}
 }
@@ -46,6 +54,17 @@ func (s *seat) place(h *seats, ready time.Duration) {
 func (s *seat) leave() {
 	if s.heap != nil {
 		heap.Remove(s.heap, s.index)
+	}
+}
+
+// prefetch asks for the machines that may be next after the first.
+func (h *seats) prefetch() {
+	for i := 1; i < min(len(*h), 7); i++ {
+		if s := (*h)[i].seat; i < 3 {
+			prefetch.Value(s.Machine)
+		} else {
+			prefetch.Value(s)
+		}
 	}
 }
 

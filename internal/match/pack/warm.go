@@ -28,7 +28,7 @@ func (p *Policy) spareWakeUp(now time.Duration, s *seat) (*seat, time.Duration) 
 	if g != p.groups[len(p.groups)-1] || s.Credit() < warmCredit {
 		return s, s.ready
 	}
-	urgent, busy := &p.queue.entries[0], g.warm[0]
+	urgent, busy := &p.queue.entries[0], g.warm[0].seat
 	wait := min(p.patience(urgent), match.Scale(urgent.deadline-urgent.queued, warmShare))
 	if at := busy.ready - wait/2; at <= max(now, urgent.queued+wait) {
 		return busy, at

@@ -81,6 +81,13 @@ func (c *conn) markDirty() {
 	}
 }
 
+// Flush serves node.Flush.
+func (c *conn) Flush() {
+	if c.dirty {
+		c.flush()
+	}
+}
+
 func (c *conn) flush() {
 	c.dirty = false
 	if c.err != nil {
@@ -168,7 +175,7 @@ func (c *conn) Close() {
 func (c *conn) release() {
 	// Closing alone would leave it in the epoll set while a child, between fork and exec, shares the descriptor.
 	_ = c.loop.poller.watch(c.link.fd, c.watching, 0)
-	delete(c.loop.conns, int32(c.link.fd))
+	c.loop.conns.remove(c.link.fd)
 	c.link.close()
 	c.closed, c.out, c.queue, c.sent = true, nil, nil, 0
 }

@@ -106,8 +106,8 @@ func (l *Loop) handOver(k *link, take func()) {
 
 func (l *Loop) adopt(c *conn, k *link) {
 	c.link, c.cut = k, l.cuts.Blocks(l.Self(), k.peer)
-	l.conns[int32(k.fd)] = c
-	l.poller.makeRoom(len(l.conns))
+	l.conns.add(k.fd, c)
+	l.poller.makeRoom(l.conns.count)
 	c.rewatch()
 }
 

@@ -23,7 +23,7 @@ func (l *Loop) Heal(id int) {
 func (l *Loop) setCuts(cuts cut.Set) {
 	l.cuts = cuts
 	l.gate.set(cuts)
-	for _, c := range l.conns {
+	for c := range l.conns.all {
 		c.cut = cuts.Blocks(l.Self(), c.link.peer)
 		if c.closed && !c.cut {
 			c.flush()

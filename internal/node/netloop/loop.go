@@ -69,8 +69,9 @@ type Loop struct {
 	poller *poller
 	timers alarm.Queue
 	hooks  []func()
-	conns  map[int32]*conn // by file descriptor
+	conns  table
 	dirty  []*conn
+	ready  []*conn // those of this turn's events; kept for its capacity
 	dozers []*conn // those that have ever dozed
 	cuts   cut.Set
 	stats  Stats
@@ -106,7 +107,6 @@ func New(opts Options) (*Loop, error) {
 		opts:     opts,
 		start:    time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past
 		rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		conns:    map[int32]*conn{},
 		arrivals: map[*link]struct{}{},
 	}
 	l.warm()
@@ -194,11 +194,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		began = l.Now()
 		l.stats.Turns++
-		for _, e := range events {
-			if c := l.conns[e.Fd]; c != nil {
-				c.ready(e.Events)
-			}
-		}
+		l.readAll(events)
 		l.readDozers()
 		l.finishTurn(began)
 	}
@@ -223,7 +219,7 @@ func (l *Loop) finishTurn(began time.Duration) {
 		hook()
 	}
 	for _, c := range l.dirty {
-		c.flush()
+		c.Flush()
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
@@ -240,7 +236,7 @@ func (l *Loop) Close() {
 		return
 	}
 	l.cancel()
-	for _, c := range l.conns {
+	for c := range l.conns.all {
 		c.flush()
 		c.release()
 	}

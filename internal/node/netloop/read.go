@@ -9,10 +9,47 @@ import (
 
 	"larkspur/internal/node"
 	"larkspur/internal/node/frame"
+	"larkspur/internal/node/prefetch"
 )
 
 // maxReads bounds the reads of one connection in one turn, so that one flooding peer can't starve the others.
 const maxReads = 8
+
+// readAll serves a turn's events.
+func (l *Loop) readAll(events []unix.EpollEvent) {
+	for _, e := range events {
+		l.ready = append(l.ready, l.conns.at(e.Fd))
+	}
+	if len(events) > 2 {
+		l.expect()
+	}
+	for i, c := range l.ready {
+		if c != nil && l.conns.at(events[i].Fd) == c {
+			c.ready(events[i].Events)
+		}
+	}
+	clear(l.ready)
+	l.ready = l.ready[:0]
+}
+
+func (l *Loop) expect() {
+	for _, c := range l.ready {
+		prefetch.Value(c)
+	}
+	for step := range node.ExpectSteps {
+		for _, c := range l.ready {
+			if c == nil {
+				continue
+			}
+			if step == 0 {
+				prefetch.Value(c.link)
+			}
+			if h, ok := c.handler.(node.Expecter); ok {
+				h.Expect(step)
+			}
+		}
+	}
+}
 
 func (c *conn) ready(events uint32) {
 	if events&unix.EPOLLOUT != 0 {

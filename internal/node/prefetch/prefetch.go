@@ -1,0 +1,20 @@
+// Package prefetch asks the processor for memory that will soon be used. It changes nothing but speed.
+//
+// Little that a dispatcher touches is still in a cache from the last time. Met one after another, those misses were over a
+// tenth of its time. Asked for together, they overlap.
+package prefetch
+
+import "unsafe"
+
+// most is in bytes. Past it the processor has seen the pattern, and fetches ahead by itself.
+const most = 2048
+
+// Value fetches what p points to. p may be nil.
+func Value[T any](p *T) { lines(unsafe.Pointer(p), min(most, unsafe.Sizeof(*p))) }
+
+// Slice fetches the elements of s.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(most, uintptr(len(s))*unsafe.Sizeof(s[0])))
+	}
+}
