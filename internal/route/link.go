@@ -17,6 +17,9 @@ import (
 const (
 	silentPings = 3  // a dispatcher gets no queries after this many without a frame
 	redialPings = 30 // and its connection is replaced after this many
+	// Every dispatcher has a router for its gateway, so their pings grow as the square of their number. One that has had
+	// no query for idleAfter sends only one ping in idlePings. A client can't, since dispatchers count those that they hear.
+	idleAfter, idlePings = time.Second, 8
 	// maxBackoffPings is the longest wait between attempts to connect.
 	maxBackoffPings = 8
 	// maxUnsent is the most bytes that may wait for one dispatcher before it is passed over.
@@ -145,9 +148,15 @@ func (r *Router) retire() {
 	}
 }
 
+func (r *Router) idle() bool {
+	return r.env.Self().Role == node.Dispatcher && r.open.count() == 0 && r.env.Now()-r.lastSent > idleAfter
+}
+
 func (l *link) tick() {
+	if l.redialed = false; l.live && l.owesSince == 0 && l.router.idle() && l.router.env.Now()-l.pinged < idlePings*wire.PingEvery {
+		return
+	}
 	l.quiet++
-	l.redialed = false
 	switch {
 	case l.conn == nil:
 		// A dispatcher that is back may be asked about a marked ID at any moment.

@@ -91,6 +91,7 @@ type Router struct {
 	result  Result
 	copies  uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
+	lastSent         time.Duration
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
 	wake, housekeeps node.Timer
@@ -145,6 +146,7 @@ func (r *Router) Send(q *Query) {
 		return
 	}
 	now := r.env.Now()
+	r.lastSent = now
 	l, hold := r.choose(q, now)
 	if l == nil {
 		r.refuse(q, wire.Unavailable, causeNoDispatcher)

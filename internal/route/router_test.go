@@ -24,13 +24,13 @@ const (
 // stub is a dispatcher that predicts at once.
 type stub struct {
 	*virtual.Node
-	rig      *rig
-	status   wire.Status
-	copies   int                  // replies to each query
-	delay    func() time.Duration // of a reply, if set
-	opened   int
-	products int
-	claimed  []uint64 // it gives no verdicts
+	rig            *rig
+	status         wire.Status
+	copies         int                  // replies to each query
+	delay          func() time.Duration // of a reply, if set
+	opened, pinged int
+	products       int
+	claimed        []uint64 // it gives no verdicts
 	// Queries that arrive at one instant came in one write.
 	arrived              time.Duration
 	writes, run, longest int
@@ -48,6 +48,7 @@ func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 	case wire.KindPing:
 		var p wire.Ping
 		_ = p.Parse(b)
+		s.pinged++
 		s.status.Echo = p.Now
 		s.status.Send(c)
 	case wire.KindClaim:

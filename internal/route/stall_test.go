@@ -2,7 +2,9 @@ package route
 
 import (
 	"testing"
+	"time"
 
+	"larkspur/internal/node"
 	"larkspur/internal/wire"
 )
 
@@ -42,5 +44,29 @@ func TestAStalledDispatcherIsPassedOverWhileOtherCellsAreLeft(t *testing.T) {
 		if r.load(200, ms/16); r.stubs[0].products == had {
 			t.Errorf("%s: the first dispatcher gets nothing after its stall", name)
 		}
+	}
+}
+
+func TestAnIdleGatewayPingsSeldomAndStillNoticesSilence(t *testing.T) {
+	r := newRig(Options{}, 1, 1)
+	r.Close()
+	r.client = r.Start(node.Peer{Role: node.Dispatcher, Name: "gateway"})
+	r.Router = New(r.client, r.opts)
+	pingsInASecond := func() int {
+		had := r.stubs[0].pinged
+		r.RunFor(time.Second)
+		return r.stubs[0].pinged - had
+	}
+	r.RunFor(time.Second)
+	if pings := pingsInASecond(); pings > 3 || r.Live() != 2 {
+		t.Errorf("idle: %d pings a second, and %d dispatchers are live", pings, r.Live())
+	}
+	r.stubs[1].Pause()
+	if r.RunFor((idlePings + silentPings) * wire.PingEvery); r.Live() != 1 {
+		t.Errorf("%d dispatchers are live after one froze", r.Live())
+	}
+	r.send(Query{})
+	if pings := pingsInASecond(); pings < 19 {
+		t.Errorf("%d pings in the second after a query", pings)
 	}
 }
