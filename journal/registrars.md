@@ -37,8 +37,8 @@ race test had two dispatchers, which can't split three registrars.
 | **the copy with the first registrar asks again for 50 ms, and the others give back** | Costs nothing without a split |
 
 Only the last was built. A copy that learns of the split more than 25 ms after it asked says `unavailable`, because the asker may
-have stopped. The prices: a true duplicate that holds the first registrar hears so 50 ms late, and a duplicate now waits for
-every live registrar, so it ends `unavailable` in the 0.3 to 0.4 s before a frozen one is noticed. The audit's case then found none of 4,000.
+have stopped. The prices were that a true duplicate which held the first registrar heard so 50 ms late, and that a duplicate waited for
+every live registrar, until [refusals named their holder](#marks-that-met-another-copy). The audit's case then found none of 4,000.
 
 ## The client's own response
 
@@ -59,8 +59,6 @@ holder is usually the query's own dead dispatcher.
 - A shared grant can't be given back, or a frozen dispatcher would free it on waking.
 - The client pings before it asks. A dispatcher that is cut from the registrars says `unavailable` at 1.6 deadlines, and a win before
   that would turn the retry into a duplicate.
-- A client's claim doesn't contest a split vote, which takes longer than it has. Three copies that race while a dispatcher is lost
-  can therefore all end as duplicates.
 
 The first version had no budget, and that was a bad mistake. In a real run of `peak` at scale 1 on a busy host, the dispatchers fell behind, every
 query was asked about up to 16 times, and every unheard mark was sent again after each hang-up. One dispatcher got 820,000 to 950,000
@@ -129,5 +127,19 @@ claims are duplicates. On 13 machines in virtual time, with half of the IDs rese
 **The first version gave wrong scores.** A dispatcher with no machines both passed such a query on and queued it, without its rows. My test
 and the random schedules had no standby under many repeats. A review by someone else found it, and the audit then crashed two dispatchers on it.
 
+## Marks that met another copy
+
 The same audit found a mark that met another copy's grant, was dropped as a duplicate, and left the ID free when that copy gave it back.
-The client now asks again every 50 ms. Pinning the grant at the registrars would close the gap, but needs a flag that the claim has no room for.
+
+| option | a third copy 3 ms after the give-back | |
+| --- | --- | --- |
+| the client asks again every 50 ms | gets a second response | built, and removed |
+| pin the other copy's grant | is a duplicate, but only until that older grant expires | not built |
+| **the mark takes the key, as a new grant that can't be given back** | is a duplicate | a mark now always wins |
+
+I had thought that a claim had no room for the flag. The bit that makes a grant shared was unused in claims.
+
+Refusals now name the copy that holds the key, at 4 bytes each. One copy at a majority is a duplicate at once, so a frozen registrar no
+longer turns duplicates into `unavailable`, and a client's claim can contest a real split like any other. When the registrars that
+answer disagree, the client is told that there is another copy, and says `unavailable` where it used to give what could be a second response.
+Gateways had all used copy number 0, which would now have made three racing copies look like one.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/node"
+	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
 
@@ -67,11 +68,13 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	}
 }
 
+var holders = [...]wire.Holder{registrar.Won: wire.ThisCopy, registrar.Duplicate: wire.AnotherCopy, registrar.Unknown: wire.MaybeAnotherCopy}
+
 // claim wins an ID for a query that the client sent elsewhere, and may have to end itself.
 func (c *client) claim(m wire.Claim) {
 	if c.d.view != nil && c.skew.Known() {
-		c.d.claimer.ClaimForClient(m.Key, m.Copy, c.skew.Local(m.By)-c.hop, func(won bool) {
-			(&wire.Verdict{Copy: m.Copy, Won: won}).Send(c.conn)
+		c.d.claimer.ClaimForClient(m.Key, m.Copy, m.Mark, c.skew.Local(m.By)-c.hop, func(v registrar.Verdict) {
+			(&wire.Verdict{Copy: m.Copy, Holder: holders[v]}).Send(c.conn)
 		})
 	}
 }

@@ -109,7 +109,7 @@ func (f *forwarder) start(j *job, age time.Duration) {
 	q.Handle, q.Due, q.Claimed = f.lastHandle, f.env.Now()-age, true
 	f.jobs[q.Handle] = j
 	j.conn.open++
-	f.claimer.Claim(q.Key, 0, q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
+	f.claimer.Claim(q.Key, f.env.Rand().Uint32(), q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
 	if j.vetting = f.repeats.Common(); j.vetting {
 		f.claimer.Hurry()
 	} else {

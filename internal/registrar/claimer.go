@@ -46,10 +46,19 @@ type claim struct {
 	by          time.Duration
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
+	rival       holder // the first copy that was found to have it
 	held        voters // where an earlier claim has it
+	rivalled    voters // where that is rival's
 	refused     voters // where it wasn't granted, for any reason
 	ended       bool
 	lost        bool // it didn't win, so its grants go back
+}
+
+func (cl *claim) heldAt(registrar voters, by holder) {
+	if cl.held == 0 || by == cl.rival {
+		cl.rival, cl.rivalled = by, cl.rivalled|registrar
+	}
+	cl.held |= registrar
 }
 
 // batch is the claims in one frame. It is reused once they have all ended and no registrar owes an answer.
@@ -101,8 +110,9 @@ func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verd
 	return c
 }
 
-// Claim asks for the key, for the copy with that number. The verdict comes at by at the latest, and is Unknown if it is
-// read any later. For Window to hold, by must be at most Patience after the client sent the query.
+// Claim asks for the key, for the copy with that number, which must differ from other copies'.
+// The verdict comes at by at the latest, and is Unknown if it is read any later.
+// For Window to hold, by must be at most Patience after the client sent the query.
 func (c *Claimer) Claim(key uint64, copyNumber uint32, handle uint64, by time.Duration) {
 	c.add(key, holder(copyNumber)&copyMask, handle, by)
 }

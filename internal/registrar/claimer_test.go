@@ -141,7 +141,7 @@ func TestCopyThatHoldsAMinorityOfAWonKeyIsADuplicate(t *testing.T) {
 		c := newCluster(t, 1, 3, 2)
 		c.nodes[0].Cut(cut.Rule{ID: 1, Peers: []node.Peer{c.registrars[missed].Self()}})
 		c.expect(0, 7, Won, ms)
-		c.expect(1, 7, Duplicate, contestFor+2*batchEvery)
+		c.expect(1, 7, Duplicate, ms)
 	}
 }
 
@@ -150,8 +150,8 @@ func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 	ask := func(key uint64, copyNumber uint32, want Verdict) {
 		t.Helper()
 		got, n := Unknown, c.nodes[1]
-		done := func(won bool) { got = map[bool]Verdict{true: Won, false: Duplicate}[won] }
-		n.Post(func() { c.claimers[1].ClaimForClient(key, copyNumber, n.Now()+100*ms, done) })
+		tell := func(v Verdict) { got = v }
+		n.Post(func() { c.claimers[1].ClaimForClient(key, copyNumber, false, n.Now()+100*ms, tell) })
 		if c.RunFor(10 * ms); got != want {
 			t.Fatalf("key %d for copy %d: got %v, want %v", key, copyNumber, got, want)
 		}
@@ -188,6 +188,15 @@ func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
 		if a.verdicts[0] != Won || a.when-a.at > batchEvery+ms {
 			t.Fatalf("key %d: %v after %v", a.key, a.verdicts, a.when-a.at)
 		}
+	}
+}
+
+func TestFrozenRegistrarDelaysNoDuplicate(t *testing.T) {
+	for frozen := range 3 {
+		c := newCluster(t, 1, 3, 2)
+		c.registrars[frozen].Pause()
+		c.expect(0, 7, Won, ms)
+		c.expect(1, 7, Duplicate, batchEvery+ms)
 	}
 }
 

@@ -10,7 +10,7 @@ type errand struct {
 	key    uint64
 	holder holder
 	until  time.Duration
-	done   func(won bool)
+	tell   func(Verdict)
 }
 
 type errands struct {
@@ -20,9 +20,11 @@ type errands struct {
 }
 
 // ClaimForClient asks for the key on behalf of a query that was sent to some dispatcher before. It wins whether or not
-// that dispatcher has claimed the key for this copy. It keeps trying until the given time, and calls done only if it
-// learns who has the key.
-func (c *Claimer) ClaimForClient(key uint64, copyNumber uint32, until time.Duration, done func(won bool)) {
+// that dispatcher has claimed the key for this copy. If the client has responded already, it wins from any copy.
+//
+// It keeps trying until the given time, and calls tell if it learns who has the key. Before that it may tell Unknown,
+// if some registrar holds the key for another copy.
+func (c *Claimer) ClaimForClient(key uint64, copyNumber uint32, responded bool, until time.Duration, tell func(Verdict)) {
 	s, now := &c.errands, c.env.Now()
 	if now >= until || len(s.byHandle) >= mostErrands {
 		return
@@ -30,7 +32,10 @@ func (c *Claimer) ClaimForClient(key uint64, copyNumber uint32, until time.Durat
 	if s.byHandle == nil {
 		s.byHandle = map[uint64]errand{}
 	}
-	e := errand{key, holder(copyNumber)&copyMask | byClient, min(until, now+Keep), done}
+	e := errand{key, holder(copyNumber)&copyMask | byClient, min(until, now+Keep), tell}
+	if responded {
+		e.holder |= shared
+	}
 	s.lastHandle++
 	s.byHandle[s.lastHandle] = e
 	c.add(e.key, e.holder, s.lastHandle, e.until)
@@ -42,9 +47,9 @@ func (c *Claimer) errandEnded(handle uint64, v Verdict) {
 		s.waiting = append(s.waiting, handle)
 		return
 	}
-	done := s.byHandle[handle].done
+	tell := s.byHandle[handle].tell
 	delete(s.byHandle, handle)
-	done(v == Won)
+	tell(v)
 }
 
 // retryErrands also runs the moment that the registrars are back, so that no later copy gets in first here.

@@ -26,7 +26,7 @@ const (
 	// holder (4). With no claims it is a heartbeat.
 	kindClaim byte = iota + 1
 	// kindVotes answers each kindClaim in order: the tick of its grants (4), the survey of all claimers' reports (8),
-	// whether its grants count (1), then for each key that was not granted its index (4) and why (1).
+	// whether its grants count (1), then for each key that was not granted its index (4), why (1) and the copy that has it (4).
 	kindVotes
 	// kindGiveBack, from a claimer: a tick (4), then keys that it was granted in that tick (8 each).
 	kindGiveBack
@@ -35,7 +35,7 @@ const (
 const (
 	claimHeader    = 16
 	votesHeader    = 13
-	refusalBytes   = 5
+	refusalBytes   = 9
 	giveBackHeader = 4
 	keyBytes       = 8
 	claimBytes     = keyBytes + 4
@@ -63,7 +63,8 @@ const (
 	// Were that so of any two, one ordinary duplicate in 2^30 would win because its number happened to match.
 	byClient holder = 1 << 30
 	// shared marks a grant that two claims rest on. Neither can give it back: a frozen dispatcher would do so on waking,
-	// after the client had responded.
+	// after the client had responded. On a claim it says that the client has responded already. That mark takes the key
+	// from any other copy, which might yet give it back and let a third one win.
 	shared   holder = 1 << 31
 	copyMask        = byClient - 1
 )

@@ -94,22 +94,23 @@ func (k *keySet) warm(claims []byte) {
 	}
 }
 
-// add grants the key unless it is held for another copy. Ticks never go back.
-func (k *keySet) add(key uint64, h holder, tick uint32) vote {
+// add grants the key unless it is held for another copy, which it then returns. Ticks never go back.
+func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
 	if n := len(k.ticks); n == 0 || k.ticks[n-1].tick != tick {
 		k.begin(tick)
 	}
-	if link := k.find(key); link != nil {
-		e := k.at(*link)
-		if !e.holder.sharesWith(h) {
-			return held
-		}
+	link := k.find(key)
+	switch {
+	case link != nil && k.at(*link).holder.sharesWith(h):
 		// Its place stands: the first grant came after this copy was sent, which is when its Window began.
-		e.holder = h | byClient | shared
-		return granted
-	}
-	if k.next-k.oldest == k.limit {
-		return passed
+		k.at(*link).holder = h | byClient | shared
+		return granted, 0
+	case link != nil && h&shared == 0:
+		return held, k.at(*link).holder & copyMask
+	case k.next-k.oldest == k.limit:
+		return passed, 0
+	case link != nil:
+		*link = k.at(*link).older // a mark needs a whole Window of its own
 	}
 	if c := k.chunkAt(k.next); *c == nil {
 		*c = k.newChunk()
@@ -120,7 +121,7 @@ func (k *keySet) add(key uint64, h holder, tick uint32) vote {
 	}
 	*k.at(k.next), *head = entry{key, h, *head}, k.next
 	k.next++
-	return granted
+	return granted, 0
 }
 
 func (k *keySet) newChunk() (c *chunk) {

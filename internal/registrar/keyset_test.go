@@ -38,16 +38,21 @@ func TestKeySetMatchesAMap(t *testing.T) {
 				h, want := holder(asked.copyNumber), granted
 				if asked.byClient {
 					h |= byClient
+					if asked.shared = rnd.IntN(2) == 0; asked.shared {
+						h |= shared
+					}
 				}
 				switch {
 				case !known || tick-old.tick > keepTicks:
 					model[key] = asked
 				case old.copyNumber == asked.copyNumber && (old.byClient || asked.byClient):
 					model[key] = grant{old.tick, old.copyNumber, true, true}
+				case asked.shared:
+					model[key] = asked
 				default:
 					want = held
 				}
-				if got := set.add(key, h, tick); got != want {
+				if got, rival := set.add(key, h, tick); got != want || (got == held && rival != holder(old.copyNumber)) {
 					t.Fatalf("key %d, granted as %+v, got vote %d for %+v, want %d", key, old, got, asked, want)
 				}
 			}
@@ -70,7 +75,8 @@ func TestFullSetPassesAndForgetsNothing(t *testing.T) {
 	set, rnd := newKeySet(limit, 12345), rand.New(rand.NewPCG(1, 1))
 	var kept []uint64
 	for range 4 * limit {
-		if key := rnd.Uint64(); set.add(key, 0, 0) == granted {
+		key := rnd.Uint64()
+		if v, _ := set.add(key, 0, 0); v == granted {
 			kept = append(kept, key)
 		}
 	}
@@ -78,11 +84,11 @@ func TestFullSetPassesAndForgetsNothing(t *testing.T) {
 		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
 	}
 	for _, key := range kept {
-		if set.add(key, 0, keepTicks) != held {
+		if v, _ := set.add(key, 0, keepTicks); v != held {
 			t.Fatalf("key %d was forgotten", key)
 		}
 	}
-	if set.add(rnd.Uint64(), 0, keepTicks+1) != granted {
+	if v, _ := set.add(rnd.Uint64(), 0, keepTicks+1); v != granted {
 		t.Fatal("the set stayed full after its keys expired")
 	}
 }

@@ -152,9 +152,9 @@ func (l *link) record(b *batch, f []byte) bool {
 		if i >= len(b.claims) {
 			return false
 		}
-		b.claims[i].refused |= l.bit
-		if vote(r[4]) == held {
-			b.claims[i].held |= l.bit
+		cl := &b.claims[i]
+		if cl.refused |= l.bit; vote(r[4]) == held {
+			cl.heldAt(l.bit, holder(le.Uint32(r[5:])))
 		}
 	}
 	b.ticks[l.index], l.survey = le.Uint32(f), readReport(f[4:])

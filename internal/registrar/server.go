@@ -161,12 +161,12 @@ func (n *session) claim(sent time.Duration, r report, claims []byte) {
 	s.keys.warm(claims)
 	s.refusals = s.refusals[:0]
 	for i := range len(claims) / claimBytes {
-		v := passed
+		v, rival := passed, holder(0)
 		if at := claims[i*claimBytes:]; !stale {
-			v = s.keys.add(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick)
+			v, rival = s.keys.add(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick)
 		}
 		if v != granted {
-			s.refusals = append(le.AppendUint32(s.refusals, uint32(i)), byte(v))
+			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)

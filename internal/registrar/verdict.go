@@ -30,8 +30,7 @@ func (c *Claimer) judge(b *batch, cl *claim, now time.Duration) Verdict {
 	case grants.count() >= c.majority && now <= cl.by:
 		// A claimer that wakes from a pause reads grants that may have expired, and been won by another since.
 		return Won
-	case cl.holder&byClient != 0 && cl.held.count() >= c.majority:
-		// A client can't wait out a contest or a frozen registrar, and one that hears nothing gives a response of its own.
+	case cl.rivalled.count() >= c.majority:
 		return Duplicate
 	case hoped != 0:
 		if inTime && (grants|cl.held|hoped).count() >= c.majority {
@@ -59,6 +58,9 @@ func (c *Claimer) settle(b *batch) {
 			continue
 		}
 		v := c.judge(b, cl, now)
+		if cl.holder&byClient != 0 && cl.held != 0 && v != Won && v != Duplicate {
+			c.errands.byHandle[cl.handle].tell(Unknown)
+		}
 		if v == wait {
 			b.soonest = min(b.soonest, cl.by)
 			continue

@@ -116,11 +116,15 @@ func (d *doubt) ask() {
 
 func (r *Router) hear(v wire.Verdict) {
 	verdict := registrar.Duplicate
-	if v.Won {
+	if v.Holder == wire.ThisCopy {
 		verdict = registrar.Won
+		r.marks.retire(v.Copy)
 	}
-	r.marks.hear(v)
-	if d := r.doubts[v.Copy]; d != nil && d.verdict != registrar.Won && r.env.Now() <= d.claim.By {
+	switch d := r.doubts[v.Copy]; {
+	case d == nil || d.verdict == registrar.Won:
+	case v.Holder == wire.MaybeAnotherCopy:
+		d.query.repeat = true // that one may have had the response
+	case r.env.Now() <= d.claim.By:
 		if d.verdict = verdict; d.lost != nil {
 			d.end()
 		}
@@ -139,7 +143,7 @@ func (d *doubt) end() {
 		r.end(p, wire.Unavailable, causeUnsure)
 	default:
 		// No one could say, and a response is due.
-		d.claim.By = p.sent + registrar.Window + registrar.Patience
+		d.claim.By, d.claim.Mark = p.sent+registrar.Window+registrar.Patience, true
 		r.marks.add(d.claim, r.env.Now())
 		r.sendMarks()
 		r.end(p, wire.DeadlineExceeded, d.lost)

@@ -121,7 +121,6 @@ func (r *Router) housekeep() {
 	}
 	r.marks.expire(r.env.Now())
 	r.sendMarks()
-	r.retryMarks()
 }
 
 // wanted reports whether the link should get queries while listed dispatchers answer. One that was removed from the

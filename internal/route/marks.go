@@ -1,7 +1,6 @@
 package route
 
 import (
-	"slices"
 	"time"
 
 	"larkspur/internal/registrar"
@@ -14,11 +13,9 @@ import (
 type marks struct {
 	order   []mark // oldest first
 	first   int    // the number of order[0]; marks are numbered as they are made
-	oldest  int    // no mark before this number awaits a verdict
+	oldest  int    // no mark before this number is still to be won
 	keys    map[uint64]struct{}
-	unheard map[uint32]int // the numbers of those without a verdict, by copy
-	// outbid holds those whose key another copy had. That one may never learn so, and give the key back.
-	outbid []wire.Claim
+	unheard map[uint32]int // the numbers of those not yet won, by copy
 }
 
 type mark struct {
@@ -43,15 +40,6 @@ func (m *marks) add(c wire.Claim, now time.Duration) {
 	m.order = append(m.order, mark{claim: c, made: now})
 }
 
-func (m *marks) hear(v wire.Verdict) {
-	if v.Won {
-		m.outbid = slices.DeleteFunc(m.outbid, func(c wire.Claim) bool { return c.Copy == v.Copy })
-	} else if n, ok := m.unheard[v.Copy]; ok {
-		m.outbid = append(m.outbid, m.order[n-m.first].claim)
-	}
-	m.retire(v.Copy)
-}
-
 func (m *marks) retire(copyNumber uint32) {
 	if n, ok := m.unheard[copyNumber]; ok {
 		delete(m.unheard, copyNumber)
@@ -70,17 +58,6 @@ func (m *marks) expire(now time.Duration) {
 	}
 	if len(m.order) == 0 {
 		m.order, m.keys, m.unheard = nil, nil, nil
-	}
-}
-
-// retryMarks asks again for the keys that other copies had, until their windows end. It leaves half of the budget.
-func (r *Router) retryMarks() {
-	m, now := &r.marks, r.env.Now()
-	m.outbid = slices.DeleteFunc(m.outbid, func(c wire.Claim) bool { return now >= c.By })
-	for i := range m.outbid {
-		if l := r.randomLink(); l != nil && r.afford(mostClaims/2) {
-			m.outbid[i].Send(l.conn)
-		}
 	}
 }
 

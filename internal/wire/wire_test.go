@@ -34,7 +34,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Claim{Key: 1, Copy: 2, By: 3}).Send(&c)
 	f.Add(c.body)
-	(&wire.Verdict{Copy: 1, Won: true}).Send(&c)
+	(&wire.Verdict{Copy: 1, Holder: wire.AnotherCopy}).Send(&c)
 	f.Add(c.body)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var c capture
@@ -72,11 +72,11 @@ func FuzzParse(f *testing.F) {
 		}
 		if m := new(wire.Claim); m.Parse(b) == nil {
 			m.Send(&c)
-			same("claim", -1)
+			same("claim", 20)
 		}
 		if v := new(wire.Verdict); v.Parse(b) == nil {
 			v.Send(&c)
-			same("verdict", 4)
+			same("verdict", -1)
 		}
 	})
 }
