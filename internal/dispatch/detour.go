@@ -1,50 +1,84 @@
 package dispatch
 
-import "time"
+import (
+	"time"
 
+	"larkspur/internal/match"
+	"larkspur/internal/node"
+)
+
+// Delays are compared in shares of the workload's deadline.
 const (
-	// A result is tardy if it is later than the link allows, and than commonFactor times the cell's latest ones.
-	// When all are late the cause is at this end, and shortening every machine's calls would only add to it.
-	commonFactor = 4
-	// A machine's allowance grows from nothing to the whole of its worst delay between these shares of tardy results.
-	// One alone is below the first.
-	fewTardy, manyTardy = 0.08, 0.2
-	tardyGain           = 1.0 / 16
-	worstDecay          = 32
-	// The allowance is at most 1/detourShare of the workload's deadline, so that the machine still gets calls.
-	detourShare = 3
+	// A result is tardy if it is 1/tardyShare later than the link allows. When most of a cell's latest results are, the
+	// cause is at this end, and charging each machine for it would only add to it.
+	tardyShare, tardyGain, mostTardy = 20, 1.0 / 16, 0.5
+	// A machine's allowance is at most 1/detourShare, so that it still gets calls. It fades in about detourMemory.
+	detourShare, detourMemory = 3, time.Second
+	// A machine rests for about restFactor times whatever its delay has over 1/restShare.
+	restShare, restFactor = 10, 8
+	// One that is over 1/leastResting of its cell doesn't rest. It would save few packets, and cost many answers.
+	leastResting = 10
 )
 
 // detour is the delay that one machine's results have and the cell's don't, as in a far zone or on a crowded host.
 // The link's allowance can't cover it: that is for all machines, and every one of them would pay.
+//
+// An allowance alone would shorten the machine's calls, and so give a starved host more of them. So a machine with a long
+// delay also rests, outside the policy and the cell's weight, until its host has no more packets than it can carry.
 type detour struct {
-	tardy float64       // the share of its recent results
-	worst time.Duration // of their excess delays
+	// worst is the longest excess lately, and again the longest that has come twice. One stall earns nothing.
+	worst, again time.Duration
+	faded        time.Duration
+	struck       time.Duration // when a tardy result last counted; calls that were out by then met the same delay
+	restUntil    time.Duration
+	rested       node.Timer // nil until the first rest
 }
 
-// observe takes how much later than allowed a result was, and returns the time to add for the machine's next call.
-func (t *detour) observe(excess, most time.Duration) time.Duration {
-	t.tardy -= tardyGain * t.tardy
-	t.worst -= t.worst / worstDecay
-	if excess > 0 {
-		t.tardy += tardyGain
-		t.worst = max(t.worst, min(excess, most))
+// allowance returns the time to add for the machine's next call.
+func (t *detour) allowance(now, deadline time.Duration) time.Duration {
+	if t.worst > 0 {
+		left := float64(detourMemory) / float64(detourMemory+now-t.faded)
+		t.worst, t.again, t.faded = match.Scale(t.worst, left), match.Scale(t.again, left), now
+		if t.again < deadline/tardyShare/2 {
+			t.again = 0
+		}
 	}
-	return time.Duration(float64(t.worst) * max(0, min(1, (t.tardy-fewTardy)/(manyTardy-fewTardy))))
+	return min(t.again, deadline/detourShare)
 }
 
 // timeTrip learns from one call's time in transit, both ways together, and from how much slower than the quickest
 // its result was.
 func (w *worker) timeTrip(now, transit, slowBack time.Duration) {
 	d, l := w.d, &w.d.link
-	l.observe(now, transit, slowBack)
-	l.Out, l.Back = d.held(2*l.Out)/2, d.held(l.Back)
-	d.noteLag(slowBack)
-	delay := max(slowBack, transit-2*l.Hop-l.Out)
-	excess := delay - l.Back
-	// In a small cell each machine is much of the capacity, and makes so few calls that one stall would shorten them for seconds.
-	if delay < commonFactor*l.latest || d.strain.busy > 0 || len(d.workers) < leastCell {
-		excess = 0
+	excess := max(slowBack, transit-2*l.Hop-l.Out) - l.Back
+	tardy := excess > d.deadline/tardyShare
+	if d.strain.tardy -= tardyGain * d.strain.tardy; tardy {
+		d.strain.tardy += tardyGain
 	}
-	w.machine.Detour = w.detour.observe(excess, d.deadline/detourShare)
+	common := d.strain.tardy > mostTardy
+	if common || w.machine.Detour == 0 {
+		l.observe(now, transit, slowBack)
+		l.Out, l.Back = d.held(2*l.Out)/2, d.held(l.Back)
+		d.noteLag(slowBack)
+	}
+	if tardy && !common && d.strain.busy == 0 && now-transit >= w.detour.struck {
+		w.strike(now, min(excess, d.deadline))
+	}
+}
+
+func (w *worker) strike(now, excess time.Duration) {
+	d, t := w.d, &w.detour
+	t.allowance(now, d.deadline)
+	repeated := min(excess, t.worst)
+	t.worst, t.again, t.faded, t.struck = max(t.worst, excess), max(t.again, repeated), now, now
+	over := repeated - d.deadline/restShare
+	if over <= 0 || w.machine.Type.Limit(d.deadline)*leastResting > d.standing.capacity {
+		return
+	}
+	if t.rested == nil {
+		t.rested = d.env.NewTimer(w.reconsider)
+	}
+	// The machines of one host would otherwise all come back together.
+	t.restUntil = now + match.Scale(over, restFactor*(0.5+d.env.Rand().Float64()))
+	t.rested.Set(t.restUntil)
 }

@@ -17,7 +17,6 @@ const (
 type link struct {
 	match.Link
 	out, back delay
-	latest    time.Duration // the mean of slowBack over the last few results
 	measured  bool
 }
 
@@ -33,7 +32,6 @@ func (l *link) observe(now, transit, slowBack time.Duration) {
 	} else {
 		l.Hop += min(hop-l.Hop, 50*time.Nanosecond)
 	}
-	l.latest += (slowBack - l.latest) / 32
 	l.out.track(&l.Out, now, transit-2*l.Hop-slowBack, outShare)
 	l.back.track(&l.Back, now, slowBack, backShare)
 }

@@ -36,3 +36,14 @@ func TestAStallCostsLittleMoreThanItHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestMachinesStayWhenTheSilenceWasTheirOwn(t *testing.T) {
+	t.Parallel()
+	h := newHosts(t, 1, 3, 0.5)
+	from := h.world.Now()
+	h.all["w1"].stall(true, time.Second)
+	h.world.RunFor(2 * time.Second)
+	if got := h.sum(from, h.world.Now()); got.handshakes > 0 {
+		t.Errorf("%d handshakes", got.handshakes)
+	}
+}

@@ -45,6 +45,8 @@ const (
 type strain struct {
 	sum  time.Duration // of the lags since the last review
 	lags int
+	// tardy is the share of the cell's latest results that were.
+	tardy float64
 
 	rest                          time.Duration // the lag that load doesn't explain
 	behind, busy, swamped, futile int           // reviews in a row

@@ -183,7 +183,8 @@ func (w *worker) reconsider() {
 	case retired && len(w.calls) == 0:
 		state = config.Drained
 	}
-	w.serve(state == config.Serving && !retired && !w.parked)
+	w.machine.Detour = w.detour.allowance(now, d.deadline)
+	w.serve(state == config.Serving && !retired && !w.parked && now >= w.detour.restUntil)
 	if state != w.config.State {
 		w.config.State = state
 		d.tally.note(w.config)
