@@ -26,20 +26,22 @@ type meter struct {
 
 // readings describe one run.
 type readings struct {
+	zero    time.Duration
 	hosts   map[*host.Remote]*charges
 	samples []map[node.Role]host.Usage // summed over the hosts
 }
 
 // charges are what one host used between its samples, which cover span.
 type charges struct {
-	cpu          map[node.Role]time.Duration
-	span, stolen time.Duration
+	cpu                map[node.Role]time.Duration
+	span, busy, stolen time.Duration
+	stalls             []result.Stall
 }
 
 // follow samples a run.
 func (m *meter) follow(o play.Offer) {
 	gaps := min(max(int(o.Run.End()/sampleEvery), 1), mostSamples)
-	r := &readings{hosts: map[*host.Remote]*charges{}}
+	r := &readings{zero: o.Zero, hosts: map[*host.Remote]*charges{}}
 	m.runs[o.Zero] = r
 	for i := range gaps + 1 {
 		sum := map[node.Role]host.Usage{}
@@ -74,6 +76,10 @@ func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remo
 	}
 	c := r.hosts[remote]
 	c.span, c.stolen = c.span+reply.At-last.At, c.stolen+reply.Stolen-last.Stolen
+	c.busy += reply.Busy - last.Busy
+	for _, s := range reply.Stalls {
+		c.stalls = append(c.stalls, result.Stall{At: (reply.At - s.Ago - r.zero).Round(time.Millisecond).Seconds(), MS: float64(s.For.Milliseconds())})
+	}
 	for role, usage := range reply.Usage {
 		c.cpu[role] += usage.CPU - last.Usage[role].CPU
 	}
@@ -96,8 +102,14 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 		}
 		roles[roleName(role)] = u
 	}
+	var hosts []result.Host
+	for _, remote := range m.crew.Remotes {
+		if c := r.hosts[remote]; c != nil {
+			hosts = append(hosts, result.Host{Name: remote.Name, Cores: remote.Cores, BusyCores: c.cores(c.busy), StolenCores: c.cores(c.stolen), Stalls: c.stalls})
+		}
+	}
 	return &result.Bench{
-		Roles: roles, WorkerProcesses: roles[string(node.Worker)].Processes, StolenCores: r.cores(func(c *charges) time.Duration { return c.stolen }),
+		Hosts: hosts, Roles: roles, WorkerProcesses: roles[string(node.Worker)].Processes, StolenCores: r.cores(func(c *charges) time.Duration { return c.stolen }),
 		DispatcherCores: roles[string(node.Dispatcher)].Cores, ControllerCores: roles[string(node.Controller)].Cores,
 	}
 }
@@ -107,7 +119,13 @@ func (r *readings) cores(of func(*charges) time.Duration) (sum float64) {
 	for _, c := range r.hosts {
 		sum += of(c).Seconds() / c.span.Seconds()
 	}
-	return math.Round(sum*1000) / 1000
+	return thousandths(sum)
 }
+
+func (c *charges) cores(used time.Duration) float64 {
+	return thousandths(used.Seconds() / c.span.Seconds())
+}
+
+func thousandths(x float64) float64 { return math.Round(x*1000) / 1000 }
 
 func megabytes(bytes int64) float64 { return math.Round(float64(bytes)/1e5) / 10 }

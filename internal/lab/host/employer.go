@@ -19,6 +19,7 @@ const abandonAfter = 5 * time.Minute
 // employer is an agent's link to its bench.
 type employer struct {
 	*Agent
+	stalls     stalls
 	tether     *tether
 	channel    channel[Event, Request]
 	heard      time.Duration
@@ -120,7 +121,11 @@ func (e *employer) obey(req *Request) {
 	}
 	switch {
 	case req.Measure:
-		e.measure(func(usage map[node.Role]Usage) { reply.Usage, reply.Stolen = usage, proc.Stolen(); answer() })
+		e.measure(func(usage map[node.Role]Usage) {
+			reply.Usage, reply.Stalls = usage, e.stalls.take(e.env)
+			reply.Busy, reply.Stolen = proc.HostTime()
+			answer()
+		})
 		return
 	case req.CopyDisks:
 		e.env.Go(func() { err = copyDisks(s.folder) }, answer)

@@ -88,7 +88,9 @@ type Reply struct {
 	Error  string              `json:"error,omitempty"`
 	Addrs  []string            `json:"addrs,omitempty"`
 	Usage  map[node.Role]Usage `json:"usage,omitempty"`
-	Stolen time.Duration       `json:"stolen,omitempty"` // see proc.Stolen
+	Busy   time.Duration       `json:"busy,omitempty"` // see proc.HostTime
+	Stolen time.Duration       `json:"stolen,omitempty"`
+	Stalls []Stall             `json:"stalls,omitempty"` // since the last measurement
 	Ledger []cloud.Entry       `json:"ledger,omitempty"`
 	Now    time.Duration       `json:"now,omitempty"` // on the ledger's clock
 	Rows   []byte              `json:"-"`             // the event's cargo; empty at the end

@@ -50,10 +50,11 @@ func readFields(pid int, file string, first, second int) (values [2]int64, err e
 	return values, err
 }
 
-// Stolen returns how long a hypervisor has kept this host's cores from running, summed over them. It is 0 if unknown.
-func Stolen() time.Duration {
+// HostTime returns how long this host's cores have been busy, and how long a hypervisor has kept them from running,
+// summed over them. Both are 0 if unknown.
+func HostTime() (busy, stolen time.Duration) {
 	text, _ := os.ReadFile("/proc/stat")
-	var ticks [8]int64
-	_, _ = fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &ticks[0], &ticks[1], &ticks[2], &ticks[3], &ticks[4], &ticks[5], &ticks[6], &ticks[7])
-	return time.Duration(ticks[7]) * tick
+	var user, nice, system, idle, waiting, interrupts, soft, steal time.Duration
+	_, _ = fmt.Sscanf(string(text), "cpu %d %d %d %d %d %d %d %d", &user, &nice, &system, &idle, &waiting, &interrupts, &soft, &steal)
+	return (user + nice + system + interrupts + soft) * tick, steal * tick
 }

@@ -18,7 +18,9 @@ type Event struct {
 	// Recovery is how long after the event the share in time was back at 99%: 0 if no later query suffered, and nil
 	// if it wasn't back by the next event or the end.
 	Recovery *float64 `json:"recovery_s"`
-	Missed   uint64   `json:"missed"` // queries open at the event or due in that time
+	// FirstBack is Recovery with a shorter wait for a relapse. On hosts that stall every few seconds, only it is the event's.
+	FirstBack *float64 `json:"first_back_s"`
+	Missed    uint64   `json:"missed"` // queries open at the event or due in that time
 	// AboveRating says that the load was above the rating when the next event came, or the end.
 	AboveRating bool `json:"above_rating"`
 
@@ -32,7 +34,8 @@ const (
 	spellQueries = 2000
 	// calm is how long service must stay back. Without such a bound, a hiccup of the host 19 s after a kill made that
 	// kill's recovery read 19 s.
-	calm = 3 * time.Second
+	calm      = 3 * time.Second
+	firstCalm = 500 * time.Millisecond
 )
 
 func events(run *record.Run, t *check.Tally, faults []record.Fault, versions check.History) []Event {
@@ -67,18 +70,23 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 			to = bucket(&list[k])
 		}
 		e.AboveRating = versions.Exceeded(run, time.Duration(to)*step-step/2)
-		back, recovered := recovery(t.Buckets[from:to], step, int(e.until/step)-from)
-		lost := sum(t.Buckets[from : from+back])
-		if e.Missed = lost.Offered - lost.InTime; recovered {
-			e.Recovery = new(max(0, math.Round(ms(time.Duration(from+back)*step-e.from))/1e3))
+		measure := func(calm time.Duration) (seconds *float64, missed uint64) {
+			back, recovered := recovery(t.Buckets[from:to], step, calm, int(e.until/step)-from)
+			if recovered {
+				seconds = new(max(0, math.Round(ms(time.Duration(from+back)*step-e.from))/1e3))
+			}
+			lost := sum(t.Buckets[from : from+back])
+			return seconds, lost.Offered - lost.InTime
 		}
+		e.Recovery, e.Missed = measure(calm)
+		e.FirstBack, _ = measure(firstCalm)
 	}
 	return list
 }
 
 // recovery returns the bucket at which service was back, looking at least as far as bucket until.
 // It reports false if the last spell was still bad.
-func recovery(buckets []check.Counts, step time.Duration, until int) (back int, recovered bool) {
+func recovery(buckets []check.Counts, step, calm time.Duration, until int) (back int, recovered bool) {
 	recovered = true
 	for from, to := 0, 0; from < len(buckets) && from < max(back, until)+max(1, int(calm/step)); from = to {
 		var spell check.Counts

@@ -86,6 +86,17 @@ func TestRecovery(t *testing.T) {
 	}
 }
 
+func TestARelapseCountsOnlyInTheRecovery(t *testing.T) {
+	r := recordtest.Clean()
+	r.Facts.Faults = append(r.Facts.Faults, record.Fault{Kind: record.Kill, Role: node.Dispatcher, Nodes: []string{"d0"}, At: 10 * s})
+	r.Each(2, 10*s, 10*s+700*time.Millisecond, refuse)
+	r.Each(1, 14*s, 14*s+100*time.Millisecond, refuse)
+	r.Each(1, 13*s, 13*s+100*time.Millisecond, refuse)
+	if got := resultOf(r).eventTable()[1][2]; got != "after 4.10 s (first after 0.70 s)" {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestARunWithNothingInIt(t *testing.T) {
 	r := recordtest.Clean()
 	r.Rows, r.Facts, r.Run.Scenario.Name = nil, record.Facts{}, "<script>"

@@ -76,6 +76,22 @@ type Bench struct {
 	StolenCores float64 `json:"stolen_cores"`
 	// Roles gives every role's use of its hosts, by the role's name.
 	Roles map[string]Usage `json:"roles,omitempty"`
+	Hosts []Host           `json:"hosts,omitempty"`
+}
+
+// Host is how one host fared. Busy cores count every process on it, and its kernel.
+type Host struct {
+	Name        string  `json:"name"`
+	Cores       int     `json:"cores"`
+	BusyCores   float64 `json:"busy_cores"`
+	StolenCores float64 `json:"stolen_cores"`
+	Stalls      []Stall `json:"stalls,omitempty"`
+}
+
+// Stall is a time in which a host didn't run its agent, which is idle and no part of the serving system.
+type Stall struct {
+	At float64 `json:"at_s"`
+	MS float64 `json:"ms"`
 }
 
 // Usage is what one role's processes took.

@@ -99,13 +99,33 @@ func (r *Result) summary() [][]string {
 		}
 		add("capacity", format("%.0f queries a second at 99%%, %s", *r.CapacityQPS, counting))
 	}
-	if r.Bench != nil && r.StolenCores >= 0.1 {
-		add("host", format("the hypervisor withheld %.1f cores on average", r.StolenCores))
+	if r.Bench != nil {
+		add("hosts", r.hostTroubles())
 	}
 	for _, note := range r.Notes {
 		add("note", note)
 	}
 	return rows
+}
+
+func (b *Bench) hostTroubles() string {
+	var troubles []string
+	if b.StolenCores >= 0.1 {
+		troubles = append(troubles, format("the hypervisor withheld %.1f cores on average", b.StolenCores))
+	}
+	var worst Stall
+	where := ""
+	for _, h := range b.Hosts {
+		for _, s := range h.Stalls {
+			if s.MS > worst.MS {
+				worst, where = s, h.Name
+			}
+		}
+	}
+	if where != "" {
+		troubles = append(troubles, format("the longest stall was %.0f ms, on %s at %.2f s", worst.MS, where, worst.At))
+	}
+	return strings.Join(troubles, "; ")
 }
 
 func (r *Result) perBillion() string {
@@ -128,6 +148,9 @@ func (r *Result) eventTable() [][]string {
 			back = "never below"
 		default:
 			back = format("after %.2f s", *e.Recovery)
+		}
+		if e.FirstBack != nil && (e.Recovery == nil || *e.FirstBack < *e.Recovery) {
+			back += format(" (first after %.2f s)", *e.FirstBack)
 		}
 		rows = append(rows, []string{format("%.1f s", e.At), e.What, back, format("%d", e.Missed)})
 	}
