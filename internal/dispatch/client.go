@@ -85,6 +85,9 @@ func (c *client) claim(m wire.Claim) {
 func (c *client) noteDelay(now, delay time.Duration) {
 	const mostRise = 1500 * time.Microsecond
 	c.d.noteLag(delay)
+	if delay > c.d.deadline/stalledShare {
+		c.d.strain.stalls.seen = true
+	}
 	if delay > c.jitter {
 		if now-c.delayed > wire.PingEvery/2 && delay < c.d.deadline {
 			c.jitter += min(delay-c.jitter, mostRise)

@@ -46,7 +46,8 @@ type strain struct {
 	sum  time.Duration // of the lags since the last review
 	lags int
 	// tardy is the share of the cell's latest results that were.
-	tardy float64
+	tardy  float64
+	stalls stalls
 
 	rest                          time.Duration // the lag that load doesn't explain
 	behind, busy, swamped, futile int           // reviews in a row
@@ -75,7 +76,11 @@ func (d *Dispatcher) reviewStrain(now time.Duration) {
 		lag = max(s.sum/time.Duration(s.lags), time.Microsecond)
 	}
 	s.sum, s.lags = 0, 0
-	d.compare(now, lag)
+	if d.view.Roster.Cells == 1 {
+		d.compareWithStandby(now)
+	} else {
+		d.compare(now, lag)
+	}
 	was := s.parked
 	if s.judge(lag, d.deadline); was+s.parked > 0 {
 		d.park()
