@@ -56,6 +56,7 @@ type Usage struct {
 	Speed     float64 `json:"speed"`
 	Throttled int     `json:"throttled,omitempty"` // found past their knee, and resting
 	Warned    int     `json:"warned,omitempty"`
+	Parked    int     `json:"parked,omitempty"` // beside Machines: set aside, because its host or theirs can't keep up
 	Calls     uint64  `json:"calls"`
 	Products  uint64  `json:"products"`
 }

@@ -28,6 +28,7 @@ type fleet struct {
 	size     int
 	deadline time.Duration
 	speeds   map[string]float64
+	parked   map[string]int   // for each machine that serves
 	odd      []config.Offered // added to each summary
 }
 
@@ -116,7 +117,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 	}
 	d.reported = states
 	for _, name := range sortedKeys(d.speeds) {
-		s.Types = append(s.Types, config.Usage{Type: name, Machines: 1, Speed: d.speeds[name]})
+		s.Types = append(s.Types, config.Usage{Type: name, Machines: 1, Speed: d.speeds[name], Parked: d.parked[name]})
 	}
 	if n := uint64(d.qps(d.world.Now()) * s.Span.Seconds() / float64(len(d.dispatchers))); n > 0 {
 		s.Offered = []config.Offered{{Deadline: d.deadline, Queries: n, Products: n * uint64(d.size)}}

@@ -18,6 +18,10 @@ type gauges struct {
 	scaler observe.Scaler
 	mix    observe.Mix
 	speeds observe.Speeds
+	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
+	// plan alone, unlike a speed: more machines would only strain those hosts further.
+	inUse   map[string]float64
+	parking observe.Speeds
 	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
 	vetting bool
 	vetted  *catalog.Workload // that the next draft should adopt
@@ -26,6 +30,16 @@ type gauges struct {
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }
 
 func (g *gauges) hear(dispatcher string, s *config.Summary) { g.meter.Add(dispatcher, s) }
+
+// unparked takes the parked machines out of a pool.
+func (g *gauges) unparked(p plan.Pool) plan.Pool {
+	for name, share := range g.inUse {
+		if n := p[name]; n > 0 {
+			p[name] = max(1, int(math.Round(share*float64(n))))
+		}
+	}
+	return p
+}
 
 // vet has a measured workload adopted, less any classes that no pool can serve.
 func (l *leader) vet(d *draft, w catalog.Workload) {
@@ -72,6 +86,9 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 				d.note("%s runs at %.0f%% of its profile", name, 100*cmp.Or(speeds[name], 1))
 			}
 		}
+	}
+	if inUse, changed := g.parking.Observe(sample.InUse, g.inUse); changed {
+		g.inUse = inUse
 	}
 	if !was.Auto || !sample.Heard || (d.base.Rating.QPS == 0 && sample.Products == 0) {
 		return

@@ -37,6 +37,17 @@ func TestDeadMachinesLeaveTheRatingAndAreReplaced(t *testing.T) {
 	}
 }
 
+func TestParkedMachinesLeaveTheRatingAndAreNotReplaced(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before, rented := r.latest().RatedQPS, r.count(cloud.Rented)
+	r.speeds, r.parked = map[string]float64{"cheap": 1}, map[string]int{"cheap": 1}
+	r.await("a lower rating", 5*time.Second, func() bool { return r.latest().RatedQPS < 0.8*before })
+	r.RunFor(time.Minute)
+	r.expect(r.count(cloud.Rented) == rented && r.count(cloud.Released) == 0, "the pool changed")
+	clear(r.parked)
+	r.await("the first rating", 8*time.Second, func() bool { return r.latest().RatedQPS == before })
+}
+
 func TestABriefFreezeCostsNoMachine(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	before := r.latest().RatedQPS

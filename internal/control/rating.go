@@ -28,13 +28,13 @@ func (l *leader) rate(d *draft, next func()) {
 		return
 	}
 	s, old := l.survey(d), d.base.Rating
-	r := &Rating{Healthy: s.healthy()}
+	r := &Rating{Healthy: l.gauges.unparked(s.healthy())}
 	rehearse := func() { r.QPS, r.LimitQPS = s.rating(r.Healthy), s.limit(r.Healthy) }
 	adopt := func(r *Rating) {
 		l.setRating(d, r)
 		next()
 	}
-	guess := func() { adopt(provisional(s, old, l.efficiency)) }
+	guess := func() { adopt(provisional(s, r.Healthy, old, l.efficiency)) }
 
 	rebased := d.change.Settings != nil || d.change.Roster != nil
 	if rebased {

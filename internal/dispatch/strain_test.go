@@ -46,6 +46,23 @@ func TestADispatcherOnAWeakHostGivesMachinesAway(t *testing.T) {
 	}
 }
 
+func TestParkedMachinesAreReported(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, largePool)
+	parked, working := 0, 0
+	r.play(largeLoad, func() {
+		r.weaken("a", 45)
+		r.weaken("b", 45)
+		r.world.RunFor(2 * time.Second)
+		for _, u := range r.summaries["a"].Types {
+			parked, working = parked+u.Parked, working+u.Machines
+		}
+	}, 0)
+	if parked < 10 || parked+working != 75 {
+		t.Errorf("of 75 machines, %d are parked and %d working", parked, working)
+	}
+}
+
 func TestWeakHostsServeWhatTheyCan(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, largePool)

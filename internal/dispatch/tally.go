@@ -107,6 +107,8 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		if w.serving {
 			w.weigh()
 			w.count(now)
+		} else if w.config.State == config.Serving && (w.parked || now < w.detour.restUntil) {
+			w.usage.Parked++
 		}
 	}
 	for _, u := range t.usage {

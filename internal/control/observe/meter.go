@@ -20,6 +20,7 @@ type Sample struct {
 	Products float64 // offered a second
 	Offered  []config.Offered
 	Speeds   map[string]float64 // by type, over its machines
+	InUse    map[string]float64 // by type, the share of its machines that aren't parked
 }
 
 // Meter adds up summaries. Its zero value is ready.
@@ -53,8 +54,8 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
-	s := Sample{Offered: m.offered, Speeds: map[string]float64{}}
-	machines := map[string]float64{}
+	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, InUse: map[string]float64{}}
+	machines, parked := map[string]float64{}, map[string]float64{}
 	for _, name := range slices.Sorted(maps.Keys(m.readings)) {
 		r := m.readings[name]
 		// Each rate is over the dispatcher's own span. Over ours, one summary more or less would move it by a quarter.
@@ -63,6 +64,7 @@ func (m *Meter) Take() Sample {
 			s.Products += float64(r.products) / r.span.Seconds()
 		}
 		for _, u := range r.types {
+			parked[u.Type] += float64(u.Parked)
 			if u.Machines > 0 && u.Speed > 0 {
 				s.Speeds[u.Type] += u.Speed * float64(u.Machines)
 				machines[u.Type] += float64(u.Machines)
@@ -71,6 +73,7 @@ func (m *Meter) Take() Sample {
 	}
 	for name, n := range machines {
 		s.Speeds[name] /= n
+		s.InUse[name] = n / (n + parked[name])
 	}
 	clear(m.readings)
 	m.offered = nil
