@@ -47,3 +47,20 @@ func TestMachinesStayWhenTheSilenceWasTheirOwn(t *testing.T) {
 		t.Errorf("%d handshakes", got.handshakes)
 	}
 }
+
+func TestAStallLeavesASmallCellItsGoodputInAnOverload(t *testing.T) {
+	t.Parallel()
+	after := func(stall time.Duration) float64 {
+		r := newRig(t, map[string]int{"accel": 2})
+		r.oneCell()
+		return r.play(1500, func() {
+			for _, name := range []string{"accel-0", "accel-1"} {
+				r.nodes[name].Pause()
+				r.world.At(r.world.Now()+stall, r.nodes[name].Resume)
+			}
+		}, 500*ms)
+	}
+	if stalled, calm := after(deadline), after(0); stalled < 0.97*calm {
+		t.Errorf("%.1f%% in time after a stall, and %.1f%% without", 100*stalled, 100*calm)
+	}
+}

@@ -15,6 +15,9 @@ const (
 	// Each admitted query that has to be dropped takes distrust off the bound, and each admission gives a little back.
 	// The two balance where dropShare of the admitted are dropped.
 	distrust, dropShare, leastTrust = 0.05, 0.0015, 0.2
+	// Drops count mostDrops at a time, and then one for each admitsPerDrop. One stall of 250 ms otherwise took a small cell
+	// to leastTrust, and cost it a sixth of its goodput for as long as the overload lasted.
+	mostDrops, admitsPerDrop = 2, 64
 )
 
 // admission bounds the backlog. The longer a query waits, the shorter and so the less efficient its call must be.
@@ -24,11 +27,12 @@ type admission struct {
 	promised  float64 // the tolerance under which the queries that wait now may have been admitted
 	room      float64 // for a typical query
 	trust     float64 // the share of the bound that is used, since an estimate can't suit every pool
+	drops     float64 // those that have counted lately
 }
 
 func (a *admission) dropped(queries int) {
-	for range min(queries, 4) { // one stall of this process drops hundreds, and says little about the bound
-		a.trust = max(leastTrust, a.trust*(1-distrust))
+	for ; queries > 0 && a.drops+1 <= mostDrops; queries-- {
+		a.trust, a.drops = max(leastTrust, a.trust*(1-distrust)), a.drops+1
 	}
 }
 
@@ -86,6 +90,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		}
 	}
 	p.admission.trust = min(1, p.admission.trust*(1+distrust*dropShare))
+	p.admission.drops = max(0, p.admission.drops-1.0/admitsPerDrop)
 	p.queue.insert(index, now, match.Part{Query: q, Count: q.Size})
 	return true
 }
