@@ -60,11 +60,9 @@ have cost every machine. Each machine now gets its own recent worst delay added,
 have charged healthy machines for single hiccups, and still left a fifth of the slow ones' results late. That is by arithmetic, and wasn't
 built. In virtual time, with 14 of 150 machines up to 22 ms late, 98.1% were in time without it and 99.8% with it.
 
-Cells of under 24 machines don't use it. On a crowded host a two-machine pool had 73% of its rated goodput in an overload, and was still
-at 82% in time seconds after. I suspected this allowance. Without it the goodput was 78%, in one run under other load, so that isn't shown.
+That allowance fed the loop itself on a starved host. [short-stalls.md](short-stalls.md) has what replaced it.
 
 ## Still open
 
 - A host with much too little CPU still answers far less than it could.
-- A dispatcher never gives up its last 24 machines, and a standby's lag isn't counted. So a lone cell on a host that keeps stalling stays there.
-- The rating doesn't fall for parked machines.
+- A dispatcher that shares the pool with other cells never gives up its last 24 machines.
