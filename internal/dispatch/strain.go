@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"math"
 	"time"
 
 	"larkspur/internal/match"
@@ -11,30 +10,26 @@ import (
 const (
 	// One frame counts for at most 1/lagCapShare of it, so that a few frozen machines don't look like a slow host.
 	lagCapShare = 4
-	// A dispatcher is behind the others if its lag is over behindFactor times the usual one, plus 1/behindShare.
-	behindFactor, behindShare = 1.5, 60
-	// It is busy, or swamped, if its lag is that far above the one at rest.
+	// A dispatcher is busy, or swamped, if its lag is that far above the one at rest.
 	busyShare, swampedShare = 30, 10
 	// While it is busy, a margin for delay is at most 1/heldShare, plus heldFactor times the lag at rest.
 	heldShare, heldFactor = 24, 4
 )
 
-// Counts of reviews in a row. Giving and parking both cost answers, so neither may follow a mere hiccup.
+// Counts of reviews in a row. Parking costs answers, so it may not follow a mere hiccup.
 const (
-	giveReviews, parkReviews = 6, 10
+	parkReviews = 10
 	// A lag that holding the margins hasn't cured by then, or parking hasn't cut to cureShare, is the network's own.
 	futileReviews, cureShare = 20, 0.75
 )
 
 const (
 	leastLags = 8 // in one review; fewer say nothing
-	// In each review these shares of the cell are given away, set aside, or taken up again.
-	giveShare, parkShare, unparkShare = 0.03, 0.1, 0.03
+	// In each review these shares of the cell are set aside, or taken up again.
+	parkShare, unparkShare = 0.1, 0.03
 	// It keeps leastCell machines and leastShare of them at work. Fewer can't be what strains a host, and may not finish
 	// a large query in time.
 	leastCell, leastShare = 24, 0.3
-	// closedFor is how long after it was last behind it takes no machine that has a choice.
-	closedFor = 5 * time.Second
 )
 
 // strain notices when the dispatcher's host, or the way to it, can't keep up. Left alone that feeds on itself: late
@@ -48,12 +43,12 @@ type strain struct {
 	// tardy is the share of the cell's latest results that were.
 	tardy  float64
 	stalls stalls
+	giving
 
-	rest                          time.Duration // the lag that load doesn't explain
-	behind, busy, swamped, futile int           // reviews in a row
-	closedUntil                   time.Duration
-	parked                        float64       // the share of the cell
-	before                        time.Duration // the lag at which parking began
+	rest                  time.Duration // the lag that load doesn't explain
+	busy, swamped, futile int           // reviews in a row
+	parked                float64       // the share of the cell
+	before                time.Duration // the lag at which parking began
 }
 
 // noteLag takes how much later than its quickest a peer's frame was read.
@@ -90,22 +85,6 @@ func (d *Dispatcher) reviewStrain(now time.Duration) {
 	}
 }
 
-// compare gives machines away if the other dispatchers are well, and this one isn't.
-func (d *Dispatcher) compare(now, lag time.Duration) {
-	// One that stands by is always quick, which says nothing of how it would do with machines.
-	d.claimer.SetLag(lag * time.Duration(min(d.standing.serving, 1)))
-	s, usual := &d.strain, d.claimer.UsualLag()
-	well := usual > 0 && usual < s.rest+d.deadline/busyShare
-	if s.behind = streak(s.behind, well && lag > match.Scale(usual, behindFactor)+d.deadline/behindShare); s.behind < giveReviews {
-		return
-	}
-	if now >= s.closedUntil {
-		d.env.Log().Info("this dispatcher hears its peers later than the others do, and gives them machines", "lag", lag, "usual", usual)
-	}
-	s.closedUntil = now + closedFor
-	d.giveMachines()
-}
-
 func streak(n int, goesOn bool) int {
 	if goesOn {
 		return n + 1
@@ -133,25 +112,6 @@ func (s *strain) judge(lag, deadline time.Duration) {
 		s.parked = max(0, s.parked-unparkShare)
 	default:
 		s.parked = max(0, s.parked-unparkShare/3)
-	}
-}
-
-// giveMachines asks a few to move, unless those that were asked before have found no better place yet.
-func (d *Dispatcher) giveMachines() {
-	var staying []*worker
-	asked := 0
-	for _, w := range d.workers {
-		switch {
-		case w.machine == nil || w.left:
-		case w.asked:
-			asked++
-		default:
-			staying = append(staying, w)
-		}
-	}
-	n := min(int(math.Ceil(giveShare*float64(len(staying))))-asked, len(staying)-leastCell)
-	for _, i := range d.env.Rand().Perm(len(staying))[:max(n, 0)] {
-		staying[i].askToMove()
 	}
 }
 

@@ -1,0 +1,30 @@
+package dispatch_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// stutter stalls a host's network for 10 to 50 ms, about seven times a second.
+func (h *host) stutter(seed uint64, lasts time.Duration) {
+	random := rand.New(rand.NewPCG(seed, 2))
+	for end := h.world.Now() + lasts; h.world.Now() < end; {
+		h.stall(true, 10*ms+time.Duration(random.Int64N(int64(40*ms))))
+		h.world.RunFor(time.Duration(random.ExpFloat64() * float64(110*ms)))
+	}
+}
+
+func TestACellLeavesAHostThatStutters(t *testing.T) {
+	t.Parallel()
+	h := newHosts(t, 1, 3, 0.9)
+	h.all["d1"].stutter(1, 7*time.Second)
+	from := h.world.Now()
+	h.all["d1"].stutter(2, 10*time.Second)
+	if got := h.sum(from, h.world.Now()-time.Second); got.missed > got.queries/1000 || got.local > 0 {
+		t.Errorf("%d of %d missed, and clients ended %d", got.missed, got.queries, got.local)
+	}
+	if h.world.RunFor(12 * time.Second); h.working("d1") < 200 {
+		t.Errorf("%d machines are back after the cure", h.working("d1"))
+	}
+}
