@@ -81,7 +81,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.cause, q.claiming, q.vetting, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
 	if q.claiming {
-		d.claimer.Claim(in.Key, in.Copy, q.handle, min(q.Deadline+in.Deadline*3/5, due+registrar.Patience))
+		d.claimer.Claim(in.Key, in.Copy, q.handle, q.claimBy(now))
 	}
 	switch {
 	case now >= q.Deadline:
@@ -101,6 +101,13 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 		// The grace lets a result that is barely late still be used.
 		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
 	}
+}
+
+// claimBy returns when to stop waiting for the registrars, so that "unavailable" arrives before the client gives up.
+// The reply may be as long on its way as the query was. On a path that took 27 ms each way, it otherwise came too late.
+func (q *query) claimBy(now time.Duration) time.Duration {
+	latest := q.Deadline + q.limit*3/5
+	return min(latest, max(latest-(now-q.Arrived), now+q.limit/3), q.Arrived+registrar.Patience)
 }
 
 // enqueue gives the query to the policy, or refuses it.
