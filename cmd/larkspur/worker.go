@@ -59,6 +59,7 @@ func (c *workerCmd) Run(ctx context.Context) error {
 	}
 	return c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
 		r, err := start(ctx, loop)
+		resident.Collect(loop)
 		if err := resident.Shed(); err != nil {
 			loop.Log().Debug("keeping the pages that starting touched", "error", err)
 		}

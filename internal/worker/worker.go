@@ -57,6 +57,8 @@ func New(env node.Env, o Options) *Worker {
 	w.nextComplain = env.Now() + time.Second
 	w.search = search{w: w, timer: env.NewTimer(w.search.step)}
 	w.search.restart("")
+	// Machines that were rented together boot together, and 900 handshakes at once made a quarter of a second's answers late.
+	w.search.timer.Set(env.Now() + time.Duration(o.Seat)*time.Millisecond%time.Second)
 	env.EachTurn(w.doze)
 	return w
 }

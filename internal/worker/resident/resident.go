@@ -1,4 +1,4 @@
-// Package resident lets a worker give up the parts of the shared binary that only its start needed.
+// Package resident keeps a worker small, and its memory's upkeep out of its calls' way.
 package resident
 
 import (
