@@ -32,6 +32,7 @@ type conn struct {
 	dozing, stamped bool
 	dirty           bool
 	full            bool // the socket took no more
+	flooded         bool // the last turn left bytes in it
 	cut             bool
 	closed          bool
 }
@@ -145,10 +146,16 @@ func (c *conn) write() {
 // rewatch tells epoll what the connection now waits for.
 func (c *conn) rewatch() {
 	var events uint32
-	if !c.cut && (!c.dozing || c.full) {
-		if events = unix.EPOLLIN; c.full {
-			events |= unix.EPOLLOUT
-		}
+	switch {
+	case c.cut:
+	case c.full:
+		events = unix.EPOLLIN | unix.EPOLLOUT
+	case c.dozing:
+	case c.flooded:
+		events = unix.EPOLLIN
+	default:
+		// On the edge, or epoll would ask each socket again in the next turn, only to find it empty.
+		events = unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
 	}
 	if err := c.loop.poller.watch(c.link.fd, c.watching, events); err != nil {
 		c.failSoon(err)

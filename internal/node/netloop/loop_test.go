@@ -330,3 +330,18 @@ func TestTimersNeverFireEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndThatArrivesWithTheLastFrameIsReported(t *testing.T) {
+	heard := newProbe()
+	server, client := start(t, node.Dispatcher, netloop.Options{}), start(t, node.Client, netloop.Options{})
+	c, own := client.dial(server.listen(t, heard))
+	next(t, own.opened)
+	next(t, heard.opened)
+	server.do(func() { // so that both come in one event
+		client.send(c, []byte("last"), 0)
+		client.do(c.Close)
+	})
+	if frame, err := next(t, heard.frames), next(t, heard.closed); string(frame) != "last" || !errors.Is(err, io.EOF) {
+		t.Errorf("got %q, and then %v", frame, err)
+	}
+}

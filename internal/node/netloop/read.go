@@ -59,12 +59,13 @@ func (c *conn) ready(events uint32) {
 	if events == unix.EPOLLOUT {
 		return
 	}
-	l := c.loop
-	for i, n := 0, readSize; i < maxReads && n == readSize && !c.closed; i++ {
+	// A short read empties the socket, but an end that came with those bytes would cause no further event.
+	l, ending, more := c.loop, events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, true
+	for i := 0; i < maxReads && more && !c.closed; i++ {
 		l.stats.Reads++
 		l.stats.Syscalls++
-		var errno unix.Errno
-		n, errno = c.read(scratch(&l.raw))
+		n, errno := c.read(scratch(&l.raw))
+		more = n == readSize || (ending && n > 0) || errno == unix.EINTR
 		switch {
 		case n > 0:
 			c.receive(l.raw[:n])
@@ -73,6 +74,10 @@ func (c *conn) ready(events uint32) {
 		case errno != unix.EAGAIN && errno != unix.EINTR:
 			c.fail(errno)
 		}
+	}
+	if more != c.flooded && !c.closed {
+		c.flooded = more
+		c.rewatch()
 	}
 }
 
