@@ -4,13 +4,17 @@ import (
 	"cmp"
 	"math"
 	"strings"
+	"time"
 
 	"larkspur/internal/policy"
 )
 
 const (
-	// dispatcherQPS is what a dispatcher's one core carries on a busy host, with time to spare for bursts.
-	dispatcherQPS = 45_000
+	// A dispatcher's one core spends about this long on a query and on a call, and should be at most mostBusy.
+	// At 0.6, the peak fell to 93-96% in time whenever other guests slowed the host.
+	queryCost, callCost, mostBusy = 4 * time.Microsecond, 18 * time.Microsecond, 0.5
+	// Calls are taken to be long if that keeps this share of the best rate, as the policy prefers them then.
+	nearlyBest = 0.97
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	smallestCell = 30
 	// shallowestCell is the same in work: how many of the largest queries a cell should serve within one deadline.
@@ -33,7 +37,8 @@ func (r *Request) arrange(n counts) Layout {
 			anchors = max(anchors, count)
 		}
 	}
-	cells := int(math.Ceil(r.ideal().estimate(n) / dispatcherQPS))
+	cores := r.ideal().estimate(n)*queryCost.Seconds() + r.calls(n)*callCost.Seconds()
+	cells := int(math.Ceil(cores / mostBusy))
 	spare := 1 // so that the others can carry the load of one that is lost
 	if r.isBaseline() {
 		spare = 0
@@ -45,6 +50,21 @@ func (r *Request) arrange(n counts) Layout {
 	}
 	dispatchers := cmp.Or(r.Dispatchers, max(2, min(cells+spare, anchors)))
 	return Layout{dispatchers, max(1, min(dispatchers, anchors, max(cells, min(n.machines()/smallestCell, int(r.mostCuts(n))))))}
+}
+
+// calls returns how many calls a second the machines make at their limit.
+func (r *Request) calls(n counts) (calls float64) {
+	deadline := shortestDeadline(r.Workload)
+	for i, count := range n {
+		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
+			size := t.Curve.Best(deadline)
+			if long := t.Curve.Largest(deadline * 3 / 4); long > size && t.Curve.Rate(long) > nearlyBest*t.Curve.Rate(size) {
+				size = long
+			}
+			calls += float64(count) * t.Limit(deadline) / float64(size)
+		}
+	}
+	return calls
 }
 
 // mostCuts returns into how many parts a pool can be cut before its largest queries, calls or machines are too big for a part.

@@ -25,3 +25,17 @@ func TestHugeMachinesShareACell(t *testing.T) {
 		t.Errorf("without them: %d cells, want 8", got)
 	}
 }
+
+func TestMoreCallsForTheSameQueriesTakeMoreDispatchers(t *testing.T) {
+	dispatchers := func(products int) int {
+		curve := catalog.Curve{{Products: 1, Time: 40 * time.Millisecond}, {Products: products, Time: 40 * time.Millisecond}}
+		r := Request{
+			Catalog:  &catalog.Catalog{Types: []catalog.Type{{Name: "box", Slots: 1, Curve: curve}}},
+			Workload: &catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: time.Second, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
+		}
+		return Arrange(r, Pool{"box": 800_000 / products}).Dispatchers // 200,000 queries a second
+	}
+	if few, many := dispatchers(4000), dispatchers(100); few != 3 || many != 10 {
+		t.Errorf("%d dispatchers for 5,000 calls a second and %d for 200,000, want 3 and 10", few, many)
+	}
+}

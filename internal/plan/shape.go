@@ -86,13 +86,7 @@ func (r *Request) trialLength(cell counts) int {
 // cheapQueries returns how many queries a trial can afford, given how many calls each is split into.
 func (r *Request) cheapQueries(cell counts) int {
 	const fewest, cheapUpTo = 4000, 2.0 // queries, calls for each
-	calls, deadline := 0.0, shortestDeadline(r.Workload)
-	for i, count := range cell {
-		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
-			calls += float64(count) * t.Limit(deadline) / float64(t.Curve.Best(deadline))
-		}
-	}
-	return max(fewest, int(rehearsal.DefaultQueries/max(1, calls/r.profileLimit(cell)/cheapUpTo)))
+	return max(fewest, int(rehearsal.DefaultQueries/max(1, r.calls(cell)/r.profileLimit(cell)/cheapUpTo)))
 }
 
 // profileLimit is the limit without measured speeds, which a rehearsal doesn't have.
