@@ -31,7 +31,7 @@ const (
 	hurryShare = 32
 	// A batch costs a write and a wake-up for each registrar, which was 3% of a full dispatcher's time. After a batch of
 	// crowd claims, those that nothing waits for yet may therefore wait crowdWait times as long.
-	crowd, crowdWait = 64, 3
+	crowd, crowdWait = 64, 6
 	maxBatch         = 8192
 	beatEvery        = 100 * time.Millisecond
 )
