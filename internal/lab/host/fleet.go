@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/config"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/machine"
 	"larkspur/internal/node"
@@ -31,6 +32,7 @@ type Fleet struct {
 	// Running is the cloud's method of that name. It must be set before the Env runs.
 	Running func(name string) bool
 
+	roster   config.Roster // that machines last booted with
 	hosts    []*member
 	placed   map[string]*placement
 	homeless []*placement             // booted while no host was in touch
@@ -79,7 +81,7 @@ func (f *Fleet) Note(e cloud.Entry) {
 	case e.Event == cloud.Released || e.Event == cloud.Reclaimed:
 		f.forget(e.Name)
 	case e.Event == cloud.Rented && e.Until > e.At:
-		if m := f.choose(e.Name); m != nil {
+		if m := f.choose(e.Name, e.Type, e.Seat); m != nil {
 			m.coming[e.Name] = true
 			m.order(machine.Order{Machine: e.Name, BootsIn: e.Until - e.At})
 		}
@@ -89,7 +91,7 @@ func (f *Fleet) Note(e cloud.Entry) {
 // Start implements cloud.Launcher.
 func (f *Fleet) Start(m cloud.Machine) {
 	p := &placement{spec: &machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Roster: m.Roster, Seed: f.seed}}
-	f.placed[m.Name] = p
+	f.placed[m.Name], f.roster = p, m.Roster
 	f.place(p)
 }
 
@@ -110,13 +112,16 @@ func (f *Fleet) Kill(name string) {
 }
 
 // choose returns the host that expects the machine, or else the emptiest, or nil if none is in touch.
-func (f *Fleet) choose(name string) (best *member) {
+func (f *Fleet) choose(name, machineType string, seat int) (best *member) {
 	expecting := f.forget(name)
+	if expecting == nil {
+		expecting = f.near(machineType, seat)
+	}
 	load := func(m *member) float64 {
 		if m == expecting {
 			return 0
 		}
-		return float64(m.machines+len(m.coming)+1) / m.joined.Cores
+		return m.load()
 	}
 	// Ties go by chance. In turn, seats would fall in step with hosts, and one host would hold a whole cell.
 	first := f.env.Rand().IntN(max(len(f.hosts), 1))
@@ -141,7 +146,7 @@ func (f *Fleet) forget(name string) *member {
 }
 
 func (f *Fleet) place(p *placement) {
-	p.host = f.choose(p.spec.Name)
+	p.host = f.choose(p.spec.Name, p.spec.Type.Name, p.spec.Seat)
 	if p.host == nil {
 		f.homeless = append(f.homeless, p)
 		return
