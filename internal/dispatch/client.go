@@ -84,7 +84,8 @@ func (c *client) claim(m wire.Claim) {
 // The pings that a stall held up come together, and count as one. If it outlasted a deadline, no margin would have helped.
 func (c *client) noteDelay(now, delay time.Duration) {
 	const mostRise = 1500 * time.Microsecond
-	c.d.noteLag(delay)
+	c.d.strain.all.note(delay, c.d.deadline)
+	c.d.strain.pings.note(delay, c.d.deadline)
 	if delay > c.d.deadline/stalledShare {
 		c.d.strain.stalls.seen = true
 	}

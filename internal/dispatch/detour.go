@@ -59,7 +59,7 @@ func (w *worker) timeTrip(now, transit, slowBack time.Duration) {
 	if common || w.machine.Detour == 0 {
 		l.observe(now, transit, slowBack)
 		l.Out, l.Back = d.held(2*l.Out)/2, d.held(l.Back)
-		d.noteLag(slowBack)
+		d.strain.all.note(slowBack, d.deadline)
 	}
 	if tardy && !common && d.strain.busy == 0 && now-transit >= w.detour.struck {
 		w.strike(now, min(excess, d.deadline))

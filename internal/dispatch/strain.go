@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"larkspur/internal/match"
@@ -38,8 +39,7 @@ const (
 // So first the margins are held down. If the lag lasts, the cure is fewer machines, because unlike a refused query each
 // takes its calls along. They go to other dispatchers if those are well. If not they are parked, and load is refused.
 type strain struct {
-	sum  time.Duration // of the lags since the last review
-	lags int
+	all, pings lags // since the last review
 	// tardy is the share of the cell's latest results that were.
 	tardy  float64
 	stalls stalls
@@ -51,10 +51,24 @@ type strain struct {
 	before                time.Duration // the lag at which parking began
 }
 
-// noteLag takes how much later than its quickest a peer's frame was read.
-func (d *Dispatcher) noteLag(lag time.Duration) {
-	d.strain.sum += min(lag, d.deadline/lagCapShare)
-	d.strain.lags++
+// lags sums how much later than their quickest some peers' frames were read.
+type lags struct {
+	sum time.Duration
+	n   int
+}
+
+func (l *lags) note(lag, deadline time.Duration) {
+	l.sum += min(lag, deadline/lagCapShare)
+	l.n++
+}
+
+// take returns the mean, or 0 if there were too few, and starts again.
+func (l *lags) take() (mean time.Duration) {
+	if l.n >= leastLags {
+		mean = max(l.sum/time.Duration(l.n), time.Microsecond)
+	}
+	*l = lags{}
+	return mean
 }
 
 // held limits a margin for delay.
@@ -66,15 +80,14 @@ func (d *Dispatcher) held(margin time.Duration) time.Duration {
 }
 
 func (d *Dispatcher) reviewStrain(now time.Duration) {
-	s, lag := &d.strain, time.Duration(0)
-	if s.lags >= leastLags {
-		lag = max(s.sum/time.Duration(s.lags), time.Microsecond)
-	}
-	s.sum, s.lags = 0, 0
+	s := &d.strain
+	lag := s.all.take()
+	// If clients are heard on time, the delay is on the machines' side, and they would take it to another dispatcher.
+	own := min(lag, cmp.Or(s.pings.take(), lag))
 	if d.view.Roster.Cells == 1 {
 		d.compareWithStandby(now)
 	} else {
-		d.compare(now, lag)
+		d.compare(now, own)
 	}
 	was := s.parked
 	if s.judge(lag, d.deadline); was+s.parked > 0 {
