@@ -34,6 +34,7 @@ type benchCmd struct {
 	playFlags
 	hostsFlags
 	Generators    int    `placeholder:"N" help:"Run this many load generators. Default: enough for the load."`
+	Scatter       bool   `help:"With --listen: spread every cell's machines over all the hosts."`
 	OutsideFaults string `placeholder:"FILE" help:"A list of the faults that someone else causes, read when the run ends."`
 }
 
@@ -43,7 +44,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, nil, err
 		}
-		o.Generators, o.Outside = c.Generators, c.OutsideFaults
+		o.Generators, o.Scatter, o.Outside = c.Generators, c.Scatter, c.OutsideFaults
 		run, err := bench.Play(ctx, o)
 		if err != nil {
 			return nil, nil, err

@@ -23,6 +23,7 @@ type cloudCmd struct {
 	Scenario     string  `xor:"scenario" placeholder:"FILE" help:"The scenario whose machines it rents."`
 	Scale        float64 `default:"1" placeholder:"F" help:"Multiply the scenario's quotas."`
 	ScenarioJSON string  `name:"scenario-json" xor:"scenario" hidden:""`
+	Scatter      bool    `help:"Spread every cell's machines over all the hosts, instead of keeping each cell to a few."`
 	nodeFlags
 }
 
@@ -52,7 +53,7 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return running{}, err
 		}
-		fleet.Running = provider.Running
+		fleet.Running, fleet.Scatter = provider.Running, c.Scatter
 		return running{Addrs: map[string]string{"addr": provider.Addr()}, Control: bench.ServeCloud(provider, os.Stdout)}, nil
 	}), ledger.Close())
 }

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -26,5 +27,22 @@ func TestACellLeavesAHostThatStutters(t *testing.T) {
 	}
 	if h.world.RunFor(12 * time.Second); h.working("d1") < 200 {
 		t.Errorf("%d machines are back after the cure", h.working("d1"))
+	}
+}
+
+func TestMachinesStayWhenOnlyTheyAreLate(t *testing.T) {
+	t.Parallel()
+	h := newHosts(t, 1, 3, 0.5)
+	for _, kind := range h.view.Catalog.Types {
+		for seat := range 3 * cellPool[kind.Name] {
+			if h.view.Roster.Preference(kind.Name, seat)[0].Name == "d1" {
+				h.nodes[fmt.Sprint(kind.Name, "-", seat)].SetPace(14 * ms)
+			}
+		}
+	}
+	from := h.world.Now()
+	h.world.RunFor(3 * time.Second)
+	if got := h.sum(from, h.world.Now()); got.handshakes > 0 {
+		t.Errorf("%d handshakes", got.handshakes)
 	}
 }

@@ -48,7 +48,8 @@ type Options struct {
 	// Credentials is a folder. Without one, the cluster gets new credentials.
 	Credentials string
 	Pack        int
-	Generators  int // 0 chooses by the load
+	Scatter     bool // see host.Fleet
+	Generators  int  // 0 chooses by the load
 	// Outside names a file that lists, by the end of the run, the faults that someone else caused.
 	Outside string
 	// Up is called when an idle play's first pool serves. The cluster then runs until the context ends.

@@ -76,7 +76,7 @@ func (c *cluster) joined(r *host.Remote) {
 // lay places every role, and reserves its addresses.
 func (c *cluster) lay() error {
 	s := c.opts.Play.Scenario
-	c.shared = host.Cluster{Scenario: s, Policy: c.opts.Play.Policy, Generators: c.opts.generators(), ByID: c.opts.Play.ByID}
+	c.shared = host.Cluster{Scenario: s, Policy: c.opts.Play.Policy, Generators: c.opts.generators(), ByID: c.opts.Play.ByID, Scatter: c.opts.Scatter}
 	var profiles []host.Profile
 	for _, r := range c.crew.Remotes {
 		profiles = append(profiles, r.Profile)

@@ -31,6 +31,8 @@ type Fleet struct {
 	seed uint64
 	// Running is the cloud's method of that name. It must be set before the Env runs.
 	Running func(name string) bool
+	// Scatter spreads every cell over all the hosts, instead of keeping it to a few.
+	Scatter bool
 
 	roster   config.Roster // that machines last booted with
 	hosts    []*member
@@ -109,40 +111,6 @@ func (f *Fleet) Kill(name string) {
 	}
 	delete(f.placed, name)
 	delete(f.ends, name)
-}
-
-// choose returns the host that expects the machine, or else the emptiest, or nil if none is in touch.
-func (f *Fleet) choose(name, machineType string, seat int) (best *member) {
-	expecting := f.forget(name)
-	if expecting == nil {
-		expecting = f.near(machineType, seat)
-	}
-	load := func(m *member) float64 {
-		if m == expecting {
-			return 0
-		}
-		return m.load()
-	}
-	// Ties go by chance. In turn, seats would fall in step with hosts, and one host would hold a whole cell.
-	first := f.env.Rand().IntN(max(len(f.hosts), 1))
-	for i := range f.hosts {
-		m := f.hosts[(first+i)%len(f.hosts)]
-		if m.conn != nil && f.env.Now()-m.heard < patience && (best == nil || load(m) < load(best)) {
-			best = m
-		}
-	}
-	return best
-}
-
-// forget returns the host that expected the machine, if any, which no longer does.
-func (f *Fleet) forget(name string) *member {
-	for _, m := range f.hosts {
-		if m.coming[name] {
-			delete(m.coming, name)
-			return m
-		}
-	}
-	return nil
 }
 
 func (f *Fleet) place(p *placement) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/config"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/machine"
 	"larkspur/internal/lab/virtual"
@@ -109,6 +110,37 @@ func TestWorkersArePlacedByCores(t *testing.T) {
 	y.boot(names...)
 	if len(small.machines) != 100 || len(large.machines) != 300 {
 		t.Errorf("%d and %d machines", len(small.machines), len(large.machines))
+	}
+}
+
+func TestACellKeepsToAFewHosts(t *testing.T) {
+	const cells, machines = 10, 2000
+	for _, scatter := range []bool{false, true} {
+		y, roster, hosts, cores := newYard(t), config.Roster{}, []*notingHost{}, 0.0
+		y.fleet.Scatter = scatter
+		for i := range cells {
+			roster.Dispatchers = append(roster.Dispatchers, config.Dispatcher{Name: fmt.Sprint("d", i)})
+		}
+		for i := range 13 {
+			hosts, cores = append(hosts, y.addHost(fmt.Sprint("h", i), float64(2+i%3))), cores+float64(2+i%3)
+		}
+		cellOf := map[string]string{}
+		y.inCloud(func() {
+			for seat := range machines {
+				name := fmt.Sprint("m", seat)
+				cellOf[name] = roster.Preference("", seat)[0].Name
+				y.fleet.Start(cloud.Machine{Name: name, Seat: seat, Roster: roster})
+			}
+		})
+		for i, h := range hosts {
+			served := map[string]bool{}
+			for name := range h.machines {
+				served[cellOf[name]] = true
+			}
+			if share := float64(len(h.machines)) / machines * cores / float64(2+i%3); share < 0.97 || share > 1.03 || len(served) > 4 != scatter {
+				t.Errorf("scatter %v: host %d has %.2f of its share, in %d cells", scatter, i, share, len(served))
+			}
+		}
 	}
 }
 

@@ -54,6 +54,7 @@ type Cluster struct {
 	Registrars  []string           `json:"registrars"`
 	Dispatchers []string           `json:"dispatchers"`
 	Generators  int                `json:"generators"`
+	Scatter     bool               `json:"scatter,omitempty"`
 	ByID        bool               `json:"by_id,omitempty"`
 }
 

@@ -66,7 +66,7 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	controllers, scenario := "--controllers="+strings.Join(c.Controllers, ","), "--scenario-json="+h.scenario()
 	switch s.Node.Role {
 	case node.Cloud:
-		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), scenario}, nil
+		return []string{"cloud", "--listen=" + listen[0], "--dir=" + h.disk(), "--scatter=" + strconv.FormatBool(c.Scatter), scenario}, nil
 	case node.Registrar:
 		return []string{"registrar", "--listen=" + listen[0], "--fresh=" + strconv.FormatBool(s.First)}, nil
 	case node.Dispatcher:
