@@ -29,7 +29,7 @@ func (q *query) answer(now time.Duration) {
 	c, box := q.client, &q.d.outbox
 	q.held++ // until it is written
 	c.open--
-	spare := time.Millisecond
+	spare := time.Duration(0) // a refusal is due at once, and has already waited for its verdict with others
 	if q.cause == scored {
 		spare = min(q.Deadline-q.limit/20-now, (now-q.Arrived)/holdShare)
 	}

@@ -28,7 +28,7 @@ const (
 	batchEvery = 4 * time.Millisecond
 	batchShare = 16
 	// hurryShare is batchShare once a verdict is waited for. At a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
-	hurryShare = 32
+	hurryShare = 48
 	// A batch costs a write and a wake-up for each registrar, which was 3% of a full dispatcher's time. After a batch of
 	// crowd claims, those that nothing waits for yet may therefore wait crowdWait times as long.
 	crowd, crowdWait = 64, 6
