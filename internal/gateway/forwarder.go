@@ -154,6 +154,8 @@ func (f *forwarder) replied(r *route.Result) {
 	}
 	if j.won {
 		f.finish(j)
+	} else {
+		f.claimer.Hurry()
 	}
 }
 

@@ -233,7 +233,7 @@ func TestACrowdOfClaimsWaitsLongerUnlessHurried(t *testing.T) {
 			}
 		}
 		if hurried {
-			want = batchEvery + ms
+			want = 100*ms/hurryShare + ms
 		}
 		if longest > want || longest < want-ms {
 			t.Errorf("hurried %v: the longest wait was %v, want about %v", hurried, longest, want)

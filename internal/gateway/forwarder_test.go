@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/config"
+	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
+	"larkspur/internal/registrar"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
+)
+
+// refuser is a dispatcher that refuses every query at once.
+type refuser struct{}
+
+func (refuser) Opened(node.Conn)        {}
+func (refuser) Closed(node.Conn, error) {}
+func (refuser) Frame(c node.Conn, kind byte, b []byte) {
+	switch kind {
+	case wire.KindPing:
+		var p wire.Ping
+		_ = p.Parse(b)
+		(&wire.Status{Echo: p.Now, Weight: 1e6}).Send(c)
+	case wire.KindQuery:
+		var q wire.Query
+		_ = q.Parse(b)
+		(&wire.Reply{Tag: q.Tag, Version: 1, Outcome: wire.Overloaded}).Send(c, 0)
+	}
+}
+
+func TestRefusalsDoNotWaitWithACrowdOfClaims(t *testing.T) {
+	const deadline = 60 * time.Millisecond
+	w, view := virtual.NewWorld(1), &config.View{}
+	for i := range 3 {
+		s, err := registrar.New(w.Start(node.Peer{Role: node.Registrar, Name: fmt.Sprint("r", i)}), registrar.Options{Listen: fmt.Sprint("127.0.0.1:720", i), Fresh: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		view.Registrars = append(view.Registrars, s.Addr())
+	}
+	addr, err := w.Start(node.Peer{Role: node.Dispatcher, Name: "d"}).Listen("127.0.0.1:7100", func(node.Conn) node.Handler { return refuser{} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := w.Start(node.Peer{Role: node.Dispatcher, Name: "g"})
+	f := newForwarder(n, Dispatcher{Addr: addr, View: func() *config.View { return view }}, func(state) {}, func() []*conn { return nil })
+	w.RunFor(time.Second)
+	open, sent := map[*job]time.Duration{}, 0
+	node.Every(n, 50*time.Microsecond, func() {
+		sent++
+		q, _ := route.Pack(fmt.Sprint(sent), 1, []uint64{1}, nil, deadline)
+		j := &job{query: q, conn: &conn{}, answer: make(chan route.Result, 1)}
+		open[j] = n.Now()
+		f.start(j, 0)
+	})
+	n.EachTurn(func() {
+		for j, at := range open {
+			if n.Now()-at > deadline/4 {
+				t.Fatalf("no answer after %v", n.Now()-at)
+			}
+			if len(j.answer) > 0 {
+				if r := <-j.answer; r.Outcome != wire.Overloaded {
+					t.Fatalf("%v: %s", r.Outcome, r.Body)
+				}
+				delete(open, j)
+			}
+		}
+	})
+	if w.RunFor(300 * time.Millisecond); sent < 5000 {
+		t.Errorf("only %d were sent", sent)
+	}
+}
