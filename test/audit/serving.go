@@ -198,6 +198,12 @@ func workers(c *rig.Cluster) {
 	c.Sleep(5)
 }
 
+// workersStutter delays a third of the machines' results until they rest. The rating must follow them down, and back.
+func workersStutter(c *rig.Cluster) {
+	c.StutterWorkers(12, 8, 120*time.Millisecond, 30*time.Millisecond)
+	c.Sleep(settle)
+}
+
 func hosts(c *rig.Cluster) {
 	crash(c, 2, rig.Kept, c.Cloud, c.Hosts[0])
 	c.Sleep(3)

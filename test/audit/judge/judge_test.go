@@ -42,10 +42,10 @@ func TestOnlyTheStatedMissesAreLetPass(t *testing.T) {
 		}
 	}
 	// A dispatcher stutters from 2 s to 18 s, where copy 3600 is due. Every third copy is refused.
-	stutter := func(name string, missesEnd int) func(*Evidence) {
+	stutter := func(name string) func(*Evidence) {
 		return func(e *Evidence) {
 			e.Faults = []Fault{{Kind: "slow", Role: "dispatcher", Nodes: []string{name}, At: 2 * time.Second, Until: 18 * time.Second}}
-			e.spoil(400, missesEnd, 3, Overloaded)
+			e.spoil(400, 3600, 3, Overloaded)
 		}
 	}
 	for _, c := range []struct {
@@ -81,16 +81,11 @@ func TestOnlyTheStatedMissesAreLetPass(t *testing.T) {
 			secondResponse(801, atOther("restart", 3800*ms, ""))(e)
 			e.Used = append(e.Used, Sighting{3800 * ms, "d1", 1, "a"})
 		}},
-		{"a lone cell stutters", "2.queries", KnownMiss, stutter("d0", 3600)},
-		{"its products", "2.products", KnownMiss, stutter("d0", 3600)},
-		{"products after it", "2.products", Violation, stutter("d0", 3700)},
-		{"its groups", "2.group", KnownMiss, stutter("d0", 3600)},
-		{"groups after it", "2.group", Violation, stutter("d0", 3900)},
-		{"misses outlast the stutter", "2.queries", Violation, stutter("d0", 3700)},
-		{"a standby stutters", "2.queries", Violation, stutter("d1", 3600)},
-		{"one of two cells stutters", "2.queries", Violation, func(e *Evidence) { stutter("d0", 3600)(e); e.Copies[300].Dispatcher = "d1" }},
-		{"the lone cell was stopped", "2.queries", Violation, func(e *Evidence) { stutter("d0", 3600)(e); e.Faults = append(e.Faults, kill("dispatcher", "d0")) }},
-		{"a stutter above the rating", "2.goodput", Violation, func(e *Evidence) { stutter("d0", 3600)(e); e.overload() }},
+		{"a lone cell stutters", "2.queries", Violation, stutter("d0")},
+		{"its products", "2.products", Violation, stutter("d0")},
+		{"its groups", "2.group", Violation, stutter("d0")},
+		{"a standby stutters", "2.queries", Violation, stutter("d1")},
+		{"a stutter above the rating", "2.goodput", Violation, func(e *Evidence) { stutter("d0")(e); e.overload() }},
 		{"as the rating falls to 0", "2.shedding", Violation, ratedZero(1000, 1011)},
 		{"as a machine is released", "2.shedding", Violation, func(e *Evidence) { ratedZero(4000, 4011)(e); e.Ledger[0].Ended = 20 * time.Second }},
 		{"long after it fell", "2.shedding", Violation, ratedZero(4000, 4011)},

@@ -36,7 +36,6 @@ type moment struct {
 	misses                      [Silence + 1]int
 	stalled                     float64 // misses that were open while the host stalled
 	stalledAdmitted             float64 // those of them that weren't refused at once
-	known, knownProducts        float64 // misses that were open while a lone cell stuttered, which never count as stalled
 }
 
 func (e *Evidence) excused(from, to time.Duration) bool {
@@ -57,7 +56,7 @@ func (e *Evidence) timeliness(r *Report) {
 		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: rating * v.meanSize() * step.Seconds()}
 		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > rating*(1+1e-9)
 	}
-	groups, knownIn, quartiles, stutters := map[string]share{}, map[string]float64{}, e.quartiles(), e.loneStutters()
+	groups, quartiles := map[string]share{}, e.quartiles()
 	var all, judged share
 	e.eachID(func(copies []Copy) {
 		i := slices.IndexFunc(copies, func(c Copy) bool { return c.Purpose == Load })
@@ -70,8 +69,7 @@ func (e *Evidence) timeliness(r *Report) {
 			c = &copies[j] // a racing copy took the ID
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
-		known := !inTime && !m.above && slices.ContainsFunc(stutters, func(s Span) bool { return s.From <= c.Due+c.Deadline && c.Due <= s.To })
-		m.count(c, inTime, known, !inTime && !known && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
+		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
 		if all.add(1, inTime); m.excused || m.above {
 			return
 		}
@@ -80,9 +78,7 @@ func (e *Evidence) timeliness(r *Report) {
 		for _, name := range []string{fmt.Sprint("size quartile ", quartile+1), "client " + c.Via} {
 			g := groups[name]
 			g.add(1, inTime)
-			if groups[name] = g; known {
-				knownIn[name]++
-			}
+			groups[name] = g
 		}
 	})
 	// Stalls can't be laid to one group, so they excuse all groups or none.
@@ -90,7 +86,7 @@ func (e *Evidence) timeliness(r *Report) {
 	e.windows(r, moments, true)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if g := groups[name]; g.whole >= 1000 && g.under(0.99) {
-			r.Add(gradeShare(g, stalled*g.whole/judged.whole, knownIn[name], 0.99), "2.group", "%s: %v in time", name, g)
+			r.Add(gradeShare(g, stalled*g.whole/judged.whole, 0.99), "2.group", "%s: %v in time", name, g)
 		}
 	}
 	r.Summary = fmt.Sprintf("%d copies; in time %v, and %v where promised; %d versions, %d rentals, %d faults; host stalled %v",
@@ -101,7 +97,7 @@ func (c *Copy) shed() bool {
 	return c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond)
 }
 
-func (m *moment) count(c *Copy, inTime, known, stalled bool) {
+func (m *moment) count(c *Copy, inTime, stalled bool) {
 	m.queries.add(1, inTime)
 	m.products.add(float64(c.Size), inTime)
 	if !c.shed() {
@@ -109,9 +105,6 @@ func (m *moment) count(c *Copy, inTime, known, stalled bool) {
 	}
 	if !inTime {
 		m.misses[c.Outcome]++
-	}
-	if known {
-		m.known, m.knownProducts = m.known+1, m.knownProducts+float64(c.Size)
 	}
 	if stalled {
 		m.stalled++
@@ -123,7 +116,6 @@ func (m *moment) count(c *Copy, inTime, known, stalled bool) {
 
 func (m *moment) merge(o *moment) {
 	m.rated, m.stalled, m.stalledAdmitted = m.rated+o.rated, m.stalled+o.stalled, m.stalledAdmitted+o.stalledAdmitted
-	m.known, m.knownProducts = m.known+o.known, m.knownProducts+o.knownProducts
 	m.queries = share{m.queries.part + o.queries.part, m.queries.whole + o.queries.whole}
 	m.products = share{m.products.part + o.products.part, m.products.whole + o.products.whole}
 	m.admitted = share{m.admitted.part + o.admitted.part, m.admitted.whole + o.admitted.whole}
@@ -132,13 +124,10 @@ func (m *moment) merge(o *moment) {
 	}
 }
 
-// gradeShare grades a share that is under its goal, by which of its misses must be forgiven for it to pass.
-func gradeShare(s share, stalled, known, goal float64) Grade {
-	switch {
-	case share{s.part + stalled + known, s.whole}.under(goal):
+// gradeShare grades a share that is under its goal. It is noise if it would pass without the misses that met a stall.
+func gradeShare(s share, stalled, goal float64) Grade {
+	if (share{s.part + stalled, s.whole}).under(goal) {
 		return Violation
-	case share{s.part + stalled, s.whole}.under(goal):
-		return KnownMiss
 	}
 	return Noise
 }
@@ -155,8 +144,8 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 	}
 	type result struct {
 		share
-		goal, stalled, known float64
-		in                   *moment
+		goal, stalled float64
+		in            *moment
 	}
 	worst := map[string]map[Grade]result{}
 	for i := 0; i+window <= len(moments); i++ {
@@ -166,12 +155,12 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 		}
 		stalledProducts := w.stalled * w.products.whole / w.queries.whole
 		results := map[string]result{
-			"2.queries":  {w.queries, 0.99, w.stalled, w.known, w},
-			"2.products": {w.products, 0.99, stalledProducts, w.knownProducts, w},
+			"2.queries":  {w.queries, 0.99, w.stalled, w},
+			"2.products": {w.products, 0.99, stalledProducts, w},
 		}
 		if above {
 			goodput := share{w.products.part, min(w.rated, w.products.whole)}
-			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalledAdmitted, 0, w}, "2.goodput": {goodput, 0.97, stalledProducts, 0, w}}
+			results = map[string]result{"2.shedding": {w.admitted, 0.99, w.stalledAdmitted, w}, "2.goodput": {goodput, 0.97, stalledProducts, w}}
 		}
 		for clause, now := range results {
 			if !now.under(now.goal) {
@@ -180,7 +169,7 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 			if worst[clause] == nil {
 				worst[clause] = map[Grade]result{}
 			}
-			grade, rank := gradeShare(now.share, now.stalled, now.known, now.goal), func(x result) float64 { return (x.part + x.stalled) / x.whole }
+			grade, rank := gradeShare(now.share, now.stalled, now.goal), func(x result) float64 { return (x.part + x.stalled) / x.whole }
 			if old, ok := worst[clause][grade]; !ok || rank(now) < rank(old) {
 				worst[clause][grade] = now
 			}

@@ -20,16 +20,17 @@ type worker struct {
 	pid  int
 }
 
-// workers lists a host's children.
+// workers lists a host's children, except those whose machines are still booting.
 func (n *Node) workers() (list []worker) {
+	pool := n.cluster.Latest().Pool
 	for _, file := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", n.process.Pid))) {
 		pids, _ := os.ReadFile(file) // threads and workers may end meanwhile
 		for pid := range strings.FieldsSeq(string(pids)) {
 			args, _ := os.ReadFile("/proc/" + pid + "/cmdline")
-			_, args, _ = bytes.Cut(args, []byte("--spec="))
-			var spec struct{ Name string }
-			if json.NewDecoder(bytes.NewReader(args)).Decode(&spec) == nil {
-				list = append(list, worker{spec.Name, must(strconv.Atoi(pid))})
+			_, args, _ = bytes.Cut(args, []byte("\x00--name="))
+			name, _, _ := strings.Cut(string(args), "\x00")
+			if slices.ContainsFunc(pool, func(g judge.Group) bool { return g.State != "booting" && slices.Contains(g.Machines, name) }) {
+				list = append(list, worker{name, must(strconv.Atoi(pid))})
 			}
 		}
 	}
@@ -38,6 +39,23 @@ func (n *Node) workers() (list []worker) {
 
 // SignalWorkers sends SIGKILL, SIGSTOP or SIGTERM to some workers. Resume undoes SIGSTOP.
 func (c *Cluster) SignalWorkers(signal syscall.Signal, count int) (resume func()) {
+	send, end := c.harmWorkers(map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGSTOP: "pause", syscall.SIGTERM: "restart"}[signal], count)
+	send(signal)
+	return func() {
+		send(syscall.SIGCONT)
+		end()
+	}
+}
+
+// StutterWorkers stops and continues the same workers again and again. It counts as one pause.
+func (c *Cluster) StutterWorkers(count int, seconds float64, stopped, running time.Duration) {
+	send, end := c.harmWorkers("pause", count)
+	defer end()
+	c.stutter(send, seconds, stopped, running)
+}
+
+// harmWorkers draws some workers, and notes the start of their fault.
+func (c *Cluster) harmWorkers(kind string, count int) (send func(syscall.Signal), end func()) {
 	var all []worker
 	for _, h := range c.Hosts {
 		if h.down == nil {
@@ -49,23 +67,17 @@ func (c *Cluster) SignalWorkers(signal syscall.Signal, count int) (resume func()
 	}
 	slices.SortFunc(all, func(a, b worker) int { return strings.Compare(a.name, b.name) })
 	c.Rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	f := judge.Fault{Kind: map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGSTOP: "pause", syscall.SIGTERM: "restart"}[signal], Role: "worker"}
+	f := judge.Fault{Kind: kind, Role: "worker"}
 	var victims []*os.Process
 	for _, w := range all[:min(count, len(all))] {
 		f.Nodes, victims = append(f.Nodes, w.name), append(victims, must(os.FindProcess(w.pid)))
 	}
-	send := func(signal syscall.Signal) {
+	c.frozen = append(c.frozen, victims...)
+	return func(signal syscall.Signal) {
 		for _, p := range victims {
 			_ = p.Signal(signal) // it may have been released
 		}
-	}
-	end := c.fault(f)
-	c.frozen = append(c.frozen, victims...)
-	send(signal)
-	return func() {
-		send(syscall.SIGCONT)
-		end()
-	}
+	}, c.fault(f)
 }
 
 // Reclaim has the cloud take back a share of the small boxes.

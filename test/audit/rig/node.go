@@ -177,12 +177,15 @@ func (n *Node) Pause() (resume func()) {
 // Stutter stops and continues the node for some seconds, as a starved host would. It counts as one slowdown,
 // so it excuses 10 s in all, and no local outcome or late answer.
 func (n *Node) Stutter(seconds float64, stopped, running time.Duration) {
-	c := n.cluster
 	defer n.fault("slow")()
+	n.cluster.stutter(func(s syscall.Signal) { check(n.process.Signal(s)) }, seconds, stopped, running)
+}
+
+func (c *Cluster) stutter(send func(syscall.Signal), seconds float64, stopped, running time.Duration) {
 	for start := c.now(); (c.now() - start).Seconds() < seconds; c.Sleep(running.Seconds()) {
-		check(n.process.Signal(syscall.SIGSTOP))
+		send(syscall.SIGSTOP)
 		time.Sleep(stopped)
-		check(n.process.Signal(syscall.SIGCONT))
+		send(syscall.SIGCONT)
 	}
 }
 
