@@ -109,7 +109,7 @@ The later commit also has faster scoring, which accounts for some of the workers
 | median | 51.0–51.2 ms | 52.4 ms |
 | worker cores | 7.8, 7.0, 7.3 | 6.8, 6.5, 6.7 |
 
-**The goal is still missed.** A further run with the probe built in gave 66,400 and 99.71%, and one with turns of 800 µs 64,200 and 98.72%.
+**The goal was still missed.** [dispatch-cost.md](dispatch-cost.md) goes on from here. A further run with the probe built in gave 66,400 and 99.71%, and one with turns of 800 µs 64,200 and 98.72%.
 HAProxy's own figure moved between 31,000 and 54,000 within two hours, with the host's other load, so only ratios taken together mean anything.
 Run at the same moment as `peak` at scale 0.5, it did 41,000 to 42,000, and a dispatcher 1.82, 1.84 and 1.43 times that. The last of those runs had 94.9% in time.
 

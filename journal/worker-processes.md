@@ -55,3 +55,18 @@ through a kill, a pause and restarts of both dispatchers, at 1,500 queries a sec
 | after | 13.7 MB | 14.8 MB |
 
 The pages stay in the page cache, so this corrects what each worker is charged for, and frees almost nothing on the host.
+
+### A copied binary
+
+On separate hosts the largest worker was 21 to 23 MB. I blamed the handshakes with 47 dispatchers, but a storm of those, with TLS, reached only 18 to 19 here.
+The same binary copied with `dd bs=8M` reached 30, and 26 with no storm: the page cache then holds it in blocks of up to 2 MB, and one touch maps a whole block.
+That the hosts' copies were held that way is an inference. They weren't inspected.
+
+| cure | largest worker | |
+| --- | --- | --- |
+| collect garbage at 25% growth | 18 MB, from 19 | no |
+| and shed after each collection | 16 to 17 MB | no: workers took 25 to 50% more CPU in the storm |
+| `MADV_RANDOM` | as many pages of code | no |
+| `MADV_NOHUGEPAGE`, copied | 26 MB, from 26 | no |
+| cut the mappings into pieces of 64 kB, copied | 14 MB; 18 in the storm | no: 3,700 workers took 15 s longer to start and stop |
+| **pieces of 128 kB** | 14 MB; 19 in the storm | 6 s longer, so only a worker that sees large blocks does it |
