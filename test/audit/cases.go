@@ -22,6 +22,8 @@ var cases = []struct {
 	{"stutter-parks", 3, 2, 1, stutter(8, 90, 10)},
 	{"stutter-lasts", 3, 2, 1, stutter(25, 90, 10)},
 	{"stutter-seldom", 3, 3, 1, stutter(25, 150, 350)},
+	{"stutter-then-restart", 3, 2, 1, afterStutter(restart)},
+	{"stutter-then-cut", 3, 2, 1, afterStutter(cutFromCallers)},
 	{"cells-stutter", 3, 2, 2, stutter(30, 30, 10)},
 	{"someone-to-ask", 3, 3, 1, someoneToAsk},
 	{"upgrade", 3, 2, 1, upgrade},

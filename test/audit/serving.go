@@ -112,6 +112,22 @@ func stutter(seconds float64, stopped, running time.Duration) func(*rig.Cluster)
 	}
 }
 
+// afterStutter harms the standby that has taken a lone cell, while the dispatcher that stalled is well again.
+func afterStutter(harm func(*rig.Cluster, *rig.Node)) func(*rig.Cluster) {
+	return func(c *rig.Cluster) {
+		c.Busy().Stutter(8, 90*time.Millisecond, 10*time.Millisecond)
+		c.Sleep(3)
+		harm(c, c.Busy())
+	}
+}
+
+func restart(c *rig.Cluster, n *rig.Node) {
+	n.Restart()
+	c.Sleep(12)
+}
+
+func cutFromCallers(c *rig.Cluster, n *rig.Node) { hold(c, settle, n.Cut("client", "dispatcher")) }
+
 // someoneToAsk loses one dispatcher at a time, so the Go clients can always ask another, and no ID may get a second response.
 // The pauses end before, during and after the asking, which lasts from 1.3 to 1.8 deadlines.
 func someoneToAsk(c *rig.Cluster) {
