@@ -43,7 +43,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
-		g.Serve(loop, gateway.Dispatcher{Addr: d.Addr(), View: d.View, Explain: func(key uint64) any { return d.Explain(key) }})
+		g.Serve(loop, gateway.Dispatcher{Addr: d.Addr(), View: d.View, Shunned: d.Shunned, Explain: func(key uint64) any { return d.Explain(key) }})
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
 			if d.Ready() && g.Accepting() {

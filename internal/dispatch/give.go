@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/match"
+	"larkspur/internal/wire"
 )
 
 const (
@@ -38,6 +39,11 @@ func (g *giving) close(now time.Duration) (was bool) {
 	return was
 }
 
+// Shunned reports whether the dispatcher has left all its machines to the others, because its host is unwell.
+func (d *Dispatcher) Shunned() bool {
+	return d.env.Now() < d.strain.closedUntil && d.standing.serving == 0
+}
+
 // compare gives machines away if the other dispatchers are well, and this one isn't.
 func (d *Dispatcher) compare(now, lag time.Duration) {
 	// One that stands by is always quick, which says nothing of how it would do with machines.
@@ -65,7 +71,7 @@ func (d *Dispatcher) giveMachines() {
 	for _, w := range d.workers {
 		switch {
 		case w.machine == nil || w.left:
-		case w.asked:
+		case w.asked != 0:
 			asked++
 		default:
 			staying = append(staying, w)
@@ -79,6 +85,6 @@ func (d *Dispatcher) giveMachines() {
 		n = len(staying)
 	}
 	for _, i := range d.env.Rand().Perm(len(staying))[:max(n, 0)] {
-		staying[i].askToMove()
+		staying[i].askToMove(wire.Offer)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/match"
+	"larkspur/internal/wire"
 )
 
 const (
@@ -39,6 +40,6 @@ func (d *Dispatcher) compareWithStandby(now time.Duration) {
 	}
 	d.strain.closedUntil = now + closedFor
 	for _, w := range d.workers {
-		w.askToMove()
+		w.askToMove(wire.Offer)
 	}
 }

@@ -3,6 +3,9 @@ package dispatch_test
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/node"
+	"larkspur/internal/node/cut"
 )
 
 // keepStalling pauses dispatchers together for 50 ms, three times a second, until the returned function is called.
@@ -51,5 +54,38 @@ func TestALoneCellStaysIfTheStandbyStallsToo(t *testing.T) {
 		if r.world.RunFor(300 * ms); r.working("b") > 0 {
 			t.Fatalf("at %v the standby has %d machines", r.world.Now(), r.working("b"))
 		}
+	}
+}
+
+func TestAShunnedDispatcherTakesMachinesThatHaveNowhereElse(t *testing.T) {
+	cutFrom := func(roles ...node.Role) func(*rig) {
+		return func(r *rig) { r.nodes["b"].Cut(cut.Rule{ID: 1, Roles: roles}) }
+	}
+	for name, c := range map[string]struct {
+		fault   func(*rig)
+		excused time.Duration
+	}{
+		"stopped": {fault: func(r *rig) {
+			r.nodes["b"].Post(func() { r.dispatchers["b"].Stop(func() { r.world.At(r.world.Now(), r.nodes["b"].Kill) }) })
+		}},
+		"cut from clients":    {cutFrom(node.Client, node.Dispatcher), 1500 * ms},
+		"cut from registrars": {cutFrom(node.Registrar), 1500 * ms},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, pool)
+			r.oneCell()
+			cure := r.keepStalling("a")
+			r.world.RunFor(12 * time.Second)
+			if cure(); !r.dispatchers["a"].Shunned() || r.dispatchers["b"].Shunned() {
+				t.Fatal("the cell hasn't moved")
+			}
+			if share := r.play(2500, func() { c.fault(r) }, c.excused); share < 0.99 {
+				t.Errorf("%.2f%% in time", 100*share)
+			}
+			if r.dispatchers["a"].Shunned() {
+				t.Error("it has the machines, and is still shunned")
+			}
+		})
 	}
 }

@@ -121,7 +121,7 @@ func (d *Dispatcher) review() {
 	s.useless, s.reviewed, s.reweigh = why, now, true
 	if why != "" && now-s.uselessSince >= cutOffAfter {
 		for _, w := range d.workers {
-			w.askToMove()
+			w.askToMove(wire.Evict)
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.waryUntil):
 		return "this dispatcher has just woken from a pause"
-	case now < d.strain.closedUntil && !h.Insist:
+	case now < d.strain.closedUntil && !h.Insist && !h.Evicted:
 		return "this dispatcher is slower than the others"
 	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):
 		// A machine that is of use where it is would stand idle here until the clients had come back.
@@ -157,9 +157,9 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 	return ""
 }
 
-func (w *worker) askToMove() {
-	if w.machine != nil && !w.left && !w.asked {
-		w.asked = true
-		w.conn.Reserve(wire.KindMove, 0, 0)
+func (w *worker) askToMove(how wire.Move) {
+	if w.machine != nil && !w.left && w.asked < how {
+		w.asked = how
+		w.conn.Reserve(wire.KindMove, 1, 0)[0] = byte(how)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/node"
+	"larkspur/internal/wire"
 )
 
 const (
@@ -53,7 +54,7 @@ func (s *stop) step() {
 		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.deadline+dropAfter) {
 			s.emptied, s.began = true, now
 			for _, w := range d.workers {
-				w.askToMove()
+				w.askToMove(wire.Evict)
 			}
 		}
 	case (len(d.workers) == 0 && d.queries.open == 0) || elapsed >= lastMove:
@@ -67,7 +68,7 @@ func (s *stop) step() {
 func (s *stop) shrink(keep float64) {
 	staying, capacity := []*worker(nil), 0.0
 	for _, w := range s.d.workers {
-		if w.serving && !w.asked {
+		if w.serving && w.asked != wire.Evict {
 			staying, capacity = append(staying, w), capacity+w.weight
 		}
 	}
@@ -76,6 +77,6 @@ func (s *stop) shrink(keep float64) {
 		if capacity -= w.weight; capacity < keep {
 			return
 		}
-		w.askToMove()
+		w.askToMove(wire.Evict)
 	}
 }

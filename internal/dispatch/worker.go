@@ -28,11 +28,11 @@ type worker struct {
 	calls   []*call
 	health
 
-	serving  bool    // the policy has it
-	weight   float64 // what it adds to the cell's capacity while serving
-	left     bool    // it has gone to another dispatcher, and is finishing its calls here
-	asked    bool    // to move
-	parked   bool    // by a dispatcher under strain
+	serving  bool      // the policy has it
+	weight   float64   // what it adds to the cell's capacity while serving
+	left     bool      // it has gone to another dispatcher, and is finishing its calls here
+	asked    wire.Move // 0 if it hasn't been
+	parked   bool      // by a dispatcher under strain
 	retireAt time.Duration
 }
 

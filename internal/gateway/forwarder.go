@@ -15,9 +15,9 @@ import (
 
 // state is what request handlers may know without asking the loop.
 type state struct {
-	ready    bool
-	features int           // that the model needs for each product
-	deadline time.Duration // of a query that names none
+	ready, shunned bool
+	features       int           // that the model needs for each product
+	deadline       time.Duration // of a query that names none
 }
 
 // job is one query on its way through the loop.
@@ -74,6 +74,7 @@ func (f *forwarder) look() {
 		f.claimer = registrar.NewClaimer(f.env, view.Registrars, f.decided)
 	}
 	s := state{ready: f.obstacle() == "" && f.router.Ready(), features: view.Catalog.Features}
+	s.shunned = f.dispatcher.Shunned != nil && f.dispatcher.Shunned()
 	if classes := view.Workload.Classes; len(classes) > 0 {
 		s.deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
 	}

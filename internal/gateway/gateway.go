@@ -51,6 +51,8 @@ type Dispatcher struct {
 	Addr    string
 	View    func() *config.View
 	Explain func(key uint64) any
+	// Shunned, if set, says that the host is unwell, and that stock clients would do better elsewhere.
+	Shunned func() bool
 }
 
 // Gateway is the two servers and what they share.

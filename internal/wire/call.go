@@ -13,9 +13,20 @@ type Hello struct {
 	Own bool `json:"own,omitempty"`
 	// Insist says that every dispatcher has rejected the worker, so any that isn't stopping should take it.
 	Insist bool `json:"insist,omitempty"`
+	// Evicted says that its dispatcher can't use it and the others have rejected it, so even a slow one should take it.
+	Evicted bool `json:"evicted,omitempty"`
 	// Settled says that it has a dispatcher, and is only asking a better one.
 	Settled bool `json:"settled,omitempty"`
 }
+
+// Move says how badly a dispatcher wants a worker to go.
+type Move byte
+
+// The moves, weakest first.
+const (
+	Offer Move = iota + 1 // it would be of more use elsewhere
+	Evict                 // it is of no use here
+)
 
 // Notes are what a dispatcher has learned about a machine. The worker keeps the latest for its next dispatcher.
 type Notes [16]byte

@@ -32,7 +32,7 @@ const (
 	KindResult                   // worker: Result
 	KindBeat                     // dispatcher: a Beat, after BeatEvery without a call or result; the worker answers with its own
 	KindWarn                     // worker: a Beat that holds the time left until the machine is reclaimed
-	KindMove                     // dispatcher, empty: please attach elsewhere
+	KindMove                     // dispatcher, a Move in one byte: please attach elsewhere
 	KindLeave                    // worker, the name of its next dispatcher if it has one: send no more calls
 	KindRelease                  // dispatcher, empty, in answer to Leave: no call follows. Calls already sent still finish.
 )

@@ -46,6 +46,7 @@ type link struct {
 	dozer    node.Dozer // the same connection, if it can doze
 	state    linkState
 	unwanted bool // the dispatcher has sent Move
+	evicted  bool // and that was wire.Evict
 	silent   bool // for WorkerPatience, so any other will do
 	skew     node.Skew
 	open     int // calls not yet answered
@@ -143,6 +144,7 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 	case wire.KindReject:
 		return fmt.Errorf("%w: %s", errRejected, body)
 	case wire.KindMove:
+		l.evicted = len(body) > 0 && wire.Move(body[0]) == wire.Evict
 		if !l.unwanted {
 			l.unwanted = true
 			if l.state == attached {

@@ -65,7 +65,7 @@ func (s *search) step() {
 		if w.needsHome() {
 			wait = greetWait
 		}
-		s.latest = w.greet(d, s.insist && (w.serving == nil || w.serving.silent), wait)
+		s.latest = w.greet(d, s.insist, wait)
 		s.timer.Set(w.env.Now() + stagger)
 		return
 	}

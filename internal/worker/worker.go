@@ -166,7 +166,10 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	l.conn = w.env.Dial(d.Addr, node.Dispatcher, l)
 	l.dozer, _ = l.conn.(node.Dozer)
 	l.enter(greeting, wait)
-	node.SendJSON(l.conn, wire.KindHello, wire.Hello{Type: w.options.Type, Own: w.options.Own, Insist: insist, Settled: !w.needsHome()})
+	homeless := w.serving == nil || w.serving.silent
+	node.SendJSON(l.conn, wire.KindHello, wire.Hello{
+		Type: w.options.Type, Own: w.options.Own, Settled: !w.needsHome(), Insist: insist && homeless, Evicted: insist && !homeless && w.serving.evicted,
+	})
 	w.links = append(w.links, l)
 	return l
 }
