@@ -15,9 +15,9 @@ import (
 
 // state is what request handlers may know without asking the loop.
 type state struct {
-	ready, shunned bool
-	features       int           // that the model needs for each product
-	deadline       time.Duration // of a query that names none
+	ready    bool
+	features int           // that the model needs for each product
+	deadline time.Duration // of a query that names none
 }
 
 // job is one query on its way through the loop.
@@ -73,8 +73,8 @@ func (f *forwarder) look() {
 	if f.claimer == nil {
 		f.claimer = registrar.NewClaimer(f.env, view.Registrars, f.decided)
 	}
-	s := state{ready: f.obstacle() == "" && f.router.Ready(), features: view.Catalog.Features}
-	s.shunned = f.dispatcher.Shunned != nil && f.dispatcher.Shunned()
+	shunned := f.dispatcher.Shunned != nil && f.dispatcher.Shunned()
+	s := state{ready: f.obstacle() == "" && f.router.Ready() && !shunned, features: view.Catalog.Features}
 	if classes := view.Workload.Classes; len(classes) > 0 {
 		s.deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
 	}

@@ -36,11 +36,8 @@ func (g *Gateway) stopping() bool {
 	}
 }
 
-// Ready reports whether queries are accepted, and some dispatcher has machines for them.
-func (g *Gateway) Ready() bool {
-	s := g.state.Load()
-	return s.ready && !s.shunned && !g.stopping()
-}
+// Ready reports whether queries are accepted, some dispatcher has machines for them, and this host is well.
+func (g *Gateway) Ready() bool { return g.state.Load().ready && !g.stopping() }
 
 // admit makes room for a query with a body of that size, until leave. A refusal here comes before any claim, so it
 // can only be "unavailable": "overloaded" is a response, and the ID may have had one.
