@@ -3,7 +3,7 @@
 This is an independent, model-run check. Its author wrote none of the product, and read neither `internal/lab/check` nor
 `internal/lab/load`. It did read the serving code, to choose where to aim. The program is `test/audit`:
 
-    go run ./test/audit                        # a self-test, then 42 cases: 8 minutes, four at a time
+    go run ./test/audit                        # a self-test, then 46 cases: 9 minutes, four at a time
     go run ./test/audit --cases disk --seed 2  # some cases
     go run ./test/audit faults.record          # records from bench or sim
 
@@ -252,3 +252,48 @@ But the test isn't quite as strict, and machines no longer serve exactly `boot` 
   about the same, but no real run tests a simultaneous one. The simulator does, and charges no CPU for it.
 - The workers' hosts rose by a core-second and the dispatchers' by 0.2 to 0.3, which points to the harness. Pacing eases both, so a pass
   with it doesn't show that the dispatchers had no part.
+
+## A fifth check
+
+A fifth model-run checker, which wrote none of the product, reviewed `c7129f9` to `fb5aa12` and refitted the audit.
+
+- A lone cell that keeps stalling is a violation again, since the docs no longer admit it. The one known miss left is a client that can ask no one.
+- The audit found workers by the spec in their arguments. One that is started during its boot has none, so since `a11a4bd` no replacement
+  could have been harmed. They are now found by name.
+- Four new cases: `stutter-seldom`, `stutter-then-restart`, `stutter-then-cut` and `workers-stutter`.
+
+| what it found, all under promise 2 | shown by | since |
+| --- | --- | --- |
+| A gateway's answer waited with a crowd of claims. 41% of refusals took over a quarter of a 60 ms deadline, against none before `e8e4eb7` | virtual time, at 4,000 queries a second after one burst | fixed in `e7c5f48` |
+| A stuttering dispatcher gave its machines away, but its gateway still said that it was ready: 98.3% in the worst window | `stutter-lasts`, seed 11, at `d8fe1d7`, on six busy cores | fixed in `fb5aa12` |
+| A dispatcher that had stalled turned machines away for over 10 s after it was well, even when their own was stopping or cut off: 92.7% and 70.9%. In virtual time the cut lost all load for 16 s | `stutter-then-restart` and `stutter-then-cut`, seed 12, at `96e837f` | fixed in `fb5aa12` |
+
+Other suspicions came to nothing. Only the last of these tests is in the repository:
+
+- A machine's starts and finishes were the same with and without lingering, in 200 random runs with four slots and a knee.
+- The edge-triggered loop lost no frame and no end in 600 random runs of floods, full sockets, dozing and cuts, without TLS.
+- No ID had two responses, or only duplicates, in 600 virtual runs that lost a registrar and a dispatcher together.
+- 200 seeds of each random schedule in `internal/lab/sim` passed.
+
+### The run
+
+One run, not repeated: `go run ./test/audit --seed 48611 --parallel 4` at `fb5aa12`, on real processes.
+`b1c0e58`, a small change to the gateway's health checks, came after it and wasn't audited.
+
+**46 cases: 0 violations, 43 known misses, 3,333 edges, and nothing laid to host noise.**
+
+Every known miss was a second response from a client that could ask no one, 37 of them in `lost-claims`. Every edge was a copy at a frozen
+dispatcher. The lowest share in time where promised was 99.69%, in `stutter-then-restart`.
+
+The cases are too small for gangs or spaced turns, and their machines have one slot. So the audit also judged the record of
+`bench faults --scale 0.1 --seed 48611 --duration 110s`, on 371 real workers at 14,000 queries a second a dispatcher, and found no violation.
+
+### Changes to how the product is tested
+
+| change | verdict |
+| --- | --- |
+| A machine's process starts during its boot | Stricter than starting them in turn. The machine and its credit begin when the ledger says |
+| A worker's first dial waits up to 1 s | The product's own choice, and its own loss. But no run has a whole wave dial at once, except in a failover |
+| A cell keeps to a few hosts | **Easier.** Figures with it can't be compared with earlier ones, and should stand beside those of `--scatter` |
+| `first_back_s` | **Looser** than `recovery_s`, as it overlooks a relapse after 0.5 s. `recovery_s` is unchanged, and is the one to hold to a goal |
+| Tests that were edited | None has a looser limit, and four have tighter ones. The checker and the scenarios are untouched |
