@@ -109,6 +109,23 @@ from 263 MB to 395. The last row moved by less than its noise.
 The aim for the last row was 150 ns, and it was missed. The profile is mostly cache and address-translation misses. Moving
 the tables into huge pages took the set from 111–122 ns a key to 78–82, in alternating runs.
 
+### The table that stalled them all
+
+At 1,000,000 queries a second all three registrars went silent together. They see the same keys, so their open-addressed tables grew at the same
+moment, onto pages that the hypervisor had yet to back. `BenchmarkStepToAMillion` offers a new set that rate for 20 s:
+
+| design | furthest behind | heap | ns a key |
+| --- | --- | --- | --- |
+| 256 tables, each rebuilt when full | 349, 585 ms | 725 MB | 222, 155 |
+| the same, sized beforehand from the rating | not built: the claim frame would need the rating, and an overload would still grow it | | |
+| **a log in order of time, chained by hash** | 1.5, 2.7 ms | 125 MB | 163, 223 |
+
+Grants expire in the log's order, so nothing is swept or moved. In the steady state, without the pacing, the tables were quicker: 75 ns against 117 and 181.
+That is a tenth of a core at this rate, so they weren't kept. In real runs at that rate a registrar now takes 150 MB, where it took 960.
+
+Places in the log wrap. My first version let a leftover link lead to the grant that held it, which then survived being given back.
+The property test found that at once, when started near the wrap.
+
 ## What went wrong
 
 - Claims waited up to 4 ms for a batch, on the guess that scoring would always hide it. With a quick model and one query

@@ -38,27 +38,59 @@ Every run had a few moments in which clients ended hundreds of queries themselve
 - `ss` during one showed many of a generator host's connections unacknowledged in both directions for up to 400 ms, while a timer on that host ran on time.
 - A UDP echo between the same hosts, apart from the product, was held for 100 to 970 ms in 12 different seconds of one ten-minute run.
 
-So the network does stall, and a client then has no choice. I didn't match every local outcome to such a stall. Several fell near
-1.5 s and 17 s, when the registrars' tables may be growing, so some may be ours. The checker stays strict, and these runs fail.
+So the network does stall, and a client then has no choice. The checker stays strict, and these runs fail.
+
+Later I ran UDP beats between the hosts through whole runs, and had each process note its own gaps. Local outcomes had three causes:
+
+| cause | seen as | cure |
+| --- | --- | --- |
+| a dispatcher's host whose network comes in lumps for 0.2 to 1 s | frames 20 to 30 ms late inward and 45 to 65 outward, with the process on time | none for one spell. A host that keeps doing it now [gives up its cell](strain.md#a-host-that-stutters) |
+| a generator's host that stalls for over 100 ms | its queries end at several dispatchers at once, most often on the host with the most withheld | none |
+| `unavailable` sent too late for a slow path | by arithmetic: four crossings of 27 ms pass the client's 108 | it now leaves as much earlier as the query came late. Not shown by a run |
+
+I thought of recording a witnessed stall as a partition, since the dispatcher really is cut off. That would also excuse stalls which our own load
+causes, and 10 s of promise 2 with each, so the report only lists each host's stalls and withheld time.
 
 ## Replacements that start together
 
-`reclaim` lost a quarter of the answers in the seconds when 900 replacements booted, at 92 s and 471 s. Each worker host spent an extra
-core-second on starting fifty processes. At scale 0.1 on 8 cores the same two moments broke promises 1 and 2, which probably explains two
-stalls of 0.2 s that I had once left unexplained. Real machines boot on their own processors, so a host now starts later workers in turn.
-Starting them early and holding them back would be truer to the catalog's `boot`, but the cloud would have to place a machine when it is rented.
+`reclaim` lost a quarter of the answers in the seconds when 900 replacements booted. Each worker host spent an extra core-second on starting
+fifty processes. Real machines boot on their own processors, so that part is the lab's fault.
 
-In the next run those seconds had 93 to 98%. That run was worse overall (97.6% against 99.3%): two worker hosts of eighteen were short of CPU
-for minutes. Their machines got shorter calls, and so more of them: 34,000 to 37,000 packets a second against 23,000. **The allowance for a slow
-path feeds the same loop as the margins did**, when the cause is a shared host. Resting those machines instead would need the rating to follow.
+| option | |
+| --- | --- |
+| start them in turn, once booted | Those seconds had 93 to 98%. But machines came up later than `boot`, and nothing tested a wave any more |
+| start each process during its boot, and hold it back | The wave is true again. Its 900 handshakes still stalled worker hosts for 20 to 30 ms, and those 13 s had 97.9%. I stopped that run |
+| **the same, and a worker waits a millisecond for each seat before it first dials, up to a second** | see [the figures](../docs/performance.md#faults) |
+
+One run with starts in turn was worse overall (97.6% against 99.3%): two worker hosts of eighteen were short of CPU for minutes. Their machines got shorter
+calls, and so more of them. [short-stalls.md](short-stalls.md) takes that up.
+
+## The first second, and the 120th
+
+Every run had 86 to 98% in its first second. I blamed page faults, and counted 8 for a worker's first calls. Then a longer run had 86% again at
+exactly 120 s, which is when Go's runtime forces a collection after the last one. `GODEBUG=gctrace=1` showed that about a seventh of the workers first collected
+at time 0, for up to 136 ms: starting had left their heaps just under the first limit. On one host the heap was smaller, and none did.
+
+A worker now collects once as it starts, and once more at a random time in its first two minutes. The first second has had 96.5 to 99.5% since, and the 120th like any other.
 
 ## A million a second
 
-130 hosts with about 490 cores were all that could be had, and five requests for hosts were refused. At 600,000 a second they had 99.2% in time.
-At 999,000 they had 56.5%, and 66 to 83% in most of the later seconds.
+The first try, on 130 hosts, had 56.5% in time. All three registrars went silent together, which was [their tables' growth](registrars.md#the-table-that-stalled-them-all).
+With that mended, and a quarter fewer packets to workers ([dispatch-cost.md](dispatch-cost.md)), these five runs followed on about 140 hosts and 540 cores.
+They are one run each, and between them I left out the hosts that had done worst, so no row isolates its change.
 
-- Worker hosts held 226 processes each, and used 2.2 to 3.0 of 4 cores. At scale 1 that many had used 1.5 to 2: with 47 dispatchers the tunnels batch less.
-- All three registrars went silent together, several times in the first 6 s and again at 17 s, and 12% of queries ended `unavailable`.
-  They grew to 960 MB. All see the same keys, so all need a larger table at the same moment, on pages that the hypervisor must first back.
-  That is a suspicion, and wasn't profiled. Sizing the table from the rating, before the load, is the thing to try.
-- The control plane had no trouble: 12,434 workers came up, and the controllers used 0.11 of a core.
+| step | length | in time | refused | ended by clients | dispatchers that gave machines |
+| --- | --- | --- | --- | --- | --- |
+| every cell spread over all 58 worker hosts | 20 s | 65.86% | 15.1% | 272,183 | 40 |
+| **each cell on two or three hosts** | 15 s | 95.34% | 2.6% | 556 | 14 |
+| four weak worker hosts left out, ten added, and my UDP beats off | 20 s | 98.88% | 0.12% | 3,375 | 2 |
+| replies 3 ms earlier, and five fewer worker hosts | 20 s | 95.98% | 2.8% | 478 | 16 |
+| back to the usual margin; [giving needs late pings](strain.md#a-host-that-stutters) | 30 s | 99.01% | 0.10% | 1,331 | 2 |
+
+- **Fan-out was the bottleneck.** The tunnels are a TCP connection for each pair of hosts. With 51 dispatchers and 58 worker hosts, each call travelled alone: a
+  dispatcher's host took in 54,000 segments a second, against 40,000 with cells kept together, and the median result was 3.1 ms late against 1.1. I had spread cells on
+  purpose, so that no host held a whole one. That bought nothing: losing a host costs the same machines either way, and weights follow. `--scatter` keeps the old way.
+  On a network without tunnels the two may not differ, and a real cloud would need placement groups for this.
+- **More margin was a wrong guess.** Most misses were late answers, so I gave replies 3 ms more. Lateness fell by a third, but shorter calls are more calls, and four worker hosts tipped over.
+- On one 32-core host with `--pack 500`, a million a second was an invalid run with 17% in time.
+- The control plane had no trouble: 12,436 workers came up, and the controllers used 0.1 of a core.

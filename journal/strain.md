@@ -62,7 +62,23 @@ built. In virtual time, with 14 of 150 machines up to 22 ms late, 98.1% were in 
 
 That allowance fed the loop itself on a starved host. [short-stalls.md](short-stalls.md) has what replaced it.
 
+## A host that stutters
+
+One dispatcher host of eighteen heard its peers 20 to 50 ms late several times a second, for a whole minute, and kept all 208 of its machines.
+The run had 97.9% in time, and clients ended 75,000 queries. Giving needed six late reviews in a row, and that host was on time in about one of three.
+
+Late reviews are now strikes, which good ones take back slowly. A cell that has shrunk to 24 goes whole, and the dispatcher stays closed twice as long
+each time the lag returns with its machines. In virtual time, with one of three hosts stuttering, 4.2 and 6.7% were missed after the first 10 s before, and
+none after. On real hosts that host had recovered by the next run, and another, with half a core withheld, gave up its cell.
+
+Two mistakes followed.
+
+- **A slow worker host looked like a slow dispatcher**, once cells kept to a few hosts ([separate-hosts.md](separate-hosts.md)). At a million a second
+  16 dispatchers gave machines away, which only spread them. A dispatcher now counts as behind only if its clients' pings are late too, and in the next run 2 did.
+- **A closed dispatcher turned away machines that had nowhere else**, when the one that held them was stopped or cut off. A review by someone else found that
+  all load was then lost, for up to 16 s in virtual time. A dispatcher that can't use a machine now says so, and such a machine gets in.
+
 ## Still open
 
 - A host with much too little CPU still answers far less than it could.
-- A dispatcher that shares the pool with other cells never gives up its last 24 machines.
+- Giving takes seconds, so it does nothing for a host's bad spell of under one.
