@@ -67,11 +67,21 @@ Fuller dispatchers cost less for each query, but have less time to catch up afte
 | dispatchers | cores | in time |
 | --- | --- | --- |
 | 8 | 3.62, 4.12, 3.73 | 99.75, 99.49, 99.85% |
-| **7** | 3.70, 3.72, 3.68 | 99.84, 99.75, 99.80% |
+| 7 | 3.70, 3.72, 3.68 | 99.84, 99.75, 99.80% |
 | 6 | 3.86, 3.44, 3.69 | 95.92, 99.46, 93.29% |
 
 HAProxy did 42,700, 32,900 and 40,800 before those rounds. In a quieter hour 6 took 2.87 cores at 99.95%, against 50,000, and I had meant to choose
 that. The count now follows calls as well as queries, since calls are most of the cost.
+
+**Seven was too few, which runs of 15 s hid.** In 7 of 9 runs of 60 to 90 s on this host, clients ended queries themselves, two of them with nothing withheld. Notes taken in one showed
+no stall: the dispatcher had slowed to about 27 µs a frame for a moment, and its turns grew to 30 ms. In turns, for 60 s:
+
+| dispatchers | cores | in time | p99.9 | ended by clients |
+| --- | --- | --- | --- | --- |
+| 7 | 3.60, 3.87 | 99.77, 99.69% | 63.4, 67.8 ms | 0, 1,222 |
+| **9** | 3.73, 3.89 | 99.92, 99.92% | 59.5, 59.4 ms | 0, 0 |
+
+So the slack costs 1 to 3%. The tables below are with 7.
 
 With one dispatcher killed at 285,000 a second, 12 s runs on the busy hypervisor had 92.4, 95.7 and 94.4% in time with 7, and 92.6 and 97.2% with 8.
 One run before these changes had 79.5%.

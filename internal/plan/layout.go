@@ -11,8 +11,8 @@ import (
 
 const (
 	// A dispatcher's one core spends about this long on a query and on a call, and should be at most mostBusy.
-	// At 0.6, the peak fell to 93-96% in time whenever other guests slowed the host.
-	queryCost, callCost, mostBusy = 4 * time.Microsecond, 18 * time.Microsecond, 0.5
+	// At 0.5, one that the host slowed for a moment fell so far behind that its clients gave up, about once a minute.
+	queryCost, callCost, mostBusy = 4 * time.Microsecond, 18 * time.Microsecond, 0.4
 	// Calls are taken to be long if that keeps this share of the best rate, as the policy prefers them then.
 	nearlyBest = 0.97
 	// smallestCell is where cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.

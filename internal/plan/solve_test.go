@@ -171,7 +171,7 @@ func TestArrange(t *testing.T) {
 		want        plan.Layout
 	}{
 		{"pack", 0, plan.Pool{"accel": 4, "mid": 4, "small": 30}, plan.Layout{Dispatchers: 2, Cells: 1}},
-		{"pack", 0, plan.Pool{"accel": 400, "mid": 330, "small": 3000}, plan.Layout{Dispatchers: 7, Cells: 7}},
+		{"pack", 0, plan.Pool{"accel": 400, "mid": 330, "small": 3000}, plan.Layout{Dispatchers: 9, Cells: 9}},
 		{"pack", 16, plan.Pool{"accel": 100}, plan.Layout{Dispatchers: 16, Cells: 3}},
 		{"pack", 16, plan.Pool{"small": 100}, plan.Layout{Dispatchers: 16, Cells: 1}}, // too weak to cut, for queries of 1,000
 		{"pack", 0, plan.Pool{}, plan.Layout{Dispatchers: 2, Cells: 1}},
