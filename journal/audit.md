@@ -297,3 +297,9 @@ The cases are too small for gangs or spaced turns, and their machines have one s
 | A cell keeps to a few hosts | **Easier.** Figures with it can't be compared with earlier ones, and should stand beside those of `--scatter` |
 | `first_back_s` | **Looser** than `recovery_s`, as it overlooks a relapse after 0.5 s. `recovery_s` is unchanged, and is the one to hold to a goal |
 | Tests that were edited | None has a looser limit, and four have tighter ones. The checker and the scenarios are untouched |
+
+## A sixth check
+
+One run, not repeated, by a model-run checker that wrote none of the product: `go run ./test/audit --seed 73419 --parallel 4` at `75ecddb`, on real processes.
+**46 cases: 0 violations, 40 known misses (a client that could ask no one), 3,081 edges (copies at a frozen dispatcher), and no host noise.**
+The cases fix their number of dispatchers and don't ask gRPC's health service, so they test neither `75ecddb`'s new layout nor the point of `b1c0e58`.
