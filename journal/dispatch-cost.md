@@ -81,7 +81,7 @@ no stall: the dispatcher had slowed to about 27 µs a frame for a moment, and it
 | 7 | 3.60, 3.87 | 99.77, 99.69% | 63.4, 67.8 ms | 0, 1,222 |
 | **9** | 3.73, 3.89 | 99.92, 99.92% | 59.5, 59.4 ms | 0, 0 |
 
-So the slack costs 1 to 3%. The tables below are with 7.
+So the slack costs 1 to 3%. The tables below are with 7. [With 9](../docs/performance.md#the-peak) the ratio was under 2, and I kept 9: a broken promise is worse.
 
 With one dispatcher killed at 285,000 a second, 12 s runs on the busy hypervisor had 92.4, 95.7 and 94.4% in time with 7, and 92.6 and 97.2% with 8.
 One run before these changes had 79.5%.
@@ -108,7 +108,7 @@ throughout: in quiet hours HAProxy does 50,000 to 54,000.
 | `d8fe1d7` | 315 | 41,900 | 84,700 | 2.02 | 99.39% | 491 |
 | `d8fe1d7` | 316 | 40,800 | 78,300 | 1.92 | 99.76% | 489 |
 
-The median is 2.09, and four runs of eleven are under 2, so **the goal is met with no margin.** Only the last five kept every promise. In the two
+The median is 2.09, and four runs of eleven are under 2, so with 7 the goal was met with no margin. Only the last five kept every promise. In the two
 that collapsed, workers also took 12 cores and not 7. I didn't find out what set those off, and the final code wasn't run in a quiet hour.
 
 What is left is two thirds kernel. About 2,000 writes a second still wake their reader, at some 20 µs each, and half of those go to small boxes
