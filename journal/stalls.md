@@ -81,3 +81,8 @@ were late in many seconds, and 98.43% were in time overall. Replies were timed f
 of jitter. The dispatcher now follows the slow end of each client's ping delays, and leaves that much. The same run then kept every promise, at
 99.43%. The hypervisor withheld half as much the second time, so some of that gain may be luck. On one host, three alternating pairs at
 scale 1 showed no cost: 98.32, 99.93 and 99.95% before, and 99.91, 99.94 and 99.96% after.
+
+## Workers that gave way to the wrong thing
+
+`go test ./...` on 2 cores failed three end-to-end tests, with 64 to 94% served, while other packages' tests ran beside them. Their two to five
+workers had nice 8. Workers now give way only past four to a core. The same command then passed, in one run.

@@ -23,12 +23,13 @@ type carrier struct {
 	machines map[string]*carried
 	packs    []*pack
 	lastPack int
-	crowded  bool
+	perCore  int               // workers
 	early    map[string]*child // processes whose machines are still booting
 }
 
-// crowd is the number of workers for each core past which they give way to every other process.
-const crowd = 32
+// Past crowd workers for each core they give way to every other process, and past few they do as they wake. Fewer can't
+// hold up a dispatcher, and giving way let whatever else the host was doing starve them.
+const few, crowd = 4, 32
 
 // earlyPatience is how long past its boot time a process waits for a machine that may have been released.
 const earlyPatience = 10 * time.Second
@@ -72,7 +73,7 @@ func (c *carrier) frame(kind byte, body []byte) {
 			booting++
 		}
 	}
-	c.crowded = len(c.machines)+booting > crowd*runtime.NumCPU()
+	c.perCore = (len(c.machines) + booting + runtime.NumCPU() - 1) / runtime.NumCPU()
 	for _, o := range orders {
 		switch m := c.machines[o.Machine]; {
 		case o.Boot != nil && m == nil:
@@ -146,9 +147,9 @@ func (c *carrier) spawn(n node.Peer, arg string, announce bool) *child {
 	spec := proc.Spec{Args: []string{"worker", arg}, Env: []string{"GOMAXPROCS=1"}}
 	switch {
 	case slices.Equal(c.agent.opts.Roles, []node.Role{node.Worker}): // there is no one to give way to
-	case c.crowded:
+	case c.perCore > crowd:
 		spec.Args = append(spec.Args, "--yield=always")
-	default:
+	case c.perCore > few:
 		spec.Args = append(spec.Args, "--yield=waking")
 	}
 	if announce {
