@@ -22,7 +22,7 @@ func (f *Fleet) choose(name, machineType string, seat int) (best *member) {
 		}
 		return m.load()
 	}
-	// Ties go by chance. In turn, seats would fall in step with hosts, and one host would hold a whole cell.
+	// Ties go by chance. In turn, seats would fall in step with hosts, and Scatter wouldn't spread a cell.
 	first := f.env.Rand().IntN(max(len(f.hosts), 1))
 	for i := range f.hosts {
 		m := f.hosts[(first+i)%len(f.hosts)]
