@@ -30,7 +30,7 @@ type health struct {
 }
 
 func (w *worker) answerDue() time.Duration {
-	return w.probedAt + 2*w.d.link.Hop + w.d.link.Out + w.d.link.Back + probeGrace
+	return w.probedAt + 2*w.d.link.Hop + w.d.link.Out + w.d.link.Back + probeGrace + w.d.link.lenience()
 }
 
 func (w *worker) silent(now time.Duration) bool {
@@ -53,7 +53,7 @@ func (w *worker) beatDue() time.Duration {
 	// A result shows that the machine is alive too. Counting from the call alone woke half of the resting small boxes.
 	at := min(max(w.spoke, w.heard)+wire.BeatEvery, w.spoke+wire.WorkerPatience/2)
 	if due, busy := w.machine.DueBack(); busy && !w.probed {
-		at = min(at, max(due+overdueGrace, w.heard+probeGrace))
+		at = min(at, max(due+overdueGrace, w.heard+probeGrace)+w.d.link.lenience())
 	}
 	return at
 }

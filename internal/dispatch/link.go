@@ -11,6 +11,8 @@ const (
 	outShare, backShare = 0.9, 0.99
 	delayStep           = 40 * time.Microsecond
 	longestDelay        = 5 * time.Millisecond
+	// Lenience is a multiple of the mean lateness of about lateResults.
+	lateResults, lenienceFactor, longestLenience = 32, 4, 60 * time.Millisecond
 )
 
 // link measures the way to the cell's machines and back, their hosts' wake-ups included.
@@ -18,7 +20,12 @@ type link struct {
 	match.Link
 	out, back delay
 	measured  bool
+	late      time.Duration // the mean by which the latest results were later than Back allows
 }
+
+// lenience is how much longer than usual a machine may keep silent. While most results are late, asking after each
+// machine would double the packets of a host that is already short of time.
+func (l *link) lenience() time.Duration { return min(longestLenience, lenienceFactor*l.late) }
 
 func newLink() link {
 	return link{Link: match.Link{Hop: 500 * time.Microsecond, Out: 200 * time.Microsecond, Back: 500 * time.Microsecond}}
@@ -34,6 +41,7 @@ func (l *link) observe(now, transit, slowBack time.Duration) {
 	}
 	l.out.track(&l.Out, now, transit-2*l.Hop-slowBack, outShare)
 	l.back.track(&l.Back, now, slowBack, backShare)
+	l.late += (max(0, slowBack-l.Back) - l.late) / lateResults
 }
 
 // delay follows a quantile by small steps.

@@ -16,9 +16,10 @@ const (
 	clientHeard, clientPatience = 250 * time.Millisecond, 10 * time.Second
 	// cutOffAfter is how long a dispatcher is useless before it gives its machines to the others.
 	cutOffAfter = 300 * time.Millisecond
-	// Clients hear at once of a weight that has moved by this share, and otherwise with their next ping.
-	announceShare = 0.03
-	announceGap   = 2 * time.Millisecond
+	// Clients hear of a weight with their next ping, or sooner if it has moved by announceShare: a move that small waits
+	// for announceWait after the last news, and larger ones for less. Each costs a write to every client.
+	announceShare             = 0.03
+	announceWait, announceGap = 40 * time.Millisecond, 2 * time.Millisecond
 	// A cell whose queue is as long as its policy allows asks for this much less load. That evens out what weights
 	// can't know, and makes the cells act more like one queue.
 	pressureRelief = 0.15
@@ -77,9 +78,10 @@ func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 // announce tells every client of a weight that has really moved.
 func (d *Dispatcher) announce() {
 	s, now, weight := &d.standing, d.env.Now(), d.weight()
-	if math.Abs(weight-s.announced) <= announceShare*s.announced {
+	moved, least := math.Abs(weight-s.announced), announceShare*s.announced
+	if moved <= least {
 		s.reweigh = false
-	} else if weight == 0 || now-s.announcedAt >= announceGap {
+	} else if weight == 0 || now-s.announcedAt >= max(announceGap, match.Scale(announceWait, least/moved)) {
 		s.reweigh, s.announced, s.announcedAt = false, weight, now
 		for _, c := range d.clients {
 			d.sendStatus(c, -1)

@@ -27,6 +27,7 @@ var factories = map[string]match.Factory{
 	"pack-no-split":     pack.Factory(pack.Options{NoSplit: true}),
 	"pack-no-rest":      pack.Factory(pack.Options{NoRest: true}),
 	"pack-no-gang":      pack.Factory(pack.Options{NoGang: true}),
+	"pack-no-thrift":    pack.Factory(pack.Options{NoThrift: true}),
 	"pack-no-learn":     pack.Factory(pack.Options{NoLearn: true}),
 }
 

@@ -34,7 +34,7 @@ type queue struct {
 // took their first pages in the same instant would stall their host.
 func (q *queue) warm(products int) {
 	const usualRow, usualParts = 4, 32
-	for range min(q.backend.Slots()+1, maxSpares) {
+	for range min(2*q.backend.Slots(), maxSpares) {
 		size := min(maxSpareFrame/4, usualRow*products+1024)
 		j := &Job{Done: q.finish, frame: slices.Repeat([]byte{1}, size), Scores: slices.Repeat([]byte{1}, size)}
 		j.Parts = slices.Repeat([]wire.Rows{{Count: 1}}, usualParts)

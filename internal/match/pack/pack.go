@@ -20,6 +20,8 @@ type Options struct {
 	NoMerge, NoSplit, NoRest, NoLearn bool
 	// NoGang lets the slots of a machine drift apart.
 	NoGang bool
+	// NoThrift saves stale queries however many calls that takes.
+	NoThrift bool
 	// OldestFirst gives every slot the most urgent query, however short that makes its call.
 	OldestFirst bool
 	// MinCost assigns packed calls to slots at the least total cost.
@@ -37,6 +39,7 @@ type Policy struct {
 	traffic   traffic
 	admission admission
 	overload  overload
+	rescues   rescues
 	capacity  float64 // products a second
 	retuneAt  time.Duration
 
@@ -113,6 +116,7 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	if len(p.groups) == 0 {
 		tooLate = now // machines may yet come
 	}
+	tooLate = max(tooLate, p.rescues.cutoff(now))
 	p.admission.dropped(p.queue.dropBefore(tooLate, out))
 	if len(p.queue.entries) == 0 {
 		return node.Never
@@ -139,6 +143,9 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 // wait now its next call will want.
 func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink) (retry time.Duration, wanted int) {
 	for passed := false; len(p.queue.entries) > 0; {
+		if p.queue.entries[0].deadline < p.rescues.cutoff(now) {
+			return now, 0 // the next Match drops it
+		}
 		s := g.first(now, &p.options)
 		if s.ready == node.Never {
 			return node.Never, 0
@@ -173,6 +180,7 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 func (p *Policy) send(now time.Duration, s *seat, c choice, out match.Sink) {
 	if p.parts = p.queue.take(p.parts[:0], c.index, c.size, &p.options, out); len(p.parts) > 0 {
 		s.group.warm.prefetch()
+		p.rescues.note(now, p.parts[0].Query)
 		out.Send(s.Machine, p.parts)
 		s.schedule(now, &p.options)
 	}

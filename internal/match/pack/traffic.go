@@ -23,6 +23,8 @@ const (
 	stepSigmas                   = 2.5
 	surgeDeadlines               = 0.3
 	lastingDeadlines             = 5
+	// A quiet cell looks again after quietSurge deadlines' work, if that is enough queries to tell a rate by.
+	quietSurge, quietSurgeQueries = 0.03, 40
 	// A call that takes a whole deadline uses up burstTimeUsed of the time in which a cell could absorb a burst.
 	// The capacity lost to bursts is about burstCost × bunching ÷ the share of that time which is left.
 	burstCost, burstTimeUsed = 1.5, 0.6
@@ -60,9 +62,12 @@ func (t *traffic) note(size int, slack time.Duration) {
 }
 
 // surging reports whether so much has arrived since the last fold that the next shouldn't wait for its time. A step to
-// six times the capacity would otherwise fill the queue unseen, with more than can be served.
+// six times the capacity would otherwise fill the queue unseen, with more than can be served. A quiet cell looks
+// sooner, since its short calls would be three times too many for a full load.
 func (t *traffic) surging(capacity float64) bool {
-	return t.products > surgeDeadlines*capacity*t.slack.Seconds()+stepSigmas*t.spread*t.size
+	work := capacity * t.slack.Seconds()
+	return t.products > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
+		(t.stretch < 1 && t.products > max(quietSurge*work, quietSurgeQueries*t.spread*t.size))
 }
 
 func (t *traffic) fold(now time.Duration) {
@@ -118,6 +123,7 @@ func (p *Policy) retune(now time.Duration) {
 		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
 	})
 	p.rebound(since, usable, bunching)
+	p.refillRescues(since, usable)
 }
 
 func (g *group) slots() float64 {

@@ -173,6 +173,7 @@ func (c *conn) Close() {
 	switch {
 	case c.link == nil:
 		c.abort()
+		c.loop.recycle(&c.out)
 	case !c.cut: // no FIN crosses a cut: Heal releases the socket
 		c.release()
 	}

@@ -10,10 +10,11 @@ import (
 
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
-	if on == c.dozing || c.closed || c.link == nil || c.link.fd < 0 {
+	if (c.stamped && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}
-	if on && !c.stamped {
+	// This call wakes the runtime's monitor, so it doesn't wait for the first doze, which a whole pool begins together.
+	if !c.stamped {
 		if unix.SetsockoptInt(c.link.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) != nil {
 			return
 		}
