@@ -26,8 +26,11 @@ type admission struct {
 	tolerance float64 // the share of its rate that a call may lose
 	promised  float64 // the tolerance under which the queries that wait now may have been admitted
 	room      float64 // for a typical query
-	trust     float64 // the share of the bound that is used, since an estimate can't suit every pool
-	drops     float64 // those that have counted lately
+	// A query with at least the nearlyUsual time has room behind plenty.
+	nearlyUsual time.Duration
+	plenty      float64
+	trust       float64 // the share of the bound that is used, since an estimate can't suit every pool
+	drops       float64 // those that have counted lately
 }
 
 func (a *admission) dropped(queries int) {
@@ -72,6 +75,8 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 		p.admission.trust = min(1, p.admission.trust+distrust*since.Seconds()/p.traffic.slack.Seconds())
 	}
 	p.admission.room = p.room(usable)
+	p.admission.nearlyUsual = usable - usable/16
+	p.admission.plenty = min(p.admission.room, p.room(p.admission.nearlyUsual)) / 2
 }
 
 // Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals.

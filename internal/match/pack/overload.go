@@ -68,7 +68,9 @@ func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
 		reserve := min(reserveQueries*p.traffic.spread*o.size, reserveShare*p.admission.room)
 		withheld = max(0, o.depth*(p.unearned(now)+reserve)-lullWorth*o.lull)
 	}
-	if ahead > 0 {
+	// Most queries of a large cell have the usual time and a short queue, and working out their room took 2% of a dispatcher.
+	plenty := withheld == 0 && usable >= p.admission.nearlyUsual && float64(ahead) < p.admission.plenty
+	if ahead > 0 && !plenty {
 		// A short deadline gives up no larger a share of its room than a typical one, or it would have none left.
 		room := p.room(usable)
 		products = ahead - int(room-withheld*min(1, room/max(p.admission.room, 1)))
