@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 	"larkspur/internal/node/netloop"
+	"larkspur/internal/wire"
 )
 
 // credentialsFlag names the folder that `larkspur certs` made.
@@ -35,6 +36,7 @@ type nodeFlags struct {
 	credentialsFlag
 	Name        string        `help:"This node's name, unique in its role. Default: the host's name and the process ID."`
 	AlwaysTLS   bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
+	Datagrams   bool          `env:"LARKSPUR_DATAGRAMS" help:"Send calls and results by UDP, between dispatchers and workers that both say so."`
 	LogLevel    slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	StopTimeout time.Duration `default:"30s" help:"The longest that a graceful stop may take."`
 	CPUProfile  string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
@@ -63,7 +65,9 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		f.Name = fmt.Sprintf("%s-%d", host, os.Getpid())
 	}
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
-	loop, err := netloop.New(netloop.Options{Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace})
+	loop, err := netloop.New(netloop.Options{
+		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, DatagramKind: f.datagramKind(role),
+	})
 	if err != nil {
 		return err
 	}
@@ -91,6 +95,14 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	err = loop.Run(context.WithoutCancel(ctx))
 	log.Debug("stopped", "loop", loop.Stats())
 	return err
+}
+
+// datagramKind returns the frames that a role may send by UDP. A dispatcher asks after each that is overdue.
+func (f *nodeFlags) datagramKind(role node.Role) byte {
+	if !f.Datagrams {
+		return 0
+	}
+	return map[node.Role]byte{node.Dispatcher: wire.KindCall, node.Worker: wire.KindResult}[role]
 }
 
 func (f *nodeFlags) stop(loop *netloop.Loop, r running) {

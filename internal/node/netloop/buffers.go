@@ -3,7 +3,8 @@ package netloop
 import "bytes"
 
 const (
-	readSize = 256 << 10
+	readSize    = 256 << 10
+	usualBuffer = 20 << 10
 	// The loop keeps at most maxSpare buffers of at most maxKept bytes, so memory returns after a burst.
 	maxSpare = 256
 	maxKept  = 256 << 10
@@ -24,10 +25,11 @@ func scratch(b *[]byte) []byte {
 
 // warm touches the buffers that the first frames will use, so that those don't wait for the system to find pages.
 func (p *buffers) warm() {
-	const usual = 20 << 10
-	clear(scratch(&p.raw)[:usual])
-	p.spare = append(p.spare, bytes.Repeat([]byte{1}, usual)[:0])
+	clear(scratch(&p.raw)[:usualBuffer])
+	p.spare = append(p.spare, touched(), touched())
 }
+
+func touched() []byte { return bytes.Repeat([]byte{1}, usualBuffer)[:0] }
 
 // orSpare returns b, or a spare buffer if b is nil.
 func (p *buffers) orSpare(b []byte) []byte {

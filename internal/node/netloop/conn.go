@@ -15,10 +15,12 @@ import (
 var ErrSlowPeer = errors.New("the peer does not read what is written to it")
 
 type conn struct {
-	loop    *Loop
-	link    *link // nil until the handshake is over
-	handler node.Handler
-	abort   func() // ends the handshake of a dial
+	loop     *Loop
+	link     *link // nil until the handshake is over
+	handler  node.Handler
+	route    *route // the link's
+	fromLane func([]byte)
+	abort    func() // ends the handshake of a dial
 
 	in    []byte // the start of a frame whose end hasn't arrived
 	out   []byte // frames that wait for the end of the turn, or of their hold
@@ -31,6 +33,7 @@ type conn struct {
 	waited          time.Duration // in the socket, by the frames being delivered
 	dozing, stamped bool
 	dirty           bool
+	mixed           bool // out has a frame that may not go by datagram
 	full            bool // the socket took no more
 	flooded         bool // the last turn left bytes in it
 	cut             bool
@@ -65,7 +68,7 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 	l := c.loop
 	l.stats.FramesOut++
 	c.out, body = frame.Append(l.orSpare(c.out), kind, size)
-	if hold <= 0 {
+	if c.mixed = c.mixed || kind != l.opts.DatagramKind; hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {
 		if now := l.Now(); hold < l.timers.When(&c.alarm)-now {
@@ -106,8 +109,18 @@ func (c *conn) flush() {
 	}
 }
 
+// flushAll is the last flush, after which nothing could make a lost datagram good.
+func (c *conn) flushAll() {
+	if c.mixed = true; c.route != nil {
+		c.route.Doubt()
+	}
+	c.flush()
+}
+
 func (c *conn) enqueue() {
 	switch l := c.loop; {
+	case c.route != nil:
+		c.enqueueByLane()
 	case len(c.out) == 0:
 	case c.link.tls != nil:
 		var err error
@@ -167,7 +180,7 @@ func (c *conn) Close() {
 	if c.closed {
 		return
 	}
-	c.flush()
+	c.flushAll()
 	c.closed = true
 	c.loop.timers.Set(&c.alarm, node.Never)
 	switch {
@@ -184,6 +197,9 @@ func (c *conn) release() {
 	// Closing alone would leave it in the epoll set while a child, between fork and exec, shares the descriptor.
 	_ = c.loop.poller.watch(c.link.fd, c.watching, 0)
 	c.loop.conns.remove(c.link.fd)
+	if c.route != nil {
+		c.loop.removeLane(c.route)
+	}
 	c.link.close()
 	c.closed, c.out, c.queue, c.sent = true, nil, nil, 0
 }

@@ -16,6 +16,7 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 	if err != nil {
 		return "", err
 	}
+	datagrams := l.opts.DatagramKind != 0 && l.listenForDatagrams(listener.Addr())
 	l.helpers.Go(func() {
 		<-l.ctx.Done()
 		_ = listener.Close()
@@ -33,17 +34,17 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 				turnAway(socket)
 			default:
 				l.accepted.Add(1)
-				l.helpers.Go(func() { l.admit(socket, accept) })
+				l.helpers.Go(func() { l.admit(socket, datagrams, accept) })
 			}
 		}
 	})
 	return listener.Addr().String(), nil
 }
 
-func (l *Loop) admit(socket net.Conn, accept func(node.Conn) node.Handler) {
+func (l *Loop) admit(socket net.Conn, datagrams bool, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, socket, "")
+	k, err := l.shakeHands(ctx, socket, "", datagrams)
 	if err != nil {
 		l.accepted.Add(-1)
 		if refused := (refusal("")); errors.As(err, &refused) {
@@ -72,7 +73,7 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 		var k *link
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		if err == nil {
-			k, err = l.shakeHands(ctx, socket, role)
+			k, err = l.shakeHands(ctx, socket, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
 		}
 		if err != nil {
 			l.Post(func() { c.fail(fmt.Errorf("connecting to the %s at %s: %w", role, addr, err)) })
@@ -107,7 +108,10 @@ func (l *Loop) handOver(k *link, take func()) {
 func (l *Loop) adopt(c *conn, k *link) {
 	c.link, c.cut = k, l.cuts.Blocks(l.Self(), k.peer)
 	l.conns.add(k.fd, c)
-	l.poller.makeRoom(l.conns.count)
+	l.poller.makeRoom(l.conns.count + len(l.lanes.ports))
+	if c.route = k.route; c.route != nil {
+		l.addLane(c)
+	}
 	c.rewatch()
 }
 

@@ -10,6 +10,12 @@ import (
 
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
+	if r := c.route; r != nil && r.own && !c.closed {
+		// Only the socket that brings the calls need doze.
+		r.dozing = on && r.Hearing(c.loop.Now())
+		c.loop.watchPort(r.port, !r.dozing)
+		on = on && !r.dozing
+	}
 	if (c.stamped && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}
@@ -45,26 +51,18 @@ func (c *conn) read(b []byte) (int, unix.Errno) {
 	r := &c.loop.stampedRead
 	r.data.Base, r.control.Type = &b[0], 0
 	r.data.SetLen(len(b))
-	r.message = unix.Msghdr{Iov: &r.data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.control))}
+	r.message = unix.Msghdr{Iov: &r.data, Iovlen: 1, Control: r.control.bytes()}
 	r.message.SetControllen(int(unsafe.Sizeof(r.control)))
 	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(c.link.fd), uintptr(unsafe.Pointer(&r.message)), 0)
 	if errno != 0 {
 		return 0, errno
 	}
-	if r.control.Type == unix.SCM_TIMESTAMPNS {
-		// The kernel's stamp is wall time, so a step of that clock could make it any size.
-		if waited := time.Since(time.Unix(r.control.at.Unix())); waited > 0 && waited < time.Second {
-			c.waited = waited
-		}
-	}
+	c.waited = r.control.waited()
 	return int(n), 0
 }
 
 type stampedRead struct {
 	message unix.Msghdr
 	data    unix.Iovec
-	control struct {
-		unix.Cmsghdr
-		at unix.Timespec
-	}
+	control stamp
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 
 	"larkspur/internal/auth"
@@ -20,7 +21,7 @@ import (
 const (
 	magic = "larkspur"
 	// Version is that of the handshake and of every frame. Both ends must have the same.
-	Version      = 2
+	Version      = 3
 	maxHelloSize = 1024
 )
 
@@ -38,6 +39,9 @@ type hello struct {
 	node.Peer
 	Token   string `json:"token,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
+	// A dialer asks for a lane of Datagrams, and the verdict grants one by giving its token.
+	Datagrams bool   `json:"datagrams,omitempty"`
+	Lane      uint64 `json:"lane,omitempty"`
 }
 
 // refusal is a failed handshake that is worth a line in the log, unlike a peer that merely left.
@@ -54,18 +58,20 @@ func turnAway(socket net.Conn) {
 
 // handshake runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
 type handshake struct {
-	loop   *Loop
-	stream *stream
-	tls    *tls.Conn
-	talk   io.ReadWriter
-	level  security
+	loop      *Loop
+	stream    *stream
+	tls       *tls.Conn
+	talk      io.ReadWriter
+	level     security
+	datagrams bool   // this end can use them
+	lane      uint64 // the token, once both agree
 }
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, want node.Role) (*link, error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, want node.Role, datagrams bool) (*link, error) {
 	defer func() { _ = socket.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	h := &handshake{loop: l, stream: &stream{Conn: socket, reader: bufio.NewReader(socket)}}
+	h := &handshake{loop: l, datagrams: datagrams, stream: &stream{Conn: socket, reader: bufio.NewReader(socket)}}
 	k := &link{stream: h.stream}
 	err := h.secure(ctx, want)
 	if err == nil && want != "" {
@@ -75,6 +81,9 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, want node.Role) 
 	}
 	if err == nil {
 		k.fd, k.early, err = h.stream.detach()
+	}
+	if err == nil && h.lane != 0 {
+		k.route = newRoute(h.lane, socket, k.fd, want != "")
 	}
 	if err != nil && ctx.Err() != nil {
 		return nil, fmt.Errorf("no handshake: %w", ctx.Err())
@@ -150,7 +159,7 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	if theirs.Role != want {
 		return node.Peer{}, fmt.Errorf("the peer is a %s, not a %s", theirs.Role, want)
 	}
-	ours := hello{Peer: l.Self()}
+	ours := hello{Peer: l.Self(), Datagrams: h.datagrams}
 	if h.tls != nil && ours.Role == node.Client {
 		ours.Token = l.opts.Credentials.Token()
 	}
@@ -161,7 +170,7 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 		return node.Peer{}, err
 	}
 	verdict, err := h.read()
-	if err == nil && verdict.Refusal != "" {
+	if h.lane = verdict.Lane; err == nil && verdict.Refusal != "" {
 		err = fmt.Errorf("refused: %s", verdict.Refusal)
 	}
 	return theirs.Peer, err
@@ -183,7 +192,10 @@ func (h *handshake) asListener(ctx context.Context) (node.Peer, error) {
 		_ = h.write(hello{Refusal: err.Error()}) // it is refused whether or not it hears why
 		return node.Peer{}, refusal(err.Error())
 	}
-	return theirs.Peer, h.write(hello{})
+	if h.datagrams && theirs.Datagrams && theirs.Role == node.Worker {
+		h.lane = rand.Uint64() | 1 // the global generator is ChaCha8, seeded by the system
+	}
+	return theirs.Peer, h.write(hello{Lane: h.lane})
 }
 
 // judge checks that a dialer has proved the role that it claims.

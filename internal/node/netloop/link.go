@@ -18,13 +18,16 @@ type link struct {
 	peer   node.Peer
 	tls    *tls.Conn // nil if frames travel in the clear
 	stream *stream
+	route  *route // nil if all bytes go by this socket
 	early  []byte // read from the socket behind the handshake
 	closed func()
 }
 
 func (k *link) close() {
 	_ = unix.Close(k.fd)
-	k.fd = -1
+	if k.fd = -1; k.route != nil && k.route.own {
+		k.route.port.close()
+	}
 	if k.closed != nil {
 		k.closed()
 	}
@@ -73,15 +76,20 @@ func (s *stream) Write(b []byte) (int, error) {
 func (s *stream) detach() (fd int, early []byte, err error) {
 	early, _ = s.reader.Peek(s.reader.Buffered())
 	s.reader = nil
-	socket, ok := s.Conn.(syscall.Conn)
+	fd, err = duplicate(s.Conn)
+	return fd, early, err
+}
+
+func duplicate(c net.Conn) (fd int, err error) {
+	socket, ok := c.(syscall.Conn)
 	if !ok {
-		return -1, nil, errors.ErrUnsupported
+		return -1, errors.ErrUnsupported
 	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
-		return -1, nil, err
+		return -1, err
 	}
 	var dupErr error
 	err = raw.Control(func(original uintptr) { fd, dupErr = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
-	return fd, early, errors.Join(err, dupErr)
+	return fd, errors.Join(err, dupErr)
 }

@@ -44,6 +44,9 @@ type Options struct {
 	Pace time.Duration
 	// MaxPending is how many unwritten bytes a connection may hold before it is closed.
 	MaxPending int
+	// DatagramKind, if not 0, lets frames of that kind travel by UDP between a worker and a listener that both set one.
+	// A lost frame is delivered ahead of its sender's next, so the roles must ask after a silence.
+	DatagramKind byte
 	// MaxConns is how many accepted connections may be open or in their handshake. More are turned away.
 	MaxConns         int
 	HandshakeTimeout time.Duration
@@ -55,6 +58,7 @@ type Stats struct {
 	Sleeps    uint64 // times that the loop gave up its core, and so had to be woken
 	Reads     uint64
 	Writes    uint64
+	Datagrams uint64 // the writes that went by UDP
 	Syscalls  uint64 // reads, writes and all others that the loop itself makes
 	FramesIn  uint64
 	FramesOut uint64
@@ -73,6 +77,7 @@ type Loop struct {
 	dirty  []*conn
 	ready  []*conn // those of this turn's events; kept for its capacity
 	dozers []*conn // those that have ever dozed
+	lanes  lanes
 	cuts   cut.Set
 	stats  Stats
 	buffers
@@ -194,8 +199,10 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		began = l.Now()
 		l.stats.Turns++
+		l.readPorts(events)
 		l.readAll(events)
 		l.readDozers()
+		l.reportGaps()
 		l.finishTurn(began)
 	}
 	return nil
@@ -237,8 +244,11 @@ func (l *Loop) Close() {
 	}
 	l.cancel()
 	for c := range l.conns.all {
-		c.flush()
+		c.flushAll()
 		c.release()
+	}
+	for _, p := range l.lanes.ports {
+		p.close()
 	}
 	l.helpers.Wait()
 	for k := range l.arrivals {

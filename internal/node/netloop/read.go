@@ -20,19 +20,24 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 	for _, e := range events {
 		l.ready = append(l.ready, l.conns.at(e.Fd))
 	}
-	if len(events) > 2 {
-		l.expect()
-	}
+	l.expect()
 	for i, c := range l.ready {
 		if c != nil && l.conns.at(events[i].Fd) == c {
 			c.ready(events[i].Events)
 		}
 	}
+	l.clearReady()
+}
+
+func (l *Loop) clearReady() {
 	clear(l.ready)
 	l.ready = l.ready[:0]
 }
 
 func (l *Loop) expect() {
+	if len(l.ready) <= 2 {
+		return
+	}
 	for _, c := range l.ready {
 		prefetch.Value(c)
 	}
@@ -43,6 +48,7 @@ func (l *Loop) expect() {
 			}
 			if step == 0 {
 				prefetch.Value(c.link)
+				prefetch.Value(c.route)
 			}
 			if h, ok := c.handler.(node.Expecter); ok {
 				h.Expect(step)
@@ -83,6 +89,17 @@ func (c *conn) ready(events uint32) {
 
 // receive takes bytes from the socket.
 func (c *conn) receive(raw []byte) {
+	if c.route == nil {
+		c.decrypt(raw)
+	} else if err := c.route.FromStream(c.loop.Now(), raw, c.fromLane); err != nil {
+		c.fail(err)
+	} else if c.route.Owes() {
+		c.loop.lanes.owing = append(c.loop.lanes.owing, c)
+	}
+}
+
+// decrypt takes the stream's next bytes.
+func (c *conn) decrypt(raw []byte) {
 	k := c.link
 	if k.tls == nil {
 		c.deliver(raw)
