@@ -128,33 +128,6 @@ func (c *Claimer) Hurry() {
 // Reachable reports whether a majority of registrars is answering and voting.
 func (c *Claimer) Reachable() bool { return (c.live & c.voting).count() >= c.majority }
 
-// SetClients sets the count of clients that this claimer reports. A change goes out at once: while the count of a
-// client that has left stands, every other dispatcher seems to be cut off from it.
-func (c *Claimer) SetClients(n int) {
-	if c.report.clients != uint32(n) {
-		c.report.clients = uint32(n)
-		c.sendBy(c.env.Now())
-	}
-}
-
-// MostClients is the most clients that any dispatcher has reported in about the last second.
-func (c *Claimer) MostClients() int { return int(c.survey().clients) }
-
-// SetLag sets how late this dispatcher hears its peers, or 0 for nothing to report. It goes out with the next frame.
-func (c *Claimer) SetLag(lag time.Duration) { c.report.lag = uint32(lag.Microseconds()) }
-
-// UsualLag is the lower median of the lags that dispatchers report, or 0 if none does.
-func (c *Claimer) UsualLag() time.Duration { return time.Duration(c.survey().lag) * time.Microsecond }
-
-func (c *Claimer) survey() (most report) {
-	for _, l := range c.links {
-		if c.live&l.bit != 0 {
-			most = report{max(most.clients, l.survey.clients), max(most.lag, l.survey.lag)}
-		}
-	}
-	return most
-}
-
 // Close disconnects. Open and later claims end Unknown.
 func (c *Claimer) Close() {
 	c.beat.Set(node.Never)

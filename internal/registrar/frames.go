@@ -22,10 +22,10 @@ const (
 
 // Frame kinds. Numbers are little-endian.
 const (
-	// kindClaim, from a claimer: its clock (8 bytes), its report (8), then for each claim its key (8) and its
+	// kindClaim, from a claimer: its clock (8 bytes), its report (12), then for each claim its key (8) and its
 	// holder (4). With no claims it is a heartbeat.
 	kindClaim byte = iota + 1
-	// kindVotes answers each kindClaim in order: the tick of its grants (4), the survey of all claimers' reports (8),
+	// kindVotes answers each kindClaim in order: the tick of its grants (4), the survey of all claimers' reports (12),
 	// whether its grants count (1), then for each key that was not granted its index (4), why (1) and the copy that has it (4).
 	kindVotes
 	// kindGiveBack, from a claimer: a tick (4), then keys that it was granted in that tick (8 each).
@@ -33,27 +33,14 @@ const (
 )
 
 const (
-	claimHeader    = 16
-	votesHeader    = 13
+	claimHeader    = 8 + reportBytes
+	votesHeader    = 4 + reportBytes + 1
+	reportBytes    = 12
 	refusalBytes   = 9
 	giveBackHeader = 4
 	keyBytes       = 8
 	claimBytes     = keyBytes + 4
 )
-
-// report is how a dispatcher fares, so that each can compare itself with the others without the controllers.
-// A survey has the most clients of any, and the median lag.
-type report struct {
-	clients uint32
-	lag     uint32 // in microseconds; 0 if it has none to report
-}
-
-func (r report) put(b []byte) {
-	le.PutUint32(b, r.clients)
-	le.PutUint32(b[4:], r.lag)
-}
-
-func readReport(b []byte) report { return report{le.Uint32(b), le.Uint32(b[4:])} }
 
 // holder is the copy that a key is claimed for or granted to, and two flags.
 type holder uint32

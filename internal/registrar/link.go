@@ -161,7 +161,7 @@ func (l *link) record(b *batch, f []byte) bool {
 	b.awaited &^= l.bit
 	b.answered |= l.bit
 	l.claimer.voting &^= l.bit
-	if f[12] != 0 {
+	if f[votesHeader-1] != 0 {
 		b.counted |= l.bit
 		l.claimer.voting |= l.bit
 	}

@@ -48,9 +48,9 @@ type Server struct {
 	claimers  []*session
 	refusals  []byte
 
-	overall  report
-	lags     []uint32 // scratch
-	surveyed time.Duration
+	overall      report
+	lags, stalls []uint32 // scratch
+	surveyed     time.Duration
 }
 
 // New starts a registrar.
@@ -93,27 +93,6 @@ func (s *Server) accept(c node.Conn) node.Handler {
 	n := &session{server: s, conn: c, heard: s.env.Now()}
 	s.claimers = append(s.claimers, n)
 	return n
-}
-
-// survey sums up the reports, and drops claimers that are long gone.
-func (s *Server) survey(now time.Duration) {
-	s.surveyed, s.overall, s.lags = now, report{}, s.lags[:0]
-	s.claimers = slices.DeleteFunc(s.claimers, func(n *session) bool {
-		if now-n.heard < reportFor {
-			s.overall.clients = max(s.overall.clients, n.report.clients)
-			if n.report.lag > 0 {
-				s.lags = append(s.lags, n.report.lag)
-			}
-		}
-		gone := now-n.heard > forgetAfter || n.conn.Pending() > maxUnread
-		if gone {
-			n.conn.Close()
-		}
-		return gone
-	})
-	if slices.Sort(s.lags); len(s.lags) > 0 {
-		s.overall.lag = s.lags[(len(s.lags)-1)/2]
-	}
 }
 
 // session is one claimer's connection.
@@ -172,9 +151,9 @@ func (n *session) claim(sent time.Duration, r report, claims []byte) {
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)
 	s.overall.put(b[4:])
-	b[12] = 0
+	b[votesHeader-1] = 0
 	if now >= s.votesFrom {
-		b[12] = 1
+		b[votesHeader-1] = 1
 	}
 	copy(b[votesHeader:], s.refusals)
 }
