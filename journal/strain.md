@@ -78,6 +78,43 @@ Two mistakes followed.
 - **A closed dispatcher turned away machines that had nowhere else**, when the one that held them was stopped or cut off. A review by someone else found that
   all load was then lost, for up to 16 s in virtual time. A dispatcher that can't use a machine now says so, and such a machine gets in.
 
+## One way to leave a host
+
+A lone cell had its own way to the standby. It closed for 5 s without backoff, and sent its share of reviews with a stall in the survey's field for lag.
+I tried to make one measure serve both. All figures here are from virtual time, one run each, and a bare percentage is the share missed.
+
+| case | lag for cells, stalls for a lone cell (**chosen**, and as before) | mean lateness of pings, for both | stalls, for both | either one, for both |
+| --- | --- | --- | --- | --- |
+| a lone cell stalls for 50 ms three times a second, for 20 s | 1.06% | 0.29% | 1.06% | 1.06% |
+| a lone cell whose machines slow either host's turns to 5 ms, for 60 s | stays | 7 moves | stays | stays |
+| one cell of three has turns of 8 ms, for 10 s | leaves, 0.30% | leaves, 0.30% | stays, 0.45% | leaves, 0.30% |
+| one of three stutters, for 10 s | 2.28% | 1.45% | 1.61% | 1.61% |
+| one of three stalls for 15 ms once a second | stays, 0.31% | stays, 0.31% | leaves, 0.17% | leaves, 0.17% |
+| one of two is weak, for 10 s | 3.72% | 3.36% | 1.67% | 1.67% |
+| tests that fail | none | one stall of 45 ms moves machines | none are back 12 s after a cure | the same |
+
+- **The mean can't tell load from a bad host** when the other is a standby, so the cell goes back and forth. It was smoothed with a gain of a quarter, and I tried no other.
+- **Stalls can't see a host that is only slow**, as the two at the top of this page were.
+- **Either one** leaves sooner, and missed less where it differed. But the share fades slowly, so a cell always goes whole and returns late, and on
+  hosts that all hiccup up to half the cells could leave. It deserves a trial on real hosts.
+
+So two measures stay, each with a field in the survey, and they feed one count of strikes, one closing and one hand-over. A share that is too high earns all
+six strikes at once. Earning them one by one took 0.4 s longer at three stalls a second, and 1.6 s longer at one.
+
+Then a lone cell whose two hosts stall in turn, for 240 s:
+
+| a turn lasts | moves before | after | missed before | after |
+| --- | --- | --- | --- | --- |
+| 7 s | 34 | 5 | 14.7% | 9.2% |
+| 10 s | 24 | 5 | 11.5% | 9.6% |
+| 13 s | 18 | 5 | 9.6% | 9.4% |
+| 20 s | 12 | 12 | 6.7% | 6.5% |
+
+- **Backoff isn't free.** A cell that stays put stalls half of the time. Remembering a closing for 30 s ended the moves at turns of 20 s too, and missed 9.7%.
+  It is remembered for 15 s, about where following the well host starts to pay.
+- **A closed dispatcher reports no stalls.** When it did, the other sent its machines there, and each dialed 1,300 to 1,500 times in ten minutes, against 220.
+- **A closing in a process's first 10 s lasted no time**, and nor did those that followed it. I found that by reading: no virtual clock starts at 0.
+
 ## Still open
 
 - A host with much too little CPU still answers far less than it could.

@@ -1,9 +1,12 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"larkspur/internal/lab/machine"
+	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 )
@@ -54,6 +57,55 @@ func TestALoneCellStaysIfTheStandbyStallsToo(t *testing.T) {
 		if r.world.RunFor(300 * ms); r.working("b") > 0 {
 			t.Fatalf("at %v the standby has %d machines", r.world.Now(), r.working("b"))
 		}
+	}
+}
+
+// dialing is a node that counts its dials.
+type dialing struct {
+	*virtual.Node
+	dials *int
+}
+
+func (n dialing) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	*n.dials++
+	return n.Node.Dial(addr, role, h)
+}
+
+func TestALoneCellBacksOffFromHostsThatStallInTurn(t *testing.T) {
+	for _, turn := range []time.Duration{7 * time.Second, 10 * time.Second, 13 * time.Second} {
+		t.Run(turn.String(), func(t *testing.T) {
+			t.Parallel()
+			const lasts = 10 * time.Minute
+			r, dials := newRig(t, pool), 0
+			r.oneCell()
+			spec := machine.Spec{Name: "watched", Type: r.view.Catalog.Types[0], Roster: r.view.Roster}
+			watched := machine.New(dialing{r.start(node.Worker, spec.Name), &dials}, spec)
+			r.world.RunFor(time.Second)
+
+			var moves []string
+			at, began := "a", r.world.Now()
+			for i := range int(lasts / turn) {
+				cure := r.keepStalling([]string{"a", "b"}[i%2])
+				for range turn / time.Second {
+					if r.world.RunFor(time.Second); watched.Dispatcher() != at {
+						at = watched.Dispatcher()
+						moves = append(moves, fmt.Sprintf("to %q at %v", at, r.world.Now()-began))
+					}
+				}
+				cure()
+			}
+			// It may go and come back once for each doubling that falls short of a turn.
+			if len(moves) == 0 || len(moves) > 7 {
+				t.Errorf("%d moves: %v", len(moves), moves)
+			}
+			// A machine at the standby asks its first choice about every 3 s. One that was told to go asks several times a second.
+			if dials > int(lasts/(2*time.Second)) {
+				t.Errorf("one machine dialed %d times", dials)
+			}
+			if r.world.RunFor(3 * time.Minute); r.working("a") != len(r.machines)+1 {
+				t.Errorf("after the cure the first choice has %d machines", r.working("a"))
+			}
+		})
 	}
 }
 

@@ -84,11 +84,8 @@ func (d *Dispatcher) reviewStrain(now time.Duration) {
 	lag := s.all.take()
 	// If clients are heard on time, the delay is on the machines' side, and they would take it to another dispatcher.
 	own := min(lag, cmp.Or(s.pings.take(), lag))
-	if d.view.Roster.Cells == 1 {
-		d.compareWithStandby(now)
-	} else {
-		d.compare(now, own)
-	}
+	s.stalls.review()
+	d.compare(now, own)
 	was := s.parked
 	if s.judge(lag, d.deadline); was+s.parked > 0 {
 		d.park()
