@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -43,28 +42,35 @@ type workerCmd struct {
 	Simulate    bool     `xor:"backend" help:"Simulate the machine instead."`
 	tensorFlags
 	nodeFlags
-	Yield    string `hidden:"" enum:"never,waking,always" default:"never" help:"With --spec: when to give way to the host's other processes."`
-	Announce bool   `hidden:"" help:"With --spec: print a line once a dispatcher has taken the machine."`
-	Spec     string `xor:"backend" hidden:"" help:"Run the rented machine that this machine.Spec in JSON describes, or with - the one that the control pipe boots."`
+	Yield    string `hidden:"" enum:"never,waking,always" default:"never" help:"With --rented: when to give way to the host's other processes."`
+	Announce bool   `hidden:"" help:"With --rented: print a line once a dispatcher has taken the machine."`
+	Rented   bool   `xor:"backend" hidden:"" help:"Run the one machine that the control pipe boots."`
 	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
+
+	unbootable error // why a rented machine ended
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {
 	start := c.startOwn
 	switch {
+	case (c.Pack || c.Rented) && !c.ControlPipe:
+		return errors.New("--rented and --pack need --control-pipe")
 	case c.Pack:
 		start = c.startPack
-	case c.Spec != "":
+	case c.Rented:
 		start = c.startRented
 	}
-	return c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
+	err := c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
 		r, err := start(ctx, loop)
-		resident.Collect(loop)
+		if !c.Rented { // which has yet to allocate its machine
+			resident.Collect(loop)
+		}
 		if err := resident.Shed(); err != nil {
 			loop.Log().Debug("keeping the pages that starting touched", "error", err)
 		}
 		return r, err
 	})
+	return errors.Join(err, c.unbootable)
 }
 
 func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running, error) {
@@ -72,16 +78,6 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 		yieldCPU(c.Yield == "always")
 	}
 	var m *machine.Machine
-	if c.Spec != "-" {
-		var spec machine.Spec
-		if err := json.Unmarshal([]byte(c.Spec), &spec); err != nil {
-			return running{}, fmt.Errorf("--spec: %w", err)
-		}
-		if spec.Type.Slots < 1 || len(spec.Type.Curve) == 0 {
-			return running{}, errors.New("--spec: the type needs slots and a curve")
-		}
-		m = machine.New(loop, spec)
-	}
 	loop.EachTurn(func() {
 		if c.Announce && m != nil && m.Dispatcher() != "" {
 			c.Announce = false
@@ -95,29 +91,31 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 			m.Stop(done)
 		}
 	}
-	return running{Stop: stop, Control: readOrders(loop, func(o machine.Order) {
-		if m != nil {
+	return running{Stop: stop, Control: func(line []byte) {
+		switch o, err := machine.ReadOrder(line); {
+		case err != nil && m == nil:
+			c.unbootable = err
+			loop.Stop()
+		case err != nil:
+			loop.Log().Error("ignoring an order", "error", err)
+		case m != nil:
 			m.Obey(o)
-		} else if o.Boot != nil {
+		case o.Boot != nil:
 			m = machine.New(loop, *o.Boot)
+			resident.Collect(loop)
 		}
-	})}, nil
+	}}, nil
 }
 
 func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, error) {
 	p := machine.NewPack(netloop.Options{Credentials: loop.Credentials(), AlwaysTLS: c.AlwaysTLS, Log: loop.Log()})
-	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: readOrders(loop, p.Obey)}, nil
-}
-
-func readOrders(env node.Env, obey func(machine.Order)) func(line []byte) {
-	return func(line []byte) {
-		var o machine.Order
-		if err := json.Unmarshal(line, &o); err != nil {
-			env.Log().Error("cannot read an order", "error", err)
-			return
+	return running{Stop: func(done func()) { loop.Go(p.Stop, done) }, Control: func(line []byte) {
+		if o, err := machine.ReadOrder(line); err != nil {
+			loop.Log().Error("ignoring an order", "error", err)
+		} else {
+			p.Obey(o)
 		}
-		obey(o)
-	}
+	}}, nil
 }
 
 func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, error) {

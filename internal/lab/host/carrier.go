@@ -101,7 +101,7 @@ func (c *carrier) startEarly(name string, bootsIn time.Duration) {
 		if c.agent.carrier != c || c.machines[name] != nil {
 			return
 		}
-		p := c.spawn(node.Peer{Role: node.Worker, Name: name}, "--spec=-", false)
+		p := c.spawn(node.Peer{Role: node.Worker, Name: name}, "--rented", false)
 		c.early[name], p.onExit = p, func(string) {
 			if c.early[name] == p {
 				delete(c.early, name)
@@ -134,8 +134,7 @@ func (c *carrier) boot(name string, announce bool) bool {
 		early.onExit = nil
 		early.send(machine.Order{Boot: m.spec})
 	default:
-		spec, _ := json.Marshal(m.spec) // it came as JSON
-		c.spawn(worker, "--spec="+string(spec), announce)
+		c.spawn(worker, "--rented", announce).send(machine.Order{Boot: m.spec})
 	}
 	c.agent.tell(Event{Node: worker, Started: true, Type: m.spec.Type.Name})
 	c.warn(m)

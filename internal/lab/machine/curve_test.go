@@ -3,6 +3,7 @@ package machine_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -164,10 +165,13 @@ func timeProcess(b *testing.B, binary, keys string, profile catalog.Type) {
 	s, spec := newStopwatch(b, loop, profile, 20, loop.Stop)
 	calls := len(s.left)
 	loop.NewTimer(loop.Stop).Set(loop.Now() + time.Minute)
-	text, _ := json.Marshal(spec)
-	process := exec.CommandContext(b.Context(), binary, "worker", "--name", spec.Name, "--credentials", keys, "--spec", string(text))
+	process := exec.CommandContext(b.Context(), binary, "worker", "--name", spec.Name, "--credentials", keys, "--rented", "--control-pipe")
 	process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
-	if err := process.Start(); err != nil {
+	pipe, err := process.StdinPipe()
+	if err != nil {
+		b.Fatal(err)
+	}
+	if err := errors.Join(process.Start(), json.NewEncoder(pipe).Encode(machine.Order{Boot: &spec})); err != nil {
 		b.Fatal(err)
 	}
 	if err := loop.Run(b.Context()); err != nil {
