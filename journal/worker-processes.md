@@ -22,6 +22,21 @@ I first gave each child one socket for both standard input and output, to save f
 they make their input non-blocking, which would have made their large writes fail too. They now have two pipes, and
 workers only the first.
 
+## Running out of threads
+
+`bench peak --scale 1.5` failed to start with that `pid_max`. It has 5,604 workers, so by arithmetic it needs over 33,000 threads. I didn't reproduce the failure.
+These are the workers of `bench peak --scale 0.02` on 4 cores, under load, one run each:
+
+| build | workers with 3 threads | 4 | 5 | 6 | 7 |
+| --- | --- | --- | --- | --- | --- |
+| static, after 18 s | | | 5 | 69 | 2 |
+| with cgo, after 134 s | | | | 74 | 2 |
+| static, packs of 20 | | | | 3 | 1 |
+| static, and workers don't call `signal.Notify` | 71 | 5 | | | |
+
+So catching signals takes half of them. Without it SIGTERM would kill a worker with its calls, and both restarts and the audit rely on a graceful stop.
+An order on the pipe could stand in for the agent's SIGTERM, but not for anyone else's, so I left the threads. `bench` and `up` now check the limits first.
+
 ## Keeping workers off the dispatchers' cores
 
 I expected dispatchers to need protecting from hundreds of workers' wake-ups, and built two ways to do it. Each was run

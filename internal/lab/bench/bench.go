@@ -17,6 +17,7 @@ import (
 	"larkspur/internal/auth"
 	"larkspur/internal/lab/host"
 	"larkspur/internal/lab/play"
+	"larkspur/internal/lab/proc"
 	result "larkspur/internal/lab/report"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -69,6 +70,9 @@ func (r *Run) Annotate(to *result.Result) { to.Bench, to.Notes = r.usage, append
 // Play starts a cluster, plays on it, and stops it.
 func Play(ctx context.Context, opts Options) (*Run, error) {
 	if err := opts.check(); err != nil {
+		return nil, err
+	}
+	if err := opts.checkThreads(proc.ThreadLimits(os.DirFS("/"))); err != nil {
 		return nil, err
 	}
 	scratch, err := os.MkdirTemp("", "larkspur-")
@@ -176,6 +180,17 @@ func (o *Options) check() error {
 func needsOwnProcess(e scenario.Event) bool {
 	return e.Pause != nil && e.Pause.Role == node.Worker || e.Partition != nil && e.Partition.Role == node.Worker ||
 		e.Restart != nil && e.Restart.Role == node.Worker
+}
+
+// counts is the number of processes in each role but the workers'.
+func (o *Options) counts() map[node.Role]int {
+	counts := map[node.Role]int{
+		node.Controller: o.Play.Scenario.Controllers, node.Registrar: registrars, node.Dispatcher: o.Play.Dispatchers, node.Client: o.generators(),
+	}
+	if !o.Play.NoCloud {
+		counts[node.Cloud] = 1
+	}
+	return counts
 }
 
 func (o *Options) generators() int {

@@ -81,13 +81,7 @@ func (c *cluster) lay() error {
 	for _, r := range c.crew.Remotes {
 		profiles = append(profiles, r.Profile)
 	}
-	counts := map[node.Role]int{
-		node.Controller: s.Controllers, node.Registrar: registrars, node.Dispatcher: c.opts.Play.Dispatchers, node.Client: c.shared.Generators,
-	}
-	if !c.opts.Play.NoCloud {
-		counts[node.Cloud] = 1
-	}
-	l, err := place(profiles, counts)
+	l, err := place(profiles, c.opts.counts())
 	if err != nil {
 		return err
 	}
