@@ -79,7 +79,7 @@ func (l *Loop) removeLane(r *route) {
 // readPorts goes before the connections, which would otherwise bring again what has arrived here, as if it were lost.
 func (l *Loop) readPorts(events []unix.EpollEvent) {
 	// A handler may close a port, and one that is passed over for that is read in the next turn.
-	for i := 0; i < len(l.lanes.ports); i++ {
+	for i := 0; i < len(l.lanes.ports); i++ { //nolint:intrange // the length may fall
 		p := l.lanes.ports[i]
 		if p.watching == 0 || slices.ContainsFunc(events, func(e unix.EpollEvent) bool { return int(e.Fd) == p.fd }) {
 			l.readPort(p)
