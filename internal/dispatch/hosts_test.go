@@ -39,6 +39,7 @@ type host struct {
 	*hosts
 	nodes     []*virtual.Node
 	perFrame  time.Duration // the tunnel's processor time; 0 if it has plenty
+	delay     time.Duration // each way
 	busyUntil time.Duration
 	calls     int
 }
@@ -167,10 +168,12 @@ func (n tunneled) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 func (n tunneled) carry(fn func()) {
 	h := n.host
 	h.busyUntil = max(h.busyUntil, n.TrueTime()) + time.Duration(n.Rand().ExpFloat64()*float64(h.perFrame)) + 1
-	n.NewTimer(fn).Set(n.Origin() + h.busyUntil)
+	n.NewTimer(fn).Set(n.Origin() + h.busyUntil + h.delay)
 }
 
-func (n tunneled) queues() bool { return n.host.perFrame > 0 || n.host.busyUntil >= n.TrueTime() }
+func (n tunneled) queues() bool {
+	return n.host.perFrame+n.host.delay > 0 || n.host.busyUntil >= n.TrueTime()
+}
 
 type tunnelConn struct {
 	node.Conn

@@ -120,6 +120,9 @@ func (q *query) enqueue(now time.Duration) bool {
 	return true
 }
 
+// Way implements pack.Traveller.
+func (q *query) Way() time.Duration { return q.client.hop }
+
 func (q *query) keep(rows *wire.Rows) {
 	q.rows = *rows
 	q.rows.Data = q.d.queries.buffers.get(len(rows.Data))

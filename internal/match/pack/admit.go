@@ -86,7 +86,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.retune(now)
 	}
 	p.noteArrival(now, q.Size)
-	p.rescues.see(q)
+	p.rescues.see(allowed(q))
 	index, ahead := p.queue.place(q.Deadline)
 	if usable := q.Deadline - now - p.transit(); p.queue.products > 0 {
 		// On a slow host a turn's arrivals alone can pass the bound, while the machines that freed meanwhile stand idle.

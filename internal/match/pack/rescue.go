@@ -23,8 +23,19 @@ type rescues struct {
 	shortest time.Duration // of the deadlines since the last refill
 }
 
-func (r *rescues) see(q *match.Query) {
-	if deadline := q.Deadline - q.Arrived; deadline < r.shortest {
+// Traveller is implemented by a query's Owner that knows how long its quickest way from the client takes.
+type Traveller interface{ Way() time.Duration }
+
+// allowed returns the time that a query has on arrival if nothing holds it up. A far client's are short, but not stale.
+func allowed(q *match.Query) time.Duration {
+	if t, ok := q.Owner.(Traveller); ok {
+		return q.Deadline - q.Arrived - t.Way()
+	}
+	return q.Deadline - q.Arrived
+}
+
+func (r *rescues) see(deadline time.Duration) {
+	if deadline < r.shortest {
 		r.shortest, r.within = deadline, min(r.within, match.Scale(deadline, rescueTime))
 	}
 }

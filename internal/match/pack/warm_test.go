@@ -56,47 +56,79 @@ func (s *sleepers) Send(m *match.Machine, parts []match.Part) {
 // playLargeCell offers a cell of the peak that share of its limit, and counts the calls of the last three seconds.
 func playLargeCell(t *testing.T, load float64) *sleepers {
 	t.Helper()
-	return playCell(t, pack.Options{}, []int{50, 42, 375}, load)
+	return playCell(t, pack.Options{}, largeCell, load)
 }
 
 func playCell(t *testing.T, o pack.Options, counts []int, load float64) *sleepers {
+	t.Helper()
+	c := newCell(t, o, counts)
+	c.play(load, 3*time.Second) // machines that started together drift apart
+	c.recount()
+	c.play(load, 3*time.Second)
+	return c.sleepers
+}
+
+const (
+	querySize, usualDeadline = 250, 60 * time.Millisecond
+	turn                     = 500 * time.Microsecond
+)
+
+// cell is a policy with the peak's types of machine.
+type cell struct {
+	*sleepers
+	policy  match.Policy
+	limit   float64 // queries a second
+	random  *rand.Rand
+	arrival time.Duration      // of the next query
+	alter   func(*match.Query) // if set, it sees each query before the policy does
+}
+
+func newCell(t *testing.T, o pack.Options, counts []int) *cell {
 	t.Helper()
 	s, err := scenario.Read("peak")
 	if err != nil {
 		t.Fatal(err)
 	}
-	const size, turn = 250, 500 * time.Microsecond
-	out := &sleepers{wrote: map[*match.Machine]time.Duration{}}
-	p, link, limit := pack.Factory(o)(&s.Catalog, &s.Workload), &match.Link{Out: 400 * time.Microsecond}, 0.0
-	random, arrival := rand.New(rand.NewPCG(1, 2)), time.Duration(0)
+	c := &cell{
+		sleepers: &sleepers{wrote: map[*match.Machine]time.Duration{}},
+		policy:   pack.Factory(o)(&s.Catalog, &s.Workload), random: rand.New(rand.NewPCG(1, 2)),
+	}
+	link := &match.Link{Out: 400 * time.Microsecond}
 	for i, count := range counts {
 		for range count {
 			m := match.NewMachine(&s.Catalog.Types[i], link, 0)
-			m.Owner = &sleeper{1 + m.Type.SpeedSpread*(2*random.Float64()-1), make([]time.Duration, m.Type.Slots)}
-			p.Add(m)
-			limit += s.Catalog.Types[i].Limit(60*time.Millisecond) / size
+			m.Owner = &sleeper{1 + m.Type.SpeedSpread*(2*c.random.Float64()-1), make([]time.Duration, m.Type.Slots)}
+			c.policy.Add(m)
+			c.limit += s.Catalog.Types[i].Limit(usualDeadline) / querySize
 		}
 	}
-	for ; out.now < 6*time.Second; out.now += turn {
-		if out.now == 3*time.Second { // machines that started together have drifted apart
-			out.calls, out.woken, out.writes, out.products = 0, 0, 0, 0
-		}
-		slices.SortFunc(out.running, func(a, b running) int { return cmp.Compare(a.end, b.end) })
-		out.running = slices.DeleteFunc(out.running, func(r running) bool {
-			if r.end <= out.now {
+	return c
+}
+
+func (s *sleepers) recount() { s.calls, s.woken, s.writes, s.products = 0, 0, 0, 0 }
+
+// play offers that share of the cell's limit. Its first turn also gets what has arrived since the last one.
+func (c *cell) play(load float64, lasts time.Duration) {
+	for end := c.now + lasts; c.now < end; c.now += turn {
+		slices.SortFunc(c.running, func(a, b running) int { return cmp.Compare(a.end, b.end) })
+		c.running = slices.DeleteFunc(c.running, func(r running) bool {
+			if r.end <= c.now {
 				r.machine.Finish(r.ticket, r.start, r.end)
-				p.Freed(out.now, r.machine)
+				c.policy.Freed(c.now, r.machine)
 			}
-			return r.end <= out.now
+			return r.end <= c.now
 		})
-		for ; arrival <= out.now; arrival += time.Duration(random.ExpFloat64() / (load * limit) * float64(time.Second)) {
-			if !p.Admit(out.now, &match.Query{Arrived: arrival, Deadline: arrival + 60*time.Millisecond, Size: size}) {
-				out.dropped++
+		for ; c.arrival <= c.now; c.arrival += time.Duration(c.random.ExpFloat64() / (load * c.limit) * float64(time.Second)) {
+			q := &match.Query{Arrived: c.arrival, Deadline: c.arrival + usualDeadline, Size: querySize}
+			if c.alter != nil {
+				c.alter(q)
+			}
+			if !c.policy.Admit(c.now, q) {
+				c.dropped++
 			}
 		}
-		p.Match(out.now, out)
+		c.policy.Match(c.now, c.sleepers)
 	}
-	return out
 }
 
 func TestAnOverloadAddsFewCallsInALargeCell(t *testing.T) {

@@ -1,0 +1,76 @@
+package pack_test
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/match"
+	"larkspur/internal/match/pack"
+)
+
+const ms = time.Millisecond
+
+var largeCell = []int{50, 42, 375}
+
+func TestAStallDoesNotMultiplyTheCalls(t *testing.T) {
+	afterStall := func(o pack.Options) (c *cell, calls int) {
+		c = newCell(t, o, largeCell)
+		c.play(0.7, time.Second)
+		c.now += 55 * ms
+		c.recount()
+		c.play(0.7, usualDeadline)
+		return c, c.calls
+	}
+	c, calls := afterStall(pack.Options{})
+	if _, unlimited := afterStall(pack.Options{NoThrift: true}); calls > unlimited/4 {
+		t.Errorf("%d calls in the deadline after a stall, and %d with no limit on rescues", calls, unlimited)
+	}
+	if held := int(0.7 * c.limit * 0.055); c.dropped > held/2 {
+		t.Errorf("%d queries were lost, of %d that the stall held up", c.dropped, held)
+	}
+	c.dropped = 0
+	if c.play(0.7, 5*usualDeadline); c.dropped > 0 {
+		t.Errorf("%d fresh queries were lost", c.dropped)
+	}
+}
+
+func TestEachShortStallHasItsStaleQueriesSaved(t *testing.T) {
+	c := newCell(t, pack.Options{}, []int{4, 3, 30})
+	for range 10 {
+		c.play(0.5, 5*usualDeadline)
+		c.now += 40 * ms
+	}
+	if c.dropped > 0 {
+		t.Errorf("%d queries were lost", c.dropped)
+	}
+}
+
+func TestAStepFromNoLoadSoonHasFullCalls(t *testing.T) {
+	c := newCell(t, pack.Options{}, largeCell)
+	c.play(0.02, time.Second)
+	c.play(0.9, 5*ms)
+	c.recount()
+	if c.play(0.9, 10*ms); c.products < 450*c.calls || c.calls == 0 {
+		t.Errorf("%d products took %d calls", c.products, c.calls)
+	}
+}
+
+// farAway is the owner of a query whose client is that far off.
+type farAway time.Duration
+
+func (f farAway) Way() time.Duration { return time.Duration(f) }
+
+func TestAFarClientsQueriesAreNotTakenForStale(t *testing.T) {
+	const way = 20 * ms
+	for _, oneIn := range []int{4, 20, 200} {
+		c, n := newCell(t, pack.Options{}, largeCell), 0
+		c.alter = func(q *match.Query) {
+			if n++; n%oneIn == 0 {
+				q.Arrived, q.Deadline, q.Owner = q.Arrived-way, q.Deadline-2*way, farAway(way)
+			}
+		}
+		if c.play(0.85, 2*time.Second); c.dropped > n/oneIn/100 {
+			t.Errorf("%d queries were lost, with %d of %d from far away", c.dropped, n/oneIn, n)
+		}
+	}
+}
