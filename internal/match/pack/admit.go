@@ -86,7 +86,9 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.retune(now)
 	}
 	p.noteArrival(now, q.Size)
-	p.rescues.see(allowed(q))
+	deadline := allowed(q)
+	p.rescues.see(deadline)
+	p.traffic.urgency.see(now, deadline)
 	index, ahead := p.queue.place(q.Deadline)
 	if usable := q.Deadline - now - p.transit(); p.queue.products > 0 {
 		// On a slow host a turn's arrivals alone can pass the bound, while the machines that freed meanwhile stand idle.

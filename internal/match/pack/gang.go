@@ -11,6 +11,9 @@ import (
 const (
 	// lingerShare of the usual deadline is how long a result may wait for the rest of its gang.
 	lingerShare = 0.025
+	// It is at most urgentShare of the shortest, which counts for one or two urgentMemory after its last query. One that
+	// the workload doesn't list counts as leastUrgent or more, so that a stray query can't break up every gang.
+	urgentShare, urgentMemory, leastUrgent = 0.125, 10 * time.Second, 16 * time.Millisecond
 	// gangSigmas of a call's noise must fit in that time, or the calls would seldom end within it.
 	gangSigmas = 5
 	// A call is cut short to end with the machine's others, unless that leaves under leastCut of it.
@@ -20,10 +23,27 @@ const (
 // gangs reports whether the variant can size a call at will, as ending together takes.
 func (o *Options) gangs() bool { return !o.NoGang && !o.NoMerge && !o.NoSplit && !o.MinCost }
 
+// urgency follows the shortest deadline. The usual one is a mean, and its linger may be all the time that a query has.
+type urgency struct {
+	listed, latest, before time.Duration
+	since                  time.Duration
+}
+
+func (u *urgency) see(now, deadline time.Duration) {
+	if now-u.since > urgentMemory {
+		u.latest, u.before, u.since = u.listed, u.latest, now
+	}
+	u.latest = min(u.latest, max(deadline, leastUrgent))
+}
+
+func (t *traffic) linger() time.Duration {
+	return min(match.Scale(t.slack, lingerShare), match.Scale(min(t.urgency.latest, t.urgency.before), urgentShare))
+}
+
 // regang decides whether the type's slots run as gangs. That takes time from each call, so it needs a curve that
 // loses next to nothing by it, and traffic that fills a whole gang's calls at once.
 func (g *group) regang(usable time.Duration, t *traffic) {
-	kind, linger := g.machineType, match.Scale(t.slack, lingerShare)
+	kind, linger := g.machineType, t.linger()
 	left := g.sizes.within(min(g.longest, match.Scale(usable-2*linger, 1/g.caution)))
 	g.linger = 0
 	if kind.Slots > 1 && left.rate >= (1-comfortCost)*g.fullRate() &&

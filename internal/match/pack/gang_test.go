@@ -2,7 +2,9 @@ package pack_test
 
 import (
 	"testing"
+	"time"
 
+	"larkspur/internal/match"
 	"larkspur/internal/match/pack"
 )
 
@@ -21,6 +23,22 @@ func TestACellThatFillsCallsSlowlyHasNoGangs(t *testing.T) {
 	for m := range playCell(t, pack.Options{}, []int{1, 3, 10}, 0.9).wrote {
 		if m.Linger != 0 {
 			t.Fatalf("a %s's results linger for %v", m.Type.Name, m.Linger)
+		}
+	}
+}
+
+func TestAShortDeadlineIsServedAmongLongOnesThatWouldGang(t *testing.T) {
+	for _, oneIn := range []int{2, 500} {
+		c, n := newCell(t, pack.Options{}, []int{0, 200, 0}), 0
+		c.alter = func(q *match.Query) {
+			if n++; n%oneIn == 0 {
+				q.Deadline, q.Size = q.Arrived+25*ms, 30
+			} else {
+				q.Deadline = q.Arrived + time.Second
+			}
+		}
+		if c.play(0.6, 8*time.Second); c.dropped > n/oneIn/100 {
+			t.Errorf("%d queries were lost, with %d of %d urgent", c.dropped, n/oneIn, n)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/match"
+	"larkspur/internal/node"
 )
 
 const (
@@ -42,17 +43,21 @@ type traffic struct {
 	slack    time.Duration // the time that a typical product has on arrival
 	stretch  float64
 	patience time.Duration
+	urgency  urgency
 }
 
 func newTraffic(w *catalog.Workload) traffic {
 	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1}
+	shortest := node.Never / 2
 	for i := range w.Classes {
 		c := &w.Classes[i]
+		shortest = min(shortest, c.Deadline)
 		t.slack += time.Duration(c.Share * c.MeanSize() / w.MeanSize() * float64(c.Deadline))
 		for _, s := range c.Sizes {
 			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
 		}
 	}
+	t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
 	return t
 }
 
