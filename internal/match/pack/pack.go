@@ -116,6 +116,7 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	if len(p.groups) == 0 {
 		tooLate = now // machines may yet come
 	}
+	p.rescues.refill(now)
 	tooLate = max(tooLate, p.rescues.cutoff(now))
 	p.admission.dropped(p.queue.dropBefore(tooLate, out))
 	if len(p.queue.entries) == 0 {

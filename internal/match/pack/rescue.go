@@ -10,7 +10,7 @@ import (
 const (
 	// A call is a rescue if its first query has less than rescueTime of the shortest deadline, and of a full call's time.
 	rescueTime = 0.6
-	// In each deadline a cell may make a rescue for rescueShare of its slots, and spareRescues more.
+	// In each of the shortest deadlines a cell may make a rescue for rescueShare of its slots, and spareRescues more.
 	rescueShare, spareRescues = 0.05, 32
 )
 
@@ -18,9 +18,11 @@ const (
 // but each costs its host and the dispatcher's as much as a full one. After a stall a whole queue is stale, and cutting it
 // into ten calls a query would cause the next stall.
 type rescues struct {
-	left     float64
-	within   time.Duration // the time left that makes a call a rescue
-	shortest time.Duration // of the deadlines since the last refill
+	left, most float64
+	period     time.Duration // in which most are earned
+	refilled   time.Duration
+	within     time.Duration // the time left that makes a call a rescue
+	shortest   time.Duration // of the deadlines since the last retune
 }
 
 // Traveller is implemented by a query's Owner that knows how long its quickest way from the client takes.
@@ -54,14 +56,22 @@ func (r *rescues) cutoff(now time.Duration) time.Duration {
 	return now + r.within
 }
 
-func (p *Policy) refillRescues(since, usable time.Duration) {
-	r, most, fullCall := &p.rescues, float64(spareRescues), node.Never/2
+// refill adds rescues in batches, since a query that gets only some of its calls is lost all the same.
+func (r *rescues) refill(now time.Duration) {
+	if since := now - r.refilled; since >= r.period/4 {
+		r.left, r.refilled = min(r.most, max(0, r.left)+r.most*since.Seconds()/max(r.period, time.Millisecond).Seconds()), now
+	}
+}
+
+func (p *Policy) retuneRescues(usable time.Duration) {
+	r, fullCall := &p.rescues, node.Never/2
+	r.most = spareRescues
 	for _, g := range p.groups {
-		most += rescueShare * g.slots()
+		r.most += rescueShare * g.slots()
 		fullCall = min(fullCall, g.machineType.Curve.Time(g.want))
 	}
-	r.left = min(most, max(0, r.left)+most*since.Seconds()/max(usable, time.Millisecond).Seconds())
 	if r.shortest != node.Never && !p.options.NoThrift {
-		r.within, r.shortest = match.Scale(min(r.shortest, fullCall+p.transit()), rescueTime), node.Never
+		r.within, r.period = match.Scale(min(r.shortest, fullCall+p.transit()), rescueTime), min(r.shortest, usable)
+		r.shortest = node.Never
 	}
 }

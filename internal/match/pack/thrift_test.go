@@ -35,13 +35,20 @@ func TestAStallDoesNotMultiplyTheCalls(t *testing.T) {
 }
 
 func TestEachShortStallHasItsStaleQueriesSaved(t *testing.T) {
-	c := newCell(t, pack.Options{}, []int{4, 3, 30})
-	for range 10 {
-		c.play(0.5, 5*usualDeadline)
-		c.now += 40 * ms
-	}
-	if c.dropped > 0 {
-		t.Errorf("%d queries were lost", c.dropped)
+	for _, other := range []time.Duration{usualDeadline, 20 * time.Second} { // the deadline of every fourth query
+		c, n := newCell(t, pack.Options{}, []int{4, 3, 30}), 0
+		c.alter = func(q *match.Query) {
+			if n++; n%4 == 0 {
+				q.Deadline = q.Arrived + other
+			}
+		}
+		for range 30 {
+			c.play(0.5, 5*usualDeadline)
+			c.now += 36 * ms
+		}
+		if c.dropped > 0 {
+			t.Errorf("beside deadlines of %v, %d of %d queries were lost", other, c.dropped, n)
+		}
 	}
 }
 

@@ -128,7 +128,7 @@ func (p *Policy) retune(now time.Duration) {
 		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
 	})
 	p.rebound(since, usable, bunching)
-	p.refillRescues(since, usable)
+	p.retuneRescues(usable)
 }
 
 func (g *group) slots() float64 {
