@@ -41,7 +41,8 @@ func (l *link) observe(now, transit, slowBack time.Duration) {
 	}
 	l.out.track(&l.Out, now, transit-2*l.Hop-slowBack, outShare)
 	l.back.track(&l.Back, now, slowBack, backShare)
-	l.late += (max(0, slowBack-l.Back) - l.late) / lateResults
+	// The results of one machine that was cut off for a second mustn't speak for the cell.
+	l.late += (min(max(0, slowBack-l.Back), longestLenience) - l.late) / lateResults
 }
 
 // delay follows a quantile by small steps.
