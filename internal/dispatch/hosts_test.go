@@ -42,6 +42,7 @@ type host struct {
 	delay     time.Duration // each way
 	busyUntil time.Duration
 	calls     int
+	beats     int
 }
 
 func newHosts(t *testing.T, seed uint64, cells int, load float64) *hosts {
@@ -209,6 +210,8 @@ func (e tunnelEnd) Frame(_ node.Conn, kind byte, body []byte) {
 	if h := e.node.host; kind == wire.KindCall {
 		h.calls++
 		h.at(e.node.TrueTime()).calls++
+	} else if kind == wire.KindBeat {
+		h.beats++
 	}
 	if !e.node.queues() {
 		e.handler.Frame(e.tunnelConn, kind, body)
