@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
+	"larkspur/internal/node/lane"
 	"larkspur/internal/node/netloop"
 )
 
@@ -21,6 +22,7 @@ type side struct {
 	testLoop
 	*probe
 	conn node.Conn
+	addr string // a dispatcher's
 }
 
 func (s *side) datagrams() (n uint64) {
@@ -46,6 +48,7 @@ func laned(t *testing.T, listen string, server, client netloop.Options) (dispatc
 	}); err != nil {
 		t.Skip(err)
 	}
+	dispatcher.addr = listen
 	worker.conn, worker.probe = worker.dial(listen)
 	dispatcher.conn = next(t, dispatcher.opened)
 	next(t, worker.opened)
@@ -112,6 +115,24 @@ func TestALostDatagramIsMadeGood(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestStrayDatagramsAreIgnored(t *testing.T) {
+	creds := authority(t)
+	dispatcher, worker := laned(t, "127.0.0.1:0",
+		netloop.Options{Credentials: creds(node.Dispatcher), AlwaysTLS: true}, netloop.Options{Credentials: creds(node.Worker)})
+	stray, err := new(net.Dialer).DialContext(t.Context(), "udp", dispatcher.addr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = stray.Close() }()
+	for _, b := range [][]byte{nil, {1}, make([]byte, 65_000), lane.New(1, 0).Datagrams(0, nil, []byte("result of another lane"))} {
+		if _, err := stray.Write(b); err != nil {
+			t.Fatal(err)
+		}
+		dispatcher.tell(t, worker, []byte("call"))
+		worker.tell(t, dispatcher, []byte("result"))
 	}
 }
 
