@@ -17,27 +17,21 @@ const (
 	heldShare, heldFactor = 24, 4
 )
 
-// Counts of reviews in a row. Parking costs answers, so it may not follow a mere hiccup.
+// Counts of reviews in a row.
 const (
-	parkReviews = 10
+	// One stall spoils one review, and the lag that it leaves may clear by itself.
+	parkReviews = 2
 	// A lag that holding the margins hasn't cured by then, or parking hasn't cut to cureShare, is the network's own.
 	futileReviews, cureShare = 20, 0.75
 )
 
-const (
-	leastLags = 8 // in one review; fewer say nothing
-	// In each review these shares of the cell are set aside, or taken up again.
-	parkShare, unparkShare = 0.1, 0.03
-	// It keeps leastCell machines and leastShare of them at work. Fewer can't be what strains a host, and may not finish
-	// a large query in time.
-	leastCell, leastShare = 24, 0.3
-)
+const leastLags = 8 // in one review; fewer say nothing
 
 // strain notices when the dispatcher's host, or the way to it, can't keep up. Left alone that feeds on itself: late
 // frames widen the margins, which shortens the calls, shorter calls are more calls, and those make frames later still.
 //
 // So first the margins are held down. If the lag lasts, the cure is fewer machines, because unlike a refused query each
-// takes its calls along. They go to other dispatchers if those are well. If not they are parked, and load is refused.
+// takes its calls along. They are parked and load is refused, until they can go to other dispatchers that are well.
 type strain struct {
 	all, pings lags // since the last review
 	// tardy is the share of the cell's latest results that were.
@@ -47,8 +41,9 @@ type strain struct {
 
 	rest                  time.Duration // the lag that load doesn't explain
 	busy, swamped, futile int           // reviews in a row
-	parked                float64       // the share of the cell
+	parked                parking
 	before                time.Duration // the lag at which parking began
+	own                   time.Duration // this end's lag, as it was before parking hid it
 }
 
 // lags sums how much later than their quickest some peers' frames were read.
@@ -85,12 +80,18 @@ func (d *Dispatcher) reviewStrain(now time.Duration) {
 	// If clients are heard on time, the delay is on the machines' side, and they would take it to another dispatcher.
 	own := min(lag, cmp.Or(s.pings.take(), lag))
 	s.stalls.review()
-	d.compare(now, own)
-	was := s.parked
-	if s.judge(lag, d.deadline); was+s.parked > 0 {
+	was, wary := s.parked.share, s.parked.wary > 0
+	if s.judge(lag, d.deadline); len(d.workers) <= leastCell {
+		s.parked = parking{}
+	}
+	if was+s.parked.share > 0 {
 		d.park()
 	}
-	if was == 0 && s.parked > 0 {
+	if s.parked.share == 0 || s.swamped > 0 {
+		s.own = own
+	}
+	d.compare(now, max(own, s.own))
+	if was == 0 && !wary && s.parked.share > 0 {
 		d.env.Log().Warn("this dispatcher or its machines can't keep up, so it uses fewer of them", "lag", lag)
 	}
 }
@@ -109,34 +110,16 @@ func (s *strain) judge(lag, deadline time.Duration) {
 	}
 	s.busy = streak(s.busy, lag > s.rest+deadline/busyShare)
 	s.swamped = streak(s.swamped, lag > s.rest+deadline/swampedShare)
-	s.futile = streak(s.futile, s.busy > 0 && (s.parked == 0 || (s.parked >= 1-leastShare && lag > match.Scale(s.before, cureShare))))
+	s.futile = streak(s.futile, s.busy > 0 && (s.parked.share == 0 || (s.parked.full() && lag > match.Scale(s.before, cureShare))))
 	switch {
 	case s.futile >= futileReviews:
-		s.rest, s.parked, s.futile = lag, 0, 0
-	case s.swamped >= parkReviews || (s.swamped > 0 && s.parked > 0):
-		if s.parked == 0 {
-			s.before = lag
-		}
-		s.parked = min(1-leastShare, s.parked+parkShare*(1-s.parked))
-	case s.busy == 0:
-		s.parked = max(0, s.parked-unparkShare)
+		s.rest, s.parked, s.futile = lag, parking{}, 0
+	case s.swamped >= parkReviews && s.parked.share == 0:
+		s.before = lag
+		s.parked.more(true)
+	case s.swamped > 0 && s.parked.share > 0:
+		s.parked.more(s.swamped == 1)
 	default:
-		s.parked = max(0, s.parked-unparkShare/3)
-	}
-}
-
-// park sets aside the same share of each type.
-func (d *Dispatcher) park() {
-	share := min(d.strain.parked, 1-leastCell/float64(max(len(d.workers), leastCell)))
-	owed := map[string]float64{}
-	for _, w := range d.workers {
-		if w.machine == nil || w.left {
-			continue
-		}
-		owed[w.config.Type] += share
-		if w.parked = owed[w.config.Type] >= 1; w.parked {
-			owed[w.config.Type]--
-		}
-		w.reconsider()
+		s.parked.less(s.busy > 0)
 	}
 }
