@@ -43,6 +43,8 @@ Each row is against the binary of its time.
 | four more such changes | −0.6% | no |
 | edge-triggered `epoll` | −1.4% | kept |
 | a crowd of claims waits 24 ms, not 12 | −2% | kept |
+| no working out of a query's room behind a short queue | 2% of a profile | kept |
+| yielding without waking another thread | −2.6% | kept. It links to a private function of the runtime |
 | profile-guided optimisation | −0.3% | no |
 | `GOMAXPROCS=1` | +57% | no |
 | `TCP_QUICKACK` off after each write to a worker | 0 | no, though it cut bare ACKs to workers by a quarter |
@@ -57,7 +59,7 @@ one for 34% of the small boxes' results, and 91% of the others', whose calls are
 I also expected one cold write to a query's buffers, in place of two, to save time. It didn't: a profile showed misses even on what had been touched a
 few milliseconds before. Prefetching overlaps the misses instead of avoiding them, and is the least elegant thing here. It does nothing off amd64.
 
-Datagrams were not built or measured. They would need their own retries, fragments and encryption. Unix sockets on loopback would have
+[Datagrams](datagrams.md) were built later, and lost. Unix sockets on loopback would have
 flattered the comparison, and done nothing for separate hosts.
 
 ## How many dispatchers

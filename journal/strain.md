@@ -43,6 +43,7 @@ A second loop was in admission: a queue at its bound halved each query's time, a
   short queue broke `2.goodput`, so it is only for cells with over 32 slots of one type.
 
 **Chosen:** all four, in order of harm. Margins are held at once, machines are given after 0.6 s, and parked after 1 s.
+[falling-behind.md](falling-behind.md) later changed when and what is parked.
 
 ## Wrong guesses
 
