@@ -76,7 +76,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q := d.queries.get(d)
 	c.open++
 	d.pace.note(in.Deadline)
-	q.client, q.tag, q.limit = c, in.Tag, in.Deadline
+	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.claiming, q.vetting, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
@@ -119,9 +119,6 @@ func (q *query) enqueue(now time.Duration) bool {
 	q.held, q.d.rematch = q.Size, true
 	return true
 }
-
-// Way implements pack.Traveller.
-func (q *query) Way() time.Duration { return q.client.hop }
 
 func (q *query) keep(rows *wire.Rows) {
 	q.rows = *rows

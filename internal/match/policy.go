@@ -12,6 +12,7 @@ import (
 type Query struct {
 	Arrived  time.Duration // when its deadline started to run
 	Deadline time.Duration // when its last result must be back at the dispatcher
+	Way      time.Duration // how long its quickest way from the client takes
 	Size     int
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool

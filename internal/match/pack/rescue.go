@@ -25,16 +25,8 @@ type rescues struct {
 	shortest   time.Duration // of the deadlines since the last retune
 }
 
-// Traveller is implemented by a query's Owner that knows how long its quickest way from the client takes.
-type Traveller interface{ Way() time.Duration }
-
 // allowed returns the time that a query has on arrival if nothing holds it up. A far client's are short, but not stale.
-func allowed(q *match.Query) time.Duration {
-	if t, ok := q.Owner.(Traveller); ok {
-		return q.Deadline - q.Arrived - t.Way()
-	}
-	return q.Deadline - q.Arrived
-}
+func allowed(q *match.Query) time.Duration { return q.Deadline - q.Arrived - q.Way }
 
 func (r *rescues) see(deadline time.Duration) {
 	if deadline < r.shortest {

@@ -62,18 +62,13 @@ func TestAStepFromNoLoadSoonHasFullCalls(t *testing.T) {
 	}
 }
 
-// farAway is the owner of a query whose client is that far off.
-type farAway time.Duration
-
-func (f farAway) Way() time.Duration { return time.Duration(f) }
-
 func TestAFarClientsQueriesAreNotTakenForStale(t *testing.T) {
 	const way = 20 * ms
 	for _, oneIn := range []int{4, 20, 200} {
 		c, n := newCell(t, pack.Options{}, largeCell), 0
 		c.alter = func(q *match.Query) {
 			if n++; n%oneIn == 0 {
-				q.Arrived, q.Deadline, q.Owner = q.Arrived-way, q.Deadline-2*way, farAway(way)
+				q.Arrived, q.Deadline, q.Way = q.Arrived-way, q.Deadline-2*way, way
 			}
 		}
 		if c.play(0.85, 2*time.Second); c.dropped > n/oneIn/100 {
