@@ -11,13 +11,16 @@ import (
 const (
 	// lingerShare of the usual deadline is how long a result may wait for the rest of its gang.
 	lingerShare = 0.025
-	// It is at most urgentShare of the shortest, which counts for one or two urgentMemory after its last query. One that
-	// the workload doesn't list counts as leastUrgent or more, so that a stray query can't break up every gang.
+	// It is at most longestLinger. A noisy slot idles for as long as its result is held.
+	longestLinger = 3 * time.Millisecond
+	// It is at most urgentShare of the shortest deadline, which counts for one or two urgentMemory after its last query.
+	// One that the workload doesn't list counts as leastUrgent or more, so that a stray query can't break up every gang.
 	urgentShare, urgentMemory, leastUrgent = 0.125, 10 * time.Second, 16 * time.Millisecond
 	// gangSigmas of a call's noise must fit in that time, or the calls would seldom end within it.
 	gangSigmas = 5
-	// A call is cut short to end with the machine's others, unless that leaves under leastCut of it.
-	leastCut = 0.33
+	// A call is cut short to end with the machine's others, unless that leaves under leastCut of it, or costs
+	// over cutCost of its rate.
+	leastCut, cutCost = 0.33, 0.04
 )
 
 // gangs reports whether the variant can size a call at will, as ending together takes.
@@ -36,8 +39,10 @@ func (u *urgency) see(now, deadline time.Duration) {
 	u.latest = min(u.latest, max(deadline, leastUrgent))
 }
 
+func (u *urgency) shortest() time.Duration { return min(u.latest, u.before) }
+
 func (t *traffic) linger() time.Duration {
-	return min(match.Scale(t.slack, lingerShare), match.Scale(min(t.urgency.latest, t.urgency.before), urgentShare))
+	return min(longestLinger, match.Scale(t.slack, lingerShare), match.Scale(t.urgency.shortest(), urgentShare))
 }
 
 // regang decides whether the type's slots run as gangs. That takes time from each call, so it needs a curve that
@@ -72,7 +77,8 @@ func (s *seat) gang(now time.Duration) int {
 // inPhase cuts a call so that it ends with the last of the machine's others.
 func (s *slot) inPhase(now time.Duration, c choice) choice {
 	if s.Linger > 0 {
-		if size := s.Within(s.BusyUntil() - s.FreeAt(now)); size < c.size && float64(size) >= leastCut*float64(c.size) {
+		size, curve := s.Within(s.BusyUntil()-s.FreeAt(now)), s.Type.Curve
+		if size < c.size && float64(size) >= leastCut*float64(c.size) && curve.Rate(size) >= (1-cutCost)*curve.Rate(c.size) {
 			c.size = size
 		}
 	}

@@ -1,0 +1,62 @@
+package pack_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/match/pack"
+	"larkspur/internal/plan"
+	"larkspur/internal/plan/rehearsal"
+)
+
+// boxes returns a scenario for a catalog with one type, which is called box and has those further keys.
+func boxes(t *testing.T, kind, text string) *scenario.Scenario {
+	t.Helper()
+	dir := t.TempDir()
+	for name, content := range map[string]string{
+		"boxes.yaml":    "name: boxes\ntypes: [{name: box, usd_per_hour: 0.1, " + kind + "}]\n",
+		"scenario.yaml": "name: boxes\ncatalog: boxes.yaml\nbudget_usd_per_hour: 100\ndispatchers: 2\n" + text,
+	} {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s, err := scenario.Read(filepath.Join(dir, "scenario.yaml"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// boxCell returns a cell of boxes, and its limit.
+func boxCell(t *testing.T, count int, kind, classes string) (rehearsal.Cell, float64) {
+	t.Helper()
+	s := boxes(t, kind, "classes: "+classes+"\nload: [{at: 0s, qps: 1}, {at: 1s, qps: 1}]\n")
+	cell := rehearsal.Cell{Catalog: &s.Catalog, Workload: &s.Workload, Policy: pack.Factory(pack.Options{}), Counts: []int{count}, Queries: 40_000}
+	return cell, plan.Limit(&s.Catalog, &s.Workload, plan.Pool{"box": count})
+}
+
+// holds rehearses a cell of boxes at a share of its limit.
+func holds(t *testing.T, load float64, count int, kind, classes string) {
+	t.Helper()
+	cell, limit := boxCell(t, count, kind, classes)
+	if r := cell.Run(load * limit); !r.Held {
+		t.Errorf("at %v of the limit, a window missed %.4f and a group %.4f", load, r.WorstWindow, r.WorstGroup)
+	}
+}
+
+func TestNoisySlotsDoNotIdleForAGangWhenDeadlinesAreLong(t *testing.T) {
+	holds(t, 0.93, 20, "slots: 8, curve: [[8, 3], [2000, 146]], noise_cv: 0.05", "[{name: a, share: 1, deadline: 1700ms, sizes: [[400, 2], [4000, 1]]}]")
+}
+
+func TestAGangCutsNoCallThatWouldLoseMuchByIt(t *testing.T) {
+	cell, limit := boxCell(t, 40,
+		"slots: 2, curve: [[1, 0.5], [16, 2.86], [256, 66]], noise_cv: 0.05, burst: {sustained_share: 0.8, credit: 200ms, throttled_speed: 0.5}",
+		"[{name: a, share: 1, deadline: 300ms, sizes: [[1000, 1]]}]")
+	cell.Queries = 5000
+	if share := cell.Run(1.2*limit).SustainedQPS / limit; share < 0.99 {
+		t.Errorf("it served %.3f of the limit", share)
+	}
+}
