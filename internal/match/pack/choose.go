@@ -89,6 +89,8 @@ func (p *Policy) trim(s *slot, c choice) choice {
 
 func (g *group) fullRate() float64 { return g.machineType.Curve.Rate(g.want) }
 
+func (g *group) fullCall() time.Duration { return g.machineType.Curve.Time(g.want) }
+
 func (p *Policy) patience(e *entry) time.Duration {
 	return min(p.traffic.patience, match.Scale(e.deadline-e.queued, patienceShare))
 }

@@ -52,7 +52,7 @@ func (g *group) regang(usable time.Duration, t *traffic) {
 	left := g.sizes.within(min(g.longest, match.Scale(usable-2*linger, 1/g.caution)))
 	g.linger = 0
 	if kind.Slots > 1 && left.rate >= (1-comfortCost)*g.fullRate() &&
-		match.Scale(kind.Curve.Time(g.want), gangSigmas*kind.NoiseCV) <= linger &&
+		match.Scale(g.fullCall(), gangSigmas*kind.NoiseCV) <= linger &&
 		float64(g.want*kind.Slots) <= t.lasting*linger.Seconds() {
 		g.linger = linger
 	}

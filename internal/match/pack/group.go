@@ -37,12 +37,13 @@ type group struct {
 	strength   float64 // summed
 
 	// These follow the traffic; see retune.
-	caution  float64       // of a typical machine
-	longest  time.Duration // the longest call worth running at this load, in the profile's time
-	want     int           // the size of a full call
-	overhead float64       // the products that one more call costs
-	rate     float64       // of the whole group, in products a second
-	linger   time.Duration // of a result, if its slots run as gangs
+	caution   float64       // of a typical machine
+	longest   time.Duration // the longest call worth running at this load, in the profile's time
+	want      int           // the size of a full call
+	overhead  float64       // the products that one more call costs
+	rate      float64       // of the whole group, in products a second
+	linger    time.Duration // of a result, if its slots run as gangs
+	unhurried bool          // the shortest deadline has time for a full call behind one that runs late
 }
 
 func (g *group) size() int { return len(g.warm) + len(g.cold) }
@@ -90,8 +91,11 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	}
 }
 
-// doubt is how much later than predicted the machine's slot may free.
+// doubt is how much later than predicted the machine's slot may free, if that matters to its next call.
 func (s *seat) doubt(now time.Duration) time.Duration {
+	if s.group.unhurried {
+		return 0
+	}
 	return time.Duration(float64(s.FreeAt(now)-now) * 3 * s.Noise())
 }
 

@@ -116,6 +116,7 @@ func (p *Policy) retune(now time.Duration) {
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
 		g.retune(match.Scale(usable, 1/g.caution), t.stretch, load, bunching)
+		g.unhurried = match.Scale(g.fullCall(), g.caution+3*g.machineType.NoiseCV) < t.urgency.shortest()-p.transit()
 		if p.options.gangs() {
 			g.regang(usable, t)
 		}

@@ -60,3 +60,7 @@ func TestAGangCutsNoCallThatWouldLoseMuchByIt(t *testing.T) {
 		t.Errorf("it served %.3f of the limit", share)
 	}
 }
+
+func TestACallWithTimeToSpareQueuesBehindANoisyOne(t *testing.T) {
+	holds(t, 0.975, 60, "curve: [[1, 5], [2048, 36]], noise_cv: 0.1", "[{name: a, share: 1, deadline: 150ms, sizes: [[800, 1]]}]")
+}
