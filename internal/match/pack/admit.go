@@ -48,7 +48,8 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 			products += admitShare*g.slots()*f.rate*wait.Seconds() + float64(f.size)/2
 		}
 	}
-	return p.shorten(products, usable) * p.admission.trust
+	trust := p.admission.trust
+	return max(p.shorten(products, usable)*trust, min(products*trust, p.overload.standing))
 }
 
 // idleRoom reports whether the machines that are ready now could take that many products at once.

@@ -8,6 +8,7 @@ import (
 
 const (
 	// An overload has set in once the excess comes to onsetDeadlines of the cell's work. It is forgotten in forgetDeadlines.
+	// Both count in the traffic's horizon.
 	onsetDeadlines, forgetDeadlines = 0.2, 5
 	// The reserve is reserveQueries of the mean size, times the traffic's spread, but at most reserveShare of the room.
 	reserveQueries, reserveShare = 12, 0.3
@@ -17,6 +18,9 @@ const (
 	// In an overload the backlog is at most shortWait of the cell's work in a deadline, if that is over fewestWaiting
 	// queries, times the traffic's spread.
 	shortWait, fewestWaiting = 0.12, 60
+	// Refusals may cut a standing backlog by quickDrain of the cell's work at once, and then take slowDrain of its capacity.
+	// Goodput counts queries by when they arrive, so a faster cut would show as a gap in it.
+	quickDrain, slowDrain = 100 * time.Millisecond, 0.01
 	// Among more slots than fewSlots, one is always about to free.
 	fewSlots = 32
 )
@@ -28,6 +32,8 @@ type overload struct {
 	// lull is the evidence that it has ended: by how many products the latest arrivals fall short of a rate between the
 	// overload's and the cell's. That is a CUSUM test, which needs a few queries where an average needs a deadline.
 	lull float64
+	// standing is the part of the backlog that the bound may not yet cut.
+	standing float64
 	// size is the mean of recent queries. Each counts as that, so a query's own size has no bearing on its admission.
 	size  float64
 	at    time.Duration
@@ -38,14 +44,15 @@ func (p *Policy) noteArrival(now time.Duration, size int) {
 	o, t := &p.overload, &p.traffic
 	span, offered := (now - o.at).Seconds(), max(t.lasting, p.capacity)
 	p.deepen((offered - p.capacity*(1+onsetDeadlines/forgetDeadlines)) * span)
-	o.lull = max(0, min(p.admission.room, o.lull+math.Sqrt(offered*p.capacity)*span-o.size))
+	o.lull = max(0, min(p.admission.room*float64(t.horizon)/float64(t.slack), o.lull+math.Sqrt(offered*p.capacity)*span-o.size))
+	o.standing = max(o.standing-slowDrain*p.capacity*span, float64(p.queue.products)-quickDrain.Seconds()*p.capacity)
 	o.at, o.size = now, o.size+sizeGain*(float64(size)-o.size)
 }
 
 // deepen counts products that the cell has no time for. Both refusals and the average rate do, since a cell may
 // serve less than its estimate, and long deadlines put off the first refusal.
 func (p *Policy) deepen(products float64) {
-	onset := max(1, onsetDeadlines*p.capacity*p.traffic.slack.Seconds())
+	onset := max(1, onsetDeadlines*p.capacity*p.traffic.horizon.Seconds())
 	p.overload.depth = max(0, min(1, p.overload.depth+products/onset))
 }
 
@@ -57,7 +64,7 @@ func (p *Policy) shorten(room float64, usable time.Duration) float64 {
 		return room
 	}
 	enough := max(shortWait*p.capacity*usable.Seconds(), fewestWaiting*p.traffic.spread*p.traffic.size)
-	return room - p.overload.depth*max(0, room-enough)
+	return room - max(0, p.overload.depth*(room-enough)-lullWorth*p.overload.lull)
 }
 
 // excess returns by how many products the backlog is too long for a query with that much time and that many ahead.

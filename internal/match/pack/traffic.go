@@ -24,6 +24,9 @@ const (
 	stepSigmas                   = 2.5
 	surgeDeadlines               = 0.3
 	lastingDeadlines             = 5
+	// The load is judged over the usual deadline, but over no more than longHorizon if that holds horizonQueries, times the
+	// traffic's spread. A slower judgement lets an overload build seconds of backlog unseen.
+	longHorizon, horizonQueries = 250 * time.Millisecond, 150
 	// A quiet cell looks again after quietSurge deadlines' work, if that is enough queries to tell a rate by.
 	quietSurge, quietSurgeQueries = 0.03, 40
 	// A call that takes a whole deadline uses up burstTimeUsed of the time in which a cell could absorb a burst.
@@ -41,6 +44,7 @@ type traffic struct {
 	size     float64       // of a query
 	spread   float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
 	slack    time.Duration // the time that a typical product has on arrival
+	horizon  time.Duration // over which the load is judged
 	stretch  float64
 	patience time.Duration
 	urgency  urgency
@@ -57,6 +61,7 @@ func newTraffic(w *catalog.Workload) traffic {
 			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
 		}
 	}
+	t.horizon = t.slack
 	t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
 	return t
 }
@@ -70,14 +75,14 @@ func (t *traffic) note(size int, slack time.Duration) {
 // six times the capacity would otherwise fill the queue unseen, with more than can be served. A quiet cell looks
 // sooner, since its short calls would be three times too many for a full load.
 func (t *traffic) surging(capacity float64) bool {
-	work := capacity * t.slack.Seconds()
+	work := capacity * t.horizon.Seconds()
 	return t.products > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
 		(t.stretch < 1 && t.products > max(quietSurge*work, quietSurgeQueries*t.spread*t.size))
 }
 
 func (t *traffic) fold(now time.Duration) {
 	span := now - t.since
-	gain := float64(span) / float64(span+2*t.slack)
+	gain := float64(span) / float64(span+2*t.horizon)
 	if t.products > 0 {
 		weight := gain * t.products / span.Seconds()
 		t.slack += time.Duration(weight / (weight + (1-gain)*t.inflow) * (t.slackSum/t.products - float64(t.slack)))
@@ -85,7 +90,7 @@ func (t *traffic) fold(now time.Duration) {
 	} else {
 		t.inflow -= gain * t.inflow
 	}
-	t.lasting += (t.products/span.Seconds() - t.lasting) * float64(span) / float64(span+lastingDeadlines*t.slack)
+	t.lasting += (t.products/span.Seconds() - t.lasting) * float64(span) / float64(span+lastingDeadlines*t.horizon)
 	// A step in the load shouldn't take several deadlines to show. Whatever chance can't explain is believed at once.
 	chance := stepSigmas * math.Sqrt(t.spread*t.size*max(t.products, t.size))
 	t.lasting = max((t.products-chance)/span.Seconds(), min(t.lasting, (t.products+chance)/span.Seconds()))
@@ -99,7 +104,6 @@ func (p *Policy) retune(now time.Duration) {
 	if since > 0 {
 		t.fold(now)
 	}
-	p.retuneAt = now + max(retuneEvery, t.slack/4)
 	usable := t.slack - p.transit()
 	p.capacity = 0
 	for _, g := range p.groups {
@@ -107,8 +111,10 @@ func (p *Policy) retune(now time.Duration) {
 		g.rate = g.slots() * g.sizes.within(match.Scale(usable, 1/g.caution)).rate
 		p.capacity += g.rate
 	}
+	t.horizon = min(t.slack, max(longHorizon, match.Scale(time.Second, horizonQueries*t.spread*t.size/max(p.capacity, 1))))
+	p.retuneAt = now + max(retuneEvery, t.horizon/4)
 	// A backlog counts as load, so that a sudden rise is met before the average shows it.
-	load := (max(t.inflow, t.lasting) + float64(p.queue.products)/t.slack.Seconds()) / max(p.capacity, 1)
+	load := (max(t.inflow, t.lasting) + float64(p.queue.products)/t.horizon.Seconds()) / max(p.capacity, 1)
 	busy := max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
 	t.stretch = quietStretch + (1-quietStretch)*busy
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.

@@ -64,3 +64,19 @@ func TestAGangCutsNoCallThatWouldLoseMuchByIt(t *testing.T) {
 func TestACallWithTimeToSpareQueuesBehindANoisyOne(t *testing.T) {
 	holds(t, 0.975, 60, "curve: [[1, 5], [2048, 36]], noise_cv: 0.1", "[{name: a, share: 1, deadline: 150ms, sizes: [[800, 1]]}]")
 }
+
+func TestAnOverloadLeavesNoGapInGoodputWhenDeadlinesAreLong(t *testing.T) {
+	for name, traffic := range map[string]string{
+		"one class":   "classes: [{name: a, share: 1, deadline: 4s, sizes: [[400, 4], [9000, 1]]}]",
+		"in clumps":   "gap_cv: 2\nclasses: [{name: a, share: 1, deadline: 3500ms, sizes: [[500, 30], [10000, 1]]}]",
+		"two classes": "classes: [{name: a, share: 0.3, deadline: 2s, sizes: [[400, 4], [5000, 1]]}, {name: b, share: 0.7, deadline: 200ms, sizes: [[300, 1]]}]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			keepsPromises(t, boxes(t, "slots: 2, curve: [[1, 1], [512, 48]]", traffic+`
+pool: {box: 60}
+load: [{at: 0s, rated: 1}, {at: 5s, rated: 1}, {at: 5s, rated: 2}, {at: 18s, rated: 2}, {at: 18s, rated: 1}, {at: 30s, rated: 1}]
+`))
+		})
+	}
+}
