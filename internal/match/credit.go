@@ -68,11 +68,11 @@ func (c *credit) spend(start, takes time.Duration) {
 
 // restUntil keeps a guard above zero, for error in the calls still running and for a call that arrives early.
 // The guard costs no throughput, since credit comes at the same rate whatever the balance.
-func (c *credit) restUntil(noise float64) time.Duration {
+func (c *credit) restUntil(noise, kept float64) time.Duration {
 	if c.share >= 1 {
 		return c.benched
 	}
-	guard := min(c.full/2, c.full/10+Scale(c.lastCall, 3*noise*c.slots))
+	guard := min(c.full/2, c.full/10+Scale(c.lastCall, 3*noise*c.slots)) + Scale(c.full, kept)
 	return max(c.benched, c.at+Scale(guard-c.balance, 1/c.refill()))
 }
 

@@ -107,6 +107,22 @@ func (m *Machine) BusyUntil() time.Duration {
 	return slices.Max(m.slots)
 }
 
+// LastEnd returns when the call that was booked last should end. It must still be open.
+func (m *Machine) LastEnd() time.Duration {
+	b := &m.open[len(m.open)-1]
+	return b.start + b.takes
+}
+
+// Ending returns the profile's time of the call that a new one would wait for, or 0 if there is none.
+func (m *Machine) Ending() time.Duration {
+	for i := range m.open {
+		if b := &m.open[i]; b.start+b.takes == m.free {
+			return b.profile
+		}
+	}
+	return 0
+}
+
 // AppendFrees appends, for each slot, when it will have run the calls that are booked, and rested.
 func (m *Machine) AppendFrees(frees []time.Duration, now time.Duration) []time.Duration {
 	earliest := max(now, m.RestUntil())
@@ -121,7 +137,12 @@ func (m *Machine) AppendFrees(frees []time.Duration, now time.Duration) []time.D
 }
 
 // RestUntil returns the earliest start at which another call stays clear of the knee.
-func (m *Machine) RestUntil() time.Duration { return m.credit.restUntil(m.pace.sigma) }
+func (m *Machine) RestUntil() time.Duration { return m.RestKeeping(0) }
+
+// RestKeeping is RestUntil for a call that must also leave that share of the credit unspent.
+func (m *Machine) RestKeeping(share float64) time.Duration {
+	return m.credit.restUntil(m.pace.sigma, share)
+}
 
 // Credit is the share of its credit that is left, with every booked call paid for. It is 1 without a knee.
 func (m *Machine) Credit() float64 { return m.credit.level() }

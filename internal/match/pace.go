@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// cautionSigmas leaves about 1 call in 400 slower than Caution. Only a call that is packed right up to a deadline
+	// CautionSigmas leaves about 1 call in 400 slower than Caution. Only a call that is packed right up to a deadline
 	// is late for it.
-	cautionSigmas = 2.8
+	CautionSigmas = 2.8
 	// A call is a surprise if its time is off by this many sigmas, plus this share.
 	surpriseSigmas, surpriseShare = 3.5, 0.08
 	wander                        = 0.001 // how far a machine's speed may move from one call to the next
@@ -51,7 +51,7 @@ func (p *pace) expected() float64 { return max(p.speed, p.surprise) }
 func (p *pace) spread() float64 { return math.Sqrt(p.sigma*p.sigma + p.doubt) }
 
 func (p *pace) refresh() {
-	z := cautionSigmas * p.spread()
+	z := CautionSigmas * p.spread()
 	p.caution = max(p.speed*(1+z+z*z/3), p.surprise*(1+p.sigma)) // a lognormal's tail, near enough
 }
 

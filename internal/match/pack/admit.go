@@ -55,7 +55,7 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 // idleRoom reports whether the machines that are ready now could take that many products at once.
 func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
 	for _, g := range p.groups {
-		if size := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))).size; size > 0 {
+		if size := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))).size; size > 0 && !g.idlesAgainst(usable) {
 			products -= size * g.cold.countReady(now, 0, products/size+1)
 		}
 		if products <= 0 {

@@ -28,6 +28,9 @@ func (p *Policy) pick(now time.Duration, s *slot, reserved int) choice {
 // choose picks a slot's call. reserved products are wanted by types that come before this one.
 func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 	entries := p.queue.entries
+	if s.longest == 0 && s.exempt != 0 {
+		entries = entries[:p.queue.first(s.exempt+1)]
+	}
 	// The best rate on offer is that of the youngest entries, down to where they fill the call that their time allows.
 	index, products, rate := len(entries), 0, 0.0
 	var best *fit
@@ -44,7 +47,7 @@ func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 		rate = s.Type.Curve.Rate(products)
 	}
 	if best == nil {
-		return choice{retry: node.Never}
+		return choice{retry: s.lifts}
 	}
 	// Of the entries that allow nearly that rate, the oldest go first.
 	if best.size <= products {
@@ -108,6 +111,7 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 		}
 	}
 	// A short call takes time from the queries behind it. With a backlog, saving one that way would lose several.
+	// That doesn't go for an urgent class, whose calls are short however fresh it is.
 	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.promised)
 	ahead := 0
 	for i := range index {
@@ -116,7 +120,7 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 		if p.covers(e.deadline, ahead) {
 			continue
 		}
-		if f := s.fitBy(e.deadline); f.size > 0 && f.rate >= worth && (f.size >= e.Count || !p.options.NoSplit) {
+		if f := s.fitBy(e.deadline); f.size > 0 && (f.rate >= worth || p.traffic.urgent(e.Query)) && (f.size >= e.Count || !p.options.NoSplit) {
 			return i
 		}
 		ahead -= e.Count
@@ -130,7 +134,8 @@ func (p *Policy) covers(deadline time.Duration, products int) bool {
 	for i := range p.helpers {
 		h := &p.helpers[i]
 		if f := h.fitBy(deadline); f.size > 0 {
-			left -= float64(f.size) + h.group.slots()*f.rate*(deadline-h.needs(h.group.sizes.loosen(f, p.admission.tolerance))).Seconds()
+			wait := deadline - h.needs(h.group.sizes.loosen(f, p.admission.tolerance))
+			left -= float64(f.size) + h.group.slotsWithin(deadline-h.opens)*f.rate*wait.Seconds()
 			if left <= 0 {
 				return true
 			}

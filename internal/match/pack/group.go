@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"math"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -44,6 +45,11 @@ type group struct {
 	rate      float64       // of the whole group, in products a second
 	linger    time.Duration // of a result, if its slots run as gangs
 	unhurried bool          // the shortest deadline has time for a full call behind one that runs late
+
+	// These are set only for a workload with tiers; see retuneExpress.
+	express    []express
+	urgentCall time.Duration   // the length of a typical call in the first tier
+	ends       []time.Duration // of recent calls, in order
 }
 
 func (g *group) size() int { return len(g.warm) + len(g.cold) }
@@ -78,7 +84,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	link, g := s.Link, s.group
 	s.frees, s.Linger = s.FreeAt(now), g.linger
 	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.Linger/2, s.InFlight() >= s.Type.Slots
-	switch rest := s.RestUntil(); {
+	switch rest := s.RestKeeping(g.keptCredit()); {
 	case busy && s.doubt(now)+2*s.Detour > 4*(2*link.Hop+link.Out+turnSlack(link)):
 		// A call queued behind a noisy one, or on a slow path, would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
@@ -96,7 +102,12 @@ func (s *seat) doubt(now time.Duration) time.Duration {
 	if s.group.unhurried {
 		return 0
 	}
-	return time.Duration(float64(s.FreeAt(now)-now) * 3 * s.Noise())
+	uncertain := s.FreeAt(now) - now
+	if s.group.urgentCall > 0 {
+		// A long call stays in doubt up to its end, or short ones would pile up behind it while it overruns.
+		uncertain = max(uncertain, s.Ending())
+	}
+	return time.Duration(float64(uncertain) * 3 * s.Noise())
 }
 
 // overdue reports whether a result is so late that the machine's timeline can't be trusted.
@@ -112,6 +123,8 @@ type slot struct {
 	opens   time.Duration
 	caution float64
 	calls   int // that the machine will take at once
+	// Only an entry that is due by exempt may have a call longer than longest. If that is an express limit, it ends at lifts.
+	longest, exempt, lifts time.Duration
 }
 
 func (s *seat) slot(now time.Duration) slot {
@@ -121,18 +134,30 @@ func (s *seat) slot(now time.Duration) slot {
 		// On a slow path the running call may have started late unseen. Ignoring that made 2% of all answers late.
 		start += s.lag() + s.Detour
 	}
-	return slot{s, start + link.Hop + link.Back + s.Detour + s.Linger, s.Caution(), 1}
+	next := slot{
+		seat: s, opens: start + link.Hop + link.Back + s.Detour + s.Linger, caution: s.Caution(), calls: 1,
+		longest: s.group.longest, lifts: node.Never,
+	}
+	next.limit(now)
+	return next
 }
 
 // lag is how much later than predicted the running call may end. It adds little to the next call's own caution,
-// because the two errors are independent.
+// because the two errors are independent, unless the next call is much the shorter.
 func (s *seat) lag() time.Duration {
+	if next := float64(s.group.urgentCall); next > 0 {
+		return time.Duration(match.CautionSigmas * s.Noise() * (math.Hypot(float64(s.Ending()), next) - next))
+	}
 	return time.Duration(float64(s.group.longest) * s.Noise())
 }
 
 // fitBy returns the best call that ends by a deadline.
 func (s *slot) fitBy(deadline time.Duration) *fit {
-	return s.group.sizes.within(min(s.group.longest, time.Duration(float64(deadline-s.opens)/s.caution)))
+	longest := s.longest
+	if deadline <= s.exempt {
+		longest = s.group.longest
+	}
+	return s.group.sizes.within(min(longest, time.Duration(float64(deadline-s.opens)/s.caution)))
 }
 
 // needs returns the earliest deadline that leaves that much of the profile's time.

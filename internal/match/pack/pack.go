@@ -45,6 +45,7 @@ type Policy struct {
 
 	parts   []match.Part // scratch
 	helpers []slot       // scratch
+	offers  []offer      // scratch
 	minCost minCost
 }
 
@@ -156,6 +157,11 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 			s, ready = p.spareWakeUp(now, s)
 		}
 		if ready > now {
+			sent, again := p.spendKept(now, g, reserved, out)
+			if sent {
+				continue
+			}
+			ready = min(ready, again)
 			return ready, max(0, g.appetite()-int(p.traffic.inflow*(ready-now).Seconds()))
 		}
 		slot := s.slot(now)
@@ -183,6 +189,9 @@ func (p *Policy) send(now time.Duration, s *seat, c choice, out match.Sink) {
 		s.group.warm.prefetch()
 		p.rescues.note(now, p.parts[0].Query)
 		out.Send(s.Machine, p.parts)
+		if s.group.urgentCall > 0 {
+			s.group.noteCall(now, s.LastEnd())
+		}
 		s.schedule(now, &p.options)
 	}
 }

@@ -59,6 +59,10 @@ func TestEveryProductLeavesOnceAndInACallThatIsInTime(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		types := rapid.SliceOfN(rapid.Custom(randomType), 1, 3).Draw(t, "types")
 		workload := catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: 60 * time.Millisecond, Sizes: []catalog.Size{{Products: 200, Weight: 1}}}}}
+		if rapid.Bool().Draw(t, "a longer class") {
+			workload.Classes[0].Share = 0.5
+			workload.Classes = append(workload.Classes, catalog.Class{Share: 0.5, Deadline: 200 * time.Millisecond, Sizes: workload.Classes[0].Sizes})
+		}
 		options := pack.Options{NoMerge: rapid.Bool().Draw(t, "no merge"), OldestFirst: rapid.Bool().Draw(t, "oldest first"), MinCost: rapid.Bool().Draw(t, "min cost")}
 		p, out := pack.Factory(options)(&catalog.Catalog{Types: types}, &workload), &ledger{t: t, left: map[*match.Query][]int{}}
 		for i := range rapid.IntRange(1, 12).Draw(t, "machines") {

@@ -1,6 +1,7 @@
 package pack
 
 import (
+	"math"
 	"sort"
 	"time"
 
@@ -74,6 +75,9 @@ func newSizes(c catalog.Curve) sizes {
 func (s *sizes) least(rate float64) time.Duration {
 	return time.Duration(sort.SearchFloat64s(s.best, rate)) * s.step
 }
+
+// quickest returns the least time in which any call fits.
+func (s *sizes) quickest() time.Duration { return s.least(math.SmallestNonzeroFloat64) }
 
 // loosen returns the least time in which a call loses no more than that share of f's rate.
 func (s *sizes) loosen(f *fit, share float64) time.Duration {

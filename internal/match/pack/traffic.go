@@ -48,10 +48,11 @@ type traffic struct {
 	stretch  float64
 	patience time.Duration
 	urgency  urgency
+	tiers    []tier
 }
 
 func newTraffic(w *catalog.Workload) traffic {
-	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1}
+	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1, tiers: newTiers(w)}
 	shortest := node.Never / 2
 	for i := range w.Classes {
 		c := &w.Classes[i]
@@ -136,6 +137,7 @@ func (p *Policy) retune(now time.Duration) {
 	})
 	p.rebound(since, usable, bunching)
 	p.retuneRescues(usable)
+	p.retuneExpress()
 }
 
 func (g *group) slots() float64 {

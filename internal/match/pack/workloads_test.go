@@ -80,3 +80,30 @@ load: [{at: 0s, rated: 1}, {at: 5s, rated: 1}, {at: 5s, rated: 2}, {at: 18s, rat
 		})
 	}
 }
+
+func TestLongCallsLeaveRoomForAShortDeadline(t *testing.T) {
+	const classes = "[{name: a, share: 0.8, deadline: 20ms, sizes: [[10, 1], [100, 1]]}, {name: b, share: 0.2, deadline: 2s, sizes: [[2000, 1], [10000, 1]]}]"
+	for name, kind := range map[string]string{
+		"short calls":        "slots: 2, curve: [[1, 0.5], [2000, 200]], noise_cv: 0.01",
+		"idle slots":         "slots: 2, curve: [[1, 6], [4000, 200]]",
+		"calls that overrun": "slots: 2, curve: [[1, 1], [2000, 200]], noise_cv: 0.1",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			holds(t, 0.85, 30, kind, classes)
+		})
+	}
+}
+
+func TestABoxWithAKneeKeepsCreditForAShortDeadline(t *testing.T) {
+	holds(t, 0.88, 10, "slots: 4, curve: [[8, 3.7], [250, 17], [2000, 112]], noise_cv: 0.02, burst: {sustained_share: 0.4, credit: 5s, throttled_speed: 0.5}",
+		"[{name: a, share: 0.8, deadline: 15ms, sizes: [[70, 1]]}, {name: b, share: 0.2, deadline: 4s, sizes: [[10000, 1]]}]")
+}
+
+func TestSlotsThatIdleForAShortDeadlineAdmitNoLongOnes(t *testing.T) {
+	keepsPromises(t, boxes(t, "curve: [[1, 4.2], [256, 18.5], [2048, 118]], speed_spread: 0.1", `
+pool: {box: 48}
+classes: [{name: a, share: 0.17, deadline: 200ms, sizes: [[100, 6], [1200, 1.5], [2200, 1]]}, {name: b, share: 0.83, deadline: 22ms, sizes: [[50, 1]]}]
+load: [{at: 0s, rated: 2}, {at: 12s, rated: 2}]
+`))
+}
