@@ -18,6 +18,9 @@ const (
 	slack = 0.02
 	// unluckySigmas is how unlucky a pool may be in the speeds that its machines draw.
 	unluckySigmas = 2
+	// A cut-down cell that holds under doubtfulShare of its limit may owe that to being small, so one of up to
+	// closerLook times its size is rehearsed.
+	doubtfulShare, closerLook = 0.88, 4
 	// rounding keeps a rating that is lifted to LeastShare from falling just short of it.
 	rounding = 1e-3
 )
@@ -32,7 +35,13 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
-	held := limit * r.efficiency(r.shape(n))
+	share := r.efficiency(r.shape(n, 1), 1)
+	if share < doubtfulShare && !r.isBaseline() {
+		if larger := r.shape(n, closerLook); !slices.Equal(larger, r.shape(n, 1)) {
+			share = r.efficiency(larger, closerLook)
+		}
+	}
+	held := limit * share
 	if r.byQueries {
 		return held
 	}
@@ -71,7 +80,7 @@ var efficiencies = struct {
 }{byCell: map[string]func() float64{}}
 
 // efficiency returns the share of its limit that a cell holds in rehearsal.
-func (r *Request) efficiency(cell counts) float64 {
+func (r *Request) efficiency(cell counts, effort int) float64 {
 	factory, err := policy.Lookup(r.policy())
 	if err != nil {
 		return 0
@@ -80,7 +89,7 @@ func (r *Request) efficiency(cell counts) float64 {
 	for i := range profiles.Types {
 		profiles.Types[i].Price, profiles.Types[i].MaxCount = 0, 0 // so that a new price needs no new rehearsal
 	}
-	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell, r.byQueries})
+	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell, effort, r.byQueries})
 	if err != nil {
 		return 0 // a profile with a number that isn't finite
 	}
@@ -97,7 +106,7 @@ func (r *Request) efficiency(cell counts) float64 {
 			if limit == 0 {
 				return 0
 			}
-			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell), ByQueries: r.byQueries}
+			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell, effort), ByQueries: r.byQueries}
 			return min(1, c.Capacity(limit)/limit)
 		})
 		efficiencies.byCell[string(key)] = rehearse

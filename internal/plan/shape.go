@@ -22,9 +22,9 @@ const (
 
 // shape returns the cell to rehearse for a pool: one of its cells, cut down to a size that rehearses quickly, and rounded
 // so that pools which differ a little share a rehearsal. A smaller cell is no more efficient, so cutting down is safe.
-func (r *Request) shape(n counts) counts {
+func (r *Request) shape(n counts, effort int) counts {
 	cells := r.arrange(n).Cells
-	queries := r.profileLimit(n) * rehearsal.ShortestTrial(r.Workload).Seconds()
+	queries := r.profileLimit(n) * rehearsal.ShortestTrial(r.Workload).Seconds() / float64(effort)
 	cuts := max(float64(cells), queries/rehearsal.DefaultQueries)
 	if !r.isBaseline() {
 		machines := float64(n.machines())
@@ -71,7 +71,7 @@ func (r *Request) slots(n counts) int {
 }
 
 // trialLength returns how many queries each trial plays: fewer where each costs more, so that rating stays quick.
-func (r *Request) trialLength(cell counts) int {
+func (r *Request) trialLength(cell counts, effort int) int {
 	if r.isBaseline() {
 		const fewest, cheapUpTo = 10_000, 14.0 // queries, slots
 		dearness := max(1, float64(r.slots(cell))/cheapUpTo)
@@ -80,7 +80,7 @@ func (r *Request) trialLength(cell counts) int {
 	enough := int(r.profileLimit(cell) * rehearsal.ShortestTrial(r.Workload).Seconds())
 	// Queries that come in clumps say less each. With gap_cv 4, the usual length rated a pool 6% over what it held.
 	clumps := max(1, min(mostClumps, r.Workload.GapCV*r.Workload.GapCV/usualClumps))
-	return int(clumps * float64(max(r.cheapQueries(cell), min(enough, rehearsal.DefaultQueries))))
+	return int(clumps * float64(max(r.cheapQueries(cell), min(enough, effort*rehearsal.DefaultQueries))))
 }
 
 // cheapQueries returns how many queries a trial can afford, given how many calls each is split into.

@@ -1,0 +1,29 @@
+package plan_test
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/plan"
+)
+
+const milli = time.Millisecond
+
+// A trial of 30 long deadlines affords only a few of these machines, which are too few for the short class.
+func TestAPoolIsNotRatedForHowFarItWasCutDown(t *testing.T) {
+	t.Parallel()
+	r := plan.Request{
+		Catalog: &catalog.Catalog{Types: []catalog.Type{
+			{Name: "gpu", Slots: 2, Curve: catalog.Curve{{Products: 1, Time: 8 * milli}, {Products: 8192, Time: 105 * milli}}},
+		}},
+		Workload: &catalog.Workload{GapCV: 2, Classes: []catalog.Class{
+			{Share: 0.3, Deadline: 4 * time.Second, Sizes: []catalog.Size{{Products: 1000, Weight: 0.7}, {Products: 10000, Weight: 0.3}}},
+			{Share: 0.7, Deadline: 28 * milli, Sizes: []catalog.Size{{Products: 80, Weight: 1}}},
+		}},
+	}
+	pool := plan.Pool{"gpu": 300}
+	if share := plan.Rating(r, pool) / plan.Limit(r.Catalog, r.Workload, pool); share < 0.85 {
+		t.Errorf("rated at %.2f of the limit", share)
+	}
+}
