@@ -19,7 +19,11 @@ const manyMachines = 10
 func (r *Request) insure(plain candidate) (candidate, Insurance) {
 	// What is left after a reclaim is about as large as the plain pool, so the model is taken to be as far off there.
 	target := plain.estimate * r.DemandQPS / plain.rated
-	if reserve, ok := r.reserve(plain.model, plain.counts, target); ok {
+	estimate := plain.model
+	if plain.method.replacing != nil {
+		estimate = plain.method.replacing
+	}
+	if reserve, ok := r.reserve(estimate, plain.counts, target); ok {
 		return plain, Insurance{Reserve: reserve, Covered: true}
 	}
 	const rounds, nudge = 4, 1.001

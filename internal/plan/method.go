@@ -10,6 +10,8 @@ import (
 type method struct {
 	name   string
 	models []model
+	// replacing, if set, is the model for a pool together with the replacements of its reclaimed machines.
+	replacing model
 	// pick chooses among the best kairosRanks mixes for a budget. If it is nil, the best one is taken.
 	pick func(ranked []mix) mix
 }
@@ -51,6 +53,9 @@ func (r *Request) singleTypeMethods() []method {
 	var all []ranked
 	for t := range r.Catalog.Types {
 		m := method{name: "the limit of " + r.Catalog.Types[t].Name + " alone", models: []model{r.practical(0.85).only(t)}}
+		if !r.isBaseline() {
+			m.replacing = r.practical(0.85) // replacements may be of any type
+		}
 		if best, ok := m.most(r); ok && r.servesAll(t) {
 			all = append(all, ranked{m, best.estimate, r.price(best.counts).USD()})
 		}

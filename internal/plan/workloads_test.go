@@ -27,3 +27,19 @@ func TestAPoolIsNotRatedForHowFarItWasCutDown(t *testing.T) {
 		t.Errorf("rated at %.2f of the limit", share)
 	}
 }
+
+func TestOtherTypesMayReplaceAPoolOfOneType(t *testing.T) {
+	t.Parallel()
+	// The model favours the noisy type, which loses in rehearsal.
+	r := plan.Request{
+		Catalog: &catalog.Catalog{Types: []catalog.Type{
+			{Name: "spot", Price: catalog.FromUSD(0.1), Preemptible: true, Slots: 1, Curve: catalog.Curve{{Products: 1, Time: milli / 4}, {Products: 200, Time: 10 * milli}}},
+			{Name: "noisy", Price: catalog.FromUSD(0.43), Slots: 1, NoiseCV: 0.1, Curve: catalog.Curve{{Products: 1, Time: 8 * milli}, {Products: 4000, Time: 40 * milli}}},
+		}},
+		Workload: &catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: 50 * milli, Sizes: []catalog.Size{{Products: 200, Weight: 1}}}}},
+		Budget:   catalog.FromUSD(40), DemandQPS: 8000,
+	}
+	if p := solve(t, r); p.Pool["noisy"] > 0 || !p.Insurance.Covered || p.Insurance.Cost > 0 {
+		t.Errorf("unspent budget should insure a pool of spot machines: %+v", p)
+	}
+}
