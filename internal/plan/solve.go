@@ -70,10 +70,14 @@ func (r *Request) choose() candidate {
 		return best
 	}
 	// The model may favour a mix by less than the mix loses in rehearsal, and then one type alone is cheaper.
-	return r.bestOf(slices.DeleteFunc(r.singleTypeMethods(), func(m method) bool {
+	single := r.bestOf(slices.DeleteFunc(r.singleTypeMethods(), func(m method) bool {
 		found, ok := m.cheapest(r, r.DemandQPS/likelyShare, false)
 		return !ok || r.price(found.counts) >= r.price(best.counts)
 	}), best)
+	if r.price(single.counts) < r.price(best.counts) {
+		return r.bestOf(r.otherMethods(), single) // a mix between the two may be cheaper still
+	}
+	return best
 }
 
 func (r *Request) check() error {

@@ -43,3 +43,10 @@ func TestOtherTypesMayReplaceAPoolOfOneType(t *testing.T) {
 		t.Errorf("unspent budget should insure a pool of spot machines: %+v", p)
 	}
 }
+
+func TestMixesAreTriedAgainWhenOneTypeBeatsTheModel(t *testing.T) {
+	t.Parallel()
+	if p := solve(t, request(t, "../../scenarios/extra/bursty-classes.yaml", 1)); len(p.Pool) < 2 {
+		t.Errorf("a mix is cheaper than %+v", p)
+	}
+}
