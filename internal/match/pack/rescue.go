@@ -25,16 +25,8 @@ type rescues struct {
 	shortest   time.Duration // of the deadlines since the last retune
 }
 
-// Traveller is implemented by a query's Owner that knows how long its quickest way from the client takes.
-type Traveller interface{ Way() time.Duration }
-
 // allowed returns the time that a query has on arrival if nothing holds it up. A far client's are short, but not stale.
-func allowed(q *match.Query) time.Duration {
-	if t, ok := q.Owner.(Traveller); ok {
-		return q.Deadline - q.Arrived - t.Way()
-	}
-	return q.Deadline - q.Arrived
-}
+func allowed(q *match.Query) time.Duration { return q.Deadline - q.Arrived - q.Way }
 
 func (r *rescues) see(deadline time.Duration) {
 	if deadline < r.shortest {
@@ -68,7 +60,7 @@ func (p *Policy) retuneRescues(usable time.Duration) {
 	r.most = spareRescues
 	for _, g := range p.groups {
 		r.most += rescueShare * g.slots()
-		fullCall = min(fullCall, g.machineType.Curve.Time(g.want))
+		fullCall = min(fullCall, g.fullCall())
 	}
 	if r.shortest != node.Never && !p.options.NoThrift {
 		r.within, r.period = match.Scale(min(r.shortest, fullCall+p.transit()), rescueTime), min(r.shortest, usable)
