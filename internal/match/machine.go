@@ -8,6 +8,9 @@ import (
 	"larkspur/internal/node/prefetch"
 )
 
+// UsualJitter is the Out and Back of the link that ratings assume.
+const UsualJitter = 500 * time.Microsecond
+
 // Link describes the network between a dispatcher and its machines. They share one, which the dispatcher keeps current.
 type Link struct {
 	Hop time.Duration // one way, when nothing delays it

@@ -39,6 +39,7 @@ type group struct {
 
 	// These follow the traffic; see retune.
 	caution   float64       // of a typical machine
+	usable    time.Duration // the longest call that a typical query has time for, in the profile's time
 	longest   time.Duration // the longest call worth running at this load, in the profile's time
 	want      int           // the size of a full call
 	overhead  float64       // the products that one more call costs
@@ -85,7 +86,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	s.frees, s.Linger = s.FreeAt(now), g.linger
 	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.Linger/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestKeeping(g.keptCredit()); {
-	case busy && s.doubt(now)+2*s.Detour > 4*(2*link.Hop+link.Out+turnSlack(link)):
+	case busy && s.doubt(now)+2*s.Detour > mostDoubt(link):
 		// A call queued behind a noisy one, or on a slow path, would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
@@ -95,6 +96,12 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	default:
 		s.place(&g.cold, ready)
 	}
+}
+
+// mostDoubt is the doubt above which a machine gets no call until its result is back. A link that is quieter than the
+// rehearsed one doesn't lower it, or slots would idle between calls in a pool that was rated with them busy.
+func mostDoubt(l *match.Link) time.Duration {
+	return 4 * (2*l.Hop + max(l.Out, match.UsualJitter) + turnSlack(l))
 }
 
 // doubt is how much later than predicted the machine's slot may free, if that matters to its next call.
@@ -148,7 +155,8 @@ func (s *seat) lag() time.Duration {
 	if next := float64(s.group.urgentCall); next > 0 {
 		return time.Duration(match.CautionSigmas * s.Noise() * (math.Hypot(float64(s.Ending()), next) - next))
 	}
-	return time.Duration(float64(s.group.longest) * s.Noise())
+	// Under load longest is the end of the curve, which may be many deadlines away. No query would fit behind that.
+	return match.Scale(min(s.group.longest, s.group.usable), s.Noise())
 }
 
 // fitBy returns the best call that ends by a deadline.

@@ -146,7 +146,7 @@ func (g *group) slots() float64 {
 
 func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
 	best := g.sizes.within(usable)
-	g.longest = g.sizes.step * sizeSteps
+	g.usable, g.longest = max(0, usable), g.sizes.step*sizeSteps
 	// A long call keeps work on one machine while others may idle, which leaves less time to absorb a burst.
 	const steps = 16
 	worth := func(step int) float64 {

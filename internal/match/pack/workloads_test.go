@@ -107,3 +107,27 @@ classes: [{name: a, share: 0.17, deadline: 200ms, sizes: [[100, 6], [1200, 1.5],
 load: [{at: 0s, rated: 2}, {at: 12s, rated: 2}]
 `))
 }
+
+// A rehearsal hides a stall here, since it matches at every event and a dispatcher only once a turn.
+func TestACurveThatRunsFarPastTheDeadlineKeepsNoCallFromABusyMachine(t *testing.T) {
+	keepsPromises(t, boxes(t, "slots: 2, curve: [[1, 1], [4000, 540]], noise_cv: 0.1", `
+pool: {box: 30}
+classes: [{name: a, share: 1, deadline: 19ms, sizes: [[20, 1], [60, 1]]}]
+load: [{at: 0s, rated: 1}, {at: 11s, rated: 1}]
+`))
+}
+
+// The simulator's link has no jitter. These calls are almost noisy enough for a slot to wait for each result.
+func TestALinkQuieterThanTheRehearsedOneCostsNoCapacity(t *testing.T) {
+	r := keepsPromises(t, boxes(t, "slots: 2, curve: [[8, 3.4], [256, 13.1], [512, 24.6], [1024, 50.2]], noise_cv: 0.1", `
+pool: {box: 100}
+classes:
+  - {name: a, share: 0.42, deadline: 685ms, sizes: [[1500, 1]]}
+  - {name: b, share: 0.44, deadline: 110ms, sizes: [[700, 1]]}
+  - {name: c, share: 0.14, deadline: 46ms, sizes: [[1100, 1]]}
+load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]
+`))
+	if r.InTimeShare < 0.9995 {
+		t.Errorf("%.4f were in time", r.InTimeShare)
+	}
+}

@@ -10,9 +10,6 @@ import (
 	"larkspur/internal/node"
 )
 
-// jitter is how much later than Hop the policy is told to expect a slow call or result.
-const jitter = 500 * time.Microsecond
-
 // trial is one run at one rate. It stands where the dispatcher does, and is the policy's Sink.
 type trial struct {
 	catalog   *catalog.Catalog
@@ -50,7 +47,7 @@ type call struct {
 func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
 	t := &trial{catalog: spendable(c.Catalog, c.Workload), cell: c, random: rand.New(rand.NewPCG(c.Seed, 2)), stopEarly: stopEarly}
 	t.policy = c.Policy(t.catalog, c.Workload)
-	link := &match.Link{Hop: Hop, Out: jitter, Back: jitter}
+	link := &match.Link{Hop: Hop, Out: match.UsualJitter, Back: match.UsualJitter}
 	for i, count := range c.Counts {
 		profile := &t.catalog.Types[i]
 		// Speeds are spread evenly, not drawn, so that a small cell isn't rated on a lucky draw.
