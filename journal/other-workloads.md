@@ -89,12 +89,38 @@ and a horizon of 250 ms for 500 to 3.
   0.05% at scale 1 and 0.2% at 0.1, where its p99 falls from 67 to 58 ms.
 - Better ratings ended the search sooner, and `bursty-classes` got a pool that was 0.9% dearer. The search now goes on if one type beats the model.
 
+## Held in rehearsal, missed in `sim`
+
+Six pools with noisy calls missed 1 to 16% at their rating. No machine was probed, rested or benched. In five, queries
+aged in the queue until they were dropped, and one trace showed 170 of 194 machines idle meanwhile. Both causes were in the policy.
+
+| cause | why the rehearsal hid it | change |
+| --- | --- | --- |
+| A call queued behind another allowed for one sigma of the longest call on the *curve*: 26 ms of a 26 ms deadline. Nothing fitted on a busy machine, and two such machines end a round of matching | it matches at every event, and a dispatcher once in 0.5 ms. Given such turns, it missed too | the allowance is for the longest call that a query has time for |
+| Whether a slot waits for its result turned on the link's jitter. The sixth pool's slots idled 4% of the time | it assumes 0.5 ms of jitter, at which they don't wait, and `sim` has next to none | less jitter than that doesn't change the choice |
+
+All six now keep 99% in every window, and four are rated 7 to 21% more for a dollar. The seeds below are fresh.
+
+| | before | after |
+| --- | --- | --- |
+| **100 with no deadline over 60 ms:** broke a promise | 23 | 14 |
+| missed at the rating | 2, by 34 and 44% | 0 |
+| under-rated | 21 | 13 |
+| rating ÷ limit: mean, tenth percentile | 0.867, 0.692 | 0.880, 0.744 |
+| **100 of any kind:** broke a promise, all by under-rating | 6 | 5 |
+
+Of the 200, 19 became over 1% cheaper, none over 1% dearer, and none newly broke a clause. `peak` is 0.05% dearer, and 0.11% at scale 0.1.
+
+- Allowing only for the running call, or for a full one, mended the same pools, but made `peak` 0.13% or 0.07% dearer.
+- Turns in the rehearsal made `peak` 0.46% dearer, and lowered two of the six ratings by 4 and 10% though `sim` held them. I left them out.
+
 ## What is left
 
 - All 7 fresh under-rated runs have no deadline over 50 ms. In those that I read among the others, one large query needs much of the pool
   at once, and the rehearsal's allowance is a third of the deadline.
-- Some pools with only tight deadlines miss 1 to 5% in `sim` at a rating that they held in rehearsal, and one of 19 machines far more. The two
-  that I read had noisy calls. Neither gangs nor the limit on rescues is the cause, and I didn't find it.
+- `paper-rm2-gpus` breaks `2.queries` and `2.products` with its own seed, and fails on 13 of seeds 1 to 200. At 38 queries a second, four misses
+  break a window, and here one burst brings eight. The rehearsal, whose windows slide more coarsely, has such a window on 6 of 200 seeds.
+  Its one 20-minute trial can't rule that out, and I didn't lower the rating.
 - With deadlines of seconds, a queue can still stand near its bound when an overload ends, and 1 to 2% are refused in the next 10 s.
 - For a demand the planner takes the cheapest pool, even if it is under-rated and one of twice the price is not.
 - Slots are kept only for the classes that the workload lists.
