@@ -303,3 +303,49 @@ The cases are too small for gangs or spaced turns, and their machines have one s
 One run, not repeated, by a model-run checker that wrote none of the product: `go run ./test/audit --seed 73419 --parallel 4` at `75ecddb`, on real processes.
 **46 cases: 0 violations, 40 known misses (a client that could ask no one), 3,081 edges (copies at a frozen dispatcher), and no host noise.**
 The cases fix their number of dispatchers and don't ask gRPC's health service, so they test neither `75ecddb`'s new layout nor the point of `b1c0e58`.
+
+## A seventh check
+
+A seventh model-run checker, which wrote none of the product, ran these once each at `77fe3c6`, on real processes held to 20 cores of a
+shared 32-core machine. The judge is unchanged.
+
+| run | violations | known misses | edges | host noise |
+| --- | --- | --- | --- | --- |
+| `go run ./test/audit --seed 60611 --parallel 4`: 46 cases | 0 | 36 | 2,678 | 0 |
+| the same with `LARKSPUR_DATAGRAMS=true`, for 18 cases that harm dispatchers or workers | 0 | 35 | 2,370 | 0 |
+| `larkspur bench test/audit/two-deadlines.yaml --record FILE`, then `go run ./test/audit FILE` | 0 | 0 | 0 | 0 |
+
+Every known miss was from a client that could ask no one, and every edge a copy at a frozen dispatcher.
+The 18 are `--cases '^(dispatcher-|workers|hosts|reclaims|someone|lost-claims|cells-cuts|one-sided|stutter-then-cut|storm)'`. The kernel counted
+944,597 UDP datagrams sent during them, and none during the 46. No buffer overflowed, so they say little about lost or reordered datagrams.
+
+`two-deadlines` has 25 ms and 2 s on 100 machines, at its rating of 3,674 queries a second, and kills one of two dispatchers.
+99.96% of 202,487 queries were in time, and 165,249 of 165,252 where promised. The product's checker also passed it.
+
+### A client that floods and never reads
+
+    go run ./test/audit/flood --binary ./larkspur --protocol node --connections 16
+
+A separate process sends valid queries to the one dispatcher that has the 37 machines, as fast as it can for 20 s, and dials again if dropped.
+gRPC uses streams, and REST pipelines. The other clients offer half the rating by all six interfaces. Memory is that dispatcher's `VmRSS`,
+read every 0.1 s. It was 120 or 121 MiB before each flood, and "after" is 8 s later.
+
+| protocol, connections | products, deadline | queries written | peak MiB | after | others in time during it | violations of promise 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| node, 1 | 100, 250 ms | 7,832,670 | 374 | 135 | 30.6% | 10 `1.local-outcome`, 1 `1.answered` |
+| node, 1 | 1,000, 60 s | 2,318,242 | 510, still rising | 450 | 0.7% | |
+| node, 16 | 100, 250 ms | 14,817,512 | 2,361 | 2,361 | 55.6% | |
+| the same with `--for 55s --after 3s` | 100, 250 ms | 31,060,540 | 2,667 | 1,758 | 63.9% | 24 `1.local-outcome`, 36 `1.answered`, 2 `1.connection` |
+| gRPC, 1 | 100, 250 ms | 2,078 | 121 | 92 | 99.8% | |
+| gRPC, 64 | 1,000, 60 s | 96,814 | 1,216 | 1,216 | 90.0% | 21 `1.answered` |
+| REST, 64 | 100, 250 ms | 107,800 | 121 | 88 | 97.6% | |
+| REST, 256 | 1,000, 60 s | 49,813 | 121 | 106 | 100% | |
+
+- **Promise 1 broke for the other clients in three floods: 94 violations,** with no fault, and no stall that the audit noticed. Stock queries
+  in the printed examples ended 0.55 to 0.85 s after they were sent, against a limit of 0.5 s, and Go clients ended queries themselves.
+- **The node protocol bounds memory for each connection, and not in all.** From reading the code: a dispatcher keeps reading a client whose
+  replies wait, up to 64 MiB, and accepts 16,384 connections. Sixteen cost about 160 MiB each.
+- **Admission doesn't tell clients apart,** so a flood takes the others' share. The load is above the rating then, so the 99% isn't promised.
+  The judge can't see the flood, and its findings under promise 2 aren't counted here.
+- **A flood changes the pool.** In the first row the controllers took its 100 products a query for the mix, and released 25 of the 37 machines
+  during the overload. The others had 70.5% in time in the 8 s after it ended, until replacements booted.
