@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/uplink"
+	"larkspur/internal/wire"
 )
 
 // fleet is what controllers can see of dispatchers and workers. Each dispatcher has a real uplink, and reports the
@@ -30,6 +31,7 @@ type fleet struct {
 	speeds   map[string]float64
 	parked   map[string]int   // for each machine that serves
 	odd      []config.Offered // added to each summary
+	refusing bool
 }
 
 type standIn struct {
@@ -123,5 +125,8 @@ func (d *standIn) summarize(full bool) config.Summary {
 		s.Offered = []config.Offered{{Deadline: d.deadline, Queries: n, Products: n * uint64(d.size)}}
 	}
 	s.Offered = append(s.Offered, d.odd...)
+	if d.refusing {
+		s.Outcomes[wire.Predicted], s.Outcomes[wire.Overloaded] = 100, 100
+	}
 	return s
 }

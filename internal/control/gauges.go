@@ -11,6 +11,9 @@ import (
 	"larkspur/internal/plan"
 )
 
+// overloadMemory outlasts the two windows in which a mix is measured.
+const overloadMemory = 5 * observe.Every
+
 // gauges turn the dispatchers' summaries into changes of demand, workload and speeds.
 type gauges struct {
 	next   time.Duration
@@ -25,6 +28,9 @@ type gauges struct {
 	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
 	vetting bool
 	vetted  *catalog.Workload // that the next draft should adopt
+	// Until overloadedUntil no lighter workload is adopted. A flood of small queries would otherwise have machines
+	// released as not needed, just when load is being refused.
+	overloadedUntil time.Duration
 }
 
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }
@@ -76,7 +82,14 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
 	sample, was := g.meter.Take(), *d.settings()
 	feasible := func(deadline time.Duration) bool { return plan.CheckDeadline(&was.Catalog, deadline) == nil }
-	if w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); changed && !g.vetting {
+	if sample.Refusing {
+		g.overloadedUntil = now + overloadMemory
+	}
+	switch w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); {
+	case !changed || g.vetting:
+	case now < g.overloadedUntil && l.survey(d).lighter(&w):
+		g.mix.Forget()
+	default:
 		l.vet(d, w)
 	}
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {

@@ -173,6 +173,21 @@ func TestDriftChangesTheRatingAndThePlan(t *testing.T) {
 	}
 }
 
+func TestAFloodOfSmallQueriesReleasesNoMachine(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	r.qps = func(time.Duration) float64 { return 3000 }
+	r.RunFor(5 * time.Second)
+	before := r.latest()
+	r.odd, r.refusing = []config.Offered{{Deadline: r.deadline, Queries: 100_000, Products: 1_000_000}}, true
+	r.RunFor(21 * time.Second)
+	r.odd, r.refusing = nil, false
+	r.RunFor(30 * time.Second)
+	r.expect(r.latest() == before, "it changed the configuration")
+
+	r.size /= 2
+	r.await("a cheaper pool for lighter traffic that is served", 30*time.Second, func() bool { return r.billed < before.Spend })
+}
+
 func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
 	hopeless := config.Offered{Deadline: 5100 * time.Microsecond, Queries: 30, Products: 30}
 	r := ready(t, settings(100, 3000))

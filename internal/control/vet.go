@@ -42,6 +42,11 @@ func (s *situation) unservable(w *catalog.Workload) (upTo time.Duration) {
 	return upTo
 }
 
+// lighter reports whether the same machines could serve more queries of a workload than of the saved one.
+func (s *situation) lighter(w *catalog.Workload) bool {
+	return s.supposing(w, 0).limit(s.healthy()) > s.limit(s.healthy())
+}
+
 // assumes reports whether the saved workload has a deadline as short as the class's.
 func (s *situation) assumes(c catalog.Class) bool {
 	return slices.ContainsFunc(s.Settings.Workload.Classes, func(old catalog.Class) bool { return old.Deadline <= c.Deadline })

@@ -9,24 +9,29 @@ import (
 	"time"
 
 	"larkspur/internal/config"
+	"larkspur/internal/wire"
 )
 
 // Every is the time between samples.
 const Every = time.Second
+
+const refusingShare = 0.05
 
 // Sample is what the whole cluster saw in one period.
 type Sample struct {
 	Heard    bool    // whether any dispatcher reported
 	Products float64 // offered a second
 	Offered  []config.Offered
+	Refusing bool               // over refusingShare of the queries were refused as overloaded
 	Speeds   map[string]float64 // by type, over its machines
 	InUse    map[string]float64 // by type, the share of its machines that aren't parked
 }
 
 // Meter adds up summaries. Its zero value is ready.
 type Meter struct {
-	readings map[string]*reading
-	offered  []config.Offered
+	readings          map[string]*reading
+	offered           []config.Offered
+	refused, answered uint64
 }
 
 type reading struct {
@@ -50,11 +55,14 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 		r.products += o.Products
 	}
 	m.offered = append(m.offered, s.Offered...)
+	m.refused += s.Outcomes[wire.Overloaded]
+	m.answered += s.Outcomes[wire.Overloaded] + s.Outcomes[wire.Predicted]
 }
 
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, InUse: map[string]float64{}}
+	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	machines, parked := map[string]float64{}, map[string]float64{}
 	for _, name := range slices.Sorted(maps.Keys(m.readings)) {
 		r := m.readings[name]
@@ -76,6 +84,6 @@ func (m *Meter) Take() Sample {
 		s.InUse[name] = n / (n + parked[name])
 	}
 	clear(m.readings)
-	m.offered = nil
+	m.offered, m.refused, m.answered = nil, 0, 0
 	return s
 }

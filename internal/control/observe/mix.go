@@ -75,6 +75,9 @@ func (m *Mix) Ignore(upTo time.Duration, assumed *catalog.Workload) (catalog.Wor
 	return m.measured(assumed)
 }
 
+// Forget drops the windows that have closed.
+func (m *Mix) Forget() { m.long, m.windows = histogram{}, 0 }
+
 func (m *Mix) counts(b bin) bool { return m.ignoring == 0 || deadlineKey(b.deadline) > m.ignored }
 
 func (m *Mix) measured(assumed *catalog.Workload) (catalog.Workload, bool) {
