@@ -1,14 +1,19 @@
 package dispatch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"larkspur/internal/node"
 	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
+
+// mostUnread is in bytes.
+const mostUnread = 64 << 20
 
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
 type client struct {
@@ -62,9 +67,30 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		err = fmt.Errorf("unknown frame kind %d", kind)
 	}
 	if err != nil {
-		c.d.env.Log().Warn("dropping a client", "client", c.conn.Peer().Name, "error", err)
-		c.conn.Close()
-		c.Closed(c.conn, err)
+		c.drop(err)
+	}
+}
+
+func (c *client) close() {
+	c.conn.Close()
+	c.Closed(c.conn, nil)
+}
+
+func (c *client) drop(err error) {
+	c.d.env.Log().Warn("dropping a client", "client", c.conn.Peer().Name, "error", err)
+	c.close()
+}
+
+// dropDeafClients bounds the replies that wait for all clients together. Those that hold the most go first.
+func (d *Dispatcher) dropDeafClients() {
+	unread := 0
+	for _, c := range d.clients {
+		unread += c.conn.Pending()
+	}
+	for unread > mostUnread {
+		c := slices.MaxFunc(d.clients, func(a, b *client) int { return cmp.Compare(a.conn.Pending(), b.conn.Pending()) })
+		unread -= c.conn.Pending()
+		c.drop(errors.New("it doesn't read its replies"))
 	}
 }
 

@@ -109,6 +109,7 @@ func (d *Dispatcher) review() {
 	}
 	d.relay.rest(now)
 	d.reviewStrain(now)
+	d.dropDeafClients()
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
 	why := ""
@@ -132,8 +133,7 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 	for i := len(d.clients) - 1; i >= 0; i-- {
 		switch c := d.clients[i]; {
 		case now-c.heard > clientPatience:
-			c.conn.Close()
-			c.Closed(c.conn, nil)
+			c.close()
 		case now-c.heard < clientHeard && c.conn.Peer().Role != node.Dispatcher:
 			heard++
 		}

@@ -14,6 +14,9 @@ import (
 // ErrSlowPeer closes a connection that holds more than Options.MaxPending unwritten bytes.
 var ErrSlowPeer = errors.New("the peer does not read what is written to it")
 
+// A client isn't read while over mostAhead bytes wait for it. Clients themselves always read, so this can't deadlock.
+const mostAhead = 1 << 20
+
 type conn struct {
 	loop     *Loop
 	link     *link // nil until the handshake is over
@@ -100,7 +103,9 @@ func (c *conn) flush() {
 	c.loop.timers.Set(&c.alarm, node.Never)
 	if c.link != nil && c.link.fd >= 0 && !c.cut {
 		c.enqueue()
-		if !c.full && len(c.queue) > 0 {
+		if c.full {
+			c.rewatch()
+		} else if len(c.queue) > 0 {
 			c.write()
 		}
 	}
@@ -161,6 +166,8 @@ func (c *conn) rewatch() {
 	var events uint32
 	switch {
 	case c.cut:
+	case c.full && c.link.peer.Role == node.Client && c.Pending() > mostAhead:
+		events = unix.EPOLLOUT
 	case c.full:
 		events = unix.EPOLLIN | unix.EPOLLOUT
 	case c.dozing:

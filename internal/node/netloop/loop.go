@@ -83,10 +83,11 @@ type Loop struct {
 	buffers
 	stampedRead stampedRead
 
-	pace     time.Duration // as the role has set it
-	stopping bool
-	stalled  bool
-	running  []func() // the posted functions of this turn; kept for its capacity
+	pace       time.Duration // as the role has set it
+	spareReads int           // in this turn
+	stopping   bool
+	stalled    bool
+	running    []func() // the posted functions of this turn; kept for its capacity
 
 	ctx      context.Context // ends when the loop does
 	cancel   context.CancelFunc

@@ -271,6 +271,30 @@ func TestPeerThatStopsReadingIsDropped(t *testing.T) {
 	}
 }
 
+func TestClientIsNotHeardUntilItHasCaughtUp(t *testing.T) {
+	heard := newProbe()
+	server, client := start(t, node.Dispatcher, netloop.Options{}), start(t, node.Client, netloop.Options{})
+	c, p := client.dial(server.listen(t, heard))
+	next(t, p.opened)
+	accepted := next(t, heard.opened)
+	client.do(func() { // it reads nothing meanwhile
+		for range 48 {
+			server.send(accepted, make([]byte, 1<<20), 0)
+		}
+		server.do(func() {})
+		c.Reserve(1, 1, 0)
+		node.Flush(c)
+		time.Sleep(100 * time.Millisecond)
+		if len(heard.frames) > 0 {
+			t.Error("it was heard")
+		}
+	})
+	next(t, heard.frames)
+	for range 48 {
+		next(t, p.frames)
+	}
+}
+
 func TestLimitOnConnections(t *testing.T) {
 	heard := newProbe()
 	addr := start(t, node.Dispatcher, netloop.Options{MaxConns: 1}).listen(t, heard)

@@ -12,7 +12,7 @@ import (
 	"larkspur/internal/node/prefetch"
 )
 
-// maxReads bounds the reads of one connection in one turn, so that one flooding peer can't starve the others.
+// maxReads is how many reads a turn has beyond each connection's first, so that flooding peers can't starve the others.
 const maxReads = 8
 
 // readAll serves a turn's events.
@@ -21,6 +21,7 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 		l.ready = append(l.ready, l.conns.at(e.Fd))
 	}
 	l.expect()
+	l.spareReads = maxReads
 	for i, c := range l.ready {
 		if c != nil && l.conns.at(events[i].Fd) == c {
 			c.ready(events[i].Events)
@@ -67,7 +68,8 @@ func (c *conn) ready(events uint32) {
 	}
 	// A short read empties the socket, but an end that came with those bytes would cause no further event.
 	l, ending, more := c.loop, events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, true
-	for i := 0; i < maxReads && more && !c.closed; i++ {
+	for i := 0; (i == 0 || l.spareReads > 0) && more && !c.closed; i++ {
+		l.spareReads -= min(i, 1)
 		l.stats.Reads++
 		l.stats.Syscalls++
 		n, errno := c.read(scratch(&l.raw))
