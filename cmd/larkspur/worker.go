@@ -62,9 +62,7 @@ func (c *workerCmd) Run(ctx context.Context) error {
 	}
 	err := c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
 		r, err := start(ctx, loop)
-		if !c.Rented { // which has yet to allocate its machine
-			resident.Collect(loop)
-		}
+		resident.Collect(loop) // not when a rented machine boots, which hundreds do at once
 		if err := resident.Shed(); err != nil {
 			loop.Log().Debug("keeping the pages that starting touched", "error", err)
 		}
@@ -102,7 +100,6 @@ func (c *workerCmd) startRented(_ context.Context, loop *netloop.Loop) (running,
 			m.Obey(o)
 		case o.Boot != nil:
 			m = machine.New(loop, *o.Boot)
-			resident.Collect(loop)
 		}
 	}}, nil
 }
