@@ -28,6 +28,8 @@ import (
 const (
 	// generatorQPS is the load for each load generator, which leaves it idle for half of the time.
 	generatorQPS = 60_000
+	// generatorLinks is how many connections it can ping besides. Each client has one to every dispatcher.
+	generatorLinks = 512
 	// clockError covers a line's way through a pipe, and a frame's between hosts, on a busy machine.
 	clockError = 100 * time.Millisecond
 	// endPatience is how long hosts get to hear that the run is over. One that misses it finds the port closed.
@@ -201,7 +203,9 @@ func (o *Options) generators() int {
 	if o.Play.FindCapacity {
 		peak = o.Plan.LimitQPS
 	}
-	return cmp.Or(o.Generators, max(1, int(math.Ceil(peak/generatorQPS))))
+	clients := o.Play.Scenario.Clients.Count
+	forPings := min(clients, (clients*o.Play.Dispatchers+generatorLinks-1)/generatorLinks)
+	return cmp.Or(o.Generators, max(1, forPings, int(math.Ceil(peak/generatorQPS))))
 }
 
 func (o *Options) newLoop(self node.Peer) (*netloop.Loop, error) {
