@@ -59,7 +59,14 @@ The final rule against the build before it, in turns, with seeds 551 to 553:
 | `taskset -c 0-2 larkspur bench peak --scale 0.4 --duration 10s` | 21, 5, 30% | 53, 47, 51% |
 | `larkspur bench peak --scale 0.6 --pack 2500 --duration 10s` | 0.2, 2.6, 0.1% | 46, **4.7**, 41% |
 
-I didn't find out why one of those still collapsed. To see what a false alarm costs, a real-time process took all four cores of a run at scale 0.3.
+`991cbe7` against `6bbc878`, in turns on an otherwise idle host with slower cores: `bench peak --scale 0.4 --duration 12s`, seeds 571 to 574.
+
+| cores | before | after |
+| --- | --- | --- |
+| 4 | 11.5, 17.1, 11.8, 9.9% | 48.6, 40.4, 41.8, 41.5% |
+| 3 | 0.02, 0.01, 0.29, 0.08%, three of them invalid | 42.0, 39.2, 30.7, 38.4% |
+
+Both builds took up to a minute to start there. I didn't find out why one packed run still collapsed. To see what a false alarm costs, a real-time process took all four cores of a run at scale 0.3.
 These are one run each, all invalid because the generator stalled too, with an edge that gave way more slowly than the final one.
 
 | cores are taken | before | after |

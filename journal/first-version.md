@@ -1,6 +1,6 @@
 # The first version
 
-Commit `0465d65`, tagged `first-version`: KAIROS on a real cluster, with `kairos-guarded` as the default. Later versions are
+Commit `0465d65`, called `first-version`: KAIROS on a real cluster, with `kairos-guarded` as the default. Later versions are
 measured against it. The `pack` policy was already in the tree, untuned and off the default path, because the policies
 were written side by side on one interface. Everything below is from real processes.
 
