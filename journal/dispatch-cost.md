@@ -115,3 +115,16 @@ that collapsed, workers also took 12 cores and not 7. I didn't find out what set
 
 What is left is two thirds kernel. About 2,000 writes a second still wake their reader, at some 20 µs each, and half of those go to small boxes
 that have rested. A rest that the worker knew of could end on its own timer, but then the box couldn't be called on in a burst, so that wasn't built.
+
+## With nine
+
+After the last rows of the table of changes, and [the work on falling behind](falling-behind.md), nine dispatchers are enough. `991cbe7` and the new code took turns
+on an otherwise idle host, for 60 s each. The new runs are in [the figures](../docs/performance.md#the-peak).
+
+| `991cbe7`, seed | withheld | in time | promises | queries for each core | ratio |
+| --- | --- | --- | --- | --- | --- |
+| 591, 592, 593 | 0.7, 0.3, 0.1 | 99.19, 99.99, 99.67% | broken, kept, broken | 85,200, 87,900, 91,100 | 2.31, 2.23, 2.39 |
+| 621, 622, 623 | 4.5, 0.2, 0.2 | 90.51, 99.99, 99.84% | broken, kept, broken | 67,900, 88,300, 90,500 | 2.09, 2.27, 2.39 |
+
+So the new code is 4 to 6% cheaper, and kept every promise in five runs of six against two. But the old code also passed twice HAProxy here, where it had 1.75 to 1.95 on
+another day. Most of the goal was met by the host, and the margin is thin. In the quietest hour I saw, one 20 s run at `f3c44e9` had 151,800 against 57,200.

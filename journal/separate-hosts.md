@@ -94,3 +94,13 @@ They are one run each, and between them I left out the hosts that had done worst
 - **More margin was a wrong guess.** Most misses were late answers, so I gave replies 3 ms more. Lateness fell by a third, but shorter calls are more calls, and four worker hosts tipped over.
 - On one 32-core host with `--pack 500`, a million a second was an invalid run with 17% in time.
 - The control plane had no trouble: 12,436 workers came up, and the controllers used 0.1 of a core.
+- Later, with cheaper dispatchers, packed workers [did hold a million on one host](../docs/performance.md#a-million-a-second-on-one-host), but only in its fast hours.
+
+## Waves on one host
+
+`reclaim` at scale 1 on one host missed at two kinds of moment, both with a stall in the host's agent.
+
+- **900 replacements boot.** Each collected garbage as its machine booted, and all workers share one priority. With that moved back to the start of the process,
+  the 5 s after the second wave went from 98.5 to 99.8% in time. The first wave went from 99.1 to 97.0%, in a run with a core withheld, so the cure isn't shown.
+- **900 released processes end**, which stalled the agent for 0.3 to 0.5 s each time. Real machines wouldn't share a kernel. Ending them in turn would make the test
+  easier unless they were frozen first, and releasing in batches touches the budget's 10 s. I built neither.
