@@ -349,3 +349,34 @@ read every 0.1 s. It was 120 or 121 MiB before each flood, and "after" is 8 s la
   The judge can't see the flood, and its findings under promise 2 aren't counted here.
 - **A flood changes the pool.** In the first row the controllers took its 100 products a query for the mix, and released 25 of the 37 machines
   during the overload. The others had 70.5% in time in the 8 s after it ended, until replacements booted.
+
+## An eighth check
+
+An eighth model-run checker, which wrote none of the product, ran these once each at `682da0c`, on real processes on a shared 32-core machine.
+The judge is unchanged.
+
+`go run ./test/audit --seed 730519 --parallel 4` **failed. 46 cases: 4 violations, 38 known misses, 3,028 edges, and no host noise.**
+
+All four are `4.ledger` in `storm-2`, for one rent of four machines, and the log shows them to be the judge's mistake. A budget of $2.83 was saved at
+18.434 s, the rent took the ledger to $2.11 at 18.435 s, and a cut to $1.50 was saved at 18.484 s. The judge looks at the budget only 100 ms
+before and after a rent, so it missed the one in force. It wasn't corrected, and the run wasn't repeated.
+
+The floods are `go run ./test/audit/flood --binary B`, as above. The dispatcher had 119 or 120 MiB before each.
+
+| protocol, connections | products, deadline | queries written | peak MiB | others in time during it | after | violations of promise 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| node, 1 | 100, 250 ms | 150,592 | 120 | 97.8% | 100% | |
+| node, 16 | 100, 250 ms | 3,388,328 | 330 | 75.6% | 100% | |
+| node, 1 | 1,000, 60 s | 129,705 | 174 | 95.5% | 100% | |
+| gRPC, 64 | 1,000, 60 s | 96,311 | 967 | 88.3% | 100% | 16 `1.answered` |
+
+**The gRPC flood still breaks promise 1 for the other clients.** The printed examples ended 0.52 s after they were sent, against a limit of 0.5 s.
+
+From reading the changes since `77fe3c6`:
+
+- No hang or spin was found in not reading a client, or in sharing a turn's reads.
+- The 64 MiB limit closes whoever has most waiting, not whoever has stopped reading. Beside 64 or more deaf connections, that can be a client
+  that reads, or the dispatcher's own gateway, with over 1 MiB waiting. This wasn't reproduced.
+- A lighter mix waits for as long as an overload lasts. In the simulator, a change to the mix of `two-deadlines` at 9,000 queries a second
+  left the rating at 787 to the end of the run, 30 s later, against 3,686 before `72205d2`. As many queries were in time.
+- `3f0066e` makes no test of the product easier. Arrivals, connections and the checker's limits are the same, unless a busy client is split.
