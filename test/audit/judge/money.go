@@ -29,7 +29,7 @@ func (e *Evidence) money(r *Report) {
 			r.Add(Violation, "4.rented-twice", "%s", m.Machine)
 		}
 		rented[m.Machine] = true
-		if budget := max(e.latest(m.Rented-e.Slack).Budget, e.latest(m.Rented+e.Slack).Budget); e.spend(m.Rented) > budget {
+		if budget := e.budgetAround(m.Rented); e.spend(m.Rented) > budget {
 			r.Add(Violation, "4.ledger", "renting %s at %v takes the ledger to %d, of %d", m.Machine, m.Rented, e.spend(m.Rented), budget)
 		}
 	}
@@ -55,6 +55,17 @@ func (e *Evidence) money(r *Report) {
 			}
 		}
 	}
+}
+
+// budgetAround returns the highest budget that may have been in force at that time, which is known only to within Slack.
+func (e *Evidence) budgetAround(at time.Duration) int64 {
+	budget := e.latest(at - e.Slack).Budget
+	for i := range e.Versions {
+		if seen := e.Versions[i].At; (seen - at).Abs() <= e.Slack {
+			budget = max(budget, e.latest(seen).Budget)
+		}
+	}
+	return budget
 }
 
 // ordered reports whether a version saved at that time may have that budget: the last that was acknowledged, or one
