@@ -380,3 +380,6 @@ From reading the changes since `77fe3c6`:
 - A lighter mix waits for as long as an overload lasts. In the simulator, a change to the mix of `two-deadlines` at 9,000 queries a second
   left the rating at 787 to the end of the run, 30 s later, against 3,686 before `72205d2`. As many queries were in time.
 - `3f0066e` makes no test of the product easier. Arrivals, connections and the checker's limits are the same, unless a busy client is split.
+
+`e1299df` has the judge take the highest budget within its 100 ms. Another model-run checker confirmed from the logs that the ledger was within the budget in force, and
+found the change otherwise as strict. `storm-2` alone, with the same seed, then had no violation, though its timing differed.

@@ -22,8 +22,12 @@ The controllers took the flood's small queries for the new mix. A demand in quer
 The other clients had 70% in time in the 8 s after it ended.
 
 I could have kept the machines and adopted the mix. But the rating would then be far too high for the real traffic as the flood ended. So a lighter mix waits until refusals stop.
-The price is that a real change to lighter traffic isn't planned for while the pool is overloaded. The others now have 98 to 100% afterwards.
+The price is that a real change to lighter traffic isn't rated or planned for while the pool is overloaded. The others now have 98 to 100% afterwards.
 
 ## Not built
+
+A flood over gRPC still takes a dispatcher to about 1 GiB, and makes a few of the others' queries end late. I didn't look into it.
+
+The shared limit closes whoever has the most waiting. Beside 64 deaf connections or more, that could be a client that does read.
 
 Admission doesn't tell clients apart, so a flood that does read its answers takes most of the capacity. Fair shares would need to know who a client is, and all share one token.
