@@ -359,7 +359,7 @@ The judge is unchanged.
 
 All four are `4.ledger` in `storm-2`, for one rent of four machines, and the log shows them to be the judge's mistake. A budget of $2.83 was saved at
 18.434 s, the rent took the ledger to $2.11 at 18.435 s, and a cut to $1.50 was saved at 18.484 s. The judge looks at the budget only 100 ms
-before and after a rent, so it missed the one in force. It wasn't corrected, and the run wasn't repeated.
+before and after a rent, so it missed the one in force. The whole run wasn't repeated.
 
 The floods are `go run ./test/audit/flood --binary B`, as above. The dispatcher had 119 or 120 MiB before each.
 
