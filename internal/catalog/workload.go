@@ -40,3 +40,12 @@ func (w *Workload) MeanSize() float64 {
 	}
 	return sum
 }
+
+// ShortestDeadline is that of the most urgent class. There must be one.
+func (w *Workload) ShortestDeadline() time.Duration {
+	shortest := w.Classes[0].Deadline
+	for i := range w.Classes {
+		shortest = min(shortest, w.Classes[i].Deadline)
+	}
+	return shortest
+}

@@ -29,7 +29,7 @@ func CheckDeadline(c *catalog.Catalog, deadline time.Duration) error {
 
 // CheckBudget fails if the budget buys no machine that can meet the shortest deadline.
 func CheckBudget(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) error {
-	deadline := shortestDeadline(w)
+	deadline := w.ShortestDeadline()
 	var cheapest *catalog.Type
 	for i := range c.Types {
 		if t := &c.Types[i]; meets(t, deadline) && (cheapest == nil || t.Price < cheapest.Price) {
@@ -48,7 +48,7 @@ func CheckBudget(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money) 
 
 // CheckPool fails if a fixed pool is over the budget or a quota, or has no machine that can meet the shortest deadline.
 func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, pool Pool) error {
-	deadline, known, useful := shortestDeadline(w), 0, false
+	deadline, known, useful := w.ShortestDeadline(), 0, false
 	for i := range c.Types {
 		t := &c.Types[i]
 		n := pool[t.Name]
@@ -67,14 +67,6 @@ func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, po
 		return fmt.Errorf("the pool costs $%g an hour, which is over the budget of $%g", price.USD(), budget.USD())
 	}
 	return nil
-}
-
-func shortestDeadline(w *catalog.Workload) time.Duration {
-	shortest := w.Classes[0].Deadline
-	for i := range w.Classes {
-		shortest = min(shortest, w.Classes[i].Deadline)
-	}
-	return shortest
 }
 
 // meets reports whether any call on the type is quick enough for the deadline.

@@ -54,7 +54,7 @@ func (r *Request) arrange(n counts) Layout {
 
 // calls returns how many calls a second the machines make at their limit.
 func (r *Request) calls(n counts) (calls float64) {
-	deadline := shortestDeadline(r.Workload)
+	deadline := r.Workload.ShortestDeadline()
 	for i, count := range n {
 		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
 			size := t.Curve.Best(deadline)
@@ -75,7 +75,7 @@ func (r *Request) mostCuts(n counts) float64 {
 		largest := float64(c.Sizes[len(c.Sizes)-1].Products)
 		cuts = min(cuts, products*c.Deadline.Seconds()/(largest*shallowestCell*burstiness))
 	}
-	deadline := shortestDeadline(r.Workload)
+	deadline := r.Workload.ShortestDeadline()
 	for i, count := range n {
 		if t := &r.Catalog.Types[i]; count > 0 && float64(count)*t.Limit(deadline) > majorShare*products && !r.isBaseline() {
 			// A part that lacked the type would be rehearsed without it, however much of the pool it is.
@@ -90,7 +90,7 @@ func (r *Request) servesAll(typeIndex int) bool {
 	if r.isBaseline() {
 		return r.beyond(typeIndex) == 0
 	}
-	return meets(&r.Catalog.Types[typeIndex], shortestDeadline(r.Workload))
+	return meets(&r.Catalog.Types[typeIndex], r.Workload.ShortestDeadline())
 }
 
 func (r *Request) policy() string { return cmp.Or(r.Policy, policy.Default) }

@@ -35,9 +35,10 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
-	share := r.efficiency(r.shape(n, 1), 1)
+	cell := r.shape(n, 1)
+	share := r.efficiency(cell, 1)
 	if share < doubtfulShare && !r.isBaseline() {
-		if larger := r.shape(n, closerLook); !slices.Equal(larger, r.shape(n, 1)) {
+		if larger := r.shape(n, closerLook); !slices.Equal(larger, cell) {
 			share = r.efficiency(larger, closerLook)
 		}
 	}
@@ -65,7 +66,7 @@ func (r *Request) speedDoubt(n counts) float64 {
 	var sum, variance float64
 	for i, count := range n {
 		t := &r.Catalog.Types[i]
-		each := t.Limit(shortestDeadline(r.Workload))
+		each := t.Limit(r.Workload.ShortestDeadline())
 		sum += float64(count) * each
 		variance += float64(count) * each * each * t.SpeedSpread * t.SpeedSpread / 3
 	}

@@ -55,7 +55,7 @@ func (m *Mix) Observe(offered []config.Offered, assumed *catalog.Workload, feasi
 	// The first window that differs may straddle the change, or be a blip. The second is all new traffic.
 	differed := m.differed
 	if m.differed = window.differs(expect(assumed)); m.differed || m.windows == longWindows {
-		m.long, m.windows = histogram{}, 0
+		m.Forget()
 	}
 	if m.differed && !differed {
 		return catalog.Workload{}, false

@@ -89,8 +89,14 @@ func keepsPromises(t *testing.T, s *scenario.Scenario) *report.Result {
 
 func readScenario(t *testing.T, text string) *scenario.Scenario {
 	t.Helper()
+	return readBeside(t, "two.yaml", twoMachines, text)
+}
+
+// readBeside reads a scenario from a folder that also holds its catalog.
+func readBeside(t *testing.T, catalogFile, catalogText, text string) *scenario.Scenario {
+	t.Helper()
 	dir := t.TempDir()
-	for name, content := range map[string]string{"two.yaml": twoMachines, "scenario.yaml": text} {
+	for name, content := range map[string]string{catalogFile: catalogText, "scenario.yaml": text} {
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}

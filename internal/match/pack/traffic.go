@@ -8,7 +8,6 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/match"
-	"larkspur/internal/node"
 )
 
 const (
@@ -53,16 +52,15 @@ type traffic struct {
 
 func newTraffic(w *catalog.Workload) traffic {
 	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1, tiers: newTiers(w)}
-	shortest := node.Never / 2
 	for i := range w.Classes {
 		c := &w.Classes[i]
-		shortest = min(shortest, c.Deadline)
 		t.slack += time.Duration(c.Share * c.MeanSize() / w.MeanSize() * float64(c.Deadline))
 		for _, s := range c.Sizes {
 			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
 		}
 	}
 	t.horizon = t.slack
+	shortest := w.ShortestDeadline()
 	t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
 	return t
 }

@@ -1,8 +1,6 @@
 package pack_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"larkspur/internal/lab/scenario"
@@ -14,20 +12,8 @@ import (
 // boxes returns a scenario for a catalog with one type, which is called box and has those further keys.
 func boxes(t *testing.T, kind, text string) *scenario.Scenario {
 	t.Helper()
-	dir := t.TempDir()
-	for name, content := range map[string]string{
-		"boxes.yaml":    "name: boxes\ntypes: [{name: box, usd_per_hour: 0.1, " + kind + "}]\n",
-		"scenario.yaml": "name: boxes\ncatalog: boxes.yaml\nbudget_usd_per_hour: 100\ndispatchers: 2\n" + text,
-	} {
-		if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
-	s, err := scenario.Read(filepath.Join(dir, "scenario.yaml"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	return s
+	return readBeside(t, "boxes.yaml", "name: boxes\ntypes: [{name: box, usd_per_hour: 0.1, "+kind+"}]\n",
+		"name: boxes\ncatalog: boxes.yaml\nbudget_usd_per_hour: 100\ndispatchers: 2\n"+text)
 }
 
 // boxCell returns a cell of boxes, and its limit.
