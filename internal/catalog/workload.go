@@ -7,6 +7,17 @@ type Workload struct {
 	Classes []Class `json:"classes"`
 	// GapCV is the coefficient of variation of the gaps between one client's queries; 1 is Poisson.
 	GapCV float64 `json:"gap_cv"`
+	// Delay is what the hosts and the network take out of each deadline. Zero means a quiet local network.
+	Delay Delay `json:"delay,omitzero"`
+}
+
+// Delay is the time that a query spends between processes, on its four hops: from the client to the dispatcher, on to
+// the worker, and back the same way.
+type Delay struct {
+	// Path is the usual time of the four hops together.
+	Path time.Duration `json:"path,omitempty"`
+	// Jitter is how much longer than usual the slowest hundredth of one hop's frames take, stalls of the hosts included.
+	Jitter time.Duration `json:"jitter,omitempty"`
 }
 
 // Class is one kind of query. Shares sum to 1 over a workload, and weights to 1 over a class.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/wire"
 )
 
@@ -22,6 +23,8 @@ type Summary struct {
 	Late     uint64                `json:"late,omitempty"`
 	// Latency counts predictions by LatencyBucket, without trailing zeros.
 	Latency []uint32 `json:"latency,omitempty"`
+	// Delay is what the cell has measured lately. It is zero until there are enough samples.
+	Delay catalog.Delay `json:"delay,omitzero"`
 	// Waiting and InFlight are the queries and calls that are open now. Both are 0 at rest.
 	Waiting  int `json:"waiting"`
 	InFlight int `json:"in_flight"`

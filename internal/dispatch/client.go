@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"larkspur/internal/node"
-	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
 
@@ -91,17 +90,6 @@ func (d *Dispatcher) dropDeafClients() {
 		c := slices.MaxFunc(d.clients, func(a, b *client) int { return cmp.Compare(a.conn.Pending(), b.conn.Pending()) })
 		unread -= c.conn.Pending()
 		c.drop(errors.New("it doesn't read its replies"))
-	}
-}
-
-var holders = [...]wire.Holder{registrar.Won: wire.ThisCopy, registrar.Duplicate: wire.AnotherCopy, registrar.Unknown: wire.MaybeAnotherCopy}
-
-// claim wins an ID for a query that the client sent elsewhere, and may have to end itself.
-func (c *client) claim(m wire.Claim) {
-	if c.d.view != nil && c.skew.Known() {
-		c.d.claimer.ClaimForClient(m.Key, m.Copy, m.Mark, c.skew.Local(m.By)-c.hop, func(v registrar.Verdict) {
-			(&wire.Verdict{Copy: m.Copy, Holder: holders[v]}).Send(c.conn)
-		})
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"larkspur/internal/match"
 	"larkspur/internal/node/prefetch"
-	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
 
@@ -29,12 +28,11 @@ type query struct {
 	scores []byte // nil until the first arrive
 	expiry alarm
 	trace  trace
+	idState
 
 	unscored int // products without a score
 	held     int // products that the policy or a call holds, and one more while its reply waits
 	cause    cause
-	claiming bool
-	vetting  bool // it is kept from the policy until its ID is won
 	retried  bool // after a failed call
 	passedOn bool // to another cell, which counts it
 }
@@ -78,11 +76,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	d.pace.note(in.Deadline)
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
-	q.cause, q.claiming, q.vetting, q.retried, q.passedOn, q.unscored = undecided, !in.Claimed, false, false, false, q.Size
+	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.trace.begin(in.Key, now-due)
-	if q.claiming {
-		d.claimer.Claim(in.Key, in.Copy, q.handle, q.claimBy(now))
-	}
+	q.claim(now, in)
 	switch {
 	case now >= q.Deadline:
 		q.end(now, arrivedLate)
@@ -101,13 +97,6 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 		// The grace lets a result that is barely late still be used.
 		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
 	}
-}
-
-// claimBy returns when to stop waiting for the registrars, so that "unavailable" arrives before the client gives up.
-// The reply may be as long on its way as the query was. On a path that took 27 ms each way, it otherwise came too late.
-func (q *query) claimBy(now time.Duration) time.Duration {
-	latest := q.Deadline + q.limit*3/5
-	return min(latest, max(latest-(now-q.Arrived), now+q.limit/3), q.Arrived+registrar.Patience)
 }
 
 // enqueue gives the query to the policy, or refuses it.
@@ -147,25 +136,6 @@ func (q *query) end(now time.Duration, why cause) {
 		q.d.claimer.Hurry()
 	} else {
 		q.answer(now)
-	}
-}
-
-func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
-	q := d.queries.all[handle]
-	q.claiming = false
-	d.repeats.Note(v)
-	why := q.cause
-	if v == registrar.Duplicate {
-		why = seenBefore
-	} else if v != registrar.Won {
-		why = unclaimed
-	}
-	switch {
-	case why != undecided:
-		q.Ended = false
-		q.end(d.env.Now(), why)
-	case q.vetting:
-		q.enqueue(d.env.Now())
 	}
 }
 

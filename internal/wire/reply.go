@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"time"
+
+	"larkspur/internal/node"
+)
+
+// Outcome is how a query ended. The first three are responses; the rest say that the query wasn't accepted.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Predicted Outcome = iota
+	Overloaded
+	DeadlineExceeded
+	Duplicate
+	Unavailable
+	Invalid
+	Outcomes // how many there are
+)
+
+func (o Outcome) String() string {
+	if o >= Outcomes {
+		return "unknown"
+	}
+	return [...]string{"predicted", "overloaded", "deadline_exceeded", "duplicate", "unavailable", "invalid"}[o]
+}
+
+// Reply ends a query.
+type Reply struct {
+	Tag     uint64
+	Version uint64 // of the configuration that the dispatcher was using
+	Outcome Outcome
+	Body    []byte // a float32 for each row if Predicted; otherwise the cause as text, or nothing
+}
+
+const replyHeader = 17
+
+// Send writes the reply, which may wait up to hold for company.
+func (r *Reply) Send(c node.Conn, hold time.Duration) {
+	b := c.Reserve(KindReply, replyHeader+len(r.Body), hold)
+	le.PutUint64(b, r.Tag)
+	le.PutUint64(b[8:], r.Version)
+	b[16] = byte(r.Outcome)
+	copy(b[replyHeader:], r.Body)
+}
+
+// Parse reads a reply in place.
+func (r *Reply) Parse(b []byte) error {
+	if len(b) < replyHeader || Outcome(b[16]) >= Outcomes {
+		return ErrMalformed
+	}
+	*r = Reply{le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16]), b[replyHeader:]}
+	return nil
+}
