@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net"
-	"os"
 	"time"
 
 	"larkspur/internal/dispatch"
@@ -29,7 +28,7 @@ type dispatcherCmd struct {
 
 func (c *dispatcherCmd) Run(ctx context.Context) error {
 	warmHeap(96 << 20)
-	out := json.NewEncoder(os.Stdout)
+	out := json.NewEncoder(roleOut)
 	return c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
 		g, err := gateway.Listen(gateway.Options{HTTP: c.HTTP, GRPC: c.GRPC, Credentials: loop.Credentials(), Version: version()})
 		if err != nil {

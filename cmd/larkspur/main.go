@@ -37,9 +37,14 @@ func register(name, group, help string, flags any, tags ...string) {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	defer flushOutput()
 	options := []kong.Option{
 		kong.Name("larkspur"),
 		kong.Description("Serves ranking queries in time, on the cheapest mix of machines."),
+		kong.Exit(func(code int) {
+			flushOutput()
+			os.Exit(code)
+		}),
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Vars{"version": version(), "pace": netloop.BusyPace.String()},
@@ -48,6 +53,10 @@ func main() {
 	// Describing every command would cost each of a host's thousands of workers 2 MB.
 	if i := slices.IndexFunc(commands, func(c command) bool { return len(os.Args) > 1 && c.name == os.Args[1] }); i >= 0 {
 		commands = commands[i : i+1]
+		if c := commands[0]; c.group == groupRole || c.name == "up" {
+			outliveReaders()
+			options = append(options, kong.Writers(os.Stdout, roleLog))
+		}
 	}
 	for _, c := range commands {
 		options = append(options, kong.DynamicCommand(c.name, c.help, c.group[len("1. "):], c.flags, c.tags...))
