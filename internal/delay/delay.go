@@ -1,0 +1,68 @@
+// Package delay estimates how long frames take on one path between two processes.
+//
+// A Path answers from its latest samples alone, by rank. So a stall, which spoils one or two samples by any amount,
+// moves nothing, while a delay that lasts is believed within a few samples and forgotten as quickly.
+package delay
+
+import (
+	"slices"
+	"time"
+)
+
+// window is how many samples a Path keeps: about half a second of a busy machine's results, or of a client's pings.
+const window = 16
+
+// Path holds the latest delays of one path. The zero value has no samples, and answers 0.
+type Path struct {
+	latest, sorted [window]micros // latest is a ring
+	count, next    uint8
+	baseline       micros
+}
+
+// micros keeps a Path small, since a dispatcher touches one for every result.
+type micros int32
+
+func (m micros) duration() time.Duration { return time.Duration(m) * time.Microsecond }
+
+// Observe adds a sample.
+func (p *Path) Observe(d time.Duration) {
+	sample := micros(max(0, min(d, time.Minute)) / time.Microsecond)
+	sorted := p.sorted[:p.count]
+	if p.count == window {
+		i, _ := slices.BinarySearch(sorted, p.latest[p.next])
+		sorted = slices.Delete(sorted, i, i+1)
+	}
+	i, _ := slices.BinarySearch(sorted, sample)
+	p.count = uint8(len(slices.Insert(sorted, i, sample)))
+	p.latest[p.next], p.next = sample, (p.next+1)%window
+	// Until the window is full, the median may be low by chance.
+	if median := p.rank(0.5); median < p.baseline || (p.count < window && p.count == p.next) {
+		p.baseline = median
+	}
+}
+
+func (p *Path) rank(share float64) micros {
+	return p.sorted[int(share*float64(max(p.count, 1)-1))]
+}
+
+// Known reports whether there is a sample.
+func (p *Path) Known() bool { return p.count > 0 }
+
+// Quickest is the lowest of the latest delays.
+func (p *Path) Quickest() time.Duration { return p.rank(0).duration() }
+
+// Median is the usual one among them.
+func (p *Path) Median() time.Duration { return p.rank(0.5).duration() }
+
+// Spread is how much longer than the quickest four in five of them took at most.
+func (p *Path) Spread() time.Duration { return (p.rank(0.8) - p.rank(0)).duration() }
+
+// Baseline is the lowest that the median has been. What a sample has above it was spent in queues and stalls, unless
+// the path itself has grown longer. Only the caller can tell, by taking load away, and it then calls Rebase.
+func (p *Path) Baseline() time.Duration { return p.baseline.duration() }
+
+// Rebase takes the present median as the path's own delay.
+func (p *Path) Rebase() { p.baseline = p.rank(0.5) }
+
+// Forget drops the samples, which say nothing of now after a long gap. The baseline starts again too.
+func (p *Path) Forget() { *p = Path{} }

@@ -1,0 +1,47 @@
+package delay
+
+import (
+	"math/bits"
+	"time"
+)
+
+const (
+	// tailUnit and tailBits give buckets that are an eighth of their value wide, from 2 ms up to 16 s.
+	tailUnit, tailBits, tailBuckets = 250 * time.Microsecond, 3, 112
+	// minTailSamples is how many samples it takes to have a few in the slowest hundredth.
+	minTailSamples = 300
+)
+
+// Tail is a fading histogram of the delays of many paths, for the rare ones that a Path ignores.
+type Tail struct {
+	counts [tailBuckets]float32
+}
+
+// Observe adds a sample.
+func (t *Tail) Observe(d time.Duration) {
+	v := uint64(max(d, 0) / tailUnit)
+	shift := max(0, bits.Len64(v)-tailBits-1)
+	t.counts[min(shift<<tailBits+int(v>>shift), tailBuckets-1)]++
+}
+
+// Fade multiplies the weight of every sample so far by keep.
+func (t *Tail) Fade(keep float64) {
+	for i := range t.counts {
+		t.counts[i] *= float32(keep)
+	}
+}
+
+// Quantile returns the delay that a share of the samples stayed within, rounded down, or 0 if there are too few.
+func (t *Tail) Quantile(share float64) time.Duration {
+	var total, seen float32
+	for _, n := range t.counts {
+		total += n
+	}
+	for bucket, n := range t.counts {
+		if seen += n; total >= minTailSamples && seen >= float32(share)*total {
+			shift := max(0, bucket>>tailBits-1)
+			return time.Duration(bucket-shift<<tailBits) << shift * tailUnit
+		}
+	}
+	return 0
+}

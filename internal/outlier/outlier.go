@@ -1,0 +1,77 @@
+// Package outlier is the one rule by which a peer that does worse than the others is ejected, and let back.
+//
+// A peer is in service, or ejected. The caller ejects it when Note finds that most of its latest outcomes were bad, or
+// on stronger evidence of its own. An ejection lasts
+//
+//	min(Base × 2^level, Max), times a random 1 to 1.5
+//
+// and raises the level by one. When the time is up a probe is due. A good probe lets the peer back, and a bad one
+// ejects it again, so no ejection is final. The level falls by one for each stretch in service that is twice as long as
+// the last ejection. At most MaxShare of the peers are ejected for being outliers.
+package outlier
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"time"
+)
+
+// MaxShare is the most of the capacity that may be ejected as outliers. When more than that does badly, the cause is
+// seldom theirs, and the rest couldn't carry the load.
+const MaxShare = 0.3
+
+// badOfEight is how many of a peer's last eight outcomes make it an outlier. One stall spoils two at most.
+const badOfEight = 4
+
+// Rule says how long ejections last.
+type Rule struct{ Base, Max time.Duration }
+
+func (r Rule) length(level int) time.Duration { return min(r.Base<<min(level, 16), r.Max) }
+
+// State is one peer's standing. The zero value is in service.
+type State struct {
+	history uint8 // a bit for each of the last eight outcomes, set if it was bad
+	ejected bool
+	level   int
+	failed  int           // probes, since it was last in service
+	at      time.Duration // when the next probe is due, or when it came back
+}
+
+// Note adds an outcome, and reports whether the peer is now an outlier.
+func (s *State) Note(bad bool) bool {
+	if s.history <<= 1; bad {
+		s.history |= 1
+	}
+	return bad && bits.OnesCount8(s.history) >= badOfEight
+}
+
+// Eject takes the peer out of service, or keeps it out after a bad probe.
+// The random part keeps the peers on one host from all coming back together.
+func (s *State) Eject(now time.Duration, r Rule, random *rand.Rand) {
+	if s.ejected {
+		s.failed++
+	} else if s.level > 0 {
+		s.level = max(0, s.level-int((now-s.at)/(2*r.length(s.level-1))))
+	}
+	length := r.length(s.level)
+	if length < r.Max {
+		s.level++
+	}
+	s.ejected, s.at = true, now+length+time.Duration(random.Float64()*float64(length/2))
+}
+
+// Readmit puts an ejected peer back in service, after a good probe.
+func (s *State) Readmit(now time.Duration) {
+	if s.ejected {
+		*s = State{level: s.level, at: now}
+	}
+}
+
+// Ejected reports whether the peer is out of service.
+func (s *State) Ejected() bool { return s.ejected }
+
+// ProbeAt is when an ejected peer's next probe is due.
+func (s *State) ProbeAt() time.Duration { return s.at }
+
+// FailedProbes counts the bad probes of the present ejection.
+func (s *State) FailedProbes() int { return s.failed }
