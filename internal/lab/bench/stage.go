@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/host"
 	"larkspur/internal/lab/machine"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -82,6 +83,11 @@ func (c *cluster) Heal(n node.Peer, rule int) { c.write(n.Name, cut.Command{Heal
 // Slow implements play.Stage.
 func (c *cluster) Slow(worker string, factor float64) {
 	c.write(worker, machine.Order{Machine: worker, Slow: factor})
+}
+
+// SetNoise implements play.Stage.
+func (c *cluster) SetNoise(noise.Rules) {
+	c.player.Fail(errors.New("real processes can't play noise yet; use larkspur sim"))
 }
 
 func (c *cluster) order(m *member, o order, done func(*answer, error)) {

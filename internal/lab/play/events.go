@@ -32,6 +32,8 @@ func (p *Player) perform(i int) {
 		p.partition(e.Partition, p.victims(e.Partition.Victims, draw), i+1)
 	case e.Slow != nil:
 		p.slow(e.Slow, p.victims(scenario.Victims{Role: node.Worker, Type: e.Slow.Type, Share: e.Slow.Share}, draw))
+	case e.Noise != nil:
+		p.noise(e.Noise, draw)
 	case e.Restart != nil:
 		victims := p.alive(e.Restart.Role, e.Restart.Type)
 		p.restart(p.note(record.Fault{Kind: record.Restart}, victims), victims)
@@ -49,15 +51,23 @@ func (p *Player) perform(i int) {
 func needsLeader(e scenario.Event) bool {
 	return e.Kill != nil && e.Kill.Role == scenario.Leader ||
 		e.Pause != nil && e.Pause.Role == scenario.Leader ||
+		e.Noise != nil && e.Noise.Role == scenario.Leader ||
 		e.Restart != nil && e.Restart.Role == scenario.Leader ||
 		e.Partition != nil && (e.Partition.Role == scenario.Leader || slices.Contains(e.Partition.From, scenario.Leader))
 }
 
+// alive lists the running nodes of a role, or of all the servingRoles if it is empty.
 func (p *Player) alive(role node.Role, machineType string) []node.Peer {
 	if role == scenario.Leader {
 		return []node.Peer{{Role: node.Controller, Name: p.leader}}
 	}
 	var peers []node.Peer
+	if role == "" {
+		for _, role := range servingRoles {
+			peers = append(peers, p.alive(role, "")...)
+		}
+		return peers
+	}
 	for _, name := range slices.Sorted(slices.Values(p.stage.Alive(role, machineType))) {
 		peers = append(peers, node.Peer{Role: role, Name: name})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/load"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -56,6 +57,7 @@ type Player struct {
 	clientsUp bool
 	faults    []*record.Fault
 	harms     map[node.Peer]*harm
+	rules     noise.Rules // in force
 	progress  progress
 	zero      time.Duration // of the latest offer; Never before the first
 }

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -38,6 +39,8 @@ type Stage interface {
 	Heal(n node.Peer, rule int)
 	// Slow multiplies a worker's work from now on. A factor of 1 ends that.
 	Slow(worker string, factor float64)
+	// SetNoise replaces the noise in force, also for nodes that start later. Its times are on the player's clock.
+	SetNoise(rules noise.Rules)
 
 	// Reclaim, SetBudget and SetPrice make one attempt each. The player tries again after an error.
 	Reclaim(r cloud.Reclaim, done func(warned []string, err error))

@@ -21,6 +21,7 @@ type Event struct {
 	Price     *Price          `json:"price,omitempty"`
 	Classes   []catalog.Class `json:"classes,omitempty"` // the traffic changes, unannounced
 	Resend    *Resend         `json:"resend,omitempty"`
+	Noise     *Noise          `json:"noise,omitempty"`
 }
 
 // Leader stands for the controller that leads when an event happens. Events name other nodes by their node.Role.
@@ -111,5 +112,23 @@ type Price struct {
 type Resend struct {
 	Share float64       `json:"share"`
 	After time.Duration `json:"after"`
+	For   time.Duration `json:"for"`
+}
+
+// Noise delays each frame to or from a victim, and freezes each victim now and then, unannounced.
+type Noise struct {
+	// Victims may have no Role. They are then drawn from every process but the load generators.
+	Victims
+	Delay  time.Duration  `json:"delay,omitempty"`
+	Stalls []Stall        `json:"stalls,omitempty"`
+	For    *time.Duration `json:"for,omitempty"` // nil means to the end of the run
+}
+
+// Everywhere reports whether the noise hits every process but the load generators, those that start later too.
+func (n *Noise) Everywhere() bool { return n.Role == "" && n.Share == 1 }
+
+// Stall freezes a process for For, at Poisson times whose mean gap is Every.
+type Stall struct {
+	Every time.Duration `json:"every"`
 	For   time.Duration `json:"for"`
 }

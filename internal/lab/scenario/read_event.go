@@ -9,8 +9,17 @@ import (
 	"larkspur/internal/node"
 )
 
+const (
+	// minStallGap keeps the work of drawing stalls below that of playing the run.
+	minStallGap = time.Millisecond
+	// minShare is above 0, and so small that it picks one node.
+	minShare = 1e-9
+	// maxStalls is how many kinds of stall one noise event may have. The reference scenarios need four.
+	maxStalls = 64
+)
+
 var (
-	eventKinds  = []string{"reclaim", "slow", "kill", "pause", "partition", "restart", "budget", "price", "classes", "resend"}
+	eventKinds  = []string{"reclaim", "slow", "kill", "pause", "partition", "restart", "budget", "price", "classes", "resend", "noise"}
 	victimRoles = []string{
 		string(node.Worker), string(node.Dispatcher), string(node.Controller), string(Leader), string(node.Cloud), string(node.Registrar),
 	}
@@ -51,13 +60,15 @@ func (s *Scenario) readEvent(item input.Value) Event {
 	case "resend":
 		v.Keys("share", "after", "for")
 		e.Resend = &Resend{readShare(v), readTime(v.Get("after")), readTime(v.Get("for"))}
+	case "noise":
+		e.Noise = s.readNoise(v)
 	}
 	return e
 }
 
 func readTime(v input.Value) time.Duration { return v.Duration(0, longestRun) }
 
-func readShare(event input.Value) float64 { return event.Get("share").Float(1e-9, 1) }
+func readShare(event input.Value) float64 { return event.Get("share").Float(minShare, 1) }
 
 func (s *Scenario) readType(event input.Value) string {
 	return event.Get("type").Choice(s.Catalog.TypeNames()...)
@@ -93,6 +104,29 @@ func (s *Scenario) readKill(v input.Value) *Kill {
 		k.RestartAfter = new(readTime(after))
 	}
 	return k
+}
+
+func (s *Scenario) readNoise(v input.Value) *Noise {
+	v.Keys("delay", "stalls", "role", "type", "share", "for")
+	n := &Noise{Delay: readTime(v.Get("delay").Or("0s"))}
+	n.Share = v.Get("share").Or("1").Float(minShare, 1)
+	if v.Get("role").Given() {
+		n.Role, n.Type = s.readRole(v)
+	} else if v.Get("type").Given() {
+		n.Role, n.Type = node.Worker, s.readType(v)
+	}
+	if stalls := v.Get("stalls"); stalls.Given() {
+		for _, item := range stalls.List(0, maxStalls, "stalls") {
+			item.Keys("every", "for")
+			n.Stalls = append(n.Stalls, Stall{item.Get("every").Duration(minStallGap, longestRun), readTime(item.Get("for"))})
+		}
+	} else if !v.Get("delay").Given() {
+		v.Failf("needs delay, stalls or both")
+	}
+	if lasts := v.Get("for"); lasts.Given() {
+		n.For = new(readTime(lasts))
+	}
+	return n
 }
 
 func readFrom(v input.Value) []node.Role {

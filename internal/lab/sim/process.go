@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
@@ -38,6 +39,7 @@ func (s *stage) launch(p *process, peer node.Peer, disk scenario.Disk) {
 		p.former = append(p.former, p.Node)
 	}
 	p.Node, p.ready = p.lane.Start(peer), false
+	s.freeze(p)
 	if err := p.boot(p, disk); err != nil {
 		s.player.Fail(err)
 	}
@@ -133,5 +135,22 @@ func (s *stage) Heal(n node.Peer, rule int) {
 			former.Heal(rule)
 		}
 		p.Heal(rule)
+	}
+}
+
+func (s *stage) SetNoise(rules noise.Rules) {
+	s.noise = rules.Shift(-s.env.Origin())
+	s.world.SetDelay(s.noise.Delay)
+	for _, p := range s.processes {
+		s.freeze(p)
+	}
+}
+
+// freeze gives a process the freezes of the noise in force.
+func (s *stage) freeze(p *process) {
+	if schedule := s.noise.Schedule(p.Self()); schedule != nil {
+		p.SetFreezes(schedule)
+	} else {
+		p.SetFreezes(nil)
 	}
 }

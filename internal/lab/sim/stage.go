@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/catalog"
 	"larkspur/internal/control"
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
@@ -32,6 +33,7 @@ type stage struct {
 	cloud       *cloud.Cloud
 	ledger      cloud.Memory
 	generators  []generator
+	noise       noise.Rules // in true time
 }
 
 func newStage(world *virtual.World, opts Options) *stage {

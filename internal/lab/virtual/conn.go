@@ -40,6 +40,10 @@ type conn struct {
 	state     state
 	dirty     bool
 
+	delay        time.Duration // of packets to this end, as of the world's delayVersion
+	delayVersion int
+	lastArrival  time.Duration // of the latest delayed packet
+
 	peer     node.Peer // a copy, as its node is in another core's cache
 	index    int       // in node.conns
 	wantRole node.Role

@@ -27,6 +27,7 @@ type Lane struct {
 
 	wire    wire     // packets within the lane
 	inbound wire     // those from other lanes that arrive in this window
+	delayed wire     // those that have made their Hop, and take longer
 	merging []packet // scratch space for filling inbound
 	spare   [][]byte // buffers, the latest used on top
 	stalled []*conn  // those with packets held back by a cut
@@ -75,17 +76,20 @@ func (l *Lane) run(until time.Duration) {
 // step runs the next instant at which anything happens, unless that is after until.
 func (l *Lane) step(until time.Duration) bool {
 	if len(l.ready) == 0 {
-		next := min(l.wire.next(), l.inbound.next(), l.alarms.Next())
+		next := min(l.wire.next(), l.inbound.next(), l.delayed.next(), l.alarms.Next())
 		if next > until || next == node.Never {
 			return false
 		}
 		l.now = max(l.now, next)
 	}
+	for l.delayed.next() <= l.now {
+		l.arrive(l.delayed.pop())
+	}
 	for l.inbound.next() <= l.now {
-		l.arrive(l.inbound.pop())
+		l.travel(l.inbound.pop())
 	}
 	for l.wire.next() <= l.now {
-		l.arrive(l.wire.pop())
+		l.travel(l.wire.pop())
 	}
 	l.alarms.FireDue(l.now)
 	for i := 0; i < len(l.ready); i++ { //nolint:intrange // a turn may add to it

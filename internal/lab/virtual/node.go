@@ -25,14 +25,16 @@ type Node struct {
 	dirty  []*conn // to write at the end of this turn
 
 	pace, notBefore time.Duration
+	nextFreeze      time.Duration
 	awake           bool // it is in the lane's ready list, or taking its turn
 	paused, dead    bool
 
-	self  node.Peer
-	rand  *rand.Rand
-	log   *slog.Logger
-	conns []*conn
-	cuts  cut.Set
+	self    node.Peer
+	rand    *rand.Rand
+	log     *slog.Logger
+	conns   []*conn
+	cuts    cut.Set
+	freezes Freezes
 }
 
 var _ node.Env = (*Node)(nil)
@@ -41,11 +43,12 @@ var _ node.Env = (*Node)(nil)
 func (l *Lane) Start(self node.Peer) *Node {
 	w := l.world
 	n := &Node{
-		lane:   l,
-		self:   self,
-		origin: time.Hour + time.Duration(w.rand.Int64N(int64(1000*time.Hour))),
-		rand:   rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
-		log:    w.Log.With("node", self.Name),
+		lane:       l,
+		self:       self,
+		nextFreeze: node.Never,
+		origin:     time.Hour + time.Duration(w.rand.Int64N(int64(1000*time.Hour))),
+		rand:       rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
+		log:        w.Log.With("node", self.Name),
 	}
 	n.wakeUp.Fire = n.wake
 	return n
@@ -160,7 +163,7 @@ func (n *Node) wake() {
 }
 
 func (n *Node) turn() {
-	if n.paused || n.dead {
+	if n.paused || n.dead || n.frozen() {
 		n.awake = false
 		return
 	}

@@ -33,6 +33,9 @@ type World struct {
 	slept     atomic.Int64 // nanoseconds, by all helpers
 	mail      []mailbox
 	reported  atomic.Bool // some lane has reports
+
+	delay        func(a, b node.Peer) time.Duration // nil until SetDelay
+	delayVersion int                                // counts the calls of SetDelay
 }
 
 // NewWorld returns an empty world at time 0.
