@@ -7,9 +7,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"time"
@@ -74,6 +76,18 @@ type Result struct {
 	Scores     []float32 `json:"scores"` // in the order of Products
 	Dispatcher string    `json:"dispatcher"`
 	Version    uint64    `json:"version"` // of the configuration that the dispatcher was using
+}
+
+// resultOf copies out what a query ended with.
+func resultOf(id string, r *route.Result) (Result, error) {
+	if r.Outcome != wire.Predicted {
+		return Result{}, &Error{Kind: kinds[r.Outcome], ID: id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local}
+	}
+	scores := make([]float32, len(r.Body)/4)
+	for i := range scores {
+		scores[i] = math.Float32frombits(binary.LittleEndian.Uint32(r.Body[4*i:]))
+	}
+	return Result{ID: id, Scores: scores, Dispatcher: r.Dispatcher, Version: r.Version}, nil
 }
 
 // Client is a connection to a cluster.

@@ -3,15 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"math"
 	"time"
 
 	"larkspur/internal/node"
 	"larkspur/internal/registrar"
 	"larkspur/internal/route"
-	"larkspur/internal/wire"
 )
 
 // core is the part of a Client that runs on its loop.
@@ -71,13 +68,5 @@ func (c *core) send(q *route.Query, id string, done func(Result, error)) {
 func (c *core) ended(r *route.Result) {
 	call := c.calls[r.Handle]
 	delete(c.calls, r.Handle)
-	if r.Outcome != wire.Predicted {
-		call.done(Result{}, &Error{Kind: kinds[r.Outcome], ID: call.id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local})
-		return
-	}
-	scores := make([]float32, len(r.Body)/4)
-	for i := range scores {
-		scores[i] = math.Float32frombits(binary.LittleEndian.Uint32(r.Body[4*i:]))
-	}
-	call.done(Result{ID: call.id, Scores: scores, Dispatcher: r.Dispatcher, Version: r.Version}, nil)
+	call.done(resultOf(call.id, r))
 }

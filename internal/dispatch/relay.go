@@ -37,15 +37,8 @@ func (d *Dispatcher) passOn(now time.Duration, q *query, in *wire.Query) bool {
 }
 
 func (d *Dispatcher) passedBack(r *route.Result) {
-	q, why := d.queries.all[r.Handle], refusedElsewhere
-	switch {
-	case r.Outcome == wire.DeadlineExceeded:
-		why = lateElsewhere
-	case r.Outcome == wire.Predicted && !q.Ended:
-		why = scored
-		q.score(0, len(r.Body), r.Body)
-	}
-	q.end(d.env.Now(), why)
+	q := d.queries.all[r.Handle]
+	q.adopt(d.env.Now(), &r.Reply)
 	q.release(1)
 }
 

@@ -46,6 +46,19 @@ func (q *query) answer(now time.Duration) {
 	}
 }
 
+// adopt ends a query with the reply of the cell that it was passed on to.
+func (q *query) adopt(now time.Duration, r *wire.Reply) {
+	why := refusedElsewhere
+	switch {
+	case r.Outcome == wire.DeadlineExceeded:
+		why = lateElsewhere
+	case r.Outcome == wire.Predicted && !q.Ended:
+		why = scored
+		q.score(0, len(r.Body), r.Body)
+	}
+	q.end(now, why)
+}
+
 // hold returns how long a reply may wait for company, given the time that it has to spare.
 func (c *client) hold(now, spare time.Duration) time.Duration {
 	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16

@@ -102,7 +102,7 @@ func (f *forwarder) start(j *job, age time.Duration) {
 		cause = "this server was paused while the connection was open, and is about to close it"
 	}
 	if cause != "" {
-		j.answer <- route.Result{Outcome: wire.Unavailable, Body: []byte(cause)}
+		j.answer <- route.LocalResult(0, wire.Unavailable, []byte(cause))
 		return
 	}
 	f.lastHandle = (f.lastHandle + 1) & route.MaxHandle
@@ -135,9 +135,9 @@ func (f *forwarder) decided(handle uint64, v registrar.Verdict) {
 			return
 		}
 	case registrar.Duplicate:
-		j.result = route.Result{Outcome: wire.Duplicate}
+		j.result = route.LocalResult(handle, wire.Duplicate, nil)
 	case registrar.Unknown:
-		j.result = route.Result{Outcome: wire.Unavailable, Body: []byte("too few registrars answered in time to tell whether the ID is new")}
+		j.result = route.LocalResult(handle, wire.Unavailable, []byte("too few registrars answered in time to tell whether the ID is new"))
 	}
 	f.finish(j)
 }

@@ -54,13 +54,16 @@ type Query struct {
 
 // Result is how a query ended. It is valid only during the call that delivers it.
 type Result struct {
-	Handle  uint64
-	Outcome wire.Outcome
+	wire.Reply // only its Outcome and Body are set if Local
+	Handle     uint64
 	// Local says that the router gave this outcome, and no dispatcher did.
 	Local      bool
 	Dispatcher string // the name of the one that it was sent to, if any
-	Version    uint64 // of the configuration that the dispatcher was using; 0 if Local
-	Body       []byte // a float32 for each row if Predicted; otherwise the cause as text, or nothing
+}
+
+// LocalResult is an outcome that no dispatcher gave.
+func LocalResult(handle uint64, o wire.Outcome, cause []byte) Result {
+	return Result{Reply: wire.Reply{Outcome: o, Body: cause}, Handle: handle, Local: true}
 }
 
 // The causes of local outcomes.
@@ -221,7 +224,7 @@ func (r *Router) randomLink() (chosen *link) {
 }
 
 func (r *Router) refuse(q *Query, o wire.Outcome, cause []byte) {
-	r.refused = append(r.refused, Result{Handle: q.Handle, Outcome: o, Local: true, Body: cause})
+	r.refused = append(r.refused, LocalResult(q.Handle, o, cause))
 	r.wakeBy(r.env.Now())
 }
 
@@ -254,13 +257,14 @@ func (r *Router) endDue() {
 
 // end gives a query a local outcome. It is never sent again, because the first copy may yet be answered.
 func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
-	r.result = Result{Handle: p.handle, Outcome: o, Local: true, Dispatcher: p.link.name, Body: cause}
+	r.result = LocalResult(p.handle, o, cause)
+	r.result.Dispatcher = p.link.name
 	r.open.remove(p)
 	r.opts.Done(&r.result)
 }
 
 func (r *Router) reply(l *link, w *wire.Reply) {
-	r.result = Result{Handle: w.Tag >> slotBits, Outcome: w.Outcome, Dispatcher: l.name, Version: w.Version, Body: w.Body}
+	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name}
 	if p := r.open.at(int(w.Tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == r.result.Handle {
 		if p.doubt != nil {
 			p.doubt.forget()

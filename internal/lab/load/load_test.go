@@ -271,7 +271,8 @@ type direct struct {
 func (d *direct) Settled() bool { return true }
 func (d *direct) Send(q *route.Query) {
 	if d.done != nil {
-		d.result = route.Result{Handle: q.Handle, Dispatcher: "d0", Version: 1, Body: twotower.Append(d.result.Body[:0], &q.Rows)}
+		d.result.Handle, d.result.Dispatcher, d.result.Version = q.Handle, "d0", 1
+		d.result.Body = twotower.Append(d.result.Body[:0], &q.Rows)
 		d.done(&d.result)
 	}
 }
