@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/record"
@@ -40,8 +41,9 @@ func (c *checkCommand) Run() error {
 
 // resultFlags say how a command that judges a run shows its result.
 type resultFlags struct {
-	JSON bool   `help:"Print the result as one JSON object."`
-	HTML string `help:"Also write a report with plots to this file." placeholder:"FILE"`
+	JSON bool          `help:"Print the result as one JSON object."`
+	HTML string        `help:"Also write a report with plots to this file." placeholder:"FILE"`
+	From time.Duration `help:"Also give the share in time, the misses, the latency and the cost from this time on. The promises still cover the whole run." placeholder:"D"`
 }
 
 // show prints the result, and returns an error unless the run passed.
@@ -50,7 +52,11 @@ func (f *resultFlags) show(r *report.Result) error {
 	if f.JSON {
 		write = r.WriteJSON
 	}
-	err := write(os.Stdout)
+	var err error
+	if f.From != 0 {
+		err = r.CountFrom(f.From) // a bad time must not lose the rest of a long run's result
+	}
+	err = errors.Join(err, write(os.Stdout))
 	if f.HTML != "" {
 		err = errors.Join(err, writeFile(f.HTML, r.WriteHTML))
 	}

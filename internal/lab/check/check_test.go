@@ -106,7 +106,8 @@ func TestMergedTalliesJudgeAsOne(t *testing.T) {
 	if !reflect.DeepEqual(got, want) || len(want.Violations) < 5 {
 		t.Errorf("got %v, want %v", got.Violations, want.Violations)
 	}
-	if merged.Totals != whole.Totals || !reflect.DeepEqual(merged.Slots, whole.Slots) || !merged.Latency.Equals(whole.Latency.Histogram) {
+	sameSlot := func(a, b Slot) bool { return a.Totals == b.Totals && a.Latency.Equals(b.Latency.Histogram) }
+	if merged.Totals != whole.Totals || !slices.EqualFunc(merged.Slots, whole.Slots, sameSlot) || !merged.Latency.Equals(whole.Latency.Histogram) {
 		t.Errorf("the totals or latencies differ: got %+v, want %+v", merged.Totals, whole.Totals)
 	}
 	if merged.Merge(&Tally{}) == nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/record"
+	"larkspur/internal/wire"
 )
 
 // Counts describe the queries that were due in some stretch of time.
@@ -81,6 +82,57 @@ func (t *Totals) add(o *Totals) {
 	t.Checked += o.Checked
 	t.Resent += o.Resent
 	t.Duplicates += o.Duplicates
+}
+
+// count adds a query by its first row.
+func (t *Totals) count(q *record.Query) {
+	t.Offered++
+	if q.Flags&record.Checked != 0 {
+		t.Checked++
+	}
+	if q.Flags&record.Local != 0 {
+		t.Local++
+	}
+	switch {
+	case q.InTime():
+		t.InTime++
+	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
+		t.Unanswered++
+	case q.Flags&record.Wrong != 0:
+		t.Wrong++
+	case q.Outcome == wire.Predicted:
+		t.Late++
+	case q.Outcome == wire.Overloaded:
+		t.Overloaded++
+	case q.Outcome == wire.DeadlineExceeded:
+		t.DeadlineExceeded++
+	case q.Outcome == wire.Unavailable:
+		t.Unavailable++
+	default:
+		t.Rejected++
+	}
+}
+
+// Slot describes the queries that were due in one second, or in several if the run is long.
+type Slot struct {
+	Totals Totals `json:"totals"` // of first rows only
+	// Latency counts predictions by microseconds, to within 1%. It is nil without any.
+	Latency *Histogram `json:"latency,omitempty"`
+}
+
+func (s *Slot) latency() *Histogram {
+	if s.Latency == nil {
+		s.Latency = new(newHistogram(2))
+	}
+	return s.Latency
+}
+
+// Add takes in another slot's queries.
+func (s *Slot) Add(o *Slot) {
+	s.Totals.add(&o.Totals)
+	if o.Latency != nil {
+		s.latency().Merge(o.Latency.Histogram)
+	}
 }
 
 // Offence counts the rows that broke one clause, and keeps the earliest.

@@ -7,8 +7,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"time"
 
 	hdr "github.com/HdrHistogram/hdrhistogram-go"
+
+	"larkspur/internal/wire"
 )
 
 // Packed is a list of fixed-size values that JSON holds as compressed binary. As plain lists, a tally of 600 s took
@@ -36,6 +39,23 @@ func (p *Packed[T]) UnmarshalText(text []byte) error {
 
 // Histogram is an HDR histogram that JSON can hold.
 type Histogram struct{ *hdr.Histogram }
+
+// newHistogram returns one for latencies in microseconds, which keeps so many significant digits.
+func newHistogram(digits int) Histogram {
+	return Histogram{hdr.New(1, (2 * wire.MaxDeadline).Microseconds(), digits)}
+}
+
+func (h Histogram) record(latency time.Duration) {
+	_ = h.RecordValue(min(latency.Microseconds(), h.HighestTrackableValue())) // in range
+}
+
+// Percentile returns an upper bound on a percentile of the latencies, or 0 if there are none.
+func (h *Histogram) Percentile(percent float64) time.Duration {
+	if h == nil {
+		return 0
+	}
+	return time.Duration(h.ValueAtPercentile(percent)) * time.Microsecond
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Histogram) MarshalText() ([]byte, error) { return h.Encode(hdr.V2CompressedEncodingCookieBase) }

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"time"
 
-	hdr "github.com/HdrHistogram/hdrhistogram-go"
-
-	"larkspur/internal/config"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/wire"
 )
@@ -20,9 +17,9 @@ type Tally struct {
 	Groups   Packed[[2]uint32]   `json:"groups"`
 	Offences map[Clause]*Offence `json:"offences"`
 	Trails   map[string]*Trail   `json:"trails"`
-	// Latency counts predictions by microseconds. Slots count them again, by due time and config.LatencyBucket.
+	// Latency counts predictions by microseconds, to within 0.1%.
 	Latency Histogram     `json:"latency"`
-	Slots   [][]uint32    `json:"slots"`
+	Slots   []Slot        `json:"slots"` // by due time
 	Slowest time.Duration `json:"slowest"`
 	MaxLag  time.Duration `json:"max_lag"`
 
@@ -37,8 +34,8 @@ func NewTally(run *record.Run) *Tally {
 	l := newLayout(run)
 	return &Tally{
 		layout: l, Buckets: make([]Counts, l.buckets), Groups: make([][2]uint32, l.buckets*len(l.groups)),
-		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Slots: make([][]uint32, (l.buckets-1)/l.perSlot+1),
-		Latency: Histogram{hdr.New(1, (2 * wire.MaxDeadline).Microseconds(), 3)},
+		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Slots: make([]Slot, (l.buckets-1)/l.perSlot+1),
+		Latency: newHistogram(3),
 	}
 }
 
@@ -74,7 +71,15 @@ func (t *Tally) first(q *record.Query) {
 		return
 	}
 	t.previous = *q
-	t.total(q)
+	slot := &t.Slots[bucket/t.perSlot]
+	t.Totals.count(q)
+	slot.Totals.count(q)
+	switch {
+	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
+		t.offend(Answered, q)
+	case q.Outcome == wire.Invalid || q.Outcome == wire.Duplicate:
+		t.offend(Accepted, q)
+	}
 
 	c, missed := &t.Buckets[bucket], uint32(1)
 	c.Offered++
@@ -103,53 +108,13 @@ func (t *Tally) first(q *record.Query) {
 	}
 	if q.Outcome == wire.Predicted {
 		t.Slowest = max(t.Slowest, q.Took)
-		_ = t.Latency.RecordValue(min(q.Took.Microseconds(), t.Latency.HighestTrackableValue())) // in range
-		slot, i := &t.Slots[bucket/t.perSlot], config.LatencyBucket(q.Took)
-		*slot = reach(*slot, i+1)
-		(*slot)[i]++
+		t.Latency.record(q.Took)
+		slot.latency().record(q.Took)
 	}
 }
 
 // promptly is how soon counts as at once, both for a refusal and for the generator's own sending.
 func promptly(deadline time.Duration) time.Duration { return max(deadline/4, 5*time.Millisecond) }
-
-func reach(counts []uint32, n int) []uint32 {
-	if n <= len(counts) {
-		return counts
-	}
-	return append(counts, make([]uint32, n-len(counts))...)
-}
-
-func (t *Tally) total(q *record.Query) {
-	s := &t.Totals
-	s.Offered++
-	if q.Flags&record.Checked != 0 {
-		s.Checked++
-	}
-	if q.Flags&record.Local != 0 {
-		s.Local++
-	}
-	switch {
-	case q.InTime():
-		s.InTime++
-	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
-		s.Unanswered++
-		t.offend(Answered, q)
-	case q.Flags&record.Wrong != 0:
-		s.Wrong++
-	case q.Outcome == wire.Predicted:
-		s.Late++
-	case q.Outcome == wire.Overloaded:
-		s.Overloaded++
-	case q.Outcome == wire.DeadlineExceeded:
-		s.DeadlineExceeded++
-	case q.Outcome == wire.Unavailable:
-		s.Unavailable++
-	default:
-		s.Rejected++
-		t.offend(Accepted, q)
-	}
-}
 
 // again judges the other copy of the ID whose first row came just before.
 func (t *Tally) again(q *record.Query) {
@@ -218,10 +183,7 @@ func (t *Tally) Merge(o *Tally) error {
 		t.Groups[i][1] += g[1]
 	}
 	for i, slot := range o.Slots {
-		t.Slots[i] = reach(t.Slots[i], len(slot))
-		for j, n := range slot {
-			t.Slots[i][j] += n
-		}
+		t.Slots[i].Add(&slot)
 	}
 	for clause, offence := range o.Offences {
 		fold(t.Offences, clause, *offence)

@@ -1,9 +1,12 @@
 package play
 
 import (
+	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/control"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/record"
@@ -19,9 +22,14 @@ type history struct {
 	inUse  map[string]uint64 // by dispatcher
 }
 
-type content struct {
-	version uint64
-	hash    string
+// content is a digest of all that a controller reported of a version. The version's own hash would not do: a damaged
+// disk can change the content and leave the hash as it was.
+type content [sha256.Size]byte
+
+func contentOf(v record.Version) content {
+	v.At = 0
+	text, _ := json.Marshal(v) // it came through JSON, or is about to
+	return sha256.Sum256(text)
 }
 
 func newHistory() history { return history{known: map[content]int{}, inUse: map[string]uint64{}} }
@@ -37,7 +45,10 @@ type Saving struct {
 func Describe(c *control.Config) Saving {
 	v := record.Version{
 		Version: c.Version.Number, Hash: c.Version.Hash, Reason: c.Version.Reason,
-		Budget: c.Settings.Budget, RatedQPS: c.Rating.QPS, Workload: c.Settings.Workload,
+		Budget: c.Settings.Budget, RatedQPS: c.Rating.QPS, Workload: c.Settings.Workload, Prices: map[string]catalog.Money{},
+	}
+	for _, t := range c.Settings.Catalog.Types {
+		v.Prices[t.Name] = t.Price
 	}
 	for _, m := range c.Pool() {
 		v.Add(m.Name, m.Type, m.Price, string(m.Stage))
@@ -50,11 +61,12 @@ func (h *history) Saved(controller string, at time.Duration, s Saving) {
 	v := s.Version
 	v.At = at
 	h.facts.Saved = append(h.facts.Saved, record.Sighting{At: at, Node: controller, Version: v.Version, Hash: v.Hash})
-	if i, ok := h.known[content{v.Version, v.Hash}]; ok {
+	content := contentOf(v)
+	if i, ok := h.known[content]; ok {
 		h.facts.Versions[i].At = min(h.facts.Versions[i].At, at)
 		return
 	}
-	h.known[content{v.Version, v.Hash}] = len(h.facts.Versions)
+	h.known[content] = len(h.facts.Versions)
 	if h.facts.Versions = append(h.facts.Versions, v); v.Version >= h.latest().Version {
 		h.newest, h.ready = len(h.facts.Versions)-1, s.Ready
 	}
@@ -64,6 +76,14 @@ func (h *history) Saved(controller string, at time.Duration, s Saving) {
 func (h *history) Used(dispatcher string, at time.Duration, version uint64, hash string) {
 	h.facts.Used = append(h.facts.Used, record.Sighting{At: at, Node: dispatcher, Version: version, Hash: hash})
 	h.inUse[dispatcher] = version
+}
+
+// Stalled notes that noise froze a node, from a time on the player's clock. Only dispatchers and registrars matter to
+// the checker, so a stage need not report the others.
+func (h *history) Stalled(n node.Peer, at, length time.Duration) {
+	if n.Role == node.Dispatcher || n.Role == node.Registrar {
+		h.facts.Stalls = append(h.facts.Stalls, record.Stall{At: at, Until: at + length, Node: n.Name})
+	}
 }
 
 func (h *history) latest() *record.Version { return &h.facts.Versions[h.newest] }
@@ -109,6 +129,7 @@ func (p *Player) conclude(o *Outcome) {
 			o.Facts.Versions = append(o.Facts.Versions, v)
 		}
 		o.Facts.Saved, o.Facts.Used = since(o.Zero, p.facts.Saved), since(o.Zero, p.facts.Used)
+		o.Facts.Stalls = record.Notable(o.Run, o.Zero, p.facts.Stalls)
 		for _, noted := range p.faults {
 			f := *noted
 			if f.At -= o.Zero; f.Until != node.Never {

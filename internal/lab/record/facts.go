@@ -77,6 +77,15 @@ func (r *Run) LongestDeadline() (longest time.Duration) {
 	return longest
 }
 
+// ShortestDeadline is that of any class at any time.
+func (r *Run) ShortestDeadline() time.Duration {
+	shortest := node.Never
+	for _, p := range r.Phases() {
+		shortest = min(shortest, (&catalog.Workload{Classes: p.Classes}).ShortestDeadline())
+	}
+	return shortest
+}
+
 // Facts are everything that happened off the queries' path. Each list may be in any order.
 type Facts struct {
 	// Versions holds each version's content. A version may appear many times: it must, if it had two hashes.
@@ -87,6 +96,9 @@ type Facts struct {
 	Used   []Sighting `json:"used,omitempty"`
 	Ledger []Rental   `json:"ledger,omitempty"`
 	Faults []Fault    `json:"faults,omitempty"`
+	// Stalls has those that could make the client library end a query: see Notable.
+	Stalls []Stall `json:"stalls,omitempty"`
+	Hosts  []Host  `json:"hosts,omitempty"`
 }
 
 // Append adds more facts.
@@ -96,6 +108,8 @@ func (f *Facts) Append(more *Facts) {
 	f.Used = append(f.Used, more.Used...)
 	f.Ledger = append(f.Ledger, more.Ledger...)
 	f.Faults = append(f.Faults, more.Faults...)
+	f.Stalls = append(f.Stalls, more.Stalls...)
+	f.Hosts = append(f.Hosts, more.Hosts...)
 }
 
 // Version is one saved configuration.
@@ -108,6 +122,8 @@ type Version struct {
 	RatedQPS float64          `json:"rated_qps"`
 	Workload catalog.Workload `json:"workload"` // that the rating assumes
 	Pool     []Group          `json:"pool"`     // every machine, whatever its state
+	// Prices has each type's price for new rentals. Records of release ea6c255 lack it.
+	Prices map[string]catalog.Money `json:"prices,omitempty"`
 }
 
 // Group lists a version's machines of one type, price and state.
@@ -170,6 +186,7 @@ const (
 	Restart   Kind = "restart"
 	Budget    Kind = "budget"
 	Price     Kind = "price"
+	Noise     Kind = "noise"
 )
 
 // Fault is an event as it really happened.
@@ -180,13 +197,21 @@ type Fault struct {
 	// Until is when the last victim listened again, resumed, was healed or was back to speed. For a reclaim it is when
 	// the notice ran out, and for a budget or price when the operator was told that it was saved. It may be node.Never.
 	Until time.Duration `json:"until"`
-	// Role is that of the victims, which Nodes names. A leader is a controller.
+	// Role is that of the victims, which Nodes names. A leader is a controller. Noise with neither hits every
+	// process but the load generators, later ones too.
 	Role  node.Role `json:"role,omitempty"`
 	Nodes []string  `json:"nodes,omitempty"`
 	// From lists the roles that a partition cut the victims off from. Empty means all.
-	From   []node.Role   `json:"from,omitempty"`
+	From []node.Role `json:"from,omitempty"`
+	// Leader, if set, is the only controller that the victims were cut off from.
+	Leader string        `json:"leader,omitempty"`
 	Factor float64       `json:"factor,omitempty"` // of a slowdown
 	Amount catalog.Money `json:"amount,omitempty"` // the new budget or price
+	Type   string        `json:"type,omitempty"`   // of machine, whose price was set
+	// Delay is what noise adds to each frame to or from a victim, and Frozen the share of the time for which it freezes
+	// each victim: the sum of for/every over its stalls.
+	Delay  time.Duration `json:"delay,omitempty"`
+	Frozen float64       `json:"frozen,omitempty"`
 }
 
 // Cuts reports whether the fault keeps its victims from talking to nodes of a role.

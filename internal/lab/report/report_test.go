@@ -3,6 +3,7 @@ package report
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"math"
 	"strings"
 	"testing"
@@ -110,5 +111,24 @@ func TestARunWithNothingInIt(t *testing.T) {
 	}
 	if err := result.WriteHTML(&page); err != nil || strings.Contains(page.String(), "<script") || strings.Contains(page.String(), "NaN") {
 		t.Errorf("got %s, %v", &page, err)
+	}
+}
+
+func TestFiguresFromATimeOn(t *testing.T) {
+	r := recordtest.Clean()
+	r.Each(1, 0, 20*s, func(q *record.Query) { q.Took = 90 * time.Millisecond })
+	r.Each(100, 30*s, 60*s, refuse)
+	r.Rent(40, 10*s).Ended = 26 * s
+	result := resultOf(r)
+	if err := result.CountFrom(20*s + 300*time.Millisecond); err != nil {
+		t.Fatal(err)
+	}
+	got, billed := result.From, (40*40+6)/3600.0
+	if got.At != 20 || got.Offered != 40_000 || got.InTimeShare != 0.9925 || !maps.Equal(got.Missed, map[string]uint64{"deadline-exceeded": 300}) ||
+		got.P999 < 20 || got.P999 > 20.2 || math.Abs(*got.USDPerBillion-billed/39_700*1e9) > 0.01 {
+		t.Errorf("got %+v", got)
+	}
+	if result.CountFrom(60*s) == nil || result.CountFrom(-s) == nil {
+		t.Error("a time outside the run was taken")
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"strings"
 	"time"
@@ -55,6 +56,9 @@ type Result struct {
 	// USDPerBillion is nil if nothing was answered in time.
 	USDPerBillion *float64 `json:"usd_per_billion"`
 
+	// From is set by CountFrom.
+	From *Tail `json:"from,omitempty"`
+
 	// The caller sets these two, where they apply.
 	CapacityQPS *float64 `json:"capacity_qps,omitempty"`
 	*Bench
@@ -65,6 +69,9 @@ type Result struct {
 	Series   []Sample  `json:"series"`
 
 	excused []check.Span
+	end     time.Duration
+	tally   *check.Tally
+	spend   record.Spend
 }
 
 // Bench is what only a run on real processes has. Cores are CPU seconds a second, from the operating system.
@@ -126,7 +133,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 	all := sum(tally.Buckets)
 	billed, peak := spend.Between(0, run.End())
 	quantile := func(percent float64) float64 {
-		return ms(min(tally.Slowest, time.Duration(tally.Latency.ValueAtPercentile(percent))*time.Microsecond))
+		return ms(min(tally.Slowest, tally.Latency.Percentile(percent)))
 	}
 	r := &Result{
 		Scenario: s.Name, Policy: run.Policy, Seed: s.Seed, Simulated: run.Simulated, Seconds: run.End().Seconds(), RatedQPS: run.RatedQPS,
@@ -135,11 +142,9 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 		LowestShare: verdict.LowestShare, SecondsAtRating: verdict.AtRating.Seconds(), SecondsAboveRating: verdict.AboveRating.Seconds(),
 		SecondsExcused: max(0, run.End()-verdict.AtRating-verdict.AboveRating).Seconds(),
 		P50:            quantile(50), P99: quantile(99), P999: quantile(99.9), Max: ms(tally.Slowest), MaxLag: ms(tally.MaxLag),
-		USDBilled: billed, PeakUSDPerHour: peak.USD(),
+		USDBilled: billed, PeakUSDPerHour: peak.USD(), USDPerBillion: perBillion(billed, all.InTime),
 		Events: events(run, tally, facts.Faults, verdict.Versions), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
-	}
-	if all.InTime > 0 {
-		r.USDPerBillion = new(billed / float64(all.InTime) * 1e9)
+		end: run.End(), tally: tally, spend: spend,
 	}
 	for _, g := range verdict.Groups {
 		r.Groups = append(r.Groups, Group{g, check.Share(g.InTime, g.Offered)})
@@ -167,6 +172,23 @@ func sum(buckets []check.Counts) (all check.Counts) {
 		all.Add(&buckets[i])
 	}
 	return all
+}
+
+func perBillion(usd float64, inTime uint64) *float64 {
+	if inTime == 0 {
+		return nil
+	}
+	return new(usd / float64(inTime) * 1e9)
+}
+
+// misses counts the queries that weren't in time, by how they ended. It leaves out the ways in which none did.
+func misses(t *check.Totals) map[string]uint64 {
+	counts := map[string]uint64{
+		"late": t.Late, "overloaded": t.Overloaded, "deadline-exceeded": t.DeadlineExceeded, "unavailable": t.Unavailable,
+		"wrong": t.Wrong, "unanswered": t.Unanswered, "rejected": t.Rejected,
+	}
+	maps.DeleteFunc(counts, func(_ string, n uint64) bool { return n == 0 })
+	return counts
 }
 
 func ms(d time.Duration) float64 { return math.Round(float64(d)/1e3) / 1e3 }

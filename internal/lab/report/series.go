@@ -4,19 +4,19 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/config"
 	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/record"
 )
 
 // Sample describes the queries that were due from At until the next sample: a second's worth, or more in a long run.
 type Sample struct {
-	At          float64 `json:"at_s"`
-	OfferedQPS  float64 `json:"offered_qps"`
-	InTimeQPS   float64 `json:"in_time_qps"`
-	RatedQPS    float64 `json:"rated_qps"`
-	InTimeShare float64 `json:"in_time_share"`
-	// Percentiles here are upper bounds, at most 1/16 too high. They are 0 without a prediction.
+	At          float64           `json:"at_s"`
+	OfferedQPS  float64           `json:"offered_qps"`
+	InTimeQPS   float64           `json:"in_time_qps"`
+	RatedQPS    float64           `json:"rated_qps"`
+	InTimeShare float64           `json:"in_time_share"`
+	Missed      map[string]uint64 `json:"missed,omitempty"` // by outcome
+	// Percentiles here are upper bounds, at most 1% too high. They are 0 without a prediction.
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
 	P999       float64 `json:"p999_ms"`
@@ -28,12 +28,13 @@ func series(run *record.Run, t *check.Tally, versions check.History, spend recor
 	from := time.Duration(0)
 	for buckets := range slices.Chunk(t.Buckets, t.BucketsPerSlot()) {
 		to := min(run.End(), from+time.Duration(len(buckets))*t.Step())
-		c, seconds, latency := sum(buckets), (to - from).Seconds(), t.Slots[len(samples)]
+		c, seconds, slot := sum(buckets), (to - from).Seconds(), &t.Slots[len(samples)]
 		_, peak := spend.Between(from, to)
 		s := Sample{
 			At: from.Seconds(), OfferedQPS: float64(c.Offered) / seconds, InTimeQPS: float64(c.InTime) / seconds,
 			InTimeShare: check.Share(c.InTime, c.Offered), USDPerHour: peak.USD(),
-			P50: percentile(latency, 0.5), P99: percentile(latency, 0.99), P999: percentile(latency, 0.999),
+			P50: ms(slot.Latency.Percentile(50)), P99: ms(slot.Latency.Percentile(99)), P999: ms(slot.Latency.Percentile(99.9)),
+			Missed: misses(&slot.Totals),
 		}
 		if v := versions.At((from + to) / 2); v != nil {
 			s.RatedQPS, s.Budget = v.RatedQPS, v.Budget.USD()
@@ -41,17 +42,4 @@ func series(run *record.Run, t *check.Tally, versions check.History, spend recor
 		samples, from = append(samples, s), to
 	}
 	return samples
-}
-
-func percentile(counts []uint32, share float64) float64 {
-	var all, seen float64
-	for _, n := range counts {
-		all += float64(n)
-	}
-	for bucket, n := range counts {
-		if seen += float64(n); seen >= share*all {
-			return ms(config.LatencyBound(bucket))
-		}
-	}
-	return 0
 }

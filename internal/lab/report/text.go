@@ -76,10 +76,7 @@ func (r *Result) summary() [][]string {
 	if len(classes) > 1 {
 		add("by class", strings.Join(classes, ", "))
 	}
-	add("missed", counted(map[string]uint64{
-		"late": r.Late, "overloaded": r.Overloaded, "deadline-exceeded": r.DeadlineExceeded, "unavailable": r.Unavailable,
-		"wrong": r.Wrong, "unanswered": r.Unanswered, "rejected": r.Rejected,
-	}))
+	add("missed", counted(misses(&r.Totals)))
 	add("also", counted(map[string]uint64{"ended by the client": r.Local, "IDs sent twice": r.Resent, "second responses": r.Duplicates}))
 	if r.SecondsAtRating > 0 {
 		add("worst 10 s", format("%s, in the %.1f s at or below the rating", percent(r.LowestShare), r.SecondsAtRating))
@@ -91,6 +88,9 @@ func (r *Result) summary() [][]string {
 	add("billed", format("$%.4f, at up to $%.2f an hour", r.USDBilled, r.PeakUSDPerHour))
 	if r.USDPerBillion != nil {
 		add("cost", r.perBillion()+" a billion in-time answers")
+	}
+	if r.From != nil {
+		rows = append(rows, r.From.summary()...)
 	}
 	if r.CapacityQPS != nil {
 		counting := "by queries and by products, in every 10 s"
