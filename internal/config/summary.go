@@ -25,6 +25,8 @@ type Summary struct {
 	Latency []uint32 `json:"latency,omitempty"`
 	// Delay is what the cell has measured lately. It is zero until there are enough samples.
 	Delay catalog.Delay `json:"delay,omitzero"`
+	// NoRegistrars says that it can't reach a majority of the registrars, and so accepts no query.
+	NoRegistrars bool `json:"no_registrars,omitempty"`
 	// Waiting and InFlight are the queries and calls that are open now. Both are 0 at rest.
 	Waiting  int `json:"waiting"`
 	InFlight int `json:"in_flight"`
@@ -47,6 +49,8 @@ type Machine struct {
 	Type  string       `json:"type"`
 	Own   bool         `json:"own,omitempty"`
 	State MachineState `json:"state"`
+	// Model is what the machine has declared that it runs. Model.Real tells a model server from a simulated machine.
+	Model wire.Model `json:"model,omitzero"`
 	// To names the dispatcher that had welcomed a machine which is Gone, if one had.
 	To string `json:"to,omitempty"`
 }

@@ -127,14 +127,14 @@ func (w *worker) result(now time.Duration, body []byte) error {
 func (c *call) deliver(now time.Duration, scores []byte) error {
 	want := 0
 	for _, p := range c.parts {
-		want += p.Count * owner(p).rows.Format.ScoreBytes()
+		want += p.Count * owner(p).rows.Format.ScoreBytes(wire.FP32)
 	}
 	if len(c.parts) > 0 && want != len(scores) {
 		return errors.New("a result with the wrong number of scores")
 	}
 	for _, p := range c.parts {
 		q := owner(p)
-		width := q.rows.Format.ScoreBytes()
+		width := q.rows.Format.ScoreBytes(wire.FP32)
 		q.score(p.From*width, q.Size*width, scores[:p.Count*width])
 		scores = scores[p.Count*width:]
 		if q.unscored -= p.Count; q.unscored == 0 {

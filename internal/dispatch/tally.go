@@ -95,7 +95,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		Waiting: d.queries.open, InFlight: d.calls.open,
 	}
 	if d.view != nil {
-		s.Version = d.view.Version
+		s.Version, s.NoRegistrars = d.view.Version, !d.claimer.Reachable()
 	}
 	if full {
 		s.Machines = nil

@@ -71,23 +71,23 @@ func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) 
 	s := g.state.Load()
 	deadline := cmp.Or(r.Timeout, s.deadline)
 	if deadline == 0 {
-		return nil, &failure{unavailable, "this server has no configuration yet", r.ID}
+		return nil, &failure{kind: unavailable, cause: "this server has no configuration yet", id: r.ID}
 	}
 	if at, ok := ctx.Deadline(); ok {
 		deadline = min(deadline, max(at.Sub(arrived), wire.MinDeadline))
 	}
 	q, err := toQuery(r, s.features, deadline)
 	if err != nil {
-		return nil, &failure{invalid, err.Error(), r.ID}
+		return nil, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
 	j := &job{query: q, conn: connOf(ctx), answer: make(chan route.Result, 1)}
 	g.env.Post(func() { g.forwarder.start(j, time.Since(arrived)) })
 	select {
 	case <-ctx.Done():
-		return nil, &failure{unavailable, "the request was cancelled", r.ID}
+		return nil, &failure{kind: unavailable, cause: "the request was cancelled", id: r.ID}
 	case result := <-j.answer:
 		if result.Outcome != wire.Predicted {
-			return nil, &failure{kinds[result.Outcome], string(result.Body), r.ID}
+			return nil, &failure{kind: kinds[result.Outcome], cause: string(result.Body), id: r.ID}
 		}
 		return &oip.Response{
 			Model: Model, Version: ModelVersion, ID: r.ID,

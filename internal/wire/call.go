@@ -8,7 +8,8 @@ import (
 
 // Hello introduces a worker. Its name is the connection's peer name.
 type Hello struct {
-	Type string `json:"type"`
+	Type  string `json:"type"`
+	Model Model  `json:"model"` // that scores every call on this connection
 	// Own marks a machine that the operator started, and that no cloud bills.
 	Own bool `json:"own,omitempty"`
 	// Insist says that every dispatcher has rejected the worker, so any that isn't stopping should take it.
@@ -100,9 +101,10 @@ type CallEnd uint8
 
 // The ends of a call.
 const (
-	Scored  CallEnd = iota
-	Expired         // it was never started
-	Failed          // the backend gave an error, or doesn't take a call of that size
+	Scored   CallEnd = iota
+	Expired          // it was never started
+	Failed           // the fault is the machine's, so the same call may succeed on another
+	Rejected         // the model refuses something in the call. If it has one part, the machine is known to be well.
 )
 
 // Result ends a call.
@@ -130,7 +132,7 @@ func (r *Result) Send(c node.Conn) {
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || CallEnd(b[40]) > Failed {
+	if len(b) < resultHeader || CallEnd(b[40]) > Rejected {
 		return ErrMalformed
 	}
 	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), getTime(b[32:]), CallEnd(b[40]), b[resultHeader:]}

@@ -22,6 +22,9 @@ const (
 	KindVerdict                 // dispatcher: Verdict, in answer to a Claim
 )
 
+// KindModels goes from a dispatcher to gateways, at first and on each change: the []Model that its cell serves, as JSON.
+const KindModels byte = 15
+
 // Frame kinds between a worker and a dispatcher. The worker dials.
 const (
 	KindHello   byte = iota + 16 // worker: Hello as JSON
@@ -63,23 +66,24 @@ var le = binary.LittleEndian
 // Key is the 64-bit form of a query ID, which is all that the cluster keeps of it.
 func Key(id string) uint64 { return xxhash.Sum64String(id) }
 
-// Format describes a row: one product's ID, then its float32 features.
+// Format describes a row: one product's ID, then its features.
 type Format struct {
 	// IDBytes is 4 or 8. It is 0 for hollow rows, which have a count and no bytes, and get no scores.
 	// Only the simulator sends or accepts those.
-	IDBytes  uint8
-	Features uint16
+	IDBytes   uint8
+	Precision Precision // of the features
+	Features  uint16
 }
 
 // RowBytes is the size of one row.
-func (f Format) RowBytes() int { return int(f.IDBytes) + 4*int(f.Features) }
+func (f Format) RowBytes() int { return int(f.IDBytes) + f.Precision.Bytes()*int(f.Features) }
 
-// ScoreBytes is the size of one row's score, a float32.
-func (f Format) ScoreBytes() int {
+// ScoreBytes is the size of one row's score, from a model whose scores have that precision.
+func (f Format) ScoreBytes(p Precision) int {
 	if f.IDBytes == 0 {
 		return 0
 	}
-	return 4
+	return p.Bytes()
 }
 
 // Rows are the products to score for one shopper: a whole query, or a run of it.
@@ -90,7 +94,7 @@ type Rows struct {
 	Data    []byte
 }
 
-const rowsHeader = 15
+const rowsHeader = 16
 
 // Slice returns count rows, starting at row from.
 func (r *Rows) Slice(from, count int) Rows {
@@ -113,7 +117,7 @@ func (r *Rows) put(b []byte) []byte {
 	le.PutUint64(b, r.Shopper)
 	le.PutUint32(b[8:], uint32(r.Count))
 	le.PutUint16(b[12:], r.Format.Features)
-	b[14] = r.Format.IDBytes
+	b[14], b[15] = r.Format.IDBytes, byte(r.Format.Precision)
 	return b[rowsHeader+copy(b[rowsHeader:], r.Data):]
 }
 
@@ -122,9 +126,9 @@ func (r *Rows) parse(b []byte) (rest []byte, err error) {
 		return nil, ErrMalformed
 	}
 	r.Shopper, r.Count = le.Uint64(b), int(le.Uint32(b[8:]))
-	r.Format = Format{Features: le.Uint16(b[12:]), IDBytes: b[14]}
+	r.Format = Format{Features: le.Uint16(b[12:]), IDBytes: b[14], Precision: Precision(b[15])}
 	end := rowsHeader + r.Count*r.Format.RowBytes()
-	if f := r.Format; end > len(b) || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
+	if f := r.Format; end > len(b) || f.Precision > FP64 || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
 		return nil, ErrMalformed
 	}
 	r.Data = b[rowsHeader:end]

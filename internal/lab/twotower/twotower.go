@@ -67,7 +67,7 @@ func Score(shopper, product uint64) float32 { return NewShopper(shopper).Score(p
 
 // Append appends each row's score as a little-endian float32. It ignores features. Hollow rows have no scores.
 func Append(scores []byte, rows *wire.Rows) []byte {
-	size := rows.Count * rows.Format.ScoreBytes()
+	size := rows.Count * rows.Format.ScoreBytes(wire.FP32)
 	if size == 0 {
 		return scores
 	}
@@ -94,3 +94,6 @@ func (s Shopper) scoreNarrow(out, ids []byte) {
 		binary.LittleEndian.PutUint32(out[i:i+4:i+4], math.Float32bits(score))
 	}
 }
+
+// Model is what every simulated machine declares.
+var Model = wire.Model{Name: "two-tower", Version: "1"}

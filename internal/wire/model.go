@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"fmt"
+	"math"
+)
+
+// Precision is the type of features or scores. They cross the cluster in the type that they came in.
+type Precision uint8
+
+// The precisions: IEEE 754 numbers of 32 and 64 bits, little-endian.
+const (
+	FP32 Precision = iota
+	FP64
+)
+
+// Bytes is the size of one value.
+func (p Precision) Bytes() int { return 4 << p }
+
+// Value reads the value at the start of b. Every FP32 number is also an FP64 one, so nothing is rounded.
+func (p Precision) Value(b []byte) float64 {
+	if p == FP32 {
+		return float64(math.Float32frombits(le.Uint32(b)))
+	}
+	return math.Float64frombits(le.Uint64(b))
+}
+
+// MaxModelBytes is the most bytes in a model's name, and in its version.
+const MaxModelBytes = math.MaxUint8
+
+// Model is one version of one model. Machines share a query only if they declare equal Models.
+type Model struct {
+	Name    string `json:"name"`
+	Version string `json:"version"`
+	// Real says that a model server gives the scores. Otherwise a simulated machine makes them up.
+	Real     bool      `json:"real,omitempty"`
+	Features Precision `json:"features,omitempty"` // that it takes
+	Scores   Precision `json:"scores,omitempty"`   // that it gives
+}
+
+func (m Model) String() string { return m.Name + "/" + m.Version }
+
+// Check says why a reply couldn't name the model, if it couldn't.
+func (m Model) Check() error {
+	switch {
+	case m.Name == "" || m.Version == "" || len(m.Name) > MaxModelBytes || len(m.Version) > MaxModelBytes:
+		return fmt.Errorf("a model's name and version need 1 to %d bytes each, and these are %.64q and %.64q", MaxModelBytes, m.Name, m.Version)
+	case m.Features > FP64 || m.Scores > FP64:
+		return fmt.Errorf("model %q has an unknown precision", m)
+	}
+	return nil
+}
+
+const modelHeader = 5
+
+func (m *Model) size() int { return modelHeader + len(m.Name) + len(m.Version) }
+
+func (m *Model) put(b []byte) (rest []byte) {
+	b[0], b[1], b[2], b[3], b[4] = byte(len(m.Name)), byte(len(m.Version)), flag(m.Real), byte(m.Features), byte(m.Scores)
+	b = b[modelHeader:]
+	b = b[copy(b, m.Name):]
+	return b[copy(b, m.Version):]
+}
+
+func (m *Model) parse(b []byte) (rest []byte, err error) {
+	if len(b) < modelHeader || len(b) < modelHeader+int(b[0])+int(b[1]) || b[2] > 1 || Precision(max(b[3], b[4])) > FP64 {
+		return nil, ErrMalformed
+	}
+	m.Real, m.Features, m.Scores = b[2] == 1, Precision(b[3]), Precision(b[4])
+	rest = takeString(&m.Name, b[modelHeader:], b[0])
+	return takeString(&m.Version, rest, b[1]), nil
+}
+
+// takeString sets s to the first bytes of b. It allocates only if that changes s.
+func takeString(s *string, b []byte, length byte) (rest []byte) {
+	if *s != string(b[:length]) {
+		*s = string(b[:length])
+	}
+	return b[length:]
+}
