@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 func (g *Gateway) publish(s state) {
-	if old := g.state.Load(); old != nil && *old == s {
+	if old := g.state.Load(); old != nil && reflect.DeepEqual(*old, s) {
 		return
 	}
 	g.state.Store(&s)
