@@ -12,6 +12,8 @@ type View struct {
 	RatedQPS   float64          `json:"rated_qps"`
 	Roster     Roster           `json:"roster"`
 	Registrars []string         `json:"registrars"` // addresses
+	// RealModel says that a machine with a real model has joined, so simulated machines get no calls. It never ends.
+	RealModel bool `json:"real_model,omitempty"`
 	// Draining names the machines that must get no more calls.
 	Draining []string `json:"draining,omitempty"`
 }

@@ -40,7 +40,11 @@ type Settings struct {
 	Catalog catalog.Catalog `json:"catalog"`
 	// Workload is the mix that the rating assumes. The leader replaces it when the measured mix differs.
 	Workload catalog.Workload `json:"workload"`
-	Policy   string           `json:"policy"`
+	// Declared is the workload that the operator stated, and Planned is the one that machines are rented for.
+	// Each is nil until the leader first replaces Workload, which stands for both until then. See workloads.go.
+	Declared *catalog.Workload `json:"declared,omitempty"`
+	Planned  *catalog.Workload `json:"planned,omitempty"`
+	Policy   string            `json:"policy"`
 	// DemandQPS is the rate to rent for; 0 asks for the most that the budget buys. With Auto it follows the load.
 	DemandQPS float64 `json:"demand_qps,omitempty"`
 	Auto      bool    `json:"auto,omitempty"`

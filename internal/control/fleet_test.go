@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/config"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/virtual"
@@ -32,6 +33,7 @@ type fleet struct {
 	parked   map[string]int   // for each machine that serves
 	odd      []config.Offered // added to each summary
 	refusing bool
+	delay    func(dispatcher string) catalog.Delay // nil for none
 }
 
 type standIn struct {
@@ -125,6 +127,9 @@ func (d *standIn) summarize(full bool) config.Summary {
 		s.Offered = []config.Offered{{Deadline: d.deadline, Queries: n, Products: n * uint64(d.size)}}
 	}
 	s.Offered = append(s.Offered, d.odd...)
+	if d.delay != nil {
+		s.Delay = d.delay(d.name)
+	}
 	if d.refusing {
 		s.Outcomes[wire.Predicted], s.Outcomes[wire.Overloaded] = 100, 100
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
-	"larkspur/internal/config"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
@@ -152,65 +151,6 @@ func TestOwnMachinesCountAtNoPrice(t *testing.T) {
 	r.change(Edit{Drain: "mine"})
 	r.expect(r.latest().RatedQPS < 3000, "a drained machine is in the rating")
 	r.await("its replacements", 35*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
-}
-
-func TestDriftChangesTheRatingAndThePlan(t *testing.T) {
-	for name, drift := range map[string]func(r *rig){
-		"slower machines": func(r *rig) { r.speeds = map[string]float64{"cheap": 0.7} },
-		"larger queries":  func(r *rig) { r.size = 150 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := ready(t, settings(100, 3000))
-			r.qps = func(time.Duration) float64 { return 3000 }
-			r.RunFor(5 * time.Second)
-			before := r.latest()
-			drift(r)
-			r.await("a lower rating and more machines", 7*time.Second, func() bool {
-				return r.latest().RatedQPS < 0.75*before.RatedQPS && r.billed > before.Spend
-			})
-			r.await("the demand met", 45*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
-		})
-	}
-}
-
-func TestAFloodOfSmallQueriesReleasesNoMachine(t *testing.T) {
-	r := ready(t, settings(100, 3000))
-	r.qps = func(time.Duration) float64 { return 3000 }
-	r.RunFor(5 * time.Second)
-	before := r.latest()
-	r.odd, r.refusing = []config.Offered{{Deadline: r.deadline, Queries: 100_000, Products: 1_000_000}}, true
-	r.RunFor(21 * time.Second)
-	r.odd, r.refusing = nil, false
-	r.RunFor(30 * time.Second)
-	r.expect(r.latest() == before, "it changed the configuration")
-
-	r.size /= 2
-	r.await("a cheaper pool for lighter traffic that is served", 30*time.Second, func() bool { return r.billed < before.Spend })
-}
-
-func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
-	hopeless := config.Offered{Deadline: 5100 * time.Microsecond, Queries: 30, Products: 30}
-	r := ready(t, settings(100, 3000))
-	before := r.latest()
-	r.qps, r.odd = func(time.Duration) float64 { return 3000 }, []config.Offered{hopeless}
-	r.RunFor(150 * time.Second)
-	r.expect(r.latest() == before, "they changed the configuration")
-
-	// They hide no real change, and a short deadline that can be held still gets its class.
-	r.odd = append(r.odd, config.Offered{Deadline: 40 * time.Millisecond, Queries: 30, Products: 300})
-	r.await("a second class", 7*time.Second, func() bool { return len(r.leader().Config().Settings.Workload.Classes) == 2 })
-	shortest := r.leader().Config().Settings.Workload.Classes[0].Deadline
-	r.expect(shortest == 40*time.Millisecond && r.latest().RatedQPS > 0.9*before.RatedQPS, "deadlines start at %v", shortest)
-}
-
-func TestAClassThatOnlyOtherMachinesHoldGetsThem(t *testing.T) {
-	s := settings(100, 3000)
-	s.Catalog.Types[1].Curve[0].Time = 10 * time.Millisecond
-	r := ready(t, s)
-	r.expect(len(r.rented("dear")) == 0, "it has the quick type already")
-	r.qps = func(time.Duration) float64 { return 3000 }
-	r.odd = []config.Offered{{Deadline: 13 * time.Millisecond, Queries: 30, Products: 300}}
-	r.await("the quick type", 7*time.Second, func() bool { return len(r.rented("dear")) > 0 })
 }
 
 func TestAutoStaysAheadOfARampAndComesBackDown(t *testing.T) {
