@@ -32,6 +32,9 @@ type clusterFlags struct {
 	Policy      string   `placeholder:"NAME" help:"How dispatchers match queries to machines."`
 	Seed        *uint64  `placeholder:"N" help:"Use this seed, and not the scenario's."`
 	Dispatchers int      `placeholder:"N" help:"Run this many dispatchers, whatever the scenario and the scale."`
+
+	ExpectedDelay  *time.Duration `placeholder:"D" help:"Plan for this much network time in a query's four hops together. Default: the scenario's, or 2ms."`
+	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of one hop's frames taking this much longer than usual."`
 }
 
 // read reads the scenario and plans its first pool, so that a bad one fails before anything starts.
@@ -53,6 +56,11 @@ func (f *clusterFlags) read() (play.Options, plan.Plan, error) {
 		return opts, plan.Plan{}, err
 	}
 	s.Seed, s.Dispatchers = *cmp.Or(f.Seed, &s.Seed), cmp.Or(f.Dispatchers, s.Dispatchers)
+	delay := &s.Workload.Delay
+	delay.Path, delay.Jitter = *cmp.Or(f.ExpectedDelay, &delay.Path), *cmp.Or(f.ExpectedJitter, &delay.Jitter)
+	if err := plan.CheckDelay(&s.Catalog, &s.Workload); err != nil {
+		return opts, plan.Plan{}, err
+	}
 	first, err := s.Plan(opts.Policy)
 	opts.Scenario, opts.Dispatchers = s, first.Dispatchers
 	return opts, first, err

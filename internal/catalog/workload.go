@@ -20,6 +20,20 @@ type Delay struct {
 	Jitter time.Duration `json:"jitter,omitempty"`
 }
 
+// MaxDelay bounds a Path or a Jitter. It is the longest deadline that a class may have.
+const MaxDelay = time.Minute
+
+// QuietPath is the least Path that plans assume: four hops of 0.5 ms, as within one zone.
+const QuietPath = 2 * time.Millisecond
+
+// Hop is the time of one hop that plans assume. Only the sum of the four is known, so each gets a quarter.
+func (d Delay) Hop() time.Duration { return max(d.Path, QuietPath) / 4 }
+
+// Milliseconds returns the Path that plans assume, and the Jitter, for display.
+func (d Delay) Milliseconds() (path, jitter float64) {
+	return float64(max(d.Path, QuietPath)) / float64(time.Millisecond), float64(d.Jitter) / float64(time.Millisecond)
+}
+
 // Class is one kind of query. Shares sum to 1 over a workload, and weights to 1 over a class.
 type Class struct {
 	Name     string        `json:"name"`

@@ -23,12 +23,12 @@ type kairos struct {
 func (k kairos) rests() bool { return k.policy() == "kairos-guarded" }
 
 // whole returns the time of one query in one call on a type, and whether that is in time.
-func whole(t *catalog.Type, c *catalog.Class, products int) (time.Duration, bool) {
+func (r *Request) whole(t *catalog.Type, c *catalog.Class, products int) (time.Duration, bool) {
 	if most := t.Curve.Max(); products > most {
 		return match.Scale(t.Curve.Time(most), float64(products)/float64(most)), false
 	}
 	takes := t.Curve.Time(products)
-	return takes, takes+rehearsal.Overhead <= c.Deadline
+	return takes, takes+rehearsal.Overhead(r.Workload.Delay) <= c.Deadline
 }
 
 // load sums over the queries that the type `by` does, or doesn't, serve in time.
@@ -37,8 +37,8 @@ func (r *Request) load(on, by int, inTime bool) (share, seconds float64) {
 	for i := range r.Workload.Classes {
 		c := &r.Workload.Classes[i]
 		for _, s := range c.Sizes {
-			if _, ok := whole(&r.Catalog.Types[by], c, s.Products); ok == inTime {
-				takes, _ := whole(&r.Catalog.Types[on], c, s.Products)
+			if _, ok := r.whole(&r.Catalog.Types[by], c, s.Products); ok == inTime {
+				takes, _ := r.whole(&r.Catalog.Types[on], c, s.Products)
 				share, seconds = share+c.Share*s.Weight, seconds+c.Share*s.Weight*takes.Seconds()
 			}
 		}

@@ -90,7 +90,7 @@ func (r *Request) servesAll(typeIndex int) bool {
 	if r.isBaseline() {
 		return r.beyond(typeIndex) == 0
 	}
-	return meets(&r.Catalog.Types[typeIndex], r.Workload.ShortestDeadline())
+	return meets(&r.Catalog.Types[typeIndex], r.Workload.ShortestDeadline(), r.Workload.Delay)
 }
 
 func (r *Request) policy() string { return cmp.Or(r.Policy, policy.Default) }

@@ -82,7 +82,7 @@ func (r *Request) practical(share float64) model {
 	const noiseSigmas = 2
 	return flow(r.Workload, func(i int, deadline time.Duration) float64 {
 		t := &r.Catalog.Types[i]
-		room := match.Scale(deadline-rehearsal.Overhead, r.speed(i)/(1+noiseSigmas*t.NoiseCV))
+		room := match.Scale(deadline-rehearsal.Overhead(r.Workload.Delay), r.speed(i)/(1+noiseSigmas*t.NoiseCV))
 		// A type whose quickest call needs more than the share is still of use.
 		return r.speed(i) * t.Limit(max(match.Scale(room, share), min(room, quickest(t))))
 	})

@@ -120,7 +120,7 @@ func TestMixesAgreeWithBruteForce(t *testing.T) {
 // publishedEstimate is KAIROS's formula as it is written, for one class.
 func publishedEstimate(r *Request, base int, n counts) float64 {
 	c, types := r.Workload.Classes[0], r.Catalog.Types
-	reach := func(t int) int { return types[t].Curve.Largest(c.Deadline - rehearsal.Overhead) }
+	reach := func(t int) int { return types[t].Curve.Largest(c.Deadline - rehearsal.Overhead(catalog.Delay{})) }
 	rate := func(t, above, upTo int) (qps, share float64) {
 		seconds := 0.0
 		for _, size := range c.Sizes {

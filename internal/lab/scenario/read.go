@@ -51,7 +51,7 @@ func ReadScaled(path string, scale float64) (*Scenario, error) {
 
 func (s *Scenario) read(v input.Value) {
 	v.Keys("name", "catalog", "actual_catalog", "seed", "budget_usd_per_hour", "demand_qps", "pool", "controllers",
-		"dispatchers", "clients", "shoppers", "classes", "gap_cv", "load", "events")
+		"dispatchers", "clients", "shoppers", "classes", "gap_cv", "expected_delay", "load", "events")
 	s.Name = v.Get("name").Name()
 	s.Seed = v.Get("seed").Or("1").Uint64()
 	s.readCatalogs(v.Get("catalog"), v.Get("actual_catalog"))
@@ -66,6 +66,7 @@ func (s *Scenario) read(v input.Value) {
 	if v.Failed() {
 		return
 	}
+	s.readDelay(v.Get("expected_delay"))
 	s.readBudget(v.Get("budget_usd_per_hour"))
 	s.readDemand(v.Get("demand_qps"))
 	s.readPool(v.Get("pool"))
@@ -128,6 +129,19 @@ func readLoad(v input.Value) Load {
 		v.Failf("the run ends at the last point, which must come after 0s")
 	}
 	return load
+}
+
+func (s *Scenario) readDelay(v input.Value) {
+	if !v.Given() {
+		return
+	}
+	v.Keys("path", "jitter")
+	s.Workload.Delay = catalog.Delay{
+		Path: v.Get("path").Or("0s").Duration(0, catalog.MaxDelay), Jitter: v.Get("jitter").Or("0s").Duration(0, catalog.MaxDelay),
+	}
+	if err := plan.CheckDelay(&s.Catalog, &s.Workload); err != nil {
+		v.Failf("%w", err)
+	}
 }
 
 func (s *Scenario) readBudget(v input.Value) {

@@ -24,6 +24,11 @@ type Summary struct {
 	USDPerHour float64   `json:"usd_per_hour"`
 	RatedQPS   float64   `json:"rated_qps"`
 	LimitQPS   float64   `json:"limit_qps"` // of this pool
+	// MeanSize is the mean number of products in a query, as read from the scenario.
+	MeanSize float64 `json:"mean_size"`
+	// DelayMS and JitterMS are the delay that the plan allows for: catalog.Delay's Path and Jitter.
+	DelayMS  float64 `json:"delay_ms"`
+	JitterMS float64 `json:"jitter_ms"`
 	// ByQueriesQPS is a baseline's capacity as the KAIROS paper counts it.
 	ByQueriesQPS float64 `json:"by_queries_qps,omitempty"`
 	// USDPerBillion is at the demand, or at the rating if that is lower or there is no demand.
@@ -55,6 +60,8 @@ func New(name string, r plan.Request, p plan.Plan) *Summary {
 		BudgetUSD: r.Budget.USD(), BudgetLimitQPS: plan.BudgetLimit(r.Catalog, r.Workload, r.Budget),
 		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p,
 	}
+	s.MeanSize = r.Workload.MeanSize()
+	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()
 	s.USDPerBillion = s.perBillion(p)
 	if plan.IsBaseline(p.Policy) && r.DemandQPS == 0 {
 		s.ByQueriesQPS = plan.ByQueries(r, p.Pool)
@@ -85,10 +92,20 @@ func (s *Summary) Page() *chart.Page {
 			{Value: dollars(s.USDPerHour), Label: "an hour, of a budget of " + dollars(s.BudgetUSD)},
 			{Value: format("%.0f", s.RatedQPS), Label: format("queries a second rated, %.1f%% of the pool's limit", 100*s.RatedQPS/s.LimitQPS)},
 			{Value: format("$%.0f", s.USDPerBillion), Label: "a billion answers"},
+			{Value: format("%.1f", s.MeanSize), Label: "products in the mean query"},
+			{Value: format("%g ms", s.DelayMS), Label: s.delayLabel()},
 			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, %d of them with machines", s.Cells)},
 		},
 		Sections: []chart.Section{{Title: "Why", Table: s.types(), Text: s.reasons(), Plots: []chart.Plot{s.costPlot()}}},
 	}
+}
+
+func (s *Summary) delayLabel() string {
+	const label = "of each deadline expected to go on the network"
+	if s.JitterMS > 0 {
+		return format("%s, with %g ms of jitter", label, s.JitterMS)
+	}
+	return label
 }
 
 func (s *Summary) goal() string {

@@ -28,13 +28,17 @@ func TestThePeakIsExplained(t *testing.T) {
 		t.Errorf("%v doesn't describe %+v", fields, p)
 	}
 
+	if fields["mean_size"] != s.Workload.MeanSize() || fields["delay_ms"] != 2.0 {
+		t.Errorf("%v doesn't describe the workload", fields)
+	}
+
 	page := summary.Page()
 	page.Sections = append(page.Sections, summary.Comparison())
 	var html strings.Builder
 	if err := page.Write(&html); err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{"at its quota", "$506.07", "That insurance costs nothing", "best single type", "KAIROS", "&lt;b&gt;peak"} {
+	for _, want := range []string{"at its quota", "$506.07", "243.6", "That insurance costs nothing", "best single type", "KAIROS", "&lt;b&gt;peak"} {
 		if !strings.Contains(html.String(), want) {
 			t.Errorf("the page lacks %q", want)
 		}

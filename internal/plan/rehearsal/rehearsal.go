@@ -13,17 +13,19 @@ import (
 )
 
 const (
-	// Hop is the time from a dispatcher to a machine, or back.
-	Hop = 500 * time.Microsecond
-	// Margin is what a deadline loses outside the policy: the way from the client and back, and a little to spare.
-	Margin = 3 * time.Millisecond
-	// Overhead is the part of a deadline that is never left for a call.
-	Overhead = Margin + 2*Hop
+	// clientSpare is what a dispatcher keeps back from each deadline, beyond the usual way from the client and back.
+	clientSpare = 2 * time.Millisecond
 
 	// DefaultQueries is the length of a trial, if the Cell gives none.
 	DefaultQueries = 80_000
 	longestTrial   = 20 * time.Minute
 )
+
+// Overhead returns the part of a deadline that is never left for a call.
+func Overhead(d catalog.Delay) time.Duration { return 2*d.Hop() + clientLegs(d) }
+
+// clientLegs returns what a deadline loses outside the policy: the way from the client and back, and a little to spare.
+func clientLegs(d catalog.Delay) time.Duration { return 2*d.Hop() + clientSpare }
 
 // Cell is one dispatcher's machines and traffic.
 type Cell struct {

@@ -48,7 +48,7 @@ func oneServer(wait time.Duration) Cell {
 	return Cell{
 		Catalog: &catalog.Catalog{Types: []catalog.Type{{Name: "t", Slots: 1, Curve: catalog.Curve{{Products: 10_000, Time: service}}}}},
 		Workload: &catalog.Workload{GapCV: 1, Classes: []catalog.Class{
-			{Share: 1, Deadline: Overhead + service + wait, Sizes: []catalog.Size{{Products: 100, Weight: 1}}},
+			{Share: 1, Deadline: Overhead(catalog.Delay{}) + service + wait, Sizes: []catalog.Size{{Products: 100, Weight: 1}}},
 		}},
 		Policy: func(*catalog.Catalog, *catalog.Workload) match.Policy { return new(inTurn) },
 		Counts: []int{1},

@@ -47,7 +47,7 @@ type call struct {
 func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
 	t := &trial{catalog: spendable(c.Catalog, c.Workload), cell: c, random: rand.New(rand.NewPCG(c.Seed, 2)), stopEarly: stopEarly}
 	t.policy = c.Policy(t.catalog, c.Workload)
-	link := &match.Link{Hop: Hop, Out: match.UsualJitter, Back: match.UsualJitter}
+	link := &match.Link{Hop: c.Workload.Delay.Hop(), Out: match.UsualJitter, Back: match.UsualJitter}
 	for i, count := range c.Counts {
 		profile := &t.catalog.Types[i]
 		// Speeds are spread evenly, not drawn, so that a small cell isn't rated on a lucky draw.
@@ -63,7 +63,7 @@ func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
 	for i := range t.queries {
 		q, at := &t.queries[i], seconds(stream[i].at/qps)
 		q.kind, q.left = stream[i].kind, stream[i].size
-		q.Query = match.Query{Arrived: at, Deadline: at + c.Workload.Classes[q.class].Deadline - Margin, Size: q.size, Owner: q}
+		q.Query = match.Query{Arrived: at, Deadline: at + c.Workload.Classes[q.class].Deadline - clientLegs(c.Workload.Delay), Size: q.size, Owner: q}
 	}
 	t.judge = newJudge(t, qps)
 	return t
@@ -108,8 +108,8 @@ func (t *trial) Send(m *match.Machine, parts []match.Part) {
 	c.machine, c.ticket, c.parts = m, m.Book(t.now, products), append(c.parts[:0], parts...)
 
 	box := m.Owner.(*machine)
-	c.start, c.finish = box.Call(t.now+Hop, products)
-	c.back = c.finish + m.Linger + Hop
+	c.start, c.finish = box.Call(t.now+m.Link.Hop, products)
+	c.back = c.finish + m.Linger + m.Link.Hop
 	heap.Push(&t.running, c)
 	t.judge.ran(box, c, products)
 }
