@@ -32,7 +32,7 @@ func (d *Dispatcher) passOn(now time.Duration, q *query, in *wire.Query) bool {
 	q.held, q.passedOn = 1, true
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - replyMargin
-	r.router.Send(&route.Query{Handle: q.handle, Key: in.Key, Due: due, Deadline: q.limit, Rows: in.Rows, Claimed: true})
+	r.router.Send(&route.Query{Handle: q.handle, Key: in.Key, Due: due, Deadline: q.limit, ModelVersion: in.ModelVersion, Rows: in.Rows, Claimed: true})
 	return true
 }
 

@@ -16,8 +16,9 @@ import (
 // state is what request handlers may know without asking the loop.
 type state struct {
 	ready    bool
-	features int           // that the model needs for each product
-	deadline time.Duration // of a query that names none
+	features int                     // that the model needs for each product
+	deadline time.Duration           // of a query that names none
+	models   map[string][]wire.Model // what each live cell serves, by dispatcher
 }
 
 // job is one query on its way through the loop.
@@ -75,6 +76,7 @@ func (f *forwarder) look() {
 	}
 	shunned := f.dispatcher.Shunned != nil && f.dispatcher.Shunned()
 	s := state{ready: f.obstacle() == "" && f.router.Ready() && !shunned, features: view.Catalog.Features}
+	s.models = f.router.Models()
 	if classes := view.Workload.Classes; len(classes) > 0 {
 		s.deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
 	}

@@ -39,6 +39,9 @@ type link struct {
 	opened bool
 	err    error // why the last connection ended
 
+	reply  wire.Reply // kept, so that parsing needn't allocate the model's name again
+	models []wire.Model
+
 	quiet     int // pings since the last frame or, between attempts, since the last attempt
 	backoff   int
 	roundTrip time.Duration
@@ -239,10 +242,12 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	var err error
 	switch kind {
 	case wire.KindReply:
-		var w wire.Reply
-		if err = w.Parse(body); err == nil {
-			l.router.reply(l, &w)
+		if err = l.reply.Parse(body); err == nil {
+			l.router.reply(l, &l.reply)
 		}
+	case wire.KindModels:
+		l.models = nil // Models may have handed out the old list
+		err = json.Unmarshal(body, &l.models)
 	case wire.KindStatus:
 		var s wire.Status
 		if err = s.Parse(body); err == nil {

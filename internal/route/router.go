@@ -47,6 +47,9 @@ type Query struct {
 	To string
 	// Claimed says that the sender, which must be a dispatcher, claims the ID itself.
 	Claimed bool
+	// Generated says that the ID came from FreshID for this query, and not from the caller.
+	Generated    bool
+	ModelVersion uint64 // wire.Key of the model version that must score it, or 0 for any
 	// Repeat says that this client has sent the ID before. If its dispatcher is lost and no other can tell who has the
 	// ID, it ends Unavailable, since deadline-exceeded could be the ID's second response.
 	Repeat bool
@@ -133,6 +136,17 @@ func (r *Router) Live() int {
 // Roster is the newest roster that the router has heard. The caller must not change it.
 func (r *Router) Roster() *config.Roster { return &r.roster }
 
+// Models returns what each live dispatcher's cell serves, by the dispatcher's name. Only a dispatcher's router is told.
+func (r *Router) Models() map[string][]wire.Model {
+	models := map[string][]wire.Model{}
+	for _, l := range r.links {
+		if l.live {
+			models[l.name] = l.models
+		}
+	}
+	return models
+}
+
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.refused) }
 
@@ -174,7 +188,8 @@ func (r *Router) Send(q *Query) {
 	p.sent, p.deadline, p.giveUp = now, q.Deadline, due+wire.GiveUpAfter(q.Deadline)
 	r.wakeBy(lookAt)
 	w := wire.Query{
-		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: p.copyNumber, Due: due, Deadline: q.Deadline, Claimed: q.Claimed, Rows: q.Rows,
+		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: p.copyNumber, Due: due, Deadline: q.Deadline, Claimed: q.Claimed,
+		Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows,
 	}
 	w.Send(l.conn, hold)
 }

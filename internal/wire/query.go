@@ -16,10 +16,13 @@ type Query struct {
 	Due      time.Duration // when its deadline started to run, on the client's clock
 	Deadline time.Duration
 	Claimed  bool // the sender, which must be a dispatcher, claims the ID itself
-	Rows     Rows
+	// Generated says that the sender made the ID up. No other copy can exist, so the ID needs no claim.
+	Generated    bool
+	ModelVersion uint64 // Key of the model version that must score it, or 0 for any
+	Rows         Rows
 }
 
-const queryHeader = 37
+const queryHeader = 46
 
 // Send writes the query, which may wait up to hold for company.
 func (q *Query) Send(c node.Conn, hold time.Duration) {
@@ -30,6 +33,8 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	putTime(b[24:], q.Deadline)
 	b[32] = flag(q.Claimed)
 	le.PutUint32(b[33:], q.Copy)
+	b[37] = flag(q.Generated)
+	le.PutUint64(b[38:], q.ModelVersion)
 	q.Rows.put(b[queryHeader:])
 }
 
@@ -42,7 +47,7 @@ func (q *Query) Parse(b []byte) error {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Claimed = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
-	q.Copy = le.Uint32(b[33:])
+	q.Copy, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37] != 0, le.Uint64(b[38:])
 	rest, err := q.Rows.parse(b[queryHeader:])
 	if len(rest) != 0 {
 		return ErrMalformed
