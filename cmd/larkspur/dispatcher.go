@@ -42,7 +42,10 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
-		g.Serve(loop, gateway.Dispatcher{Addr: d.Addr(), View: d.View, Shunned: d.Shunned, Explain: func(key uint64) any { return d.Explain(key) }})
+		g.Serve(loop, gateway.Dispatcher{
+			Addr: d.Addr(), View: d.View, Shunned: d.Shunned, Refused: d.CountRefused,
+			Explain: func(key uint64) any { return d.Explain(key) },
+		})
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
 			if d.Ready() && g.Accepting() {

@@ -20,13 +20,16 @@ import (
 	"larkspur/internal/auth"
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/wire"
 )
 
 // Limits of one gateway. Those of one query are in package wire.
 const (
 	MaxBodyBytes = 32 << 20
-	// MaxHeldBytes bounds the bodies of all open queries together.
+	// MaxHeldBytes bounds the bodies of all open queries together, with what they take once decoded.
 	MaxHeldBytes = 256 << 20
+	// MaxCallBytes bounds what calls take beside their bodies. It has room for MaxOpen unary ones.
+	MaxCallBytes = 256 << 20
 	MaxOpen      = 16384
 	// MaxConns applies to each of the two listeners.
 	MaxConns = 4096
@@ -53,6 +56,8 @@ type Dispatcher struct {
 	Explain func(key uint64) any
 	// Shunned, if set, says that the host is unwell, and that stock clients would do better elsewhere.
 	Shunned func() bool
+	// Refused, if set, is told of queries that the gateway ended, and that no dispatcher has counted with that outcome.
+	Refused func(outcome wire.Outcome, queries uint64)
 }
 
 // Gateway is the two servers and what they share.
@@ -70,6 +75,8 @@ type Gateway struct {
 	state      atomic.Pointer[state]
 	draining   chan struct{} // closed by Stop
 	open, held atomic.Int64
+	calls      atomic.Int64                 // bytes
+	refusals   [wire.Outcomes]atomic.Uint64 // since the last report
 }
 
 // Listen binds the addresses, which the dispatcher must know before it starts. Serve then answers on them.
@@ -96,6 +103,7 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 	}
 	g.env, g.dispatcher = env, d
 	g.forwarder = newForwarder(env, d, g.publish, func() []*conn { return append(g.rest.open(), g.grpc.open()...) })
+	node.Every(env, reportEvery, g.reportRefusals)
 	if g.rest != nil {
 		g.restServer = g.newRESTServer()
 		go g.serve(env.Log(), g.rest, g.serveREST)

@@ -1,49 +1,86 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	_ "google.golang.org/grpc/encoding/gzip" // for clients that compress
+	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
-	"google.golang.org/protobuf/proto"
 
 	"larkspur/internal/oip"
 	pb "larkspur/internal/oip/inference"
+	"larkspur/internal/wire"
 )
+
+// maxOtherBytes bounds the messages that aren't queries, which hold a name or two. Queries have MaxBodyBytes.
+const maxOtherBytes = 4 << 10
 
 func (g *Gateway) newGRPCServer() *grpc.Server {
 	options := []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(MaxBodyBytes),
+		grpc.MaxRecvMsgSize(maxOtherBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(MaxBodyBytes),      // it bounds no memory, since grpc-go renews it without waiting for a read
+		experimental.BufferPool(mem.NopBufferPool{}), // the default one holds a frame in up to four times its size
 		grpc.MaxConcurrentStreams(maxPerConn),
 		grpc.MaxHeaderListSize(16 << 10),
 		grpc.ConnectionTimeout(transferTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
-		grpc.InTapHandle(g.authorizeCall),
 	}
 	if g.grpc.tls != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(g.grpc.tls)))
 	}
-	s := grpc.NewServer(options...)
-	pb.RegisterGRPCInferenceServiceServer(s, service{g: g})
+	streaming := map[string]bool{} // by full method name
+	options = append(options, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+		f := g.authorizeCall(call)
+		if f == nil {
+			ctx, f = g.admitGRPC(ctx, call.Header, streaming[call.FullMethodName])
+		}
+		return ctx, f.status()
+	}))
+	s := grpc.NewServer(append(options, g.countUnsent()...)...)
+	s.RegisterService(inferenceService(), service{g: g})
 	grpc_health_v1.RegisterHealthServer(s, g.health)
 	reflection.Register(s)
+	for name, info := range s.GetServiceInfo() {
+		for _, m := range info.Methods {
+			streaming["/"+name+"/"+m.Name] = m.IsClientStream || m.IsServerStream
+		}
+	}
 	return s
 }
 
+// inferenceService is the generated description, with a handler for ModelInfer that reads its own message.
+func inferenceService() *grpc.ServiceDesc {
+	d := pb.GRPCInferenceService_ServiceDesc
+	d.Methods = slices.Clone(d.Methods)
+	i := slices.IndexFunc(d.Methods, func(m grpc.MethodDesc) bool { return m.MethodName == "ModelInfer" })
+	d.Methods[i].Handler = func(s any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		return s.(service).modelInfer(ctx)
+	}
+	return &d
+}
+
 // authorizeCall runs before a call's body is read, which an interceptor would not. Probes need no token.
-func (g *Gateway) authorizeCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+func (g *Gateway) authorizeCall(call *tap.Info) *failure {
 	switch call.FullMethodName {
 	case grpc_health_v1.Health_Check_FullMethodName, pb.GRPCInferenceService_ServerLive_FullMethodName, pb.GRPCInferenceService_ServerReady_FullMethodName:
-		return ctx, nil
+		return nil
 	}
-	return ctx, g.grpc.authorize(strings.Join(call.Header.Get("authorization"), ",")).status()
+	f := g.grpc.authorize(strings.Join(call.Header.Get("authorization"), ","))
+	if strings.HasSuffix(call.FullMethodName, "Infer") {
+		g.refused(f)
+	}
+	return f
 }
 
 type service struct {
@@ -75,25 +112,40 @@ func (s service) ModelConfig(_ context.Context, r *pb.ModelConfigRequest) (*pb.M
 	return &pb.ModelConfigResponse{Config: s.g.modelConfig()}, checkModel(r.GetName(), r.GetVersion()).status()
 }
 
-func (s service) ModelInfer(ctx context.Context, r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
-	response, f := s.infer(ctx, r, time.Now())
-	return response, f.status()
+func (s service) modelInfer(ctx context.Context) (any, error) {
+	r, err := s.g.receiveOnly(ctx)
+	if err != nil {
+		return nil, err
+	}
+	response, f := s.answer(ctx, r)
+	if f != nil {
+		return nil, f.status()
+	}
+	return s.g.outgoing(ctx, response), nil
+}
+
+// answer ends a received query, and releases it.
+func (s service) answer(ctx context.Context, r *received) (response *pb.ModelInferResponse, f *failure) {
+	defer r.release()
+	if f = r.failure; f == nil {
+		response, f = s.infer(ctx, r.request, r.arrived)
+	}
+	if f != nil {
+		// The answer may outlast the meter, so it mustn't hold on to a long ID.
+		id := cmp.Or(f.id, r.request.GetId())
+		f.id = strings.ToValidUTF8(strings.Clone(id[:min(len(id), wire.MaxIDBytes+1)]), "")
+	}
+	r.request = nil
+	return response, s.g.ended(ctx, f)
 }
 
 func (s service) infer(ctx context.Context, r *pb.ModelInferRequest, arrived time.Time) (*pb.ModelInferResponse, *failure) {
-	size := int64(proto.Size(r))
-	f := checkModel(r.GetModelName(), r.GetModelVersion())
-	if f == nil {
-		f = s.g.admit(size)
-	}
-	if f != nil {
-		f.id = r.GetId()
+	if f := checkModel(r.GetModelName(), r.GetModelVersion()); f != nil {
 		return nil, f
 	}
-	defer s.g.leave(size)
 	request, err := oip.FromProto(r)
 	if err != nil {
-		return nil, &failure{invalid, err.Error(), r.GetId()}
+		return nil, invalid.because(err.Error())
 	}
 	response, f := s.g.infer(ctx, request, arrived)
 	if f != nil {

@@ -1,13 +1,8 @@
 package gateway
 
 import (
-	"bytes"
-	"compress/gzip"
-	"compress/zlib"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -44,19 +39,7 @@ func writeJSON(w http.ResponseWriter, code int, v any) {
 
 func (g *Gateway) newRESTServer() *http.Server {
 	mux := http.NewServeMux()
-	guarded := func(pattern string, h handler) {
-		mux.Handle(pattern, handler(func(w http.ResponseWriter, r *http.Request) *failure {
-			if f := g.rest.authorize(r.Header.Get("Authorization")); f != nil {
-				return f
-			}
-			if name := r.PathValue("model"); name != "" {
-				if f := checkModel(name, r.PathValue("version")); f != nil {
-					return f
-				}
-			}
-			return h(w, r)
-		}))
-	}
+	guarded := func(pattern string, h handler) { mux.Handle(pattern, g.guard(h)) }
 	// Probes need no token, since load balancers often can't send one.
 	mux.Handle("GET /v2/health/live", constant(func() any { return map[string]bool{"live": true} }))
 	mux.Handle("GET /v2/health/ready", handler(g.restReady))
@@ -65,21 +48,38 @@ func (g *Gateway) newRESTServer() *http.Server {
 		guarded("GET "+model, constant(func() any { return g.modelMetadata() }))
 		guarded("GET "+model+"/config", constant(g.restConfig))
 		guarded("GET "+model+"/ready", g.restReady)
-		guarded("POST "+model+"/infer", g.restInfer)
+		mux.Handle("POST "+model+"/infer", handler(func(w http.ResponseWriter, r *http.Request) *failure {
+			return g.ended(r.Context(), g.guard(g.restInfer)(w, r))
+		}))
 	}
 	guarded("GET "+ExplainPath, g.restExplain)
 	guarded("/", func(_ http.ResponseWriter, r *http.Request) *failure {
 		return notFound.because(fmt.Sprintf("%.16s %.128q; queries go to POST /v2/models/%s/infer", r.Method, r.URL.Path, Model))
 	})
 	return &http.Server{
-		Handler:        mux,
+		Handler:        g.admitREST(mux),
 		TLSConfig:      g.rest.tls,
 		ReadTimeout:    transferTimeout,
 		WriteTimeout:   2*transferTimeout + 2*wire.MaxDeadline,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: 16 << 10,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxPerConn},
+		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxPerConn, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: windowBytes},
 		ErrorLog:       slog.NewLogLogger(g.env.Log().Handler(), slog.LevelDebug),
+	}
+}
+
+// guard checks the token, and the model that the path names.
+func (g *Gateway) guard(h handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) *failure {
+		if f := g.rest.authorize(r.Header.Get("Authorization")); f != nil {
+			return f
+		}
+		if name := r.PathValue("model"); name != "" {
+			if f := checkModel(name, r.PathValue("version")); f != nil {
+				return f
+			}
+		}
+		return h(w, r)
 	}
 }
 
@@ -135,18 +135,21 @@ func (g *Gateway) restExplain(w http.ResponseWriter, r *http.Request) *failure {
 
 func (g *Gateway) restInfer(w http.ResponseWriter, r *http.Request) *failure {
 	if r.ContentLength > MaxBodyBytes {
-		return bodyTooLarge()
+		return readFailure(errTooLarge)
 	}
-	if f := g.admit(0); f != nil {
+	m, f := g.newMeter()
+	if f != nil {
 		return f
 	}
-	metered := &meter{gateway: g}
-	defer func() { g.leave(metered.bytes) }()
-	body, f := metered.readBody(w, r)
+	defer m.release()
+	body, f := m.read(r.Body, r.Header.Get("Content-Encoding"), r.ContentLength)
 	if f != nil {
 		return f
 	}
 	arrived := time.Now()
+	if f := m.takeWeight(oip.WeighJSON(r.Header, body)); f != nil {
+		return f
+	}
 	request, err := oip.ReadRequest(r.Header, body)
 	if err != nil {
 		return invalid.because(err.Error())
@@ -160,54 +163,4 @@ func (g *Gateway) restInfer(w http.ResponseWriter, r *http.Request) *failure {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(transferTimeout))
 	_, _ = w.Write(body) // it fails only if the client has gone
 	return nil
-}
-
-func bodyTooLarge() *failure {
-	return tooLarge.because(fmt.Sprintf("a body may have %d bytes", MaxBodyBytes))
-}
-
-// meter counts a body against MaxHeldBytes as it arrives. Going by Content-Length would miss chunked and compressed
-// bodies, and let a few clients that send only headers shut out all others.
-type meter struct {
-	gateway *Gateway
-	source  io.Reader
-	bytes   int64
-}
-
-var errNoRoom = errors.New("this server holds too many request bodies")
-
-func (m *meter) Read(p []byte) (int, error) {
-	n, err := m.source.Read(p)
-	if m.bytes += int64(n); m.gateway.held.Add(int64(n)) > MaxHeldBytes {
-		return n, errNoRoom
-	}
-	return n, err
-}
-
-func (m *meter) readBody(w http.ResponseWriter, r *http.Request) ([]byte, *failure) {
-	var err error
-	source := r.Body
-	switch encoding := r.Header.Get("Content-Encoding"); encoding {
-	case "", "identity":
-	case "gzip":
-		source, err = gzip.NewReader(source)
-	case "deflate":
-		source, err = zlib.NewReader(source)
-	default:
-		err = fmt.Errorf("its Content-Encoding is %.32q; use gzip, deflate or none", encoding)
-	}
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 128<<10)+bytes.MinRead))
-	if err == nil {
-		m.source = http.MaxBytesReader(w, source, MaxBodyBytes)
-		_, err = body.ReadFrom(m)
-	}
-	switch _, large := errors.AsType[*http.MaxBytesError](err); {
-	case large:
-		return nil, bodyTooLarge()
-	case errors.Is(err, errNoRoom):
-		return nil, unavailable.because(err.Error())
-	case err != nil:
-		return nil, invalid.because("the body can't be read: " + err.Error())
-	}
-	return body.Bytes(), nil
 }

@@ -14,21 +14,21 @@ import (
 
 // ModelStreamInfer answers each request as soon as it can, so responses may come out of order.
 func (s service) ModelStreamInfer(stream pb.GRPCInferenceService_ModelStreamInferServer) error {
-	requests, ended := make(chan *pb.ModelInferRequest), make(chan error, 1)
-	go func() { ended <- receive(stream, requests) }()
+	requests, ended, stop := make(chan *received), make(chan error, 1), make(chan struct{})
+	go func() { ended <- s.receiveAll(stream.Context(), requests, stop) }()
 
 	a := &answers{g: s.g, stream: stream, room: make(chan struct{}, maxPerConn), deaf: make(chan struct{})}
 	a.watchdog = time.AfterFunc(time.Hour, sync.OnceFunc(func() { close(a.deaf) }))
 	a.watchdog.Stop()
 	err := s.read(a, requests, ended)
-	if !a.drain() {
+	if close(stop); !a.drain() {
 		return unavailable.because("the answers on this stream were not read, and have been dropped").status()
 	}
 	return err
 }
 
 // read starts each query until the stream should end.
-func (s service) read(a *answers, requests <-chan *pb.ModelInferRequest, ended <-chan error) error {
+func (s service) read(a *answers, requests <-chan *received, ended <-chan error) error {
 	for {
 		select {
 		case err := <-ended:
@@ -38,11 +38,12 @@ func (s service) read(a *answers, requests <-chan *pb.ModelInferRequest, ended <
 		case <-s.g.draining:
 			return endStream("this server is stopping")
 		case r := <-requests:
-			arrived := time.Now()
 			if !a.reserve() {
+				r.release()
+				s.g.refused(unavailable.because(""))
 				return endStream("too many queries are open")
 			}
-			go func() { a.send(s.streamed(a.stream.Context(), r, arrived)) }()
+			go func() { a.send(s.streamed(a.stream.Context(), r)) }()
 		}
 	}
 }
@@ -101,9 +102,10 @@ func (a *answers) drain() bool {
 	return true
 }
 
-func receive(stream pb.GRPCInferenceService_ModelStreamInferServer, requests chan<- *pb.ModelInferRequest) error {
+// receiveAll passes on the stream's requests, until it ends or stop is closed.
+func (s service) receiveAll(ctx context.Context, requests chan<- *received, stop <-chan struct{}) error {
 	for {
-		r, err := stream.Recv()
+		r, err := s.g.receive(ctx)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -111,14 +113,15 @@ func receive(stream pb.GRPCInferenceService_ModelStreamInferServer, requests cha
 		}
 		select {
 		case requests <- r:
-		case <-stream.Context().Done():
-			return stream.Context().Err()
+		case <-stop:
+			r.release()
+			return nil
 		}
 	}
 }
 
-func (s service) streamed(ctx context.Context, r *pb.ModelInferRequest, arrived time.Time) *pb.ModelStreamInferResponse {
-	response, f := s.infer(ctx, r, arrived)
+func (s service) streamed(ctx context.Context, r *received) *pb.ModelStreamInferResponse {
+	response, f := s.answer(ctx, r)
 	if f != nil {
 		return &pb.ModelStreamInferResponse{ErrorMessage: f.Error(), InferResponse: &pb.ModelInferResponse{ModelName: Model, Id: f.id}}
 	}

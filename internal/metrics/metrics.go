@@ -104,6 +104,7 @@ func (out sink) cluster(s *telemetry.Status) {
 			out.gauge("machines", "Machines by state. A warned or throttled one also serves.", float64(n), "type", t.Name, "state", state)
 		}
 	}
+	out.gauge("dispatchers_accepting", "Dispatchers that report, and reach a majority of the registrars.", accepting(s.Dispatchers))
 	for _, d := range s.Dispatchers[:min(len(s.Dispatchers), maxDispatchers)] {
 		label := []string{"dispatcher", d.Name}
 		out.gauge("dispatcher_reporting", "1 while the leader hears from the dispatcher.", one(d.Reporting), label...)
@@ -115,6 +116,13 @@ func (out sink) cluster(s *telemetry.Status) {
 			out.gauge("dispatcher_in_flight_calls", "Open calls.", float64(d.InFlight), label...)
 		}
 	}
+}
+
+func accepting(dispatchers []telemetry.Dispatcher) (n float64) {
+	for _, d := range dispatchers {
+		n += one(d.Reporting && !d.NoRegistrars)
+	}
+	return n
 }
 
 func (out sink) gauge(name, help string, value float64, labels ...string) {

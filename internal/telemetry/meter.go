@@ -96,6 +96,7 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 		m.sources[dispatcher] = src
 	}
 	src.cell = Cell{Reporting: true, Version: s.Version, OfferedQPS: src.cell.OfferedQPS, Waiting: s.Waiting, InFlight: s.InFlight}
+	src.cell.NoRegistrars = s.NoRegistrars
 	for _, u := range s.Types {
 		src.cell.Machines += u.Machines
 	}

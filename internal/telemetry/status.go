@@ -97,6 +97,8 @@ type Cell struct {
 	OfferedQPS float64 `json:"offered_qps"`
 	Waiting    int     `json:"waiting"`
 	InFlight   int     `json:"in_flight"`
+	// NoRegistrars says that it reaches no majority of the registrars, and so accepts no query.
+	NoRegistrars bool `json:"no_registrars,omitempty"`
 }
 
 // Version is one saved configuration, in brief.

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// A call is one REST request or gRPC call, of any kind. It takes memory whatever its body holds, and HTTP/2 lets each
+// connection open maxPerConn of them, so all calls share MaxCallBytes.
+const (
+	// callBytes is a call's goroutine and the server's state for it.
+	callBytes = 12 << 10
+	// headerFieldBytes is a map entry and a slice, beside the field's text.
+	headerFieldBytes = 100
+	// windowBytes is what a client may send before any of it is read: 32 MB a second at a round trip of 8 ms. A unary
+	// call is read at once, but a streaming call's window can stay full.
+	windowBytes = 256 << 10
+)
+
+func callWeight(header map[string][]string) int64 {
+	bytes := callBytes
+	for name, values := range header {
+		for _, v := range values {
+			bytes += headerFieldBytes + len(name) + len(v)
+		}
+	}
+	return int64(bytes)
+}
+
+// admitCall counts the bytes against MaxCallBytes until the context ends.
+func (g *Gateway) admitCall(ctx context.Context, bytes int64) *failure {
+	if g.calls.Add(bytes) > MaxCallBytes {
+		g.calls.Add(-bytes)
+		return g.refused(unavailable.because("this server has too many calls open"))
+	}
+	context.AfterFunc(ctx, func() { g.calls.Add(-bytes) })
+	return nil
+}
+
+// admitREST wraps every route.
+func (g *Gateway) admitREST(next http.Handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) *failure {
+		if r.ProtoMajor < 2 { // one request at a time, so MaxConns bounds them
+			next.ServeHTTP(w, r)
+			return nil
+		}
+		if g.admitCall(r.Context(), callWeight(r.Header)) != nil {
+			panic(http.ErrAbortHandler) // resets the stream; an answer would hold it for as long as it wasn't read
+		}
+		next.ServeHTTP(w, r)
+		_ = r.Body.Close()                        // drops what is unread
+		_ = http.NewResponseController(w).Flush() // while the call still counts; it fails only if the client has gone
+		return nil
+	}
+}
+
+// call is the gateway's own state for a gRPC call.
+type call struct {
+	// arriving cancels the call. It runs while a message is due or on its way.
+	arriving *time.Timer
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// admitGRPC returns the context for a new call. A streaming one may then be idle for as long as it likes.
+func (g *Gateway) admitGRPC(ctx context.Context, header map[string][]string, streaming bool) (context.Context, *failure) {
+	bytes := callWeight(header)
+	if streaming {
+		bytes += windowBytes
+	}
+	if f := g.admitCall(ctx, bytes); f != nil {
+		return ctx, f
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	c := &call{arriving: time.AfterFunc(transferTimeout, cancel)}
+	if streaming {
+		c.arriving.Stop()
+	}
+	return context.WithValue(ctx, callKey{}, c), nil
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"compress/gzip"
+	"compress/zlib"
+	"errors"
+	"fmt"
+	"io"
+)
+
+const (
+	// firstBufferBytes holds a typical query. It is all that a client gets for sending only headers.
+	firstBufferBytes = 4 << 10
+	// inflaterBytes is a decompressor's window and tables.
+	inflaterBytes = 64 << 10
+)
+
+var (
+	errNoRoom   = errors.New("this server holds too many request bodies")
+	errTooLarge = fmt.Errorf("a body may have %d bytes", MaxBodyBytes)
+)
+
+// meter counts one request's memory against MaxHeldBytes, always before it is allocated: first the body as it arrives,
+// then what decoding it will take. Going by the declared length would miss chunked and compressed bodies, and let a
+// few clients that send only headers shut out all others.
+type meter struct {
+	gateway *Gateway
+	bytes   int64
+}
+
+// newMeter admits a request, until the meter's release.
+func (g *Gateway) newMeter() (*meter, *failure) {
+	if f := g.admit(0); f != nil {
+		return nil, f
+	}
+	return &meter{gateway: g}, nil
+}
+
+func (m *meter) release() { m.gateway.leave(m.bytes) }
+
+// take reports whether there was room for more bytes.
+func (m *meter) take(bytes int64) bool {
+	if m.gateway.held.Add(bytes) > MaxHeldBytes {
+		m.gateway.held.Add(-bytes)
+		return false
+	}
+	m.bytes += bytes
+	return true
+}
+
+// read returns a body, decompressed. Length is what the sender declared, or -1. With a failure it returns the part
+// that it had read.
+func (m *meter) read(source io.Reader, encoding string, length int64) ([]byte, *failure) {
+	var body []byte
+	var err error
+	switch {
+	case encoding == "" || encoding == "identity":
+	case !m.take(inflaterBytes):
+		err = errNoRoom
+	case encoding == "gzip":
+		source, err = gzip.NewReader(source)
+		length = -1
+	case encoding == "deflate":
+		source, err = zlib.NewReader(source)
+		length = -1
+	default:
+		err = fmt.Errorf("its Content-Encoding is %.32q; use gzip, deflate or none", encoding)
+	}
+	if length < 0 {
+		length = MaxBodyBytes
+	}
+	for err == nil {
+		if len(body) == cap(body) {
+			// One byte past the length leaves room for the read that finds the end, or finds the body too large.
+			size := min(max(2*int64(cap(body)), firstBufferBytes), length+1)
+			if !m.take(size - int64(cap(body))) {
+				err = errNoRoom
+				break
+			}
+			body = append(make([]byte, 0, size), body...)
+		}
+		var n int
+		n, err = source.Read(body[len(body):cap(body)])
+		if body = body[:len(body)+n]; int64(len(body)) > length {
+			err = errTooLarge
+		}
+	}
+	return body, readFailure(err)
+}
+
+func readFailure(err error) *failure {
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case errors.Is(err, errTooLarge):
+		return tooLarge.because(err.Error())
+	case errors.Is(err, errNoRoom):
+		return unavailable.because(err.Error())
+	}
+	return invalid.because("the body can't be read: " + err.Error())
+}
+
+// takeWeight finds room to decode a body. Its arguments are the results of weighing it.
+func (m *meter) takeWeight(weight int64, err error) *failure {
+	if err != nil {
+		return invalid.because(err.Error())
+	}
+	if !m.take(weight) {
+		return readFailure(errNoRoom)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+)
+
+// minUnsentBytes is the smallest buffer that grpc-go hands back to its pool.
+const minUnsentBytes = 1<<10 + 1
+
+// unsent is a gRPC answer that has yet to leave. grpc-go keeps it after its call has ended, for as long as the client
+// doesn't read, so it counts against MaxCallBytes by itself. It poses as its buffer's pool, to hear when it has left.
+type unsent struct {
+	message proto.Message
+	gateway *Gateway
+	conn    *conn
+
+	mu    sync.Mutex
+	bytes int64 // 0 once it has left
+	timer *time.Timer
+	data  *byte // the buffer, until it is overdue
+}
+
+// outgoing wraps a call's answer for answerCodec.
+func (g *Gateway) outgoing(ctx context.Context, message any) *unsent {
+	// A compressor takes a megabyte, and scores don't shrink. It fails only once the headers have left.
+	_ = grpc.SetSendCompressor(ctx, encoding.Identity)
+	return &unsent{message: message.(proto.Message), gateway: g, conn: connOf(ctx)}
+}
+
+func (u *unsent) encode() (mem.BufferSlice, error) {
+	b, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(*u.Get(max(proto.Size(u.message), minUnsentBytes)), u.message)
+	if err != nil {
+		return nil, err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.message, u.data, u.bytes = nil, &b[:1][0], int64(cap(b)+callBytes)
+	u.gateway.calls.Add(u.bytes)
+	u.timer = time.AfterFunc(transferTimeout, u.overdue)
+	return mem.BufferSlice{mem.NewBuffer(&b, u)}, nil
+}
+
+// Get implements mem.BufferPool.
+func (*unsent) Get(size int) *[]byte { return new(make([]byte, 0, size)) }
+
+// Put is called once the answer has left, or its call has been cancelled.
+func (u *unsent) Put(*[]byte) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.timer.Stop()
+	u.gateway.calls.Add(-u.bytes)
+	u.bytes = 0
+}
+
+// overdue frees the answer in the only way that there is, by closing its connection. That also ends the connection's
+// other calls, so it waits until room is short.
+func (u *unsent) overdue() {
+	if u.gateway.calls.Load() > MaxCallBytes/2 {
+		_ = u.conn.Close()
+		u.Put(nil)
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.data != nil { // grpc-go may have dropped it without a Put, as it does when a connection closes
+		runtime.AddCleanup(u.data, u.Put, nil)
+		u.data = nil
+	}
+	if u.bytes > 0 {
+		u.timer.Reset(transferTimeout)
+	}
+}
+
+// answerCodec is the standard codec, for answers that outgoing has wrapped.
+type answerCodec struct{ encoding.CodecV2 }
+
+func (answerCodec) Marshal(v any) (mem.BufferSlice, error) { return v.(*unsent).encode() }
+
+// countUnsent returns the options that pass every service's answers through outgoing.
+func (g *Gateway) countUnsent() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(answerCodec{encoding.GetCodecV2(grpcproto.Name)}),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			callOf(ctx).arriving.Stop()
+			answer, err := handle(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return g.outgoing(ctx, answer), nil
+		}),
+		grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return handle(service, countedStream{stream, g})
+		}),
+	}
+}
+
+type countedStream struct {
+	grpc.ServerStream
+	gateway *Gateway
+}
+
+func (s countedStream) SendMsg(m any) error {
+	return s.ServerStream.SendMsg(s.gateway.outgoing(s.Context(), m))
+}
