@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"net/http"
 	"slices"
 	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	"larkspur/internal/node"
 	"larkspur/internal/registrar"
@@ -19,6 +23,17 @@ const (
 	// It is also how long an old connection gets to write its last answer.
 	afterStall = 250 * time.Millisecond
 )
+
+// guardREST sets the REST server's timeouts for silent connections.
+func guardREST(s *http.Server) *http.Server {
+	s.IdleTimeout = 2 * time.Minute
+	return s
+}
+
+// guardGRPC is guardREST for the gRPC server.
+func guardGRPC() grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout})
+}
 
 // stalls notices when the loop has stood still, and retires the connections that were open then.
 type stalls struct {

@@ -1,7 +1,6 @@
 package route
 
 import (
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -32,7 +31,7 @@ func Pack(id string, shopper uint64, products []uint64, features []float32, dead
 		rows.Data = packRows(products, features, rows.Format)
 	}
 	err := (&wire.Query{Deadline: deadline, Rows: rows}).Check()
-	return Query{Key: wire.Key(id), Deadline: deadline, Rows: rows}, err
+	return Query{Key: wire.Key(id), generatedForm: hasGeneratedForm(id), Deadline: deadline, Rows: rows}, err
 }
 
 func packRows(products []uint64, features []float32, f wire.Format) []byte {
@@ -49,6 +48,3 @@ func packRows(products []uint64, features []float32, f wire.Format) []byte {
 	}
 	return b
 }
-
-// FreshID returns an ID that no other query has.
-func FreshID() string { return rand.Text() }

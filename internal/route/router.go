@@ -48,8 +48,9 @@ type Query struct {
 	// Claimed says that the sender, which must be a dispatcher, claims the ID itself.
 	Claimed bool
 	// Generated says that the ID came from FreshID for this query, and not from the caller.
-	Generated    bool
-	ModelVersion uint64 // wire.Key of the model version that must score it, or 0 for any
+	Generated     bool
+	generatedForm bool   // Pack found that the ID looks as if it did
+	ModelVersion  uint64 // wire.Key of the model version that must score it, or 0 for any
 	// Repeat says that this client has sent the ID before. If its dispatcher is lost and no other can tell who has the
 	// ID, it ends Unavailable, since deadline-exceeded could be the ID's second response.
 	Repeat bool

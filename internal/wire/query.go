@@ -43,7 +43,7 @@ func (q *Query) Parse(b []byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader {
+	if len(b) < queryHeader || b[37] > 1 {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Claimed = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
