@@ -24,11 +24,12 @@ func init() {
 // changeFlags are the flags that every command which saves a version embeds.
 type changeFlags struct {
 	operatorFlags
-	DryRun bool `help:"Show what would change, and save nothing."`
+	DryRun      bool    `help:"Show what would change, and save nothing."`
+	BaseVersion *uint64 `placeholder:"N" help:"Save nothing if an operator has changed the same setting since this version. Default: since this command began."`
 }
 
 func (f *changeFlags) send(ctx context.Context, change admin.Change) error {
-	change.DryRun = f.DryRun
+	change.DryRun, change.BaseVersion = f.DryRun, f.BaseVersion
 	return call(&f.operatorFlags, func(a *admin.Client) (admin.Result, error) { return a.Change(ctx, change) }, showResult)
 }
 

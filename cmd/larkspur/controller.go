@@ -61,7 +61,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 
 	var failure error
 	err = c.run(ctx, node.Controller, 0, func(loop *netloop.Loop) (running, error) {
-		out := json.NewEncoder(os.Stdout) // a controller carries on if no one reads its lines
+		out := json.NewEncoder(roleOut) // a controller carries on if no one reads its lines
 		opts.OnSaved = func(saved *control.Config) {
 			var line any = saved.Version
 			if c.ControlPipe {

@@ -22,6 +22,9 @@ type Change struct {
 	// Drain names a machine to take out of service.
 	Drain            string `json:"drain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
+	// BaseVersion is the latest version at the time that the change was first sent. The change is refused, with 409, if
+	// an operator has set any of the same settings since. Client.Change fills it in.
+	BaseVersion *uint64 `json:"base_version,omitempty"`
 	// DryRun works out the result, and saves nothing.
 	DryRun bool `json:"dry_run,omitempty"`
 }
@@ -60,7 +63,7 @@ type Machine struct {
 
 // Error is a request's failure, and the body of every response that isn't 200.
 type Error struct {
-	// Code is the HTTP status. 503 means that nothing was saved, and 504 that the change may have been.
+	// Code is the HTTP status. 409 and 503 mean that nothing was saved, and 504 that the change may have been.
 	Code    int    `json:"code"`
 	Message string `json:"error"`
 }

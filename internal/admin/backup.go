@@ -6,15 +6,21 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"time"
 
 	"larkspur/internal/consensus"
 	"larkspur/internal/control"
+	"larkspur/internal/node"
 )
 
-const backupFormat = 1
+const (
+	backupFormat = 1
+	// maxBackup bounds a backup's file, in bytes. Its state has to fit in one frame between controllers.
+	maxBackup = 2 * node.MaxFrame
+)
 
 // Backup is everything that the controllers have saved. It holds no credentials.
 type Backup struct {
@@ -46,11 +52,17 @@ func (b *Backup) Write(path string) error {
 
 func readBackup(path string) (Backup, error) {
 	var b Backup
-	data, err := os.ReadFile(path)
+	f, err := os.Open(path)
 	if err != nil {
 		return b, err
 	}
+	data, err := io.ReadAll(io.LimitReader(f, maxBackup+1))
+	if err = errors.Join(err, f.Close()); err != nil {
+		return b, err
+	}
 	switch err := json.Unmarshal(data, &b); {
+	case len(data) > maxBackup:
+		return b, fmt.Errorf("%s isn't a backup: it is over %d MiB", path, maxBackup>>20)
 	case err != nil:
 		return b, fmt.Errorf("%s isn't a backup: %w", path, err)
 	case b.Format != backupFormat:

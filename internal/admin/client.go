@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -67,10 +68,18 @@ func (c *Client) Backup(ctx context.Context) (b Backup, err error) {
 	return b, err
 }
 
-// Change asks for a change, and returns once a majority has saved it.
+// Change asks for a change, and returns once a majority has saved it. Unless the change names its base
+// version, it is based on the moment of this call.
 func (c *Client) Change(ctx context.Context, change Change) (r Result, err error) {
 	if c.noToken != nil {
 		return r, c.noToken
+	}
+	if change.BaseVersion == nil {
+		base, err := c.base(ctx)
+		if err != nil {
+			return r, fmt.Errorf("nothing was saved: %w", err)
+		}
+		change.BaseVersion = &base
 	}
 	body, err := json.Marshal(change)
 	if err != nil {
@@ -141,16 +150,26 @@ func (c *Client) send(ctx context.Context, addr, path string, body []byte, reply
 	if c.noToken == nil {
 		request.Header.Set("Authorization", "Bearer "+c.credentials.Token())
 	}
+	if body != nil {
+		request.Header.Set(digestHeader, digest(body))
+	}
 	response, err := c.http.Do(request)
 	if err != nil {
 		return errors.Unwrap(err) // without the URL
 	}
 	defer func() { _ = response.Body.Close() }()
+	answer, err := io.ReadAll(io.LimitReader(response.Body, maxBackup))
+	if err == nil {
+		err = checkDigest(response.Header, answer)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the answer: %w", err)
+	}
 	if response.StatusCode == http.StatusOK {
-		return json.NewDecoder(response.Body).Decode(reply)
+		return json.Unmarshal(answer, reply)
 	}
 	refusal := new(Error)
-	if json.NewDecoder(response.Body).Decode(refusal) != nil || refusal.Code == 0 {
+	if json.Unmarshal(answer, refusal) != nil || refusal.Code == 0 {
 		return fmt.Errorf("%s; is this a controller's operator address?", response.Status)
 	}
 	return refusal

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"larkspur/internal/auth"
+	"larkspur/internal/control"
 	"larkspur/internal/dashboard"
 	"larkspur/internal/metrics"
 	"larkspur/internal/node"
@@ -24,11 +26,16 @@ const (
 	versionsPath = "/v1/versions"
 	machinesPath = "/v1/machines"
 	backupPath   = "/v1/backup"
+	basePath     = "/v1/base"
 	changesPath  = "/v1/changes"
 
 	maxBody        = 8 << 20
+	maxHeader      = 16 << 10
 	maxConnections = 256
-	readTimeout    = 10 * time.Second
+	// maxChanges is how many changes are read or waited for at once, which bounds the memory that their bodies take. The
+	// leader works on one at a time anyway.
+	maxChanges  = 2
+	readTimeout = 10 * time.Second
 	// requestTimeout leaves room to plan for a new catalog, which can take many seconds on a busy host.
 	requestTimeout = time.Minute
 )
@@ -39,6 +46,7 @@ type Server struct {
 	credentials *auth.Credentials
 	addr        string
 	http        http.Server
+	changing    chan struct{} // holds a token for each change in hand
 }
 
 // Listen serves the API, the metrics and the dashboard. On loopback, changes and backups need the operator's token.
@@ -48,9 +56,9 @@ func Listen(addr string, credentials *auth.Credentials, service *Service) (*Serv
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{service: service, credentials: credentials, addr: l.Addr().String()}
+	s := &Server{service: service, credentials: credentials, addr: l.Addr().String(), changing: make(chan struct{}, maxChanges)}
 	s.http = http.Server{
-		Handler: s.routes(tlsConfig == nil), ReadTimeout: readTimeout, WriteTimeout: 2 * requestTimeout,
+		Handler: s.routes(tlsConfig == nil), ReadTimeout: readTimeout, WriteTimeout: 2 * requestTimeout, MaxHeaderBytes: maxHeader,
 		ErrorLog: slog.NewLogLogger(service.env.Log().Handler(), slog.LevelDebug),
 	}
 	if l = netutil.LimitListener(l, maxConnections); tlsConfig != nil {
@@ -84,7 +92,7 @@ func (s *Server) routes(loopback bool) http.Handler {
 	mux.Handle("GET /", read(dashboard.Handler(), node.Operator))
 	// A scraper shouldn't have to hold the token that changes the budget.
 	mux.Handle("GET /metrics", read(metrics.Handler(s.reading), node.Client))
-	for _, path := range []string{statusPath, versionsPath, machinesPath} {
+	for _, path := range []string{statusPath, versionsPath, machinesPath, basePath} {
 		mux.Handle("GET "+path, read(http.HandlerFunc(s.get), node.Operator))
 	}
 	mux.Handle("GET "+backupPath, s.guard(http.HandlerFunc(s.get), node.Operator))
@@ -126,20 +134,39 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) change(w http.ResponseWriter, r *http.Request) {
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
-	body.DisallowUnknownFields() // a misspelt dry_run must not be a real change
-	var change Change
-	err := body.Decode(&change)
-	if err == nil && !errors.Is(body.Decode(new(any)), io.EOF) {
-		err = errors.New("something follows the first JSON value")
+	select {
+	case s.changing <- struct{}{}:
+		defer func() { <-s.changing }()
+	case <-time.After(readTimeout / 2):
+		write(w, reply{Error: errorf(http.StatusServiceUnavailable, "too many changes at once; nothing was saved")})
+		return
 	}
+	change, err := readChange(w, r)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 		write(w, reply{Error: errorf(http.StatusRequestEntityTooLarge, "the body is over %d MiB", maxBody>>20)})
 	} else if err != nil {
 		write(w, reply{Error: errorf(http.StatusBadRequest, "reading the change: %v", err)})
+	} else if _, err := change.edit(); err != nil { // here, so that a bad catalog takes none of a controller's time
+		write(w, reply{Error: errorf(http.StatusBadRequest, "%v: %v", control.ErrInvalid, err)})
 	} else {
 		s.pass(w, request{Path: changesPath, Change: change})
 	}
+}
+
+func readChange(w http.ResponseWriter, r *http.Request) (change Change, err error) {
+	data, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
+	if err == nil {
+		err = checkDigest(r.Header, data)
+	}
+	if err != nil {
+		return change, err
+	}
+	body := json.NewDecoder(bytes.NewReader(data))
+	body.DisallowUnknownFields() // a misspelt dry_run must not be a real change
+	if err = body.Decode(&change); err == nil && !errors.Is(body.Decode(new(any)), io.EOF) {
+		err = errors.New("something follows the first JSON value")
+	}
+	return change, err
 }
 
 func (s *Server) pass(w http.ResponseWriter, q request) {
@@ -165,10 +192,12 @@ func await[T any](env node.Env, start func(done func(T))) (T, error) {
 func write(w http.ResponseWriter, r reply) {
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	var body any = r.Value
+	code, body := http.StatusOK, r.Value
 	if r.Error != nil {
-		w.WriteHeader(r.Error.Code)
-		body = r.Error
+		code, body = r.Error.Code, value(r.Error).Value
 	}
-	_ = json.NewEncoder(w).Encode(body) // the caller has gone
+	body = append(body, '\n')
+	w.Header().Set(digestHeader, digest(body))
+	w.WriteHeader(code)
+	_, _ = w.Write(body) // the caller has gone
 }

@@ -75,6 +75,8 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 			done(reply{Error: errorf(http.StatusServiceUnavailable, "the first version isn't saved yet")})
 		case q.Path == changesPath:
 			s.change(q.Change, done)
+		case q.Path == basePath:
+			done(value(bases{s.Config().Version.Number, s.EditAges()}))
 		case q.Path == statusPath:
 			done(value(s.status(q.History)))
 		case q.Path == versionsPath:
@@ -100,6 +102,8 @@ func (s *Service) health() reply {
 func (s *Service) failure(err error) reply {
 	code, text := http.StatusInternalServerError, err.Error()
 	switch {
+	case errors.Is(err, control.ErrConflict):
+		code = http.StatusConflict
 	case errors.Is(err, control.ErrInvalid):
 		code = http.StatusBadRequest
 	case errors.Is(err, consensus.ErrInDoubt), errors.Is(err, consensus.ErrNoAnswer):

@@ -41,6 +41,7 @@ type Controller struct {
 	leader *leader // nil unless this member leads
 
 	nextYield time.Duration
+	editedAt  map[uint64]time.Duration // when it applied each version in state.SetIn
 }
 
 // Status is what one controller knows beyond the saved configuration.
@@ -62,7 +63,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	if err := opts.Initial.check(); err != nil {
 		return nil, err
 	}
-	c := &Controller{env: env, opts: opts}
+	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
@@ -129,6 +130,7 @@ func (c *Controller) changed(s consensus.Status) {
 }
 
 func (c *Controller) saved() {
+	c.timeEdits()
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)
 	}

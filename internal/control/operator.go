@@ -14,6 +14,9 @@ import (
 
 // Edit is an operator's change. Fields that are unset leave things as they are.
 type Edit struct {
+	// Base is the latest version at the time that the edit was sent. The edit fails with ErrConflict if an operator has
+	// set any of the same settings since. Without a base it is saved whenever it arrives.
+	Base *uint64 `json:"base,omitempty"`
 	// Budget 0 releases every machine.
 	Budget *catalog.Money `json:"budget,omitempty"`
 	// DemandQPS ends Auto and a fixed pool. 0 asks for the most capacity that the budget buys.
@@ -50,13 +53,18 @@ type request struct {
 }
 
 // Change saves an edit, together with the pool and rating that follow from it. done is never called inside Change.
-// Its error wraps ErrInvalid, or is consensus.ErrNotLeader or consensus.ErrInDoubt.
+// Its error wraps ErrInvalid or ErrConflict, or is consensus.ErrNotLeader or consensus.ErrInDoubt.
 func (c *Controller) Change(e Edit, dryRun bool, done func(Outcome, error)) {
 	if c.leader == nil {
 		c.env.Post(func() { done(Outcome{}, consensus.ErrNotLeader) })
 		return
 	}
-	c.leader.requests = append(c.leader.requests, &request{edit: e, dryRun: dryRun, done: done})
+	c.leader.requests = append(c.leader.requests, &request{edit: e, dryRun: dryRun, done: func(o Outcome, err error) {
+		if c, ok := errors.AsType[conflict](err); ok {
+			err = c // which the leader took for an invalid edit
+		}
+		done(o, err)
+	}})
 	c.leader.wake()
 }
 
@@ -83,6 +91,10 @@ func (s *Settings) check() error {
 
 // edit writes an operator's change into a draft.
 func (l *leader) edit(d *draft, e Edit) error {
+	if err := l.state.checkBase(&e); err != nil {
+		return err
+	}
+	d.change.Set = e.settings()
 	s := d.editSettings()
 	if e.Budget != nil {
 		s.Budget = *e.Budget

@@ -29,11 +29,15 @@ type change struct {
 	// A name appears at most once in Put and Remove together.
 	Put    []Machine `json:"put,omitempty"`
 	Remove []string  `json:"remove,omitempty"`
+	// Set names the settings that an operator gave.
+	Set []string `json:"set,omitempty"`
 }
 
 // state is the replicated state machine.
 type state struct {
 	Config
+	// SetIn gives, by setting, the version in which an operator last set it (order.go).
+	SetIn   map[string]uint64
 	history []Version
 	onSaved func()
 	// onUnreadable is told of a command that this build can't read. To skip it would fork the versions.
@@ -41,10 +45,11 @@ type state struct {
 }
 
 type snapshot struct {
-	Format   int       `json:"format"`
-	Config   Config    `json:"config"`
-	Machines []Machine `json:"machines"`
-	History  []Version `json:"history"`
+	Format   int               `json:"format"`
+	Config   Config            `json:"config"`
+	Machines []Machine         `json:"machines"`
+	History  []Version         `json:"history"`
+	SetIn    map[string]uint64 `json:"set_in,omitempty"`
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -95,6 +100,7 @@ func (s *state) Apply(command []byte) any {
 	sum := sha256.Sum256(append([]byte(s.Version.Hash), command...))
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
+	s.noteSet(ch.Set)
 	if ch.Settings != nil {
 		s.Settings = *ch.Settings
 	}
@@ -117,7 +123,9 @@ func (s *state) Apply(command []byte) any {
 }
 
 // Snapshot implements consensus.StateMachine.
-func (s *state) Snapshot() []byte { return encode(snapshot{format, s.Config, s.all(), s.history}) }
+func (s *state) Snapshot() []byte {
+	return encode(snapshot{format, s.Config, s.all(), s.history, s.SetIn})
+}
 
 // Restore implements consensus.StateMachine.
 func (s *state) Restore(data []byte) error {
@@ -125,7 +133,7 @@ func (s *state) Restore(data []byte) error {
 	if err := decode(data, &snap, &snap.Format); err != nil {
 		return err
 	}
-	s.Config, s.history = snap.Config, snap.History
+	s.Config, s.history, s.SetIn = snap.Config, snap.History, snap.SetIn
 	for _, m := range snap.Machines {
 		s.put(m)
 	}
@@ -155,7 +163,7 @@ func Renumber(data []byte, version uint64) ([]byte, error) {
 	}
 	ch := change{
 		Format: format, Base: version - 1, Reason: fmt.Sprintf("restored from version %d", s.Version.Number),
-		Roster: &s.Roster, Retired: s.Retired,
+		Roster: &s.Roster, Retired: s.Retired, Set: []string{budgetSetting, demandSetting, catalogSetting},
 	}
 	for _, m := range s.all() {
 		if m.Stage == Requested {

@@ -27,6 +27,12 @@ type Join struct {
 	Fresh bool `json:"fresh,omitempty"`
 }
 
+// SendView writes a view to a dispatcher.
+func SendView(c node.Conn, v *config.View) { node.SendJSON(c, KindView, v) }
+
+// ReadSummary decodes the body of a KindSummary frame.
+func ReadSummary(body []byte, s *config.Summary) error { return json.Unmarshal(body, s) }
+
 // SummaryEvery is the time between summaries.
 const SummaryEvery = 250 * time.Millisecond
 

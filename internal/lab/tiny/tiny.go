@@ -172,7 +172,7 @@ func (leader) Opened(node.Conn)        {}
 func (leader) Closed(node.Conn, error) {}
 func (l leader) Frame(c node.Conn, kind byte, _ []byte) {
 	if kind == uplink.KindJoin {
-		node.SendJSON(c, uplink.KindView, l.view)
+		uplink.SendView(c, l.view)
 	} else {
 		c.Reserve(uplink.KindAck, 0, 0)
 	}
