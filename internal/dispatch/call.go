@@ -104,7 +104,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	w.skew.Observe(left, now)
 	w.timeTrip(now, now-c.sent-(left-r.Arrived), now-w.skew.Local(left)) // on a starved host most calls expire
 	if r.End == wire.Scored {
-		if err := c.deliver(now, r.Body); err != nil {
+		if err := c.deliver(now, &w.version.model, r.Body); err != nil {
 			return err
 		}
 		finished := w.skew.Local(r.Finished) - d.link.Hop
@@ -124,18 +124,20 @@ func (w *worker) result(now time.Duration, body []byte) error {
 }
 
 // deliver copies each part's scores into its query.
-func (c *call) deliver(now time.Duration, scores []byte) error {
+func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) error {
 	want := 0
 	for _, p := range c.parts {
-		want += p.Count * owner(p).rows.Format.ScoreBytes(wire.FP32)
+		want += p.Count * owner(p).rows.Format.ScoreBytes(model.Scores)
 	}
 	if len(c.parts) > 0 && want != len(scores) {
 		return errors.New("a result with the wrong number of scores")
 	}
 	for _, p := range c.parts {
 		q := owner(p)
-		width := q.rows.Format.ScoreBytes(wire.FP32)
-		q.score(p.From*width, q.Size*width, scores[:p.Count*width])
+		width := q.rows.Format.ScoreBytes(model.Scores)
+		if !q.Ended {
+			q.score(model, p.From*width, q.Size*width, scores[:p.Count*width])
+		}
 		scores = scores[p.Count*width:]
 		if q.unscored -= p.Count; q.unscored == 0 {
 			q.end(now, scored)
@@ -145,8 +147,12 @@ func (c *call) deliver(now time.Duration, scores []byte) error {
 	return nil
 }
 
-// unscored handles a call that expired or failed. A query gets one more try after a failure, in case it is the cause.
+// unscored handles a call that has no scores. A query gets one more try after a failure, in case it is the cause.
 func (w *worker) unscored(now time.Duration, c *call, r *wire.Result) {
+	if r.End == wire.Rejected {
+		w.isolate(now, c.parts, r.Body)
+		return
+	}
 	for _, p := range c.parts {
 		switch q := owner(p); {
 		case r.End == wire.Expired && now >= q.Deadline-2*w.d.link.Hop:

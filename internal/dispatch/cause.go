@@ -14,6 +14,7 @@ const (
 	unmatched
 	callExpired
 	callFailed
+	rejected
 	noResult
 	refusedElsewhere
 	lateElsewhere
@@ -32,6 +33,7 @@ var causes = [...]struct {
 	unmatched:        {wire.DeadlineExceeded, []byte("no machine could finish it in time")},
 	callExpired:      {wire.DeadlineExceeded, []byte("its machine could not start it in time")},
 	callFailed:       {wire.DeadlineExceeded, []byte("the model failed on it")},
+	rejected:         {wire.Invalid, []byte("the model rejected it")},
 	noResult:         {wire.DeadlineExceeded, []byte("its scores did not come in time")},
 	refusedElsewhere: {wire.Overloaded, []byte("the cell that it was passed to refused it")},
 	lateElsewhere:    {wire.DeadlineExceeded, []byte("the cell that it was passed to did not score it in time")},

@@ -11,7 +11,6 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/config"
-	"larkspur/internal/match"
 	"larkspur/internal/node"
 	"larkspur/internal/policy"
 	"larkspur/internal/registrar"
@@ -41,7 +40,7 @@ type Dispatcher struct {
 
 	// These are nil until the first view.
 	view    *config.View
-	policy  match.Policy
+	policy  *versions
 	claimer *registrar.Claimer
 
 	types    map[string]*catalog.Type
@@ -146,7 +145,7 @@ func (d *Dispatcher) use(v *config.View) {
 			return
 		}
 		d.standing.reviewed = d.env.Now()
-		d.policy = factory(&v.Catalog, &v.Workload)
+		d.policy = &versions{d: d, factory: factory}
 		d.claimer = registrar.NewClaimer(d.env, v.Registrars, d.verdict)
 	}
 	if d.opts.OnVersion != nil {

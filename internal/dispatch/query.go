@@ -19,15 +19,18 @@ const (
 // query is an accepted query, from its arrival until nothing refers to it.
 type query struct {
 	match.Query
-	d      *Dispatcher
-	handle uint64
-	client *client
-	tag    uint64
-	limit  time.Duration // the deadline as the client gave it
-	rows   wire.Rows
-	scores []byte // nil until the first arrive
-	expiry alarm
-	trace  trace
+	d       *Dispatcher
+	handle  uint64
+	client  *client
+	tag     uint64
+	limit   time.Duration // the deadline as the client gave it
+	rows    wire.Rows
+	wanted  uint64      // wire.Key of the model version that it names, or 0
+	version *version    // that it is admitted to
+	scores  []byte      // nil until the first arrive. If the model rejects the query, they give way to its reason.
+	model   *wire.Model // that gave them
+	expiry  alarm
+	trace   trace
 	idState
 
 	unscored int // products without a score
@@ -64,7 +67,7 @@ func (p *queryPool) put(q *query) {
 	p.open--
 	p.buffers.put(&q.rows.Data)
 	p.buffers.put(&q.scores)
-	q.client = nil
+	q.client, q.version, q.model = nil, nil, nil
 	p.free = append(p.free, q)
 }
 
@@ -102,7 +105,11 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 // enqueue gives the query to the policy, or refuses it.
 func (q *query) enqueue(now time.Duration) bool {
 	if !q.d.policy.Admit(now, &q.Query) {
-		q.end(now, backlog)
+		why := backlog
+		if q.d.policy.choose(now, q, nil) == nil {
+			why = noMachines
+		}
+		q.end(now, why)
 		return false
 	}
 	q.held, q.d.rematch = q.Size, true
@@ -115,12 +122,27 @@ func (q *query) keep(rows *wire.Rows) {
 	copy(q.rows.Data, rows.Data)
 }
 
-// score stores scores at an offset among that many bytes of them.
-func (q *query) score(offset, total int, scores []byte) {
+// score stores a model's scores at an offset among that many bytes of them.
+func (q *query) score(model *wire.Model, offset, total int, scores []byte) {
 	if q.scores == nil {
-		q.scores = q.d.queries.buffers.get(total)
+		q.scores, q.model = q.d.queries.buffers.get(total), model
 	}
 	copy(q.scores[offset:], scores)
+}
+
+// forgetScores makes way for those of another version.
+func (q *query) forgetScores() {
+	q.d.queries.buffers.put(&q.scores)
+	q.unscored = q.Size
+}
+
+// reject ends the query with the reason for which a model refuses it.
+func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
+	if !q.Ended {
+		q.forgetScores()
+		q.score(model, 0, len(reason), reason)
+		q.end(now, rejected)
+	}
 }
 
 func (q *query) ring(now time.Duration) { q.end(now, noResult) }

@@ -54,7 +54,9 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 		why = lateElsewhere
 	case r.Outcome == wire.Predicted && !q.Ended:
 		why = scored
-		q.score(0, len(r.Body), r.Body)
+		q.score(new(r.Model), 0, len(r.Body), r.Body)
+	case r.Outcome == wire.Invalid:
+		q.reject(now, new(r.Model), r.Body)
 	}
 	q.end(now, why)
 }
@@ -112,8 +114,8 @@ func (q *query) write(now time.Duration) {
 	// After a pause the client has already ended the query itself. There is no margin: each reply withheld costs a hang-up.
 	if !c.closed && now+c.hop <= q.Arrived+wire.GiveUpAfter(q.limit) {
 		r := wire.Reply{Tag: q.tag, Version: d.view.Version, Outcome: why.outcome, Body: why.text}
-		if q.cause == scored {
-			r.Body = q.scores
+		if q.cause == scored || q.cause == rejected {
+			r.Model, r.Body = *q.model, q.scores
 		}
 		r.Send(c.conn, 0)
 	}

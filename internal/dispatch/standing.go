@@ -69,8 +69,8 @@ func (d *Dispatcher) weight() float64 {
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.standing.leaving}
-	if g, ok := d.policy.(match.Gauge); ok {
-		s.Weight *= 1 - pressureRelief*g.Pressure()
+	if d.policy != nil {
+		s.Weight *= 1 - pressureRelief*d.policy.Pressure()
 	}
 	s.Send(c.conn)
 }

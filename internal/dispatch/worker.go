@@ -17,15 +17,17 @@ const retireMargin = 250 * time.Millisecond
 
 // worker is one machine's connection.
 type worker struct {
-	d       *Dispatcher
-	conn    node.Conn
-	config  config.Machine // its state as last noted for the controllers
-	usage   *config.Usage
-	view    *config.View   // in which its profile was last looked up
-	machine *match.Machine // nil until it attaches
-	skew    node.Skew
-	detour  detour
-	calls   []*call
+	d        *Dispatcher
+	conn     node.Conn
+	config   config.Machine // its state as last noted for the controllers
+	usage    *config.Usage
+	view     *config.View   // in which its profile was last looked up
+	machine  *match.Machine // nil until it attaches
+	version  *version       // nil until it first serves
+	profiled float64        // what it adds to its version's capacity
+	skew     node.Skew
+	detour   detour
+	calls    []*call
 	health
 
 	serving  bool      // the policy has it
@@ -98,11 +100,14 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	if why == "" && d.types[h.Type] == nil {
 		why = fmt.Sprintf("the catalog has no type %q", h.Type)
 	}
+	if err := h.Model.Check(); why == "" && err != nil {
+		why = err.Error()
+	}
 	if why != "" {
 		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
 		return nil
 	}
-	w.config.Type, w.config.Own, w.usage = h.Type, h.Own, d.tally.usageOf(h.Type)
+	w.config.Type, w.config.Own, w.config.Model, w.usage = h.Type, h.Own, h.Model, d.tally.usageOf(h.Type)
 	wire.SendBeat(w.conn, wire.KindWelcome, now)
 	return nil
 }

@@ -46,3 +46,5 @@ func TestAResultLingersNoLongerThanAllowedForAJobOfUnknownLength(t *testing.T) {
 		t.Fatal("the last result waited for nothing")
 	}
 }
+
+func (opaque) Model() wire.Model { return wire.Model{} }

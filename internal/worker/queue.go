@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -61,12 +62,14 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Call, error) {
 
 func (q *queue) add(j *Job) {
 	switch err := q.backend.Check(j); {
+	case errors.Is(err, errSize):
+		q.fail(j, j.arrived, j.arrived, err)
 	case err != nil:
-		q.end(j, j.arrived, j.arrived, wire.Failed, []byte(err.Error()))
+		q.fail(j, j.arrived, j.arrived, fmt.Errorf("%w: %w", ErrRejected, err))
 	case len(q.running) < q.backend.Slots():
 		q.start(j, j.arrived)
 	case q.held > maxHeld:
-		q.end(j, j.arrived, j.arrived, wire.Failed, []byte(errFull.Error()))
+		q.fail(j, j.arrived, j.arrived, errFull)
 	default:
 		q.waiting = append(q.waiting, j)
 		q.held += jobCost + len(j.frame)
@@ -87,7 +90,7 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 	i := slices.Index(q.running, j)
 	q.running = slices.Delete(q.running, i, i+1)
 	if err != nil {
-		q.end(j, j.Started, at, wire.Failed, []byte(err.Error()))
+		q.fail(j, j.Started, at, err)
 	} else {
 		q.end(j, j.Started, at, wire.Scored, j.Scores)
 	}
@@ -115,6 +118,14 @@ func (q *queue) drop(from *link, now time.Duration) {
 }
 
 func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Expired, nil) }
+
+func (q *queue) fail(j *Job, started, finished time.Duration, err error) {
+	end := wire.Failed
+	if errors.Is(err, ErrRejected) {
+		end = wire.Rejected
+	}
+	q.end(j, started, finished, end, []byte(err.Error()))
+}
 
 func (q *queue) end(j *Job, started, finished time.Duration, end wire.CallEnd, body []byte) {
 	j.result = wire.Result{ID: j.id, Arrived: j.arrived, Started: started, Finished: finished, End: end, Body: body}

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/twotower"
 	"larkspur/internal/node"
+	"larkspur/internal/wire"
 	"larkspur/internal/worker"
 )
 
@@ -41,6 +42,9 @@ func (b *Backend) Slow(factor float64) { b.box.Slow = factor }
 
 // Throttled reports whether the latest call was throttled. It is for checkers: serving code never sees it.
 func (b *Backend) Throttled() bool { return b.box.Throttled() }
+
+// Model implements worker.Backend.
+func (b *Backend) Model() wire.Model { return twotower.Model }
 
 // Slots implements worker.Backend.
 func (b *Backend) Slots() int { return b.profile.Slots }

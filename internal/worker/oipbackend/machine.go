@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/node"
+	"larkspur/internal/wire"
 	"larkspur/internal/worker"
 )
 
@@ -81,6 +82,9 @@ func (m *Machine) leave() {
 		}
 	})
 }
+
+// Model implements worker.Backend.
+func (m *Machine) Model() wire.Model { return wire.Model{Name: "ranker", Version: "1", Real: true} }
 
 // Slots implements worker.Backend.
 func (m *Machine) Slots() int { return m.profile.Slots }
