@@ -10,6 +10,7 @@ const (
 	scored
 	backlog
 	noMachines
+	noSuchVersion
 	arrivedLate
 	unmatched
 	callExpired
@@ -29,6 +30,7 @@ var causes = [...]struct {
 	scored:           {wire.Predicted, nil},
 	backlog:          {wire.Overloaded, []byte("the queries ahead of it fill the time until its deadline")},
 	noMachines:       {wire.Overloaded, []byte("no machine is serving")},
+	noSuchVersion:    {wire.Overloaded, []byte("no machine of this cell runs the model version that it names")},
 	arrivedLate:      {wire.DeadlineExceeded, []byte("it reached the dispatcher too late")},
 	unmatched:        {wire.DeadlineExceeded, []byte("no machine could finish it in time")},
 	callExpired:      {wire.DeadlineExceeded, []byte("its machine could not start it in time")},

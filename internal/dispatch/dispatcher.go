@@ -152,12 +152,13 @@ func (d *Dispatcher) use(v *config.View) {
 		d.opts.OnVersion(v.Version, v.Hash)
 	}
 	newRoster := d.view == nil || d.view.Roster.Version != v.Roster.Version
+	newKind := d.view != nil && d.view.RealModel != v.RealModel
 	d.view = v
 	d.deadline = 0
 	for _, c := range v.Workload.Classes {
 		d.deadline = max(d.deadline, c.Deadline)
 	}
-	if d.adoptTypes(&v.Catalog) || len(d.draining)+len(v.Draining) > 0 {
+	if d.adoptTypes(&v.Catalog) || newKind || len(d.draining)+len(v.Draining) > 0 {
 		d.drain(v.Draining)
 	}
 	if newRoster {
@@ -189,6 +190,7 @@ func (d *Dispatcher) adoptTypes(c *catalog.Catalog) (changed bool) {
 func (d *Dispatcher) sendRoster(c node.Conn) {
 	if d.view != nil {
 		node.SendJSON(c, wire.KindRoster, &d.view.Roster)
+		d.policy.sendServed(c)
 	}
 }
 

@@ -184,3 +184,51 @@ func TestQueriesOfAVersionThatDiesStartAgainOnAnother(t *testing.T) {
 		}
 	}
 }
+
+// genuine passes for a model server.
+type genuine struct{ upgraded }
+
+func (genuine) Model() wire.Model {
+	return wire.Model{Name: "m", Version: "7", Real: true, Scores: wire.FP64}
+}
+
+func TestSimulatedMachinesNeverServeInAPoolOfRealOnes(t *testing.T) {
+	r, pool := newRig(t, nil), map[string]int{"mid": 4}
+	simulated := func(_ node.Env, b *machine.Backend) worker.Backend { return b }
+	answers := func() (fromServers, madeUp int) {
+		client := r.start(node.Client, fmt.Sprint("client-", r.world.Now()))
+		router := route.New(client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) {
+			if res.Model.Real {
+				fromServers++
+			} else if res.Outcome == wire.Predicted {
+				madeUp++
+			}
+		}})
+		r.world.RunFor(2 * time.Second)
+		for i := range 20 {
+			q, err := route.Pack(fmt.Sprint(r.world.Now(), i), 1, []uint64{1}, nil, deadline)
+			must(t, err)
+			client.Post(func() { q.Handle, q.Due = uint64(i), client.Now(); router.Send(&q) })
+		}
+		r.world.RunFor(time.Second)
+		return fromServers, madeUp
+	}
+	expect := func(when string, wantReal, wantMadeUp int) {
+		t.Helper()
+		if fromServers, madeUp := answers(); fromServers != wantReal || madeUp != wantMadeUp {
+			t.Errorf("%s: %d answers are real and %d made up, want %d and %d", when, fromServers, madeUp, wantReal, wantMadeUp)
+		}
+	}
+	r.addBackends(pool, 0, simulated)
+	servers := r.addBackends(pool, 10, func(_ node.Env, b *machine.Backend) worker.Backend { return genuine{upgraded{b}} })
+	expect("before the controllers know of the real ones", 0, 20)
+	r.view.RealModel = true
+	r.publish()
+	expect("once they do", 20, 0)
+	r.addBackends(pool, 20, simulated)
+	expect("after more simulated ones have come", 20, 0)
+	for _, name := range servers {
+		r.nodes[name].Kill()
+	}
+	expect("after the real ones have died", 0, 0)
+}

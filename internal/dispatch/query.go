@@ -80,6 +80,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
+	q.wanted = in.ModelVersion
 	q.trace.begin(in.Key, now-due)
 	q.claim(now, in)
 	switch {
@@ -108,6 +109,9 @@ func (q *query) enqueue(now time.Duration) bool {
 		why := backlog
 		if q.d.policy.choose(now, q, nil) == nil {
 			why = noMachines
+			if q.d.standing.serving > 0 {
+				why = noSuchVersion
+			}
 		}
 		q.end(now, why)
 		return false

@@ -66,11 +66,21 @@ func (vs *versions) Remove(m *match.Machine) {
 
 // changed follows a version's getting its first machine, or losing its last.
 func (vs *versions) changed() {
-	vs.served = []wire.Model{}
+	vs.served = nil
 	for _, v := range vs.list {
 		if v.booked = 0; len(v.machines) > 0 {
 			vs.served = append(vs.served, v.model)
 		}
+	}
+	for _, c := range vs.d.clients {
+		vs.sendServed(c.conn)
+	}
+}
+
+// sendServed tells a gateway which versions the cell serves. Other peers have no use for that.
+func (vs *versions) sendServed(c node.Conn) {
+	if c.Peer().Role == node.Dispatcher {
+		node.SendJSON(c, wire.KindModels, vs.served)
 	}
 }
 

@@ -178,7 +178,9 @@ func (w *worker) reconsider() {
 			w.newMachine(now)
 		}
 	}
-	retired := now >= w.retireAt || (len(d.draining) > 0 && d.draining[w.config.Name])
+	// Simulated machines and real ones never serve together. The first real one waits for the controllers to save
+	// that the pool is real, so that every cell stops making scores up by the time that any gives true ones.
+	retired := now >= w.retireAt || w.config.Model.Real != d.view.RealModel || (len(d.draining) > 0 && d.draining[w.config.Name])
 	state := config.Serving
 	switch {
 	case w.left:
