@@ -64,7 +64,7 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		host, _ := os.Hostname() // the process ID alone will do
 		f.Name = fmt.Sprintf("%s-%d", host, os.Getpid())
 	}
-	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
+	log := slog.New(slog.NewTextHandler(roleLog, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
 	loop, err := netloop.New(netloop.Options{
 		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, DatagramKind: f.datagramKind(role),
 	})
@@ -84,7 +84,7 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		return err
 	}
 	if r.Addrs != nil {
-		if err := json.NewEncoder(os.Stdout).Encode(r.Addrs); err != nil {
+		if err := json.NewEncoder(roleOut).Encode(r.Addrs); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"larkspur/internal/lab/report"
 	"larkspur/internal/lab/sim"
 	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
 	"larkspur/internal/plan"
 )
 
@@ -28,6 +29,9 @@ type simCommand struct {
 	playFlags
 	ScoreEvery int         `placeholder:"N" help:"Compute and check the scores of one query in N. Default: all of a small run, and a sample of a large one."`
 	Threads    int         `placeholder:"N" help:"Keep at most this many cores busy. The result is the same. Default: as many as the host leaves free."`
+	Cores      int         `placeholder:"N" help:"Charge CPU time for each wake-up, read, write and frame, on shared hosts with N cores each. Default: processing is free."`
+	Hosts      int         `placeholder:"N" help:"With --cores: how many hosts the processes are dealt out over. Default: 1."`
+	CoreSpeed  float64     `placeholder:"F" help:"With --cores: a core's speed, as a multiple of the reference host's. Default: 1."`
 	LogLevel   *slog.Level `placeholder:"LEVEL" help:"Show the nodes' logs from this level up: debug, info, warn or error."`
 	CPUProfile string      `placeholder:"FILE" hidden:"" help:"Write a CPU profile."`
 }
@@ -36,8 +40,12 @@ func (c *simCommand) Run(ctx context.Context) error {
 	if c.ScoreEvery < 0 || c.Threads < 0 {
 		return errors.New("--score-every and --threads can't be negative")
 	}
+	hosts, err := c.hosts()
+	if err != nil {
+		return err
+	}
 	return c.play(func(played play.Options, first plan.Plan) (*play.Outcome, func(*report.Result), error) {
-		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, runtime.NumCPU())}
+		opts := sim.Options{Options: played, RatedQPS: first.RatedQPS, Threads: cmp.Or(c.Threads, runtime.NumCPU()), Hosts: hosts}
 		opts.ScoreEvery = cmp.Or(c.ScoreEvery, opts.DefaultScoreEvery())
 		if c.LogLevel != nil {
 			opts.Log = slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel})
@@ -58,8 +66,29 @@ func (c *simCommand) Run(ctx context.Context) error {
 		if took, queries := time.Since(began).Seconds(), float64(result.Tally.Totals.Offered); !played.FindCapacity {
 			fmt.Fprintf(os.Stderr, "Simulated %.0f queries in %.1f s: %.0f a second, in %d turns.\n", queries, took, queries/took, result.Turns)
 		}
-		return result.Outcome, func(r *report.Result) { r.Notes = append(r.Notes, simNote(opts.ScoreEvery)) }, nil
+		return result.Outcome, func(r *report.Result) { r.Notes = append(r.Notes, simNote(&opts, result)) }, nil
 	})
+}
+
+// The most hosts, and the range of speeds, that sim takes. Each pair of hosts costs memory.
+const (
+	maxSimHosts                = 1000
+	minCoreSpeed, maxCoreSpeed = 0.01, 100.0
+)
+
+func (c *simCommand) hosts() (sim.Hosts, error) {
+	h := sim.Hosts{Count: cmp.Or(c.Hosts, 1), Cores: c.Cores, Speed: cmp.Or(c.CoreSpeed, 1)}
+	switch {
+	case c.Cores < 0:
+		return h, errors.New("--cores can't be negative")
+	case c.Cores == 0 && (c.Hosts != 0 || c.CoreSpeed != 0):
+		return h, errors.New("--hosts and --core-speed need --cores")
+	case h.Count < 1 || h.Count > maxSimHosts:
+		return h, fmt.Errorf("--hosts must be from 1 to %d", maxSimHosts)
+	case h.Speed >= minCoreSpeed && h.Speed <= maxCoreSpeed:
+		return h, nil
+	}
+	return h, fmt.Errorf("--core-speed must be from %v to %v", minCoreSpeed, maxCoreSpeed)
 }
 
 // tuneMemory suits the heap to a simulation, which spends most of its time waiting for memory. It grows the heap
@@ -76,10 +105,14 @@ func tuneMemory() {
 	debug.SetGCPercent(300)
 }
 
-func simNote(scoreEvery int) string {
+func simNote(opts *sim.Options, r *sim.Result) string {
 	note := fmt.Sprintf("Virtual time: each hop takes %v, and processing is free.", virtual.Hop)
-	if scoreEvery > 1 {
-		note += fmt.Sprintf(" One query in %d had real products and checked scores; the others had only a size.", scoreEvery)
+	if h := opts.Hosts; h.Cores > 0 {
+		note = fmt.Sprintf("Virtual time: each hop takes %v, and processing shares %d × %d cores: dispatchers kept %.2f busy, workers %.2f, registrars %.2f and load generators %.2f.",
+			virtual.Hop, h.Count, h.Cores, r.Cores[node.Dispatcher], r.Cores[node.Worker], r.Cores[node.Registrar], r.Cores[node.Client])
+	}
+	if opts.ScoreEvery > 1 {
+		note += fmt.Sprintf(" One query in %d had real products and checked scores; the others had only a size.", opts.ScoreEvery)
 	}
 	return note
 }

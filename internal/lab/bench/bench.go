@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -26,10 +25,6 @@ import (
 )
 
 const (
-	// generatorQPS is the load for each load generator, which leaves it idle for half of the time.
-	generatorQPS = 60_000
-	// generatorLinks is how many connections it can ping besides. Each client has one to every dispatcher.
-	generatorLinks = 512
 	// clockError covers a line's way through a pipe, and a frame's between hosts, on a busy machine.
 	clockError = 100 * time.Millisecond
 	// endPatience is how long hosts get to hear that the run is over. One that misses it finds the port closed.
@@ -199,13 +194,11 @@ func (o *Options) generators() int {
 	if o.Play.Idle {
 		return 0
 	}
-	peak := o.Play.Scenario.Load.Peak(o.Plan.RatedQPS)
+	rated := o.Plan.RatedQPS
 	if o.Play.FindCapacity {
-		peak = o.Plan.LimitQPS
+		rated = o.Plan.LimitQPS
 	}
-	clients := o.Play.Scenario.Clients.Count
-	forPings := min(clients, (clients*o.Play.Dispatchers+generatorLinks-1)/generatorLinks)
-	return cmp.Or(o.Generators, max(1, forPings, int(math.Ceil(peak/generatorQPS))))
+	return cmp.Or(o.Generators, o.Play.Generators(rated))
 }
 
 func (o *Options) newLoop(self node.Peer) (*netloop.Loop, error) {

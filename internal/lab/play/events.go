@@ -43,7 +43,7 @@ func (p *Player) perform(i int) {
 		f := p.note(record.Fault{Kind: record.Budget, Amount: e.Budget.Budget}, nil)
 		p.insist(f, func(done func(error)) { p.stage.SetBudget(e.Budget.Budget, done) })
 	case e.Price != nil:
-		f := p.note(record.Fault{Kind: record.Price, Amount: e.Price.Price}, nil)
+		f := p.note(record.Fault{Kind: record.Price, Amount: e.Price.Price, Type: e.Price.Type}, nil)
 		p.insist(f, func(done func(error)) { p.stage.SetPrice(e.Price.Type, e.Price.Price, done) })
 	}
 }

@@ -84,6 +84,9 @@ func (p *Player) partition(e *scenario.Partition, victims []node.Peer, id int) {
 		rule.Except = victims
 	}
 	f := p.note(record.Fault{Kind: record.Partition, From: from}, victims)
+	if slices.Contains(e.From, scenario.Leader) && !slices.Contains(e.From, node.Controller) {
+		f.Leader = p.leader
+	}
 	for _, v := range victims {
 		h := p.harmOf(v)
 		h.cuts = append(h.cuts, rule)

@@ -103,7 +103,7 @@ func describe(f *record.Fault) string {
 		return fmt.Sprintf("%s: $%v/h", f.Kind, f.Amount.USD())
 	case len(f.Nodes) == 0:
 		return fmt.Sprintf("%s: no such node is alive", f.Kind)
-	case len(f.Nodes) > 3 && f.Kind == "noise":
+	case len(f.Nodes) > 3 && f.Kind == record.Noise:
 		return fmt.Sprintf("%s: %d processes", f.Kind, len(f.Nodes))
 	case len(f.Nodes) > 3:
 		return fmt.Sprintf("%s: %d %ss", f.Kind, len(f.Nodes), f.Role)

@@ -127,6 +127,14 @@ type Noise struct {
 // Everywhere reports whether the noise hits every process but the load generators, those that start later too.
 func (n *Noise) Everywhere() bool { return n.Role == "" && n.Share == 1 }
 
+// Frozen is the share of the time for which each victim is frozen, if no two freezes overlap.
+func (n *Noise) Frozen() (share float64) {
+	for _, s := range n.Stalls {
+		share += float64(s.For) / float64(s.Every)
+	}
+	return share
+}
+
 // Stall freezes a process for For, at Poisson times whose mean gap is Every.
 type Stall struct {
 	Every time.Duration `json:"every"`

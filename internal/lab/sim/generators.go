@@ -24,7 +24,7 @@ func (s *stage) startGenerators(dispatchers []string) {
 	count := len(s.lanes.generators)
 	waiting := count
 	for i, name := range names("load", count) {
-		env := s.lanes.generators[i].Start(node.Peer{Role: node.Client, Name: name})
+		env := s.start(s.lanes.generators[i], node.Peer{Role: node.Client, Name: name})
 		env.SetPace(netloop.BusyPace)
 		g := load.New(env, load.Options{
 			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,
@@ -48,6 +48,7 @@ func (s *stage) Offer(o play.Offer, done func([]play.Part, error)) {
 		}
 	})
 	progress.Set(o.Zero)
+	s.meter(o)
 	var failure error
 	for i, g := range s.generators {
 		sink, finish, err := open(&parts[i], o)

@@ -38,7 +38,7 @@ func (s *stage) launch(p *process, peer node.Peer, disk scenario.Disk) {
 	if p.Node != nil {
 		p.former = append(p.former, p.Node)
 	}
-	p.Node, p.ready = p.lane.Start(peer), false
+	p.Node, p.ready = s.start(p.lane, peer), false
 	s.freeze(p)
 	if err := p.boot(p, disk); err != nil {
 		s.player.Fail(err)

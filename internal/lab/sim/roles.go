@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
+	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/node/netloop"
 	"larkspur/internal/provider"
@@ -63,7 +64,11 @@ func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
 func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 	name := p.Self().Name
 	p.SetPace(netloop.BusyPace)
-	d, err := dispatch.New(p.Node, dispatch.Options{
+	env := node.Env(p.Node)
+	if s.opts.Hosts.Cores > 0 {
+		env = virtual.Paced{Node: p.Node}
+	}
+	d, err := dispatch.New(env, dispatch.Options{
 		Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), AllowHollow: true,
 		OnVersion: func(version uint64, hash string) {
 			at := s.env.Origin() + p.TrueTime()

@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/virtual"
+	"larkspur/internal/node"
 )
 
 // scoredQueries is about how many of a run's queries carry real products by default. Filling, copying and scoring
@@ -27,6 +28,7 @@ type Options struct {
 	ScoreEvery int
 	// Threads is how many cores a large run may keep busy. It does not change the outcome.
 	Threads int
+	Hosts   Hosts
 	// Log, if set, receives every node's log, with the virtual time.
 	Log slog.Handler
 }
@@ -36,6 +38,8 @@ type Result struct {
 	*play.Outcome
 	// Turns counts the turns of all nodes. Two runs that differ at all are very unlikely to have the same number.
 	Turns uint64
+	// Cores is how many each role kept busy, on average over the run. It is empty without Hosts.
+	Cores map[node.Role]float64
 }
 
 // DefaultScoreEvery returns the ScoreEvery that scores every query of a small run, and a sample of a large one.
@@ -63,7 +67,7 @@ func Run(ctx context.Context, opts Options) (*Result, error) {
 	if outcome == nil {
 		return nil, fmt.Errorf("at %v of virtual time: %w", world.Now(), cmp.Or(failure, ctx.Err()))
 	}
-	return &Result{outcome, world.Turns()}, nil
+	return &Result{outcome, world.Turns(), s.cores}, nil
 }
 
 // virtualTime replaces the time of each log record with the world's.

@@ -33,7 +33,9 @@ type stage struct {
 	cloud       *cloud.Cloud
 	ledger      cloud.Memory
 	generators  []generator
-	noise       noise.Rules // in true time
+	hosted      []*virtual.Node       // every node that has run on one of the Hosts
+	cores       map[node.Role]float64 // of the latest offer
+	noise       noise.Rules           // in true time
 }
 
 func newStage(world *virtual.World, opts Options) *stage {

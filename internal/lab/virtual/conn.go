@@ -39,6 +39,9 @@ type conn struct {
 	alarm     alarm.Alarm // the dial's timeout, and afterwards the end of a hold
 	state     state
 	dirty     bool
+	dozing    bool
+	waited    time.Duration // by the frames being delivered
+	lastRead  uint64        // the lane's turn in which it was last read
 
 	delay        time.Duration // of packets to this end, as of the world's delayVersion
 	delayVersion int
@@ -91,6 +94,7 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 	if c.out == nil {
 		c.out = n.lane.buffer()
 	}
+	n.spend(n.costs.Frame)
 	c.out, body = frame.Append(c.out, kind, size)
 	switch {
 	case c.dirty || c.state == dialing:
@@ -155,7 +159,16 @@ func (c *conn) receive(p *packet) {
 		if c.otherLane == c.node.lane.index {
 			c.other.unread -= len(p.data)
 		}
+		n := c.node
+		if c.lastRead != n.lane.turns {
+			c.lastRead = n.lane.turns
+			n.spend(n.costs.Read)
+		}
 		for rest := p.data; len(rest) > 0 && c.state == open; {
+			n.spend(n.costs.Frame)
+			if c.waited = 0; p.dozed {
+				c.waited = n.busyUntil - p.at
+			}
 			kind, body, after := frame.Cut(rest)
 			c.handler.Frame(c, kind, body)
 			rest = after

@@ -22,6 +22,7 @@ type Lane struct {
 	alarms alarm.Queue // each node's next turn
 	ready  []*Node     // nodes that take a turn at this instant
 	turns  uint64
+	host   *host // nil if work takes no time
 
 	windows uint64 // the number of the current one, from 1
 

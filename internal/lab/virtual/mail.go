@@ -36,7 +36,7 @@ func (w *World) mailboxes(to int, window uint64) []mailbox {
 // send copies what leaves the lane, so that each buffer stays with one core.
 func (l *Lane) send(to int, c *conn, kind packetKind, data []byte) {
 	if to == l.index {
-		l.wire.push(packet{l.now + Hop, c, data, kind})
+		l.wire.push(packet{at: l.now + Hop, to: c, data: data, kind: kind})
 		return
 	}
 	box := &l.world.mailboxes(to, l.windows)[l.index]
@@ -57,7 +57,7 @@ func (l *Lane) collect() {
 		if box := &boxes[i]; box.window == last {
 			data := box.data
 			for _, s := range box.letters {
-				l.merging = append(l.merging, packet{s.at, s.to, append(l.buffer(), data[:s.size]...), s.kind})
+				l.merging = append(l.merging, packet{at: s.at, to: s.to, data: append(l.buffer(), data[:s.size]...), kind: s.kind})
 				data = data[s.size:]
 			}
 		}

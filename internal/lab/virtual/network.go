@@ -21,10 +21,11 @@ const (
 )
 
 type packet struct {
-	at   time.Duration
-	to   *conn
-	data []byte
-	kind packetKind
+	at    time.Duration
+	to    *conn
+	data  []byte
+	kind  packetKind
+	dozed bool // it arrived without waking its node
 }
 
 // wire holds the packets in flight. Every hop takes the same time, so a ring keeps them in order.
@@ -86,8 +87,11 @@ func (l *Lane) arrive(p packet) {
 		if p.kind == packetDial {
 			c.join() // the host has the connection now, so it is reset if the process dies before accepting
 		}
-		c.node.inbox = append(c.node.inbox, p)
-		c.node.wake()
+		p.at, p.dozed = l.now, c.dozing
+		if c.node.inbox = append(c.node.inbox, p); !p.dozed {
+			c.node.called = true
+			c.node.wake()
+		}
 	}
 }
 

@@ -24,10 +24,17 @@ type Node struct {
 	hooks  []func()
 	dirty  []*conn // to write at the end of this turn
 
-	pace, notBefore time.Duration
-	nextFreeze      time.Duration
-	awake           bool // it is in the lane's ready list, or taking its turn
-	paused, dead    bool
+	pace, rolePace, notBefore time.Duration
+	nextFreeze                time.Duration
+	awake                     bool // it is in the lane's ready list, or taking its turn
+	paused, dead              bool
+
+	// On a host, a turn lasts: the node's clock runs ahead to busyUntil, and the writes follow one by one.
+	costs          Costs
+	busyUntil, cpu time.Duration
+	writing        alarm.Alarm // in the lane's queue
+	written        int         // of the dirty connections
+	called         bool        // a packet has come that should wake it
 
 	self    node.Peer
 	rand    *rand.Rand
@@ -50,7 +57,7 @@ func (l *Lane) Start(self node.Peer) *Node {
 		rand:       rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 		log:        w.Log.With("node", self.Name),
 	}
-	n.wakeUp.Fire = n.wake
+	n.wakeUp.Fire, n.writing.Fire = n.wake, n.write
 	return n
 }
 
@@ -58,7 +65,7 @@ func (l *Lane) Start(self node.Peer) *Node {
 func (n *Node) Self() node.Peer { return n.self }
 
 // Now implements node.Env.
-func (n *Node) Now() time.Duration { return n.origin + n.lane.now }
+func (n *Node) Now() time.Duration { return n.origin + max(n.lane.now, n.busyUntil) }
 
 // Origin is what the node's clock read at true time 0.
 func (n *Node) Origin() time.Duration { return n.origin }
@@ -163,13 +170,31 @@ func (n *Node) wake() {
 }
 
 func (n *Node) turn() {
-	if n.paused || n.dead || n.frozen() {
-		n.awake = false
-		return
+	switch {
+	case !n.runnable():
+	case n.lane.host != nil:
+		n.lane.host.enqueue(n)
+	default:
+		n.handle()
+		for _, c := range n.dirty {
+			c.flush()
+		}
+		n.endTurn()
 	}
+}
+
+// runnable reports whether the node can take the turn that is due. If not, that turn is off.
+func (n *Node) runnable() bool {
+	n.awake = !n.paused && !n.dead && !n.frozen()
+	return n.awake
+}
+
+// handle is all of a turn but its writes.
+func (n *Node) handle() {
 	l := n.lane
 	l.turns++
-	n.notBefore = l.now + n.pace
+	n.notBefore, n.busyUntil, n.called = l.now+max(n.pace, n.rolePace), l.now, false
+	n.spend(n.costs.Turn)
 	for i := range n.inbox {
 		p := &n.inbox[i]
 		p.to.receive(p)
@@ -182,9 +207,9 @@ func (n *Node) turn() {
 	}
 	n.timers.FireDue(n.Now())
 	n.callAll(n.hooks)
-	for _, c := range n.dirty {
-		c.flush()
-	}
+}
+
+func (n *Node) endTurn() {
 	n.dirty = n.dirty[:0]
 	n.awake = false
 	n.sleep()

@@ -1,0 +1,21 @@
+package play
+
+import "math"
+
+const (
+	// generatorQPS is the load for each load generator, which leaves it idle for half of the time.
+	generatorQPS = 60_000
+	// generatorLinks is how many connections it can ping besides. Each client has one to every dispatcher.
+	generatorLinks = 512
+)
+
+// Generators returns how many load generators the play needs where each has one core, for a pool with this rating.
+func (o *Options) Generators(ratedQPS float64) int {
+	peak := o.Scenario.Load.Peak(ratedQPS)
+	if o.FindCapacity {
+		peak = ratedQPS
+	}
+	clients := o.Scenario.Clients.Count
+	forPings := min(clients, (clients*o.Dispatchers+generatorLinks-1)/generatorLinks)
+	return max(1, forPings, int(math.Ceil(peak/generatorQPS)))
+}
