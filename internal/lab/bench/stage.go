@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"larkspur/internal/admin"
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/host"
@@ -119,22 +120,22 @@ func (c *cluster) operate(call func(context.Context) error, done func(error)) {
 }
 
 // SetBudget implements play.Stage.
-func (c *cluster) SetBudget(budget catalog.Money, done func(error)) {
+func (c *cluster) SetBudget(budget catalog.Money, base uint64, done func(error)) {
 	c.operate(func(ctx context.Context) error {
-		_, err := c.admin.SetBudget(ctx, budget.USD())
+		_, err := c.admin.Change(ctx, admin.Change{BaseVersion: &base, BudgetUSD: new(budget.USD())})
 		return err
 	}, done)
 }
 
 // SetPrice implements play.Stage.
-func (c *cluster) SetPrice(machineType string, price catalog.Money, done func(error)) {
+func (c *cluster) SetPrice(machineType string, price catalog.Money, base uint64, done func(error)) {
 	c.order(c.cloud(), order{Price: &scenario.Price{Type: machineType, Price: price}}, func(_ *answer, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
 		c.operate(func(ctx context.Context) error {
-			_, err := c.admin.SetPrice(ctx, machineType, price.USD())
+			_, err := c.admin.Change(ctx, admin.Change{BaseVersion: &base, Price: &admin.Price{Type: machineType, USD: price.USD()}})
 			return err
 		}, done)
 	})

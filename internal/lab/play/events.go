@@ -41,10 +41,10 @@ func (p *Player) perform(i int) {
 		p.reclaim(e.Reclaim, draw.Uint64())
 	case e.Budget != nil:
 		f := p.note(record.Fault{Kind: record.Budget, Amount: e.Budget.Budget}, nil)
-		p.insist(f, func(done func(error)) { p.stage.SetBudget(e.Budget.Budget, done) })
+		p.insist(f, "budget", func(base uint64, done func(error)) { p.stage.SetBudget(e.Budget.Budget, base, done) })
 	case e.Price != nil:
 		f := p.note(record.Fault{Kind: record.Price, Amount: e.Price.Price, Type: e.Price.Type}, nil)
-		p.insist(f, func(done func(error)) { p.stage.SetPrice(e.Price.Type, e.Price.Price, done) })
+		p.insist(f, "price of "+e.Price.Type, func(base uint64, done func(error)) { p.stage.SetPrice(e.Price.Type, e.Price.Price, base, done) })
 	}
 }
 
@@ -144,22 +144,4 @@ func (p *Player) reclaim(r *scenario.Reclaim, seed uint64) {
 		f := p.note(record.Fault{Kind: record.Reclaim}, victims)
 		f.At, f.Until = asked, asked+r.Notice
 	})
-}
-
-// insist repeats an operator's command until it is saved, as an operator would.
-func (p *Player) insist(f *record.Fault, try func(done func(error))) {
-	said := ""
-	var done func(error)
-	done = func(err error) {
-		if err == nil {
-			f.Until = p.env.Now()
-			return
-		}
-		if err.Error() != said {
-			said = err.Error()
-			p.Say("the %s is not saved yet: %v", f.Kind, err)
-		}
-		p.after(retryEvery, func() { try(done) })
-	}
-	try(done)
 }

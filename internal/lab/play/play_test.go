@@ -68,7 +68,7 @@ func (d *diary) Revive(n node.Peer, disk scenario.Disk, done func()) {
 	d.later(sec, done)
 }
 
-func (d *diary) SetBudget(_ catalog.Money, done func(error)) {
+func (d *diary) SetBudget(_ catalog.Money, _ uint64, done func(error)) {
 	if d.env.Now()-d.zero < 3*sec {
 		done(errors.New("no majority"))
 		return

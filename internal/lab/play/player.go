@@ -56,6 +56,7 @@ type Player struct {
 	term      uint64
 	clientsUp bool
 	faults    []*record.Fault
+	wanted    map[string]*record.Fault // the operator's latest command, by setting
 	harms     map[node.Peer]*harm
 	rules     noise.Rules // in force
 	progress  progress
@@ -66,7 +67,7 @@ type Player struct {
 func Play(env node.Env, stage Stage, opts Options, done func(*Outcome, error)) *Player {
 	p := &Player{
 		env: env, stage: stage, opts: opts, scenario: opts.Scenario, done: done,
-		harms: map[node.Peer]*harm{}, history: newHistory(), zero: node.Never,
+		wanted: map[string]*record.Fault{}, harms: map[node.Peer]*harm{}, history: newHistory(), zero: node.Never,
 	}
 	p.after(0, func() {
 		stage.Start(p)

@@ -44,9 +44,10 @@ type Stage interface {
 
 	// Reclaim, SetBudget and SetPrice make one attempt each. The player tries again after an error.
 	Reclaim(r cloud.Reclaim, done func(warned []string, err error))
-	SetBudget(budget catalog.Money, done func(error))
+	// SetBudget fails if an operator has set the budget since the base version, and SetPrice likewise.
+	SetBudget(budget catalog.Money, base uint64, done func(error))
 	// SetPrice tells both the cloud and the controllers.
-	SetPrice(machineType string, price catalog.Money, done func(error))
+	SetPrice(machineType string, price catalog.Money, base uint64, done func(error))
 	// Ledger reads the cloud's ledger, even if the cloud is dead. Now is the time on the ledger's clock.
 	Ledger(done func(entries []cloud.Entry, now time.Duration, err error))
 

@@ -101,16 +101,16 @@ func (s *stage) change(e control.Edit, done func(error)) {
 	})
 }
 
-func (s *stage) SetBudget(budget catalog.Money, done func(error)) {
-	s.change(control.Edit{Budget: &budget}, done)
+func (s *stage) SetBudget(budget catalog.Money, base uint64, done func(error)) {
+	s.change(control.Edit{Base: &base, Budget: &budget}, done)
 }
 
-func (s *stage) SetPrice(machineType string, price catalog.Money, done func(error)) {
+func (s *stage) SetPrice(machineType string, price catalog.Money, base uint64, done func(error)) {
 	s.ask(cloudPeer, func(err error) {
 		if err != nil {
 			done(err)
 		} else {
-			s.change(control.Edit{Prices: map[string]catalog.Money{machineType: price}}, done)
+			s.change(control.Edit{Base: &base, Prices: map[string]catalog.Money{machineType: price}}, done)
 		}
 	}, func(reply func(error)) { reply(s.cloud.SetPrice(machineType, price)) })
 }
