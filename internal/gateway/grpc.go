@@ -12,7 +12,6 @@ import (
 	_ "google.golang.org/grpc/encoding/gzip" // for clients that compress
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/grpc/tap"
@@ -34,7 +33,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 		grpc.MaxConcurrentStreams(maxPerConn),
 		grpc.MaxHeaderListSize(16 << 10),
 		grpc.ConnectionTimeout(transferTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: idleTimeout}),
+		guardGRPC(),
 	}
 	if g.grpc.tls != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(g.grpc.tls)))

@@ -56,16 +56,15 @@ func (g *Gateway) newRESTServer() *http.Server {
 	guarded("/", func(_ http.ResponseWriter, r *http.Request) *failure {
 		return notFound.because(fmt.Sprintf("%.16s %.128q; queries go to POST /v2/models/%s/infer", r.Method, r.URL.Path, Model))
 	})
-	return &http.Server{
+	return guardREST(&http.Server{
 		Handler:        g.admitREST(mux),
 		TLSConfig:      g.rest.tls,
 		ReadTimeout:    transferTimeout,
 		WriteTimeout:   2*transferTimeout + 2*wire.MaxDeadline,
-		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: 16 << 10,
 		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxPerConn, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: windowBytes},
 		ErrorLog:       slog.NewLogLogger(g.env.Log().Handler(), slog.LevelDebug),
-	}
+	})
 }
 
 // guard checks the token, and the model that the path names.
