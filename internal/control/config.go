@@ -53,6 +53,8 @@ type Settings struct {
 	Registrars []string  `json:"registrars"` // addresses
 	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
 	Speeds map[string]float64 `json:"speeds,omitempty"`
+	// RealModel says that a machine with a real model has joined, so no simulated one is rented, rated or given calls.
+	RealModel bool `json:"real_model,omitempty"`
 }
 
 // Rating is the load that a version promises to answer in time.
@@ -138,6 +140,7 @@ func (c *Config) View() *config.View {
 	v := &config.View{
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Roster: c.Roster,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
+		RealModel: c.Settings.RealModel,
 	}
 	for name := range c.passing {
 		if c.machines[name].leaving() {

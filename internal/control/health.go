@@ -31,6 +31,8 @@ type health struct {
 	lost   map[string]time.Duration // when the last claim ended
 	own    map[string]string        // the types of the operator's machines
 	bound  map[string]string        // the dispatcher that each machine left for, until one claims it
+	// sawReal says that a machine with a real model has been reported, in any state.
+	sawReal bool
 	// blind says that a silent dispatcher seems to be serving still, so machines may have moved to it unseen.
 	blind bool
 }
@@ -92,6 +94,7 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 		h.disclaimAll(c.machines, now)
 	}
 	for _, m := range s.Machines {
+		h.sawReal = h.sawReal || m.Model.Real
 		if m.State == config.Serving {
 			h.claim(c.machines, m.Name)
 			if m.Own {

@@ -105,6 +105,7 @@ func (l *leader) round() {
 		l.enrol(d)
 		l.health.judge(&l.state.Roster, now)
 		l.advance(d, now)
+		l.keepToRealModel(d)
 		l.readGauges(d, now)
 	}
 	l.busy = true

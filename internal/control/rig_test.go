@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -137,8 +138,9 @@ func (r *rig) startCloud() {
 
 func (r *rig) onSaved(c *Config) {
 	v := c.Version
-	if int(v.Number) <= len(r.versions) {
-		if first := r.versions[v.Number-1].Version; first != v {
+	byNumber := func(s savedAt, number uint64) int { return cmp.Compare(s.Number, number) }
+	if i, seen := slices.BinarySearchFunc(r.versions, v.Number, byNumber); seen {
+		if first := r.versions[i].Version; first != v {
 			r.t.Fatalf("version %d has two contents: %+v and %+v", v.Number, first, v)
 		}
 		return

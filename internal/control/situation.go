@@ -74,7 +74,7 @@ func (l *leader) survey(d *draft) *situation {
 	}
 	for i, t := range settings.Catalog.Types {
 		saved := d.base.tallies[group{t.Name, Serving}]
-		s.Stock[i] = stock{Serving: saved.count, HeldPrice: saved.price, SoldOut: !l.account.offers(t.Name, now)}
+		s.Stock[i] = stock{Serving: saved.count, HeldPrice: saved.price, SoldOut: settings.RealModel || !l.account.offers(t.Name, now)}
 	}
 	notice := node.Never
 	for name := range l.exceptions(d) {

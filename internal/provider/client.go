@@ -1,11 +1,11 @@
 package provider
 
 import (
-	"encoding/json"
 	"time"
 
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 )
 
 // Frame kinds between a controller and the cloud. The controller dials.
@@ -81,7 +81,7 @@ func (c *Client) call(kind byte, r Request, done func(Reply, error)) {
 		c.timer.Set(c.env.Now() + patience)
 	}
 	c.waiting = append(c.waiting, done)
-	node.SendJSON(c.conn, kind, r)
+	checked.SendJSON(c.conn, kind, r)
 }
 
 func (c *Client) hangUp() {
@@ -107,7 +107,7 @@ func (c *Client) Frame(_ node.Conn, kind byte, body []byte) {
 		return
 	}
 	var r Reply
-	if kind != KindReply || len(c.waiting) == 0 || json.Unmarshal(body, &r) != nil {
+	if kind != KindReply || len(c.waiting) == 0 || checked.ReadJSON(kind, body, &r) != nil {
 		c.env.Log().Warn("bad frame from the cloud", "kind", kind)
 		c.hangUp()
 		return

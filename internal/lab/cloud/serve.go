@@ -1,11 +1,11 @@
 package cloud
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 	"larkspur/internal/provider"
 )
 
@@ -30,7 +30,7 @@ func (s session) Closed(conn node.Conn, _ error) {
 
 func (s session) Frame(conn node.Conn, kind byte, body []byte) {
 	var req provider.Request
-	if kind < provider.KindRent || kind > provider.KindList || json.Unmarshal(body, &req) != nil {
+	if kind < provider.KindRent || kind > provider.KindList || checked.ReadJSON(kind, body, &req) != nil {
 		s.env.Log().Warn("bad frame from a controller", "peer", conn.Peer().Name, "kind", kind)
 		conn.Close()
 		s.Closed(conn, nil)
@@ -51,7 +51,7 @@ func (s session) Frame(conn node.Conn, kind byte, body []byte) {
 	if !errors.As(err, &reply.Error) {
 		s.fence = req.Fence
 	}
-	node.SendJSON(conn, provider.KindReply, reply)
+	checked.SendJSON(conn, provider.KindReply, reply)
 }
 
 func (c *Cloud) rent(req *provider.Request) (provider.Rented, error) {
