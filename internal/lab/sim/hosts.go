@@ -28,16 +28,22 @@ const (
 	writeCost = 10 * time.Microsecond
 	// frameCost is the role's own work, and the copying of a query of the reference size.
 	frameCost = 1500 * time.Nanosecond
+	// usableShare is the share of an overloaded host's cores that these roles were charged for. The rest went to other
+	// roles, to interrupts, and to cores that were idle while others had a queue.
+	usableShare = 0.85
+	// workerYield stands for the low priority of a crowded host's workers. If they gave way for ever they would starve,
+	// which real ones don't. It was fitted to runs with too few cores.
+	workerYield = 4 * time.Millisecond
 )
 
 // start adds a node to a lane, with its role's costs.
 func (s *stage) start(lane *virtual.Lane, peer node.Peer) *virtual.Node {
 	n := lane.Start(peer)
 	if h := s.opts.Hosts; h.Cores > 0 && lane != s.world.Main() {
-		at := func(cost time.Duration) time.Duration { return time.Duration(float64(cost) / h.Speed) }
+		at := func(cost time.Duration) time.Duration { return time.Duration(float64(cost) / (h.Speed * usableShare)) }
 		costs := virtual.Costs{Turn: at(turnCost), Read: at(readCost), Write: at(writeCost), Frame: at(frameCost)}
-		if peer.Role == node.Worker { // which gives way, as it does on a crowded real host
-			costs.Turn, costs.Yields = at(workerTurnCost), true
+		if peer.Role == node.Worker {
+			costs.Turn, costs.Yield = at(workerTurnCost), workerYield
 		}
 		n.SetCosts(costs)
 		s.hosted = append(s.hosted, n)
@@ -52,7 +58,7 @@ func (s *stage) meter(o play.Offer) {
 	s.env.NewTimer(func() {
 		s.cores = map[node.Role]float64{}
 		for role, cpu := range s.cpu() {
-			s.cores[role] = (cpu - before[role]).Seconds() / o.Run.End().Seconds()
+			s.cores[role] = usableShare * (cpu - before[role]).Seconds() / o.Run.End().Seconds()
 		}
 	}).Set(o.Zero + o.Run.End())
 }

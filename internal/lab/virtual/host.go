@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/node"
+	"larkspur/internal/node/alarm"
 )
 
 // Costs say how long a node keeps a core for each thing that it does.
@@ -12,14 +13,14 @@ type Costs struct {
 	Read  time.Duration // of one connection, in one turn
 	Write time.Duration // the same
 	Frame time.Duration // in or out
-	// Yields makes the node wait for a core until no other kind of node wants one.
-	Yields bool
+	// Yield lets nodes pass this one in the queue for a core, if they come up to this much later.
+	Yield time.Duration
 }
 
 // host is the cores that a lane's nodes share. A node waits its turn for one, and keeps it until it has written.
 type host struct {
 	idle    int
-	waiting [2][]*Node // first come, first served; those that yield are in the second
+	waiting alarm.Queue // by when each node came, plus its Yield
 }
 
 // SetCores makes the lane a host with so many cores. Without that, work takes no time. Call it before adding nodes.
@@ -39,24 +40,22 @@ func (n *Node) spend(cost time.Duration) {
 
 // enqueue gives a node its turn as soon as a core is idle.
 func (h *host) enqueue(n *Node) {
-	rank := 0
-	if n.costs.Yields {
-		rank = 1
-	}
-	h.waiting[rank] = append(h.waiting[rank], n)
+	h.waiting.Set(&n.queued, n.lane.now+n.costs.Yield)
 	h.fill()
 }
 
 func (h *host) fill() {
-	for rank := range h.waiting {
-		for q := &h.waiting[rank]; h.idle > 0 && len(*q) > 0; {
-			n := (*q)[0]
-			if *q = (*q)[1:]; n.runnable() {
-				h.idle--
-				n.handle()
-				n.awaitWrite()
-			}
-		}
+	for h.idle > 0 && h.waiting.Next() != node.Never {
+		h.waiting.FireNext()
+	}
+}
+
+// takeCore begins the turn that the node has waited for.
+func (n *Node) takeCore() {
+	if n.runnable() {
+		n.lane.host.idle--
+		n.handle()
+		n.awaitWrite()
 	}
 }
 

@@ -32,6 +32,7 @@ type Node struct {
 	// On a host, a turn lasts: the node's clock runs ahead to busyUntil, and the writes follow one by one.
 	costs          Costs
 	busyUntil, cpu time.Duration
+	queued         alarm.Alarm // in the host's queue
 	writing        alarm.Alarm // in the lane's queue
 	written        int         // of the dirty connections
 	called         bool        // a packet has come that should wake it
@@ -57,7 +58,7 @@ func (l *Lane) Start(self node.Peer) *Node {
 		rand:       rand.New(rand.NewPCG(w.rand.Uint64(), w.rand.Uint64())),
 		log:        w.Log.With("node", self.Name),
 	}
-	n.wakeUp.Fire, n.writing.Fire = n.wake, n.write
+	n.wakeUp.Fire, n.queued.Fire, n.writing.Fire = n.wake, n.takeCore, n.write
 	return n
 }
 

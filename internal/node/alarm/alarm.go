@@ -69,10 +69,15 @@ func (q *Queue) Set(a *Alarm, at time.Duration) {
 // to the past would otherwise starve the sockets.
 func (q *Queue) FireDue(now time.Duration) {
 	for sets := q.sets; len(q.heap) > 0 && q.heap[0].at <= now && q.heap[0].order <= sets; {
-		a := q.heap[0].alarm
-		q.remove(a)
-		a.Fire()
+		q.FireNext()
 	}
+}
+
+// FireNext fires the earliest alarm, due or not. The queue must not be empty.
+func (q *Queue) FireNext() {
+	a := q.heap[0].alarm
+	q.remove(a)
+	a.Fire()
 }
 
 // Clear stops every alarm.
