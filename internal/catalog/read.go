@@ -16,6 +16,8 @@ const (
 	maxPoints   = 1000
 	maxCall     = 1_000_000 // products
 	MaxPriceUSD = 1e6       // dollars an hour, so that MaxMachines of them fit in Money
+	// maxFileMiB is twice what MaxTypes curves of maxPoints take. Controllers parse catalogs that are sent to them.
+	maxFileMiB = 1
 )
 
 // Read reads and checks a catalog file. A bare name, such as "larkspur", is a built-in catalog unless a file has it.
@@ -48,7 +50,7 @@ func Text(path string) (string, error) {
 
 func readFile(f input.File) (*Catalog, error) {
 	c := new(Catalog)
-	if err := input.ReadYAML(f, c.read); err != nil {
+	if err := input.ReadYAML(f.AtMost(maxFileMiB), c.read); err != nil {
 		return nil, err
 	}
 	return c, nil

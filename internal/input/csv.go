@@ -11,12 +11,16 @@ import (
 	"strings"
 )
 
-// Row is two cells of one line of a CSV file.
+// Row is the wanted cells of one line of a CSV file: a whole number, and any number.
 type Row [2]Value
 
 var (
 	// dataLine finds the separator: what ends the first cell of the first line that starts with a number.
 	dataLine = regexp.MustCompile(`(?m)^ *(?:"[0-9][^"\n]*"|[0-9][0-9.\p{Zs}]*) *([,;\t|]) *"?[-+.0-9]`)
+	// labelledLine finds it where no line does: it is what comes between a label and a number.
+	labelledLine = regexp.MustCompile(`(?m)^(?:"[^"\n]*"|[^#"\n,;\t|]*)([,;\t|]) *"?[0-9][0-9.]*"? *[,;\t|]`)
+	// numberLike is a number in any spelling.
+	numberLike = regexp.MustCompile(`^[-+]?[.,]?[0-9][0-9.,_\p{Zs}]*([eE][-+]?[0-9]+)? *%?$`)
 	// grouped is a number whose one mark may group thousands or start a fraction.
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 	// thousands is a number with commas that can only group thousands, where the decimal mark is a point.
@@ -25,78 +29,136 @@ var (
 	spaced = regexp.MustCompile(`^[1-9][0-9]{0,2}(\p{Zs}[0-9]{3})+$`)
 )
 
-// ReadCSV calls read on the rows of a table whose first two columns, or those with the given names, are numbers.
-// It skips titles, the header, comments and empty rows, and returns the first failure that read met.
-func ReadCSV(f File, names [2]string, read func([]Row)) error {
-	text, err := f.Text()
+// maxColumns is far above what any table here has, and keeps the search of its header cheap.
+const maxColumns = 1000
+
+// record is one line of a table, with its cells trimmed.
+type record struct {
+	line  int
+	cells []string
+}
+
+func (r record) cell(i int) string {
+	if i >= len(r.cells) {
+		return ""
+	}
+	return r.cells[i]
+}
+
+func (r record) numbers() (n int) {
+	for _, cell := range r.cells {
+		if numberLike.MatchString(cell) {
+			n++
+		}
+	}
+	return n
+}
+
+// isData tells a table's first row from a title or a header. One number is enough, so that a typo isn't skipped.
+func (r record) isData() bool {
+	return r.numbers() >= 2 || numberLike.MatchString(r.cell(0)) || numberLike.MatchString(r.cell(1))
+}
+
+// table is a CSV file without its titles, comments and empty rows.
+type table struct {
+	separator  rune
+	header     []string // nil if there is none
+	headerLine int
+	rows       []record
+	numeric    [maxColumns]bool // whether any row has a number in the column
+}
+
+// ReadCSV calls read on each row's cells in the two wanted columns, and returns the first failure that it met.
+func ReadCSV(f File, want [2]Column, read func(Row)) error {
+	t, err := readTable(f, want)
 	if err != nil {
 		return err
+	}
+	doc := &document{file: f}
+	if len(t.rows) == 0 {
+		doc.failf(1, "found no rows with %s and %s", want[0].Name, want[1].Name)
+		return doc.err
+	}
+	columns, err := t.findColumns(want)
+	if err != nil {
+		doc.failf(max(t.headerLine, 1), "%w", err)
+	}
+	for i := 0; i < len(t.rows) && doc.err == nil; i++ {
+		r := t.rows[i]
+		// An unquoted 1,000 or 0,25 would otherwise be read as two cells.
+		switch width := len(t.header); {
+		case width > 0 && len(r.cells) > width && strings.Join(r.cells[width:], "") != "":
+			doc.failf(r.line, "the row has %d cells and the header has %d; write numbers without commas", len(r.cells), width)
+		case width == 0 && len(r.cells) != len(t.rows[0].cells) && r.numbers() != t.rows[0].numbers() && r.numbers() >= 2:
+			doc.failf(r.line, "the row has %d numbers and the first has %d; write numbers without commas", r.numbers(), t.rows[0].numbers())
+		}
+		read(Row{
+			doc.cell(r.cell(columns[0]), r.line, want[0].Name, t.separator, true),
+			doc.cell(r.cell(columns[1]), r.line, want[1].Name, t.separator, false),
+		})
+	}
+	return doc.err
+}
+
+func readTable(f File, want [2]Column) (*table, error) {
+	text, err := f.Text()
+	if err != nil {
+		return nil, err
 	}
 	r := csv.NewReader(strings.NewReader(text))
 	r.FieldsPerRecord, r.Comment = -1, '#'
 	if m := dataLine.FindStringSubmatch(text); m != nil {
 		r.Comma = rune(m[1][0])
+	} else if m := labelledLine.FindStringSubmatch(text); m != nil {
+		r.Comma = rune(m[1][0])
 	}
 	r.TrimLeadingSpace = r.Comma != '\t'
 
-	doc := &document{file: f}
-	var rows []Row
-	width, columns := 0, [2]int{0, 1} // as the header says
-	for doc.err == nil {
+	t := &table{separator: r.Comma}
+	for {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
-			break
+			return t, nil
 		} else if err != nil {
-			return fmt.Errorf("%s: %w", f, err)
+			return nil, fmt.Errorf("%s: %w", f, err)
 		}
 		line, _ := r.FieldPos(0)
-		if strings.TrimSpace(strings.Join(cells, "")) == "" {
-			continue
+		if len(cells) > maxColumns {
+			return nil, fmt.Errorf("%s:%d: a row may have %d cells, and this one has %d", f, line, maxColumns, len(cells))
 		}
-		row := Row{doc.cell(cells, columns[0], line, names[0], r.Comma), doc.cell(cells, columns[1], line, names[1], r.Comma)}
-		if len(rows) == 0 && !row.hasNumber() {
-			width, columns = len(cells), findColumns(cells, names)
-			continue
+		for i := range cells {
+			cells[i] = strings.TrimSpace(cells[i])
 		}
-		// An unquoted 1,000 or 0,25 would otherwise be read as two cells.
-		if width >= len(row) && len(cells) > width && strings.TrimSpace(strings.Join(cells[width:], "")) != "" {
-			doc.failf(line, "the row has %d cells and the header has %d; write numbers without commas", len(cells), width)
-		}
-		rows = append(rows, row)
+		t.add(record{line, cells}, want)
 	}
-	if len(rows) == 0 {
-		doc.failf(1, "found no rows with %s and %s in the first two columns", names[0], names[1])
-	}
-	if doc.err == nil {
-		read(rows)
-	}
-	return doc.err
 }
 
-// findColumns trusts a header that has both names. Whole-number weights in the first column would read as sizes.
-func findColumns(header []string, names [2]string) (columns [2]int) {
-	for i, name := range names {
-		columns[i] = slices.IndexFunc(header, func(cell string) bool { return strings.EqualFold(strings.TrimSpace(cell), name) })
-		if columns[i] < 0 {
-			return [2]int{0, 1}
-		}
+// add takes the next line. The header is the last one before the data that has a wanted column's name, or else the
+// last with two headings.
+func (t *table) add(r record, want [2]Column) {
+	names := func(cells []string) bool {
+		return slices.ContainsFunc(cells, want[0].isNamed) || slices.ContainsFunc(cells, want[1].isNamed)
 	}
-	return columns
+	filled := len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
+	switch {
+	case filled == 0:
+	case len(t.rows) > 0 || r.isData():
+		t.rows = append(t.rows, r)
+		for i, cell := range r.cells {
+			t.numeric[i] = t.numeric[i] || numberLike.MatchString(cell)
+		}
+	case filled >= 2 && (names(r.cells) || !names(t.header)):
+		t.header, t.headerLine = r.cells, r.line
+	}
 }
 
-func (r Row) hasNumber() bool {
-	_, first := strconv.ParseFloat(r[0].tree.text, 64)
-	_, second := strconv.ParseFloat(r[1].tree.text, 64)
-	return first == nil || second == nil
-}
-
-// cell returns one cell, with a number as spreadsheets write it turned into a plain one.
-func (d *document) cell(cells []string, i, line int, name string, separator rune) Value {
+// cell returns one cell, with a number as spreadsheets write it turned into a plain one. Where a whole number is
+// wanted, a point may group thousands whatever the separator.
+func (d *document) cell(text string, line int, name string, separator rune, whole bool) Value {
 	v := Value{d, &tree{line: line}, name}
-	if i >= len(cells) || strings.TrimSpace(cells[i]) == "" {
+	if text == "" {
 		return v
 	}
-	text := strings.TrimSpace(cells[i])
 	number, percent := strings.CutSuffix(text, "%")
 	number = strings.TrimSpace(number)
 	switch {
@@ -104,7 +166,7 @@ func (d *document) cell(cells []string, i, line int, name string, separator rune
 		number = strings.Join(strings.Fields(number), "")
 	case separator == ',' && thousands.MatchString(number):
 		number = strings.ReplaceAll(number, ",", "")
-	case grouped.MatchString(number) && (separator != ',' || i == 0):
+	case grouped.MatchString(number) && (separator != ',' || whole):
 		v.Failf("%q may have a thousands mark or a decimal one; write it without grouping, and not with three decimals", text)
 	default:
 		number = strings.Replace(number, ",", ".", 1)

@@ -3,6 +3,7 @@ package input
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,19 +18,33 @@ import (
 	"larkspur"
 )
 
-// MaxBytes is the size of the largest file.
-const MaxBytes = 4 << 20
+const (
+	// MaxBytes is the size of the largest file.
+	MaxBytes = 4 << 20
+	// maxTotalBytes bounds a file together with those that it names, each as often as it is read.
+	maxTotalBytes = 4 * MaxBytes
+	// openBytes is the least that reading a file counts for, since opening it takes as long as parsing that much.
+	openBytes = 128
+)
 
 // File is a file on disk, or one that is built into the binary.
 type File struct {
 	path    string
 	builtin bool
 	content []byte // if it came some other way
+	limit   int    // bytes, if fewer than MaxBytes
+	total   *int   // bytes read so far from this file, the one that named it, and all that those name
+}
+
+// AtMost returns the file with a lower limit on its size, in MiB.
+func (f File) AtMost(mebibytes int) File {
+	f.limit = mebibytes << 20
+	return f
 }
 
 // Bytes returns a file whose content is in hand. The name is for messages.
 func Bytes(name string, content []byte) File {
-	return File{path: name, content: append([]byte{}, content...)}
+	return File{path: name, content: append([]byte{}, content...), total: new(int)}
 }
 
 // Find returns the file at path, which is relative to the folder of f. The zero File stands for the working folder.
@@ -39,6 +54,7 @@ func (f File) Find(path, folder string) (File, error) {
 	if !filepath.IsAbs(path) {
 		found = File{path: filepath.Join(filepath.Dir(f.path), path), builtin: f.builtin}
 	}
+	found.total = cmp.Or(f.total, new(int))
 	info, err := found.stat()
 	switch {
 	case err == nil && !info.IsDir():
@@ -51,7 +67,7 @@ func (f File) Find(path, folder string) (File, error) {
 	if folder == "" || strings.Contains(path, "/") {
 		return found, fmt.Errorf("can't read %s: %w", found, err)
 	}
-	builtin := File{path: folder + "/" + path + ".yaml", builtin: true}
+	builtin := File{path: folder + "/" + path + ".yaml", builtin: true, total: found.total}
 	if _, missing := builtin.stat(); missing == nil {
 		return builtin, nil
 	}
@@ -99,12 +115,16 @@ func (f File) Text() (string, error) {
 		return "", err
 	}
 	defer func() { _ = r.Close() }()
-	b, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), MaxBytes+1))
+	limit := cmp.Or(f.limit, MaxBytes)
+	b, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), int64(limit)+1))
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", f, err)
 	}
-	if len(b) > MaxBytes {
-		return "", fmt.Errorf("%s: the file is larger than %d MiB", f, MaxBytes>>20)
+	if len(b) > limit {
+		return "", fmt.Errorf("%s: the file is larger than %d MiB", f, limit>>20)
+	}
+	if *f.total += max(len(b), openBytes); *f.total > maxTotalBytes {
+		return "", fmt.Errorf("%s: a file and those that it names may have %d MiB in all, counted each time that they are named", f, maxTotalBytes>>20)
 	}
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(b)), nil
 }

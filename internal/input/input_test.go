@@ -11,11 +11,10 @@ import (
 	"golang.org/x/text/encoding/unicode"
 )
 
-func readTable(text string) (got [][2]float64, err error) {
-	err = ReadCSV(Bytes("t.csv", []byte(text)), [2]string{"products", "weight"}, func(rows []Row) {
-		for _, r := range rows {
-			got = append(got, [2]float64{float64(r[0].Int(1, 10_000)), r[1].Float(0, 1e9)})
-		}
+func readSizes(text string) (got [][2]float64, err error) {
+	columns := [2]Column{{"products", []string{"products", "size"}}, {"weight", []string{"count", "share"}}}
+	err = ReadCSV(Bytes("t.csv", []byte(text)), columns, func(r Row) {
+		got = append(got, [2]float64{float64(r[0].Int(1, 10_000)), r[1].Float(0, 1e9)})
 	})
 	return got, err
 }
@@ -27,24 +26,36 @@ func savedTables(t testing.TB) map[string]string {
 		t.Fatal(err)
 	}
 	return map[string]string{
-		"clean":                 clean,
-		"byte-order mark":       "\ufeff" + clean,
-		"UTF-16 with tabs":      utf16,
-		"old Mac line ends":     strings.ReplaceAll(clean, "\n", "\r"),
-		"no header":             "20,0.25\n1000,3",
-		"title and gaps":        "Sizes, March\n\nproducts,weight\n20,0.25\n,\n# the rest\n1000,3\n\n",
-		"decimal commas":        "products;weight\n20;0,25\n1000;3\n",
-		"quoted and padded":     "\"products\", \"weight\"\n\"20\", \"0.25\"\n\"1,000\", 3.0\n",
-		"spaced thousands":      "products;weight\n20;0,25\n1\u00a0000;3\n",
-		"percentages":           "products,weight\n20,25%\n1000,300 %\n",
-		"more columns":          "n,share,note\n20,0.25,a basket\n1000,3,\n",
-		"columns the other way": "Weight,Products\n0.25,20\n3,1000\n",
+		"clean":                     clean,
+		"byte-order mark":           "\ufeff" + clean,
+		"UTF-16 with tabs":          utf16,
+		"old Mac line ends":         strings.ReplaceAll(clean, "\n", "\r"),
+		"no header":                 "20,0.25\n1000,3",
+		"title and gaps":            "Sizes, March\n\nproducts,weight\n20,0.25\n,\n# the rest\n1000,3\n\n",
+		"decimal commas":            "products;weight\n20;0,25\n1000;3\n",
+		"quoted and padded":         "\"products\", \"weight\"\n\"20\", \"0.25\"\n\"1,000\", 3.0\n",
+		"spaced thousands":          "products;weight\n20;0,25\n1\u00a0000;3\n",
+		"percentages":               "products,weight\n20,25%\n1000,300 %\n",
+		"more columns":              "n,share,note\n20,0.25,a basket\n1000,3,\n",
+		"columns the other way":     "Weight,Products\n0.25,20\n3,1000\n",
+		"an ID first":               "id,products,count\n1,20,0.25\n2,1000,3\n",
+		"an ID between":             "products,queryId,count\n20,1,0.25\n1000,2,3\n",
+		"a nameless index":          ",Batch Size,count\n0,20,0.25\n1,1000,3\n",
+		"a label first":             "page;products;hits\nhome;20;0,25\nsearch;1000;3\n",
+		"one name, reversed":        "hits,products\n0.25,20\n3,1000\n",
+		"synonyms, reversed":        "count,size\n0.25,20\n3,1000\n",
+		"only weight is named":      "weight,n\n0.25,20\n3,1000\n",
+		"a line of units":           "id,products,count\n-,each,a day\n1,20,0.25\n2,1000,3\n",
+		"unknown names":             "a,b,c\n20,0.25,1\n1000,3,2\n",
+		"a running total":           "size,p,cumulative share\n20,0.25,0.25\n1000,3,3.25\n",
+		"two weights, in order":     "size,count,share\n20,0.25,8%\n1000,3,92%\n",
+		"no header, a third column": "20,0.25,7\n1000,3,9\n",
 	}
 }
 
 func TestTablesAsPeopleSaveThem(t *testing.T) {
 	for name, text := range savedTables(t) {
-		if got, err := readTable(text); err != nil || !reflect.DeepEqual(got, [][2]float64{{20, 0.25}, {1000, 3}}) {
+		if got, err := readSizes(text); err != nil || !reflect.DeepEqual(got, [][2]float64{{20, 0.25}, {1000, 3}}) {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
 	}
@@ -52,16 +63,27 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 
 func TestDoubtfulTablesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"products,weight\n":               "t.csv:1: found no rows",
-		"products,weight\n1.000,2\n":      `t.csv:2: products: "1.000" may have a thousands mark`,
-		"products;weight\n10;1,500\n":     `t.csv:2: weight: "1,500" may have a thousands mark`,
-		"products,weight\n1,000,2\n":      "t.csv:2: the row has 3 cells",
-		"products,weight\nlO,2\n20,1\n":   `t.csv:2: products: must be a plain number`,
-		"products,weight\n10,1\n20\n":     "t.csv:3: weight: missing",
-		"products,weight\n10,NaN\n":       "t.csv:2: weight: must be a plain number",
-		"products,weight\n10,1\n\"20,1\n": "line 3",
+		"products,weight\n":                     "t.csv:1: found no rows",
+		"products,weight\n1.000,2\n":            `t.csv:2: products: "1.000" may have a thousands mark`,
+		"products;weight\n10;1,500\n":           `t.csv:2: weight: "1,500" may have a thousands mark`,
+		"products,weight\n1,000,2\n":            "t.csv:2: the row has 3 cells",
+		"products,weight\nlO,2\n20,1\n":         `t.csv:2: products: must be a plain number`,
+		"products,weight\n10,1\n20\n":           "t.csv:3: weight: missing",
+		"products,weight\n10,NaN\n":             "t.csv:2: weight: must be a plain number",
+		"products,weight\n10,1\n\"20,1\n":       "line 3",
+		"id,products,count\n1,1.000,2\n":        `t.csv:2: products: "1.000" may have a thousands mark`,
+		"id,products\n1,20\n2,30\n":             `t.csv:1: the header "id,products" doesn't show which columns`,
+		"id,a,b\n1,20,5\n":                      "doesn't show which columns",
+		"sku,basket,hits\n71,20,5\n":            "doesn't show which columns",
+		"count,basket\n5,20\n":                  "doesn't show which columns",
+		"id,products,count,share\n1,20,5,0.5\n": "doesn't show which columns",
+		"products,latency,count\n20,7,5\n":      "doesn't show which columns",
+		"min size,max size,count\n1,20,5\n":     "doesn't show which columns",
+		"products,weight,Products\n1,20,5\n":    "gives two columns one name",
+		"1,20,5000\n2,100,3000\n":               "t.csv:1: the first column may only number the rows",
+		"20,5\n1,000,2\n":                       "t.csv:2: the row has 3 numbers and the first has 2",
 	} {
-		if _, err := readTable(text); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := readSizes(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
 	}
@@ -72,7 +94,7 @@ func FuzzTable(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if rows, err := readTable(text); err == nil && len(rows) == 0 {
+		if rows, err := readSizes(text); err == nil && len(rows) == 0 {
 			t.Error("no rows and no error")
 		} else if err != nil && !strings.HasPrefix(err.Error(), "t.csv") {
 			t.Errorf("the error doesn't name the file: %v", err)
@@ -81,7 +103,8 @@ func FuzzTable(f *testing.F) {
 }
 
 func TestYAMLKeepsWhatWasWritten(t *testing.T) {
-	const text = `---
+	const text = `%YAML 1.2
+---
 base: &base {name: 007, count: 010, wait: 1 h 30 m}
 copy:
   <<: *base
@@ -104,18 +127,46 @@ func TestBadYAML(t *testing.T) {
 		"# nothing\n":                        "t.yaml:1: the file is empty",
 		"a: 1\n---\na: 2\n":                  "t.yaml:3: a second YAML document",
 		"a: 1\na: 2\n":                       "t.yaml:2:",
-		"a: *b\n":                            `t.yaml:1: no anchor named "b"`,
+		"a: *b\n":                            "t.yaml: not valid YAML: unknown anchor 'b'",
 		"a: [1, 2\n":                         "not valid YAML",
 		"a: 1\nb: 2\n":                       `t.yaml:2: unknown key "b"; the keys here are a`,
 		"- a\n":                              "t.yaml:1: must be a set of keys",
-		"a: " + strings.Repeat("[", 100_000): "t.yaml:1: lists and sets of keys are nested too deeply",
-		strings.Repeat("#", MaxBytes+1):      "larger than 4 MiB",
+		"a: " + strings.Repeat("[", 100_000): "exceeded max depth",
+		"a: " + strings.Repeat("[", 200) + strings.Repeat("]", 200):                        "t.yaml:1: lists and sets of keys are nested too deeply",
+		"- &a " + strings.Repeat("0", 1<<20) + "\n- [" + strings.Repeat("*a,", 2000) + "]": "t.yaml:2: with its aliases written out",
+		"%TAG ! a\n---\na: 1\n": "%TAG directives aren't supported",
+		"a: &a [*a]\n":          `t.yaml:1: the alias "a" is inside its own anchor`,
+		"- &a [" + strings.Repeat("1,", 2000) + "]\n- [" + strings.Repeat("*a,", 2000) + "]": "t.yaml:2: with its aliases written out",
+		strings.Repeat("#", MaxBytes+1): "larger than 4 MiB",
 	} {
 		err := ReadYAML(Bytes("t.yaml", []byte(text)), func(v Value) { v.Keys("a") })
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%.20q: got %v, want %s", text, err, want)
 		}
 	}
+}
+
+func TestNamedFilesShareALimit(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "large.csv")
+	if err := os.WriteFile(path, make([]byte, MaxBytes), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	parent := Bytes("t.yaml", nil)
+	for reads := 1; reads <= 5; reads++ {
+		f, _ := parent.Find(path, "")
+		if _, err := f.Text(); (err != nil) != (reads == 5) {
+			t.Errorf("read %d: %v", reads, err)
+		}
+	}
+}
+
+func FuzzYAML(f *testing.F) {
+	f.Add("a: &a {b: [1, ~]}\nc: {<<: [*a], ? d : e}\n---\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		if err := ReadYAML(Bytes("t.yaml", []byte(text)), func(v Value) { v.Keys("a") }); err != nil && !strings.HasPrefix(err.Error(), "t.yaml") {
+			t.Errorf("the error doesn't name the file: %v", err)
+		}
+	})
 }
 
 func TestFind(t *testing.T) {

@@ -3,14 +3,26 @@ package input
 import (
 	"errors"
 	"fmt"
+	"io"
+	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/goccy/go-yaml"
-	"github.com/goccy/go-yaml/ast"
-	"github.com/goccy/go-yaml/lexer"
-	"github.com/goccy/go-yaml/parser"
-	"github.com/goccy/go-yaml/token"
+	"go.yaml.in/yaml/v3"
+)
+
+// Limits of a YAML file, beside its size. Each is far above what any format here needs.
+const (
+	maxDepth = 100
+	// maxKeys, in one mapping, keeps the search for a key cheap.
+	maxKeys = 100
+	// maxValues counts an alias as all that it stands for, since a reader goes through that again. A file of MaxBytes
+	// without aliases has room for as many.
+	maxValues = MaxBytes / 2
+	// bytesPerValue makes a long text count as the values that take as long to read.
+	bytesPerValue = 64
+	// maxMerged bounds the keys that all of a file's merges bring: ten for each of 100,000 events.
+	maxMerged = 1_000_000
 )
 
 type kind int
@@ -24,11 +36,12 @@ const (
 
 // tree is a YAML node with its aliases and merges resolved.
 type tree struct {
-	kind  kind
-	line  int
-	text  string
-	items []*tree // a list's items, or a mapping's values
-	keys  []*tree // a mapping's keys, beside items
+	kind   kind
+	line   int
+	text   string
+	inside int     // values below this one, at any depth
+	items  []*tree // a list's items, or a mapping's values
+	keys   []*tree // a mapping's keys, beside items
 }
 
 // ReadYAML parses the file, which holds one document, and calls read on its root.
@@ -38,20 +51,20 @@ func ReadYAML(f File, read func(root Value)) error {
 	if err != nil {
 		return err
 	}
-	tokens := lexer.Tokenize(text)
-	if line := tooDeep(tokens); line > 0 {
-		return fmt.Errorf("%s:%d: lists and sets of keys are nested too deeply", f, line)
+	if strings.Contains(text, "%TAG") { // the parser would copy its prefix into every value that uses it
+		return fmt.Errorf("%s: %%TAG directives aren't supported", f)
 	}
-	parsed, err := parser.Parse(tokens, 0)
-	if syntax, ok := errors.AsType[yaml.Error](err); ok && syntax.GetToken() != nil {
-		return fmt.Errorf("%s:%d: not valid YAML: %s", f, syntax.GetToken().Position.Line, syntax.GetMessage())
-	} else if err != nil {
-		return fmt.Errorf("%s: not valid YAML: %w", f, err)
-	}
-	doc := &document{file: f, anchors: map[string]*tree{}}
+	doc := &document{file: f, anchors: map[*yaml.Node]*tree{}}
+	decoder := yaml.NewDecoder(strings.NewReader(versionLine.ReplaceAllString(text, "")))
 	var root *tree
-	for _, d := range parsed.Docs {
-		if t := doc.convert(d.Body, 1); t.kind != absent && root != nil {
+	for doc.err == nil {
+		var parsed yaml.Node
+		if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return syntaxError(f, err)
+		}
+		if t := doc.convert(parsed.Content[0], 0); t.kind != absent && root != nil {
 			doc.failf(t.line, "a second YAML document starts here, and a file may hold only one")
 		} else if t.kind != absent {
 			root = t
@@ -66,32 +79,25 @@ func ReadYAML(f File, read func(root Value)) error {
 	return doc.err
 }
 
-// tooDeep returns the line at which nesting passes all reason, or 0. The parser's memory grows with its square.
-func tooDeep(tokens token.Tokens) int {
-	const deepest = 100
-	brackets, dashes := 0, 0
-	for _, t := range tokens {
-		switch t.Type {
-		case token.SequenceStartType, token.MappingStartType:
-			brackets++
-		case token.SequenceEndType, token.MappingEndType:
-			brackets--
-		case token.SequenceEntryType:
-			if dashes++; t.Prev == nil || t.Prev.Position.Line != t.Position.Line {
-				dashes = 1
-			}
-		default:
-		}
-		if brackets+dashes > deepest {
-			return t.Position.Line
-		}
+var (
+	// versionLine is dropped, since the parser takes only version 1.1. The versions differ in how scalars get their
+	// types, and here they are read as text.
+	versionLine = regexp.MustCompile(`(?m)^%YAML +1\.[0-9]`)
+	parserError = regexp.MustCompile(`^yaml: (?:line ([0-9]+): )?`)
+)
+
+func syntaxError(f File, err error) error {
+	place, cause := f.String(), err.Error()
+	if m := parserError.FindStringSubmatch(cause); m != nil {
+		place, cause = strings.TrimSuffix(place+":"+m[1], ":"), cause[len(m[0]):]
 	}
-	return 0
+	return fmt.Errorf("%s: not valid YAML: %.200s", place, cause)
 }
 
 type document struct {
 	file    File
-	anchors map[string]*tree
+	anchors map[*yaml.Node]*tree
+	merged  int // keys so far
 	err     error
 }
 
@@ -101,52 +107,51 @@ func (d *document) failf(line int, format string, args ...any) {
 	}
 }
 
-func (d *document) convert(n ast.Node, line int) *tree {
-	if n != nil && n.GetToken() != nil {
-		line = n.GetToken().Position.Line
-	}
-	switch n := n.(type) {
-	case *ast.TagNode:
-		return d.convert(n.Value, line)
-	case *ast.MappingKeyNode:
-		return d.convert(n.Value, line)
-	case *ast.LiteralNode:
-		return d.convert(n.Value, line)
-	case *ast.AnchorNode:
-		t := d.convert(n.Value, line)
-		d.anchors[d.convert(n.Name, line).text] = t
-		return t
-	case *ast.AliasNode:
-		name := d.convert(n.Value, line).text
-		if t := d.anchors[name]; t != nil {
-			return t
+func (d *document) convert(n *yaml.Node, depth int) *tree {
+	t := &tree{line: n.Line}
+	switch {
+	case d.err != nil:
+	case depth > maxDepth:
+		d.failf(n.Line, "lists and sets of keys are nested too deeply")
+	case n.Kind == yaml.AliasNode:
+		if anchored := d.anchors[n.Alias]; anchored != nil {
+			return anchored
 		}
-		d.failf(line, "no anchor named %q comes before this", name)
-	case *ast.SequenceNode:
-		t := &tree{kind: list, line: line}
-		for _, item := range n.Values {
-			t.items = append(t.items, d.convert(item, line))
+		d.failf(n.Line, "the alias %.40q is inside its own anchor", n.Value)
+	case n.Kind == yaml.SequenceNode:
+		t.kind = list
+		for i := 0; i < len(n.Content) && d.err == nil; i++ {
+			t.items = append(t.items, d.convert(n.Content[i], depth+1))
+			n.Content[i] = nil // so that the two trees aren't held whole at once
 		}
-		return t
-	case *ast.MappingNode:
-		return d.convertMapping(n.Values, line)
-	case *ast.NullNode:
-	case ast.ScalarNode:
+	case n.Kind == yaml.MappingNode:
+		t = d.convertMapping(n, depth)
+	case n.ShortTag() != "!!null":
 		// The text as written, because YAML would read the name 007 as the number 7, and the count 010 as 8.
-		return &tree{kind: scalar, line: line, text: strings.TrimSpace(n.GetToken().Value)}
+		t.kind, t.text = scalar, strings.TrimSpace(n.Value)
+		t.inside = len(t.text) / bytesPerValue
 	}
-	return &tree{line: line}
+	for _, item := range t.items {
+		t.inside = min(t.inside+1+item.inside, maxValues+1)
+	}
+	if t.inside > maxValues {
+		d.failf(n.Line, "with its aliases written out, this holds more than %d values", maxValues)
+	}
+	if n.Anchor != "" {
+		d.anchors[n] = t
+	}
+	return t
 }
 
-func (d *document) convertMapping(pairs []*ast.MappingValueNode, line int) *tree {
-	t := &tree{kind: mapping, line: line}
+func (d *document) convertMapping(n *yaml.Node, depth int) *tree {
+	t := &tree{kind: mapping, line: n.Line}
 	var merged []*tree
-	for _, pair := range pairs {
-		key, value := d.convert(pair.Key, line), d.convert(pair.Value, line)
+	for pair := range slices.Chunk(n.Content, 2) {
+		key, value := d.convert(pair[0], depth+1), d.convert(pair[1], depth+1)
 		switch {
 		case key.text != "<<":
 			if t.find(key.text) != nil {
-				d.failf(key.line, "the key %q comes twice", key.text)
+				d.failf(key.line, "the key %.40q comes twice", key.text)
 			}
 			t.keys, t.items = append(t.keys, key), append(t.items, value)
 		case value.kind == list:
@@ -155,13 +160,18 @@ func (d *document) convertMapping(pairs []*ast.MappingValueNode, line int) *tree
 			merged = append(merged, value)
 		}
 		if len(t.keys)+len(merged) > maxKeys {
-			d.failf(key.line, "too many keys here")
+			d.failf(key.line, "too many keys here; the limit is %d", maxKeys)
 			return t
 		}
 	}
 	for _, m := range merged {
 		if m.kind != mapping {
-			d.failf(line, "<< needs a set of keys to merge")
+			d.failf(n.Line, "<< needs a set of keys to merge")
+		}
+		// A merge takes time for every key that it looks at, even those that it leaves out.
+		if d.merged += len(m.keys); d.merged > maxMerged {
+			d.failf(n.Line, "<< merges too many keys in this file")
+			break
 		}
 		for i, key := range m.keys {
 			if t.find(key.text) == nil && len(t.keys) <= maxKeys {
@@ -171,9 +181,6 @@ func (d *document) convertMapping(pairs []*ast.MappingValueNode, line int) *tree
 	}
 	return t
 }
-
-// maxKeys is far above what any format here has, and keeps the search for a key cheap.
-const maxKeys = 100
 
 func (t *tree) find(key string) *tree {
 	if i := slices.IndexFunc(t.keys, func(k *tree) bool { return k.text == key }); i >= 0 {

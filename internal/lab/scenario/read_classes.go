@@ -80,9 +80,13 @@ func readSizeFile(v input.Value, add func(products, weight input.Value)) error {
 	if err != nil {
 		return err
 	}
-	return input.ReadCSV(f, [2]string{"products", "weight"}, func(rows []input.Row) {
-		for _, row := range rows {
-			add(row[0], row[1])
-		}
-	})
+	return input.ReadCSV(f, sizeColumns, func(row input.Row) { add(row[0], row[1]) })
+}
+
+var sizeColumns = [2]input.Column{
+	{Name: "products", Synonyms: []string{"products", "product", "size", "sizes", "items", "candidates"}},
+	{Name: "weight", Synonyms: []string{
+		"weight", "weights", "count", "counts", "share", "fraction", "frequency", "freq", "probability", "prob",
+		"percent", "percentage", "pct", "%", "queries", "requests",
+	}},
 }
