@@ -14,13 +14,15 @@ import (
 // overloadMemory outlasts the two windows in which a mix is measured.
 const overloadMemory = 5 * observe.Every
 
-// gauges turn the dispatchers' summaries into changes of demand, workload and speeds.
+// gauges turn the dispatchers' summaries into changes of demand, workloads and speeds.
 type gauges struct {
-	next   time.Duration
-	meter  observe.Meter
-	scaler observe.Scaler
-	mix    observe.Mix
-	speeds observe.Speeds
+	next      time.Duration
+	meter     observe.Meter
+	scaler    observe.Scaler
+	mix       observe.Mix
+	speeds    observe.Speeds
+	delays    observe.Delays
+	provision observe.Provision
 	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only strain those hosts further.
 	inUse   map[string]float64
@@ -28,8 +30,8 @@ type gauges struct {
 	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
 	vetting bool
 	vetted  *catalog.Workload // that the next draft should adopt
-	// Until overloadedUntil no lighter workload is adopted. A flood of small queries would otherwise have machines
-	// released as not needed, just when load is being refused.
+	// Until overloadedUntil no lighter mix is adopted. A flood of small queries would otherwise raise the rating just
+	// when load is being refused.
 	overloadedUntil time.Duration
 }
 
@@ -47,51 +49,19 @@ func (g *gauges) unparked(p plan.Pool) plan.Pool {
 	return p
 }
 
-// vet has a measured workload adopted, less any classes that no pool can serve.
-func (l *leader) vet(d *draft, w catalog.Workload) {
-	g, s, upTo := l.gauges, l.survey(d), time.Duration(0)
-	g.vetting = true
-	l.offLoop(func() { upTo = s.unservable(&w) }, func() {
-		changed := true
-		if upTo > 0 {
-			l.env.Log().Warn("the rating leaves out queries whose deadlines no pool holds", "up_to", upTo)
-			w, changed = g.mix.Ignore(upTo, &l.state.Settings.Workload)
-		}
-		if g.vetting = false; changed {
-			g.vetted = &w
-			l.wake()
-		}
-	})
-}
-
 // readGauges writes into a draft whatever the measurements call for.
 func (l *leader) readGauges(d *draft, now time.Duration) {
 	g := l.gauges
-	if w := g.vetted; w != nil {
-		g.vetted = nil
-		s := d.editSettings()
-		if s.Auto { // the load to rent for is counted in products
-			s.DemandQPS *= s.Workload.MeanSize() / w.MeanSize()
-		}
-		s.Workload = *w
-		d.note("the traffic changed: %.0f products a query, with deadlines from %v", w.MeanSize(), w.Classes[0].Deadline)
-	}
+	l.adoptVetted(d)
 	if now < g.next {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
-	sample, was := g.meter.Take(), *d.settings()
-	feasible := func(deadline time.Duration) bool { return plan.CheckDeadline(&was.Catalog, deadline) == nil }
-	if sample.Refusing {
-		g.overloadedUntil = now + overloadMemory
-	}
-	switch w, changed := g.mix.Observe(sample.Offered, &was.Workload, feasible); {
-	case !changed || g.vetting:
-	case now < g.overloadedUntil && l.survey(d).lighter(&w):
-		g.mix.Forget()
-	default:
-		l.vet(d, w)
-	}
+	sample := g.meter.Take()
+	l.followDelay(d, sample)
+	l.followMix(d, sample, now)
+	l.provision(d, sample)
+	was := *d.settings()
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds
 		for _, name := range sortedKeys(sample.Speeds) {
@@ -111,11 +81,11 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	for _, t := range was.Catalog.Types {
 		lead = max(lead, t.Boot+bootMargin)
 	}
-	products := g.scaler.Observe(sample.Products, was.DemandQPS*was.Workload.MeanSize(), lead, l.health.blind)
+	products := g.scaler.Observe(sample.Products, was.DemandQPS*was.PlannedWorkload().MeanSize(), lead, l.health.blind)
 	if products == 0 && was.DemandQPS == 0 {
 		return // with no demand to start from, the pool stays at its largest until there is a load to follow
 	}
-	if demand := max(1, products/was.Workload.MeanSize()); math.Abs(demand-was.DemandQPS) > 1e-6*demand {
+	if demand := max(1, products/was.PlannedWorkload().MeanSize()); math.Abs(demand-was.DemandQPS) > 1e-6*demand {
 		d.editSettings().DemandQPS = demand
 		d.note("the load calls for %.0f queries a second", demand)
 	}

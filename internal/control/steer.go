@@ -22,7 +22,7 @@ func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 		next(plan.Plan{})
 		return
 	}
-	s, m, previous := l.survey(d), l.chosen, l.previous
+	s, m, previous := l.survey(d).forPlanning(), l.chosen, l.previous
 	l.chosen = nil
 	finish := func() {
 		l.evict(d, s, m.target.Pool)
@@ -36,7 +36,7 @@ func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 		next(m.target)
 	}
 	makeDo := func() {
-		l.carryOut(d, stopgap(s, l.efficiency))
+		l.carryOut(d, stopgap(s, l.plannedEfficiency(s)))
 		next(plan.Plan{})
 	}
 	switch {
@@ -53,6 +53,18 @@ func (l *leader) steer(d *draft, edited bool, next func(target plan.Plan)) {
 			func() { l.choosing = true; makeDo() },
 			func() { l.choosing, l.chosen, l.previous = false, m, m })
 	}
+}
+
+// plannedEfficiency returns the share of its limit that a pool is likely to be rated for in the planned workload, or 0
+// if that isn't known. The latest rating tells only if it was for the same workload.
+func (l *leader) plannedEfficiency(s *situation) float64 {
+	if reflect.DeepEqual(s.Settings.Workload, l.state.Settings.Workload) {
+		return l.efficiency
+	}
+	if m := l.previous; m != nil && m.target.LimitQPS > 0 {
+		return m.target.RatedQPS / m.target.LimitQPS
+	}
+	return 0
 }
 
 // ableToSteer reports whether the leader knows enough to change the pool.

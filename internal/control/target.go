@@ -61,7 +61,7 @@ const worthASwap = 0.01
 func (s *situation) steady(p plan.Plan) plan.Plan {
 	held := s.held()
 	switch demand := s.Settings.DemandQPS; {
-	case held.Price > s.Settings.Budget:
+	case held.Price > s.Settings.Budget || s.starvesDeclared():
 		return p
 	case demand > 0 && !p.Short:
 		if held.Short || p.Price.USD() < (1-worthASwap)*held.Price.USD() || (p.Insurance.Covered && p.Insurance.Cost > 0) {
@@ -72,6 +72,16 @@ func (s *situation) steady(p plan.Plan) plan.Plan {
 	}
 	held.Insurance = p.Insurance
 	return held
+}
+
+// starvesDeclared reports whether the machines that are held fall short of a declared workload that they must hold too.
+func (s *situation) starvesDeclared() bool {
+	if s.Settings.Declared == nil {
+		return false
+	}
+	declared := *s
+	declared.Settings.Workload = *s.Settings.Declared
+	return declared.held().Short
 }
 
 func (s *situation) onlyAdds(p plan.Pool) bool {
@@ -94,7 +104,7 @@ const ownSuffix = "\x00own"
 func (s *situation) solve(lim limits) (plan.Plan, error) {
 	r, c := s.request(), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
-	r.Catalog = &c
+	r.Catalog, r.Declared = &c, s.Settings.Declared
 	for i, t := range s.Settings.Catalog.Types {
 		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
 		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut || (lim.inTime && k.Slow), Speed: speed}

@@ -72,6 +72,9 @@ func (r *Request) market() *market {
 				m.AtLeast(held.Plus(-float64(o.held), rents), 0)
 			}
 		}
+		if n := r.atLeast[r.Catalog.Types[t].Name]; n > 0 {
+			m.AtLeast(all, float64(n))
+		}
 		m.machines, m.favoured = append(m.machines, all), append(m.favoured, favoured)
 	}
 	m.AtMost(m.price, r.Budget.USD())

@@ -76,6 +76,8 @@ func (n counts) machines() int {
 type Request struct {
 	Catalog  *catalog.Catalog
 	Workload *catalog.Workload
+	// Declared, if set, is a second workload for which the pool must be rated at the demand.
+	Declared *catalog.Workload
 	Policy   string // empty means the default
 	Budget   catalog.Money
 	// DemandQPS asks for the cheapest pool rated for that rate. 0 asks for the most capacity that the budget buys.
@@ -87,6 +89,7 @@ type Request struct {
 	// Supply says, by type, how a running cluster differs from the catalog. It may be nil.
 	Supply map[string]Supply
 
+	atLeast   Pool // the machines that any choice must include
 	byQueries bool // rate as ByQueries does
 }
 

@@ -1,4 +1,5 @@
-// Package observe turns dispatchers' summaries into what plans rest on: the load to rent for, the mix and the speeds.
+// Package observe turns dispatchers' summaries into what plans rest on: the load to rent for, the mix, the delay
+// and the speeds.
 //
 // Nothing here does I/O or reads a clock. Each part takes one sample for each period of Every.
 package observe
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/config"
 	"larkspur/internal/wire"
 )
@@ -19,8 +21,10 @@ const refusingShare = 0.05
 
 // Sample is what the whole cluster saw in one period.
 type Sample struct {
-	Heard    bool    // whether any dispatcher reported
-	Products float64 // offered a second
+	Heard    bool          // whether any dispatcher reported
+	Products float64       // offered a second
+	Queries  float64       // the same
+	Delay    catalog.Delay // that the cells have in common; zero if none has measured it
 	Offered  []config.Offered
 	Refusing bool               // over refusingShare of the queries were refused as overloaded
 	Speeds   map[string]float64 // by type, over its machines
@@ -37,6 +41,8 @@ type Meter struct {
 type reading struct {
 	span     time.Duration
 	products uint64
+	queries  uint64
+	delay    catalog.Delay
 	types    []config.Usage
 }
 
@@ -50,9 +56,9 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 		r = new(reading)
 		m.readings[dispatcher] = r
 	}
-	r.span, r.types = r.span+s.Span, s.Types
+	r.span, r.types, r.delay = r.span+s.Span, s.Types, s.Delay
 	for _, o := range s.Offered {
-		r.products += o.Products
+		r.products, r.queries = r.products+o.Products, r.queries+o.Queries
 	}
 	m.offered = append(m.offered, s.Offered...)
 	m.refused += s.Outcomes[wire.Overloaded]
@@ -64,12 +70,17 @@ func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, InUse: map[string]float64{}}
 	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	machines, parked := map[string]float64{}, map[string]float64{}
+	var delays []catalog.Delay
 	for _, name := range slices.Sorted(maps.Keys(m.readings)) {
 		r := m.readings[name]
 		// Each rate is over the dispatcher's own span. Over ours, one summary more or less would move it by a quarter.
 		if r.span > 0 {
 			s.Heard = true
 			s.Products += float64(r.products) / r.span.Seconds()
+			s.Queries += float64(r.queries) / r.span.Seconds()
+		}
+		if r.delay != (catalog.Delay{}) {
+			delays = append(delays, r.delay)
 		}
 		for _, u := range r.types {
 			parked[u.Type] += float64(u.Parked)
@@ -83,6 +94,7 @@ func (m *Meter) Take() Sample {
 		s.Speeds[name] /= n
 		s.InUse[name] = n / (n + parked[name])
 	}
+	s.Delay = common(delays)
 	clear(m.readings)
 	m.offered, m.refused, m.answered = nil, 0, 0
 	return s

@@ -48,7 +48,7 @@ func TestMixIsNotFooledByChance(t *testing.T) {
 		qps := rapid.IntRange(10, 300).Draw(t, "qps")
 		var m Mix
 		for second := range 200 {
-			if got, changed := m.Observe(draw(r, w, qps), &w, always); changed {
+			if got, changed := m.Observe(draw(r, w, qps), &w, &w, always); changed {
 				t.Fatalf("after %d s it became %+v", second, got)
 			}
 		}
@@ -65,13 +65,14 @@ func TestMixFollowsAChangeAndThenHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, assumed := rand.New(rand.NewPCG(1, 0)), workload(class(60*ms, 1, 100, 300))
+			declared := assumed
 			var m Mix
 			for range 11 {
-				m.Observe(draw(r, assumed, 3000), &assumed, always)
+				m.Observe(draw(r, assumed, 3000), &assumed, &declared, always)
 			}
 			var changes []int
 			for second := 1; second <= 60; second++ {
-				if w, changed := m.Observe(draw(r, to, 3000), &assumed, always); changed {
+				if w, changed := m.Observe(draw(r, to, 3000), &assumed, &declared, always); changed {
 					assumed, changes = w, append(changes, second)
 				}
 			}
@@ -91,7 +92,7 @@ func TestMixIgnoresDeadlinesThatNoPoolMeets(t *testing.T) {
 	offered := workload(class(time.Second, 0.5, 100), class(time.Millisecond, 0.5, 900))
 	var m Mix
 	for range 20 {
-		if w, changed := m.Observe(draw(r, offered, 500), &assumed, func(d time.Duration) bool { return d > time.Millisecond }); changed {
+		if w, changed := m.Observe(draw(r, offered, 500), &assumed, &assumed, func(d time.Duration) bool { return d > time.Millisecond }); changed {
 			t.Fatalf("it became %+v", w)
 		}
 	}

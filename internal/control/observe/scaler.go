@@ -87,7 +87,7 @@ func (s *Scaler) doubt(size int) float64 {
 	return median(changes) / 0.95 * 1.25 / math.Sqrt(float64(size))
 }
 
-func median(values []float64) float64 {
+func median[T ~float64 | ~int64](values []T) T {
 	sorted := slices.Clone(values)
 	slices.Sort(sorted)
 	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2

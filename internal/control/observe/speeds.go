@@ -49,4 +49,4 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 }
 
 // last returns the last n elements, or all if there are fewer.
-func last(s []float64, n int) []float64 { return s[max(0, len(s)-n):] }
+func last[T any](s []T, n int) []T { return s[max(0, len(s)-n):] }

@@ -1,0 +1,90 @@
+package observe
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+)
+
+const (
+	// A longer path must last pathRiseSamples, so that one bad second doesn't count and the lower rating is still saved
+	// within the 10 s that new delay excuses. A shorter one must last pathFallSamples, which fits in those 10 s too.
+	pathRiseSamples, pathFallSamples = 4, 6
+	// Jitter is the tail of a distribution, so it wanders more than the path does, and costs less capacity.
+	jitterRiseSamples, jitterFallSamples = 6, 30
+	// A change counts if it exceeds both a share of the shortest deadline and a share of the saved value. At 60 ms that is
+	// 2 ms of path, which is under half a percent of the reference pool's capacity, and 6 ms of jitter.
+	pathShareOfDeadline, pathShareOfSaved     = 1.0 / 30, 0.1
+	jitterShareOfDeadline, jitterShareOfSaved = 0.1, 0.3
+	// expirySamples is how long a measurement stands when there is no traffic to renew it.
+	expirySamples = 30
+)
+
+// Delays finds lasting change in the network's delay. Its zero value is ready.
+type Delays struct {
+	paths, jitters []time.Duration // the latest samples
+	unmeasured     int             // samples in a row
+}
+
+// Observe takes one sample, which is zero if no cell measured, and returns the delay that the rating should assume.
+// That is usually the workload's own. With nothing measured it returns to the one that the operator expects.
+func (d *Delays) Observe(measured catalog.Delay, rated *catalog.Workload, expected catalog.Delay) catalog.Delay {
+	if measured == (catalog.Delay{}) {
+		if d.unmeasured++; d.unmeasured < expirySamples {
+			return rated.Delay
+		}
+		d.paths, d.jitters = nil, nil
+		return expected
+	}
+	d.unmeasured = 0
+	d.paths = append(last(d.paths, pathFallSamples-1), max(measured.Path, catalog.QuietPath))
+	d.jitters = append(last(d.jitters, jitterFallSamples-1), measured.Jitter)
+
+	deadline, delay := rated.ShortestDeadline(), rated.Delay
+	was := max(delay.Path, catalog.QuietPath)
+	tolerance := max(part(deadline, pathShareOfDeadline), part(was, pathShareOfSaved))
+	if path, moved := lasting(d.paths, was, tolerance, pathRiseSamples, pathFallSamples); moved {
+		if delay.Path = path; path <= catalog.QuietPath+part(deadline, pathShareOfDeadline) {
+			delay.Path = 0
+		}
+	}
+	tolerance = max(part(deadline, jitterShareOfDeadline), part(delay.Jitter, jitterShareOfSaved))
+	if jitter, moved := lasting(d.jitters, delay.Jitter, tolerance, jitterRiseSamples, jitterFallSamples); moved {
+		if delay.Jitter = jitter; jitter <= part(deadline, jitterShareOfDeadline) {
+			delay.Jitter = 0
+		}
+	}
+	return delay
+}
+
+// lasting returns the level of the latest samples, if all of the last rise are above was by more than the tolerance, or
+// all of the last fall are that far below it.
+func lasting(samples []time.Duration, was, tolerance time.Duration, rise, fall int) (level time.Duration, moved bool) {
+	const grain = 500 * time.Microsecond // finer differences aren't worth a rehearsal of their own
+	switch {
+	case len(samples) >= rise && slices.Min(last(samples, rise)) > was+tolerance:
+		return median(last(samples, rise)).Round(grain), true
+	case len(samples) >= fall && slices.Max(last(samples, fall)) < was-tolerance:
+		return median(last(samples, fall)).Round(grain), true
+	}
+	return was, false
+}
+
+// common returns the delay that the cells have in common: the highest that over a quarter of them reach, and two at
+// least if there are two. One bad cell is for the dispatchers to route around, and no reason to plan the whole pool anew.
+func common(cells []catalog.Delay) catalog.Delay {
+	if len(cells) == 0 {
+		return catalog.Delay{}
+	}
+	var paths, jitters []time.Duration
+	for _, d := range cells {
+		paths, jitters = append(paths, d.Path), append(jitters, d.Jitter)
+	}
+	slices.Sort(paths)
+	slices.Sort(jitters)
+	i := max(0, len(cells)-1-max(1, len(cells)/4))
+	return catalog.Delay{Path: paths[i], Jitter: jitters[i]}
+}
+
+func part(d time.Duration, share float64) time.Duration { return time.Duration(float64(d) * share) }

@@ -1,0 +1,126 @@
+package observe
+
+import (
+	"math"
+	"reflect"
+
+	"larkspur/internal/catalog"
+)
+
+const (
+	// rentSamples is how long the rated workload must have called for more machines before they are rented. With the 4 to
+	// 6 s that it takes to measure, a burst of up to 8 s rents nothing, and a real change is ordered within the promise's 20 s.
+	rentSamples = 6
+	// releaseSamples is how long it must have called for fewer before any go. That is about a boot, so a pool that was
+	// needed a moment ago isn't given up for a lull shorter than it would take to get it back.
+	releaseSamples = 60
+	// widespread is the share of the demand, in queries a second, that must be unlike the declared mix before the measured
+	// mix is taken to hold at the whole demand.
+	widespread = 0.1
+	// sameSize is how far the mean sizes of two bins may differ, as a share, for their queries to count as alike.
+	sameSize = 0.1
+	// loadSamples is how many samples of the load the median is taken over.
+	loadSamples = 5
+	// overDemand is the multiple of the demand from which the load is a flood, and not chance.
+	overDemand = 1.1
+)
+
+// Provision chooses the planned workload, the one that machines are rented for. Its zero value is ready.
+//
+// The rated workload follows the traffic within seconds, because the rating must be true. Machines are slow to get and
+// are shared by every client, so the planned one follows only what lasts, and only as far as the evidence goes.
+type Provision struct {
+	loads      []float64
+	mix, delay trend
+}
+
+// Evidence is what the planned workload is chosen from, at one sample.
+type Evidence struct {
+	Declared, Rated, Planned *catalog.Workload
+	// Load is the queries a second that are offered, and Demand is those that the pool is meant for.
+	Load, Demand float64
+	// Floor says that the pool must hold the declared workload whatever arrives.
+	Floor bool
+	// Stale says that the latest traffic no longer looks like the rated mix. Partial says that some of it may be unseen.
+	Stale, Partial bool
+}
+
+// Observe takes one sample, and returns the workload to plan for, which is usually the planned one.
+func (p *Provision) Observe(e Evidence) catalog.Workload {
+	p.loads = append(last(p.loads, loadSamples-1), e.Load)
+	next, load := *e.Planned, median(p.loads)
+
+	wanted := e.wantedMix(load)
+	lighter := covers(&next, &wanted)
+	switch {
+	case reflect.DeepEqual(wanted.Classes, next.Classes):
+		p.mix = trend{}
+	case lighter && load > overDemand*e.Demand: // a flood of small queries dilutes the mix, but the others' are no smaller
+		p.mix = trend{}
+	case e.Stale || e.Partial:
+	case p.mix.lasts(!lighter):
+		next.Classes = wanted.Classes
+	}
+
+	delay := catalog.Delay{Path: max(e.Rated.Delay.Path, e.Declared.Delay.Path), Jitter: max(e.Rated.Delay.Jitter, e.Declared.Delay.Jitter)}
+	if delay == next.Delay {
+		p.delay = trend{}
+	} else if p.delay.lasts(delay.Path > next.Delay.Path || delay.Jitter > next.Delay.Jitter) {
+		next.Delay = delay
+	}
+	return next
+}
+
+// wantedMix returns the mix that the whole demand would have. A change in many queries is taken to be general. A change
+// in few is not multiplied: those count at the rate at which they arrive, and the rest of the demand is as declared.
+func (e *Evidence) wantedMix(load float64) catalog.Workload {
+	if reflect.DeepEqual(e.Rated.Classes, e.Declared.Classes) || load == 0 {
+		return *e.Declared
+	}
+	rated, declared, wanted := expect(e.Rated), expect(e.Declared), *e.Rated
+	// The share is rounded up to a quarter of an octave, so that it doesn't move with every sample.
+	share := math.Exp2(math.Ceil(4*math.Log2(load/e.Demand)) / 4)
+	if share < 1 && load*rated.unlike(declared) < widespread*e.Demand {
+		var blend histogram
+		blend.addScaled(rated, share)
+		blend.addScaled(declared, 1-share)
+		wanted = blend.workload(e.Declared)
+	}
+	if e.Floor && covers(e.Declared, &wanted) {
+		return *e.Declared
+	}
+	return wanted
+}
+
+// covers reports whether a pool for one mix also suits another: by each deadline the other has no more products to
+// score, and its queries are no larger.
+func covers(mix, other *catalog.Workload) bool {
+	const rounding = 1.001
+	have, need := expect(mix), expect(other)
+	for k := range need.bins {
+		haveProducts, haveSize := have.dueBy(k.deadline)
+		needProducts, needSize := need.dueBy(k.deadline)
+		if needProducts > rounding*haveProducts || needSize > haveSize {
+			return false
+		}
+	}
+	return true
+}
+
+// trend counts the samples in a row that have called for more machines, or for fewer.
+type trend struct {
+	more    bool
+	samples int
+}
+
+// lasts takes one sample, and reports whether it is time to follow.
+func (t *trend) lasts(more bool) bool {
+	if more != t.more {
+		*t = trend{more: more}
+	}
+	if t.samples++; t.samples < releaseSamples && (!more || t.samples < rentSamples) {
+		return false
+	}
+	*t = trend{}
+	return true
+}
