@@ -35,6 +35,7 @@ const (
 	Accepted      Clause = "1.accepted"
 	RightScores   Clause = "1.right-scores"
 	LocalOutcome  Clause = "1.local-outcome"
+	Unavailable   Clause = "1.unavailable"
 	InTimeQueries Clause = "2.queries"
 	InTimeProduct Clause = "2.products"
 	InTimeGroup   Clause = "2.group"
@@ -42,11 +43,13 @@ const (
 	Goodput       Clause = "2.goodput"
 	UnderRated    Clause = "2.under-rated"
 	OverRated     Clause = "2.over-rated"
+	Released      Clause = "2.released"
 	OneContent    Clause = "3.one-content"
 	VersionsRise  Clause = "3.versions-rise"
 	SavedFirst    Clause = "3.saved"
 	Majority      Clause = "3.majority"
 	NoOlderUse    Clause = "3.no-older-use"
+	LatestChange  Clause = "3.latest-change"
 	VersionBudget Clause = "4.version"
 	LedgerBudget  Clause = "4.ledger"
 	BudgetCut     Clause = "4.cut"
@@ -76,6 +79,7 @@ type Verdict struct {
 	// LowestShare is the lowest share in time, by queries, in any window at or below the rating.
 	LowestShare float64
 	Groups      []Group
+	Library     Library
 	// Versions has each version once, in order.
 	Versions History
 }
@@ -96,20 +100,27 @@ type judge struct {
 	tally *Tally
 	facts *record.Facts
 	found map[Clause]int
+	reach *reach
+	fleet *fleet
 }
 
 // Judge checks every clause.
 func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
-	j := judge{run: run, tally: tally, facts: facts, found: map[Clause]int{}}
+	tally.settle(nil)
+	j := judge{run: run, tally: tally, facts: facts, found: map[Clause]int{}, reach: newReach(run, tally, facts)}
 	j.Violations, j.Versions, j.Excused = []Violation{}, newHistory(facts.Versions), excused(run, facts.Faults)
 	j.Invalid = generatorFaults(run, tally)
 	if len(j.Versions) == 0 || len(facts.Ledger) == 0 {
 		j.Invalid = append(j.Invalid, "the record lacks the saved versions or the cloud's ledger")
 	}
+	j.fleet = newFleet(run, facts, j.Versions, j.reach)
 	j.responses()
+	j.libraryOutcomes()
 	j.timeliness()
 	j.ratings()
+	j.releases()
 	j.configurations()
+	j.operatorChanges()
 	j.money()
 
 	slices.SortStableFunc(j.Violations, func(a, b Violation) int { return cmp.Compare(a.At, b.At) })

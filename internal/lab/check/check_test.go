@@ -20,6 +20,12 @@ func TestInvalidRuns(t *testing.T) {
 	lag := func(until time.Duration) func(*run) {
 		return func(r *run) { r.Each(1, 20*s, until, func(q *record.Query) { q.Sent = 16 * ms }) }
 	}
+	stalled := func(lost time.Duration) func(*run) {
+		return func(r *run) {
+			witnessed(r, record.RealTime, record.Stall{At: 20 * s, Until: 21 * s, Host: "load"})
+			r.Each(1, 20*s, 20*s+lost*ms, endLocally)
+		}
+	}
 	for _, c := range []struct {
 		change func(*run)
 		want   string
@@ -30,6 +36,12 @@ func TestInvalidRuns(t *testing.T) {
 		{func(r *run) { r.Rows[5].Class = 2 }, "don't fit"},
 		{func(r *run) { r.Rows[5].Due = -s }, "don't fit"},
 		{func(r *run) { r.Rows[5].Flags = record.Again }, "don't fit"},
+		{stalled(60), ""},
+		{stalled(61), "over 0.1%"},
+		{func(r *run) {
+			fault(r, record.Kill, node.Dispatcher, 20*s, 25*s, "d0", "d1")
+			r.Each(1, 20*s, 25*s, endLocally)
+		}, ""},
 		{func(r *run) { r.Facts = record.Facts{} }, "lacks"},
 	} {
 		r := recordtest.Clean()
@@ -81,6 +93,7 @@ func TestMergedTalliesJudgeAsOne(t *testing.T) {
 	r.Each(7, 10*s, 13*s, late)
 	r.Each(101, 30*s, 31*s, endLocally)
 	r.Each(11, 40*s, 41*s, func(q *record.Query) { q.Version, q.Flags = 2, record.Wrong })
+	r.Rows[len(r.Rows)-1].Outcome = wire.Duplicate // undecided when its tally is sent
 	whole, merged := NewTally(&r.Run), NewTally(&r.Run)
 	r.Feed(whole)
 	for generator := range uint16(3) {
@@ -158,6 +171,9 @@ func TestSpansAgainstSetsOfInstants(t *testing.T) {
 		for at := range time.Duration(31) {
 			if has(union(a).minus(union(b)), at) != (has(a, at) && !has(b, at)) || has(union(a).within(union(b)), at) != (has(a, at) && has(b, at)) {
 				t.Fatalf("wrong at %d", at)
+			}
+			if both := []spans{union(a), union(b)}; atLeast(1, both).has(at) != (has(a, at) || has(b, at)) || atLeast(2, both).has(at) != (has(a, at) && has(b, at)) {
+				t.Fatalf("miscounted at %d", at)
 			}
 			if ran := (spans{{at, union(b).after(at, 5)}}).minus(union(b)).length(); ran != 5 {
 				t.Fatalf("from %d, the clock ran for %d", at, ran)

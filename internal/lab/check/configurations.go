@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ func (j *judge) configurations() {
 			j.violate(OneContent, s.At, "version %d had hash %s at %s, and hash %s at %s", s.Version, f.Hash, f.Node, s.Hash, s.Node)
 		}
 	}
+	j.contents()
 	j.saving(first)
 
 	newest := map[string]uint64{}
@@ -48,12 +50,26 @@ func (j *judge) configurations() {
 	}
 }
 
+// contents compares what controllers said was in a version, since a damaged disk can leave its hash as it was.
+func (j *judge) contents() {
+	first := map[uint64]record.Version{}
+	for _, v := range j.facts.Versions {
+		at := v.At
+		v.At = 0
+		if old, ok := first[v.Version]; !ok {
+			first[v.Version] = v
+		} else if old.Hash == v.Hash && !reflect.DeepEqual(old, v) {
+			j.violate(OneContent, at, "version %d had two contents under the hash %s", v.Version, v.Hash)
+		}
+	}
+}
+
 // newsSlack is how late the news of a version saved at t may come. A controller that was stopped just after saving
 // may not have told anyone, and its peers hear only once they have a leader again.
 func (j *judge) newsSlack(t time.Duration) time.Duration {
 	slack := newsDelay + j.run.ClockError
 	for _, f := range j.facts.Faults {
-		if f.Role == node.Controller && (f.At-t).Abs() <= newsDelay+j.run.ClockError {
+		if f.Role == node.Controller && f.Kind != record.Noise && (f.At-t).Abs() <= newsDelay+j.run.ClockError {
 			return Window + slack
 		}
 	}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"time"
 
 	"larkspur/internal/lab/record"
@@ -152,8 +153,8 @@ func (o *Offence) Add(more *Offence) {
 // Trail is what clients saw of one dispatcher.
 type Trail struct {
 	Versions map[uint32]*Use `json:"versions"`
-	// Local holds the outcomes that the library gave itself, by the bucket in which they were sent.
-	Local map[int]*Endings `json:"local"`
+	// Local holds the outcomes that the library gave itself.
+	Local map[Cohort]*Endings `json:"local"`
 
 	latest        *Use // saves a look-up for nearly every row
 	latestVersion uint32
@@ -168,6 +169,28 @@ type Use struct {
 // Add widens the bounds to take in others.
 func (u *Use) Add(o *Use) {
 	u.FirstHeard, u.LastSent = min(u.FirstHeard, o.FirstHeard), max(u.LastSent, o.LastSent)
+}
+
+// Cohort is a set of queries whose outcomes from the library are judged together.
+type Cohort struct {
+	Bucket   int // in which they were sent
+	Client   int // busyClients stands for all the others
+	Deadline time.Duration
+	// Unavailable says that the library called them that, though their IDs were sent only once.
+	Unavailable bool
+}
+
+const cohortFormat = "%d %d %d %t"
+
+// MarshalText implements encoding.TextMarshaler.
+func (c Cohort) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, cohortFormat, c.Bucket, c.Client, c.Deadline, c.Unavailable), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (c *Cohort) UnmarshalText(text []byte) error {
+	_, err := fmt.Sscanf(string(text), cohortFormat, &c.Bucket, &c.Client, &c.Deadline, &c.Unavailable)
+	return err
 }
 
 // Endings describe queries that the library ended. Each was open during a fault if the fault reaches both times.

@@ -37,7 +37,11 @@ func (h History) At(t time.Duration) *record.Version {
 // Exceeded reports whether the load was above the rating at t. The scheduled rate decides, not the count that happened
 // to arrive: at exactly the rating, chance would put half of all windows above it, and out of the promise.
 func (h History) Exceeded(run *record.Run, t time.Duration) bool {
-	return len(h) > 0 && run.Scenario.Load.At(t, run.RatedQPS) > h.At(t).RatedQPS*(1+1e-9)
+	return len(h) > 0 && exceeds(run, t, h.At(t).RatedQPS)
+}
+
+func exceeds(run *record.Run, t time.Duration, qps float64) bool {
+	return run.Scenario.Load.At(t, run.RatedQPS) > qps*(1+1e-9)
 }
 
 func (h History) index(t time.Duration) int {

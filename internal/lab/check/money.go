@@ -1,7 +1,6 @@
 package check
 
 import (
-	"slices"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -21,17 +20,14 @@ func (j *judge) money() {
 		}
 		j.obeys(v, v.At)
 	}
-	var silent []Span // when the cloud didn't answer
-	for i := range j.facts.Faults {
-		switch f := &j.facts.Faults[i]; {
-		case f.Kind == record.Budget && f.Until != node.Never:
+	for _, f := range j.facts.Faults {
+		if f.Kind == record.Budget && f.Until != node.Never {
 			j.obeys(j.Versions.At(f.Until+newsDelay), f.Until+newsDelay)
-		case f.Role == node.Cloud && f.Cuts(node.Controller), f.Role == node.Controller && f.Kind == record.Partition && slices.Contains(f.From, node.Cloud):
-			silent = append(silent, Span{f.At, f.Until})
 		}
 	}
-	j.spending(union(silent))
-	j.orphans(union(silent))
+	silent := j.reach.cloudSilent()
+	j.spending(silent)
+	j.orphans(silent)
 }
 
 // obeys checks that a version in force at t has no more budget than the operator had given by then.

@@ -69,6 +69,12 @@ func fault(r *run, kind record.Kind, role node.Role, at, until time.Duration, no
 	return &r.Facts.Faults[len(r.Facts.Faults)-1]
 }
 
+func noisyFrom(r *run, at, delay time.Duration, victims ...string) *record.Fault {
+	f := fault(r, record.Noise, "", at, node.Never, victims...)
+	f.Delay = delay
+	return f
+}
+
 // resend adds a second copy of row 100, which went to d0.
 func resend(r *run, after time.Duration, outcome wire.Outcome, flags record.Flags) {
 	q := r.Rows[100]
@@ -86,7 +92,7 @@ func TestOneResponse(t *testing.T) {
 	lost := func(kind record.Kind, victim string, from ...node.Role) func(*run) {
 		return func(r *run) {
 			fault(r, kind, node.Dispatcher, 20*s, 25*s, victim).From = from
-			r.Each(2, 20*s-40*ms, 20*s+100*ms, endLocally)
+			r.Each(2, 20*s-40*ms, 20*s+60*ms, endLocally)
 		}
 	}
 	tryPlants(t, []plant{
@@ -116,6 +122,11 @@ func TestOneResponse(t *testing.T) {
 		}, breaks(Answered)},
 		{"a fresh ID is called a duplicate", func(r *run) { r.Rows[9].Outcome = wire.Duplicate }, breaks(Accepted)},
 		{"a valid query is called invalid", func(r *run) { r.Rows[9].Outcome = wire.Invalid }, breaks(Accepted)},
+		{"an ended query is called invalid", stray(wire.Invalid), breaks(Accepted)},
+		{"a resend is called invalid", func(r *run) { resend(r, s, wire.Invalid, 0) }, breaks(Accepted)},
+		{"the last row is called a duplicate", func(r *run) { r.Rows[len(r.Rows)-1].Outcome = wire.Duplicate }, breaks(Accepted)},
+		{"a resend overtakes the first copy", func(r *run) { r.Rows[100].Outcome = wire.Duplicate; resend(r, ms, wire.Predicted, 0) }, nil},
+		{"both copies are called duplicates", func(r *run) { r.Rows[100].Outcome = wire.Duplicate; resend(r, ms, wire.Duplicate, 0) }, breaks(Accepted)},
 		{"a wrong score", func(r *run) { r.Rows[9].Flags |= record.Wrong }, breaks(RightScores)},
 		{"ended locally for no cause", func(r *run) { endLocally(&r.Rows[9]) }, breaks(LocalOutcome)},
 		{"ended locally at a kill", lost(record.Kill, "d0"), nil},
@@ -152,6 +163,12 @@ func TestInTime(t *testing.T) {
 			})
 		}
 	}
+	noisy := func(delay time.Duration, frozen float64) func(*run) {
+		return func(r *run) {
+			noisyFrom(r, 20*s, delay).Frozen = frozen
+			r.Each(1, 20*s, 30*s, late)
+		}
+	}
 	all := breaks(InTimeQueries, InTimeProduct, InTimeGroup)
 	tryPlants(t, []plant{
 		{"exactly 1% of a window", func(r *run) { missSmall(r, 15*s, 15*s+400*ms) }, nil},
@@ -174,6 +191,13 @@ func TestInTime(t *testing.T) {
 			sc.Events = append(sc.Events, scenario.Event{At: 20 * s, Classes: sc.Workload.Classes})
 			r.Each(1, 20*s, 30*s, late)
 		}, nil},
+		{"noise that adds delay does", noisy(ms, 0), nil},
+		{"noise that freezes over 2% of the time does", noisy(0, 0.021), nil},
+		{"milder noise doesn't", noisy(0, 0.015+0.005), all},
+		{"nor does a witnessed stall", func(r *run) {
+			witnessed(r, record.RealTime, record.Stall{At: 20 * s, Until: 21 * s, Host: "a"})
+			r.Each(1, 20*s, 21*s, late)
+		}, all},
 		{"a long partition excuses no more", after(record.Partition, 30*s, 31*s), all},
 		{"a notice of 10 s excuses nothing", after(record.Reclaim, 10*s, 21*s), all},
 		{"nor does a graceful restart", after(record.Restart, s, 21*s), all},
@@ -249,6 +273,37 @@ func TestRating(t *testing.T) {
 	})
 }
 
+func TestLimitsUnderDelay(t *testing.T) {
+	// A machine's limit is 2,500 products a second with 40 ms left of the deadline, and 1,000 with 10 ms or less.
+	delayed := func(ratedQPS float64, delay time.Duration, victims ...string) func(*run) {
+		return func(r *run) {
+			box := &r.Run.Scenario.Actual.Types[0]
+			box.Curve = slices.Insert(box.Curve, 0, catalog.Point{Products: 8, Time: 8 * ms}, catalog.Point{Products: 32, Time: 32 * ms})
+			noisyFrom(r, 20*s, delay, victims...)
+			r.Save(25*s, ratedQPS, 40)
+		}
+	}
+	tryPlants(t, []plant{
+		{"four hops leave time for the best call", delayed(1000, 5*ms), nil},
+		{"they don't, and the rating stays", delayed(1000, 7*ms), breaks(OverRated)},
+		{"the rating follows", delayed(400, 7*ms), nil},
+		{"it falls too far", delayed(350, 7*ms), breaks(UnderRated)},
+		{"a delayed machine has only two slow hops", delayed(1000, 7*ms, machines(0, 40)...), nil},
+		{"half of the machines are delayed", delayed(777, 14*ms, machines(0, 20)...), nil},
+		{"the others' limit stays", delayed(600, 14*ms, machines(0, 20)...), breaks(UnderRated)},
+		{"every dispatcher is delayed", delayed(1000, 7*ms, "d0", "d1"), breaks(OverRated)},
+		{"frozen machines are healthy", func(r *run) {
+			f := noisyFrom(r, 20*s, 0, machines(0, 40)...)
+			f.Role, f.Frozen = node.Worker, 0.01
+			r.Save(25*s, 800, 40)
+		}, breaks(UnderRated)},
+		{"no dispatcher is left to carry the limit", func(r *run) {
+			fault(r, record.Kill, node.Dispatcher, 20*s, node.Never, "d0", "d1")
+			r.Save(25*s, 0, 40)
+		}, nil},
+	})
+}
+
 func TestSavedConfigurations(t *testing.T) {
 	sighting := func(at time.Duration, who string, version uint64, hash string) record.Sighting {
 		return record.Sighting{At: at, Node: who, Version: version, Hash: hash}
@@ -261,6 +316,11 @@ func TestSavedConfigurations(t *testing.T) {
 	}
 	tryPlants(t, []plant{
 		{"a controller has a second content", func(r *run) { r.Facts.Saved = append(r.Facts.Saved, sighting(5*s, "c1", 1, "other")) }, breaks(OneContent)},
+		{"a damaged disk changes a version, and not its hash", func(r *run) {
+			damaged := r.Facts.Versions[0]
+			damaged.At, damaged.Budget = 30*s, damaged.Budget^1<<24
+			r.Facts.Versions = append(r.Facts.Versions, damaged)
+		}, breaks(OneContent)},
 		{"a dispatcher has", func(r *run) { r.Facts.Used = append(r.Facts.Used, sighting(5*s, "d1", 1, "other")) }, breaks(OneContent)},
 		{"a restarted controller replays its log", func(r *run) {
 			r.Save(10*s, 1000, 40)
@@ -289,6 +349,41 @@ func TestSavedConfigurations(t *testing.T) {
 	})
 }
 
+func TestNoChangeUndoesALaterOne(t *testing.T) {
+	// The first change is sent at 10 s and hangs. The second is acknowledged at 15 s, and a version follows at 30 s.
+	changes := func(kind record.Kind, first, second, last catalog.Money) func(*run) {
+		return func(r *run) {
+			for _, step := range []struct {
+				at, until time.Duration
+				amount    catalog.Money
+			}{{10 * s, node.Never, first}, {15 * s, 15 * s, second}} {
+				f := fault(r, kind, "", step.at, step.until)
+				if f.Amount = step.amount * catalog.Dollar; kind == record.Price {
+					f.Type = "box"
+				}
+			}
+			for i, amount := range []catalog.Money{second, last} {
+				if v := r.Save(time.Duration(i+1)*15*s, 1000, 40); kind == record.Budget {
+					v.Budget = amount * catalog.Dollar
+				} else {
+					v.Prices = map[string]catalog.Money{"box": amount * catalog.Dollar}
+				}
+			}
+		}
+	}
+	tryPlants(t, []plant{
+		{"the later change stays", changes(record.Budget, 60, 45, 45), nil},
+		{"a raise undoes a cut", changes(record.Budget, 60, 45, 60), breaks(LatestChange, VersionBudget)},
+		{"a cut undoes a raise", changes(record.Budget, 45, 60, 45), breaks(LatestChange)},
+		{"a price stays", changes(record.Price, 2, 3, 3), nil},
+		{"a price is undone", changes(record.Price, 2, 3, 2), breaks(LatestChange)},
+		{"the operator goes back", func(r *run) {
+			changes(record.Budget, 45, 60, 45)(r)
+			fault(r, record.Budget, "", 30*s, 30*s).Amount = 45 * catalog.Dollar
+		}, nil},
+	})
+}
+
 func TestBudget(t *testing.T) {
 	// The cut at 20 s leaves 36 machines. The others are released at the given time.
 	cut := func(released time.Duration) func(*run) {
@@ -311,13 +406,23 @@ func TestBudget(t *testing.T) {
 		{"a version spends the budget", func(r *run) { r.Save(20*s, 1000, 50) }, nil},
 		{"a version spends more", func(r *run) { r.Save(20*s, 1000, 51) }, breaks(VersionBudget)},
 		{"a version raises its own budget", func(r *run) { r.Save(20*s, 1000, 40).Budget++ }, breaks(VersionBudget)},
-		{"a cut is acknowledged and not saved", func(r *run) { fault(r, record.Budget, "", 20*s, 20*s).Amount = catalog.Dollar }, breaks(VersionBudget)},
+		{"a cut is acknowledged and not saved", func(r *run) { fault(r, record.Budget, "", 20*s, 20*s).Amount = catalog.Dollar }, breaks(VersionBudget, LatestChange)},
 		{"a cut is never acknowledged", func(r *run) { fault(r, record.Budget, "", 20*s, node.Never).Amount = catalog.Dollar }, nil},
 		{"the ledger touches the budget", extra(10, s), nil},
 		{"the ledger is over for a nanosecond", extra(11, 1), breaks(LedgerBudget)},
 		{"a cut takes 10 s", cut(30 * s), nil},
 		{"a cut takes longer", cut(30*s + 1), breaks(BudgetCut, Orphan)},
 		{"a cut waits for the cloud", func(r *run) { cut(35 * s)(r); fault(r, record.Kill, node.Cloud, 21*s, 26*s, "cloud") }, nil},
+		{"a cut waits for a majority", func(r *run) { cut(35 * s)(r); fault(r, record.Pause, node.Controller, 21*s, 26*s, "c0", "c1") }, nil},
+		{"a cut waits for one controller that is cut off from the cloud", func(r *run) {
+			cut(35 * s)(r)
+			fault(r, record.Partition, node.Controller, 21*s, 40*s, "c0").From = []node.Role{node.Cloud}
+		}, breaks(BudgetCut, Orphan)},
+		{"a cut waits for a cloud that is cut off from the leader", func(r *run) {
+			cut(35 * s)(r)
+			f := fault(r, record.Partition, node.Cloud, 21*s, 40*s, "cloud")
+			f.From, f.Leader = []node.Role{node.Controller}, "c0"
+		}, breaks(BudgetCut, Orphan)},
 		{"a rent during a cut", func(r *run) { cut(25 * s)(r); r.Rent(50, 22*s).Ended = 23 * s }, breaks(LedgerBudget)},
 		{"a stranger is released in 10 s", extra(1, 10*s), nil},
 		{"a stranger stays", extra(1, 10*s+1), breaks(Orphan)},

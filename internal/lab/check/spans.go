@@ -2,7 +2,9 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"larkspur/internal/node"
@@ -49,6 +51,40 @@ func (s spans) minus(holes spans) spans {
 }
 
 func (s spans) within(other spans) spans { return s.minus(s.minus(other)) }
+
+func (s spans) or(other spans) spans { return union(slices.Concat(s, other)) }
+
+// widen makes each span start earlier and end later.
+func (s spans) widen(before, after time.Duration) (out spans) {
+	for _, span := range s {
+		out = out.extend(Span{span.From - before, later(span.To, after)})
+	}
+	return out
+}
+
+func (s spans) has(t time.Duration) bool { return s.touches(t, t) }
+
+// touches reports whether some span ends after one time, and starts no later than another.
+func (s spans) touches(endsAfter, startsBy time.Duration) bool {
+	i := sort.Search(len(s), func(i int) bool { return s[i].To > endsAfter })
+	return i < len(s) && s[i].From <= startsBy
+}
+
+// atLeast returns the time that is in n of the sets or more. N is 1 or more, unless there are no sets.
+func atLeast(n int, sets []spans) (out spans) {
+	steps := map[time.Duration]int{}
+	for _, span := range slices.Concat(sets...) {
+		steps[span.From]++
+		steps[span.To]--
+	}
+	times, depth := slices.Sorted(maps.Keys(steps)), 0
+	for i, at := range times {
+		if depth += steps[at]; depth >= n {
+			out = out.extend(Span{at, times[i+1]})
+		}
+	}
+	return out
+}
 
 func (s spans) length() (sum time.Duration) {
 	for _, span := range s {

@@ -22,6 +22,8 @@ type Tally struct {
 	Slots   []Slot        `json:"slots"` // by due time
 	Slowest time.Duration `json:"slowest"`
 	MaxLag  time.Duration `json:"max_lag"`
+	// Undecided is the latest row, if it can't be judged until the next shows whether its ID was sent twice.
+	Undecided *record.Query `json:"undecided,omitempty"`
 
 	layout
 	previous  record.Query // the latest ID's first row
@@ -47,10 +49,13 @@ func (t *Tally) BucketsPerSlot() int { return t.perSlot }
 
 // Add implements record.Sink.
 func (t *Tally) Add(q *record.Query) {
+	t.settle(q)
 	switch {
 	case q.Flags&record.Stray != 0:
 		if q.Responded() {
 			t.second(q)
+		} else if q.Outcome == wire.Invalid {
+			t.offend(Accepted, q)
 		}
 		return
 	case q.Flags&record.Again != 0:
@@ -61,7 +66,27 @@ func (t *Tally) Add(q *record.Query) {
 	if q.Flags&record.Wrong != 0 {
 		t.offend(RightScores, q)
 	}
-	t.follow(q)
+	if q.Flags&record.Again == 0 && (q.Outcome == wire.Duplicate || q.Outcome == wire.Unavailable && q.Flags&record.Local != 0) {
+		t.Undecided = new(*q)
+		return
+	}
+	t.follow(q, q.Flags&record.Again != 0)
+}
+
+// settle judges the undecided row, given the row that came after it, or nil at the end.
+func (t *Tally) settle(next *record.Query) {
+	q := t.Undecided
+	if q == nil {
+		return
+	}
+	t.Undecided = nil
+	resent := next != nil && next.Flags&record.Again != 0 && next.ID == q.ID
+	// A first copy that is held up may be overtaken by the second, which then gets the response, or loses its dispatcher.
+	overtaken := resent && (next.Responded() || next.Flags&record.Local != 0 && next.Outcome == wire.Unavailable)
+	if q.Outcome == wire.Duplicate && !overtaken {
+		t.offend(Accepted, q)
+	}
+	t.follow(q, resent)
 }
 
 func (t *Tally) first(q *record.Query) {
@@ -77,7 +102,7 @@ func (t *Tally) first(q *record.Query) {
 	switch {
 	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
 		t.offend(Answered, q)
-	case q.Outcome == wire.Invalid || q.Outcome == wire.Duplicate:
+	case q.Outcome == wire.Invalid:
 		t.offend(Accepted, q)
 	}
 
@@ -141,15 +166,18 @@ func (t *Tally) second(q *record.Query) {
 func (t *Tally) offend(clause Clause, q *record.Query) { fold(t.Offences, clause, Offence{1, *q}) }
 
 // follow notes what the row shows of its dispatcher.
-func (t *Tally) follow(q *record.Query) {
+func (t *Tally) follow(q *record.Query, resent bool) {
 	if t.trail == nil || t.trailName != q.Dispatcher {
 		t.trail, t.trailName = t.trailOf(q.Dispatcher), q.Dispatcher
 	}
 	sent, ended := q.Due+q.Sent, q.Due+q.Took
 	switch trail := t.trail; {
-	case q.Flags&record.Again != 0 && q.Outcome == wire.Duplicate: // the library may say so itself, if it knows
+	case resent && q.Outcome == wire.Duplicate: // the library may say so itself, if it knows
+	case q.Flags&record.Local != 0 && q.Outcome != wire.DeadlineExceeded && q.Outcome != wire.Unavailable:
+		t.offend(LocalOutcome, q)
 	case q.Flags&record.Local != 0:
-		fold(trail.Local, int(sent/t.step), Endings{1, sent, ended})
+		cohort := Cohort{int(sent / t.step), min(int(q.Client), busyClients), q.Deadline, q.Outcome == wire.Unavailable && !resent}
+		fold(trail.Local, cohort, Endings{1, sent, ended})
 	case !q.Responded():
 	case trail.latest != nil && trail.latestVersion == q.Version:
 		trail.latest.Add(&Use{ended, sent})
@@ -161,7 +189,7 @@ func (t *Tally) follow(q *record.Query) {
 func (t *Tally) trailOf(dispatcher string) *Trail {
 	trail := t.Trails[dispatcher]
 	if trail == nil {
-		trail = &Trail{Versions: map[uint32]*Use{}, Local: map[int]*Endings{}}
+		trail = &Trail{Versions: map[uint32]*Use{}, Local: map[Cohort]*Endings{}}
 		t.Trails[dispatcher] = trail
 	}
 	return trail
@@ -172,6 +200,9 @@ func (t *Tally) Merge(o *Tally) error {
 	if len(o.Buckets) != len(t.Buckets) || len(o.Groups) != len(t.Groups) || len(o.Slots) != len(t.Slots) || o.Latency.Histogram == nil {
 		return errors.New("the tally is of another run")
 	}
+	t.settle(nil)
+	t.Undecided = o.Undecided
+	t.settle(nil)
 	t.Totals.add(&o.Totals)
 	t.Latency.Merge(o.Latency.Histogram)
 	t.Slowest, t.MaxLag = max(t.Slowest, o.Slowest), max(t.MaxLag, o.MaxLag)
@@ -193,8 +224,8 @@ func (t *Tally) Merge(o *Tally) error {
 		for version, use := range theirs.Versions {
 			fold(ours.Versions, version, *use)
 		}
-		for bucket, endings := range theirs.Local {
-			fold(ours.Local, bucket, *endings)
+		for cohort, endings := range theirs.Local {
+			fold(ours.Local, cohort, *endings)
 		}
 	}
 	return nil

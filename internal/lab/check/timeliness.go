@@ -9,6 +9,10 @@ import (
 // busyClientQueries is how many judged queries make a client busy. With fewer, its share is mostly chance.
 const busyClientQueries = 1000
 
+// maxFrozenShare is the share of the time for which noise may freeze its victims, and its start still excuse nothing.
+// The last digit keeps a sum of exactly 2% from passing it by rounding.
+const maxFrozenShare = 0.02 + 1e-12
+
 // excused returns the due times that promise 2 doesn't cover. Each span opens one deadline before its fault, because
 // a query that is still open when its dispatcher dies is lost to that fault too.
 func excused(run *record.Run, faults []record.Fault) spans {
@@ -17,6 +21,10 @@ func excused(run *record.Run, faults []record.Fault) spans {
 		switch f.Kind {
 		case record.Kill, record.Pause, record.Partition, record.Slow:
 			starts = append(starts, f.At)
+		case record.Noise:
+			if f.Delay > 0 || f.Frozen > maxFrozenShare {
+				starts = append(starts, f.At)
+			}
 		case record.Reclaim:
 			// A notice of 10 s must not become an excuse by being noted a moment short.
 			if f.Until-f.At < Window-run.ClockError {
@@ -41,6 +49,7 @@ func (j *judge) timeliness() {
 	rated := make([]float64, t.buckets)
 	var current *record.Version
 	var meanSize float64
+	owed, bound := j.demandOwed(), "the rating"
 	for i, rest := 0, j.Excused; i < t.buckets; i++ {
 		// A bucket is excused if its end is, so no excuse runs past its 10 s.
 		end := t.start(i + 1)
@@ -56,16 +65,24 @@ func (j *judge) timeliness() {
 			continue
 		}
 		v := j.Versions.At(middle)
+		ratedQPS := v.RatedQPS
+		if owed.has(middle) {
+			ratedQPS = max(ratedQPS, j.run.Scenario.DemandQPS)
+		}
+		if !exceeds(j.run, middle, ratedQPS) {
+			atRating, bound = append(atRating, i), "the rating or the fixed demand"
+			continue
+		}
 		if v != current {
 			current, meanSize = v, v.Workload.MeanSize()
 		}
-		above, rated[i] = append(above, i), v.RatedQPS*meanSize*t.step.Seconds()
+		above, rated[i] = append(above, i), ratedQPS*meanSize*t.step.Seconds()
 	}
 	j.AtRating, j.AboveRating = t.start(len(atRating)), t.start(len(above))
 
-	j.LowestShare = j.enforce(t.windows(atRating, nil), rule{InTimeQueries, 99, "queries at or below the rating were in time",
+	j.LowestShare = j.enforce(t.windows(atRating, nil), rule{InTimeQueries, 99, "queries at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTime, w.Offered }})
-	j.enforce(t.windows(atRating, nil), rule{InTimeProduct, 99, "products at or below the rating were in time",
+	j.enforce(t.windows(atRating, nil), rule{InTimeProduct, 99, "products at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTimeProducts, w.Products }})
 	j.groups(atRating)
 

@@ -124,7 +124,7 @@ func (s *server) Frame(c node.Conn, kind byte, body []byte) {
 	if kind == wire.KindPing {
 		(&wire.Status{Echo: -1, Weight: 1}).Send(c)
 	} else if kind == wire.KindQuery && q.Parse(body) == nil {
-		r := wire.Reply{Tag: q.Tag, Version: 1, Body: twotower.Append(nil, &q.Rows)}
+		r := wire.Reply{Tag: q.Tag, Model: twotower.Model, Version: 1, Body: twotower.Append(nil, &q.Rows)}
 		if s.seen[q.Key] {
 			r.Outcome, r.Body = wire.Duplicate, nil
 		}
@@ -193,9 +193,11 @@ func TestBadRepliesAreRecorded(t *testing.T) {
 		spoil             func(node.Conn, *wire.Reply)
 		wrong, duplicates uint64
 	}{
-		"the last score is wrong": {func(_ node.Conn, r *wire.Reply) { r.Body[len(r.Body)-1] ^= 1 }, 1, 0},
-		"a score is missing":      {func(_ node.Conn, r *wire.Reply) { r.Body = r.Body[:len(r.Body)-4] }, 1, 0},
-		"it is sent twice":        {func(c node.Conn, r *wire.Reply) { r.Send(c, 0) }, 0, 1},
+		"the last score is wrong":  {func(_ node.Conn, r *wire.Reply) { r.Body[len(r.Body)-1] ^= 1 }, 1, 0},
+		"a score is missing":       {func(_ node.Conn, r *wire.Reply) { r.Body = r.Body[:len(r.Body)-4] }, 1, 0},
+		"it is sent twice":         {func(c node.Conn, r *wire.Reply) { r.Send(c, 0) }, 0, 1},
+		"it names another version": {func(_ node.Conn, r *wire.Reply) { r.Model.Version += "b" }, 1, 0},
+		"it names no model":        {func(_ node.Conn, r *wire.Reply) { r.Model = wire.Model{} }, 1, 0},
 	} {
 		run := steady(500, time.Second)
 		r := newRig(t, Options{Scenario: run.Scenario})

@@ -144,7 +144,7 @@ func (g *Generator) resend(t *twin, now time.Duration) {
 	q.row.Sent, q.row.Flags = record.RoundUp(now-q.row.Due), record.Again
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
-		Handle: handle(q.number, 1), Key: q.row.ID, Due: p.zero + now, Deadline: q.row.Deadline, Rows: g.fill(q), To: route.Random, Repeat: true,
+		Handle: handle(q.number, 1), Key: q.row.ID, Due: p.zero + now, Deadline: q.row.Deadline, Rows: g.fill(q), To: route.Random,
 	}
 	g.routers[t.router].Send(&g.query)
 }
@@ -182,7 +182,7 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		g.scores = twotower.Append(g.scores, &rows)
 		row.Flags |= record.Checked
 	}
-	if !bytes.Equal(g.scores, r.Body) {
+	if r.Model != twotower.Model || !bytes.Equal(g.scores, r.Body) {
 		row.Flags |= record.Wrong
 	}
 }

@@ -67,6 +67,16 @@ func (r *Run) Phases() []Phase {
 	return phases
 }
 
+// ClassesAt returns the classes in force at t.
+func (r *Run) ClassesAt(t time.Duration) (classes []catalog.Class) {
+	for i, p := range r.Phases() {
+		if i == 0 || p.At <= t {
+			classes = p.Classes
+		}
+	}
+	return classes
+}
+
 // LongestDeadline is that of any class at any time.
 func (r *Run) LongestDeadline() (longest time.Duration) {
 	for _, p := range r.Phases() {

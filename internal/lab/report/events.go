@@ -50,6 +50,8 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 		switch f.Kind {
 		case record.Budget, record.Price:
 			add(f.At, f.Until, fmt.Sprintf("%s $%v", f.Kind, f.Amount.USD()))
+		case record.Noise:
+			add(f.At, f.At, "noise on "+noiseVictims(&f))
 		case record.Reclaim, record.Restart:
 			add(f.At, f.Until, what)
 		default:
@@ -82,6 +84,13 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 		e.FirstBack, _ = measure(firstCalm)
 	}
 	return list
+}
+
+func noiseVictims(f *record.Fault) string {
+	if len(f.Nodes) == 0 {
+		return "every node"
+	}
+	return plural(len(f.Nodes), cmp.Or(string(f.Role), "node"))
 }
 
 // recovery returns the bucket at which service was back, looking at least as far as bucket until.

@@ -36,8 +36,10 @@ type Result struct {
 	Violations     []check.Violation `json:"violations"`
 
 	check.Totals
-	InTimeShare        float64 `json:"in_time_share"`
-	InTimeProductShare float64 `json:"in_time_product_share"`
+	// Library says why the client library ended queries itself.
+	Library            check.Library `json:"library"`
+	InTimeShare        float64       `json:"in_time_share"`
+	InTimeProductShare float64       `json:"in_time_product_share"`
 	// LowestShare is that of the worst 10 s which promise 2 covers. The next three divide the run.
 	LowestShare        float64 `json:"lowest_10s_share"`
 	SecondsAtRating    float64 `json:"seconds_at_or_below_rating"`
@@ -138,7 +140,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 	r := &Result{
 		Scenario: s.Name, Policy: run.Policy, Seed: s.Seed, Simulated: run.Simulated, Seconds: run.End().Seconds(), RatedQPS: run.RatedQPS,
 		Valid: len(verdict.Invalid) == 0, InvalidBecause: verdict.Invalid, Violations: verdict.Violations,
-		Totals: tally.Totals, InTimeShare: check.Share(all.InTime, all.Offered), InTimeProductShare: check.Share(all.InTimeProducts, all.Products),
+		Totals: tally.Totals, Library: verdict.Library, InTimeShare: check.Share(all.InTime, all.Offered), InTimeProductShare: check.Share(all.InTimeProducts, all.Products),
 		LowestShare: verdict.LowestShare, SecondsAtRating: verdict.AtRating.Seconds(), SecondsAboveRating: verdict.AboveRating.Seconds(),
 		SecondsExcused: max(0, run.End()-verdict.AtRating-verdict.AboveRating).Seconds(),
 		P50:            quantile(50), P99: quantile(99), P999: quantile(99.9), Max: ms(tally.Slowest), MaxLag: ms(tally.MaxLag),

@@ -77,7 +77,8 @@ func (r *Result) summary() [][]string {
 		add("by class", strings.Join(classes, ", "))
 	}
 	add("missed", counted(misses(&r.Totals)))
-	add("also", counted(map[string]uint64{"ended by the client": r.Local, "IDs sent twice": r.Resent, "second responses": r.Duplicates}))
+	add("also", counted(map[string]uint64{"IDs sent twice": r.Resent, "second responses": r.Duplicates}))
+	add("client ended", r.libraryOutcomes())
 	if r.SecondsAtRating > 0 {
 		add("worst 10 s", format("%s, in the %.1f s at or below the rating", percent(r.LowestShare), r.SecondsAtRating))
 	}
@@ -106,6 +107,17 @@ func (r *Result) summary() [][]string {
 		add("note", note)
 	}
 	return rows
+}
+
+func (r *Result) libraryOutcomes() string {
+	l := r.Library
+	text := counted(map[string]uint64{
+		"at a played fault": l.PlayedFault, "at a played stall": l.PlayedStall, "at a witnessed stall": l.WitnessedStall, "for no cause": l.NoCause,
+	})
+	if l.Unavailable > 0 {
+		text += format("; %d of them as unavailable", l.Unavailable)
+	}
+	return text
 }
 
 func (b *Bench) hostTroubles() string {

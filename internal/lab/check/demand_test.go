@@ -1,0 +1,111 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/lab/record"
+	"larkspur/internal/lab/record/recordtest"
+	"larkspur/internal/lab/scenario"
+	"larkspur/internal/node"
+	"larkspur/internal/plan"
+)
+
+func TestLoweringTheRatingIsNoWayOut(t *testing.T) {
+	// From 10 s until it is back, the rating is 900 and the excess is refused at once. The load and the demand are 1,000.
+	lowered := func(back time.Duration, cause func(*run)) func(*run) {
+		return func(r *run) {
+			r.Run.Scenario.DemandQPS, r.Run.Scenario.Actual.Types[0].Boot = 1000, 10*s
+			r.Save(10*s, 900, 40)
+			r.Save(back, 1000, 40)
+			r.Each(11, 10*s, back, shed)
+			cause(r)
+		}
+	}
+	kill := func(role node.Role, victims ...string) func(*run) {
+		return func(r *run) { fault(r, record.Kill, role, 10*s, 50*s, victims...) }
+	}
+	oneDies := kill(node.Worker, recordtest.Machine(0))
+	replaced := func(r *run) { oneDies(r); r.Rent(40, 12*s).Ended = 13 * s }
+	event := func(e scenario.Event, also func(*run)) func(*run) {
+		return func(r *run) { r.Run.Scenario.Events = append(r.Run.Scenario.Events, e); also(r) }
+	}
+	noted := func(kind record.Kind) func(*run) { return func(r *run) { fault(r, kind, node.Worker, 10*s, 55*s) } }
+	missed := breaks(InTimeQueries, InTimeProduct, InTimeGroup)
+	tryPlants(t, []plant{
+		{"for no cause", lowered(30*s, func(*run) {}), missed},
+		{"under automatic demand", lowered(30*s, func(r *run) { r.Run.Scenario.AutoDemand = true }), nil},
+		{"with load above the demand", lowered(30*s, func(r *run) { r.Run.Scenario.DemandQPS = 900 }), nil},
+		{"for 20 s after a kill", lowered(30*s, oneDies), nil},
+		{"for longer", lowered(40*s, oneDies), missed},
+		{"while a replacement boots", lowered(40*s, replaced), nil},
+		{"after it has", lowered(50*s, replaced), missed},
+		{"after a noise start", lowered(30*s, noted(record.Noise)), nil},
+		{"after a notice", lowered(30*s, noted(record.Reclaim)), nil},
+		{"after a new budget", lowered(30*s, func(r *run) { fault(r, record.Budget, "", 10*s, 10*s).Amount = recordtest.Budget }), nil},
+		{"after a change of classes", lowered(30*s, func(r *run) {
+			r.Run.Scenario.Events = []scenario.Event{{At: 10 * s, Classes: r.Run.Scenario.Workload.Classes}}
+		}), nil},
+		{"after a graceful restart", lowered(30*s, noted(record.Restart)), missed},
+		{"while the cloud is dead", lowered(50*s, kill(node.Cloud, "cloud")), nil},
+		{"while the majority is", lowered(50*s, kill(node.Controller, "c1", "c2")), nil},
+		{"while one controller is", lowered(50*s, kill(node.Controller, "c1")), missed},
+		{"while every dispatcher is", lowered(50*s, kill(node.Dispatcher, "d0", "d1")), nil},
+		{"while one is", lowered(50*s, kill(node.Dispatcher, "d0")), missed},
+		{"while the type is sold out", lowered(50*s, event(scenario.Event{At: 10 * s, Reclaim: &scenario.Reclaim{Type: "box", SoldOutFor: 40 * s}}, oneDies)), nil},
+		{"while the budget can't pay the price", lowered(50*s, event(scenario.Event{At: 10 * s, Price: &scenario.Price{Type: "box", Price: 2 * catalog.Dollar}}, oneDies)), nil},
+		{"while slow machines fill the quota", lowered(50*s, func(r *run) {
+			r.Run.Scenario.Actual.Types[0].MaxCount = 40
+			fault(r, record.Slow, node.Worker, 10*s, 50*s, machines(0, 8)...).Factor = 2
+		}), nil},
+		{"while the quota has room beside them", lowered(50*s, func(r *run) {
+			fault(r, record.Slow, node.Worker, 10*s, 50*s, machines(0, 8)...).Factor = 2
+		}), missed},
+	})
+}
+
+func TestNeededMachinesAreNotReleased(t *testing.T) {
+	// At 20 s the pool drops its last machines, and is rated for queries of one product. 36 have a limit of the demand.
+	keep := func(n int, cause func(*run)) func(*run) {
+		return func(r *run) {
+			r.Run.Scenario.DemandQPS = 1000
+			r.Save(20*s, float64(n)*2500, n).Workload = catalog.Workload{Classes: []catalog.Class{
+				{Share: 1, Deadline: recordtest.Deadline, Sizes: []catalog.Size{{Products: 1, Weight: 1}}},
+			}}
+			for i := n; i < 40; i++ {
+				r.Facts.Ledger[i].Ended = 21 * s
+			}
+			cause(r)
+		}
+	}
+	nothing := func(*run) {}
+	hit := func(kind record.Kind, victims []string) func(*run) {
+		return func(r *run) { fault(r, kind, node.Worker, 15*s, 40*s, victims...) }
+	}
+	replace := func(booted time.Duration) func(*run) {
+		return func(r *run) {
+			v := &r.Facts.Versions[1]
+			for i := 40; i < 45; i++ {
+				r.Rent(i, 15*s).Booted = booted
+				v.Add(recordtest.Machine(i), "box", catalog.Dollar, "serving")
+			}
+		}
+	}
+	tryPlants(t, []plant{
+		{"spare machines go", keep(36, nothing), nil},
+		{"a needed one goes", keep(35, nothing), breaks(Released)},
+		{"under automatic demand", keep(35, func(r *run) { r.Run.Scenario.AutoDemand = true }), nil},
+		{"from a fixed pool", keep(39, func(r *run) { r.Run.Scenario.Pool = plan.Pool{"box": 40} }), breaks(Released)},
+		{"they had failed", keep(30, hit(record.Pause, machines(30, 40))), nil},
+		{"they had been warned", keep(30, hit(record.Reclaim, machines(30, 40))), nil},
+		{"only some had failed", keep(30, hit(record.Pause, machines(31, 40))), breaks(Released)},
+		{"they had been restarted", keep(30, hit(record.Restart, machines(30, 40))), breaks(Released)},
+		{"they are replaced", keep(35, replace(19*s)), nil},
+		{"their replacements are still booting", keep(35, replace(25*s)), breaks(Released)},
+		{"they are cut from the budget", keep(30, func(r *run) {
+			r.Facts.Versions[1].Budget = 30 * catalog.Dollar
+			fault(r, record.Budget, "", 20*s, 20*s).Amount = 30 * catalog.Dollar
+		}), nil},
+	})
+}
