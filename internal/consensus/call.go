@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 )
 
 // ErrNoAnswer means that a request was passed to the leader, which may or may not have acted on it.
@@ -42,7 +42,7 @@ type call struct {
 func (l *link) call(request json.RawMessage, done func(json.RawMessage, error)) {
 	l.lastCall++
 	l.calls = append(l.calls, call{l.lastCall, done})
-	node.SendJSON(l.conn, kindCall, envelope{l.lastCall, request})
+	checked.SendJSON(l.conn, kindCall, envelope{l.lastCall, request})
 }
 
 func (l *link) onReply(e envelope) {

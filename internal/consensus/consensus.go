@@ -1,4 +1,4 @@
-// Package consensus keeps a replicated log that survives members returning with an empty or an old disk.
+// Package consensus keeps a replicated log that survives members returning with an empty, old or damaged disk.
 //
 // It drives etcd's Raft on a node.Env. Raft alone trusts every disk, so each start begins with a recovery (see
 // recovery.go), during which the member neither votes nor counts towards a majority.
@@ -34,6 +34,9 @@ type Options struct {
 	// NewCluster lets this member found a cluster if every member's disk is empty. It does nothing otherwise.
 	NewCluster bool
 	Machine    StateMachine
+	// Audit replays a log on a machine of its own, and returns that machine's snapshot. Its error wraps ErrDamaged if
+	// the log can't be what was saved. It may be nil.
+	Audit func(*State) ([]byte, error)
 	// Accept gets the connections of peers that aren't controllers. If it is nil they are turned away.
 	Accept func(node.Conn) node.Handler
 	// Serve answers a request from CallLeader, once.

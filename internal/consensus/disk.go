@@ -1,10 +1,16 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"larkspur/internal/durable"
 )
+
+// ErrDamaged is wrapped by the error of a disk that doesn't hold what was saved on it.
+var ErrDamaged = durable.ErrDamaged
 
 // Disk is a member's stable storage.
 type Disk interface {
@@ -13,6 +19,8 @@ type Disk interface {
 	// Save makes a change durable, all of it or none. A change with a snapshot replaces everything that is stored.
 	// Otherwise its entries replace those at the same and later indexes.
 	Save(change State) error
+	// SetAside empties a damaged disk, and says where what it held is kept.
+	SetAside() (string, error)
 }
 
 // State is what a member stores, or a change to it. The snapshot and the entries are never modified once stored.
@@ -24,6 +32,11 @@ type State struct {
 	Founding bool         `json:"founding,omitempty"`
 	Snapshot *pb.Snapshot `json:"snapshot,omitempty"`
 	Entries  []*pb.Entry  `json:"entries,omitempty"`
+
+	// Load sets these, and they aren't stored. Damaged says that the disk is empty because it was set aside.
+	// Unverified says that the state was stored without checksums.
+	Damaged    bool `json:"-"`
+	Unverified bool `json:"-"`
 }
 
 // position identifies the end of a log.
@@ -44,6 +57,14 @@ func (s *State) end() position {
 	return position{s.Snapshot.GetMetadata().GetTerm(), s.Snapshot.GetMetadata().GetIndex()}
 }
 
+// start is the index of the snapshot.
+func (s *State) start() uint64 { return s.Snapshot.GetMetadata().GetIndex() }
+
+// upTo returns the log as far as an index, from start to the end.
+func (s *State) upTo(index uint64) State {
+	return State{Snapshot: s.Snapshot, Entries: s.Entries[:index-s.start()]}
+}
+
 // Empty reports whether the state has never been part of a cluster.
 func (s *State) Empty() bool { return s.Snapshot == nil }
 
@@ -59,12 +80,22 @@ func (d *MemoryDisk) Save(change State) error {
 	if change.Snapshot == nil {
 		change.Snapshot, kept = d.state.Snapshot, d.state.Entries
 		if len(change.Entries) > 0 {
-			kept = kept[:change.Entries[0].GetIndex()-change.Snapshot.GetMetadata().GetIndex()-1]
+			first := change.Entries[0].GetIndex()
+			if first <= d.state.start() || first > d.state.end().Index+1 {
+				return fmt.Errorf("entry %d doesn't follow on from the log", first)
+			}
+			kept = d.state.upTo(first - 1).Entries
 		}
 	}
 	change.Entries = append(kept, change.Entries...)
 	d.state = change
 	return nil
+}
+
+// SetAside implements Disk.
+func (d *MemoryDisk) SetAside() (string, error) {
+	d.state = State{Damaged: true}
+	return "nowhere", nil
 }
 
 // Copy returns a disk that holds what this one holds now.

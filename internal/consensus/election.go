@@ -66,6 +66,7 @@ func (m *Member) step(msg *pb.Message) {
 		if now-m.campaigned > ballotLife {
 			return
 		}
+		m.readDoubt(msg)
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if msg.GetTerm() >= m.stored.Term {
 			m.heard = now

@@ -24,6 +24,9 @@ type Member struct {
 	stored   State // the term, vote, commit index and founding mark; the rest is in log
 	applied  position
 	status   Status
+	// doubt is the latest term in which a majority is known to have been recovering, and commandTerm that of the
+	// latest command applied (doubt.go).
+	doubt, commandTerm uint64
 
 	heard      time.Duration // when the leader was last heard
 	campaigned time.Duration // when this member last asked for votes
@@ -50,17 +53,17 @@ func New(env node.Env, opts Options) (*Member, error) {
 	if opts.Index < 0 || opts.Index >= len(opts.Peers) {
 		return nil, fmt.Errorf("controller index %d is outside the list of %d controllers", opts.Index, len(opts.Peers))
 	}
-	state, err := opts.Disk.Load()
+	if opts.Listen == "" {
+		opts.Listen = opts.Peers[opts.Index]
+	}
+	m := &Member{env: env, opts: opts, status: Status{Leader: NoLeader, Recovering: "starting"}}
+	state, err := m.load()
 	if err != nil {
 		return nil, err
 	}
 	if n := state.Members(); !state.Empty() && n != len(opts.Peers) {
 		return nil, fmt.Errorf("the disk belongs to a cluster of %d controllers, but %d are listed", n, len(opts.Peers))
 	}
-	if opts.Listen == "" {
-		opts.Listen = opts.Peers[opts.Index]
-	}
-	m := &Member{env: env, opts: opts, status: Status{Leader: NoLeader, Recovering: "starting"}}
 	if m.addr, err = env.Listen(opts.Listen, m.accept); err != nil {
 		return nil, err
 	}

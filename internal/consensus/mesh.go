@@ -9,9 +9,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 )
 
-// Each member dials every other. It writes on the connection that it dialed, and gets only answers back.
+// Each member dials every other. It writes on the connection that it dialed, and gets only answers back. Every frame
+// has a checksum, and one that fails it ends the connection.
 const (
 	kindHello   byte = iota + 1 // hello as JSON
 	kindWelcome                 // answer, empty: to a hello, and to each ping
@@ -73,10 +75,11 @@ func (h *mesh) conn(peer int) node.Conn {
 
 func (h *mesh) sendRaft(msg *pb.Message) {
 	if c := h.conn(peerIndex(msg.GetTo())); c != nil {
-		body := c.Reserve(kindRaft, proto.Size(msg), 0)
-		if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend(body[:0], msg); err != nil {
+		payload, err := proto.Marshal(msg)
+		if err != nil {
 			panic(err) // a Raft message has no field that can be invalid
 		}
+		checked.Send(c, kindRaft, payload)
 	}
 }
 
@@ -112,12 +115,12 @@ func (l *link) check() {
 	l.timer.Set(m.env.Now() + linkCheck)
 	if l.patience > 0 {
 		l.patience--
-		l.conn.Reserve(kindPing, 0, 0)
+		checked.Send(l.conn, kindPing, nil)
 		return
 	}
 	l.hangUp()
 	l.conn = m.env.Dial(m.opts.Peers[l.peer], node.Controller, l)
-	node.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers)})
+	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers)})
 }
 
 func (l *link) hangUp() {
@@ -130,10 +133,21 @@ func (l *link) hangUp() {
 
 func (l *link) Opened(node.Conn) {}
 
-func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
+func (l *link) Frame(c node.Conn, kind byte, body []byte) {
+	if err := l.frame(kind, body); err != nil {
+		l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.peer, "err", err)
+		c.Close()
+		l.Closed(c, err)
+	}
+}
+
+func (l *link) frame(kind byte, body []byte) error {
+	body, err := checked.Read(kind, body)
+	if err != nil {
+		return err
+	}
 	first, r := !l.welcomed, l.mesh.m.recovery
 	l.welcomed, l.patience, l.failures = true, missedPings, 0
-	var err error
 	switch {
 	case kind == kindReply:
 		var e envelope
@@ -141,16 +155,14 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 			l.onReply(e)
 		}
 	case r != nil && first:
-		r.ask(l.peer)
+		r.newRound()
 	case r != nil && kind == kindAnswer:
 		var a answer
 		if err = json.Unmarshal(body, &a); err == nil {
 			r.onAnswer(l.peer, a)
 		}
 	}
-	if err != nil {
-		l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.peer, "err", err)
-	}
+	return err
 }
 
 func (l *link) Closed(node.Conn, error) {
@@ -180,11 +192,14 @@ func (in *inbound) Frame(c node.Conn, kind byte, body []byte) {
 
 func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	m := in.mesh.m
+	body, err := checked.Read(kind, body)
 	switch {
+	case err != nil:
+		return err
 	case !in.greeted:
 		return in.greet(c, body)
 	case kind == kindPing:
-		c.Reserve(kindWelcome, 0, 0)
+		checked.Send(c, kindWelcome, nil)
 	case kind == kindRaft:
 		msg := new(pb.Message)
 		if err := proto.Unmarshal(body, msg); err != nil {
@@ -196,13 +211,13 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 		if err := json.Unmarshal(body, &a); err != nil {
 			return err
 		}
-		node.SendJSON(c, kindAnswer, m.answer(a))
+		checked.SendJSON(c, kindAnswer, m.answer(a))
 	case kind == kindCall && m.opts.Serve != nil:
 		var e envelope
 		if err := json.Unmarshal(body, &e); err != nil {
 			return err
 		}
-		m.opts.Serve(e.Body, func(reply json.RawMessage) { node.SendJSON(c, kindReply, envelope{e.ID, reply}) })
+		m.opts.Serve(e.Body, func(reply json.RawMessage) { checked.SendJSON(c, kindReply, envelope{e.ID, reply}) })
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
 	}
@@ -225,7 +240,7 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 		old.Close()
 	}
 	mesh.in[h.From], in.peer, in.greeted = c, h.From, true
-	c.Reserve(kindWelcome, 0, 0)
+	checked.Send(c, kindWelcome, nil)
 	if back := mesh.out[h.From]; back.conn == nil {
 		back.timer.Set(mesh.m.env.Now())
 	}

@@ -70,14 +70,16 @@ func (m *Member) handle(rd raft.Ready) error {
 	}
 	var snapshotsSent []uint64
 	for _, msg := range rd.Messages {
-		m.mesh.sendRaft(msg)
 		switch msg.GetType() {
+		case pb.MsgVoteResp:
+			m.attachDoubt(msg)
 		case pb.MsgVote:
 			m.campaigned = m.env.Now()
 		case pb.MsgSnap:
 			snapshotsSent = append(snapshotsSent, msg.GetTo())
 		default:
 		}
+		m.mesh.sendRaft(msg)
 	}
 	if !raft.IsEmptySnap(rd.Snapshot) {
 		if err := m.restore(rd.Snapshot); err != nil {
@@ -141,6 +143,7 @@ func (m *Member) apply(e *pb.Entry) {
 		m.noteLeadership()
 		return
 	}
+	m.commandTerm = e.GetTerm()
 	result := m.opts.Machine.Apply(e.GetData())
 	if len(m.proposals) > 0 && m.proposals[0].id == e.GetIndex() {
 		r := m.proposals[0]

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 	"larkspur/internal/node/cut"
 )
 
@@ -195,7 +196,7 @@ func TestGreetingClosesThePreviousLifesConnection(t *testing.T) {
 	var lives [2]closeWatcher
 	for i := range lives {
 		conn := c.world.Start(node.Peer{Role: node.Controller, Name: c.peers[1]}).Dial(c.peers[0], node.Controller, &lives[i])
-		node.SendJSON(conn, kindHello, hello{From: 1, To: 0, Members: 3})
+		checked.SendJSON(conn, kindHello, hello{From: 1, To: 0, Members: 3})
 		c.world.RunFor(time.Second)
 	}
 	if !lives[0].closed || lives[1].closed {

@@ -1,0 +1,56 @@
+package consensus
+
+// answer is what a member tells a recovering one.
+type answer struct {
+	Round      uint64 `json:"round"`   // the question's
+	Settled    bool   `json:"settled"` // the question's
+	Term       uint64 `json:"term"`
+	Recovering bool   `json:"recovering"`
+	Leading    bool   `json:"leading"`
+	Empty      bool   `json:"empty"`
+	Damaged    bool   `json:"damaged"`
+	Unverified bool   `json:"unverified"`
+	Founding   bool   `json:"founding"`
+	Doubt      uint64 `json:"doubt"`
+	Log        *State `json:"log,omitempty"` // only if the asker has a use for it
+}
+
+// survey is the answers of one round, by member. The asker's own is among them, and a silent member's is nil.
+type survey []*answer
+
+func (s survey) count(match func(*answer) bool) (n int) {
+	for _, a := range s {
+		if a != nil && match(a) {
+			n++
+		}
+	}
+	return n
+}
+
+func (s survey) majority(match func(*answer) bool) bool { return s.count(match) > len(s)/2 }
+
+// complete reports whether every member has answered, recovering or not.
+func (s survey) complete() bool { return s.count(func(*answer) bool { return true }) == len(s) }
+
+// vouched reports whether a working majority has answered, with the leader of the highest term that the asker knows.
+//
+// The answers must be settled. Of five members, one that hasn't answered may be a candidate that holds our forgotten
+// vote, and could complete its majority with a member that has just told us of no such term. After ballotWait that
+// election is either dead, or won and so known to someone in every majority.
+func (s survey) vouched(term uint64) bool {
+	working := func(a *answer) bool { return a.Settled && !a.Recovering }
+	return s.majority(working) && s.count(func(a *answer) bool { return working(a) && a.Leading && a.Term == term }) > 0
+}
+
+// doubt returns the value of Member.doubt for a member that joins in a term.
+func (s survey) doubt(term uint64) (doubt uint64) {
+	if s.majority(func(a *answer) bool { return a.Recovering }) {
+		return term
+	}
+	for _, a := range s {
+		if a != nil {
+			doubt = max(doubt, a.Doubt)
+		}
+	}
+	return doubt
+}
