@@ -51,8 +51,8 @@ type Machine struct {
 	State MachineState `json:"state"`
 	// Model is what the machine has declared that it runs. Model.Real tells a model server from a simulated machine.
 	Model wire.Model `json:"model,omitzero"`
-	// To names the dispatcher that had welcomed a machine which is Gone, if one had.
-	To string `json:"to,omitempty"`
+	// Notice is how much longer a machine that is to be reclaimed gets calls. Every summary lists such a machine.
+	Notice time.Duration `json:"notice,omitempty"`
 }
 
 // Usage describes the serving machines of one type.

@@ -29,19 +29,20 @@ type account struct {
 	cursor uint64
 
 	leases map[string]lease // that haven't ended
-	rate   catalog.Money    // their prices
+	// rate is their prices. Until the cloud has listed them, it is those of the saved machines, evicted ones included.
+	rate catalog.Money
 	// news names the machines whose lease changed in a way that no round has dealt with yet.
 	news map[string]struct{}
 	// failed gives the cause for each requested machine that will never run.
-	failed  map[string]string
-	soldOut []string
-	shunned map[string]time.Duration // until when, by type
+	failed         map[string]string
+	types, soldOut []string
+	shunned        map[string]time.Duration // until when, by type
 	// doomed names the machines to release.
 	doomed map[string]struct{}
 
-	listed, settled    bool // a List has been answered in this term; the latest call has been answered
-	calling, renting   bool
-	answered, nextList time.Duration
+	listed, settled   bool // a List has been answered in this term; the latest call has been answered
+	calling, renting  bool
+	reached, nextList time.Duration // when the cloud last replied, if only with an error
 	// ahead is the least by which the cloud's clock is ahead of ours.
 	ahead time.Duration
 	// lastRent is when the latest rent call was begun. A predecessor's were all begun before this term.
@@ -55,11 +56,17 @@ type lease struct {
 }
 
 func newAccount(l *leader) *account {
-	return &account{
-		leader: l, answered: l.env.Now(), lastRent: l.env.Now(), fence: provider.Fence{Term: l.term},
+	a := &account{
+		leader: l, reached: l.env.Now(), lastRent: l.env.Now(), fence: provider.Fence{Term: l.term},
 		leases: map[string]lease{}, news: map[string]struct{}{},
 		failed: map[string]string{}, shunned: map[string]time.Duration{}, doomed: map[string]struct{}{},
 	}
+	for g, t := range l.state.tallies {
+		if g.stage != Requested {
+			a.rate += t.price
+		}
+	}
+	return a
 }
 
 // quiet reports whether no rent call can still take effect, and what each did is known.
@@ -74,10 +81,18 @@ func (a *account) ended(name string) bool {
 	return a.listed && !live
 }
 
-// offers reports whether the type can be rented, as far as is known.
-func (a *account) offers(machineType string, now time.Duration) bool {
+// sells reports whether the cloud has such a type. Until it has said, the saved catalog is believed.
+func (a *account) sells(machineType string) bool {
+	if !a.listed {
+		return a.leader.opts.Provider != nil && a.leader.state.Settings.Catalog.Type(machineType) != nil
+	}
+	return slices.Contains(a.types, machineType)
+}
+
+// scarce reports whether the cloud has none of a type to rent just now, as far as is known.
+func (a *account) scarce(machineType string, now time.Duration) bool {
 	until, shunned := a.shunned[machineType]
-	return a.leader.opts.Provider != nil && !slices.Contains(a.soldOut, machineType) && (!shunned || now >= until)
+	return slices.Contains(a.soldOut, machineType) || (shunned && now < until)
 }
 
 // forget deals with a name that the configuration doesn't list. If it is on the ledger, it is an orphan.
@@ -125,8 +140,9 @@ func (a *account) end(changed bool, err error) {
 			l.env.Log().Warn("a call to the cloud failed", "err", err)
 		}
 		a.nextList = l.env.Now() + retryAfter
-	} else {
-		a.answered = l.env.Now()
+	}
+	if !errors.Is(err, provider.ErrNoReply) {
+		a.reached = l.env.Now()
 	}
 	a.calling, a.renting, a.settled = false, false, err == nil
 	if err == nil && changed {
@@ -146,7 +162,7 @@ func (a *account) list() {
 				}
 			}
 			a.learn(got.Leases)
-			a.cursor, a.soldOut, a.listed = got.Cursor, got.SoldOut, true
+			a.cursor, a.types, a.soldOut, a.listed = got.Cursor, got.Types, got.SoldOut, true
 			a.ahead = got.Now - l.env.Now()
 		} else {
 			a.cursor = 0 // the cloud that answers next may not be the one that gave the cursor

@@ -53,6 +53,8 @@ type Settings struct {
 	Registrars []string  `json:"registrars"` // addresses
 	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
 	Speeds map[string]float64 `json:"speeds,omitempty"`
+	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
+	Retiring []string `json:"retiring,omitempty"`
 	// RealModel says that a machine with a real model has joined, so no simulated one is rented, rated or given calls.
 	RealModel bool `json:"real_model,omitempty"`
 }
@@ -87,6 +89,7 @@ type Config struct {
 	Roster   config.Roster `json:"roster"`
 	// Retired names the dispatchers that were removed. They rejoin the roster only by restarting.
 	Retired []string `json:"retired,omitempty"`
+	Cutoff  Cutoff   `json:"cutoff,omitzero"`
 
 	machines map[string]Machine
 	// passing and tallies let the leader's routine work skip the machines that simply serve.

@@ -40,8 +40,8 @@ type Controller struct {
 	member *consensus.Member
 	leader *leader // nil unless this member leads
 
-	nextYield time.Duration
-	editedAt  map[uint64]time.Duration // when it applied each version in state.SetIn
+	understudy *understudy
+	editedAt   map[uint64]time.Duration // when it applied each version in state.SetIn
 }
 
 // Status is what one controller knows beyond the saved configuration.
@@ -64,6 +64,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 		return nil, err
 	}
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
+	c.understudy = newUnderstudy(c)
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
@@ -130,6 +131,7 @@ func (c *Controller) changed(s consensus.Status) {
 }
 
 func (c *Controller) saved() {
+	c.understudy.arm()
 	c.timeEdits()
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)
@@ -154,6 +156,7 @@ func (c *Controller) unreadable(err error) {
 func (c *Controller) accept(conn node.Conn) node.Handler {
 	switch {
 	case conn.Peer().Role == node.Dispatcher:
+		c.understudy.dialedByDispatcher()
 		return &link{controller: c, conn: conn}
 	case c.opts.Consensus.Accept != nil:
 		return c.opts.Consensus.Accept(conn)

@@ -40,6 +40,7 @@ type standIn struct {
 	*fleet
 	name        string
 	node        *virtual.Node
+	uplink      *uplink.Link
 	view        *config.View
 	reported    map[string]config.MachineState
 	unreachable bool // by workers
@@ -64,10 +65,22 @@ func (f *fleet) addDispatcher() {
 
 func (d *standIn) boot() {
 	d.node, d.view, d.reported = d.world.Start(node.Peer{Role: node.Dispatcher, Name: d.name}), nil, nil
-	uplink.New(d.node, uplink.Options{
+	if _, err := d.node.Listen(d.name, func(node.Conn) node.Handler { return d }); err != nil {
+		panic(err)
+	}
+	d.uplink = uplink.New(d.node, uplink.Options{
 		Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name},
 		OnView: func(v *config.View) { d.view = v }, Summarize: d.summarize,
 	})
+}
+
+func (*standIn) Opened(node.Conn)        {}
+func (*standIn) Closed(node.Conn, error) {}
+
+func (d *standIn) Frame(c node.Conn, _ byte, body []byte) {
+	if err := d.uplink.ServeRelay(c, body); err != nil {
+		panic(err)
+	}
 }
 
 func (f *fleet) Start(m cloud.Machine)    { f.running[m.Name] = m }
@@ -116,7 +129,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 	}
 	for _, name := range sortedKeys(d.reported) {
 		if states[name] == "" && !full {
-			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone, To: d.holder(name)})
+			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone})
 		}
 	}
 	d.reported = states

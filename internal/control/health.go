@@ -1,39 +1,49 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"larkspur/internal/config"
+	"larkspur/internal/node"
 )
 
 const (
-	// quietAfter is when a dispatcher that sends no summary counts as silent.
+	// quietAfter is when a dispatcher that sends no summary counts as silent: eight summaries.
 	quietAfter = 2 * time.Second
+	// lostAfter is how long a dispatcher may be silent, while others are heard, before the machines that it last
+	// reported stop counting. One that has only lost its way to the leader reports through a peer within 2 s.
+	lostAfter = 3 * time.Second
 	// missingAfter is how long a machine may be at no dispatcher and still count. A move between two takes less.
 	missingAfter = 2 * time.Second
 )
 
-// health knows which machines are serving, from what dispatchers report.
+// health knows which machines are serving, from what dispatchers report. A dispatcher claims a machine while it sends
+// it calls.
 //
 // Each dispatcher's claims are kept apart. Reports from two of them can arrive in any order, so with a single owner
 // for each machine, a late "gone" from the old one would cancel the "serving" from the new.
+//
+// Silence counts against a dispatcher or a machine only while some dispatcher is heard. When none is, the fault is
+// likelier to be the leader's own, and what it last knew stands.
 type health struct {
 	cells map[string]*cell
-	// inherited holds the machines that were serving under the previous leader, and that no one has reported since.
+	// inherited holds the machines that were up under the previous leader, and that no dispatcher has claimed since.
 	inherited map[string]struct{}
-	pool      int // how many were inherited
 	began     time.Duration
-	heard     time.Duration // from any dispatcher
-	complete  bool          // every dispatcher in the roster has reported
+	// Some dispatcher has been heard, with no gap of quietAfter, from hearing until heard. hearing is Never at first.
+	hearing, heard time.Duration
+	complete       bool // every dispatcher in the roster has reported
 
-	claims map[string]int           // how many cells claim each machine, inherited included
-	lost   map[string]time.Duration // when the last claim ended
-	own    map[string]string        // the types of the operator's machines
-	bound  map[string]string        // the dispatcher that each machine left for, until one claims it
+	claims   map[string]int           // how many cells claim each machine, inherited included
+	lost     map[string]time.Duration // when the last claim ended
+	relapses map[string]relapse
+	own      map[string]config.Machine // the operator's machines
+	notices  map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
 	// sawReal says that a machine with a real model has been reported, in any state.
 	sawReal bool
-	// blind says that a silent dispatcher seems to be serving still, so machines may have moved to it unseen.
+	// blind says that the summaries may not cover the whole load, because a dispatcher with machines is silent.
 	blind bool
 }
 
@@ -43,17 +53,24 @@ type cell struct {
 	died     bool // its connection closed while it was reporting, which a partition or a freeze doesn't do
 }
 
+// relapse is kept for a machine that has been silent lately. Once back, it works its absence off second for second,
+// and what is left is added to its next one. So one that is silent most of the time is replaced, however often it returns.
+type relapse struct {
+	silent    bool
+	workedOff time.Duration // when, unless it is silent
+}
+
 func newHealth(c *Config, now time.Duration) *health {
 	h := &health{
-		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, heard: now,
-		claims: map[string]int{}, lost: map[string]time.Duration{}, own: map[string]string{}, bound: map[string]string{},
+		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, hearing: node.Never, heard: now,
+		claims: map[string]int{}, lost: map[string]time.Duration{}, relapses: map[string]relapse{},
+		own: map[string]config.Machine{}, notices: map[string]time.Duration{},
 	}
 	for name, m := range c.machines {
 		if !m.coming() {
 			h.claim(h.inherited, name)
 		}
 	}
-	h.pool = len(h.inherited)
 	return h
 }
 
@@ -65,20 +82,21 @@ func (h *health) claim(set map[string]struct{}, name string) {
 	}
 }
 
-func (h *health) disclaim(set map[string]struct{}, name string, now time.Duration) {
+// disclaim ends a claim, as of a time that may be past.
+func (h *health) disclaim(set map[string]struct{}, name string, at time.Duration) {
 	if _, ok := set[name]; !ok {
 		return
 	}
 	delete(set, name)
 	if h.claims[name]--; h.claims[name] == 0 {
 		delete(h.claims, name)
-		h.lost[name] = now
+		h.lost[name] = at
 	}
 }
 
-func (h *health) disclaimAll(set map[string]struct{}, now time.Duration) {
+func (h *health) disclaimAll(set map[string]struct{}, at time.Duration) {
 	for name := range set {
-		h.disclaim(set, name, now)
+		h.disclaim(set, name, at)
 	}
 }
 
@@ -89,24 +107,51 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 		c = &cell{machines: map[string]struct{}{}}
 		h.cells[dispatcher] = c
 	}
+	if h.hearing == node.Never || now-h.heard >= quietAfter {
+		h.hearing = now
+	}
 	h.heard, c.heard, c.died = now, now, false
+	unlisted := map[string]struct{}{}
 	if s.Full {
-		h.disclaimAll(c.machines, now)
+		unlisted = maps.Clone(c.machines)
 	}
 	for _, m := range s.Machines {
-		h.sawReal = h.sawReal || m.Model.Real
-		if m.State == config.Serving {
-			h.claim(c.machines, m.Name)
-			if m.Own {
-				h.own[m.Name] = m.Type
-			}
-		} else {
-			h.disclaim(c.machines, m.Name, now)
-			if m.State == config.Gone && m.To != "" {
-				h.bound[m.Name] = m.To
-			}
+		delete(unlisted, m.Name)
+		h.hearOf(c, m, now)
+	}
+	for name := range unlisted {
+		h.disclaim(c.machines, name, now)
+	}
+}
+
+func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
+	h.sawReal = h.sawReal || m.Model.Real
+	if m.Notice > 0 {
+		h.notices[m.Name] = now + m.Notice
+	}
+	switch r, relapsed := h.relapses[m.Name]; m.State {
+	case config.Serving:
+		if r.silent {
+			h.relapses[m.Name] = relapse{workedOff: now + min(h.absence(m.Name, now), deadAfter)}
+		}
+		if h.claim(c.machines, m.Name); m.Own {
+			h.own[m.Name] = m
 		}
 		h.disclaim(h.inherited, m.Name, now)
+	case config.Silent:
+		since := now
+		if relapsed && !r.silent {
+			since -= max(0, r.workedOff-now)
+		}
+		if _, claimed := c.machines[m.Name]; claimed {
+			h.relapses[m.Name] = relapse{silent: true}
+		}
+		h.disclaim(c.machines, m.Name, since)
+	case config.Drained:
+		h.disclaim(c.machines, m.Name, now)
+		h.disclaim(h.inherited, m.Name, now)
+	case config.Gone:
+		h.disclaim(c.machines, m.Name, now)
 	}
 }
 
@@ -117,60 +162,44 @@ func (h *health) hungUp(dispatcher string, now time.Duration) {
 	}
 }
 
-// follow credits a silent dispatcher with the machines that it welcomed. It can't report them, and they would otherwise
-// be out of the rating for as long as it was cut off from the controllers, while they served.
-func (h *health) follow(now time.Duration) {
-	for name, to := range h.bound {
-		c := h.cells[to]
-		switch {
-		case h.attached(name) || c == nil || c.died:
-		case !h.reporting(to, now):
-			h.claim(c.machines, name)
-		case h.absence(name, now) < missingAfter:
-			continue
-		}
-		discard(&h.bound, name)
+// watched returns for how long since a time the leader has been hearing dispatchers without a break.
+func (h *health) watched(since time.Duration) time.Duration {
+	if h.hearing == node.Never {
+		return 0
 	}
+	return max(0, h.heard-max(since, h.hearing))
 }
 
-// judge decides what to believe of silent dispatchers. Workers leave one that is dead or frozen within a second, and
-// show up elsewhere. If most have not, it is only cut off from the controllers, and its claims stand.
+// judge ends the claims of the dispatchers that are lost. Those of their machines that are alive show up elsewhere.
 func (h *health) judge(roster *config.Roster, now time.Duration) {
-	h.follow(now)
 	h.blind = false
 	for _, c := range h.cells {
-		if now-c.heard < quietAfter || len(c.machines) == 0 {
-			continue
-		}
-		moved := 0
-		for name := range c.machines {
-			if h.claims[name] > 1 {
-				moved++
-			}
-		}
-		if c.died || 2*moved >= len(c.machines) {
+		switch {
+		case now-c.heard < quietAfter || len(c.machines) == 0:
+		case h.watched(c.heard) >= lostAfter:
+			h.disclaimAll(c.machines, c.heard)
+		case c.died:
 			h.disclaimAll(c.machines, now)
-		} else {
+		default:
 			h.blind = true
 		}
 	}
 	h.complete = h.complete ||
 		!slices.ContainsFunc(roster.Dispatchers, func(d config.Dispatcher) bool { return h.cells[d.Name] == nil })
-	if len(h.inherited) == 0 {
-		return
+	if watched := h.watched(h.began); watched >= lostAfter || (h.complete && watched >= missingAfter) {
+		h.disclaimAll(h.inherited, h.hearing)
 	}
-	underHalfACell := 2*len(h.inherited)*len(roster.Dispatchers) < h.pool
-	if h.complete || (underHalfACell && h.informed(now)) {
-		// They have been absent for a while already.
-		h.disclaimAll(h.inherited, now-missingAfter/2)
-	} else {
-		h.blind = true
-	}
+	h.blind = h.blind || (len(h.inherited) > 0 && !h.complete)
+	maps.DeleteFunc(h.relapses, func(_ string, r relapse) bool { return !r.silent && r.workedOff <= now })
+}
+
+func (h *health) heardWithin(dispatcher string, span, now time.Duration) bool {
+	c := h.cells[dispatcher]
+	return c != nil && now-c.heard < span
 }
 
 func (h *health) reporting(dispatcher string, now time.Duration) bool {
-	c := h.cells[dispatcher]
-	return c != nil && now-c.heard < quietAfter
+	return h.heardWithin(dispatcher, quietAfter, now)
 }
 
 // attached reports whether a dispatcher sends the machine calls.
@@ -186,13 +215,14 @@ func (h *health) absence(name string, now time.Duration) time.Duration {
 
 // forget drops what is known of a machine that the configuration doesn't list, once it can't be merely moving.
 func (h *health) forget(name string, now time.Duration) {
+	discard(&h.notices, name)
 	if h.absence(name, now) >= missingAfter {
 		discard(&h.lost, name)
 		delete(h.own, name)
-		discard(&h.bound, name)
+		delete(h.relapses, name)
 	}
 }
 
-// informed reports whether the dispatchers have had time to find this leader. Before that it would put machines that
-// its predecessor had found missing back in the rating, and leave out the operator's own.
+// informed reports whether the dispatchers have had time to find this leader. Before that it would leave the operator's
+// own machines out of the rating.
 func (h *health) informed(now time.Duration) bool { return h.complete || now-h.began >= 2*quietAfter }

@@ -58,21 +58,23 @@ func TestABriefFreezeCostsNoMachine(t *testing.T) {
 	r.expect(r.count(cloud.Released) == 0, "it was released")
 }
 
+var fromControllers = cut.Rule{Roles: []node.Role{node.Controller}}
+
 func TestDispatcherFaultsCostNoMachineAndNoRating(t *testing.T) {
 	for name, fault := range map[string]func(r *rig, d *standIn){
 		"killed":               func(_ *rig, d *standIn) { d.node.Kill() },
 		"restarted":            func(_ *rig, d *standIn) { d.node.Kill(); d.boot() },
 		"frozen":               func(_ *rig, d *standIn) { d.node.Pause(); d.unreachable = true },
 		"cut from workers":     func(_ *rig, d *standIn) { d.unreachable = true },
-		"cut from controllers": func(_ *rig, d *standIn) { d.node.Cut(cut.Rule{}) },
+		"cut from controllers": func(_ *rig, d *standIn) { d.node.Cut(fromControllers) },
 		"cut from controllers as its machines come back": func(r *rig, d *standIn) {
 			d.unreachable = true
 			r.RunFor(5 * time.Second)
 			d.unreachable = false
-			d.node.Cut(cut.Rule{})
+			d.node.Cut(fromControllers)
 		},
 		"cut from controllers, whose leader then dies": func(r *rig, d *standIn) {
-			d.node.Cut(cut.Rule{})
+			d.node.Cut(fromControllers)
 			r.nodes[r.leading()].Kill()
 		},
 	} {

@@ -13,9 +13,6 @@ const (
 	roundEvery = 250 * time.Millisecond
 	// gatherFor is how long the first pool waits for the expected dispatchers, once one has joined.
 	gatherFor = 5 * time.Second
-	// A leader steps aside after yieldAfter without the cloud, or without any dispatcher. A controller does that at most
-	// once in yieldEvery, because the others may be no better off.
-	yieldAfter, yieldEvery = 4 * time.Second, time.Minute
 )
 
 // leader is one term of leadership. All that it holds is relearned by the next one.
@@ -36,7 +33,8 @@ type leader struct {
 	busy, skipped bool
 	// entered is when this leader first saw each passing machine in its present stage.
 	entered  map[string]entry
-	gathered time.Duration // when to stop waiting for dispatchers; 0 until one has joined
+	gathered time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
+	retrials map[string]*retrial // by type
 	steering
 	rater
 	// impatience calls late, when the work that a round waits for takes too long.
@@ -50,7 +48,7 @@ type entry struct {
 }
 
 func newLeader(c *Controller, term uint64) *leader {
-	l := &leader{Controller: c, term: term, entered: map[string]entry{}}
+	l := &leader{Controller: c, term: term, entered: map[string]entry{}, retrials: map[string]*retrial{}}
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.account = newAccount(l)
 	l.gauges = newGauges(c.env.Now())
@@ -86,7 +84,6 @@ func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.account.call()
-	l.yieldIfCutOff(now)
 	if l.skipped = l.busy; l.busy {
 		return
 	}
@@ -106,25 +103,15 @@ func (l *leader) round() {
 		l.health.judge(&l.state.Roster, now)
 		l.advance(d, now)
 		l.keepToRealModel(d)
+		l.dropRetired(d)
 		l.readGauges(d, now)
+		l.expireSpeeds(d, now)
+		l.noteCutoff(d, now)
 	}
 	l.busy = true
 	l.steer(d, r != nil, func(p plan.Plan) {
 		l.rate(d, func() { l.conclude(d, r, p) })
 	})
-}
-
-// yieldIfCutOff hands the leadership on if this controller has a majority and little else. Otherwise a reclaim notice,
-// or a dead machine, would go unseen for as long as the partition lasted.
-func (l *leader) yieldIfCutOff(now time.Duration) {
-	deaf := len(l.state.Roster.Dispatchers) > 0 && now-l.health.heard > yieldAfter
-	// Only the cloud could tell a successor when a notice ends, so a leader that knows stays on.
-	unserved := l.opts.Provider != nil && l.state.Version.Number > 0 && now-l.account.answered > listEvery+yieldAfter && !l.knowsOfNotice()
-	if (deaf || unserved) && now >= l.nextYield {
-		l.env.Log().Warn("stepping aside", "hears_dispatchers", !deaf, "reaches_cloud", !unserved)
-		l.nextYield = now + yieldEvery
-		l.member.Yield()
-	}
 }
 
 // found saves version 1.

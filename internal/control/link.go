@@ -44,6 +44,7 @@ func (k *link) turnAway() {
 func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	l := k.controller.leader
 	var s config.Summary
+	var relayed uplink.Relayed
 	switch {
 	case l == nil:
 		k.turnAway()
@@ -52,11 +53,9 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case kind == uplink.KindSummary && k.sent > 0 && json.Unmarshal(body, &s) == nil:
 		k.version = s.Version
 		k.conn.Reserve(uplink.KindAck, 0, 0)
-		l.health.hear(k.join.Name, &s, l.env.Now())
-		l.gauges.hear(k.join.Name, &s)
-		if l.opts.OnSummary != nil {
-			l.opts.OnSummary(k.join.Name, &s)
-		}
+		l.hear(k.join.Name, &s)
+	case kind == uplink.KindRelayed && k.sent > 0 && json.Unmarshal(body, &relayed) == nil:
+		l.hearRelayed(&relayed)
 	default:
 		l.env.Log().Warn("bad frame from a dispatcher", "peer", k.conn.Peer().Name, "kind", kind)
 		k.turnAway()

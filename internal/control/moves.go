@@ -38,14 +38,14 @@ func choose(s *situation, previous *moves) *moves {
 	if previous != nil && reflect.DeepEqual(s.question(), previous.question()) {
 		m.target = previous.target
 	} else {
-		m.target = s.target()
+		m.target = s.successor()
 	}
 	if s.Free < 0 {
 		return m // evict comes first
 	}
 	paid, blocked := m.rentWhatFits()
 	m.dropSpare()
-	if blocked > 0 && !m.any(func(k stock) bool { return k.Leaving > 0 }) {
+	if blocked > 0 && !m.any(func(k stock) bool { return k.Leaving > 0 || (k.OnTrial && k.Serving > 0) }) {
 		m.makeRoom(paid, blocked)
 	}
 	return m
@@ -78,9 +78,9 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 // dropSpare gives up what the target has no place for, once the target itself is serving. Until then a spare machine
 // is the bridge to it, even one that is still booting: it may be up sooner than its cheaper successor.
 func (m *moves) dropSpare() {
-	behind := 0 // types that have fewer machines serving than the target
+	behind := 0 // types that have fewer machines serving than the target, or are on trial
 	for i, k := range m.Stock {
-		if k.Serving < m.wanted(i) {
+		if k.Serving < m.wanted(i) || (k.OnTrial && m.wanted(i) > 0) {
 			behind++
 		}
 	}
@@ -134,8 +134,11 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	switch {
 	case m.Waves > 1:
 		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
-	case m.Waves == 0 && paid+freed == 0 && goal > worthADip*m.ratingLeft():
-		dip(spare, min(blocked, m.Settings.Budget/dipWaves), true)
+	case m.Waves == 0 && paid+freed == 0 && (goal > worthADip*m.ratingLeft() || len(m.Settings.Retiring) > 0):
+		served := m.ratingLeft() > 0
+		if dip(spare, min(blocked, m.Settings.Budget/dipWaves), true); served && m.ratingLeft() == 0 {
+			clear(m.dropServing) // no swap is worth an outage
+		}
 	}
 }
 

@@ -23,7 +23,7 @@ type Edit struct {
 	DemandQPS *float64 `json:"demand_qps,omitempty"`
 	// Auto makes the demand follow the load, from DemandQPS if that is set too.
 	Auto bool `json:"auto,omitempty"`
-	// Catalog replaces the catalog. Machines of a type that it lacks are drained.
+	// Catalog replaces the catalog. Machines of a type that it lacks are replaced, and then drained.
 	Catalog *catalog.Catalog `json:"catalog,omitempty"`
 	// Prices sets the price of new rentals, by type.
 	Prices map[string]catalog.Money `json:"prices,omitempty"`
@@ -112,7 +112,12 @@ func (l *leader) edit(d *draft, e Edit) error {
 		s.Auto, s.Pool = true, nil
 		d.note("demand set to follow the load")
 	}
-	if err := editCatalog(d, s, e); err != nil {
+	if e.Catalog != nil {
+		if err := l.replaceCatalog(d, *e.Catalog); err != nil {
+			return err
+		}
+	}
+	if err := editPrices(d, s, e); err != nil {
 		return err
 	}
 	if err := s.check(); err != nil {
@@ -139,16 +144,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 	return nil
 }
 
-func editCatalog(d *draft, s *Settings, e Edit) error {
-	if e.Catalog != nil {
-		s.Catalog, s.Speeds = *e.Catalog, nil
-		d.note("catalog set to %q", s.Catalog.Name)
-		for _, m := range d.base.Pool() {
-			if s.Catalog.Type(m.Type) == nil && !m.leaving() {
-				d.move(m, Draining, "no longer in the catalog")
-			}
-		}
-	}
+func editPrices(d *draft, s *Settings, e Edit) error {
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for _, name := range sortedKeys(e.Prices) {
 		t := s.Catalog.Type(name)
@@ -163,8 +159,8 @@ func editCatalog(d *draft, s *Settings, e Edit) error {
 
 func (l *leader) drainByName(d *draft, name string) error {
 	m, ok := d.machine(name)
-	if machineType, own := l.health.own[name]; own && !ok {
-		m, ok = Machine{Name: name, Type: machineType, Own: true}, true
+	if own, known := l.health.own[name]; known && !ok {
+		m, ok = Machine{Name: name, Type: own.Type, Own: true}, true
 	}
 	switch {
 	case !ok:

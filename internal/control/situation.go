@@ -41,8 +41,10 @@ type stock struct {
 	Leaving   int           // no longer in the rating, but still in the quota
 	Own       int
 
-	SoldOut bool
-	Slow    bool // it can't boot before the shortest notice ends
+	SoldOut bool // none can be rented, for whatever reason
+	Scarce  bool // it is sold out only for now
+	Slow    bool // it boots too slowly to replace the warned machines
+	OnTrial bool // its speed has expired, and its new machines are still to be measured
 }
 
 func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
@@ -74,7 +76,10 @@ func (l *leader) survey(d *draft) *situation {
 	}
 	for i, t := range settings.Catalog.Types {
 		saved := d.base.tallies[group{t.Name, Serving}]
-		s.Stock[i] = stock{Serving: saved.count, HeldPrice: saved.price, SoldOut: settings.RealModel || !l.account.offers(t.Name, now)}
+		rents, scarce := l.rents(settings, t.Name), l.account.scarce(t.Name, now)
+		s.Stock[i] = stock{
+			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(t.Name),
+		}
 	}
 	notice := node.Never
 	for name := range l.exceptions(d) {
@@ -104,9 +109,18 @@ func (l *leader) survey(d *draft) *situation {
 			k.Leaving++
 		}
 	}
-	for name, machineType := range l.health.own {
-		if _, listed := d.machine(name); !listed && l.health.absence(name, now) < missingAfter {
-			of(machineType).Own++
+	for name, m := range l.health.own {
+		if _, listed := d.machine(name); !listed && l.health.absence(name, now) < missingAfter && m.Model.Real == settings.RealModel {
+			of(m.Type).Own++
+		}
+	}
+	// A machine that no dispatcher has claimed in this term may keep a rating up, but not raise it: the previous leader
+	// may have found it missing.
+	for name := range l.health.inherited {
+		m, _ := d.machine(name)
+		if k := of(m.Type); m.lasting() && k.Serving > 0 && k.Serving+k.Warned+k.Own > d.base.Rating.Healthy[m.Type] {
+			k.Serving--
+			k.Missing++
 		}
 	}
 	if notice != node.Never {
@@ -129,18 +143,49 @@ func (l *leader) exceptions(d *draft) map[string]struct{} {
 
 // fit works out what there is time for within a notice.
 func (s *situation) fit(notice time.Duration) {
-	slowest := time.Duration(0)
+	s.Waves, s.Brief = 1, notice < briefNotice
+	slowest, allowed := time.Duration(0), max(notice-bootMargin, s.quickestCover(notice))
 	for i, t := range s.Settings.Catalog.Types {
 		k := &s.Stock[i]
-		k.Slow = t.Boot+bootMargin > notice
-		if !k.Slow && !k.SoldOut && (t.MaxCount == 0 || k.held() < t.MaxCount) {
+		k.Slow = t.Boot > allowed
+		if t.Boot+bootMargin <= notice && !k.SoldOut && (t.MaxCount == 0 || k.held() < t.MaxCount) {
 			slowest = max(slowest, t.Boot+bootMargin)
 		}
 	}
-	s.Waves, s.Brief = 1, notice < briefNotice
 	if slowest > 0 {
 		s.Waves += min(int(notice/slowest), maxWaves-1)
 	}
+}
+
+// quickestCover returns the least boot time for which the types that can be rented now could do the warned machines' work.
+// It matters when none is sure to be in time: the gap is then as short as it can be, and often there is none. The result is
+// negative if there is no such time, or if new machines of the warned types are up as soon, once their quota is free.
+func (s *situation) quickestCover(notice time.Duration) time.Duration {
+	types, best := s.Settings.Catalog.Types, node.Never
+	needed := s.limit(s.pool(func(_ int, k stock) int { return k.Warned }))
+	for _, t := range types {
+		could := s.pool(func(i int, k stock) int {
+			if k.SoldOut || types[i].Boot > t.Boot {
+				return 0
+			}
+			return k.Coming + k.room(&types[i], s.Settings.Budget)
+		})
+		if s.limit(could) >= needed {
+			best = min(best, t.Boot)
+		}
+	}
+	renewed := time.Duration(0)
+	for i, k := range s.Stock {
+		if k.Warned > 0 && k.SoldOut {
+			renewed = node.Never
+		} else if k.Warned > 0 {
+			renewed = max(renewed, notice+lastCall+types[i].Boot)
+		}
+	}
+	if best == node.Never || (s.Brief && renewed <= best+briefNotice) {
+		return -1
+	}
+	return best
 }
 
 // maxWaves bounds the waves where machines boot at once.

@@ -6,7 +6,7 @@ import "time"
 const bootGrace = time.Minute
 
 // booting waits for a dispatcher to report the machine.
-func (l *leader) booting(d *draft, m Machine, age time.Duration) {
+func (l *leader) booting(d *draft, m Machine) {
 	switch t := d.settings().Catalog.Type(m.Type); {
 	case l.account.ended(m.Name):
 		d.remove(m, "reclaimed")
@@ -14,7 +14,7 @@ func (l *leader) booting(d *draft, m Machine, age time.Duration) {
 		d.move(m, Serving, "up")
 	case l.account.leases[m.Name].warned:
 		d.move(m, Draining, "warned while booting")
-	case age > t.Boot+bootGrace+l.doubt():
+	case l.health.watched(l.entered[m.Name].at) > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
 	}
 }

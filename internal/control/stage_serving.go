@@ -5,18 +5,19 @@ import "time"
 const (
 	// deadAfter is how long a machine is at no dispatcher before it is given up. A shorter freeze costs less than a boot.
 	deadAfter = 8 * time.Second
-	// doubtFor is added when the fault may well be a dispatcher's.
-	doubtFor = 2 * time.Minute
+	// allDeadAfter takes its place while no machine at all is attached, when the fault is likelier to be the network's.
+	// It is as long as it can be, since replacements must be booting 20 s after a fault.
+	allDeadAfter = 13 * time.Second
 )
 
 // serving watches for the end of a machine, announced or not.
-func (l *leader) serving(d *draft, m Machine, now time.Duration) {
-	switch {
+func (l *leader) serving(d *draft, m Machine) {
+	switch _, warned := l.reclaimAt(m.Name); {
 	case l.account.ended(m.Name):
 		d.remove(m, "reclaimed")
-	case l.account.leases[m.Name].warned:
+	case warned:
 		d.move(m, Warned, "warned")
-	case l.dead(m, now):
+	case l.dead(m):
 		d.move(m, Draining, "dead")
 	default:
 		discard(&l.account.news, m.Name)
@@ -24,15 +25,12 @@ func (l *leader) serving(d *draft, m Machine, now time.Duration) {
 	}
 }
 
-func (l *leader) dead(m Machine, now time.Duration) bool {
-	return l.health.absence(m.Name, now) > deadAfter+l.doubt()
-}
-
-// doubt is the extra time that an absent machine gets. It may be serving at a dispatcher that we can't hear. And if
-// no machine at all is attached, it is likelier that the dispatchers are cut off than that every machine has died.
-func (l *leader) doubt() time.Duration {
-	if l.health.blind || (len(l.health.claims) == 0 && l.state.Version.Machines > 1) {
-		return doubtFor
+// dead reports whether a machine has been of no use to any dispatcher for so long that it should be replaced.
+func (l *leader) dead(m Machine) bool {
+	patience := deadAfter
+	if len(l.health.claims) == 0 && l.state.Version.Machines > 1 {
+		patience = allDeadAfter
 	}
-	return 0
+	since, lost := l.health.lost[m.Name]
+	return lost && l.health.watched(since) > patience
 }

@@ -6,30 +6,29 @@ import "time"
 const lastCall = 3 * time.Second
 
 // warned lets a machine serve until the cloud takes it. Moves may drain it sooner, once its replacement is up.
-func (l *leader) warned(d *draft, m Machine, now time.Duration) {
+func (l *leader) warned(d *draft, m Machine) {
 	switch {
 	case l.account.ended(m.Name):
 		d.remove(m, "reclaimed")
-	case l.dead(m, now):
+	case l.dead(m):
 		d.move(m, Draining, "dead")
 	}
 }
 
-// noticeLeft returns how much longer a warned machine may be counted on.
-func (l *leader) noticeLeft(name string, now time.Duration) time.Duration {
-	if !l.account.listed {
-		// A new leader doesn't know yet. It gives the cloud a moment to answer, and then assumes the worst.
-		return l.health.began + lastCall - now
+// reclaimAt returns when a machine's notice ends, if the cloud or the machine's own dispatcher has told this leader of one.
+func (l *leader) reclaimAt(name string) (at time.Duration, known bool) {
+	if lease := l.account.leases[name]; lease.warned {
+		return lease.end, true
 	}
-	return l.account.leases[name].end - lastCall - now
+	at, known = l.health.notices[name]
+	return at, known
 }
 
-// knowsOfNotice reports whether the leader has heard of a reclaim that is still to come.
-func (l *leader) knowsOfNotice() bool {
-	for name := range l.state.passing {
-		if lease := l.account.leases[name]; lease.warned && lease.end > l.env.Now() {
-			return true
-		}
+// noticeLeft returns how much longer a warned machine may be counted on.
+func (l *leader) noticeLeft(name string, now time.Duration) time.Duration {
+	if at, known := l.reclaimAt(name); known {
+		return at - lastCall - now
 	}
-	return false
+	// A new leader doesn't know yet. It waits a moment to be told, and then assumes the worst.
+	return l.health.began + lastCall - now
 }

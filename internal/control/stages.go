@@ -24,11 +24,11 @@ func (l *leader) advance(d *draft, now time.Duration) {
 		case Requested:
 			l.requested(d, m)
 		case Booting:
-			l.booting(d, m, age)
+			l.booting(d, m)
 		case Serving:
-			l.serving(d, m, now)
+			l.serving(d, m)
 		case Warned:
-			l.warned(d, m, now)
+			l.warned(d, m)
 		case Draining, Evicted:
 			l.draining(d, m, age)
 		}
@@ -41,6 +41,7 @@ func (l *leader) unsettled() []string {
 	names = slices.AppendSeq(names, maps.Keys(l.entered))
 	names = slices.AppendSeq(names, maps.Keys(l.health.lost))
 	names = slices.AppendSeq(names, maps.Keys(l.account.news))
+	names = slices.AppendSeq(names, maps.Keys(l.health.notices))
 	slices.Sort(names)
 	return slices.Compact(names)
 }

@@ -26,6 +26,7 @@ type change struct {
 	Rating   *Rating        `json:"rating,omitempty"`
 	Roster   *config.Roster `json:"roster,omitempty"`
 	Retired  []string       `json:"retired,omitempty"` // goes with Roster
+	Cutoff   *Cutoff        `json:"cutoff,omitempty"`
 	// A name appears at most once in Put and Remove together.
 	Put    []Machine `json:"put,omitempty"`
 	Remove []string  `json:"remove,omitempty"`
@@ -106,6 +107,9 @@ func (s *state) Apply(command []byte) any {
 	}
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
+	}
+	if ch.Cutoff != nil {
+		s.Cutoff = *ch.Cutoff
 	}
 	if ch.Roster != nil {
 		s.Roster, s.Retired = *ch.Roster, ch.Retired

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/node"
+	"larkspur/internal/uplink"
 	"larkspur/internal/wire"
 )
 
@@ -62,6 +63,8 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		if err = m.Parse(body); err == nil {
 			c.claim(m)
 		}
+	case uplink.KindRelay:
+		err = c.d.uplink.ServeRelay(c.conn, body)
 	default:
 		err = fmt.Errorf("unknown frame kind %d", kind)
 	}

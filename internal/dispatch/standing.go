@@ -117,6 +117,8 @@ func (d *Dispatcher) review() {
 		why = "this dispatcher can't reach the registrars"
 	} else if heard == 0 && d.claimer.MostClients() > 0 {
 		why = "clients reach other dispatchers, and not this one"
+	} else if d.uplink.Isolated() {
+		why = "this dispatcher reaches neither a leader nor another dispatcher"
 	}
 	if s.useless == "" {
 		s.uselessSince = now

@@ -101,8 +101,12 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		s.Machines = nil
 	}
 	for _, w := range d.workers {
-		if full && w.machine != nil && !w.left {
-			s.Machines = append(s.Machines, w.config)
+		if warned := w.retireAt != node.Never; (full || warned) && w.machine != nil && !w.left {
+			m := w.config
+			if warned {
+				m.Notice = max(1, w.retireAt-now)
+			}
+			s.Machines = append(s.Machines, m)
 		}
 		if w.serving {
 			w.weigh()

@@ -81,7 +81,6 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		w.warn(now, left)
 		return err
 	case wire.KindLeave:
-		w.config.To = string(body)
 		w.leave(now)
 		return nil
 	default:

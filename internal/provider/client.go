@@ -15,6 +15,7 @@ const (
 	KindList                    // controller: Request
 	KindReply                   // cloud: Reply, one for each request, in order
 	KindNotice                  // cloud, empty: a reclaim was announced or carried out
+	KindPing                    // controller: an empty Request
 )
 
 // Request is the body of a call.
@@ -68,6 +69,11 @@ func (c *Client) Release(f Fence, names []string, done func(error)) {
 // List implements Provider.
 func (c *Client) List(f Fence, cursor uint64, done func(Listing, error)) {
 	c.call(KindList, Request{Fence: f, Cursor: cursor}, func(r Reply, err error) { done(r.Listing, err) })
+}
+
+// Ping implements Provider.
+func (c *Client) Ping(done func(error)) {
+	c.call(KindPing, Request{}, func(_ Reply, err error) { done(err) })
 }
 
 // Watch implements Provider.

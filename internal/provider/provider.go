@@ -74,7 +74,8 @@ type Listing struct {
 	Leases []Lease `json:"leases,omitempty"`
 	// Now is the time on the provider's own clock, which carries on across its restarts.
 	Now time.Duration `json:"now"`
-	// SoldOut names the types that can't be rented at present.
+	// Types names every type that the provider has. SoldOut names those that can't be rented at present.
+	Types   []string `json:"types"`
 	SoldOut []string `json:"sold_out,omitempty"`
 }
 
@@ -87,6 +88,8 @@ type Provider interface {
 	Release(f Fence, names []string, done func(error))
 	// List returns the leases that changed since a cursor, or with cursor 0 every lease that hasn't ended.
 	List(f Fence, cursor uint64, done func(Listing, error))
+	// Ping tells whether the provider can be reached. It has no fence and no effect, so a follower may call it.
+	Ping(done func(error))
 	// Watch sets a function to call when a reclaim is announced or carried out. That only saves waiting for the next List.
 	Watch(notice func())
 }

@@ -61,6 +61,7 @@ type Link struct {
 	version uint64
 	// silence gives up on the connection, or if there is none, dials.
 	silence, report node.Timer
+	relay           *relay
 }
 
 // New starts looking for the leader. Controllers must not be empty.
@@ -69,6 +70,7 @@ func New(env node.Env, opts Options) *Link {
 	l.silence = env.NewTimer(l.dial)
 	l.report = env.NewTimer(func() { l.summarize(false) })
 	l.silence.Set(env.Now())
+	l.relay = newRelay(l)
 	return l
 }
 
@@ -79,6 +81,7 @@ func (l *Link) Connected() bool { return l.joined }
 func (l *Link) Close() {
 	l.hangUp()
 	l.silence.Set(node.Never)
+	l.relay.close()
 }
 
 func (l *Link) hangUp() {
@@ -136,7 +139,7 @@ func (l *Link) view(body []byte) {
 		return
 	}
 	if v.Version > l.version {
-		l.version = v.Version
+		l.version, l.relay.roster = v.Version, v.Roster.Dispatchers
 		l.opts.OnView(v)
 	}
 	if !l.joined && l.conn != nil { // OnView may have closed the link

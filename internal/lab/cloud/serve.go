@@ -29,6 +29,10 @@ func (s session) Closed(conn node.Conn, _ error) {
 }
 
 func (s session) Frame(conn node.Conn, kind byte, body []byte) {
+	if kind == provider.KindPing {
+		checked.SendJSON(conn, provider.KindReply, provider.Reply{})
+		return
+	}
 	var req provider.Request
 	if kind < provider.KindRent || kind > provider.KindList || checked.ReadJSON(kind, body, &req) != nil {
 		s.env.Log().Warn("bad frame from a controller", "peer", conn.Peer().Name, "kind", kind)
@@ -121,7 +125,7 @@ func (c *Cloud) list(req *provider.Request) (provider.Listing, error) {
 			}
 		}
 	}
-	out := provider.Listing{Cursor: uint64(len(c.ledger)), Now: c.opts.Clock()}
+	out := provider.Listing{Cursor: uint64(len(c.ledger)), Now: c.opts.Clock(), Types: c.opts.Catalog.TypeNames()}
 	for _, l := range sorted(changed) {
 		out.Leases = append(out.Leases, c.describe(l))
 	}
