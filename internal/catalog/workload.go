@@ -29,6 +29,11 @@ const QuietPath = 2 * time.Millisecond
 // Hop is the time of one hop that plans assume. Only the sum of the four is known, so each gets a quarter.
 func (d Delay) Hop() time.Duration { return max(d.Path, QuietPath) / 4 }
 
+// AtLeast returns the delay with each of its parts raised to the other's, where that is longer.
+func (d Delay) AtLeast(other Delay) Delay {
+	return Delay{Path: max(d.Path, other.Path), Jitter: max(d.Jitter, other.Jitter)}
+}
+
 // Milliseconds returns the Path that plans assume, and the Jitter, for display.
 func (d Delay) Milliseconds() (path, jitter float64) {
 	return float64(max(d.Path, QuietPath)) / float64(time.Millisecond), float64(d.Jitter) / float64(time.Millisecond)

@@ -76,6 +76,9 @@ func (s *Settings) servable(w catalog.Workload, delay catalog.Delay) catalog.Wor
 func (s *situation) forPlanning() *situation {
 	p, planned, declared := *s, s.Settings.PlannedWorkload(), s.Settings.DeclaredWorkload()
 	p.Settings.Workload, p.Settings.Planned, p.Settings.Declared = s.Settings.servable(*planned, planned.Delay), nil, nil
+	if w := &p.Settings.Workload; !s.Settings.feasible(w.ShortestDeadline(), w.Delay) {
+		w.Delay = declared.Delay // no pool helps while this lasts, so keep the one that will serve when it ends
+	}
 	if s.Settings.keepsDeclared() && !reflect.DeepEqual(p.Settings.Workload.Classes, declared.Classes) {
 		p.Settings.Declared = declared
 	}

@@ -62,7 +62,7 @@ func (p *Provision) Observe(e Evidence) catalog.Workload {
 		next.Classes = wanted.Classes
 	}
 
-	delay := catalog.Delay{Path: max(e.Rated.Delay.Path, e.Declared.Delay.Path), Jitter: max(e.Rated.Delay.Jitter, e.Declared.Delay.Jitter)}
+	delay := e.Rated.Delay.AtLeast(e.Declared.Delay)
 	if delay == next.Delay {
 		p.delay = trend{}
 	} else if p.delay.lasts(delay.Path > next.Delay.Path || delay.Jitter > next.Delay.Jitter) {
