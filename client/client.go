@@ -7,11 +7,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"strings"
 	"sync"
 	"time"
@@ -60,22 +58,31 @@ type Config struct {
 
 // Query asks for the scores of some products for one shopper. Its slices are copied before a call returns or blocks.
 type Query struct {
-	// ID gets at most one response within IDWindow, across the whole cluster. If it is empty, a fresh one is made.
+	// ID gets at most one response within IDWindow, across the whole cluster. If it is empty, one is generated,
+	// which needs no registrar, and is refused as a duplicate if it is sent back.
 	ID       string
 	Shopper  uint64
 	Products []uint64
 	// Features, if the model needs any, holds the same number of values for each product, one product after another.
 	Features []float32
+	// Features64 takes the place of Features for a model whose inputs are FP64. Nothing is rounded on the way: a model
+	// with FP32 inputs rejects a value that it can't hold exactly.
+	Features64 []float64
 	// Deadline counts from the call. The query ends within twice this time, whatever happens to the cluster.
 	Deadline time.Duration
 }
 
 // Result is a prediction.
 type Result struct {
-	ID         string    `json:"id"`
-	Scores     []float32 `json:"scores"` // in the order of Products
-	Dispatcher string    `json:"dispatcher"`
-	Version    uint64    `json:"version"` // of the configuration that the dispatcher was using
+	ID string `json:"id"`
+	// Scores are in the order of Products. If the model gives FP64, they are rounded, and Scores64 has them as given.
+	Scores   []float32 `json:"scores"`
+	Scores64 []float64 `json:"scores64,omitempty"`
+	// Model and ModelVersion name the one version of the model that gave every score.
+	Model        string `json:"model"`
+	ModelVersion string `json:"model_version"`
+	Dispatcher   string `json:"dispatcher"`
+	Version      uint64 `json:"version"` // of the configuration that the dispatcher was using
 }
 
 // resultOf copies out what a query ended with.
@@ -83,11 +90,27 @@ func resultOf(id string, r *route.Result) (Result, error) {
 	if r.Outcome != wire.Predicted {
 		return Result{}, &Error{Kind: kinds[r.Outcome], ID: id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local}
 	}
-	scores := make([]float32, len(r.Body)/4)
-	for i := range scores {
-		scores[i] = math.Float32frombits(binary.LittleEndian.Uint32(r.Body[4*i:]))
+	result := Result{ID: id, Model: r.Model.Name, ModelVersion: r.Model.Version, Dispatcher: r.Dispatcher, Version: r.Version}
+	if r.Model.Scores == wire.FP32 {
+		result.Scores = wire.Float32s(r.Body)
+		return result, nil
 	}
-	return Result{ID: id, Scores: scores, Dispatcher: r.Dispatcher, Version: r.Version}, nil
+	result.Scores64 = wire.Float64s(r.Body)
+	result.Scores = make([]float32, len(result.Scores64))
+	for i, score := range result.Scores64 {
+		result.Scores[i] = float32(score)
+	}
+	return result, nil
+}
+
+func (q *Query) pack(id string, deadline time.Duration) (route.Query, error) {
+	switch {
+	case len(q.Features64) == 0:
+		return route.Pack(id, q.Shopper, q.Products, q.Features, deadline)
+	case len(q.Features) > 0:
+		return route.Query{}, errors.New("a query may have Features or Features64, and this one has both")
+	}
+	return route.Pack64(id, q.Shopper, q.Products, q.Features64, deadline)
 }
 
 // Client is a connection to a cluster.
@@ -179,14 +202,14 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 	if at, ok := ctx.Deadline(); ok {
 		deadline = min(deadline, max(time.Until(at), MinDeadline))
 	}
-	packed, err := route.Pack(id, q.Shopper, q.Products, q.Features, deadline)
+	packed, err := q.pack(id, deadline)
 	if err != nil {
 		return id, &Error{Kind: ErrInvalid, ID: id, Cause: err.Error(), Local: true}
 	}
-	if err := c.enter(id); err != nil {
+	if err := c.enter(q.ID); err != nil {
 		return id, err
 	}
-	packed.Due = due
+	packed.Due, packed.Generated = due, q.ID == ""
 	c.loop.Post(func() {
 		c.core.send(&packed, id, func(r Result, err error) {
 			c.leave()

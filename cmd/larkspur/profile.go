@@ -55,7 +55,7 @@ func (c *profileCmd) Run(ctx context.Context) error {
 	if catalog.FromUSD(c.USDPerHour) < 1 {
 		return errors.New("--usd-per-hour must be more than 0")
 	}
-	model, err := c.connect(ctx, c.Model)
+	model, err := c.connect(ctx, c.Model, "")
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (c *profileCmd) Run(ctx context.Context) error {
 	if features < 0 {
 		return errors.New("the model doesn't say how many features it takes: pass --features")
 	}
-	t, err := profile.Measure(ctx, profile.Live(model.Score, c.Largest, features), profile.Options{
+	t, err := profile.Measure(ctx, profile.Live(model.Score, c.Largest, features, model.Precision()), profile.Options{
 		Largest: c.Largest, Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
 		Progress: func(stage string) { fmt.Fprintln(os.Stderr, stage) },
 	})

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/auth"
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/oip"
 )
 
 func init() {
@@ -22,18 +23,24 @@ type queryCommand struct {
 	operatorFlags
 	Products    []uint64      `arg:"" optional:"" help:"The products' IDs. Default: 1 2 3."`
 	Shopper     uint64        `default:"42" help:"The shopper's ID."`
-	Features    []float32     `placeholder:"X" help:"The same number of values for each product, one product after another."`
+	Features    []float32     `xor:"features" placeholder:"X" help:"The same number of FP32 values for each product, one product after another."`
+	Features64  []float64     `xor:"features" name:"features64" placeholder:"X" help:"The same, in FP64."`
 	ID          string        `help:"The query's ID. Default: a fresh one."`
 	Deadline    time.Duration `default:"60ms" help:"How long the answer may take."`
 	Dispatchers []string      `env:"LARKSPUR_DISPATCHERS" placeholder:"ADDR" help:"Some dispatchers' addresses. Default: ask the controllers."`
 }
 
+// exactScore is a score that goes into JSON even if it is NaN or infinite.
+type exactScore float64
+
+func (s exactScore) MarshalJSON() ([]byte, error) { return oip.AppendFloat(nil, float64(s)), nil }
+
 func (c *queryCommand) Run(ctx context.Context) error {
 	var out struct {
 		client.Result
 		// Exact replaces Scores, so that a reader which parses doubles gets the very same numbers.
-		Exact        []float64 `json:"scores"`
-		Milliseconds float64   `json:"ms"`
+		Exact        []exactScore `json:"scores"`
+		Milliseconds float64      `json:"ms"`
 	}
 	if len(c.Products) == 0 {
 		c.Products = []uint64{1, 2, 3}
@@ -41,19 +48,25 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	conn, err := c.dial(ctx)
 	if err == nil {
 		start := time.Now()
-		out.Result, err = conn.Score(ctx, client.Query{ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Deadline: c.Deadline})
+		out.Result, err = conn.Score(ctx, client.Query{
+			ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Features64: c.Features64, Deadline: c.Deadline,
+		})
 		out.Milliseconds = float64(time.Since(start).Microseconds()) / 1000
 		conn.Close()
 	}
-	for _, score := range out.Scores {
-		out.Exact = append(out.Exact, float64(score))
+	for i, score := range out.Scores {
+		if out.Exact = append(out.Exact, exactScore(score)); out.Scores64 != nil {
+			out.Exact[i] = exactScore(out.Scores64[i])
+		}
 	}
+	out.Scores64 = nil
 	return c.print(out, err, func(t table) {
 		t.row("PRODUCT\tSCORE")
 		for i, score := range out.Exact {
 			t.row("%d\t%v", c.Products[i], score)
 		}
-		t.row("\nquery %s: answered in %.1f ms by %s, on version %d", out.ID, out.Milliseconds, out.Dispatcher, out.Version)
+		t.row("\nquery %s: answered in %.1f ms by %s, on version %d, with model %s/%s",
+			out.ID, out.Milliseconds, out.Dispatcher, out.Version, out.Model, out.ModelVersion)
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/lab/machine"
 	"larkspur/internal/node"
 	"larkspur/internal/node/netloop"
+	"larkspur/internal/wire"
 	"larkspur/internal/worker"
 	"larkspur/internal/worker/oipbackend"
 	"larkspur/internal/worker/resident"
@@ -28,18 +29,22 @@ type tensorFlags struct {
 	ScoresOutput  string `placeholder:"NAME" help:"The model's output. Default: its only one."`
 }
 
-func (f *tensorFlags) connect(ctx context.Context, url string) (*oipbackend.Model, error) {
-	names := oipbackend.Names{Shopper: f.ShopperInput, Products: f.ProductsInput, Features: f.FeaturesInput, Scores: f.ScoresOutput}
+func (f *tensorFlags) connect(ctx context.Context, url, version string) (*oipbackend.Model, error) {
+	names := oipbackend.Names{Shopper: f.ShopperInput, Products: f.ProductsInput, Features: f.FeaturesInput, Scores: f.ScoresOutput, Version: version}
 	return oipbackend.Connect(ctx, url, names)
 }
 
 type workerCmd struct {
-	Dispatchers []string `placeholder:"ADDR" help:"One or more dispatchers' addresses. The first to answer names the rest."`
-	Catalog     string   `placeholder:"FILE" help:"The catalog that the cluster uses."`
-	Type        string   `help:"This machine's type. Default: the catalog's only one."`
-	Seat        int      `help:"This machine's number within its type. Count from 0, so that dispatchers get like shares."`
-	Model       string   `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
-	Simulate    bool     `xor:"backend" help:"Simulate the machine instead."`
+	Dispatchers   []string  `placeholder:"ADDR" help:"One or more dispatchers' addresses. The first to answer names the rest."`
+	Catalog       string    `placeholder:"FILE" help:"The catalog that the cluster uses."`
+	Type          string    `help:"This machine's type. Default: the catalog's only one."`
+	Seat          int       `help:"This machine's number within its type. Count from 0, so that dispatchers get like shares."`
+	Model         string    `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
+	Simulate      bool      `xor:"backend" help:"Simulate the machine instead."`
+	ModelVersion  string    `placeholder:"VERSION" help:"The model's version, if its server names none. Default: 1."`
+	TrialShopper  uint64    `default:"1" placeholder:"ID" help:"The shopper in trial calls, which the model must accept. Default: 1."`
+	TrialProduct  uint64    `default:"1" placeholder:"ID" help:"The product in trial calls. Default: 1."`
+	TrialFeatures []float64 `placeholder:"X" help:"That product's features. Default: all 0."`
 	tensorFlags
 	nodeFlags
 	Yield    string `hidden:"" enum:"never,waking,always" default:"never" help:"With --rented: when to give way to the host's other processes."`
@@ -138,12 +143,19 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		options.Backend = machine.NewBackend(loop, *t, 1)
 		return running{Stop: worker.New(loop, options).Stop}, nil
 	}
-	model, err := c.connect(ctx, c.Model)
+	model, err := c.connect(ctx, c.Model, c.ModelVersion)
 	if err != nil {
 		return running{}, err
 	}
 	if n := model.Features(); n > 0 && n != cat.Features {
 		return running{}, fmt.Errorf("the model takes %d features for each product, and %s says %d", n, c.Catalog, cat.Features)
 	}
-	return running{Stop: oipbackend.Serve(loop, model, t, options).Stop}, nil
+	trial := oipbackend.Trial{Shopper: c.TrialShopper, Product: c.TrialProduct, Features: c.TrialFeatures}
+	switch n := len(trial.Features); {
+	case n == 0 && model.Features() != 0:
+		trial.Features = make([]float64, max(cat.Features, 1))
+	case n > wire.MaxFeatures || (cat.Features > 0 && n > 0 && n != cat.Features):
+		return running{}, fmt.Errorf("--trial-features has %d values, and %s says %d", n, c.Catalog, cat.Features)
+	}
+	return running{Stop: oipbackend.Serve(loop, model, t, trial, options).Stop}, nil
 }

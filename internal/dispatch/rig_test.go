@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -112,7 +111,7 @@ func (r *rig) publish() {
 	r.view.Version++
 	r.nodes["controller"].Post(func() {
 		for _, name := range []string{"a", "b"} {
-			node.SendJSON(r.links[name], uplink.KindView, &r.view)
+			uplink.SendView(r.links[name], &r.view)
 		}
 	})
 }
@@ -125,11 +124,11 @@ func (leader) Closed(node.Conn, error) {}
 func (l leader) Frame(c node.Conn, kind byte, body []byte) {
 	if kind == uplink.KindJoin {
 		l.links[c.Peer().Name] = c
-		node.SendJSON(c, uplink.KindView, &l.view)
+		uplink.SendView(c, &l.view)
 		return
 	}
 	var s config.Summary
-	must(l.t, json.Unmarshal(body, &s))
+	must(l.t, uplink.ReadSummary(body, &s))
 	l.summaries[c.Peer().Name] = s
 	c.Reserve(uplink.KindAck, 0, 0)
 }

@@ -36,8 +36,9 @@ var (
 // failure is any end but a prediction.
 type failure struct {
 	kind
-	cause string
-	id    string // of the query, if it got far enough to have one
+	cause   string
+	id      string // of the query, if it got far enough to have one
+	tallied bool   // the dispatcher that replied has counted it
 }
 
 func (k kind) because(cause string) *failure { return &failure{kind: k, cause: cause} }

@@ -66,13 +66,14 @@ func (g *Gateway) leave(size int64) {
 
 // infer answers a request that had fully arrived at the given time, which is when its deadline starts to run.
 func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) (*oip.Response, *failure) {
-	if r.ID == "" {
+	given := r.ID // "unavailable" invites a retry with the same ID, and a generated one would be refused
+	if given == "" {
 		r.ID = route.FreshID()
 	}
 	s := g.state.Load()
 	deadline := cmp.Or(r.Timeout, s.deadline)
 	if deadline == 0 {
-		return nil, &failure{kind: unavailable, cause: "this server has no configuration yet", id: r.ID}
+		return nil, &failure{kind: unavailable, cause: "this server has no configuration yet", id: given}
 	}
 	if at, ok := ctx.Deadline(); ok {
 		deadline = min(deadline, max(at.Sub(arrived), wire.MinDeadline))
@@ -81,19 +82,29 @@ func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) 
 	if err != nil {
 		return nil, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
+	q.Generated = given == ""
+	if f := s.pin(&q, r.Version); f != nil {
+		return nil, f
+	}
 	j := &job{query: q, conn: connOf(ctx), answer: make(chan route.Result, 1)}
 	g.env.Post(func() { g.forwarder.start(j, time.Since(arrived)) })
 	select {
 	case <-ctx.Done():
-		return nil, &failure{kind: unavailable, cause: "the request was cancelled", id: r.ID}
+		return nil, &failure{kind: unavailable, cause: "the request was cancelled", id: given}
 	case result := <-j.answer:
 		if result.Outcome != wire.Predicted {
-			return nil, &failure{kind: kinds[result.Outcome], cause: string(result.Body), id: r.ID}
+			f := &failure{kind: kinds[result.Outcome], cause: string(result.Body), id: r.ID, tallied: result.Dispatcher != "" && !result.Local}
+			if f.kind == unavailable {
+				f.id = given
+			}
+			return nil, f
 		}
 		return &oip.Response{
-			Model: Model, Version: ModelVersion, ID: r.ID,
-			Parameters: map[string]string{"dispatcher": result.Dispatcher, "config_version": strconv.FormatUint(result.Version, 10)},
-			Outputs:    []oip.Tensor{{Name: Scores, Datatype: oip.Float32, Shape: []int64{int64(q.Rows.Count)}, Raw: result.Body}},
+			Model: Model, Version: result.Model.Version, ID: r.ID,
+			Parameters: map[string]string{
+				"scored_by": result.Model.String(), "dispatcher": result.Dispatcher, "config_version": strconv.FormatUint(result.Version, 10),
+			},
+			Outputs: []oip.Tensor{{Name: Scores, Datatype: oip.Float(result.Model.Scores), Shape: []int64{int64(q.Rows.Count)}, Raw: result.Body}},
 		}, nil
 	}
 }

@@ -1,11 +1,15 @@
 package oip
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "larkspur/internal/oip/inference"
+	"larkspur/internal/wire"
 )
 
 // FromProto reads a gRPC request. The outputs are wanted as raw bytes if the inputs came that way.
@@ -13,7 +17,7 @@ func FromProto(p *pb.ModelInferRequest) (*Request, error) {
 	if err := checkCount(max(len(p.GetInputs()), len(p.GetOutputs()))); err != nil {
 		return nil, err
 	}
-	r := &Request{ID: p.GetId(), Binary: len(p.GetRawInputContents()) > 0}
+	r := &Request{ID: p.GetId(), Version: p.GetModelVersion(), Binary: len(p.GetRawInputContents()) > 0}
 	if r.Binary && len(p.GetRawInputContents()) != len(p.GetInputs()) {
 		return nil, fmt.Errorf("there are %d inputs and %d raw_input_contents", len(p.GetInputs()), len(p.GetRawInputContents()))
 	}
@@ -21,13 +25,21 @@ func FromProto(p *pb.ModelInferRequest) (*Request, error) {
 	if err == nil {
 		r.Timeout, err = timeout(microseconds)
 	}
+	err = cmp.Or(err, refuseProto(p.GetParameters(), "timeout"))
+	for _, o := range p.GetOutputs() {
+		r.Outputs = append(r.Outputs, o.GetName())
+		err = cmp.Or(err, inTensor(o.GetName(), refuseProto(o.GetParameters(), "")))
+	}
 	if err != nil {
 		return nil, err
 	}
-	for _, o := range p.GetOutputs() {
-		r.Outputs = append(r.Outputs, o.GetName())
-	}
 	for i, in := range p.GetInputs() {
+		if err := refuseProto(in.GetParameters(), ""); err != nil {
+			return nil, inTensor(in.GetName(), err)
+		}
+		if r.Binary && proto.Size(in.GetContents()) > 0 {
+			return nil, inTensor(in.GetName(), errors.New("it has both contents and raw_input_contents"))
+		}
 		t := Tensor{Name: in.GetName(), Datatype: Datatype(in.GetDatatype()), Shape: in.GetShape()}
 		if r.Binary {
 			t.Raw = p.GetRawInputContents()[i]
@@ -68,24 +80,33 @@ func rawContents(c *pb.InferTensorContents, d Datatype) ([]byte, error) {
 	return nil, nil
 }
 
-// Proto returns the gRPC form of the response. Unless raw is set, FP32 outputs go as numbers that people can read.
+// Proto returns the gRPC form of the response. Unless raw is set, floating-point outputs go as numbers that people can read.
 func (r *Response) Proto(raw bool) *pb.ModelInferResponse {
 	p := &pb.ModelInferResponse{ModelName: r.Model, ModelVersion: r.Version, Id: r.ID, Parameters: map[string]*pb.InferParameter{}}
 	for name, v := range r.Parameters {
 		p.Parameters[name] = &pb.InferParameter{ParameterChoice: &pb.InferParameter_StringParam{StringParam: v}}
 	}
 	for _, t := range r.Outputs {
-		raw = raw || t.Datatype != Float32 // the protocol doesn't allow a mix
+		raw = raw || !t.Datatype.float() // the protocol doesn't allow a mix
 	}
 	for _, t := range r.Outputs {
 		out := &pb.ModelInferResponse_InferOutputTensor{Name: t.Name, Datatype: string(t.Datatype), Shape: t.Shape}
 		if raw {
 			p.RawOutputContents = append(p.RawOutputContents, t.Raw)
 		} else {
-			values, _ := t.Float32s() // it is FP32
-			out.Contents = &pb.InferTensorContents{Fp32Contents: values}
+			out.Contents = floatContents(&t)
 		}
 		p.Outputs = append(p.Outputs, out)
 	}
 	return p
+}
+
+func floatContents(t *Tensor) *pb.InferTensorContents {
+	c := &pb.InferTensorContents{}
+	if t.Datatype == Float32 {
+		c.Fp32Contents = wire.Float32s(t.Raw)
+	} else {
+		c.Fp64Contents = wire.Float64s(t.Raw)
+	}
+	return c
 }

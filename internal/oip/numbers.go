@@ -1,15 +1,43 @@
 package oip
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
+// JSON has no word for these values. Infinity is written as a number too large for any datatype, which a reader takes
+// as infinite or refuses, but can't take for another value.
+const (
+	nan      = "null"
+	infinity = "1e999"
+)
+
+// pythonWords matches a string, so as to pass over it, or a word that Python's json module writes for such a value.
+var pythonWords = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|NaN|Infinity`)
+
+// standardJSON replaces those words, since most model servers are written in Python.
+func standardJSON(text []byte) []byte {
+	if !bytes.Contains(text, []byte("NaN")) && !bytes.Contains(text, []byte("Infinity")) {
+		return text // the search below takes longer than parsing does
+	}
+	return pythonWords.ReplaceAllFunc(text, func(word []byte) []byte {
+		switch word[0] {
+		case 'N':
+			return []byte(nan)
+		case 'I':
+			return []byte(infinity)
+		}
+		return word
+	})
+}
+
 // parseNumbers converts a valid JSON array, flat or nested, to raw elements. Decoding it into []any would round large
-// IDs and allocate for each one. A null in a floating-point tensor is NaN, which JSON can't spell.
+// IDs and allocate for each one.
 func parseNumbers(data string, d Datatype) ([]byte, error) {
 	if !strings.HasPrefix(data, "[") {
 		return nil, fmt.Errorf("its data must be an array, and is %.32q", data)
@@ -51,8 +79,15 @@ func parseNumbers(data string, d Datatype) ([]byte, error) {
 func separates(c byte) bool { return c == ',' || c <= ' ' || c == '[' || c == ']' }
 
 func parseFloat(word string, size int) (bits uint64, err error) {
-	v := math.NaN()
-	if word != "null" {
+	var v float64
+	switch word {
+	case nan:
+		v = math.NaN()
+	case infinity:
+		v = math.Inf(1)
+	case "-" + infinity:
+		v = math.Inf(-1)
+	default:
 		v, err = strconv.ParseFloat(word, 8*size)
 	}
 	if size == 4 {
@@ -75,13 +110,22 @@ func appendNumbers(b []byte, t *Tensor) []byte {
 		case !float:
 			b = strconv.AppendUint(b, bits, 10)
 		default:
-			// All of a float32's digits are written, so that a reader which parses doubles gets the very same number.
-			if v := toFloat(bits, size); math.IsNaN(v) || math.IsInf(v, 0) {
-				b = append(b, "null"...)
-			} else {
-				b = strconv.AppendFloat(b, v, 'g', -1, 64)
-			}
+			b = AppendFloat(b, toFloat(bits, size))
 		}
 	}
 	return append(b, ']')
+}
+
+// AppendFloat appends a value as JSON. All of an FP32 value's digits are written, so that a reader which parses doubles
+// gets the very same number.
+func AppendFloat(b []byte, v float64) []byte {
+	switch {
+	case math.IsNaN(v):
+		return append(b, nan...)
+	case math.IsInf(v, 1):
+		return append(b, infinity...)
+	case math.IsInf(v, -1):
+		return append(b, "-"+infinity...)
+	}
+	return strconv.AppendFloat(b, v, 'g', -1, 64)
 }

@@ -21,7 +21,7 @@ func anyTensor(t *rapid.T) Tensor {
 	n := int(rows*columns) * d.size()
 	raw := rapid.SliceOfN(rapid.Byte(), n, n).Draw(t, "raw")
 	for i := d.size() - 1; d.float() && i < n; i += d.size() {
-		raw[i] &^= 1 // JSON has no infinity
+		raw[i] &^= 1 // JSON keeps no NaN's payload
 	}
 	return Tensor{rapid.String().Draw(t, "name"), d, []int64{rows, columns}, raw}
 }
@@ -47,21 +47,26 @@ func TestRESTRoundTrip(t *testing.T) {
 func input(fields string) string { return `{"inputs":[{"name":"x",` + fields + `}]}` }
 
 var badBodies = map[string]string{
-	`{"inputs":`:                    "isn't JSON",
-	`{"id":7}`:                      `number at ".id"`,
-	`{"parameters":{"timeout":-1}}`: "out of range",
-	`{"inputs":[` + strings.Repeat("{},", 2000) + `{}]}`:                         "JSON objects",
-	input(`"datatype":"BYTES","shape":[1],"data":["a"]`):                         `"BYTES"`,
-	input(`"datatype":"INT64","shape":[1]`):                                      "must be an array",
-	input(`"datatype":"INT64","shape":[2],"data":[1]`):                           "needs 2 INT64 values, and holds 1",
-	input(`"datatype":"INT64","shape":[2],"data":[1,2.5]`):                       `value 1, "2.5"`,
-	input(`"datatype":"INT64","shape":[1],"data":["1"]`):                         "value 0",
-	input(`"datatype":"FP32","shape":[1],"data":["a NaN b"]`):                    "value 0",
-	input(`"datatype":"UINT32","shape":[1],"data":[4294967296]`):                 "value 0",
-	input(`"datatype":"INT64","shape":[4294967296,4294967296],"data":[]`):        "impossible shape",
-	input(`"datatype":"INT64","shape":[-1,-1],"data":[1]`):                       "impossible shape",
-	input(`"datatype":"INT64","shape":[1],"parameters":{"binary_data_size":8}`):  "0 bytes are left",
-	input(`"datatype":"INT64","shape":[1],"parameters":{"binary_data_size":-8}`): "is -8",
+	`{"inputs":`:                       "isn't JSON",
+	`{"id":7}`:                         `number at ".id"`,
+	`{"parameters":{"timeout":-1}}`:    "out of range",
+	`{"parameters":{"timeout":"1"}}`:   `"timeout" can't be "1"`,
+	`{"parameters":{"sequence_id":7}}`: `"sequence_id" is not supported`,
+	`{"outputs":[{"name":"scores","parameters":{"classification":2}}]}`:                          `tensor "scores": the parameter "classification" is not supported`,
+	input(`"datatype":"INT64","shape":[1],"data":[1],"parameters":{"shared_memory_region":"r"}`): `"shared_memory_region" is not supported`,
+	input(`"datatype":"FP32","shape":[1],"data":[1e39]`):                                         "not a FP32",
+	`{"inputs":[` + strings.Repeat("{},", 2000) + `{}]}`:                                         "JSON objects",
+	input(`"datatype":"BYTES","shape":[1],"data":["a"]`):                                         `"BYTES"`,
+	input(`"datatype":"INT64","shape":[1]`):                                                      "must be an array",
+	input(`"datatype":"INT64","shape":[2],"data":[1]`):                                           "needs 2 INT64 values, and holds 1",
+	input(`"datatype":"INT64","shape":[2],"data":[1,2.5]`):                                       `value 1, "2.5"`,
+	input(`"datatype":"INT64","shape":[1],"data":["1"]`):                                         "value 0",
+	input(`"datatype":"FP32","shape":[1],"data":["a NaN b"]`):                                    "value 0",
+	input(`"datatype":"UINT32","shape":[1],"data":[4294967296]`):                                 "value 0",
+	input(`"datatype":"INT64","shape":[4294967296,4294967296],"data":[]`):                        "impossible shape",
+	input(`"datatype":"INT64","shape":[-1,-1],"data":[1]`):                                       "impossible shape",
+	input(`"datatype":"INT64","shape":[1],"parameters":{"binary_data_size":8}`):                  "0 bytes are left",
+	input(`"datatype":"INT64","shape":[1],"parameters":{"binary_data_size":-8}`):                 "is -8",
 }
 
 func TestBadBodiesNameTheCause(t *testing.T) {
@@ -72,12 +77,53 @@ func TestBadBodiesNameTheCause(t *testing.T) {
 	}
 }
 
+func TestOptionsThatAskForNothingAreAccepted(t *testing.T) {
+	body := `{"parameters":{"priority":0,"sequence_start":false},"outputs":[{"name":"s","parameters":{"classification":0,"binary_data":true}}]}`
+	if r, err := ReadRequest(nil, []byte(body)); err != nil || !r.Binary {
+		t.Errorf("got %+v, %v", r, err)
+	}
+}
+
+func TestGRPCRefusesWhatItWouldIgnore(t *testing.T) {
+	option := map[string]*pb.InferParameter{"classification": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 2}}}
+	both := &pb.ModelInferRequest_InferInputTensor{Contents: &pb.InferTensorContents{IntContents: []int32{7}}}
+	for _, c := range []struct {
+		request *pb.ModelInferRequest
+		want    string
+	}{
+		{&pb.ModelInferRequest{Parameters: option}, "classification"},
+		{&pb.ModelInferRequest{Inputs: []*pb.ModelInferRequest_InferInputTensor{{Parameters: option}}}, "classification"},
+		{&pb.ModelInferRequest{Outputs: []*pb.ModelInferRequest_InferRequestedOutputTensor{{Parameters: option}}}, "classification"},
+		{&pb.ModelInferRequest{Inputs: []*pb.ModelInferRequest_InferInputTensor{both}, RawInputContents: [][]byte{{}}}, "both"},
+	} {
+		if _, err := FromProto(c.request); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%v: got %v", c.request, err)
+		}
+	}
+}
+
+func TestValuesThatJSONLacksPassThrough(t *testing.T) {
+	body := `{"id":"NaN \" Infinity","outputs":[{"name":"s","datatype":"FP64","shape":[4],"data":[NaN,Infinity,-Infinity,-0.0]}]}`
+	r, err := ReadResponse(nil, []byte(body))
+	if err != nil || r.ID != `NaN " Infinity` {
+		t.Fatalf("got %+v, %v", r, err)
+	}
+	written := r.Write(http.Header{}, false)
+	again, err := ReadResponse(nil, written)
+	if !bytes.Contains(written, []byte("[null,1e999,-1e999,-0]")) || err != nil || !reflect.DeepEqual(again, r) {
+		t.Errorf("wrote %s, and read %+v, %v", written, again, err)
+	}
+}
+
 // checkAccepted verifies that whatever a parser accepts can be used, and survives another trip.
 func checkAccepted(t *testing.T, r *Request) {
 	for _, tensor := range r.Inputs {
 		ids, _ := tensor.Uint64s()
-		values, _ := tensor.Float32s()
-		if n := len(ids) + len(values); n != tensor.Len() && !tensor.Datatype.signed() {
+		n := len(ids)
+		if p, err := tensor.Precision(); err == nil {
+			n = len(tensor.Raw) / p.Bytes()
+		}
+		if n != tensor.Len() && !tensor.Datatype.signed() {
 			t.Fatalf("%+v gave %d values", tensor, n)
 		}
 	}

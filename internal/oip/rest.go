@@ -2,12 +2,12 @@ package oip
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 )
 
 // LengthHeader gives the length of the JSON part of a body whose tensors follow it as raw bytes.
@@ -16,24 +16,18 @@ const LengthHeader = "Inference-Header-Content-Length"
 const maxObjects = 1024
 
 type tensorJSON struct {
-	Name       string   `json:"name"`
-	Datatype   Datatype `json:"datatype,omitempty"`
-	Shape      []int64  `json:"shape,omitzero"`
-	Parameters struct {
-		BinarySize *int  `json:"binary_data_size,omitempty"`
-		Binary     *bool `json:"binary_data,omitempty"`
-	} `json:"parameters,omitzero"`
-	Data json.RawMessage `json:"data,omitempty"`
+	Name       string          `json:"name"`
+	Datatype   Datatype        `json:"datatype,omitempty"`
+	Shape      []int64         `json:"shape,omitzero"`
+	Parameters parameters      `json:"parameters,omitempty"`
+	Data       json.RawMessage `json:"data,omitempty"`
 }
 
 type requestJSON struct {
-	ID         string `json:"id,omitempty"`
-	Parameters struct {
-		Timeout float64 `json:"timeout,omitempty"`
-		Binary  bool    `json:"binary_data_output,omitempty"`
-	} `json:"parameters,omitzero"`
-	Inputs  []tensorJSON `json:"inputs,omitempty"`
-	Outputs []tensorJSON `json:"outputs,omitempty"`
+	ID         string       `json:"id,omitempty"`
+	Parameters parameters   `json:"parameters,omitempty"`
+	Inputs     []tensorJSON `json:"inputs,omitempty"`
+	Outputs    []tensorJSON `json:"outputs,omitempty"`
 }
 
 type responseJSON struct {
@@ -54,25 +48,36 @@ func ReadRequest(h http.Header, body []byte) (*Request, error) {
 	if err := checkCount(len(j.Outputs)); err != nil {
 		return nil, err
 	}
-	r := &Request{ID: j.ID, Binary: j.Parameters.Binary}
+	r, microseconds := &Request{ID: j.ID}, 0.0
+	if err := cmp.Or(j.Parameters.take("timeout", &microseconds), j.Parameters.take("binary_data_output", &r.Binary), j.Parameters.refuseRest()); err != nil {
+		return nil, err
+	}
 	for _, o := range j.Outputs {
 		r.Outputs = append(r.Outputs, o.Name)
-		if o.Parameters.Binary != nil {
-			r.Binary = *o.Parameters.Binary
+		if err := cmp.Or(o.Parameters.take("binary_data", &r.Binary), o.Parameters.refuseRest()); err != nil {
+			return nil, inTensor(o.Name, err)
 		}
 	}
-	if r.Timeout, err = timeout(j.Parameters.Timeout); err != nil {
+	if r.Timeout, err = timeout(microseconds); err != nil {
 		return nil, err
 	}
 	r.Inputs, err = readTensors(j.Inputs, tail)
+	for _, in := range j.Inputs {
+		err = cmp.Or(err, inTensor(in.Name, in.Parameters.refuseRest()))
+	}
 	return r, err
 }
 
 // Write returns the request's HTTP body, and sets the headers that go with it. If Binary is set, the inputs go as raw
 // bytes too.
 func (r *Request) Write(h http.Header) []byte {
-	j := requestJSON{ID: r.ID}
-	j.Parameters.Timeout, j.Parameters.Binary = float64(r.Timeout/time.Microsecond), r.Binary
+	j := requestJSON{ID: r.ID, Parameters: parameters{}}
+	if r.Timeout > 0 {
+		j.Parameters["timeout"] = strconv.AppendInt(nil, r.Timeout.Microseconds(), 10)
+	}
+	if r.Binary {
+		j.Parameters["binary_data_output"] = json.RawMessage("true")
+	}
 	for _, name := range r.Outputs {
 		j.Outputs = append(j.Outputs, tensorJSON{Name: name})
 	}
@@ -82,6 +87,9 @@ func (r *Request) Write(h http.Header) []byte {
 // ReadResponse parses the HTTP body of a successful response. It keeps only the parameters that are strings.
 func ReadResponse(h http.Header, body []byte) (*Response, error) {
 	var j responseJSON
+	if h.Get(LengthHeader) == "" {
+		body = standardJSON(body)
+	}
 	tail, err := readJSON(h, body, &j)
 	if err != nil {
 		return nil, err
@@ -134,8 +142,10 @@ func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
 	tensors := make([]Tensor, len(list))
 	for i, j := range list {
 		t := Tensor{Name: j.Name, Datatype: j.Datatype, Shape: j.Shape}
-		var err error
-		switch size := j.Parameters.BinarySize; {
+		var size *int
+		err := j.Parameters.take("binary_data_size", &size)
+		switch {
+		case err != nil:
 		case t.Datatype.size() == 0: // check names it
 		case size == nil:
 			t.Raw, err = parseNumbers(string(j.Data), t.Datatype)
@@ -147,7 +157,7 @@ func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
 			t.Raw, tail = tail[:*size], tail[*size:]
 		}
 		if err != nil {
-			return nil, fmt.Errorf("tensor %.64q: %w", t.Name, err)
+			return nil, inTensor(t.Name, err)
 		}
 		if err := t.check(); err != nil {
 			return nil, err

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
+
+	"larkspur/internal/wire"
 )
 
 // Datatype names a tensor's element type.
@@ -38,6 +41,7 @@ func (d Datatype) signed() bool { return d == Int32 || d == Int64 }
 // Request asks for one inference.
 type Request struct {
 	ID      string
+	Version string        // of the model that must answer, or empty for any. In REST it is in the path, which the caller reads.
 	Timeout time.Duration // the "timeout" parameter; 0 if there is none
 	Inputs  []Tensor
 	Outputs []string // the names asked for; none means all
@@ -115,17 +119,18 @@ func (t *Tensor) Uint64s() ([]uint64, error) {
 	return values, nil
 }
 
-// Float32s returns the elements of a floating-point tensor. FP64 is rounded.
-func (t *Tensor) Float32s() ([]float32, error) {
-	if !t.Datatype.float() {
-		return nil, fmt.Errorf("tensor %q must be FP32 or FP64, and its datatype is %s", t.Name, t.Datatype)
+// Precision returns that of a floating-point tensor.
+func (t *Tensor) Precision() (wire.Precision, error) {
+	if i := slices.Index(floats[:], t.Datatype); i >= 0 {
+		return wire.Precision(i), nil
 	}
-	values, size := make([]float32, t.Len()), t.Datatype.size()
-	for i := range values {
-		values[i] = float32(toFloat(t.bits(i, size), size))
-	}
-	return values, nil
+	return 0, fmt.Errorf("tensor %q must be FP32 or FP64, and its datatype is %s", t.Name, t.Datatype)
 }
+
+var floats = [...]Datatype{wire.FP32: Float32, wire.FP64: Float64}
+
+// Float returns the datatype with that precision.
+func Float(p wire.Precision) Datatype { return floats[p] }
 
 func toFloat(bits uint64, size int) float64 {
 	if size == 4 {

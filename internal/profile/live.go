@@ -3,7 +3,6 @@ package profile
 import (
 	"context"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -12,8 +11,8 @@ import (
 	"larkspur/internal/wire"
 )
 
-// Scorer makes one call, and appends its scores.
-type Scorer func(ctx context.Context, parts []wire.Rows, scores []byte) ([]byte, error)
+// Scorer makes one call, and returns its scores and the model that gave them.
+type Scorer func(ctx context.Context, parts []wire.Rows) ([]byte, wire.Model, error)
 
 type live struct {
 	score Scorer
@@ -21,14 +20,15 @@ type live struct {
 	begin time.Time
 }
 
-// Live returns a Server on the real clock. Its calls hold random IDs and standard normal features.
-func Live(score Scorer, largest, features int) Server {
-	rows := wire.Rows{Shopper: 1, Count: largest, Format: wire.Format{IDBytes: 4, Features: uint16(features)}}
+// Live returns a Server on the real clock. Its calls hold random IDs and standard normal features. These have the
+// model's own precision, since FP64 values take longer to send.
+func Live(score Scorer, largest, features int, precision wire.Precision) Server {
+	rows := wire.Rows{Shopper: 1, Count: largest, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(features)}}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range largest {
 		rows.Data = binary.LittleEndian.AppendUint32(rows.Data, random.Uint32N(1<<20))
 		for range features {
-			rows.Data = binary.LittleEndian.AppendUint32(rows.Data, math.Float32bits(float32(random.NormFloat64())))
+			rows.Data = precision.Append(rows.Data, random.NormFloat64())
 		}
 	}
 	return &live{score, rows, time.Now()}
@@ -42,7 +42,7 @@ func (l *live) Run(ctx context.Context, products, calls int) ([]time.Duration, e
 	for i := range times {
 		group.Go(func() error {
 			start := time.Now()
-			_, err := l.score(ctx, parts, nil)
+			_, _, err := l.score(ctx, parts)
 			times[i] = time.Since(start)
 			return err
 		})

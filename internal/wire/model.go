@@ -25,6 +25,32 @@ func (p Precision) Value(b []byte) float64 {
 	return math.Float64frombits(le.Uint64(b))
 }
 
+// Append appends a value. FP32 rounds it, unless it is an FP32 number.
+func (p Precision) Append(b []byte, v float64) []byte {
+	if p == FP32 {
+		return le.AppendUint32(b, math.Float32bits(float32(v)))
+	}
+	return le.AppendUint64(b, math.Float64bits(v))
+}
+
+// Float32s reads FP32 values.
+func Float32s(b []byte) []float32 {
+	values := make([]float32, len(b)/4)
+	for i := range values {
+		values[i] = math.Float32frombits(le.Uint32(b[4*i:]))
+	}
+	return values
+}
+
+// Float64s reads FP64 values.
+func Float64s(b []byte) []float64 {
+	values := make([]float64, len(b)/8)
+	for i := range values {
+		values[i] = FP64.Value(b[8*i:])
+	}
+	return values
+}
+
 // MaxModelBytes is the most bytes in a model's name, and in its version.
 const MaxModelBytes = math.MaxUint8
 

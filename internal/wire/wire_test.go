@@ -72,7 +72,7 @@ func FuzzParse(f *testing.F) {
 		}
 		if m := new(wire.Claim); m.Parse(b) == nil {
 			m.Send(&c)
-			same("claim", 20)
+			same("claim", -1)
 		}
 		if v := new(wire.Verdict); v.Parse(b) == nil {
 			v.Send(&c)

@@ -30,6 +30,7 @@ const (
 	DataType_TYPE_INVALID DataType = 0
 	DataType_TYPE_UINT64  DataType = 5
 	DataType_TYPE_FP32    DataType = 11
+	DataType_TYPE_FP64    DataType = 12
 )
 
 // Enum value maps for DataType.
@@ -38,11 +39,13 @@ var (
 		0:  "TYPE_INVALID",
 		5:  "TYPE_UINT64",
 		11: "TYPE_FP32",
+		12: "TYPE_FP64",
 	}
 	DataType_value = map[string]int32{
 		"TYPE_INVALID": 0,
 		"TYPE_UINT64":  5,
 		"TYPE_FP32":    11,
+		"TYPE_FP64":    12,
 	}
 )
 
@@ -1695,11 +1698,12 @@ const file_inference_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x19.inference.InferParameterR\x05value:\x028\x01\"\x85\x01\n" +
 	"\x18ModelStreamInferResponse\x12#\n" +
 	"\rerror_message\x18\x01 \x01(\tR\ferrorMessage\x12D\n" +
-	"\x0einfer_response\x18\x02 \x01(\v2\x1d.inference.ModelInferResponseR\rinferResponse*<\n" +
+	"\x0einfer_response\x18\x02 \x01(\v2\x1d.inference.ModelInferResponseR\rinferResponse*K\n" +
 	"\bDataType\x12\x10\n" +
 	"\fTYPE_INVALID\x10\x00\x12\x0f\n" +
 	"\vTYPE_UINT64\x10\x05\x12\r\n" +
-	"\tTYPE_FP32\x10\v2\x99\x05\n" +
+	"\tTYPE_FP32\x10\v\x12\r\n" +
+	"\tTYPE_FP64\x10\f2\x99\x05\n" +
 	"\x14GRPCInferenceService\x12I\n" +
 	"\n" +
 	"ServerLive\x12\x1c.inference.ServerLiveRequest\x1a\x1d.inference.ServerLiveResponse\x12L\n" +

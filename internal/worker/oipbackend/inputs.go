@@ -19,6 +19,8 @@ const AnyWidth = -1
 // A model's only floating-point input is its features, and its only output is its scores, whatever they are called.
 type Names struct {
 	Shopper, Products, Features, Scores string
+	// Version is the model's version, for a server that names none. It is "1" if empty.
+	Version string
 }
 
 type column int
@@ -30,8 +32,9 @@ const (
 )
 
 type metadata struct {
-	Inputs  []declared `json:"inputs"`
-	Outputs []declared `json:"outputs"`
+	Versions []string   `json:"versions"`
+	Inputs   []declared `json:"inputs"`
+	Outputs  []declared `json:"outputs"`
 }
 
 type declared struct {
@@ -40,7 +43,12 @@ type declared struct {
 	Shape    []int        `json:"shape"`
 }
 
-func (d declared) float() bool { return d.Datatype == oip.Float32 || d.Datatype == oip.Float64 }
+// asSent is the datatype of features that a model doesn't declare. It gets them in the type that the client sent.
+const asSent oip.Datatype = "as sent"
+
+func (d declared) float() bool {
+	return d.Datatype == oip.Float32 || d.Datatype == oip.Float64 || d.Datatype == asSent
+}
 
 // largestID has an entry for each datatype that can hold IDs.
 var largestID = map[oip.Datatype]uint64{
@@ -60,7 +68,7 @@ func (m metadata) bind(n Names) (inputs []input, output string, err error) {
 		if n.Features == "" {
 			return nil, "", errors.New("the model declares no inputs, so the name of its features input must be given")
 		}
-		m.Inputs = []declared{{n.Features, oip.Float32, []int{-1, AnyWidth}}}
+		m.Inputs = []declared{{n.Features, asSent, []int{-1, AnyWidth}}}
 	}
 	if floats := slices.DeleteFunc(slices.Clone(m.Inputs), func(d declared) bool { return !d.float() }); len(floats) == 1 {
 		n.Features = cmp.Or(n.Features, floats[0].Name)
@@ -90,17 +98,12 @@ func (m metadata) bind(n Names) (inputs []input, output string, err error) {
 	return inputs, output, nil
 }
 
-// tensor gathers the input's column from every row of a call.
+// tensor gathers the input's column from every row of a call. It fails if the input can't hold some value exactly.
 func (in input) tensor(parts []wire.Rows, rows int) (oip.Tensor, error) {
-	t := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: []int64{int64(rows)}}
 	if in.column == features {
-		t.Shape = append(t.Shape, int64(parts[0].Format.Features))
-		t.Raw = make([]byte, 0, 4*t.Shape[0]*t.Shape[1])
-		for i := range parts {
-			t.Raw = in.appendFeatures(t.Raw, &parts[i])
-		}
-		return t, nil
+		return in.features(parts, rows)
 	}
+	t := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: []int64{int64(rows)}}
 	if len(in.Shape) == 2 {
 		t.Shape = append(t.Shape, 1)
 	}
@@ -124,17 +127,29 @@ func (in input) tensor(parts []wire.Rows, rows int) (oip.Tensor, error) {
 	return t, nil
 }
 
-func (in input) appendFeatures(raw []byte, p *wire.Rows) []byte {
-	le := binary.LittleEndian
-	for row := range slices.Chunk(p.Data, p.Format.RowBytes()) {
-		row = row[p.Format.IDBytes:]
-		if in.Datatype == oip.Float32 {
-			raw = append(raw, row...)
-			continue
-		}
-		for value := range slices.Chunk(row, 4) {
-			raw = le.AppendUint64(raw, math.Float64bits(float64(math.Float32frombits(le.Uint32(value)))))
+func (in input) features(parts []wire.Rows, rows int) (oip.Tensor, error) {
+	precision, width := wire.FP32, int(parts[0].Format.Features)
+	isFP64 := func(p wire.Rows) bool { return p.Format.Precision == wire.FP64 }
+	if in.Datatype == oip.Float64 || (in.Datatype == asSent && slices.ContainsFunc(parts, isFP64)) {
+		precision = wire.FP64
+	}
+	t := oip.Tensor{Name: in.Name, Datatype: oip.Float(precision), Shape: []int64{int64(rows), int64(width)}}
+	t.Raw = make([]byte, 0, precision.Bytes()*rows*width)
+	for _, p := range parts {
+		sent := p.Format.Precision
+		for row := range slices.Chunk(p.Data, p.Format.RowBytes()) {
+			if row = row[p.Format.IDBytes:]; sent == precision {
+				t.Raw = append(t.Raw, row...)
+				continue
+			}
+			for value := range slices.Chunk(row, sent.Bytes()) {
+				v := sent.Value(value)
+				if precision == wire.FP32 && float64(float32(v)) != v && !math.IsNaN(v) {
+					return t, fmt.Errorf("the FP64 feature %v doesn't fit the model's FP32 input %q; round it, and send FP32", v, in.Name)
+				}
+				t.Raw = precision.Append(t.Raw, v)
+			}
 		}
 	}
-	return raw
+	return t, nil
 }

@@ -3,20 +3,22 @@ package oipbackend
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"net/url"
+	"reflect"
 	"slices"
 	"strings"
 
 	"larkspur/internal/node"
 	"larkspur/internal/oip"
 	"larkspur/internal/wire"
+	"larkspur/internal/worker"
 )
 
 const (
@@ -27,11 +29,13 @@ const (
 
 // Model is one model on one server. It is safe for concurrent use.
 type Model struct {
-	url    string
-	client *http.Client
-	binary bool // the server takes raw tensors
-	inputs []input
-	output string
+	url      string
+	names    Names
+	metadata metadata
+	client   *http.Client
+	binary   bool // the server takes raw tensors
+	inputs   []input
+	output   string
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.
@@ -40,16 +44,21 @@ func Connect(ctx context.Context, modelURL string, names Names) (*Model, error) 
 	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || !strings.Contains(u.Path, modelsPath) {
 		return nil, fmt.Errorf("%q is not a model's URL, such as http://127.0.0.1:8000/v2/models/ranker", modelURL)
 	}
-	m := &Model{url: strings.TrimSuffix(modelURL, "/"), client: &http.Client{
+	m := &Model{url: strings.TrimSuffix(modelURL, "/"), names: names, client: &http.Client{
 		Timeout:       wire.MaxDeadline,
 		Transport:     &http.Transport{MaxIdleConnsPerHost: maxIdle, DisableCompression: true},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
-	var model metadata
-	if err := m.getJSON(ctx, m.url, &model); err != nil {
-		return nil, fmt.Errorf("reading the model's metadata: %w", err)
+	return m.reread(ctx)
+}
+
+// reread returns the model as its server describes it now.
+func (m *Model) reread(ctx context.Context) (_ *Model, err error) {
+	m = &Model{url: m.url, names: m.names, client: m.client}
+	if m.metadata, err = m.describe(ctx); err != nil {
+		return nil, err
 	}
-	if m.inputs, m.output, err = model.bind(names); err != nil {
+	if m.inputs, m.output, err = m.metadata.bind(m.names); err != nil {
 		return nil, err
 	}
 	var server struct {
@@ -62,6 +71,13 @@ func Connect(ctx context.Context, modelURL string, names Names) (*Model, error) 
 	return m, nil
 }
 
+func (m *Model) describe(ctx context.Context) (model metadata, err error) {
+	if err := m.getJSON(ctx, m.url, &model); err != nil {
+		return model, fmt.Errorf("reading the model's metadata: %w", err)
+	}
+	return model, nil
+}
+
 // Close closes the connections that are idle.
 func (m *Model) Close() { m.client.CloseIdleConnections() }
 
@@ -71,6 +87,14 @@ func (m *Model) Features() int {
 		return m.inputs[i].width
 	}
 	return 0
+}
+
+// Precision is that of the features that the model declares, or FP32.
+func (m *Model) Precision() wire.Precision {
+	if slices.ContainsFunc(m.inputs, func(in input) bool { return in.Datatype == oip.Float64 }) {
+		return wire.FP64
+	}
+	return wire.FP32
 }
 
 // Ready returns nil if the server says that the model can be called.
@@ -94,8 +118,9 @@ func (m *Model) Check(parts []wire.Rows) error {
 	return nil
 }
 
-// Score makes one call for parts that have passed Check, and appends a little-endian float32 for each row.
-func (m *Model) Score(ctx context.Context, parts []wire.Rows, scores []byte) ([]byte, error) {
+// Score makes one call for parts that have passed Check, and returns each row's score as the server gave it. It also
+// returns which version of the model that was.
+func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
 	rows := 0
 	for i := range parts {
 		rows += parts[i].Count
@@ -104,7 +129,7 @@ func (m *Model) Score(ctx context.Context, parts []wire.Rows, scores []byte) ([]
 	for _, in := range m.inputs {
 		t, err := in.tensor(parts, rows)
 		if err != nil {
-			return scores, err
+			return nil, by, fmt.Errorf("%w: %w", worker.ErrRejected, err)
 		}
 		request.Inputs = append(request.Inputs, t)
 	}
@@ -112,21 +137,75 @@ func (m *Model) Score(ctx context.Context, parts []wire.Rows, scores []byte) ([]
 	header := http.Header{"Idempotency-Key": nil}
 	header, body, err := m.do(ctx, http.MethodPost, m.url+"/infer", header, request.Write(header))
 	if err != nil {
-		return scores, err
+		return nil, by, err
 	}
 	response, err := oip.ReadResponse(header, body)
 	if err != nil {
-		return scores, fmt.Errorf("the model server's answer: %w", err)
+		return nil, by, &answerError{http.StatusOK, "its answer can't be read: " + err.Error()}
 	}
 	i := slices.IndexFunc(response.Outputs, func(t oip.Tensor) bool { return t.Name == m.output })
 	if i < 0 || response.Outputs[i].Len() != rows {
-		return scores, fmt.Errorf("the model server's answer has no output %q with one score for each of %d products", m.output, rows)
+		return nil, by, &answerError{http.StatusOK, fmt.Sprintf("its answer has no output %q with one score for each of %d products", m.output, rows)}
 	}
-	values, err := response.Outputs[i].Float32s()
-	for _, v := range values {
-		scores = binary.LittleEndian.AppendUint32(scores, math.Float32bits(v))
+	name, _, _ := strings.Cut(m.url[strings.LastIndex(m.url, modelsPath)+len(modelsPath):], "/")
+	by = wire.Model{Name: name, Real: true, Features: m.Precision()}
+	if by.Scores, err = response.Outputs[i].Precision(); err != nil {
+		return nil, by, err
 	}
-	return scores, err
+	by.Version, err = m.versionOf(ctx, response)
+	return response.Outputs[i].Raw, by, err
+}
+
+// versionOf returns the version that gave a response. Most servers name it there.
+func (m *Model) versionOf(ctx context.Context, r *oip.Response) (string, error) {
+	_, inURL, _ := strings.Cut(m.url[strings.LastIndex(m.url, modelsPath):], "/versions/")
+	switch listed := m.metadata.Versions; {
+	case r.Version != "" || inURL != "" || len(listed) == 0:
+		return cmp.Or(r.Version, inURL, m.names.Version, "1"), nil
+	case len(listed) > 1:
+		return "", fmt.Errorf("the server has the versions %q, and its answers name none: end the model's URL with /versions/VERSION", listed)
+	default:
+		// The version was the same before the call and after it, so it is the one that answered.
+		return listed[0], m.unchanged(ctx)
+	}
+}
+
+// unchanged returns nil if the server describes the model as it did before.
+func (m *Model) unchanged(ctx context.Context) error {
+	now, err := m.describe(ctx)
+	if err != nil {
+		return err
+	}
+	before := m.metadata
+	if strings.Contains(m.url, "/versions/") {
+		now.Versions = before.Versions // others may come and go beside the one that the URL names
+	}
+	if !reflect.DeepEqual(now, before) {
+		return errChanged
+	}
+	return nil
+}
+
+var errChanged = errors.New("the server now runs another version of the model")
+
+// answerError is a server's answer that holds no scores.
+type answerError struct {
+	status int
+	text   string
+}
+
+func (e *answerError) Error() string {
+	return fmt.Sprintf("the model server answered %d %s: %s", e.status, http.StatusText(e.status), e.text)
+}
+
+// reason returns the text of a server's error, which the protocol puts in a JSON field.
+func reason(body []byte) string {
+	var message struct {
+		Error string `json:"error"`
+	}
+	_ = json.Unmarshal(body, &message) // other servers send plain text
+	text := cmp.Or(message.Error, string(bytes.TrimSpace(body)))
+	return strings.ToValidUTF8(text[:min(len(text), maxCause)], "")
 }
 
 func (m *Model) getJSON(ctx context.Context, address string, v any) error {
@@ -152,7 +231,7 @@ func (m *Model) do(ctx context.Context, method, address string, header http.Head
 		return nil, nil, fmt.Errorf("reading the model server's answer: %w", err)
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, nil, fmt.Errorf("the model server answered %s: %s", response.Status, bytes.TrimSpace(body[:min(len(body), maxCause)]))
+		return nil, nil, &answerError{response.StatusCode, reason(body)}
 	}
 	return response.Header, body, nil
 }

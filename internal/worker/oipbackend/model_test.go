@@ -56,7 +56,12 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func sumRows(inputs []oip.Tensor) []float32 {
 	sums := make([]float32, inputs[0].Shape[0])
 	for _, t := range inputs {
-		values, _ := t.Float32s()
+		var values []float32
+		if p, err := t.Precision(); err == nil {
+			for v := range slices.Chunk(t.Raw, p.Bytes()) {
+				values = append(values, float32(p.Value(v)))
+			}
+		}
 		ids, _ := t.Uint64s()
 		for _, id := range ids {
 			values = append(values, float32(id))
@@ -107,7 +112,7 @@ func TestMergedCallReachesTheModelRowByRow(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, err := m.Score(t.Context(), merged, nil)
+			got, _, err := m.Score(t.Context(), merged)
 			if err != nil || m.Check(merged) != nil || !slices.Equal(got, floats(nil, c.want...)) {
 				t.Fatalf("got %x, %v; want %v", got, err, c.want)
 			}
@@ -142,13 +147,13 @@ func TestErrorsNameTheirCause(t *testing.T) {
 	expect(m.Check([]wire.Rows{{Count: 1, Format: wire.Format{IDBytes: 4, Features: 3}}}), "these have 3 features")
 	huge := merged[1]
 	huge.Shopper = 1 << 31
-	_, err = m.Score(t.Context(), []wire.Rows{huge}, nil)
+	_, _, err = m.Score(t.Context(), []wire.Rows{huge})
 	expect(err, "doesn't fit")
 	s.clipped.Store(true)
-	_, err = m.Score(t.Context(), merged, nil)
+	_, _, err = m.Score(t.Context(), merged)
 	expect(err, "each of 3 products")
 	s.down.Store(true)
-	_, err = m.Score(t.Context(), merged, nil)
+	_, _, err = m.Score(t.Context(), merged)
 	expect(err, "out of memory")
 }
 
@@ -186,7 +191,7 @@ func TestMachineIsInThePoolOnlyWhileItsModelIsReady(t *testing.T) {
 	}
 	env := w.Start(node.Peer{Role: node.Worker, Name: "m"})
 	profile := &catalog.Type{Name: "box", Slots: 1, Curve: catalog.Curve{{Products: 10, Time: time.Millisecond}}}
-	m := Serve(env, model, profile, worker.Options{Roster: config.Roster{Dispatchers: []config.Dispatcher{{Name: "d", Addr: addr}}}})
+	m := Serve(env, model, profile, Trial{Features: []float64{0, 0}}, worker.Options{Roster: config.Roster{Dispatchers: []config.Dispatcher{{Name: "d", Addr: addr}}}})
 	for _, down := range []bool{false, true, false} {
 		s.down.Store(down)
 		w.RunFor(2 * pollEvery)
