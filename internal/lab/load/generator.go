@@ -131,3 +131,11 @@ func (g *Generator) fill(q *open) wire.Rows {
 	}
 	return rows
 }
+
+// Clients returns those that one of a run's generators plays, wholly or in part.
+func Clients(p scenario.Population, generator, generators int) (clients []int) {
+	for _, s := range seatsOf(p, generator, generators) {
+		clients = append(clients, s.client)
+	}
+	return clients
+}

@@ -84,8 +84,9 @@ type Bench struct {
 	// StolenCores is what hypervisors withheld from the hosts. It explains a poor run, and excuses nothing.
 	StolenCores float64 `json:"stolen_cores"`
 	// Roles gives every role's use of its hosts, by the role's name.
-	Roles map[string]Usage `json:"roles,omitempty"`
-	Hosts []Host           `json:"hosts,omitempty"`
+	Roles   map[string]Usage `json:"roles,omitempty"`
+	Hosts   []Host           `json:"hosts,omitempty"`
+	Witness *Witness         `json:"witness,omitempty"`
 }
 
 // Host is how one host fared. Busy cores count every process on it, and its kernel.
@@ -97,7 +98,7 @@ type Host struct {
 	Stalls      []Stall `json:"stalls,omitempty"`
 }
 
-// Stall is a time in which a host didn't run its agent, which is idle and no part of the serving system.
+// Stall is a time in which a host didn't run its witness.
 type Stall struct {
 	At float64 `json:"at_s"`
 	MS float64 `json:"ms"`

@@ -21,7 +21,7 @@ var format = message.NewPrinter(language.English).Sprintf
 func (r *Result) WriteText(w io.Writer) error {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n", r.Scenario, r.setting())
-	for _, table := range [][][]string{r.summary(), r.eventTable(), r.roleTable()} {
+	for _, table := range [][][]string{r.summary(), r.eventTable(), r.roleTable(), r.witnessTable()} {
 		if len(table) < 2 {
 			continue
 		}
@@ -102,6 +102,9 @@ func (r *Result) summary() [][]string {
 	}
 	if r.Bench != nil {
 		add("hosts", r.hostTroubles())
+	}
+	if r.Bench != nil && r.Witness != nil {
+		add("witness", r.Witness.unshielded())
 	}
 	for _, note := range r.Notes {
 		add("note", note)
