@@ -21,6 +21,7 @@ var (
 	labelledLine = regexp.MustCompile(`(?m)^(?:"[^"\n]*"|[^#"\n,;\t|]*)([,;\t|]) *"?[0-9][0-9.]*"? *[,;\t|]`)
 	// numberLike is a number in any spelling.
 	numberLike = regexp.MustCompile(`^[-+]?[.,]?[0-9][0-9.,_\p{Zs}]*([eE][-+]?[0-9]+)? *%?$`)
+	totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|all):?$`)
 	// grouped is a number whose one mark may group thousands or start a fraction.
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 	// thousands is a number with commas that can only group thousands, where the decimal mark is a point.
@@ -92,12 +93,20 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 		case width == 0 && len(r.cells) != len(t.rows[0].cells) && r.numbers() != t.rows[0].numbers() && r.numbers() >= 2:
 			doc.failf(r.line, "the row has %d numbers and the first has %d; write numbers without commas", r.numbers(), t.rows[0].numbers())
 		}
+		if !slices.Contains(columns[:], 0) && t.isTotal(r) {
+			doc.failf(r.line, "the row starts with %.40q, and looks like a total; remove it", r.cell(0))
+		}
 		read(Row{
 			doc.cell(r.cell(columns[0]), r.line, want[0].Name, t.separator, true),
 			doc.cell(r.cell(columns[1]), r.line, want[1].Name, t.separator, false),
 		})
 	}
 	return doc.err
+}
+
+// isTotal goes by a first column that holds labels or IDs: a total is named so, or has no number where the others do.
+func (t *table) isTotal(r record) bool {
+	return totalLabel.MatchString(r.cell(0)) || (numberLike.MatchString(t.rows[0].cell(0)) && !strings.ContainsAny(r.cell(0), "0123456789"))
 }
 
 func readTable(f File, want [2]Column) (*table, error) {

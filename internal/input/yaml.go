@@ -6,6 +6,7 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -62,7 +63,7 @@ func ReadYAML(f File, read func(root Value)) error {
 		if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
-			return syntaxError(f, err)
+			return syntaxError(f, text, err)
 		}
 		if t := doc.convert(parsed.Content[0], 0); t.kind != absent && root != nil {
 			doc.failf(t.line, "a second YAML document starts here, and a file may hold only one")
@@ -83,15 +84,24 @@ var (
 	// versionLine is dropped, since the parser takes only version 1.1. The versions differ in how scalars get their
 	// types, and here they are read as text.
 	versionLine = regexp.MustCompile(`(?m)^%YAML +1\.[0-9]`)
-	parserError = regexp.MustCompile(`^yaml: (?:line ([0-9]+): )?`)
+	// libraryError splits one of the library's messages into a line, if it gives one, and a cause.
+	libraryError = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line ([0-9]+): )?(.*)`)
+	// blockError is a cause for which that line counts from 0, and may only be where the enclosing block starts.
+	blockError = regexp.MustCompile(`^did not find expected (key|node|'-'|','|<document)`)
 )
 
-func syntaxError(f File, err error) error {
-	place, cause := f.String(), err.Error()
-	if m := parserError.FindStringSubmatch(cause); m != nil {
-		place, cause = strings.TrimSuffix(place+":"+m[1], ":"), cause[len(m[0]):]
+// syntaxError quotes the line, which shows a tab or a no-break space that an editor hides.
+func syntaxError(f File, text string, err error) error {
+	m := libraryError.FindStringSubmatch(err.Error())
+	line, _ := strconv.Atoi(m[1])
+	switch cause, lines := m[2], strings.SplitN(text, "\n", line+1); {
+	case blockError.MatchString(cause):
+		return fmt.Errorf("%s:%d: not valid YAML, here or below: %s", f, line+1, cause)
+	case line == 0 || line > len(lines):
+		return fmt.Errorf("%s: not valid YAML: %.200s", f, cause)
+	default:
+		return fmt.Errorf("%s:%d: not valid YAML: %s, at or just after %.60q", f, line, cause, lines[line-1])
 	}
-	return fmt.Errorf("%s: not valid YAML: %.200s", place, cause)
 }
 
 type document struct {
