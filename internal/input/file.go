@@ -42,6 +42,8 @@ func (f File) AtMost(mebibytes int) File {
 	return f
 }
 
+func (f File) maxBytes() int { return cmp.Or(f.limit, MaxBytes) }
+
 // Bytes returns a file whose content is in hand. The name is for messages.
 func Bytes(name string, content []byte) File {
 	return File{path: name, content: append([]byte{}, content...), total: new(int)}
@@ -115,7 +117,7 @@ func (f File) Text() (string, error) {
 		return "", err
 	}
 	defer func() { _ = r.Close() }()
-	limit := cmp.Or(f.limit, MaxBytes)
+	limit := f.maxBytes()
 	b, err := io.ReadAll(io.LimitReader(transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder())), int64(limit)+1))
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", f, err)

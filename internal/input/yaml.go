@@ -6,10 +6,10 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
+	"unicode"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 )
 
 // Limits of a YAML file, beside its size. Each is far above what any format here needs.
@@ -17,9 +17,11 @@ const (
 	maxDepth = 100
 	// maxKeys, in one mapping, keeps the search for a key cheap.
 	maxKeys = 100
-	// maxValues counts an alias as all that it stands for, since a reader goes through that again. A file of MaxBytes
-	// without aliases has room for as many.
-	maxValues = MaxBytes / 2
+	// maxValues counts an alias as all that it stands for, since a reader goes through that again.
+	maxValues = 2_000_000
+	// bytesPerToken gives a file's limit on tokens from that on its size. The parser can hold 500 bytes for each token.
+	// A scenario with 100,000 load points, of ten tokens each, fits.
+	bytesPerToken = 4
 	// bytesPerValue makes a long text count as the values that take as long to read.
 	bytesPerValue = 64
 	// maxMerged bounds the keys that all of a file's merges bring: ten for each of 100,000 events.
@@ -52,6 +54,9 @@ func ReadYAML(f File, read func(root Value)) error {
 	if err != nil {
 		return err
 	}
+	if n, most := countTokens(text), f.maxBytes()/bytesPerToken; n > most {
+		return fmt.Errorf("%s: the file has %d words and punctuation marks, and may have %d", f, n, most)
+	}
 	if strings.Contains(text, "%TAG") { // the parser would copy its prefix into every value that uses it
 		return fmt.Errorf("%s: %%TAG directives aren't supported", f)
 	}
@@ -80,28 +85,35 @@ func ReadYAML(f File, read func(root Value)) error {
 	return doc.err
 }
 
-var (
-	// versionLine is dropped, since the parser takes only version 1.1. The versions differ in how scalars get their
-	// types, and here they are read as text.
-	versionLine = regexp.MustCompile(`(?m)^%YAML +1\.[0-9]`)
-	// libraryError splits one of the library's messages into a line, if it gives one, and a cause.
-	libraryError = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line ([0-9]+): )?(.*)`)
-	// blockError is a cause for which that line counts from 0, and may only be where the enclosing block starts.
-	blockError = regexp.MustCompile(`^did not find expected (key|node|'-'|','|<document)`)
-)
+// versionLine is dropped, since the parser takes only version 1.1. The versions differ in how scalars get their types,
+// and here they are read as text.
+var versionLine = regexp.MustCompile(`(?m)^%YAML +1\.[0-9]`)
+
+// countTokens counts words, and the marks that YAML needs no space around.
+func countTokens(text string) (n int) {
+	inWord := false
+	for _, c := range text {
+		mark := strings.ContainsRune(`[]{},:?"'`, c)
+		letter := !mark && !unicode.IsSpace(c)
+		if mark || (letter && !inWord) {
+			n++
+		}
+		inWord = letter
+	}
+	return n
+}
 
 // syntaxError quotes the line, which shows a tab or a no-break space that an editor hides.
 func syntaxError(f File, text string, err error) error {
-	m := libraryError.FindStringSubmatch(err.Error())
-	line, _ := strconv.Atoi(m[1])
-	switch cause, lines := m[2], strings.SplitN(text, "\n", line+1); {
-	case blockError.MatchString(cause):
-		return fmt.Errorf("%s:%d: not valid YAML, here or below: %s", f, line+1, cause)
-	case line == 0 || line > len(lines):
-		return fmt.Errorf("%s: not valid YAML: %.200s", f, cause)
-	default:
-		return fmt.Errorf("%s:%d: not valid YAML: %s, at or just after %.60q", f, line, cause, lines[line-1])
+	e, ok := errors.AsType[*yaml.LoadError](err)
+	if !ok {
+		return fmt.Errorf("%s: not valid YAML: %w", f, err)
 	}
+	lines := strings.SplitN(text, "\n", e.Mark.Line+1)
+	if e.Mark.Line < 1 || e.Mark.Line > len(lines) {
+		return fmt.Errorf("%s: not valid YAML: %.200s", f, e.Message)
+	}
+	return fmt.Errorf("%s:%d: not valid YAML: %.200s, in %.60q", f, e.Mark.Line, e.Message, lines[e.Mark.Line-1])
 }
 
 type document struct {
