@@ -1,6 +1,41 @@
-# Example Prometheus alerts, one group for each promise. Scrape /metrics on every controller, with one job for each
+# Example Prometheus alerts, one group for total outages and one for each promise. Scrape /metrics on every controller, with one job for each
 # cluster. alerts_test.yml tests them: promtool test rules deploy/alerts_test.yml
 groups:
+  # When nothing is served, load balancers and clients may stop sending, so most of these need no traffic to fire.
+  - name: outages
+    rules:
+      - alert: LarkspurNoDispatcher
+        expr: max by (job) (larkspur_dispatcher_reporting) == 0 or max by (job) (larkspur_dispatchers_accepting) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No dispatcher accepts queries. Either none reports to the leader, or none reaches a majority of registrars.
+      - alert: LarkspurNoMachines
+        expr: |
+          (
+            max by (job) (larkspur_rated_qps) == 0
+            or sum by (job) (larkspur_machines{state="serving"}) == 0
+            or max by (job) (larkspur_saved_version) == 0
+          ) unless max by (job) (larkspur_budget_dollars) == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The pool serves nothing, though there is a budget. See 'larkspur status' and the leader's log.
+      - alert: LarkspurNothingAnswered
+        expr: |
+          sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m])) == 0
+          and sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Queries arrive, and none is answered in time.
+      - alert: LarkspurMostQueriesInvalid
+        expr: sum by (job) (rate(larkspur_queries_total{outcome="invalid"}[1m])) / sum by (job) (rate(larkspur_queries_total[1m])) > 0.5
+        for: 2m
+        labels: {severity: ticket} # one stray caller of an idle cluster is enough
+        annotations:
+          summary: Most queries are invalid. Check the callers' token, and the model and features that they send.
+
   - name: one-response
     rules:
       - alert: LarkspurCannotClaimIDs
@@ -8,7 +43,7 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: Dispatchers are turning queries away as unavailable. Check that a majority of registrars is reachable.
+          summary: Queries are turned away as unavailable. Check that a majority of registrars is reachable, and that no gateway is full.
       - alert: LarkspurDispatcherSilent
         expr: max by (job, dispatcher) (larkspur_dispatcher_reporting) == 0
         for: 1m
@@ -39,23 +74,26 @@ groups:
   - name: saved-configurations
     rules:
       - alert: LarkspurNoLeader
-        expr: (sum by (job) (larkspur_controller_leading) == 0) or absent(larkspur_controller_leading)
+        # A cluster whose controllers are all down has no series, so it is known by those that it had: for a week while
+        # its targets are still scraped, and for an hour once they have vanished.
+        expr: |
+          (
+            group by (job) (last_over_time(larkspur_controller_leading[1h]))
+            or (group by (job) (up) and group by (job) (last_over_time(larkspur_controller_leading[7d])))
+          ) unless max by (job) (larkspur_controller_leading) == 1
+          or absent(larkspur_controller_leading)
         for: 30s
         labels: {severity: page}
         annotations:
           summary: No controller leads, so nothing is saved or rented. Dispatchers keep serving on what they have.
       - alert: LarkspurControllerMissing
         expr: larkspur_controller_recovering == 1 or (up == 0 and on (job) larkspur_controller_term)
-        for: 2m
+        for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is down or recovering. Don't restart another controller until it is back."
-      - alert: LarkspurVersionWentBack
-        expr: max by (job) (larkspur_dispatcher_version) > max by (job) (larkspur_saved_version)
-        for: 30s
-        labels: {severity: page}
-        annotations:
-          summary: A dispatcher uses a version that no controller has, so a majority lost their disks. Restore a backup.
+          summary: >-
+            {{ $labels.instance }} is down or takes no part. Its log and /healthz say what it waits for, or that saved versions
+            were lost. Don't restart another controller until it is back.
       - alert: LarkspurDispatcherBehind
         expr: |
           max by (job, dispatcher) (larkspur_dispatcher_version)
