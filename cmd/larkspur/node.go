@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larkspur/internal/auth"
+	"larkspur/internal/lab/host"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 	"larkspur/internal/node/netloop"
@@ -49,7 +50,7 @@ type running struct {
 	Addrs any
 	// Stop begins a graceful stop, on the loop, at SIGTERM or Ctrl-C. The loop ends when it calls done.
 	Stop func(done func())
-	// Control takes, on the loop, each line of the control pipe that is not a cut.Command.
+	// Control takes, on the loop, each line of the control pipe that is neither a cut.Command nor noise.
 	Control func(line []byte)
 }
 
@@ -61,8 +62,8 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		return err
 	}
 	if f.Name == "" {
-		host, _ := os.Hostname() // the process ID alone will do
-		f.Name = fmt.Sprintf("%s-%d", host, os.Getpid())
+		hostname, _ := os.Hostname() // the process ID alone will do
+		f.Name = fmt.Sprintf("%s-%d", hostname, os.Getpid())
 	}
 	log := slog.New(slog.NewTextHandler(roleLog, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
 	loop, err := netloop.New(netloop.Options{
@@ -136,6 +137,7 @@ func obeyParent(loop *netloop.Loop, control func(line []byte)) {
 			loop.Cut(*command.Cut)
 		case command.Heal != nil:
 			loop.Heal(*command.Heal)
+		case host.ObeyNoise(loop, line):
 		case control != nil:
 			loop.Post(func() { control(line) })
 		}

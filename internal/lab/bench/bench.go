@@ -176,7 +176,7 @@ func (o *Options) check() error {
 
 func needsOwnProcess(e scenario.Event) bool {
 	return e.Pause != nil && e.Pause.Role == node.Worker || e.Partition != nil && e.Partition.Role == node.Worker ||
-		e.Restart != nil && e.Restart.Role == node.Worker
+		e.Restart != nil && e.Restart.Role == node.Worker || e.Noise != nil
 }
 
 // counts is the number of processes in each role but the workers'.

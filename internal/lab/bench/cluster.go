@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/admin"
 	"larkspur/internal/config"
 	"larkspur/internal/lab/host"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -34,6 +35,7 @@ type cluster struct {
 	carrying map[*host.Remote]bool
 	laid     time.Duration // when the roles were placed
 	meter    meter
+	noise    noise.Rules // in force
 	notes    []string
 }
 
@@ -214,6 +216,10 @@ func once(fn *func()) {
 func (c *cluster) returned(r *host.Remote) {
 	c.say("host %s is back, with nothing running", r.Name)
 	c.meter.forget(r)
+	if len(c.noise) > 0 {
+		// Its clock is known only once it has answered something.
+		r.Ask(host.Request{Noise: &noise.Rules{}}, func(*host.Reply, error) { c.sendNoise(r) })
+	}
 	for _, m := range c.members {
 		if m.host != r {
 			continue

@@ -87,8 +87,15 @@ func (c *cluster) Slow(worker string, factor float64) {
 }
 
 // SetNoise implements play.Stage.
-func (c *cluster) SetNoise(noise.Rules) {
-	c.player.Fail(errors.New("real processes can't play noise yet; use larkspur sim"))
+func (c *cluster) SetNoise(rules noise.Rules) {
+	c.noise = rules
+	for _, r := range c.crew.Remotes {
+		c.sendNoise(r)
+	}
+}
+
+func (c *cluster) sendNoise(r *host.Remote) {
+	r.Ask(host.Request{Noise: new(c.noise.Shift(r.Clock(0)))}, nil)
 }
 
 func (c *cluster) order(m *member, o order, done func(*answer, error)) {

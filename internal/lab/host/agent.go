@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/proc"
 	"larkspur/internal/node"
 )
@@ -59,6 +60,7 @@ type shift struct {
 	running  map[*child]bool
 	spent    map[node.Role]time.Duration // CPU of ended processes
 	carrier  *carrier
+	noise    noise.Rules // in force, on this host's Clock
 	reserved []io.Closer // locks on its folder and ports
 }
 
@@ -141,6 +143,9 @@ func (a *Agent) spawn(n node.Peer, spec proc.Spec) *child {
 	}
 	c.Child = proc.Start(spec)
 	s.named[n.Name], s.running[c] = c, true
+	if len(s.noise) > 0 {
+		a.sendNoise(c)
+	}
 	return c
 }
 

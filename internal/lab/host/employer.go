@@ -138,6 +138,8 @@ func (e *employer) obey(req *Request) {
 		return
 	case req.End:
 		e.quit(nil)
+	case req.Noise != nil:
+		e.setNoise(*req.Noise)
 	case req.Reserve > 0:
 		reply.Addrs, err = e.reserve(req.Reserve)
 	case req.Start != nil:

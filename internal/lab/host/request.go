@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
 )
@@ -14,15 +15,16 @@ import (
 type Request struct {
 	ID uint64 `json:"id,omitempty"` // if set, a Reply follows
 
-	Reserve   int      `json:"reserve,omitempty"` // that many addresses
-	Start     *Start   `json:"start,omitempty"`
-	Act       *Act     `json:"act,omitempty"`
-	Carry     *Carry   `json:"carry,omitempty"`
-	CopyDisks bool     `json:"copy_disks,omitempty"`
-	Measure   bool     `json:"measure,omitempty"`
-	Ledger    string   `json:"ledger,omitempty"` // the name of the cloud whose ledger to read
-	Rows      *Extract `json:"rows,omitempty"`
-	End       bool     `json:"end,omitempty"` // the run is over
+	Reserve   int          `json:"reserve,omitempty"` // that many addresses
+	Start     *Start       `json:"start,omitempty"`
+	Act       *Act         `json:"act,omitempty"`
+	Carry     *Carry       `json:"carry,omitempty"`
+	Noise     *noise.Rules `json:"noise,omitempty"` // all that is in force, on the host's Clock
+	CopyDisks bool         `json:"copy_disks,omitempty"`
+	Measure   bool         `json:"measure,omitempty"`
+	Ledger    string       `json:"ledger,omitempty"` // the name of the cloud whose ledger to read
+	Rows      *Extract     `json:"rows,omitempty"`
+	End       bool         `json:"end,omitempty"` // the run is over
 }
 
 // Carry has a host join a cloud, and run the workers that it places there.

@@ -5,6 +5,7 @@ package noise
 import (
 	"hash/fnv"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larkspur/internal/lab/scenario"
@@ -17,15 +18,32 @@ type Rule struct {
 	From   time.Duration    `json:"from"` // when it began
 	Delay  time.Duration    `json:"delay,omitempty"`
 	Stalls []scenario.Stall `json:"stalls,omitempty"`
-	// Victims holds names. If it is nil, every process is a victim but the load generators.
-	Victims map[string]bool `json:"victims,omitempty"`
+	// Everywhere makes a victim of every process that Serves. Otherwise Workers and Others name the victims.
+	Everywhere bool            `json:"everywhere,omitempty"`
+	Workers    map[string]bool `json:"workers,omitempty"`
+	Others     []node.Peer     `json:"others,omitempty"`
+}
+
+// Roles are those that noise can hit: every process of a cluster but the load generators.
+var Roles = []node.Role{node.Dispatcher, node.Registrar, node.Controller, node.Cloud, node.Worker}
+
+// Serves reports whether a role is one of Roles.
+func Serves(role node.Role) bool { return slices.Contains(Roles, role) }
+
+// Add makes a process a victim.
+func (r *Rule) Add(victim node.Peer) {
+	switch {
+	case victim.Role != node.Worker:
+		r.Others = append(r.Others, victim)
+	case r.Workers == nil:
+		r.Workers = map[string]bool{victim.Name: true}
+	default:
+		r.Workers[victim.Name] = true
+	}
 }
 
 func (r *Rule) hits(p node.Peer) bool {
-	if r.Victims == nil {
-		return p.Role != node.Client && p.Role != node.Operator
-	}
-	return r.Victims[p.Name]
+	return r.Everywhere && Serves(p.Role) || p.Role == node.Worker && r.Workers[p.Name] || slices.Contains(r.Others, p)
 }
 
 // Rules is the noise in force. It is never changed in place, so threads may share it.
@@ -34,7 +52,7 @@ type Rules []*Rule
 // Delay is how much longer a frame takes between two processes. Each rule counts once, even if it hits both.
 func (rules Rules) Delay(a, b node.Peer) (sum time.Duration) {
 	for _, r := range rules {
-		if r.hits(a) || r.hits(b) {
+		if a != b && (r.hits(a) || r.hits(b)) {
 			sum += r.Delay
 		}
 	}
@@ -105,7 +123,18 @@ func (s *Schedule) Thaw(now time.Duration) time.Duration {
 	return thaw
 }
 
-// Shift returns the rules for a clock that is ahead by this much.
+// For returns what one process needs of the rules. A worker talks to no other, so it needn't hear of thousands.
+func (rules Rules) For(p node.Peer) Rules {
+	own := rules.Shift(0)
+	if p.Role == node.Worker {
+		for _, r := range own {
+			r.Workers = map[string]bool{p.Name: r.Workers[p.Name]}
+		}
+	}
+	return own
+}
+
+// Shift returns a copy of the rules for a clock that is ahead by this much.
 func (rules Rules) Shift(ahead time.Duration) Rules {
 	shifted := make(Rules, len(rules))
 	for i, r := range rules {

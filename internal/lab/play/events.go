@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/node"
@@ -56,14 +57,14 @@ func needsLeader(e scenario.Event) bool {
 		e.Partition != nil && (e.Partition.Role == scenario.Leader || slices.Contains(e.Partition.From, scenario.Leader))
 }
 
-// alive lists the running nodes of a role, or of all the servingRoles if it is empty.
+// alive lists the running nodes of a role, or of all of noise.Roles if it is empty.
 func (p *Player) alive(role node.Role, machineType string) []node.Peer {
 	if role == scenario.Leader {
 		return []node.Peer{{Role: node.Controller, Name: p.leader}}
 	}
 	var peers []node.Peer
 	if role == "" {
-		for _, role := range servingRoles {
+		for _, role := range noise.Roles {
 			peers = append(peers, p.alive(role, "")...)
 		}
 		return peers

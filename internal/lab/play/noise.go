@@ -10,11 +10,8 @@ import (
 	"larkspur/internal/node"
 )
 
-// servingRoles are those of every process but the load generators.
-var servingRoles = []node.Role{node.Dispatcher, node.Registrar, node.Controller, node.Cloud, node.Worker}
-
 func (p *Player) noise(e *scenario.Noise, draw *rand.Rand) {
-	rule := &noise.Rule{Seed: draw.Uint64(), From: p.env.Now(), Delay: e.Delay, Stalls: e.Stalls}
+	rule := &noise.Rule{Seed: draw.Uint64(), From: p.env.Now(), Delay: e.Delay, Stalls: e.Stalls, Everywhere: e.Everywhere()}
 	victims := p.victims(e.Victims, draw)
 	f := p.note(record.Fault{Kind: record.Noise, Delay: e.Delay, Frozen: e.Frozen()}, victims)
 	if e.Role == "" {
@@ -23,9 +20,8 @@ func (p *Player) noise(e *scenario.Noise, draw *rand.Rand) {
 	if e.Everywhere() {
 		f.Nodes = nil
 	} else {
-		rule.Victims = map[string]bool{}
 		for _, v := range victims {
-			rule.Victims[v.Name] = true
+			rule.Add(v)
 		}
 	}
 	p.setNoise(append(slices.Clone(p.rules), rule))

@@ -12,6 +12,7 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/scenario"
 	"larkspur/internal/lab/virtual"
@@ -61,6 +62,8 @@ func (d *diary) Pause(n node.Peer)             { d.note("pause", n.Name) }
 func (d *diary) Resume(n node.Peer)            { d.note("resume", n.Name) }
 func (d *diary) Cut(n node.Peer, r cut.Rule)   { d.note("cut", n.Name, r.Roles, r.Peers) }
 func (d *diary) Heal(n node.Peer, _ int)       { d.note("heal", n.Name) }
+
+func (d *diary) SetNoise(rules noise.Rules) { d.note("noise", len(rules)) }
 
 func (d *diary) Revive(n node.Peer, disk scenario.Disk, done func()) {
 	d.dead[n.Name] = false
@@ -141,6 +144,24 @@ func TestFaultsThatOverlapEndAlone(t *testing.T) {
 	const cutOff = " cut cloud-1 [] [{controller controller-2}]"
 	expect(t, got, "1s pause cloud-1", "2s pause cloud-1", "4s resume cloud-1",
 		"5s"+cutOff, "6s kill cloud-1", "7s revive cloud-1 old", "7s"+cutOff, "10s heal cloud-1")
+}
+
+func TestNoiseIsRecordedWithTheFreezesOfDispatchers(t *testing.T) {
+	got, facts := perform(t, 1, 1,
+		scenario.Event{At: sec, Noise: &scenario.Noise{Victims: scenario.Victims{Share: 1}, Stalls: []scenario.Stall{{Every: sec, For: sec / 10}}, For: new(9 * sec)}},
+		scenario.Event{At: 2 * sec, Noise: &scenario.Noise{Victims: scenario.Victims{Role: node.Worker, Share: 0.1}, Delay: time.Millisecond}},
+	)
+	expect(t, got, "1s noise 1", "2s noise 2", "10s noise 1")
+	all, some := facts.Faults[0], facts.Faults[1]
+	if all.Role != "" || all.Nodes != nil || all.Frozen != 0.1 || all.Until != 10*sec || len(some.Nodes) != 10 || some.Delay != time.Millisecond || some.Until != node.Never {
+		t.Errorf("noted %+v", facts.Faults)
+	}
+	outside := func(s record.Stall) bool {
+		return s.At < sec || s.At > 10*sec || !strings.HasPrefix(s.Node, "dispatcher")
+	}
+	if len(facts.Stalls) < 9 || slices.ContainsFunc(facts.Stalls, outside) {
+		t.Errorf("noted %+v", facts.Stalls)
+	}
 }
 
 func TestAFaultThatHitsNoOneExcusesNothing(t *testing.T) {

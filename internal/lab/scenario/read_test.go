@@ -39,6 +39,8 @@ events:
   - {at: 7s, price: {type: accel, usd_per_hour: 0.6}}
   - {at: 8s, resend: {share: 0.01, after: 200ms, for: 3s}}
   - {at: 8s, classes: [{name: c, share: 1, deadline: 1s, sizes: [[5, 1]]}]}
+  - {at: 9s, noise: {delay: 6ms}}
+  - {at: 9s, noise: {type: mid, share: 0.5, stalls: [{every: 1s, for: 10ms}], for: 2s}}
 `
 
 func readText(t testing.TB, text string) (*Scenario, error) {
@@ -91,6 +93,8 @@ func TestEveryEvent(t *testing.T) {
 		{At: 8 * s, Resend: &Resend{0.01, 200 * time.Millisecond, 3 * s}},
 		{At: 8 * s, Classes: []catalog.Class{{Name: "c", Share: 1, Deadline: s, Sizes: []catalog.Size{{Products: 5, Weight: 1}}}}},
 		{At: 9 * s, Reclaim: &Reclaim{"small", 0.3, 120 * s, 0}},
+		{At: 9 * s, Noise: &Noise{Victims: Victims{Share: 1}, Delay: 6 * time.Millisecond}},
+		{At: 9 * s, Noise: &Noise{Victims{Role: node.Worker, Type: "mid", Share: 0.5}, 0, []Stall{{s, 10 * time.Millisecond}}, new(2 * s)}},
 	})
 }
 
@@ -145,6 +149,8 @@ func TestMistakesNameTheirPlaceAndCause(t *testing.T) {
 		{"share: 0.3", "share: 30", "s.yaml:14: events[0].reclaim.share: must be from"},
 		{"count: 2, ", "", "s.yaml:18: events[4].pause: needs exactly one of count, share"},
 		{"role: leader", "role: leader, type: mid", "s.yaml:17: events[3].kill.type: only workers have a type"},
+		{"delay: 6ms", "role: worker", "s.yaml:25: events[11].noise: needs delay, stalls or both"},
+		{"every: 1s", "every: 0s", "s.yaml:26: events[12].noise.stalls[0].every: must be from 1ms"},
 		{"restart:", "reboot:", `s.yaml:20: events[6]: unknown key "reboot"`},
 	} {
 		if _, err := readText(t, strings.Replace(sample, c.old, c.new, 1)); err == nil || !strings.Contains(err.Error(), c.want) {

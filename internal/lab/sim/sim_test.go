@@ -136,5 +136,6 @@ events:
   - {at: 400ms, slow: {type: small, share: 0.1, factor: 2, for: 1s}}
   - {at: 500ms, pause: {role: worker, share: 0.1, for: 1s}}
   - {at: 600ms, kill: {role: worker, share: 0.1, restart_after: 1s}}
+  - {at: 700ms, noise: {delay: 2ms, stalls: [{every: 200ms, for: 5ms}], for: 3s}}
   - {at: 3s, partition: {role: dispatcher, count: 1, for: 1s}}
 `

@@ -21,7 +21,8 @@ type conn struct {
 	loop     *Loop
 	link     *link // nil until the handshake is over
 	handler  node.Handler
-	route    *route // the link's
+	route    *route     // the link's
+	line     *delayLine // nil unless noise has delayed it
 	fromLane func([]byte)
 	abort    func() // ends the handshake of a dial
 
@@ -30,17 +31,19 @@ type conn struct {
 	queue []byte // bytes ready for the socket, of which sent have gone
 	sent  int
 
-	alarm           alarm.Alarm // the end of a hold, or the report of err
-	err             error
-	watching        uint32
-	waited          time.Duration // in the socket, by the frames being delivered
-	dozing, stamped bool
-	dirty           bool
-	mixed           bool // out has a frame that may not go by datagram
-	full            bool // the socket took no more
-	flooded         bool // the last turn left bytes in it
-	cut             bool
-	closed          bool
+	alarm    alarm.Alarm // the end of a hold, or the report of err
+	err      error
+	watching uint32
+	waited   time.Duration // in the socket, by the frames being delivered
+	stampAge time.Duration // of the bytes just read, if they were stamped
+	dozing   bool
+	dozer    bool // it is among the loop's dozers
+	dirty    bool
+	mixed    bool // out has a frame that may not go by datagram
+	full     bool // the socket took no more
+	flooded  bool // the last turn left bytes in it
+	cut      bool
+	closed   bool
 }
 
 func (l *Loop) newConn() *conn {

@@ -112,6 +112,9 @@ func (l *Loop) adopt(c *conn, k *link) {
 	if c.route = k.route; c.route != nil {
 		l.addLane(c)
 	}
+	if l.noise != nil {
+		c.setDelay()
+	}
 	c.rewatch()
 }
 

@@ -16,18 +16,32 @@ func (c *conn) Doze(on bool) {
 		c.loop.watchPort(r.port, !r.dozing)
 		on = on && !r.dozing
 	}
-	if (c.stamped && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
+	if (c.dozer && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}
 	// This call wakes the runtime's monitor, so it doesn't wait for the first doze, which a whole pool begins together.
-	if !c.stamped {
-		if unix.SetsockoptInt(c.link.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) != nil {
+	if !c.dozer {
+		if !c.askForStamps() {
 			return
 		}
-		c.stamped, c.loop.dozers = true, append(c.loop.dozers, c)
+		c.dozer, c.loop.dozers = true, append(c.loop.dozers, c)
 	}
-	c.dozing = on
+	if c.dozing = on; c.line != nil {
+		c.armDelay()
+	}
 	c.rewatch()
+}
+
+// askForStamps has the kernel note when the socket's bytes arrive, and reports whether it will.
+func (c *conn) askForStamps() bool {
+	return unix.SetsockoptInt(c.link.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil
+}
+
+// noteWait notes how long the frames that come next have waited for a turn.
+func (c *conn) noteWait(d time.Duration) {
+	if c.waited = 0; c.dozing {
+		c.waited = d
+	}
 }
 
 // Waited implements node.Dozer.
@@ -38,14 +52,16 @@ func (l *Loop) readDozers() {
 	l.dozers = slices.DeleteFunc(l.dozers, func(c *conn) bool { return c.closed })
 	for _, c := range l.dozers {
 		if c.dozing && !c.cut {
-			c.ready(unix.EPOLLIN)
+			if c.ready(unix.EPOLLIN); c.line != nil {
+				c.deliverDue()
+			}
 		}
 	}
 }
 
-// read takes what has arrived. On a dozing connection it also notes how long the last of it has waited.
+// read takes what has arrived. On a dozing or delayed connection it also notes how long the last of it has waited.
 func (c *conn) read(b []byte) (int, unix.Errno) {
-	if c.waited = 0; !c.dozing {
+	if c.waited, c.stampAge = 0, 0; !c.dozing && c.line == nil {
 		return transfer(unix.SYS_RECVFROM, c.link.fd, b)
 	}
 	r := &c.loop.stampedRead
@@ -57,7 +73,8 @@ func (c *conn) read(b []byte) (int, unix.Errno) {
 	if errno != 0 {
 		return 0, errno
 	}
-	c.waited = r.control.waited()
+	c.stampAge = r.control.waited()
+	c.noteWait(c.stampAge)
 	return int(n), 0
 }
 

@@ -101,8 +101,9 @@ func (l *Loop) readPort(p *port) {
 		now := l.Now()
 		for i, c := range l.ready {
 			if c != nil && !c.closed && !c.cut && c.route.follow(p, &in.slots[i].from, in.messages[i].Namelen) {
-				if c.waited = 0; c.route.dozing {
+				if c.waited, c.stampAge = 0, 0; c.route.dozing {
 					c.waited = in.slots[i].stamp.waited()
+					c.stampAge = c.waited
 				}
 				if c.route.FromDatagram(now, in.datagram(i), c.fromLane); c.route.Owes() {
 					l.lanes.owing = append(l.lanes.owing, c)

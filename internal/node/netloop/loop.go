@@ -79,6 +79,8 @@ type Loop struct {
 	dozers []*conn // those that have ever dozed
 	lanes  lanes
 	cuts   cut.Set
+	noise  Noise       // nil but in a bench
+	delays alarm.Queue // the ends of its delays
 	stats  Stats
 	buffers
 	stampedRead stampedRead
@@ -190,11 +192,14 @@ func (l *Loop) Done() <-chan struct{} { return l.ctx.Done() }
 func (l *Loop) Run(ctx context.Context) error {
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Stop)()
-	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = l.timers.Next() {
+	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = min(l.timers.Next(), l.delays.Next()) {
 		if pace := max(l.opts.Pace, l.pace); pace > 0 {
 			l.poller.nap(began + pace - l.Now())
 		}
 		events, err := l.poller.wait(l.Now(), next)
+		if err == nil && l.freeze() {
+			events, err = l.poller.add(events)
+		}
 		if err != nil {
 			return err
 		}
@@ -203,6 +208,9 @@ func (l *Loop) Run(ctx context.Context) error {
 		l.readPorts(events)
 		l.readAll(events)
 		l.readDozers()
+		if l.noise != nil {
+			l.delays.FireDue(l.Now())
+		}
 		l.reportGaps()
 		l.finishTurn(began)
 	}

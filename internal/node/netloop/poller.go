@@ -3,6 +3,7 @@ package netloop
 import (
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 	"unsafe"
@@ -135,6 +136,13 @@ func (p *poller) wait(now, until time.Duration) ([]unix.EpollEvent, error) {
 	}
 	p.unrested++
 	return p.events[:p.ready], os.NewSyscallError("epoll_wait", p.err)
+}
+
+// add returns the events of the last wait, followed by those that have come since.
+func (p *poller) add(events []unix.EpollEvent) ([]unix.EpollEvent, error) {
+	events = slices.Clone(events)
+	p.poll()
+	return append(events, p.events[:p.ready]...), os.NewSyscallError("epoll_wait", p.err)
 }
 
 // yield passes through the runtime's scheduler now and then. Its monitor takes a goroutine that hasn't for 10 ms as

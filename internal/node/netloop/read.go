@@ -78,9 +78,9 @@ func (c *conn) ready(events uint32) {
 		case n > 0:
 			c.receive(l.raw[:n])
 		case errno == 0:
-			c.fail(io.EOF)
+			c.arrive(nil, io.EOF)
 		case errno != unix.EAGAIN && errno != unix.EINTR:
-			c.fail(errno)
+			c.arrive(nil, errno)
 		}
 	}
 	if more != c.flooded && !c.closed {
@@ -104,16 +104,16 @@ func (c *conn) receive(raw []byte) {
 func (c *conn) decrypt(raw []byte) {
 	k := c.link
 	if k.tls == nil {
-		c.deliver(raw)
+		c.arrive(raw, nil)
 		return
 	}
 	k.stream.in = raw
 	for plain := scratch(&c.loop.plain); !c.closed; {
 		n, err := k.tls.Read(plain)
-		c.deliver(plain[:n])
+		c.arrive(plain[:n], nil)
 		if err != nil {
 			if !errors.Is(err, unix.EAGAIN) {
-				c.fail(err)
+				c.arrive(nil, err)
 			}
 			return
 		}
