@@ -21,7 +21,9 @@ type fleet struct {
 	dispatchers []*standIn
 	running     map[string]cloud.Machine
 	own         map[string]bool
+	real        map[string]bool // they run a real model
 	frozen      map[string]bool
+	notices     map[string]time.Duration // when they end
 	// undrained names the machines that were killed while a dispatcher was still sending them calls.
 	undrained []string
 
@@ -49,6 +51,7 @@ type standIn struct {
 func newFleet(w *virtual.World, dispatchers int) *fleet {
 	f := &fleet{
 		world: w, running: map[string]cloud.Machine{}, own: map[string]bool{}, frozen: map[string]bool{},
+		real: map[string]bool{}, notices: map[string]time.Duration{},
 		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond,
 	}
 	for range dispatchers {
@@ -83,8 +86,14 @@ func (d *standIn) Frame(c node.Conn, _ byte, body []byte) {
 	}
 }
 
-func (f *fleet) Start(m cloud.Machine)    { f.running[m.Name] = m }
-func (*fleet) Warn(string, time.Duration) {}
+func (f *fleet) Start(m cloud.Machine)                { f.running[m.Name] = m }
+func (f *fleet) Warn(name string, left time.Duration) { f.notices[name] = f.world.Now() + left }
+
+// startOwn starts a machine of the operator's.
+func (f *fleet) startOwn(name string, t catalog.Type, realModel bool) {
+	f.running[name] = cloud.Machine{Name: name, Type: t, Seat: len(f.own)}
+	f.own[name], f.real[name] = true, realModel
+}
 
 func (f *fleet) Kill(name string) {
 	if slices.ContainsFunc(f.dispatchers, func(d *standIn) bool { return d.reported[name] == config.Serving }) {
@@ -101,7 +110,7 @@ func (d *standIn) holder(name string) string {
 	}
 	for _, choice := range d.view.Roster.Preference(m.Type.Name, m.Seat) {
 		other := d.dispatchers[slices.IndexFunc(d.dispatchers, func(x *standIn) bool { return x.name == choice.Name })]
-		if other.node.Alive() && !other.unreachable {
+		if other.node.Alive() && !other.unreachable && !other.uplink.Isolated() {
 			return other.name
 		}
 	}
@@ -116,15 +125,19 @@ func (d *standIn) summarize(full bool) config.Summary {
 		switch {
 		case d.holder(name) != d.name:
 			continue
-		case slices.Contains(d.view.Draining, name):
+		case slices.Contains(d.view.Draining, name) || d.real[name] != d.view.RealModel:
 			states[name] = config.Drained
 		case d.frozen[name]:
 			states[name] = config.Silent
 		default:
 			states[name] = config.Serving
 		}
-		if full || states[name] != d.reported[name] {
-			s.Machines = append(s.Machines, config.Machine{Name: name, Type: m.Type.Name, Own: d.own[name], State: states[name]})
+		report := config.Machine{Name: name, Type: m.Type.Name, Own: d.own[name], State: states[name], Model: wire.Model{Real: d.real[name]}}
+		if end, warned := d.notices[name]; warned {
+			report.Notice = max(1, end-d.world.Now())
+		}
+		if full || states[name] != d.reported[name] || report.Notice > 0 {
+			s.Machines = append(s.Machines, report)
 		}
 	}
 	for _, name := range sortedKeys(d.reported) {

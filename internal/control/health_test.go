@@ -1,12 +1,14 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/cloud"
+	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
 	"larkspur/internal/plan"
@@ -107,14 +109,101 @@ func TestACellThatDiesWithItsDispatcherLeavesTheRating(t *testing.T) {
 	r.await("a lower rating", 5*time.Second, func() bool { return r.latest().RatedQPS < 0.8*before })
 }
 
-func TestALeaderThatIsCutOffStepsAside(t *testing.T) {
-	for _, from := range []node.Role{node.Cloud, node.Dispatcher} {
+// A zone is a dispatcher and exactly its machines, so none shows up elsewhere to tell of the loss.
+func TestALostZoneLeavesTheRatingAndIsReplaced(t *testing.T) {
+	for name, lose := range map[string]func(*virtual.Node){
+		"killed": (*virtual.Node).Kill, "frozen": (*virtual.Node).Pause, "cut off": func(n *virtual.Node) { n.Cut(cut.Rule{}) },
+	} {
+		for _, withLeader := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", leader too: ", withLeader), func(t *testing.T) {
+				r := ready(t, settings(100, 3000))
+				before, began, d := r.latest().RatedQPS, r.Now(), r.dispatchers[0]
+				if lose(d.node); withLeader {
+					lose(r.nodes[r.leading()])
+				}
+				d.unreachable = true
+				for name := range d.reported {
+					delete(r.running, name)
+				}
+				r.await("a lower rating", 8*time.Second, func() bool { return r.latest().RatedQPS < 0.8*before })
+				r.await("the replacements", began+50*time.Second-r.Now(), func() bool { return r.latest().RatedQPS == before })
+			})
+		}
+	}
+}
+
+func TestAnIsolatedDispatcherCostsNoMachine(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before := r.latest().RatedQPS
+	r.dispatchers[0].node.Cut(cut.Rule{})
+	r.RunFor(5 * time.Second)
+	settled := r.Now()
+	r.RunFor(4 * time.Minute)
+	r.expect(r.count(cloud.Released) == 0 && r.lowestRating(settled) == before, "machines were released, or the rating stayed low")
+}
+
+func TestADeathIsSeenAtADispatcherThatIsCutOffFromTheControllers(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	d := r.dispatchers[0]
+	d.node.Cut(fromControllers)
+	r.RunFor(10 * time.Second)
+	victim := sortedKeys(d.reported)[0]
+	delete(r.running, victim)
+	r.await("its release", 10*time.Second, func() bool { return r.live[victim] == "" })
+}
+
+func TestLosingEveryDispatcherForAWhileCostsNoMachine(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before := r.latest().RatedQPS
+	for _, d := range r.dispatchers {
+		d.node.Kill()
+	}
+	r.RunFor(5 * time.Minute)
+	for _, d := range r.dispatchers {
+		d.unreachable = true // machines take a moment to come back
+		d.boot()
+		r.At(r.Now()+3*time.Second, func() { d.unreachable = false })
+	}
+	r.await("the first rating", 5*time.Second, func() bool { return r.latest().RatedQPS == before })
+	r.expect(r.count(cloud.Released) == 0, "machines were released")
+}
+
+func TestAWholePoolThatDiesIsReplaced(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before := r.latest().RatedQPS
+	clear(r.running)
+	r.await("no rating", 3*time.Second, func() bool { return r.latest().RatedQPS == 0 })
+	r.await("a new pool", 47*time.Second, func() bool { return r.latest().RatedQPS == before })
+}
+
+func TestANewLeaderDoesNotRateWhatWasMissing(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	for _, name := range r.rented("cheap")[:8] {
+		delete(r.running, name)
+	}
+	r.RunFor(3 * time.Second)
+	lower, since := r.latest().RatedQPS, len(r.versions)
+	r.nodes[r.leading()].Kill()
+	r.RunFor(20 * time.Second)
+	for _, v := range r.versions[since:] {
+		r.expect(v.RatedQPS == lower, "version %d is rated %.0f, and not %.0f", v.Number, v.RatedQPS, lower)
+	}
+}
+
+func TestAMachineIsReplacedIfItIsSilentMostOfTheTime(t *testing.T) {
+	for _, c := range []struct {
+		silent, serving time.Duration
+		replaced        bool
+	}{{1500 * time.Millisecond, 250 * time.Millisecond, true}, {5 * time.Second, time.Second, true}, {time.Second, 2 * time.Second, false}} {
 		r := ready(t, settings(100, 3000))
-		before := r.latest().RatedQPS
-		r.nodes[r.leading()].Cut(cut.Rule{Roles: []node.Role{from}})
-		delete(r.running, r.rented("cheap")[0])
-		r.await("a lower rating", 10*time.Second, func() bool { return r.latest().RatedQPS < before })
-		r.await("the replacement", 45*time.Second, func() bool { return r.latest().RatedQPS == before })
+		victim := r.rented("cheap")[0]
+		for end := r.Now() + 15*time.Second; r.Now() < end; {
+			r.frozen[victim] = true
+			r.RunFor(c.silent)
+			r.frozen[victim] = false
+			r.RunFor(c.serving)
+		}
+		r.expect((r.live[victim] == "") == c.replaced, "silent for %v in every %v, replaced: %v", c.silent, c.silent+c.serving, !c.replaced)
 	}
 }
 
@@ -145,9 +234,8 @@ func TestScalingDownKeepsCellsEven(t *testing.T) {
 func TestOwnMachinesCountAtNoPrice(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	before := r.latest()
-	for seat, name := range []string{"mine", "mine too"} {
-		r.running[name], r.own[name] = cloud.Machine{Name: name, Type: r.initial.Catalog.Types[0], Seat: seat}, true
-	}
+	r.startOwn("mine", r.initial.Catalog.Types[0], false)
+	r.startOwn("mine too", r.initial.Catalog.Types[0], false)
 	r.RunFor(5 * time.Second)
 	r.expect(r.latest().RatedQPS >= 3000 && r.billed < before.Spend*8/10, "own machines saved nothing")
 	r.change(Edit{Drain: "mine"})

@@ -88,3 +88,17 @@ func TestASlowPlannerDelaysNeitherReplacementsNorALowerRating(t *testing.T) {
 	r.await("a final rating", 2*time.Minute, r.steady)
 	r.expect(r.latest().RatedQPS >= 3000, "the demand isn't met")
 }
+
+func TestANoticeThatNoTypeIsSureToMeetRentsTheQuickest(t *testing.T) {
+	for _, notice := range []time.Duration{45 * time.Second, 25 * time.Second, 5 * time.Second} {
+		s := settings(150, 3000)
+		tardy := s.Catalog.Types[0]
+		tardy.Name, tardy.Price, tardy.Boot = "tardy", tardy.Price*3/4, 90*time.Second
+		s.Catalog.Types = append(s.Catalog.Types, tardy)
+		r := ready(t, s)
+		r.reclaim(0.4, notice, time.Hour)
+		r.RunFor(42 * time.Second)
+		r.expect(r.latest().RatedQPS >= 3000, "with %v of notice, the demand isn't met once the quick type has booted", notice)
+		r.await("the cheaper type", 3*time.Minute, func() bool { return r.steady() && len(r.rented("dear")) == 0 })
+	}
+}
