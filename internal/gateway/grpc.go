@@ -100,15 +100,15 @@ func (s service) ServerMetadata(context.Context, *pb.ServerMetadataRequest) (*pb
 }
 
 func (s service) ModelReady(_ context.Context, r *pb.ModelReadyRequest) (*pb.ModelReadyResponse, error) {
-	return &pb.ModelReadyResponse{Ready: s.g.Ready() && checkModel(r.GetName(), r.GetVersion()) == nil}, nil
+	return &pb.ModelReadyResponse{Ready: s.g.Ready() && s.g.checkServed(r.GetName(), r.GetVersion()) == nil}, nil
 }
 
 func (s service) ModelMetadata(_ context.Context, r *pb.ModelMetadataRequest) (*pb.ModelMetadataResponse, error) {
-	return s.g.modelMetadata(), checkModel(r.GetName(), r.GetVersion()).status()
+	return s.g.modelMetadata(), s.g.checkServed(r.GetName(), r.GetVersion()).status()
 }
 
 func (s service) ModelConfig(_ context.Context, r *pb.ModelConfigRequest) (*pb.ModelConfigResponse, error) {
-	return &pb.ModelConfigResponse{Config: s.g.modelConfig()}, checkModel(r.GetName(), r.GetVersion()).status()
+	return &pb.ModelConfigResponse{Config: s.g.modelConfig()}, s.g.checkServed(r.GetName(), r.GetVersion()).status()
 }
 
 func (s service) modelInfer(ctx context.Context) (any, error) {
@@ -139,7 +139,7 @@ func (s service) answer(ctx context.Context, r *received) (response *pb.ModelInf
 }
 
 func (s service) infer(ctx context.Context, r *pb.ModelInferRequest, arrived time.Time) (*pb.ModelInferResponse, *failure) {
-	if f := checkModel(r.GetModelName(), r.GetModelVersion()); f != nil {
+	if f := s.g.checkServed(r.GetModelName(), r.GetModelVersion()); f != nil {
 		return nil, f
 	}
 	request, err := oip.FromProto(r)

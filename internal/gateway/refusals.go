@@ -14,7 +14,7 @@ const reportEvery = 50 * time.Millisecond
 // refused counts a query's failure, unless a dispatcher has. One that has no outcome of its own, such as a wrong token,
 // counts as invalid. It returns f, which may be nil.
 func (g *Gateway) refused(f *failure) *failure {
-	if f != nil {
+	if f != nil && !f.tallied {
 		outcome := slices.Index(kinds[:], f.kind)
 		if outcome < 0 {
 			outcome = int(wire.Invalid)

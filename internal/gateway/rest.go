@@ -74,7 +74,7 @@ func (g *Gateway) guard(h handler) handler {
 			return f
 		}
 		if name := r.PathValue("model"); name != "" {
-			if f := checkModel(name, r.PathValue("version")); f != nil {
+			if f := g.checkServed(name, r.PathValue("version")); f != nil {
 				return f
 			}
 		}
@@ -153,6 +153,7 @@ func (g *Gateway) restInfer(w http.ResponseWriter, r *http.Request) *failure {
 	if err != nil {
 		return invalid.because(err.Error())
 	}
+	request.Version = r.PathValue("version")
 	response, f := g.infer(r.Context(), request, arrived)
 	if f != nil {
 		return f
