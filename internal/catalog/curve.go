@@ -1,6 +1,10 @@
 package catalog
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // Point is the time that a call of some size takes.
 type Point struct {
@@ -68,4 +72,9 @@ func (c Curve) reach(i int, longest time.Duration) int {
 		return b.Products
 	}
 	return a.Products + int((longest-a.Time)*time.Duration(b.Products-a.Products)/(b.Time-a.Time))
+}
+
+// Quickest returns the point whose call takes the least time.
+func (c Curve) Quickest() Point {
+	return slices.MinFunc(c, func(a, b Point) int { return cmp.Compare(a.Time, b.Time) })
 }

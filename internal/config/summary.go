@@ -27,6 +27,11 @@ type Summary struct {
 	Delay catalog.Delay `json:"delay,omitzero"`
 	// NoRegistrars says that it can't reach a majority of the registrars, and so accepts no query.
 	NoRegistrars bool `json:"no_registrars,omitempty"`
+	// Hedged counts the products that were sent a second time because a call was overdue. Ejections counts machines.
+	Hedged    uint64 `json:"hedged,omitempty"`
+	Ejections uint64 `json:"ejections,omitempty"`
+	// CallLimit is the share of its usual calls that the cell allows itself now.
+	CallLimit float64 `json:"call_limit,omitempty"`
 	// Waiting and InFlight are the queries and calls that are open now. Both are 0 at rest.
 	Waiting  int `json:"waiting"`
 	InFlight int `json:"in_flight"`

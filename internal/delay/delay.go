@@ -17,6 +17,7 @@ type Path struct {
 	latest, sorted [window]micros // latest is a ring
 	count, next    uint8
 	baseline       micros
+	settled        bool // the window has been full
 }
 
 // micros keeps a Path small, since a dispatcher touches one for every result.
@@ -36,8 +37,8 @@ func (p *Path) Observe(d time.Duration) {
 	p.count = uint8(len(slices.Insert(sorted, i, sample)))
 	p.latest[p.next], p.next = sample, (p.next+1)%window
 	// Until the window is full, the median may be low by chance.
-	if median := p.rank(0.5); median < p.baseline || (p.count < window && p.count == p.next) {
-		p.baseline = median
+	if median := p.rank(0.5); !p.settled || (p.count == window && median < p.baseline) {
+		p.baseline, p.settled = median, p.count == window
 	}
 }
 
@@ -64,5 +65,5 @@ func (p *Path) Baseline() time.Duration { return p.baseline.duration() }
 // Rebase takes the present median as the path's own delay.
 func (p *Path) Rebase() { p.baseline = p.rank(0.5) }
 
-// Forget drops the samples, which say nothing of now after a long gap. The baseline starts again too.
-func (p *Path) Forget() { *p = Path{} }
+// Forget drops the samples, which say nothing of now after a long gap. The baseline stays.
+func (p *Path) Forget() { *p = Path{baseline: p.baseline, settled: p.count > 0 || p.settled} }

@@ -18,7 +18,10 @@ type call struct {
 	ticket   match.Ticket
 	sent     time.Duration
 	products int
-	parts    []match.Part // empty once they have been retried elsewhere
+	takes    time.Duration // as predicted
+	parts    []match.Part  // none in a probe
+	hedgeAt  time.Duration
+	hedged   bool
 }
 
 type callPool struct {
@@ -60,33 +63,51 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 		s.calls.unsent = w.conn
 	}
 	now, c, frame := s.env.Now(), s.calls.get(), &s.calls.frame
-	c.machine, c.sent, c.products, c.parts = m, now, 0, append(c.parts, parts...)
-	*frame = wire.Call{ID: c.id, Sent: now, StartBy: parts[0].Query.Deadline, Linger: m.Linger, Parts: frame.Parts[:0]}
+	c.products, c.parts = 0, append(c.parts, parts...)
+	*frame = wire.Call{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
 	for _, p := range parts {
 		c.products += p.Count
 		frame.Parts = append(frame.Parts, owner(p).rows.Slice(p.From, p.Count))
 		prefetch.Slice(frame.Parts[len(frame.Parts)-1].Data)
 		frame.StartBy = max(frame.StartBy, p.Query.Deadline)
 	}
-	frame.StartBy -= 2 * s.link.Hop // the worker reads this clock one hop late, and the result needs another
-	predicted := m.FreeAt(now) + m.Predict(c.products)
+	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
+	w.send(now, c, frame)
+	predicted := m.LastEnd()
 	for _, p := range parts {
 		owner(p).trace.sent(&w.config, p, c.products, now, predicted)
 	}
-	c.ticket = m.Book(now, c.products)
-	frame.Notes = m.Notes(now)
-	frame.Send(w.conn)
-	w.calls, w.spoke = append(w.calls, c), now
+	c.hedgeAt, w.calledAt = w.hedgeAt(c, predicted), now
+	s.hedgeBudget.earn(c.products)
 	w.usage.Calls++
 	w.usage.Products += uint64(c.products)
 	w.watch()
 }
 
+// probe sends a call whose scores nobody waits for, to see how the machine and its path fare now.
+func (w *worker) probe(now time.Duration) {
+	c, sample := w.d.calls.get(), &w.d.sample.rows
+	c.products, c.hedgeAt = min(sample.Count, w.machine.Type.Curve.Max()), node.Never
+	w.send(now, c, &wire.Call{StartBy: node.Never, Parts: []wire.Rows{sample.Slice(0, c.products)}})
+}
+
+// send books a call on the machine, and writes it.
+func (w *worker) send(now time.Duration, c *call, frame *wire.Call) {
+	m := w.machine
+	c.machine, c.sent, c.hedged, c.takes, c.ticket = m, now, false, m.Predict(c.products), m.Book(now, c.products)
+	frame.ID, frame.Sent, frame.Linger, frame.Notes = c.id, now, m.Linger, m.Notes(now)
+	frame.Send(w.conn)
+	w.calls, w.spoke, w.probedAt = append(w.calls, c), now, now
+}
+
 func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
 
+// giveUp ends a part's query, unless a hedge may yet score that part.
 func giveUp(now time.Duration, p match.Part, why cause) {
 	q := owner(p)
-	q.end(now, why)
+	if !q.hedged || q.held-p.Count < q.unscored {
+		q.end(now, why)
+	}
 	q.release(p.Count)
 }
 
@@ -100,21 +121,30 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if i < 0 {
 		return errors.New("a result for no open call")
 	}
-	d, c, left := w.d, w.calls[i], r.Finished+r.Lingered
-	w.skew.Observe(left, now)
-	w.timeTrip(now, now-c.sent-(left-r.Arrived), now-w.skew.Local(left)) // on a starved host most calls expire
-	if r.End == wire.Scored {
+	d, c := w.d, w.calls[i]
+	probe := len(c.parts) == 0
+	if probe {
+		w.path.trips.Forget()
+	}
+	excess := w.timeTrip(now, c.sent, &r)
+	d.limit.noteResult(excess > d.share(lateTrip))
+	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
+	case r.End != wire.Scored:
+		c.machine.Cancel(c.ticket, now)
+		w.unscored(now, c, &r)
+	case probe:
+		c.machine.FinishProbe(c.ticket, started, finished)
+	default:
 		if err := c.deliver(now, &w.version.model, r.Body); err != nil {
 			return err
 		}
-		finished := w.skew.Local(r.Finished) - d.link.Hop
-		c.machine.Finish(c.ticket, finished-(r.Finished-r.Started), finished)
-		w.failures = 0
-	} else {
-		c.machine.Cancel(c.ticket, now)
-		w.unscored(now, c, &r)
+		c.machine.Finish(c.ticket, started, finished)
 	}
 	w.calls = slices.Delete(w.calls, i, i+1)
+	w.judge(now, probe, r.End == wire.Failed, excess)
+	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
+		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
+	}
 	if w.serving && c.machine == w.machine {
 		d.policy.Freed(now, w.machine)
 	}
@@ -129,7 +159,7 @@ func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) erro
 	for _, p := range c.parts {
 		want += p.Count * owner(p).rows.Format.ScoreBytes(model.Scores)
 	}
-	if len(c.parts) > 0 && want != len(scores) {
+	if want != len(scores) {
 		return errors.New("a result with the wrong number of scores")
 	}
 	for _, p := range c.parts {
@@ -139,7 +169,10 @@ func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) erro
 			q.score(model, p.From*width, q.Size*width, scores[:p.Count*width])
 		}
 		scores = scores[p.Count*width:]
-		if q.unscored -= p.Count; q.unscored == 0 {
+		if q.unscored -= q.countScored(p); q.unscored == 0 {
+			if now >= q.d.sample.renewAt {
+				q.d.sample.take(now+sampleEvery, &q.rows)
+			}
 			q.end(now, scored)
 		}
 		q.release(p.Count)
@@ -149,13 +182,13 @@ func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) erro
 
 // unscored handles a call that has no scores. A query gets one more try after a failure, in case it is the cause.
 func (w *worker) unscored(now time.Duration, c *call, r *wire.Result) {
-	if r.End == wire.Rejected {
+	if r.End == wire.Rejected && len(c.parts) > 0 {
 		w.isolate(now, c.parts, r.Body)
 		return
 	}
 	for _, p := range c.parts {
 		switch q := owner(p); {
-		case r.End == wire.Expired && now >= q.Deadline-2*w.d.link.Hop:
+		case r.End == wire.Expired && now >= q.Deadline-2*w.path.link.Hop:
 			giveUp(now, p, callExpired)
 		case q.retried:
 			giveUp(now, p, callFailed)
@@ -163,22 +196,5 @@ func (w *worker) unscored(now time.Duration, c *call, r *wire.Result) {
 			q.retried = true
 			w.d.policy.Retry(now, p)
 		}
-	}
-	if r.End == wire.Failed {
-		w.failed(now, string(r.Body))
-	}
-}
-
-// retryCalls gives the parts of the worker's open calls back to the policy. While the worker may still answer, a call
-// that is too near its deadline to run again is left to it.
-func (w *worker) retryCalls(now time.Duration, mayAnswer bool) {
-	for _, c := range w.calls {
-		if mayAnswer && !slices.ContainsFunc(c.parts, func(p match.Part) bool { return p.Query.Deadline-now > owner(p).limit/4 }) {
-			continue
-		}
-		for _, p := range c.parts {
-			w.d.policy.Retry(now, p)
-		}
-		c.parts, w.d.rematch = c.parts[:0], true
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/delay"
 	"larkspur/internal/node"
 	"larkspur/internal/uplink"
 	"larkspur/internal/wire"
@@ -21,8 +22,8 @@ type client struct {
 	conn      node.Conn
 	skew      node.Skew
 	hop       time.Duration // one way
-	jitter    time.Duration // how much longer than hop its slower frames take
-	delayed   time.Duration // when a ping last came later than that
+	pings     delay.Path    // how much later than the quickest they came
+	pinged    time.Duration
 	heard     time.Duration
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
@@ -54,7 +55,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		var p wire.Ping
 		if err = p.Parse(body); err == nil {
 			c.skew.Observe(p.Now, now)
-			c.noteDelay(now, now-c.skew.Local(p.Now))
+			c.timePing(now, now-c.skew.Local(p.Now))
 			c.hop = max(p.RoundTrip, 0) / 2
 			c.d.sendStatus(c, p.Now)
 		}
@@ -94,32 +95,6 @@ func (d *Dispatcher) dropDeafClients() {
 		unread -= c.conn.Pending()
 		c.drop(errors.New("it doesn't read its replies"))
 	}
-}
-
-// noteDelay follows the slow end of the pings' delays, which stands for that of replies. On a network with 10 ms of
-// jitter, answers timed for its quickest trip were late by the percent.
-// The pings that a stall held up come together, and count as one. If it outlasted a deadline, no margin would have helped.
-func (c *client) noteDelay(now, delay time.Duration) {
-	const mostRise = 1500 * time.Microsecond
-	c.d.strain.all.note(delay, c.d.deadline)
-	c.d.strain.pings.note(delay, c.d.deadline)
-	if delay > c.d.deadline/stalledShare {
-		c.d.strain.stalls.seen = true
-	}
-	if delay > c.jitter {
-		if now-c.delayed > wire.PingEvery/2 && delay < c.d.deadline {
-			c.jitter += min(delay-c.jitter, mostRise)
-		}
-		c.delayed = now
-	} else {
-		c.jitter -= (c.jitter - delay) / 128
-	}
-	c.jitter = c.d.held(c.jitter)
-}
-
-// margin is how long before its deadline a reply must leave.
-func (c *client) margin(deadline time.Duration) time.Duration {
-	return c.hop + max(replyMargin, min(c.jitter, deadline/6))
 }
 
 func (c *client) query(now time.Duration, body []byte) {

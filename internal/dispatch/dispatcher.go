@@ -11,6 +11,8 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/config"
+	"larkspur/internal/delay"
+	"larkspur/internal/match"
 	"larkspur/internal/node"
 	"larkspur/internal/policy"
 	"larkspur/internal/registrar"
@@ -43,13 +45,12 @@ type Dispatcher struct {
 	policy  *versions
 	claimer *registrar.Claimer
 
-	types    map[string]*catalog.Type
-	draining map[string]bool
-	deadline time.Duration // the workload's longest
+	types             map[string]*catalog.Type
+	draining          map[string]bool
+	shortest, longest time.Duration // of the workload's deadlines
 
 	clients []*client
 	workers []*worker // attached or not
-	link    link
 	queries queryPool
 	calls   callPool
 	alarms  alarms
@@ -62,10 +63,19 @@ type Dispatcher struct {
 	matchDue node.Timer
 
 	standing standing
-	strain   strain
-	repeats  registrar.Repeats
-	tally    tally
-	traces   traces
+	// These deal with delay. See path.go, limit.go, eject.go, host.go and hedge.go.
+	usualLink   match.Link // some machine's, for a new one to start from
+	jitter      delay.Tail
+	limit       callLimit
+	usualExcess time.Duration
+	ejected     int // machines
+	sample      sample
+	host        host
+	hedgeBudget hedgeBudget
+
+	repeats registrar.Repeats
+	tally   tally
+	traces  traces
 }
 
 // New starts a dispatcher. It refuses queries and workers until a leader has confirmed the current version to it.
@@ -73,7 +83,8 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	if len(opts.Controllers) == 0 {
 		return nil, errors.New("a dispatcher needs the controllers' addresses")
 	}
-	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, matchAt: node.Never, link: newLink()}
+	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, matchAt: node.Never}
+	d.usualLink = match.Link{Hop: wakeUp, Out: wakeUp / 2, Back: wakeUp}
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {
 		return nil, fmt.Errorf("dispatcher: %w", err)
@@ -153,10 +164,13 @@ func (d *Dispatcher) use(v *config.View) {
 	}
 	newRoster := d.view == nil || d.view.Roster.Version != v.Roster.Version
 	newKind := d.view != nil && d.view.RealModel != v.RealModel
+	if d.view != nil && !reflect.DeepEqual(d.view.Workload, v.Workload) {
+		d.policy.expect(&v.Workload)
+	}
 	d.view = v
-	d.deadline = 0
+	d.shortest, d.longest = v.Workload.ShortestDeadline(), 0
 	for _, c := range v.Workload.Classes {
-		d.deadline = max(d.deadline, c.Deadline)
+		d.longest = max(d.longest, c.Deadline)
 	}
 	if d.adoptTypes(&v.Catalog) || newKind || len(d.draining)+len(v.Draining) > 0 {
 		d.drain(v.Draining)

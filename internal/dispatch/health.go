@@ -4,58 +4,42 @@ import (
 	"errors"
 	"time"
 
+	"larkspur/internal/node"
 	"larkspur/internal/wire"
 )
 
 const (
-	overdueGrace = 3 * time.Millisecond  // before an overdue machine is asked whether it is alive
-	probeGrace   = 10 * time.Millisecond // for its answer
-	// A machine that answers beats and not calls has a hung model.
-	hungAfter = time.Second
-	// A silent machine is dropped after dropAfter, which frees what its calls hold. It can attach again.
+	// A machine is silent once what it owes is silentAfter of the deadline overdue, or as long again as its call should take.
+	// It gets no work until it is heard from. By then a stall has outlasted any margin.
+	silentAfter = 0.5
+	// It is dropped after dropAfter more, which frees what its calls hold. It can attach again.
 	dropAfter = 2 * time.Second
-	// A machine whose model fails this many calls in a row gets none for a while, or it would attract and fail the rest.
-	mostFailures = 3
-	failureRest  = time.Second
 )
 
-// health tells a frozen or cut-off machine from one that is only slow: the slow one still answers a beat.
+// health is what a machine owes: the results of its calls, or when it has none, the answer to a beat.
 type health struct {
-	alarm        alarm
-	heard, spoke time.Duration
-	probed       bool // a beat went out at probedAt, and nothing has come since
-	probedAt     time.Duration
-	failures     int
-	failedUntil  time.Duration
+	alarm              alarm
+	heard, spoke       time.Duration
+	calledAt, probedAt time.Duration // a call counts as a probe too
+	unanswered         bool          // a beat went out at beatAt, and nothing has come since
+	beatAt             time.Duration
 }
 
-func (w *worker) answerDue() time.Duration {
-	return w.probedAt + 2*w.d.link.Hop + w.d.link.Out + w.d.link.Back + probeGrace + w.d.link.lenience()
-}
-
-func (w *worker) silent(now time.Duration) bool {
-	if (w.probed && now >= w.answerDue()) || (w.failures >= mostFailures && now < w.failedUntil) {
-		return true
+// silentAt returns when the machine counts as silent if nothing comes from it, or node.Never if it owes nothing.
+func (w *worker) silentAt() time.Duration {
+	if due, busy := w.machine.DueBack(); busy {
+		return due + max(w.d.share(silentAfter), min(w.calls[0].takes, dropAfter))
 	}
-	due, busy := w.machine.DueBack()
-	return busy && now > due+hungAfter
-}
-
-func (w *worker) failed(now time.Duration, why string) {
-	if w.failures++; w.failures >= mostFailures {
-		w.failedUntil = now + failureRest
-		w.d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", why)
+	if w.unanswered {
+		return w.beatAt + w.path.link.Transit() + w.d.share(silentAfter)
 	}
+	return node.Never
 }
 
-// beatDue returns when the machine should next get a beat: to keep it from leaving, or because it is overdue.
+// beatDue returns when the machine should next get a beat, which also keeps it from leaving.
 func (w *worker) beatDue() time.Duration {
-	// A result shows that the machine is alive too. Counting from the call alone woke half of the resting small boxes.
-	at := min(max(w.spoke, w.heard)+wire.BeatEvery, w.spoke+wire.WorkerPatience/2)
-	if due, busy := w.machine.DueBack(); busy && !w.probed {
-		at = min(at, max(due+overdueGrace, w.heard+probeGrace)+w.d.link.lenience())
-	}
-	return at
+	// A result shows that the machine is alive too, and a beat would wake one that rests between calls.
+	return min(max(w.spoke, w.heard)+wire.BeatEvery, w.spoke+wire.WorkerPatience/2)
 }
 
 // watch sets the alarm for the next thing that time alone can change.
@@ -65,11 +49,13 @@ func (w *worker) watch() {
 		return
 	}
 	at := w.beatDue()
+	for _, c := range w.calls {
+		at = min(at, c.hedgeAt)
+	}
 	if w.serving {
-		at = min(at, w.retireAt)
-		if w.probed {
-			at = min(at, w.answerDue())
-		}
+		at = min(at, w.retireAt, w.silentAt())
+	} else if w.ejection.Ejected() && w.ejection.ProbeAt() > w.d.env.Now() {
+		at = min(at, w.ejection.ProbeAt())
 	}
 	w.d.alarms.set(&w.alarm, at)
 }
@@ -80,21 +66,21 @@ func (w *worker) ring(now time.Duration) {
 		w.Closed(w.conn, nil)
 		return
 	}
-	due, busy := w.machine.DueBack()
-	if (w.probed && now > w.probedAt+dropAfter) || (busy && now > due+hungAfter+dropAfter) {
+	silentAt := w.silentAt()
+	if now-dropAfter > silentAt || (w.unanswered && now-dropAfter > w.beatAt) {
 		w.drop(errors.New("it has stopped answering"))
 		return
 	}
-	if now >= w.beatDue() {
+	w.reconsider() // first, so that no hedge goes to the same machine
+	w.hedgeOverdue(now, now >= silentAt)
+	switch {
+	case w.probeDue(now):
+		w.probe(now)
+	case now >= w.beatDue():
 		wire.SendBeat(w.conn, wire.KindBeat, now)
-		// A busy machine may leave a beat unread until its call ends.
-		if w.spoke = now; !w.probed && (!busy || now >= due) {
-			w.probed, w.probedAt = true, now
+		if w.spoke = now; !w.unanswered {
+			w.unanswered, w.beatAt = true, now
 		}
 	}
-	if w.silent(now) {
-		w.retryCalls(now, true)
-	}
-	w.reconsider()
 	w.watch()
 }

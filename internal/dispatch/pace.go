@@ -17,6 +17,7 @@ const (
 
 // pace spaces a busy dispatcher's turns. Each costs a sleep, and finds the caches cold, however little it brings.
 type pace struct {
+	turn     time.Duration // as last set
 	since    time.Duration
 	queries  int
 	shortest time.Duration // of their deadlines
@@ -28,20 +29,19 @@ func (p *pace) note(deadline time.Duration) {
 	}
 }
 
-// turn returns how far apart turns should be from now on, or 0 for the Env's own choice. It starts a new count.
-func (p *pace) turn(now time.Duration) time.Duration {
+// next returns how far apart turns should be from now on, or 0 for the Env's own choice. It starts a new count.
+func (p *pace) next(now time.Duration) time.Duration {
 	turn := min(longestTurn, p.shortest/turnShare)
 	if turn*time.Duration(p.queries) < fullTurn*(now-p.since) {
 		turn = 0
 	}
-	*p = pace{since: now}
+	*p = pace{since: now, turn: turn}
 	return turn
 }
 
-// repace also tells the policy, which must send each call that much earlier.
+// repace applies that. The policy hears of it through each path, since it must send calls that much earlier.
 func (d *Dispatcher) repace(now time.Duration) {
 	if pacer, ok := d.env.(node.Pacer); ok && now-d.pace.since >= repaceEvery {
-		d.link.Turn = d.pace.turn(now)
-		pacer.Pace(d.link.Turn)
+		pacer.Pace(d.pace.next(now))
 	}
 }

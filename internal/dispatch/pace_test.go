@@ -22,7 +22,7 @@ func TestTurnsAreSpacedOnlyWhenBusyAndWithinTheShortestDeadline(t *testing.T) {
 			p.note(c.usual)
 		}
 		p.note(c.one)
-		if turn := p.turn(time.Duration(i+1) * repaceEvery); turn != c.is {
+		if turn := p.next(time.Duration(i+1) * repaceEvery); turn != c.is {
 			t.Errorf("%+v: turns are %v apart", c, turn)
 		}
 	}

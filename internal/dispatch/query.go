@@ -11,9 +11,6 @@ import (
 const (
 	mostOpenQueries = 200_000
 	mostOpenBytes   = 256 << 20
-
-	// replyMargin covers the end of the dispatcher's turn and the client's wake-up.
-	replyMargin = 500 * time.Microsecond
 )
 
 // query is an accepted query, from its arrival until nothing refers to it.
@@ -36,6 +33,8 @@ type query struct {
 	unscored int // products without a score
 	held     int // products that the policy or a call holds, and one more while its reply waits
 	cause    cause
+	hasScore []bool // for each product, from its first hedge on
+	hedged   bool
 	retried  bool // after a failed call
 	passedOn bool // to another cell, which counts it
 }
@@ -67,7 +66,7 @@ func (p *queryPool) put(q *query) {
 	p.open--
 	p.buffers.put(&q.rows.Data)
 	p.buffers.put(&q.scores)
-	q.client, q.version, q.model = nil, nil, nil
+	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
 	p.free = append(p.free, q)
 }
 
@@ -81,6 +80,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted = in.ModelVersion
+	if d.sample.rows.Count == 0 {
+		d.sample.take(0, &in.Rows)
+	}
 	q.trace.begin(in.Key, now-due)
 	q.claim(now, in)
 	switch {
@@ -137,7 +139,7 @@ func (q *query) score(model *wire.Model, offset, total int, scores []byte) {
 // forgetScores makes way for those of another version.
 func (q *query) forgetScores() {
 	q.d.queries.buffers.put(&q.scores)
-	q.unscored = q.Size
+	q.unscored, q.hasScore = q.Size, nil
 }
 
 // reject ends the query with the reason for which a model refuses it.

@@ -31,7 +31,7 @@ func (d *Dispatcher) passOn(now time.Duration, q *query, in *wire.Query) bool {
 	}
 	q.held, q.passedOn = 1, true
 	// The way back to the client comes out of the other cell's time.
-	due := q.Arrived - q.client.hop - replyMargin
+	due := q.Arrived - q.client.hop - wakeUp
 	r.router.Send(&route.Query{Handle: q.handle, Key: in.Key, Due: due, Deadline: q.limit, ModelVersion: in.ModelVersion, Rows: in.Rows, Claimed: true})
 	return true
 }

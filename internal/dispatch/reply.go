@@ -9,7 +9,7 @@ import (
 
 const (
 	// A reply with time to spare waits this long for others to the same client, since a write costs more than a query.
-	// It waits at most 1/holdShare of the time that its query has taken.
+	// It waits at most 1/holdShare of the time that its query has taken, and of the time that it has left.
 	longestHold = 6 * time.Millisecond
 	holdShare   = 8
 	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
@@ -31,7 +31,7 @@ func (q *query) answer(now time.Duration) {
 	c.open--
 	spare := time.Duration(0) // a refusal is due at once, and has already waited for its verdict with others
 	if q.cause == scored {
-		spare = min(q.Deadline-q.limit/20-now, (now-q.Arrived)/holdShare)
+		spare = min(q.Deadline-now, now-q.Arrived) / holdShare
 	}
 	by := now + c.hold(now, spare)
 	if len(c.replies) == 0 {
@@ -109,6 +109,7 @@ func (q *query) write(now time.Duration) {
 			d.tally.offer(q.limit, q.Size)
 		}
 		d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
+		d.limit.noteQuery(why.outcome == wire.Overloaded || why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 	}
 	d.traces.add(q, now)
 	// After a pause the client has already ended the query itself. There is no margin: each reply withheld costs a hang-up.

@@ -60,7 +60,7 @@ func (d *Dispatcher) weight() float64 {
 		return 0
 	}
 	// Machines move one by one. A standby that asked for load with its first small box got five queries, and refused one.
-	if s := &d.standing; d.env.Now() < s.openedAt+reviewEvery && s.capacity*d.deadline.Seconds() < route.RunProducts {
+	if s := &d.standing; d.env.Now() < s.openedAt+reviewEvery && s.capacity*d.longest.Seconds() < route.RunProducts {
 		return 0
 	}
 	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.
@@ -108,7 +108,8 @@ func (d *Dispatcher) review() {
 		s.waryUntil = now + clientHeard + reviewEvery
 	}
 	d.relay.rest(now)
-	d.reviewStrain(now)
+	d.reviewLimit()
+	d.reviewHost(now)
 	d.dropDeafClients()
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
@@ -152,7 +153,7 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.waryUntil):
 		return "this dispatcher has just woken from a pause"
-	case now < d.strain.closedUntil && !h.Insist && !h.Evicted:
+	case d.host.Ejected() && !h.Insist && !h.Evicted:
 		return "this dispatcher is slower than the others"
 	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):
 		// A machine that is of use where it is would stand idle here until the clients had come back.

@@ -51,7 +51,7 @@ func (s *stop) step() {
 			d.sayLeaving()
 		}
 	case !s.emptied:
-		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.deadline+dropAfter) {
+		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.longest+dropAfter) {
 			s.emptied, s.began = true, now
 			for _, w := range d.workers {
 				w.askToMove(wire.Evict)

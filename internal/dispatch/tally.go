@@ -20,14 +20,14 @@ const (
 
 // tally counts what has happened since the last summary.
 type tally struct {
-	since     time.Duration
-	outcomes  [wire.Outcomes]uint64
-	late      uint64
-	latency   []uint32
-	deadlines []time.Duration
-	offered   [mostDeadlines][sizeGroups]struct{ queries, products uint64 }
-	usage     []*config.Usage
-	changed   []config.Machine
+	since                   time.Duration
+	outcomes                [wire.Outcomes]uint64
+	late, hedged, ejections uint64
+	latency                 []uint32
+	deadlines               []time.Duration
+	offered                 [mostDeadlines][sizeGroups]struct{ queries, products uint64 }
+	usage                   []*config.Usage
+	changed                 []config.Machine
 }
 
 func (t *tally) init(now time.Duration) { t.since = now }
@@ -93,6 +93,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	s := config.Summary{
 		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Latency: t.latency,
 		Waiting: d.queries.open, InFlight: d.calls.open,
+		Delay: d.measuredDelay(now - t.since), Hedged: t.hedged, Ejections: t.ejections, CallLimit: d.limit.Share(),
 	}
 	if d.view != nil {
 		s.Version, s.NoRegistrars = d.view.Version, !d.claimer.Reachable()
@@ -111,7 +112,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		if w.serving {
 			w.weigh()
 			w.count(now)
-		} else if w.config.State == config.Serving && (w.parked || now < w.detour.restUntil) {
+		} else if w.config.State == config.Serving && (w.parked || w.ejection.Ejected()) {
 			w.usage.Parked++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/match"
 	"larkspur/internal/node"
 	"larkspur/internal/wire"
@@ -45,7 +46,7 @@ func (vs *versions) Add(m *match.Machine) {
 		i, vs.list = len(vs.list), append(vs.list, &version{Policy: vs.factory(&view.Catalog, &view.Workload), model: model, key: wire.Key(model.Version)})
 	}
 	v := vs.list[i]
-	w.version, w.profiled = v, max(m.Type.Limit(vs.d.deadline), 1)
+	w.version, w.profiled = v, max(m.Type.Limit(vs.d.longest), 1)
 	v.machines, v.capacity = append(v.machines, w), v.capacity+w.profiled
 	v.Add(m)
 	if len(v.machines) == 1 {
@@ -161,11 +162,20 @@ func (vs *versions) Match(now time.Duration, out match.Sink) time.Duration {
 	return next
 }
 
-// Pressure implements match.Gauge. Each version counts by its capacity.
+// expect tells each policy of a new workload.
+func (vs *versions) expect(w *catalog.Workload) {
+	for _, v := range vs.list {
+		if p, ok := v.Policy.(match.Adaptive); ok {
+			p.Expect(w)
+		}
+	}
+}
+
+// Pressure is that of match.Adaptive. Each version counts by its capacity.
 func (vs *versions) Pressure() float64 {
 	sum, capacity := 0.0, 0.0
 	for _, v := range vs.list {
-		if g, ok := v.Policy.(match.Gauge); ok && len(v.machines) > 0 {
+		if g, ok := v.Policy.(match.Adaptive); ok && len(v.machines) > 0 {
 			sum, capacity = sum+g.Pressure()*v.capacity, capacity+v.capacity
 		}
 	}

@@ -25,8 +25,8 @@ type worker struct {
 	machine  *match.Machine // nil until it attaches
 	version  *version       // nil until it first serves
 	profiled float64        // what it adds to its version's capacity
-	skew     node.Skew
-	detour   detour
+	path     path
+	ejection ejection
 	calls    []*call
 	health
 
@@ -34,7 +34,7 @@ type worker struct {
 	weight   float64   // what it adds to the cell's capacity while serving
 	left     bool      // it has gone to another dispatcher, and is finishing its calls here
 	asked    wire.Move // 0 if it hasn't been
-	parked   bool      // by a dispatcher under strain
+	parked   bool      // by the limit on calls
 	retireAt time.Duration
 }
 
@@ -48,7 +48,7 @@ func (w *worker) Opened(node.Conn) {
 
 func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
 	now := w.d.env.Now()
-	w.heard, w.probed = now, false
+	w.heard, w.unanswered = now, false
 	if err := w.handle(now, kind, body); err != nil {
 		w.drop(err)
 		return
@@ -73,8 +73,7 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 	case wire.KindResult:
 		return w.result(now, body)
 	case wire.KindBeat:
-		sent, err := wire.ParseBeat(body)
-		w.skew.Observe(sent, now)
+		_, err := wire.ParseBeat(body)
 		return err
 	case wire.KindWarn:
 		left, err := wire.ParseBeat(body)
@@ -123,7 +122,7 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 			break
 		}
 	}
-	w.skew.Observe(a.Now, now)
+	w.path.link, w.calledAt, w.probedAt = w.d.usualLink, now, now
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
 	if a.Warned > 0 {
@@ -156,13 +155,13 @@ func (w *worker) leave(now time.Duration) {
 }
 
 func (w *worker) newMachine(now time.Duration) {
-	w.machine = match.NewMachine(w.d.types[w.config.Type], &w.d.link.Link, now)
+	w.machine = match.NewMachine(w.d.types[w.config.Type], &w.path.link, now)
 	w.machine.Owner = w
 }
 
 func (w *worker) warn(now, left time.Duration) {
 	curve := w.machine.Type.Curve
-	w.retireAt = now + left - retireMargin - min(w.d.deadline, 2*curve.Time(curve.Max()))
+	w.retireAt = now + left - retireMargin - min(w.d.longest, 2*curve.Time(curve.Max()))
 }
 
 // reconsider puts the machine into the policy or takes it out, and notes its state for the controllers.
@@ -184,13 +183,12 @@ func (w *worker) reconsider() {
 	switch {
 	case w.left:
 		state = config.Gone
-	case w.silent(now):
+	case now >= w.silentAt() || (w.ejection.Ejected() && w.ejection.fault == unfit):
 		state = config.Silent
 	case retired && len(w.calls) == 0:
 		state = config.Drained
 	}
-	w.machine.Detour = w.detour.allowance(now, d.deadline)
-	w.serve(state == config.Serving && !retired && !w.parked && now >= w.detour.restUntil)
+	w.serve(state == config.Serving && !retired && !w.parked && !w.ejection.Ejected())
 	if state != w.config.State {
 		w.config.State = state
 		d.tally.note(w.config)
@@ -219,7 +217,7 @@ func (w *worker) serve(on bool) {
 func (w *worker) weigh() {
 	weight := 0.0
 	if w.serving {
-		weight = w.machine.Type.Limit(w.d.deadline) * w.machine.Strength()
+		weight = w.machine.Type.Limit(w.d.longest) * w.machine.Strength()
 	}
 	w.d.standing.capacity += weight - w.weight
 	w.weight = weight
@@ -235,8 +233,16 @@ func (w *worker) Closed(node.Conn, error) {
 	d := w.d
 	w.left = true
 	w.reconsider()
-	w.retryCalls(d.env.Now(), false)
+	w.readmit(d.env.Now()) // so that it no longer counts as ejected
 	for _, c := range w.calls {
+		for _, p := range c.parts {
+			if c.hedged {
+				giveUp(d.env.Now(), p, noResult)
+			} else {
+				d.policy.Retry(d.env.Now(), p)
+			}
+		}
+		d.rematch = true
 		d.calls.put(c)
 	}
 	w.calls = nil

@@ -11,7 +11,7 @@ import (
 // UsualJitter is the Out and Back of the link that ratings assume.
 const UsualJitter = 500 * time.Microsecond
 
-// Link describes the network between a dispatcher and its machines. They share one, which the dispatcher keeps current.
+// Link describes the path between a dispatcher and a machine. The dispatcher keeps it current.
 type Link struct {
 	Hop time.Duration // one way, when nothing delays it
 	// Out and Back are how much longer than Hop all but a few calls and results take.
@@ -25,8 +25,6 @@ type Link struct {
 type Machine struct {
 	Type *catalog.Type
 	Link *Link
-	// Detour is how much later than the Link allows this machine's results may come. The dispatcher keeps it current.
-	Detour time.Duration
 	// Linger is how long a result may wait at the machine for those of its other slots. The policy sets it.
 	Linger time.Duration
 	// Owner belongs to whoever runs the policy, and State to the policy.
@@ -159,12 +157,20 @@ func (m *Machine) DueBack() (time.Duration, bool) {
 	if len(running) == 0 {
 		return 0, false
 	}
-	due := running[0].start + Scale(running[0].profile, m.pace.caution)
+	due := m.BackBy(running[0].start+running[0].takes, running[0].takes)
 	for _, b := range running[1:] {
-		due = min(due, b.start+Scale(b.profile, m.pace.caution))
+		due = min(due, m.BackBy(b.start+b.takes, b.takes))
 	}
-	return due + m.Link.Out + m.Link.Hop + m.Link.Back + m.Detour + m.Linger, true
+	return due, true
 }
+
+// BackBy returns when the result of a call should have arrived at the latest, given its predicted end and length.
+func (m *Machine) BackBy(end, takes time.Duration) time.Duration {
+	return end + Scale(takes, m.pace.caution/m.pace.expected()-1) + m.Link.Out + m.Link.Hop + m.Link.Back + m.Linger
+}
+
+// Transit is how long all but a few calls spend on the way to the machine and back.
+func (l *Link) Transit() time.Duration { return 2*l.Hop + l.Out + l.Back }
 
 // Book notes that a call of n products is sent now.
 func (m *Machine) Book(now time.Duration, n int) Ticket {
@@ -194,7 +200,11 @@ func (m *Machine) Finish(t Ticket, started, finished time.Duration) {
 func (m *Machine) learn(multiple float64, started, finished time.Duration) {
 	switch m.pace.observe(multiple, started >= m.credit.benched) {
 	case slowed:
-		m.credit.bench(finished)
+		if m.Sick() {
+			m.pace.accept()
+		} else {
+			m.credit.bench(finished)
+		}
 	case stillSlow:
 		if !m.credit.rest(finished) {
 			m.pace.accept()

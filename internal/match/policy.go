@@ -52,8 +52,12 @@ type Policy interface {
 // Factory makes the policy for one cell. The workload is what the configuration assumes; real queries may differ.
 type Factory func(c *catalog.Catalog, w *catalog.Workload) Policy
 
-// Gauge is a Policy that can say how full its queue is.
-type Gauge interface {
+// Adaptive is a Policy that works with its dispatcher as conditions change. The baselines don't.
+type Adaptive interface {
 	// Pressure runs from 0, with no backlog, to 1, at which the policy refuses queries.
 	Pressure() float64
+	// Expect says that the configuration now assumes another workload.
+	Expect(w *catalog.Workload)
+	// Hedges reports whether the parts of an overdue call should be given to Retry while that call is still open.
+	Hedges() bool
 }

@@ -7,7 +7,7 @@
 //
 // and raises the level by one. When the time is up a probe is due. A good probe lets the peer back, and a bad one
 // ejects it again, so no ejection is final. The level falls by one for each stretch in service that is twice as long as
-// the last ejection. At most MaxShare of the peers are ejected for being outliers.
+// the last ejection, and at least 4 × Base. At most MaxShare of the peers are ejected for being outliers.
 package outlier
 
 import (
@@ -34,6 +34,7 @@ type State struct {
 	ejected bool
 	level   int
 	failed  int           // probes, since it was last in service
+	length  time.Duration // of the latest ejection
 	at      time.Duration // when the next probe is due, or when it came back
 }
 
@@ -51,14 +52,19 @@ func (s *State) Eject(now time.Duration, r Rule, random *rand.Rand) {
 	if s.ejected {
 		s.failed++
 	} else if s.level > 0 {
-		s.level = max(0, s.level-int((now-s.at)/(2*r.length(s.level-1))))
+		s.level = max(0, s.level-int((now-s.at)/max(2*r.length(s.level-1), r.length(2))))
 	}
 	length := r.length(s.level)
 	if length < r.Max {
 		s.level++
 	}
-	s.ejected, s.at = true, now+length+time.Duration(random.Float64()*float64(length/2))
+	s.ejected, s.length = true, length+time.Duration(random.Float64()*float64(length/2))
+	s.Restart(now)
 }
+
+// Restart begins the present ejection again, no longer than it was. It is for a peer that is watched all the time and
+// needs no probe, so that it comes back only once it has been well throughout.
+func (s *State) Restart(now time.Duration) { s.at = now + s.length }
 
 // Readmit puts an ejected peer back in service, after a good probe.
 func (s *State) Readmit(now time.Duration) {

@@ -332,20 +332,16 @@ func TestMostClientsFollowsTheLiving(t *testing.T) {
 func TestTheSurveyLeavesOutWhatIsNotReported(t *testing.T) {
 	c := newCluster(t, 1, 3, 3)
 	c.RunFor(400 * ms)
-	if _, known := c.claimers[0].UsualStalls(); known || c.claimers[0].UsualLag() != 0 {
+	if _, reporting := c.claimers[0].UsualStalls(); reporting != 0 {
 		t.Fatal("the survey has figures that no one reported")
-	}
-	for i, lag := range []time.Duration{0, 2 * ms, 9 * ms} {
-		c.claimers[i].SetLag(lag)
 	}
 	for _, least := range []float64{0, 0.25} {
 		c.claimers[0].SetStalls(0.5, true)
 		c.claimers[1].SetStalls(0.125, false)
 		c.claimers[2].SetStalls(least, true)
 		c.RunFor(400 * ms)
-		share, known := c.claimers[1].UsualStalls()
-		if lag := c.claimers[1].UsualLag(); lag != 2*ms || !known || share < least || share > least+0.001 {
-			t.Errorf("got a lag of %v and stalls of %v (%v), want 2ms and %v", lag, share, known, least)
+		if share, reporting := c.claimers[1].UsualStalls(); reporting != 2 || share < least || share > least+0.001 {
+			t.Errorf("got stalls of %v from %d, want %v from 2", share, reporting, least)
 		}
 	}
 }

@@ -48,9 +48,9 @@ type Server struct {
 	claimers  []*session
 	refusals  []byte
 
-	overall      report
-	lags, stalls []uint32 // scratch
-	surveyed     time.Duration
+	overall  report
+	stalls   []uint32 // scratch
+	surveyed time.Duration
 }
 
 // New starts a registrar.

@@ -6,31 +6,32 @@ import (
 )
 
 // report is how a dispatcher fares, so that each can compare itself with the others without the controllers.
-// A survey has the most clients of any, and the lower median of each other field.
+// A survey has the most clients of any, and the lower median of the stalls.
 type report struct {
-	clients uint32
-	// These are 0 if there is none to report.
-	lag    uint32 // in microseconds
-	stalls uint32 // a share, in millionths
+	clients   uint32
+	stalls    uint32 // a share, in millionths; 0 if there is none to report
+	inService uint32 // in a survey, how many dispatchers reported stalls
 }
 
 const million = 1e6
 
 func (r report) put(b []byte) {
 	le.PutUint32(b, r.clients)
-	le.PutUint32(b[4:], r.lag)
-	le.PutUint32(b[8:], r.stalls)
+	le.PutUint32(b[4:], r.stalls)
+	le.PutUint32(b[8:], r.inService)
 }
 
 func readReport(b []byte) report { return report{le.Uint32(b), le.Uint32(b[4:]), le.Uint32(b[8:])} }
 
 // survey sums up the reports, and drops claimers that are long gone.
 func (s *Server) survey(now time.Duration) {
-	s.surveyed, s.overall, s.lags, s.stalls = now, report{}, s.lags[:0], s.stalls[:0]
+	s.surveyed, s.overall, s.stalls = now, report{}, s.stalls[:0]
 	s.claimers = slices.DeleteFunc(s.claimers, func(n *session) bool {
 		if now-n.heard < reportFor {
 			s.overall.clients = max(s.overall.clients, n.report.clients)
-			s.lags, s.stalls = append(s.lags, n.report.lag), append(s.stalls, n.report.stalls)
+			if n.report.stalls > 0 {
+				s.stalls = append(s.stalls, n.report.stalls)
+			}
 		}
 		gone := now-n.heard > forgetAfter || n.conn.Pending() > maxUnread
 		if gone {
@@ -38,16 +39,9 @@ func (s *Server) survey(now time.Duration) {
 		}
 		return gone
 	})
-	s.overall.lag, s.overall.stalls = usual(s.lags), usual(s.stalls)
-}
-
-// usual is the lower median of the values that aren't 0, or 0 if all are. It reorders them.
-func usual(values []uint32) uint32 {
-	if values = slices.DeleteFunc(values, func(v uint32) bool { return v == 0 }); len(values) == 0 {
-		return 0
+	if slices.Sort(s.stalls); len(s.stalls) > 0 {
+		s.overall.stalls, s.overall.inService = s.stalls[(len(s.stalls)-1)/2], uint32(len(s.stalls))
 	}
-	slices.Sort(values)
-	return values[(len(values)-1)/2]
 }
 
 // SetClients sets the count of clients that this claimer reports. A change goes out at once: while the count of a
@@ -62,12 +56,6 @@ func (c *Claimer) SetClients(n int) {
 // MostClients is the most clients that any dispatcher has reported in about the last second.
 func (c *Claimer) MostClients() int { return int(c.survey().clients) }
 
-// SetLag sets how late this dispatcher hears its peers, or 0 for nothing to report. It goes out with the next frame.
-func (c *Claimer) SetLag(lag time.Duration) { c.report.lag = uint32(lag.Microseconds()) }
-
-// UsualLag is the lower median of the lags that dispatchers report, or 0 if none does.
-func (c *Claimer) UsualLag() time.Duration { return time.Duration(c.survey().lag) * time.Microsecond }
-
 // SetStalls sets the share of recent moments in which this dispatcher stalled, and whether to report it. It goes out
 // with the next frame.
 func (c *Claimer) SetStalls(share float64, report bool) {
@@ -76,16 +64,16 @@ func (c *Claimer) SetStalls(share float64, report bool) {
 	}
 }
 
-// UsualStalls is the lower median of the shares that dispatchers report, if any does.
-func (c *Claimer) UsualStalls() (share float64, known bool) {
-	n := c.survey().stalls
-	return float64(n) / million, n > 0
+// UsualStalls is the lower median of the shares that dispatchers report, and how many do.
+func (c *Claimer) UsualStalls() (share float64, reporting int) {
+	s := c.survey()
+	return float64(s.stalls) / million, int(s.inService)
 }
 
 func (c *Claimer) survey() (most report) {
 	for _, l := range c.links {
 		if s := l.survey; c.live&l.bit != 0 {
-			most = report{max(most.clients, s.clients), max(most.lag, s.lag), max(most.stalls, s.stalls)}
+			most = report{max(most.clients, s.clients), max(most.stalls, s.stalls), max(most.inService, s.inService)}
 		}
 	}
 	return most

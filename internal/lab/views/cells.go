@@ -75,7 +75,7 @@ func (c *cell) weigh(h *holding) {
 	c.capacity, h.weight = c.capacity+weight-h.weight, weight
 }
 
-func (c *cell) pressure() float64 { return c.policy.(match.Gauge).Pressure() }
+func (c *cell) pressure() float64 { return c.policy.(match.Adaptive).Pressure() }
 
 func (c *cell) weight() float64 { return max(0, c.capacity) * (1 - pressureRelief*c.pressure()) }
 

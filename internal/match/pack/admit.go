@@ -83,7 +83,8 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 // Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals.
 func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.traffic.note(q.Size, q.Deadline-now)
-	if now >= p.retuneAt || p.traffic.surging(p.capacity) {
+	// Otherwise Match retunes, once all that has arrived is counted. After a stall the first query would show a lull.
+	if p.retuneAt == unscheduled || p.traffic.surging(now-p.retuneAt, p.capacity) {
 		p.retune(now)
 	}
 	p.noteArrival(now, q.Size)
@@ -104,7 +105,7 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	return true
 }
 
-// Pressure implements match.Gauge.
+// Pressure implements match.Adaptive.
 func (p *Policy) Pressure() float64 {
 	return min(1, float64(p.queue.products)/max(p.admission.room, 1))
 }

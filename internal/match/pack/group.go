@@ -86,8 +86,8 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 	s.frees, s.Linger = s.FreeAt(now), g.linger
 	ready, busy := s.frees-link.Hop-link.Out-turnSlack(link)-s.Linger/2, s.InFlight() >= s.Type.Slots
 	switch rest := s.RestKeeping(g.keptCredit()); {
-	case busy && s.doubt(now)+2*s.Detour > mostDoubt(link):
-		// A call queued behind a noisy one, or on a slow path, would have to allow for both. It costs less to wait for the result.
+	case busy && s.doubt(now) > mostDoubt(link):
+		// A call queued behind a noisy one would have to allow for both. It costs less to wait for the result.
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
@@ -138,11 +138,10 @@ func (s *seat) slot(now time.Duration) slot {
 	link := s.Link
 	start := max(s.FreeAt(now), now+link.Hop+link.Out)
 	if s.InFlight() >= s.Type.Slots {
-		// On a slow path the running call may have started late unseen. Ignoring that made 2% of all answers late.
-		start += s.lag() + s.Detour
+		start += s.lag()
 	}
 	next := slot{
-		seat: s, opens: start + link.Hop + link.Back + s.Detour + s.Linger, caution: s.Caution(), calls: 1,
+		seat: s, opens: start + link.Hop + link.Back + s.Linger, caution: s.Caution(), calls: 1,
 		longest: s.group.longest, lifts: node.Never,
 	}
 	next.limit(now)

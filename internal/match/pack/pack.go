@@ -18,6 +18,10 @@ import (
 type Options struct {
 	// These each turn one technique off.
 	NoMerge, NoSplit, NoRest, NoLearn bool
+	// NoMargin runs the longest calls that deadlines allow, however much capacity is spare.
+	NoMargin bool
+	// NoHedge leaves an overdue call to its machine.
+	NoHedge bool
 	// NoGang lets the slots of a machine drift apart.
 	NoGang bool
 	// NoThrift saves stale queries however many calls that takes.
@@ -33,7 +37,7 @@ type Policy struct {
 	options   Options
 	groups    []*group // the types that have machines, in the order in which they choose
 	tables    map[*catalog.Type]sizes
-	link      *match.Link
+	link      match.Link    // a typical machine's
 	shortest  time.Duration // the quickest call of any type
 	queue     queue
 	traffic   traffic
@@ -53,11 +57,23 @@ type Policy struct {
 func Factory(o Options) match.Factory {
 	return func(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 		return &Policy{
-			options: o, tables: map[*catalog.Type]sizes{}, link: &match.Link{}, shortest: node.Never / 2,
+			options: o, tables: map[*catalog.Type]sizes{}, shortest: node.Never / 2,
 			traffic: newTraffic(w), retuneAt: -node.Never, admission: admission{trust: 1}, overload: overload{size: w.MeanSize()},
 		}
 	}
 }
+
+// Expect implements match.Adaptive.
+func (p *Policy) Expect(w *catalog.Workload) {
+	p.traffic.expect(w)
+	for _, g := range p.groups {
+		g.express, g.urgentCall = nil, 0
+	}
+	p.retuneAt = -node.Never
+}
+
+// Hedges implements match.Adaptive.
+func (p *Policy) Hedges() bool { return !p.options.NoHedge }
 
 // Add implements match.Policy.
 func (p *Policy) Add(m *match.Machine) {
@@ -70,13 +86,14 @@ func (p *Policy) Add(m *match.Machine) {
 			p.tables[m.Type] = newSizes(m.Type.Curve)
 		}
 		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.tables[m.Type]})
-		for _, point := range m.Type.Curve {
-			p.shortest = min(p.shortest, point.Time)
-		}
+		p.shortest = min(p.shortest, m.Type.Curve.Quickest().Time)
 	}
 	// Add isn't told the time, so the machine is due at once, and Match schedules it.
 	s := &seat{Machine: m, group: p.groups[i], strength: m.Strength()}
-	m.State, p.link, p.retuneAt = s, m.Link, -node.Never
+	m.State, p.retuneAt = s, -node.Never
+	if len(p.groups) == 1 && s.group.size() == 0 {
+		p.link = *m.Link
+	}
 	s.group.strength += s.strength
 	s.place(&s.group.cold, unscheduled)
 }
@@ -98,6 +115,9 @@ func (p *Policy) Freed(now time.Duration, m *match.Machine) {
 	strength := m.Strength()
 	s.group.strength += strength - s.strength
 	s.strength = strength
+	const calls = 64 // that the mean is taken over
+	l := &p.link
+	*l = match.Link{Hop: l.Hop + (m.Link.Hop-l.Hop)/calls, Out: l.Out + (m.Link.Out-l.Out)/calls, Back: l.Back + (m.Link.Back-l.Back)/calls, Turn: m.Link.Turn}
 	s.schedule(now, &p.options)
 }
 
@@ -108,7 +128,7 @@ func (p *Policy) Retry(now time.Duration, part match.Part) {
 
 // transit is the part of a query's time that goes on the way to a machine and back.
 func (p *Policy) transit() time.Duration {
-	return 2*p.link.Hop + p.link.Out + p.link.Back + turnSlack(p.link)
+	return p.link.Transit() + turnSlack(&p.link)
 }
 
 // Match implements match.Policy.

@@ -60,7 +60,7 @@ func (p *Policy) retuneRescues(usable time.Duration) {
 	r.most = spareRescues
 	for _, g := range p.groups {
 		r.most += rescueShare * g.slots()
-		fullCall = min(fullCall, g.fullCall())
+		fullCall = min(fullCall, g.machineType.Curve.Time(g.sizes.within(min(g.usable, g.longest)).size))
 	}
 	if r.shortest != node.Never && !p.options.NoThrift {
 		r.within, r.period = match.Scale(min(r.shortest, fullCall+p.transit()), rescueTime), min(r.shortest, usable)

@@ -89,5 +89,9 @@ func (s *sizes) loosen(f *fit, share float64) time.Duration {
 
 // within returns the call to run in that much of the profile's time. Its size is 0 if none fits.
 func (s *sizes) within(available time.Duration) *fit {
-	return &s.fits[max(0, min(available/s.step, sizeSteps))]
+	return &s.fits[s.index(available)]
+}
+
+func (s *sizes) index(available time.Duration) int {
+	return int(max(0, min(available/s.step, sizeSteps)))
 }

@@ -12,17 +12,14 @@ import (
 
 const (
 	retuneEvery = 10 * time.Millisecond
-	// Up to quietLoad calls take at most quietStretch of the deadline, so that shoppers don't wait for efficiency which
-	// nobody needs. From busyLoad on they may take all of it.
-	quietLoad, busyLoad, quietStretch = 0.4, 0.8, 0.3
-	// However quiet it is, calls stay this much more efficient than the load requires.
-	spareEfficiency = 0.25
+	// A cell is quiet up to quietLoad of its capacity, and busy from busyLoad on.
+	quietLoad, busyLoad = 0.4, 0.9
 	// patienceShare is the most of its time that a query waits for a call to fill.
 	// Nor does it wait longer than the fixed cost that a fuller call would save, or leastPatience, which saves wake-ups.
-	patienceShare, leastPatience = 0.12, time.Millisecond
-	stepSigmas                   = 2.5
-	surgeDeadlines               = 0.3
-	lastingDeadlines             = 5
+	patienceShare, leastPatience      = 0.12, time.Millisecond
+	stepSigmas                        = 2.5
+	surgeDeadlines                    = 0.3
+	lastingDeadlines, steadyDeadlines = 5, 30
 	// The load is judged over the usual deadline, but over no more than longHorizon if that holds horizonQueries, times the
 	// traffic's spread. A slower judgement lets an overload build seconds of backlog unseen.
 	longHorizon, horizonQueries = 250 * time.Millisecond, 150
@@ -35,48 +32,64 @@ const (
 
 // traffic describes recent queries.
 type traffic struct {
-	since    time.Duration
-	products float64       // since then
-	slackSum float64       // in product-nanoseconds
-	inflow   float64       // products a second, refused ones too
-	lasting  float64       // the same, over a longer time
-	size     float64       // of a query
-	spread   float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
-	slack    time.Duration // the time that a typical product has on arrival
-	horizon  time.Duration // over which the load is judged
-	stretch  float64
-	patience time.Duration
-	urgency  urgency
-	tiers    []tier
+	since     time.Duration
+	products  float64       // since then
+	slackSum  float64       // in product-nanoseconds
+	inflow    float64       // products a second, refused ones too
+	lasting   float64       // the same, over a longer time
+	steady    float64       // the same, over a longer time still
+	size      float64       // of a query
+	spread    float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
+	slack     time.Duration // the time that a typical product has on arrival
+	longest   time.Duration // of the workload's deadlines
+	horizon   time.Duration // over which the load is judged
+	busy      float64       // from 0 in a quiet cell to 1
+	rushUntil time.Duration
+	patience  time.Duration
+	urgency   urgency
+	tiers     []tier
 }
 
 func newTraffic(w *catalog.Workload) traffic {
-	t := traffic{stretch: 1, size: w.MeanSize(), spread: w.GapCV*w.GapCV - 1, tiers: newTiers(w)}
+	t := traffic{busy: 1, rushUntil: unscheduled}
+	t.expect(w)
 	for i := range w.Classes {
 		c := &w.Classes[i]
-		t.slack += time.Duration(c.Share * c.MeanSize() / w.MeanSize() * float64(c.Deadline))
+		t.slack += time.Duration(c.Share * c.MeanSize() / t.size * float64(c.Deadline))
+	}
+	t.horizon = t.slack
+	return t
+}
+
+// expect takes from the workload what isn't measured here.
+func (t *traffic) expect(w *catalog.Workload) {
+	t.size, t.spread, t.tiers, t.longest = w.MeanSize(), w.GapCV*w.GapCV-1, newTiers(w), 0
+	for i := range w.Classes {
+		c := &w.Classes[i]
+		t.longest = max(t.longest, c.Deadline)
 		for _, s := range c.Sizes {
 			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
 		}
 	}
-	t.horizon = t.slack
-	shortest := w.ShortestDeadline()
-	t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
-	return t
+	if shortest := w.ShortestDeadline(); shortest != t.urgency.listed {
+		t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
+	}
 }
 
+// note counts a query. One with far more time than the workload lists counts for less, or it alone would set the mean.
 func (t *traffic) note(size int, slack time.Duration) {
 	t.products += float64(size)
-	t.slackSum += float64(size) * float64(slack)
+	t.slackSum += float64(size) * float64(min(slack, max(t.longest, 2*t.slack)))
 }
 
 // surging reports whether so much has arrived since the last fold that the next shouldn't wait for its time. A step to
 // six times the capacity would otherwise fill the queue unseen, with more than can be served. A quiet cell looks
-// sooner, since its short calls would be three times too many for a full load.
-func (t *traffic) surging(capacity float64) bool {
-	work := capacity * t.horizon.Seconds()
-	return t.products > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
-		(t.stretch < 1 && t.products > max(quietSurge*work, quietSurgeQueries*t.spread*t.size))
+// sooner, since its short calls would be three times too many for a full load. What usually arrives in the time by which
+// the fold is overdue, as after a stall, is no surge.
+func (t *traffic) surging(overdue time.Duration, capacity float64) bool {
+	work, unexpected := capacity*t.horizon.Seconds(), t.products-t.lasting*max(0, overdue).Seconds()
+	return unexpected > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
+		(t.busy < 1 && unexpected > max(quietSurge*work, quietSurgeQueries*t.spread*t.size))
 }
 
 func (t *traffic) fold(now time.Duration) {
@@ -93,15 +106,21 @@ func (t *traffic) fold(now time.Duration) {
 	// A step in the load shouldn't take several deadlines to show. Whatever chance can't explain is believed at once.
 	chance := stepSigmas * math.Sqrt(t.spread*t.size*max(t.products, t.size))
 	t.lasting = max((t.products-chance)/span.Seconds(), min(t.lasting, (t.products+chance)/span.Seconds()))
+	t.steady += (t.products/span.Seconds() - t.steady) * float64(span) / float64(span+steadyDeadlines*t.horizon)
+	chance = stepSigmas * math.Sqrt(t.spread*t.size*t.inflow/(2*t.horizon.Seconds()))
+	t.steady = max(t.inflow-chance, min(t.steady, t.inflow+chance))
 	t.since, t.products, t.slackSum = now, 0, 0
 }
 
 // retune sizes each type's calls for the present load, and orders the types.
 func (p *Policy) retune(now time.Duration) {
 	t := &p.traffic
+	// Queries are read in lumps, so a short span gives a rate only if it holds a surge.
 	since := max(0, now-t.since)
-	if since > 0 {
+	if since >= retuneEvery/2 || (since > 0 && t.surging(0, p.capacity)) {
 		t.fold(now)
+	} else {
+		since = 0
 	}
 	usable := t.slack - p.transit()
 	p.capacity = 0
@@ -114,27 +133,32 @@ func (p *Policy) retune(now time.Duration) {
 	p.retuneAt = now + max(retuneEvery, t.horizon/4)
 	// A backlog counts as load, so that a sudden rise is met before the average shows it.
 	load := (max(t.inflow, t.lasting) + float64(p.queue.products)/t.horizon.Seconds()) / max(p.capacity, 1)
-	busy := max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
-	t.stretch = quietStretch + (1-quietStretch)*busy
+	t.busy = max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.
 	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
+	for _, g := range p.groups {
+		g.retune(match.Scale(usable, 1/g.caution), bunching)
+	}
+	p.retuneRescues(usable)
+	if !p.options.NoMargin {
+		p.retuneMargin(now, bunching)
+	}
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
-		g.retune(match.Scale(usable, 1/g.caution), t.stretch, load, bunching)
+		g.measureFullCall()
 		g.unhurried = match.Scale(g.fullCall(), g.caution+3*g.machineType.NoiseCV) < t.urgency.shortest()-p.transit()
 		if p.options.gangs() {
 			g.regang(usable, t)
 		}
 		fixedCost = max(fixedCost, match.Scale(time.Second, g.overhead/max(1, g.fullRate())))
 	}
-	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)*t.stretch), max(leastPatience, fixedCost))
+	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)*(quietFloor+(1-quietFloor)*t.busy)), max(leastPatience, fixedCost))
 	// Credit that isn't spent now can be spent later, so types with credit choose last. Among the others, the type
 	// that loses most on a small call chooses first.
 	slices.SortStableFunc(p.groups, func(a, b *group) int {
 		return cmp.Or(cmp.Compare(b.machineType.SustainedShare(), a.machineType.SustainedShare()), cmp.Compare(b.overhead, a.overhead))
 	})
 	p.rebound(since, usable, bunching)
-	p.retuneRescues(usable)
 	p.retuneExpress()
 }
 
@@ -142,8 +166,7 @@ func (g *group) slots() float64 {
 	return g.strength * float64(g.machineType.Slots) * g.machineType.SustainedShare()
 }
 
-func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
-	best := g.sizes.within(usable)
+func (g *group) retune(usable time.Duration, bunching float64) {
 	g.usable, g.longest = max(0, usable), g.sizes.step*sizeSteps
 	// A long call keeps work on one machine while others may idle, which leaves less time to absorb a burst.
 	const steps = 16
@@ -159,14 +182,10 @@ func (g *group) retune(usable time.Duration, stretch, load, bunching float64) {
 	if chosen < steps {
 		g.longest = min(g.longest, usable*time.Duration(chosen)/steps)
 	}
-	if stretch < 1 && best.size > 0 {
-		d := match.Scale(usable, stretch)
-		for d < usable && g.sizes.within(d).rate < min(1, load+spareEfficiency)*best.rate {
-			d += usable/8 + 1
-		}
-		g.longest = min(d, g.longest)
-	}
-	full := g.sizes.within(min(usable, g.longest))
+}
+
+func (g *group) measureFullCall() {
+	full := g.sizes.within(min(g.usable, g.longest))
 	g.want = full.size
 	half := full.size/2 + 1
 	g.overhead = max(0, g.machineType.Curve.Time(half).Seconds()*full.rate-float64(half))

@@ -1,0 +1,104 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/delay"
+	"larkspur/internal/match"
+	"larkspur/internal/wire"
+)
+
+// Each worker and each client has a delay.Path. A call or a reply is timed to allow for the usual delays of its own path,
+// and for no more: the rare long ones are left to the policy's margin, and to hedging.
+const (
+	// wakeUp is the least allowance, for the receiver to wake and read a frame.
+	wakeUp = 500 * time.Microsecond
+	// maxAllowance is the most, as a share of the deadline. More would leave calls so short that they multiply.
+	maxAllowance = 0.25
+	// tailMemory is how long a stall counts toward the jitter that the controllers plan for.
+	tailMemory = 10 * time.Second
+)
+
+// path is the way to one machine and back.
+type path struct {
+	trips delay.Path // the time that a call and its result spend on the way
+	link  match.Link // what the policy allows for them
+	// offset turns the worker's clock into ours. It is taken from the quickest trips, which are the most even.
+	offset time.Duration
+}
+
+// share scales the workload's shortest deadline, which every threshold of delay is measured against.
+func (d *Dispatcher) share(of float64) time.Duration { return match.Scale(d.shortest, of) }
+
+// timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline.
+func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.Duration) {
+	d, p, left := w.d, &w.path, r.Finished+r.Lingered
+	trip, known := max(0, now-sent-(left-r.Arrived)), p.trips.Known()
+	p.trips.Observe(trip)
+	if !known || trip <= p.trips.Quickest()+time.Microsecond {
+		p.offset = sent + trip/2 - r.Arrived
+	}
+	p.offset = max(sent-r.Arrived, min(p.offset, now-left)) // no frame arrives before it is sent
+	spread := min(p.trips.Spread(), d.share(maxAllowance))
+	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: max(wakeUp/2, spread/2), Back: max(wakeUp, spread), Turn: d.pace.turn}
+	d.usualLink = p.link
+	d.jitter.Observe(trip - p.trips.Quickest())
+	return trip - p.trips.Baseline()
+}
+
+// timePing learns from how much later than the quickest a client's ping came. Replies are taken to fare the same.
+func (c *client) timePing(now, late time.Duration) {
+	c.d.host.notePing(late-c.pings.Quickest() > c.d.share(stalledPing))
+	// The pings that a stall held up come together, and say no more than the first of them.
+	if now-c.pinged > wire.PingEvery/2 || !c.pings.Known() {
+		c.pings.Observe(late)
+	}
+	c.pinged = now
+}
+
+// margin is how long before its deadline a reply must leave.
+func (c *client) margin(deadline time.Duration) time.Duration {
+	return c.hop + max(wakeUp, min(c.pings.Spread(), match.Scale(deadline, maxAllowance)))
+}
+
+// measuredDelay sums up the paths for the controllers. Medians keep one far client or machine from setting it.
+func (d *Dispatcher) measuredDelay(span time.Duration) catalog.Delay {
+	var workers, clients []weighted
+	for _, w := range d.workers {
+		if w.serving && w.path.trips.Known() {
+			workers = append(workers, weighted{w.path.trips.Median(), w.weight})
+		}
+	}
+	for _, c := range d.clients {
+		clients = append(clients, weighted{2 * c.hop, float64(c.open)})
+	}
+	jitter := d.jitter.Quantile(0.99)
+	d.jitter.Fade(float64(tailMemory) / float64(tailMemory+span))
+	if toWorkers, toClients := median(workers), median(clients); toWorkers > 0 && toClients > 0 {
+		return catalog.Delay{Path: toWorkers + toClients, Jitter: jitter}
+	}
+	return catalog.Delay{}
+}
+
+type weighted struct {
+	delay  time.Duration
+	weight float64
+}
+
+// median returns 0 if nothing has any weight.
+func median(all []weighted) time.Duration {
+	slices.SortFunc(all, func(a, b weighted) int { return cmp.Compare(a.delay, b.delay) })
+	total, seen := 0.0, 0.0
+	for _, x := range all {
+		total += x.weight
+	}
+	for _, x := range all {
+		if seen += x.weight; x.weight > 0 && seen >= total/2 {
+			return x.delay
+		}
+	}
+	return 0
+}

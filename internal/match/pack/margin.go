@@ -1,0 +1,69 @@
+package pack
+
+import (
+	"time"
+
+	"larkspur/internal/match"
+)
+
+// The margin is the time that a query has left when its call ends. It absorbs stalls, and leaves time to hedge.
+//
+// A cell buys margin with the capacity that its load leaves spare, since a shorter call has a lower rate:
+//
+//	spare  = 1 − (load + backlog ÷ drain time) ÷ capacity − headroom
+//	length = max(the shortest call that loses a share x of its type's best rate, floor)
+//
+// where x is as large as spare allows. The floor bounds the calls a second. A query that waits uses up its own margin,
+// and its call is no shorter for it. So delay makes calls longer and fewer, until the deadline itself stands in the way.
+const (
+	// The floor is a share of the usual deadline. It rises with the load, from quietFloor to busyFloor.
+	quietFloor, busyFloor = 0.3, 0.65
+	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
+	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
+	// drainDeadlines is the drain time, in deadlines.
+	drainDeadlines = 16
+	// A rush is a sudden rise of the load by rushShare, or a backlog of that share of a deadline's work, as after a long
+	// stall. The hosts then have least time to spare, so for one deadline the cell buys no margin.
+	rushShare = 0.5
+)
+
+// retuneMargin shortens each type's calls as far as the spare capacity allows.
+func (p *Policy) retuneMargin(now time.Duration, bunching float64) {
+	t := &p.traffic
+	if t.lasting > (1+rushShare)*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
+		t.rushUntil = now + t.horizon
+	}
+	if now < t.rushUntil && t.busy > 0 {
+		return
+	}
+	needed := t.steady + float64(p.queue.products)/(drainDeadlines*t.horizon.Seconds())
+	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
+	needed /= 1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching)
+	floor := quietFloor + (busyFloor-quietFloor)*t.busy
+	capacityAt := func(loss float64) (rate float64) {
+		for _, g := range p.groups {
+			rate += g.slots() * g.sizes.within(g.lengthAt(loss, floor)).rate
+		}
+		return rate
+	}
+	if capacityAt(0) <= needed {
+		return
+	}
+	affordable, tooMuch := 0.0, 1.0
+	for range 9 { // to a fifth of a percent
+		if loss := (affordable + tooMuch) / 2; capacityAt(loss) >= needed {
+			affordable = loss
+		} else {
+			tooMuch = loss
+		}
+	}
+	for _, g := range p.groups {
+		g.longest = g.lengthAt(affordable, floor)
+	}
+}
+
+// lengthAt returns the shortest limit on the type's calls that costs that share of its rate, and is over the floor.
+func (g *group) lengthAt(loss, floor float64) time.Duration {
+	full := min(g.usable, g.longest)
+	return min(full, max(g.sizes.least((1-loss)*g.sizes.best[g.sizes.index(full)]), match.Scale(g.usable, floor)))
+}
