@@ -41,6 +41,10 @@ func showStatus(t table, s telemetry.Status) {
 			t.row("%s\t%.1f queries/s", cause, qps)
 		}
 	}
+	t.row("\nWORKLOAD\tMEAN SIZE\tDEADLINES FROM\tDELAY\tJITTER")
+	showWorkload(t, "declared", s.Workloads.Declared)
+	showWorkload(t, "rated", s.Workloads.Rated)
+	showWorkload(t, "planned", s.Workloads.Planned)
 	t.row("\nTYPE\tPRICE\tIN POOL\tSERVING\tBOOTING\tWARNED\tDRAINING\tTHROTTLED\tWORK")
 	for _, m := range s.Types {
 		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%",
@@ -54,6 +58,10 @@ func showStatus(t table, s telemetry.Status) {
 		}
 		t.row("%s\t%s\t%d\t%.0f\t%s\t%s\t%s", d.Name, version, d.Machines, d.OfferedQPS, d.Addr, d.HTTP, d.GRPC)
 	}
+}
+
+func showWorkload(t table, name string, w telemetry.Workload) {
+	t.row("%s\t%.1f\t%g ms\t%g ms\t%g ms", name, w.MeanSize, w.ShortestDeadlineMS, w.DelayMS, w.JitterMS)
 }
 
 type versionsCommand struct{ operatorFlags }

@@ -17,8 +17,9 @@ type Change struct {
 	// AutoDemand follows the measured load from now on.
 	AutoDemand bool `json:"auto_demand,omitempty"`
 	// Catalog is the text of a catalog file.
-	Catalog string `json:"catalog,omitempty"`
-	Price   *Price `json:"price,omitempty"`
+	Catalog  string       `json:"catalog,omitempty"`
+	Price    *Price       `json:"price,omitempty"`
+	Workload *Declaration `json:"workload,omitempty"`
 	// Drain names a machine to take out of service.
 	Drain            string `json:"drain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`

@@ -36,6 +36,9 @@ func (s *Service) change(c Change, done func(reply)) {
 // edit checks what must be checked before the change is put in the controller's units.
 func (c *Change) edit() (control.Edit, error) {
 	e := control.Edit{Base: c.BaseVersion, DemandQPS: c.DemandQPS, Auto: c.AutoDemand, Drain: c.Drain, RemoveDispatcher: c.RemoveDispatcher}
+	if err := c.Workload.edit(&e); err != nil {
+		return e, err
+	}
 	if usd := c.BudgetUSD; usd != nil {
 		if *usd < 0 || *usd > maxUSD {
 			return e, fmt.Errorf("the budget must be from $0 to $%.0f an hour, not %v", maxUSD, *usd)

@@ -24,7 +24,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
 		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers,
-		DemandQPS: c.Settings.DemandQPS, AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS,
+		DemandQPS: c.Settings.DemandQPS, AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Traffic: history[len(history)-1], Types: s.types(), Dispatchers: []telemetry.Dispatcher{},
 	}
 	for _, d := range c.Roster.Dispatchers {

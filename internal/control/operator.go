@@ -27,6 +27,8 @@ type Edit struct {
 	Catalog *catalog.Catalog `json:"catalog,omitempty"`
 	// Prices sets the price of new rentals, by type.
 	Prices map[string]catalog.Money `json:"prices,omitempty"`
+	// Workload changes the declared workload.
+	Workload *Declaration `json:"workload,omitempty"`
 	// Drain names a machine to take out of service. A rented one is released, and replaced if it is needed.
 	Drain            string `json:"drain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
@@ -81,7 +83,7 @@ func (s *Settings) check() error {
 			return fmt.Errorf("type %q needs a curve, a slot, and a price that isn't negative", t.Name)
 		}
 	}
-	for _, class := range s.Workload.Classes {
+	for _, class := range s.DeclaredWorkload().Classes {
 		if err := plan.CheckDeadline(&s.Catalog, class.Deadline); err != nil {
 			return err
 		}
@@ -120,11 +122,14 @@ func (l *leader) edit(d *draft, e Edit) error {
 	if err := editPrices(d, s, e); err != nil {
 		return err
 	}
+	if err := declare(d, s, e.Workload); err != nil {
+		return err
+	}
 	if err := s.check(); err != nil {
 		return err
 	}
 	if (e.Budget != nil || e.Catalog != nil) && s.Budget > 0 && len(l.health.own) == 0 {
-		if err := plan.CheckBudget(&s.Catalog, &s.Workload, s.Budget); err != nil {
+		if err := plan.CheckBudget(&s.Catalog, s.DeclaredWorkload(), s.Budget); err != nil {
 			return err
 		}
 	}

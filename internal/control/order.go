@@ -46,6 +46,9 @@ func (e *Edit) settings() (names []string) {
 	if e.Catalog != nil {
 		names = append(names, catalogSetting)
 	}
+	if e.Workload != nil {
+		names = append(names, workloadSetting)
+	}
 	for _, machineType := range sortedKeys(e.Prices) {
 		names = append(names, priceSetting+machineType)
 	}

@@ -240,3 +240,28 @@ func TestAClassThatTheDelayRulesOutLeavesTheOthersTheirRating(t *testing.T) {
 	r.delay = everywhere(2*time.Millisecond, 0)
 	r.await("the declared workload", 8*time.Second, func() bool { return reflect.DeepEqual(r.saved().Workload, s.Workload) })
 }
+
+func TestAnOperatorDeclaresAnotherWorkload(t *testing.T) {
+	r := loaded(t, settings(100, 3000), 3000)
+	first := r.billed
+	r.size = 50
+	r.RunFor(10 * time.Second)
+	r.change(Edit{Workload: &Declaration{AcceptMix: true}})
+	r.await("half the pool", 5*time.Second, func() bool { return r.billed < first*6/10 })
+
+	half := r.billed
+	r.change(Edit{Workload: &Declaration{Path: new(85 * time.Millisecond)}})
+	r.await("machines for the delay", 2*time.Second, func() bool { return r.billed > half })
+}
+
+func TestTheBudgetCanBeCutWhileTheDelayLeavesNoTime(t *testing.T) {
+	r := loaded(t, settings(100, 3000), 3000)
+	r.keepsItsPool(func() {
+		r.delay = everywhere(time.Second, 0)
+		r.RunFor(30 * time.Second)
+	})
+	r.expect(r.latest().RatedQPS == 0, "it has a rating")
+	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.await("the cut", 10*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
+	r.expect(r.billed > 15*catalog.Dollar, "the cut left a pool of %d", r.billed)
+}

@@ -18,9 +18,10 @@ type Status struct {
 	LedgerUSD    float64 `json:"ledger_usd_per_hour"`
 	CloudAnswers bool    `json:"cloud_answers"`
 
-	DemandQPS  float64 `json:"demand_qps"` // 0 asks for the most that the budget buys
-	AutoDemand bool    `json:"auto_demand"`
-	RatedQPS   float64 `json:"rated_qps"`
+	DemandQPS  float64   `json:"demand_qps"` // 0 asks for the most that the budget buys
+	AutoDemand bool      `json:"auto_demand"`
+	RatedQPS   float64   `json:"rated_qps"`
+	Workloads  Workloads `json:"workloads"`
 
 	Traffic     Sample       `json:"traffic"` // the last second's
 	Types       []Type       `json:"types"`
