@@ -112,20 +112,26 @@ func TestCloseWaitsForOpenQueries(t *testing.T) {
 	}
 }
 
-func TestFrozenDispatchersGiveOneLocalRefusal(t *testing.T) {
+func TestFrozenDispatchersGiveALocalRefusalOnlyToAGeneratedID(t *testing.T) {
 	cluster := tiny.Start(t, tiny.Options{})
 	conn := dial(t, cluster, client.Config{})
 	for _, d := range cluster.Dispatchers {
 		d.Freeze(t)
 	}
 	q := client.Query{ID: "lost", Products: []uint64{1}, Deadline: 50 * time.Millisecond}
-	_, err := conn.Score(t.Context(), q)
-	if e, ok := errors.AsType[*client.Error](err); !ok || !errors.Is(e, client.ErrDeadlineExceeded) || !e.Local {
-		t.Errorf("got %#v", err)
+	ends := func(want error) (id string) {
+		t.Helper()
+		_, err := conn.Score(t.Context(), q)
+		e, ok := errors.AsType[*client.Error](err)
+		if !ok || !errors.Is(e, want) || !e.Local {
+			t.Fatalf("ID %q: got %#v, want %v", q.ID, err, want)
+		}
+		return e.ID
 	}
-	if _, err := conn.Score(t.Context(), q); !errors.Is(err, client.ErrDuplicate) {
-		t.Errorf("sent again: got %v", err)
-	}
+	ends(client.ErrUnavailable) // another client may have had a response for it
+	q.ID = ""
+	q.ID = ends(client.ErrDeadlineExceeded)
+	ends(client.ErrDuplicate)
 }
 
 func TestOffLoopbackNeedsTheToken(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"larkspur/internal/node"
-	"larkspur/internal/registrar"
 	"larkspur/internal/route"
 )
 
@@ -17,8 +16,6 @@ type core struct {
 	router     *route.Router
 	calls      map[uint64]call
 	lastHandle uint64
-	// The keys sent lately, in two generations. Fresh IDs are among them, since a caller may send one again.
-	recent, older map[uint64]struct{}
 }
 
 type call struct {
@@ -27,9 +24,8 @@ type call struct {
 }
 
 func newCore(env node.Env, seeds []string) *core {
-	c := &core{env: env, calls: map[uint64]call{}, recent: map[uint64]struct{}{}}
+	c := &core{env: env, calls: map[uint64]call{}}
 	c.router = route.New(env, route.Options{Seeds: seeds, Done: c.ended})
-	node.Every(env, registrar.Keep, func() { c.older, c.recent = c.recent, make(map[uint64]struct{}, len(c.recent)) })
 	return c
 }
 
@@ -56,11 +52,8 @@ func (c *core) connected(ctx context.Context) <-chan error {
 }
 
 func (c *core) send(q *route.Query, id string, done func(Result, error)) {
-	_, inRecent := c.recent[q.Key]
-	_, inOlder := c.older[q.Key]
-	c.recent[q.Key] = struct{}{}
 	c.lastHandle = (c.lastHandle + 1) & route.MaxHandle
-	q.Handle, q.Repeat = c.lastHandle, inRecent || inOlder
+	q.Handle = c.lastHandle
 	c.calls[q.Handle] = call{id, done}
 	c.router.Send(q)
 }

@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
+	"larkspur/internal/node"
 	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
@@ -13,19 +15,22 @@ type idState struct {
 	vetting  bool // it is kept from the policy until its ID is won
 }
 
-// claim starts to win the query's ID, unless its sender does that.
+// claim starts to win the query's ID, unless its sender does that, or made the ID up.
 func (q *query) claim(now time.Duration, in *wire.Query) {
-	q.idState = idState{claiming: !in.Claimed}
+	q.idState = idState{claiming: !in.Claimed && !in.Generated}
 	if q.claiming {
 		q.d.claimer.Claim(in.Key, in.Copy, q.handle, q.claimBy(now))
 	}
 }
 
-// claimBy returns when to stop waiting for the registrars, so that "unavailable" arrives before the client gives up.
-// The reply may be as long on its way as the query was. On a path that took 27 ms each way, it otherwise came too late.
+// maxClaimAge is the age of a query, as far as the dispatcher can tell it, at which its ID may no longer be won.
+const maxClaimAge = registrar.Patience - wire.MaxFirstTrip
+
+// claimBy returns when to stop waiting for the registrars. "Unavailable" should reach the client before it claims the
+// ID itself, which would make its retry a duplicate. A query that came too late for that still gets a short try.
 func (q *query) claimBy(now time.Duration) time.Duration {
-	latest := q.Deadline + q.limit*3/5
-	return min(latest, max(latest-(now-q.Arrived), now+q.limit/3), q.Arrived+registrar.Patience)
+	within := wire.ClaimWithin(q.limit)
+	return min(max(q.Arrived+within-q.client.hop, now+within/4), q.Arrived+maxClaimAge)
 }
 
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
@@ -38,22 +43,36 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	} else if v != registrar.Won {
 		why = unclaimed
 	}
-	switch {
-	case why != undecided:
+	if why != undecided {
 		q.Ended = false
 		q.end(d.env.Now(), why)
-	case q.vetting:
+		return
+	}
+	q.client.won.Add(q.tag)
+	if q.vetting {
 		q.enqueue(d.env.Now())
 	}
 }
 
-var holders = [...]wire.Holder{registrar.Won: wire.ThisCopy, registrar.Duplicate: wire.AnotherCopy, registrar.Unknown: wire.MaybeAnotherCopy}
+// tellWon tells the client which of its queries have won their IDs. Call it when a write to the client is due anyway.
+func (c *client) tellWon() { c.won.Flush(c.conn) }
+
+var holders = [...]wire.Holder{registrar.Won: wire.ThisCopy, registrar.Duplicate: wire.AnotherCopy, registrar.Unknown: wire.UnknownHolder}
 
 // claim wins an ID for a query that the client sent elsewhere, and may have to end itself.
 func (c *client) claim(m wire.Claim) {
-	if c.d.view != nil && c.skew.Known() {
-		c.d.claimer.ClaimForClient(m.Key, m.Copy, m.Mark, c.skew.Local(m.By)-c.hop, func(v registrar.Verdict) {
-			(&wire.Verdict{Copy: m.Copy, Holder: holders[v]}).Send(c.conn)
-		})
+	tell := func(v registrar.Verdict) { (&wire.Verdict{Copy: m.Copy, Holder: holders[v]}).Send(c.conn) }
+	if c.d.view == nil || !c.skew.Known() {
+		tell(registrar.Unknown)
+		return
 	}
+	c.d.claimer.ClaimForClient(m.Key, m.Copy, c.skew.Local(m.By)-c.hop, tell)
+}
+
+// othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't
+// reach them has no other way to tell its own partition from their outage.
+func (d *Dispatcher) othersReachRegistrars(now time.Duration) bool {
+	return slices.ContainsFunc(d.clients, func(c *client) bool {
+		return c.seesRegistrars && now-c.heard < clientHeard && c.conn.Peer().Role != node.Dispatcher
+	})
 }

@@ -31,6 +31,9 @@ type client struct {
 	replies   []*query      // waiting for company, until replyBy
 	replyBy   time.Duration
 	closed    bool
+
+	won            wire.Won // not yet told
+	seesRegistrars bool     // as its last ping said
 }
 
 func (c *client) Opened(node.Conn) {
@@ -57,6 +60,8 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 			c.skew.Observe(p.Now, now)
 			c.timePing(now, now-c.skew.Local(p.Now))
 			c.hop = max(p.RoundTrip, 0) / 2
+			c.seesRegistrars = p.Registrars
+			c.tellWon()
 			c.d.sendStatus(c, p.Now)
 		}
 	case wire.KindClaim:
@@ -107,9 +112,9 @@ func (c *client) query(now time.Duration, body []byte) {
 	case err != nil:
 		c.turnAway(q.Tag, wire.Invalid, err.Error())
 	case d.view == nil:
-		c.turnAway(q.Tag, wire.Unavailable, "this dispatcher has no configuration yet")
+		c.turnAway(q.Tag, notNow(&q), "this dispatcher has no configuration yet")
 	case d.queries.open >= mostOpenQueries || d.queries.bytes >= mostOpenBytes:
-		c.turnAway(q.Tag, wire.Unavailable, "this dispatcher holds as many queries as it can")
+		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
 	default:
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
 		d.admit(now, c, &q, min(now, c.skew.Local(q.Due)-c.hop))
@@ -129,6 +134,15 @@ func (c *client) check(q *wire.Query) error {
 		return fmt.Errorf("the model needs %d features for each product, and these have %d", d.view.Catalog.Features, format.Features)
 	}
 	return q.Check()
+}
+
+// notNow is the outcome of a query that finds no room. "Overloaded" is a response, which only a generated ID may get
+// without a claim.
+func notNow(q *wire.Query) wire.Outcome {
+	if q.Generated {
+		return wire.Overloaded
+	}
+	return wire.Unavailable
 }
 
 // turnAway says that a query wasn't accepted. That isn't a response, so it needs no claim.

@@ -157,35 +157,6 @@ func TestAnIDIsAnsweredOnceAfterItsDispatcherDies(t *testing.T) {
 	}
 }
 
-func TestAnIDThatItsClientEndedStaysUsed(t *testing.T) {
-	for name, lose := range map[string]func(*rig){
-		"the burn finds no registrars": func(r *rig) {
-			cutOff(node.Client)(r)
-			r.nodes["b"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
-			r.world.RunFor(time.Millisecond)
-		},
-		"the lost dispatcher gives its grants back": func(r *rig) { r.world.At(r.world.Now()+3*virtual.Hop/2, r.nodes["a"].Pause) },
-	} {
-		r := newRig(t, pool)
-		var again wire.Outcome
-		other := r.start(node.Client, "other")
-		router := route.New(other, route.Options{Seeds: []string{r.dispatchers["b"].Addr()}, Done: func(res *route.Result) { again = res.Outcome }})
-		lose(r)
-		first := r.send(0, "same", 1, deadline, "a")
-		r.world.RunFor(2 * time.Second)
-		r.nodes["a"].Resume()
-		r.nodes["a"].Heal(1)
-		r.nodes["b"].Heal(1)
-		r.world.RunFor(2 * time.Second)
-		q, _ := route.Pack("same", 1, []uint64{1}, nil, deadline)
-		q.Due = other.Now()
-		other.Post(func() { router.Send(&q) })
-		if r.world.RunFor(time.Second); !r.sent[first].result.Local || again != wire.Duplicate {
-			t.Errorf("%s: the first copy got %+v, and another client's %v", name, r.sent[first].result, again)
-		}
-	}
-}
-
 func TestTheLargestQueryIsSplitAndExplained(t *testing.T) {
 	r := newRig(t, pool)
 	i := r.send(0, "large", wire.MaxProducts, deadline, "a")

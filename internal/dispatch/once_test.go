@@ -115,37 +115,79 @@ func TestTwoClientsGetOneResponseWhenADispatcherIsLost(t *testing.T) {
 	})
 }
 
-// With no way to the registrars, a client has to respond first and mark the IDs afterwards.
-func TestMarksArriveAsSoonAsThereIsAWay(t *testing.T) {
+// With no way to the registrars, a client can't tell whether another copy has been answered, so it gives no response.
+func TestAClientThatCanAskNoOneSaysUnavailable(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(p *rapid.T) {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
-		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Client}})
 		const ids = 1000
+		early := func(i int) bool { return i%2 == 0 } // the other client's copy comes first
+		for i := range ids {
+			if early(i) {
+				y.send(0, fmt.Sprint("q", i), deadline, "b")
+			}
+		}
+		r.world.RunFor(2 * deadline)
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Client}})
 		for i := range ids {
 			x.send(time.Duration(i)*10*time.Microsecond, fmt.Sprint("q", i), deadline, "a")
 		}
-		var undo func()
-		grace := wire.PingEvery + 5*ms // for the client to dial
+		undo := func() { r.nodes["b"].Heal(1) }
 		if how := rapid.SampledFrom([]string{"kill", "pause", "cut", "registrars"}).Draw(p, "the other's loss"); how == "registrars" {
 			r.nodes["b"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
-			undo, grace = func() { r.nodes["b"].Heal(1) }, 0
 		} else {
 			undo = r.lose("b", how)
 		}
-		r.world.RunFor(time.Duration(rapid.IntRange(200, 4000).Draw(p, "ms")) * ms)
+		r.world.RunFor(time.Duration(rapid.IntRange(150, 4000).Draw(p, "ms")) * ms)
 		undo()
 		for i := range ids {
-			y.send(grace+time.Duration(ids-i)*100*time.Microsecond, fmt.Sprint("q", i), deadline, "b")
+			if !early(i) {
+				y.send(time.Duration(ids-i)*100*time.Microsecond, fmt.Sprint("q", i), deadline, "b")
+			}
 		}
 		r.world.RunFor(time.Second)
 		for i := range ids {
-			if got := table[fmt.Sprint("q", i)]; len(got) != 2 || !got[0].Local || got[0].Outcome != wire.DeadlineExceeded || responses(got) != 1 {
+			got := table[fmt.Sprint("q", i)]
+			if len(got) != 2 || responses(got) > 1 || got[1-i%2].Outcome != wire.Unavailable || !got[1-i%2].Local {
 				p.Fatalf("q%d ended as %+v", i, got)
 			}
 		}
 	})
+}
+
+// The dispatcher is granted the ID, freezes before it hears so, and wakes too late to use the grants.
+func TestAnIDThatItsClientEndedStaysUsed(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	x, y := r.sender("x", table), r.sender("y", table)
+	r.world.At(r.world.Now()+3*virtual.Hop/2, r.nodes["a"].Pause)
+	x.send(0, "same", deadline, "a")
+	r.world.RunFor(2 * time.Second)
+	r.nodes["a"].Resume()
+	y.send(2*time.Second, "same", deadline, "b")
+	r.world.RunFor(3 * time.Second)
+	if got := table["same"]; len(got) != 2 || !got[0].Local || got[0].Outcome != wire.DeadlineExceeded || got[1].Outcome != wire.Duplicate {
+		t.Errorf("ended as %+v", got)
+	}
+}
+
+// One registrar missed the first copy and another is down, so the second copy's client can get no majority's verdict.
+func TestAClientWithoutAMajoritysVerdictGivesNoResponse(t *testing.T) {
+	for _, down := range []func(*virtual.Node){(*virtual.Node).Kill, (*virtual.Node).Pause} {
+		r, table := newRig(t, few), outcomes{}
+		x, y := r.sender("x", table), r.sender("y", table)
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["r1"].Self()}})
+		r.world.RunFor(time.Second)
+		x.send(0, "same", deadline, "a")
+		r.world.RunFor(time.Second)
+		down(r.nodes["r2"])
+		r.nodes["a"].Pause()
+		y.send(0, "same", deadline, "a")
+		r.world.RunFor(time.Second)
+		if got := table["same"]; len(got) != 2 || got[0].Outcome != wire.Predicted || got[1].Outcome != wire.Unavailable {
+			t.Errorf("ended as %+v", got)
+		}
+	}
 }
 
 func TestThousandsOfQueriesEndSoonAfterTheirDispatcherDies(t *testing.T) {

@@ -95,6 +95,7 @@ func (d *Dispatcher) writeReplies() {
 			q.write(now)
 		}
 		c.replies = c.replies[:0]
+		c.tellWon()
 		node.Flush(c.conn)
 		now = d.env.Now()
 	}

@@ -72,7 +72,7 @@ func (f *forwarder) look() {
 		return
 	}
 	if f.claimer == nil {
-		f.claimer = registrar.NewClaimer(f.env, view.Registrars, f.decided)
+		f.claimer = registrar.NewStockClaimer(f.env, view.Registrars, f.decided)
 	}
 	shunned := f.dispatcher.Shunned != nil && f.dispatcher.Shunned()
 	s := state{ready: f.obstacle() == "" && f.router.Ready() && !shunned, features: view.Catalog.Features}
@@ -90,8 +90,6 @@ func (f *forwarder) obstacle() string {
 		return "too few registrars can be reached to tell whether the ID is new"
 	case f.router.Live() == 0:
 		return "no dispatcher can be reached"
-	case f.stalls.wary():
-		return "this server has just woken from a pause"
 	}
 	return ""
 }
@@ -99,25 +97,38 @@ func (f *forwarder) obstacle() string {
 // start claims the ID and sends the query to be scored, without waiting for the verdict unless many IDs have been repeats.
 func (f *forwarder) start(j *job, age time.Duration) {
 	f.stalls.notice()
-	cause := f.obstacle()
-	if f.stalls.spoiled(j.conn) {
-		cause = "this server was paused while the connection was open, and is about to close it"
-	}
-	if cause != "" {
-		j.answer <- route.LocalResult(0, wire.Unavailable, []byte(cause))
+	q := &j.query
+	if outcome, cause := f.refusal(j); cause != "" {
+		j.answer <- route.LocalResult(0, outcome, []byte(cause))
 		return
 	}
 	f.lastHandle = (f.lastHandle + 1) & route.MaxHandle
-	q := &j.query
 	q.Handle, q.Due, q.Claimed = f.lastHandle, f.env.Now()-age, true
 	f.jobs[q.Handle] = j
 	j.conn.open++
+	if j.won = q.Generated; j.won {
+		f.send(j)
+		return
+	}
 	f.claimer.Claim(q.Key, f.env.Rand().Uint32(), q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
 	if j.vetting = f.repeats.Common(); j.vetting {
 		f.claimer.Hurry()
 	} else {
 		f.send(j)
 	}
+}
+
+// refusal says why the query isn't accepted, or has no cause.
+func (f *forwarder) refusal(j *job) (_ wire.Outcome, cause string) {
+	switch {
+	case j.query.Returned():
+		return wire.Duplicate, route.CauseReturned
+	case j.query.Generated && !j.conn.retiring:
+		return wire.Unavailable, "" // it has no other copy, so neither its age nor the registrars matter
+	case f.stalls.spoiled(j.conn):
+		return wire.Unavailable, "the request may have waited out a partition or a pause, and its connection is about to close"
+	}
+	return wire.Unavailable, f.obstacle()
 }
 
 func (f *forwarder) send(j *job) {

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -109,8 +110,10 @@ func backlogged(socket net.Conn) (waited time.Duration) {
 // conn is a stock client's connection.
 type conn struct {
 	net.Conn
-	listener *listener
-	born     time.Time
+	listener  *listener
+	born      time.Time
+	heard     atomic.Int64 // its age in nanoseconds when bytes last came
+	wasSilent atomic.Bool  // for maxSilence
 
 	// These belong to the loop.
 	open     int // accepted queries without an answer

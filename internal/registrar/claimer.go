@@ -2,7 +2,6 @@ package registrar
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"larkspur/internal/node"
@@ -24,16 +23,14 @@ func (v Verdict) String() string { return [...]string{"won", "duplicate", "unkno
 const MaxRegistrars = 16
 
 const (
-	// batchEvery is the longest that a claim waits for company. It waits at most 1/batchShare of the time that it has.
-	batchEvery = 4 * time.Millisecond
-	batchShare = 16
-	// hurryShare is batchShare once a verdict is waited for. At a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
-	hurryShare = 48
-	// A batch costs a write and a wake-up for each registrar, which was 3% of a full dispatcher's time. After a batch of
-	// crowd claims, those that nothing waits for yet may therefore wait crowdWait times as long.
-	crowd, crowdWait = 64, 6
-	maxBatch         = 8192
-	beatEvery        = 100 * time.Millisecond
+	// batchEvery is the longest that a claim waits for company. A batch costs a write and a wake-up for each registrar,
+	// which at this pace is 1.5% of a full dispatcher's time.
+	batchEvery = 8 * time.Millisecond
+	// A claim waits at most 1/batchDivisor of the time that it has, so that its verdict is in before its scores. Once
+	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
+	batchDivisor, hurryDivisor = 8, 32
+	maxBatch                   = 8192
+	beatEvery                  = 100 * time.Millisecond
 )
 
 // voters is a set of registrars.
@@ -84,7 +81,9 @@ type Claimer struct {
 	voting   voters
 	report   report
 
-	errands errands
+	lookBack   time.Duration
+	forClients map[uint64]func(Verdict) // what ClaimForClient calls, by handle
+	lastHandle uint64
 
 	filling  *batch
 	sent     []*batch // those with open claims, oldest first
@@ -99,6 +98,7 @@ type Claimer struct {
 // NewClaimer connects to the registrars. It calls verdict once for each claim, and never inside Claim.
 func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Claimer {
 	c := &Claimer{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never}
+	c.lookBack, c.forClients = LookBack, map[uint64]func(Verdict){}
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
 	c.beat = node.Every(env, beatEvery, c.checkLinks)
@@ -110,6 +110,14 @@ func NewClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verd
 	return c
 }
 
+// NewStockClaimer is NewClaimer for a gateway. It counts only registrars that remember a whole Keep, so a claim may
+// end later than Patience by as much as Keep exceeds LookBack.
+func NewStockClaimer(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Claimer {
+	c := NewClaimer(env, addrs, verdict)
+	c.lookBack = Keep
+	return c
+}
+
 // Claim asks for the key, for the copy with that number, which must differ from other copies'.
 // The verdict comes at by at the latest, and is Unknown if it is read any later.
 // For Window to hold, by must be at most Patience after the client sent the query.
@@ -117,11 +125,20 @@ func (c *Claimer) Claim(key uint64, copyNumber uint32, handle uint64, by time.Du
 	c.add(key, holder(copyNumber)&copyMask, handle, by)
 }
 
+// ClaimForClient is Claim on behalf of a query that was sent to some dispatcher before. It wins whether or not that
+// dispatcher has claimed the key for this copy, and the verdict goes to tell.
+func (c *Claimer) ClaimForClient(key uint64, copyNumber uint32, by time.Duration, tell func(Verdict)) {
+	c.lastHandle++
+	c.forClients[c.lastHandle] = tell
+	c.add(key, holder(copyNumber)&copyMask|byClient, c.lastHandle, by)
+	c.Hurry()
+}
+
 // Hurry says that a verdict is now being waited for.
 func (c *Claimer) Hurry() {
 	if len(c.filling.claims) > 0 {
 		now := c.env.Now()
-		c.sendBy(max(now, min(c.lastSent+batchEvery, now+(c.filling.soonest-now)/hurryShare)))
+		c.sendBy(max(now, min(c.lastSent+batchEvery, now+(c.filling.soonest-now)/hurryDivisor)))
 	}
 }
 
@@ -142,13 +159,9 @@ func (c *Claimer) add(key uint64, h holder, handle uint64, by time.Duration) {
 	b.open++
 	b.soonest = min(b.soonest, by)
 	b.claims = append(b.claims, claim{key: key, holder: h, handle: handle, by: by, contestEnds: node.Never})
-	every, share := batchEvery, (by-now)/batchShare
-	if c.lastSize >= crowd && h&byClient == 0 {
-		every, share = crowdWait*every, crowdWait*share
-	}
-	at := min(c.lastSent+every, now+share)
-	// A caller that sends one query after another would otherwise wait batchEvery for company that never comes.
-	alone := c.lastSize <= 1 && !slices.ContainsFunc(c.links, func(l *link) bool { return c.live&l.bit != 0 && len(l.owed) > 0 })
+	at := min(c.lastSent+batchEvery, now+(by-now)/batchDivisor)
+	// A caller that sends one query after another would otherwise wait for company that never comes.
+	alone := c.lastSize <= 1 && len(c.sent) == 0
 	if alone || len(b.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}

@@ -151,7 +151,7 @@ func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 		t.Helper()
 		got, n := Unknown, c.nodes[1]
 		tell := func(v Verdict) { got = v }
-		n.Post(func() { c.claimers[1].ClaimForClient(key, copyNumber, false, n.Now()+100*ms, tell) })
+		n.Post(func() { c.claimers[1].ClaimForClient(key, copyNumber, n.Now()+100*ms, tell) })
 		if c.RunFor(10 * ms); got != want {
 			t.Fatalf("key %d for copy %d: got %v, want %v", key, copyNumber, got, want)
 		}
@@ -179,8 +179,12 @@ func TestFrozenRegistrarCostsNoTimeAndLittleMemory(t *testing.T) {
 	for key := range uint64(5000) {
 		c.claim(0, key, 100*ms)
 		c.RunFor(ms)
-		if owed := len(c.claimers[0].links[0].owed); owed > 110 {
-			t.Fatalf("%d batches are kept for the frozen registrar", owed)
+		owed := 0
+		for _, b := range c.claimers[0].links[0].owed {
+			owed += len(b.claims)
+		}
+		if owed > 440 {
+			t.Fatalf("%d claims are kept for the frozen registrar", owed)
 		}
 	}
 	c.RunFor(10 * ms)
@@ -215,7 +219,7 @@ func TestAHurriedClaimWithLittleTimeWaitsLittle(t *testing.T) {
 	}
 }
 
-func TestACrowdOfClaimsWaitsLongerUnlessHurried(t *testing.T) {
+func TestClaimsWaitForCompanyUnlessHurried(t *testing.T) {
 	for _, hurried := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 1)
 		for key := range uint64(4000) {
@@ -226,14 +230,14 @@ func TestACrowdOfClaimsWaitsLongerUnlessHurried(t *testing.T) {
 			c.RunFor(25 * time.Microsecond)
 		}
 		c.RunFor(20 * ms)
-		longest, want := time.Duration(0), crowdWait*batchEvery+ms
+		longest, want := time.Duration(0), batchEvery+ms
 		for _, a := range c.claims {
 			if longest = max(longest, a.when-a.at); !slices.Equal(a.verdicts, []Verdict{Won}) {
 				t.Fatalf("key %d: %v", a.key, a.verdicts)
 			}
 		}
 		if hurried {
-			want = 100*ms/hurryShare + ms
+			want = 100*ms/hurryDivisor + ms
 		}
 		if longest > want || longest < want-ms {
 			t.Errorf("hurried %v: the longest wait was %v, want about %v", hurried, longest, want)
@@ -259,7 +263,7 @@ func TestRestartedRegistrarsAbstain(t *testing.T) {
 		c.registrars[i].Kill()
 		c.start(i, false)
 	}
-	c.RunFor(Keep - 200*ms)
+	c.RunFor(LookBack - 200*ms)
 	c.expect(1, 7, Unknown, ms)
 	c.RunFor(200 * ms)
 	c.expect(1, 8, Won, ms)

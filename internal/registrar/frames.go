@@ -15,9 +15,12 @@ const (
 	// Patience is the longest that a claim may take, counted from when the client sent the query. Without it, a copy
 	// that sat in a frozen dispatcher's socket could be won after the registrars had forgotten the other copy.
 	Patience = 900 * time.Millisecond
-	// Keep is how long a registrar holds a key, and how long it abstains after a restart. It exceeds
-	// Window + Patience by far more than two clocks drift apart in that time.
-	Keep = 6 * time.Second
+	// LookBack is how far back a registrar must remember for its vote to count. It exceeds Window + Patience by far
+	// more than two clocks drift apart in that time.
+	LookBack = 6 * time.Second
+	// Keep is how long a registrar holds a key. It is the LookBack of stock requests, which carry no time, and may have
+	// waited for about two seconds unseen.
+	Keep = 8 * time.Second
 )
 
 // Frame kinds. Numbers are little-endian.
@@ -26,7 +29,8 @@ const (
 	// holder (4). With no claims it is a heartbeat.
 	kindClaim byte = iota + 1
 	// kindVotes answers each kindClaim in order: the tick of its grants (4), the survey of all claimers' reports (12),
-	// whether its grants count (1), then for each key that was not granted its index (4), why (1) and the copy that has it (4).
+	// how far back it remembers them, in milliseconds (2), then for each key that was not granted its index (4), why (1)
+	// and the copy that has it (4).
 	kindVotes
 	// kindGiveBack, from a claimer: a tick (4), then keys that it was granted in that tick (8 each).
 	kindGiveBack
@@ -34,7 +38,7 @@ const (
 
 const (
 	claimHeader    = 8 + reportBytes
-	votesHeader    = 4 + reportBytes + 1
+	votesHeader    = 4 + reportBytes + 2
 	reportBytes    = 12
 	refusalBytes   = 9
 	giveBackHeader = 4
@@ -50,8 +54,7 @@ const (
 	// Were that so of any two, one ordinary duplicate in 2^30 would win because its number happened to match.
 	byClient holder = 1 << 30
 	// shared marks a grant that two claims rest on. Neither can give it back: a frozen dispatcher would do so on waking,
-	// after the client had responded. On a claim it says that the client has responded already. That mark takes the key
-	// from any other copy, which might yet give it back and let a third one win.
+	// after the client had responded.
 	shared   holder = 1 << 31
 	copyMask        = byClient - 1
 )

@@ -105,12 +105,10 @@ func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
 		// Its place stands: the first grant came after this copy was sent, which is when its Window began.
 		k.at(*link).holder = h | byClient | shared
 		return granted, 0
-	case link != nil && h&shared == 0:
+	case link != nil:
 		return held, k.at(*link).holder & copyMask
 	case k.next-k.oldest == k.limit:
 		return passed, 0
-	case link != nil:
-		*link = k.at(*link).older // a mark needs a whole Window of its own
 	}
 	if c := k.chunkAt(k.next); *c == nil {
 		*c = k.newChunk()

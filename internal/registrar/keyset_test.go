@@ -38,17 +38,12 @@ func TestKeySetMatchesAMap(t *testing.T) {
 				h, want := holder(asked.copyNumber), granted
 				if asked.byClient {
 					h |= byClient
-					if asked.shared = rnd.IntN(2) == 0; asked.shared {
-						h |= shared
-					}
 				}
 				switch {
 				case !known || tick-old.tick > keepTicks:
 					model[key] = asked
 				case old.copyNumber == asked.copyNumber && (old.byClient || asked.byClient):
 					model[key] = grant{old.tick, old.copyNumber, true, true}
-				case asked.shared:
-					model[key] = asked
 				default:
 					want = held
 				}

@@ -79,7 +79,6 @@ func (c *Claimer) checkLinks() {
 			l.lose()
 		}
 	}
-	c.retryErrands()
 }
 
 // lose stops counting on the registrar.
@@ -115,7 +114,6 @@ func (l *link) Closed(node.Conn, error) { l.drop() }
 
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.claimer
-	wasReachable := c.Reachable()
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
 		c.env.Log().Warn("malformed frame from a registrar", "addr", l.addr, "kind", kind)
 		l.drop()
@@ -125,9 +123,6 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	l.owed = slices.Delete(l.owed, 0, 1)
 	if len(l.owed) == 0 {
 		c.live |= l.bit
-	}
-	if !wasReachable && c.Reachable() {
-		c.retryErrands()
 	}
 	for i := 0; b.lost > 0 && i < len(b.claims); i++ {
 		if cl := &b.claims[i]; cl.lost {
@@ -161,7 +156,7 @@ func (l *link) record(b *batch, f []byte) bool {
 	b.awaited &^= l.bit
 	b.answered |= l.bit
 	l.claimer.voting &^= l.bit
-	if f[votesHeader-1] != 0 {
+	if time.Duration(le.Uint16(f[votesHeader-2:]))*time.Millisecond >= l.claimer.lookBack {
 		b.counted |= l.bit
 		l.claimer.voting |= l.bit
 	}

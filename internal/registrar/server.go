@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// DefaultMaxKeys is enough for 5,000,000 queries a second, and takes 554 MB when reached.
+	// DefaultMaxKeys is enough for 4,000,000 queries a second, and takes 554 MB when reached.
 	DefaultMaxKeys = 32 << 20
 	// MostKeys is the largest MaxKeys.
 	MostKeys = 1 << 30
@@ -39,14 +39,14 @@ type Options struct {
 
 // Server is one registrar.
 type Server struct {
-	env       node.Env
-	addr      string
-	keys      *keySet
-	started   time.Duration
-	votesFrom time.Duration
-	voting    bool // and claimers have had time to hear of it
-	claimers  []*session
-	refusals  []byte
+	env           node.Env
+	addr          string
+	keys          *keySet
+	started       time.Duration
+	remembersFrom time.Duration // it has forgotten no grant that it made after this
+	voting        bool          // and claimers have had time to hear of it
+	claimers      []*session
+	refusals      []byte
 
 	overall  report
 	stalls   []uint32 // scratch
@@ -62,10 +62,10 @@ func New(env node.Env, o Options) (*Server, error) {
 		return nil, fmt.Errorf("registrar: %w", err)
 	}
 	s.addr = addr
-	s.votesFrom = s.started + Keep
-	known := s.votesFrom + silentAfter
+	s.remembersFrom = s.started
+	known := s.started + Keep + silentAfter
 	if o.Fresh {
-		s.votesFrom, known = s.started, s.started
+		s.remembersFrom, known = s.started-Keep, s.started
 	}
 	env.NewTimer(func() {
 		s.voting = true
@@ -80,8 +80,9 @@ func New(env node.Env, o Options) (*Server, error) {
 // Addr is the bound address.
 func (s *Server) Addr() string { return s.addr }
 
-// Voting reports whether the registrar's grants count. They don't for Keep after a restart, because it may have
-// granted the same keys before. It turns true a few heartbeats late: were the next registrar stopped before the
+// Voting reports whether the registrar's grants count for every claimer. They don't for Keep after a restart,
+// because it may have granted the same keys before.
+// It turns true a few heartbeats late: were the next registrar stopped before the
 // claimers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting }
 
@@ -151,9 +152,6 @@ func (n *session) claim(sent time.Duration, r report, claims []byte) {
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)
 	s.overall.put(b[4:])
-	b[votesHeader-1] = 0
-	if now >= s.votesFrom {
-		b[votesHeader-1] = 1
-	}
+	le.PutUint16(b[votesHeader-2:], uint16(min(now-s.remembersFrom, Keep)/time.Millisecond))
 	copy(b[votesHeader:], s.refusals)
 }

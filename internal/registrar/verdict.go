@@ -58,9 +58,6 @@ func (c *Claimer) settle(b *batch) {
 			continue
 		}
 		v := c.judge(b, cl, now)
-		if cl.holder&byClient != 0 && cl.held != 0 && v != Won && v != Duplicate {
-			c.errands.byHandle[cl.handle].tell(Unknown)
-		}
 		if v == wait {
 			b.soonest = min(b.soonest, cl.by)
 			continue
@@ -78,7 +75,9 @@ func (c *Claimer) settle(b *batch) {
 		case v == askAgain:
 			c.contest(cl, now)
 		case cl.holder&byClient != 0:
-			c.errandEnded(cl.handle, v)
+			tell := c.forClients[cl.handle]
+			delete(c.forClients, cl.handle)
+			tell(v)
 		default:
 			c.verdict(cl.handle, v)
 		}

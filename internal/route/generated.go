@@ -19,5 +19,8 @@ func hasGeneratedForm(id string) bool {
 	return len(id) == randomChars+len(generatedSuffix) && strings.HasSuffix(id, generatedSuffix)
 }
 
+// CauseReturned is why a Returned query is a duplicate.
+const CauseReturned = "the ID was generated for an earlier query"
+
 // Returned reports whether a caller has sent back an ID that was generated for an earlier query.
 func (q *Query) Returned() bool { return q.generatedForm && !q.Generated }

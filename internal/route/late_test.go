@@ -40,7 +40,7 @@ func TestNoReplyFollowsALocalOutcome(t *testing.T) {
 }
 
 // Every reply is too late and no claim gets a verdict, as when all the dispatchers have fallen behind.
-func TestClaimsStayWithinTheirBudget(t *testing.T) {
+func TestClaimsCannotSwampDispatchersThatAreBehind(t *testing.T) {
 	r := newRig(Options{}, 1, 1, 1, 1)
 	for _, s := range r.stubs {
 		s.delay = func() time.Duration { return time.Second }
@@ -51,7 +51,7 @@ func TestClaimsStayWithinTheirBudget(t *testing.T) {
 	for _, s := range r.stubs {
 		claims += len(s.claimed)
 	}
-	if most := queries + mostClaims + int(queries*gap/claimEvery); claims < queries/2 || claims > most {
+	if most := queries; claims == 0 || claims > most {
 		t.Errorf("%d claims for %d queries, want at most %d", claims, queries, most)
 	}
 }
@@ -59,7 +59,7 @@ func TestClaimsStayWithinTheirBudget(t *testing.T) {
 func TestAHangUpCostsAHealthyDispatcherNoMoreThanAHandshake(t *testing.T) {
 	r := newRig(Options{}, 1)
 	r.stubs[0].delay = func() time.Duration { return time.Second }
-	late := r.send(Query{})
+	late := r.send(Query{Generated: true})
 	r.RunFor(wire.GiveUpAfter(deadline) + 6*virtual.Hop)
 	r.stubs[0].delay = nil
 	r.expect(t, r.send(Query{}), wire.Predicted, false)

@@ -49,11 +49,13 @@ type link struct {
 	pinged    time.Duration
 	owesSince time.Duration // the first ping since the last frame, or 0
 	open      int           // queries
-	nextMark  int           // the number of the first that this connection lacks
 	redialed  bool          // since the last tick
 	// cutShort says that the last connection was hung up on before it had answered. The next takes no query until it has,
 	// or deadlines shorter than a handshake would never let one finish.
 	cutShort bool
+
+	verdictsOwed     int
+	owesVerdictSince time.Duration // the first claim since the last one that it decided, on any connection; or 0
 
 	main        *link // itself, unless it is a side
 	sides       []*link
@@ -61,6 +63,7 @@ type link struct {
 	neededUntil time.Duration
 
 	live, leaving bool
+	noRegistrars  bool
 	stalled       bool // passed over until its next frame
 	weight        float64
 	share, owed   float64 // the spreader's
@@ -111,7 +114,7 @@ func (r *Router) linkTo(addr string) *link {
 	return l
 }
 
-// housekeep pings, redials, and lets go of links and keys that are no longer needed.
+// housekeep pings, redials, and lets go of links that are no longer needed.
 func (r *Router) housekeep() {
 	for _, l := range r.links {
 		l.tick()
@@ -122,8 +125,6 @@ func (r *Router) housekeep() {
 	} else {
 		r.connect()
 	}
-	r.marks.expire(r.env.Now())
-	r.sendMarks()
 }
 
 // wanted reports whether the link should get queries while listed dispatchers answer. One that was removed from the
@@ -161,8 +162,7 @@ func (l *link) tick() {
 	l.quiet++
 	switch {
 	case l.conn == nil:
-		// A dispatcher that is back may be asked about a marked ID at any moment.
-		if l.quiet > l.backoff || len(l.router.marks.unheard) > 0 {
+		if l.quiet > l.backoff {
 			l.backoff = min(2*l.backoff+1, maxBackoffPings)
 			l.dial()
 		}
@@ -172,7 +172,6 @@ func (l *link) tick() {
 		if l.live && l.quiet >= silentPings {
 			l.live, l.err = false, errSilent
 			l.router.spread.reweigh(l.router.links)
-			l.suspectAll(nil) // a long deadline would otherwise leave its ID unclaimed for seconds
 		}
 		l.ping()
 	}
@@ -190,7 +189,7 @@ func (l *link) dial() {
 func (l *link) ping() {
 	l.pinged = l.router.env.Now()
 	l.owesSince = cmp.Or(l.owesSince, l.pinged)
-	p := wire.Ping{Now: l.pinged, RoundTrip: l.roundTrip}
+	p := wire.Ping{Now: l.pinged, RoundTrip: l.roundTrip, Registrars: l.router.spread.registrars}
 	p.Send(l.conn)
 }
 
@@ -217,15 +216,12 @@ func (l *link) drop(err error) {
 	}
 	r := l.router
 	l.conn.Close()
-	l.conn, l.err, l.opened, l.live, l.quiet, l.roundTrip = nil, err, false, false, 0, 0
+	l.conn, l.err, l.opened, l.live, l.quiet, l.roundTrip, l.verdictsOwed = nil, err, false, false, 0, 0, 0
 	r.spread.reweigh(r.links)
-	l.suspectAll(causeLost)
-}
-
-func (l *link) suspectAll(lost []byte) {
-	for _, p := range l.router.open.slots {
+	for _, p := range r.open.slots {
 		if p.link == l {
-			l.router.suspect(p, lost)
+			p.lost = true
+			r.lookAt(p, r.env.Now())
 		}
 	}
 }
@@ -251,19 +247,19 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindStatus:
 		var s wire.Status
 		if err = s.Parse(body); err == nil {
-			l.status(&s)
+			err = l.status(&s)
 		}
 	case wire.KindVerdict:
 		var v wire.Verdict
 		if err = v.Parse(body); err == nil {
-			l.router.hear(v)
+			l.verdict(v)
 		}
+	case wire.KindWon:
+		l.won(body)
 	case wire.KindRoster:
 		var roster config.Roster
 		if err = json.Unmarshal(body, &roster); err == nil {
 			l.router.learn(roster)
-			l.nextMark = 0 // a dispatcher can take claims from when it has a roster
-			l.router.sendMarks()
 		}
 	}
 	if err != nil {
@@ -271,27 +267,31 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	}
 }
 
-func (l *link) status(s *wire.Status) {
+func (l *link) status(s *wire.Status) error {
 	r := l.router
-	l.cutShort = false
 	if s.Echo != -1 {
 		// The quickest trip lately: it follows a faster one at once, and a slower one by a little each time.
-		if trip := r.env.Now() - s.Echo; l.roundTrip == 0 {
-			l.roundTrip = trip
-		} else {
+		switch trip := r.env.Now() - s.Echo; {
+		case l.roundTrip != 0:
 			l.roundTrip = min(trip, l.roundTrip+l.roundTrip/64+1)
+		case trip > wire.MaxFirstTrip:
+			return fmt.Errorf("the first ping took %v, and may take %v", trip, wire.MaxFirstTrip)
+		default:
+			l.roundTrip = trip
 		}
 	}
+	l.cutShort = false
 	if l.main != l {
 		l.live, l.backoff = true, 0
-		return
+		return nil
 	}
-	changed := !l.live || l.weight != s.Weight
-	l.live, l.weight, l.backoff = true, s.Weight, 0
+	changed := !l.live || l.weight != s.Weight || l.noRegistrars != s.NoRegistrars
+	l.live, l.weight, l.noRegistrars, l.backoff = true, s.Weight, s.NoRegistrars, 0
 	if leaving := s.Leaving || (!l.wanted() && r.listedLive()); changed || l.leaving != leaving {
 		l.leaving = leaving
 		r.spread.reweigh(r.links)
 	}
+	return nil
 }
 
 func (r *Router) learn(roster config.Roster) {

@@ -3,28 +3,31 @@ package route
 import (
 	"slices"
 	"time"
+
+	"larkspur/internal/wire"
 )
 
 // pending is a query that has been sent and has not ended.
 type pending struct {
-	prev, next      *pending
-	link            *link  // nil in a free slot
-	doubt           *doubt // nil until lookAt, or until the connection is lost
-	handle          uint64
-	sent, deadline  time.Duration
-	lookAt, giveUp  time.Duration
-	slot            int32
-	copyNumber      uint32
-	claimed, repeat bool
+	prev, next     *pending
+	link           *link // nil in a free slot
+	handle, key    uint64
+	sent, deadline time.Duration
+	lookAt, giveUp time.Duration
+	slot           int32
+	copyNumber     uint32
+	holder         wire.Holder // of its ID
+	claimed        bool        // by the sender
+	asked          bool        // about its ID
+	lost           bool        // its connection has closed
 }
 
-// openSet holds the open queries by slot, and by the time at which they fall into doubt.
+// openSet holds the open queries by slot, and by the time at which to look at them next.
 //
 // Queries with one deadline arrive in the order of that time, so a few sorted lists do the work of a heap in
 // constant time: there is about one list for each deadline in use.
 type openSet struct {
 	slots []*pending
-	keys  []uint64 // by slot, side by side so that a search is quick
 	free  []*pending
 	lanes []*pending // the sentinels of circular lists
 }
@@ -38,25 +41,23 @@ func (s *openSet) at(slot int) *pending {
 	return s.slots[slot]
 }
 
-func (s *openSet) has(key uint64) bool {
-	for slot, k := range s.keys {
-		if k == key && s.slots[slot].link != nil {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *openSet) add(l *link, key uint64, lookAt time.Duration) *pending {
+// add opens a query on the link. The caller fills it in, and lists it.
+func (s *openSet) add(l *link) *pending {
 	if len(s.free) == 0 {
 		p := &pending{slot: int32(len(s.slots))}
-		s.slots, s.keys, s.free = append(s.slots, p), append(s.keys, 0), append(s.free, p)
+		s.slots, s.free = append(s.slots, p), append(s.free, p)
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	s.keys[p.slot], p.link, p.lookAt = key, l, lookAt
+	*p = pending{prev: p, next: p, link: l, slot: p.slot}
 	l.open++
+	return p
+}
 
+// list sets when to look at the query next.
+func (s *openSet) list(p *pending, lookAt time.Duration) {
+	p.unlist()
+	p.lookAt = lookAt
 	i := slices.IndexFunc(s.lanes, func(lane *pending) bool { return lane.prev == lane || lane.prev.lookAt <= lookAt })
 	if i < 0 {
 		lane := &pending{}
@@ -66,10 +67,8 @@ func (s *openSet) add(l *link, key uint64, lookAt time.Duration) *pending {
 	lane := s.lanes[i]
 	p.prev, p.next = lane.prev, lane
 	lane.prev.next, lane.prev = p, p
-	return p
 }
 
-// unlist takes the query out of its lane. It stays open.
 func (p *pending) unlist() {
 	p.prev.next, p.next.prev = p.next, p.prev
 	p.prev, p.next = p, p
@@ -78,7 +77,7 @@ func (p *pending) unlist() {
 func (s *openSet) remove(p *pending) {
 	p.unlist()
 	p.link.open--
-	p.link, p.doubt = nil, nil
+	p.link = nil
 	s.free = append(s.free, p)
 }
 

@@ -51,9 +51,6 @@ type Query struct {
 	Generated     bool
 	generatedForm bool   // Pack found that the ID looks as if it did
 	ModelVersion  uint64 // wire.Key of the model version that must score it, or 0 for any
-	// Repeat says that this client has sent the ID before. If its dispatcher is lost and no other can tell who has the
-	// ID, it ends Unavailable, since deadline-exceeded could be the ID's second response.
-	Repeat bool
 }
 
 // Result is how a query ended. It is valid only during the call that delivers it.
@@ -74,7 +71,6 @@ func LocalResult(handle uint64, o wire.Outcome, cause []byte) Result {
 var (
 	causeNoDispatcher = []byte("no dispatcher can be reached")
 	causeTooMany      = []byte("too many queries are open in this client")
-	causeRepeated     = []byte("this client has already sent the ID")
 	causeLost         = []byte("the connection to the dispatcher was lost")
 	causeSilent       = []byte("the dispatcher didn't answer")
 	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
@@ -87,17 +83,17 @@ type Router struct {
 	env  node.Env
 	opts Options
 
-	roster  config.Roster
-	links   []*link
-	spread  spreader
-	open    openSet
-	doubts  map[uint32]*doubt // by copy
-	marks   marks
-	budget  budget
-	longest longest
-	result  Result
-	copies  uint32 // the last query's number; it starts at random, so as to differ from other clients'
+	roster    config.Roster
+	links     []*link
+	spread    spreader
+	open      openSet
+	doubts    map[uint32]*pending // those that have been asked about, by copy
+	lastAsked int                 // among the links
+	longest   longest
+	result    Result
+	copies    uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
+	closed           bool
 	lastSent         time.Duration
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
@@ -106,7 +102,7 @@ type Router struct {
 
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
-	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*doubt{}}
+	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}}
 	r.spread.rand, r.copies = env.Rand(), env.Rand().Uint32()
 	r.wake = env.NewTimer(r.endDue)
 	r.housekeeps = node.Every(env, wire.PingEvery, r.housekeep)
@@ -154,9 +150,8 @@ func (r *Router) Open() int { return r.open.count() + len(r.refused) }
 // Send sends the query once. It ends by wire.GiveUpAfter its deadline, or later by as much as it was older than
 // oldestSent.
 func (r *Router) Send(q *Query) {
-	// While the first copy is open, a second could be answered just as the router ends the first itself.
-	if !q.Claimed && (r.marks.has(q.Key) || (q.Repeat && r.open.has(q.Key))) {
-		r.refuse(q, wire.Duplicate, causeRepeated)
+	if q.Returned() {
+		r.refuse(q, wire.Duplicate, []byte(CauseReturned))
 		return
 	}
 	if r.open.count() == MaxOpen {
@@ -171,23 +166,26 @@ func (r *Router) Send(q *Query) {
 		return
 	}
 	if !q.Claimed && r.longest.note(q.Deadline, now) {
-		if l = l.sideFor(q.Deadline, now); l == nil {
+		if l = r.sideFor(l, q, now); l == nil {
 			r.refuse(q, wire.Unavailable, causeRedialing)
 			return
 		}
 	}
 	due := q.Due
-	lookAt := due + wire.GiveUpAfter(q.Deadline)
 	if !q.Claimed {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
 		due = max(due, now-oldestSent(q.Deadline))
-		lookAt = due + overdueAfter(q.Deadline)
 	}
 	r.copies++
-	p := r.open.add(l, q.Key, lookAt)
-	p.handle, p.copyNumber, p.claimed, p.repeat = q.Handle, r.copies, q.Claimed, q.Repeat
+	p := r.open.add(l)
+	p.handle, p.key, p.copyNumber, p.claimed = q.Handle, q.Key, r.copies, q.Claimed
 	p.sent, p.deadline, p.giveUp = now, q.Deadline, due+wire.GiveUpAfter(q.Deadline)
-	r.wakeBy(lookAt)
+	if q.Claimed || q.Generated {
+		p.holder = wire.ThisCopy
+		r.lookAt(p, p.giveUp)
+	} else {
+		r.lookAt(p, doubtAt(due, now, q.Deadline))
+	}
 	w := wire.Query{
 		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: p.copyNumber, Due: due, Deadline: q.Deadline, Claimed: q.Claimed,
 		Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows,
@@ -201,10 +199,10 @@ func oldestSent(deadline time.Duration) time.Duration { return deadline + deadli
 // Close disconnects, and ends every open query before it returns.
 func (r *Router) Close() {
 	r.housekeeps.Set(node.Never)
+	r.closed = true
 	for _, l := range r.links {
 		l.close()
 	}
-	r.abandonDoubts()
 	r.endDue()
 }
 
@@ -239,9 +237,18 @@ func (r *Router) randomLink() (chosen *link) {
 	return chosen
 }
 
+// refuse ends a query without sending it.
 func (r *Router) refuse(q *Query, o wire.Outcome, cause []byte) {
+	if o == wire.Unavailable && q.Generated && !q.Claimed {
+		o = wire.DeadlineExceeded // no other copy exists, and the ID can't be sent again
+	}
 	r.refused = append(r.refused, LocalResult(q.Handle, o, cause))
 	r.wakeBy(r.env.Now())
+}
+
+func (r *Router) lookAt(p *pending, at time.Duration) {
+	r.open.list(p, at)
+	r.wakeBy(at)
 }
 
 func (r *Router) wakeBy(at time.Duration) {
@@ -267,7 +274,7 @@ func (r *Router) endDue() {
 			r.wakeBy(p.lookAt)
 			break
 		}
-		r.suspect(p, nil)
+		r.look(p)
 	}
 }
 
@@ -275,19 +282,30 @@ func (r *Router) endDue() {
 func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
 	r.result = LocalResult(p.handle, o, cause)
 	r.result.Dispatcher = p.link.name
+	r.finish(p)
+}
+
+func (r *Router) finish(p *pending) {
+	if p.asked {
+		delete(r.doubts, p.copyNumber)
+	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)
 }
 
 func (r *Router) reply(l *link, w *wire.Reply) {
 	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name}
-	if p := r.open.at(int(w.Tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == r.result.Handle {
-		if p.doubt != nil {
-			p.doubt.forget()
-		}
-		r.open.remove(p)
-		r.opts.Done(&r.result)
+	if p := r.tagged(l, w.Tag); p != nil {
+		r.finish(p)
 	} else if r.opts.Stray != nil {
 		r.opts.Stray(&r.result)
 	}
+}
+
+// tagged returns the query that is open on the link under the tag, or nil.
+func (r *Router) tagged(l *link, tag uint64) *pending {
+	if p := r.open.at(int(tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == tag>>slotBits {
+		return p
+	}
+	return nil
 }

@@ -30,7 +30,9 @@ type stub struct {
 	delay          func() time.Duration // of a reply, if set
 	opened, pinged int
 	products       int
-	claimed        []uint64 // it gives no verdicts
+	claimed        []uint64
+	holder         wire.Holder // its verdict on every claim; it gives none while this is unknown
+	tellsWon       bool        // that each query has won its ID
 	// Queries that arrive at one instant came in one write.
 	arrived              time.Duration
 	writes, run, longest int
@@ -55,6 +57,9 @@ func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 		var m wire.Claim
 		_ = m.Parse(b)
 		s.claimed = append(s.claimed, m.Key)
+		if s.holder != wire.UnknownHolder {
+			(&wire.Verdict{Copy: m.Copy, Holder: s.holder}).Send(c)
+		}
 	case wire.KindQuery:
 		var q wire.Query
 		_ = q.Parse(b)
@@ -65,6 +70,11 @@ func (s *stub) Frame(c node.Conn, kind byte, b []byte) {
 		s.run++
 		s.longest, s.products = max(s.longest, s.run), s.products+q.Rows.Count
 		s.longestWait = max(s.longestWait, s.rig.client.Now()-q.Due-virtual.Hop)
+		if s.tellsWon {
+			var won wire.Won
+			won.Add(q.Tag)
+			won.Flush(c)
+		}
 		if s.delay != nil {
 			reply := wire.Reply{Tag: q.Tag}
 			s.NewTimer(func() { reply.Send(c, 0) }).Set(s.Now() + s.delay())
@@ -142,7 +152,7 @@ func (r *rig) load(queries int, gap time.Duration) {
 
 func (r *rig) expect(t *testing.T, handle uint64, want wire.Outcome, local bool) {
 	t.Helper()
-	r.RunFor(2 * deadline)
+	r.RunFor(4 * deadline)
 	if got := r.done[handle]; len(got) != 1 || got[0].Outcome != want || got[0].Local != local {
 		t.Fatalf("got %+v, want one %v with Local %v", got, want, local)
 	}
@@ -202,36 +212,74 @@ func TestSparseTrafficIsNotHeld(t *testing.T) {
 }
 
 func TestFrozenDispatcher(t *testing.T) {
-	r := newRig(Options{}, 1, 1)
-	r.stubs[0].Pause()
-	lost, repeat := r.send(Query{Key: 7, To: "d0"}), r.send(Query{Key: 8, To: "d0", Repeat: true})
-	twin := r.send(Query{Key: 7, To: "d1", Repeat: true})
-	r.expect(t, lost, wire.DeadlineExceeded, true)
-	r.expect(t, repeat, wire.Unavailable, true)
-	r.expect(t, twin, wire.Duplicate, true)
-	r.expect(t, r.send(Query{Key: 7}), wire.Duplicate, true)
-	if got := slices.Compact(slices.Sorted(slices.Values(r.stubs[1].claimed))); !slices.Equal(got, []uint64{7, 8}) {
-		t.Errorf("the other dispatcher was asked to claim %v", got)
+	for holder, want := range map[wire.Holder]wire.Outcome{
+		wire.ThisCopy: wire.DeadlineExceeded, wire.AnotherCopy: wire.Duplicate, wire.UnknownHolder: wire.Unavailable,
+	} {
+		r := newRig(Options{}, 1, 1)
+		r.stubs[1].holder = holder
+		r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return 10 * ms }
+		won := r.send(Query{Key: 6, To: "d0"})
+		r.RunFor(2 * ms)
+		r.stubs[0].Pause()
+		unsure, generated := r.send(Query{Key: 7, To: "d0"}), r.send(Query{Key: 8, To: "d0", Generated: true})
+		r.expect(t, won, wire.DeadlineExceeded, true)
+		r.expect(t, generated, wire.DeadlineExceeded, true)
+		r.expect(t, unsure, want, true)
+		if got := slices.Compact(r.stubs[1].claimed); !slices.Equal(got, []uint64{7}) {
+			t.Errorf("the other dispatcher was asked to claim %v", got)
+		}
+		r.load(50, ms)
+		r.stubs[0].Resume()
+		r.RunFor(20 * ms)
+		if r.stubs[0].products != 3 || len(r.strays) != 0 {
+			t.Errorf("the frozen dispatcher got %d products, and these late replies arrived: %+v", r.stubs[0].products, r.strays)
+		}
+		r.RunFor(time.Second)
+		r.expect(t, r.send(Query{To: "d0"}), wire.Predicted, false)
 	}
-	r.load(50, ms)
-	r.stubs[0].Resume()
-	r.RunFor(10 * ms)
-	if r.stubs[0].products != 2 || len(r.strays) != 0 {
-		t.Errorf("the frozen dispatcher got %d products, and these late replies arrived: %+v", r.stubs[0].products, r.strays)
+}
+
+// Only one of the other dispatchers gives verdicts, and the rest look well.
+func TestClaimsFindTheDispatcherThatCanWinThem(t *testing.T) {
+	for good := 1; good < 8; good++ {
+		r := newRig(Options{}, 1, 1, 1, 1, 1, 1, 1, 1)
+		r.stubs[good].holder = wire.ThisCopy
+		r.stubs[0].Pause()
+		for range 500 {
+			r.send(Query{To: "d0"})
+		}
+		r.RunFor(2 * deadline)
+		for handle := range r.sent {
+			if got := r.done[handle+1]; len(got) != 1 || got[0].Outcome != wire.DeadlineExceeded {
+				t.Fatalf("with d%d well, a query ended as %+v", good, got)
+			}
+		}
 	}
-	r.RunFor(7 * time.Second)
-	r.expect(t, r.send(Query{Key: 7, To: "d0"}), wire.Predicted, false)
+}
+
+func TestDispatchersWithoutRegistrarsAreAvoidedUnlessAllAre(t *testing.T) {
+	r := newRig(Options{}, 1e6, 1e6, 0)
+	r.stubs[0].status.NoRegistrars = true
+	r.RunFor(100 * ms)
+	if r.load(200, ms); r.stubs[0].products != 0 {
+		t.Errorf("it got %d products", r.stubs[0].products)
+	}
+	r.stubs[1].status.NoRegistrars, r.stubs[2].status.NoRegistrars = true, true
+	r.RunFor(100 * ms)
+	if r.load(200, ms); r.stubs[0].products == 0 || r.stubs[2].products != 0 {
+		t.Errorf("in an outage, a cell got %d products and the standby %d", r.stubs[0].products, r.stubs[2].products)
+	}
 }
 
 // The stub answers whatever it has read, however late, as a dispatcher whose reply is stuck on its way does.
 func TestShortDeadlineEndsAloneAndNoReplyFollows(t *testing.T) {
-	for _, short := range []time.Duration{ms, 3 * ms, 12 * ms, 40 * ms} {
+	for _, short := range []time.Duration{ms, 3 * ms, 12 * ms, 40 * ms, 100 * ms} {
 		r := newRig(Options{}, 1)
 		for range 3 {
 			r.RunFor(10 * ms)
 			r.stubs[0].Pause()
 			r.At(r.Now()+2*short, r.stubs[0].Resume)
-			before, hopeless, after := r.send(Query{Deadline: 250 * ms}), r.send(Query{Deadline: short}), r.send(Query{Deadline: 250 * ms})
+			before, hopeless, after := r.send(Query{Deadline: 250 * ms}), r.send(Query{Deadline: short, Generated: true}), r.send(Query{Deadline: 250 * ms})
 			r.expect(t, hopeless, wire.DeadlineExceeded, true)
 			r.expect(t, before, wire.Predicted, false)
 			r.expect(t, after, wire.Predicted, false)
@@ -263,6 +311,7 @@ func TestLastResorts(t *testing.T) {
 	r.stubs[1].Kill()
 	r.RunFor(ms)
 	r.expect(t, r.send(Query{}), wire.Unavailable, true)
+	r.expect(t, r.send(Query{Generated: true}), wire.DeadlineExceeded, true)
 	r.start(1, 1)
 	r.RunFor(500 * ms)
 	r.expect(t, r.send(Query{}), wire.Predicted, false)

@@ -1,23 +1,21 @@
 package route
 
 import (
-	"math/bits"
+	"math"
 	"slices"
 	"time"
 
 	"larkspur/internal/wire"
 )
 
-// Hanging up on one query ends all that share its connection, and a 10 ms hiccup is enough to run a 3 ms query out of
-// time. So the main connection to a dispatcher carries only the deadlines within bandRatio of the longest in use.
-// Shorter ones go on side connections, one for each band. A client with one deadline never opens any.
+// Hanging up on one query ends all that share its connection. It takes a stall of two thirds of that query's deadline,
+// and the router may end a query only for a stall of half its own. So deadlines share a connection only within a band,
+// whose ends are a factor of bandRatio apart. The main connection to a dispatcher has the longest deadlines in use, and
+// each shorter band has a side connection. A client with one deadline never opens any.
 const (
-	bandRatio = 4
+	bandRatio = 4.0 / 3
 	// forgetAfter is how long an unused side connection, or the longest deadline, is kept.
 	forgetAfter = 10 * time.Second
-	// longestEarly is the longest deadline that is sent before the dispatcher has answered a ping. It can't yet tell
-	// how old the query is, so the wait and the claim together must fit in registrar.Patience.
-	longestEarly = 250 * time.Millisecond
 )
 
 // longest is the longest deadline in use.
@@ -28,17 +26,27 @@ func (m *longest) note(deadline, now time.Duration) (short bool) {
 	if deadline > m.deadline || now > m.until {
 		m.deadline = deadline
 	}
-	if deadline*bandRatio <= m.deadline {
+	if float64(deadline)*bandRatio <= float64(m.deadline) {
 		return true
 	}
 	m.until = max(m.until, now+wire.GiveUpAfter(deadline)+forgetAfter)
 	return false
 }
 
-// sideFor returns the side connection for a short deadline, or l itself if that can't take the query.
-// It returns nil if neither should.
+// sideFor returns a side connection for the query: at the chosen dispatcher if that can take it, or else at another.
+func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
+	side := chosen.sideFor(q.Deadline, now)
+	for i := 0; side == nil && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
+		if l := r.links[(i+int(r.copies))%len(r.links)]; l.usable() {
+			side = l.sideFor(q.Deadline, now)
+		}
+	}
+	return side
+}
+
+// sideFor returns the side connection for a short deadline, or nil if that can't take the query.
 func (l *link) sideFor(deadline, now time.Duration) *link {
-	band := (bits.Len64(uint64(deadline/wire.MinDeadline)) + 1) / 2 // 1 to 3 ms, 4 to 15, 16 to 63, and so on
+	band := int(math.Log(float64(deadline)) / math.Log(bandRatio))
 	i := slices.IndexFunc(l.sides, func(s *link) bool { return s.band == band })
 	if i < 0 {
 		i, l.sides = len(l.sides), append(l.sides, &link{router: l.router, addr: l.addr, main: l, band: band})
@@ -46,13 +54,8 @@ func (l *link) sideFor(deadline, now time.Duration) *link {
 	s := l.sides[i]
 	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
 	s.redial()
-	switch {
-	case !s.live && deadline > longestEarly:
-		return l
-	case s.conn == nil || s.cutShort:
+	if s.conn == nil || s.cutShort || s.backedUp() {
 		return nil
-	case s.backedUp():
-		return l
 	}
 	return s
 }

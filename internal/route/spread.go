@@ -3,6 +3,7 @@ package route
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -24,9 +25,10 @@ const (
 
 // spreader shares products among the dispatchers by weighted deficit round robin.
 type spreader struct {
-	rand     *rand.Rand
-	members  []*link // those with a share
-	weighted bool    // the shares come from weights, and aren't the last resort
+	rand       *rand.Rand
+	members    []*link // those with a share
+	weighted   bool    // the shares come from weights, and aren't the last resort
+	registrars bool    // some dispatcher reaches them
 
 	run               *link
 	queries, products int
@@ -39,9 +41,12 @@ type spreader struct {
 // reweigh works out the shares again, after any link's weight or health has changed.
 func (s *spreader) reweigh(links []*link) {
 	s.credit()
+	// In an outage of the registrars every dispatcher is as good as any other, since generated IDs need none.
+	s.registrars = slices.ContainsFunc(links, func(l *link) bool { return l.willing() && !l.noRegistrars })
+	fit := func(l *link) bool { return l.usable() && (!l.noRegistrars || !s.registrars) }
 	total, usable := 0.0, 0
 	for _, l := range links {
-		if l.usable() {
+		if fit(l) {
 			total += l.weight
 			usable++
 		}
@@ -54,7 +59,7 @@ func (s *spreader) reweigh(links []*link) {
 			l.owed = (s.rand.Float64() - 0.5) * RunProducts / runQueries
 		}
 		switch {
-		case !l.usable():
+		case !fit(l):
 			l.share = 0
 		case s.weighted:
 			l.share = l.weight / total

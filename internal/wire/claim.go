@@ -6,34 +6,68 @@ import (
 	"larkspur/internal/node"
 )
 
+// KindWon goes from a dispatcher to a client: Won.
+const KindWon = KindVerdict + 1
+
+// ClaimWithin is how long after Due a dispatcher tries to win a query's ID, before it says unavailable. It is a little
+// over the deadline, so that a late query can still be refused. The cap leaves the client time to claim the ID itself
+// while the registrars are sure to remember any other copy.
+func ClaimWithin(deadline time.Duration) time.Duration {
+	return min(deadline+deadline/10, 400*time.Millisecond)
+}
+
+// MaxFirstTrip is the longest that a connection's first ping may take to be answered. The dispatcher reads the client's
+// clock from pings, so until a quicker one comes, it may take a query to be that much younger than it is.
+const MaxFirstTrip = 300 * time.Millisecond
+
+// Won lists the tags of queries that have won their IDs. No other copy of those can get a response, so the client may
+// end them without asking anyone. The list waits for a write that happens anyway.
+type Won []byte
+
+const tagBytes = 8
+
+// Add appends a tag.
+func (w *Won) Add(tag uint64) { *w = le.AppendUint64(*w, tag) }
+
+// Len is the number of tags.
+func (w *Won) Len() int { return len(*w) / tagBytes }
+
+// Tag returns the i-th tag.
+func (w *Won) Tag(i int) uint64 { return le.Uint64((*w)[i*tagBytes:]) }
+
+// Flush writes the list, unless it is empty, and empties it.
+func (w *Won) Flush(c node.Conn) {
+	if len(*w) > 0 {
+		copy(c.Reserve(KindWon, len(*w), 0), *w)
+		*w = (*w)[:0]
+	}
+}
+
 // Claim asks a dispatcher to win an ID for a query whose own dispatcher may be lost, so that the client may end it.
 type Claim struct {
 	Key  uint64
 	Copy uint32
-	By   time.Duration // on the client's clock; the dispatcher keeps trying until then
-	// Mark says that the client has ended the query already, so the ID is used whoever else has claimed it.
-	Mark bool
+	By   time.Duration // when the verdict is of no more use, on the client's clock
 }
 
 // Send writes the claim.
 func (m *Claim) Send(c node.Conn) {
-	b := c.Reserve(KindClaim, 21, 0)
+	b := c.Reserve(KindClaim, 20, 0)
 	le.PutUint64(b, m.Key)
 	le.PutUint32(b[8:], m.Copy)
 	putTime(b[12:], m.By)
-	b[20] = flag(m.Mark)
 }
 
 // Parse reads a claim.
 func (m *Claim) Parse(b []byte) error {
-	if len(b) != 21 {
+	if len(b) != 20 {
 		return ErrMalformed
 	}
-	*m = Claim{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:]), b[20] != 0}
+	*m = Claim{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:])}
 	return nil
 }
 
-// Verdict says who has the ID of a Claim. A dispatcher that learns nothing sends none.
+// Verdict says who has the ID of a Claim. Every Claim gets one.
 type Verdict struct {
 	Copy   uint32
 	Holder Holder
@@ -44,9 +78,9 @@ type Holder uint8
 
 // The holders.
 const (
-	ThisCopy Holder = iota
+	UnknownHolder Holder = iota // no majority of registrars has said
+	ThisCopy
 	AnotherCopy
-	MaybeAnotherCopy // there is one, and too few registrars agree to say whether it won
 )
 
 // Send writes the verdict.
@@ -58,7 +92,7 @@ func (v *Verdict) Send(c node.Conn) {
 
 // Parse reads a verdict.
 func (v *Verdict) Parse(b []byte) error {
-	if len(b) != 5 || Holder(b[4]) > MaybeAnotherCopy {
+	if len(b) != 5 || Holder(b[4]) > AnotherCopy {
 		return ErrMalformed
 	}
 	*v = Verdict{le.Uint32(b), Holder(b[4])}

@@ -78,21 +78,24 @@ func GiveUpAfter(deadline time.Duration) time.Duration { return deadline + deadl
 type Ping struct {
 	Now       time.Duration
 	RoundTrip time.Duration // the quickest that the client has seen lately; 0 at first
+	// Registrars says that some dispatcher which the client hears from reaches a majority of the registrars.
+	Registrars bool
 }
 
 // Send writes the ping.
 func (p *Ping) Send(c node.Conn) {
-	b := c.Reserve(KindPing, 16, 0)
+	b := c.Reserve(KindPing, 17, 0)
 	putTime(b, p.Now)
 	putTime(b[8:], p.RoundTrip)
+	b[16] = flag(p.Registrars)
 }
 
 // Parse reads a ping.
 func (p *Ping) Parse(b []byte) error {
-	if len(b) != 16 {
+	if len(b) != 17 {
 		return ErrMalformed
 	}
-	*p = Ping{getTime(b), getTime(b[8:])}
+	*p = Ping{getTime(b), getTime(b[8:]), b[16] != 0}
 	return nil
 }
 
@@ -101,22 +104,24 @@ type Status struct {
 	Echo    time.Duration // Now of the ping that this answers, or -1
 	Weight  float64       // its cell's capacity in products a second; 0 if it has none
 	Leaving bool          // it is stopping: send nothing more, even if no other dispatcher has a weight
+	// NoRegistrars says that it reaches no majority of the registrars, and so can answer only IDs that need no claim.
+	NoRegistrars bool
 }
 
 // Send writes the status.
 func (s *Status) Send(c node.Conn) {
-	b := c.Reserve(KindStatus, 17, 0)
+	b := c.Reserve(KindStatus, 18, 0)
 	putTime(b, s.Echo)
 	le.PutUint64(b[8:], math.Float64bits(s.Weight))
-	b[16] = flag(s.Leaving)
+	b[16], b[17] = flag(s.Leaving), flag(s.NoRegistrars)
 }
 
 // Parse reads a status.
 func (s *Status) Parse(b []byte) error {
-	if len(b) != 17 {
+	if len(b) != 18 || b[17] > 1 {
 		return ErrMalformed
 	}
-	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0}
+	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0}
 	if !(s.Weight >= 0) || math.IsInf(s.Weight, 0) {
 		return ErrMalformed
 	}

@@ -239,7 +239,7 @@ func TestLocalOutcomesAreMarked(t *testing.T) {
 	r := newRig(t, Options{Scenario: run.Scenario})
 	r.At(r.Now()+time.Second, r.server.Pause)
 	tally, _ := r.play(t, run)
-	if n := tally.Totals; n.DeadlineExceeded == 0 || n.Local != n.Offered-n.InTime || n.Unanswered > 0 {
+	if n := tally.Totals; n.Unavailable == 0 || n.Local != n.Offered-n.InTime || n.Unanswered > 0 {
 		t.Errorf("got %+v", n)
 	}
 }
