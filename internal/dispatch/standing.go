@@ -56,7 +56,7 @@ type standing struct {
 func (s *standing) paused(now time.Duration) bool { return now-s.reviewed > 2*reviewEvery }
 
 func (d *Dispatcher) weight() float64 {
-	if s := &d.standing; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || !d.Ready() {
+	if s := &d.standing; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || s.leaving {
 		return 0
 	}
 	// Machines move one by one. A standby that asked for load with its first small box got five queries, and refused one.
@@ -68,7 +68,7 @@ func (d *Dispatcher) weight() float64 {
 }
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
-	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.standing.leaving}
+	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.standing.leaving, NoRegistrars: d.view == nil || !d.claimer.Reachable()}
 	if d.policy != nil {
 		s.Weight *= 1 - pressureRelief*d.policy.Pressure()
 	}
@@ -114,8 +114,8 @@ func (d *Dispatcher) review() {
 	heard := d.countClients(now)
 	d.claimer.SetClients(heard)
 	why := ""
-	if !d.claimer.Reachable() {
-		why = "this dispatcher can't reach the registrars"
+	if !d.claimer.Reachable() && d.othersReachRegistrars(now) {
+		why = "other dispatchers reach the registrars, and this one doesn't"
 	} else if heard == 0 && d.claimer.MostClients() > 0 {
 		why = "clients reach other dispatchers, and not this one"
 	} else if d.uplink.Isolated() {
