@@ -35,10 +35,11 @@ type cluster struct {
 	nodes      []*virtual.Node
 	claimers   []*Claimer
 	claims     []*asked
+	leases     []memoryLease
 }
 
 func newCluster(t failer, seed uint64, registrars, claimers int) *cluster {
-	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars)}
+	c := &cluster{World: virtual.NewWorld(seed), t: t, registrars: make([]*virtual.Node, registrars), leases: make([]memoryLease, registrars)}
 	for i := range registrars {
 		c.addrs = append(c.addrs, fmt.Sprint("registrar-", i))
 		c.start(i, true)
@@ -52,7 +53,8 @@ func newCluster(t failer, seed uint64, registrars, claimers int) *cluster {
 
 func (c *cluster) start(i int, fresh bool) *Server {
 	c.registrars[i] = c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i]})
-	s, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh})
+	c.leases[i].world = c.World
+	s, err := New(c.registrars[i], Options{Listen: c.addrs[i], Fresh: fresh, Lease: &c.leases[i]})
 	if err != nil {
 		c.t.Fatalf("%v", err)
 	}
@@ -263,7 +265,7 @@ func TestRestartedRegistrarsAbstain(t *testing.T) {
 		c.registrars[i].Kill()
 		c.start(i, false)
 	}
-	c.RunFor(LookBack - 200*ms)
+	c.RunFor(LookBack - 250*ms)
 	c.expect(1, 7, Unknown, ms)
 	c.RunFor(200 * ms)
 	c.expect(1, 8, Won, ms)
@@ -363,8 +365,10 @@ func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
 		for step := range 150 {
 			switch i := rapid.IntRange(0, 2).Draw(t, "who"); rapid.IntRange(0, 15).Draw(t, "action") {
 			case 15:
-				c.registrars[i].Kill()
-				c.start(i, false)
+				if c.registrars[i].Alive() {
+					c.registrars[i].Kill()
+					c.At(c.Now()+spans.Draw(t, "down"), func() { c.start(i, false) })
+				}
 			case 14, 13:
 				n := anyNode()
 				n.Pause()

@@ -31,6 +31,8 @@ type Options struct {
 	// Fresh says that the cluster is brand new, so that there is nothing to have forgotten, and the registrar votes at
 	// once. It must not be set on a restart.
 	Fresh bool
+	// Lease, if set, must have been given to every earlier run of this registrar since the lease began.
+	Lease Lease
 	// MaxKeys bounds memory, at 16.5 bytes a key. Past it, claims end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
@@ -44,7 +46,9 @@ type Server struct {
 	keys          *keySet
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
-	voting        bool          // and claimers have had time to hear of it
+	lease         Lease
+	leasedUntil   time.Duration
+	voting        bool // and claimers have had time to hear of it
 	claimers      []*session
 	refusals      []byte
 
@@ -56,16 +60,21 @@ type Server struct {
 // New starts a registrar.
 func New(env node.Env, o Options) (*Server, error) {
 	s := &Server{env: env, started: env.Now(), voting: o.Fresh, keys: newKeySet(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand().Uint64())}
-	s.surveyed = s.started
+	s.surveyed, s.leasedUntil = s.started, s.started
 	addr, err := env.Listen(o.Listen, s.accept)
 	if err != nil {
 		return nil, fmt.Errorf("registrar: %w", err)
 	}
 	s.addr = addr
-	s.remembersFrom = s.started
-	known := s.started + Keep + silentAfter
+	switch s.remembersFrom, s.lease = s.started, o.Lease; {
+	case o.Fresh:
+		s.remembersFrom -= Keep
+	case o.Lease != nil:
+		s.remembersFrom = env.Now() - o.Lease.Lapsed()
+	}
+	known := max(s.started, s.remembersFrom+Keep) + silentAfter
 	if o.Fresh {
-		s.remembersFrom, known = s.started-Keep, s.started
+		known = s.started
 	}
 	env.NewTimer(func() {
 		s.voting = true
@@ -81,7 +90,7 @@ func New(env node.Env, o Options) (*Server, error) {
 func (s *Server) Addr() string { return s.addr }
 
 // Voting reports whether the registrar's grants count for every claimer. They don't for Keep after a restart,
-// because it may have granted the same keys before.
+// because it may have granted the same keys before. A Lease lets it count from its last grant instead.
 // It turns true a few heartbeats late: were the next registrar stopped before the
 // claimers knew, they would see no majority.
 func (s *Server) Voting() bool { return s.voting }
@@ -94,6 +103,19 @@ func (s *Server) accept(c node.Conn) node.Handler {
 	n := &session{server: s, conn: c, heard: s.env.Now()}
 	s.claimers = append(s.claimers, n)
 	return n
+}
+
+// holdLease reports whether the lease covers a grant that is made now, after extending it if need be.
+func (s *Server) holdLease(now time.Duration) bool {
+	if s.lease == nil || now < s.leasedUntil {
+		return true
+	}
+	if err := s.lease.Extend(leaseFor); err != nil {
+		s.env.Log().Error("granting nothing, since the lease can't be extended", "error", err)
+		return false
+	}
+	s.leasedUntil = now + leaseFor
+	return true
 }
 
 // session is one claimer's connection.
@@ -136,13 +158,13 @@ func (n *session) claim(sent time.Duration, r report, claims []byte) {
 		s.survey(now)
 	}
 	// After a pause, the socket holds claims that ended Unknown long ago. Granting them would block their retries.
-	stale := now-n.skew.Local(sent) > Patience
+	grants := len(claims) > 0 && now-n.skew.Local(sent) <= Patience && s.holdLease(now)
 	tick := uint32((now - s.started) / tickLength)
 	s.keys.warm(claims)
 	s.refusals = s.refusals[:0]
 	for i := range len(claims) / claimBytes {
 		v, rival := passed, holder(0)
-		if at := claims[i*claimBytes:]; !stale {
+		if at := claims[i*claimBytes:]; grants {
 			v, rival = s.keys.add(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick)
 		}
 		if v != granted {
