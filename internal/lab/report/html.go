@@ -42,6 +42,7 @@ func (r *Result) WriteHTML(w io.Writer) error {
 			{Title: "Summary", Table: append([][]string{{}}, r.summary()...)},
 			{Title: "Events", Table: r.eventTable()},
 			{Title: "Processes", Table: r.roleTable()},
+			{Title: "Witness", Table: r.witnessTable()},
 			{Title: "Size quartiles, clients and classes", Table: groups},
 			{Title: "Saved versions", Table: versions},
 		},
