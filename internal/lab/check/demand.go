@@ -51,11 +51,11 @@ func (j *judge) demandOwed() spans {
 }
 
 // recovered returns when the replacements for something that happened at t should serve. Their boot time is the
-// catalog's, for the slowest type that was rented in time.
+// catalog's, for the slowest type that was booting then, or was rented in time.
 func (j *judge) recovered(t time.Duration) time.Duration {
 	rented := map[string]bool{}
 	for _, r := range j.facts.Ledger {
-		if r.Rented >= t-j.run.ClockError-j.lookEvery() && r.Rented <= later(t, reaction) {
+		if min(r.Booted, r.Ended) >= t-j.run.ClockError-j.lookEvery() && r.Rented <= later(t, reaction) {
 			rented[r.Type] = true
 		}
 	}

@@ -40,6 +40,11 @@ func TestLoweringTheRatingIsNoWayOut(t *testing.T) {
 		{"for 20 s after a kill", lowered(30*s, oneDies), nil},
 		{"for longer", lowered(40*s, oneDies), missed},
 		{"while a replacement boots", lowered(40*s, replaced), nil},
+		{"while one that was already on its way boots", lowered(40*s, func(r *run) {
+			oneDies(r)
+			early := r.Rent(40, 5*s)
+			early.Booted, early.Ended = 15*s, 15*s
+		}), nil},
 		{"after it has", lowered(50*s, replaced), missed},
 		{"after a noise start", lowered(30*s, noted(record.Noise)), nil},
 		{"after a notice", lowered(30*s, noted(record.Reclaim)), nil},
