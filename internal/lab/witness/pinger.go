@@ -8,7 +8,10 @@ import (
 
 const (
 	// tick is the time between pings. It bounds the error in a stall's length, and keeps a witness to a few percent of a core.
-	tick = 2 * time.Millisecond
+	tick = 4 * time.Millisecond
+	// watchTicks is the most ticks between two pings of a watched path. A stall that makes the client library end a
+	// query lasts most of a deadline, so at 60 ms some ping falls in it.
+	watchTicks = 8
 	// pingTimeout is when a ping counts as lost. It is far past the last of Bounds.
 	pingTimeout = 500 * time.Millisecond
 )
@@ -17,10 +20,11 @@ const (
 //
 // Pings are open-loop, as the load is: those that fall due while the host is stalled count from when they were due.
 type pinger struct {
-	order Order
-	send  func(to int, number uint64)
-	due   time.Duration // of the next tick
-	ticks int
+	order   Order
+	send    func(to int, number uint64)
+	due     time.Duration // of the next tick
+	ticks   int
+	watched int // extra pings so far
 
 	open     []ping // in order of number
 	first    uint64 // the number of open[0]
@@ -57,19 +61,16 @@ func (p *pinger) advance(now time.Duration) {
 		p.stall("", p.due, now)
 	}
 	for ; p.due <= now; p.due, p.ticks = p.due+tick, p.ticks+1 {
-		start := p.due
-		switch late := now - p.due; {
-		case late > Bounds[len(Bounds)-1]: // over every bound already, so sending it would only make a burst
+		if late := now - p.due; late > Bounds[len(Bounds)-1] { // over every bound already, so sending it would only make a burst
 			p.report.Counts.count(late)
 			continue
-		case late < tick: // timers are no finer than this
-			start = now
 		}
 		// Each witness starts with the one after itself, so that they don't all ping the same one at once.
 		peers := len(p.order.Peers)
-		p.ping(ping{to: (p.order.Self + 1 + p.ticks%max(1, peers-1)) % peers, counted: true, start: start})
-		if watch := p.order.Watch; len(watch) > 0 {
-			p.ping(ping{to: watch[(p.order.Self+p.ticks)%len(watch)], start: start})
+		p.ping(ping{to: (p.order.Self + 1 + p.ticks%max(1, peers-1)) % peers, counted: true, start: p.due})
+		for i := 0; i < len(p.order.Watch); i += watchTicks {
+			p.watched++
+			p.ping(ping{to: p.order.Watch[(p.order.Self+p.watched)%len(p.order.Watch)], start: p.due})
 		}
 	}
 	for len(p.open) > 0 && (p.open[0].echoed || now-p.open[0].start >= pingTimeout) {
@@ -103,7 +104,7 @@ func (p *pinger) settle(done *ping) {
 	// One lost packet shows no stall. Several in a row show one from the first to the last.
 	if peer := p.order.Peers[done.to].Host; done.took >= p.order.MinStall {
 		p.stall(peer, done.start, done.start+done.took)
-	} else if !done.echoed && path.lost {
+	} else if !done.echoed && path.lost && path.lostAt < done.start {
 		p.stall(peer, path.lostAt, done.start)
 	}
 	path.lost, path.lostAt = !done.echoed, done.start

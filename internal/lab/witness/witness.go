@@ -10,8 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
+	"syscall"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"larkspur/internal/lab/record"
 	"larkspur/internal/node"
@@ -32,7 +35,7 @@ type Order struct {
 	Token uint64 `json:"token"`
 	Peers []Peer `json:"peers"` // every witness, this one too
 	Self  int    `json:"self"`  // an index into Peers
-	// Watch lists the peers whose paths it reports stalls of. They get a second ping each tick, in turn.
+	// Watch lists the peers whose paths it reports stalls of. They get extra pings.
 	Watch []int `json:"watch,omitempty"`
 	// MinStall is the shortest stall to report.
 	MinStall time.Duration `json:"min_stall"`
@@ -113,6 +116,10 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 			return fmt.Errorf("the witness of host %s: %w", p.Host, err)
 		}
 	}
+	socket, err := conn.SyscallConn()
+	if err != nil {
+		return err
+	}
 	size := binary.Size(packet{})
 	in, out := make([]byte, size+1), make([]byte, size)
 	send := func(to int, p packet) {
@@ -125,12 +132,10 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 		if pinger.advance(now); now-pinger.report.From >= ReportEvery {
 			report(pinger.take(now))
 		}
-		_ = conn.SetReadDeadline(time.Now().Add(pinger.due - clock())) // the read reports a closed socket
-		n, err := conn.Read(in)
-		switch {
-		case errors.Is(err, net.ErrClosed):
+		n, err := receive(socket, in, pinger.due-clock())
+		if errors.Is(err, net.ErrClosed) {
 			return nil
-		case err != nil && !errors.Is(err, os.ErrDeadlineExceeded):
+		} else if err != nil {
 			return err
 		}
 		var p packet
@@ -143,4 +148,17 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 			send(int(p.Origin), p) // never to the source address, which anyone can forge
 		}
 	}
+}
+
+// receive reads a packet, or returns 0 if none comes in time. It waits in the kernel without telling Go's scheduler,
+// whose timers are a millisecond coarse, and whose own wake-ups would add half to a witness's cost.
+func receive(socket syscall.RawConn, into []byte, wait time.Duration) (n int, err error) {
+	err = socket.Control(func(fd uintptr) {
+		poll, timeout := unix.PollFd{Fd: int32(fd), Events: unix.POLLIN}, unix.NsecToTimespec(max(0, wait.Nanoseconds()))
+		ready, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&timeout)), 0, 0, 0)
+		if ready == 1 {
+			n, _ = unix.Read(int(fd), into) // a packet that can't be read is lost
+		}
+	})
+	return max(0, n), err
 }

@@ -51,18 +51,18 @@ func quick(int, time.Duration) time.Duration { return ms }
 func TestItsCostDoesNotGrowWithTheHosts(t *testing.T) {
 	r, sent := pingFor(orderFor(140), nil, quick)
 	for to := 1; to < 140; to++ {
-		if sent[to] < 7 || sent[to] > 8 {
+		if sent[to] < 3 || sent[to] > 4 {
 			t.Errorf("%d pings went to witness %d", sent[to], to)
 		}
 	}
-	if r.Counts != (Counts{Trips: 1000}) || sent[0] > 0 || len(r.Stalls) > 0 {
+	if r.Counts != (Counts{Trips: 500}) || sent[0] > 0 || len(r.Stalls) > 0 {
 		t.Errorf("got %+v, and %d pings to itself", r, sent[0])
 	}
 }
 
 func TestAStalledHostCountsThePingsThatItMissed(t *testing.T) {
 	r, _ := pingFor(orderFor(1), func(now time.Duration) bool { return now >= 100*ms && now < 200*ms }, quick)
-	if want := (Counts{Trips: 1000, Over: [...]uint64{48, 46, 41, 31, 21}}); r.Counts != want {
+	if want := (Counts{Trips: 500, Over: [...]uint64{24, 23, 21, 16, 11}}); r.Counts != want {
 		t.Errorf("got %+v, want %+v", r.Counts, want)
 	}
 	if want := []record.Stall{{At: 100 * ms, Until: 200 * ms, Host: "h0"}}; !slices.Equal(r.Stalls, want) {
@@ -79,8 +79,8 @@ func TestStallsOfPaths(t *testing.T) {
 	}{
 		"held up":         {1, 100 * ms, 200 * ms, false, []record.Stall{{At: 100 * ms, Until: 200 * ms, Host: "h0", Peer: "h1"}}},
 		"held up briefly": {1, 100 * ms, 129 * ms, false, nil},
-		"dropped":         {1, 100 * ms, 200 * ms, true, []record.Stall{{At: 100 * ms, Until: 198 * ms, Host: "h0", Peer: "h1"}}},
-		"one packet lost": {1, 102 * ms, 103 * ms, true, nil},
+		"dropped":         {1, 100 * ms, 200 * ms, true, []record.Stall{{At: 100 * ms, Until: 196 * ms, Host: "h0", Peer: "h1"}}},
+		"one packet lost": {1, 104 * ms, 105 * ms, true, nil},
 		"not watched":     {2, 100 * ms, 200 * ms, false, nil},
 	} {
 		r, _ := pingFor(orderFor(3, 1), nil, func(to int, now time.Duration) time.Duration {
@@ -92,7 +92,7 @@ func TestStallsOfPaths(t *testing.T) {
 			}
 			return c.until - now
 		})
-		if !slices.Equal(r.Stalls, c.want) || r.Counts.Trips != 1000 || r.Counts.Lost > r.Counts.Over[len(Bounds)-1] {
+		if !slices.Equal(r.Stalls, c.want) || r.Counts.Trips != 500 || r.Counts.Lost > r.Counts.Over[len(Bounds)-1] {
 			t.Errorf("%s: got %+v", name, r)
 		}
 	}
@@ -126,7 +126,7 @@ func TestWitnessesEchoOnlyEachOther(t *testing.T) {
 		t.Error(err)
 	}
 	var sum Counts
-	for sum.Trips < 300 {
+	for sum.Trips < 150 {
 		r := <-reports
 		sum.Add(&r.Counts)
 	}
