@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/pprof"
+	"sync"
 	"syscall"
 	"time"
 
@@ -90,7 +91,9 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		}
 	}
 	if f.ControlPipe {
-		go obeyParent(loop, r.Control)
+		var halted sync.WaitGroup
+		defer halted.Wait()
+		go obeyParent(loop, r.Control, &halted)
 	}
 	defer context.AfterFunc(ctx, func() { loop.Post(func() { f.stop(loop, r) }) })()
 	err = loop.Run(context.WithoutCancel(ctx))
@@ -119,14 +122,18 @@ func (f *nodeFlags) stop(loop *netloop.Loop, r running) {
 }
 
 // obeyParent reads the control pipe. Its end means that the parent is gone, even by SIGKILL, so the loop stops.
-func obeyParent(loop *netloop.Loop, control func(line []byte)) {
+// A host.HaltOrder stops the loop too, and holds halted until the pipe's end.
+func obeyParent(loop *netloop.Loop, control func(line []byte), halted *sync.WaitGroup) {
 	defer loop.Stop()
 	// A blocking read would take a thread, and a host may run thousands of these processes.
 	_ = syscall.SetNonblock(syscall.Stdin, true)
 	pipe := bufio.NewReader(os.NewFile(uintptr(syscall.Stdin), "control pipe"))
 	for {
 		line, err := pipe.ReadBytes('\n')
-		var command cut.Command
+		var command struct {
+			cut.Command
+			host.HaltOrder
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			return
@@ -137,6 +144,9 @@ func obeyParent(loop *netloop.Loop, control func(line []byte)) {
 			loop.Cut(*command.Cut)
 		case command.Heal != nil:
 			loop.Heal(*command.Heal)
+		case command.Halt:
+			halted.Go(func() { _, _ = io.Copy(io.Discard, pipe) })
+			return
 		case host.ObeyNoise(loop, line):
 		case control != nil:
 			loop.Post(func() { control(line) })

@@ -50,6 +50,8 @@ type Agent struct {
 	opts    Options
 	session uint64
 	bench   *employer // nil without one
+	// lastExit is when the last of the halted processes is to be killed.
+	lastExit time.Duration
 	*shift
 }
 
@@ -67,8 +69,9 @@ type shift struct {
 // child is one process.
 type child struct {
 	*proc.Child
-	node  node.Peer
-	asked bool // to end
+	node   node.Peer
+	asked  bool // to end
+	paused bool
 	// onExit replaces the event that says so.
 	onExit func(crash string)
 }
@@ -169,6 +172,7 @@ var signals = map[Signal]syscall.Signal{Kill: syscall.SIGKILL, Stop: syscall.SIG
 func (c *child) signal(s Signal) {
 	if sig, ok := signals[s]; ok {
 		c.asked = c.asked || s == Kill || s == Stop
+		c.paused = s == Pause || c.paused && s != Resume
 		c.Signal(sig)
 	}
 }

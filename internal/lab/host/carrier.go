@@ -82,13 +82,22 @@ func (c *carrier) frame(kind byte, body []byte) {
 		case o.BootsIn > 0 && c.Pack <= 1:
 			c.startEarly(o.Machine, o.BootsIn)
 		case o.Kill && m != nil:
-			c.act(Act{Node: o.Machine, Signal: Kill})
+			c.end(o.Machine)
 			delete(c.machines, o.Machine)
 			delete(c.agent.named, o.Machine)
 		case o.Warn != nil && m != nil:
 			m.end = c.agent.env.Now() + *o.Warn
 			c.warn(m)
 		}
+	}
+}
+
+// end stops a machine that the cloud has ended, perhaps with hundreds of others.
+func (c *carrier) end(name string) {
+	if p := c.agent.named[name]; c.agent.running[p] {
+		c.agent.halt(p)
+	} else {
+		c.act(Act{Node: name, Signal: Kill})
 	}
 }
 
