@@ -25,7 +25,7 @@ HERE = Path(__file__).parent
 POLICY = "--policy=pack"  # the baselines don't split a query
 DEADLINE_MICROSECONDS = 5_000_000  # the check is of scores, so a slow host mustn't fail it
 
-type Rows = npt.NDArray[np.float32]
+type Rows = npt.NDArray[np.float64]
 
 
 @contextmanager
@@ -53,12 +53,12 @@ def ask(address: str, rows: Rows) -> Rows:
     inputs = [
         {"name": "shopper", "datatype": "UINT64", "shape": [1], "data": [7]},
         {"name": "products", "datatype": "UINT64", "shape": [len(rows)], "data": list(range(len(rows)))},
-        {"name": "features", "datatype": "FP32", "shape": rows.shape, "data": rows.ravel().tolist()},
+        {"name": "features", "datatype": "FP64", "shape": rows.shape, "data": rows.ravel().tolist()},
     ]
     body = json.dumps({"inputs": inputs, "parameters": {"timeout": DEADLINE_MICROSECONDS}}).encode()
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     with direct.open(f"http://{address}/v2/models/ranker/infer", body, timeout=30) as response:
-        return np.array(json.load(response)["outputs"][0]["data"], np.float32)
+        return np.array(json.load(response)["outputs"][0]["data"], np.float64)
 
 
 def insist(address: str, rows: Rows) -> Rows:
@@ -118,10 +118,10 @@ def main() -> None:
         booster, random = lightgbm.Booster(model_file=model), np.random.default_rng(2)
         # Small queries sent together are merged, and one of 2,500 products is split, as no call takes over 1,000.
         sizes = [1, 20, 20, 20, 200, 200, 800, 2500] * 20
-        queries = [random.normal(size=(size, booster.num_feature())).astype(np.float32) for size in sizes]
+        queries = [random.normal(size=(size, booster.num_feature())) for size in sizes]
         for rows, scores in zip(queries, serve(larkspur, model, Path(folder), queries), strict=True):
-            np.testing.assert_array_equal(scores, np.asarray(booster.predict(rows, num_threads=1), np.float32))
-    print(f"All {sum(sizes):,} scores in {len(sizes)} queries equal LightGBM's own.")
+            np.testing.assert_array_equal(scores, np.asarray(booster.predict(rows, num_threads=1)))
+    print(f"All {sum(sizes):,} scores in {len(sizes)} queries equal LightGBM's own, in every bit.")
 
 
 if __name__ == "__main__":

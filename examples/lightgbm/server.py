@@ -1,6 +1,7 @@
 """Serves one LightGBM model over the Open Inference Protocol, on loopback, and prints the model's URL."""
 
 import argparse
+import hashlib
 import json
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -19,14 +20,16 @@ class Handler(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"  # keeps connections open
     disable_nagle_algorithm = True  # or each answer waits 40 ms for an acknowledgement
     booster: lightgbm.Booster
+    version: str
 
     def do_GET(self) -> None:
         if self.path == "/v2":
             self.answer({"name": "lightgbm", "version": lightgbm.__version__, "extensions": ["binary_tensor_data"]})
         elif self.path == MODEL:
-            inputs = [{"name": "features", "datatype": "FP32", "shape": [-1, self.booster.num_feature()]}]
+            inputs = [{"name": "features", "datatype": "FP64", "shape": [-1, self.booster.num_feature()]}]
             outputs = [{"name": "scores", "datatype": "FP64", "shape": [-1]}]
-            self.answer({"name": "ranker", "platform": "lightgbm", "inputs": inputs, "outputs": outputs})
+            model = {"name": "ranker", "versions": [self.version], "platform": "lightgbm"}
+            self.answer({**model, "inputs": inputs, "outputs": outputs})
         elif self.path in (f"{MODEL}/ready", "/v2/health/ready", "/v2/health/live"):
             self.answer({})
         else:
@@ -48,14 +51,15 @@ class Handler(BaseHTTPRequestHandler):
         body = self.rfile.read(length)
         split = int(self.headers.get(JSON_LENGTH, length))
         (tensor,) = json.loads(body[:split])["inputs"]
-        if tensor["datatype"] != "FP32" or tensor["shape"][1:] != [self.booster.num_feature()]:
-            raise ValueError(f"features must be FP32 of shape [-1, {self.booster.num_feature()}]")
+        if tensor["datatype"] != "FP64" or tensor["shape"][1:] != [self.booster.num_feature()]:
+            raise ValueError(f"features must be FP64 of shape [-1, {self.booster.num_feature()}]")
         binary = split < length
-        rows = np.frombuffer(body[split:], "<f4") if binary else np.array(tensor["data"], np.float32)
+        rows = np.frombuffer(body[split:], "<f8") if binary else np.array(tensor["data"], np.float64)
         scores = np.asarray(self.booster.predict(rows.reshape(tensor["shape"]), num_threads=1), "<f8")
         data = {"parameters": {"binary_data_size": scores.nbytes}} if binary else {"data": scores.tolist()}
         output = {"name": "scores", "datatype": "FP64", "shape": [len(scores)], **data}
-        self.answer({"model_name": "ranker", "outputs": [output]}, scores.tobytes() if binary else b"")
+        message = {"model_name": "ranker", "model_version": self.version, "outputs": [output]}
+        self.answer(message, scores.tobytes() if binary else b"")
 
     def refuse(self, status: HTTPStatus, cause: str) -> None:
         self.close_connection = True  # the body may be unread
@@ -78,6 +82,8 @@ def main() -> None:
     parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
     args = parser.parse_args()
     Handler.booster = lightgbm.Booster(model_file=args.model)
+    # Named after its file, a retrained model can't pass for the old one.
+    Handler.version = hashlib.sha256(args.model.read_bytes()).hexdigest()[:12]
     with ThreadingHTTPServer(("127.0.0.1", args.port), Handler) as server:
         print(f"http://127.0.0.1:{server.server_port}{MODEL}", flush=True)
         server.serve_forever()

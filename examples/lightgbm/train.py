@@ -11,7 +11,7 @@ FEATURES, QUERIES, PRODUCTS = 16, 400, 25
 
 def train(path: Path) -> None:
     random = np.random.default_rng(1)
-    rows = random.normal(size=(QUERIES * PRODUCTS, FEATURES)).astype(np.float32)
+    rows = random.normal(size=(QUERIES * PRODUCTS, FEATURES))
     appeal = rows @ random.normal(size=FEATURES) + 2 * rows[:, 0] * rows[:, 1] + random.normal(size=len(rows))
     grades = np.digitize(appeal, np.quantile(appeal, [0.5, 0.75, 0.9, 0.97]))
     data = lightgbm.Dataset(rows, grades, group=[PRODUCTS] * QUERIES)

@@ -31,6 +31,8 @@ const Deadline = 2 * time.Second
 type Options struct {
 	CallTime time.Duration // of any call; 0 means next to none
 	Features int           // that the model needs
+	// RealModel starts it without machines, for AddServer to bring them.
+	RealModel bool
 	// Credentials is a folder from auth.Generate. With it, dispatchers listen on every interface, and so ask for TLS.
 	Credentials string
 }
@@ -78,18 +80,20 @@ type Cluster struct {
 	Dispatchers []Dispatcher
 	Registrars  []Node
 
-	t    testing.TB
-	opts Options
-	view config.View
+	t       testing.TB
+	opts    Options
+	view    config.View
+	servers int
 }
 
-// Start returns once both gateways are ready. The cluster stops when the test ends.
+// Start returns once both gateways accept queries, and are ready if there are machines.
+// The cluster stops when the test ends.
 func Start(t testing.TB, o Options) *Cluster {
 	call := max(10*time.Microsecond, o.CallTime)
 	box := catalog.Type{Name: "box", Price: catalog.Dollar, Slots: 8, Curve: catalog.Curve{{Products: 1, Time: call}, {Products: 10_000, Time: call}}}
 	c := &Cluster{t: t, opts: o, view: config.View{
-		Version: 1, Policy: policy.Default, Roster: config.Roster{Version: 1},
-		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box}},
+		Version: 1, Policy: policy.Default, RealModel: o.RealModel, Roster: config.Roster{Version: 1},
+		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box, server}},
 		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: Deadline, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
 	}}
 	for i := range 3 {
@@ -110,6 +114,9 @@ func Start(t testing.TB, o Options) *Cluster {
 	// A worker that found its first choice without a view would settle on the other dispatcher.
 	for _, d := range c.Dispatchers {
 		d.await(t, "it accepts queries", d.Gateway.Accepting)
+	}
+	if o.RealModel {
+		return c
 	}
 	for seat := range 4 {
 		var m *machine.Machine

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -15,15 +17,16 @@ import (
 )
 
 const (
-	// A call of one query is made this many times before its error counts as a rejection: more often for a status 500,
-	// which a server gives for faults of its own as well as for an exception that an input has caused.
+	// A call of one query is made this many times before its error counts as a rejection. A refusal is a status
+	// in the 400s. A crash is a status 500, an unusable answer or a closed connection, and takes more proof, since a
+	// server does those for faults of its own as well as for an exception that an input has caused.
 	refusalsNeeded, crashesNeeded = 2, 3
-	// A server that has failed a call and then scored it isn't believed about a status 500 for this long.
+	// A server that has failed a call and then scored it has its crashes put down to itself for this long.
 	erraticFor = time.Minute
 )
 
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
-// or runs another version. The fields below env belong to the node's goroutine.
+// or runs another version. The fields from env on belong to the node's goroutine.
 type backend struct {
 	model   *Model
 	version wire.Model
@@ -111,19 +114,23 @@ func (b *backend) try(products int) error {
 // So a query is rejected only if it fails alone, more than once, on a server that scores a trial call in between.
 func (b *backend) run(j *worker.Job) (scores []byte, err, unwell error) {
 	scores, err = b.call(j.Parts, j.Products)
-	needed := failuresNeeded(err)
+	_, answered := errors.AsType[*answerError](err)
+	needed, merged := failuresNeeded(err), len(j.Parts) > 1
 	switch {
 	case err == nil || errors.Is(err, worker.ErrRejected):
 		return scores, err, nil
-	case errors.Is(err, errChanged) || errors.Is(err, context.DeadlineExceeded):
+	case errors.Is(err, errChanged):
 		return nil, err, err
 	case needed == 0:
 		return nil, err, nil // the next poll looks into it
-	case len(j.Parts) > 1:
+	case merged && answered:
 		return nil, rejection(err), nil // the dispatcher splits it, which is quicker than anything that could be tried here
 	}
+	// A call that has killed its server isn't split, or it would kill one more in each round.
 	if unwell = b.try(j.Products); unwell != nil {
 		return nil, err, unwell
+	} else if merged {
+		return nil, rejection(err), nil
 	}
 	for range needed - 1 {
 		if scores, err = b.call(j.Parts, j.Products); err == nil {
@@ -143,13 +150,16 @@ func rejection(err error) error { return fmt.Errorf("%w: %w", worker.ErrRejected
 
 // failuresNeeded returns how often a query must fail like that to be rejected, or 0 if no query can be the cause.
 func failuresNeeded(err error) int {
-	if answer, ok := errors.AsType[*answerError](err); ok {
-		switch answer.status {
-		case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-			return refusalsNeeded
-		case http.StatusInternalServerError, http.StatusOK:
-			return crashesNeeded
-		}
+	answer, answered := errors.AsType[*answerError](err)
+	switch {
+	case !answered && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)):
+		return crashesNeeded // as when an exception escapes a simple server's handler
+	case !answered || answer.status == http.StatusRequestTimeout || answer.status == http.StatusTooManyRequests:
+		return 0
+	case answer.status/100 == 4:
+		return refusalsNeeded
+	case answer.status == http.StatusInternalServerError || answer.status == http.StatusOK:
+		return crashesNeeded
 	}
 	return 0
 }

@@ -224,7 +224,8 @@ func (m *Model) do(ctx context.Context, method, address string, header http.Head
 	request.Header = header
 	response, err := m.client.Do(request)
 	if err != nil {
-		return nil, nil, err
+		// Unwrapped, it leaves out the URL, which may hold a password, and is nothing for a client to read.
+		return nil, nil, fmt.Errorf("the model server didn't answer: %w", cmp.Or(errors.Unwrap(err), err))
 	}
 	defer func() { _ = response.Body.Close() }()
 	if body, err = io.ReadAll(io.LimitReader(response.Body, node.MaxFrame)); err != nil {

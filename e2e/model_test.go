@@ -1,0 +1,66 @@
+package e2e
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"testing"
+
+	"larkspur/internal/lab/mockmodel"
+	"larkspur/internal/wire"
+)
+
+func TestARealModelTakesOverFromSimulatedMachines(t *testing.T) {
+	u := newUser(t)
+	sound := mockmodel.Habits{Precision: wire.FP64}
+	server, up := mockmodel.Start(t, sound), u.start("up", "testdata/mock.yaml", "--json")
+	up.awaitText("credentials")
+	var cluster struct {
+		Credentials string
+		Dispatchers []struct{ Addr string }
+	}
+	decode := func(text string, v any) {
+		t.Helper()
+		if err := json.Unmarshal([]byte(text), v); err != nil {
+			t.Fatalf("%v: %s", err, text)
+		}
+	}
+	decode(up.stdout.String(), &cluster)
+	// ask returns the model that answered, or nothing.
+	ask := func() string {
+		var answer struct {
+			Model   string
+			Version string `json:"model_version"`
+			Scores  []float64
+		}
+		query := u.start("query", "1", "2", "--features64=0.1,0,1e-300,0", "--deadline=2s", "--json")
+		if query.exit() != 0 {
+			return ""
+		}
+		if decode(query.stdout.String(), &answer); answer.Model == "m" && !slices.Equal(answer.Scores, []float64{0.1, 1e-300}) {
+			t.Fatalf("the real model's scores came as %v", answer.Scores)
+		}
+		return answer.Model + "/" + answer.Version
+	}
+	rated := func() bool {
+		var status struct {
+			Rated float64 `json:"rated_qps"`
+		}
+		decode(u.start("status", "--json").succeed(), &status)
+		return status.Rated > 0
+	}
+	u.await("a simulated answer", func() bool { return ask() == "two-tower/1" })
+	u.start("worker", "--model", server.URL, "--model-version=june", "--catalog=testdata/mock-catalog.yaml",
+		"--dispatchers", cluster.Dispatchers[0].Addr, "--credentials", cluster.Credentials)
+	u.await("a real answer", func() bool { return ask() == "m/june" })
+
+	server.Set(mockmodel.Habits{Precision: wire.FP64, Broken: http.StatusInternalServerError})
+	u.await("a rating of 0", func() bool {
+		if model := ask(); model != "" {
+			t.Fatalf("while the only real server is broken, %s answered", model)
+		}
+		return !rated()
+	})
+	server.Set(sound)
+	u.await("its return", func() bool { return rated() && ask() == "m/june" })
+}
