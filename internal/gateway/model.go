@@ -24,16 +24,12 @@ const (
 	Scores   = "scores"
 )
 
-func checkModel(name, _ string) *failure {
+// checkServed checks the model's name, and the version if one is given.
+func (g *Gateway) checkServed(name, version string) *failure {
 	if name != Model {
 		return notFound.because(fmt.Sprintf("the only model is %q", Model))
 	}
-	return nil
-}
-
-// checkServed checks the model's name, and the version if one is given.
-func (g *Gateway) checkServed(name, version string) *failure {
-	return cmp.Or(checkModel(name, version), g.state.Load().checkVersion(version))
+	return g.state.Load().checkVersion(version)
 }
 
 // served lists the versions of the model that some machine runs.
