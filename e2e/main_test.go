@@ -37,7 +37,9 @@ func TestMain(m *testing.M) {
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	binary = filepath.Join(dir, "larkspur")
-	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/larkspur").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", "-o", binary, "../cmd/larkspur")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0") // as in a release; C threads' stacks would count against a memory cap
+	if out, err := build.CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("%v\n%s", err, out))
 	}
 	m.Run()

@@ -16,6 +16,10 @@ func init() {
 	register("dispatcher", groupRole, "Admit queries, and match them to machines.", &dispatcherCmd{})
 }
 
+// softLimitBytes is above the sum of a dispatcher's budgets: 256 MiB each for its open queries, the gateway's bodies
+// and the gateway's calls, and 64 MiB for unread replies.
+const softLimitBytes = 1 << 30
+
 type dispatcherCmd struct {
 	nodeFlags
 	Listen      string        `default:"127.0.0.1:7100" help:"Where workers and the client library connect."`
@@ -28,6 +32,7 @@ type dispatcherCmd struct {
 
 func (c *dispatcherCmd) Run(ctx context.Context) error {
 	warmHeap(96 << 20)
+	limitHeap(softLimitBytes)
 	out := json.NewEncoder(roleOut)
 	return c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
 		g, err := gateway.Listen(gateway.Options{HTTP: c.HTTP, GRPC: c.GRPC, Credentials: loop.Credentials(), Version: version()})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 // A call is one REST request or gRPC call, of any kind. It takes memory whatever its body holds, and HTTP/2 lets each
@@ -16,6 +18,8 @@ const (
 	// windowBytes is what a client may send before any of it is read: 32 MB a second at a round trip of 8 ms. A unary
 	// call is read at once, but a streaming call's window can stay full.
 	windowBytes = 256 << 10
+	// maxStreamBytes, enough for 700 streams, keeps a quarter of the budget for unary calls and probes.
+	maxStreamBytes = MaxCallBytes * 3 / 4
 )
 
 func callWeight(header map[string][]string) int64 {
@@ -28,9 +32,9 @@ func callWeight(header map[string][]string) int64 {
 	return int64(bytes)
 }
 
-// admitCall counts the bytes against MaxCallBytes until the context ends.
-func (g *Gateway) admitCall(ctx context.Context, bytes int64) *failure {
-	if g.calls.Add(bytes) > MaxCallBytes {
+// admitCall counts the bytes until the context ends, unless all calls would then have more than the limit.
+func (g *Gateway) admitCall(ctx context.Context, bytes, limit int64) *failure {
+	if g.calls.Add(bytes) > limit {
 		g.calls.Add(-bytes)
 		return g.refused(unavailable.because("this server has too many calls open"))
 	}
@@ -45,7 +49,7 @@ func (g *Gateway) admitREST(next http.Handler) handler {
 			next.ServeHTTP(w, r)
 			return nil
 		}
-		if g.admitCall(r.Context(), callWeight(r.Header)) != nil {
+		if g.admitCall(r.Context(), callWeight(r.Header), MaxCallBytes) != nil {
 			panic(http.ErrAbortHandler) // resets the stream; an answer would hold it for as long as it wasn't read
 		}
 		next.ServeHTTP(w, r)
@@ -66,17 +70,17 @@ type callKey struct{}
 func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
 // admitGRPC returns the context for a new call. A streaming one may then be idle for as long as it likes.
-func (g *Gateway) admitGRPC(ctx context.Context, header map[string][]string, streaming bool) (context.Context, *failure) {
-	bytes := callWeight(header)
-	if streaming {
-		bytes += windowBytes
+func (g *Gateway) admitGRPC(ctx context.Context, header map[string][]string, method grpc.MethodInfo) (context.Context, *failure) {
+	bytes, limit := callWeight(header), int64(MaxCallBytes)
+	if method.IsClientStream {
+		bytes, limit = bytes+windowBytes, maxStreamBytes
 	}
-	if f := g.admitCall(ctx, bytes); f != nil {
+	if f := g.admitCall(ctx, bytes, limit); f != nil {
 		return ctx, f
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	c := &call{arriving: time.AfterFunc(transferTimeout, cancel)}
-	if streaming {
+	if method.IsClientStream || method.IsServerStream {
 		c.arriving.Stop()
 	}
 	return context.WithValue(ctx, callKey{}, c), nil

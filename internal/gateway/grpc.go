@@ -38,11 +38,11 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 	if g.grpc.tls != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(g.grpc.tls)))
 	}
-	streaming := map[string]bool{} // by full method name
+	methods := map[string]grpc.MethodInfo{} // by full name
 	options = append(options, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		f := g.authorizeCall(call)
 		if f == nil {
-			ctx, f = g.admitGRPC(ctx, call.Header, streaming[call.FullMethodName])
+			ctx, f = g.admitGRPC(ctx, call.Header, methods[call.FullMethodName])
 		}
 		return ctx, f.status()
 	}))
@@ -52,7 +52,7 @@ func (g *Gateway) newGRPCServer() *grpc.Server {
 	reflection.Register(s)
 	for name, info := range s.GetServiceInfo() {
 		for _, m := range info.Methods {
-			streaming["/"+name+"/"+m.Name] = m.IsClientStream || m.IsServerStream
+			methods["/"+name+"/"+m.Name] = m
 		}
 	}
 	return s

@@ -11,6 +11,15 @@ import (
 // Load returns the open queries, and the bytes of their bodies.
 func (g *Gateway) Load() (open, held int64) { return g.open.Load(), g.held.Load() }
 
+// CallBytes returns what counts against MaxCallBytes.
+func (g *Gateway) CallBytes() int64 { return g.calls.Load() }
+
+// Fill takes all the room for bodies.
+func (g *Gateway) Fill() (release func()) {
+	g.enter(MaxHeldBytes)
+	return func() { g.leave(MaxHeldBytes) }
+}
+
 func TestAdmissionIsBounded(t *testing.T) {
 	g, _ := Listen(Options{})
 	if g.admit(MaxHeldBytes) != nil || g.admit(1) == nil {
