@@ -50,13 +50,17 @@ func showStatus(t table, s telemetry.Status) {
 		t.row("%s\t$%g\t%d\t%d\t%d\t%d\t%d\t%d\t%.0f%%",
 			m.Name, m.PriceUSD, m.Machines, m.Serving, m.Booting, m.Warned, m.Draining, m.Throttled, 100*m.Share)
 	}
-	t.row("\nDISPATCHER\tVERSION\tMACHINES\tQUERIES/S\tADDRESS\tHTTP\tGRPC")
+	t.row("\nDISPATCHER\tVERSION\tMACHINES\tQUERIES/S\tADDRESS\tHTTP\tGRPC\tCALL LIMIT\tDELAY\tJITTER")
 	for _, d := range s.Dispatchers {
 		version := "silent"
 		if d.Reporting {
 			version = fmt.Sprint(d.Version)
 		}
-		t.row("%s\t%s\t%d\t%.0f\t%s\t%s\t%s", d.Name, version, d.Machines, d.OfferedQPS, d.Addr, d.HTTP, d.GRPC)
+		if d.NoRegistrars {
+			version += ", no registrars"
+		}
+		t.row("%s\t%s\t%d\t%.0f\t%s\t%s\t%s\t%.0f%%\t%.1f ms\t%.1f ms",
+			d.Name, version, d.Machines, d.OfferedQPS, d.Addr, d.HTTP, d.GRPC, 100*d.CallLimit, d.DelayMS, d.JitterMS)
 	}
 }
 

@@ -61,12 +61,14 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 type sink chan<- prometheus.Metric
 
 func (out sink) totals(t *telemetry.Totals) {
-	const outcomes = "Queries by outcome, as the dispatchers saw them."
+	const outcomes = "Queries by outcome, as the dispatchers and their gateways saw them."
 	out.counter("offered_queries_total", "Valid queries, refused ones too.", t.Offered)
 	out.counter("queries_total", outcomes, t.InTime, "outcome", "in_time")
 	for o, n := range t.Missed {
 		out.counter("queries_total", outcomes, n, "outcome", telemetry.Cause(wire.Outcome(o)))
 	}
+	out.counter("hedged_products_total", "Products sent to a second machine because a call was overdue.", t.Hedged)
+	out.counter("ejections_total", "Times that a machine was taken out of work for being slow or failing.", t.Ejections)
 	for name, work := range t.Types {
 		out.counter("calls_total", "Calls run.", work.Calls, "type", name)
 		out.counter("products_total", "Products scored.", work.Products, "type", name)
@@ -114,6 +116,9 @@ func (out sink) cluster(s *telemetry.Status) {
 			out.gauge("dispatcher_offered_qps", "Queries a second.", d.OfferedQPS, label...)
 			out.gauge("dispatcher_waiting_queries", "Open queries.", float64(d.Waiting), label...)
 			out.gauge("dispatcher_in_flight_calls", "Open calls.", float64(d.InFlight), label...)
+			out.gauge("dispatcher_call_limit_ratio", "The share of its usual calls that the cell allows itself.", d.CallLimit, label...)
+			out.gauge("dispatcher_delay_seconds", "The usual time that a query spends on the network.", d.DelayMS/1000, label...)
+			out.gauge("dispatcher_jitter_seconds", "The 99th percentile of a worker round trip's excess over its quickest.", d.JitterMS/1000, label...)
 		}
 	}
 }

@@ -21,12 +21,12 @@ func scrape(t *testing.T, leading bool) string {
 			Controller: telemetry.Controller{Leading: leading}, Version: 3, BudgetUSD: 6.5,
 			Types: []telemetry.Type{{Name: `a "box"`, Warned: 2}},
 		},
-		Totals: telemetry.Totals{InTime: 9, Latency: make([]uint64, 100)},
+		Totals: telemetry.Totals{InTime: 9, Hedged: 7, Ejections: 2, Latency: make([]uint64, 100)},
 	}
 	r.Totals.Latency[config.LatencyBucket(59*time.Millisecond)] = 9
 	r.Totals.Latency[config.LatencyBucket(61*time.Millisecond)] = 1
 	for i := range 2 * maxDispatchers {
-		r.Dispatchers = append(r.Dispatchers, telemetry.Dispatcher{Name: fmt.Sprint(i), Cell: telemetry.Cell{Reporting: true}})
+		r.Dispatchers = append(r.Dispatchers, telemetry.Dispatcher{Name: fmt.Sprint(i), Cell: telemetry.Cell{Reporting: true, NoRegistrars: i > 2, CallLimit: 0.5, JitterMS: 4}})
 	}
 	w := httptest.NewRecorder()
 	Handler(func() (Reading, error) { return r, nil }).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
@@ -44,6 +44,11 @@ func TestScrape(t *testing.T) {
 		`larkspur_machines{state="warned",type="a \"box\""} 2`,
 		`larkspur_latency_seconds_bucket{le="0.05"} 0`,
 		`larkspur_latency_seconds_bucket{le="0.06"} 9`,
+		`larkspur_hedged_products_total 7`,
+		`larkspur_ejections_total 2`,
+		`larkspur_dispatchers_accepting 3`,
+		`larkspur_dispatcher_call_limit_ratio{dispatcher="0"} 0.5`,
+		`larkspur_dispatcher_jitter_seconds{dispatcher="0"} 0.004`,
 		`larkspur_latency_seconds_count 10`,
 	} {
 		if !strings.Contains(text, line+"\n") {

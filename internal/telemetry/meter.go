@@ -32,6 +32,8 @@ type Totals struct {
 	Missed          [wire.Outcomes]uint64 // named by Cause
 	Latency         []uint64              // by config.LatencyBucket
 	Types           map[string]TypeTotals
+	Hedged          uint64 // products
+	Ejections       uint64
 }
 
 // TypeTotals counts one type's work.
@@ -41,6 +43,7 @@ func (t *Totals) add(s *config.Summary) {
 	for _, o := range s.Offered {
 		t.Offered += o.Queries
 	}
+	t.Hedged, t.Ejections = t.Hedged+s.Hedged, t.Ejections+s.Ejections
 	missed := s.Outcomes
 	missed[wire.Predicted] = min(s.Late, s.Outcomes[wire.Predicted])
 	t.InTime += s.Outcomes[wire.Predicted] - missed[wire.Predicted]
@@ -95,8 +98,10 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 		src = new(source)
 		m.sources[dispatcher] = src
 	}
-	src.cell = Cell{Reporting: true, Version: s.Version, OfferedQPS: src.cell.OfferedQPS, Waiting: s.Waiting, InFlight: s.InFlight}
-	src.cell.NoRegistrars = s.NoRegistrars
+	src.cell = Cell{
+		Reporting: true, Version: s.Version, OfferedQPS: src.cell.OfferedQPS, Waiting: s.Waiting, InFlight: s.InFlight,
+		NoRegistrars: s.NoRegistrars, CallLimit: s.CallLimit, DelayMS: 1000 * s.Delay.Path.Seconds(), JitterMS: 1000 * s.Delay.Jitter.Seconds(),
+	}
 	for _, u := range s.Types {
 		src.cell.Machines += u.Machines
 	}

@@ -100,6 +100,11 @@ type Cell struct {
 	InFlight   int     `json:"in_flight"`
 	// NoRegistrars says that it reaches no majority of the registrars, and so accepts no query.
 	NoRegistrars bool `json:"no_registrars,omitempty"`
+	// CallLimit is the share of its usual calls that the cell allows itself. It is under 1 while the hosts are overloaded.
+	CallLimit float64 `json:"call_limit"`
+	// DelayMS and JitterMS are what the cell has measured of its network: see catalog.Delay. They are 0 until it has.
+	DelayMS  float64 `json:"delay_ms"`
+	JitterMS float64 `json:"jitter_ms"`
 }
 
 // Version is one saved configuration, in brief.
