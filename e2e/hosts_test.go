@@ -50,7 +50,7 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	frozen.signalFamily(syscall.SIGSTOP)
 	time.Sleep(4 * time.Second)
 	frozen.signalFamily(syscall.SIGCONT)
-	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 4 })
+	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 5 }) // with their agent and its witness
 
 	if r := bench.passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"larkspur/internal/lab/bench"
 	"larkspur/internal/lab/play"
@@ -36,6 +37,8 @@ type benchCmd struct {
 	Generators    int    `placeholder:"N" help:"Run this many load generators. Default: enough for the load."`
 	Scatter       bool   `help:"With --listen: spread every cell's machines over all the hosts."`
 	OutsideFaults string `placeholder:"FILE" help:"A list of the faults that someone else causes, read when the run ends."`
+
+	WitnessIdle time.Duration `placeholder:"D" help:"Also measure the idle hosts for this long, just before the cluster starts and just after it ends."`
 }
 
 func (c *benchCmd) Run(ctx context.Context) error {
@@ -44,7 +47,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, nil, err
 		}
-		o.Generators, o.Scatter, o.Outside = c.Generators, c.Scatter, c.OutsideFaults
+		o.Generators, o.Scatter, o.Outside, o.WitnessIdle = c.Generators, c.Scatter, c.OutsideFaults, c.WitnessIdle
 		run, err := bench.Play(ctx, o)
 		if err != nil {
 			return nil, nil, err

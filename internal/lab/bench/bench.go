@@ -50,6 +50,8 @@ type Options struct {
 	Generators  int  // 0 chooses by the load
 	// Outside names a file that lists, by the end of the run, the faults that someone else caused.
 	Outside string
+	// WitnessIdle is how long the witnesses measure the idle hosts, both before the cluster starts and after it ends.
+	WitnessIdle time.Duration
 	// Up is called when an idle play's first pool serves. The cluster then runs until the context ends.
 	Up func(admin.Target) error
 }
@@ -122,7 +124,7 @@ func (c *cluster) run(loop *netloop.Loop, end func()) (run *Run, err error) {
 			}
 		default:
 			run = c.conclude(o)
-			end()
+			c.hearWitnesses(run, end)
 		}
 	})
 	node.Every(loop, time.Second, c.watch)
@@ -154,8 +156,8 @@ func (c *cluster) conclude(o *play.Outcome) *Run {
 
 func (o *Options) check() error {
 	switch {
-	case o.Pack < 0 || o.Generators < 0:
-		return errors.New("--pack and --generators can't be negative")
+	case o.Pack < 0 || o.Generators < 0 || o.WitnessIdle < 0:
+		return errors.New("--pack, --generators and --witness-idle can't be negative")
 	case o.Listen == "" && o.Hosts != 0:
 		return errors.New("--hosts needs --listen")
 	case o.Listen != "" && (o.Hosts < 1 || o.Credentials == ""):

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/play"
 	"larkspur/internal/lab/scenario"
+	"larkspur/internal/lab/witness"
 	"larkspur/internal/node"
 )
 
@@ -37,6 +38,8 @@ type cluster struct {
 	meter    meter
 	noise    noise.Rules // in force
 	notes    []string
+
+	witnesses witnesses
 }
 
 // member is one node, through all its processes.
@@ -109,7 +112,7 @@ func (c *cluster) lay() error {
 					host.HoldPort(c.ctx, addr)
 				}
 				if left--; left == 0 {
-					c.startCloud()
+					c.startWitnesses(c.startCloud)
 				}
 			}))
 		}
@@ -220,6 +223,7 @@ func (c *cluster) returned(r *host.Remote) {
 		// Its clock is known only once it has answered something.
 		r.Ask(host.Request{Noise: &noise.Rules{}}, func(*host.Reply, error) { c.sendNoise(r) })
 	}
+	c.startWitness(r)
 	for _, m := range c.members {
 		if m.host != r {
 			continue
@@ -259,6 +263,8 @@ func (c *cluster) gone(m *member) {
 func (c *cluster) event(r *host.Remote, e *host.Event) {
 	m := c.members[e.Node.Name]
 	switch {
+	case e.Node.Role == witness.Role:
+		c.witnessed(r, e)
 	case e.Carrying && !c.carrying[r]:
 		if c.carrying[r] = true; len(c.carrying) == len(c.carries) {
 			c.startRest()

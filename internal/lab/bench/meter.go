@@ -26,7 +26,6 @@ type meter struct {
 
 // readings describe one run.
 type readings struct {
-	zero    time.Duration
 	hosts   map[*host.Remote]*charges
 	samples []map[node.Role]host.Usage // summed over the hosts
 }
@@ -35,13 +34,12 @@ type readings struct {
 type charges struct {
 	cpu                map[node.Role]time.Duration
 	span, busy, stolen time.Duration
-	stalls             []result.Stall
 }
 
 // follow samples a run.
 func (m *meter) follow(o play.Offer) {
 	gaps := min(max(int(o.Run.End()/sampleEvery), 1), mostSamples)
-	r := &readings{zero: o.Zero, hosts: map[*host.Remote]*charges{}}
+	r := &readings{hosts: map[*host.Remote]*charges{}}
 	m.runs[o.Zero] = r
 	for i := range gaps + 1 {
 		sum := map[node.Role]host.Usage{}
@@ -77,9 +75,6 @@ func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remo
 	c := r.hosts[remote]
 	c.span, c.stolen = c.span+reply.At-last.At, c.stolen+reply.Stolen-last.Stolen
 	c.busy += reply.Busy - last.Busy
-	for _, s := range reply.Stalls {
-		c.stalls = append(c.stalls, result.Stall{At: (reply.At - s.Ago - r.zero).Round(time.Millisecond).Seconds(), MS: float64(s.For.Milliseconds())})
-	}
 	for role, usage := range reply.Usage {
 		c.cpu[role] += usage.CPU - last.Usage[role].CPU
 	}
@@ -105,7 +100,7 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 	var hosts []result.Host
 	for _, remote := range m.crew.Remotes {
 		if c := r.hosts[remote]; c != nil {
-			hosts = append(hosts, result.Host{Name: remote.Name, Cores: remote.Cores, BusyCores: c.cores(c.busy), StolenCores: c.cores(c.stolen), Stalls: c.stalls})
+			hosts = append(hosts, result.Host{Name: remote.Name, Cores: remote.Cores, BusyCores: c.cores(c.busy), StolenCores: c.cores(c.stolen)})
 		}
 	}
 	return &result.Bench{

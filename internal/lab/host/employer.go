@@ -19,7 +19,6 @@ const abandonAfter = 5 * time.Minute
 // employer is an agent's link to its bench.
 type employer struct {
 	*Agent
-	stalls     stalls
 	tether     *tether
 	channel    channel[Event, Request]
 	heard      time.Duration
@@ -122,7 +121,7 @@ func (e *employer) obey(req *Request) {
 	switch {
 	case req.Measure:
 		e.measure(func(usage map[node.Role]Usage) {
-			reply.Usage, reply.Stalls = usage, e.stalls.take(e.env)
+			reply.Usage = usage
 			reply.Busy, reply.Stolen = proc.HostTime()
 			answer()
 		})
@@ -140,6 +139,8 @@ func (e *employer) obey(req *Request) {
 		e.quit(nil)
 	case req.Noise != nil:
 		e.setNoise(*req.Noise)
+	case req.Witness != nil:
+		err = e.startWitness(req.Witness)
 	case req.Reserve > 0:
 		reply.Addrs, err = e.reserve(req.Reserve)
 	case req.Start != nil:

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/lab/cloud"
 	"larkspur/internal/lab/noise"
 	"larkspur/internal/lab/scenario"
+	"larkspur/internal/lab/witness"
 	"larkspur/internal/node"
 )
 
@@ -25,6 +26,8 @@ type Request struct {
 	Ledger    string       `json:"ledger,omitempty"` // the name of the cloud whose ledger to read
 	Rows      *Extract     `json:"rows,omitempty"`
 	End       bool         `json:"end,omitempty"` // the run is over
+
+	Witness *witness.Order `json:"witness,omitempty"`
 }
 
 // Carry has a host join a cloud, and run the workers that it places there.
@@ -93,7 +96,6 @@ type Reply struct {
 	Usage  map[node.Role]Usage `json:"usage,omitempty"`
 	Busy   time.Duration       `json:"busy,omitempty"` // see proc.HostTime
 	Stolen time.Duration       `json:"stolen,omitempty"`
-	Stalls []Stall             `json:"stalls,omitempty"` // since the last measurement
 	Ledger []cloud.Entry       `json:"ledger,omitempty"`
 	Now    time.Duration       `json:"now,omitempty"` // on the ledger's clock
 	Rows   []byte              `json:"-"`             // the event's cargo; empty at the end
