@@ -161,3 +161,16 @@ func TestTheDocumentedPythonReader(t *testing.T) {
 		t.Errorf("got %s, %v; want %s", out, err, want)
 	}
 }
+
+func TestOnlyStallsThatMatterAreKept(t *testing.T) {
+	const ms, zero = time.Millisecond, time.Hour
+	stall := func(name string, at, until time.Duration) record.Stall {
+		return record.Stall{At: zero + at*ms, Until: zero + until*ms, Node: name}
+	}
+	got := record.Notable(&small().Run, zero, []record.Stall{
+		stall("d0", 115, 130), stall("d1", 110, 135), stall("d0", 100, 120), stall("d0", 200, 229), stall("d0", -900, -100),
+	})
+	if want := []record.Stall{{At: 100 * ms, Until: 130 * ms, Node: "d0"}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
