@@ -1,0 +1,141 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"larkspur/internal/lab/tiny"
+)
+
+// partition relays connections to an address, and holds their bytes and closes up while it is locked.
+type partition struct{ sync.RWMutex }
+
+type heldWriter struct {
+	io.Writer
+	*partition
+}
+
+func (w heldWriter) Write(b []byte) (int, error) {
+	w.RLock()
+	defer w.RUnlock()
+	return w.Writer.Write(b)
+}
+
+func (p *partition) before(t *testing.T, addr string) string {
+	t.Helper()
+	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = l.Close() })
+	relay := func(to, from net.Conn) {
+		_, _ = io.Copy(heldWriter{to, p}, from)
+		p.RLock()
+		defer p.RUnlock()
+		_ = to.Close()
+	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			if far, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr); err == nil {
+				go relay(near, far)
+				go relay(far, near)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+// stockClients each open a connection, and return what sends an ID on it and reports whether it got a response.
+var stockClients = map[string]func(*testing.T, tiny.Dispatcher) func(id string) bool{
+	"REST": func(t *testing.T, d tiny.Dispatcher) func(string) bool {
+		c := &http.Client{Transport: &http.Transport{}}
+		return func(id string) bool {
+			code, _ := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 0))
+			return code != 0 && code != http.StatusServiceUnavailable && code != http.StatusConflict
+		}
+	},
+	"gRPC": func(t *testing.T, d tiny.Dispatcher) func(string) bool {
+		service := dialGRPC(t, d, insecure.NewCredentials())
+		return func(id string) bool {
+			_, err := service.ModelInfer(t.Context(), message(id))
+			return status.Code(err) != codes.Unavailable && status.Code(err) != codes.AlreadyExists
+		}
+	},
+	"stream": func(t *testing.T, d tiny.Dispatcher) func(string) bool {
+		stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return func(id string) bool {
+			_ = stream.Send(message(id))
+			r, err := stream.Recv()
+			return err == nil && r.GetErrorMessage() == ""
+		}
+	},
+}
+
+func TestARequestThatWaitedOutAPartitionIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{})
+	var all sync.WaitGroup
+	for name, dial := range stockClients {
+		p, d := new(partition), c.Dispatchers[0]
+		d.HTTP, d.GRPC = p.before(t, d.HTTP), p.before(t, d.GRPC)
+		send, direct := dial(t, d), dial(t, c.Dispatchers[1])
+		all.Go(func() {
+			if !send(name + " first") {
+				t.Errorf("%s: no response before the partition", name)
+			}
+			// Silence alone, for as long as the partition will last, spoils nothing.
+			if time.Sleep(2200 * time.Millisecond); !send(name + " idle") {
+				t.Errorf("%s: no response after an idle time", name)
+			}
+			p.Lock()
+			time.AfterFunc(2200*time.Millisecond, p.Unlock)
+			if send(name + " held") {
+				t.Errorf("%s: the request was accepted after the partition", name)
+			}
+			if !direct(name + " held") {
+				t.Errorf("%s: its retry got no response", name)
+			}
+		})
+	}
+	all.Wait()
+}
+
+func TestAConnectionIsNotReusedAfterASlowAnswer(t *testing.T) {
+	t.Parallel()
+	d := tiny.Start(t, tiny.Options{CallTime: 2 * time.Second}).Dispatchers[0]
+	c := &http.Client{Transport: &http.Transport{}}
+	for _, id := range []string{"a", "b"} {
+		if code, text := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 20*time.Second)); code != http.StatusOK {
+			t.Errorf("%s: got %d %s", id, code, text)
+		}
+	}
+}
+
+func TestGeneratedIDsNeedNoRegistrarAndCannotBeSentBack(t *testing.T) {
+	c := tiny.Start(t, tiny.Options{})
+	d := c.Dispatchers[0]
+	for _, r := range c.Registrars {
+		r.Kill()
+	}
+	expect(t, d, inferPath, body("a", 0), 503, "unavailable")
+	code, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("", 0))
+	var answer struct {
+		ID string `json:"id"`
+	}
+	if err := json.Unmarshal([]byte(text), &answer); err != nil || code != http.StatusOK || answer.ID == "" {
+		t.Fatalf("got %d %s", code, text)
+	}
+	expect(t, c.Dispatchers[1], inferPath, body(answer.ID, 0), 409, "generated")
+}
