@@ -14,6 +14,8 @@ const (
 type buffers struct {
 	raw, plain []byte // what one read brought, and the same decrypted
 	spare      [][]byte
+	// partialGrowth is the bytes taken for unfinished frames since they were last counted.
+	partialGrowth int
 }
 
 func scratch(b *[]byte) []byte {

@@ -128,7 +128,8 @@ func (c *conn) deliver(data []byte) {
 		if len(c.in) > 0 || frame.Length(data) > len(data) {
 			// The buffer grows with what has arrived, not with what is announced, which costs a peer nothing.
 			n := min(len(data), frame.Length(c.in)-len(c.in))
-			c.in, data = append(l.orSpare(c.in), data[:n]...), data[n:]
+			c.extend(data[:n])
+			data = data[n:]
 			if size := frame.Length(c.in) - frame.Header; size > node.MaxFrame {
 				c.fail(fmt.Errorf("a frame of %d bytes is over the limit of %d", size, node.MaxFrame))
 			}
