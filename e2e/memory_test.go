@@ -6,6 +6,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -40,16 +43,18 @@ const (
 	controllerCap = 768 << 20
 )
 
-// capped is the processes of one role, which the kernel denies any memory past a cap.
+// capped is the processes of one role, with a cap on their resident memory, and a kernel limit just above it.
 type capped struct {
 	*testing.T
-	pids []int
+	pids  []int
+	bytes uint64
 }
 
 func (c cluster) capMemory(role string, bytes uint64) capped {
-	p := capped{c.T, c.processes(role)}
+	p := capped{c.T, c.processes(role), bytes}
+	mapped := bytes * 4 / 3 // the kernel's limit also counts the gaps in the heap, which take no memory
 	for _, pid := range p.pids {
-		if err := unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: bytes, Max: bytes}, nil); err != nil {
+		if err := unix.Prlimit(pid, unix.RLIMIT_DATA, &unix.Rlimit{Cur: mapped, Max: mapped}, nil); err != nil {
 			c.Fatal(err)
 		}
 	}
@@ -79,6 +84,9 @@ func (p capped) survive(what string, senders int, want string, send func() strin
 		peak = max(peak, kB>>10)
 	}
 	p.Logf("%-28s x%-5d %5.2f s, peak %4d MiB", what, senders, time.Since(began).Seconds(), peak)
+	if uint64(peak)<<20 > p.bytes {
+		p.Errorf("%s: over the cap of %d MiB", what, p.bytes>>20)
+	}
 	wanted := regexp.MustCompile(want)
 	for _, got := range answers {
 		if !wanted.MatchString(got) {
@@ -165,8 +173,9 @@ func TestDispatcherStaysUnderItsMemoryCap(t *testing.T) {
 		size    = gateway.MaxBodyBytes - 1000
 		numbers = 4 << 20 // as many as the largest query has
 		senders = 48      // whose bodies alone would fill the cap
-		// A server that refuses a REST body may hang up before its sender has read why.
-		orFull = "|unavailable: |connection reset|broken pipe|closed"
+		// A server that refuses a REST body may hang up before its sender has read why. One that a small host has
+		// stalled closes its connections.
+		orFull = "|unavailable: |code = Unavailable|EOF|connection reset|broken pipe|closed"
 	)
 	c := user{t, t.TempDir()}.startCluster()
 	p := c.capMemory("dispatcher", dispatcherCap)
@@ -180,6 +189,7 @@ func TestDispatcherStaysUnderItsMemoryCap(t *testing.T) {
 	p.survive("compressed", senders/2, "numbers"+orFull, c.unary(infer, varints, grpc.UseCompressor("gzip")))
 	p.survive("another method", senders, "ResourceExhausted", c.unary(pb.GRPCInferenceService_ServerLive_FullMethodName, tensors))
 	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	var conns [8]*grpc.ClientConn
 	for i := range conns {
 		conns[i] = c.dialGRPC()
@@ -191,7 +201,6 @@ func TestDispatcherStaysUnderItsMemoryCap(t *testing.T) {
 	}
 	p.survive("streams", senders, "fields"+orFull, onAnyConn(tensors))
 	p.survive("thousands of streams", 6000, "fields"+orFull, onAnyConn(tensors[:512<<10]))
-	cancel()
 
 	url := c.inferURL()
 	list := func(head, item, tail string, n int) []byte { return []byte(head + strings.Repeat(item, n) + tail) }
@@ -201,6 +210,25 @@ func TestDispatcherStaysUnderItsMemoryCap(t *testing.T) {
 	p.survive("JSON numbers that are decoded", senders, "shape"+orFull, post(url, list(`{"inputs":[{"datatype":"INT64","data":[`, "0,", "0]}]}", numbers)))
 	p.survive("compressed JSON", 1000, "fields"+orFull, post(url, gzipped(nulls), "Content-Encoding", "gzip"))
 	p.survive("binary", senders, "^400"+orFull, post(url, append([]byte(head), make([]byte, size)...), oip.LengthHeader, strconv.Itoa(len(head))))
+
+	// The streams are still open. Now nearly every connection that is left is taken too, and starts a request.
+	for addr, start := range map[string]string{
+		c.Dispatchers[0].GRPC: http2.ClientPreface + "\x00\x00\x00\x04\x00\x00\x00\x00\x00", // and empty settings
+		c.Dispatchers[0].HTTP: "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: a\r\nContent-Length: 1000000\r\nA: " + strings.Repeat("a", 15_000) + "\r\n\r\n",
+	} {
+		for range gateway.MaxConns - 2*senders {
+			conn, err := net.Dial("tcp", addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			context.AfterFunc(ctx, func() { _ = conn.Close() })
+			_, _ = io.WriteString(conn, start) // it may have been turned away
+		}
+	}
+	p.survive("all of it, on 8,000 connections", senders, "fields"+orFull, func() string {
+		return c.unary(infer, tensors)() + post(url, nulls)()
+	})
+	cancel()
 	c.await("a query to be answered", func() bool { return c.infer(smallQuery) == http.StatusOK })
 }
 
