@@ -182,7 +182,10 @@ func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) erro
 
 // unscored handles a call that has no scores. A query gets one more try after a failure, in case it is the cause.
 func (w *worker) unscored(now time.Duration, c *call, r *wire.Result) {
-	if r.End == wire.Rejected && len(c.parts) > 0 {
+	if r.End == wire.Rejected {
+		if len(c.parts) == 0 {
+			w.d.sample.rows.Count = 0 // a rejected probe measures nothing, so the next query must replace it
+		}
 		w.isolate(now, c.parts, r.Body)
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -181,6 +182,32 @@ func TestQueriesOfAVersionThatDiesStartAgainOnAnother(t *testing.T) {
 	for name, s := range r.summaries {
 		if s.Waiting+s.InFlight != 0 {
 			t.Errorf("at rest, %s has %d queries and %d calls open", name, s.Waiting, s.InFlight)
+		}
+	}
+}
+
+func TestHedgesAndRestartsNeverMixVersions(t *testing.T) {
+	for seed := range uint64(4) {
+		r, pool := newRig(t, nil), map[string]int{"accel": 2, "mid": 2, "small": 8}
+		names := r.addBackends(pool, 0, func(_ node.Env, b *machine.Backend) worker.Backend { return b })
+		names = append(names, r.addBackends(pool, 100, func(_ node.Env, b *machine.Backend) worker.Backend { return upgraded{b} })...)
+		products, random := r.byVersion(), rand.New(rand.NewPCG(seed, 1))
+		r.play(1000, func() {
+			// Runs of machines freeze together, often all that a cell has of one version.
+			for range 30 {
+				first := random.IntN(len(names))
+				frozen := names[first:min(len(names), first+1+random.IntN(12))]
+				for _, name := range frozen {
+					r.nodes[name].Pause()
+				}
+				r.world.RunFor(time.Duration(5+random.IntN(150)) * time.Millisecond)
+				for _, name := range frozen {
+					r.nodes[name].Resume()
+				}
+			}
+		}, 0)
+		if products["1"] == 0 || products["2"] == 0 {
+			t.Errorf("seed %d: the versions scored %v products", seed, products)
 		}
 	}
 }

@@ -30,6 +30,11 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Result{ID: 1, Arrived: 2, Started: 3, Finished: 4, Body: []byte("abcd")}).Send(&c)
 	f.Add(c.body)
+	wide := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: wire.FP64, Features: 1}, Data: rows.Data}
+	(&wire.Call{Parts: []wire.Rows{wide}}).Send(&c)
+	f.Add(c.body)
+	(&wire.Reply{Tag: 1, Model: wire.Model{Name: "m", Version: "12", Real: true, Scores: wire.FP64}, Body: []byte("abcdefgh")}).Send(&c, 0)
+	f.Add(c.body)
 	(&wire.Status{Echo: 1, Weight: 2}).Send(&c)
 	f.Add(c.body)
 	(&wire.Claim{Key: 1, Copy: 2, By: 3}).Send(&c)
