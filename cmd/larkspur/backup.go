@@ -43,5 +43,8 @@ func (c *restoreCommand) Run() error {
 	r, err := admin.Restore(admin.RestoreOptions{File: c.File, Dir: c.Dir, Members: c.Members, Force: c.Force, Now: time.Now()})
 	return c.print(r, err, func(t table) {
 		t.row("Restored version %d as version %d. Start all %d controllers; the others copy this one.", r.From, r.Version, r.Members)
+		if r.SetAside != "" {
+			t.row("The folder's log was damaged, and is now %s.", r.SetAside)
+		}
 	})
 }

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	backupFormat = 1
+	backupFormat = 2
 	// maxBackup bounds a backup's file, in bytes. Its state has to fit in one frame between controllers.
 	maxBackup = 2 * node.MaxFrame
+	// maxAhead is how far a version may be ahead of the time in milliseconds before the clock is blamed: an hour.
+	maxAhead = 3_600_000
 )
 
 // Backup is everything that the controllers have saved. It holds no credentials.
@@ -27,16 +29,48 @@ type Backup struct {
 	Format  int    `json:"format"`
 	Members int    `json:"controllers"`
 	Version uint64 `json:"version"`
-	SHA256  string `json:"sha256"` // of State
+	SHA256  string `json:"sha256"` // of the other fields; in format 1, of State alone
 	State   []byte `json:"state"`
 }
 
 func newBackup(members int, version uint64, state []byte) Backup {
-	return Backup{backupFormat, members, version, fmt.Sprintf("%x", sha256.Sum256(state)), state}
+	b := Backup{Format: backupFormat, Members: members, Version: version, State: state}
+	b.SHA256 = b.sum()
+	return b
+}
+
+func (b *Backup) sum() string {
+	var covered []byte
+	if b.Format > 1 {
+		covered = fmt.Appendf(nil, "%d %d %d\n", b.Format, b.Members, b.Version)
+	}
+	return fmt.Sprintf("%x", sha256.Sum256(append(covered, b.State...)))
+}
+
+// check finds damage. A backup of format 1 has no checksum of its version and its number of controllers, so the first
+// is compared with the state's, and the second is printed by a restore.
+func (b *Backup) check() error {
+	if b.Format < 1 || b.Format > backupFormat {
+		return fmt.Errorf("has format %d, and this version of larkspur reads backups up to format %d", b.Format, backupFormat)
+	}
+	if b.SHA256 != b.sum() {
+		return errors.New("is damaged: its checksum is wrong")
+	}
+	_, held, err := control.Replay(new(consensus.Found(1, 1, b.State)))
+	if err == nil && held.Number != b.Version {
+		err = fmt.Errorf("it says version %d, and holds version %d", b.Version, held.Number)
+	}
+	if err != nil {
+		return fmt.Errorf("is damaged: %w", err)
+	}
+	return nil
 }
 
 // Write replaces a file with the backup, or leaves it as it was.
 func (b *Backup) Write(path string) error {
+	if err := b.check(); err != nil {
+		return fmt.Errorf("the backup %w", err)
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err
@@ -65,10 +99,9 @@ func readBackup(path string) (Backup, error) {
 		return b, fmt.Errorf("%s isn't a backup: it is over %d MiB", path, maxBackup>>20)
 	case err != nil:
 		return b, fmt.Errorf("%s isn't a backup: %w", path, err)
-	case b.Format != backupFormat:
-		return b, fmt.Errorf("%s has format %d, and this version of larkspur reads backups of format %d", path, b.Format, backupFormat)
-	case b.SHA256 != newBackup(b.Members, b.Version, b.State).SHA256:
-		return b, fmt.Errorf("%s is damaged: its checksum is wrong", path)
+	}
+	if err := b.check(); err != nil {
+		return b, fmt.Errorf("%s %w", path, err)
 	}
 	return b, nil
 }
@@ -87,6 +120,8 @@ type Restored struct {
 	From    uint64 `json:"from_version"`
 	Version uint64 `json:"version"`
 	Members int    `json:"controllers"`
+	// SetAside is where the folder's own log was moved to, if it was damaged.
+	SetAside string `json:"set_aside,omitempty"`
 }
 
 // Restore makes a folder the start of a new history, which the other controllers copy when they start.
@@ -109,12 +144,16 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 		return r, err
 	}
 	defer func() { err = errors.Join(err, disk.Close()) }()
+	var state []byte
+	var own control.Version
 	log, err := disk.Load()
-	if err != nil {
-		return r, err
+	if err == nil {
+		state, own, err = control.Replay(&log)
 	}
-	state, own, err := control.Replay(&log)
+	damaged := errors.Is(err, consensus.ErrDamaged) && opts.File != ""
 	switch {
+	case damaged:
+		log, own = consensus.State{}, control.Version{}
 	case err != nil:
 		return r, err
 	case opts.File == "" && own.Number == 0:
@@ -125,15 +164,22 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 		return r, fmt.Errorf("%s holds version %d, and the backup only %d: leave the file out to keep the later one, or pass --force",
 			opts.Dir, own.Number, source.Version)
 	}
-	r = Restored{From: source.Version, Version: uint64(max(opts.Now.UnixMilli(), 0)), Members: cmp.Or(opts.Members, source.Members)}
+	epoch := uint64(max(opts.Now.UnixMilli(), 0))
+	// A version can be ahead of the clock, for some minutes after the controllers have skipped numbers.
+	r = Restored{From: source.Version, Version: max(epoch, source.Version+1, own.Number+1), Members: cmp.Or(opts.Members, source.Members)}
 	if r.Members < 1 {
 		return r, fmt.Errorf("a cluster can't have %d controllers", r.Members)
 	}
-	if r.Version <= max(source.Version, own.Number, log.Term) {
+	if epoch <= log.Term || r.Version > epoch+maxAhead {
 		return r, fmt.Errorf("this host's clock, %s, is behind an earlier restore's", opts.Now.Format(time.RFC3339))
 	}
 	if state, err = control.Renumber(source.State, r.Version); err != nil {
 		return r, err
 	}
-	return r, disk.Save(consensus.Found(r.Members, r.Version, state))
+	if damaged {
+		if r.SetAside, err = disk.SetAside(); err != nil {
+			return r, err
+		}
+	}
+	return r, disk.Save(consensus.Found(r.Members, epoch, state))
 }

@@ -2,17 +2,18 @@ package cloud
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"larkspur/internal/catalog"
 	"larkspur/internal/config"
+	"larkspur/internal/durable"
 	"larkspur/internal/provider"
 )
 
@@ -63,52 +64,46 @@ func (m *Memory) Append(entries []Entry) error {
 	return nil
 }
 
+// The file is a durable.File with one line of JSON for each Append. Plain lines, unlike a database, can be read while the
+// cloud runs. Format 1 had the same lines without the header, and so without a checksum.
 const (
 	ledgerFile   = "ledger.jsonl"
-	ledgerFormat = 1
+	ledgerFormat = 2
+	format1Start = `{"format":1,"entries":`
 )
 
-// batch is one line of the file. Plain lines, unlike a database, can be read while the cloud runs.
+// batch is one line of the file.
 type batch struct {
 	Format  int     `json:"format"`
 	Entries []Entry `json:"entries"`
 }
 
 // File is a Store in a folder.
-type File struct {
-	f   *os.File
-	end int64 // of the last whole line
-}
+type File struct{ file *durable.File }
 
-// OpenFile opens the ledger in dir, and creates both if need be. Only one process can have it open.
+// OpenFile locks dir for a ledger, and creates it if need be.
 func OpenFile(dir string) (*File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(filepath.Join(dir, ledgerFile), os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := durable.Open(dir, ledgerFile, ledgerFormat)
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, errors.Join(fmt.Errorf("%s is in use by another cloud: %w", f.Name(), err), f.Close())
-	}
-	d, err := os.Open(dir)
-	if err == nil {
-		err = errors.Join(d.Sync(), d.Close())
-	}
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return &File{f: f}, nil
+	return &File{file}, nil
 }
 
-// Close closes the file.
-func (s *File) Close() error { return s.f.Close() }
+// Close releases the folder.
+func (s *File) Close() error { return s.file.Close() }
 
-// Load implements Store. It must be called before Append.
-func (s *File) Load() (entries []Entry, err error) {
-	entries, s.end, err = readLedger(s.f.Name())
-	return entries, err
+// Load implements Store. It must be called before Append, and migrates a ledger of format 1. A damaged ledger is left
+// as it is: nothing else knows what is rented, so only an operator can choose to go on without it.
+func (s *File) Load() ([]Entry, error) {
+	entries, lines, err := readLedger(s.file.Path())
+	switch {
+	case errors.Is(err, durable.ErrDamaged):
+		return nil, fmt.Errorf("%w. Put a good copy in its place, or move it away to start with no machines", err)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	return entries, s.file.Replace(lines)
 }
 
 // Append implements Store.
@@ -117,41 +112,43 @@ func (s *File) Append(entries []Entry) error {
 	if err != nil {
 		return err
 	}
-	n, err := s.f.WriteAt(append(line, '\n'), s.end)
-	if err == nil {
-		err = s.f.Sync()
-	}
-	if err != nil {
-		return errors.Join(err, s.f.Truncate(s.end))
-	}
-	s.end += int64(n)
-	return nil
+	return s.file.Append(append(line, '\n'))
 }
 
 // ReadLedger reads the ledger in dir, whether or not a cloud is running on it.
 func ReadLedger(dir string) ([]Entry, error) {
-	entries, _, err := readLedger(filepath.Join(dir, ledgerFile))
+	path := filepath.Join(dir, ledgerFile)
+	entries, _, err := readLedger(path)
+	if errors.Is(err, durable.ErrDamaged) { // a running cloud may have been rewriting the header
+		entries, _, err = readLedger(path)
+	}
 	return entries, err
 }
 
-func readLedger(path string) (entries []Entry, end int64, err error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, 0, err
+// readLedger returns a ledger's entries, and the lines that hold them.
+func readLedger(path string) (entries []Entry, lines []byte, err error) {
+	if lines, err = os.ReadFile(path); err != nil {
+		return nil, nil, err
 	}
-	// A last line without its newline was cut short by a crash, so its call was never answered.
-	data = data[:bytes.LastIndexByte(data, '\n')+1]
+	if bytes.HasPrefix(lines, []byte(format1Start)) {
+		// A last line without its newline was cut short by a crash, so its call was never answered.
+		lines = lines[:bytes.LastIndexByte(lines, '\n')+1]
+	} else if lines, err = durable.Content(lines, ledgerFormat); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
 	n := 0
-	for line := range bytes.Lines(data) {
+	for line := range bytes.Lines(lines) {
 		n++
 		var b batch
-		if err := json.Unmarshal(line, &b); err != nil {
-			return nil, 0, fmt.Errorf("%s:%d: %w", path, n, err)
+		strict := json.NewDecoder(bytes.NewReader(line))
+		strict.DisallowUnknownFields()
+		if err := strict.Decode(&b); err != nil || !json.Valid(line) {
+			return nil, nil, fmt.Errorf("%s:%d: %w: %w", path, n, durable.ErrDamaged, cmp.Or(err, errors.New("two lines have run together")))
 		}
-		if b.Format != ledgerFormat {
-			return nil, 0, fmt.Errorf("%s:%d: the ledger has format %d, and this build reads %d", path, n, b.Format, ledgerFormat)
+		if b.Format < 1 || b.Format > ledgerFormat {
+			return nil, nil, fmt.Errorf("%s:%d: %w: there is no format %d", path, n, durable.ErrDamaged, b.Format)
 		}
 		entries = append(entries, b.Entries...)
 	}
-	return entries, int64(len(data)), nil
+	return entries, lines, nil
 }
