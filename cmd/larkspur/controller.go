@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 
 	"larkspur/internal/admin"
 	"larkspur/internal/consensus"
@@ -49,6 +50,9 @@ type leaderLine struct {
 }
 
 func (c *controllerCommand) Run(ctx context.Context) (err error) {
+	// The planner keeps every core that it is given busy for seconds, and the host may have dispatchers or workers too.
+	// A quarter is enough, since a round that can't wait for it makes do without.
+	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/4))
 	opts, err := c.firstVersion()
 	if err != nil {
 		return err
@@ -113,10 +117,6 @@ func (c *controllerCommand) firstVersion() (control.Options, error) {
 			return control.Options{}, err
 		}
 		dispatchers = first.Dispatchers
-	} else if c.Cloud != "" {
-		// A process's first plan takes seconds. Recovery mustn't wait for that, and nor should this controller's
-		// first round as the leader, so it fills the planner's cache meanwhile.
-		go func() { _, _ = s.Plan(name) }()
 	}
 	return control.Options{Dispatchers: dispatchers, Initial: play.Settings(s, name, c.Registrars)}, nil
 }
