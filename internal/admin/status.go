@@ -13,7 +13,7 @@ import (
 const shownVersions = 50
 
 func (s *Service) self() telemetry.Controller {
-	m := s.Member().Status()
+	m := s.Status()
 	return telemetry.Controller{Name: s.env.Self().Name, Term: m.Term, Leading: m.Leading, Recovering: m.Recovering}
 }
 

@@ -36,8 +36,8 @@ const (
 type recovery struct {
 	m       *Member
 	disk    State
-	best    State  // the most up-to-date log so far that can be trusted
-	term    uint64 // the highest that anyone has reported
+	best    State  // the most up-to-date log of this round that can be trusted
+	term    uint64 // the highest that anyone has reported in this round
 	round   uint64
 	answers survey
 	check   *crossCheck // nil unless the disk is unverified
@@ -79,10 +79,14 @@ func (r *recovery) trust(disk State) {
 	}
 }
 
-// newRound drops the answers so far, and asks everyone again.
+// newRound forgets all that the member has heard, and asks everyone again.
 func (r *recovery) newRound() {
 	r.round++
 	clear(r.answers)
+	r.best, r.term = State{}, 0
+	if r.check == nil {
+		r.trust(r.disk)
+	}
 	r.ask()
 }
 

@@ -5,6 +5,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 
 // Options configure a Controller. Callbacks may be nil.
 type Options struct {
-	// Consensus configures the Raft member. New sets its Machine. Its Accept gets the peers that are neither
+	// Consensus configures the Raft member. New sets its Machine and Audit. Its Accept gets the peers that are neither
 	// controllers nor dispatchers.
 	Consensus consensus.Options
 	// Provider rents the machines. Without one, the cluster runs on the operator's own.
@@ -38,7 +39,11 @@ type Controller struct {
 	opts   Options
 	state  state
 	member *consensus.Member
-	leader *leader // nil unless this member leads
+	term   uint64 // the latest that it knows of
+	// While this member leads the log, it first calls the roll if need be, and then has a leader, unless it has halted.
+	rollCall *rollCall
+	leader   *leader
+	halting  bool // it has proposed to halt
 
 	understudy *understudy
 	editedAt   map[uint64]time.Duration // when it applied each version in state.SetIn
@@ -65,9 +70,13 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	}
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
 	c.understudy = newUnderstudy(c)
-	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
+	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
+	raft.Audit = func(log *consensus.State) ([]byte, error) {
+		snapshot, _, err := Replay(log)
+		return snapshot, err
+	}
 	var err error
 	if c.member, err = consensus.New(env, raft); err != nil {
 		return nil, err
@@ -97,9 +106,10 @@ func (c *Controller) History() []Version { return slices.Clone(c.state.history) 
 // Snapshot encodes the configuration, for a backup. Renumber reads it.
 func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
 
-// Status returns this controller's standing.
+// Status returns this controller's standing. If the controllers have halted, Recovering says why.
 func (c *Controller) Status() Status {
 	s := Status{Status: c.member.Status()}
+	s.Recovering = cmp.Or(s.Recovering, c.state.halted())
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = l.account.rate, l.account.settled
 		s.Dispatchers = map[string]uint64{}
@@ -118,17 +128,40 @@ func (c *Controller) Status() Status {
 func (c *Controller) Stop(done func()) { c.member.Stop(done) }
 
 func (c *Controller) changed(s consensus.Status) {
-	if c.leader != nil && (!s.Leading || s.Term != c.leader.term) {
-		c.leader.resign()
-		c.leader = nil
+	if !s.Leading || s.Term != c.term {
+		c.leaveOffice()
 	}
-	if s.Leading && c.leader == nil {
-		c.leader = newLeader(c, s.Term)
-	}
+	c.term = s.Term
+	c.takeOffice()
 	if c.opts.Consensus.OnChange != nil {
 		c.opts.Consensus.OnChange(s)
 	}
 }
+
+// inOffice reports whether this controller leads, or is about to.
+func (c *Controller) inOffice() bool { return c.leader != nil || c.rollCall != nil }
+
+func (c *Controller) takeOffice() {
+	switch {
+	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.loss != nil:
+	case c.member.MayHaveLostCommands():
+		c.rollCall = newRollCall(c)
+	default:
+		c.leader = newLeader(c, c.term)
+	}
+}
+
+func (c *Controller) leaveOffice() {
+	if c.leader != nil {
+		c.leader.resign()
+		c.leader = nil
+	}
+	if c.rollCall != nil {
+		c.rollCall.close()
+	}
+}
+
+func (c *Controller) halted() { c.env.Log().Error(c.state.halted()) }
 
 func (c *Controller) saved() {
 	c.understudy.arm()

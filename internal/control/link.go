@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 	"larkspur/internal/uplink"
 )
 
@@ -17,6 +18,7 @@ type link struct {
 	join       uplink.Join
 	// confirmed says that a majority has vouched for the leader since the join.
 	confirmed     bool
+	closed        bool
 	sent, version uint64 // the latest version sent, and the one in use
 }
 
@@ -30,6 +32,7 @@ func (k *link) Closed(node.Conn, error) {
 }
 
 func (k *link) leave() {
+	k.closed = true
 	if l := k.leader; l != nil {
 		l.links = slices.DeleteFunc(slices.Clone(l.links), func(other *link) bool { return other == k })
 	}
@@ -46,11 +49,11 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	var s config.Summary
 	var relayed uplink.Relayed
 	switch {
+	case kind == uplink.KindJoin && k.leader == nil && checked.ReadJSON(kind, body, &k.join) == nil && k.join.Name != "":
+		k.controller.greet(k)
 	case l == nil:
 		k.turnAway()
-	case kind == uplink.KindJoin && k.leader == nil && json.Unmarshal(body, &k.join) == nil && k.join.Name != "":
-		l.admit(k)
-	case kind == uplink.KindSummary && k.sent > 0 && json.Unmarshal(body, &s) == nil:
+	case kind == uplink.KindSummary && k.sent > 0 && uplink.ReadSummary(body, &s) == nil:
 		k.version = s.Version
 		k.conn.Reserve(uplink.KindAck, 0, 0)
 		l.hear(k.join.Name, &s)
@@ -59,6 +62,21 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	default:
 		l.env.Log().Warn("bad frame from a dispatcher", "peer", k.conn.Peer().Name, "kind", kind)
 		k.turnAway()
+	}
+}
+
+// greet checks the version that a joining dispatcher has used, and passes the join on to the leader, if there is one.
+func (c *Controller) greet(k *link) {
+	switch {
+	case !c.inOffice():
+		k.turnAway()
+	case c.state.lacks(k.join.Used):
+		c.halt(loss{k.join.Name, k.join.Used.Version})
+		k.turnAway()
+	case c.rollCall != nil:
+		c.rollCall.hear(k)
+	default:
+		c.leader.admit(k)
 	}
 }
 
@@ -101,7 +119,7 @@ func (l *leader) enrol(d *draft) {
 // listed reports whether the saved version has a place for the link's dispatcher, in the roster or out of it.
 func (l *leader) listed(k *link) bool {
 	return k.sent > 0 || slices.Contains(l.state.Roster.Dispatchers, k.join.Dispatcher) ||
-		(!k.join.Fresh && slices.Contains(l.state.Retired, k.join.Name))
+		(k.join.Used.Version > 0 && slices.Contains(l.state.Retired, k.join.Name))
 }
 
 // publish sends the saved version to the dispatchers that lack it.
@@ -119,7 +137,7 @@ func (l *leader) publish() {
 			view = encode(l.state.View())
 		}
 		k.sent = l.state.Version.Number
-		copy(k.conn.Reserve(uplink.KindView, len(view), 0), view)
+		checked.Send(k.conn, uplink.KindView, view)
 	}
 }
 

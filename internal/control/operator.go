@@ -57,6 +57,10 @@ type request struct {
 // Change saves an edit, together with the pool and rating that follow from it. done is never called inside Change.
 // Its error wraps ErrInvalid or ErrConflict, or is consensus.ErrNotLeader or consensus.ErrInDoubt.
 func (c *Controller) Change(e Edit, dryRun bool, done func(Outcome, error)) {
+	if r := c.rollCall; r != nil {
+		r.edits = append(r.edits, func() { c.Change(e, dryRun, done) })
+		return
+	}
 	if c.leader == nil {
 		c.env.Post(func() { done(Outcome{}, consensus.ErrNotLeader) })
 		return

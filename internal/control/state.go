@@ -11,16 +11,25 @@ import (
 	"larkspur/internal/consensus"
 )
 
-// format is the version of the encoding of changes and snapshots.
-const format = 1
+// format is the version of the encoding of changes and snapshots. Format 1 lacks only fields that may be left out.
+//
+// A version's hash covers the bytes of its change as they were first encoded, and those are never encoded again. So a
+// field can be added without touching any earlier version's hash.
+const format = 2
 
 // historyLength is how many versions are remembered.
 const historyLength = 256
 
 // change is the difference between one version and the next: a command in the log.
 type change struct {
-	Format   int            `json:"format"`
-	Base     uint64         `json:"base"` // the version that it changes
+	Format int    `json:"format"`
+	Base   uint64 `json:"base"` // the version that it changes
+	// Parent is the base's hash. A controller that has another has parted from the rest, and stops.
+	Parent string `json:"parent,omitempty"`
+	// Skip is how many version numbers to leave out.
+	Skip uint64 `json:"skip,omitempty"`
+	// Loss halts the controllers (rollcall.go). A change that has it makes no version.
+	Loss     *loss          `json:"loss,omitempty"`
 	Reason   string         `json:"reason"`
 	Settings *Settings      `json:"settings,omitempty"`
 	Rating   *Rating        `json:"rating,omitempty"`
@@ -38,10 +47,12 @@ type change struct {
 type state struct {
 	Config
 	// SetIn gives, by setting, the version in which an operator last set it (order.go).
-	SetIn   map[string]uint64
-	history []Version
-	onSaved func()
-	// onUnreadable is told of a command that this build can't read. To skip it would fork the versions.
+	SetIn             map[string]uint64
+	history           []Version
+	restored          uint64 // the version that the latest restore made
+	loss              *loss
+	onSaved, onHalted func()
+	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
 }
 
@@ -51,6 +62,8 @@ type snapshot struct {
 	Machines []Machine         `json:"machines"`
 	History  []Version         `json:"history"`
 	SetIn    map[string]uint64 `json:"set_in,omitempty"`
+	Restored uint64            `json:"restored,omitempty"`
+	Loss     *loss             `json:"loss,omitempty"`
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -61,7 +74,7 @@ func (c *Config) after(ch *change) (Version, error) {
 	if ch.Base != v.Number {
 		return v, errStale
 	}
-	v.Number, v.Hash, v.Reason = v.Number+1, "", ch.Reason
+	v.Number, v.Hash, v.Reason = v.Number+1+ch.Skip, "", ch.Reason
 	count := func(m Machine, n int) {
 		if m.inPool() {
 			v.Machines += n
@@ -94,8 +107,21 @@ func (s *state) Apply(command []byte) any {
 		s.onUnreadable(err)
 		return err
 	}
+	if s.loss == nil && ch.Loss != nil {
+		s.loss = ch.Loss
+		s.onHalted()
+	}
+	if s.loss != nil {
+		return consensus.ErrNotLeader
+	}
 	v, err := s.after(&ch)
 	if err != nil {
+		return err
+	}
+	if ch.Parent != "" && ch.Parent != s.Version.Hash {
+		err := fmt.Errorf("the hash chain is %w: version %d has hash %s here, and the next version follows %s",
+			consensus.ErrDamaged, ch.Base, s.Version.Hash, ch.Parent)
+		s.onUnreadable(err)
 		return err
 	}
 	sum := sha256.Sum256(append([]byte(s.Version.Hash), command...))
@@ -128,7 +154,7 @@ func (s *state) Apply(command []byte) any {
 
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	return encode(snapshot{format, s.Config, s.all(), s.history, s.SetIn})
+	return encode(snapshot{format, s.Config, s.all(), s.history, s.SetIn, s.restored, s.loss})
 }
 
 // Restore implements consensus.StateMachine.
@@ -137,7 +163,7 @@ func (s *state) Restore(data []byte) error {
 	if err := decode(data, &snap, &snap.Format); err != nil {
 		return err
 	}
-	s.Config, s.history, s.SetIn = snap.Config, snap.History, snap.SetIn
+	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
 	for _, m := range snap.Machines {
 		s.put(m)
 	}
@@ -147,16 +173,8 @@ func (s *state) Restore(data []byte) error {
 	return nil
 }
 
-// Replay returns the snapshot and the version that a controller's log leads to.
-func Replay(log *consensus.State) ([]byte, Version, error) {
-	var unreadable error
-	s := state{Config: newConfig(), onSaved: func() {}, onUnreadable: func(err error) { unreadable = err }}
-	err := log.Replay(&s)
-	return s.Snapshot(), s.Version, errors.Join(err, unreadable)
-}
-
 // Renumber turns a snapshot into the start of a restored cluster: the same configuration under a later version, which
-// must be above any that the old cluster may have saved. Machines that were only requested are dropped.
+// must be above any that the old cluster may have saved. Machines that were only requested are dropped, and a halt ends.
 func Renumber(data []byte, version uint64) ([]byte, error) {
 	s := state{onSaved: func() {}}
 	if err := s.Restore(data); err != nil {
@@ -174,7 +192,7 @@ func Renumber(data []byte, version uint64) ([]byte, error) {
 			ch.Remove = append(ch.Remove, m.Name)
 		}
 	}
-	s.Version.Number = ch.Base
+	s.Version.Number, s.restored, s.loss = ch.Base, version, nil
 	if err, failed := s.Apply(encode(ch)).(error); failed {
 		return nil, err
 	}
@@ -194,8 +212,8 @@ func decode(data []byte, v any, got *int) error {
 	if err := json.Unmarshal(data, v); err != nil {
 		return fmt.Errorf("reading the saved configuration: %w", err)
 	}
-	if *got != format {
-		return fmt.Errorf("the saved configuration has format %d, and this build reads %d", *got, format)
+	if *got < 1 || *got > format {
+		return fmt.Errorf("the saved configuration has format %d, and this build reads up to %d", *got, format)
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func Content(file []byte, format int) ([]byte, error) {
 	content, intact := bytes.CutPrefix(file, h.encode())
 	switch {
 	case err != nil || !intact || h.length < 0:
-		return nil, fmt.Errorf("%w: its header is unreadable", ErrDamaged)
+		return nil, fmt.Errorf("%w: it doesn't begin with a header of format %d", ErrDamaged, format)
 	case h.format != format:
 		return nil, fmt.Errorf("it has format %d, and this version of larkspur reads up to format %d", h.format, format)
 	case h.length > int64(len(content)):

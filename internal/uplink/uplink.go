@@ -2,14 +2,14 @@
 package uplink
 
 import (
-	"encoding/json"
 	"time"
 
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 )
 
-// Frame kinds between a dispatcher and a controller. The dispatcher dials.
+// Frame kinds between a dispatcher and a controller. The dispatcher dials. Those with a body are checked frames.
 const (
 	KindJoin    byte = iota + 48 // dispatcher: Join as JSON
 	KindSummary                  // dispatcher: config.Summary as JSON, from the first view on
@@ -23,15 +23,21 @@ const (
 // Join asks for a place in the roster.
 type Join struct {
 	config.Dispatcher
-	// Fresh says that the process has had no view yet. A dispatcher that was removed gets back in only then.
-	Fresh bool `json:"fresh,omitempty"`
+	// Used is zero while the process has had no view. A dispatcher that was removed gets back in only then.
+	Used Used `json:"used,omitzero"`
+}
+
+// Used names the latest version that a dispatcher has acted on, which the controllers must not have lost.
+type Used struct {
+	Version uint64 `json:"version"`
+	Hash    string `json:"hash"`
 }
 
 // SendView writes a view to a dispatcher.
-func SendView(c node.Conn, v *config.View) { node.SendJSON(c, KindView, v) }
+func SendView(c node.Conn, v *config.View) { checked.SendJSON(c, KindView, v) }
 
 // ReadSummary decodes the body of a KindSummary frame.
-func ReadSummary(body []byte, s *config.Summary) error { return json.Unmarshal(body, s) }
+func ReadSummary(body []byte, s *config.Summary) error { return checked.ReadJSON(KindSummary, body, s) }
 
 // SummaryEvery is the time between summaries.
 const SummaryEvery = 250 * time.Millisecond
@@ -53,12 +59,12 @@ type Options struct {
 
 // Link keeps one connection, to whichever controller leads.
 type Link struct {
-	env     node.Env
-	opts    Options
-	conn    node.Conn
-	next    int // index of the controller to dial next
-	joined  bool
-	version uint64
+	env    node.Env
+	opts   Options
+	conn   node.Conn
+	next   int // index of the controller to dial next
+	joined bool
+	used   Used
 	// silence gives up on the connection, or if there is none, dials.
 	silence, report node.Timer
 	relay           *relay
@@ -97,14 +103,14 @@ func (l *Link) dial() {
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
 	l.next = (l.next + 1) % len(l.opts.Controllers)
-	node.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.version == 0})
+	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.used})
 	l.silence.Set(l.env.Now() + patience)
 }
 
 func (l *Link) summarize(full bool) {
 	s := l.opts.Summarize(full)
 	s.Full = full
-	node.SendJSON(l.conn, KindSummary, s)
+	checked.SendJSON(l.conn, KindSummary, s)
 	l.report.Set(l.env.Now() + SummaryEvery)
 }
 
@@ -128,18 +134,18 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 
 func (l *Link) view(body []byte) {
 	v := new(config.View)
-	if err := json.Unmarshal(body, v); err != nil {
+	if err := checked.ReadJSON(KindView, body, v); err != nil {
 		l.env.Log().Warn("bad view from a controller", "err", err)
 		l.hangUp()
 		return
 	}
-	if v.Version < l.version {
-		l.env.Log().Warn("a controller offered an older version", "offered", v.Version, "using", l.version)
+	if v.Version < l.used.Version || v.Version == l.used.Version && v.Hash != l.used.Hash {
+		l.env.Log().Warn("a controller offered an older version, or another content", "offered", v.Version, "using", l.used.Version)
 		l.hangUp()
 		return
 	}
-	if v.Version > l.version {
-		l.version, l.relay.roster = v.Version, v.Roster.Dispatchers
+	if v.Version > l.used.Version {
+		l.used, l.relay.roster = Used{v.Version, v.Hash}, v.Roster.Dispatchers
 		l.opts.OnView(v)
 	}
 	if !l.joined && l.conn != nil { // OnView may have closed the link

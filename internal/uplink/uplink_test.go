@@ -1,7 +1,6 @@
 package uplink
 
 import (
-	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -27,8 +26,8 @@ func (c *controller) Frame(conn node.Conn, kind byte, body []byte) {
 	case c.version == 0:
 		conn.Reserve(KindNotLeader, 0, 0)
 	case kind == KindJoin:
-		node.SendJSON(conn, KindView, config.View{Version: c.version})
-	case json.Unmarshal(body, &s) == nil:
+		SendView(conn, &config.View{Version: c.version})
+	case ReadSummary(body, &s) == nil:
 		c.fulls = append(c.fulls, s.Full)
 		conn.Reserve(KindAck, 0, 0)
 	}
