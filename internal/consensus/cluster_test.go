@@ -18,6 +18,7 @@ type cluster struct {
 	peers     []string
 	seats     []*seat
 	unguarded bool
+	wrap      func(node.Env) node.Env // if set, it stands between each member and its node
 
 	history    []string       // version i+1's content, as first applied anywhere
 	leaders    map[uint64]int // by term
@@ -105,8 +106,12 @@ func (c *cluster) start(members ...int) {
 func (c *cluster) launch(i int, newCluster bool) {
 	s := c.seats[i]
 	s.node, s.versions = c.world.Start(node.Peer{Role: node.Controller, Name: c.peers[i]}), &versions{c: c}
+	var env node.Env = s.node
+	if c.wrap != nil {
+		env = c.wrap(env)
+	}
 	var err error
-	s.Member, err = New(s.node, Options{
+	s.Member, err = New(env, Options{
 		Peers: c.peers, Index: i, Disk: s.disk, Machine: s.versions, NewCluster: newCluster, unguarded: c.unguarded,
 		Serve:     func(_ json.RawMessage, reply func(json.RawMessage)) { reply(fmt.Append(nil, i)) },
 		OnFailure: func(err error) { c.violate("member %d failed: %v", i, err) },

@@ -48,7 +48,7 @@ func mustOpen(t *testing.T, dir string) *FileDisk {
 	return disk
 }
 
-func check(t *testing.T, errs ...error) {
+func check(t testing.TB, errs ...error) {
 	t.Helper()
 	for _, err := range errs {
 		if err != nil {

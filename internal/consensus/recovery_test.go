@@ -275,3 +275,74 @@ func TestNewClusterWaitsForEveryMember(t *testing.T) {
 	c.seats[2].node.Heal(0)
 	c.mustSave(1)
 }
+
+// B forgets that it has acknowledged version 2, and hears from C before C gets it. The leader saves it, loses its disk,
+// and only then answers B. Put together, those answers lack version 2, and B, D and E would be a majority without it.
+func TestAnswersFromDifferentMomentsDoNotCount(t *testing.T) {
+	for seed := uint64(1); seed <= 3; seed++ {
+		c := boot(t, seed, 5)
+		c.mustSave(1)
+		c.awaitAgreement()
+		l := c.leader()
+		b, third, d, e := (l+1)%5, (l+2)%5, (l+3)%5, (l+4)%5
+		sever := func(id, from int, to ...int) {
+			rule := cut.Rule{ID: id}
+			for _, i := range to {
+				rule.Peers = append(rule.Peers, node.Peer{Role: node.Controller, Name: c.peers[i]})
+			}
+			c.seats[from].node.Cut(rule)
+		}
+		sever(1, l, third)
+		sever(2, l, d, e)
+		saved := false
+		c.propose(l, func(err error) { saved = err == nil })
+		c.world.RunFor(20 * time.Millisecond)
+		c.kill(b)
+		c.seats[b].disk = new(MemoryDisk)
+		sever(3, l, b)
+		c.start(b)
+		c.world.RunFor(50 * time.Millisecond)
+		sever(4, third, b, d, e)
+		c.seats[l].node.Heal(1)
+		c.world.RunFor(50 * time.Millisecond)
+		c.kill(l)
+		c.seats[l].disk = new(MemoryDisk)
+		sever(5, third, l)
+		c.start(l)
+		c.world.RunFor(20 * time.Second)
+		if !saved || c.seats[b].joined() || c.leader() >= 0 {
+			t.Errorf("seed %d: version 2 saved: %v; B joined: %v; leader: %d", seed, saved, c.seats[b].joined(), c.leader())
+		}
+		c.seats[third].node.Heal(4)
+		c.seats[third].node.Heal(5)
+		c.mustSave(1)
+		c.awaitAgreement()
+		if len(c.history) != 3 {
+			t.Errorf("seed %d: versions %q, want three", seed, c.history)
+		}
+	}
+}
+
+func TestOnlyARestartOfAMajorityCastsDoubt(t *testing.T) {
+	for seed := range uint64(20) {
+		c := boot(t, seed, 5)
+		c.mustSave(1)
+		restart := func(members ...int) bool {
+			c.kill(members...)
+			c.start(members...)
+			c.awaitAgreement()
+			return c.seats[c.awaitLeader()].MayHaveLostCommands()
+		}
+		if l := c.leader(); restart(l, (l+1)%5) {
+			t.Errorf("seed %d: doubt after a minority restarted", seed)
+		}
+		c.mustSave(1)
+		// The next leader may be one of the two that stayed up, or may have restarted again since.
+		if l := c.leader(); !restart(l, (l+1)%5, (l+2)%5) || !restart(c.leader()) {
+			t.Errorf("seed %d: no doubt after a majority restarted", seed)
+		}
+		if c.mustSave(1); restart(c.leader()) {
+			t.Errorf("seed %d: the doubt outlasted a saved command", seed)
+		}
+	}
+}
