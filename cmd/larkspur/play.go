@@ -34,7 +34,7 @@ type clusterFlags struct {
 	Dispatchers int      `placeholder:"N" help:"Run this many dispatchers, whatever the scenario and the scale."`
 
 	ExpectedDelay  *time.Duration `placeholder:"D" help:"Plan for this much network time in a query's four hops together. Default: the scenario's, or 2ms."`
-	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of one hop's frames taking this much longer than usual."`
+	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of round trips to a worker taking this much longer than the quickest."`
 }
 
 // read reads the scenario and plans its first pool, so that a bad one fails before anything starts.

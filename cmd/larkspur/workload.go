@@ -14,7 +14,7 @@ func init() {
 type workloadCommand struct {
 	changeFlags
 	ExpectedDelay  *time.Duration `placeholder:"D" help:"Plan for at least this much network time in a query's four hops together."`
-	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of one hop's frames taking at least this much longer than usual."`
+	ExpectedJitter *time.Duration `placeholder:"D" help:"Plan for the slowest 1% of round trips to a worker taking at least this much longer than the quickest."`
 	AcceptMix      bool           `help:"Declare the measured sizes and deadlines, and release the machines that only the old ones needed."`
 }
 

@@ -16,7 +16,7 @@ type Workload struct {
 type Delay struct {
 	// Path is the usual time of the four hops together.
 	Path time.Duration `json:"path,omitempty"`
-	// Jitter is how much longer than usual the slowest hundredth of one hop's frames take, stalls of the hosts included.
+	// Jitter is how much longer than the quickest the slowest hundredth of round trips to a worker take, stalls included.
 	Jitter time.Duration `json:"jitter,omitempty"`
 }
 

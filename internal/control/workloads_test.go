@@ -232,10 +232,9 @@ func TestAClassThatTheDelayRulesOutLeavesTheOthersTheirRating(t *testing.T) {
 	s.Workload.Classes[0].Share = 0.99
 	r := loaded(t, s, 3000)
 	start := r.Now()
-	r.keepsItsPool(func() {
-		r.delay = everywhere(30*time.Millisecond, 0)
-		r.RunFor(10 * time.Second)
-	})
+	r.delay = everywhere(30*time.Millisecond, 0)
+	r.RunFor(20 * time.Second)
+	r.expect(r.count(cloud.Released) == 0 && len(r.rented("dear")) == 0, "the pool was changed for that class")
 	r.expect(len(r.saved().Workload.Classes) == 1 && r.lowestRating(start) > 2700, "the rating fell to %.0f", r.lowestRating(start))
 	r.delay = everywhere(2*time.Millisecond, 0)
 	r.await("the declared workload", 8*time.Second, func() bool { return reflect.DeepEqual(r.saved().Workload, s.Workload) })

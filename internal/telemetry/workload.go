@@ -17,7 +17,8 @@ type Workloads struct {
 type Workload struct {
 	MeanSize           float64 `json:"mean_size"` // products in a query
 	ShortestDeadlineMS float64 `json:"shortest_deadline_ms"`
-	// DelayMS is the usual time of a query's four hops together. JitterMS is how much longer the slowest 1% of hops take.
+	// DelayMS is the usual time of a query's four hops together. JitterMS is how much longer than the quickest the slowest
+	// 1% of round trips to a worker take.
 	DelayMS  float64 `json:"delay_ms"`
 	JitterMS float64 `json:"jitter_ms"`
 }
