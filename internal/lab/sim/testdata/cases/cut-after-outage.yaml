@@ -3,7 +3,6 @@ name: cut-after-outage
 catalog: small-quotas.yaml
 budget_usd_per_hour: 5
 demand_qps: 1000
-controllers: 5
 classes: [{name: ranking, share: 1, deadline: 60ms, sizes: [[200, 1]]}]
 load: [{at: 0s, qps: 300}, {at: 60s, qps: 300}]
 events:
