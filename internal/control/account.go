@@ -43,6 +43,8 @@ type account struct {
 	listed, settled   bool // a List has been answered in this term; the latest call has been answered
 	calling, renting  bool
 	reached, nextList time.Duration // when the cloud last replied, if only with an error
+	// answering is since when every call has been answered, while settled.
+	answering time.Duration
 	// ahead is the least by which the cloud's clock is ahead of ours.
 	ahead time.Duration
 	// lastRent is when the latest rent call was begun. A predecessor's were all begun before this term.
@@ -140,6 +142,9 @@ func (a *account) end(changed bool, err error) {
 			l.env.Log().Warn("a call to the cloud failed", "err", err)
 		}
 		a.nextList = l.env.Now() + retryAfter
+	}
+	if !a.settled {
+		a.answering = l.env.Now()
 	}
 	if !errors.Is(err, provider.ErrNoReply) {
 		a.reached = l.env.Now()

@@ -77,3 +77,13 @@ func TestANewLeaderKnowsWhenANoticeEndsWithoutTheCloud(t *testing.T) {
 	r.Run(began + 24*time.Second)
 	r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
 }
+
+func TestMachinesThatCannotBeReplacedMayComeBack(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	before := r.latest().RatedQPS
+	r.cloudNode.Kill()
+	r.frozen[r.rented("cheap")[0]] = true
+	r.RunFor(time.Minute)
+	clear(r.frozen)
+	r.await("the first rating", time.Second, func() bool { return r.latest().RatedQPS == before })
+}

@@ -20,6 +20,9 @@ const (
 type moves struct {
 	*situation
 	target plan.Plan
+	// floor is the limit of the lasting machines that served when the target was chosen, or after the latest release
+	// towards it. Capacity that has come up since then replaces as much again.
+	floor float64
 
 	rent []int
 	// What to give up: lasting machines that aren't serving, those that are, and warned ones.
@@ -28,7 +31,7 @@ type moves struct {
 
 func newMoves(s *situation, target plan.Plan) *moves {
 	n := len(s.Stock)
-	return &moves{s, target, make([]int, n), make([]int, n), make([]int, n), make([]int, n)}
+	return &moves{s, target, 0, make([]int, n), make([]int, n), make([]int, n), make([]int, n)}
 }
 
 // choose works out the moves. It makes before it breaks, unless money or a quota leaves no room for both.
@@ -36,9 +39,9 @@ func newMoves(s *situation, target plan.Plan) *moves {
 func choose(s *situation, previous *moves) *moves {
 	m := newMoves(s, plan.Plan{})
 	if previous != nil && reflect.DeepEqual(s.question(), previous.question()) {
-		m.target = previous.target
+		m.target, m.floor = previous.target, previous.floor
 	} else {
-		m.target = s.successor()
+		m.target, m.floor = s.successor(), m.limitLeft()
 	}
 	if s.Free < 0 {
 		return m // evict comes first
@@ -47,6 +50,9 @@ func choose(s *situation, previous *moves) *moves {
 	m.dropSpare()
 	if blocked > 0 && !m.any(func(k stock) bool { return k.Leaving > 0 || (k.OnTrial && k.Serving > 0) }) {
 		m.makeRoom(paid, blocked)
+	}
+	if slices.Max(m.dropServing) > 0 {
+		m.floor = m.limitLeft()
 	}
 	return m
 }
@@ -59,15 +65,27 @@ func (m *moves) none() bool {
 	return !slices.ContainsFunc(slices.Concat(m.rent, m.dropIdle, m.dropServing, m.dropWarned), func(n int) bool { return n > 0 })
 }
 
+// keepsAll reports whether a fixed demand needs every machine that serves, and even the target falls short of it.
+// None is then given up before its replacement is serving.
+func (m *moves) keepsAll() bool { return m.Settings.keepsDeclared() && m.target.Short }
+
 // rentWhatFits returns the price of what it rents, and of what the target needs beyond that.
 func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
+	standIn := false // a type that does more for its price is scarce
 	for _, i := range slices.Backward(m.dearFirst()) {
 		t, k := &m.Settings.Catalog.Types[i], m.Stock[i]
 		lack := m.wanted(i) - k.held()
-		if lack <= 0 || k.SoldOut {
+		if standIn = standIn || k.Scarce; lack <= 0 || k.SoldOut {
 			continue
 		}
-		n := min(lack, k.room(t, m.Free-paid))
+		free := m.Free - paid
+		if standIn && m.keepsAll() && free >= t.Price {
+			// One machine's price stays unspent, so that the first of these can be replaced once the better type is back.
+			if free -= t.Price; paid == 0 && len(m.pool(func(_ int, k stock) int { return k.held() })) == 0 {
+				free = max(free, t.Price) // but not at the cost of having none
+			}
+		}
+		n := min(lack, k.room(t, free))
 		m.rent[i] = n
 		paid += t.Price * money(n)
 		blocked += t.Price * money(lack-n)
@@ -102,27 +120,28 @@ type lot struct {
 	count  int
 	price  catalog.Money // of each
 	warned bool
+	scarce bool // they couldn't be rented again
 }
 
-// makeRoom gives up machines so that blocked rentals can go ahead. It starts with those that the demand doesn't need.
-// If those aren't enough, it lets the rating dip, one wave at a time.
+// makeRoom gives up machines so that blocked rentals can go ahead. It starts with those that the demand doesn't need,
+// or that have been replaced. If there are none, it lets the rating dip, one wave at a time.
 func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	var warned, spare []lot
 	for _, i := range m.dearFirst() {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
-		warned = append(warned, lot{&m.dropWarned[i], k.Warned, price, true})
-		spare = append(spare, lot{&m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false})
+		warned = append(warned, lot{&m.dropWarned[i], k.Warned, price, true, k.Scarce})
+		spare = append(spare, lot{&m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false, k.Scarce})
 	}
 	goal := m.target.RatedQPS
 	if m.Settings.DemandQPS > 0 {
 		goal = min(goal, m.Settings.DemandQPS)
 	}
-	freed := money(0)
+	freed, short := money(0), m.Waves == 0 && m.ratingLeft() < goal
 	for _, l := range slices.Concat(warned, spare) {
 		most := min(l.count, machinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
 			*l.drop = n + 1
-			return m.ratingLeft() < goal
+			return m.ratingLeft() < goal && (!short || m.limitLeft() < m.floor)
 		})
 		if freed += l.price * money(*l.drop); l.warned && *l.drop < l.count {
 			break // or a lasting machine would go, on the strength of one that won't last
@@ -134,7 +153,9 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	switch {
 	case m.Waves > 1:
 		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
-	case m.Waves == 0 && paid+freed == 0 && (goal > worthADip*m.ratingLeft() || len(m.Settings.Retiring) > 0):
+	case m.Waves > 0 || paid+freed > 0:
+	case len(m.Settings.Retiring) > 0 || (goal > worthADip*m.ratingLeft() && !m.keepsAll()):
+		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		served := m.ratingLeft() > 0
 		if dip(spare, min(blocked, m.Settings.Budget/dipWaves), true); served && m.ratingLeft() == 0 {
 			clear(m.dropServing) // no swap is worth an outage
@@ -167,4 +188,9 @@ func (m *moves) ratingLeft() float64 {
 	return m.rating(m.pool(func(i int, k stock) int {
 		return k.Serving + k.Warned + k.Own - m.dropServing[i] - m.dropWarned[i]
 	}))
+}
+
+// limitLeft is the limit of the lasting machines that serve once the moves so far are made.
+func (m *moves) limitLeft() float64 {
+	return m.limit(m.pool(func(i int, k stock) int { return k.Serving + k.Own - m.dropServing[i] }))
 }

@@ -102,3 +102,23 @@ func TestANoticeThatNoTypeIsSureToMeetRentsTheQuickest(t *testing.T) {
 		r.await("the cheaper type", 3*time.Minute, func() bool { return r.steady() && len(r.rented("dear")) == 0 })
 	}
 }
+
+func TestAFixedDemandThatIsShortLosesNoMachineBeforeItsReplacement(t *testing.T) {
+	for _, share := range []float64{0.1, 0.6, 1} {
+		r := ready(t, settings(40, 5000))
+		before := r.latest()
+		r.reclaim(share, 0, time.Minute)
+		r.RunFor(time.Second)
+		since := len(r.versions)
+		r.await("the first pool again", 6*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/worthADip })
+		lowest := 0.0 // since the previous release
+		for i, v := range r.versions[since:] {
+			if was := r.versions[since+i-1].RatedQPS; lowest == 0 && v.RatedQPS > was {
+				lowest = was
+			} else if v.RatedQPS < was {
+				r.expect(lowest > 0 && v.RatedQPS >= 0.97*lowest, "version %d gave up machines that weren't replaced", v.Number)
+				lowest = 0
+			}
+		}
+	}
+}

@@ -14,7 +14,7 @@ func (l *leader) booting(d *draft, m Machine) {
 		d.move(m, Serving, "up")
 	case l.account.leases[m.Name].warned:
 		d.move(m, Draining, "warned while booting")
-	case l.health.watched(l.entered[m.Name].at) > t.Boot+bootGrace:
+	case l.account.settled && l.health.watched(max(l.entered[m.Name].at, l.account.answering)) > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
 	}
 }

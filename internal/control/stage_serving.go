@@ -26,11 +26,12 @@ func (l *leader) serving(d *draft, m Machine) {
 }
 
 // dead reports whether a machine has been of no use to any dispatcher for so long that it should be replaced.
+// While the cloud doesn't answer it can't be, so it keeps its chance to come back.
 func (l *leader) dead(m Machine) bool {
 	patience := deadAfter
 	if len(l.health.claims) == 0 && l.state.Version.Machines > 1 {
 		patience = allDeadAfter
 	}
 	since, lost := l.health.lost[m.Name]
-	return lost && l.health.watched(since) > patience
+	return lost && l.account.settled && l.health.watched(since) > patience
 }
