@@ -24,7 +24,7 @@ type draft struct {
 }
 
 func newDraft(base *Config) *draft {
-	return &draft{base: base, change: change{Format: format, Base: base.Version.Number}}
+	return &draft{base: base, change: change{Format: format, Base: base.Version.Number, Parent: base.Version.Hash}}
 }
 
 func (d *draft) note(format string, args ...any) {

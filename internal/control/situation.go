@@ -159,33 +159,33 @@ func (s *situation) fit(notice time.Duration) {
 
 // quickestCover returns the least boot time for which the types that can be rented now could do the warned machines' work.
 // It matters when none is sure to be in time: the gap is then as short as it can be, and often there is none. The result is
-// negative if there is no such time, or if new machines of the warned types are up as soon, once their quota is free.
+// negative if there is no such time, or if replacing them like for like is about as quick.
 func (s *situation) quickestCover(notice time.Duration) time.Duration {
 	types, best := s.Settings.Catalog.Types, node.Never
+	fresh := func(i int, k stock) int {
+		if k.SoldOut {
+			return 0
+		}
+		return k.Coming + k.room(&types[i], s.Settings.Budget)
+	}
 	needed := s.limit(s.pool(func(_ int, k stock) int { return k.Warned }))
 	for _, t := range types {
-		could := s.pool(func(i int, k stock) int {
-			if k.SoldOut || types[i].Boot > t.Boot {
-				return 0
-			}
-			return k.Coming + k.room(&types[i], s.Settings.Budget)
-		})
+		could := s.pool(fresh)
+		maps.DeleteFunc(could, func(name string, _ int) bool { return s.Settings.Catalog.Type(name).Boot > t.Boot })
 		if s.limit(could) >= needed {
 			best = min(best, t.Boot)
 		}
 	}
-	renewed := time.Duration(0)
 	for i, k := range s.Stock {
-		if k.Warned > 0 && k.SoldOut {
-			renewed = node.Never
-		} else if k.Warned > 0 {
-			renewed = max(renewed, notice+lastCall+types[i].Boot)
+		switch {
+		case k.Warned == 0 || best == node.Never:
+		case fresh(i, k) >= k.Warned && types[i].Boot <= best:
+		case s.Brief && !k.SoldOut && notice+types[i].Boot <= best+briefNotice: // their quota will soon be free
+		default:
+			return best
 		}
 	}
-	if best == node.Never || (s.Brief && renewed <= best+briefNotice) {
-		return -1
-	}
-	return best
+	return -1
 }
 
 // maxWaves bounds the waves where machines boot at once.
