@@ -85,25 +85,29 @@ func (b *Backup) Write(path string) error {
 }
 
 func readBackup(path string) (Backup, error) {
-	var b Backup
 	f, err := os.Open(path)
 	if err != nil {
-		return b, err
+		return Backup{}, err
 	}
 	data, err := io.ReadAll(io.LimitReader(f, maxBackup+1))
 	if err = errors.Join(err, f.Close()); err != nil {
-		return b, err
+		return Backup{}, err
 	}
-	switch err := json.Unmarshal(data, &b); {
-	case len(data) > maxBackup:
-		return b, fmt.Errorf("%s isn't a backup: it is over %d MiB", path, maxBackup>>20)
-	case err != nil:
-		return b, fmt.Errorf("%s isn't a backup: %w", path, err)
-	}
-	if err := b.check(); err != nil {
+	b, err := parseBackup(data)
+	if err != nil {
 		return b, fmt.Errorf("%s %w", path, err)
 	}
 	return b, nil
+}
+
+func parseBackup(data []byte) (b Backup, err error) {
+	if len(data) > maxBackup {
+		return b, fmt.Errorf("isn't a backup: it is over %d MiB", maxBackup>>20)
+	}
+	if err := json.Unmarshal(data, &b); err != nil {
+		return b, fmt.Errorf("isn't a backup: %w", err)
+	}
+	return b, b.check()
 }
 
 // RestoreOptions say what Restore starts from.

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"encoding/json"
 	"slices"
 
 	"larkspur/internal/config"
@@ -57,7 +56,7 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 		k.version = s.Version
 		k.conn.Reserve(uplink.KindAck, 0, 0)
 		l.hear(k.join.Name, &s)
-	case kind == uplink.KindRelayed && k.sent > 0 && json.Unmarshal(body, &relayed) == nil:
+	case kind == uplink.KindRelayed && k.sent > 0 && checked.ReadJSON(kind, body, &relayed) == nil:
 		l.hearRelayed(&relayed)
 	default:
 		l.env.Log().Warn("bad frame from a dispatcher", "peer", k.conn.Peer().Name, "kind", kind)

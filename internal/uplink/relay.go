@@ -1,13 +1,13 @@
 package uplink
 
 import (
-	"encoding/json"
 	"errors"
 	"slices"
 	"time"
 
 	"larkspur/internal/config"
 	"larkspur/internal/node"
+	"larkspur/internal/node/checked"
 )
 
 // A dispatcher that reaches no leader sends its summaries through a peer that does. Without that second path the leader
@@ -77,10 +77,10 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 		from.Reserve(KindNotLeader, 0, 0)
 	case l.joined:
 		relayed := Relayed{Dispatcher: from.Peer().Name}
-		if err := json.Unmarshal(body, &relayed.Summary); err != nil {
+		if err := checked.ReadJSON(KindRelay, body, &relayed.Summary); err != nil {
 			return err
 		}
-		node.SendJSON(l.conn, KindRelayed, relayed)
+		checked.SendJSON(l.conn, KindRelayed, relayed)
 	}
 	return nil
 }
@@ -149,6 +149,6 @@ func (p *peer) Frame(_ node.Conn, kind byte, _ []byte) {
 		r.helper = p.addr
 		s := r.link.opts.Summarize(true)
 		s.Full = true
-		node.SendJSON(p.conn, KindRelay, s)
+		checked.SendJSON(p.conn, KindRelay, s)
 	}
 }
