@@ -20,7 +20,7 @@ func variantOfRaiseThenCut(t *testing.T, oldNew ...string) *report.Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, _ := playText(t, strings.NewReplacer(append(oldNew, "one-type.yaml", catalog)...).Replace(string(text)), 1)
+	r, _ := playText(t, strings.NewReplacer(append(oldNew, "one-type.yaml", catalog)...).Replace(string(text))+"dispatchers: 2\n", 1)
 	return r
 }
 
