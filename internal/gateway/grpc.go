@@ -77,7 +77,7 @@ func (g *Gateway) authorizeCall(call *tap.Info) *failure {
 	}
 	f := g.grpc.authorize(strings.Join(call.Header.Get("authorization"), ","))
 	if strings.HasSuffix(call.FullMethodName, "Infer") {
-		g.refused(f)
+		return g.refused(f)
 	}
 	return f
 }

@@ -36,20 +36,19 @@ func (s service) read(a *answers, requests <-chan *received, ended <-chan error)
 		case <-a.deaf:
 			return nil
 		case <-s.g.draining:
-			return endStream("this server is stopping")
+			return endStream("this server is stopping").status()
 		case r := <-requests:
 			if !a.reserve() {
 				r.release()
-				s.g.refused(unavailable.because(""))
-				return endStream("too many queries are open")
+				return s.g.refused(endStream("too many queries are open")).status()
 			}
 			go func() { a.send(s.streamed(a.stream.Context(), r)) }()
 		}
 	}
 }
 
-func endStream(cause string) error {
-	return unavailable.because(cause + "; queries that have no answer on this stream were not accepted").status()
+func endStream(cause string) *failure {
+	return unavailable.because(cause + "; queries that have no answer on this stream were not accepted")
 }
 
 // answers is the sending side of one stream.

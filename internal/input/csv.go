@@ -94,7 +94,7 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 			doc.failf(r.line, "the row has %d numbers and the first has %d; write numbers without commas", r.numbers(), t.rows[0].numbers())
 		}
 		if !slices.Contains(columns[:], 0) && t.isTotal(r) {
-			doc.failf(r.line, "the row starts with %.40q, and looks like a total; remove it", r.cell(0))
+			doc.failf(r.line, "the row starts with %.40q, and looks like a total or a note; remove it", r.cell(0))
 		}
 		read(Row{
 			doc.cell(r.cell(columns[0]), r.line, want[0].Name, t.separator, true),
