@@ -76,9 +76,10 @@ func (j *judge) newsSlack(t time.Duration) time.Duration {
 	return slack
 }
 
-// saving checks that versions were first saved in order, and while a majority of controllers was running.
+// saving checks that versions were first saved in order, and while a majority of controllers were in touch.
 func (j *judge) saving(first map[uint64]record.Sighting) {
 	var newest record.Sighting // of the lower versions, the one saved last
+	leaderless := j.leaderless()
 	for i, number := range slices.Sorted(maps.Keys(first)) {
 		s := first[number]
 		if i > 0 && s.At < newest.At-j.newsSlack(s.At) {
@@ -87,24 +88,36 @@ func (j *judge) saving(first map[uint64]record.Sighting) {
 		if i == 0 || s.At > newest.At {
 			newest = s
 		}
-		down := map[string]bool{}
-		for _, f := range j.facts.Faults {
-			stopped := f.Role == node.Controller && (f.Kind == record.Kill || f.Kind == record.Pause)
-			if stopped && f.At+newsDelay < s.At && s.At < f.Until-j.run.ClockError {
-				for _, name := range f.Nodes {
-					// A fault lasts until its last victim is back. Another shows that it is back by saving something.
-					if !slices.ContainsFunc(j.facts.Saved, func(own record.Sighting) bool {
-						return own.Node == name && own.At > f.At+newsDelay && own.At < s.At+newsDelay
-					}) {
-						down[name] = true
-					}
-				}
-			}
-		}
-		if all := j.run.Scenario.Controllers; len(down) > 0 && 2*len(down) >= all {
-			j.violate(Majority, s.At, "version %d was saved while %d of %d controllers were dead or paused", number, len(down), all)
+		if leaderless.has(s.At) {
+			j.violate(Majority, s.At, "version %d was saved while no controller was in touch with a majority of the %d", number, j.run.Scenario.Controllers)
 		}
 	}
+}
+
+// leaderless returns when no news of a version can have come, because no controller had a majority.
+func (j *judge) leaderless() (out spans) {
+	r := reach{members: j.reach.members}
+	for _, f := range j.reach.faults {
+		if f.Kind != record.Kill {
+			r.faults = append(r.faults, f)
+			continue
+		}
+		// A kill lasts until its last victim is back. Another shows that it is back by saving something.
+		for _, name := range f.Nodes {
+			own := *f
+			own.Nodes = []string{name}
+			for _, s := range j.facts.Saved {
+				if s.Node == name && s.At > f.At+newsDelay {
+					own.Until = min(own.Until, s.At-newsDelay)
+				}
+			}
+			r.faults = append(r.faults, &own)
+		}
+	}
+	for _, s := range r.all(node.Controller, func(c node.Peer) spans { return r.cutFromMajority(c, node.Controller) }) {
+		out = out.extend(Span{s.From + newsDelay, s.To - j.run.ClockError})
+	}
+	return out
 }
 
 // replies checks the versions that clients saw, which doesn't rest on the dispatcher's own word.

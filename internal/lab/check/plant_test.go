@@ -345,6 +345,14 @@ func TestSavedConfigurations(t *testing.T) {
 			withDown("c1", "c2")(r)
 			r.Facts.Saved = append(r.Facts.Saved, sighting(20*s, "c1", 2, "hash-2"))
 		}, nil},
+		{"saved while one is dead and another cut off", func(r *run) {
+			fault(r, record.Partition, node.Controller, 10*s, 30*s, "c2")
+			withDown("c1")(r)
+		}, breaks(Majority)},
+		{"saved by two that are cut off together", func(r *run) {
+			fault(r, record.Partition, node.Controller, 10*s, 30*s, "c0", "c2")
+			withDown("c1")(r)
+		}, nil},
 		{"saved by one of three", withDown("c1", "c2"), breaks(Majority)},
 	})
 }
