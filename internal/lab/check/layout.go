@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/catalog"
 	"larkspur/internal/lab/record"
+	"larkspur/internal/node"
 )
 
 const (
@@ -29,12 +30,19 @@ type layout struct {
 	// groups names the columns that are judged over the whole run: size quartiles, then busy clients, then classes.
 	groups  []string
 	clients int
+	delays  []delay
 }
 
 type phase struct {
 	at      time.Duration
 	classes []int              // each one's column
 	edges   [quartiles - 1]int // the largest size in each of the lower quartiles
+}
+
+// delay is what one noise event adds to a refusal's way.
+type delay struct {
+	Span
+	by time.Duration
 }
 
 func newLayout(run *record.Run) layout {
@@ -61,7 +69,24 @@ func newLayout(run *record.Run) layout {
 		}
 		l.phases = append(l.phases, phase{p.At, columns, quartileEdges(p.Classes)})
 	}
+	// A refusal crosses two legs: from the client to the dispatcher, and from there to the registrars.
+	legs := map[node.Role]time.Duration{"": 2, node.Dispatcher: 2, node.Registrar: 1}
+	for _, e := range run.Scenario.Events {
+		if n := e.Noise; n != nil {
+			l.delays = append(l.delays, delay{Span{e.At, later(e.At, *cmp.Or(n.For, new(node.Never)))}, legs[n.Role] * hopsEachLeg * n.Delay})
+		}
+	}
 	return l
+}
+
+// refusalDelay is the most that the scenario's noise adds to the quickest refusal of a query that is due at t.
+func (l *layout) refusalDelay(t time.Duration) (sum time.Duration) {
+	for _, d := range l.delays {
+		if d.From <= t && t < d.To {
+			sum += d.by
+		}
+	}
+	return sum
 }
 
 func quartileEdges(classes []catalog.Class) (edges [quartiles - 1]int) {

@@ -222,10 +222,19 @@ func TestAboveTheRating(t *testing.T) {
 	refuse := func(every int, how func(*record.Query)) func(*run) {
 		return over(func(r *run) { r.Each(every, 20*s, 40*s, how) })
 	}
+	delayed := func(role node.Role, took time.Duration) func(*run) {
+		return func(r *run) {
+			r.Run.Scenario.Events = []scenario.Event{{Noise: &scenario.Noise{Victims: scenario.Victims{Role: role}, Delay: 2 * ms}}}
+			refuse(9, func(q *record.Query) { shed(q); q.Took = took })(r)
+		}
+	}
 	tryPlants(t, []plant{
 		{"the excess is refused at once", refuse(9, shed), nil},
 		{"the excess is served", over(func(*run) {}), nil},
 		{"the excess is refused slowly", refuse(9, func(q *record.Query) { shed(q); q.Took = 16 * ms }), breaks(Shedding)},
+		{"only played delay slows the refusals", delayed(node.Dispatcher, 23*ms), nil},
+		{"more than that does", delayed(node.Dispatcher, 24*ms), breaks(Shedding)},
+		{"the delay is not on their way", delayed(node.Worker, 16*ms), breaks(Shedding)},
 		{"the excess is late", refuse(9, late), breaks(Shedding)},
 		{"too much is refused", refuse(7, shed), breaks(Goodput)},
 		{"refusals outlast the overload", over(func(r *run) { r.Each(11, 20*s, 42*s, shed) }), breaks(InTimeQueries, InTimeProduct)},

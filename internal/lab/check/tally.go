@@ -113,7 +113,7 @@ func (t *Tally) first(q *record.Query) {
 		c.InTime++
 		c.InTimeProducts += uint64(q.Size)
 		missed = 0
-	} else if q.Outcome == wire.Overloaded && q.Took-q.Sent <= promptly(q.Deadline) {
+	} else if q.Outcome == wire.Overloaded && q.Took-q.Sent <= promptly(q.Deadline)+t.refusalDelay(q.Due) {
 		c.Shed++
 	}
 	t.MaxLag = max(t.MaxLag, q.Sent)
