@@ -9,9 +9,10 @@ import (
 const (
 	// tick is the time between pings. It bounds the error in a stall's length, and keeps a witness to a few percent of a core.
 	tick = 4 * time.Millisecond
-	// watchTicks is the most ticks between two pings of a watched path. A stall that makes the client library end a
-	// query lasts most of a deadline, so at 60 ms some ping falls in it.
-	watchTicks = 8
+	// watchEvery is the time between two pings of a watched path. A stall that makes the client library end a query
+	// lasts most of a deadline, so at 60 ms some ping falls in it. Among many hosts the time is watchPerHost for each
+	// instead, so that no witness has more than 1,000 such pings a second to echo.
+	watchEvery, watchPerHost = 32 * time.Millisecond, time.Millisecond
 	// pingTimeout is when a ping counts as lost. It is far past the last of Bounds.
 	pingTimeout = 500 * time.Millisecond
 )
@@ -24,7 +25,8 @@ type pinger struct {
 	send    func(to int, number uint64)
 	due     time.Duration // of the next tick
 	ticks   int
-	watched int // extra pings so far
+	watched int           // extra pings so far
+	owed    time.Duration // to the watched paths together: each round of it earns one an extra ping
 
 	open     []ping // in order of number
 	first    uint64 // the number of open[0]
@@ -68,7 +70,8 @@ func (p *pinger) advance(now time.Duration) {
 		// Each witness starts with the one after itself, so that they don't all ping the same one at once.
 		peers := len(p.order.Peers)
 		p.ping(ping{to: (p.order.Self + 1 + p.ticks%max(1, peers-1)) % peers, counted: true, start: p.due})
-		for i := 0; i < len(p.order.Watch); i += watchTicks {
+		round := max(watchEvery, watchPerHost*time.Duration(peers))
+		for p.owed += tick * time.Duration(len(p.order.Watch)); p.owed >= round; p.owed -= round {
 			p.watched++
 			p.ping(ping{to: p.order.Watch[(p.order.Self+p.watched)%len(p.order.Watch)], start: p.due})
 		}

@@ -1,7 +1,7 @@
 // Package witness measures how the hosts of a bench and the paths between them behave, apart from the product.
 //
 // A witness is one process on each host. Every tick it sends a small UDP ping to the next of the other witnesses, which
-// echoes it, so its cost doesn't depend on the number of hosts. A lone witness pings itself. It reports how long the
+// echoes it, so its cost is bounded whatever the number of hosts. A lone witness pings itself. It reports how long the
 // round trips took, and each stall of its own host or of a path that it watches.
 package witness
 

@@ -60,6 +60,14 @@ func TestItsCostDoesNotGrowWithTheHosts(t *testing.T) {
 	}
 }
 
+func TestWatchedPathsGetExtraPingsWithinABudget(t *testing.T) {
+	for hosts, want := range map[int]int{6: 100 + 63, 201: 3 + 10} {
+		if r, sent := pingFor(orderFor(hosts, 1, 2, 3), nil, quick); sent[2] != want || r.Counts.Trips != 500 {
+			t.Errorf("among %d hosts, a watched one got %d pings, want %d; %d were counted", hosts, sent[2], want, r.Counts.Trips)
+		}
+	}
+}
+
 func TestAStalledHostCountsThePingsThatItMissed(t *testing.T) {
 	r, _ := pingFor(orderFor(1), func(now time.Duration) bool { return now >= 100*ms && now < 200*ms }, quick)
 	if want := (Counts{Trips: 500, Over: [...]uint64{24, 23, 21, 16, 11}}); r.Counts != want {
@@ -77,9 +85,9 @@ func TestStallsOfPaths(t *testing.T) {
 		lost        bool
 		want        []record.Stall
 	}{
-		"held up":         {1, 100 * ms, 200 * ms, false, []record.Stall{{At: 100 * ms, Until: 200 * ms, Host: "h0", Peer: "h1"}}},
+		"held up":         {1, 100 * ms, 200 * ms, false, []record.Stall{{At: 104 * ms, Until: 200 * ms, Host: "h0", Peer: "h1"}}},
 		"held up briefly": {1, 100 * ms, 129 * ms, false, nil},
-		"dropped":         {1, 100 * ms, 200 * ms, true, []record.Stall{{At: 100 * ms, Until: 196 * ms, Host: "h0", Peer: "h1"}}},
+		"dropped":         {1, 100 * ms, 200 * ms, true, []record.Stall{{At: 104 * ms, Until: 192 * ms, Host: "h0", Peer: "h1"}}},
 		"one packet lost": {1, 104 * ms, 105 * ms, true, nil},
 		"not watched":     {2, 100 * ms, 200 * ms, false, nil},
 	} {
