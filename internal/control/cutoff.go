@@ -15,10 +15,11 @@ const (
 	cloudlessAfter = 2 * time.Second
 	// deafAfter is how long every dispatcher may be silent. In that time one can pass over two frozen controllers.
 	deafAfter = 3 * time.Second
-	// tryEvery is the mean time between a follower's tries, which leaves most of the 10 s of a budget cut for the releases.
-	tryEvery = 500 * time.Millisecond
-	// dialedFor is how long dispatchers must have been dialing a follower. One that has just started tries every controller.
-	dialedFor = time.Second
+	// pingEvery is the mean time between a follower's calls to a cloud that the leader lacks.
+	pingEvery = 500 * time.Millisecond
+	// takeoverAfter is how long a follower that has what the leader lacks waits for it to catch up, as it does when an
+	// outage ends for all. With the waits above, that leaves 4 s of a budget cut's 10 for the drains.
+	takeoverAfter = 750 * time.Millisecond
 )
 
 // Cutoff says what the leader of one term can't reach. It means nothing in a later term.
@@ -59,36 +60,16 @@ func (l *leader) noteCutoff(d *draft, now time.Duration) {
 
 // understudy is a follower's readiness to take over from a leader that is cut off.
 type understudy struct {
-	c       *Controller
-	timer   node.Timer
-	armed   bool
-	pinging bool
-	dialed  time.Duration // when a dispatcher first dialed since the leader lacked them, or Never
+	c *Controller
+	// Each timer has a flag that says whether it, or the call that it makes, is pending.
+	ping, takeover  node.Timer
+	pinging, taking bool
 }
 
 func newUnderstudy(c *Controller) *understudy {
-	u := &understudy{c: c, dialed: node.Never}
-	u.timer = c.env.NewTimer(u.try)
+	u := &understudy{c: c}
+	u.ping, u.takeover = c.env.NewTimer(u.pingCloud), c.env.NewTimer(u.takeOver)
 	return u
-}
-
-// arm follows each saved version. The jitter gives every follower a chance to be first.
-func (u *understudy) arm() {
-	env, lacks := u.c.env, u.c.state.Cutoff
-	if !lacks.Dispatchers {
-		u.dialed = node.Never
-	}
-	if !u.armed && (lacks.Cloud || lacks.Dispatchers) {
-		u.armed = true
-		u.timer.Set(env.Now() + time.Duration(env.Rand().Int64N(int64(2*tryEvery))))
-	}
-}
-
-// dialedByDispatcher notes that a dispatcher reaches this controller.
-func (u *understudy) dialedByDispatcher() {
-	if u.lacks().Dispatchers {
-		u.dialed = min(u.dialed, u.c.env.Now())
-	}
 }
 
 // lacks returns what the present leader can't reach, if this controller follows it.
@@ -99,27 +80,46 @@ func (u *understudy) lacks() Cutoff {
 	return u.c.state.Cutoff.in(u.c.member.Status().Term)
 }
 
-func (u *understudy) try() {
-	c, lacks := u.c, u.lacks()
-	if u.armed = false; c.state.Cutoff.Term < c.member.Status().Term {
-		u.dialed = node.Never
-		return
-	}
-	u.arm()
-	if lacks.Dispatchers && c.env.Now()-dialedFor >= u.dialed {
-		u.takeOver("dispatchers")
-	}
-	if lacks.Cloud && !u.pinging && c.opts.Provider != nil {
+// arm follows each saved version. The jitter gives every follower a chance to be first.
+func (u *understudy) arm() {
+	if env := u.c.env; !u.pinging && u.c.state.Cutoff.Cloud && u.c.opts.Provider != nil {
 		u.pinging = true
-		c.opts.Provider.Ping(func(err error) {
-			if u.pinging = false; err == nil && u.lacks().Cloud {
-				u.takeOver("the cloud")
-			}
-		})
+		u.ping.Set(env.Now() + time.Duration(env.Rand().Int64N(int64(2*pingEvery))))
 	}
 }
 
-func (u *understudy) takeOver(reaches string) {
-	u.c.env.Log().Warn("taking over from a leader that is cut off", "from", reaches)
-	u.c.member.AskToLead()
+func (u *understudy) pingCloud() {
+	c := u.c
+	again := func() {
+		if u.pinging = false; c.state.Cutoff.Term >= c.member.Status().Term {
+			u.arm()
+		}
+	}
+	if !u.lacks().Cloud {
+		again()
+		return
+	}
+	c.opts.Provider.Ping(func(err error) {
+		u.offer(err == nil && u.lacks().Cloud)
+		again()
+	})
+}
+
+// dialedByDispatcher notes that a dispatcher reaches this controller.
+func (u *understudy) dialedByDispatcher() { u.offer(u.lacks().Dispatchers) }
+
+// offer starts the wait before a takeover, if this controller is better off than the leader.
+func (u *understudy) offer(betterOff bool) {
+	if betterOff && !u.taking {
+		u.taking = true
+		u.takeover.Set(u.c.env.Now() + takeoverAfter)
+	}
+}
+
+func (u *understudy) takeOver() {
+	u.taking = false
+	if lacks := u.lacks(); lacks.Cloud || lacks.Dispatchers {
+		u.c.env.Log().Warn("taking over from a leader that is cut off", "from_cloud", lacks.Cloud, "from_dispatchers", lacks.Dispatchers)
+		u.c.member.AskToLead()
+	}
 }

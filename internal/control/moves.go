@@ -136,7 +136,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	if m.Settings.DemandQPS > 0 {
 		goal = min(goal, m.Settings.DemandQPS)
 	}
-	freed, short := money(0), m.Waves == 0 && m.ratingLeft() < goal
+	waiting := m.any(func(k stock) bool { return k.Coming > 0 }) // the last wave is still on its way
+	freed, short := money(0), m.Waves == 0 && !waiting && m.ratingLeft() < goal
 	for _, l := range slices.Concat(warned, spare) {
 		most := min(l.count, machinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
@@ -147,10 +148,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			break // or a lasting machine would go, on the strength of one that won't last
 		}
 	}
-	if m.any(func(k stock) bool { return k.Coming > 0 }) {
-		return // the last wave is still on its way
-	}
 	switch {
+	case waiting:
 	case m.Waves > 1:
 		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 	case m.Waves > 0 || paid+freed > 0:

@@ -116,11 +116,14 @@ func (l *leader) survey(d *draft) *situation {
 	}
 	// A machine that no dispatcher has claimed in this term may keep a rating up, but not raise it: the previous leader
 	// may have found it missing.
-	for name := range l.health.inherited {
+	for _, name := range sortedKeys(l.health.inherited) {
 		m, _ := d.machine(name)
-		if k := of(m.Type); m.lasting() && k.Serving > 0 && k.Serving+k.Warned+k.Own > d.base.Rating.Healthy[m.Type] {
-			k.Serving--
-			k.Missing++
+		switch k := of(m.Type); {
+		case k.Serving+k.Warned+k.Own <= d.base.Rating.Healthy[m.Type]:
+		case m.Stage == Serving:
+			k.Serving, k.Missing = k.Serving-1, k.Missing+1
+		case m.Stage == Warned && l.noticeLeft(name, now) > 0:
+			k.Warned, k.Leaving = k.Warned-1, k.Leaving+1
 		}
 	}
 	if notice != node.Never {
