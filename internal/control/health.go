@@ -17,6 +17,9 @@ const (
 	lostAfter = 3 * time.Second
 	// missingAfter is how long a machine may be at no dispatcher and still count. A move between two takes less.
 	missingAfter = 2 * time.Second
+	// backAfter is how long a machine that was silent, and out of the rating, must serve before it counts again. It spans
+	// one summary, which shows whether its first calls went as badly as its last.
+	backAfter = 300 * time.Millisecond
 )
 
 // health knows which machines are serving, from what dispatchers report. A dispatcher claims a machine while it sends
@@ -57,7 +60,8 @@ type cell struct {
 // and what is left is added to its next one. So one that is silent most of the time is replaced, however often it returns.
 type relapse struct {
 	silent    bool
-	workedOff time.Duration // when, unless it is silent
+	// Unless it is silent: when it counts again, and when its absence is worked off.
+	trusted, workedOff time.Duration
 }
 
 func newHealth(c *Config, now time.Duration) *health {
@@ -132,7 +136,11 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	switch r, relapsed := h.relapses[m.Name]; m.State {
 	case config.Serving:
 		if r.silent {
-			h.relapses[m.Name] = relapse{workedOff: now + min(h.absence(m.Name, now), deadAfter)}
+			r = relapse{trusted: now, workedOff: now + min(h.absence(m.Name, now), deadAfter)}
+			if !h.present(m.Name, now) {
+				r.trusted += backAfter
+			}
+			h.relapses[m.Name] = r
 		}
 		if h.claim(c.machines, m.Name); m.Own {
 			h.own[m.Name] = m
@@ -211,6 +219,12 @@ func (h *health) absence(name string, now time.Duration) time.Duration {
 		return now - since
 	}
 	return 0
+}
+
+// present reports whether a machine that has served may be counted on.
+func (h *health) present(name string, now time.Duration) bool {
+	r, relapsed := h.relapses[name]
+	return h.absence(name, now) < missingAfter && (!relapsed || r.silent || now >= r.trusted)
 }
 
 // forget drops what is known of a machine that the configuration doesn't list, once it can't be merely moving.

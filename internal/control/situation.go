@@ -91,7 +91,7 @@ func (l *leader) survey(d *draft) *situation {
 		if !ok || m.Own {
 			continue
 		}
-		k, present := of(m.Type), l.health.absence(name, now) < missingAfter
+		k, present := of(m.Type), l.health.present(name, now)
 		if m.lasting() {
 			k.HeldPrice += m.Price
 		}
@@ -110,7 +110,7 @@ func (l *leader) survey(d *draft) *situation {
 		}
 	}
 	for name, m := range l.health.own {
-		if _, listed := d.machine(name); !listed && l.health.absence(name, now) < missingAfter && m.Model.Real == settings.RealModel {
+		if _, listed := d.machine(name); !listed && l.health.present(name, now) && m.Model.Real == settings.RealModel {
 			of(m.Type).Own++
 		}
 	}
@@ -139,6 +139,9 @@ func (l *leader) exceptions(d *draft) map[string]struct{} {
 		names[name] = struct{}{}
 	}
 	for name := range l.health.lost {
+		names[name] = struct{}{}
+	}
+	for name := range l.health.relapses {
 		names[name] = struct{}{}
 	}
 	return names
