@@ -9,7 +9,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No dispatcher accepts queries. Either none reports to the leader, or none reaches a majority of registrars.
+          summary: No dispatcher reports to the leader, or none reaches a majority of registrars. Queries that name an ID all fail.
       - alert: LarkspurNoMachines
         expr: |
           (

@@ -98,8 +98,9 @@ func TestOutagesShowInTheMetrics(t *testing.T) {
 
 	thaw := c.freeze("registrar")
 	c.awaitMetric("dispatchers_accepting", 0)
+	named := `{"id":"a",` + smallQuery[1:] // a query without an ID needs no registrar
 	for range 5 {
-		if unavailable, invalid := c.infer(smallQuery), c.infer("{"); unavailable != 503 || invalid != 400 {
+		if unavailable, invalid := c.infer(named), c.infer("{"); unavailable != 503 || invalid != 400 {
 			t.Fatalf("got %d and %d", unavailable, invalid)
 		}
 	}

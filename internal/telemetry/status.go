@@ -98,7 +98,7 @@ type Cell struct {
 	OfferedQPS float64 `json:"offered_qps"`
 	Waiting    int     `json:"waiting"`
 	InFlight   int     `json:"in_flight"`
-	// NoRegistrars says that it reaches no majority of the registrars, and so accepts no query.
+	// NoRegistrars says that it reaches no majority of the registrars, and so accepts no query that names its own ID.
 	NoRegistrars bool `json:"no_registrars,omitempty"`
 	// CallLimit is the share of its usual calls that the cell allows itself. It is under 1 while the hosts are overloaded.
 	CallLimit float64 `json:"call_limit"`
