@@ -29,6 +29,9 @@ itself if that is more up to date than the best it has. It joins, with the highe
 - every other member has answered, recovering or not; or
 - a majority has answered, none of it recovering, with the leader of the highest term among it.
 
+The answers must be of one round, and a round begins again whenever a connection to a peer is made
+([below](#answers-from-different-moments)).
+
 With three members the second case is part of the first. With five it lets a member rejoin while another is dead.
 Raft itself is unchanged. A member that has copied its leader's log has everything that the leader remembers it to have,
 so the leader needs no correcting.
@@ -46,13 +49,54 @@ Four details came from looking for counter-examples, before any test ran:
 4. **A first boot.** A cluster is founded only if every member answers, every disk is empty, and `--new-cluster` is given. So a
    forgotten flag does no harm while any one disk survives.
 
+## Answers from different moments
+
+The first release kept each peer's latest answer for as long as the recovery lasted. That is unsafe with five members. B
+acknowledges an entry and loses its disk. C answers B, and then gets the entry, which the leader saves on its own copy, C's
+and B's forgotten one. The leader loses its disk, and answers B. B has now heard from everyone, and no one had the entry. Only
+two disks were lost, and B, D and E are a majority that gives the version a second content. 5,000 random schedules had missed it.
+
+| option | outcome |
+| --- | --- |
+| Drop answers that are older than some time | Not built. The case fits in 100 ms, and no time is short enough to be a proof |
+| Don't count an empty member's answer | Not built. An old disk does the same, and looks whole |
+| Give each life a random ID, and ask twice | Sound, but a connection already is such an ID |
+| **Begin a new round at each new connection** | Chosen. It costs one more round trip after the last peer connects |
+
+All who answer in a round were running when it began, and have lost nothing since. At that moment every saved entry was on
+some whole disk, so some answer has it.
+
+`model_test.go` visits every state of a model of Raft with this recovery, which calls the real rule for joining. A leader
+writes one entry, and members are taken as interchangeable.
+
+| members | terms | restarts | states | run by |
+| --- | --- | --- | --- | --- |
+| 3 | 2 | any number | 66,523 | `go test`, 3 s for these three |
+| 5 | 1 | 2 | 96,386 | |
+| 5 | 2 | 1 | 272,228 | |
+| 3 | 3 | any number | 1,229,577 | `-deep-model`, 90 s and 1.6 GB for these three |
+| 5 | 1 | 3 | 1,928,367 | |
+| 5, from an elected leader | 2 | 2 | 6,501,398 | |
+
+    go test -v -run TestModel ./internal/consensus [-deep-model]
+
+None has a violation. With the first release's rule it prints the case above, in 11 steps. It also finds a case for each of
+four other safeguards when that is left out. It doesn't model connections, so closing a previous life's rests on its scripted test.
+
+I first wrote the check in Go's plainest way, with every round and every order of answers, and five members with one term took
+2.2 million states. Two changes made it small. The real recovery now forgets everything at a new round, so the model needs
+only the last one. And an answer that holds no news is delivered at once. My first invariant was also wrong: it let a later
+leader's commit bind the leaders of earlier terms, which Raft doesn't promise. A model in TLA+ would have needed Java, and
+could not have called the real rule.
+
 ## What is tolerated
 
 Any number of restarts that lose nothing, at once. Fewer than half of the members having lost data at one time, where a
 member counts as whole again once it has joined.
 
 Beyond that no rule can help, since every copy of a version may be gone. A majority of *empty* disks is visible, and the
-controllers stop and ask for a restore. A majority of *old* disks is not: they go on from the best log that is left.
+controllers stop and ask for a restore. A majority of *old* disks is visible only to the dispatchers
+([lost-versions.md](lost-versions.md)).
 
 ## The price
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // crossCheck verifies a log of format 1. That format has no checksums, so a flipped bit may have left the log readable
@@ -47,7 +49,7 @@ func (c *crossCheck) verdict() (*State, error) {
 	self, peers := c.m.opts.Index, c.m.opts.Peers
 	opponents := c.opponents(self)
 	if len(opponents) == 0 {
-		return c.logs[self], nil
+		return c.comparedPart()
 	}
 	for _, i := range opponents {
 		theirs := c.opponents(i)
@@ -72,18 +74,47 @@ func (c *crossCheck) opponents(member int) (found []int) {
 	return found
 }
 
-// contradict reports whether two logs lead to different states by the last entry that they share. Raft makes logs that
-// share an entry equal up to it.
-func (c *crossCheck) contradict(a, b *State) bool {
-	if a.Empty() || b.Empty() {
-		return false
-	}
-	for index := min(a.end().Index, b.end().Index); index >= max(a.start(), b.start()); index-- {
-		if x, y := a.upTo(index), b.upTo(index); x.end() == y.end() {
-			first, errFirst := c.m.audit(&x)
-			second, errSecond := c.m.audit(&y)
-			return errFirst != nil || errSecond != nil || !bytes.Equal(first, second)
+// shared returns the first and the last index at which two logs have the same entry, if there is one. Raft makes them
+// equal up to there.
+func shared(a, b *State) (first, last uint64, ok bool) {
+	first = max(a.start(), b.start())
+	for last = min(a.end().Index, b.end().Index); !a.Empty() && !b.Empty() && last >= first; last-- {
+		if x, y := a.upTo(last), b.upTo(last); x.end() == y.end() {
+			return first, last, true
 		}
 	}
-	return false
+	return 0, 0, false
+}
+
+// contradict reports whether two logs lead to different states where they should be equal. The last shared entry isn't
+// enough to look at, since an entry can overwrite what is wrong in a snapshot.
+func (c *crossCheck) contradict(a, b *State) bool {
+	differ := func(index uint64) bool {
+		x, errX := c.m.audit(new(a.upTo(index)))
+		y, errY := c.m.audit(new(b.upTo(index)))
+		return errX != nil || errY != nil || !bytes.Equal(x, y)
+	}
+	first, last, ok := shared(a, b)
+	return ok && (differ(first) || differ(last))
+}
+
+// comparedPart returns the member's own log without its start, if that is older than all the others' and so could not
+// be compared. The state at the first shared entry, which another member has as a snapshot, takes its place.
+func (c *crossCheck) comparedPart() (*State, error) {
+	own := c.logs[c.m.opts.Index]
+	var firsts []uint64
+	for _, log := range c.logs {
+		if first, _, ok := shared(own, log); ok && log != own {
+			firsts = append(firsts, first)
+		}
+	}
+	if len(firsts) == 0 || slices.Min(firsts) == own.start() {
+		return own, nil
+	}
+	part, start := *own, own.upTo(slices.Min(firsts))
+	data, err := c.m.audit(&start)
+	end := start.end()
+	part.Snapshot = &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Term: &end.Term, Index: &end.Index, ConfState: voters(len(c.logs))}}
+	part.Commit, part.Entries = end.Index, own.Entries[len(start.Entries):]
+	return &part, err
 }

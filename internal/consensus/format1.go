@@ -17,7 +17,7 @@ import (
 // and the snapshot as protobuf. "log" holds the entries as protobuf, by big-endian index. None of these has a checksum.
 func readFormat1(file []byte) (State, error) {
 	buckets, err := readBolt(file)
-	if err != nil || len(buckets) == 0 {
+	if err != nil {
 		return State{}, err
 	}
 	meta, log := buckets["meta"], buckets["log"]

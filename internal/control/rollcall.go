@@ -22,8 +22,9 @@ const (
 	// rollCallFor is how long the roster's dispatchers have to answer. A running one tries every controller several
 	// times a second, and a try that meets a host which was down takes 1.5 s, so this allows for two of those.
 	rollCallFor = 4 * time.Second
-	// firstRollCallFor takes its place while the roster is empty, as in a new cluster, where there may be no one to hear.
-	firstRollCallFor = 500 * time.Millisecond
+	// minRollCall is how long dispatchers that the roster lacks have, as an old or empty log knows nothing of them. It
+	// lets a running one try each of five controllers three times.
+	minRollCall = 500 * time.Millisecond
 	// skippedVersions is how many numbers are left out if a dispatcher stays silent, since it may have used the next
 	// ones. That is three days of versions at the leader's top rate, and months of them at the usual one.
 	skippedVersions = 1_000_000
@@ -58,19 +59,16 @@ type rollCall struct {
 	c        *Controller
 	answered map[string]bool
 	timer    node.Timer
-	ending   bool
+	began    time.Duration
+	skipping bool     // a skip has been proposed
 	joins    []*link  // to admit at the end
 	edits    []func() // to try again at the end
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}}
-	r.timer = c.env.NewTimer(r.giveUp)
-	wait := rollCallFor
-	if len(c.state.Roster.Dispatchers) == 0 {
-		wait = firstRollCallFor
-	}
-	r.timer.Set(c.env.Now() + wait)
+	r := &rollCall{c: c, answered: map[string]bool{}, began: c.env.Now()}
+	r.timer = c.env.NewTimer(r.review)
+	r.timer.Set(r.began + minRollCall)
 	return r
 }
 
@@ -78,12 +76,21 @@ func newRollCall(c *Controller) *rollCall {
 func (r *rollCall) hear(k *link) {
 	r.answered[k.join.Name] = true
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
-	expected := len(r.c.state.Roster.Dispatchers)
-	if expected == 0 {
-		expected = r.c.opts.Dispatchers
-	}
-	if !r.ending && expected > 0 && len(r.answered) >= expected && len(r.silent()) == 0 {
+	r.review()
+}
+
+// review ends the roll call if it can.
+func (r *rollCall) review() {
+	c, silent, lasted := r.c, r.silent(), r.c.env.Now()-r.began
+	allOfNewCluster := c.state.Version.Number == 0 && c.opts.Dispatchers > 0 && len(r.answered) >= c.opts.Dispatchers
+	switch {
+	case r.skipping, lasted < minRollCall && !allOfNewCluster:
+	case len(silent) == 0:
 		r.pass()
+	case lasted < rollCallFor:
+		r.timer.Set(r.began + rollCallFor)
+	default:
+		r.skip(silent)
 	}
 }
 
@@ -96,22 +103,18 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// giveUp goes on without the silent dispatchers, under numbers that they can't have used. If one of them has used a lost
+// skip goes on without the silent dispatchers, under numbers that they can't have used. If one of them has used a lost
 // version, the controllers halt when it joins.
-func (r *rollCall) giveUp() {
-	c, silent := r.c, r.silent()
-	if len(silent) == 0 {
-		r.pass()
-		return
-	}
-	r.ending = true
+func (r *rollCall) skip(silent []string) {
+	c := r.c
+	r.skipping = true
 	ch := change{
 		Format: format, Base: c.state.Version.Number, Parent: c.state.Version.Hash, Skip: skippedVersions,
 		Reason: "numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at " + strings.Join(silent, ", "),
 	}
 	c.env.Log().Warn(ch.Reason)
 	c.member.Propose(encode(ch), func(_ any, err error) {
-		if c.rollCall == r && err == nil {
+		if r.skipping = false; c.rollCall == r && err == nil {
 			r.pass()
 		} else if c.rollCall == r {
 			r.timer.Set(c.env.Now() + roundEvery)

@@ -3,6 +3,8 @@ package control
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -18,6 +20,8 @@ import (
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 )
+
+var damageTries = flag.Int("damage-tries", 12, "how many damaged files of each fixture and format to start controllers on")
 
 // stored is controllers in virtual time, on real files. It fails the test if a version ever has two contents.
 type stored struct {
@@ -145,7 +149,7 @@ func TestOneDamagedDiskCountsAsALostOne(t *testing.T) {
 		s.run()
 		for format, whole := range [][][]byte{format1, files()} {
 			noticed := 0
-			for try := range 12 {
+			for try := range *damageTries {
 				victim := try % 3
 				file := damage(draw, whole[victim], try/3)
 				for i := range s.dirs {
@@ -162,8 +166,9 @@ func TestOneDamagedDiskCountsAsALostOne(t *testing.T) {
 				}
 			}
 			// A file of format 1 has free pages, in which damage harms nothing.
-			if noticed < []int{6, 12}[format] {
-				t.Errorf("%s, format %d: only %d files were set aside", name, format+1, noticed)
+			t.Logf("%s, format %d: %d of %d files were set aside", name, format+1, noticed, *damageTries)
+			if noticed < []int{6, *damageTries}[format] {
+				t.Error("that is too few")
 			}
 		}
 	}
@@ -176,7 +181,7 @@ func damage(draw *rand.Rand, whole []byte, kind int) []byte {
 	switch swap := [][2]string{{`"budget":17000000`, `"budget":97000000`}, {`"price":750000`, `"price":350000`}}[kind%2]; {
 	case kind < 2 && bytes.Contains(file, []byte(swap[0])):
 		return bytes.ReplaceAll(file, []byte(swap[0]), []byte(swap[1]))
-	case kind == 2:
+	case kind%10 == 2:
 		return file[:draw.IntN(len(file)/2)]
 	}
 	at := draw.IntN(len(file))
@@ -185,6 +190,16 @@ func damage(draw *rand.Rand, whole []byte, kind int) []byte {
 	}
 	file[at] ^= 1 << draw.IntN(8)
 	return file
+}
+
+func TestDamageThatALaterEntryOverwritesIsNoticedToo(t *testing.T) {
+	s := newStored(t, "snapshot")
+	s.write(0, bytes.ReplaceAll(s.read(s.path(0)), []byte(`"policy":"pack","demand_qps":550`), []byte(`"policy":"rack","demand_qps":550`)))
+	s.run()
+	s.wantWhole("snapshot")
+	if len(s.setAside(0)) != 1 {
+		t.Error("the file wasn't set aside")
+	}
 }
 
 func TestLogsOfFormat1ThatContradictEachOtherWaitForTheOperator(t *testing.T) {
@@ -211,4 +226,18 @@ func TestDamagedDisksNeverStartANewCluster(t *testing.T) {
 			s.wantWaiting(want)
 		}
 	}
+}
+
+func TestABrokenHashChainIsDamage(t *testing.T) {
+	r := ready(t, settings(17, 2000))
+	r.change(Edit{DemandQPS: new(1000.0)})
+	log, err := r.disks[r.leading()].Load()
+	r.must(err)
+	_, v, err := Replay(&log)
+	r.expect(err == nil && v.Number > 2, "the whole log gave %+v, %v", v, err)
+	for _, e := range log.Entries {
+		e.Data = bytes.Replace(e.Data, []byte(`"budget":17000000`), []byte(`"budget":97000000`), 1)
+	}
+	_, _, err = Replay(&log)
+	r.expect(errors.Is(err, consensus.ErrDamaged) && strings.Contains(err.Error(), "hash chain"), "the changed log gave %v", err)
 }

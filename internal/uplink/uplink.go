@@ -123,9 +123,9 @@ func (l *Link) Closed(node.Conn, error) { l.hangUp() }
 // Frame implements node.Handler.
 func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
-	switch kind {
-	case KindAck:
-	case KindView:
+	switch {
+	case kind == KindAck && len(body) == 0: // with a body it is a view whose kind was damaged
+	case kind == KindView:
 		l.view(body)
 	default:
 		l.hangUp()
