@@ -17,7 +17,6 @@ type Path struct {
 	latest, sorted [window]micros // latest is a ring
 	count, next    uint8
 	baseline       micros
-	settled        bool // the window has been full
 }
 
 // micros keeps a Path small, since a dispatcher touches one for every result.
@@ -36,9 +35,8 @@ func (p *Path) Observe(d time.Duration) {
 	i, _ := slices.BinarySearch(sorted, sample)
 	p.count = uint8(len(slices.Insert(sorted, i, sample)))
 	p.latest[p.next], p.next = sample, (p.next+1)%window
-	// Until the window is full, the median may be low by chance.
-	if median := p.rank(0.5); !p.settled || (p.count == window && median < p.baseline) {
-		p.baseline, p.settled = median, p.count == window
+	if median := p.rank(0.5); median < p.baseline || p.baseline == 0 {
+		p.baseline = max(median, 1)
 	}
 }
 
@@ -66,4 +64,4 @@ func (p *Path) Baseline() time.Duration { return p.baseline.duration() }
 func (p *Path) Rebase() { p.baseline = p.rank(0.5) }
 
 // Forget drops the samples, which say nothing of now after a long gap. The baseline stays.
-func (p *Path) Forget() { *p = Path{baseline: p.baseline, settled: p.count > 0 || p.settled} }
+func (p *Path) Forget() { *p = Path{baseline: p.baseline} }

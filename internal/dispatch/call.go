@@ -123,11 +123,11 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	}
 	d, c := w.d, w.calls[i]
 	probe := len(c.parts) == 0
-	if probe {
+	if probe && w.ejection.Ejected() {
 		w.path.trips.Forget()
 	}
 	excess := w.timeTrip(now, c.sent, &r)
-	d.limit.noteResult(excess > d.share(lateTrip))
+	d.limit.noteResult(min(excess, d.shortest/2))
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
 		c.machine.Cancel(c.ticket, now)

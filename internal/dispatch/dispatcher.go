@@ -137,6 +137,7 @@ func (d *Dispatcher) turn() {
 	}
 	now := d.env.Now()
 	d.repace(now)
+	d.limit.endTurn()
 	if d.rematch {
 		d.rematch = false
 		if next := d.policy.Match(now, (*sink)(d)); next != d.matchAt {
@@ -165,7 +166,7 @@ func (d *Dispatcher) use(v *config.View) {
 	newRoster := d.view == nil || d.view.Roster.Version != v.Roster.Version
 	newKind := d.view != nil && d.view.RealModel != v.RealModel
 	if d.view != nil && !reflect.DeepEqual(d.view.Workload, v.Workload) {
-		d.policy.expect(&v.Workload)
+		d.policy.adapt(func(p match.Adaptive) { p.Expect(&v.Workload) })
 	}
 	d.view = v
 	d.shortest, d.longest = v.Workload.ShortestDeadline(), 0

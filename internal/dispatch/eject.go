@@ -89,8 +89,7 @@ func (w *worker) probeDue(now time.Duration) bool {
 	case w.ejection.Ejected():
 		return now >= w.ejection.ProbeAt()
 	}
-	suspect := w.machine.Suspect() || w.path.link.Transit() > w.d.share(maxAllowance)
-	return w.serving && suspect && now-w.probedAt >= max(wire.BeatEvery, min(w.probedAt-w.calledAt, machineRule.Max))
+	return w.serving && w.machine.Suspect() && now-w.probedAt >= max(wire.BeatEvery, min(w.probedAt-w.calledAt, machineRule.Max))
 }
 
 // sample is what probes are made of. It is from a query that was scored, or until there is one, from the first to come.

@@ -23,6 +23,7 @@ type health struct {
 	calledAt, probedAt time.Duration // a call counts as a probe too
 	unanswered         bool          // a beat went out at beatAt, and nothing has come since
 	beatAt             time.Duration
+	toldParked         bool // by its latest beat
 }
 
 // silentAt returns when the machine counts as silent if nothing comes from it, or node.Never if it owes nothing.
@@ -38,6 +39,9 @@ func (w *worker) silentAt() time.Duration {
 
 // beatDue returns when the machine should next get a beat, which also keeps it from leaving.
 func (w *worker) beatDue() time.Duration {
+	if w.toldParked && w.parked {
+		return w.spoke + wire.ParkedBeatEvery
+	}
 	// A result shows that the machine is alive too, and a beat would wake one that rests between calls.
 	return min(max(w.spoke, w.heard)+wire.BeatEvery, w.spoke+wire.WorkerPatience/2)
 }
@@ -77,7 +81,11 @@ func (w *worker) ring(now time.Duration) {
 	case w.probeDue(now):
 		w.probe(now)
 	case now >= w.beatDue():
-		wire.SendBeat(w.conn, wire.KindBeat, now)
+		kind := wire.KindBeat
+		if w.toldParked = w.parked; w.parked {
+			kind = wire.KindPark
+		}
+		wire.SendBeat(w.conn, kind, now)
 		if w.spoke = now; !w.unanswered {
 			w.unanswered, w.beatAt = true, now
 		}

@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"larkspur/internal/limit"
+	"larkspur/internal/match"
 )
 
 const (
-	// A result is late if its trip took lateTrip of the deadline more than its path's baseline.
-	lateTrip = 0.1
-	// minResults is how many results a review needs to tell anything.
-	minResults = 8
+	// toleratedQueueing is the share of the deadline by which trips may exceed their paths' baselines.
+	toleratedQueueing = 0.1
+	// minTurns is how many turns with results a review needs to tell anything.
+	minTurns = 3
 	// minWorking machines always stay at work. Fewer can't be what congests a host, and may not finish a large query in time.
 	minWorking = 24
 )
@@ -24,14 +26,22 @@ const (
 // calls. Past that it refuses the excess at once, and the cell's lower weight sends load to the others.
 type callLimit struct {
 	limit.Limit
-	results, late, queries, missed int // since the last review
+	// One stall delays hundreds of results, but only one turn. So each turn is one sample: the mean of its results' excess.
+	excess          time.Duration
+	results         int
+	turns           []time.Duration // since the last review, like the rest
+	queries, missed int
 }
 
 func (l *callLimit) engaged() bool { return l.Share() < 1 }
 
-func (l *callLimit) noteResult(late bool) {
-	if l.results++; late {
-		l.late++
+func (l *callLimit) noteResult(excess time.Duration) {
+	l.excess, l.results = l.excess+excess, l.results+1
+}
+
+func (l *callLimit) endTurn() {
+	if l.results > 0 {
+		l.turns, l.excess, l.results = append(l.turns, l.excess/time.Duration(l.results)), 0, 0
 	}
 }
 
@@ -42,22 +52,26 @@ func (l *callLimit) noteQuery(missed bool) {
 }
 
 func (d *Dispatcher) reviewLimit() {
-	l, late := &d.limit, 0.0
-	if l.results >= minResults {
-		late = float64(l.late) / float64(l.results)
+	l, queueing := &d.limit, time.Duration(0)
+	if l.endTurn(); len(l.turns) >= minTurns {
+		slices.Sort(l.turns)
+		queueing = l.turns[(len(l.turns)-1)/2]
+	} else if len(l.turns) > 0 {
+		return // a starved dispatcher takes few turns, which mustn't pass for calm
 	}
 	was := l.Share()
-	if l.Review(late, float64(l.missed)/float64(max(l.queries, 1)), min(1, minWorking/float64(len(d.workers)))) {
+	if l.Review(float64(queueing)/float64(d.share(toleratedQueueing)), float64(l.missed)/float64(max(l.queries, 1)), min(1, minWorking/float64(len(d.workers)))) {
 		for _, w := range d.workers {
 			w.path.trips.Rebase()
 		}
 	}
-	*l = callLimit{Limit: l.Limit}
+	*l = callLimit{Limit: l.Limit, turns: l.turns[:0]}
 	if l.Share() != was {
 		d.park()
+		d.policy.adapt(func(p match.Adaptive) { p.SaveCalls(l.engaged()) })
 	}
 	if was == 1 && l.engaged() {
-		d.env.Log().Warn("results come late and queries are missed, so this dispatcher makes fewer calls", "late_share", late)
+		d.env.Log().Warn("results come late and queries are missed, so this dispatcher makes fewer calls", "queueing", queueing)
 	}
 }
 

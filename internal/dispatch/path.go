@@ -17,7 +17,7 @@ const (
 	// wakeUp is the least allowance, for the receiver to wake and read a frame.
 	wakeUp = 500 * time.Microsecond
 	// maxAllowance is the most, as a share of the deadline. More would leave calls so short that they multiply.
-	maxAllowance = 0.25
+	maxAllowance, limitedAllowance = 0.25, 0.05
 	// tailMemory is how long a stall counts toward the jitter that the controllers plan for.
 	tailMemory = 10 * time.Second
 )
@@ -33,19 +33,33 @@ type path struct {
 // share scales the workload's shortest deadline, which every threshold of delay is measured against.
 func (d *Dispatcher) share(of float64) time.Duration { return match.Scale(d.shortest, of) }
 
+// allowance limits the time that is set aside for a path's spread. While the cell is at its limit on calls, the spread
+// is of its own making, and shorter calls would only add to it.
+func (d *Dispatcher) allowance(spread, deadline time.Duration) time.Duration {
+	if d.limit.engaged() {
+		return max(wakeUp, min(spread, match.Scale(deadline, limitedAllowance)))
+	}
+	return max(wakeUp, min(spread, match.Scale(deadline, maxAllowance)))
+}
+
+func (w *worker) observeTrip(trip time.Duration) {
+	d, p := w.d, &w.path
+	p.trips.Observe(trip)
+	back := d.allowance(p.trips.Spread(), d.shortest)
+	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: back / 2, Back: back, Turn: d.pace.turn}
+	d.usualLink = p.link
+}
+
 // timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline.
 func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.Duration) {
-	d, p, left := w.d, &w.path, r.Finished+r.Lingered
-	trip, known := max(0, now-sent-(left-r.Arrived)), p.trips.Known()
-	p.trips.Observe(trip)
-	if !known || trip <= p.trips.Quickest()+time.Microsecond {
+	p, left := &w.path, r.Finished+r.Lingered
+	trip := max(0, now-sent-(left-r.Arrived))
+	w.observeTrip(trip)
+	if p.offset == 0 || trip <= p.trips.Quickest()+time.Microsecond {
 		p.offset = sent + trip/2 - r.Arrived
 	}
 	p.offset = max(sent-r.Arrived, min(p.offset, now-left)) // no frame arrives before it is sent
-	spread := min(p.trips.Spread(), d.share(maxAllowance))
-	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: max(wakeUp/2, spread/2), Back: max(wakeUp, spread), Turn: d.pace.turn}
-	d.usualLink = p.link
-	d.jitter.Observe(trip - p.trips.Quickest())
+	w.d.jitter.Observe(trip - p.trips.Quickest())
 	return trip - p.trips.Baseline()
 }
 
@@ -61,7 +75,7 @@ func (c *client) timePing(now, late time.Duration) {
 
 // margin is how long before its deadline a reply must leave.
 func (c *client) margin(deadline time.Duration) time.Duration {
-	return c.hop + max(wakeUp, min(c.pings.Spread(), match.Scale(deadline, maxAllowance)))
+	return c.hop + c.d.allowance(c.pings.Spread(), deadline)
 }
 
 // measuredDelay sums up the paths for the controllers. Medians keep one far client or machine from setting it.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/catalog"
 	"larkspur/internal/match"
 	"larkspur/internal/node"
 	"larkspur/internal/wire"
@@ -162,11 +161,11 @@ func (vs *versions) Match(now time.Duration, out match.Sink) time.Duration {
 	return next
 }
 
-// expect tells each policy of a new workload.
-func (vs *versions) expect(w *catalog.Workload) {
+// adapt tells each policy that can adapt.
+func (vs *versions) adapt(tell func(match.Adaptive)) {
 	for _, v := range vs.list {
 		if p, ok := v.Policy.(match.Adaptive); ok {
-			p.Expect(w)
+			tell(p)
 		}
 	}
 }

@@ -48,6 +48,9 @@ func (w *worker) Opened(node.Conn) {
 
 func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
 	now := w.d.env.Now()
+	if kind == wire.KindBeat && w.unanswered && len(w.calls) == 0 && w.heard < w.beatAt {
+		w.observeTrip(now - w.beatAt) // so an idle machine's path stays known, and its baseline is one without load
+	}
 	w.heard, w.unanswered = now, false
 	if err := w.handle(now, kind, body); err != nil {
 		w.drop(err)

@@ -58,6 +58,8 @@ type Adaptive interface {
 	Pressure() float64
 	// Expect says that the configuration now assumes another workload.
 	Expect(w *catalog.Workload)
+	// SaveCalls says whether the hosts are short of time, so that a call costs more than a little of a machine does.
+	SaveCalls(on bool)
 	// Hedges reports whether the parts of an overdue call should be given to Retry while that call is still open.
 	Hedges() bool
 }

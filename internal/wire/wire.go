@@ -38,6 +38,7 @@ const (
 	KindMove                     // dispatcher, a Move in one byte: please attach elsewhere
 	KindLeave                    // worker, the name of its next dispatcher if it has one: send no more calls
 	KindRelease                  // dispatcher, empty, in answer to Leave: no call follows. Calls already sent still finish.
+	KindPark                     // dispatcher: a Beat, which also says that the next frame may be ParkedBeatEvery away
 )
 
 // Limits on one query.
@@ -56,6 +57,9 @@ const (
 	BeatEvery = 125 * time.Millisecond
 	// WorkerPatience is how long a worker waits on a silent dispatcher before it attaches to the next.
 	WorkerPatience = 400 * time.Millisecond
+	// ParkedBeatEvery is for machines that are parked to spare their hosts. At the usual pace their beats would still cost
+	// a quarter of what their calls did.
+	ParkedBeatEvery = time.Second
 )
 
 // ErrMalformed means that a frame's length doesn't fit its content.

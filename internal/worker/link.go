@@ -101,15 +101,17 @@ func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connecti
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	now := l.w.env.Now()
-	l.heard = now
+	if l.heard = now; kind == wire.KindPark {
+		l.heard += wire.ParkedBeatEvery // its silence counts from then
+	}
 	if l.silent {
 		l.silent = false
 		l.wakeAt(now + wire.WorkerPatience)
 		l.w.stay()
 	}
 	// Pushing the timer on before it fires saves a wake-up. Doing so only now and then saves moving it for each call.
-	if l.state == attached && l.due-now < wire.WorkerPatience/2 {
-		l.wakeAt(now + wire.WorkerPatience)
+	if left := l.due - l.heard; l.state == attached && (left < wire.WorkerPatience/2 || left > wire.WorkerPatience) {
+		l.wakeAt(l.heard + wire.WorkerPatience)
 	}
 	if err := l.handle(now, kind, body); err != nil {
 		l.w.drop(l, err)
@@ -120,13 +122,13 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 	switch kind {
 	case wire.KindCall:
 		return l.call(now, body)
-	case wire.KindBeat, wire.KindWelcome:
+	case wire.KindBeat, wire.KindPark, wire.KindWelcome:
 		sent, err := wire.ParseBeat(body)
 		if err != nil {
 			return err
 		}
 		l.skew.Observe(sent, now)
-		if kind == wire.KindBeat {
+		if kind != wire.KindWelcome {
 			wire.SendBeat(l.conn, wire.KindBeat, now)
 		} else if l.state == greeting {
 			l.w.welcome(l)

@@ -36,7 +36,8 @@ type Options struct {
 type Policy struct {
 	options   Options
 	groups    []*group // the types that have machines, in the order in which they choose
-	tables    map[*catalog.Type]sizes
+	tables    map[table]sizes
+	saving    bool          // calls
 	link      match.Link    // a typical machine's
 	shortest  time.Duration // the quickest call of any type
 	queue     queue
@@ -57,7 +58,7 @@ type Policy struct {
 func Factory(o Options) match.Factory {
 	return func(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 		return &Policy{
-			options: o, tables: map[*catalog.Type]sizes{}, shortest: node.Never / 2,
+			options: o, tables: map[table]sizes{}, shortest: node.Never / 2,
 			traffic: newTraffic(w), retuneAt: -node.Never, admission: admission{trust: 1}, overload: overload{size: w.MeanSize()},
 		}
 	}
@@ -72,6 +73,16 @@ func (p *Policy) Expect(w *catalog.Workload) {
 	p.retuneAt = -node.Never
 }
 
+// SaveCalls implements match.Adaptive.
+func (p *Policy) SaveCalls(on bool) {
+	if on != p.saving {
+		p.saving, p.retuneAt = on, unscheduled
+		for _, g := range p.groups {
+			g.sizes = p.sizesOf(g.machineType)
+		}
+	}
+}
+
 // Hedges implements match.Adaptive.
 func (p *Policy) Hedges() bool { return !p.options.NoHedge }
 
@@ -82,10 +93,7 @@ func (p *Policy) Add(m *match.Machine) {
 	}
 	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.machineType == m.Type })
 	if i < 0 {
-		if _, ok := p.tables[m.Type]; !ok {
-			p.tables[m.Type] = newSizes(m.Type.Curve)
-		}
-		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.tables[m.Type]})
+		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.sizesOf(m.Type)})
 		p.shortest = min(p.shortest, m.Type.Curve.Quickest().Time)
 	}
 	// Add isn't told the time, so the machine is due at once, and Match schedules it.

@@ -11,7 +11,8 @@ import (
 const (
 	sizeSteps = 1024
 	// A larger call is preferred while its rate is within tieShare of the best: fewer calls mean fewer wake-ups.
-	tieShare = 0.003
+	// While the cell saves calls, savingTie takes its place.
+	tieShare, savingTie = 0.003, 0.03
 	// A call is snug if its rate is within snugShare of the best that time allows.
 	snugShare = 0.015
 	// A call leaves up to comfortShare of its time unused, as long as that costs no more than comfortCost of its rate.
@@ -37,7 +38,7 @@ type sizes struct {
 	best []float64 // the highest rate in each time, which never falls
 }
 
-func newSizes(c catalog.Curve) sizes {
+func newSizes(c catalog.Curve, tie float64) sizes {
 	longest, dips := time.Duration(0), false
 	for _, p := range c {
 		longest, dips = max(longest, p.Time), dips || p.Time < longest
@@ -52,9 +53,9 @@ func newSizes(c catalog.Curve) sizes {
 			continue
 		}
 		best[i] = c.Rate(n)
-		if largest := c.Largest(available); c.Rate(largest) >= (1-tieShare)*best[i] {
+		if largest := c.Largest(available); c.Rate(largest) >= (1-tie)*best[i] {
 			chosen = fit{size: largest, rate: c.Rate(largest)}
-		} else if chosen.rate < (1-tieShare)*best[i] {
+		} else if chosen.rate < (1-tie)*best[i] {
 			chosen = fit{size: n, rate: best[i]}
 		}
 		s.fits[i] = chosen
@@ -94,4 +95,21 @@ func (s *sizes) within(available time.Duration) *fit {
 
 func (s *sizes) index(available time.Duration) int {
 	return int(max(0, min(available/s.step, sizeSteps)))
+}
+
+type table struct {
+	*catalog.Type
+	tie float64
+}
+
+// sizesOf returns a type's table, which is made once.
+func (p *Policy) sizesOf(t *catalog.Type) sizes {
+	key := table{t, tieShare}
+	if p.saving {
+		key.tie = savingTie
+	}
+	if _, ok := p.tables[key]; !ok {
+		p.tables[key] = newSizes(t.Curve, key.tie)
+	}
+	return p.tables[key]
 }

@@ -140,7 +140,7 @@ func (p *Policy) retune(now time.Duration) {
 		g.retune(match.Scale(usable, 1/g.caution), bunching)
 	}
 	p.retuneRescues(usable)
-	if !p.options.NoMargin {
+	if !p.options.NoMargin && !p.saving {
 		p.retuneMargin(now, bunching)
 	}
 	fixedCost := time.Duration(0)
