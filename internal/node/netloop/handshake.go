@@ -21,7 +21,7 @@ import (
 const (
 	magic = "larkspur"
 	// Version is that of the handshake and of every frame. Both ends must have the same.
-	Version      = 3
+	Version      = 4
 	maxHelloSize = 1024
 )
 
