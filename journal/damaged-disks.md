@@ -44,7 +44,8 @@ others outvote sets its file aside. If two disagree and no third decides, both w
 written, under another name, and renamed over the old file. All controllers must answer for that, which a full restart needs anyway.
 
 At first I compared only the last. Starting three controllers on 2,000 damaged files showed that a later entry can overwrite
-a wrong setting in a snapshot, which was then still replayed for a moment.
+a wrong setting in a snapshot, which was then still replayed for a moment. Now all 8,000 runs (two fixtures, in both formats) end
+with every version whole. Every damaged file of format 2 is set aside, and half of those of format 1, which has free pages.
 
     go test -v -run OneDamagedDisk ./internal/control -damage-tries 2000
 
