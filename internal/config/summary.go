@@ -56,6 +56,8 @@ type Machine struct {
 	State MachineState `json:"state"`
 	// Model is what the machine has declared that it runs. Model.Real tells a model server from a simulated machine.
 	Model wire.Model `json:"model,omitzero"`
+	// Slow says that it runs well under its profile, so it should be the first of its type to be released.
+	Slow bool `json:"slow,omitempty"`
 	// Notice is how much longer a machine that is to be reclaimed gets calls. Every summary lists such a machine.
 	Notice time.Duration `json:"notice,omitempty"`
 }

@@ -44,6 +44,7 @@ type health struct {
 	relapses map[string]relapse
 	own      map[string]config.Machine // the operator's machines
 	notices  map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
+	slow     map[string]bool           // those that run well under their profile
 	// sawReal says that a machine with a real model has been reported, in any state.
 	sawReal bool
 	// blind says that the summaries may not cover the whole load, because a dispatcher with machines is silent.
@@ -59,7 +60,7 @@ type cell struct {
 // relapse is kept for a machine that has been silent lately. Once back, it works its absence off second for second,
 // and what is left is added to its next one. So one that is silent most of the time is replaced, however often it returns.
 type relapse struct {
-	silent    bool
+	silent bool
 	// Unless it is silent: when it counts again, and when its absence is worked off.
 	trusted, workedOff time.Duration
 }
@@ -68,7 +69,7 @@ func newHealth(c *Config, now time.Duration) *health {
 	h := &health{
 		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, hearing: node.Never, heard: now,
 		claims: map[string]int{}, lost: map[string]time.Duration{}, relapses: map[string]relapse{},
-		own: map[string]config.Machine{}, notices: map[string]time.Duration{},
+		own: map[string]config.Machine{}, notices: map[string]time.Duration{}, slow: map[string]bool{},
 	}
 	for name, m := range c.machines {
 		if !m.coming() {
@@ -135,6 +136,9 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	}
 	switch r, relapsed := h.relapses[m.Name]; m.State {
 	case config.Serving:
+		if delete(h.slow, m.Name); m.Slow {
+			h.slow[m.Name] = true
+		}
 		if r.silent {
 			r = relapse{trusted: now, workedOff: now + min(h.absence(m.Name, now), deadAfter)}
 			if !h.present(m.Name, now) {
@@ -233,6 +237,7 @@ func (h *health) forget(name string, now time.Duration) {
 	if h.absence(name, now) >= missingAfter {
 		discard(&h.lost, name)
 		delete(h.own, name)
+		delete(h.slow, name)
 		delete(h.relapses, name)
 	}
 }

@@ -45,7 +45,7 @@ func drainTimeout(m Machine, s *Settings) time.Duration {
 }
 
 // victims returns the machines that match, in the order in which to give them up: those that do no work, then the
-// dearer, and otherwise the highest seat of whichever cell has most.
+// slow, then the dearer, and otherwise the highest seat of whichever cell has most.
 func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 	found := d.find(match)
 	cells := max(1, cmp.Or(min(d.roster().Cells, len(d.roster().Dispatchers)), len(d.roster().Dispatchers)))
@@ -61,8 +61,10 @@ func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 			return 0
 		case !l.health.attached(m.Name):
 			return 1
+		case l.health.slow[m.Name]:
+			return 2
 		}
-		return 2
+		return 3
 	}
 	slices.SortStableFunc(found, func(a, b Machine) int {
 		return cmp.Or(use(a)-use(b), cmp.Compare(b.Price, a.Price), depth[b.Name]-depth[a.Name], b.Seat-a.Seat)

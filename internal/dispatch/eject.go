@@ -37,6 +37,9 @@ type ejection struct {
 // judge takes the outcome of a call or a probe, and ejects the machine or lets it back.
 func (w *worker) judge(now time.Duration, probe, failed bool, excess time.Duration) {
 	d, e, m := w.d, &w.ejection, w.machine
+	if w.wellCalls < minWellCalls && !m.Sick() {
+		w.wellCalls++
+	}
 	late := excess > d.share(badTrip)+2*d.usualExcess
 	d.usualExcess += (max(0, min(excess, d.share(2*badTrip))) - d.usualExcess) / usualResults
 	useless := m.Quickest()+2*w.path.link.Hop > d.longest

@@ -111,7 +111,9 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		}
 		if w.serving {
 			w.weigh()
-			w.count(now)
+			if w.config.State == config.Serving {
+				w.count(now)
+			}
 		} else if w.config.State == config.Serving && (w.parked || w.ejection.Ejected()) {
 			w.usage.Parked++
 		}

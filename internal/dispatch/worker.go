@@ -15,6 +15,13 @@ import (
 // retireMargin is how long before a reclaim a machine's last call must be over.
 const retireMargin = 250 * time.Millisecond
 
+const (
+	// minWellCalls is more calls than it takes to learn that a machine is sick.
+	minWellCalls = 16
+	// slowStrength is the share of its profile under which a machine is reported as slow. Sound ones are within a tenth.
+	slowStrength = 0.75
+)
+
 // worker is one machine's connection.
 type worker struct {
 	d        *Dispatcher
@@ -30,12 +37,13 @@ type worker struct {
 	calls    []*call
 	health
 
-	serving  bool      // the policy has it
-	weight   float64   // what it adds to the cell's capacity while serving
-	left     bool      // it has gone to another dispatcher, and is finishing its calls here
-	asked    wire.Move // 0 if it hasn't been
-	parked   bool      // by the limit on calls
-	retireAt time.Duration
+	wellCalls int       // that it has finished while it wasn't sick, up to minWellCalls
+	serving   bool      // the policy has it
+	weight    float64   // what it adds to the cell's capacity while serving
+	left      bool      // it has gone to another dispatcher, and is finishing its calls here
+	asked     wire.Move // 0 if it hasn't been
+	parked    bool      // by the limit on calls
+	retireAt  time.Duration
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -192,8 +200,13 @@ func (w *worker) reconsider() {
 		state = config.Drained
 	}
 	w.serve(state == config.Serving && !retired && !w.parked && !w.ejection.Ejected())
-	if state != w.config.State {
-		w.config.State = state
+	// However many are sick, the controllers should replace each that was once well. It works on meanwhile, unless it is
+	// ejected. One that never was well has a wrong profile, which its replacement would have too.
+	if state == config.Serving && w.wellCalls >= minWellCalls && w.machine.Sick() {
+		state = config.Silent
+	}
+	if slow := w.machine.Strength() < slowStrength; state != w.config.State || (slow != w.config.Slow && state == config.Serving) {
+		w.config.State, w.config.Slow = state, slow
 		d.tally.note(w.config)
 	}
 }
