@@ -10,18 +10,22 @@ import (
 )
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	u := newUser(t)
-	r := u.start("bench", "testdata/faults.yaml", "--json", "--generators=2", "--record", u.path("record")).passed()
-	if len(r.Events) != 11 || r.SecondsAtRating < 10 || r.Resent == 0 {
+	u := newUrgentUser(t)
+	r, _ := u.benchInTime("testdata/faults.yaml", "--generators=2")
+	if len(r.Events) != 12 || r.SecondsAtRating < 10 || r.Resent == 0 {
 		t.Errorf("%d events, %v s at the rating, %d IDs sent twice", len(r.Events), r.SecondsAtRating, r.Resent)
 	}
-	if checked := u.start("check", u.path("record"), "--json").passed(); checked.Totals != r.Totals {
+	// A query makes four hops that the noise delays by 3 ms each, and its median is about 14 ms without them.
+	if r.P50 < 20 {
+		t.Errorf("under noise, the median was %v ms", r.P50)
+	}
+	if checked := u.start("check", u.path("record"), "--json").result(); checked.Totals != r.Totals {
 		t.Errorf("the run had %+v, and its record %+v", r.Totals, checked.Totals)
 	}
 }
 
 func TestAReclaimWithNoticeLosesNothing(t *testing.T) {
-	r := newUser(t).start("bench", "testdata/reclaim.yaml", "--json").passed()
+	_, r := newUrgentUser(t).benchInTime("testdata/reclaim.yaml")
 	if r.SecondsExcused > 0 || r.SecondsAboveRating > 0 || r.InTimeShare < 0.99 {
 		t.Errorf("%v in time, with %v s excused and %v s above the rating", r.InTimeShare, r.SecondsExcused, r.SecondsAboveRating)
 	}
@@ -31,7 +35,7 @@ func TestAReclaimWithNoticeLosesNothing(t *testing.T) {
 }
 
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
-	r := newUser(t).start("bench", "testdata/overload.yaml", "--json").passed()
+	r, _ := newUrgentUser(t).benchInTime("testdata/overload.yaml")
 	if r.Overloaded < r.Offered/3 || r.SecondsAboveRating < 10 || r.SecondsAtRating < 10 {
 		t.Errorf("%+v, with %v s above the rating and %v s below", r.Totals, r.SecondsAboveRating, r.SecondsAtRating)
 	}

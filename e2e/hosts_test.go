@@ -4,25 +4,37 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 )
 
+func (u user) benchArgs(scenario, listen string, args ...string) []string {
+	return append([]string{"bench", scenario, "--json", "--listen", listen, "--credentials", u.path("certs")}, args...)
+}
+
+func (u user) hostArgs(bench, name string, args ...string) []string {
+	return append([]string{"host", "--bench", bench, "--name", name, "--cores=2", "--always-tls", "--credentials", u.path("certs")}, args...)
+}
+
 // startBench starts a bench that waits for hosts, and returns its address.
 func (u user) startBench(listen string, args ...string) (*command, string) {
-	c := u.start(append([]string{"bench", "testdata/calm.yaml", "--json", "--listen", listen, "--credentials", u.path("certs")}, args...)...)
+	return u.start(u.benchArgs("testdata/calm.yaml", listen, args...)...).awaitAddr()
+}
+
+func (c *command) awaitAddr() (*command, string) {
 	c.awaitText("hosts at")
 	return c, regexp.MustCompile(`hosts at (\S+)`).FindStringSubmatch(c.stderr.String())[1]
 }
 
 func (u user) startHost(bench, name string, args ...string) *command {
-	return u.start(append([]string{"host", "--bench", bench, "--name", name, "--cores=2", "--always-tls", "--credentials", u.path("certs")}, args...)...)
+	return u.start(u.hostArgs(bench, name, args...)...)
 }
 
 func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
-	u := newUser(t)
+	u := newUrgentUser(t)
 	u.start("certs", u.path("certs")).succeed()
 	var declared strings.Builder
 	declare := func(kind, host string, length time.Duration) {
@@ -34,28 +46,32 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 	if err := os.WriteFile(u.path("faults"), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	bench, addr := u.startBench("127.0.0.1:0", "--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))
-	rest := u.startHost(addr, "rest")
-	controllers := u.startHost(addr, "controllers", "--roles=controller")
-	frozen := u.startHost(addr, "frozen", "--roles=dispatcher")
-	u.startHost(addr, "awake", "--roles=dispatcher")
+	bench, addr := u.startUrgent(u.benchArgs("testdata/steady.yaml", "127.0.0.1:0",
+		"--hosts=4", "--duration=26s", "--outside-faults", u.path("faults"), "--record", u.path("record"))...).awaitAddr()
+	startHost := func(name string, args ...string) *command { return u.startUrgent(u.hostArgs(addr, name, args...)...) }
+	rest := startHost("rest")
+	controllers := startHost("controllers", "--roles=controller")
+	frozen := startHost("frozen", "--roles=dispatcher")
+	startHost("awake", "--roles=dispatcher")
 	bench.awaitText("rated")
 	time.Sleep(time.Second)
 
 	declare("kill", "controllers", time.Second)
 	controllers.signal(syscall.SIGKILL)
 	time.Sleep(time.Second)
-	controllers = u.startHost(addr, "controllers", "--roles=controller")
+	controllers = startHost("controllers", "--roles=controller")
 	declare("pause", "frozen", 5*time.Second)
 	frozen.signalFamily(syscall.SIGSTOP)
 	time.Sleep(4 * time.Second)
 	frozen.signalFamily(syscall.SIGCONT)
 	u.await("the controllers to start again", func() bool { return len(controllers.family()) == 5 }) // with their agent and its witness
 
-	if r := bench.passed(); len(r.Events) != 2 || r.SecondsAtRating < 10 {
+	if r, _ := bench.passedButForStalls(u.path("record")); len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
 	}
-	u.start("check", u.path("record")).succeed()
+	if live, checked := bench.result(), u.start("check", "--json", u.path("record")).result(); !slices.Equal(checked.Violations, live.Violations) {
+		t.Errorf("the run had %+v, and its record %+v", live.Violations, checked.Violations)
+	}
 	for _, h := range []*command{rest, controllers, frozen} {
 		h.succeed()
 	}

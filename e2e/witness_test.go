@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/json"
 	"slices"
 	"syscall"
 	"testing"
@@ -23,14 +22,8 @@ func TestTheWitnessSeesAHostFreeze(t *testing.T) {
 	time.Sleep(3 * time.Second)
 	frozen.signalFamily(syscall.SIGCONT)
 
-	var live, checked report.Result
-	read := func(c *command, into *report.Result) {
-		if c.exit(); json.Unmarshal([]byte(c.stdout.String()), into) != nil {
-			t.Fatalf("no result: %s", &c.stdout)
-		}
-	}
-	read(bench, &live)
-	read(u.start("check", "--json", u.path("record")), &checked)
+	live := bench.result()
+	checked := u.start("check", "--json", u.path("record")).result()
 	w := live.Witness
 	if len(w.Hosts) != 2 || w.Over60 < 0.3 || w.IdleBefore.Count == 0 || w.IdleAfter.Count == 0 {
 		t.Errorf("the witnesses saw %+v, and on the idle hosts %+v and %+v", w.Echoes, w.IdleBefore, w.IdleAfter)

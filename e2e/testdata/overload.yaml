@@ -1,11 +1,11 @@
 # Three times the rating, and then less than it.
 name: overload
-catalog: slow.yaml
-budget_usd_per_hour: 1.2
+catalog: quick.yaml
+budget_usd_per_hour: 0.55
 dispatchers: 2
 clients: {count: 4}
 classes:
-  - {name: ranking, share: 1, deadline: 1s, sizes: [[10, 3], [40, 1]]}
+  - {name: ranking, share: 1, deadline: 60ms, sizes: [[10, 3], [40, 1]]}
 load:
   - {at: 0s, rated: 3}
   - {at: 11s, rated: 3}

@@ -1,4 +1,4 @@
-# Machines some twenty times slower than real ones, so that a busy test host's stalls fit in the deadline.
+# Machines some twenty times slower than real ones, for tests that are not about time: any stall fits in the deadline.
 name: slow
 types:
   - {name: big, usd_per_hour: 0.6, boot: 1s, slots: 2, curve: [[10, 60], [400, 400]], noise_cv: 0.01}
