@@ -14,9 +14,9 @@ const (
 	// Jitter is the tail of a distribution, so it wanders more than the path does, and costs less capacity.
 	jitterRiseSamples, jitterFallSamples = 6, 30
 	// A change counts if it exceeds both a share of the shortest deadline and a share of the saved value. At 60 ms that is
-	// 2 ms of path, which is under half a percent of the reference pool's capacity, and 6 ms of jitter.
+	// 2 ms of path, which is under half a percent of the reference pool's capacity, or 2 ms of jitter.
 	pathShareOfDeadline, pathShareOfSaved     = 1.0 / 30, 0.1
-	jitterShareOfDeadline, jitterShareOfSaved = 0.1, 0.3
+	jitterShareOfDeadline, jitterShareOfSaved = 1.0 / 30, 0.15
 	// expirySamples is how long a measurement stands when there is no traffic to renew it.
 	expirySamples = 30
 )

@@ -92,7 +92,11 @@ func (m *Meter) Take() Sample {
 	}
 	for name, n := range machines {
 		s.Speeds[name] /= n
-		s.InUse[name] = n / (n + parked[name])
+	}
+	for name, n := range parked {
+		if all := machines[name] + n; all > 0 {
+			s.InUse[name] = machines[name] / all
+		}
 	}
 	s.Delay = common(delays)
 	clear(m.readings)

@@ -11,6 +11,9 @@ import (
 const (
 	// A window closes once it has this many samples and queries.
 	windowSamples, windowQueries = 2, 100
+	// Queries far larger than declared can fill a pool at a few a second, and a window mustn't take 10 s then. So
+	// heavyQueries are enough, if they have the products of heavyWork declared ones.
+	heavyQueries, heavyWork = 20, 400
 	// longWindows is how many windows the search for slow drift adds up before it starts afresh. The last
 	// recentWindows are also tested by themselves, or a change in rare queries would be diluted by all that went before.
 	longWindows, recentWindows = 150, 10
@@ -30,6 +33,7 @@ type Mix struct {
 	samples, windows     int
 	idle                 int  // samples in a row without a query
 	differed             bool // the previous window, unless that has led to a new workload
+	declaredSize         float64
 	stale                bool
 	// For ignoring more samples, deadlines whose key is at most ignored aren't counted.
 	ignored, ignoring int
@@ -39,7 +43,7 @@ type Mix struct {
 // aren't feasible are left out, because no pool would help those queries. If the traffic looks like the declared
 // workload again, or has stopped, it returns that one, which is exact where a measurement is not.
 func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workload, feasible func(time.Duration) bool) (catalog.Workload, bool) {
-	m.ignoring = max(0, m.ignoring-1)
+	m.ignoring, m.declaredSize = max(0, m.ignoring-1), declared.MeanSize()
 	for _, o := range offered {
 		b := bin{o.Deadline, float64(o.Queries), float64(o.Products)}
 		if o.Queries > 0 && o.Products >= o.Queries && feasible(o.Deadline) && m.counts(b) {
@@ -53,7 +57,7 @@ func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workl
 		m.Forget()
 		return *declared, !reflect.DeepEqual(assumed.Classes, declared.Classes)
 	}
-	if m.samples++; m.samples < windowSamples || m.window.total.queries < windowQueries {
+	if m.samples++; m.samples < windowSamples || !m.enough(&m.window) {
 		return catalog.Workload{}, false
 	}
 	window := m.window
@@ -97,10 +101,15 @@ func (m *Mix) Ignore(upTo time.Duration, assumed *catalog.Workload) (catalog.Wor
 // Forget drops the windows that have closed.
 func (m *Mix) Forget() { m.recent, m.long, m.windows = histogram{}, histogram{}, 0 }
 
+// enough reports whether a histogram has enough queries to judge a mix by.
+func (m *Mix) enough(h *histogram) bool {
+	return h.total.queries >= windowQueries || (h.total.queries >= heavyQueries && h.total.products >= heavyWork*m.declaredSize)
+}
+
 func (m *Mix) counts(b bin) bool { return m.ignoring == 0 || deadlineKey(b.deadline) > m.ignored }
 
 func (m *Mix) measured(assumed *catalog.Workload) (catalog.Workload, bool) {
-	if m.long.total.queries < windowQueries || !m.long.differs(expect(assumed)) {
+	if !m.enough(&m.long) || !m.long.differs(expect(assumed)) {
 		return catalog.Workload{}, false
 	}
 	m.differed = false

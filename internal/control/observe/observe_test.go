@@ -171,3 +171,20 @@ func TestMeterUsesEachDispatchersOwnSpan(t *testing.T) {
 		t.Fatalf("got %v products a second", got)
 	}
 }
+
+func TestASpeedThatRoundsToTheSavedOneIsNoChange(t *testing.T) {
+	var s Speeds
+	for range 10 {
+		if speeds, changed := s.Observe(map[string]float64{"box": 0.001}, map[string]float64{"box": 0.01}); changed {
+			t.Fatalf("it became %v", speeds)
+		}
+	}
+}
+
+func TestATypeThatIsAllParkedIsNotInUse(t *testing.T) {
+	var m Meter
+	m.Add("a", &config.Summary{Types: []config.Usage{{Type: "box", Parked: 3}}})
+	if share, ok := m.Take().InUse["box"]; !ok || share != 0 {
+		t.Fatalf("got %v, %v", share, ok)
+	}
+}

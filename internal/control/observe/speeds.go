@@ -34,14 +34,15 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 		was := cmp.Or(saved[name], 1)
 		fell := len(recent) >= fallSamples && slices.Max(last(recent, fallSamples)) < was*(1-drift)
 		rose := len(recent) == riseSamples && (slices.Min(recent) > was*(1+drift) || (was < 1 && slices.Min(recent) == 1))
-		if !fell && !rose {
+		rounded := max(0.01, math.Round(speed*200)/200)
+		if (!fell && !rose) || rounded == was {
 			continue
 		}
 		if !changed {
 			speeds, changed = map[string]float64{}, true
 			maps.Copy(speeds, saved)
 		}
-		if speeds[name] = max(0.01, math.Round(speed*200)/200); speed == 1 {
+		if speeds[name] = rounded; speed == 1 {
 			delete(speeds, name)
 		}
 	}
