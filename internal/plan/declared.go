@@ -4,7 +4,7 @@ package plan
 // budget doesn't reach both, the declared one comes first. The plan's rating is for the request's workload.
 func (r Request) solveForBoth() (Plan, error) {
 	declared := r
-	declared.Workload, declared.Declared, r.Declared = r.Declared, nil, nil
+	declared.Workload, declared.Declared, r.Declared, r.measured = r.Declared, nil, nil, true
 	p, err := Solve(r)
 	if err == nil && Rating(declared, p.Pool) >= r.DemandQPS {
 		return p, nil

@@ -35,13 +35,7 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
-	cell := r.shape(n, 1)
-	share := r.efficiency(cell, 1)
-	if share < doubtfulShare && !r.isBaseline() {
-		if larger := r.shape(n, closerLook); !slices.Equal(larger, cell) {
-			share = r.efficiency(larger, closerLook)
-		}
-	}
+	share := r.rehearsedShare(n)
 	held := limit * share
 	if r.byQueries {
 		return held
@@ -52,6 +46,32 @@ func (r *Request) rating(n counts) float64 {
 		return max(rated, least)
 	}
 	return rated
+}
+
+// rehearsedShare returns the share of its limit that a pool holds.
+func (r *Request) rehearsedShare(n counts) float64 {
+	if r.isBaseline() || !lumpy(r.Workload) {
+		return r.cellShare(n)
+	}
+	cautious := r.withLargerLumps().cellShare(n)
+	if cautious < nearlyLeastShare {
+		return cautious
+	}
+	if plain := r.cellShare(n); plain >= LeastShare {
+		return plain
+	}
+	return cautious
+}
+
+func (r *Request) cellShare(n counts) float64 {
+	cell := r.shape(n, 1)
+	share := r.efficiency(cell, 1)
+	if share < doubtfulShare && !r.isBaseline() {
+		if larger := r.shape(n, closerLook); !slices.Equal(larger, cell) {
+			share = r.efficiency(larger, closerLook)
+		}
+	}
+	return share
 }
 
 // ByQueries returns a pool's capacity as the KAIROS paper counts it: 99% of queries in time over a whole run. It is no
@@ -90,7 +110,9 @@ func (r *Request) efficiency(cell counts, effort int) float64 {
 	for i := range profiles.Types {
 		profiles.Types[i].Price, profiles.Types[i].MaxCount = 0, 0 // so that a new price needs no new rehearsal
 	}
-	key, err := json.Marshal([]any{r.policy(), profiles, r.Workload, cell, effort, r.byQueries})
+	workload := *r.Workload
+	workload.Delay.Jitter = 0 // a rehearsal has no stalls, so a new jitter needs none either
+	key, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries})
 	if err != nil {
 		return 0 // a profile with a number that isn't finite
 	}

@@ -3,9 +3,11 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/policy"
 )
 
@@ -15,6 +17,9 @@ const (
 	// goodEnough is the share of its estimate at which a mix's rating ends the search: no other is likely to beat it.
 	// What it is rated for beyond the demand doesn't count, since that is paid for and not used.
 	goodEnough = 0.92
+	// A mix that is rated under burstBound of its estimate is held back by bursts. Its rating grows about as the square of
+	// its size, and is too rough for a search to come closer than burstCloseEnough.
+	burstBound, burstCloseEnough = 0.7, 0.03
 	// tieShare is how far the ratings of two small pools may differ through the luck of their rehearsals.
 	tieShare = 0.03
 )
@@ -22,8 +27,9 @@ const (
 // candidate is a mix with its rating. The zero candidate is no pool at all.
 type candidate struct {
 	mix
-	method method
-	rated  float64
+	method  method
+	rated   float64
+	premium catalog.Money // see Plan.Premium
 }
 
 // Solve chooses a pool and rates it. It fails if no pool within the budget can serve the workload.
@@ -37,13 +43,19 @@ func Solve(r Request) (Plan, error) {
 	}
 	if r.Pool != nil {
 		n := r.Pool.counts(r.Catalog)
-		return r.describe(candidate{mix{counts: n}, method{name: "a fixed pool"}, r.rating(n)})
+		return r.describe(candidate{mix: mix{counts: n}, method: method{name: "a fixed pool"}, rated: r.rating(n)})
 	}
 	best := r.choose()
 	if r.DemandQPS == 0 || best.rated < r.DemandQPS {
 		return r.describe(best)
 	}
-	best, insurance := r.insure(best)
+	best = r.avoidUnderRating(best)
+	insured, insurance := r.insure(best)
+	if r.underRated(insured) && !r.underRated(best) {
+		insurance = Insurance{}
+	} else {
+		best = insured
+	}
 	p, err := r.describe(best)
 	p.Insurance = insurance
 	return p, err
@@ -144,13 +156,19 @@ func (r *Request) fit(m method) candidate {
 		if !ok || slices.Equal(found.counts, last.counts) || (best.rated > 0 && found.estimate >= best.estimate) {
 			break
 		}
-		last = candidate{found, m, r.rating(found.counts)}
+		last = candidate{mix: found, method: m, rated: r.rating(found.counts)}
 		if last.rated < r.DemandQPS {
 			tooLow = max(tooLow, found.estimate)
 		} else if best.rated == 0 || r.better(last, best) {
 			best = last
 		}
-		target = found.estimate * min(r.DemandQPS/last.rated, 3)
+		correction := min(r.DemandQPS/last.rated, 3)
+		if last.rated < burstBound*found.estimate && !r.isBaseline() {
+			correction, closeEnough = math.Sqrt(correction), burstCloseEnough
+		}
+		if target = found.estimate * correction; closeEnough == burstCloseEnough && best.rated > 0 && tooLow > 0 {
+			target = (tooLow + best.estimate) / 2
+		}
 		if best.rated == 0 {
 			target *= 1 + closeEnough*float64(round*round) // ever bolder, so that the rounds don't run out just short
 		} else if target = max(target, tooLow*(1+closeEnough)); target > best.estimate*(1-closeEnough) {
@@ -164,7 +182,7 @@ func (r *Request) fit(m method) candidate {
 	if !ok {
 		return candidate{}
 	}
-	return candidate{found, m, r.rating(found.counts)}
+	return candidate{mix: found, method: m, rated: r.rating(found.counts)}
 }
 
 func (r *Request) describe(c candidate) (Plan, error) {
@@ -174,7 +192,7 @@ func (r *Request) describe(c candidate) (Plan, error) {
 	pool := c.pool(r.Catalog)
 	return Plan{
 		Policy: r.policy(), Pool: pool, Price: r.price(c.counts), Layout: r.arrange(c.counts), Method: c.method.name,
-		RatedQPS: c.rated, LimitQPS: Limit(r.Catalog, r.Workload, pool), Short: c.rated < r.DemandQPS,
+		RatedQPS: c.rated, LimitQPS: Limit(r.Catalog, r.Workload, pool), Short: c.rated < r.DemandQPS, Premium: max(0, c.premium),
 	}, nil
 }
 

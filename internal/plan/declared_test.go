@@ -1,0 +1,48 @@
+package plan_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"larkspur/internal/catalog"
+	"larkspur/internal/plan"
+)
+
+func only(deadlineMS, size int) *catalog.Workload {
+	class := catalog.Class{Share: 1, Deadline: milli * time.Duration(deadlineMS), Sizes: []catalog.Size{{Products: size, Weight: 1}}}
+	return &catalog.Workload{GapCV: 1, Classes: []catalog.Class{class}}
+}
+
+func TestAPoolHoldsTheDeclaredWorkloadToo(t *testing.T) {
+	t.Parallel()
+	declared := request(t, "peak", 0.01)
+	for name, measured := range map[string]*catalog.Workload{"lighter": only(60, 10), "laxer and heavier": only(250, 260), "urgent": only(15, 40)} {
+		r := declared
+		r.Workload, r.Declared = measured, declared.Workload
+		if p := solve(t, r); p.Short || plan.Rating(declared, p.Pool) < r.DemandQPS {
+			t.Errorf("%s: %+v", name, p)
+		}
+	}
+}
+
+func TestAWorkloadThatNoPoolServesLeavesTheDeclaredPool(t *testing.T) {
+	t.Parallel()
+	r := request(t, "peak", 0.01)
+	want := solve(t, r).Pool
+	r.Workload, r.Declared = only(5, 100), r.Workload
+	if p := solve(t, r); !maps.Equal(p.Pool, want) || !p.Short {
+		t.Errorf("got %+v, not %v", p, want)
+	}
+}
+
+func TestMoreMachinesAvoidAnUnderRatedPool(t *testing.T) {
+	t.Parallel()
+	r := request(t, "peak", 0.1)
+	r.Catalog.Types = r.Catalog.Types[2:] // small boxes alone, so fewer and stronger machines are no way out
+	r.Workload, r.DemandQPS = only(60, 100), 900
+	r.Workload.Classes[0].Sizes = []catalog.Size{{Products: 100, Weight: 0.97}, {Products: 4000, Weight: 0.03}}
+	if p := solve(t, r); p.Premium == 0 || p.RatedQPS < plan.LeastShare*p.LimitQPS {
+		t.Errorf("got %+v", p)
+	}
+}
