@@ -1,8 +1,11 @@
 package control
 
 import (
+	"maps"
 	"slices"
+	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/plan"
 )
 
@@ -124,11 +127,48 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 	if err != nil {
 		return p, err
 	}
+	if s.mayPass() && r.DemandQPS > 0 && !p.Short {
+		p = s.withoutSwap(r, p)
+	}
 	for _, t := range c.Types[len(s.Stock):] {
 		p.Price -= money(p.Pool[t.Name])
 		delete(p.Pool, t.Name)
 	}
 	return s.steady(p), nil
+}
+
+// payback is how soon a swap must repay its overlap, when it is made for a mix or a delay that may pass.
+const payback = 5 * time.Minute
+
+// withoutSwap returns a plan that only rents or only releases, unless the given one does both and would soon repay the
+// time for which the old machines and their replacements are billed together.
+func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
+	var dropped catalog.Money
+	var boot time.Duration
+	for i, t := range s.Settings.Catalog.Types {
+		if more := p.Pool[t.Name] - s.Stock[i].held(); more > 0 {
+			boot = max(boot, t.Boot+bootMargin)
+		} else {
+			dropped -= money(more) * t.Price
+		}
+	}
+	if dropped == 0 || boot == 0 {
+		return p
+	}
+	if s.held().Short {
+		r.AtLeast = s.pool(func(_ int, k stock) int { return k.held() })
+	} else {
+		r.Supply = maps.Clone(r.Supply)
+		for name, supply := range r.Supply {
+			supply.SoldOut = true
+			r.Supply[name] = supply
+		}
+	}
+	kept, err := plan.Solve(r)
+	if err != nil || kept.Short || (kept.Price-p.Price).USD()*payback.Seconds() > dropped.USD()*boot.Seconds() {
+		return p
+	}
+	return kept
 }
 
 // fixedPool returns the operator's pool, shrunk in proportion if a budget cut or a price rise calls for it.

@@ -72,7 +72,8 @@ func (s *Settings) servable(w catalog.Workload, delay catalog.Delay) catalog.Wor
 }
 
 // forPlanning returns the situation with the planned workload in place of the rated one, so that nothing which chooses
-// machines sees a change of traffic that hasn't lasted. Its declared workload is set only if the pool must hold that too.
+// machines sees a change of traffic that hasn't lasted. Its declared workload is set only if the pool must hold that
+// too, and its planned one only if the two differ.
 func (s *situation) forPlanning() *situation {
 	p, planned, declared := *s, s.Settings.PlannedWorkload(), s.Settings.DeclaredWorkload()
 	p.Settings.Workload, p.Settings.Planned, p.Settings.Declared = s.Settings.servable(*planned, planned.Delay), nil, nil
@@ -82,8 +83,14 @@ func (s *situation) forPlanning() *situation {
 	if s.Settings.keepsDeclared() && !reflect.DeepEqual(p.Settings.Workload.Classes, declared.Classes) {
 		p.Settings.Declared = declared
 	}
+	if w := p.Settings.Workload; w.Delay.Path != declared.Delay.Path || !reflect.DeepEqual(w.Classes, declared.Classes) {
+		p.Settings.Planned = &w
+	}
 	return &p
 }
+
+// mayPass reports whether a situation for planning rests on a measured mix or path, which may go as it came.
+func (s *situation) mayPass() bool { return s.Settings.Planned != nil }
 
 // followDelay makes the rating assume a delay that has lasted.
 func (l *leader) followDelay(d *draft, sample observe.Sample) {
@@ -121,7 +128,7 @@ func (l *leader) followMix(d *draft, sample observe.Sample, now time.Duration) {
 // vet has a measured workload adopted, less any classes that no pool can serve.
 func (l *leader) vet(d *draft, w catalog.Workload) {
 	g, s, upTo := l.gauges, l.survey(d), time.Duration(0)
-	s.Settings.Declared = nil // the question is what any pool can do for these classes alone
+	s.Settings.Declared, s.Settings.Planned = nil, nil // the question is what any pool can do for these classes alone
 	g.vetting = true
 	l.offLoop(func() { upTo = s.unservable(&w) }, func() {
 		changed := true
@@ -161,7 +168,8 @@ func (l *leader) provision(d *draft, sample observe.Sample) {
 	}
 	if w := l.gauges.provision.Observe(e); !reflect.DeepEqual(&w, was.Planned) {
 		d.editSettings().setPlanned(w)
-		path, _ := w.Delay.Milliseconds()
-		d.note("the pool is planned for %.0f products a query, deadlines from %v and %g ms of delay", w.MeanSize(), w.ShortestDeadline(), path)
+		path, jitter := w.Delay.Milliseconds()
+		d.note("the pool is planned for %.0f products a query, deadlines from %v, %g ms of delay and %g ms of jitter",
+			w.MeanSize(), w.ShortestDeadline(), path, jitter)
 	}
 }

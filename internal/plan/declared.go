@@ -17,7 +17,7 @@ func (r Request) solveForBoth() (Plan, error) {
 	if base.Short || base.RatedQPS >= r.DemandQPS {
 		return base, nil
 	}
-	r.atLeast = base.Pool
+	r.AtLeast = base.Pool
 	if more, err := Solve(r); err == nil && more.RatedQPS > base.RatedQPS {
 		return more, nil
 	}

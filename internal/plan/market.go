@@ -73,7 +73,7 @@ func (r *Request) market() *market {
 				m.AtLeast(held.Plus(-float64(o.held), rents), 0)
 			}
 		}
-		if n := r.atLeast[r.Catalog.Types[t].Name]; n > 0 {
+		if n := r.AtLeast[r.Catalog.Types[t].Name]; n > 0 {
 			m.AtLeast(all, float64(n))
 		}
 		m.machines, m.favoured = append(m.machines, all), append(m.favoured, favoured)

@@ -84,12 +84,13 @@ type Request struct {
 	DemandQPS float64
 	// Pool, if set, is rated instead of a pool being chosen.
 	Pool Pool
+	// AtLeast, which may be nil, has the machines that the chosen pool must include.
+	AtLeast Pool
 	// Dispatchers is how many there are. 0 lets the planner choose.
 	Dispatchers int
 	// Supply says, by type, how a running cluster differs from the catalog. It may be nil.
 	Supply map[string]Supply
 
-	atLeast     Pool // the machines that any choice must include
 	maxMachines int  // in any choice; 0 means no limit
 	measured    bool // Workload isn't the declared one
 	byQueries   bool // rate as ByQueries does
