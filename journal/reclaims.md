@@ -44,8 +44,7 @@ boxes go, if there is that much notice. No promise was broken in any of the thre
 
 A machine counts while some dispatcher claims it, and for 2 s after, which covers a move. It is given up after 8 s,
 because a shorter freeze costs less than a boot. The hard case is a silent dispatcher, which may be dead, or serving and only
-cut off from the controllers. Its workers tell which: they leave a dead one within a second. So its claims stand unless half of
-its machines turn up elsewhere, or its connection closed.
+cut off from the controllers. [lost-zones.md](lost-zones.md) says how the leader tells which.
 
 ## What I had wrong
 
