@@ -97,7 +97,7 @@ func (w *worker) send(now time.Duration, c *call, frame *wire.Call) {
 	c.machine, c.sent, c.hedged, c.takes, c.ticket = m, now, false, m.Predict(c.products), m.Book(now, c.products)
 	frame.ID, frame.Sent, frame.Linger, frame.Notes = c.id, now, m.Linger, m.Notes(now)
 	frame.Send(w.conn)
-	w.calls, w.spoke, w.probedAt = append(w.calls, c), now, now
+	w.calls, w.spoke, w.probedAt, w.toldParked = append(w.calls, c), now, now, false
 }
 
 func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }

@@ -23,7 +23,7 @@ type health struct {
 	calledAt, probedAt time.Duration // a call counts as a probe too
 	unanswered         bool          // a beat went out at beatAt, and nothing has come since
 	beatAt             time.Duration
-	toldParked         bool // by its latest beat
+	toldParked         bool // by the latest frame
 }
 
 // silentAt returns when the machine counts as silent if nothing comes from it, or node.Never if it owes nothing.

@@ -6,6 +6,7 @@
 package pack
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -99,9 +100,6 @@ func (p *Policy) Add(m *match.Machine) {
 	// Add isn't told the time, so the machine is due at once, and Match schedules it.
 	s := &seat{Machine: m, group: p.groups[i], strength: m.Strength()}
 	m.State, p.retuneAt = s, -node.Never
-	if len(p.groups) == 1 && s.group.size() == 0 {
-		p.link = *m.Link
-	}
 	s.group.strength += s.strength
 	s.place(&s.group.cold, unscheduled)
 }
@@ -123,15 +121,29 @@ func (p *Policy) Freed(now time.Duration, m *match.Machine) {
 	strength := m.Strength()
 	s.group.strength += strength - s.strength
 	s.strength = strength
-	const calls = 64 // that the mean is taken over
-	l := &p.link
-	*l = match.Link{Hop: l.Hop + (m.Link.Hop-l.Hop)/calls, Out: l.Out + (m.Link.Out-l.Out)/calls, Back: l.Back + (m.Link.Back-l.Back)/calls, Turn: m.Link.Turn}
 	s.schedule(now, &p.options)
 }
 
 // Retry implements match.Policy.
 func (p *Policy) Retry(now time.Duration, part match.Part) {
 	p.queue.insert(p.queue.first(part.Query.Deadline), now-p.traffic.slack, part)
+}
+
+// surveyLinks takes the median of some machines' links as the typical one. It keeps no memory of its own, since a bad
+// figure here would stop every call, and so the results that could correct it.
+func (p *Policy) surveyLinks() {
+	const perHeap = 3
+	links := make([]*match.Link, 0, 32)
+	for _, g := range p.groups {
+		for _, heap := range [...]seats{g.warm, g.cold} {
+			for i := 0; i < len(heap); i += len(heap)/perHeap + 1 {
+				links = append(links, heap[i].Link)
+			}
+		}
+	}
+	if slices.SortFunc(links, func(a, b *match.Link) int { return cmp.Compare(a.Transit(), b.Transit()) }); len(links) > 0 {
+		p.link = *links[(len(links)-1)/2]
+	}
 }
 
 // transit is the part of a query's time that goes on the way to a machine and back.
@@ -141,6 +153,9 @@ func (p *Policy) transit() time.Duration {
 
 // Match implements match.Policy.
 func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
+	if now >= p.retuneAt && len(p.queue.entries) > 0 {
+		p.retune(now)
+	}
 	tooLate := now + 2*p.link.Hop + p.shortest/2
 	if len(p.groups) == 0 {
 		tooLate = now // machines may yet come
@@ -150,9 +165,6 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	p.admission.dropped(p.queue.dropBefore(tooLate, out))
 	if len(p.queue.entries) == 0 {
 		return node.Never
-	}
-	if now >= p.retuneAt {
-		p.retune(now)
 	}
 	next, reserved := node.Never, 0
 	if p.options.MinCost {

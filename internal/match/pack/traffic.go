@@ -122,6 +122,7 @@ func (p *Policy) retune(now time.Duration) {
 	} else {
 		since = 0
 	}
+	p.surveyLinks()
 	usable := t.slack - p.transit()
 	p.capacity = 0
 	for _, g := range p.groups {
