@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -42,6 +43,8 @@ type forwarder struct {
 	repeats    registrar.Repeats
 	jobs       map[uint64]*job
 	lastHandle uint64
+	unsent     []*job // by deadline
+	nextTurn   node.Timer
 
 	looks  node.Timer
 	stalls stalls
@@ -51,6 +54,8 @@ func newForwarder(env node.Env, d Dispatcher, publish func(state), conns func() 
 	f := &forwarder{env: env, dispatcher: d, publish: publish, jobs: map[uint64]*job{}}
 	f.stalls = stalls{env: env, conns: conns, looked: env.Now()}
 	f.router = route.New(env, route.Options{Seeds: []string{d.Addr}, Done: f.replied})
+	f.nextTurn = env.NewTimer(func() {})
+	env.EachTurn(f.sendSome)
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
 }
@@ -131,9 +136,32 @@ func (f *forwarder) refusal(j *job) (_ wire.Outcome, cause string) {
 	return wire.Unavailable, f.obstacle()
 }
 
+// maxTurnBytes is about the most rows that one turn of the loop sends on. A burst of thousands of queries would
+// otherwise hold the loop, and the dispatcher that shares it, for longer than other clients' deadlines.
+const maxTurnBytes = 256 << 10
+
+func (j *job) deadline() time.Duration { return j.query.Due + j.query.Deadline }
+
+// send queues the query for the router, behind those with earlier deadlines.
 func (f *forwarder) send(j *job) {
-	f.router.Send(&j.query)
-	j.query.Rows = wire.Rows{}
+	i := sort.Search(len(f.unsent), func(i int) bool { return f.unsent[i].deadline() > j.deadline() })
+	f.unsent = slices.Insert(f.unsent, i, j)
+}
+
+// sendSome runs at the end of each turn.
+func (f *forwarder) sendSome() {
+	for sent := 0; len(f.unsent) > 0; f.unsent = f.unsent[1:] {
+		j := f.unsent[0]
+		if sent >= maxTurnBytes {
+			f.nextTurn.Set(f.env.Now())
+			return
+		}
+		if f.jobs[j.query.Handle] != nil { // or else its claim has failed
+			f.router.Send(&j.query)
+			sent += len(j.query.Rows.Data)
+		}
+		j.query.Rows, f.unsent[0] = wire.Rows{}, nil
+	}
 }
 
 func (f *forwarder) decided(handle uint64, v registrar.Verdict) {

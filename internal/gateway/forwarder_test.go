@@ -90,3 +90,25 @@ func TestRefusalsDoNotWaitWithACrowdOfClaims(t *testing.T) {
 		t.Errorf("only %d were sent", sent)
 	}
 }
+
+func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
+	w, n, f := beforeARefuser(t, nil, func(state) {})
+	start := func(id string, deadline time.Duration) *job {
+		q, _ := route.Pack(id, 1, make([]uint64, 1000), nil, deadline)
+		j := &job{query: q, conn: &conn{}, answer: make(chan route.Result, 1)}
+		n.Post(func() { f.start(j, 0) })
+		return j
+	}
+	n.SetPace(time.Millisecond)
+	var last *job
+	for i := range 5000 {
+		last = start(fmt.Sprint(i), time.Minute)
+	}
+	short := start("short", 60*time.Millisecond)
+	if w.RunFor(15 * time.Millisecond); len(short.answer) == 0 || len(last.answer) != 0 {
+		t.Error("the short query should be answered while the burst is still being sent")
+	}
+	if w.RunFor(200 * time.Millisecond); len(f.jobs) != 0 {
+		t.Errorf("%d queries of the burst have no answer", len(f.jobs))
+	}
+}
