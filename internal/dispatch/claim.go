@@ -12,6 +12,7 @@ import (
 // idState is how far a query has got with winning its ID.
 type idState struct {
 	claiming bool // the registrars have yet to answer
+	moved    bool // it is a second attempt, and the first may have the ID
 	vetting  bool // it is kept from the policy until its ID is won
 }
 
@@ -19,9 +20,13 @@ type idState struct {
 func (q *query) claim(now time.Duration, in *wire.Query) {
 	q.idState = idState{claiming: !in.Claimed && !in.Generated}
 	if q.claiming {
+		q.moved = in.Copy&wire.SecondAttempt != 0
 		q.d.claimer.Claim(in.Key, in.Copy, q.handle, q.claimBy(now))
 	}
 }
+
+// mayBeRepeat reports whether the query is so likely to lose its ID that it should win it before it takes machine time.
+func (q *query) mayBeRepeat() bool { return q.claiming && (q.moved || q.d.repeats.Common()) }
 
 // maxClaimAge is the age of a query, as far as the dispatcher can tell it, at which its ID may no longer be won.
 const maxClaimAge = registrar.Patience - wire.MaxFirstTrip
@@ -36,7 +41,9 @@ func (q *query) claimBy(now time.Duration) time.Duration {
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	q := d.queries.all[handle]
 	q.claiming = false
-	d.repeats.Note(v)
+	if !q.moved {
+		d.repeats.Note(v)
+	}
 	why := q.cause
 	if v == registrar.Duplicate {
 		why = seenBefore

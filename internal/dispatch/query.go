@@ -92,7 +92,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 		if !d.passOn(now, q, in) {
 			q.end(now, noMachines)
 		}
-	case q.claiming && d.repeats.Common():
+	case q.mayBeRepeat():
 		q.vetting = true
 		q.keep(&in.Rows)
 		d.claimer.Hurry()

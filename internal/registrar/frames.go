@@ -7,6 +7,8 @@ package registrar
 import (
 	"encoding/binary"
 	"time"
+
+	"larkspur/internal/wire"
 )
 
 const (
@@ -51,7 +53,7 @@ type holder uint32
 
 const (
 	// byClient marks a claim that a client asked for. Only such a claim shares a grant with another for the same copy.
-	// Were that so of any two, one ordinary duplicate in 2^30 would win because its number happened to match.
+	// Were that so of any two, one ordinary duplicate in 2^29 would win because its number happened to match.
 	byClient holder = 1 << 30
 	// shared marks a grant that two claims rest on. Neither can give it back: a frozen dispatcher would do so on waking,
 	// after the client had responded.
@@ -59,7 +61,15 @@ const (
 	copyMask        = byClient - 1
 )
 
-func (h holder) sharesWith(o holder) bool { return (h^o)&copyMask == 0 && (h|o)&byClient != 0 }
+// sharesWith reports whether a claim may rest on the grant h. A client's claim rests on either attempt of its copy. A
+// dispatcher's rests only on a client's grant for that very attempt, so that two attempts never both win.
+func (h holder) sharesWith(claim holder) bool {
+	differs := (h ^ claim) & copyMask
+	if claim&byClient != 0 {
+		return differs&^wire.SecondAttempt == 0
+	}
+	return differs == 0 && h&byClient != 0
+}
 
 // vote is one registrar's answer for one key.
 type vote uint8

@@ -103,7 +103,7 @@ func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
 	switch {
 	case link != nil && k.at(*link).holder.sharesWith(h):
 		// Its place stands: the first grant came after this copy was sent, which is when its Window began.
-		k.at(*link).holder = h | byClient | shared
+		k.at(*link).holder |= byClient | shared
 		return granted, 0
 	case link != nil:
 		return held, k.at(*link).holder & copyMask

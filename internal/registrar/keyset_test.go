@@ -34,7 +34,7 @@ func TestKeySetMatchesAMap(t *testing.T) {
 					}
 					continue
 				}
-				asked := grant{tick: tick, copyNumber: rnd.Uint32N(3), byClient: rnd.IntN(4) == 0}
+				asked := grant{tick: tick, copyNumber: rnd.Uint32N(4), byClient: rnd.IntN(4) == 0}
 				h, want := holder(asked.copyNumber), granted
 				if asked.byClient {
 					h |= byClient
@@ -42,7 +42,7 @@ func TestKeySetMatchesAMap(t *testing.T) {
 				switch {
 				case !known || tick-old.tick > keepTicks:
 					model[key] = asked
-				case old.copyNumber == asked.copyNumber && (old.byClient || asked.byClient):
+				case (old.copyNumber == asked.copyNumber && old.byClient) || (old.copyNumber/2 == asked.copyNumber/2 && asked.byClient):
 					model[key] = grant{old.tick, old.copyNumber, true, true}
 				default:
 					want = held

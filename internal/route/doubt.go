@@ -18,27 +18,34 @@ import (
 func askEvery(deadline time.Duration) time.Duration { return wire.ClaimWithin(deadline) / 11 }
 
 // doubtAt is when a query falls into doubt, unless its dispatcher has said by then that it won the ID, or couldn't.
-func doubtAt(due, sent, deadline time.Duration) time.Duration {
-	within := wire.ClaimWithin(deadline)
-	return max(due+within, sent+within/8) + askEvery(deadline)
+// On a long path it is sooner, so that a verdict can come in time though a registrar stalls for half a deadline.
+func (p *pending) doubtAt() time.Duration {
+	q := &p.query
+	within := wire.ClaimWithin(q.Deadline)
+	at := min(q.Due+within+askEvery(q.Deadline), p.giveUp()-2*p.link.slowTrip()-q.Deadline/2)
+	return max(at, p.sent+within/4)
 }
 
 // askBy is when a verdict is of no more use. A win after Patience would prove nothing, since the registrars may have
 // forgotten an earlier copy by then.
-func (p *pending) askBy() time.Duration { return min(p.giveUp, p.sent+registrar.Patience) }
+func (p *pending) askBy() time.Duration { return min(p.giveUp(), p.sent+registrar.Patience) }
 
-// look takes the next step for a query that is overdue, or whose connection is lost.
+// look takes the next step for a query that is overdue, or whose dispatcher has stalled or is lost.
 func (r *Router) look(p *pending) {
 	switch now := r.env.Now(); {
+	case r.move(p, now):
+		r.lookAt(p, p.doubtAt())
 	case p.holder == wire.UnknownHolder && now < p.askBy() && !r.closed:
 		r.ask(p, now)
-		r.lookAt(p, min(now+askEvery(p.deadline), p.askBy()))
-	case p.lost:
+		r.lookAt(p, min(now+askEvery(p.query.Deadline), p.askBy()))
+	case p.lost && p.second == nil:
 		r.endLost(p)
-	case now < p.giveUp:
-		r.lookAt(p, p.giveUp)
-	case p.claimed:
+	case now < p.giveUp():
+		r.lookAt(p, p.giveUp())
+	case p.query.Claimed:
 		r.endLost(p) // the sender's own caller never sees this connection, so it can stay open
+	case p.second != nil:
+		p.second.hangUp()
 	default:
 		p.link.hangUp()
 	}
@@ -50,14 +57,14 @@ func (r *Router) ask(p *pending, now time.Duration) {
 	for range r.links {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
 		l := r.links[r.lastAsked]
-		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.roundTrip+askEvery(p.deadline)
+		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(p.query.Deadline)
 		if !l.live || l.noRegistrars || l.stalled || behind || (l == p.link && !p.lost) {
 			continue
 		}
 		l.verdictsOwed++
 		l.owesVerdictSince = cmp.Or(l.owesVerdictSince, now)
-		p.asked, r.doubts[p.copyNumber] = true, p
-		(&wire.Claim{Key: p.key, Copy: p.copyNumber, By: p.askBy()}).Send(l.conn)
+		p.asked, p.movable, r.doubts[p.query.Copy] = true, false, p
+		(&wire.Claim{Key: p.query.Key, Copy: p.query.Copy, By: p.askBy()}).Send(l.conn)
 		return
 	}
 }
@@ -71,9 +78,8 @@ func (l *link) verdict(v wire.Verdict) {
 		l.owesVerdictSince = now
 	}
 	if p := r.doubts[v.Copy]; p != nil && p.holder != wire.ThisCopy && now <= p.sent+registrar.Patience {
-		if p.holder = v.Holder; p.lost {
-			r.endLost(p)
-		}
+		p.holder = v.Holder
+		r.lookAt(p, now)
 	}
 }
 
@@ -81,6 +87,7 @@ func (l *link) won(tags wire.Won) {
 	for i := range tags.Len() {
 		if p := l.router.tagged(l, tags.Tag(i)); p != nil {
 			p.holder = wire.ThisCopy
+			p.keepOnly(l)
 		}
 	}
 }
@@ -92,7 +99,7 @@ func (r *Router) endLost(p *pending) {
 		r.end(p, wire.Duplicate, causeTaken)
 	case p.holder == wire.UnknownHolder:
 		r.end(p, wire.Unavailable, causeUnsure)
-	case r.env.Now() < p.giveUp:
+	case r.env.Now() < p.giveUp():
 		r.end(p, wire.DeadlineExceeded, causeLost)
 	default:
 		r.end(p, wire.DeadlineExceeded, causeSilent)

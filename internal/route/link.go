@@ -1,7 +1,6 @@
 package route
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,7 +8,9 @@ import (
 	"time"
 
 	"larkspur/internal/config"
+	"larkspur/internal/delay"
 	"larkspur/internal/node"
+	"larkspur/internal/outlier"
 	"larkspur/internal/wire"
 )
 
@@ -20,11 +21,12 @@ const (
 	// Every dispatcher has a router for its gateway, so their pings grow as the square of their number. One that has had
 	// no query for idleAfter sends only one ping in idlePings. A client can't, since dispatchers count those that they hear.
 	idleAfter, idlePings = time.Second, 8
-	// maxBackoffPings is the longest wait between attempts to connect.
-	maxBackoffPings = 8
 	// maxUnsent is the most bytes that may wait for one dispatcher before it is passed over.
 	maxUnsent = 32 << 20
 )
+
+// redialRule spaces the attempts to connect. The longest wait is about as long as a dispatcher takes to restart.
+var redialRule = outlier.Rule{Base: wire.PingEvery / 2, Max: 250 * time.Millisecond}
 
 var errSilent = errors.New("no answer")
 
@@ -42,14 +44,17 @@ type link struct {
 	reply  wire.Reply // kept, so that parsing needn't allocate the model's name again
 	models []wire.Model
 
-	quiet     int // pings since the last frame or, between attempts, since the last attempt
-	backoff   int
-	roundTrip time.Duration
+	quiet     int           // pings since the last frame
+	unheard   int           // queries since then
+	dials     outlier.State // ejected between connections
+	trips     delay.Path    // of pings
 	heard     time.Duration
 	pinged    time.Duration
 	owesSince time.Duration // the first ping since the last frame, or 0
-	open      int           // queries
-	redialed  bool          // since the last tick
+	overdue   node.Timer    // for that ping
+	patience  time.Duration
+	open      int  // queries
+	redialed  bool // since the last tick
 	// cutShort says that the last connection was hung up on before it had answered. The next takes no query until it has,
 	// or deadlines shorter than a handshake would never let one finish.
 	cutShort bool
@@ -109,6 +114,7 @@ func (r *Router) linkTo(addr string) *link {
 		return r.links[i]
 	}
 	l := &link{router: r, addr: addr}
+	l.overdue = r.env.NewTimer(l.stall)
 	l.main, r.links = l, append(r.links, l)
 	l.dial()
 	return l
@@ -162,8 +168,7 @@ func (l *link) tick() {
 	l.quiet++
 	switch {
 	case l.conn == nil:
-		if l.quiet > l.backoff {
-			l.backoff = min(2*l.backoff+1, maxBackoffPings)
+		if l.router.env.Now() >= l.dials.ProbeAt() {
 			l.dial()
 		}
 	case l.quiet > redialPings:
@@ -188,8 +193,8 @@ func (l *link) dial() {
 
 func (l *link) ping() {
 	l.pinged = l.router.env.Now()
-	l.owesSince = cmp.Or(l.owesSince, l.pinged)
-	p := wire.Ping{Now: l.pinged, RoundTrip: l.roundTrip, Registrars: l.router.spread.registrars}
+	l.awaitAnswer()
+	p := wire.Ping{Now: l.pinged, RoundTrip: l.trips.Quickest(), Registrars: l.router.spread.registrars}
 	p.Send(l.conn)
 }
 
@@ -216,11 +221,12 @@ func (l *link) drop(err error) {
 	}
 	r := l.router
 	l.conn.Close()
-	l.conn, l.err, l.opened, l.live, l.quiet, l.roundTrip, l.verdictsOwed = nil, err, false, false, 0, 0, 0
+	l.conn, l.err, l.opened, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, 0, 0
+	l.trips.Forget()
+	l.dials.Eject(r.env.Now(), redialRule, r.env.Rand())
 	r.spread.reweigh(r.links)
 	for _, p := range r.open.slots {
-		if p.link == l {
-			p.lost = true
+		if p.lose(l) {
 			r.lookAt(p, r.env.Now())
 		}
 	}
@@ -270,23 +276,20 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 func (l *link) status(s *wire.Status) error {
 	r := l.router
 	if s.Echo != -1 {
-		// The quickest trip lately: it follows a faster one at once, and a slower one by a little each time.
-		switch trip := r.env.Now() - s.Echo; {
-		case l.roundTrip != 0:
-			l.roundTrip = min(trip, l.roundTrip+l.roundTrip/64+1)
-		case trip > wire.MaxFirstTrip:
+		trip := r.env.Now() - s.Echo
+		if !l.trips.Known() && trip > wire.MaxFirstTrip {
 			return fmt.Errorf("the first ping took %v, and may take %v", trip, wire.MaxFirstTrip)
-		default:
-			l.roundTrip = trip
 		}
+		l.trips.Observe(trip)
 	}
 	l.cutShort = false
+	l.dials.Readmit(r.env.Now())
 	if l.main != l {
-		l.live, l.backoff = true, 0
+		l.live = true
 		return nil
 	}
 	changed := !l.live || l.weight != s.Weight || l.noRegistrars != s.NoRegistrars
-	l.live, l.weight, l.noRegistrars, l.backoff = true, s.Weight, s.NoRegistrars, 0
+	l.live, l.weight, l.noRegistrars = true, s.Weight, s.NoRegistrars
 	if leaving := s.Leaving || (!l.wanted() && r.listedLive()); changed || l.leaving != leaving {
 		l.leaving = leaving
 		r.spread.reweigh(r.links)

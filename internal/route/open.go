@@ -1,35 +1,38 @@
 package route
 
 import (
-	"slices"
+	"container/heap"
 	"time"
 
+	"larkspur/internal/node"
 	"larkspur/internal/wire"
 )
 
 // pending is a query that has been sent and has not ended.
 type pending struct {
-	prev, next     *pending
-	link           *link // nil in a free slot
-	handle, key    uint64
-	sent, deadline time.Duration
-	lookAt, giveUp time.Duration
-	slot           int32
-	copyNumber     uint32
-	holder         wire.Holder // of its ID
-	claimed        bool        // by the sender
-	asked          bool        // about its ID
-	lost           bool        // its connection has closed
+	lookAt      time.Duration
+	place, slot int32      // in openSet.due and openSet.slots
+	link        *link      // nil in a free slot
+	second      *link      // where another attempt is open, if one is
+	query       wire.Query // as it was sent; it has its rows only if it is movable
+	sent        time.Duration
+	failure     *Result     // how an attempt ended, while the other went on
+	holder      wire.Holder // of its ID
+	movable     bool
+	asked       bool // about its ID
+	lost        bool // the connection that link had has closed
 }
 
+func (p *pending) handle() uint64 { return p.query.Tag >> slotBits }
+
+// giveUp is when the router ends the query itself.
+func (p *pending) giveUp() time.Duration { return p.query.Due + wire.GiveUpAfter(p.query.Deadline) }
+
 // openSet holds the open queries by slot, and by the time at which to look at them next.
-//
-// Queries with one deadline arrive in the order of that time, so a few sorted lists do the work of a heap in
-// constant time: there is about one list for each deadline in use.
 type openSet struct {
 	slots []*pending
 	free  []*pending
-	lanes []*pending // the sentinels of circular lists
+	due   byLookAt
 }
 
 func (s *openSet) count() int { return len(s.slots) - len(s.free) }
@@ -49,44 +52,52 @@ func (s *openSet) add(l *link) *pending {
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	*p = pending{prev: p, next: p, link: l, slot: p.slot}
+	*p = pending{link: l, slot: p.slot, lookAt: node.Never, query: wire.Query{Rows: wire.Rows{Data: p.query.Rows.Data[:0]}}}
 	l.open++
+	heap.Push(&s.due, p)
 	return p
 }
 
 // list sets when to look at the query next.
 func (s *openSet) list(p *pending, lookAt time.Duration) {
-	p.unlist()
 	p.lookAt = lookAt
-	i := slices.IndexFunc(s.lanes, func(lane *pending) bool { return lane.prev == lane || lane.prev.lookAt <= lookAt })
-	if i < 0 {
-		lane := &pending{}
-		lane.prev, lane.next = lane, lane
-		i, s.lanes = len(s.lanes), append(s.lanes, lane)
-	}
-	lane := s.lanes[i]
-	p.prev, p.next = lane.prev, lane
-	lane.prev.next, lane.prev = p, p
-}
-
-func (p *pending) unlist() {
-	p.prev.next, p.next.prev = p.next, p.prev
-	p.prev, p.next = p, p
+	heap.Fix(&s.due, int(p.place))
 }
 
 func (s *openSet) remove(p *pending) {
-	p.unlist()
+	heap.Remove(&s.due, int(p.place))
+	p.dropSecond()
 	p.link.open--
 	p.link = nil
 	s.free = append(s.free, p)
 }
 
-// first returns the listed query to look at soonest, or nil.
-func (s *openSet) first() (first *pending) {
-	for _, lane := range s.lanes {
-		if p := lane.next; p != lane && (first == nil || p.lookAt < first.lookAt) {
-			first = p
-		}
+// first returns the query to look at soonest, or nil.
+func (s *openSet) first() *pending {
+	if len(s.due) == 0 {
+		return nil
 	}
-	return first
+	return s.due[0]
+}
+
+// byLookAt is a heap of queries.
+type byLookAt []*pending
+
+func (h *byLookAt) Len() int           { return len(*h) }
+func (h *byLookAt) Less(i, j int) bool { return (*h)[i].lookAt < (*h)[j].lookAt }
+
+func (h *byLookAt) Swap(i, j int) {
+	a, b := (*h)[i], (*h)[j]
+	(*h)[i], (*h)[j], a.place, b.place = b, a, b.place, a.place
+}
+
+func (h *byLookAt) Push(x any) {
+	p, _ := x.(*pending)
+	p.place, *h = int32(len(*h)), append(*h, p)
+}
+
+func (h *byLookAt) Pop() any {
+	p := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return p
 }

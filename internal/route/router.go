@@ -28,7 +28,7 @@ type Options struct {
 	Seeds []string
 	// Done is called once for each query, and never inside Send.
 	Done func(*Result)
-	// Stray, if set, is called with each reply to a query that had already ended.
+	// Stray, if set, is called with each response to a query that had already ended.
 	Stray func(*Result)
 	// ByID sends each query to a home chosen by a weighted hash of its key. That loads cells less evenly and batches
 	// less than the default, and is kept to be measured against it.
@@ -75,7 +75,6 @@ var (
 	causeSilent       = []byte("the dispatcher didn't answer")
 	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
 	causeTaken        = []byte("its dispatcher was lost, and another copy has the ID")
-	causeRedialing    = []byte("the connection for this deadline is being replaced")
 )
 
 // Router is one client's view of the dispatchers.
@@ -83,15 +82,16 @@ type Router struct {
 	env  node.Env
 	opts Options
 
-	roster    config.Roster
-	links     []*link
-	spread    spreader
-	open      openSet
-	doubts    map[uint32]*pending // those that have been asked about, by copy
-	lastAsked int                 // among the links
-	longest   longest
-	result    Result
-	copies    uint32 // the last query's number; it starts at random, so as to differ from other clients'
+	roster     config.Roster
+	links      []*link
+	spread     spreader
+	open       openSet
+	doubts     map[uint32]*pending // those that have been asked about, by copy
+	lastAsked  int                 // among the links
+	moveCredit int                 // queries sent, less what moves have cost
+	longest    longest
+	result     Result
+	copies     uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
 	closed           bool
 	lastSent         time.Duration
@@ -103,7 +103,7 @@ type Router struct {
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
 	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}}
-	r.spread.rand, r.copies = env.Rand(), env.Rand().Uint32()
+	r.spread.rand, r.copies = env.Rand(), env.Rand().Uint32()&^wire.SecondAttempt
 	r.wake = env.NewTimer(r.endDue)
 	r.housekeeps = node.Every(env, wire.PingEvery, r.housekeep)
 	r.connect()
@@ -147,7 +147,7 @@ func (r *Router) Models() map[string][]wire.Model {
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.refused) }
 
-// Send sends the query once. It ends by wire.GiveUpAfter its deadline, or later by as much as it was older than
+// Send sends the query. It ends by wire.GiveUpAfter its deadline, or later by as much as it was older than
 // oldestSent.
 func (r *Router) Send(q *Query) {
 	if q.Returned() {
@@ -160,37 +160,45 @@ func (r *Router) Send(q *Query) {
 	}
 	now := r.env.Now()
 	r.lastSent = now
-	l, hold := r.choose(q, now)
+	l, hold := r.place(q, now)
 	if l == nil {
 		r.refuse(q, wire.Unavailable, causeNoDispatcher)
 		return
-	}
-	if !q.Claimed && r.longest.note(q.Deadline, now) {
-		if l = r.sideFor(l, q, now); l == nil {
-			r.refuse(q, wire.Unavailable, causeRedialing)
-			return
-		}
 	}
 	due := q.Due
 	if !q.Claimed {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
 		due = max(due, now-oldestSent(q.Deadline))
 	}
-	r.copies++
+	r.copies += 2 * wire.SecondAttempt
 	p := r.open.add(l)
-	p.handle, p.key, p.copyNumber, p.claimed = q.Handle, q.Key, r.copies, q.Claimed
-	p.sent, p.deadline, p.giveUp = now, q.Deadline, due+wire.GiveUpAfter(q.Deadline)
-	if q.Claimed || q.Generated {
-		p.holder = wire.ThisCopy
-		r.lookAt(p, p.giveUp)
-	} else {
-		r.lookAt(p, doubtAt(due, now, q.Deadline))
-	}
 	w := wire.Query{
-		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: p.copyNumber, Due: due, Deadline: q.Deadline, Claimed: q.Claimed,
+		Tag: q.Handle<<slotBits | uint64(p.slot), Key: q.Key, Copy: r.copies, Due: due, Deadline: q.Deadline, Claimed: q.Claimed,
 		Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows,
 	}
 	w.Send(l.conn, hold)
+	w.Rows.Data = p.query.Rows.Data
+	p.query, p.sent = w, now
+	if q.Claimed || q.Generated {
+		p.holder = wire.ThisCopy
+		r.lookAt(p, p.giveUp())
+	} else {
+		r.keepForMoving(p, q)
+		r.lookAt(p, p.doubtAt())
+	}
+}
+
+// place returns the connection for a query, or nil, and how long its frame may wait.
+func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
+	l, hold := r.choose(q, now)
+	if l == nil {
+		return nil, 0
+	}
+	l.probe(q.Deadline, now)
+	if !q.Claimed && r.longest.note(q.Deadline, now) {
+		l = r.sideFor(l, q, now)
+	}
+	return l, hold
 }
 
 // oldestSent is the greatest age that a query is sent with. It leaves the dispatcher two fifths of a deadline.
@@ -221,7 +229,7 @@ func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duratio
 	case r.opts.ByID:
 		return r.spread.byKey(q, now)
 	}
-	return r.nextAwake(q, now)
+	return r.spread.next(q, now)
 }
 
 // randomLink picks a usable link, if there is one.
@@ -278,16 +286,16 @@ func (r *Router) endDue() {
 	}
 }
 
-// end gives a query a local outcome. It is never sent again, because the first copy may yet be answered.
+// end gives a query a local outcome.
 func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
-	r.result = LocalResult(p.handle, o, cause)
+	r.result = LocalResult(p.handle(), o, cause)
 	r.result.Dispatcher = p.link.name
 	r.finish(p)
 }
 
 func (r *Router) finish(p *pending) {
 	if p.asked {
-		delete(r.doubts, p.copyNumber)
+		delete(r.doubts, p.query.Copy)
 	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)
@@ -295,16 +303,23 @@ func (r *Router) finish(p *pending) {
 
 func (r *Router) reply(l *link, w *wire.Reply) {
 	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name}
-	if p := r.tagged(l, w.Tag); p != nil {
+	response := w.Outcome <= wire.DeadlineExceeded
+	switch p := r.tagged(l, w.Tag); {
+	case p == nil:
+		// The attempt that lost the ID says so, whenever it can.
+		if response && r.opts.Stray != nil {
+			r.opts.Stray(&r.result)
+		}
+	case response:
 		r.finish(p)
-	} else if r.opts.Stray != nil {
-		r.opts.Stray(&r.result)
+	default:
+		r.attemptFailed(p, l)
 	}
 }
 
-// tagged returns the query that is open on the link under the tag, or nil.
+// tagged returns the query that has an attempt open on the link under the tag, or nil.
 func (r *Router) tagged(l *link, tag uint64) *pending {
-	if p := r.open.at(int(tag & (MaxOpen - 1))); p != nil && p.link == l && p.handle == tag>>slotBits {
+	if p := r.open.at(int(tag & (MaxOpen - 1))); p != nil && p.query.Tag == tag && (p.link == l || p.second == l) {
 		return p
 	}
 	return nil

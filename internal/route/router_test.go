@@ -374,3 +374,23 @@ func TestSendDoesNotAllocate(t *testing.T) {
 		t.Errorf("%v allocations for 1,000 queries", n)
 	}
 }
+
+// BenchmarkSend keeps about 2,000 queries open. A flooded gateway sends them in no order of age.
+func BenchmarkSend(b *testing.B) {
+	for name, disorder := range map[string]int64{"in order": 1, "in no order": int64(time.Second)} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(Options{Done: func(*Result) {}}, 1, 1)
+			q := Query{Deadline: time.Minute, Rows: wire.Rows{Count: 244, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*244)}}
+			node.Every(r.client, 2*ms, func() {
+				for range 2000 {
+					q.Handle, q.Due = q.Handle+1, r.client.Now()-time.Duration(r.client.Rand().Int64N(disorder))
+					r.Send(&q)
+				}
+			})
+			for b.Loop() {
+				r.RunFor(2 * ms)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(q.Handle), "ns/query")
+		})
+	}
+}

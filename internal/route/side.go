@@ -37,7 +37,7 @@ func (m *longest) note(deadline, now time.Duration) (short bool) {
 func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
 	side := chosen.sideFor(q.Deadline, now)
 	for i := 0; side == nil && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
-		if l := r.links[(i+int(r.copies))%len(r.links)]; l.usable() {
+		if l := r.links[(i+int(r.copies/2))%len(r.links)]; l.usable() {
 			side = l.sideFor(q.Deadline, now)
 		}
 	}

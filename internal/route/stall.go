@@ -1,54 +1,74 @@
 package route
 
-import "time"
+import (
+	"time"
 
-// Three unanswered pings take 100 to 150 ms, and every query that is sent to a stalled dispatcher meanwhile is lost.
-// So one unanswered ping is enough to pass a dispatcher over. That closes nothing, and its next frame undoes it.
-const (
-	// A ping's answer is overdue 1/stallShare of a deadline after the round trip, but at least leastStall.
-	stallShare, leastStall = 8, 5 * time.Millisecond
-	// With manyOpen queries at a dispatcher, replies should be flowing, and a gap as long as that is worth a ping.
-	manyOpen = 16
-	// At most 1/stalledShare of the cells are passed over, or one. If more seem stalled, the cause is at this end.
-	stalledShare = 4
+	"larkspur/internal/outlier"
+	"larkspur/internal/wire"
 )
 
-// nextAwake is the spreader's next choice that isn't stalled.
-func (r *Router) nextAwake(q *Query, now time.Duration) (*link, time.Duration) {
-	patience := max(leastStall, q.Deadline/stallShare)
-	for {
-		l, hold := r.spread.next(q, now)
-		switch {
-		case l == nil:
-		case l.owesSince == 0:
-			if l.open >= manyOpen && now-l.heard > patience {
-				l.ping()
-			}
-		case now-l.owesSince > l.roundTrip+patience && r.mayPassOver():
-			l.stalled = true
-			r.spread.reweigh(r.links)
-			continue
-		}
-		return l, hold
+// A dispatcher whose answer to a ping is overdue has stalled. It is ejected: it gets no queries until its next frame.
+// That ping is the probe, and nothing is closed, so a false alarm costs little. Replies show life as well as pings do, so
+// the router sends an extra ping only where queries keep going out and nothing comes back.
+const (
+	// A ping's answer is overdue 1/patienceDivisor of the deadline in use after the path's slower round trips. Less
+	// moves load for freezes that the margin would have covered. minPatience is what a busy host often adds.
+	patienceDivisor, minPatience = 6, 5 * time.Millisecond
+	// An extra ping goes after queriesPerProbe queries and a third of that patience without a frame. So a stall is
+	// noticed before many queries are behind it, and extra pings stay a small share of a dispatcher's frames.
+	queriesPerProbe = 8
+)
+
+// probe notes a query that is about to be sent.
+func (l *link) probe(deadline, now time.Duration) {
+	l.patience = deadline / patienceDivisor
+	if l.unheard++; l.owesSince == 0 && l.unheard >= queriesPerProbe && now-l.heard > l.patience/3 {
+		l.ping()
 	}
 }
 
-// mayPassOver reports whether other cells are left to take one more's load. A standby has no machines for it.
-func (r *Router) mayPassOver() bool {
-	cells, stalled := 0, 0
+// awaitAnswer notes a ping.
+func (l *link) awaitAnswer() {
+	if l.owesSince == 0 && l.live && l.main == l {
+		l.owesSince = l.pinged
+		l.overdue.Set(l.pinged + l.slowTrip() + max(l.patience, minPatience))
+	}
+}
+
+// stall ejects the dispatcher if it still owes an answer, and sees to its queries whose IDs it may not have won.
+func (l *link) stall() {
+	r := l.router
+	if l.owesSince == 0 || !l.live || !r.mayEject(l) {
+		return
+	}
+	l.stalled = true
+	r.spread.reweigh(r.links)
+	for _, p := range r.open.slots {
+		if p.link != nil && p.link.main == l && p.holder == wire.UnknownHolder && p.second == nil {
+			r.lookAt(p, r.env.Now())
+		}
+	}
+}
+
+// slowTrip is how long the path's slower round trips take, stalls apart.
+func (l *link) slowTrip() time.Duration { return l.trips.Quickest() + l.trips.Spread() }
+
+// mayEject reports whether the other cells can take this one's load. One may always go, if there is another with machines.
+func (r *Router) mayEject(one *link) bool {
+	var total, ejected float64
 	for _, l := range r.links {
-		if l.willing() && l.weight > 0 {
-			if cells++; l.stalled {
-				stalled++
+		if l.willing() {
+			if total += l.weight; l.stalled {
+				ejected += l.weight
 			}
 		}
 	}
-	return cells > 1 && stalled < max(1, cells/stalledShare)
+	return (ejected == 0 && one.weight < total) || ejected+one.weight < outlier.MaxShare*total
 }
 
 // wake notes a frame from the dispatcher.
 func (l *link) wake() {
-	l.quiet, l.heard, l.owesSince = 0, l.router.env.Now(), 0
+	l.quiet, l.heard, l.owesSince, l.unheard = 0, l.router.env.Now(), 0, 0
 	if l.stalled {
 		l.stalled = false
 		l.router.spread.reweigh(l.router.links)

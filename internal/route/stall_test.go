@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,5 +69,63 @@ func TestAnIdleGatewayPingsSeldomAndStillNoticesSilence(t *testing.T) {
 	r.send(Query{})
 	if pings := pingsInASecond(); pings < 19 {
 		t.Errorf("%d pings in the second after a query", pings)
+	}
+}
+
+func TestAStallIsNoticedSoonOnAnyPath(t *testing.T) {
+	for _, hop := range []time.Duration{0, 6 * ms} {
+		r := newRig(Options{}, 1e6, 1e6, 1e6, 1e6)
+		r.SetDelay(func(_, _ node.Peer) time.Duration { return hop })
+		r.load(20_000, ms/16)
+		r.stubs[0].Pause()
+		paused, first := r.Now(), r.linkTo("addr0")
+		for !first.stalled {
+			r.send(Query{Rows: wire.Rows{Count: 200}})
+			r.RunFor(ms / 16)
+		}
+		if took := r.Now() - paused; took > deadline/3+4*hop {
+			t.Errorf("with hops %v longer, it took %v", hop, took)
+		}
+		r.stubs[0].Resume()
+		if r.RunFor(ms + hop); first.stalled {
+			t.Errorf("with hops %v longer, it is still ejected after waking", hop)
+		}
+	}
+}
+
+func TestJitterEjectsNoOne(t *testing.T) {
+	r := newRig(Options{}, 1e6, 1e6, 1e6, 1e6)
+	r.SetDelay(func(_, _ node.Peer) time.Duration { return 3*ms + time.Duration(r.client.Rand().Int64N(int64(4*ms))) })
+	r.RunFor(time.Second)
+	for range 20_000 {
+		r.send(Query{})
+		if r.RunFor(ms / 4); slices.ContainsFunc(r.links, func(l *link) bool { return l.stalled }) {
+			t.Fatalf("a dispatcher was ejected at %v", r.Now())
+		}
+	}
+}
+
+// The stubs never say that an ID is won, so every open query could be moved at every stall.
+func TestMovesStayWithinTheirBudget(t *testing.T) {
+	r := newRig(Options{}, 1e6, 1e6, 1e6, 1e6)
+	for _, s := range r.stubs {
+		s.delay = func() time.Duration { return 20 * ms }
+	}
+	for i := range 100 {
+		s := r.stubs[i%4]
+		s.Pause()
+		r.At(r.Now()+25*ms, s.Resume)
+		for range 480 {
+			r.send(Query{})
+			r.RunFor(ms / 16)
+		}
+	}
+	r.RunFor(time.Second)
+	moved := -int(r.sent)
+	for _, s := range r.stubs {
+		moved += s.products
+	}
+	if moved <= 0 || moved > int(r.sent)/moveCost {
+		t.Errorf("%d of %d queries were moved", moved, r.sent)
 	}
 }

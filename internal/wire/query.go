@@ -12,7 +12,7 @@ import (
 type Query struct {
 	Tag      uint64        // the client's handle, echoed in the reply
 	Key      uint64        // of the query's ID
-	Copy     uint32        // tells it from other queries with that ID
+	Copy     uint32        // tells it from other queries with that ID; it is even, plus SecondAttempt
 	Due      time.Duration // when its deadline started to run, on the client's clock
 	Deadline time.Duration
 	Claimed  bool // the sender, which must be a dispatcher, claims the ID itself
@@ -21,6 +21,10 @@ type Query struct {
 	ModelVersion uint64 // Key of the model version that must score it, or 0 for any
 	Rows         Rows
 }
+
+// SecondAttempt is added to Copy when a client sends the query to a second dispatcher, because the first has stalled.
+// The registrars grant the ID to one attempt at most, so only one dispatcher responds.
+const SecondAttempt = 1
 
 const queryHeader = 46
 
