@@ -56,6 +56,20 @@ func (p *Path) Median() time.Duration { return p.rank(0.5).duration() }
 // Spread is how much longer than the quickest four in five of them took at most.
 func (p *Path) Spread() time.Duration { return (p.rank(0.8) - p.rank(0)).duration() }
 
+// Spike is by how much the middle one of the latest samples stands above the quickest before it and the quickest after it,
+// whichever is slower. So a stall has its length, while a lasting step in the delay, up or down, has none.
+func (p *Path) Spike() time.Duration {
+	if p.count < window {
+		return 0
+	}
+	at := func(age int) micros { return p.latest[(int(p.next)+age)%window] }
+	before, after := at(window/2), at(window/2)
+	for i := range window / 2 {
+		before, after = min(before, at(i)), min(after, at(window/2+i))
+	}
+	return (at(window/2) - max(before, after)).duration()
+}
+
 // Baseline is the lowest that the median has been. What a sample has above it was spent in queues and stalls, unless
 // the path itself has grown longer. Only the caller can tell, by taking load away, and it then calls Rebase.
 func (p *Path) Baseline() time.Duration { return p.baseline.duration() }

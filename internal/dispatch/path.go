@@ -59,7 +59,7 @@ func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.
 		p.offset = sent + trip/2 - r.Arrived
 	}
 	p.offset = max(sent-r.Arrived, min(p.offset, now-left)) // no frame arrives before it is sent
-	w.d.jitter.Observe(trip - p.trips.Quickest())
+	w.d.jitter.Observe(p.trips.Spike())
 	return trip - p.trips.Baseline()
 }
 
