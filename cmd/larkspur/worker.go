@@ -135,7 +135,7 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 	if t == nil {
 		return running{}, fmt.Errorf("--type must be one of %s's: %s", c.Catalog, strings.Join(cat.TypeNames(), ", "))
 	}
-	options := worker.Options{Type: t.Name, Seat: c.Seat, Own: true}
+	options := worker.Options{Type: t.Name, Seat: c.Seat, Own: true, LargestCall: t.Curve.Max()}
 	for _, addr := range c.Dispatchers {
 		options.Roster.Dispatchers = append(options.Roster.Dispatchers, config.Dispatcher{Name: addr, Addr: addr})
 	}

@@ -1,7 +1,11 @@
 // Package catalog describes machine types and the traffic that they serve: the profiles that everything plans from.
 package catalog
 
-import "time"
+import (
+	"reflect"
+	"slices"
+	"time"
+)
 
 // Money is a price or a budget, in millionths of a dollar an hour.
 type Money int64
@@ -49,6 +53,11 @@ type Burst struct {
 	SustainedShare float64       `json:"sustained_share"`
 	Credit         time.Duration `json:"credit"` // for each slot
 	ThrottledSpeed float64       `json:"throttled_speed"`
+}
+
+// SameProfile reports whether two types serve alike, whatever their prices and quotas.
+func (t *Type) SameProfile(other *Type) bool {
+	return t.Slots == other.Slots && slices.Equal(t.Curve, other.Curve) && reflect.DeepEqual(t.Burst, other.Burst)
 }
 
 // SustainedShare is the share of time that a slot can stay busy for ever.

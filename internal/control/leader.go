@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/consensus"
 	"larkspur/internal/node"
 	"larkspur/internal/plan"
@@ -35,6 +36,7 @@ type leader struct {
 	entered  map[string]entry
 	gathered time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
 	retrials map[string]*retrial // by type
+	profiles catalog.Catalog     // as of the previous round
 	steering
 	rater
 	// impatience calls late, when the work that a round waits for takes too long.
@@ -48,7 +50,7 @@ type entry struct {
 }
 
 func newLeader(c *Controller, term uint64) *leader {
-	l := &leader{Controller: c, term: term, entered: map[string]entry{}, retrials: map[string]*retrial{}}
+	l := &leader{Controller: c, term: term, entered: map[string]entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.account = newAccount(l)
 	l.gauges = newGauges(c.env.Now())

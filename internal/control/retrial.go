@@ -3,11 +3,14 @@ package control
 import (
 	"maps"
 	"time"
+
+	"larkspur/internal/catalog"
 )
 
 // A type's speed is measured only while it has machines, and a low speed makes the planner give them up. Nothing would
 // then correct it, so the speed of a type without machines expires. If the planner wants the type back, its machines
-// are on trial: those that they replace stay until the new ones have been measured.
+// are on trial: those that they replace stay until the new ones have been measured. So is a type that the operator gives
+// a new profile, since one that claims too much would have machines released that are needed.
 
 const (
 	// A speed first expires after minSpeedLife, about two boots. The time doubles with each expiry, up to maxSpeedLife,
@@ -17,21 +20,31 @@ const (
 	trialFor = 10 * time.Second
 )
 
-// retrial is what the leader remembers of a type whose speed has been off its profile.
+// retrial is what the leader remembers of a type whose speed has been in doubt.
 type retrial struct {
 	life    time.Duration
 	used    time.Duration // when the type last had machines in the rating, or its speed expired
 	onTrial bool
-	unused  time.Duration // when it last had none
+	unused  time.Duration // when it last had none, or got a new profile
 }
 
 // expireSpeeds writes into a draft the end of each speed that nothing has measured for too long.
 func (l *leader) expireSpeeds(d *draft, now time.Duration) {
-	for _, name := range sortedKeys(d.settings().Speeds) {
+	track := func(name string) *retrial {
 		if l.retrials[name] == nil {
 			l.retrials[name] = &retrial{life: minSpeedLife, used: now}
 		}
+		return l.retrials[name]
 	}
+	for _, t := range d.settings().Catalog.Types {
+		if l.reprofiled(&t) {
+			r := track(t.Name)
+			r.onTrial, r.unused = true, now
+		} else if d.settings().Speeds[t.Name] != 0 {
+			track(t.Name)
+		}
+	}
+	l.profiles = d.settings().Catalog
 	for _, name := range sortedKeys(l.retrials) {
 		r := l.retrials[name]
 		if d.base.Rating.Healthy[name] > 0 {
@@ -48,7 +61,13 @@ func (l *leader) expireSpeeds(d *draft, now time.Duration) {
 	}
 }
 
-func (l *leader) onTrial(machineType string) bool {
-	r := l.retrials[machineType]
-	return r != nil && r.onTrial
+func (l *leader) onTrial(t *catalog.Type) bool {
+	r := l.retrials[t.Name]
+	return (r != nil && r.onTrial) || l.reprofiled(t)
+}
+
+// reprofiled reports whether a type's profile has changed since the previous round.
+func (l *leader) reprofiled(t *catalog.Type) bool {
+	old := l.profiles.Type(t.Name)
+	return old != nil && !old.SameProfile(t)
 }

@@ -3,6 +3,8 @@ package control
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/catalog"
 )
 
 // slowCheap makes the cheap type run at a speed, measured only while it has machines.
@@ -28,4 +30,16 @@ func TestATypeThatWasGivenUpAsSlowIsTriedAgain(t *testing.T) {
 
 	r.slowCheap(1, 4*time.Minute)
 	r.expect(r.billed == before.Spend && r.latest().RatedQPS == before.RatedQPS, "the first pool didn't come back")
+}
+
+func TestANewProfileReleasesNothingUntilItHasBeenMeasured(t *testing.T) {
+	for _, speed := range []float64{0.5, 1} { // the profile claims too much, or is right
+		r := ready(t, settings(100, 3000))
+		before := r.billed
+		r.change(r.edited(func(c *catalog.Catalog) { c.Types[1].Slots = 2 }))
+		r.slowCheap(speed, 5*time.Second)
+		r.expect(r.billed >= before, "machines were released at once")
+		r.slowCheap(speed, 10*time.Second)
+		r.expect((r.billed < before*3/4) == (speed == 1), "at %v of the new profile, the pool costs %d of %d", speed, r.billed, before)
+	}
 }

@@ -44,7 +44,7 @@ type stock struct {
 	SoldOut bool // none can be rented, for whatever reason
 	Scarce  bool // it is sold out only for now
 	Slow    bool // it boots too slowly to replace the warned machines
-	OnTrial bool // its speed has expired, and its new machines are still to be measured
+	OnTrial bool // its speed is still to be measured, after it expired or the profile changed
 }
 
 func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
@@ -78,7 +78,7 @@ func (l *leader) survey(d *draft) *situation {
 		saved := d.base.tallies[group{t.Name, Serving}]
 		rents, scarce := l.rents(settings, t.Name), l.account.scarce(t.Name, now)
 		s.Stock[i] = stock{
-			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(t.Name),
+			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(&t),
 		}
 	}
 	notice := node.Never

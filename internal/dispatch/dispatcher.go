@@ -46,6 +46,7 @@ type Dispatcher struct {
 	claimer *registrar.Claimer
 
 	types             map[string]*catalog.Type
+	cutProfiles       map[cutProfile]*catalog.Type
 	draining          map[string]bool
 	shortest, longest time.Duration // of the workload's deadlines
 
@@ -83,7 +84,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	if len(opts.Controllers) == 0 {
 		return nil, errors.New("a dispatcher needs the controllers' addresses")
 	}
-	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, matchAt: node.Never}
+	d := &Dispatcher{env: env, opts: opts, types: map[string]*catalog.Type{}, cutProfiles: map[cutProfile]*catalog.Type{}, matchAt: node.Never}
 	d.usualLink = match.Link{Hop: wakeUp, Out: wakeUp / 2, Back: wakeUp}
 	addr, err := env.Listen(opts.Listen, d.accept)
 	if err != nil {
@@ -195,7 +196,7 @@ func (d *Dispatcher) adoptTypes(c *catalog.Catalog) (changed bool) {
 	for i := range c.Types {
 		t := &c.Types[i]
 		old := d.types[t.Name]
-		if old == nil || old.Slots != t.Slots || !slices.Equal(old.Curve, t.Curve) || !reflect.DeepEqual(old.Burst, t.Burst) {
+		if old == nil || !old.SameProfile(t) {
 			d.types[t.Name], changed = t, true
 		}
 	}

@@ -81,13 +81,18 @@ func newRig(t *testing.T, pool map[string]int) *rig {
 			r.addMachine(kind, seat)
 		}
 	}
+	r.connect()
+	return r
+}
+
+// connect starts the client, and lets the machines attach.
+func (r *rig) connect() {
 	r.client = r.start(node.Client, "client")
 	r.router = route.New(r.client, route.Options{
 		Seeds: []string{r.dispatchers["a"].Addr()}, Done: r.done,
-		Stray: func(res *route.Result) { t.Errorf("query %d got a second outcome, %v", res.Handle, res.Outcome) },
+		Stray: func(res *route.Result) { r.t.Errorf("query %d got a second outcome, %v", res.Handle, res.Outcome) },
 	})
 	r.world.RunFor(time.Second)
-	return r
 }
 
 func must(t *testing.T, err error) {

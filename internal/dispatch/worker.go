@@ -37,13 +37,14 @@ type worker struct {
 	calls    []*call
 	health
 
-	wellCalls int       // that it has finished while it wasn't sick, up to minWellCalls
-	serving   bool      // the policy has it
-	weight    float64   // what it adds to the cell's capacity while serving
-	left      bool      // it has gone to another dispatcher, and is finishing its calls here
-	asked     wire.Move // 0 if it hasn't been
-	parked    bool      // by the limit on calls
-	retireAt  time.Duration
+	largestCall int       // as it declared, or 0
+	wellCalls   int       // that it has finished while it wasn't sick, up to minWellCalls
+	serving     bool      // the policy has it
+	weight      float64   // what it adds to the cell's capacity while serving
+	left        bool      // it has gone to another dispatcher, and is finishing its calls here
+	asked       wire.Move // 0 if it hasn't been
+	parked      bool      // by the limit on calls
+	retireAt    time.Duration
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -116,6 +117,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
 		return nil
 	}
+	w.largestCall = h.LargestCall
 	w.config.Type, w.config.Own, w.config.Model, w.usage = h.Type, h.Own, h.Model, d.tally.usageOf(h.Type)
 	wire.SendBeat(w.conn, wire.KindWelcome, now)
 	return nil
@@ -166,8 +168,8 @@ func (w *worker) leave(now time.Duration) {
 }
 
 func (w *worker) newMachine(now time.Duration) {
-	w.machine = match.NewMachine(w.d.types[w.config.Type], &w.path.link, now)
-	w.machine.Owner = w
+	w.machine = match.NewMachine(w.profile(), &w.path.link, now)
+	w.machine.Owner, w.wellCalls = w, 0
 }
 
 func (w *worker) warn(now, left time.Duration) {
@@ -182,7 +184,7 @@ func (w *worker) reconsider() {
 	}
 	d, now := w.d, w.d.env.Now()
 	if w.view != d.view {
-		if w.view = d.view; w.machine.Type != d.types[w.config.Type] {
+		if w.view = d.view; w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
 		}

@@ -10,6 +10,8 @@ import (
 type Hello struct {
 	Type  string `json:"type"`
 	Model Model  `json:"model"` // that scores every call on this connection
+	// LargestCall, unless it is 0, is the most products that it takes in a call, whatever the catalog says by now.
+	LargestCall int `json:"largest_call,omitempty"`
 	// Own marks a machine that the operator started, and that no cloud bills.
 	Own bool `json:"own,omitempty"`
 	// Insist says that every dispatcher has rejected the worker, so any that isn't stopping should take it.

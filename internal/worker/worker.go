@@ -168,7 +168,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	l.enter(greeting, wait)
 	homeless := w.serving == nil || w.serving.silent
 	node.SendJSON(l.conn, wire.KindHello, wire.Hello{
-		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own,
+		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestCall: w.options.LargestCall,
 		Settled: !w.needsHome(), Insist: insist && homeless, Evicted: insist && !homeless && w.serving.evicted,
 	})
 	w.links = append(w.links, l)
