@@ -1,6 +1,7 @@
 package match
 
 import (
+	"math"
 	"time"
 
 	"larkspur/internal/catalog"
@@ -12,10 +13,10 @@ const (
 	dutyMemory    = 2 * time.Second
 	// restStages is how many ever longer rests a slow machine gets before it is taken to be slow and not throttled.
 	restStages = 4
-	// A knee is confirmed by another within confirmWithin. The share that it costs is given back over
-	// retryOver, or up to retrySpread times that, but idleRetry times sooner if the machine had little to do.
-	confirmWithin, retryOver = time.Minute, 5 * time.Minute
-	retrySpread, idleRetry   = 4, 30
+	// A knee is confirmed by another within confirmWithin. The share that it costs is given back within retryOver,
+	// or idleRetry times sooner if the machine had little to do. As in CUBIC, it climbs slowly at first and then ever
+	// faster, so a real knee is seldom met again and a false one is soon gone.
+	confirmWithin, retryOver, idleRetry = time.Minute, 3 * time.Minute, 6
 	// The share is set kneeMargin under the duty between two knees. In case the machine idled, it is set no lower than
 	// would have saved mostOverdraft of work between them: knees that are far apart mean that it was nearly right.
 	kneeMargin, mostOverdraft = 0.01, 2 * time.Second
@@ -27,7 +28,8 @@ const (
 type credit struct {
 	slots          float64
 	share, profile float64       // the sustained share: as learned, and as profiled
-	retry          float64       // how fast a lowered share climbs, each second
+	lowered        float64       // the share as it was last set
+	climbed, retry float64       // how much of the time in which it climbs back has passed, and how much passes each second
 	full, listed   time.Duration // the most that the balance can be: as learned, and as profiled
 	balance, at    time.Duration // with every booked call paid for, as of the latest one's start
 	lastCall       time.Duration // the length of the latest call
@@ -72,7 +74,7 @@ func (c *credit) restUntil(noise, kept float64) time.Duration {
 	if c.share >= 1 {
 		return c.benched
 	}
-	guard := min(c.full/2, c.full/10+Scale(c.lastCall, 3*noise*c.slots)) + Scale(c.full, kept)
+	guard := min(c.full*3/4, min(c.full/2, c.full/10+Scale(c.lastCall, 3*noise*c.slots))+Scale(c.full, kept))
 	return max(c.benched, c.at+Scale(guard-c.balance, 1/c.refill()))
 }
 
@@ -86,14 +88,17 @@ func (c *credit) level() float64 {
 
 // settle corrects the balance by how much longer a call took than was paid for it.
 func (c *credit) settle(extra, started, finished time.Duration) {
-	c.balance = max(-c.full-c.lastCall, c.balance-extra)
+	c.balance = max(-c.listed-c.lastCall, min(c.full, c.balance-extra))
 	elapsed := max(0, finished-c.seen)
 	c.seen += elapsed
 	c.busy, c.worked = c.busy+finished-started, c.worked+finished-started
 	if c.span += elapsed; c.span > dutyMemory {
 		c.busy, c.span = Scale(c.busy, float64(dutyMemory)/float64(c.span)), dutyMemory
 	}
-	c.share = min(c.profile, c.share+c.retry*elapsed.Seconds())
+	if c.share < c.profile {
+		c.climbed += c.retry * elapsed.Seconds()
+		c.share = min(c.profile, c.lowered+(c.profile-c.lowered)*math.Pow(c.climbed, 4))
+	}
 	if !c.doubted(finished) {
 		c.full = c.listed
 	}
@@ -146,6 +151,6 @@ func (c *credit) lowerKnee(now time.Duration) {
 
 func (c *credit) setShare(share float64) {
 	// Boxes that met their knees together shouldn't all meet them together again, so each takes its own time.
-	own := 1 + float64(c.worked%1009)/1009*(retrySpread-1)
-	c.share, c.retry = share, (c.profile-share)/retryOver.Seconds()/own
+	sooner := 1 + float64(c.worked%1009)/1009/2
+	c.share, c.lowered, c.climbed, c.retry = share, share, 0, sooner/retryOver.Seconds()
 }

@@ -80,7 +80,11 @@ func (m *Machine) Noise() float64 { return m.pace.sigma }
 
 // Strength is its lasting capacity, as a multiple of the profile's.
 func (m *Machine) Strength() float64 {
-	return m.credit.share / m.Type.SustainedShare() / m.pace.speed
+	speed := m.pace.speed
+	if m.Sick() {
+		speed = m.pace.expected() // it will get no second call to confirm that
+	}
+	return m.credit.share / m.Type.SustainedShare() / speed
 }
 
 // InFlight is the number of unfinished calls.
@@ -142,6 +146,10 @@ func (m *Machine) RestUntil() time.Duration { return m.RestKeeping(0) }
 
 // RestKeeping is RestUntil for a call that must also leave that share of the credit unspent.
 func (m *Machine) RestKeeping(share float64) time.Duration {
+	// Throttling ends only at half the credit. A throttled machine that was taken for a slow one would never get there.
+	if m.pace.speed > 1+m.Type.SpeedSpread+surpriseShare {
+		share = max(share, 0.5)
+	}
 	return m.credit.restUntil(m.pace.sigma, share)
 }
 
@@ -224,7 +232,7 @@ func (m *Machine) learn(multiple float64, started, finished time.Duration) {
 // Cancel notes that a call ended at now without running.
 func (m *Machine) Cancel(t Ticket, now time.Duration) {
 	if b, ok := m.close(t, now-m.Link.Hop); ok {
-		m.credit.balance += b.takes
+		m.credit.balance = min(m.credit.full, m.credit.balance+b.takes)
 		m.replan()
 	}
 }

@@ -12,7 +12,7 @@ import (
 // take a box on the edge of its knee for a rested one.
 func (m *Machine) Notes(now time.Duration) (n wire.Notes) {
 	balance := m.credit.balance - Scale(m.credit.at-now, m.credit.refill())
-	for i, v := range [4]float64{m.pace.speed, m.pace.sigma, m.credit.share, balance.Seconds()} {
+	for i, v := range [4]float64{m.pace.expected(), m.pace.sigma, m.credit.share, balance.Seconds()} {
 		binary.LittleEndian.PutUint32(n[4*i:], math.Float32bits(float32(v)))
 	}
 	return n
@@ -37,6 +37,11 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 	for i, r := range a.Running {
 		if i < m.Type.Slots {
 			running = max(running, m.Predict(r.Products)-r.For)
+			// A machine that is dropped for its silence has had no result to learn from. This call is the only sign.
+			if multiple := float64(r.For) / float64(m.Type.Curve.Time(r.Products)); multiple > m.worstKnee() {
+				m.pace.surprise = max(m.pace.surprise, multiple)
+				m.pace.refresh()
+			}
 		} else {
 			waiting = max(waiting, m.Predict(r.Products))
 		}

@@ -66,7 +66,8 @@ func (p *pace) observe(multiple float64, rested bool) change {
 	bound := 1 + z + z*z/2 + surpriseShare
 	if off := multiple / p.speed; off < bound && off > 1/bound {
 		p.surprise = 0
-		gain := p.doubt / (p.doubt + p.sigma*p.sigma)
+		// An error in speed looks like noise, and noise lowers the gain. Without a floor the error would protect itself.
+		gain := max(noiseGain, p.doubt/(p.doubt+p.sigma*p.sigma))
 		p.speed += gain * (multiple - p.speed)
 		p.doubt = (1-gain)*p.doubt + wander*wander
 		p.learnNoise(multiple/p.speed - 1)

@@ -41,10 +41,6 @@ func (m *Machine) FinishProbe(t Ticket, started, finished time.Duration) {
 	fresh := newPace(m.Type)
 	fresh.speed = max(float64(finished-started)/float64(b.profile), min(1, m.pace.speed))
 	if fresh.refresh(); fresh.caution < m.pace.caution {
-		if m.Sick() {
-			// Its calls took long, which says nothing of its credit.
-			m.credit.balance = max(0, m.credit.balance)
-		}
 		m.pace = fresh
 	}
 	m.replan()
