@@ -73,14 +73,54 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 	p.admission.promised = max(p.admission.tolerance, p.admission.promised*math.Exp(-since.Seconds()/(lastingDeadlines*p.traffic.slack.Seconds())))
 	if spare > 0 {
 		// Admissions alone restore it too slowly in a small cell, where one stall would cost a minute of refusals.
-		p.admission.trust = min(1, p.admission.trust+distrust*since.Seconds()/p.traffic.slack.Seconds())
+		p.admission.trust = min(1, p.admission.trust+spare*distrust*since.Seconds()/p.traffic.slack.Seconds())
 	}
 	p.admission.room = p.room(usable)
 	p.admission.nearlyUsual = usable - usable/16
 	p.admission.plenty = min(p.admission.room, p.room(p.admission.nearlyUsual)) / 2
 }
 
-// Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals.
+// outOfReach reports whether the machines can't score that many products by a deadline, even if each slot is busy from
+// the moment that it frees. In a small cell one query may need more than that. An overload leaves no credit and no luck
+// to count on, so then only admitShare of the lasting rate counts, and one more call is allowed for.
+func (p *Policy) outOfReach(now, deadline time.Duration, products int) bool {
+	first, last := now+p.link.Hop, deadline-p.link.Hop-p.link.Back
+	if len(p.groups) == 0 || last-first < p.shortest {
+		return false // machines may yet come, or else the deadline is at fault and not the load
+	}
+	left, overloaded := float64(products), p.traffic.steady > p.capacity
+	if overloaded {
+		last -= p.shortest
+	}
+	for _, g := range p.groups {
+		counted := 1.0
+		if overloaded {
+			counted = admitShare * g.machineType.SustainedShare()
+		}
+		if !g.few() {
+			left -= counted * g.scores(last-first, g.caution) * float64(g.size()*g.machineType.Slots)
+			continue
+		}
+		for s := range g.all {
+			p.frees = s.AppendFrees(p.frees[:0], first)
+			for _, at := range p.frees {
+				if left -= counted * g.scores(last-at, s.Caution()); left <= 0 {
+					return false
+				}
+			}
+		}
+	}
+	return left > 0
+}
+
+// scores returns how many products one slot can score in that time.
+func (g *group) scores(d time.Duration, caution float64) float64 {
+	d = match.Scale(d, 1/caution)
+	return d.Seconds() * g.sizes.within(min(d, g.longest)).rate
+}
+
+// Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals,
+// unless it would make the query late.
 func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.traffic.note(q.Size, q.Deadline-now)
 	// Otherwise Match retunes, once all that has arrived is counted. After a stall the first query would show a lull.
@@ -98,6 +138,10 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 			p.deepen(float64(q.Size))
 			return false
 		}
+	}
+	if need := ahead + q.Size; float64(need) > p.admission.plenty && p.outOfReach(now, q.Deadline, need) {
+		p.deepen(float64(q.Size))
+		return false
 	}
 	p.admission.trust = min(1, p.admission.trust*(1+distrust*dropShare))
 	p.admission.drops = max(0, p.admission.drops-1.0/admitsPerDrop)

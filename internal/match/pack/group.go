@@ -55,6 +55,20 @@ type group struct {
 
 func (g *group) size() int { return len(g.warm) + len(g.cold) }
 
+// few reports whether the group has so few slots that it matters when each of them frees.
+func (g *group) few() bool { return g.size()*g.machineType.Slots <= fewSlots }
+
+// all yields the group's machines.
+func (g *group) all(yield func(*seat) bool) {
+	for _, heap := range [...]seats{g.warm, g.cold} {
+		for _, s := range heap {
+			if !yield(s.seat) {
+				return
+			}
+		}
+	}
+}
+
 // first returns the machine to give a call next: one that is about to free, or else the one that is ready soonest.
 // A machine that runs calls back to back is woken once for each, and one that idles in between twice.
 func (g *group) first(now time.Duration, o *Options) *seat {

@@ -35,9 +35,8 @@ type overload struct {
 	// standing is the part of the backlog that the bound may not yet cut.
 	standing float64
 	// size is the mean of recent queries. Each counts as that, so a query's own size has no bearing on its admission.
-	size  float64
-	at    time.Duration
-	frees []time.Duration // scratch
+	size float64
+	at   time.Duration
 }
 
 func (p *Policy) noteArrival(now time.Duration, size int) {
@@ -60,7 +59,7 @@ func (p *Policy) deepen(products float64) {
 // less time: at the peak that doubled the calls, just when the hosts had least CPU to spare.
 func (p *Policy) shorten(room float64, usable time.Duration) float64 {
 	// A few machines make few calls, and need the queue to find a query that fits each.
-	if p.overload.depth == 0 || !slices.ContainsFunc(p.groups, func(g *group) bool { return g.size()*g.machineType.Slots > fewSlots }) {
+	if p.overload.depth == 0 || !slices.ContainsFunc(p.groups, func(g *group) bool { return !g.few() }) {
 		return room
 	}
 	enough := max(shortWait*p.capacity*usable.Seconds(), fewestWaiting*p.traffic.spread*p.traffic.size)
@@ -95,21 +94,19 @@ func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
 // their next turn. It looks past the next slot to free, since the long gap may come after any of them.
 func (p *Policy) unearned(now time.Duration) (products float64) {
 	for _, g := range p.groups {
-		if g.size()*g.machineType.Slots > fewSlots {
+		if !g.few() {
 			continue
 		}
-		frees := p.overload.frees[:0]
-		for _, heap := range [...]seats{g.warm, g.cold} {
-			for _, s := range heap {
-				frees = s.AppendFrees(frees, now)
-			}
+		frees := p.frees[:0]
+		for s := range g.all {
+			frees = s.AppendFrees(frees, now)
 		}
 		slices.Sort(frees)
 		most := 0.0
 		for taken, at := range frees {
 			most = max(most, g.rate*min(at-now, p.traffic.slack).Seconds()-float64(taken*g.want))
 		}
-		products, p.overload.frees = products+most, frees
+		products, p.frees = products+most, frees
 	}
 	return products
 }

@@ -49,9 +49,10 @@ type Policy struct {
 	capacity  float64 // products a second
 	retuneAt  time.Duration
 
-	parts   []match.Part // scratch
-	helpers []slot       // scratch
-	offers  []offer      // scratch
+	parts   []match.Part    // scratch
+	helpers []slot          // scratch
+	offers  []offer         // scratch
+	frees   []time.Duration // scratch
 	minCost minCost
 }
 
