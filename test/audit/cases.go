@@ -2,6 +2,7 @@ package main
 
 import (
 	"slices"
+	"syscall"
 
 	"larkspur/test/audit/rig"
 )
@@ -12,6 +13,25 @@ var cases = []struct {
 	controllers, dispatchers, scale int
 	play                            func(*rig.Cluster)
 }{
+	{"blips", 3, 2, 1, blips},
+	{"cells-blips", 3, 4, 2, blips},
+	{"held-up-stock", 3, 2, 1, heldUpStock},
+	{"registrar-outages", 3, 2, 1, registrarOutages},
+	{"generated-ids", 3, 2, 1, generatedIDs},
+	{"model-versions", 3, 2, 1, modelVersions},
+	{"model-rejects", 3, 2, 1, modelRejects},
+	{"model-slow", 3, 2, 1, modelSlow},
+	{"hedges", 3, 2, 1, hedges},
+	{"flipped-disk", 3, 2, 1, lostDisk(rig.Flipped)},
+	{"truncated-disk", 3, 2, 1, lostDisk(rig.Truncated)},
+	{"damaged-disks", 3, 2, 1, damagedDisks},
+	{"too-many-old-disks", 3, 2, 1, tooManyDisks(rig.Old)},
+	{"too-many-damaged-disks", 3, 2, 1, tooManyDisks(rig.Flipped)},
+	{"retried-change", 3, 2, 1, retriedChange},
+	{"zone-killed", 3, 2, 1, lostZone(syscall.SIGKILL)},
+	{"cells-zone-killed", 5, 2, 2, lostZone(syscall.SIGKILL)},
+	{"cells-zone-frozen", 3, 2, 2, lostZone(syscall.SIGSTOP)},
+	{"cut-after-outage", 3, 2, 1, cutAfterOutage},
 	{"overload", 3, 2, 1, overload},
 	{"bad-queries", 3, 2, 1, badQueries},
 	{"short-deadlines", 3, 2, 1, shortDeadlines},
@@ -60,7 +80,10 @@ var cases = []struct {
 	{"storm-8", 5, 8, 1, storm},
 }
 
-const settle = 21
+const (
+	settle    = 21
+	owedAgain = 23 // seconds after a fault: 20, and the slowest boot
+)
 
 func except(nodes []*rig.Node, one *rig.Node) []*rig.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *rig.Node) bool { return n == one })

@@ -121,14 +121,14 @@ func operator(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.95, Resent: 0.01})
 	c.Change("demand_qps", 1400)
 	c.Sleep(5)
-	c.Change("drain", c.Latest().Pool[0].Machines[0])
-	c.Change("price", map[string]any{"type": "small", "usd_per_hour": 0.2})
+	c.Drain(c.Latest().Pool[0].Machines[0])
+	c.SetPrice(0.2)
 	c.Sleep(4)
 	c.Reclaim(0.5, 11*time.Second, 0)
 	c.Sleep(5)
 	c.SetBudget(2.4)
 	c.Sleep(8)
-	c.Change("price", map[string]any{"type": "small", "usd_per_hour": 0.02})
+	c.SetPrice(0.02)
 	c.Change("demand_qps", 1000)
 	c.Sleep(15)
 }
@@ -170,9 +170,53 @@ func reclaimUnheard(c *rig.Cluster) {
 	c.Sleep(settle)
 }
 
+// retriedChange has a raise arrive, or arrive again, after a later cut, and once under a new leader.
+func retriedChange(c *rig.Cluster) {
+	for i, mishap := range []rig.Mishap{rig.Delayed, rig.ReplyLost, rig.Repeated, rig.Delayed} {
+		c.DelayBudget(6+float64(i), mishap, func() {
+			if c.SetBudget(2.5 + float64(i)/10); i == 3 {
+				c.Leader().Restart()
+				c.Leader()
+			}
+			c.Sleep(0.5)
+		})
+		c.Sleep(2)
+	}
+	c.Sleep(5)
+}
+
+// lostZone kills or freezes the leader, a dispatcher, its workers and a registrar at once. The demand is owed again in the end.
+func lostZone(signal syscall.Signal) func(*rig.Cluster) {
+	return func(c *rig.Cluster) {
+		d := c.Busy()
+		nodes, cell := []*rig.Node{c.Leader(), d, c.Registrars[0]}, c.WorkersOf(d)
+		if len(cell) == 0 {
+			c.Void("%s has no workers", d.Name)
+		}
+		c.SignalWorkers(signal, len(cell), cell...)
+		for _, n := range nodes {
+			if signal == syscall.SIGKILL {
+				n.Kill()
+			} else {
+				n.Pause()
+			}
+		}
+		c.Sleep(owedAgain + 11)
+	}
+}
+
+// cutAfterOutage parts the leader alone from the cloud, just after the cloud has been away from all.
+func cutAfterOutage(c *rig.Cluster) {
+	hold(c, 9, c.Cloud.Cut("controller"))
+	c.Sleep(0.5)
+	heal := c.Leader().Cut("cloud")
+	c.SetBudget(1.5)
+	hold(c, settle, heal)
+}
+
 // storm overlaps random faults. It keeps to the stated bound of one lost disk at a time.
 func storm(c *rig.Cluster) {
-	c.SetTraffic(rig.Traffic{Rated: 0.7, Resent: 0.1})
+	c.SetTraffic(rig.Traffic{Rated: 0.7, Resent: 0.1, Unnamed: 0.1})
 	budget := float64(c.Latest().Budget) / 1e6
 	undo := map[*rig.Node]func(){}
 	nodes := slices.Concat(c.Dispatchers, c.Dispatchers, c.Controllers, c.Registrars, c.Hosts[:1], []*rig.Node{c.Cloud})
@@ -218,7 +262,7 @@ func harm(c *rig.Cluster, n *rig.Node) (undo func()) {
 	}
 	disk := rig.Kept
 	if n == c.Controllers[0] {
-		disk = []rig.Disk{rig.Empty, rig.Old}[c.Rand.IntN(2)]
+		disk = []rig.Disk{rig.Empty, rig.Old, rig.Flipped, rig.Truncated}[c.Rand.IntN(4)]
 	}
 	n.Kill()
 	return func() { n.Start(disk) }

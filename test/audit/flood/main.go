@@ -32,6 +32,7 @@ func main() {
 	flag.IntVar(&flood.Products, "products", 100, "in each of its queries")
 	flag.DurationVar(&flood.Deadline, "deadline", rig.Deadline, "of its queries")
 	flag.DurationVar(&flood.For, "for", 20*time.Second, "how long it sends")
+	rig.ServeAsWitness()
 	flag.Parse()
 	if *target != "" {
 		queries, connections := flood.Send(*target)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 	"time"
 )
@@ -14,6 +15,11 @@ func (e *Evidence) configurations(r *Report) {
 			r.Add(Violation, "3.one-content", "version %d is %s, and %s at %s", s.Version, old, s.Hash, s.Node)
 		}
 		hashes[s.Version] = s.Hash
+	}
+	for i := 1; i < len(e.Versions); i++ {
+		if a, b := e.Versions[i-1], e.Versions[i]; a.Version == b.Version && !sameContent(a, b) {
+			r.Add(Violation, "3.one-content", "version %d is %+v, and %+v", a.Version, a, b)
+		}
 	}
 	var highest uint64
 	for _, s := range slices.SortedStableFunc(slices.Values(e.Saved), func(a, b Sighting) int { return cmp.Compare(a.At, b.At) }) {
@@ -41,11 +47,17 @@ func (e *Evidence) configurations(r *Report) {
 	e.versionsInReplies(r, first)
 }
 
-// noMajority reports whether half of the controllers were dead, paused or alone for all that time.
+// sameContent doesn't go by the hash, which may be whole on a damaged disk.
+func sameContent(a, b Version) bool {
+	a.Sighting = b.Sighting
+	return reflect.DeepEqual(a, b)
+}
+
+// noMajority reports whether half of the controllers were dead, paused or in a minority for all that time.
 func (e *Evidence) noMajority(from, to time.Duration) bool {
 	down := map[string]bool{}
 	for _, f := range e.Faults {
-		alone := f.cuts("controller") && (f.stops() || len(f.Nodes) == 1)
+		alone := f.cuts("controller") && f.Leader == "" && (f.stops() || 2*len(f.Nodes) <= e.Controllers)
 		if f.Role == "controller" && alone && f.At < from && to < f.Until-time.Second {
 			for _, n := range f.Nodes {
 				down[n] = true

@@ -41,12 +41,18 @@ const (
 	Probe                    // valid, with a deadline too short to be timed on a shared host
 	Malformed                // must be called invalid
 	Stray                    // not a copy: a reply that nothing was waiting for
+	Rejected                 // the model rejects it, also when it is sent alone
+	SentBack                 // under the ID that the cluster generated for an earlier query
 )
 
 // Copy is one sending of an ID, and what came back.
 type Copy struct {
 	ID                         uint64
 	Due, Sent, Ended, Deadline time.Duration
+	Connected                  time.Duration // when a stock client had an open connection for it
+	Class                      int
+	Generated                  bool   // it was sent without an ID
+	Misnamed                   bool   // a prediction that names no version of the model, or not the one asked for
 	Via                        string // the interface, or the record's client
 	Gateway                    string // the dispatcher that a stock client called
 	Dispatcher                 string // the one named in the reply
@@ -62,6 +68,11 @@ func (c *Copy) String() string {
 	return fmt.Sprintf("[id %d by %s %s, sent %.3fs, %v after %v of %v, local=%t %s %s]", c.ID, c.Via, c.Gateway,
 		c.Sent.Seconds(), c.Outcome, (c.Ended - c.Due).Round(100*time.Microsecond), c.Deadline, c.Local, c.Dispatcher, c.Text)
 }
+
+func (c *Copy) responded() bool { return c.Purpose != Stray && c.Outcome <= DeadlineExceeded }
+
+// departed is when the copy left its client. A stock request can't leave before a connection is open.
+func (c *Copy) departed() time.Duration { return max(c.Sent, c.Connected) }
 
 // Sighting says that a controller learned of a version, or that a dispatcher began to use it.
 type Sighting struct {
@@ -79,6 +90,7 @@ type Version struct {
 	RatedQPS float64 `json:"rated_qps"`
 	Workload struct{ Classes []Class }
 	Pool     []Group
+	Prices   map[string]int64 // of new rentals, by type
 }
 
 // Class is a kind of query that a rating assumes.
@@ -101,6 +113,9 @@ type Group struct {
 // Type is a machine type.
 type Type struct {
 	Name  string
+	Price int64
+	Quota int `json:"max_count"` // 0 for none
+	Boot  time.Duration
 	Slots float64
 	Curve []Point
 	Burst struct {
@@ -121,13 +136,20 @@ type Rental struct {
 	Rented, Booted, Ended time.Duration
 }
 
-// Fault is something that was done to the cluster. Kinds and roles are those of docs/record.md.
+// Fault is something that was done to the cluster. Kinds and roles are those of docs/record.md, and these:
+// "classes" is a change of the traffic, "drain" an operator's, and "sold-out" a time in which a type can't be rented.
+// A partition from "stock" parts dispatchers from their stock clients.
 type Fault struct {
 	Kind, Role  string
 	At, Until   time.Duration
 	Nodes, From []string
 	Amount      int64
-	Client      string // if set, the only client that a partition cuts off
+	Type        string        // of a price, or that is sold out
+	Leader      string        // if set, the only controller that a partition cuts off
+	Factor      float64       // of a slowdown
+	Delay       time.Duration // that noise adds to each frame
+	Frozen      float64       // the share of the time that noise freezes its victims
+	Client      string        // if set, the only client that a partition cuts off
 	// Unsaved and Unsure are set on a budget if the operator was told that nothing was saved, or wasn't told.
 	Unsaved, Unsure bool
 }
@@ -144,24 +166,48 @@ func (f *Fault) cutsClient(name string) bool {
 
 func (f *Fault) during(from, to time.Duration) bool { return f.At <= to && from <= f.Until }
 
+// hits reports whether a node is a victim. Noise that names none hits all.
+func (f *Fault) hits(node string) bool {
+	return slices.Contains(f.Nodes, node) || f.Kind == "noise" && f.Role == "" && len(f.Nodes) == 0
+}
+
 // Span is a stretch of time.
 type Span struct{ From, To time.Duration }
 
+// Stall is a time in which a node was made to stand still, or a witness saw a host or the path to a peer do so.
+type Stall struct {
+	At, Until        time.Duration
+	Node, Host, Peer string
+}
+
+// Host says who ran on one host. Its witness is "none" if the cluster's own load could delay it.
+type Host struct {
+	Name, Witness  string
+	Nodes, Clients []string
+}
+
 // Evidence is all that was seen of a run. Its load lasts from Start to End.
 type Evidence struct {
-	Copies      []Copy
-	Versions    []Version
-	Saved, Used []Sighting
-	Voting      []Sighting // when nodes said that they had begun to vote
-	Ledger      []Rental
-	Faults      []Fault
-	Types       []Type
-	Controllers int
-	Budget      int64                          // at the start
-	Rate        func(at time.Duration) float64 // scheduled, in queries a second
-	Start, End  time.Duration
-	Slack       time.Duration // between times that two processes noted
-	Stalls      []Span        // when the host didn't run the audit or a dispatcher
+	Copies       []Copy
+	Versions     []Version
+	Saved, Used  []Sighting
+	Voting       []Sighting // when nodes said that they had begun to vote
+	Ledger       []Rental
+	Own          []Rental // the operator's own machines, which are on no ledger
+	Faults       []Fault
+	Stalls       []Stall
+	Hosts        []Host
+	Demand       float64 // in queries a second, if it is fixed
+	Declared     []Class
+	MayUnderRate bool   // the policy is a baseline, or arrivals are burstier than gap_cv 2
+	Reason       string // that the model gives when it rejects a query
+	Types        []Type
+	Controllers  int
+	Budget       int64                          // at the start
+	Rate         func(at time.Duration) float64 // scheduled, in queries a second
+	Start, End   time.Duration
+	Slack        time.Duration // between times that two processes noted
+	Waits        []Span        // when the audit or a dispatcher waited for a core. They excuse nothing
 }
 
 // latest returns the highest version first seen by then. Versions must be in order.
@@ -183,9 +229,9 @@ func (e *Evidence) anyFault(match func(*Fault) bool) bool {
 	return false
 }
 
-// stalled is how long the host stood still between two times. Stalls must be in order, and may overlap.
+// stalled is how long the host stood still between two times. Waits must be in order, and may overlap.
 func (e *Evidence) stalled(from, to time.Duration) (sum time.Duration) {
-	for _, s := range e.Stalls {
+	for _, s := range e.Waits {
 		sum += max(0, min(to, s.To)-max(from, s.From))
 		from = max(from, s.To)
 	}
@@ -195,12 +241,11 @@ func (e *Evidence) stalled(from, to time.Duration) (sum time.Duration) {
 // Grade says what a finding shows.
 type Grade string
 
-// The grades. Only a violation fails a run.
+// The grades. A run passes only if it has nothing but edges.
 const (
 	Violation Grade = "VIOLATION"
-	KnownMiss Grade = "KNOWN MISS" // a broken promise, within what docs/promises.md admits
-	Edge      Grade = "edge"       // against the customer's sentence, in a case that no server could prevent
-	Noise     Grade = "noise"      // a timing clause, missed while the host stalled
+	Void      Grade = "VOID" // the run shows nothing here, as when a timing clause was missed while the host was starved
+	Edge      Grade = "edge" // a stock client's wait for a dispatcher that is frozen or cut off, which no server can end
 )
 
 // Finding is one clause that didn't hold, with the first few instances.
@@ -229,25 +274,28 @@ func (r *Report) Add(grade Grade, clause, format string, args ...any) {
 	}
 }
 
-// Failed reports whether there is a violation.
+// Failed reports whether there is a violation, or the run shows nothing.
 func (r *Report) Failed() bool {
-	return slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Grade == Violation })
+	return slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Grade != Edge })
 }
 
 // Judge checks every clause. It reorders the evidence.
 func Judge(e *Evidence) *Report {
 	r := new(Report)
-	if len(e.Versions) == 0 || len(e.Copies) == 0 || len(e.Ledger) == 0 || len(e.Used) == 0 {
+	if len(e.Versions) == 0 || len(e.Copies) == 0 || len(e.Ledger)+len(e.Own) == 0 || len(e.Used) == 0 {
 		r.Add(Violation, "evidence", "the run has no queries, versions or ledger")
 		return r
 	}
 	slices.SortStableFunc(e.Versions, func(a, b Version) int { return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.At, b.At)) })
 	slices.SortStableFunc(e.Copies, func(a, b Copy) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Sent, b.Sent)) })
-	slices.SortFunc(e.Stalls, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	e.responses(r)
+	slices.SortFunc(e.Waits, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	e.timeliness(r)
+	e.responses(r)
+	e.library(r)
 	e.ratings(r)
+	e.releases(r)
 	e.configurations(r)
+	e.changes(r)
 	e.money(r)
 	return r
 }

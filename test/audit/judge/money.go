@@ -4,7 +4,7 @@ import "time"
 
 const grace = 10 * time.Second
 
-// money checks promise 4, and that the operator was told the truth about each budget.
+// money checks promise 4.
 func (e *Evidence) money(r *Report) {
 	for i := range e.Versions {
 		v := &e.Versions[i]
@@ -15,13 +15,6 @@ func (e *Evidence) money(r *Report) {
 		if spend > v.Budget {
 			r.Add(Violation, "4.version", "version %d spends %d of %d", v.Version, spend, v.Budget)
 		}
-		// Only a version's first sighting tells when it was saved.
-		if (i == 0 || e.Versions[i-1].Version != v.Version) && !e.ordered(v.Budget, v.At) {
-			r.Add(Violation, "4.operator", "version %d, saved at %v, has a budget of %d, which isn't the operator's", v.Version, v.At, v.Budget)
-		}
-	}
-	if last := e.latest(Never); !e.ordered(last.Budget, Never-e.Slack) {
-		r.Add(Violation, "4.operator", "the run ends on a budget of %d, which isn't the operator's", last.Budget)
 	}
 	rented := map[string]bool{}
 	for _, m := range e.Ledger {
@@ -68,22 +61,6 @@ func (e *Evidence) budgetAround(at time.Duration) int64 {
 	return budget
 }
 
-// ordered reports whether a version saved at that time may have that budget: the last that was acknowledged, or one
-// asked for since and not refused.
-func (e *Evidence) ordered(budget int64, at time.Duration) bool {
-	ok := budget == e.Budget
-	for _, f := range e.Faults {
-		switch {
-		case f.Kind != "budget" || f.Unsaved || f.At > at+e.Slack:
-		case !f.Unsure && f.Until < at-e.Slack:
-			ok = budget == f.Amount
-		default:
-			ok = ok || budget == f.Amount
-		}
-	}
-	return ok
-}
-
 func (e *Evidence) spend(at time.Duration) (sum int64) {
 	for _, m := range e.Ledger {
 		if m.Rented <= at && at < m.Ended {
@@ -93,6 +70,19 @@ func (e *Evidence) spend(at time.Duration) (sum int64) {
 	return sum
 }
 
+// cloudAway reports whether the cloud answers no controller that is in touch with a majority.
 func (e *Evidence) cloudAway(at time.Duration) bool {
-	return e.anyFault(func(f *Fault) bool { return f.Role == "cloud" && f.cuts("controller") && f.during(at, at) })
+	cutOff := map[string]bool{}
+	for _, f := range e.Faults {
+		switch {
+		case !f.during(at, at):
+		case f.Role == "cloud" && f.cuts("controller") && f.Leader == "":
+			return true
+		case f.Role == "controller" && f.cuts("cloud"):
+			for _, n := range f.Nodes {
+				cutOff[n] = true
+			}
+		}
+	}
+	return len(cutOff) >= e.Controllers || e.noMajority(at, at)
 }

@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-func (v *Version) meanSize() (mean float64) {
+// dispatcherLimit is the queries a second that one dispatcher is planned to carry.
+const dispatcherLimit = 50_000
+
+func meanSize(classes []Class) (mean float64) {
 	var shares float64
-	for _, c := range v.Workload.Classes {
+	for _, c := range classes {
 		var sum, weights float64
 		for _, s := range c.Sizes {
 			sum, weights = sum+s.Products*s.Weight, weights+s.Weight
@@ -15,6 +18,22 @@ func (v *Version) meanSize() (mean float64) {
 		mean, shares = mean+c.Share*sum/weights, shares+c.Share
 	}
 	return mean / shares
+}
+
+func deadlines(classes []Class) (shortest, longest time.Duration) {
+	shortest = Never
+	for _, c := range classes {
+		shortest, longest = min(shortest, c.Deadline), max(longest, c.Deadline)
+	}
+	return shortest, longest
+}
+
+// machineType returns a type with no capacity if the catalog lacks the name.
+func (e *Evidence) machineType(name string) *Type {
+	if i := slices.IndexFunc(e.Types, func(t Type) bool { return t.Name == name }); i >= 0 {
+		return &e.Types[i]
+	}
+	return &Type{}
 }
 
 // limit is in products a second. On a straight piece of curve the best rate is at one end, or where it meets the deadline.
@@ -36,40 +55,97 @@ func (t *Type) limit(deadline time.Duration) (best float64) {
 // ratings holds the rating between 80% of the healthy machines' limit and the limit of all that could serve.
 // With several deadlines the first takes the shortest and the second the longest, which can only be lenient.
 func (e *Evidence) ratings(r *Report) {
+	machines := slices.Concat(e.Ledger, e.Own)
 	for at := e.Start; at < e.End; at += time.Second / 2 {
 		if e.excused(at, at) {
 			continue
 		}
 		v := e.latest(at)
-		shortest, longest := Never, time.Duration(0)
-		for _, c := range v.Workload.Classes {
-			shortest, longest = min(shortest, c.Deadline), max(longest, c.Deadline)
-		}
+		shortest, longest := deadlines(v.Workload.Classes)
+		size, states := meanSize(v.Workload.Classes), v.states()
 		var able, healthy float64
 		var count int
-		for _, m := range e.Ledger {
-			i := slices.IndexFunc(e.Types, func(t Type) bool { return t.Name == m.Type })
-			if i < 0 || m.Booted > at || m.Ended < at-e.Slack || e.harmed(m.Machine, at, at) {
+		for _, m := range machines {
+			if m.Booted > at || m.Ended < at-e.Slack || e.lost(m.Machine, at) {
 				continue
 			}
-			able += e.Types[i].limit(longest) / v.meanSize()
-			if m.Booted <= max(e.Start, at-excuse) && v.state(m.Machine) == "serving" && !e.harmed(m.Machine, at-excuse, at) {
-				healthy, count = healthy+e.Types[i].limit(shortest)/v.meanSize(), count+1
+			t, factor := e.machineType(m.Type), e.slowdown(m.Machine, at)
+			able += t.limit(time.Duration(float64(longest)/factor)) / factor / size
+			if m.Booted <= max(e.Start, at-excuse) && states[m.Machine] == "serving" && !e.harmed(m.Machine, at-excuse, at) {
+				healthy, count = healthy+t.limit(shortest-e.pathDelay(m.Machine, at))/size, count+1
 			}
 		}
 		if v.RatedQPS > able*1.02 {
 			r.Add(Violation, "2.over-rated", "at %v version %d is rated %.0f, on machines whose limit is %.0f", at, v.Version, v.RatedQPS, able)
 		}
-		if count >= 30 && v.RatedQPS < 0.8*healthy {
+		if healthy = min(healthy, e.dispatchersLimit(at)); count >= 30 && !e.MayUnderRate && v.RatedQPS < 0.8*healthy {
 			r.Add(Violation, "2.under-rated", "at %v version %d is rated %.0f, on healthy machines whose limit is %.0f", at, v.Version, v.RatedQPS, healthy)
 		}
 	}
 }
 
+func (e *Evidence) lost(node string, at time.Duration) bool {
+	return e.anyFault(func(f *Fault) bool { return f.cuts("dispatcher") && f.during(at, at) && slices.Contains(f.Nodes, node) })
+}
+
 func (e *Evidence) harmed(machine string, from, to time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return f.cuts("dispatcher") && f.during(from, to) && slices.Contains(f.Nodes, machine)
+		return (f.cuts("dispatcher") || f.Kind == "slow" || f.Kind == "restart") && f.during(from, to) && slices.Contains(f.Nodes, machine)
 	})
+}
+
+func (e *Evidence) slowdown(machine string, at time.Duration) float64 {
+	factor := 1.0
+	for _, f := range e.Faults {
+		if f.Kind == "slow" && f.during(at, at) && f.hits(machine) {
+			factor = max(factor, f.Factor)
+		}
+	}
+	return factor
+}
+
+// pathDelay is what noise adds between a client and a machine: four hops if dispatchers are victims, and two if only it is.
+func (e *Evidence) pathDelay(machine string, at time.Duration) (sum time.Duration) {
+	for _, f := range e.Faults {
+		switch {
+		case f.Kind != "noise" || !f.during(at, at):
+		case f.Role == "dispatcher" || f.Role == "":
+			sum += 4 * f.Delay
+		case f.hits(machine):
+			sum += 2 * f.Delay
+		}
+	}
+	return sum
+}
+
+// playedDelay is what noise adds to a hop between clients, dispatchers and registrars.
+func (e *Evidence) playedDelay(at time.Duration) (sum time.Duration) {
+	for i := range e.Faults {
+		if f := &e.Faults[i]; f.Kind == "noise" && f.Role != "worker" && f.during(at, at) {
+			sum += f.Delay
+		}
+	}
+	return sum
+}
+
+func (e *Evidence) dispatchersLimit(at time.Duration) float64 {
+	alive := map[string]bool{}
+	for _, s := range e.Used {
+		if s.At <= max(at, e.Start) && !alive[s.Node] && !e.lost(s.Node, at) {
+			alive[s.Node] = true
+		}
+	}
+	return float64(len(alive)) * dispatcherLimit
+}
+
+func (v *Version) states() map[string]string {
+	states := map[string]string{}
+	for _, g := range v.Pool {
+		for _, m := range g.Machines {
+			states[m] = g.State
+		}
+	}
+	return states
 }
 
 // state is empty for a machine that the version lacks.

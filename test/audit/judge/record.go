@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -52,11 +53,26 @@ func (e *Evidence) readRun(body []byte) error {
 	var run struct {
 		RatedQPS   float64       `json:"rated_qps"`
 		ClockError time.Duration `json:"clock_error"`
+		Policy     string
 		Scenario   struct {
 			Actual      struct{ Types []Type }
 			Budget      int64
 			Controllers int
-			Load        []struct {
+			Demand      float64 `json:"demand_qps"`
+			Auto        bool    `json:"auto_demand"`
+			Workload    struct {
+				GapCV   float64 `json:"gap_cv"`
+				Classes []Class
+			}
+			Events []struct {
+				At      time.Duration
+				Classes json.RawMessage
+				Reclaim struct {
+					Type       string
+					SoldOutFor time.Duration `json:"sold_out_for"`
+				}
+			}
+			Load []struct {
 				At         time.Duration
 				QPS, Rated float64
 			}
@@ -70,6 +86,17 @@ func (e *Evidence) readRun(body []byte) error {
 		return errors.New("the scenario has no load")
 	}
 	e.Types, e.Budget, e.Controllers, e.Slack, e.End = s.Actual.Types, s.Budget, s.Controllers, run.ClockError, s.Load[len(s.Load)-1].At
+	e.Declared, e.MayUnderRate = s.Workload.Classes, s.Workload.GapCV > 2 || slices.Contains([]string{"kairos", "kairos-guarded", "least-request"}, run.Policy)
+	if !s.Auto {
+		e.Demand = s.Demand
+	}
+	for _, event := range s.Events {
+		if event.Classes != nil {
+			e.Faults = append(e.Faults, Fault{Kind: "classes", At: event.At, Until: Never})
+		} else if r := event.Reclaim; r.SoldOutFor > 0 {
+			e.Faults = append(e.Faults, Fault{Kind: "sold-out", Type: r.Type, At: event.At, Until: event.At + r.SoldOutFor})
+		}
+	}
 	e.Rate = func(at time.Duration) float64 {
 		for i, b := range s.Load[1:] {
 			if a := s.Load[i]; a.At <= at && at < b.At {
@@ -88,10 +115,22 @@ func (e *Evidence) readFacts(body []byte) error {
 		Saved, Used []Sighting
 		Ledger      []Rental
 		Faults      []Fault
+		Stalls      []Stall
+		Hosts       []struct {
+			Host
+			Clients []int
+		}
 	}
 	err := json.Unmarshal(body, &f)
 	e.Versions, e.Saved, e.Used = append(e.Versions, f.Versions...), append(e.Saved, f.Saved...), append(e.Used, f.Used...)
 	e.Ledger, e.Faults = append(e.Ledger, f.Ledger...), append(e.Faults, f.Faults...)
+	e.Stalls = append(e.Stalls, f.Stalls...)
+	for _, h := range f.Hosts {
+		for _, client := range h.Clients {
+			h.Host.Clients = append(h.Host.Clients, strconv.Itoa(client))
+		}
+		e.Hosts = append(e.Hosts, h.Host)
+	}
 	return err
 }
 
@@ -111,7 +150,7 @@ func (e *Evidence) readRows(body []byte) error {
 		c := Copy{
 			ID: le.Uint64(rows), Due: due, Sent: due + micros(16), Ended: due + micros(20), Deadline: micros(24),
 			Version: uint64(le.Uint32(rows[28:])), Dispatcher: names[le.Uint16(rows[32:])], Via: strconv.Itoa(int(le.Uint16(rows[34:]))),
-			Size: int(le.Uint16(rows[36:])), Outcome: Outcome(flags & 7), Local: flags&local != 0, Wrong: flags&wrong != 0,
+			Size: int(le.Uint16(rows[36:])), Class: int(rows[38]), Outcome: Outcome(flags & 7), Local: flags&local != 0, Wrong: flags&wrong != 0,
 		}
 		if flags&stray != 0 {
 			c.Purpose = Stray

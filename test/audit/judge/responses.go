@@ -2,13 +2,24 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
-const idWindow = 5 * time.Second
+const (
+	idWindow = 5 * time.Second
+	// shortestPartition is the least that a server can tell from an idle connection: TCP probes once a second at most.
+	shortestPartition = 2 * time.Second
+)
 
-// responses checks promise 1.
+// responses checks promise 1, but for the library's own outcomes.
 func (e *Evidence) responses(r *Report) {
+	var rejected []*Copy
+	for i := range e.Copies {
+		if e.Copies[i].Purpose == Rejected {
+			rejected = append(rejected, &e.Copies[i])
+		}
+	}
 	e.eachID(func(copies []Copy) {
 		for i := range copies {
 			c := &copies[i]
@@ -17,15 +28,14 @@ func (e *Evidence) responses(r *Report) {
 				continue
 			}
 			e.oneCopy(r, c)
+			e.bystander(r, c, rejected)
 			if c.Outcome == Duplicate {
 				e.duplicate(r, c, copies)
 			}
-			if c.Outcome > DeadlineExceeded {
-				continue
-			}
 			for j := range i {
-				if o := &copies[j]; o.Purpose != Stray && o.Outcome <= DeadlineExceeded && c.Sent-o.Sent <= idWindow {
-					e.secondResponse(r, o, c)
+				o := &copies[j]
+				if c.responded() && o.responded() && ((c.departed()-o.departed()).Abs() <= idWindow || c.Purpose == SentBack) {
+					r.Add(Violation, "1.one-response", "%v and %v", o, c)
 				}
 			}
 		}
@@ -42,8 +52,21 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 	if c.Wrong {
 		r.Add(Violation, "1.right-scores", "%v", c)
 	}
-	if c.Outcome == Invalid {
+	if c.Misnamed {
+		r.Add(Violation, "1.model-version", "%v", c)
+	}
+	if c.Purpose == Rejected && (c.Outcome == Predicted || c.Outcome == Invalid && !strings.Contains(c.Text, e.Reason)) {
+		r.Add(Violation, "1.rejected", "the model rejects it, saying %q: %v", e.Reason, c)
+	} else if c.Purpose == Rejected && c.responded() && !e.excused(c.Due, c.Ended) {
+		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.rejected", "it didn't get the model's reason: %v", c)
+	} else if c.Purpose != Rejected && c.Outcome == Invalid {
 		r.Add(Violation, "1.accepted", "%v", c)
+	}
+	switch held := e.heldUp(c); {
+	case c.responded() && held > shortestPartition:
+		r.Add(Violation, "1.held-up", "accepted after %v behind a partition: %v", held, c)
+	case c.responded() && held > 2*c.Deadline:
+		r.Add(Edge, "1.held-up-briefly", "accepted after %v behind a partition: %v", held, c)
 	}
 	if c.Purpose == Probe {
 		return
@@ -53,30 +76,43 @@ func (e *Evidence) oneCopy(r *Report, c *Copy) {
 		if c.Outcome == Broken && !e.gatewayDown(c) {
 			r.Add(Violation, "1.connection", "%v", c)
 		}
-	case e.gatewayFrozen(c):
-		r.Add(Edge, "1.answered-by-frozen-gateway", "%v", c)
+	case e.gatewayAway(c, 0):
+		r.Add(Edge, "1.answered-by-absent-gateway", "%v", c)
 	case c.Outcome != Silence && e.stalled(c.Due, c.Ended) >= over:
-		r.Add(Noise, "1.answered", "%v", c)
+		r.Add(Void, "1.answered", "%v", c)
 	default:
 		r.Add(Violation, "1.answered", "%v", c)
 	}
-	if c.Local && c.Outcome == DeadlineExceeded && !e.lostDispatcher(c) {
-		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/2), "1.local-outcome", "%v", c)
-	}
 }
 
-func (e *Evidence) secondResponse(r *Report, first, second *Copy) {
-	grade := Violation
-	if first.Via != second.Via && (e.couldNotTell(first, second) || e.couldNotTell(second, first)) {
-		grade = KnownMiss
+// heldUp is how long a stock request waited on an open connection for a partition to end.
+func (e *Evidence) heldUp(c *Copy) (longest time.Duration) {
+	for i := range e.Faults {
+		if f := &e.Faults[i]; f.partsStock(c) && f.At+e.Slack <= c.departed() && f.Until <= c.Ended+e.Slack {
+			longest = max(longest, f.Until-c.departed())
+		}
 	}
-	r.Add(grade, "1.one-response", "%v and %v", first, second)
+	return longest
+}
+
+func (f *Fault) partsStock(c *Copy) bool {
+	return f.Kind == "partition" && slices.Contains(f.From, "stock") && slices.Contains(f.Nodes, c.Gateway)
+}
+
+// bystander checks that a good query doesn't fail beside one that the model rejects.
+func (e *Evidence) bystander(r *Report, c *Copy, rejected []*Copy) {
+	if c.Purpose != Load || !c.responded() || c.Outcome == Predicted || e.excused(c.Due, c.Ended) {
+		return
+	}
+	if i := slices.IndexFunc(rejected, func(o *Copy) bool { return o.Sent <= c.Ended && c.Sent <= o.Ended }); i >= 0 {
+		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.bystander", "%v beside %v", c, rejected[i])
+	}
 }
 
 // gradeTiming blames the host if it stalled for that long in all.
 func (e *Evidence) gradeTiming(from, to, enough time.Duration) Grade {
 	if e.stalled(from, to) >= enough {
-		return Noise
+		return Void
 	}
 	return Violation
 }
@@ -89,7 +125,7 @@ func (e *Evidence) duplicate(r *Report, c *Copy, copies []Copy) {
 	}
 	for i := range copies {
 		// The docs allow a duplicate after "unavailable", which counts as a miss.
-		if o := &copies[i]; o.Outcome <= DeadlineExceeded || o.Outcome == Unavailable || e.gatewayFrozen(o) || e.gatewayHit(o, "kill") {
+		if o := &copies[i]; o.Outcome <= DeadlineExceeded || o.Outcome == Unavailable || o.Outcome == Invalid || e.gatewayAway(o, 0) || e.gatewayHit(o, "kill") {
 			return
 		}
 	}
@@ -102,17 +138,19 @@ func (e *Evidence) gatewayHit(c *Copy, kinds ...string) bool {
 	})
 }
 
-func (e *Evidence) gatewayFrozen(c *Copy) bool {
+// gatewayAway reports whether a stock client's dispatcher was frozen or cut off from it while the copy was open.
+// TCP doubles its wait between tries, so a connection may stay silent after a partition for as long again.
+func (e *Evidence) gatewayAway(c *Copy, before time.Duration) bool {
+	const firstRetry = 250 * time.Millisecond
 	return c.Gateway != "" && e.anyFault(func(f *Fault) bool {
-		return f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway) && f.during(c.Sent, c.Ended)
+		if f.partsStock(c) {
+			return f.during(c.Sent-before-min(f.Until, e.End)+f.At-firstRetry, c.Ended)
+		}
+		return f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway) && f.during(c.Sent-before, c.Ended)
 	})
 }
 
 // gatewayDown allows 2 s after a restart, for which a stock client waits before it dials again.
-func (e *Evidence) gatewayDown(c *Copy) bool { return e.gatewayHit(c, "kill", "restart", "pause") }
-
-func (e *Evidence) lostDispatcher(c *Copy) bool {
-	return e.anyFault(func(f *Fault) bool {
-		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack, c.Ended+e.Slack)
-	})
+func (e *Evidence) gatewayDown(c *Copy) bool {
+	return e.gatewayHit(c, "kill", "restart") || e.gatewayAway(c, 2*time.Second)
 }

@@ -11,7 +11,7 @@ import (
 func clean() *Evidence {
 	e := &Evidence{
 		Controllers: 3, Budget: 35, End: 30 * time.Second, Rate: func(time.Duration) float64 { return 200 },
-		Types: []Type{{Name: "box", Slots: 1, Curve: []Point{{8, 100 * time.Millisecond}}}},
+		Types: []Type{{Name: "box", Price: 1, Slots: 1, Curve: []Point{{8, 100 * time.Millisecond}}}},
 	}
 	pool := Group{Type: "box", State: "serving", Price: 1}
 	for i := range 30 {
@@ -24,6 +24,7 @@ func clean() *Evidence {
 		e.Versions, e.Saved = append(e.Versions, v), append(e.Saved, v.Sighting)
 		e.Used = append(e.Used, Sighting{v.At, "d0", v.Version, hash})
 	}
+	e.Declared = e.Versions[0].Workload.Classes
 	for i := range 6000 {
 		due := time.Duration(i) * 5 * time.Millisecond
 		e.Copies = append(e.Copies, Copy{
@@ -36,7 +37,7 @@ func clean() *Evidence {
 
 func (e *Evidence) resend(i int, o Outcome) {
 	c := e.Copies[i]
-	c.Purpose, c.Outcome, c.Sent = Again, o, c.Sent+time.Microsecond
+	c.Purpose, c.Outcome, c.Local, c.Sent = Again, o, false, c.Sent+time.Microsecond
 	e.Copies = append(e.Copies, c)
 }
 
@@ -54,8 +55,70 @@ func (e *Evidence) cut() {
 	v.Budget, v.Pool[0].Machines = 29, v.Pool[0].Machines[1:]
 }
 
+// local has the library end a query, which is open from 5i ms for 1.8 s.
+func (e *Evidence) local(i int, o Outcome) {
+	c := &e.Copies[i]
+	c.Outcome, c.Local, c.Ended = o, true, c.Due+1800*time.Millisecond
+}
+
+// witness adds a second dispatcher on a host of its own, and a stall from 2 s.
+func (e *Evidence) witness(shield, host string, length time.Duration) {
+	e.Used = append(e.Used, Sighting{0, "d1", 1, "a"})
+	e.Hosts = []Host{{"h0", shield, []string{"d0"}, nil}, {"h1", shield, []string{"d1"}, nil}, {"h2", shield, nil, []string{"0"}}}
+	e.Stalls = []Stall{{At: 2 * time.Second, Until: 2*time.Second + length, Host: host}}
+}
+
+// holdUp sends copy 500 by REST at 2.5 s, behind a partition that ends at 8 s.
+func (e *Evidence) holdUp(o Outcome) {
+	e.Faults = []Fault{{Kind: "partition", Role: "dispatcher", Nodes: []string{"d0"}, From: []string{"stock"}, At: 2 * time.Second, Until: 8 * time.Second}}
+	c := &e.Copies[500]
+	c.Gateway, c.Outcome, c.Ended = "d0", o, 8*time.Second
+}
+
+func (e *Evidence) reject(o Outcome, text string) {
+	e.Reason, e.Copies[9].Purpose, e.Copies[9].Outcome, e.Copies[9].Text = "no such shopper", Rejected, o, text
+}
+
+func (e *Evidence) noise(delay time.Duration, frozen float64) {
+	e.Faults = []Fault{{Kind: "noise", At: 2 * time.Second, Until: Never, Delay: delay, Frozen: frozen}}
+}
+
+// giveUp lowers the rating under a fixed demand at 5 s, and refuses the excess from then on.
+func (e *Evidence) giveUp() {
+	e.Demand, e.Versions[1].RatedQPS = 200, 193
+	e.spoil(1000, 6000, 40, Overloaded)
+}
+
+// release takes six machines out of the pool at 5 s, which leaves a limit of 192.
+func (e *Evidence) release() {
+	v := &e.Versions[1]
+	v.RatedQPS, v.Pool[0].Machines = 190, v.Pool[0].Machines[6:]
+	for i := range 6 {
+		e.Ledger[i].Ended = 6 * time.Second
+	}
+}
+
+// overtake sends a budget of 35 at 1 s and one of 40 at 2 s, which is acknowledged. The first is acknowledged at 5 s.
+func (e *Evidence) overtake() {
+	e.Faults = []Fault{
+		{Kind: "budget", At: 2 * time.Second, Until: 3 * time.Second, Amount: 40},
+		{Kind: "budget", At: time.Second, Until: 5 * time.Second, Amount: 35},
+	}
+}
+
 func kill(role string, nodes ...string) Fault {
 	return Fault{Kind: "kill", Role: role, Nodes: nodes, At: 2 * time.Second, Until: Never}
+}
+
+// unavailable has the library say so of a query whose dispatcher was killed, while another dispatcher runs.
+func (e *Evidence) unavailable() {
+	e.local(500, Unavailable)
+	e.Used, e.Faults = append(e.Used, Sighting{0, "d1", 1, "a"}), []Fault{kill("dispatcher", "d0")}
+}
+
+// cloudCut parts the cloud from that controller, or from all.
+func cloudCut(leader string) Fault {
+	return Fault{Kind: "partition", Role: "cloud", From: []string{"controller"}, Leader: leader, At: 5 * time.Second, Until: 10 * time.Second}
 }
 
 // plants each break a clause. Those with no clause are near misses, which must pass.
@@ -68,7 +131,85 @@ var plants = []struct {
 	{"", func(e *Evidence) { e.spoil(2000, 2020, 1, Overloaded) }},
 	{"", func(e *Evidence) { e.spoil(500, 2000, 1, Overloaded); e.Faults = []Fault{kill("dispatcher", "d1")} }},
 	{"", func(e *Evidence) { e.cut(); e.Ledger[0].Ended = 14 * time.Second }},
+	{"", func(e *Evidence) { e.local(500, DeadlineExceeded); e.Faults = []Fault{kill("dispatcher", "d0")} }},
+	{"", func(e *Evidence) { e.local(500, DeadlineExceeded); e.witness("real-time", "h0", time.Second/2) }},
+	{"", func(e *Evidence) { e.local(500, DeadlineExceeded); e.witness("own-core", "h2", time.Second/2) }},
+	{"", func(e *Evidence) { e.local(500, Unavailable); e.Faults = []Fault{kill("dispatcher", "d0")} }},
+	{"", func(e *Evidence) { e.unavailable(); e.resend(500, Predicted) }},
+	{"", func(e *Evidence) { e.unavailable(); e.Faults = append(e.Faults, kill("registrar", "r0", "r1")) }},
+	{"", func(e *Evidence) { e.holdUp(Unavailable) }},
+	{"", func(e *Evidence) { e.reject(Invalid, "invalid: no such shopper") }},
+	{"", func(e *Evidence) { e.noise(time.Millisecond, 0); e.spoil(500, 2000, 1, Overloaded) }},
+	{"", func(e *Evidence) { e.noise(0, 0.03); e.spoil(500, 2000, 1, Overloaded) }},
+	{"", func(e *Evidence) { e.giveUp(); e.Demand = 0 }},
+	{"", func(e *Evidence) { e.giveUp(); e.Faults = []Fault{kill("cloud", "cloud")} }},
+	{"", func(e *Evidence) { e.release(); e.Demand = 150 }},
+	{"", func(e *Evidence) { e.Versions[1].RatedQPS, e.MayUnderRate = 190, true }},
+	{"", func(e *Evidence) { e.overtake(); e.Versions[1].Budget = 40 }},
+	{"", func(e *Evidence) {
+		e.cut()
+		e.Ledger[0].Ended = 16 * time.Second
+		e.Faults = append(e.Faults, cloudCut(""))
+	}},
 	{"1.one-response", func(e *Evidence) { e.resend(9, Overloaded) }},
+	{"1.one-response", func(e *Evidence) { // the client could ask no one
+		e.local(500, DeadlineExceeded)
+		e.Copies[401].ID, e.Faults = 500, []Fault{kill("dispatcher", "d0"), kill("registrar", "r0", "r1")}
+	}},
+	{"1.one-response", func(e *Evidence) {
+		e.Copies[9].Generated, e.Copies[5000].ID, e.Copies[5000].Purpose = true, 9, SentBack
+	}},
+	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted) }},
+	{"1.model-version", func(e *Evidence) { e.Copies[9].Misnamed = true }},
+	{"1.rejected", func(e *Evidence) { e.reject(Invalid, "invalid") }},
+	{"1.rejected", func(e *Evidence) { e.reject(DeadlineExceeded, "") }},
+	{"1.rejected", func(e *Evidence) { e.reject(Predicted, "") }},
+	{"1.bystander", func(e *Evidence) {
+		e.reject(Invalid, "no such shopper")
+		e.Copies[8].Outcome, e.Copies[8].Ended = DeadlineExceeded, time.Second
+	}},
+	{"1.local-outcome", func(e *Evidence) { e.local(500, DeadlineExceeded); e.witness("real-time", "h0", 499*time.Millisecond) }},
+	{"1.local-outcome", func(e *Evidence) { e.local(500, DeadlineExceeded); e.witness("real-time", "h1", time.Second) }},
+	{"1.local-outcome", func(e *Evidence) { e.local(500, DeadlineExceeded); e.witness("none", "h0", time.Second) }},
+	{"1.local-outcome", func(e *Evidence) { e.local(500, Overloaded); e.Faults = []Fault{kill("dispatcher", "d0")} }},
+	{"1.unavailable", func(e *Evidence) { e.unavailable() }},
+	{"1.unavailable", func(e *Evidence) { e.unavailable(); e.Faults = append(e.Faults, kill("registrar", "r0")) }},
+	{"1.unavailable", func(e *Evidence) {
+		e.unavailable()
+		e.Copies[500].Generated, e.Faults = true, append(e.Faults, kill("registrar", "r0", "r1"))
+	}},
+	{"library", func(e *Evidence) {
+		e.witness("real-time", "h0", time.Second)
+		for i := range 7 {
+			e.local(500+i, DeadlineExceeded)
+		}
+	}},
+	{"2.queries", func(e *Evidence) { e.witness("real-time", "h0", time.Second); e.spoil(400, 600, 1, Overloaded) }},
+	{"2.queries", func(e *Evidence) { e.noise(0, 0.02); e.spoil(500, 2000, 1, Overloaded) }},
+	{"2.queries", func(e *Evidence) { e.giveUp() }},
+	{"2.group", func(e *Evidence) {
+		for i := range 1200 {
+			e.Copies[5*i+i%5].Class = 1
+			if i%50 == 0 {
+				e.Copies[5*i+i%5].Outcome = Overloaded
+			}
+		}
+	}},
+	{"2.released", func(e *Evidence) { e.release(); e.Demand = 200 }},
+	{"2.over-rated", func(e *Evidence) {
+		e.Faults = []Fault{{Kind: "slow", Role: "worker", Nodes: e.Versions[0].Pool[0].Machines[:6], Factor: 100, Until: Never}}
+	}},
+	{"2.under-rated", func(e *Evidence) { e.noise(time.Millisecond, 0); e.Versions[1].RatedQPS = 190 }},
+	{"3.one-content", func(e *Evidence) { e.Versions = append(e.Versions, e.Versions[1]); e.Versions[2].Budget = 99 }},
+	{"3.latest-change", func(e *Evidence) { e.overtake() }},
+	{"3.latest-change", func(e *Evidence) {
+		e.Faults, e.Versions[1].Prices = []Fault{{Kind: "price", Type: "box", Until: time.Second, Amount: 2}}, map[string]int64{"box": 1}
+	}},
+	{"4.cut", func(e *Evidence) {
+		e.cut()
+		e.Ledger[0].Ended = 16 * time.Second
+		e.Faults = append(e.Faults, cloudCut("c0"))
+	}},
 	{"1.one-response", func(e *Evidence) { e.Copies[9].Purpose = Stray }},
 	{"1.one-response", func(e *Evidence) {
 		e.Copies[9].Outcome, e.Copies[9].Local = DeadlineExceeded, true
@@ -92,7 +233,7 @@ var plants = []struct {
 		e.overload()
 		e.spoil(0, 30, 1, DeadlineExceeded)
 		e.spoil(1000, 1040, 1, Overloaded)
-		e.Stalls = []Span{{5 * time.Second, 5200 * time.Millisecond}}
+		e.Waits = []Span{{5 * time.Second, 5200 * time.Millisecond}}
 	}},
 	{"2.goodput", func(e *Evidence) { e.overload(); e.spoil(0, 6000, 20, Overloaded) }},
 	{"2.over-rated", func(e *Evidence) { e.Faults = []Fault{kill("worker", "m0", "m1", "m2", "m3", "m4", "m5")} }},
@@ -104,8 +245,8 @@ var plants = []struct {
 	{"3.no-older-use", func(e *Evidence) { e.Used = append(e.Used, e.Used[0]) }},
 	{"3.no-older-use", func(e *Evidence) { e.Copies[3000].Version = 1 }},
 	{"4.version", func(e *Evidence) { e.Versions[1].Pool[0].Price = 2 }},
-	{"4.operator", func(e *Evidence) { e.cut(); e.Faults[0].Unsaved = true }},
-	{"4.operator", func(e *Evidence) { e.cut(); e.Versions[1].Budget = 35 }},
+	{"3.latest-change", func(e *Evidence) { e.cut(); e.Faults[0].Unsaved = true }},
+	{"3.latest-change", func(e *Evidence) { e.cut(); e.Versions[1].Budget = 35 }},
 	{"4.ledger", func(e *Evidence) { e.Ledger = append(e.Ledger, Rental{"x", "box", 6, 7, Never, 8}) }},
 	{"4.rented-twice", func(e *Evidence) { e.Ledger = append(e.Ledger, e.Ledger[0]) }},
 	{"4.cut", func(e *Evidence) { e.cut(); e.Ledger[0].Ended = 16 * time.Second }},
@@ -119,12 +260,16 @@ func SelfTest() (planted int, err error) {
 		p.plant(e)
 		r := Judge(e)
 		if p.clause == "" {
-			if len(r.Findings) > 0 {
+			if r.Failed() {
 				err = errors.Join(err, fmt.Errorf("near miss %d was called %v", i, *r.Findings[0]))
 			}
 			continue
 		}
-		if planted++; !slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Clause == p.clause && f.Grade == Violation }) {
+		grade := Violation
+		if p.clause == "library" {
+			grade = Void
+		}
+		if planted++; !slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Clause == p.clause && f.Grade == grade }) {
 			err = errors.Join(err, fmt.Errorf("plant %d, of %s, wasn't found", i, p.clause))
 		}
 	}

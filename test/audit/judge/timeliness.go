@@ -40,20 +40,35 @@ type moment struct {
 
 func (e *Evidence) excused(from, to time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool {
-		excuses := f.stops() || f.Kind == "partition" || f.Kind == "slow" || f.Kind == "reclaim" && f.Until-f.At < excuse
-		return excuses && f.At <= to && from < f.At+excuse
+		return f.opensWindow() && f.At <= to && from < f.At+excuse
 	})
+}
+
+func (f *Fault) opensWindow() bool {
+	switch f.Kind {
+	case "kill", "pause", "partition", "slow", "classes":
+		return true
+	case "reclaim":
+		return f.Until-f.At < excuse
+	case "noise":
+		return f.Delay > 0 || f.Frozen > 0.02
+	}
+	return false
 }
 
 // timeliness checks the clauses of promise 2 that are about queries.
 func (e *Evidence) timeliness(r *Report) {
 	moments := make([]moment, e.End/step+1)
-	deadline := e.Versions[0].Workload.Classes[0].Deadline
+	_, deadline := deadlines(e.Versions[0].Workload.Classes)
+	owed := e.owed()
 	for i := range moments {
 		at := time.Duration(i) * step
 		v := e.latest(at)
 		rating := min(v.RatedQPS, e.latest(at+step).RatedQPS)
-		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: rating * v.meanSize() * step.Seconds()}
+		if owed[i] {
+			rating = max(rating, e.Demand)
+		}
+		moments[i] = moment{at: at, excused: at+step <= e.Start || e.excused(at, at+step+deadline), rated: rating * meanSize(v.Workload.Classes) * step.Seconds()}
 		moments[i].above = max(e.Rate(at), e.Rate(at+step-1)) > rating*(1+1e-9)
 	}
 	groups, quartiles := map[string]share{}, e.quartiles()
@@ -69,19 +84,19 @@ func (e *Evidence) timeliness(r *Report) {
 			c = &copies[j] // a racing copy took the ID
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
-		m.count(c, inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
+		m.count(c, c.shed(e.playedDelay(c.Sent)), inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
 		if all.add(1, inTime); m.excused || m.above {
 			return
 		}
 		judged.add(1, inTime)
 		quartile, _ := slices.BinarySearch(quartiles, c.Size)
-		for _, name := range []string{fmt.Sprint("size quartile ", quartile+1), "client " + c.Via} {
+		for _, name := range []string{fmt.Sprint("size quartile ", quartile+1), "client " + c.Via, fmt.Sprint("class ", c.Class)} {
 			g := groups[name]
 			g.add(1, inTime)
 			groups[name] = g
 		}
 	})
-	// Stalls can't be laid to one group, so they excuse all groups or none.
+	// Stalls can't be laid to one group, so they void all groups or none.
 	stalled := e.windows(r, moments, false)
 	e.windows(r, moments, true)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
@@ -93,14 +108,15 @@ func (e *Evidence) timeliness(r *Report) {
 		len(e.Copies), all, judged, e.latest(Never).Version, len(e.Ledger), len(e.Faults), e.stalled(e.Start, e.End).Round(time.Millisecond))
 }
 
-func (c *Copy) shed() bool {
-	return c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond)
+// shed reports whether the copy was refused at once. A refusal takes four hops: to the dispatcher, to the registrars, and back.
+func (c *Copy) shed(hop time.Duration) bool {
+	return c.Outcome == Overloaded && c.Ended-c.Sent <= max(c.Deadline/4, 5*time.Millisecond)+4*hop
 }
 
-func (m *moment) count(c *Copy, inTime, stalled bool) {
+func (m *moment) count(c *Copy, shed, inTime, stalled bool) {
 	m.queries.add(1, inTime)
 	m.products.add(float64(c.Size), inTime)
-	if !c.shed() {
+	if !shed {
 		m.admitted.add(1, inTime)
 	}
 	if !inTime {
@@ -108,7 +124,7 @@ func (m *moment) count(c *Copy, inTime, stalled bool) {
 	}
 	if stalled {
 		m.stalled++
-		if !c.shed() {
+		if !shed {
 			m.stalledAdmitted++
 		}
 	}
@@ -124,12 +140,12 @@ func (m *moment) merge(o *moment) {
 	}
 }
 
-// gradeShare grades a share that is under its goal. It is noise if it would pass without the misses that met a stall.
+// gradeShare grades a share that is under its goal. It is void if it would pass without the misses that met a stall.
 func gradeShare(s share, stalled, goal float64) Grade {
 	if (share{s.part + stalled, s.whole}).under(goal) {
 		return Violation
 	}
-	return Noise
+	return Void
 }
 
 // windows slides over the time above the rating, or the rest, and reports each clause's worst window of each grade.

@@ -21,11 +21,11 @@ import (
 var catalog []byte
 
 // types repeats catalog.yaml for the judge.
-func types() []judge.Type {
+func types(scale int) []judge.Type {
 	const ms = time.Millisecond
-	small := judge.Type{Name: "small", Slots: 1, Curve: []judge.Point{{Products: 10, Time: 3 * ms}, {Products: 1000, Time: 84 * ms}}}
+	small := judge.Type{Name: "small", Price: 57_000, Quota: 40 * scale, Boot: 2 * time.Second, Slots: 1, Curve: []judge.Point{{Products: 10, Time: 3 * ms}, {Products: 1000, Time: 84 * ms}}}
 	small.Burst.Share = 0.8
-	return []judge.Type{small, {Name: "accel", Slots: 1, Curve: []judge.Point{{Products: 10, Time: 6 * ms}, {Products: 4096, Time: 57 * ms}}}}
+	return []judge.Type{small, {Name: "accel", Price: 526_000, Quota: 4 * scale, Boot: 3 * time.Second, Slots: 1, Curve: []judge.Point{{Products: 10, Time: 6 * ms}, {Products: 4096, Time: 57 * ms}}}}
 }
 
 const (
@@ -33,6 +33,8 @@ const (
 	Deadline = 250 * time.Millisecond
 	// Budget is the first budget, in dollars an hour.
 	Budget = 3.2
+
+	demand = 1000 // queries a second, as in the scenario
 
 	scenario = `name: audit
 catalog: catalog.yaml
@@ -55,12 +57,15 @@ type Options struct {
 	Controllers, Dispatchers int
 	// Scale multiplies the budget, the quotas and the load. It must divide Dispatchers. From 2 up, there are several cells.
 	Scale int
+	// Models is the number of machines of the operator's own, each with a model server. With any, nothing is rented.
+	Models int
 }
 
 // Cluster is a running cluster under load. Its methods end the case if they can't do their job.
 type Cluster struct {
 	Controllers, Registrars, Dispatchers, Hosts []*Node
 	Cloud                                       *Node
+	Models                                      []*Model
 	Rand                                        *rand.Rand
 
 	ctx         context.Context
@@ -85,8 +90,9 @@ func Run(ctx context.Context, o Options, play func(*Cluster)) *judge.Report {
 	c := &Cluster{ctx: ctx, binary: o.Binary, dir: o.Dir, began: time.Now(), Rand: rand.New(rand.NewPCG(o.Seed, 0))}
 	// A loopback address of its own keeps a port free while its node is dead, and other clusters out of reach.
 	c.host = fmt.Sprintf("127.%d.%d.%d", 64+rand.IntN(128), rand.IntN(256), 1+rand.IntN(254))
-	c.evidence = judge.Evidence{Types: types(), Controllers: o.Controllers, Budget: micros(Budget * float64(o.Scale)), Slack: 100 * time.Millisecond}
+	c.evidence = judge.Evidence{Types: types(o.Scale), Controllers: o.Controllers, Budget: micros(Budget * float64(o.Scale)), Slack: 100 * time.Millisecond}
 	c.attempt(func() {
+		c.startWitness()
 		c.boot(o)
 		c.load = newLoad(c, o.Seed)
 		c.Sleep(1)
@@ -101,7 +107,11 @@ func Run(ctx context.Context, o Options, play func(*Cluster)) *judge.Report {
 		c.attempt(func() { report = judge.Judge(c.gather()) })
 	}
 	for _, complaint := range c.complaints {
-		report.Add(judge.Violation, complaint[0], "%s", complaint[1])
+		grade := judge.Violation
+		if complaint[0] == voidClause {
+			grade = judge.Void
+		}
+		report.Add(grade, complaint[0], "%s", complaint[1])
 	}
 	return report
 }
@@ -140,7 +150,11 @@ func (c *Cluster) boot(o Options) {
 	file, scale := filepath.Join(c.dir, "scenario.yaml"), fmt.Sprint(o.Scale)
 	check(os.MkdirAll(c.dir, 0o700))
 	c.log = must(os.Create(filepath.Join(c.dir, "audit.log")))
-	check(os.WriteFile(filepath.Join(c.dir, "catalog.yaml"), catalog, 0o600))
+	text := catalog
+	if o.Models > 0 {
+		text = append([]byte("features: 1\n"), catalog...)
+	}
+	check(os.WriteFile(filepath.Join(c.dir, "catalog.yaml"), text, 0o600))
 	check(os.WriteFile(file, fmt.Appendf(nil, scenario, o.Seed, Budget, o.Dispatchers/o.Scale, Deadline), 0o600))
 	if out, err := exec.Command(c.binary, "certs", c.credentials()).CombinedOutput(); err != nil {
 		abortf("certs: %w: %s", err, out)
@@ -150,7 +164,7 @@ func (c *Cluster) boot(o Options) {
 	c.Cloud.start()
 	for range 3 {
 		h, r := c.add("host", &c.Hosts), c.add("registrar", &c.Registrars)
-		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr}
+		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr, "--lease", r.dir() + ".lease"}
 		h.start()
 		r.start("--fresh")
 	}
@@ -160,16 +174,27 @@ func (c *Cluster) boot(o Options) {
 	for i, n := range c.Controllers {
 		n.args = []string{
 			"--controllers", strings.Join(addrs(c.Controllers), ","), "--index", fmt.Sprint(i), "--admin", n.http, "--dir", n.dir(),
-			"--cloud", c.Cloud.addr, "--registrars", strings.Join(addrs(c.Registrars), ","), "--scenario", file, "--scale", scale,
+			"--registrars", strings.Join(addrs(c.Registrars), ","), "--scenario", file, "--scale", scale,
+		}
+		if o.Models == 0 {
+			n.args = append(n.args, "--cloud", c.Cloud.addr)
 		}
 		n.start("--new-cluster")
 	}
 	for range o.Dispatchers {
 		c.startDispatcher()
 	}
+	for range o.Models {
+		c.addModel()
+	}
 	c.await("the first pool", time.Minute, func() bool {
 		v := c.Latest()
-		return v.RatedQPS > 0 && !slices.ContainsFunc(v.Pool, func(g judge.Group) bool { return g.State != "serving" })
+		return v.RatedQPS > modelQPS*float64(o.Models) && !slices.ContainsFunc(v.Pool, func(g judge.Group) bool { return g.State != "serving" })
+	})
+	c.note(func(e *judge.Evidence) {
+		if e.Declared = e.Versions[0].Workload.Classes; o.Models == 0 {
+			e.Demand = demand * float64(o.Scale)
+		}
 	})
 	for _, n := range c.Controllers {
 		check(n.process.Signal(syscall.SIGSTOP)) // so that the copy is of one moment
@@ -199,6 +224,9 @@ func (c *Cluster) AddDispatcher() *Node {
 }
 
 func (c *Cluster) shutDown() {
+	for _, m := range c.Models {
+		_ = m.server.Close()
+	}
 	for _, p := range c.frozen {
 		_ = p.Kill() // a stopped worker wouldn't see its host go
 	}
@@ -235,6 +263,11 @@ func (c *Cluster) Complain(clause, format string, args ...any) {
 	defer c.mu.Unlock()
 	c.complaints = append(c.complaints, [2]string{clause, fmt.Sprintf("at %.1fs ", c.now().Seconds()) + fmt.Sprintf(format, args...)})
 }
+
+// Void reports that a case didn't reach the state that it is meant to test.
+func (c *Cluster) Void(format string, args ...any) { c.Complain(voidClause, format, args...) }
+
+const voidClause = "evidence"
 
 // Logf adds a line to the run's audit.log.
 func (c *Cluster) Logf(format string, args ...any) {

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/stats"
 
 	"larkspur/client"
 	pb "larkspur/internal/oip/inference"
@@ -34,7 +35,28 @@ type gateway struct {
 
 func (n *Node) dialGRPC() *grpc.ClientConn {
 	retry := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: 20 * time.Second}
-	return must(grpc.NewClient("passthrough:///"+n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(retry), grpc.WithNoProxy()))
+	return must(grpc.NewClient("passthrough:///"+n.grpc, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(retry), grpc.WithNoProxy(), grpc.WithStatsHandler(attempts{})))
+}
+
+// connectedKey holds, in a copy's context, the function to call whenever it is put on an open connection.
+type connectedKey struct{}
+
+func connected(ctx context.Context) {
+	if note, ok := ctx.Value(connectedKey{}).(func()); ok {
+		note()
+	}
+}
+
+// attempts hears of each try that gRPC makes of a call.
+type attempts struct{}
+
+func (attempts) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (attempts) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (attempts) HandleConn(context.Context, stats.ConnStats)                       {}
+func (attempts) HandleRPC(ctx context.Context, s stats.RPCStats) {
+	if _, ok := s.(*stats.OutHeader); ok {
+		connected(ctx)
+	}
 }
 
 func (l *load) addGateway(n *Node) {
@@ -90,13 +112,17 @@ var clientErrors = map[error]judge.Outcome{
 }
 
 func askLibrary(ctx context.Context, c *client.Client, q *query) reply {
-	result, err := c.Score(ctx, client.Query{ID: q.name(), Shopper: q.shopper, Products: q.products, Deadline: q.deadline})
+	result, err := c.Score(ctx, client.Query{ID: q.name(), Shopper: q.shopper, Products: q.products, Features64: q.features, Deadline: q.deadline})
 	if err == nil {
-		return reply{scores: result.Scores, dispatcher: result.Dispatcher, version: result.Version}
+		r := reply{id: result.ID, scores: result.Scores64, model: result.Model + "/" + result.ModelVersion, dispatcher: result.Dispatcher, version: result.Version}
+		if r.scores == nil {
+			r.scores = widen(result.Scores)
+		}
+		return r
 	}
 	if failure := new(client.Error); errors.As(err, &failure) {
 		if outcome, ok := clientErrors[failure.Kind]; ok {
-			return reply{outcome: outcome, dispatcher: failure.Dispatcher, local: failure.Local, text: failure.Cause}
+			return reply{id: failure.ID, outcome: outcome, dispatcher: failure.Dispatcher, local: failure.Local, text: failure.Cause}
 		}
 	}
 	return broken(ctx, err)

@@ -28,7 +28,7 @@ var failures = []struct {
 }
 
 func (q *query) proto() *pb.ModelInferRequest {
-	r := &pb.ModelInferRequest{ModelName: "ranker", Id: q.name(), Parameters: map[string]*pb.InferParameter{
+	r := &pb.ModelInferRequest{ModelName: "ranker", ModelVersion: q.version, Id: q.name(), Parameters: map[string]*pb.InferParameter{
 		"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: q.deadline.Microseconds()}},
 	}}
 	for i, ids := range [][]uint64{{q.shopper}, q.products} {
@@ -39,14 +39,24 @@ func (q *query) proto() *pb.ModelInferRequest {
 			r.RawInputContents = append(r.RawInputContents, rawIDs(ids...))
 		}
 	}
+	if q.features != nil {
+		input := &pb.ModelInferRequest_InferInputTensor{Name: "features", Datatype: "FP64", Shape: []int64{int64(len(q.features)), 1}}
+		if r.Inputs = append(r.Inputs, input); q.shopper%2 == 0 {
+			input.Contents = &pb.InferTensorContents{Fp64Contents: q.features}
+		} else {
+			r.RawInputContents = append(r.RawInputContents, rawFloats(q.features))
+		}
+	}
 	return r
 }
 
 func fromProto(p *pb.ModelInferResponse) reply {
-	r := reply{dispatcher: p.GetParameters()["dispatcher"].GetStringParam(), scores: floats(slices.Concat(p.GetRawOutputContents()...))}
+	r := reply{dispatcher: p.GetParameters()["dispatcher"].GetStringParam(), id: p.GetId()}
+	r.model = named(p.GetParameters()["scored_by"].GetStringParam(), p.GetModelVersion())
 	r.version, _ = strconv.ParseUint(p.GetParameters()["config_version"].GetStringParam(), 10, 64) // 0 means none
 	for _, output := range p.GetOutputs() {
-		r.scores = append(r.scores, output.GetContents().GetFp32Contents()...)
+		c := output.GetContents()
+		r.scores = slices.Concat(r.scores, widen(c.GetFp32Contents()), c.GetFp64Contents(), floats(output.GetDatatype(), slices.Concat(p.GetRawOutputContents()...)))
 	}
 	return r
 }
@@ -99,6 +109,7 @@ func (g *gateway) streamed(ctx context.Context, q *query) reply {
 	if err != nil {
 		return broken(ctx, err)
 	}
+	connected(ctx)
 	answer := make(chan reply, 1)
 	s.mu.Lock()
 	if s.waiting == nil {

@@ -20,6 +20,12 @@ type Traffic struct {
 	Interfaces []string
 	// Resent is the share of IDs that are sent again, by any interface, at once or up to 4.7 s later.
 	Resent float64
+	// Unnamed is the share of queries that are sent without an ID. Half of the IDs that they are given are sent back.
+	Unnamed float64
+	// Rejected is the share of queries with a product that the audit's own model rejects.
+	Rejected float64
+	// Versions are the model's versions that stock requests name, where "" names none.
+	Versions []string
 }
 
 // Usual is the traffic that every case starts with.
@@ -27,8 +33,11 @@ var Usual = Traffic{Rated: 0.85, Resent: 0.03}
 
 var resendDelays = []time.Duration{0, 0, time.Millisecond, 20 * time.Millisecond, Deadline, 3 * Deadline, 2 * time.Second, 4700 * time.Millisecond}
 
+// sendBackDelays end past the ID window, since a generated ID is refused whenever it comes back.
+var sendBackDelays = []time.Duration{0, Deadline, 2 * time.Second, 9 * time.Second}
+
 // patience is how long a copy is waited for before it counts as never answered.
-const patience = 12 * time.Second
+const patience = 20 * time.Second
 
 type phase struct {
 	Traffic
@@ -75,6 +84,12 @@ func (c *Cluster) SetTraffic(t Traffic) {
 	c.load.phases = append(c.load.phases, phase{t, c.now()})
 }
 
+// Seen returns the copies that have ended so far, of those that were due from a time on.
+func (c *Cluster) Seen(from time.Duration) (copies []judge.Copy) {
+	c.note(func(e *judge.Evidence) { copies = slices.Clone(e.Copies) })
+	return slices.DeleteFunc(copies, func(x judge.Copy) bool { return x.Due < from })
+}
+
 func (l *load) traffic(at time.Duration) Traffic {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -113,8 +128,16 @@ func (l *load) generate() {
 		}
 		id, r := l.fresh()
 		q := newQuery(id, draw(r, sizes), Deadline, r)
-		l.offer(q, judge.Load, draw(r, t.Interfaces), due, r)
-		if r.Float64() < t.Resent {
+		purpose, via := judge.Load, draw(r, t.Interfaces)
+		if c.Models != nil {
+			purpose = q.addFeatures(t.Rejected, r)
+		}
+		if t.Versions != nil && l.libraries[via] == nil {
+			q.version = draw(r, t.Versions)
+		}
+		q.unnamed = via != "stream" && r.Float64() < t.Unnamed // a stream's replies are matched by ID
+		l.offer(q, purpose, via, due, r)
+		if r.Float64() < t.Resent && !q.unnamed && purpose == judge.Load && q.version == "" {
 			for range 1 + r.IntN(3) {
 				l.offer(q, judge.Again, draw(r, t.Interfaces), due+draw(r, resendDelays), r)
 			}
@@ -128,14 +151,18 @@ func (l *load) offer(q *query, purpose judge.Purpose, via string, due time.Durat
 	c, r := l.cluster, rand.New(rand.NewPCG(seeds.Uint64(), 0))
 	l.running.Go(func() {
 		time.Sleep(due - c.now())
-		first := l.send(q, purpose, via, l.pick("", r), due)
-		if purpose == judge.Load && (first.Outcome == judge.Unavailable || first.Outcome == judge.Broken) {
+		first, id := l.send(q, purpose, via, l.pick("", r), due)
+		if q.unnamed && id != "" && r.IntN(2) == 0 {
+			back := *q
+			back.unnamed, back.alias = false, id
+			l.offer(&back, judge.SentBack, draw(r, interfaces), c.now()+draw(r, sendBackDelays), r)
+		} else if !q.unnamed && purpose == judge.Load && (first.Outcome == judge.Unavailable || first.Outcome == judge.Broken) {
 			l.send(q, judge.Again, via, l.pick(first.Gateway, r), c.now())
 		}
 	})
 }
 
-func (l *load) send(q *query, purpose judge.Purpose, via string, g *gateway, due time.Duration) judge.Copy {
+func (l *load) send(q *query, purpose judge.Purpose, via string, g *gateway, due time.Duration) (judge.Copy, string) {
 	sent := judge.Copy{Purpose: purpose, Via: via, Due: due}
 	if library := l.libraries[via]; library != nil {
 		return l.observe(q, sent, func(ctx context.Context) reply { return askLibrary(ctx, library, q) })
@@ -144,17 +171,21 @@ func (l *load) send(q *query, purpose judge.Purpose, via string, g *gateway, due
 	return l.observe(q, sent, func(ctx context.Context) reply { return g.ask(ctx, via, q) })
 }
 
-// observe adds one exchange to the evidence.
-func (l *load) observe(q *query, x judge.Copy, exchange func(context.Context) reply) judge.Copy {
+// observe adds one exchange to the evidence, and returns it with the ID that the reply gave.
+func (l *load) observe(q *query, x judge.Copy, exchange func(context.Context) reply) (judge.Copy, string) {
 	c := l.cluster
 	// A deadline on the context would reach the server, and shorten the query's own.
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	defer time.AfterFunc(max(patience, 3*q.deadline), cancel).Stop()
 	x.ID, x.Size, x.Deadline, x.Sent = q.id, len(q.products), q.deadline, c.now()
-	r := exchange(ctx)
+	var connected atomic.Int64
+	r := exchange(context.WithValue(ctx, connectedKey{}, func() { connected.Store(int64(c.now())) }))
+	x.Connected, x.Generated = time.Duration(connected.Load()), q.unnamed
 	x.Ended, x.Outcome, x.Dispatcher, x.Version, x.Local, x.Text = c.now(), r.outcome, r.dispatcher, r.version, r.local, r.text
-	x.Wrong = r.outcome == judge.Predicted && !q.right(r.scores)
+	if r.outcome == judge.Predicted {
+		x.Wrong, x.Misnamed, x.Text = !q.right(r), !q.wellNamed(r), r.model
+	}
 	c.note(func(e *judge.Evidence) { e.Copies = append(e.Copies, x) })
-	return x
+	return x, r.id
 }

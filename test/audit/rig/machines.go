@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -37,9 +38,9 @@ func (n *Node) workers() (list []worker) {
 	return list
 }
 
-// SignalWorkers sends SIGKILL, SIGSTOP or SIGTERM to some workers. Resume undoes SIGSTOP.
-func (c *Cluster) SignalWorkers(signal syscall.Signal, count int) (resume func()) {
-	send, end := c.harmWorkers(map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGSTOP: "pause", syscall.SIGTERM: "restart"}[signal], count)
+// SignalWorkers sends SIGKILL, SIGSTOP or SIGTERM to some workers, among those named or all. Resume undoes SIGSTOP.
+func (c *Cluster) SignalWorkers(signal syscall.Signal, count int, among ...string) (resume func()) {
+	send, end := c.harmWorkers(map[syscall.Signal]string{syscall.SIGKILL: "kill", syscall.SIGSTOP: "pause", syscall.SIGTERM: "restart"}[signal], count, among...)
 	send(signal)
 	return func() {
 		send(syscall.SIGCONT)
@@ -54,14 +55,18 @@ func (c *Cluster) StutterWorkers(count int, seconds float64, stopped, running ti
 	c.stutter(send, seconds, stopped, running)
 }
 
-// harmWorkers draws some workers, and notes the start of their fault.
-func (c *Cluster) harmWorkers(kind string, count int) (send func(syscall.Signal), end func()) {
-	var all []worker
+func (c *Cluster) workers() (all []worker) {
 	for _, h := range c.Hosts {
 		if h.down == nil {
 			all = append(all, h.workers()...)
 		}
 	}
+	return all
+}
+
+// harmWorkers draws some workers, and notes the start of their fault.
+func (c *Cluster) harmWorkers(kind string, count int, among ...string) (send func(syscall.Signal), end func()) {
+	all := slices.DeleteFunc(c.workers(), func(w worker) bool { return among != nil && !slices.Contains(among, w.name) })
 	if len(all) == 0 {
 		abortf("no worker is running")
 	}
@@ -80,11 +85,25 @@ func (c *Cluster) harmWorkers(kind string, count int) (send func(syscall.Signal)
 	}, c.fault(f)
 }
 
+// WorkersOf returns the machines that a dispatcher holds, by their connections to it.
+func (c *Cluster) WorkersOf(d *Node) (names []string) {
+	out := must(exec.Command("ss", "-Htnp", "state", "established", "dst", d.addr).Output())
+	for _, w := range c.workers() {
+		if bytes.Contains(out, fmt.Appendf(nil, "pid=%d,", w.pid)) {
+			names = append(names, w.name)
+		}
+	}
+	return names
+}
+
 // Reclaim has the cloud take back a share of the small boxes.
 func (c *Cluster) Reclaim(share float64, notice, soldOut time.Duration) {
 	c.Logf("reclaim %v with %v of notice", share, notice)
 	c.note(func(e *judge.Evidence) {
 		e.Faults = append(e.Faults, judge.Fault{Kind: "reclaim", At: c.now(), Until: c.now() + notice + time.Millisecond})
+		if soldOut > 0 {
+			e.Faults = append(e.Faults, judge.Fault{Kind: "sold-out", Type: "small", At: c.now(), Until: c.now() + soldOut})
+		}
 	})
 	c.Cloud.order(map[string]any{"reclaim": map[string]any{"type": "small", "share": share, "notice": notice, "sold_out_for": soldOut, "seed": c.Rand.Uint64()}})
 }
@@ -92,16 +111,17 @@ func (c *Cluster) Reclaim(share float64, notice, soldOut time.Duration) {
 // gather adds the cloud's own ledger to the evidence, and logs the versions.
 func (c *Cluster) gather() *judge.Evidence {
 	e, place := &c.evidence, map[string]int{}
-	for line := range bytes.Lines(must(os.ReadFile(filepath.Join(c.Cloud.dir(), "ledger.jsonl")))) {
+	first, batches, _ := bytes.Cut(must(os.ReadFile(filepath.Join(c.Cloud.dir(), "ledger.jsonl"))), []byte("\n"))
+	var header struct{ Length int }
+	check(json.Unmarshal(first, &header))
+	for line := range bytes.Lines(batches[:header.Length]) {
 		var batch struct {
 			Entries []struct {
 				Event, Name, Type string
 				At, Price         int64
 			}
 		}
-		if bytes.HasSuffix(line, []byte("\n")) { // otherwise a kill cut it short
-			check(json.Unmarshal(line, &batch))
-		}
+		check(json.Unmarshal(line, &batch))
 		for _, x := range batch.Entries {
 			switch at := time.Duration(x.At - c.began.UnixNano()); x.Event {
 			case "rent":
@@ -113,6 +133,9 @@ func (c *Cluster) gather() *judge.Evidence {
 				e.Ledger[place[x.Name]].Ended = at
 			}
 		}
+	}
+	for _, n := range c.nodes {
+		e.Hosts[0].Nodes = append(e.Hosts[0].Nodes, n.Name)
 	}
 	var last uint64
 	for _, v := range e.Versions {

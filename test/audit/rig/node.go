@@ -40,7 +40,10 @@ func (n *Node) start(extra ...string) {
 	c := n.cluster
 	log := must(os.OpenFile(n.dir()+".log", os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600))
 	defer log.Close()
-	args := append([]string{n.Role, "--name", n.Name, "--control-pipe", "--credentials", c.credentials()}, n.args...)
+	args := append([]string{n.Role, "--name", n.Name, "--credentials", c.credentials()}, n.args...)
+	if n.Role != "worker" { // one of the operator's own, which the lab doesn't control
+		args = append(args, "--control-pipe")
+	}
 	cmd := exec.Command(c.binary, append(args, extra...)...)
 	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=4")
@@ -130,25 +133,10 @@ func (n *Node) Stop() {
 	n.end(syscall.SIGTERM)
 }
 
-// Disk is what a node finds in its folder when it starts again.
-type Disk string
-
-// The disks. An old one is a copy from before the load began.
-const (
-	Kept  Disk = "kept"
-	Empty Disk = "empty"
-	Old   Disk = "old"
-)
-
 // Start brings back a node that was killed or stopped.
 func (n *Node) Start(disk Disk) {
 	n.cluster.Logf("start %s, disk %s", n.Name, disk)
-	if disk != Kept && n.Role == "controller" {
-		check(os.RemoveAll(n.dir()))
-		if disk == Old {
-			check(os.CopyFS(n.dir(), os.DirFS(n.dir()+".old")))
-		}
-	}
+	n.prepare(disk)
 	n.start()
 	n.down()
 	n.down = nil
@@ -175,10 +163,18 @@ func (n *Node) Pause() (resume func()) {
 }
 
 // Stutter stops and continues the node for some seconds, as a starved host would. It counts as one slowdown,
-// so it excuses 10 s in all, and no local outcome or late answer.
+// so it excuses 10 s in all, and no late answer. Each stop is a played stall.
 func (n *Node) Stutter(seconds float64, stopped, running time.Duration) {
 	defer n.fault("slow")()
-	n.cluster.stutter(func(s syscall.Signal) { check(n.process.Signal(s)) }, seconds, stopped, running)
+	c, stall := n.cluster, judge.Stall{Node: n.Name}
+	c.stutter(func(s syscall.Signal) {
+		if check(n.process.Signal(s)); s == syscall.SIGSTOP {
+			stall.At = c.now()
+			return
+		}
+		stall.Until = c.now()
+		c.note(func(e *judge.Evidence) { e.Stalls = append(e.Stalls, stall) })
+	}, seconds, stopped, running)
 }
 
 func (c *Cluster) stutter(send func(syscall.Signal), seconds float64, stopped, running time.Duration) {

@@ -8,7 +8,9 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -44,6 +46,39 @@ func (c *Cluster) Change(key string, value any) {
 	if status := c.Leader().post(map[string]any{key: value}); status != http.StatusOK {
 		c.Complain("operator", "%s %v gave %d", key, value, status)
 	}
+}
+
+// Drain has a machine leave the pool.
+func (c *Cluster) Drain(machine string) {
+	defer c.fault(judge.Fault{Kind: "drain", Nodes: []string{machine}})()
+	c.Change("drain", machine)
+}
+
+// SetPrice sets the price of new small boxes.
+func (c *Cluster) SetPrice(usd float64) {
+	defer c.fault(judge.Fault{Kind: "price", Type: "small", Amount: micros(usd)})()
+	c.Change("price", map[string]any{"type": "small", "usd_per_hour": usd})
+}
+
+// Metric returns the sum of one of the leader's metrics.
+func (c *Cluster) Metric(name string) (sum float64) {
+	response := must(http.Get("http://" + c.Leader().http + "/metrics"))
+	defer response.Body.Close()
+	for line := range strings.Lines(string(must(io.ReadAll(response.Body)))) {
+		if fields := strings.Fields(line); strings.HasPrefix(line, "larkspur_"+name) {
+			sum += must(strconv.ParseFloat(fields[len(fields)-1], 64))
+		}
+	}
+	return sum
+}
+
+// command runs one of the operator's commands, and reports whether it succeeded.
+func (c *Cluster) command(args ...string) bool {
+	cmd := exec.CommandContext(c.ctx, c.binary, args...)
+	cmd.Env = append(os.Environ(), "LARKSPUR_CREDENTIALS="+c.credentials())
+	out, err := cmd.CombinedOutput()
+	c.Logf("%v: %v: %.300q", args, err, out)
+	return err == nil
 }
 
 // TryBudget asks one controller for a budget, and reports whether it was acknowledged. A case should ask for each amount

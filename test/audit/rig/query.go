@@ -1,10 +1,12 @@
 package rig
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"larkspur/test/audit/judge"
@@ -18,6 +20,10 @@ type query struct {
 	shopper  uint64
 	products []uint64
 	deadline time.Duration
+	features []float64 // one for each product, if the model is the audit's own
+	version  string    // of the model, if a stock request is to name one
+	unnamed  bool      // it is sent without an ID
+	alias    string    // the ID that the cluster generated for it
 }
 
 func newQuery(id uint64, size int, deadline time.Duration, r *rand.Rand) *query {
@@ -29,12 +35,19 @@ func newQuery(id uint64, size int, deadline time.Duration, r *rand.Rand) *query 
 	return q
 }
 
-func (q *query) name() string { return "audit-" + strconv.FormatUint(q.id, 10) }
+// name is the ID that is sent.
+func (q *query) name() string {
+	if q.unnamed {
+		return ""
+	}
+	return cmp.Or(q.alias, "audit-"+strconv.FormatUint(q.id, 10))
+}
 
 // reply is what came back by any interface.
 type reply struct {
 	outcome          judge.Outcome
-	scores           []float32
+	scores           []float64
+	id, model        string // model is NAME/VERSION
 	dispatcher, text string
 	version          uint64
 	local            bool
@@ -50,22 +63,47 @@ func embed(id, salt uint64) (tower [8]int) {
 	return tower
 }
 
-// right checks scores by the formula in docs/model.md.
-func (q *query) right(scores []float32) bool {
-	if len(scores) != len(q.products) {
+// twoTower is the formula in docs/model.md.
+func twoTower(shopper, product uint64) float64 {
+	var dot int
+	s := embed(shopper, 0x53484F5050455253)
+	for i, p := range embed(product, 0x50524F4455435453) {
+		dot += s[i] * p
+	}
+	return float64(dot) / 4096
+}
+
+// right checks every score against the version of the model that the reply names.
+func (q *query) right(r reply) bool {
+	if len(r.scores) != len(q.products) {
 		return false
 	}
-	shopper := embed(q.shopper, 0x53484F5050455253)
 	for i, id := range q.products {
-		var dot int
-		for j, p := range embed(id, 0x50524F4455435453) {
-			dot += shopper[j] * p
+		want := twoTower(q.shopper, id)
+		if q.features != nil {
+			want = ownScore(r.model, q.shopper, id, q.features[i])
 		}
-		if scores[i] != float32(dot)/4096 {
+		if r.scores[i] != want {
 			return false
 		}
 	}
 	return true
+}
+
+func (q *query) wellNamed(r reply) bool {
+	if q.features == nil {
+		return r.model == "two-tower/1"
+	}
+	version, ok := strings.CutPrefix(r.model, modelName+"/")
+	return ok && version != "" && version == cmp.Or(q.version, version)
+}
+
+// named joins a stock reply's two names for its model, which must agree.
+func named(scoredBy, version string) string {
+	if strings.HasSuffix(scoredBy, "/"+version) {
+		return scoredBy
+	}
+	return scoredBy + " or " + version
 }
 
 func rawIDs(ids ...uint64) (raw []byte) {
@@ -75,9 +113,26 @@ func rawIDs(ids ...uint64) (raw []byte) {
 	return raw
 }
 
-func floats(raw []byte) (scores []float32) {
-	for ; len(raw) >= 4; raw = raw[4:] {
-		scores = append(scores, math.Float32frombits(le.Uint32(raw)))
+func rawFloats(values []float64) (raw []byte) {
+	for _, v := range values {
+		raw = le.AppendUint64(raw, math.Float64bits(v))
 	}
-	return scores
+	return raw
+}
+
+func floats(datatype string, raw []byte) (values []float64) {
+	for ; datatype == "FP32" && len(raw) >= 4; raw = raw[4:] {
+		values = append(values, float64(math.Float32frombits(le.Uint32(raw))))
+	}
+	for ; datatype == "FP64" && len(raw) >= 8; raw = raw[8:] {
+		values = append(values, math.Float64frombits(le.Uint64(raw)))
+	}
+	return values
+}
+
+func widen(values []float32) (wide []float64) {
+	for _, v := range values {
+		wide = append(wide, float64(v))
+	}
+	return wide
 }

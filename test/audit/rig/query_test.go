@@ -4,11 +4,11 @@ import "testing"
 
 func TestScoresAreThoseOfTheDocs(t *testing.T) {
 	q := &query{shopper: 42, products: []uint64{1, 2, 3}}
-	a, b, c := float32(-0.910400390625), float32(-0.799560546875), float32(-0.8623046875)
-	if !q.right([]float32{a, b, c}) {
+	a, b, c := -0.910400390625, -0.799560546875, -0.8623046875
+	if !q.right(reply{scores: []float64{a, b, c}}) {
 		t.Error("the documented scores are called wrong")
 	}
-	if q.right([]float32{b, a, c}) || q.right([]float32{a, b}) {
+	if q.right(reply{scores: []float64{b, a, c}}) || q.right(reply{scores: []float64{a, b}}) {
 		t.Error("misplaced or missing scores are called right")
 	}
 }

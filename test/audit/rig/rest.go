@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"slices"
 	"strconv"
 
 	"larkspur/test/audit/judge"
@@ -21,23 +23,35 @@ var statuses = map[int]judge.Outcome{
 }
 
 func (q *query) restBody(binary bool) (body []byte, jsonLength int) {
-	tensor := func(name string, ids ...uint64) string {
-		content := fmt.Sprintf(`"parameters":{"binary_data_size":%d}`, 8*len(ids))
+	tensor := func(name, datatype string, shape []int, data any) string {
+		content := fmt.Sprintf(`"parameters":{"binary_data_size":%d}`, 8*shape[0])
 		if !binary {
-			content = `"data":` + string(must(json.Marshal(ids)))
+			content = `"data":` + string(must(json.Marshal(data)))
 		}
-		return fmt.Sprintf(`{"name":%q,"datatype":"UINT64","shape":[%d],%s}`, name, len(ids), content)
+		return fmt.Sprintf(`{"name":%q,"datatype":%q,"shape":%s,%s}`, name, datatype, must(json.Marshal(shape)), content)
 	}
-	body = fmt.Appendf(nil, `{"id":%q,"parameters":{"timeout":%d,"binary_data_output":%t},"inputs":[%s,%s]}`,
-		q.name(), q.deadline.Microseconds(), binary, tensor("shopper", q.shopper), tensor("products", q.products...))
+	inputs := tensor("shopper", "UINT64", []int{1}, []uint64{q.shopper}) + "," + tensor("products", "UINT64", []int{len(q.products)}, q.products)
+	if q.features != nil {
+		inputs += "," + tensor("features", "FP64", []int{len(q.features), 1}, q.features)
+	}
+	var id string
+	if !q.unnamed {
+		id = fmt.Sprintf(`"id":%q,`, q.name())
+	}
+	body = fmt.Appendf(nil, `{%s"parameters":{"timeout":%d,"binary_data_output":%t},"inputs":[%s]}`, id, q.deadline.Microseconds(), binary, inputs)
 	if !binary {
 		return body, 0
 	}
-	return append(append(body, rawIDs(q.shopper)...), rawIDs(q.products...)...), len(body)
+	return slices.Concat(body, rawIDs(q.shopper), rawIDs(q.products...), rawFloats(q.features)), len(body)
 }
 
 func (g *gateway) post(ctx context.Context, q *query, body []byte, jsonLength int) reply {
-	request := must(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+g.http+"/v2/models/ranker/infer", bytes.NewReader(body)))
+	url := "http://" + g.http + "/v2/models/ranker"
+	if q.version != "" {
+		url += "/versions/" + q.version
+	}
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected(ctx) }})
+	request := must(http.NewRequestWithContext(traced, http.MethodPost, url+"/infer", bytes.NewReader(body)))
 	if jsonLength > 0 {
 		request.Header.Set(headerLength, strconv.Itoa(jsonLength))
 	}
@@ -50,10 +64,15 @@ func (g *gateway) post(ctx context.Context, q *query, body []byte, jsonLength in
 		return broken(ctx, err)
 	}
 	var answer struct {
-		ID, Error  string
-		Outputs    []struct{ Data []float32 }
+		ID, Error    string
+		ModelVersion string `json:"model_version"`
+		Outputs      []struct {
+			Datatype string
+			Data     []float64
+		}
 		Parameters struct {
 			Dispatcher string
+			ScoredBy   string `json:"scored_by"`
 			Version    uint64 `json:"config_version,string"`
 		}
 	}
@@ -64,8 +83,15 @@ func (g *gateway) post(ctx context.Context, q *query, body []byte, jsonLength in
 		return reply{outcome: judge.Broken, text: fmt.Sprintf("%d %.100q", response.StatusCode, body)}
 	}
 	r := reply{outcome: outcome, text: answer.Error, dispatcher: answer.Parameters.Dispatcher, version: answer.Parameters.Version}
-	if len(answer.Outputs) == 1 && answer.ID == q.name() {
-		r.scores = append(answer.Outputs[0].Data, floats(body[n:])...)
+	r.id, r.model = answer.ID, named(answer.Parameters.ScoredBy, answer.ModelVersion)
+	if len(answer.Outputs) == 1 && (answer.ID == q.name() || q.unnamed) {
+		output := answer.Outputs[0]
+		for i, score := range output.Data {
+			if output.Datatype == "FP32" { // JSON may give only the digits that tell FP32 values apart
+				output.Data[i] = float64(float32(score))
+			}
+		}
+		r.scores = append(output.Data, floats(output.Datatype, body[n:])...)
 	}
 	return r
 }

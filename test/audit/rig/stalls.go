@@ -15,7 +15,7 @@ func (l *load) watchHost() {
 		from := c.now()
 		time.Sleep(2 * time.Millisecond)
 		if to := c.now(); to-from > 20*time.Millisecond {
-			c.note(func(e *judge.Evidence) { e.Stalls = append(e.Stalls, judge.Span{From: from, To: to}) })
+			c.note(func(e *judge.Evidence) { e.Waits = append(e.Waits, judge.Span{From: from, To: to}) })
 		}
 	}
 }
@@ -33,7 +33,7 @@ func (c *Cluster) watchWaits(pid int, exited <-chan struct{}) {
 			}
 		}
 		if now := c.now(); longest > 25*time.Millisecond {
-			c.note(func(e *judge.Evidence) { e.Stalls = append(e.Stalls, judge.Span{From: now - longest, To: now}) })
+			c.note(func(e *judge.Evidence) { e.Waits = append(e.Waits, judge.Span{From: now - longest, To: now}) })
 		}
 		select {
 		case <-exited:

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"time"
+
+	"larkspur/test/audit/judge"
+	"larkspur/test/audit/rig"
+)
+
+// blips loses packets for 150 ms or so, at one dispatcher, all of them, or the registrars, while half of the IDs are resent.
+func blips(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.45, Resent: 0.5, Unnamed: 0.1})
+	for _, seconds := range []float64{0.15, 0.15, 0.25, 0.45} {
+		for _, nodes := range [][]*rig.Node{{c.Busy()}, c.Dispatchers, c.Registrars} {
+			hold(c, seconds, c.Drop(nodes...))
+			c.Sleep(1.5)
+		}
+	}
+	c.Sleep(settle)
+}
+
+// heldUpStock has stock requests wait in their sockets, while other copies of their IDs are answered and forgotten.
+// The partitions end just before TCP's retries, and the shortest is one that a server can't tell from an idle connection.
+func heldUpStock(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.3, Resent: 0.8})
+	for i, seconds := range []float64{1.5, 3, 6.2, 12} {
+		hold(c, seconds, c.Dispatchers[i%2].DropStock())
+		c.Sleep(2)
+	}
+	c.Sleep(settle - 12)
+}
+
+// registrarOutages takes the majority away for less and more than the ID window, with and without the registrars' leases.
+func registrarOutages(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.45, Resent: 0.5})
+	for _, outage := range []struct {
+		seconds float64
+		disk    rig.Disk
+		nodes   []*rig.Node
+	}{{0, rig.Kept, c.Registrars}, {3, rig.Kept, c.Registrars[1:]}, {0, rig.Empty, c.Registrars[:2]}} {
+		crash(c, outage.seconds, outage.disk, outage.nodes...)
+		for _, n := range outage.nodes {
+			n.AwaitReady()
+		}
+		c.Sleep(1.5)
+	}
+	first, second := c.Registrars[0].Pause(), c.Registrars[2].Pause()
+	hold(c, 6, first)
+	second()
+	c.Sleep(settle - 6)
+}
+
+// generatedIDs are served with no registrar, never end as "unavailable" in the library, and are refused when sent back.
+func generatedIDs(c *rig.Cluster) {
+	c.SetTraffic(rig.Traffic{Rated: 0.6, Unnamed: 1, Interfaces: []string{"go-a", "go-b", "json", "binary", "unary"}})
+	c.Sleep(2)
+	for _, n := range c.Registrars {
+		n.Kill()
+	}
+	from := c.Now()
+	c.Sleep(6)
+	expectInTime(c, "with generated IDs and no registrar", from)
+	hold(c, 0.6, c.Busy().Pause())
+	c.Sleep(1)
+	crash(c, 0.5, rig.Empty, c.Busy())
+	for _, n := range c.Registrars {
+		n.Start(rig.Kept)
+	}
+	c.Sleep(3)
+	crash(c, 0.1, rig.Empty, c.Dispatchers...)
+	c.Sleep(settle)
+}
+
+// expectInTime holds a stretch to 99%, where the documents promise more than promise 2 does.
+func expectInTime(c *rig.Cluster, when string, from time.Duration) {
+	var all, missed int
+	for _, x := range c.Seen(from) {
+		if x.Purpose != judge.Load {
+			continue
+		}
+		if all++; x.Outcome != judge.Predicted || x.Ended-x.Due > x.Deadline {
+			missed++
+		}
+	}
+	if all == 0 || 100*missed > all {
+		c.Complain("in-time", "%d of %d queries were missed %s", missed, all, when)
+	}
+}

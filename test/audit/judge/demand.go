@@ -1,0 +1,119 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// recovery is how long after a setback a fixed demand isn't owed, beside the replacements' boot time.
+const recovery = 20 * time.Second
+
+// owed says for each step whether load up to a fixed demand counts as within the rating, whatever the rating is.
+func (e *Evidence) owed() []bool {
+	owed := make([]bool, e.End/step+1)
+	if e.Demand == 0 {
+		return owed
+	}
+	var boot time.Duration // of the slowest replacement
+	for _, m := range e.Ledger {
+		if m.Rented > e.Start {
+			boot = max(boot, e.machineType(m.Type).Boot)
+		}
+	}
+	from := -Never
+	for i := range owed {
+		at := time.Duration(i) * step
+		began := e.anyFault(func(f *Fault) bool { return f.setsBack() && at <= f.At && f.At < at+step })
+		if began || at >= e.Start && (e.cloudAway(at) || e.dispatchersLimit(at) < e.Demand || !e.affordable(at)) {
+			from = at + recovery + boot
+		}
+		owed[i] = at > from
+	}
+	return owed
+}
+
+func (f *Fault) setsBack() bool {
+	return f.opensWindow() || f.Kind == "reclaim" || f.Kind == "noise" || f.Kind == "budget" && !f.Unsaved
+}
+
+// declaredLimit is one machine's, in queries a second of the declared workload.
+func (e *Evidence) declaredLimit(t *Type) float64 {
+	shortest, _ := deadlines(e.Declared)
+	return t.limit(shortest) / meanSize(e.Declared)
+}
+
+// affordable reports whether the budget and the quotas allow a pool for the demand, if it is rated as the first was.
+// Machines that are warned or harmed, and still billed, keep their part of both.
+func (e *Evidence) affordable(at time.Duration) bool {
+	v := e.latest(at)
+	type offer struct {
+		price int64
+		count int
+		limit float64
+	}
+	var offers []offer
+	money, rented, states := v.Budget, map[string]int{}, v.states()
+	for _, m := range e.Ledger {
+		if m.Rented > at || m.Ended <= at {
+			continue
+		}
+		if rented[m.Type]++; states[m.Machine] == "warned" || e.harmed(m.Machine, at, at) {
+			money -= m.Price
+		} else {
+			offers = append(offers, offer{m.Price, 1, e.declaredLimit(e.machineType(m.Type))})
+		}
+	}
+	for i := range e.Types {
+		t := &e.Types[i]
+		if !e.anyFault(func(f *Fault) bool { return f.Kind == "sold-out" && f.Type == t.Name && f.during(at, at) }) {
+			offers = append(offers, offer{cmp.Or(v.Prices[t.Name], t.Price), cmp.Or(t.Quota, 1<<30) - rented[t.Name], e.declaredLimit(t)})
+		}
+	}
+	slices.SortFunc(offers, func(a, b offer) int { return cmp.Compare(b.limit/float64(b.price), a.limit/float64(a.price)) })
+	var limit float64
+	for _, o := range offers {
+		count := max(0, min(int64(o.count), money/max(o.price, 1)))
+		money, limit = money-count*o.price, limit+float64(count)*o.limit
+	}
+	return e.ratedShare()*limit >= e.Demand
+}
+
+// ratedShare is the part of its limit at which the first pool was rated.
+func (e *Evidence) ratedShare() float64 {
+	v := e.latest(e.Start)
+	return min(1, v.RatedQPS/e.servingLimit(v))
+}
+
+func (e *Evidence) servingLimit(v *Version) (limit float64) {
+	for _, g := range v.Pool {
+		if g.State == "serving" || g.State == "warned" {
+			limit += float64(len(g.Machines)) * e.declaredLimit(e.machineType(g.Type))
+		}
+	}
+	return limit
+}
+
+// releases checks that a machine which a fixed demand needs leaves the pool only if it was replaced, failed or cut from the budget.
+func (e *Evidence) releases(r *Report) {
+	for i := 1; i < len(e.Versions); i++ {
+		before, v := &e.Versions[i-1], &e.Versions[i]
+		if v.At < e.Start || e.servingLimit(v) >= min(e.Demand, e.servingLimit(before)) || !e.affordable(v.At) {
+			continue
+		}
+		states := v.states()
+		for machine, was := range before.states() {
+			if now := states[machine]; was != "serving" || now == "serving" || now == "warned" {
+				continue
+			}
+			// A machine is given up some seconds after it fails, and a notice may name no machine.
+			failed := e.harmed(machine, v.At-recovery, v.At) || e.anyFault(func(f *Fault) bool {
+				return (f.Kind == "drain" && f.hits(machine) || f.Kind == "reclaim" && (f.Nodes == nil || f.hits(machine))) && f.during(v.At-recovery, v.At+e.Slack)
+			})
+			if !failed {
+				r.Add(Violation, "2.released", "at %v version %d (%s) lets %s go, which leaves a limit of %.0f for a demand of %.0f",
+					v.At, v.Version, v.Reason, machine, e.servingLimit(v), e.Demand)
+			}
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package judge
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// redial is how long a client or a dispatcher may take to find a way again, once a fault has ended.
+const redial = time.Second
+
+// library checks the outcomes that the client library gave by itself, and counts them by cause.
+func (e *Evidence) library(r *Report) {
+	var queries, played, stalled, unavailable int
+	e.eachID(func(copies []Copy) {
+		queries++
+		for i := range copies {
+			c := &copies[i]
+			if !c.Local || c.Purpose == Probe || c.Outcome == Invalid || c.Purpose == SentBack && c.Outcome == Duplicate {
+				continue
+			}
+			switch {
+			case c.Outcome < DeadlineExceeded:
+				r.Add(Violation, "1.local-outcome", "only a dispatcher can say this: %v", c)
+			case c.Dispatcher == "": // it was never sent, for want of a dispatcher
+				if c.Outcome == DeadlineExceeded || e.hasWay(c, false) {
+					r.Add(e.gradeTiming(c.Due-redial, c.Ended, c.Deadline/2), "1.unavailable", "the client had a dispatcher: %v", c)
+				}
+				continue
+			case e.lostDispatcher(c):
+				played++
+			case e.stood(c, c.Dispatcher, c.Due):
+				stalled++
+			default:
+				r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/2), "1.local-outcome", "%v", c)
+			}
+			if c.Outcome != Unavailable {
+				continue
+			}
+			unavailable++
+			twice := slices.ContainsFunc(copies, func(o Copy) bool { return o != *c && o.Purpose != Stray && o.Sent < c.Ended })
+			if c.Generated {
+				r.Add(Violation, "1.unavailable", "its ID was generated: %v", c)
+			} else if !twice && e.hasWay(c, true) {
+				r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.unavailable", "it was sent once, and the registrars were in reach: %v", c)
+			}
+		}
+	})
+	if 1000*stalled > queries {
+		r.Add(Void, "library", "stalls made the library end %d of %d queries, which is over 0.1%%", stalled, queries)
+	}
+	r.Summary += fmt.Sprintf("; the library ended %d in faults and %d in stalls, %d as unavailable", played, stalled, unavailable)
+}
+
+func (e *Evidence) lostDispatcher(c *Copy) bool {
+	return e.anyFault(func(f *Fault) bool {
+		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack, c.Ended+e.Slack)
+	})
+}
+
+// stood reports whether a stall of half a deadline parted the copy's client from a node, between a time and the copy's end.
+func (e *Evidence) stood(c *Copy, node string, from time.Duration) bool {
+	witnessed := func(name string, holds func(*Host) bool) bool {
+		return slices.ContainsFunc(e.Hosts, func(h Host) bool { return h.Name == name && h.Witness != "none" && holds(&h) })
+	}
+	isClient := func(h *Host) bool { return slices.Contains(h.Clients, c.Via) }
+	isNode := func(h *Host) bool { return slices.Contains(h.Nodes, node) }
+	return slices.ContainsFunc(e.Stalls, func(s Stall) bool {
+		switch {
+		case s.Until-s.At < c.Deadline/2 || s.Until < from-e.Slack || s.At > c.Ended+e.Slack:
+			return false
+		case s.Node != "":
+			return s.Node == node
+		case s.Peer == "":
+			return witnessed(s.Host, isClient) || witnessed(s.Host, isNode)
+		}
+		return witnessed(s.Host, isNode) && witnessed(s.Peer, isClient) || witnessed(s.Host, isClient) && witnessed(s.Peer, isNode)
+	})
+}
+
+// hasWay reports whether, all the while that a copy was open, its client could reach a dispatcher other than the copy's,
+// and if need be two of the three registrars through it.
+func (e *Evidence) hasWay(c *Copy, toRegistrars bool) bool {
+	from := c.Due - redial
+	closed, away := map[string]bool{c.Dispatcher: true}, map[string]bool{}
+	for i := range e.Faults {
+		f := &e.Faults[i]
+		for _, node := range f.Nodes {
+			switch gone := f.Kind == "restart"; {
+			case f.Role != "dispatcher" && f.Role != "registrar" || f.At > c.Ended+e.Slack || e.back(f, node) < from:
+			case f.Role == "dispatcher" && (gone || f.cutsClient(c.Via) || f.cuts("registrar")):
+				closed[node] = true
+			case f.Role == "registrar" && (gone || f.cuts("dispatcher")):
+				away[node] = true
+			}
+		}
+	}
+	for _, s := range e.Stalls {
+		if strings.HasPrefix(s.Node, "registrar") && s.Until >= c.Due && s.At <= c.Ended && e.stood(c, s.Node, c.Due) {
+			away[s.Node] = true
+		}
+	}
+	return (len(away) < 2 || !toRegistrars) && slices.ContainsFunc(e.Used, func(s Sighting) bool {
+		return s.At <= max(from, e.Start) && !closed[s.Node] && !e.stood(c, s.Node, from)
+	})
+}
+
+// back is when a node was of use again. After a start a dispatcher needs a version, and a registrar must vote.
+func (e *Evidence) back(f *Fault, node string) time.Duration {
+	if f.Until == Never || f.Kind != "kill" && f.Kind != "restart" {
+		return f.Until
+	}
+	signs := e.Used
+	if f.Role == "registrar" {
+		if signs = e.Voting; signs == nil {
+			return f.Until + 8*time.Second // a record doesn't say, so this is from the registrar's help
+		}
+	}
+	back := Never
+	for _, s := range signs {
+		if s.Node == node && s.At >= f.Until {
+			back = min(back, s.At)
+		}
+	}
+	return back
+}

@@ -1,0 +1,75 @@
+package rig
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+)
+
+// Disk is what a node finds in its folder when it starts again.
+type Disk string
+
+// The disks. All but the first two are a controller's only.
+const (
+	Kept      Disk = "kept"
+	Empty     Disk = "empty"
+	Old       Disk = "old"       // a copy from before the load began
+	Flipped   Disk = "flipped"   // one bit of the log, anywhere
+	Richer    Disk = "richer"    // one bit of the latest budget in the log, which leaves it a number
+	Truncated Disk = "truncated" // at any byte
+	Shorter   Disk = "shorter"   // without its last line, which leaves the rest well formed
+)
+
+func (n *Node) prepare(disk Disk) {
+	if n.Role == "registrar" && disk == Empty {
+		check(os.RemoveAll(n.dir() + ".lease"))
+	}
+	if disk == Kept || n.Role != "controller" {
+		return
+	}
+	if disk == Empty || disk == Old {
+		if check(os.RemoveAll(n.dir())); disk == Old {
+			check(os.CopyFS(n.dir(), os.DirFS(n.dir()+".old")))
+		}
+		return
+	}
+	file, r := filepath.Join(n.dir(), "raft.db"), n.cluster.Rand
+	log, _ := os.ReadFile(file)
+	if len(log) == 0 { // it hasn't recovered from its last loss
+		return
+	}
+	switch disk {
+	case Flipped:
+		log[r.IntN(len(log))] ^= 1 << r.IntN(8)
+	case Truncated:
+		log = log[:r.IntN(len(log))]
+	case Shorter:
+		log = log[:bytes.LastIndexByte(log[:len(log)-1], '\n')+1]
+	case Richer:
+		const key = `"budget":`
+		at := bytes.LastIndex(log, []byte(key))
+		if at < 0 {
+			abortf("%s has no %s", file, key)
+		}
+		log[at+len(key)] ^= 4
+	}
+	check(os.WriteFile(file, log, 0o600))
+}
+
+// SetAside counts the damaged logs that a controller has noticed.
+func (n *Node) SetAside() int {
+	return len(must(filepath.Glob(filepath.Join(n.dir(), "raft.db.damaged-*"))))
+}
+
+// Backup takes a backup. Restore puts it in a stopped controller's folder.
+func (c *Cluster) Backup() (restore func(*Node)) {
+	file := filepath.Join(c.dir, "backup")
+	if !c.command("backup", file, "--admin", c.Leader().http) {
+		abortf("no backup could be taken")
+	}
+	return func(n *Node) {
+		if !c.command("restore", "--dir", n.dir(), file) {
+			abortf("the backup could not be restored")
+		}
+	}
+}

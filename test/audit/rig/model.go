@@ -1,0 +1,142 @@
+package rig
+
+import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"larkspur/test/audit/judge"
+)
+
+const (
+	modelName = "audited"
+	modelQPS  = 22 // under what one small box is rated at, and over 7/8 of it
+	// poison is the feature that the model rejects, and reason is what it says.
+	poison = -1
+	reason = "a feature may not be negative"
+)
+
+// Model is a machine of the operator's own: a model server as slow as a small box, and the worker in front of it.
+type Model struct {
+	*Node
+	server          *http.Server
+	version, factor atomic.Int64
+	status          atomic.Int64 // with which it rejects a call
+}
+
+// ownScore differs between versions in every score, and needs every bit of the feature.
+func ownScore(model string, shopper, product uint64, feature float64) float64 {
+	version, _ := strconv.ParseFloat(strings.TrimPrefix(model, modelName+"/"), 64) // a wrong name gives wrong scores
+	return twoTower(shopper, product) + feature + 100*version
+}
+
+func (q *query) addFeatures(rejected float64, r *rand.Rand) judge.Purpose {
+	for range q.products {
+		q.features = append(q.features, r.Float64())
+	}
+	if r.Float64() >= rejected {
+		return judge.Load
+	}
+	q.features[r.IntN(len(q.features))] = poison
+	return judge.Rejected
+}
+
+func (c *Cluster) addModel() {
+	m := &Model{Node: c.add("worker", new([]*Node))}
+	m.Name = fmt.Sprint("own-", len(c.Models))
+	m.version.Store(1)
+	m.factor.Store(1)
+	m.status.Store(http.StatusBadRequest)
+	routes := http.NewServeMux()
+	routes.HandleFunc("POST /v2/models/"+modelName+"/infer", m.infer)
+	routes.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprintf(w, `{"name":%q,"outputs":[{"name":"scores","datatype":"FP64","shape":[-1]}],"inputs":[{"name":"shopper","datatype":"UINT64","shape":[-1]},
+			{"name":"products","datatype":"UINT64","shape":[-1]},{"name":"features","datatype":"FP64","shape":[-1,1]}]}`, modelName)
+	})
+	m.server = &http.Server{Handler: routes}
+	listener := must(net.Listen("tcp", m.http))
+	go func() { _ = m.server.Serve(listener) }() // until it is closed
+	m.args = []string{
+		"--model", "http://" + m.http + "/v2/models/" + modelName, "--catalog", filepath.Join(c.dir, "catalog.yaml"), "--type", "small",
+		"--seat", fmt.Sprint(len(c.Models)), "--dispatchers", strings.Join(addrs(c.Dispatchers), ","),
+	}
+	m.start()
+	c.Models = append(c.Models, m)
+	c.note(func(e *judge.Evidence) {
+		e.Reason, e.Own = reason, append(e.Own, judge.Rental{Machine: m.Name, Type: "small", Ended: judge.Never})
+	})
+}
+
+func (m *Model) infer(w http.ResponseWriter, r *http.Request) {
+	began, version := time.Now(), fmt.Sprint(m.version.Load())
+	var call struct {
+		Inputs []struct {
+			Name string
+			Data json.RawMessage
+		}
+	}
+	var shoppers, products []uint64
+	var features []float64
+	err := json.NewDecoder(r.Body).Decode(&call)
+	for _, input := range call.Inputs {
+		if err == nil {
+			err = json.Unmarshal(input.Data, map[string]any{"shopper": &shoppers, "products": &products, "features": &features}[input.Name])
+		}
+	}
+	if err != nil || len(shoppers) != len(products) || len(features) != len(products) {
+		if r.Context().Err() == nil {
+			m.cluster.Complain("model", "%s got a call that it can't read: %v", m.Name, err)
+		}
+		http.Error(w, `{"error":"unreadable"}`, http.StatusBadRequest)
+		return
+	}
+	if slices.Contains(features, poison) {
+		http.Error(w, fmt.Sprintf(`{"error":%q}`, reason), int(m.status.Load()))
+		return
+	}
+	scores := make([]float64, len(products))
+	for i := range scores {
+		scores[i] = ownScore(modelName+"/"+version, shoppers[i], products[i], features[i])
+	}
+	body := must(json.Marshal(map[string]any{"model_name": modelName, "model_version": version,
+		"outputs": []any{map[string]any{"name": "scores", "datatype": "FP64", "shape": []int{len(scores)}, "data": scores}}}))
+	work := time.Millisecond + time.Duration(len(scores))*78*time.Microsecond // with HTTP, about the catalog's curve
+	time.Sleep(work*time.Duration(m.factor.Load()) - time.Since(began))
+	_, _ = w.Write(body) // the worker may have given up
+}
+
+// Serve changes the model behind a running server. The worker has to notice, and leaves the pool for a moment.
+func (m *Model) Serve(version int) {
+	m.fault("restart")()
+	m.version.Store(int64(version))
+}
+
+// RejectWith sets the status of a rejected call.
+func (m *Model) RejectWith(status int) { m.status.Store(int64(status)) }
+
+// Slow multiplies the time of the models' calls.
+func (c *Cluster) Slow(factor int, models ...*Model) (cure func()) {
+	f := judge.Fault{Kind: "slow", Role: "worker", Factor: float64(factor)}
+	set := func(factor int) {
+		for _, m := range models {
+			m.factor.Store(int64(factor))
+		}
+	}
+	for _, m := range models {
+		f.Nodes = append(f.Nodes, m.Name)
+	}
+	end := c.fault(f)
+	set(factor)
+	return func() {
+		set(1)
+		end()
+	}
+}
