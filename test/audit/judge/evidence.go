@@ -138,7 +138,7 @@ type Rental struct {
 
 // Fault is something that was done to the cluster. Kinds and roles are those of docs/record.md, and these:
 // "classes" is a change of the traffic, "drain" an operator's, and "sold-out" a time in which a type can't be rented.
-// A partition from "stock" parts dispatchers from their stock clients.
+// A partition from "stock" really loses packets, those of stock clients too.
 type Fault struct {
 	Kind, Role  string
 	At, Until   time.Duration
@@ -165,6 +165,15 @@ func (f *Fault) cutsClient(name string) bool {
 }
 
 func (f *Fault) during(from, to time.Duration) bool { return f.At <= to && from <= f.Until }
+
+// backoff is how long a connection may stay silent after a partition that really lost packets. TCP doubles its wait
+// between tries, from about 0.2 s. The lab's own partitions hold packets, and deliver them at once.
+func (f *Fault) backoff() time.Duration {
+	if f.Until == Never || !slices.Contains(f.From, "stock") {
+		return 0
+	}
+	return f.Until - f.At + 250*time.Millisecond
+}
 
 // hits reports whether a node is a victim. Noise that names none hits all.
 func (f *Fault) hits(node string) bool {

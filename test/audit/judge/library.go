@@ -24,8 +24,8 @@ func (e *Evidence) library(r *Report) {
 			case c.Outcome < DeadlineExceeded:
 				r.Add(Violation, "1.local-outcome", "only a dispatcher can say this: %v", c)
 			case c.Dispatcher == "": // it was never sent, for want of a dispatcher
-				if c.Outcome == DeadlineExceeded || e.hasWay(c, false) {
-					r.Add(e.gradeTiming(c.Due-redial, c.Ended, c.Deadline/2), "1.unavailable", "the client had a dispatcher: %v", c)
+				if (c.Outcome == DeadlineExceeded) != c.Generated || e.hasWay(c, false) {
+					r.Add(e.gradeTiming(c.Due-redial, c.Ended, c.Deadline/2), "1.unavailable", "the client had a dispatcher, or gave the wrong outcome: %v", c)
 				}
 				continue
 			case e.lostDispatcher(c):
@@ -55,7 +55,7 @@ func (e *Evidence) library(r *Report) {
 
 func (e *Evidence) lostDispatcher(c *Copy) bool {
 	return e.anyFault(func(f *Fault) bool {
-		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack, c.Ended+e.Slack)
+		return f.Role == "dispatcher" && f.cutsClient(c.Via) && slices.Contains(f.Nodes, c.Dispatcher) && f.during(c.Due-e.Slack-f.backoff(), c.Ended+e.Slack)
 	})
 }
 
@@ -88,7 +88,7 @@ func (e *Evidence) hasWay(c *Copy, toRegistrars bool) bool {
 		f := &e.Faults[i]
 		for _, node := range f.Nodes {
 			switch gone := f.Kind == "restart"; {
-			case f.Role != "dispatcher" && f.Role != "registrar" || f.At > c.Ended+e.Slack || e.back(f, node) < from:
+			case f.Role != "dispatcher" && f.Role != "registrar" || f.At > c.Ended+e.Slack || e.back(f, node) < from-f.backoff():
 			case f.Role == "dispatcher" && (gone || f.cutsClient(c.Via) || f.cuts("registrar")):
 				closed[node] = true
 			case f.Role == "registrar" && (gone || f.cuts("dispatcher")):

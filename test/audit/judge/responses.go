@@ -139,14 +139,9 @@ func (e *Evidence) gatewayHit(c *Copy, kinds ...string) bool {
 }
 
 // gatewayAway reports whether a stock client's dispatcher was frozen or cut off from it while the copy was open.
-// TCP doubles its wait between tries, so a connection may stay silent after a partition for as long again.
 func (e *Evidence) gatewayAway(c *Copy, before time.Duration) bool {
-	const firstRetry = 250 * time.Millisecond
 	return c.Gateway != "" && e.anyFault(func(f *Fault) bool {
-		if f.partsStock(c) {
-			return f.during(c.Sent-before-min(f.Until, e.End)+f.At-firstRetry, c.Ended)
-		}
-		return f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway) && f.during(c.Sent-before, c.Ended)
+		return (f.partsStock(c) || f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway)) && f.during(c.Sent-before-f.backoff(), c.Ended)
 	})
 }
 

@@ -155,8 +155,9 @@ func (e *Evidence) windows(r *Report, all []moment, above bool) (stalled float64
 	for i := range moments {
 		stalled += moments[i].stalled
 	}
-	if len(moments) < window {
-		return stalled // less than 10 s holds no window
+	window := window
+	if above && len(moments) >= window/5 {
+		window = min(window, len(moments)) // the promise sets no window above the rating
 	}
 	type result struct {
 		share

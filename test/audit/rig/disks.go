@@ -2,8 +2,12 @@ package rig
 
 import (
 	"bytes"
+	"encoding/base64"
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 )
 
 // Disk is what a node finds in its folder when it starts again.
@@ -46,14 +50,30 @@ func (n *Node) prepare(disk Disk) {
 	case Shorter:
 		log = log[:bytes.LastIndexByte(log[:len(log)-1], '\n')+1]
 	case Richer:
-		const key = `"budget":`
-		at := bytes.LastIndex(log, []byte(key))
-		if at < 0 {
-			abortf("%s has no %s", file, key)
-		}
-		log[at+len(key)] ^= 4
+		spoilBudget(log)
 	}
 	check(os.WriteFile(file, log, 0o600))
+}
+
+// spoilBudget flips one bit of the log, so that its latest change to the budget is still JSON, with another amount.
+func spoilBudget(log []byte) {
+	const key = `"budget":`
+	decode := func(text []byte) []byte {
+		change, _ := base64.StdEncoding.AppendDecode(nil, text) // a part of a change isn't JSON
+		return change
+	}
+	for _, match := range slices.Backward(regexp.MustCompile(`"Data":"([^"]+)"`).FindAllSubmatch(log, -1)) {
+		text := match[1]
+		at := bytes.Index(decode(text), []byte(key))
+		for bit := 0; at >= 0 && bit < 32; bit++ {
+			place := &text[(at+len(key))*4/3+1+bit/8]
+			if *place ^= 1 << (bit % 8); json.Valid(decode(text)) {
+				return
+			}
+			*place ^= 1 << (bit % 8)
+		}
+	}
+	abortf("the log has no budget to spoil")
 }
 
 // SetAside counts the damaged logs that a controller has noticed.

@@ -15,9 +15,10 @@ import (
 // isolated is set once this process has a network of its own, in which it may drop packets.
 var isolated bool
 
-// Isolate has a command run in a new network namespace, where it must call EnterNetwork.
+// Isolate has a command run in a new network namespace, where it must call EnterNetwork. It gets a session
+// of its own too, since Linux may share the cores out by session, and all cases together would then get one share.
 func Isolate(cmd *exec.Cmd) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if os.Getuid() != 0 {
 		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
 		cmd.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}

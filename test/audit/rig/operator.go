@@ -62,7 +62,8 @@ func (c *Cluster) SetPrice(usd float64) {
 
 // Metric returns the sum of one of the leader's metrics.
 func (c *Cluster) Metric(name string) (sum float64) {
-	response := must(http.Get("http://" + c.Leader().http + "/metrics"))
+	response, err := http.Get("http://" + c.Leader().http + "/metrics")
+	check(err)
 	defer response.Body.Close()
 	for line := range strings.Lines(string(must(io.ReadAll(response.Body)))) {
 		if fields := strings.Fields(line); strings.HasPrefix(line, "larkspur_"+name) {
