@@ -104,10 +104,15 @@ func (s *situation) held() plan.Plan {
 // ownSuffix makes the name of the type that stands for an operator's machines while planning. No file can hold it.
 const ownSuffix = "\x00own"
 
+// maxMarkup is how much dearer than the declared workload undeclared traffic may be for each product. A few queries that
+// are both huge and urgent need many idle machines, and any client can send them: ten a second once quadrupled the spend.
+// Rare huge queries with the usual deadline cost about 1.5 on a pool of 30 machines, and must be served.
+const maxMarkup = 1.75
+
 func (s *situation) solve(lim limits) (plan.Plan, error) {
 	r, c := s.request(), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
-	r.Catalog, r.Declared = &c, s.Settings.Declared
+	r.Catalog, r.Declared, r.MaxMarkup = &c, s.Settings.Declared, maxMarkup
 	for i, t := range s.Settings.Catalog.Types {
 		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
 		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut || (lim.inTime && k.Slow), Speed: speed}
@@ -121,6 +126,7 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 			c.Types = append(c.Types, t)
 			r.Supply[t.Name] = plan.Supply{Held: k.Own, SoldOut: true, Speed: speed}
 			r.Budget += money(k.Own)
+			r.MaxMarkup = 0 // prices then say nothing of the work
 		}
 	}
 	p, err := plan.Solve(r)

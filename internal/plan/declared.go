@@ -1,17 +1,19 @@
 package plan
 
+import "larkspur/internal/catalog"
+
 // solveForBoth returns a pool that is rated for the demand in the request's workload and in its declared one. Where the
-// budget doesn't reach both, the declared one comes first. The plan's rating is for the request's workload.
+// money doesn't reach both, the declared one comes first. The plan's rating is for the request's workload.
 func (r Request) solveForBoth() (Plan, error) {
 	declared := r
 	declared.Workload, declared.Declared, r.Declared, r.measured = r.Declared, nil, nil, true
-	p, err := Solve(r)
-	if err == nil && Rating(declared, p.Pool) >= r.DemandQPS {
-		return p, nil
+	base, err := Solve(declared)
+	if err != nil {
+		return Solve(r)
 	}
-	base, baseErr := Solve(declared)
-	if baseErr != nil {
-		return p, err
+	r.Budget = r.affordable(declared.Workload, base.Price)
+	if p, err := Solve(r); err == nil && Rating(declared, p.Pool) >= r.DemandQPS {
+		return p, nil
 	}
 	base.RatedQPS, base.LimitQPS = Rating(r, base.Pool), Limit(r.Catalog, r.Workload, base.Pool)
 	if base.Short || base.RatedQPS >= r.DemandQPS {
@@ -23,4 +25,14 @@ func (r Request) solveForBoth() (Plan, error) {
 	}
 	base.Short = true
 	return base, nil
+}
+
+// affordable returns what may be spent on the request's workload, given the price of a pool for the declared one.
+func (r *Request) affordable(declared *catalog.Workload, price catalog.Money) catalog.Money {
+	before, ok := Floor(r.Catalog, declared, r.DemandQPS)
+	after, reachable := Floor(r.Catalog, r.Workload, r.DemandQPS)
+	if r.MaxMarkup == 0 || !ok || !reachable || before == 0 {
+		return r.Budget
+	}
+	return catalog.FromUSD(min(r.Budget.USD(), r.MaxMarkup*price.USD()*max(1, after.USD()/before.USD())))
 }

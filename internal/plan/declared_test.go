@@ -46,3 +46,18 @@ func TestMoreMachinesAvoidAnUnderRatedPool(t *testing.T) {
 		t.Errorf("got %+v", p)
 	}
 }
+
+func TestUndeclaredTrafficCostsAtMostTheMarkup(t *testing.T) {
+	t.Parallel()
+	r := request(t, "peak", 0.01)
+	r.Budget, r.DemandQPS = 100*catalog.Dollar, 500
+	r.Workload = only(60, 100)
+	declared := solve(t, r)
+	r.Declared, r.Workload, r.MaxMarkup = r.Workload, only(60, 100), 1.5
+	r.Workload.Classes[0].Share = 0.99
+	r.Workload.Classes = append(r.Workload.Classes, only(12, 1000).Classes[0])
+	r.Workload.Classes[1].Share = 0.01 // a tenth more products
+	if p := solve(t, r); !p.Short || p.Price.USD() > 1.5*1.15*declared.Price.USD() || p.Price < declared.Price {
+		t.Errorf("got %+v, against %+v", p, declared)
+	}
+}

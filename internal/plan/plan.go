@@ -78,8 +78,11 @@ type Request struct {
 	Workload *catalog.Workload
 	// Declared, if set, is a second workload for which the pool must be rated at the demand.
 	Declared *catalog.Workload
-	Policy   string // empty means the default
-	Budget   catalog.Money
+	// MaxMarkup, if it and Declared are set, bounds the price: at that multiple of the declared workload's pool, grown in
+	// step with the work.
+	MaxMarkup float64
+	Policy    string // empty means the default
+	Budget    catalog.Money
 	// DemandQPS asks for the cheapest pool rated for that rate. 0 asks for the most capacity that the budget buys.
 	DemandQPS float64
 	// Pool, if set, is rated instead of a pool being chosen.
