@@ -14,3 +14,25 @@ func TestABurstOfTinyQueriesReleasesNoMachine(t *testing.T) {
 func TestRareHugeQueriesGetAPoolThatHoldsThem(t *testing.T) {
 	keepsEveryPromise(t, "testdata/cases/huge-rare.yaml", 1)
 }
+
+func TestAnIdlePoolShedsAndThenMeetsASuddenLoad(t *testing.T) {
+	r := keepsEveryPromise(t, "testdata/cases/wake-from-idle.yaml", 1)
+	if last := r.Series[len(r.Series)-1]; last.RatedQPS < 1000 || last.InTimeShare < 0.99 {
+		t.Errorf("it ends with %+v", last)
+	}
+}
+
+func TestThePoolFollowsADelayAndReturnsWhenItGoes(t *testing.T) {
+	r := keepsEveryPromise(t, "testdata/cases/far-for-a-while.yaml", 1)
+	if low := ratedAt(r, 15); low >= 2000 {
+		t.Errorf("10 s into the delay the rating is %.0f", low)
+	}
+	for _, s := range r.Series {
+		if s.At >= 70 && (s.RatedQPS < 2000 || s.InTimeShare < 0.98) {
+			t.Errorf("the demand isn't met: %+v", s)
+		}
+	}
+	if last := r.Series[len(r.Series)-1]; r.PeakUSDPerHour > 1.2*r.USDPerHour || last.USDPerHour > 1.01*r.USDPerHour {
+		t.Errorf("the pool went from $%v to $%v, and ends at $%v", r.USDPerHour, r.PeakUSDPerHour, last.USDPerHour)
+	}
+}

@@ -1,0 +1,54 @@
+package observe
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"larkspur/internal/catalog"
+)
+
+func anyMix(t *rapid.T, name string) catalog.Workload {
+	deadline := rapid.SampledFrom([]time.Duration{20 * time.Millisecond, 60 * time.Millisecond, time.Second}).Draw(t, name+" deadline")
+	return workload(class(deadline, 1, rapid.SliceOfN(rapid.IntRange(1, 10_000), 1, 4).Draw(t, name+" sizes")...))
+}
+
+func TestFewQueriesAreNeverMultiplied(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const demand = 1000
+		declared, rated := anyMix(t, "declared"), anyMix(t, "rated")
+		load, planned := rapid.Float64Range(1, widespread*demand-1).Draw(t, "load"), declared
+		var p Provision
+		for second := range 2 * releaseSamples {
+			was := planned
+			planned = p.Observe(Evidence{Declared: &declared, Rated: &rated, Planned: &was, Load: load, Demand: demand, Floor: true})
+			if second < rentSamples-1 && !reflect.DeepEqual(planned, declared) {
+				t.Fatalf("it changed after %d s", second)
+			}
+			// The load is rounded up by at most a fifth, and each size to a whole product.
+			if most := demand*(declared.MeanSize()+1) + 1.2*load*rated.MeanSize(); demand*planned.MeanSize() > most {
+				t.Fatalf("it plans for %.0f products a second, over %.0f", demand*planned.MeanSize(), most)
+			}
+		}
+	})
+}
+
+func TestADelayThatWandersIsSavedOnce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rated := workload(class(60*time.Millisecond, 1, 100))
+		level := time.Duration(rapid.IntRange(6000, 50_000).Draw(t, "µs")) * time.Microsecond
+		var d Delays
+		changes := 0
+		for range 200 {
+			path := level + time.Duration(rapid.IntRange(-800, 800).Draw(t, "error"))*time.Microsecond
+			if delay := d.Observe(catalog.Delay{Path: path}, &rated, catalog.Delay{}); delay != rated.Delay {
+				rated.Delay, changes = delay, changes+1
+			}
+		}
+		if changes != 1 {
+			t.Fatalf("%d changes, to %v", changes, rated.Delay)
+		}
+	})
+}
