@@ -51,8 +51,21 @@ func TestClaimsCannotSwampDispatchersThatAreBehind(t *testing.T) {
 	for _, s := range r.stubs {
 		claims += len(s.claimed)
 	}
-	if most := queries; claims == 0 || claims > most {
-		t.Errorf("%d claims for %d queries, want at most %d", claims, queries, most)
+	if claims > queries {
+		t.Errorf("%d claims for %d queries", claims, queries)
+	}
+	// Holding claims back must not outlast its cause.
+	for _, s := range r.stubs {
+		s.holder = wire.ThisCopy
+	}
+	r.load(10_000, gap)
+	first := r.sent + 1
+	r.load(10_000, gap)
+	r.RunFor(2 * deadline)
+	for handle := first; handle <= r.sent; handle++ {
+		if got := r.done[handle][0]; got.Dispatcher != "" && got.Outcome != wire.DeadlineExceeded {
+			t.Fatalf("once verdicts come again, a query ended as %v", got.Outcome)
+		}
 	}
 }
 
@@ -72,6 +85,7 @@ func TestAQuerySentLateDoesNotCostItsConnection(t *testing.T) {
 	for _, lag := range []time.Duration{deadline, wire.GiveUpAfter(deadline) - ms, time.Second} {
 		r.sent++
 		q := Query{Handle: r.sent, Key: r.sent, Due: r.client.Now() - lag, Deadline: deadline, Rows: wire.Rows{Count: 1}}
+		r.dueBy[q.Handle] = r.Now() + deadline
 		r.client.Post(func() { r.Send(&q) })
 		r.expect(t, q.Handle, wire.Predicted, false)
 	}

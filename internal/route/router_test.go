@@ -95,12 +95,13 @@ type rig struct {
 	sent   uint64
 	done   map[uint64][]Result
 	doneAt map[uint64]time.Duration
+	dueBy  map[uint64]time.Duration // twice the deadline
 	strays []Result
 }
 
 func newRig(o Options, weights ...float64) *rig {
 	r := &rig{World: virtual.NewWorld(1), stubs: make([]*stub, len(weights)), done: map[uint64][]Result{}, doneAt: map[uint64]time.Duration{}}
-	r.roster.Version = 1
+	r.roster.Version, r.dueBy = 1, map[uint64]time.Duration{}
 	for i, w := range weights {
 		r.roster.Dispatchers = append(r.roster.Dispatchers, config.Dispatcher{Name: fmt.Sprint("d", i), Addr: fmt.Sprint("addr", i)})
 		r.start(i, w)
@@ -138,6 +139,7 @@ func (r *rig) send(q Query) uint64 {
 	if q.Deadline == 0 {
 		q.Deadline = deadline
 	}
+	r.dueBy[q.Handle] = r.Now() + 2*q.Deadline
 	r.client.Post(func() { r.Send(&q) })
 	return q.Handle
 }
@@ -155,6 +157,9 @@ func (r *rig) expect(t *testing.T, handle uint64, want wire.Outcome, local bool)
 	r.RunFor(4 * deadline)
 	if got := r.done[handle]; len(got) != 1 || got[0].Outcome != want || got[0].Local != local {
 		t.Fatalf("got %+v, want one %v with Local %v", got, want, local)
+	}
+	if late := r.doneAt[handle] - r.dueBy[handle]; late > 0 {
+		t.Fatalf("it ended %v too late", late)
 	}
 }
 

@@ -74,7 +74,7 @@ func TestAnIdleGatewayPingsSeldomAndStillNoticesSilence(t *testing.T) {
 
 func TestAStallIsNoticedSoonOnAnyPath(t *testing.T) {
 	for _, hop := range []time.Duration{0, 6 * ms} {
-		r := newRig(Options{}, 1e6, 1e6, 1e6, 1e6)
+		r := newRig(Options{}, slices.Repeat([]float64{1e6}, 8)...)
 		r.SetDelay(func(_, _ node.Peer) time.Duration { return hop })
 		r.load(20_000, ms/16)
 		r.stubs[0].Pause()
