@@ -19,11 +19,13 @@ func askEvery(deadline time.Duration) time.Duration { return wire.ClaimWithin(de
 
 // doubtAt is when a query falls into doubt, unless its dispatcher has said by then that it won the ID, or couldn't.
 // On a long path it is sooner, so that a verdict can come in time though a registrar stalls for half a deadline.
+// But it is never before the dispatcher's word could have come, or every query would be in doubt.
 func (p *pending) doubtAt() time.Duration {
 	q := &p.query
 	within := wire.ClaimWithin(q.Deadline)
-	at := min(q.Due+within+askEvery(q.Deadline), p.giveUp()-2*p.link.slowTrip()-q.Deadline/2)
-	return max(at, p.sent+within/4)
+	twoTrips, soonest := 2*p.link.slowTrip(), p.sent+within/4
+	onALongPath := max(p.giveUp()-twoTrips-q.Deadline/2, soonest+twoTrips)
+	return max(min(q.Due+within+askEvery(q.Deadline), onALongPath), soonest)
 }
 
 // askBy is when a verdict is of no more use. A win after Patience would prove nothing, since the registrars may have
@@ -34,7 +36,7 @@ func (p *pending) askBy() time.Duration { return min(p.giveUp(), p.sent+registra
 func (r *Router) look(p *pending) {
 	switch now := r.env.Now(); {
 	case r.move(p, now):
-		r.lookAt(p, p.doubtAt())
+		r.lookAt(p, max(p.doubtAt(), now+askEvery(p.query.Deadline))) // a claim from here would block the second attempt
 	case p.holder == wire.UnknownHolder && now < p.askBy() && !r.closed:
 		r.ask(p, now)
 		r.lookAt(p, min(now+askEvery(p.query.Deadline), p.askBy()))

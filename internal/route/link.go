@@ -48,6 +48,7 @@ type link struct {
 	unheard   int           // queries since then
 	dials     outlier.State // ejected between connections
 	trips     delay.Path    // of pings
+	measured  time.Duration // when trips last got a sample
 	heard     time.Duration
 	pinged    time.Duration
 	owesSince time.Duration // the first ping since the last frame, or 0
@@ -275,12 +276,14 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 
 func (l *link) status(s *wire.Status) error {
 	r := l.router
-	if s.Echo != -1 {
+	// The pings that a stall held up are answered together, and count as one.
+	if s.Echo != -1 && (s.Echo >= l.measured || !l.trips.Known()) {
 		trip := r.env.Now() - s.Echo
 		if !l.trips.Known() && trip > wire.MaxFirstTrip {
 			return fmt.Errorf("the first ping took %v, and may take %v", trip, wire.MaxFirstTrip)
 		}
 		l.trips.Observe(trip)
+		l.measured = r.env.Now()
 	}
 	l.cutShort = false
 	l.dials.Readmit(r.env.Now())

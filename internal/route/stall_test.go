@@ -95,7 +95,8 @@ func TestAStallIsNoticedSoonOnAnyPath(t *testing.T) {
 
 func TestJitterEjectsNoOne(t *testing.T) {
 	r := newRig(Options{}, 1e6, 1e6, 1e6, 1e6)
-	r.SetDelay(func(_, _ node.Peer) time.Duration { return 3*ms + time.Duration(r.client.Rand().Int64N(int64(4*ms))) })
+	draw := func(_, _ node.Peer) time.Duration { return 3*ms + time.Duration(r.client.Rand().Int64N(int64(4*ms))) }
+	node.Every(r.client, ms/4, func() { r.SetDelay(draw) }) // a connection keeps its delay until the next call
 	r.RunFor(time.Second)
 	for range 20_000 {
 		r.send(Query{})
@@ -127,5 +128,16 @@ func TestMovesStayWithinTheirBudget(t *testing.T) {
 	}
 	if moved <= 0 || moved > int(r.sent)/moveCost {
 		t.Errorf("%d of %d queries were moved", moved, r.sent)
+	}
+}
+
+func TestALongStallDoesNotHideTheNext(t *testing.T) {
+	r := newRig(Options{}, 1e6, 1e6)
+	r.RunFor(time.Second)
+	r.stubs[0].Pause()
+	r.RunFor(time.Second)
+	r.stubs[0].Resume()
+	if r.RunFor(ms); r.linkTo("addr0").slowTrip() > 2*ms {
+		t.Errorf("the path now seems to take %v", r.linkTo("addr0").slowTrip())
 	}
 }
