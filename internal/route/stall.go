@@ -11,10 +11,10 @@ import (
 // That ping is the probe, and nothing is closed, so a false alarm costs little. Replies show life as well as pings do, so
 // the router sends an extra ping only where queries keep going out and nothing comes back.
 const (
-	// A ping's answer is overdue when the router's patience has passed, after the path's slower round trips. Patience is
-	// the same share of the deadline in use as the cell has of the load, within these bounds. The larger a cell, the more
-	// its load harms the others, and the longer a freeze that is best left to its own margin.
-	minPatienceShare, maxPatienceShare = 1.0 / 6, 1.0 / 3
+	// A ping's answer is overdue when the router's patience has passed, after the path's slower round trips. As a share
+	// of the deadline in use, patience is patiencePerShare times the cell's share of the load, within these bounds. The
+	// larger a cell, the more its load harms the others, and the longer a freeze that is best left to its own margin.
+	patiencePerShare, minPatienceShare, maxPatienceShare = 4.0 / 3, 1.0 / 6, 1.0 / 3
 	// minPatience is about what a busy host's scheduler often adds.
 	minPatience = 5 * time.Millisecond
 	// An extra ping goes after queriesPerProbe queries and a third of that patience without a frame. So a stall is
@@ -24,7 +24,7 @@ const (
 
 // probe notes a query that is about to be sent.
 func (l *link) probe(deadline, now time.Duration) {
-	l.patience = time.Duration(float64(deadline) * min(max(l.share, minPatienceShare), maxPatienceShare))
+	l.patience = time.Duration(float64(deadline) * min(max(l.share*patiencePerShare, minPatienceShare), maxPatienceShare))
 	if l.unheard++; l.owesSince == 0 && l.unheard >= queriesPerProbe && now-l.heard > l.patience/3 {
 		l.ping()
 	}
