@@ -128,7 +128,7 @@ func (f *forwarder) refusal(j *job) (_ wire.Outcome, cause string) {
 	switch {
 	case j.query.Returned():
 		return wire.Duplicate, route.CauseReturned
-	case j.query.Generated && !j.conn.retiring:
+	case j.query.Generated && !j.conn.retiring.Load():
 		return wire.Unavailable, "" // it has no other copy, so neither its age nor the registrars matter
 	case f.stalls.spoiled(j.conn):
 		return wire.Unavailable, "the request may have waited out a partition or a pause, and its connection is about to close"

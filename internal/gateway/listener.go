@@ -64,7 +64,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		if c := (&conn{Conn: socket, listener: l, born: time.Now().Add(-backlogged(socket))}); l.add(c) {
+		if c := (&conn{Conn: socket, listener: l, accepted: time.Now(), born: time.Now().Add(-backlogged(socket))}); l.add(c) {
 			return c, nil
 		}
 		_ = socket.Close()
@@ -92,33 +92,37 @@ func (l *listener) open() []*conn {
 
 // backlogged is how long a socket waited to be accepted. The kernel completes connections for a frozen process too,
 // and counts the time since data was last sent from then.
-func backlogged(socket net.Conn) (waited time.Duration) {
-	tcp, ok := socket.(*net.TCPConn)
-	if !ok {
-		return 0
+func backlogged(socket net.Conn) time.Duration {
+	if info := tcpInfo(socket); info != nil {
+		return time.Duration(info.Last_data_sent) * time.Millisecond
 	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // it fails only on a closed socket, which brings no query
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				waited = time.Duration(info.Last_data_sent) * time.Millisecond
-			}
-		})
+	return 0
+}
+
+// tcpInfo returns nil once the socket is closed.
+func tcpInfo(socket net.Conn) (info *unix.TCPInfo) {
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { info, _ = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+		}
 	}
-	return waited
+	return info
 }
 
 // conn is a stock client's connection.
 type conn struct {
 	net.Conn
-	listener  *listener
-	born      time.Time
-	heard     atomic.Int64 // its age in nanoseconds when bytes last came
-	wasSilent atomic.Bool  // for maxSilence
+	listener       *listener
+	born, accepted time.Time
+	heard          atomic.Int64 // its age in nanoseconds when bytes last came
+	wasSilent      atomic.Bool  // for maxSilence
+	http1          atomic.Bool
+	heldUntil      atomic.Int64 // the age until which an HTTP/1.1 request may be one that a partition held up
+	retiring       atomic.Bool
 
 	// These belong to the loop.
 	open     int // accepted queries without an answer
 	answered time.Duration
-	retiring bool
 }
 
 func (c *conn) Close() error {

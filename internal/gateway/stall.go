@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -13,30 +15,40 @@ import (
 )
 
 // Stock requests carry no time, so one that waited out a partition or a pause looks new, and another copy of it may have
-// been answered and forgotten since. Bytes arrive in order, so no request has waited for longer than its connection has
-// been silent. A connection is therefore spoiled once it has been silent for maxSilence, or once this process has stood
-// still for longestStall. A backlog can take any time to drain, so a spoiled connection never brings another ID.
+// been answered and forgotten since. No request has waited for longer than its connection has been silent, and idle
+// connections are pinged. So a connection is spoiled once it has been silent for maxSilence, or once this process has
+// stood still for longestStall. Its requests are then refused, and it is closed.
+//
+// HTTP/2 and gRPC connections stay spoiled, since their backlog can take any time to drain. HTTP/1.1 has no backlog,
+// so it is spoiled only while a held request could still come. It has no ping either, so TCP's keep-alive stands in,
+// which can't see past a proxy. And it is closed only with an answer, since a client may be reusing it at any moment.
 const (
 	lookEvery    = 50 * time.Millisecond
 	longestStall = 400 * time.Millisecond
 	// maxSilence and longestStall, with claimPatience for the claim, fit in what registrar.Keep has over the ID window.
 	maxSilence    = 1900 * time.Millisecond
 	claimPatience = registrar.Patience - longestStall
-	// pingAfter is the silence after which HTTP/2 and gRPC connections are pinged. grpc-go allows no less.
+	// pingAfter is the silence after which a connection is pinged. Neither grpc-go nor TCP allows less.
 	pingAfter = time.Second
-	// keepAlive is how long an idle HTTP/1.1 connection is kept, since it can't be pinged. Clients are told of 1 s.
-	keepAlive = 1250 * time.Millisecond
+	// readWithin is ample time to read a request that has reached this host.
+	readWithin = time.Second
 	// closeAfter is how long a spoiled connection gets to write its last answer.
 	closeAfter = 250 * time.Millisecond
 )
 
-// guardREST keeps the server's healthy connections from being silent for maxSilence, by pinging or closing them.
+// guardREST makes the server ping its idle connections, and close those that are spoiled.
 func guardREST(s *http.Server) *http.Server {
-	s.HTTP2.SendPingTimeout, s.IdleTimeout, s.ReadHeaderTimeout = pingAfter, keepAlive, maxSilence
+	s.HTTP2.SendPingTimeout, s.IdleTimeout = pingAfter, idleTimeout
+	s.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		c.LocalAddr().(localAddr).conn.watchHTTP1()
+		return ctx
+	}
 	next := s.Handler
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.ProtoMajor == 1 {
-			w = &closingWriter{ResponseWriter: w, conn: connOf(r.Context())}
+		if c := connOf(r.Context()); r.ProtoMajor == 1 {
+			w = &closingWriter{ResponseWriter: w, conn: c}
+		} else {
+			c.http1.Store(false)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -48,7 +60,33 @@ func guardGRPC() grpc.ServerOption {
 	return grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: pingAfter})
 }
 
-// closingWriter closes an HTTP/1.1 connection after a slow answer, since the next request might come too late.
+// watchHTTP1 takes the connection for HTTP/1.1 until a request shows otherwise, and watches for its peer's host to
+// stop answering TCP's keep-alive probes.
+func (c *conn) watchHTTP1() {
+	c.http1.Store(true)
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: pingAfter, Interval: pingAfter}) // it fails only if closed
+	}
+	c.lookForSilence()
+}
+
+func (c *conn) lookForSilence() {
+	info := tcpInfo(c.Conn)
+	if info == nil || !c.http1.Load() {
+		return
+	}
+	silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+	next := maxSilence - silence
+	if next <= 0 {
+		// TCP doubles its wait after each try, so a request may come as long after a partition as that lasted.
+		c.heldUntil.Store(int64(time.Since(c.born) + silence + readWithin))
+		next = readWithin / 4
+	}
+	time.AfterFunc(next, c.lookForSilence)
+}
+
+// closingWriter closes an HTTP/1.1 connection with an answer, if it is spoiled, or if a pipelined request may have
+// waited behind that answer for too long.
 type closingWriter struct {
 	http.ResponseWriter
 	conn    *conn
@@ -58,10 +96,8 @@ type closingWriter struct {
 func (w *closingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 func (w *closingWriter) WriteHeader(code int) {
-	if w.started = true; w.conn.silence() > maxSilence-keepAlive {
+	if w.started = true; w.conn.retiring.Load() || w.conn.silence() > maxSilence {
 		w.Header().Set("Connection", "close")
-	} else {
-		w.Header().Set("Keep-Alive", "timeout=1")
 	}
 	w.ResponseWriter.WriteHeader(code)
 }
@@ -100,7 +136,9 @@ func (s *stalls) notice() {
 	if now-s.looked > longestStall {
 		s.woke = time.Now()
 		for _, c := range s.conns() {
-			s.spoiled(c)
+			if !c.http1.Load() {
+				s.spoiled(c)
+			}
 		}
 	}
 	s.looked = now
@@ -108,11 +146,19 @@ func (s *stalls) notice() {
 
 // spoiled reports whether the connection's requests may have waited unseen, and if so retires it.
 func (s *stalls) spoiled(c *conn) bool {
-	if !c.retiring && (c.born.Before(s.woke) || c.wasSilent.Load()) {
-		c.retiring, c.answered = true, s.env.Now()
-		s.retiring = append(s.retiring, c)
+	beforeStall := c.born.Before(s.woke)
+	switch {
+	case c.retiring.Load():
+	case c.http1.Load():
+		justWoken := beforeStall && min(time.Since(s.woke), time.Since(c.accepted)) < readWithin
+		if justWoken || time.Since(c.born) < time.Duration(c.heldUntil.Load()) {
+			c.retiring.Store(true)
+		}
+	case beforeStall || c.wasSilent.Load():
+		c.retiring.Store(true)
+		c.answered, s.retiring = s.env.Now(), append(s.retiring, c)
 	}
-	return c.retiring
+	return c.retiring.Load()
 }
 
 // sweep closes the retired connections whose accepted queries have all been answered.
