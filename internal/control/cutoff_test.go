@@ -65,19 +65,6 @@ func TestTheLedgerRateIsTrueWithoutTheCloud(t *testing.T) {
 	}
 }
 
-func TestANewLeaderKnowsWhenANoticeEndsWithoutTheCloud(t *testing.T) {
-	r := ready(t, settings(150, 3000))
-	before, began := r.latest().RatedQPS, r.Now()
-	r.reclaim(0.3, 25*time.Second, 0)
-	r.RunFor(2 * time.Second)
-	r.cloudNode.Kill()
-	r.nodes[r.leading()].Kill()
-	r.Run(began + 25*time.Second - lastCall - roundEvery)
-	r.expect(r.lowestRating(began) == before, "the rating fell early, to %.0f", r.lowestRating(began))
-	r.Run(began + 24*time.Second)
-	r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
-}
-
 func TestMachinesThatCannotBeReplacedMayComeBack(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	before := r.latest().RatedQPS

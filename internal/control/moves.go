@@ -138,11 +138,12 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	}
 	waiting := m.any(func(k stock) bool { return k.Coming > 0 }) // the last wave is still on its way
 	freed, short := money(0), m.Waves == 0 && !waiting && m.ratingLeft() < goal
+	floor := max(m.floor, m.limitLeft()/2) // so that a pool which is just back from an outage isn't sent into another
 	for _, l := range slices.Concat(warned, spare) {
 		most := min(l.count, machinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
 			*l.drop = n + 1
-			return m.ratingLeft() < goal && (!short || m.limitLeft() < m.floor)
+			return m.ratingLeft() < goal && (!short || m.limitLeft() < floor)
 		})
 		if freed += l.price * money(*l.drop); l.warned && *l.drop < l.count {
 			break // or a lasting machine would go, on the strength of one that won't last

@@ -67,15 +67,19 @@ func TestTightBudgetReturnsToCheapMachines(t *testing.T) {
 }
 
 func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
-	r := ready(t, settings(150, 3000))
-	before, began := r.latest().RatedQPS, r.Now()
-	r.reclaim(0.3, 25*time.Second, 0)
-	r.RunFor(2 * time.Second)
-	r.nodes[r.leading()].Kill()
-	r.Run(began + 25*time.Second - lastCall - roundEvery)
-	r.expect(r.lowestRating(began) == before, "the rating fell early, to %.0f", r.lowestRating(began))
-	r.Run(began + 24*time.Second)
-	r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
+	for _, cloudDown := range []bool{false, true} {
+		r := ready(t, settings(150, 3000))
+		before, began := r.latest().RatedQPS, r.Now()
+		r.reclaim(0.3, 25*time.Second, 0)
+		r.RunFor(2 * time.Second)
+		if r.nodes[r.leading()].Kill(); cloudDown {
+			r.cloudNode.Kill()
+		}
+		r.Run(began + 25*time.Second - lastCall - roundEvery)
+		r.expect(r.lowestRating(began) == before, "the rating fell early, to %.0f", r.lowestRating(began))
+		r.Run(began + 24*time.Second)
+		r.expect(r.latest().RatedQPS < 0.75*before, "the rating didn't fall in time")
+	}
 }
 
 func TestASlowPlannerDelaysNeitherReplacementsNorALowerRating(t *testing.T) {
