@@ -20,6 +20,8 @@ type schedule struct {
 
 const (
 	eventsEach = 5
+	// abstention is how long a registrar doesn't vote after a restart.
+	abstention = 6 * time.Second
 	// calm is the time without faults at the end of a storm: enough to boot machines, and to judge a window after that.
 	calm = 90 * time.Second
 )
@@ -37,8 +39,10 @@ func randomScenario(seed uint64, storm bool) (text string, end time.Duration) {
 	at := time.Second
 	for range eventsEach {
 		at += s.span(3 * time.Second)
-		event, lasts := s.event()
-		s.events = append(s.events, fmt.Sprintf("  - {at: %v, %s}", at, event))
+		events, lasts := s.fault()
+		for _, event := range events {
+			s.events = append(s.events, fmt.Sprintf("  - {at: %v, %s}", at, event))
+		}
 		if s.over = max(s.over, at+lasts); !storm {
 			at = s.over + 11*time.Second // the next begins outside this one's excuse
 		}
@@ -68,12 +72,48 @@ func classes(deadlineMS, largest int) string {
 	return fmt.Sprintf("[{name: ranking, share: 1, deadline: %dms, sizes: [[30, 3], [150, 4], [400, 2], [%d, 1]]}]", deadlineMS, largest)
 }
 
-// event returns one event, and how long it lasts.
-func (s *schedule) event() (string, time.Duration) {
+// fault returns the events of one fault, which begin together, and how long it lasts.
+func (s *schedule) fault() ([]string, time.Duration) {
 	lasts := s.span(oneOf(s, time.Second, 15*time.Second))
-	switch s.IntN(14) {
+	if s.IntN(8) == 0 {
+		return s.lostZone(lasts), lasts + abstention
+	}
+	event, lasts := s.event(lasts)
+	return []string{event}, lasts
+}
+
+// lostZone takes several roles in the same way at the same moment, as the loss of a host or a zone does.
+func (s *schedule) lostZone(lasts time.Duration) (events []string) {
+	form := oneOf(s, "kill: {%s, restart_after: %v}", "pause: {%s, for: %v}", "partition: {%s, for: %v}")
+	victims := []string{
+		fmt.Sprintf("role: %s, count: 1", oneOf(s, "leader", "leader", "controller")),
+		"role: dispatcher, count: 1",
+		fmt.Sprintf("role: worker, share: %v", oneOf(s, 0.1, 0.33)),
+		"role: registrar, count: 1",
+		"role: cloud, count: 1",
+	}
+	for _, v := range victims[:2+s.IntN(len(victims)-1)] {
+		events = append(events, fmt.Sprintf(form, v, lasts))
+	}
+	return events
+}
+
+// noise freezes only workers for longer than half a deadline. A client would end a frozen dispatcher's queries itself,
+// and a run with many of those is invalid.
+func (s *schedule) noise(lasts time.Duration) string {
+	victims := oneOf(s, "", "", "role: worker, ", "role: worker, share: 0.2, ", "role: dispatcher, share: 0.3, ", "role: registrar, ")
+	stalls := oneOf(s, "", "{every: 1s, for: 10ms}, {every: 10s, for: 25ms}", "{every: 200ms, for: 5ms}, {every: 1s, for: 12ms}")
+	if strings.Contains(victims, "worker") && s.IntN(2) == 0 {
+		stalls = "{every: 5s, for: 200ms}"
+	}
+	return fmt.Sprintf("noise: {%sdelay: %vms, stalls: [%s], for: %v}", victims, oneOf(s, 0, 1, 3, 6), stalls, lasts)
+}
+
+// event returns one event, and how long it lasts. Most last as long as is asked.
+func (s *schedule) event(lasts time.Duration) (string, time.Duration) {
+	switch s.IntN(17) {
 	case 0, 1, 2:
-		return s.kill(lasts), lasts + 6*time.Second // a registrar abstains for a while
+		return s.kill(lasts), lasts + abstention
 	case 3, 4:
 		return fmt.Sprintf("pause: {%s, for: %v}", s.victims(), lasts), lasts
 	case 5, 6, 7:
@@ -87,8 +127,11 @@ func (s *schedule) event() (string, time.Duration) {
 	case 9:
 		notice := oneOf(s, 0, 5*time.Second, 39*time.Second)
 		return fmt.Sprintf("reclaim: {type: small, share: %v, notice: %v, sold_out_for: %v}", oneOf(s, 0.05, 0.3), notice, oneOf(s, 0, lasts)), max(notice, lasts)
-	case 10:
-		return fmt.Sprintf("slow: {type: small, share: %v, factor: %v, for: %v}", oneOf(s, 0.05, 0.3), oneOf(s, 1.3, 3), lasts), lasts
+	case 10, 13:
+		return fmt.Sprintf("slow: {type: %s, share: %v, factor: %v, for: %v}",
+			oneOf(s, "small", "small", "mid", "accel"), oneOf(s, 0.05, 0.3, 1), oneOf(s, 1.3, 3, 10, 100), lasts), lasts
+	case 14, 15:
+		return s.noise(2 * lasts), 2 * lasts
 	case 11:
 		return fmt.Sprintf("budget: {usd_per_hour: %.2f}", s.budget*oneOf(s, 0.6, 0.8, 1.5)), 0
 	case 12:
