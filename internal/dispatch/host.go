@@ -67,7 +67,11 @@ func (d *Dispatcher) reviewHost(now time.Duration) {
 	case now >= h.ProbeAt():
 		h.Readmit(now)
 	}
-	d.claimer.SetStalls(h.share, !h.Ejected())
+	reported := h.share
+	if d.limit.engaged() {
+		reported = maxReviewShare // whatever the cause, it has no use for more machines
+	}
+	d.claimer.SetStalls(reported, !h.Ejected())
 	if h.Ejected() {
 		d.handOver()
 	}

@@ -3,12 +3,15 @@ package dispatch
 import (
 	"time"
 
+	"larkspur/internal/match"
 	"larkspur/internal/node"
 )
 
 const (
 	// A busy dispatcher's turns are 1/turnShare of the shortest recent deadline apart, and at most longestTurn.
 	turnShare, longestTurn = 50, 2 * time.Millisecond
+	// At its limit on calls they are limitedTurns times as far apart, so that each write to a client or registrar carries more.
+	limitedTurns = 3
 	// It is busy if such a turn would bring fullTurn queries. A smaller cell has CPU to spare, and no time.
 	fullTurn = 12
 	// repaceEvery is how long it counts queries for that.
@@ -42,6 +45,9 @@ func (p *pace) next(now time.Duration) time.Duration {
 // repace applies that. The policy hears of it through each path, since it must send calls that much earlier.
 func (d *Dispatcher) repace(now time.Duration) {
 	if pacer, ok := d.env.(node.Pacer); ok && now-d.pace.since >= repaceEvery {
-		pacer.Pace(d.pace.next(now))
+		if d.pace.next(now) > 0 && d.limit.engaged() {
+			d.pace.turn = match.Scale(d.pace.turn, limitedTurns)
+		}
+		pacer.Pace(d.pace.turn)
 	}
 }

@@ -29,6 +29,8 @@ const (
 	// silentWait is how long a silent dispatcher is kept while no other answers. The silence may be this host's own, and
 	// then its machines would all move twice, with their handshakes, just as it recovered.
 	silentWait = time.Second
+	// maxExtension bounds how long a host that is always short of CPU keeps a machine with a dispatcher that is really gone.
+	maxExtension = 5 * time.Second
 	// A drained link is closed once its last results are written, because Close doesn't wait for a full socket.
 	flushEvery, flushWait = 10 * time.Millisecond, 2 * time.Second
 )
@@ -53,6 +55,7 @@ type link struct {
 
 	timer      node.Timer
 	due, heard time.Duration
+	extended   time.Duration // by backOff, since the last frame
 }
 
 func (l *link) enter(s linkState, wait time.Duration) {
@@ -67,9 +70,12 @@ func (l *link) wakeAt(at time.Duration) {
 
 func (l *link) timeUp() {
 	now := l.w.env.Now()
-	switch {
+	switch wait := l.w.backOff(l.due); {
 	case l.state == attached && now < l.heard+wire.WorkerPatience:
 		l.wakeAt(l.heard + wire.WorkerPatience)
+	case wait > 0 && (l.state == attached || l.state == greeting) && l.extended < maxExtension:
+		l.extended += wait
+		l.wakeAt(now + wait)
 	case l.state == attached && !l.silent:
 		l.silent = true
 		l.wakeAt(now + silentWait)
@@ -104,7 +110,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	if l.heard = now; kind == wire.KindPark {
 		l.heard += wire.ParkedBeatEvery // its silence counts from then
 	}
-	if l.silent {
+	if l.extended = 0; l.silent {
 		l.silent = false
 		l.wakeAt(now + wire.WorkerPatience)
 		l.w.stay()

@@ -24,6 +24,7 @@ const (
 type search struct {
 	w        *Worker
 	timer    node.Timer
+	due      time.Duration       // when the timer should fire
 	left     []config.Dispatcher // still to ask in this round
 	asking   bool                // a round is under way
 	latest   *link               // the round goes on at once if this one fails
@@ -38,17 +39,26 @@ func (s *search) restart(lost string) {
 	*s = search{w: s.w, timer: s.timer, lost: lost}
 	switch w := s.w; {
 	case len(w.better()) == 0:
-		s.timer.Set(node.Never)
+		s.wakeAt(node.Never)
 	case w.needsHome():
-		s.timer.Set(w.env.Now())
+		s.wakeAt(w.env.Now())
 	default:
 		s.rest()
 	}
 }
 
+func (s *search) wakeAt(at time.Duration) {
+	s.due = at
+	s.timer.Set(at)
+}
+
 // step asks the next dispatcher, or ends the round.
 func (s *search) step() {
 	w := s.w
+	if wait := w.backOff(s.due); wait > 0 && (s.latest != nil || !w.needsHome()) {
+		s.wakeAt(w.env.Now() + wait)
+		return
+	}
 	if !s.asking {
 		s.asking, s.left = true, slices.Clone(w.better())
 		if i := slices.IndexFunc(s.left, func(d config.Dispatcher) bool { return d.Name == s.lost }); i >= 0 {
@@ -66,7 +76,7 @@ func (s *search) step() {
 			wait = greetWait
 		}
 		s.latest = w.greet(d, s.insist, wait)
-		s.timer.Set(w.env.Now() + stagger)
+		s.wakeAt(w.env.Now() + stagger)
 		return
 	}
 	s.insist = s.insist || s.rejected
@@ -82,13 +92,13 @@ func (s *search) rest() {
 		gap = min(retryFirst*time.Duration(s.failed), retryLast)
 	}
 	env := s.w.env
-	s.timer.Set(env.Now() + gap/4 + time.Duration(env.Rand().Float64()*1.5*float64(gap)))
+	s.wakeAt(env.Now() + gap/4 + time.Duration(env.Rand().Float64()*1.5*float64(gap)))
 }
 
 // refused notes that a Hello has come to nothing.
 func (s *search) refused(l *link, rejected bool) {
 	s.rejected = s.rejected || rejected
 	if l == s.latest {
-		s.timer.Set(s.w.env.Now())
+		s.wakeAt(s.w.env.Now())
 	}
 }

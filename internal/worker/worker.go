@@ -58,9 +58,19 @@ func New(env node.Env, o Options) *Worker {
 	w.search = search{w: w, timer: env.NewTimer(w.search.step)}
 	w.search.restart("")
 	// Machines that were rented together boot together, and 900 handshakes at once made a quarter of a second's answers late.
-	w.search.timer.Set(env.Now() + time.Duration(o.Seat)*time.Millisecond%time.Second)
+	w.search.wakeAt(env.Now() + time.Duration(o.Seat)*time.Millisecond%time.Second)
 	env.EachTurn(w.doze)
 	return w
+}
+
+// backOff returns how much longer to wait for a dispatcher, given when the timer for that wait was due. A timer that
+// fires late shows that this host is short of CPU, which also explains the silence. A handshake would make it worse.
+func (w *Worker) backOff(due time.Duration) time.Duration {
+	const lateTimer, factor, longest = 5 * time.Millisecond, 50, 2 * time.Second
+	if late := w.env.Now() - due; late > lateTimer {
+		return min(factor*late, longest)
+	}
+	return 0
 }
 
 // doze lets the next call wait in the socket while every slot is busy for just a little longer.
