@@ -65,7 +65,7 @@ type Dispatcher struct {
 
 	standing standing
 	// These deal with delay. See path.go, limit.go, eject.go, host.go and hedge.go.
-	usualLink   match.Link // some machine's, for a new one to start from
+	usualLink   match.Link // for a new machine to start from
 	jitter      delay.Tail
 	limit       callLimit
 	usualExcess time.Duration
@@ -137,6 +137,10 @@ func (d *Dispatcher) turn() {
 		d.announce()
 	}
 	now := d.env.Now()
+	if d.standing.emptied {
+		d.standing.emptied = false
+		d.reviewWaiting(now)
+	}
 	d.repace(now)
 	d.limit.endTurn()
 	if d.rematch {

@@ -4,7 +4,7 @@ import "time"
 
 // drain reconsiders every machine, given those that a new version holds back.
 func (d *Dispatcher) drain(names []string) {
-	was, served := d.draining, d.standing.serving > 0
+	was := d.draining
 	d.draining = make(map[string]bool, len(names))
 	for _, name := range names {
 		d.draining[name] = true
@@ -19,13 +19,27 @@ func (d *Dispatcher) drain(names []string) {
 	for _, w := range d.workers {
 		w.reconsider()
 	}
-	if served && d.standing.serving == 0 {
-		d.refuseWaiting(d.env.Now())
+}
+
+// reviewWaiting saves the queries of a cell that has no machine at work, by passing them to another cell. If there is
+// none, and the last machine was retired and so won't be back, they are refused.
+func (d *Dispatcher) reviewWaiting(now time.Duration) {
+	s := &d.standing
+	if retired := s.lastRetired; s.serving == 0 && d.queries.open > 0 {
+		s.lastRetired = false
+		ready := d.relayReady(now)
+		for _, q := range d.waiting() {
+			if ready {
+				q.passOn(&q.rows)
+			} else if retired {
+				q.end(now, noMachines)
+			}
+		}
 	}
 }
 
-// refuseWaiting ends the queries that still need a machine. Those that are wholly in calls get their scores.
-func (d *Dispatcher) refuseWaiting(now time.Duration) {
+// waiting returns the queries that still need a machine. Those that are wholly in calls will get their scores.
+func (d *Dispatcher) waiting() (queries []*query) {
 	inCalls := map[*query]int{}
 	for _, w := range d.workers {
 		for _, c := range w.calls {
@@ -35,8 +49,9 @@ func (d *Dispatcher) refuseWaiting(now time.Duration) {
 		}
 	}
 	for _, q := range d.queries.all {
-		if !q.Ended && !q.passedOn && q.unscored > inCalls[q] {
-			q.end(now, noMachines)
+		if !q.Ended && !q.passedOn && (!q.vetting || !q.claiming) && q.unscored > inCalls[q] {
+			queries = append(queries, q)
 		}
 	}
+	return queries
 }

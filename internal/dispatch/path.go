@@ -47,7 +47,7 @@ func (w *worker) observeTrip(trip time.Duration) {
 	p.trips.Observe(trip)
 	back := d.allowance(p.trips.Spread(), d.shortest)
 	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: back / 2, Back: back, Turn: d.pace.turn}
-	d.usualLink = p.link
+	d.usualLink.Hop = min(p.trips.Baseline()/2, d.share(maxAllowance))
 }
 
 // timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline.

@@ -89,7 +89,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	case now >= q.Deadline:
 		q.end(now, arrivedLate)
 	case d.standing.serving == 0:
-		if !d.passOn(now, q, in) {
+		if !in.Claimed && d.relayReady(now) { // one that was passed on already goes no further
+			q.passOn(&in.Rows)
+		} else {
 			q.end(now, noMachines)
 		}
 	case q.mayBeRepeat():

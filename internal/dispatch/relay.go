@@ -10,30 +10,29 @@ import (
 // relayFor is how long an unused relay keeps its connections.
 const relayFor = 30 * time.Second
 
-// relay passes queries on while this cell has no machines. A client sends here only when it reaches no dispatcher
-// that has any, which may be so of that client alone. As in a gateway, the ID is claimed here, and a router does the rest.
+// relay passes queries on while this cell has no machines: those that were waiting when the last one left, and those of
+// a client that reaches no dispatcher which has any.
+// As in a gateway, the ID is claimed here, and a router does the rest.
 type relay struct {
 	router *route.Router // nil until it is needed, which is seldom
 	used   time.Duration
 }
 
-// passOn reports whether it has sent the query to another cell. One that was passed on already goes no further.
-func (d *Dispatcher) passOn(now time.Duration, q *query, in *wire.Query) bool {
-	if in.Claimed {
-		return false
-	}
+// relayReady opens the relay, and reports whether it knows of another cell with machines.
+func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	if r.used = now; r.router == nil {
 		r.router = route.New(d.env, route.Options{Seeds: []string{d.addr}, Done: d.passedBack})
 	}
-	if !r.router.Ready() {
-		return false
-	}
-	q.held, q.passedOn = 1, true
+	return r.router.Ready()
+}
+
+// passOn sends a query to another cell. The relay must be ready.
+func (q *query) passOn(rows *wire.Rows) {
+	q.held, q.passedOn = q.held+1, true
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
-	r.router.Send(&route.Query{Handle: q.handle, Key: in.Key, Due: due, Deadline: q.limit, ModelVersion: in.ModelVersion, Rows: in.Rows, Claimed: true})
-	return true
+	q.d.relay.router.Send(&route.Query{Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Claimed: true})
 }
 
 func (d *Dispatcher) passedBack(r *route.Result) {

@@ -54,6 +54,7 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 		why = lateElsewhere
 	case r.Outcome == wire.Predicted && !q.Ended:
 		why = scored
+		q.forgetScores()
 		q.score(new(r.Model), 0, len(r.Body), r.Body)
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)

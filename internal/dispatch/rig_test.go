@@ -132,6 +132,9 @@ func (l leader) Frame(c node.Conn, kind byte, body []byte) {
 		uplink.SendView(c, &l.view)
 		return
 	}
+	if kind == uplink.KindRelayed {
+		return
+	}
 	var s config.Summary
 	must(l.t, uplink.ReadSummary(body, &s))
 	l.summaries[c.Peer().Name] = s

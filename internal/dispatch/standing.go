@@ -35,6 +35,8 @@ type standing struct {
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
 
+	emptied, lastRetired bool // its last machine has just stopped serving, and did so for good
+
 	reweigh     bool
 	announced   float64
 	announcedAt time.Duration
@@ -108,6 +110,7 @@ func (d *Dispatcher) review() {
 		s.waryUntil = now + clientHeard + reviewEvery
 	}
 	d.relay.rest(now)
+	d.reviewWaiting(now)
 	d.reviewLimit()
 	d.reviewHost(now)
 	d.dropDeafClients()

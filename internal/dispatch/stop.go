@@ -28,6 +28,7 @@ func (d *Dispatcher) Stop(done func()) {
 	}
 	d.standing.stopping = true
 	s := &stop{d: d, done: done, began: d.env.Now(), capacity: d.standing.capacity}
+	d.relayReady(s.began) // so that it is connected by the time it is needed
 	s.timer = node.Every(d.env, stopStep, s.step)
 }
 
@@ -45,12 +46,22 @@ func (s *stop) step() {
 	now := d.env.Now()
 	switch elapsed := now - s.began; {
 	case !d.standing.leaving:
-		s.shrink(s.capacity * max(lastShare, 1-float64(elapsed)/float64(handover)))
+		if d.view != nil && d.view.Roster.Cells == 1 {
+			s.shrink(0) // a pool that is kept in one cell is too small to be shared, even for a second
+		} else {
+			s.shrink(s.capacity * max(lastShare, 1-float64(elapsed)/float64(handover)))
+		}
 		if elapsed >= handover || d.standing.serving == 0 {
 			s.began = now
 			d.sayLeaving()
 		}
 	case !s.emptied:
+		// What still waits has a long deadline, and may be too much for the last few machines.
+		if elapsed >= clientsGone && d.relayReady(now) {
+			for _, q := range d.waiting() {
+				q.passOn(&q.rows)
+			}
+		}
 		if elapsed >= clientsGone && (d.queries.open == 0 || elapsed > 2*d.longest+dropAfter) {
 			s.emptied, s.began = true, now
 			for _, w := range d.workers {
@@ -74,7 +85,7 @@ func (s *stop) shrink(keep float64) {
 	}
 	slices.SortStableFunc(staying, func(a, b *worker) int { return cmp.Compare(b.weight, a.weight) })
 	for _, w := range staying {
-		if capacity -= w.weight; capacity < keep {
+		if capacity -= w.weight; keep > 0 && capacity < keep {
 			return
 		}
 		w.askToMove(wire.Evict)

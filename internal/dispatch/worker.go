@@ -201,7 +201,11 @@ func (w *worker) reconsider() {
 	case retired && len(w.calls) == 0:
 		state = config.Drained
 	}
+	served := w.serving
 	w.serve(state == config.Serving && !retired && !w.parked && !w.ejection.Ejected())
+	if served && d.standing.serving == 0 {
+		d.standing.emptied, d.standing.lastRetired = true, retired
+	}
 	// However many are sick, the controllers should replace each that was once well. It works on meanwhile, unless it is
 	// ejected. One that never was well has a wrong profile, which its replacement would have too.
 	if state == config.Serving && w.wellCalls >= minWellCalls && w.machine.Sick() {
