@@ -14,11 +14,11 @@ const (
 	// lumpySpread is the mean square of the sizes, over the square of their mean, from which a workload is lumpy.
 	// The reference mixes have 2 to 3.
 	lumpySpread = 8
-	// lumpFactor multiplies the sizes in that trial. At 1.2, one pool of five broke a window in a quarter of its runs of 90 s.
-	lumpFactor = 1.25
+	// lumpFactor multiplies the sizes in that trial. At 1.25, a fifth of the runs of 90 s at the rating still broke a window.
+	lumpFactor = 1.35
 	// A cell that holds nearlyLeastShare of its limit in that trial may hold LeastShare of the real sizes. If so it fails
 	// by filling up, which any trial shows, and needs no such caution.
-	nearlyLeastShare = 0.7
+	nearlyLeastShare = 0.65
 )
 
 func lumpy(w *catalog.Workload) bool {
