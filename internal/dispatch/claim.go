@@ -32,10 +32,12 @@ func (q *query) mayBeRepeat() bool { return q.claiming && (q.moved || q.d.repeat
 const maxClaimAge = registrar.Patience - wire.MaxFirstTrip
 
 // claimBy returns when to stop waiting for the registrars. "Unavailable" should reach the client before it claims the
-// ID itself, which would make its retry a duplicate. A query that came too late for that still gets a short try.
+// ID itself, which would make its retry a duplicate. A query that came too late for that still gets a short try,
+// but not so long that the client would hang up first.
 func (q *query) claimBy(now time.Duration) time.Duration {
 	within := wire.ClaimWithin(q.limit)
-	return min(max(q.Arrived+within-q.client.hop, now+within/4), q.Arrived+maxClaimAge)
+	latest := min(q.limit+q.limit/2, maxClaimAge)
+	return min(max(q.Arrived+within-q.client.hop, now+within/4), q.Arrived+latest)
 }
 
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
@@ -73,7 +75,7 @@ func (c *client) claim(m wire.Claim) {
 		tell(registrar.Unknown)
 		return
 	}
-	c.d.claimer.ClaimForClient(m.Key, m.Copy, c.skew.Local(m.By)-c.hop, tell)
+	c.d.claimer.ClaimForClient(m.Key, m.Copy, c.local(m.By)-c.hop, tell)
 }
 
 // othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't

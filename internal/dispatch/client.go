@@ -21,6 +21,7 @@ type client struct {
 	d         *Dispatcher
 	conn      node.Conn
 	skew      node.Skew
+	skewHop   node.Skew     // the hop that skew includes: it too falls at once, and rises only as fast as clocks drift
 	hop       time.Duration // one way
 	pings     delay.Path    // how much later than the quickest they came
 	pinged    time.Duration
@@ -59,7 +60,9 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		if err = p.Parse(body); err == nil {
 			c.skew.Observe(p.Now, now)
 			c.timePing(now, now-c.skew.Local(p.Now))
-			c.hop = max(p.RoundTrip, 0) / 2
+			if c.hop = max(p.RoundTrip, 0) / 2; c.hop > 0 {
+				c.skewHop.Observe(now-c.hop, now)
+			}
 			c.seesRegistrars = p.Registrars
 			c.tellWon()
 			c.d.sendStatus(c, p.Now)
@@ -102,6 +105,9 @@ func (d *Dispatcher) dropDeafClients() {
 	}
 }
 
+// local turns a time on the client's clock into one on ours.
+func (c *client) local(t time.Duration) time.Duration { return c.skew.Local(t) - c.skewHop.Local(0) }
+
 func (c *client) query(now time.Duration, body []byte) {
 	var q wire.Query
 	err := q.Parse(body)
@@ -117,7 +123,7 @@ func (c *client) query(now time.Duration, body []byte) {
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
 	default:
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
-		d.admit(now, c, &q, min(now, c.skew.Local(q.Due)-c.hop))
+		d.admit(now, c, &q, min(now, c.local(q.Due)))
 	}
 }
 
