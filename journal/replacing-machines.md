@@ -14,6 +14,10 @@ way a minute later. Three rules replace this:
 - If a fixed demand is out of reach anyway, nothing else goes. So that the first wave can start, one machine's price stays unspent while
   stand-ins are rented. In a pool of four that lowers the rating from 700 to 486 during the shortage; in a pool of thousands it is nothing.
 
+Stand-ins that are still booting go at once if even with them the demand would not be met, and the better type is back. Waiting for them
+had the demand met 82 s after a slowdown ended; now it takes 33 s. They stay if the cloud has lately refused that type, or each new try
+would cancel them. My first rule also counted their arrival as a replacement, and then released half of a pool that nearly met its demand.
+
 A dip remains where the demand can be met in no other way, and for a type that has left the catalog.
 
 ## A notice that no type is sure to meet

@@ -14,6 +14,8 @@ const (
 	retryAfter = 250 * time.Millisecond
 	// shunFor is how long a type isn't asked for after the cloud has refused it.
 	shunFor = 30 * time.Second
+	// refusalMemory is how long after that the type is still taken to be unreliable: ten tries.
+	refusalMemory = 10 * shunFor
 	// rentLife is how long after it was begun a rent call can take effect. rentWait adds room for clocks that run at
 	// different rates, and for the cloud to write its ledger.
 	rentLife, rentWait = 2 * time.Second, 2500 * time.Millisecond
@@ -95,6 +97,11 @@ func (a *account) sells(machineType string) bool {
 func (a *account) scarce(machineType string, now time.Duration) bool {
 	until, shunned := a.shunned[machineType]
 	return slices.Contains(a.soldOut, machineType) || (shunned && now < until)
+}
+
+func (a *account) refusedLately(machineType string, now time.Duration) bool {
+	until, shunned := a.shunned[machineType]
+	return shunned && now < until+refusalMemory
 }
 
 // forget deals with a name that the configuration doesn't list. If it is on the ledger, it is an orphan.

@@ -20,8 +20,8 @@ const (
 type moves struct {
 	*situation
 	target plan.Plan
-	// floor is the limit of the lasting machines that served when the target was chosen, or after the latest release
-	// towards it. Capacity that has come up since then replaces as much again.
+	// floor is the baseline when the target was chosen, or after the latest release towards it. The target's own
+	// machines that have come up since then replace as much again.
 	floor float64
 
 	rent []int
@@ -41,7 +41,8 @@ func choose(s *situation, previous *moves) *moves {
 	if previous != nil && reflect.DeepEqual(s.question(), previous.question()) {
 		m.target, m.floor = previous.target, previous.floor
 	} else {
-		m.target, m.floor = s.successor(), m.limitLeft()
+		m.target = s.successor()
+		m.floor = m.baseline()
 	}
 	if s.Free < 0 {
 		return m // evict comes first
@@ -51,8 +52,8 @@ func choose(s *situation, previous *moves) *moves {
 	if blocked > 0 && !m.any(func(k stock) bool { return k.Leaving > 0 || (k.OnTrial && k.Serving > 0) }) {
 		m.makeRoom(paid, blocked)
 	}
-	if slices.Max(m.dropServing) > 0 {
-		m.floor = m.limitLeft()
+	if slices.Max(m.dropServing)+slices.Max(m.dropIdle) > 0 {
+		m.floor = m.baseline()
 	}
 	return m
 }
@@ -138,12 +139,11 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	}
 	waiting := m.any(func(k stock) bool { return k.Coming > 0 }) // the last wave is still on its way
 	freed, short := money(0), m.Waves == 0 && !waiting && m.ratingLeft() < goal
-	floor := max(m.floor, m.limitLeft()/2) // so that a pool which is just back from an outage isn't sent into another
 	for _, l := range slices.Concat(warned, spare) {
 		most := min(l.count, machinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
 			*l.drop = n + 1
-			return m.ratingLeft() < goal && (!short || m.limitLeft() < floor)
+			return m.ratingLeft() < goal && (!short || m.baseline() < m.floor)
 		})
 		if freed += l.price * money(*l.drop); l.warned && *l.drop < l.count {
 			break // or a lasting machine would go, on the strength of one that won't last
@@ -151,14 +151,42 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	}
 	switch {
 	case waiting:
+		m.cancelBoots(goal, blocked-freed)
 	case m.Waves > 1:
 		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 	case m.Waves > 0 || paid+freed > 0:
-	case len(m.Settings.Retiring) > 0 || (goal > worthADip*m.ratingLeft() && !m.keepsAll()):
+	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && !m.keepsAll()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		served := m.ratingLeft() > 0
 		if dip(spare, min(blocked, m.Settings.Budget/dipWaves), true); served && m.ratingLeft() == 0 {
 			clear(m.dropServing) // no swap is worth an outage
+		}
+	}
+}
+
+// fallsShort reports whether a rating is far enough under the goal to give machines up for. Under a fixed demand that
+// can be met, any shortfall is.
+func (m *moves) fallsShort(rating, goal float64) bool {
+	return goal > worthADip*rating || (goal > rating && m.Settings.keepsDeclared() && !m.target.Short)
+}
+
+// cancelBoots frees up to an amount by giving up machines that are still booting, and that the target has no place for.
+// They stay if they would be a bridge to the goal, or if the cloud may refuse what is to replace them: a type that is
+// refused again and again could otherwise keep every other from ever coming up.
+func (m *moves) cancelBoots(goal float64, amount catalog.Money) {
+	for i, k := range m.Stock {
+		if k.Refused && k.held() < m.wanted(i) {
+			return
+		}
+	}
+	once := m.pool(func(i int, k stock) int { return k.held() + k.Own + m.rent[i] - m.dropServing[i] })
+	if m.Waves > 0 || !m.fallsShort(m.rating(once), goal) {
+		return
+	}
+	for _, i := range m.dearFirst() {
+		if k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price; !k.Scarce {
+			m.dropIdle[i] = max(m.dropIdle[i], min(k.Coming, k.held()-m.dropServing[i]-m.wanted(i), machinesFor(amount, price)))
+			amount -= price * money(m.dropIdle[i])
 		}
 	}
 }
@@ -190,7 +218,11 @@ func (m *moves) ratingLeft() float64 {
 	}))
 }
 
-// limitLeft is the limit of the lasting machines that serve once the moves so far are made.
-func (m *moves) limitLeft() float64 {
-	return m.limit(m.pool(func(i int, k stock) int { return k.Serving + k.Own - m.dropServing[i] }))
+// baseline is the limit of the lasting machines once the moves so far are made. Of those that are booting it counts the
+// spare ones, because their arrival replaces nothing.
+func (m *moves) baseline() float64 {
+	return m.limit(m.pool(func(i int, k stock) int {
+		spare := min(k.Coming, k.held()-m.dropServing[i]-m.wanted(i)) - m.dropIdle[i]
+		return k.Serving + k.Own - m.dropServing[i] + max(0, spare)
+	}))
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/catalog"
 	"larkspur/internal/lab/cloud"
 )
 
@@ -125,4 +126,19 @@ func TestAFixedDemandThatIsShortLosesNoMachineBeforeItsReplacement(t *testing.T)
 			}
 		}
 	}
+}
+
+func TestStandInsThatCannotMeetTheDemandAreGivenUpWhileTheyBoot(t *testing.T) {
+	r := ready(t, settings(35, 3000))
+	r.reclaim(1, 0, 10*time.Second)
+	r.RunFor(5 * time.Second)
+	r.expect(len(r.rented("dear")) > 0, "no stand-in was rented")
+	r.await("the demand, one boot after the cheap type is back", 39*time.Second, func() bool { return r.latest().RatedQPS >= 3000 })
+}
+
+func TestATypeThatIsAlwaysRefusedKeepsNoOtherFromBooting(t *testing.T) {
+	r := ready(t, settings(35, 3000))
+	r.must(r.cloud.SetPrice("cheap", 2*catalog.Dollar))
+	r.reclaim(1, 0, 0)
+	r.await("a stand-in", 45*time.Second, func() bool { return r.leader().Config().Rating.Healthy["dear"] > 0 })
 }

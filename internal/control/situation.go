@@ -43,6 +43,7 @@ type stock struct {
 
 	SoldOut bool // none can be rented, for whatever reason
 	Scarce  bool // it is sold out only for now
+	Refused bool // the cloud has refused it lately
 	Slow    bool // it boots too slowly to replace the warned machines
 	OnTrial bool // its speed is still to be measured, after it expired or the profile changed
 }
@@ -79,6 +80,7 @@ func (l *leader) survey(d *draft) *situation {
 		rents, scarce := l.rents(settings, t.Name), l.account.scarce(t.Name, now)
 		s.Stock[i] = stock{
 			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(&t),
+			Refused: l.account.refusedLately(t.Name, now),
 		}
 	}
 	notice := node.Never
