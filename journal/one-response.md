@@ -61,5 +61,6 @@ Only the last was built. After an outage of 20 s, the registrars vote within 0.3
 
 A gRPC flood made other clients' queries end after twice their deadline: 105, 187 and 126 of them in three runs on a busy host.
 An execution trace showed the dispatcher's loop passing thousands of queries to the router in one turn, for up to 0.4 s. Much of that
-was in the router's sorted lists, but a heap alone didn't cure it (the third run). The gateway now sends 256 KiB in a turn, earliest
+was in the router's sorted lists, but a heap alone didn't cure it (the third run), and cost every client 0.6 µs a query. The router now scans a
+plain list of times, about twice in a deadline. The gateway now sends 256 KiB in a turn, earliest
 deadline first. In one run after that no query ended late, and others' share in time rose from 65–72% to 80%.

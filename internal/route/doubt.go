@@ -48,8 +48,10 @@ func (r *Router) look(p *pending) {
 		r.endLost(p) // the sender's own caller never sees this connection, so it can stay open
 	case p.second != nil:
 		p.second.hangUp()
+		r.look(p)
 	default:
 		p.link.hangUp()
+		r.look(p)
 	}
 }
 

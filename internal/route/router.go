@@ -255,7 +255,7 @@ func (r *Router) refuse(q *Query, o wire.Outcome, cause []byte) {
 }
 
 func (r *Router) lookAt(p *pending, at time.Duration) {
-	r.open.list(p, at)
+	r.open.lookAt[p.slot] = at
 	r.wakeBy(at)
 }
 
@@ -277,13 +277,14 @@ func (r *Router) endDue() {
 	if r.refused == nil {
 		r.refused = refused[:0]
 	}
-	for p := r.open.first(); p != nil; p = r.open.first() {
-		if p.lookAt > r.env.Now() {
-			r.wakeBy(p.lookAt)
-			break
+	now, next := r.env.Now(), node.Never
+	for slot := 0; slot < len(r.open.lookAt); slot++ {
+		if r.open.lookAt[slot] <= now {
+			r.look(r.open.slots[slot])
 		}
-		r.look(p)
+		next = min(next, r.open.lookAt[slot])
 	}
+	r.wakeBy(next)
 }
 
 // end gives a query a local outcome.
