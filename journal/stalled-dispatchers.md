@@ -58,8 +58,10 @@ in time at half the rating (`TestClientsAcrossALossyPathAreAnsweredInTime`), and
 | router, a dispatcher's health | silence, redial, own backoff, passing over, extra ping, own round-trip filter, unsent bytes | silence, redial, ejection, extra ping, unsent bytes. Backoff, cap and round trips are `outlier`'s and `delay`'s |
 | router, ending a query | hang-up, side connections, age cap, ping before asking, asking, early doubt, short wait after a loss, marks, redial for marks, claim budget, own IDs, "maybe another copy" | hang-up, side connections, age cap, asking, word of a win, moving, first-ping limit |
 | registrars | silence, redial, batching, crowds, hurry, retries, contest, stale claims, survey | the same, less crowds and retries |
-| gateway | connections from before a stall, wariness after one | spoiled connections, bytes in a turn |
-| mechanisms | 30 | 21 |
+| gateway | connections from before a stall, wariness after one | spoiled connections, wariness, bytes in a turn |
+| mechanisms | 30 | 22 |
 | their named constants | 30 | 33 |
 
 The aim was half, and it was missed. The constants that went are outnumbered by those for moving, patience and partitions.
+I removed the gateway's wariness too, and put it back: after a 3 s pause it worked through the backlog that clients brought on new
+connections, and 540 to 1,440 later queries ended after twice their deadline.

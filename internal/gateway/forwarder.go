@@ -95,6 +95,8 @@ func (f *forwarder) obstacle() string {
 		return "too few registrars can be reached to tell whether the ID is new"
 	case f.router.Live() == 0:
 		return "no dispatcher can be reached"
+	case f.stalls.wary():
+		return "this server has just woken from a pause"
 	}
 	return ""
 }
@@ -128,7 +130,7 @@ func (f *forwarder) refusal(j *job) (_ wire.Outcome, cause string) {
 	switch {
 	case j.query.Returned():
 		return wire.Duplicate, route.CauseReturned
-	case j.query.Generated && !j.conn.retiring.Load():
+	case j.query.Generated && !j.conn.retiring.Load() && !f.stalls.wary():
 		return wire.Unavailable, "" // it has no other copy, so neither its age nor the registrars matter
 	case f.stalls.spoiled(j.conn):
 		return wire.Unavailable, "the request may have waited out a partition or a pause, and its connection is about to close"

@@ -112,3 +112,19 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 		t.Errorf("%d queries of the burst have no answer", len(f.jobs))
 	}
 }
+
+func TestNewConnectionsAreRefusedJustAfterAPause(t *testing.T) {
+	w, n, f := beforeARefuser(t, nil, func(state) {})
+	n.Pause()
+	w.RunFor(500 * time.Millisecond)
+	n.Resume()
+	for i, want := range []wire.Outcome{wire.Unavailable, wire.Overloaded} {
+		w.RunFor(afterStall * 2 / 3)
+		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, time.Second)
+		j := &job{query: q, conn: &conn{born: time.Now().Add(time.Second)}, answer: make(chan route.Result, 1)}
+		n.Post(func() { f.start(j, 0) })
+		if w.RunFor(20 * time.Millisecond); len(j.answer) == 0 || (<-j.answer).Outcome != want {
+			t.Errorf("query %d did not end %v", i, want)
+		}
+	}
+}

@@ -32,8 +32,9 @@ const (
 	pingAfter = time.Second
 	// readWithin is ample time to read a request that has reached this host.
 	readWithin = time.Second
-	// closeAfter is how long a spoiled connection gets to write its last answer.
-	closeAfter = 250 * time.Millisecond
+	// afterStall is how long every request is refused after a stall, since clients bring their backlogs on new connections
+	// too. It is also how long a spoiled connection gets to write its last answer.
+	afterStall = 250 * time.Millisecond
 )
 
 // guardREST makes the server ping its idle connections, and close those that are spoiled.
@@ -124,17 +125,17 @@ func (c *conn) silence() time.Duration { return time.Since(c.born) - time.Durati
 
 // stalls notices when the loop has stood still, and closes spoiled connections.
 type stalls struct {
-	env      node.Env
-	conns    func() []*conn
-	looked   time.Duration
-	woke     time.Time // from the last stall
-	retiring []*conn
+	env              node.Env
+	conns            func() []*conn
+	looked, waryTill time.Duration
+	woke             time.Time // from the last stall
+	retiring         []*conn
 }
 
 func (s *stalls) notice() {
 	now := s.env.Now()
 	if now-s.looked > longestStall {
-		s.woke = time.Now()
+		s.woke, s.waryTill = time.Now(), now+afterStall
 		for _, c := range s.conns() {
 			if !c.http1.Load() {
 				s.spoiled(c)
@@ -143,6 +144,8 @@ func (s *stalls) notice() {
 	}
 	s.looked = now
 }
+
+func (s *stalls) wary() bool { return s.looked < s.waryTill }
 
 // spoiled reports whether the connection's requests may have waited unseen, and if so retires it.
 func (s *stalls) spoiled(c *conn) bool {
@@ -164,7 +167,7 @@ func (s *stalls) spoiled(c *conn) bool {
 // sweep closes the retired connections whose accepted queries have all been answered.
 func (s *stalls) sweep() {
 	s.retiring = slices.DeleteFunc(s.retiring, func(c *conn) bool {
-		done := c.open == 0 && s.looked-c.answered >= closeAfter
+		done := c.open == 0 && !s.wary() && s.looked-c.answered >= afterStall
 		if done {
 			go c.Close() // which waits for its reader
 		}
