@@ -85,3 +85,22 @@ That the hosts' copies were held that way is an inference. They weren't inspecte
 | `MADV_NOHUGEPAGE`, copied | 26 MB, from 26 | no |
 | cut the mappings into pieces of 64 kB, copied | 14 MB; 18 in the storm | no: 3,700 workers took 15 s longer to start and stop |
 | **pieces of 128 kB** | 14 MB; 19 in the storm | 6 s longer, so only a worker that sees large blocks does it |
+
+## Ending hundreds at once
+
+When the cloud ended 900 machines, the host stalled for 0.3 to 0.5 s, and `reclaim` broke promise 2. To find out why, I killed 370 idle workers beside six
+processes that only slept for 1 ms at a time, on a busy host with 32 cores.
+
+| | CPU for each exit | all gone after | each sleeper's worst wait |
+| --- | --- | --- | --- |
+| all at once, two runs | 3.9 and 3.1 ms | 0.18 and 0.17 s | 9 to 21 ms, and 5 to 24 ms |
+| 2 ms apart | 1.8 ms | 0.85 s | 3 to 6 ms |
+
+So an exit is costly, and twice as costly beside others, and the workers' low priority doesn't keep it out of others' way. At that rate 900 take 0.4 s.
+
+Spacing the kills alone would let ended machines go on answering for seconds. SIGSTOP first would silence them, but leave their connections open, which a
+dispatcher treats differently. So the agent tells each worker to close its connections at once, and kills the processes 5 ms apart.
+
+When 298 machines ended at scale 0.1, that second had 182 late answers and a p99 of 71 ms without this, and none and 34 ms with it. That is one run each, and the
+first was already missing half of its queries for a reason that I didn't find. In one run at scale 1, the witness saw no round trip over 20 ms while 900 ended.
+But that host was short of CPU throughout, and had 31% in time, so the run doesn't show that `reclaim` now keeps promise 2.
