@@ -19,9 +19,6 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if r.P50 < 20 {
 		t.Errorf("under noise, the median was %v ms", r.P50)
 	}
-	if checked := u.start("check", u.path("record"), "--json").result(); checked.Totals != r.Totals {
-		t.Errorf("the run had %+v, and its record %+v", r.Totals, checked.Totals)
-	}
 }
 
 func TestAReclaimWithNoticeLosesNothing(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,16 +14,19 @@ import (
 	"larkspur/internal/lab/check"
 	"larkspur/internal/lab/record"
 	"larkspur/internal/lab/report"
+	"larkspur/internal/node"
 )
 
 // A test with a deadline of 60 ms must not fail for what its host does, nor pass for what the product does. So the
 // product runs ahead of other programs, and the bench's witness says when the host itself stood still. Where priorities
-// can't be raised, the witness waits for a core as the product does, and so sees those waits too.
+// can't be raised, the witness can't tell the host from the product, so a run that needs its word is skipped.
 const (
 	// urgentNice gives a process 28 times the weight of an ordinary one.
 	urgentNice = -15
 	// catchUp is how long after a stall its backlog may still make queries miss.
 	catchUp = 250 * time.Millisecond
+	// maxDroppedShare is the most of a run's queries that stalls may account for. Past it, the run says too little.
+	maxDroppedShare = 0.02
 )
 
 // urgentRuns holds a token for each such run that is going. One takes half a core, and every core while it starts, so
@@ -63,30 +67,58 @@ func (c *command) result() *report.Result {
 	return r
 }
 
-// passedButForStalls requires a bench to have kept every promise, once the queries that missed during a witnessed stall
-// are left out. It returns the bench's own result, and the one without them.
+// passedButForStalls requires a bench to have kept every promise. For promise 2 alone, the queries that missed during a
+// witnessed stall are left out. It returns the bench's own result, and the one without them.
 func (c *command) passedButForStalls(recordPath string) (whole, judged *report.Result) {
 	c.Helper()
+	c.expectSameVerdict(recordPath)
 	whole = c.result()
 	if whole.Valid && len(whole.Violations) == 0 {
 		return c.passed(), whole
 	}
 	for _, v := range whole.Violations {
-		if v.Clause == check.OneResponse || v.Clause == check.RightScores {
-			c.Errorf("no stall allows %v", v)
+		if !strings.HasPrefix(string(v.Clause), "2.") {
+			c.Fatalf("no stall allows %v", v)
 		}
 	}
 	_, facts := c.readRecord(recordPath, func(*record.Run) record.Sink { return record.Tee{} })
-	filter := &stallFilter{stalls: slices.DeleteFunc(slices.Clone(facts.Stalls), func(s record.Stall) bool { return s.Host == "" })}
+	filter := &stallFilter{stalls: undeclaredStalls(facts)}
 	run, _ := c.readRecord(recordPath, func(run *record.Run) record.Sink {
 		filter.tally = check.NewTally(run)
 		return filter
 	})
 	c.Logf("left out %d queries that missed in the witnessed stalls %+v", filter.dropped, filter.stalls)
+	if share := float64(filter.dropped) / float64(whole.Offered); share > maxDroppedShare {
+		c.Skipf("the host is unfit: it stalled under %.1f%% of the queries", 100*share)
+	}
 	if judged = report.New(run, filter.tally, facts); judged.Err() != nil {
 		c.Fatalf("%v: %+v", judged.Err(), judged.Violations)
 	}
+	if slices.ContainsFunc(facts.Hosts, func(h record.Host) bool { return !h.Witness.Holds() }) {
+		c.Skip("the run passes only on the word of a witness that had no shield")
+	}
 	return whole, judged
+}
+
+// undeclaredStalls returns the witnessed stalls, but not those of a pause that the test itself caused.
+func undeclaredStalls(facts *record.Facts) []record.Stall {
+	return slices.DeleteFunc(slices.Clone(facts.Stalls), func(s record.Stall) bool {
+		return s.Host == "" || slices.ContainsFunc(facts.Faults, func(f record.Fault) bool {
+			return f.Kind == record.Pause && f.Role == node.Dispatcher && s.At < f.Until && s.Until > f.At
+		})
+	})
+}
+
+// expectSameVerdict requires `larkspur check` to judge a bench's record as the bench judged its run.
+func (c *command) expectSameVerdict(recordPath string) {
+	c.Helper()
+	live := c.result()
+	checker := c.start("check", "--json", recordPath)
+	checked := checker.result()
+	if checker.exit() != c.exit() || checked.Totals != live.Totals || !slices.Equal(checked.Violations, live.Violations) {
+		c.Errorf("the bench exited with %d, after %+v and %v; the checker with %d, after %+v and %v",
+			c.exit(), live.Totals, live.Violations, checker.exit(), checked.Totals, checked.Violations)
+	}
 }
 
 func (u user) readRecord(path string, sink func(*record.Run) record.Sink) (*record.Run, *record.Facts) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -68,9 +67,6 @@ func TestPromisesHoldThroughFaultsFromOutside(t *testing.T) {
 
 	if r, _ := bench.passedButForStalls(u.path("record")); len(r.Events) != 2 || r.SecondsAtRating < 10 {
 		t.Errorf("events %+v, and %v s at the rating", r.Events, r.SecondsAtRating)
-	}
-	if live, checked := bench.result(), u.start("check", "--json", u.path("record")).result(); !slices.Equal(checked.Violations, live.Violations) {
-		t.Errorf("the run had %+v, and its record %+v", live.Violations, checked.Violations)
 	}
 	for _, h := range []*command{rest, controllers, frozen} {
 		h.succeed()

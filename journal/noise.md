@@ -35,6 +35,8 @@ Shares in time at scale 0.1, in one run each of 50 s, at `40a0ab6`. Other progra
 | `shaky` | 99.86% | 99.79% | 99.66% |
 | `rough` | 98.48% | 98.98% | 98.47% |
 | `far`, from 20 s on | 99.36% | 98.59% | 97.89% |
+| `far` with `expected_delay: {path: 24ms}`, from 15 to 45 s, at `3d5b2d1` | 100% | | 99.25% |
 
 The goal is a gap of 0.2 points. `far` misses it here. In 50 s its pool hasn't yet grown to fit the delay, so every further millisecond of real
-processing is a miss; charging for CPU in the simulator accounts for half of the gap.
+processing is a miss; charging for CPU in the simulator accounts for half of the gap. With the pool planned for the delay, a gap of 0.75
+points was left. I don't know how much of it was the busy host.
