@@ -60,7 +60,7 @@ in time at half the rating (`TestClientsAcrossALossyPathAreAnsweredInTime`), and
 | registrars | silence, redial, batching, crowds, hurry, retries, contest, stale claims, survey | the same, less crowds and retries |
 | gateway | connections from before a stall, wariness after one | spoiled connections, wariness, bytes in a turn |
 | mechanisms | 30 | 22 |
-| their named constants | 30 | 33 |
+| their named constants | 30 | 34 |
 
 The aim was half, and it was missed. The constants that went are outnumbered by those for moving, patience and partitions.
 I removed the gateway's wariness too, and put it back: after a 3 s pause it worked through the backlog that clients brought on new

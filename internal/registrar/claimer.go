@@ -24,8 +24,8 @@ const MaxRegistrars = 16
 
 const (
 	// batchEvery is the longest that a claim waits for company. A batch costs a write and a wake-up for each registrar,
-	// which at this pace is 1.5% of a full dispatcher's time.
-	batchEvery = 8 * time.Millisecond
+	// which at this pace is 1.5% of a full dispatcher's time. Once a verdict is waited for, it is hurryEvery.
+	batchEvery, hurryEvery = 8 * time.Millisecond, 2 * time.Millisecond
 	// A claim waits at most 1/batchDivisor of the time that it has, so that its verdict is in before its scores. Once
 	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
 	batchDivisor, hurryDivisor = 8, 32
@@ -138,7 +138,7 @@ func (c *Claimer) ClaimForClient(key uint64, copyNumber uint32, by time.Duration
 func (c *Claimer) Hurry() {
 	if len(c.filling.claims) > 0 {
 		now := c.env.Now()
-		c.sendBy(max(now, min(c.lastSent+batchEvery, now+(c.filling.soonest-now)/hurryDivisor)))
+		c.sendBy(max(now, min(c.lastSent+hurryEvery, now+(c.filling.soonest-now)/hurryDivisor)))
 	}
 }
 

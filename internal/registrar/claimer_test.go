@@ -239,7 +239,7 @@ func TestClaimsWaitForCompanyUnlessHurried(t *testing.T) {
 			}
 		}
 		if hurried {
-			want = 100*ms/hurryDivisor + ms
+			want = hurryEvery + ms
 		}
 		if longest > want || longest < want-ms {
 			t.Errorf("hurried %v: the longest wait was %v, want about %v", hurried, longest, want)

@@ -278,7 +278,7 @@ func (r *Router) endDue() {
 		r.refused = refused[:0]
 	}
 	now, next := r.env.Now(), node.Never
-	for slot := 0; slot < len(r.open.lookAt); slot++ {
+	for slot := range r.open.lookAt {
 		if r.open.lookAt[slot] <= now {
 			r.look(r.open.slots[slot])
 		}
