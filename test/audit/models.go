@@ -65,9 +65,9 @@ func modelRejects(c *rig.Cluster) {
 // modelSlow makes all machines 100 times slower for a moment, and then a third of them for long. All must come back.
 func modelSlow(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03})
-	rating := c.Latest().RatedQPS
 	hold(c, 0.1, c.Slow(100, c.Models...))
 	c.Sleep(11)
+	rating := c.Latest().RatedQPS // by now it follows the servers' real speed
 	hold(c, 14, c.Slow(100, c.Models[:ownMachines/3]...))
 	c.Sleep(settle)
 	if now := c.Latest().RatedQPS; now < 0.9*rating {

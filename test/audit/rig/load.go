@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"larkspur/client"
 	"larkspur/test/audit/judge"
 )
@@ -36,6 +38,9 @@ var resendDelays = []time.Duration{0, 0, time.Millisecond, 20 * time.Millisecond
 // sendBackDelays end past the ID window, since a generated ID is refused whenever it comes back.
 var sendBackDelays = []time.Duration{0, Deadline, 2 * time.Second, 9 * time.Second}
 
+// maxSockets is more than stock clients open behind the longest fault.
+const maxSockets = 16_000
+
 // patience is how long a copy is waited for before it counts as never answered.
 const patience = 20 * time.Second
 
@@ -61,6 +66,10 @@ type load struct {
 
 func newLoad(c *Cluster, seed uint64) *load {
 	l := &load{cluster: c, seed: seed, rating: c.Latest().RatedQPS, libraries: map[string]*client.Client{}}
+	// The kernel stops every thread that opens a socket while it grows the table of descriptors, so that is done now.
+	if fd, err := unix.FcntlInt(c.log.Fd(), unix.F_DUPFD_CLOEXEC, maxSockets); err == nil {
+		check(unix.Close(fd))
+	}
 	for _, name := range interfaces[:2] {
 		l.libraries[name] = must(client.Dial(c.ctx, client.Config{Addrs: addrs(c.Dispatchers), Name: name}))
 	}

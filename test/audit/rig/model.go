@@ -108,7 +108,7 @@ func (m *Model) infer(w http.ResponseWriter, r *http.Request) {
 	}
 	body := must(json.Marshal(map[string]any{"model_name": modelName, "model_version": version,
 		"outputs": []any{map[string]any{"name": "scores", "datatype": "FP64", "shape": []int{len(scores)}, "data": scores}}}))
-	work := time.Millisecond + time.Duration(len(scores))*78*time.Microsecond // with HTTP, about the catalog's curve
+	work := time.Millisecond + time.Duration(len(scores))*70*time.Microsecond // with HTTP, about the catalog's curve
 	time.Sleep(work*time.Duration(m.factor.Load()) - time.Since(began))
 	_, _ = w.Write(body) // the worker may have given up
 }
