@@ -84,7 +84,7 @@ func (e *Evidence) timeliness(r *Report) {
 			c = &copies[j] // a racing copy took the ID
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
-		m.count(c, c.shed(e.playedDelay(c.Sent)), inTime, !inTime && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
+		m.count(c, c.shed(e.playedDelay(c.Sent)), inTime, !inTime && c.Outcome != Broken && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
 		if all.add(1, inTime); m.excused || m.above {
 			return
 		}
