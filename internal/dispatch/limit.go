@@ -13,6 +13,8 @@ import (
 const (
 	// toleratedQueueing is the share of the deadline by which trips may exceed their paths' baselines.
 	toleratedQueueing = 0.1
+	// Long before that, at busyQueueing, the policy is told to save calls. It does so until savingFor has passed without.
+	busyQueueing, savingFor = 0.01, 10 * time.Second
 	// minTurns is how many turns with results a review needs to tell anything.
 	minTurns = 3
 	// minWorking machines always stay at work. Fewer can't be what congests a host, and may not finish a large query in time.
@@ -26,6 +28,7 @@ const (
 // calls. Past that it refuses the excess at once, and the cell's lower weight sends load to the others.
 type callLimit struct {
 	limit.Limit
+	saveUntil time.Duration
 	// One stall delays hundreds of results, but only one turn. So each turn is one sample: the mean of its results' excess.
 	excess          time.Duration
 	results         int
@@ -51,11 +54,11 @@ func (l *callLimit) noteQuery(missed bool) {
 	}
 }
 
-func (d *Dispatcher) reviewLimit() {
+func (d *Dispatcher) reviewLimit(now time.Duration) {
 	l, queueing := &d.limit, time.Duration(0)
 	if l.endTurn(); len(l.turns) >= minTurns {
 		slices.Sort(l.turns)
-		queueing = l.turns[(len(l.turns)-1)/2]
+		queueing = l.turns[(len(l.turns)-1)/2] - d.pace.turn/2 // less the wait that it chose itself
 	} else if len(l.turns) > 0 {
 		return // a starved dispatcher takes few turns, which mustn't pass for calm
 	}
@@ -65,13 +68,16 @@ func (d *Dispatcher) reviewLimit() {
 			w.path.trips.Rebase()
 		}
 	}
-	*l = callLimit{Limit: l.Limit, turns: l.turns[:0]}
+	*l = callLimit{Limit: l.Limit, saveUntil: l.saveUntil, turns: l.turns[:0]}
+	if l.engaged() || queueing > d.share(busyQueueing) {
+		l.saveUntil = now + savingFor
+	}
+	d.policy.adapt(func(p match.Adaptive) { p.SaveCalls(now < l.saveUntil) })
 	if l.Share() != was {
 		d.park()
-		d.policy.adapt(func(p match.Adaptive) { p.SaveCalls(l.engaged()) })
 	}
 	if was == 1 && l.engaged() {
-		d.env.Log().Warn("results come late and queries are missed, so this dispatcher makes fewer calls", "queueing", queueing)
+		d.env.Log().Warn("results come late and answers are lost, so this dispatcher makes fewer calls", "queueing", queueing)
 	}
 }
 

@@ -11,7 +11,7 @@ const (
 	// A busy dispatcher's turns are 1/turnShare of the shortest recent deadline apart, and at most longestTurn.
 	turnShare, longestTurn = 50, 2 * time.Millisecond
 	// At its limit on calls they are limitedTurns times as far apart, so that each write to a client or registrar carries more.
-	limitedTurns = 3
+	limitedTurns = 2
 	// It is busy if such a turn would bring fullTurn queries. A smaller cell has CPU to spare, and no time.
 	fullTurn = 12
 	// repaceEvery is how long it counts queries for that.

@@ -111,7 +111,9 @@ func (q *query) write(now time.Duration) {
 			d.tally.offer(q.limit, q.Size)
 		}
 		d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
-		d.limit.noteQuery(why.outcome == wire.Overloaded || why.outcome == wire.DeadlineExceeded || now > q.Deadline)
+		if why.outcome != wire.Overloaded { // refusals are what the limit itself causes
+			d.limit.noteQuery(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
+		}
 	}
 	d.traces.add(q, now)
 	// After a pause the client has already ended the query itself. There is no margin: each reply withheld costs a hang-up.

@@ -111,7 +111,7 @@ func (d *Dispatcher) review() {
 	}
 	d.relay.rest(now)
 	d.reviewWaiting(now)
-	d.reviewLimit()
+	d.reviewLimit(now)
 	d.reviewHost(now)
 	d.dropDeafClients()
 	heard := d.countClients(now)

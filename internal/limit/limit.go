@@ -4,7 +4,7 @@
 // is wasted. The limit is a share of the usual number of calls. At each review it moves by the queueing delay, given as
 // a multiple of the most that is tolerated:
 //
-//	congested  over 1, and queries are being missed:    share × max(minCut, maxCut ÷ delay); once in a spell, step ÷ 16
+//	congested  over 1, and queries are being missed:    share × max(minCut, maxCut ÷ delay, 1 − 2 × missed); once in a spell, step ÷ 16
 //	clear      under clearDelay, or nothing is missed:  share + step; step × 1.25
 //	otherwise  share + minStep
 //
@@ -23,7 +23,7 @@ const (
 	// From minStep it takes 18 reviews to get back from the lowest limit, and after a first spell 7.
 	minStep, maxStep = 0.004, 1
 	// A cut costs a few percent of the queries itself, so it isn't made to save fewer than minMissed.
-	minMissed = 0.02
+	minMissed = 0.03
 	// futileReviews at the lowest limit is long enough to drain any queue of our own making.
 	futileReviews = 10
 )
@@ -39,7 +39,7 @@ type Limit struct {
 // Share is the part of its usual calls that the cell may make.
 func (l *Limit) Share() float64 { return 1 - l.cut }
 
-// Review takes the queueing delay and the share of queries missed since the last review, and the lowest share that the
+// Review takes the queueing delay and the share of admitted queries missed since the last review, and the lowest share that the
 // cell can work with. It reports whether the delay has proved to be the path's own.
 func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 	floor, step := max(floor, MinShare), maxStep-l.caution
@@ -55,7 +55,7 @@ func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 		if !l.falling {
 			l.falling, l.caution = true, maxStep-max(minStep, step/16)
 		}
-		l.cut = 1 - max(floor, l.Share()*max(minCut, maxCut/delay))
+		l.cut = 1 - max(floor, l.Share()*max(minCut, maxCut/delay, 1-2*missed))
 	default:
 		l.cut = max(0, l.cut-minStep) // so that a delay in this band can't hold the limit down for ever
 	}

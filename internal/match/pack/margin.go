@@ -17,9 +17,13 @@ import (
 // and its call is no shorter for it. So delay makes calls longer and fewer, until the deadline itself stands in the way.
 const (
 	// The floor is a share of the usual deadline. It rises with the load, from quietFloor to busyFloor.
-	quietFloor, busyFloor = 0.3, 0.65
+	// While the cell saves calls it rises to savingFloor instead, which at the peak makes a third fewer of them.
+	quietFloor, busyFloor, savingFloor = 0.3, 0.65, 0.8
 	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
 	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
+	// Where the jitter is over jitteryShare of the deadline, or the hosts are busy, delays lose more answers than a margin does. So x is then
+	// jitteryLoss at least, and in an overload the cell refuses more, and answers the rest in time.
+	jitteryShare, jitteryLoss = 0.1, 0.05
 	// drainDeadlines is the drain time, in deadlines.
 	drainDeadlines = 16
 	// A rush is a sudden rise of the load by rushShare, or a backlog of that share of a deadline's work, as after a long
@@ -40,16 +44,21 @@ func (p *Policy) retuneMargin(now time.Duration, bunching float64) {
 	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
 	needed /= 1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching)
 	floor := quietFloor + (busyFloor-quietFloor)*t.busy
+	if p.saving {
+		floor = quietFloor + (savingFloor-quietFloor)*t.busy
+	}
 	capacityAt := func(loss float64) (rate float64) {
 		for _, g := range p.groups {
 			rate += g.slots() * g.sizes.within(g.lengthAt(loss, floor)).rate
 		}
 		return rate
 	}
-	if capacityAt(0) <= needed {
+	affordable, tooMuch := 0.0, 1.0
+	if t.jittery || p.saving {
+		affordable = jitteryLoss
+	} else if capacityAt(0) <= needed {
 		return
 	}
-	affordable, tooMuch := 0.0, 1.0
 	for range 9 { // to a fifth of a percent
 		if loss := (affordable + tooMuch) / 2; capacityAt(loss) >= needed {
 			affordable = loss

@@ -33,6 +33,7 @@ type fit struct {
 // sizes tabulates a curve by the time available, so that matching never searches it.
 type sizes struct {
 	step time.Duration
+	tie  float64
 	dips bool // some call takes longer than a larger one
 	fits []fit
 	best []float64 // the highest rate in each time, which never falls
@@ -43,7 +44,7 @@ func newSizes(c catalog.Curve, tie float64) sizes {
 	for _, p := range c {
 		longest, dips = max(longest, p.Time), dips || p.Time < longest
 	}
-	s := sizes{dips: dips, step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1), best: make([]float64, sizeSteps+1)}
+	s := sizes{tie: tie, dips: dips, step: longest/sizeSteps + 1, fits: make([]fit, sizeSteps+1), best: make([]float64, sizeSteps+1)}
 	best := s.best
 	var chosen fit
 	for i := range s.fits {

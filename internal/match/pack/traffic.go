@@ -20,6 +20,7 @@ const (
 	stepSigmas                        = 2.5
 	surgeDeadlines                    = 0.3
 	lastingDeadlines, steadyDeadlines = 5, 30
+	largeStep                         = 0.2
 	// The load is judged over the usual deadline, but over no more than longHorizon if that holds horizonQueries, times the
 	// traffic's spread. A slower judgement lets an overload build seconds of backlog unseen.
 	longHorizon, horizonQueries = 250 * time.Millisecond, 150
@@ -32,22 +33,23 @@ const (
 
 // traffic describes recent queries.
 type traffic struct {
-	since     time.Duration
-	products  float64       // since then
-	slackSum  float64       // in product-nanoseconds
-	inflow    float64       // products a second, refused ones too
-	lasting   float64       // the same, over a longer time
-	steady    float64       // the same, over a longer time still
-	size      float64       // of a query
-	spread    float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
-	slack     time.Duration // the time that a typical product has on arrival
-	longest   time.Duration // of the workload's deadlines
-	horizon   time.Duration // over which the load is judged
-	busy      float64       // from 0 in a quiet cell to 1
-	rushUntil time.Duration
-	patience  time.Duration
-	urgency   urgency
-	tiers     []tier
+	since        time.Duration
+	products     float64       // since then
+	slackSum     float64       // in product-nanoseconds
+	inflow       float64       // products a second, refused ones too
+	lasting      float64       // the same, over a longer time
+	slow, steady float64       // the same, over a longer time still; and that, raised by a step that chance can't explain
+	size         float64       // of a query
+	spread       float64       // the variance of the work that arrives, as a multiple of even queries in a Poisson stream
+	slack        time.Duration // the time that a typical product has on arrival
+	longest      time.Duration // of the workload's deadlines
+	horizon      time.Duration // over which the load is judged
+	busy         float64       // from 0 in a quiet cell to 1
+	jittery      bool
+	rushUntil    time.Duration
+	patience     time.Duration
+	urgency      urgency
+	tiers        []tier
 }
 
 func newTraffic(w *catalog.Workload) traffic {
@@ -71,6 +73,7 @@ func (t *traffic) expect(w *catalog.Workload) {
 			t.spread += c.Share * s.Weight * float64(s.Products) * float64(s.Products) / (t.size * t.size)
 		}
 	}
+	t.jittery = w.Delay.Jitter > match.Scale(w.ShortestDeadline(), jitteryShare)
 	if shortest := w.ShortestDeadline(); shortest != t.urgency.listed {
 		t.urgency = urgency{listed: shortest, latest: shortest, before: shortest}
 	}
@@ -106,9 +109,11 @@ func (t *traffic) fold(now time.Duration) {
 	// A step in the load shouldn't take several deadlines to show. Whatever chance can't explain is believed at once.
 	chance := stepSigmas * math.Sqrt(t.spread*t.size*max(t.products, t.size))
 	t.lasting = max((t.products-chance)/span.Seconds(), min(t.lasting, (t.products+chance)/span.Seconds()))
-	t.steady += (t.products/span.Seconds() - t.steady) * float64(span) / float64(span+steadyDeadlines*t.horizon)
+	// The slow average follows a smaller step only for as long as that lasts, as when another cell is frozen for a moment.
+	t.slow += (t.products/span.Seconds() - t.slow) * float64(span) / float64(span+steadyDeadlines*t.horizon)
+	t.slow = max(t.inflow*(1-largeStep), min(t.slow, t.inflow*(1+largeStep)))
 	chance = stepSigmas * math.Sqrt(t.spread*t.size*t.inflow/(2*t.horizon.Seconds()))
-	t.steady = max(t.inflow-chance, min(t.steady, t.inflow+chance))
+	t.steady = max(t.slow, t.inflow-chance)
 	t.since, t.products, t.slackSum = now, 0, 0
 }
 
@@ -141,7 +146,7 @@ func (p *Policy) retune(now time.Duration) {
 		g.retune(match.Scale(usable, 1/g.caution), bunching)
 	}
 	p.retuneRescues(usable)
-	if !p.options.NoMargin && !p.saving {
+	if !p.options.NoMargin {
 		p.retuneMargin(now, bunching)
 	}
 	fixedCost := time.Duration(0)
@@ -176,7 +181,7 @@ func (g *group) retune(usable time.Duration, bunching float64) {
 	}
 	chosen := steps
 	for step := steps - 1; step > 0; step-- {
-		if worth(step) > (1+2*tieShare)*worth(chosen) {
+		if worth(step) > (1+2*g.sizes.tie)*worth(chosen) {
 			chosen = step
 		}
 	}

@@ -46,7 +46,9 @@ type call struct {
 
 func newTrial(c Cell, stream []arrival, qps float64, stopEarly bool) *trial {
 	t := &trial{catalog: spendable(c.Catalog, c.Workload), cell: c, random: rand.New(rand.NewPCG(c.Seed, 2)), stopEarly: stopEarly}
-	t.policy = c.Policy(t.catalog, c.Workload)
+	calm := *c.Workload
+	calm.Delay.Jitter = 0 // a rehearsal has no stalls, and the rating allows for their margin separately
+	t.policy = c.Policy(t.catalog, &calm)
 	link := &match.Link{Hop: c.Workload.Delay.Hop(), Out: match.UsualJitter, Back: match.UsualJitter}
 	for i, count := range c.Counts {
 		profile := &t.catalog.Types[i]
