@@ -35,7 +35,9 @@ func (p *Path) Observe(d time.Duration) {
 	i, _ := slices.BinarySearch(sorted, sample)
 	p.count = uint8(len(slices.Insert(sorted, i, sample)))
 	p.latest[p.next], p.next = sample, (p.next+1)%window
-	if median := p.rank(0.5); median < p.baseline || p.baseline == 0 {
+	// A queue makes delays uneven. If they have all risen by much more than they differ, the path itself is longer.
+	longer := p.count == window && p.rank(0)-p.baseline > 4*(p.rank(0.8)-p.rank(0))
+	if median := p.rank(0.5); median < p.baseline || p.baseline == 0 || longer {
 		p.baseline = max(median, 1)
 	}
 }
@@ -71,11 +73,11 @@ func (p *Path) Spike() time.Duration {
 }
 
 // Baseline is the lowest that the median has been. What a sample has above it was spent in queues and stalls, unless
-// the path itself has grown longer. Only the caller can tell, by taking load away, and it then calls Rebase.
+// the path itself has grown longer. On an uneven path only the caller can tell, by taking load away, and it then calls Rebase.
 func (p *Path) Baseline() time.Duration { return p.baseline.duration() }
 
-// Rebase takes the present median as the path's own delay.
-func (p *Path) Rebase() { p.baseline = p.rank(0.5) }
+// Rebase starts again, so that the next samples set the baseline.
+func (p *Path) Rebase() { *p = Path{} }
 
 // Forget drops the samples, which say nothing of now after a long gap. The baseline stays.
 func (p *Path) Forget() { *p = Path{baseline: p.baseline} }

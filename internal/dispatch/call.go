@@ -127,7 +127,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		w.path.trips.Forget()
 	}
 	excess := w.timeTrip(now, c.sent, &r)
-	d.limit.noteResult(min(excess, d.shortest/2))
+	d.noteTrip(&w.path.trips, excess)
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
 		c.machine.Cancel(c.ticket, now)

@@ -23,6 +23,8 @@ const (
 	// A host is an outlier at outlierFactor times the usual share, plus outlierShare. No dispatcher is ejected if the
 	// usual share is itself over outlierShare × 2, since the others are then in no state to take more.
 	outlierFactor, outlierShare = 2, 0.04
+	// It must be one for minWorseReviews in a row, since a trouble that all share may reach one of them first.
+	minWorseReviews = 6
 	// It hands over a fifth of its machines at each review, so that clients can follow, and the last minWorking together.
 	handOverShare = 0.2
 )
@@ -32,6 +34,7 @@ type host struct {
 	outlier.State
 	pings, stalled int     // since the last review
 	share          float64 // of recent pings
+	worseFor       int     // reviews in a row
 	overloaded     bool    // its pings were late too when its limit on calls engaged
 }
 
@@ -41,8 +44,10 @@ func (h *host) notePing(stalled bool) {
 	}
 }
 
-// Shunned reports whether the dispatcher has left all its machines to the others, because its host is unwell.
-func (d *Dispatcher) Shunned() bool { return d.host.Ejected() && d.standing.serving == 0 }
+// Shunned reports whether the dispatcher has left all its machines to the others, and its host is still unwell.
+func (d *Dispatcher) Shunned() bool {
+	return d.host.Ejected() && d.host.worseFor > 0 && d.standing.serving == 0
+}
 
 func (d *Dispatcher) reviewHost(now time.Duration) {
 	h := &d.host
@@ -54,24 +59,27 @@ func (d *Dispatcher) reviewHost(now time.Duration) {
 	h.pings, h.stalled, h.share = 0, 0, h.share+stallGain*(latest-h.share)
 	usual, inService := d.claimer.UsualStalls()
 	worse := inService > 0 && usual < 2*outlierShare && h.share > outlierFactor*usual+outlierShare
+	if h.worseFor++; !worse {
+		h.worseFor = 0
+	}
 	all := len(d.view.Roster.Dispatchers)
 	switch {
 	case !h.Ejected():
-		if worse && d.standing.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all))) {
+		if h.worseFor >= minWorseReviews && d.standing.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all))) {
 			h.Eject(now, hostRule, d.env.Rand())
 			d.env.Log().Warn("this host stalls more than the other dispatchers' do, so it leaves its machines to them",
 				"stalled_share", h.share, "usual", usual, "for", h.ProbeAt()-now)
 		}
 	case worse:
 		h.Restart(now)
-	case now >= h.ProbeAt():
+	case now >= h.ProbeAt() || inService == 0:
 		h.Readmit(now)
 	}
 	reported := h.share
 	if d.limit.engaged() {
 		reported = maxReviewShare // whatever the cause, it has no use for more machines
 	}
-	d.claimer.SetStalls(reported, !h.Ejected())
+	d.claimer.SetStalls(reported, !h.Ejected() && !d.standing.stopping)
 	if h.Ejected() {
 		d.handOver()
 	}

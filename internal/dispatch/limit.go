@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/delay"
 	"larkspur/internal/limit"
 	"larkspur/internal/match"
 )
@@ -13,8 +14,10 @@ import (
 const (
 	// toleratedQueueing is the share of the deadline by which trips may exceed their paths' baselines.
 	toleratedQueueing = 0.1
-	// Long before that, at busyQueueing, the policy is told to save calls. It does so until savingFor has passed without.
-	busyQueueing, savingFor = 0.01, 10 * time.Second
+	// Short calls are made only where they pay and do no harm: while the jitter is over stallingJitter of the deadline, and
+	// no host has been busy for busyMemory. A stall delays a few of a machine's trips, and a busy host most of them. So hosts
+	// count as busy if busyShare of the results come from machines whose median trip queues for busyQueueing of the deadline.
+	stallingJitter, busyShare, busyQueueing, busyMemory = 0.07, 0.05, 0.0125, 10 * time.Second
 	// minTurns is how many turns with results a review needs to tell anything.
 	minTurns = 3
 	// minWorking machines always stay at work. Fewer can't be what congests a host, and may not finish a large query in time.
@@ -28,7 +31,10 @@ const (
 // calls. Past that it refuses the excess at once, and the cell's lower weight sends load to the others.
 type callLimit struct {
 	limit.Limit
-	saveUntil time.Duration
+	aim       match.Aim
+	busy      float64 // the share of recent results
+	busyUntil time.Duration
+	skipped   bool // the last review had too few turns
 	// One stall delays hundreds of results, but only one turn. So each turn is one sample: the mean of its results' excess.
 	excess          time.Duration
 	results         int
@@ -38,8 +44,13 @@ type callLimit struct {
 
 func (l *callLimit) engaged() bool { return l.Share() < 1 }
 
-func (l *callLimit) noteResult(excess time.Duration) {
-	l.excess, l.results = l.excess+excess, l.results+1
+func (d *Dispatcher) noteTrip(path *delay.Path, excess time.Duration) {
+	const results = 256 // that the busy share is taken over
+	l := &d.limit
+	l.excess, l.results, l.busy = l.excess+min(excess, d.shortest/2), l.results+1, l.busy-l.busy/results
+	if path.Median()-path.Baseline()-d.pace.turn > d.share(busyQueueing) {
+		l.busy += 1.0 / results
+	}
 }
 
 func (l *callLimit) endTurn() {
@@ -57,10 +68,12 @@ func (l *callLimit) noteQuery(missed bool) {
 func (d *Dispatcher) reviewLimit(now time.Duration) {
 	l, queueing := &d.limit, time.Duration(0)
 	if l.endTurn(); len(l.turns) >= minTurns {
-		slices.Sort(l.turns)
-		queueing = l.turns[(len(l.turns)-1)/2] - d.pace.turn/2 // less the wait that it chose itself
-	} else if len(l.turns) > 0 {
-		return // a starved dispatcher takes few turns, which mustn't pass for calm
+		latest := l.turns[min(len(l.turns)/2, len(l.turns)-minTurns):] // the earlier ones show the limit as it was before
+		slices.Sort(latest)
+		queueing = latest[(len(latest)-1)/2] - d.pace.turn/2 // less the wait that it chose itself
+	} else if len(l.turns) > 0 && !l.skipped {
+		l.skipped = true // a starved dispatcher takes few turns, which mustn't pass for calm
+		return
 	}
 	was := l.Share()
 	if l.Review(float64(queueing)/float64(d.share(toleratedQueueing)), float64(l.missed)/float64(max(l.queries, 1)), min(1, minWorking/float64(len(d.workers)))) {
@@ -68,11 +81,19 @@ func (d *Dispatcher) reviewLimit(now time.Duration) {
 			w.path.trips.Rebase()
 		}
 	}
-	*l = callLimit{Limit: l.Limit, saveUntil: l.saveUntil, turns: l.turns[:0]}
-	if l.engaged() || queueing > d.share(busyQueueing) {
-		l.saveUntil = now + savingFor
+	l.turns, l.queries, l.missed, l.skipped = l.turns[:0], 0, 0, false
+	if l.busy > busyShare {
+		l.busyUntil = now + busyMemory
 	}
-	d.policy.adapt(func(p match.Adaptive) { p.SaveCalls(now < l.saveUntil) })
+	switch {
+	case l.engaged():
+		l.aim = match.FewestCalls
+	case now >= l.busyUntil && d.jitter.Quantile(0.99) > d.share(stallingJitter):
+		l.aim = match.WideMargin
+	default:
+		l.aim = match.FewerCalls
+	}
+	d.policy.adapt(func(p match.Adaptive) { p.Favour(l.aim) })
 	if l.Share() != was {
 		d.park()
 	}

@@ -3,13 +3,15 @@ package dispatch
 import (
 	"time"
 
+	"larkspur/internal/match"
 	"larkspur/internal/node"
 	"larkspur/internal/wire"
 )
 
 const (
 	// A reply with time to spare waits this long for others to the same client, since a write costs more than a query.
-	// It waits at most 1/holdShare of the time that its query has taken, and of the time that it has left.
+	// It waits at most 1/holdShare of the time that its query has taken, and of the time that it has left: or twice
+	// that, unless the hosts stall.
 	longestHold = 6 * time.Millisecond
 	holdShare   = 8
 	// A client whose replies come further apart than sparseGap gets each at once: none would have company.
@@ -31,7 +33,11 @@ func (q *query) answer(now time.Duration) {
 	c.open--
 	spare := time.Duration(0) // a refusal is due at once, and has already waited for its verdict with others
 	if q.cause == scored {
-		spare = min(q.Deadline-now, now-q.Arrived) / holdShare
+		left := q.Deadline - now
+		if q.d.limit.aim != match.WideMargin {
+			left *= 2
+		}
+		spare = min(left, now-q.Arrived) / holdShare
 	}
 	by := now + c.hold(now, spare)
 	if len(c.replies) == 0 {

@@ -8,10 +8,13 @@
 //	clear      under clearDelay, or nothing is missed:  share + step; step × 1.25
 //	otherwise  share + minStep
 //
+// The first clear review goes halfway back to where the spell began, since the cuts had a queue to drain as well.
 // So the limit falls as fast as the delay is bad, comes back quickly after one spell, and creeps up on a ceiling that it
 // keeps meeting. If it sits at its lowest and the delay lasts, the calls are not the cause. The limit is then lifted, and
 // the caller accepts the delay.
 package limit
+
+import "math"
 
 const (
 	// MinShare leaves a twentieth of the calls, which on the strongest machines can be a fifth of the work.
@@ -21,7 +24,8 @@ const (
 	// clearDelay leaves a band in which the limit barely moves, or it would be past the ceiling half of the time.
 	clearDelay = 0.6
 	// From minStep it takes 18 reviews to get back from the lowest limit, and after a first spell 7.
-	minStep, maxStep = 0.004, 1
+	// No step is over maxRise, so that passing the ceiling does little harm.
+	minStep, maxStep, maxRise = 0.004, 1, 0.1
 	// A cut costs a few percent of the queries itself, so it isn't made to save fewer than minMissed.
 	minMissed = 0.03
 	// futileReviews at the lowest limit is long enough to drain any queue of our own making.
@@ -30,10 +34,10 @@ const (
 
 // Limit is one cell's. The zero value allows every call.
 type Limit struct {
-	cut     float64 // 1 less the share
-	caution float64 // maxStep less the step
-	falling bool    // it has been cut since the last clear review
-	stuck   int     // reviews at the lowest limit
+	cut      float64 // 1 less the share
+	caution  float64 // maxStep less the step
+	fellFrom float64 // the share at the start of this spell, or 0
+	stuck    int     // reviews at the lowest limit
 }
 
 // Share is the part of its usual calls that the cell may make.
@@ -45,15 +49,16 @@ func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 	floor, step := max(floor, MinShare), maxStep-l.caution
 	switch {
 	case delay < clearDelay || missed <= minMissed:
-		*l = Limit{cut: max(0, l.cut-step), caution: max(0, maxStep-1.25*step)}
+		share := max(l.Share()+min(step, maxRise), math.Sqrt(l.Share()*l.fellFrom))
+		*l = Limit{cut: max(0, 1-share), caution: max(0, maxStep-1.25*step)}
 	case l.Share() <= floor+1e-9:
 		if l.stuck++; l.stuck >= futileReviews {
 			*l = Limit{}
 			return true
 		}
 	case delay > 1:
-		if !l.falling {
-			l.falling, l.caution = true, maxStep-max(minStep, step/16)
+		if l.fellFrom == 0 {
+			l.fellFrom, l.caution = l.Share(), maxStep-max(minStep, step/16)
 		}
 		l.cut = 1 - max(floor, l.Share()*max(minCut, maxCut/delay, 1-2*missed))
 	default:

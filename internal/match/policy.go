@@ -58,8 +58,18 @@ type Adaptive interface {
 	Pressure() float64
 	// Expect says that the configuration now assumes another workload.
 	Expect(w *catalog.Workload)
-	// SaveCalls says whether the hosts are short of time, so that a call costs more than a little of a machine does.
-	SaveCalls(on bool)
+	// Favour says what the hosts need most at present.
+	Favour(a Aim)
 	// Hedges reports whether the parts of an overdue call should be given to Retry while that call is still open.
 	Hedges() bool
 }
+
+// Aim is how a policy should weigh a wide margin, which takes short calls, against the CPU that more calls cost the hosts.
+type Aim uint8
+
+// The aims.
+const (
+	WideMargin  Aim = iota // the hosts stall, and have CPU to spare
+	FewerCalls             // as far as spare capacity pays for that
+	FewestCalls            // even at a cost in capacity, since the hosts can't carry the usual number
+)

@@ -17,11 +17,11 @@ import (
 // and its call is no shorter for it. So delay makes calls longer and fewer, until the deadline itself stands in the way.
 const (
 	// The floor is a share of the usual deadline. It rises with the load, from quietFloor to busyFloor.
-	// While the cell saves calls it rises to savingFloor instead, which at the peak makes a third fewer of them.
+	// Where the aim is fewer calls it rises to savingFloor instead, which at the peak makes a third fewer of them.
 	quietFloor, busyFloor, savingFloor = 0.3, 0.65, 0.8
 	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
 	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
-	// Where the jitter is over jitteryShare of the deadline, or the hosts are busy, delays lose more answers than a margin does. So x is then
+	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a margin does. So x is then
 	// jitteryLoss at least, and in an overload the cell refuses more, and answers the rest in time.
 	jitteryShare, jitteryLoss = 0.1, 0.05
 	// drainDeadlines is the drain time, in deadlines.
@@ -31,8 +31,16 @@ const (
 	rushShare = 0.5
 )
 
+// needed returns the products a second that the cell must stay able to score.
+func (p *Policy) needed(bunching float64) float64 {
+	t := &p.traffic
+	load := t.steady + float64(p.queue.products)/(drainDeadlines*t.horizon.Seconds())
+	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
+	return load / (1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching))
+}
+
 // retuneMargin shortens each type's calls as far as the spare capacity allows.
-func (p *Policy) retuneMargin(now time.Duration, bunching float64) {
+func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	t := &p.traffic
 	if t.lasting > (1+rushShare)*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
 		t.rushUntil = now + t.horizon
@@ -40,11 +48,8 @@ func (p *Policy) retuneMargin(now time.Duration, bunching float64) {
 	if now < t.rushUntil && t.busy > 0 {
 		return
 	}
-	needed := t.steady + float64(p.queue.products)/(drainDeadlines*t.horizon.Seconds())
-	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
-	needed /= 1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching)
 	floor := quietFloor + (busyFloor-quietFloor)*t.busy
-	if p.saving {
+	if p.aim != match.WideMargin {
 		floor = quietFloor + (savingFloor-quietFloor)*t.busy
 	}
 	capacityAt := func(loss float64) (rate float64) {
@@ -54,7 +59,7 @@ func (p *Policy) retuneMargin(now time.Duration, bunching float64) {
 		return rate
 	}
 	affordable, tooMuch := 0.0, 1.0
-	if t.jittery || p.saving {
+	if t.jittery || p.aim == match.FewestCalls {
 		affordable = jitteryLoss
 	} else if capacityAt(0) <= needed {
 		return

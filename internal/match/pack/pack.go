@@ -38,7 +38,7 @@ type Policy struct {
 	options   Options
 	groups    []*group // the types that have machines, in the order in which they choose
 	tables    map[table]sizes
-	saving    bool          // calls
+	aim       match.Aim
 	link      match.Link    // a typical machine's
 	shortest  time.Duration // the quickest call of any type
 	queue     queue
@@ -75,15 +75,8 @@ func (p *Policy) Expect(w *catalog.Workload) {
 	p.retuneAt = -node.Never
 }
 
-// SaveCalls implements match.Adaptive.
-func (p *Policy) SaveCalls(on bool) {
-	if on != p.saving {
-		p.saving, p.retuneAt = on, unscheduled
-		for _, g := range p.groups {
-			g.sizes = p.sizesOf(g.machineType)
-		}
-	}
-}
+// Favour implements match.Adaptive.
+func (p *Policy) Favour(a match.Aim) { p.aim = a }
 
 // Hedges implements match.Adaptive.
 func (p *Policy) Hedges() bool { return !p.options.NoHedge }
@@ -95,7 +88,7 @@ func (p *Policy) Add(m *match.Machine) {
 	}
 	i := slices.IndexFunc(p.groups, func(g *group) bool { return g.machineType == m.Type })
 	if i < 0 {
-		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.sizesOf(m.Type)})
+		i, p.groups = len(p.groups), append(p.groups, &group{machineType: m.Type, sizes: p.sizesOf(m.Type, tieShare)})
 		p.shortest = min(p.shortest, m.Type.Curve.Quickest().Time)
 	}
 	// Add isn't told the time, so the machine is due at once, and Match schedules it.

@@ -11,7 +11,7 @@ import (
 const (
 	sizeSteps = 1024
 	// A larger call is preferred while its rate is within tieShare of the best: fewer calls mean fewer wake-ups.
-	// While the cell saves calls, savingTie takes its place.
+	// Where the aim is fewer calls, savingTie takes its place.
 	tieShare, savingTie = 0.003, 0.03
 	// A call is snug if its rate is within snugShare of the best that time allows.
 	snugShare = 0.015
@@ -104,11 +104,8 @@ type table struct {
 }
 
 // sizesOf returns a type's table, which is made once.
-func (p *Policy) sizesOf(t *catalog.Type) sizes {
-	key := table{t, tieShare}
-	if p.saving {
-		key.tie = savingTie
-	}
+func (p *Policy) sizesOf(t *catalog.Type, tie float64) sizes {
+	key := table{t, tie}
 	if _, ok := p.tables[key]; !ok {
 		p.tables[key] = newSizes(t.Curve, key.tie)
 	}

@@ -131,6 +131,7 @@ func (p *Policy) retune(now time.Duration) {
 	usable := t.slack - p.transit()
 	p.capacity = 0
 	for _, g := range p.groups {
+		g.sizes = p.sizesOf(g.machineType, tieShare)
 		g.caution = float64(g.size()) / g.strength * (1 + 3*g.machineType.NoiseCV)
 		g.rate = g.slots() * g.sizes.within(match.Scale(usable, 1/g.caution)).rate
 		p.capacity += g.rate
@@ -142,12 +143,16 @@ func (p *Policy) retune(now time.Duration) {
 	t.busy = max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.
 	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
+	needed := p.needed(bunching)
 	for _, g := range p.groups {
+		if p.aim == match.FewestCalls || (p.aim == match.FewerCalls && needed < (1-savingTie)*p.capacity) {
+			g.sizes = p.sizesOf(g.machineType, savingTie)
+		}
 		g.retune(match.Scale(usable, 1/g.caution), bunching)
 	}
 	p.retuneRescues(usable)
 	if !p.options.NoMargin {
-		p.retuneMargin(now, bunching)
+		p.retuneMargin(now, needed)
 	}
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
