@@ -45,8 +45,9 @@ func (d *Dispatcher) allowance(spread, deadline time.Duration) time.Duration {
 func (w *worker) observeTrip(trip time.Duration) {
 	d, p := w.d, &w.path
 	p.trips.Observe(trip)
-	back := d.allowance(p.trips.Spread(), d.shortest)
-	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: back / 2, Back: back, Turn: d.pace.turn}
+	// The spread is of both ways together. A late call only idles the machine, so the result gets more of it.
+	spread := d.allowance(p.trips.Spread(), d.shortest)
+	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: spread / 2, Back: max(wakeUp, spread*3/4), Turn: d.pace.turn}
 	d.usualLink.Hop = min(p.trips.Baseline()/2, d.share(maxAllowance))
 }
 
