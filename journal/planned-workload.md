@@ -25,7 +25,7 @@ The planned workload follows the rated one by these rules. Each stops one kind o
 | More machines only after 6 s in which the rated mix stood, and fewer only after 60 s | a burst of huge queries rents machines that arrive after it |
 | A mix is multiplied up to the demand only if a tenth of the demand, in queries, is unlike the declared mix. Otherwise it counts at its own rate | the five-fold spend |
 | No lighter mix while the load is a tenth over the demand | a flood dilutes a real, heavier mix, and the machines for that go |
-| Undeclared traffic may cost at most 1.75 times as much for each product | ten queries a second of 10,000 products within 25 ms took $2.28 to $9.18. It is now $5.47 |
+| A few odd queries may make each product at most 1.75 times as dear, with an automatic demand too | ten queries a second of 10,000 products within 25 ms took $2.28 to $9.18. It is now $5.47 |
 
 ## What it costs
 

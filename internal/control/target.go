@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/catalog"
+	"larkspur/internal/control/observe"
 	"larkspur/internal/plan"
 )
 
@@ -66,6 +67,8 @@ func (s *situation) steady(p plan.Plan) plan.Plan {
 	switch demand := s.Settings.DemandQPS; {
 	case held.Price > s.Settings.Budget || s.starvesDeclared():
 		return p
+	case p.Short && s.Settings.Auto && s.Settings.Declared != nil:
+		return p // odd queries may leave both rated at 0, and the pool must follow the others' load all the same
 	case demand > 0 && !p.Short:
 		if held.Short || p.Price.USD() < (1-worthASwap)*held.Price.USD() || (p.Insurance.Covered && p.Insurance.Cost > 0) {
 			return p
@@ -79,7 +82,7 @@ func (s *situation) steady(p plan.Plan) plan.Plan {
 
 // starvesDeclared reports whether the machines that are held fall short of a declared workload that they must hold too.
 func (s *situation) starvesDeclared() bool {
-	if s.Settings.Declared == nil {
+	if s.Settings.Declared == nil || !s.Settings.keepsDeclared() {
 		return false
 	}
 	declared := *s
@@ -104,7 +107,7 @@ func (s *situation) held() plan.Plan {
 // ownSuffix makes the name of the type that stands for an operator's machines while planning. No file can hold it.
 const ownSuffix = "\x00own"
 
-// maxMarkup is how much dearer than the declared workload undeclared traffic may be for each product. A few queries that
+// maxMarkup is how much dearer than the declared workload a few odd queries may make each product. Queries that
 // are both huge and urgent need many idle machines, and any client can send them: ten a second once quadrupled the spend.
 // Rare huge queries with the usual deadline cost about 1.5 on a pool of 30 machines, and must be served.
 const maxMarkup = 1.75
@@ -112,7 +115,10 @@ const maxMarkup = 1.75
 func (s *situation) solve(lim limits) (plan.Plan, error) {
 	r, c := s.request(), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
-	r.Catalog, r.Declared, r.MaxMarkup = &c, s.Settings.Declared, maxMarkup
+	r.Catalog, r.Declared, r.MayShrink = &c, s.Settings.Declared, s.Settings.Auto
+	if r.Declared != nil && !observe.Widespread(r.Workload, r.Declared) {
+		r.MaxMarkup = maxMarkup
+	}
 	for i, t := range s.Settings.Catalog.Types {
 		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
 		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut || (lim.inTime && k.Slow), Speed: speed}

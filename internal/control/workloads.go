@@ -72,15 +72,15 @@ func (s *Settings) servable(w catalog.Workload, delay catalog.Delay) catalog.Wor
 }
 
 // forPlanning returns the situation with the planned workload in place of the rated one, so that nothing which chooses
-// machines sees a change of traffic that hasn't lasted. Its declared workload is set only if the pool must hold that
-// too, and its planned one only if the two differ.
+// machines sees a change of traffic that hasn't lasted. Its declared workload is set only if there is a demand and
+// the mix is another, and its planned one only if the mix or the path is.
 func (s *situation) forPlanning() *situation {
 	p, planned, declared := *s, s.Settings.PlannedWorkload(), s.Settings.DeclaredWorkload()
 	p.Settings.Workload, p.Settings.Planned, p.Settings.Declared = s.Settings.servable(*planned, planned.Delay), nil, nil
 	if w := &p.Settings.Workload; !s.Settings.feasible(w.ShortestDeadline(), w.Delay) {
 		w.Delay = declared.Delay // no pool helps while this lasts, so keep the one that will serve when it ends
 	}
-	if s.Settings.keepsDeclared() && !reflect.DeepEqual(p.Settings.Workload.Classes, declared.Classes) {
+	if s.Settings.DemandQPS > 0 && !reflect.DeepEqual(p.Settings.Workload.Classes, declared.Classes) {
 		p.Settings.Declared = declared
 	}
 	if w := p.Settings.Workload; w.Delay.Path != declared.Delay.Path || !reflect.DeepEqual(w.Classes, declared.Classes) {

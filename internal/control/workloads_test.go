@@ -272,3 +272,14 @@ func TestTheBudgetCanBeCutWhileTheDelayLeavesNoTime(t *testing.T) {
 	r.await("the cut", 10*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
 	r.expect(r.billed > 15*catalog.Dollar, "the cut left a pool of %d", r.billed)
 }
+
+func TestAFewUrgentLargeQueriesCannotMultiplyAnAutomaticPool(t *testing.T) {
+	t.Parallel()
+	s := settings(500, 1500)
+	s.Auto = true
+	r := loaded(t, s, 1400)
+	before := r.billed
+	r.odd = extra(12, 2000, 12*time.Millisecond) // a sixth more products
+	r.RunFor(25 * time.Second)
+	r.expect(r.billed > before && r.billed.USD() <= 1.25*maxMarkup*before.USD(), "the spend went from %d to %d", before, r.billed)
+}

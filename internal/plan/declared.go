@@ -7,12 +7,15 @@ import "larkspur/internal/catalog"
 func (r Request) solveForBoth() (Plan, error) {
 	declared := r
 	declared.Workload, declared.Declared, r.Declared, r.measured = r.Declared, nil, nil, true
+	if r.MayShrink {
+		declared.DemandQPS *= r.Workload.MeanSize() / declared.Workload.MeanSize()
+	}
 	base, err := Solve(declared)
 	if err != nil {
 		return Solve(r)
 	}
-	r.Budget = r.affordable(declared.Workload, base.Price)
-	if p, err := Solve(r); err == nil && Rating(declared, p.Pool) >= r.DemandQPS {
+	r.Budget = r.affordable(&declared, base.Price)
+	if p, err := Solve(r); err == nil && ((r.MayShrink && !p.Short) || Rating(declared, p.Pool) >= declared.DemandQPS) {
 		return p, nil
 	}
 	base.RatedQPS, base.LimitQPS = Rating(r, base.Pool), Limit(r.Catalog, r.Workload, base.Pool)
@@ -28,8 +31,8 @@ func (r Request) solveForBoth() (Plan, error) {
 }
 
 // affordable returns what may be spent on the request's workload, given the price of a pool for the declared one.
-func (r *Request) affordable(declared *catalog.Workload, price catalog.Money) catalog.Money {
-	before, ok := Floor(r.Catalog, declared, r.DemandQPS)
+func (r *Request) affordable(declared *Request, price catalog.Money) catalog.Money {
+	before, ok := Floor(r.Catalog, declared.Workload, declared.DemandQPS)
 	after, reachable := Floor(r.Catalog, r.Workload, r.DemandQPS)
 	if r.MaxMarkup == 0 || !ok || !reachable || before == 0 {
 		return r.Budget

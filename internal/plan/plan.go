@@ -78,6 +78,9 @@ type Request struct {
 	Workload *catalog.Workload
 	// Declared, if set, is a second workload for which the pool must be rated at the demand.
 	Declared *catalog.Workload
+	// MayShrink says that the demand counts work and not queries. The pool must then hold as many products of the declared
+	// workload, and only if it can't hold the other.
+	MayShrink bool
 	// MaxMarkup, if it and Declared are set, bounds the price: at that multiple of the declared workload's pool, grown in
 	// step with the work.
 	MaxMarkup float64

@@ -92,6 +92,11 @@ func (e *Evidence) wantedMix(load float64) catalog.Workload {
 	return wanted
 }
 
+// Widespread reports whether many of a mix's queries are unlike the declared one's, and not just an odd client's few.
+func Widespread(mix, declared *catalog.Workload) bool {
+	return expect(mix).unlike(expect(declared)) >= widespread
+}
+
 // covers reports whether a pool for one mix also suits another: by each deadline the other has no more products to
 // score, and its queries are no larger.
 func covers(mix, other *catalog.Workload) bool {
