@@ -48,3 +48,5 @@ which takes 4.8 s of CPU. Real processes, on a host that others were using; the 
 | **no warming, and a quarter of the cores for a controller** | 99.8, 99.4 and 98.4%; the last run had 99.1% before the restart |
 
 The quarter covers the same burst from a leader that plans for new traffic.
+Two later runs of the whole case had 99.6% and 95.6% in that second; in the worse one, other work on the host took seconds with no event
+down to 95.1%.
