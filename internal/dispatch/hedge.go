@@ -12,7 +12,7 @@ import (
 const (
 	// A call is overdue once its result is hedgeAfter of the deadline later than predicted. Even then it is left alone
 	// while its first query has more than hedgeWithin of its deadline left, since most stalls end by themselves.
-	hedgeAfter, hedgeWithin = 0.02, 0.3
+	hedgeAfter, hedgeWithin = 0.02, 0.25
 	// Hedges may add hedgeShare to the products that a cell scores, and it may save up for hedgeBurst of its work.
 	hedgeShare, hedgeBurst = 0.03, 30 * time.Millisecond
 )
