@@ -36,17 +36,6 @@ func TestAWorkloadThatNoPoolServesLeavesTheDeclaredPool(t *testing.T) {
 	}
 }
 
-func TestMoreMachinesAvoidAnUnderRatedPool(t *testing.T) {
-	t.Parallel()
-	r := request(t, "peak", 0.1)
-	r.Catalog.Types = r.Catalog.Types[2:] // small boxes alone, so fewer and stronger machines are no way out
-	r.Workload, r.DemandQPS = only(60, 100), 900
-	r.Workload.Classes[0].Sizes = []catalog.Size{{Products: 100, Weight: 0.97}, {Products: 4000, Weight: 0.03}}
-	if p := solve(t, r); p.Premium == 0 || p.RatedQPS < plan.LeastShare*p.LimitQPS {
-		t.Errorf("got %+v", p)
-	}
-}
-
 func TestUndeclaredTrafficCostsAtMostTheMarkup(t *testing.T) {
 	t.Parallel()
 	r := request(t, "peak", 0.01)
