@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -28,6 +29,8 @@ type gateway struct {
 	web  *http.Client
 	conn *grpc.ClientConn
 	rpc  pb.GRPCInferenceServiceClient
+
+	heard atomic.Int64 // when it last answered a probe
 
 	mu     sync.Mutex
 	stream *stream
@@ -80,15 +83,24 @@ func (l *load) addGateway(n *Node) {
 func (g *gateway) probe() {
 	ctx, cancel := context.WithTimeout(g.cluster.ctx, 2*Deadline)
 	defer cancel()
-	ready, _ := g.rpc.ServerReady(ctx, &pb.ServerReadyRequest{}) // an error means no
+	ready, err := g.rpc.ServerReady(ctx, &pb.ServerReadyRequest{})
+	if err == nil {
+		g.heard.Store(int64(g.cluster.now()))
+	}
 	g.healthy.Store(ready.GetReady())
 }
 
-// pick returns a healthy gateway other than the one named, or any if there is none.
+// deadAfter is how long a balancer keeps a gateway that answers no probe. It is longer than a graceful restart.
+const deadAfter = 2 * time.Second
+
+// pick returns a healthy gateway other than the one named. Failing that it returns one that isn't dead, or any.
 func (l *load) pick(except string, r *rand.Rand) *gateway {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	choices := slices.DeleteFunc(slices.Clone(l.gateways), func(g *gateway) bool { return !g.healthy.Load() || g.Name == except })
+	if len(choices) == 0 {
+		choices = slices.DeleteFunc(slices.Clone(l.gateways), func(g *gateway) bool { return l.cluster.now()-time.Duration(g.heard.Load()) > deadAfter })
+	}
 	if len(choices) == 0 {
 		choices = l.gateways
 	}
