@@ -12,30 +12,26 @@ const (
 	admitShare        = 0.85
 	bunchingTolerance = 2.5
 	mostTolerance     = 0.3
-	// Each admitted query that has to be dropped takes distrust off the bound, and each admission gives a little back.
-	// The two balance where dropShare of the admitted are dropped.
-	distrust, dropShare, leastTrust = 0.05, 0.0015, 0.2
-	// Drops count mostDrops at a time, and then one for each admitsPerDrop. One stall of 250 ms otherwise took a small cell
-	// to leastTrust, and cost it a sixth of its goodput for as long as the overload lasted.
-	mostDrops, admitsPerDrop = 2, 64
+	// Dropping admitted queries takes distrust off the bound, but at most twice in a deadline, so that the hundreds
+	// which one stall costs count as a few. Each admission gives a little back: they balance at dropShare cuts for each.
+	distrust, dropShare, leastTrust = 0.05, 0.0005, 0.2
 )
 
 // admission bounds the backlog. The longer a query waits, the shorter and so the less efficient its call must be.
 // Once that loss exceeds the spare capacity the backlog can only grow, so the bound is set where the two meet.
 type admission struct {
 	tolerance float64 // the share of its rate that a call may lose
-	promised  float64 // the tolerance under which the queries that wait now may have been admitted
 	room      float64 // for a typical query
 	// A query with at least the nearlyUsual time has room behind plenty.
 	nearlyUsual time.Duration
 	plenty      float64
-	trust       float64 // the share of the bound that is used, since an estimate can't suit every pool
-	drops       float64 // those that have counted lately
+	trust       float64       // the share of the bound that is used, since an estimate can't suit every pool
+	cutAt       time.Duration // when trust was last lowered
 }
 
-func (a *admission) dropped(queries int) {
-	for ; queries > 0 && a.drops+1 <= mostDrops; queries-- {
-		a.trust, a.drops = max(leastTrust, a.trust*(1-distrust)), a.drops+1
+func (a *admission) noteDrop(now, deadline time.Duration) {
+	if now >= a.cutAt+deadline/2 {
+		a.trust, a.cutAt = max(leastTrust, a.trust*(1-distrust)), now
 	}
 }
 
@@ -70,10 +66,9 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
-	p.admission.promised = max(p.admission.tolerance, p.admission.promised*math.Exp(-since.Seconds()/(lastingDeadlines*p.traffic.slack.Seconds())))
-	if spare > 0 {
+	if p.traffic.steady < p.capacity*(1-burstCost*min(bunching, mostTolerance)) {
 		// Admissions alone restore it too slowly in a small cell, where one stall would cost a minute of refusals.
-		p.admission.trust = min(1, p.admission.trust+spare*distrust*since.Seconds()/p.traffic.slack.Seconds())
+		p.admission.trust = min(1, p.admission.trust+distrust*since.Seconds()/p.traffic.slack.Seconds())
 	}
 	p.admission.room = p.room(usable)
 	p.admission.nearlyUsual = usable - usable/16
@@ -81,30 +76,22 @@ func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 }
 
 // outOfReach reports whether the machines can't score that many products by a deadline, even if each slot is busy from
-// the moment that it frees. In a small cell one query may need more than that. An overload leaves no credit and no luck
-// to count on, so then only admitShare of the lasting rate counts, and one more call is allowed for.
+// the moment that it frees. In a small cell one query may need more than that.
 func (p *Policy) outOfReach(now, deadline time.Duration, products int) bool {
 	first, last := now+p.link.Hop, deadline-p.link.Hop-p.link.Back
 	if len(p.groups) == 0 || last-first < p.shortest {
 		return false // machines may yet come, or else the deadline is at fault and not the load
 	}
-	left, overloaded := float64(products), p.traffic.steady > p.capacity
-	if overloaded {
-		last -= p.shortest
-	}
+	left := float64(products)
 	for _, g := range p.groups {
-		counted := 1.0
-		if overloaded {
-			counted = admitShare * g.machineType.SustainedShare()
-		}
 		if !g.few() {
-			left -= counted * g.scores(last-first, g.caution) * float64(g.size()*g.machineType.Slots)
+			left -= p.reach(g, last-first, g.caution) * float64(g.size()*g.machineType.Slots)
 			continue
 		}
 		for s := range g.all {
 			p.frees = s.AppendFrees(p.frees[:0], first)
 			for _, at := range p.frees {
-				if left -= counted * g.scores(last-at, s.Caution()); left <= 0 {
+				if left -= p.reach(g, last-at, s.Caution()); left <= 0 {
 					return false
 				}
 			}
@@ -113,10 +100,15 @@ func (p *Policy) outOfReach(now, deadline time.Duration, products int) bool {
 	return left > 0
 }
 
-// scores returns how many products one slot can score in that time.
-func (g *group) scores(d time.Duration, caution float64) float64 {
-	d = match.Scale(d, 1/caution)
-	return d.Seconds() * g.sizes.within(min(d, g.longest)).rate
+// reach returns how many products one of a group's slots can score in that time. Until queries are dropped it is the most
+// that may happen, since a refusal is a miss too. An overloaded cell has no credit and no luck to count on, and needs one more call.
+func (p *Policy) reach(g *group, d time.Duration, caution float64) float64 {
+	rate := p.admission.trust * g.sizes.within(min(g.longest, match.Scale(d, 1/caution))).rate
+	if p.traffic.steady <= p.capacity {
+		return rate * d.Seconds() / min(1, caution)
+	}
+	d = max(0, match.Scale(d, 1/caution)-g.sizes.quickest())
+	return rate * d.Seconds() * admitShare * g.machineType.SustainedShare()
 }
 
 // Admit implements match.Policy. A query's own size plays no part, or large ones would bear all the refusals,
@@ -144,7 +136,6 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		return false
 	}
 	p.admission.trust = min(1, p.admission.trust*(1+distrust*dropShare))
-	p.admission.drops = max(0, p.admission.drops-1.0/admitsPerDrop)
 	p.queue.insert(index, now, match.Part{Query: q, Count: q.Size})
 	return true
 }

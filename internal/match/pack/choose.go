@@ -62,9 +62,7 @@ func (p *Policy) choose(now time.Duration, s *slot, reserved int) choice {
 	}
 	if until := entries[index].queued + p.patience(&entries[index]); now < until && !p.options.NoMerge {
 		full := int(fullShare * float64(min(s.group.want, s.fitBy(entries[len(entries)-1].deadline).size)))
-		// There may be enough products, and yet too few of them with time for a long call.
-		short := min(size, products) < full && best.rate < (1-snugShare)*s.group.fullRate()
-		if spare := p.queue.products - reserved - (s.calls-1)*s.group.want; spare < full || (short && spare < 2*full) {
+		if spare := p.queue.products - reserved - (s.calls-1)*s.group.want; spare < full {
 			return choice{retry: until, gathering: true}
 		}
 	}
@@ -112,7 +110,7 @@ func (p *Policy) uncovered(now time.Duration, s *slot, index int, best *fit) int
 	}
 	// A short call takes time from the queries behind it. With a backlog, saving one that way would lose several.
 	// That doesn't go for an urgent class, whose calls are short however fresh it is.
-	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.promised)
+	worth := best.rate * min(1, 2*p.Pressure()) * (1 - rescueLoss - 1.5*p.admission.tolerance)
 	ahead := 0
 	for i := range index {
 		e := &p.queue.entries[i]

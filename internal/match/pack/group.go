@@ -15,9 +15,6 @@ func turnSlack(l *match.Link) time.Duration {
 	return max(usualTurn, l.Turn) + lateness
 }
 
-// warmCredit is the share of its credit down to which a machine is preferred to idle ones. The rest is kept for bursts.
-const warmCredit = 0.4
-
 // seat is a machine's place in its group.
 type seat struct {
 	*match.Machine
@@ -33,19 +30,18 @@ type seat struct {
 type group struct {
 	machineType *catalog.Type
 	sizes       sizes
-	// warm machines are busy, and have the credit to go straight on. cold holds the rest.
+	// warm machines are busy, and need no rest before their next call. cold holds the rest.
 	warm, cold seats
 	strength   float64 // summed
 
 	// These follow the traffic; see retune.
-	caution   float64       // of a typical machine
-	usable    time.Duration // the longest call that a typical query has time for, in the profile's time
-	longest   time.Duration // the longest call worth running at this load, in the profile's time
-	want      int           // the size of a full call
-	overhead  float64       // the products that one more call costs
-	rate      float64       // of the whole group, in products a second
-	linger    time.Duration // of a result, if its slots run as gangs
-	unhurried bool          // the shortest deadline has time for a full call behind one that runs late
+	caution  float64       // of a typical machine
+	usable   time.Duration // the longest call that a typical query has time for, in the profile's time
+	longest  time.Duration // the longest call worth running at this load, in the profile's time
+	want     int           // the size of a full call
+	overhead float64       // the products that one more call costs
+	rate     float64       // of the whole group, in products a second
+	linger   time.Duration // of a result, if its slots run as gangs
 
 	// These are set only for a workload with tiers; see retuneExpress.
 	express    []express
@@ -105,7 +101,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
-	case busy && s.Credit() > warmCredit:
+	case busy:
 		s.place(&g.warm, ready)
 	default:
 		s.place(&g.cold, ready)
@@ -118,11 +114,8 @@ func mostDoubt(l *match.Link) time.Duration {
 	return 4 * (2*l.Hop + max(l.Out, match.UsualJitter) + turnSlack(l))
 }
 
-// doubt is how much later than predicted the machine's slot may free, if that matters to its next call.
+// doubt is how much later than predicted the machine's slot may free.
 func (s *seat) doubt(now time.Duration) time.Duration {
-	if s.group.unhurried {
-		return 0
-	}
 	uncertain := s.FreeAt(now) - now
 	if s.group.urgentCall > 0 {
 		// A long call stays in doubt up to its end, or short ones would pile up behind it while it overruns.

@@ -157,13 +157,12 @@ func (p *Policy) retune(now time.Duration) {
 	fixedCost := time.Duration(0)
 	for _, g := range p.groups {
 		g.measureFullCall()
-		g.unhurried = match.Scale(g.fullCall(), g.caution+3*g.machineType.NoiseCV) < t.urgency.shortest()-p.transit()
 		if p.options.gangs() {
 			g.regang(usable, t)
 		}
 		fixedCost = max(fixedCost, match.Scale(time.Second, g.overhead/max(1, g.fullRate())))
 	}
-	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)*(quietFloor+(1-quietFloor)*t.busy)), max(leastPatience, fixedCost))
+	t.patience = min(match.Scale(t.slack, patienceShare*min(1, load)), max(leastPatience, fixedCost))
 	// Credit that isn't spent now can be spent later, so types with credit choose last. Among the others, the type
 	// that loses most on a small call chooses first.
 	slices.SortStableFunc(p.groups, func(a, b *group) int {
