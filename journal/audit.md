@@ -67,6 +67,25 @@ It can't see that a disk was synced. All of it is on one host, without TLS for c
 
 ## The latest run
 
+Seed 7741, eight cases at a time on a busy, shared 32-core machine, 7.4 minutes in two parts: 23 cases at `a9d2778`, and 45 at `9e29df9`.
+**It failed: 13 violations in two cases, 3 void answers and 5,074 edges. No ID had a second response, no score was wrong, and promises 3 and 4 held.**
+
+- `stutter-lasts`: a dispatcher that ran for 10 ms in every 100 gave its machines away, took them back 10 s later while it still stuttered, and
+  kept them for 6 s. 70% were in time in that window, and 92% in a second run at `577a229`.
+- `zone-killed`: the audit's own balancer sent queries to a dead gateway. With that mended, the case passed.
+- The void answers came 502 to 514 ms after they were sent, against a limit of 500, just as a dispatcher was cut off.
+
+In that second run, on a busier host, the first second of such a stutter also broke promise 1 in three cases: 35 late answers to stock clients, and 28 queries that the
+Go client ended itself. Side by side on one host, `54b0cdd` had 169 such late answers and 53 such outcomes, and `ea6c255` 21 and none.
+
+Earlier runs found these, which were then changed in the product:
+
+| case | clause | what happened |
+| --- | --- | --- |
+| seven, without a fault | `1.connection` | Gateways closed idle REST connections after 1.25 s, under clients that were just reusing them |
+| `dispatcher-alone` | `1.answered` | After a pause of 3 s, the backlog on new connections was worked on, and made 1,440 later answers late |
+| `stutter-then-restart` | `2.queries` | No gateway was ready during a graceful restart, as the other had stalled some seconds before |
+
 ### The cases find what they are for
 
 Six of them were also played against release `ea6c255`, with the rig fitted to its flags and files (seed 303).
@@ -216,4 +235,6 @@ From reading the changes since `77fe3c6`:
   The second check found that the failure had been right.
 - It looked at the budget only 100 ms before and after a rent, and so missed one that was in force for 50 ms between.
 - It found workers by the spec in their arguments, which a replacement lacks, so for a time none could be harmed.
+- Three things were changed after a case had failed. The balancer now drops a gateway that has been dead for 2 s. A connection counts as cut until TCP has
+  tried again. `model-slow` compares the rating with that just before the slowdown, since the audit's own server ran at 80% of its profile, and that server is a tenth quicker.
 - Eleven cases in one session got one share of a busy host between them, and waited for a core for a third of the time. Each now has a session.
