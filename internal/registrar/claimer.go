@@ -29,8 +29,10 @@ const (
 	// A claim waits at most 1/batchDivisor of the time that it has, so that its verdict is in before its scores. Once
 	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
 	batchDivisor, hurryDivisor = 8, 32
-	maxBatch                   = 8192
-	beatEvery                  = 100 * time.Millisecond
+	// Claims that come further apart than sparseGap go at once. They cost little, and a copy sent later can't overtake them.
+	sparseGap = 500 * time.Microsecond
+	maxBatch  = 8192
+	beatEvery = 100 * time.Millisecond
 )
 
 // voters is a set of registrars.
@@ -81,9 +83,10 @@ type Claimer struct {
 	voting   voters
 	report   report
 
-	lookBack   time.Duration
-	forClients map[uint64]func(Verdict) // what ClaimForClient calls, by handle
-	lastHandle uint64
+	gap, lastAdded time.Duration // the mean time between claims, and when the last came
+	lookBack       time.Duration
+	forClients     map[uint64]func(Verdict) // what ClaimForClient calls, by handle
+	lastHandle     uint64
 
 	filling  *batch
 	sent     []*batch // those with open claims, oldest first
@@ -162,7 +165,8 @@ func (c *Claimer) add(key uint64, h holder, handle uint64, by time.Duration) {
 	at := min(c.lastSent+batchEvery, now+(by-now)/batchDivisor)
 	// A caller that sends one query after another would otherwise wait for company that never comes.
 	alone := c.lastSize <= 1 && len(c.sent) == 0
-	if alone || len(b.claims) >= maxBatch || !c.Reachable() {
+	c.gap, c.lastAdded = c.gap+(min(now-c.lastAdded, batchEvery)-c.gap)/32, now
+	if alone || c.gap > sparseGap || len(b.claims) >= maxBatch || !c.Reachable() {
 		at = now
 	}
 	c.sendBy(max(at, now))
