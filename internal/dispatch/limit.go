@@ -18,6 +18,8 @@ const (
 	// no host has been busy for busyMemory. A stall delays a few of a machine's trips, and a busy host most of them. So hosts
 	// count as busy if busyShare of the results come from machines whose median trip queues for busyQueueing of the deadline.
 	stallingJitter, busyShare, busyQueueing, busyMemory = 0.07, 0.05, 0.0125, 10 * time.Second
+	// They must be so for busyFor, since one long stall lifts the medians too, until the samples after it replace its own.
+	busyFor = 500 * time.Millisecond
 	// minTurns is how many turns with results a review needs to tell anything.
 	minTurns = 3
 	// minWorking machines always stay at work. Fewer can't be what congests a host, and may not finish a large query in time.
@@ -33,6 +35,7 @@ type callLimit struct {
 	limit.Limit
 	aim       match.Aim
 	busy      float64 // the share of recent results
+	calmAt    time.Duration
 	busyUntil time.Duration
 	skipped   bool // the last review had too few turns
 	// One stall delays hundreds of results, but only one turn. So each turn is one sample: the mean of its results' excess.
@@ -82,7 +85,9 @@ func (d *Dispatcher) reviewLimit(now time.Duration) {
 		}
 	}
 	l.turns, l.queries, l.missed, l.skipped = l.turns[:0], 0, 0, false
-	if l.busy > busyShare {
+	if l.busy <= busyShare {
+		l.calmAt = now
+	} else if now-l.calmAt >= busyFor {
 		l.busyUntil = now + busyMemory
 	}
 	switch {
