@@ -45,6 +45,7 @@ type traffic struct {
 	longest      time.Duration // of the workload's deadlines
 	horizon      time.Duration // over which the load is judged
 	busy         float64       // from 0 in a quiet cell to 1
+	watched      time.Duration // how long the traffic has come without a pause
 	jittery      bool
 	rushUntil    time.Duration
 	patience     time.Duration
@@ -110,7 +111,11 @@ func (t *traffic) fold(now time.Duration) {
 	chance := stepSigmas * math.Sqrt(t.spread*t.size*max(t.products, t.size))
 	t.lasting = max((t.products-chance)/span.Seconds(), min(t.lasting, (t.products+chance)/span.Seconds()))
 	// The slow average follows a smaller step only for as long as that lasts, as when another cell is frozen for a moment.
-	t.slow += (t.products/span.Seconds() - t.slow) * float64(span) / float64(span+steadyDeadlines*t.horizon)
+	// At first it is the mean of all that it has seen, or it would be too low for seconds, and buy margin that isn't spare.
+	t.slow += (t.products/span.Seconds() - t.slow) * float64(span) / float64(span+min(t.watched, steadyDeadlines*t.horizon))
+	if t.watched += span; span > lastingDeadlines*t.horizon {
+		t.watched = 0 // a pause says nothing of the load that follows it
+	}
 	t.slow = max(t.inflow*(1-largeStep), min(t.slow, t.inflow*(1+largeStep)))
 	chance = stepSigmas * math.Sqrt(t.spread*t.size*t.inflow/(2*t.horizon.Seconds()))
 	t.steady = max(t.slow, t.inflow-chance)
