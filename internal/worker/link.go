@@ -107,8 +107,13 @@ func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connecti
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	now := l.w.env.Now()
-	if l.heard = now; kind == wire.KindPark {
-		l.heard += wire.ParkedBeatEvery // its silence counts from then
+	switch kind {
+	case wire.KindPark:
+		l.heard = now + wire.ParkedBeatEvery // its silence counts from then
+	case wire.KindBeat, wire.KindCall:
+		l.heard = now
+	default:
+		l.heard = max(l.heard, now) // other frames don't bring a parked machine's next beat forward
 	}
 	if l.extended = 0; l.silent {
 		l.silent = false
