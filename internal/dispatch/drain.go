@@ -26,8 +26,12 @@ func (d *Dispatcher) drain(names []string) {
 func (d *Dispatcher) reviewWaiting(now time.Duration) {
 	s := &d.standing
 	if retired := s.lastRetired; s.serving == 0 && d.queries.open > 0 {
-		s.lastRetired = false
 		ready := d.relayReady(now)
+		if !ready && d.relay.connecting(now) {
+			s.emptied = true // so the next turn looks again
+			return
+		}
+		s.lastRetired = false
 		for _, q := range d.waiting() {
 			if ready {
 				q.passOn(&q.rows)
@@ -38,10 +42,14 @@ func (d *Dispatcher) reviewWaiting(now time.Duration) {
 	}
 }
 
-// waiting returns the queries that still need a machine. Those that are wholly in calls will get their scores.
+// waiting returns the queries that still need a machine. Those that are wholly in calls will get their scores,
+// unless the machine is silent.
 func (d *Dispatcher) waiting() (queries []*query) {
 	inCalls := map[*query]int{}
 	for _, w := range d.workers {
+		if len(w.calls) == 0 || d.env.Now() >= w.silentAt() {
+			continue
+		}
 		for _, c := range w.calls {
 			for _, p := range c.parts {
 				inCalls[owner(p)] += p.Count

@@ -15,6 +15,7 @@ const relayFor = 30 * time.Second
 // As in a gateway, the ID is claimed here, and a router does the rest.
 type relay struct {
 	router *route.Router // nil until it is needed, which is seldom
+	opened time.Duration
 	used   time.Duration
 }
 
@@ -22,9 +23,15 @@ type relay struct {
 func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	if r.used = now; r.router == nil {
-		r.router = route.New(d.env, route.Options{Seeds: []string{d.addr}, Done: d.passedBack})
+		r.router = route.New(d.env, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
+		r.opened = now
 	}
 	return r.router.Ready()
+}
+
+// connecting reports whether the relay is too new to have heard from every cell.
+func (r *relay) connecting(now time.Duration) bool {
+	return now < r.opened+reviewEvery && r.router.Live() < max(1, len(r.router.Roster().Dispatchers))
 }
 
 // passOn sends a query to another cell. The relay must be ready.

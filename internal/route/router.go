@@ -33,6 +33,8 @@ type Options struct {
 	// ByID sends each query to a home chosen by a weighted hash of its key. That loads cells less evenly and batches
 	// less than the default, and is kept to be measured against it.
 	ByID bool
+	// Except names a dispatcher that gets no share of the queries.
+	Except string
 }
 
 // Query is one query to send.

@@ -43,7 +43,7 @@ func (s *spreader) reweigh(links []*link) {
 	s.credit()
 	// In an outage of the registrars every dispatcher is as good as any other, since generated IDs need none.
 	s.registrars = slices.ContainsFunc(links, func(l *link) bool { return l.willing() && !l.noRegistrars })
-	fit := func(l *link) bool { return l.usable() && (!l.noRegistrars || !s.registrars) }
+	fit := func(l *link) bool { return l.usable() && !l.excepted() && (!l.noRegistrars || !s.registrars) }
 	total, usable := 0.0, 0
 	for _, l := range links {
 		if fit(l) {
@@ -78,6 +78,8 @@ func (s *spreader) reweigh(links []*link) {
 		s.run = nil
 	}
 }
+
+func (l *link) excepted() bool { return l.name != "" && l.name == l.router.opts.Except }
 
 // credit charges the run's products so far to its dispatcher, and credits each one with its share of them.
 func (s *spreader) credit() {
