@@ -184,7 +184,7 @@ func (c *call) deliver(now time.Duration, model *wire.Model, scores []byte) erro
 func (w *worker) unscored(now time.Duration, c *call, r *wire.Result) {
 	if r.End == wire.Rejected {
 		if len(c.parts) == 0 {
-			w.d.sample.rows.Count = 0 // a rejected probe measures nothing, so the next query must replace it
+			w.d.sample.renewAt = 0 // a rejected probe measures nothing, so the next query must replace it
 		}
 		w.isolate(now, c.parts, r.Body)
 		return

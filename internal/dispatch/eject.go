@@ -42,7 +42,8 @@ func (w *worker) judge(now time.Duration, probe, failed bool, excess time.Durati
 	}
 	late := excess > d.share(badTrip)+2*d.usualExcess
 	d.usualExcess += (max(0, min(excess, d.share(2*badTrip))) - d.usualExcess) / usualResults
-	useless := m.Quickest()+2*w.path.link.Hop > d.longest
+	// A type whose profile fits none of the assumed deadlines may still fit the real ones.
+	useless := m.Quickest()+2*w.path.link.Hop > d.longest && 2*m.Type.Curve.Quickest().Time < d.longest
 	switch {
 	case !e.Ejected():
 		bad := e.Note(failed || (late && !probe))
@@ -52,6 +53,8 @@ func (w *worker) judge(now time.Duration, probe, failed bool, excess time.Durati
 			w.eject(now, slowPath)
 		}
 	case !probe: // it was sent before the ejection
+	case failed && !d.sample.proven() && d.standing.serving == 0 && e.FailedProbes()+1 >= futileProbes:
+		w.readmit(now) // the sample may be what fails, and a cell without machines gets no query to replace it
 	case failed || useless || (m.Sick() && e.fault == unfit && d.ejected <= d.maxEjected()):
 		w.eject(now, unfit)
 	case late && e.FailedProbes()+1 < futileProbes:
@@ -95,11 +98,13 @@ func (w *worker) probeDue(now time.Duration) bool {
 	return w.serving && w.machine.Suspect() && now-w.probedAt >= max(wire.BeatEvery, min(w.probedAt-w.calledAt, machineRule.Max))
 }
 
-// sample is what probes are made of. It is from a query that was scored, or until there is one, from the first to come.
+// sample is what probes are made of. It is from a query that was scored, or until there is one, from the latest to come.
 type sample struct {
 	rows    wire.Rows
-	renewAt time.Duration
+	renewAt time.Duration // 0 unless a model has scored it
 }
+
+func (s *sample) proven() bool { return s.renewAt != 0 }
 
 func (s *sample) take(renewAt time.Duration, rows *wire.Rows) {
 	kept := s.rows.Data[:0]

@@ -80,7 +80,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted = in.ModelVersion
-	if d.sample.rows.Count == 0 {
+	if !d.sample.proven() {
 		d.sample.take(0, &in.Rows)
 	}
 	q.trace.begin(in.Key, now-due)
