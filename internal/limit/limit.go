@@ -23,7 +23,7 @@ const (
 	minCut, maxCut = 0.5, 0.9
 	// clearDelay leaves a band in which the limit barely moves, or it would be past the ceiling half of the time.
 	clearDelay = 0.6
-	// From minStep it takes 18 reviews to get back from the lowest limit, and after a first spell 7.
+	// From minStep it takes 18 reviews to get back from the lowest limit, and after a first spell 10.
 	// No step is over maxRise, so that passing the ceiling does little harm.
 	minStep, maxStep, maxRise = 0.004, 1, 0.1
 	// A cut costs a few percent of the queries itself, so it isn't made to save fewer than minMissed.

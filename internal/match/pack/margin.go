@@ -26,9 +26,9 @@ const (
 	jitteryShare, jitteryLoss = 0.1, 0.05
 	// drainDeadlines is the drain time, in deadlines.
 	drainDeadlines = 16
-	// A rush is a sudden rise of the load by rushShare, or a backlog of that share of a deadline's work, as after a long
+	// A rush is a sudden rise of the load to rushRise times, or a backlog of rushShare of a deadline's work, as after a long
 	// stall. The hosts then have least time to spare, so for one deadline the cell buys no margin.
-	rushShare = 0.5
+	rushRise, rushShare = 3, 0.5
 )
 
 // needed returns the products a second that the cell must stay able to score.
@@ -42,7 +42,7 @@ func (p *Policy) needed(bunching float64) float64 {
 // retuneMargin shortens each type's calls as far as the spare capacity allows.
 func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	t := &p.traffic
-	if t.lasting > (1+rushShare)*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
+	if t.lasting > rushRise*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
 		t.rushUntil = now + t.horizon
 	}
 	if now < t.rushUntil && t.busy > 0 {
