@@ -116,7 +116,7 @@ func (p *Policy) reach(g *group, d time.Duration, caution float64) float64 {
 func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.traffic.note(q.Size, q.Deadline-now)
 	// Otherwise Match retunes, once all that has arrived is counted. After a stall the first query would show a lull.
-	if p.retuneAt == unscheduled || p.traffic.surging(now-p.retuneAt, p.capacity) {
+	if p.retuneAt == unscheduled || p.traffic.surging(now, p.retuneAt, p.capacity) {
 		p.retune(now)
 	}
 	p.noteArrival(now, q.Size)

@@ -13,7 +13,7 @@ import (
 const (
 	retuneEvery = 10 * time.Millisecond
 	// A cell is quiet up to quietLoad of its capacity, and busy from busyLoad on.
-	quietLoad, busyLoad = 0.4, 0.9
+	quietLoad, busyLoad = 0.52, 0.94
 	// patienceShare is the most of its time that a query waits for a call to fill.
 	// Nor does it wait longer than the fixed cost that a fuller call would save, or leastPatience, which saves wake-ups.
 	patienceShare, leastPatience      = 0.12, time.Millisecond
@@ -88,12 +88,12 @@ func (t *traffic) note(size int, slack time.Duration) {
 
 // surging reports whether so much has arrived since the last fold that the next shouldn't wait for its time. A step to
 // six times the capacity would otherwise fill the queue unseen, with more than can be served. A quiet cell looks
-// sooner, since its short calls would be three times too many for a full load. What usually arrives in the time by which
+// sooner if its load has doubled, since its short calls would be three times too many for a full load. What usually arrives in the time by which
 // the fold is overdue, as after a stall, is no surge.
-func (t *traffic) surging(overdue time.Duration, capacity float64) bool {
-	work, unexpected := capacity*t.horizon.Seconds(), t.products-t.lasting*max(0, overdue).Seconds()
-	return unexpected > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
-		(t.busy < 1 && unexpected > max(quietSurge*work, quietSurgeQueries*t.spread*t.size))
+func (t *traffic) surging(now, due time.Duration, capacity float64) bool {
+	work := capacity * t.horizon.Seconds()
+	return t.products-t.lasting*max(0, now-due).Seconds() > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
+		(t.busy < 1 && t.products-t.lasting*(now-t.since).Seconds() > max(quietSurge*work, quietSurgeQueries*t.spread*t.size, t.products/2))
 }
 
 func (t *traffic) fold(now time.Duration) {
@@ -127,7 +127,7 @@ func (p *Policy) retune(now time.Duration) {
 	t := &p.traffic
 	// Queries are read in lumps, so a short span gives a rate only if it holds a surge.
 	since := max(0, now-t.since)
-	if since >= retuneEvery/2 || (since > 0 && t.surging(0, p.capacity)) {
+	if since >= retuneEvery/2 || (since > 0 && t.surging(now, now, p.capacity)) {
 		t.fold(now)
 	} else {
 		since = 0
