@@ -78,6 +78,9 @@ Seed 7741, eight cases at a time on a busy, shared 32-core machine, 7.4 minutes 
 In that second run, on a busier host, the first second of such a stutter also broke promise 1 in three cases: 35 late answers to stock clients, and 28 queries that the
 Go client ended itself. Side by side on one host, `54b0cdd` had 169 such late answers and 53 such outcomes, and `ea6c255` 21 and none.
 
+Eight cases ran again at `b9d3218`, on a starved host. `stutter-lasts` had every query in time where promised. The first seconds of a stutter still broke
+promise 1, with 303 late answers and 198 local outcomes, and one client had 98.8% in `stutter-then-restart`. 414 more late answers were void, 30 of them in `dispatcher-alone`.
+
 Earlier runs found these, which were then changed in the product:
 
 | case | clause | what happened |
