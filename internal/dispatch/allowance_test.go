@@ -10,7 +10,7 @@ import (
 const usualDeadline = 60 * time.Millisecond
 
 func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
-	const recurring = 8 * time.Millisecond
+	const recurring = 6 * time.Millisecond
 	c, now := &client{d: &Dispatcher{shortest: usualDeadline}}, time.Duration(0)
 	ping := func(times int, late time.Duration) time.Duration {
 		for range times {
@@ -29,7 +29,7 @@ func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
 			t.Fatalf("%d pings after one stall the margin is %v", i, got)
 		}
 	}
-	if got := ping(10, recurring); got != recurring {
+	if got := ping(10, recurring); got != 2*recurring {
 		t.Errorf("delays of %v got a margin of %v", recurring, got)
 	}
 	if got := ping(10, time.Second); got != usualDeadline/4 {

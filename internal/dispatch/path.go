@@ -74,9 +74,9 @@ func (c *client) timePing(now, late time.Duration) {
 	c.pinged = now
 }
 
-// margin is how long before its deadline a reply must leave.
+// margin is how long before its deadline a reply must leave. It is generous, since nothing can hedge a late reply.
 func (c *client) margin(deadline time.Duration) time.Duration {
-	return c.hop + c.d.allowance(c.pings.Spread(), deadline)
+	return c.hop + max(wakeUp, min(2*c.pings.Spread(), match.Scale(deadline, maxAllowance)))
 }
 
 // measuredDelay sums up the paths for the controllers. Medians keep one far client or machine from setting it.

@@ -4,7 +4,7 @@
 // is wasted. The limit is a share of the usual number of calls. At each review it moves by the queueing delay, given as
 // a multiple of the most that is tolerated:
 //
-//	congested  over 1, and queries are being missed:    share × max(minCut, maxCut ÷ delay, 1 − 2 × missed); once in a spell, step ÷ 16
+//	congested  over 1 for a while, with queries missed:   share × max(minCut, maxCut ÷ delay, 1 − 2 × missed); once in a spell, step ÷ 16
 //	clear      under clearDelay, or nothing is missed:  share + step; step × 1.25
 //	otherwise  share + minStep
 //
@@ -21,6 +21,9 @@ const (
 	MinShare = 0.05
 	// One review cuts by a tenth to a half, since its effect shows only in the next.
 	minCut, maxCut = 0.5, 0.9
+	// Hosts that merely stall have a congested review now and then, and a cut cures nothing there. So the first cut takes
+	// two reviews of a long delay or eight of a short one, and later cuts a sixth of that.
+	minEvidence, maxEvidence, firstCutEvidence, laterCutEvidence = 0.4, 1.5, 3, 0.5
 	// clearDelay leaves a band in which the limit barely moves, or it would be past the ceiling half of the time.
 	clearDelay = 0.6
 	// From minStep it takes 18 reviews to get back from the lowest limit, and after a first spell 10.
@@ -37,6 +40,7 @@ type Limit struct {
 	cut      float64 // 1 less the share
 	caution  float64 // maxStep less the step
 	fellFrom float64 // the share at the start of this spell, or 0
+	evidence float64 // the delay over 1, summed over the congested reviews in a row
 	stuck    int     // reviews at the lowest limit
 }
 
@@ -47,6 +51,9 @@ func (l *Limit) Share() float64 { return 1 - l.cut }
 // cell can work with. It reports whether the delay has proved to be the path's own.
 func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 	floor, step := max(floor, MinShare), maxStep-l.caution
+	if l.evidence += max(minEvidence, min(delay-1, maxEvidence)); delay <= 1 || missed <= minMissed {
+		l.evidence = 0
+	}
 	switch {
 	case delay < clearDelay || missed <= minMissed:
 		share := max(l.Share()+min(step, maxRise), math.Sqrt(l.Share()*l.fellFrom))
@@ -56,7 +63,7 @@ func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 			*l = Limit{}
 			return true
 		}
-	case delay > 1:
+	case l.evidence >= firstCutEvidence || (l.cut > 0 && l.evidence >= laterCutEvidence):
 		if l.fellFrom == 0 {
 			l.fellFrom, l.caution = l.Share(), maxStep-max(minStep, step/16)
 		}

@@ -91,7 +91,11 @@ func TestNoSteadyInputHoldsTheLimitDown(t *testing.T) {
 
 func TestAFirstSpellIsOverWithinASecond(t *testing.T) {
 	const second = 10 // reviews
-	for spell := 1; spell < futileReviews; spell++ {
+	var once Limit
+	if once.Review(50, 1, 0); once.Share() != 1 {
+		t.Errorf("one bad review cut the share to %v", once.Share())
+	}
+	for spell := 2; spell < futileReviews; spell++ {
 		var l Limit
 		for range spell {
 			l.Review(50, 1, 0)

@@ -145,7 +145,8 @@ func (p *Policy) retune(now time.Duration) {
 	p.retuneAt = now + max(retuneEvery, t.horizon/4)
 	// A backlog counts as load, so that a sudden rise is met before the average shows it.
 	load := (max(t.inflow, t.lasting) + float64(p.queue.products)/t.horizon.Seconds()) / max(p.capacity, 1)
-	t.busy = max(0, min(1, (load-quietLoad)/(busyLoad-quietLoad)))
+	// Only a rise that is well beyond chance counts at once, or one call in fifty would be as long as at the peak.
+	t.busy = max(0, min(1, (max(t.steady/max(p.capacity, 1), load*(1-largeStep))-quietLoad)/(busyLoad-quietLoad)))
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.
 	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
 	needed := p.needed(bunching)
