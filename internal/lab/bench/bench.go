@@ -123,8 +123,10 @@ func (c *cluster) run(loop *netloop.Loop, end func()) (run *Run, err error) {
 				end()
 			}
 		default:
-			run = c.conclude(o)
-			c.hearWitnesses(run, end)
+			c.meter.await(o.Zero, loop.Now()+samplePatience, func() {
+				run = c.conclude(o)
+				c.hearWitnesses(run, end)
+			})
 		}
 	})
 	node.Every(loop, time.Second, c.watch)

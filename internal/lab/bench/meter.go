@@ -14,6 +14,8 @@ import (
 const (
 	sampleEvery = 5 * time.Second
 	mostSamples = 60
+	// samplePatience bounds the wait for a run's last sample, since a host may be frozen or cut off for good.
+	samplePatience = 3 * time.Second
 )
 
 // meter asks the hosts what the operating system has charged to each role.
@@ -28,6 +30,7 @@ type meter struct {
 type readings struct {
 	hosts   map[*host.Remote]*charges
 	samples []map[node.Role]host.Usage // summed over the hosts
+	open    int                        // requests without an answer
 }
 
 // charges are what one host used between its samples, which cover span.
@@ -44,18 +47,29 @@ func (m *meter) follow(o play.Offer) {
 	for i := range gaps + 1 {
 		sum := map[node.Role]host.Usage{}
 		r.samples = append(r.samples, sum)
-		// The last comes a little early, so that its answers are in before the generators' tallies.
+		// The last comes a little early, while the load is still on.
 		at := time.Duration(0.98 * float64(o.Run.End()) * float64(i) / float64(gaps))
 		m.env.NewTimer(func() {
 			for _, remote := range m.crew.Remotes {
+				r.open++
 				remote.Ask(host.Request{Measure: true}, func(reply *host.Reply, err error) {
-					if err == nil {
+					if r.open--; err == nil {
 						m.add(r, sum, remote, reply, i == 0)
 					}
 				})
 			}
 		}).Set(o.Zero + at)
 	}
+}
+
+// await calls done once every host has answered for the run that had this time 0, or at until.
+func (m *meter) await(zero, until time.Duration, done func()) {
+	const lookEvery = 20 * time.Millisecond
+	if now := m.env.Now(); m.runs[zero].open > 0 && now < until {
+		m.env.NewTimer(func() { m.await(zero, until, done) }).Set(now + lookEvery)
+		return
+	}
+	done()
 }
 
 func (m *meter) add(r *readings, sum map[node.Role]host.Usage, remote *host.Remote, reply *host.Reply, first bool) {
@@ -99,9 +113,11 @@ func (m *meter) summary(zero time.Duration) *result.Bench {
 	}
 	var hosts []result.Host
 	for _, remote := range m.crew.Remotes {
+		h := result.Host{Name: remote.Name, Cores: remote.Cores} // one that gave no readings is still listed, with its stalls
 		if c := r.hosts[remote]; c != nil {
-			hosts = append(hosts, result.Host{Name: remote.Name, Cores: remote.Cores, BusyCores: c.cores(c.busy), StolenCores: c.cores(c.stolen)})
+			h.BusyCores, h.StolenCores = c.cores(c.busy), c.cores(c.stolen)
 		}
+		hosts = append(hosts, h)
 	}
 	return &result.Bench{
 		Hosts: hosts, Roles: roles, WorkerProcesses: roles[string(node.Worker)].Processes, StolenCores: r.cores(func(c *charges) time.Duration { return c.stolen }),
