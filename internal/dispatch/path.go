@@ -79,21 +79,27 @@ func (c *client) margin(deadline time.Duration) time.Duration {
 	return c.hop + max(wakeUp, min(2*c.pings.Spread(), match.Scale(deadline, maxAllowance)))
 }
 
-// measuredDelay sums up the paths for the controllers. Medians keep one far client or machine from setting it.
+// measuredDelay sums up the paths for the controllers. On uneven paths it gives the time that is set aside for them, less
+// what a rating assumes on any network, since that is what the calls lose.
+//
+// Each machine loses its own path's time, so theirs is a mean. The clients' is a median, so that one far client can't set it.
 func (d *Dispatcher) measuredDelay(span time.Duration) catalog.Delay {
-	var workers, clients []weighted
+	const assumedAllowance = 1500 * time.Microsecond // on each side
+	var toWorkers, capacity float64
 	for _, w := range d.workers {
-		if w.serving && w.path.trips.Known() {
-			workers = append(workers, weighted{w.path.trips.Median(), w.weight})
+		if p := &w.path; w.serving && p.trips.Known() {
+			toWorkers += w.weight * float64(min(max(p.trips.Median(), p.link.Transit()-assumedAllowance), d.shortest/2))
+			capacity += w.weight
 		}
 	}
+	var clients []weighted
 	for _, c := range d.clients {
-		clients = append(clients, weighted{2 * c.hop, float64(c.open)})
+		clients = append(clients, weighted{c.hop + max(c.hop, c.margin(d.shortest)-assumedAllowance), float64(c.open)})
 	}
 	jitter := d.jitter.Quantile(0.99)
 	d.jitter.Fade(float64(tailMemory) / float64(tailMemory+span))
-	if toWorkers, toClients := median(workers), median(clients); toWorkers > 0 && toClients > 0 {
-		return catalog.Delay{Path: toWorkers + toClients, Jitter: jitter}
+	if toClients := median(clients); capacity > 0 && toClients > 0 {
+		return catalog.Delay{Path: time.Duration(toWorkers/capacity) + toClients, Jitter: jitter}
 	}
 	return catalog.Delay{}
 }

@@ -109,7 +109,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, in *wire.Query, due tim
 
 // enqueue gives the query to the policy, or refuses it.
 func (q *query) enqueue(now time.Duration) bool {
-	if !q.d.policy.Admit(now, &q.Query) {
+	if q.d.standing.offered++; !q.d.policy.Admit(now, &q.Query) {
+		q.d.standing.refusals++
 		why := backlog
 		if q.d.policy.choose(now, q, nil) == nil {
 			why = noMachines

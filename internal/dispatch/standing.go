@@ -23,6 +23,9 @@ const (
 	// A cell whose queue is as long as its policy allows asks for this much less load. That evens out what weights
 	// can't know, and makes the cells act more like one queue.
 	pressureRelief = 0.15
+	// A cell that keeps refusing asks for refusalRelief times that share less, over about refusalReviews. Its paths may be
+	// slower than the others', which makes the same machines worth less.
+	refusalRelief, refusalReviews = 4, 10
 	// tailShare is the part of its capacity at which a removed dispatcher turns its clients away.
 	tailShare = 0.1
 )
@@ -31,6 +34,9 @@ const (
 type standing struct {
 	serving  int     // machines
 	capacity float64 // products a second
+	// refused is the share of recent queries that the policy refused. offered and refusals count since the last review.
+	refused           float64
+	offered, refusals int
 
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
@@ -74,6 +80,7 @@ func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	if d.policy != nil {
 		s.Weight *= 1 - pressureRelief*d.policy.Pressure()
 	}
+	s.Weight /= 1 + refusalRelief*d.standing.refused
 	s.Send(c.conn)
 }
 
@@ -110,6 +117,8 @@ func (d *Dispatcher) review() {
 		s.waryUntil = now + clientHeard + reviewEvery
 	}
 	d.relay.rest(now)
+	s.refused += (min(1.0/refusalRelief, float64(s.refusals)/float64(max(s.offered, 1))) - s.refused) / refusalReviews
+	s.offered, s.refusals = 0, 0
 	d.reviewWaiting(now)
 	d.reviewLimit(now)
 	d.reviewHost(now)

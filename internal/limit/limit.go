@@ -30,7 +30,8 @@ const (
 	// No step is over maxRise, so that passing the ceiling does little harm.
 	minStep, maxStep, maxRise = 0.004, 1, 0.1
 	// A cut costs a few percent of the queries itself, so it isn't made to save fewer than minMissed.
-	minMissed = 0.03
+	// The first takes firstMissed. Shared hosts that lose less than that were measured to do worse for any cut.
+	minMissed, firstMissed = 0.03, 0.25
 	// futileReviews at the lowest limit is long enough to drain any queue of our own making.
 	futileReviews = 10
 )
@@ -51,7 +52,7 @@ func (l *Limit) Share() float64 { return 1 - l.cut }
 // cell can work with. It reports whether the delay has proved to be the path's own.
 func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 	floor, step := max(floor, MinShare), maxStep-l.caution
-	if l.evidence += max(minEvidence, min(delay-1, maxEvidence)); delay <= 1 || missed <= minMissed {
+	if l.evidence += max(minEvidence, min(delay-1, maxEvidence)); delay <= 1 || missed <= minMissed || (l.cut == 0 && missed < firstMissed) {
 		l.evidence = 0
 	}
 	switch {

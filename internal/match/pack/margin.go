@@ -22,8 +22,8 @@ const (
 	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
 	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
 	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a margin does. So x is then
-	// jitteryLoss at least, and in an overload the cell refuses more, and answers the rest in time.
-	jitteryShare, jitteryLoss = 0.1, 0.05
+	// jitteryLoss at least, and in an overload no query may wait into the last keptShare of its time.
+	jitteryShare, jitteryLoss, keptShare = 0.1, 0.05, 0.2
 	// drainDeadlines is the drain time, in deadlines.
 	drainDeadlines = 16
 	// A rush is a sudden rise of the load to rushRise times, or a backlog of rushShare of a deadline's work, as after a long
@@ -42,10 +42,11 @@ func (p *Policy) needed(bunching float64) float64 {
 // retuneMargin shortens each type's calls as far as the spare capacity allows.
 func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	t := &p.traffic
+	p.admission.kept = 0
 	if t.lasting > rushRise*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
 		t.rushUntil = now + t.horizon
 	}
-	if now < t.rushUntil && t.busy > 0 {
+	if now < t.rushUntil && t.lasting > quietLoad*p.capacity {
 		return
 	}
 	floor := quietFloor + (busyFloor-quietFloor)*t.busy
@@ -60,7 +61,9 @@ func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	}
 	affordable, tooMuch := 0.0, 1.0
 	if t.jittery || p.aim == match.FewestCalls {
-		affordable = jitteryLoss
+		if affordable = jitteryLoss; capacityAt(affordable) < t.steady {
+			p.admission.kept = match.Scale(t.slack, keptShare)
+		}
 	} else if capacityAt(0) <= needed {
 		return
 	}
