@@ -13,7 +13,7 @@ const (
 	bunchingTolerance = 2.5
 	mostTolerance     = 0.3
 	// Dropping admitted queries takes distrust off the bound, but at most twice in a deadline, so that the hundreds
-	// which one stall costs count as a few. Each admission gives a little back: they balance at dropShare cuts for each.
+	// which one stall costs count as a few. Each admission gives back dropShare of one such cut.
 	distrust, dropShare, leastTrust = 0.05, 0.0005, 0.2
 )
 
@@ -50,25 +50,13 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 	return max(p.shorten(products, usable)*trust, min(products*trust, p.overload.standing))
 }
 
-// idleRoom reports whether the machines that are ready now could take that many products at once.
-func (p *Policy) idleRoom(now, usable time.Duration, products int) bool {
-	for _, g := range p.groups {
-		if size := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))).size; size > 0 && !g.idlesAgainst(usable) {
-			products -= size * g.cold.countReady(now, 0, products/size+1)
-		}
-		if products <= 0 {
-			return true
-		}
-	}
-	return false
-}
-
 func (p *Policy) rebound(since, usable time.Duration, bunching float64) {
 	spare := 1 - p.traffic.lasting/max(p.capacity, 1)
 	// In a small cell chance empties the queue as often as it fills it, so a backlog there is worth more.
 	tolerance := spare/2 + bunchingTolerance*bunching
 	p.admission.tolerance = max(snugShare, min(mostTolerance, math.Round(tolerance*100)/100))
 	if p.traffic.steady < p.capacity*(1-burstCost*min(bunching, mostTolerance)) {
+		// The cell can serve its load, even after what bursts cost it, so it needs no distrust.
 		// Admissions alone restore it too slowly in a small cell, where one stall would cost a minute of refusals.
 		p.admission.trust = min(1, p.admission.trust+distrust*since.Seconds()/p.traffic.slack.Seconds())
 	}
@@ -102,8 +90,8 @@ func (p *Policy) outOfReach(now, deadline time.Duration, products int) bool {
 	return left > 0
 }
 
-// reach returns how many products one of a group's slots can score in that time. Until queries are dropped it is the most
-// that may happen, since a refusal is a miss too. An overloaded cell has no credit and no luck to count on, and needs one more call.
+// reach returns how many products one of a group's slots can score in that time. Below capacity it hopes for the best,
+// since a refusal is a miss too. An overloaded cell has no credit or luck to count on, and allows for one more call.
 func (p *Policy) reach(g *group, d time.Duration, caution float64) float64 {
 	rate := p.admission.trust * g.sizes.within(min(g.longest, match.Scale(d, 1/caution))).rate
 	if p.traffic.steady <= p.capacity {
@@ -126,14 +114,9 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.rescues.see(deadline)
 	p.traffic.urgency.see(now, deadline)
 	index, ahead := p.queue.place(q.Deadline)
-	if usable := q.Deadline - now - p.transit(); p.queue.products > 0 {
-		// On a slow host a turn's arrivals alone can pass the bound, while the machines that freed meanwhile stand idle.
-		if excess := p.excess(now, usable, ahead); excess > 0 && !p.idleRoom(now, usable, excess) {
-			p.deepen(float64(q.Size))
-			return false
-		}
-	}
-	if need := ahead + q.Size; float64(need) > p.admission.plenty && p.outOfReach(now, q.Deadline, need) {
+	need := ahead + q.Size
+	if (p.queue.products > 0 && p.tooLong(now, q.Deadline-now-p.transit(), ahead)) ||
+		(float64(need) > p.admission.plenty && p.outOfReach(now, q.Deadline, need)) {
 		p.deepen(float64(q.Size))
 		return false
 	}

@@ -180,11 +180,6 @@ func (p *Policy) spendKept(now time.Duration, g *group, reserved int, out match.
 	return c.size > 0, c.retry
 }
 
-// idlesAgainst reports whether the group keeps slots idle for queries that have less time than that.
-func (g *group) idlesAgainst(usable time.Duration) bool {
-	return slices.ContainsFunc(g.express, func(e express) bool { return e.longest == 0 && usable > e.deadline })
-}
-
 // slotsWithin returns how many of the group's slots can be counted on to start a call in that time.
 func (g *group) slotsWithin(d time.Duration) float64 {
 	if g.urgentCall == 0 {

@@ -66,8 +66,8 @@ func (p *Policy) shorten(room float64, usable time.Duration) float64 {
 	return room - max(0, p.overload.depth*(room-enough)-lullWorth*p.overload.lull)
 }
 
-// excess returns by how many products the backlog is too long for a query with that much time and that many ahead.
-func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
+// tooLong reports whether the backlog is too long for a query with that much time and that many ahead.
+func (p *Policy) tooLong(now, usable time.Duration, ahead int) bool {
 	o := &p.overload
 	withheld := 0.0
 	if o.depth > 0 {
@@ -78,15 +78,13 @@ func (p *Policy) excess(now, usable time.Duration, ahead int) (products int) {
 	plenty := withheld == 0 && usable >= p.admission.nearlyUsual && float64(ahead) < p.admission.plenty
 	if ahead > 0 && !plenty {
 		// A short deadline gives up no larger a share of its room than a typical one, or it would have none left.
-		room := p.room(usable)
-		products = ahead - int(room-withheld*min(1, room/max(p.admission.room, 1)))
+		if room := p.room(usable); ahead > int(room-withheld*min(1, room/max(p.admission.room, 1))) {
+			return true
+		}
 	}
 	// In an overload that lasts, every query gets the typical one's room. Long deadlines would otherwise build a backlog
 	// that shuts out the short ones for seconds after the overload has ended.
-	if backlog := float64(p.queue.products); (backlog+withheld)*o.depth > p.admission.room {
-		products = max(products, int(backlog+withheld-p.admission.room/o.depth))
-	}
-	return products
+	return (float64(p.queue.products)+withheld)*o.depth > p.admission.room
 }
 
 // unearned is the most that the queue will grow by if it is fed just as fast as the machines score.

@@ -67,12 +67,3 @@ func (h *seats) prefetch() {
 		}
 	}
 }
-
-// countReady counts the ready machines under an index, and stops at about enough.
-func (h *seats) countReady(now time.Duration, index, enough int) int {
-	if index >= len(*h) || enough <= 0 || (*h)[index].ready > now {
-		return 0
-	}
-	n := 1 + h.countReady(now, 2*index+1, enough-1)
-	return n + h.countReady(now, 2*index+2, enough-n)
-}

@@ -22,7 +22,7 @@ func TestAStallDoesNotMultiplyTheCalls(t *testing.T) {
 		return c, c.calls
 	}
 	c, calls := afterStall(pack.Options{})
-	if _, unlimited := afterStall(pack.Options{NoThrift: true}); calls > min(1400, unlimited/3) {
+	if _, unlimited := afterStall(pack.Options{NoThrift: true}); calls > min(1000, unlimited/2) {
 		t.Errorf("%d calls in the deadline after a stall, and %d with no limit on rescues", calls, unlimited)
 	}
 	if held := int(0.7 * c.limit * 0.055); c.dropped > held/2 {
