@@ -12,9 +12,9 @@ const (
 	admitShare        = 0.85
 	bunchingTolerance = 2.5
 	mostTolerance     = 0.3
-	// Dropping admitted queries takes distrust off the bound, but at most twice in a deadline, so that the hundreds
-	// which one stall costs count as a few. Each admission gives back dropShare of one such cut.
-	distrust, dropShare, leastTrust = 0.05, 0.0005, 0.2
+	// Dropping admitted queries takes distrust off the bound, but at most once in a deadline, so that the hundreds
+	// which one stall costs count as one or two. Each admission gives back dropShare of one such cut.
+	distrust, dropShare, leastTrust = 0.05, 0.0003, 0.2
 )
 
 // admission bounds the backlog. The longer a query waits, the shorter and so the less efficient its call must be.
@@ -31,7 +31,7 @@ type admission struct {
 }
 
 func (a *admission) noteDrop(now, deadline time.Duration) {
-	if now >= a.cutAt+deadline/2 {
+	if now >= a.cutAt+deadline {
 		a.trust, a.cutAt = max(leastTrust, a.trust*(1-distrust)), now
 	}
 }
