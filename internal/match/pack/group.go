@@ -15,6 +15,9 @@ func turnSlack(l *match.Link) time.Duration {
 	return max(usualTurn, l.Turn) + lateness
 }
 
+// warmCredit is the share of its credit down to which a machine is preferred to idle ones. The rest is kept for bursts.
+const warmCredit = 0.4
+
 // seat is a machine's place in its group.
 type seat struct {
 	*match.Machine
@@ -30,7 +33,7 @@ type seat struct {
 type group struct {
 	machineType *catalog.Type
 	sizes       sizes
-	// warm machines are busy, and need no rest before their next call. cold holds the rest.
+	// warm machines are busy, and have the credit to go straight on. cold holds the rest.
 	warm, cold seats
 	strength   float64 // summed
 
@@ -101,7 +104,7 @@ func (s *seat) schedule(now time.Duration, o *Options) {
 		s.place(&g.cold, node.Never)
 	case rest > s.frees && !o.NoRest:
 		s.place(&g.cold, rest-link.Hop) // no sooner, since an idle machine starts a call as it arrives
-	case busy:
+	case busy && s.Credit() > warmCredit:
 		s.place(&g.warm, ready)
 	default:
 		s.place(&g.cold, ready)

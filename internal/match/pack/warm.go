@@ -11,8 +11,6 @@ const (
 	warmShare = 0.04
 	// Among fewer busy machines than leastWarm, one seldom frees in time, and calls are too few for wake-ups to matter.
 	leastWarm = 32
-	// warmCredit is the share of its credit below which an idle machine shows that its type has no time to spare.
-	warmCredit = 0.4
 )
 
 // spareWakeUp chooses between s and a busy machine of its group that will soon free. It returns the machine, and when
