@@ -29,7 +29,7 @@ That was tested on one box, and failed on a pool. With `extra/wrong-knee.yaml` a
 8.6 s, were rated at half, were forgiven, and met it again. The rating swung between 3,155 and 6,010, for a real limit of 5,357.
 
 Now one knee lowers only the credit, which is cheap to be wrong about. A second gives the share almost exactly: the balance is zero at both, so the
-duty between them is the rate of refill. The share comes back over 5 to 20 minutes, each box at its own pace. With one pace, all met the knee
+duty between them is the rate of refill. The share comes back in [2 to 3 minutes](pack-mechanisms.md), each box at its own pace. With one pace, all met the knee
 together again after 150 s.
 
 | in time over 180 s in the simulator, one seed | before | now |
