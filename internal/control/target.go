@@ -73,11 +73,38 @@ func (s *situation) steady(p plan.Plan) plan.Plan {
 		if held.Short || p.Price.USD() < (1-worthASwap)*held.Price.USD() || (p.Insurance.Covered && p.Insurance.Cost > 0) {
 			return p
 		}
-	case p.RatedQPS > (1+worthASwap)*held.RatedQPS || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
+	case (p.RatedQPS > (1+worthASwap)*held.RatedQPS && s.repaysItsDip(p, held)) || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
 		return p
 	}
 	held.Insurance = p.Insurance
 	return held
+}
+
+// repaysItsDip reports whether a plan gains enough over the held one, if machines must go before the budget can pay for
+// their successors. Within payback it must serve dipOdds times what is lost while those boot, because the loss is sure
+// and the gain rests on profiles: a machine that has yet to be rented may turn out as slow as the one that it replaces.
+func (s *situation) repaysItsDip(p, held plan.Plan) bool {
+	const dipOdds = 2
+	added, _, boot := s.swap(p.Pool)
+	unpaid := added - (s.Settings.Budget - held.Price)
+	if unpaid <= 0 || s.Waves > 0 || len(s.Settings.Retiring) > 0 {
+		return true
+	}
+	kept := s.describe(s.pool(func(i int, k stock) int { return min(k.held(), p.Pool[s.Settings.Catalog.Types[i].Name]) }))
+	lost := (held.RatedQPS - kept.RatedQPS) * unpaid.USD() / added.USD()
+	return (p.RatedQPS-held.RatedQPS)*payback.Seconds() > dipOdds*lost*boot.Seconds()
+}
+
+// swap returns the prices of the machines that a pool adds to those held and drops from them, and how long the added take to serve.
+func (s *situation) swap(p plan.Pool) (added, dropped catalog.Money, boot time.Duration) {
+	for i, t := range s.Settings.Catalog.Types {
+		if more := p[t.Name] - s.Stock[i].held(); more > 0 {
+			added, boot = added+money(more)*t.Price, max(boot, t.Boot+bootMargin)
+		} else {
+			dropped -= money(more) * t.Price
+		}
+	}
+	return added, dropped, boot
 }
 
 // starvesDeclared reports whether the machines that are held fall short of a declared workload that they must hold too.
@@ -149,21 +176,13 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 	return s.steady(p), nil
 }
 
-// payback is how soon a swap must repay its overlap, when it is made for a mix or a delay that may pass.
+// payback is how soon a swap must repay its dip, or its overlap when it is made for a mix or a delay that may pass.
 const payback = 5 * time.Minute
 
 // withoutSwap returns a plan that only rents or only releases, unless the given one does both and would soon repay the
 // time for which the old machines and their replacements are billed together.
 func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
-	var dropped catalog.Money
-	var boot time.Duration
-	for i, t := range s.Settings.Catalog.Types {
-		if more := p.Pool[t.Name] - s.Stock[i].held(); more > 0 {
-			boot = max(boot, t.Boot+bootMargin)
-		} else {
-			dropped -= money(more) * t.Price
-		}
-	}
+	_, dropped, boot := s.swap(p.Pool)
 	if dropped == 0 || boot == 0 {
 		return p
 	}

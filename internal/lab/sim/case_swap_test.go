@@ -1,0 +1,12 @@
+package sim_test
+
+import "testing"
+
+func TestHalfAPoolIsNotGivenUpForASlightlyBetterMix(t *testing.T) {
+	r := keepsEveryPromise(t, "testdata/cases/costly-swap.yaml", 1)
+	for _, s := range r.Series {
+		if s.RatedQPS < 0.85*r.RatedQPS {
+			t.Fatalf("at %v s the rating is %.0f, from %.0f", s.At, s.RatedQPS, r.RatedQPS)
+		}
+	}
+}
