@@ -15,7 +15,7 @@ const (
 )
 
 // marginCost is the share of a pool's capacity that its rating leaves spare, for the policy to turn into margin.
-// On quiet hosts it is 0 where short calls are as efficient as long ones, since the margin is then free.
+// On quiet hosts it is 0 where short calls are so efficient that the slack of every rating pays for the margin.
 func (r *Request) marginCost(n counts) float64 {
 	longest := r.practical(1).estimate(n)
 	if r.isBaseline() || longest == 0 {
@@ -24,5 +24,6 @@ func (r *Request) marginCost(n counts) float64 {
 	deadline := float64(r.Workload.ShortestDeadline())
 	callShare := max(minCallShare, 1-float64(plannedMargin)/deadline)
 	roughness := (float64(r.Workload.Delay.Jitter)/deadline - baseJitter) / (roughJitter - baseJitter)
-	return min(baseMarginCost, 1-r.practical(callShare).estimate(n)/longest) + roughCost*max(0, min(1, roughness))
+	lacking := 1 - r.practical(callShare).estimate(n)/longest - slack
+	return max(0, min(baseMarginCost, lacking)) + roughCost*max(0, min(1, roughness))
 }
