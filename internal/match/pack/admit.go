@@ -20,9 +20,9 @@ const (
 // admission bounds the backlog. The longer a query waits, the shorter and so the less efficient its call must be.
 // Once that loss exceeds the spare capacity the backlog can only grow, so the bound is set where the two meet.
 type admission struct {
-	kept      time.Duration // of each query's time, as margin
-	tolerance float64       // the share of its rate that a call may lose
-	room      float64       // for a typical query
+	keepsMargin bool    // by refusing, since no capacity is spare for it
+	tolerance   float64 // the share of its rate that a call may lose
+	room        float64 // for a typical query
 	// A query with at least the nearlyUsual time has room behind plenty.
 	nearlyUsual time.Duration
 	plenty      float64
@@ -42,7 +42,9 @@ func (p *Policy) room(usable time.Duration) (products float64) {
 	for _, g := range p.groups {
 		if f := g.sizes.within(min(g.longest, match.Scale(usable, 1/g.caution))); f.size > 0 {
 			wait := usable - match.Scale(g.sizes.loosen(f, p.admission.tolerance), g.caution)
-			wait = max(wait-p.admission.kept, wait/4)
+			if p.admission.keepsMargin {
+				wait = match.Scale(wait, keptWait)
+			}
 			products += admitShare*g.slots()*f.rate*wait.Seconds() + float64(f.size)/2
 		}
 	}

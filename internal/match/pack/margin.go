@@ -22,19 +22,20 @@ const (
 	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
 	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
 	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a margin does. So x is then
-	// jitteryLoss at least, and in an overload no query may wait into the last keptShare of its time.
-	jitteryShare, jitteryLoss, keptShare = 0.1, 0.05, 0.2
-	// drainDeadlines is the drain time, in deadlines.
-	drainDeadlines = 16
+	// jitteryLoss at least, and a cell that can't afford that lets queries wait only keptWait as long, and refuses the rest.
+	jitteryShare, jitteryLoss, keptWait = 0.15, 0.05, 0.25
+	// Only a backlog that stands counts, since that shows a capacity below the estimate. drainDeadlines is its drain time.
+	drainDeadlines = 2
 	// A rush is a sudden rise of the load to rushRise times, or a backlog of rushShare of a deadline's work, as after a long
 	// stall. The hosts then have least time to spare, so for one deadline the cell buys no margin.
 	rushRise, rushShare = 3, 0.5
 )
 
 // needed returns the products a second that the cell must stay able to score.
-func (p *Policy) needed(bunching float64) float64 {
-	t := &p.traffic
-	load := t.steady + float64(p.queue.products)/(drainDeadlines*t.horizon.Seconds())
+func (p *Policy) needed(since time.Duration, bunching float64) float64 {
+	t, queued := &p.traffic, float64(p.queue.products)
+	t.backlog = min(queued, t.backlog+(queued-t.backlog)*float64(since)/float64(since+lastingDeadlines*t.horizon))
+	load := t.steady + t.backlog/(drainDeadlines*t.horizon.Seconds())
 	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
 	return load / (1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching))
 }
@@ -42,7 +43,7 @@ func (p *Policy) needed(bunching float64) float64 {
 // retuneMargin shortens each type's calls as far as the spare capacity allows.
 func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	t := &p.traffic
-	p.admission.kept = 0
+	p.admission.keepsMargin = false
 	if t.lasting > rushRise*t.steady || float64(p.queue.products) > rushShare*p.capacity*t.horizon.Seconds() {
 		t.rushUntil = now + t.horizon
 	}
@@ -61,8 +62,8 @@ func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	}
 	affordable, tooMuch := 0.0, 1.0
 	if t.jittery || p.aim == match.FewestCalls {
-		if affordable = jitteryLoss; capacityAt(affordable) < t.steady {
-			p.admission.kept = match.Scale(t.slack, keptShare)
+		if affordable = jitteryLoss; capacityAt(affordable) < needed {
+			p.admission.keepsMargin = true
 		}
 	} else if capacityAt(0) <= needed {
 		return

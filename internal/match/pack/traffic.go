@@ -47,6 +47,7 @@ type traffic struct {
 	busy         float64       // from 0 in a quiet cell to 1
 	watched      time.Duration // how long the traffic has come without a pause
 	jittery      bool
+	backlog      float64 // products. It follows the queue down at once, and up slowly.
 	rushUntil    time.Duration
 	patience     time.Duration
 	urgency      urgency
@@ -149,7 +150,7 @@ func (p *Policy) retune(now time.Duration) {
 	t.busy = max(0, min(1, (max(t.steady/max(p.capacity, 1), load*(1-largeStep))-quietLoad)/(busyLoad-quietLoad)))
 	// The share of capacity that chance bunching costs falls with the number of queries that fit in a deadline.
 	bunching := t.spread * t.size / max(p.capacity*usable.Seconds(), t.size)
-	needed := p.needed(bunching)
+	needed := p.needed(since, bunching)
 	for _, g := range p.groups {
 		if p.aim == match.FewestCalls || (p.aim == match.FewerCalls && needed < (1-savingTie)*p.capacity) {
 			g.sizes = p.sizesOf(g.machineType, savingTie)
