@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/node"
 	"larkspur/internal/registrar"
 	"larkspur/internal/wire"
 )
@@ -82,6 +81,6 @@ func (c *client) claim(m wire.Claim) {
 // reach them has no other way to tell its own partition from their outage.
 func (d *Dispatcher) othersReachRegistrars(now time.Duration) bool {
 	return slices.ContainsFunc(d.clients, func(c *client) bool {
-		return c.seesRegistrars && now-c.heard < clientHeard && c.conn.Peer().Role != node.Dispatcher
+		return c.seesRegistrars && now-c.heard < clientHeard && !c.gateway
 	})
 }

@@ -20,6 +20,7 @@ const mostUnread = 64 << 20
 type client struct {
 	d         *Dispatcher
 	conn      node.Conn
+	gateway   bool // it is another dispatcher's router, or this one's own
 	skew      node.Skew
 	skewHop   node.Skew     // the hop that skew includes: it too falls at once, and rises only as fast as clocks drift
 	hop       time.Duration // one way
@@ -131,7 +132,7 @@ func (c *client) check(q *wire.Query) error {
 	switch d, format := c.d, q.Rows.Format; {
 	case !c.skew.Known():
 		return errors.New("a ping must come before the first query")
-	case q.Claimed && c.conn.Peer().Role != node.Dispatcher:
+	case q.Claimed && !c.gateway:
 		return errors.New("only a dispatcher may claim an ID itself")
 	case format.IDBytes == 0 && !d.opts.AllowHollow:
 		return errors.New("the rows have no product IDs")

@@ -125,7 +125,7 @@ func (d *Dispatcher) accept(c node.Conn) node.Handler {
 	case node.Worker:
 		return &worker{d: d, conn: c}
 	case node.Client, node.Dispatcher, node.Operator:
-		return &client{d: d, conn: c}
+		return &client{d: d, conn: c, gateway: c.Peer().Role == node.Dispatcher}
 	default:
 		return nil
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"larkspur/internal/outlier"
@@ -23,7 +24,8 @@ const (
 	// A host is an outlier at outlierFactor times the usual share, plus outlierShare. No dispatcher is ejected if the
 	// usual share is itself over outlierShare × 2, since the others are then in no state to take more.
 	outlierFactor, outlierShare = 2, 0.04
-	// It must be one for minWorseReviews in a row, since a trouble that all share may reach one of them first.
+	// It must be one for minWorseReviews in a row, since a trouble that all share may reach one of them first. A starved
+	// host, which stalls in most reviews, doesn't wait: the others would have reported as much, and each review costs answers.
 	minWorseReviews = 6
 	// It hands over a fifth of its machines at each review, so that clients can follow, and the last minWorking together.
 	handOverShare = 0.2
@@ -32,16 +34,30 @@ const (
 // host is the dispatcher's own standing.
 type host struct {
 	outlier.State
-	pings, stalled int     // since the last review
-	share          float64 // of recent pings
-	worseFor       int     // reviews in a row
-	overloaded     bool    // its pings were late too when its limit on calls engaged
+	clients, gateways pingCount // since the last review
+	share             float64   // of recent pings
+	worseFor          int       // reviews in a row
+	overloaded        bool      // its pings were late too when its limit on calls engaged
 }
 
-func (h *host) notePing(stalled bool) {
-	if h.pings++; stalled {
-		h.stalled++
+type pingCount struct{ all, stalled int }
+
+func (h *host) notePing(fromGateway, stalled bool) {
+	count := &h.clients
+	if fromGateway {
+		count = &h.gateways
 	}
+	if count.all++; stalled {
+		count.stalled++
+	}
+}
+
+// takePings returns the share of pings that were stalled since the last review. Gateways' pings count only if there were
+// no others: a starved dispatcher sends its own late, which would make the hosts that it is compared with look unwell too.
+func (h *host) takePings() float64 {
+	count := cmp.Or(h.clients, h.gateways)
+	h.clients, h.gateways = pingCount{}, pingCount{}
+	return float64(count.stalled) / float64(max(count.all, 1))
 }
 
 // Shunned reports whether the dispatcher has left all its machines to the others, and its host is still unwell.
@@ -51,12 +67,13 @@ func (d *Dispatcher) Shunned() bool {
 
 func (d *Dispatcher) reviewHost(now time.Duration) {
 	h := &d.host
-	latest := min(maxReviewShare, float64(h.stalled)/float64(max(h.pings, 1)))
+	latest := min(maxReviewShare, h.takePings())
+	starved := h.Note(latest == maxReviewShare)
 	// The limit on calls hides the delay that it cures, while the machines that it parks would be of use elsewhere.
 	if h.overloaded = d.limit.engaged() && (h.overloaded || latest == maxReviewShare); h.overloaded {
 		latest = maxReviewShare
 	}
-	h.pings, h.stalled, h.share = 0, 0, h.share+stallGain*(latest-h.share)
+	h.share += stallGain * (latest - h.share)
 	usual, inService := d.claimer.UsualStalls()
 	worse := inService > 0 && usual < 2*outlierShare && h.share > outlierFactor*usual+outlierShare
 	if h.worseFor++; !worse {
@@ -65,7 +82,7 @@ func (d *Dispatcher) reviewHost(now time.Duration) {
 	all := len(d.view.Roster.Dispatchers)
 	switch {
 	case !h.Ejected():
-		if h.worseFor >= minWorseReviews && d.standing.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all))) {
+		if sure := h.worseFor >= minWorseReviews || (worse && starved); sure && d.standing.serving > 0 && all-inService < max(1, int(outlier.MaxShare*float64(all))) {
 			h.Eject(now, hostRule, d.env.Rand())
 			d.env.Log().Warn("this host stalls more than the other dispatchers' do, so it leaves its machines to them",
 				"stalled_share", h.share, "usual", usual, "for", h.ProbeAt()-now)

@@ -66,7 +66,7 @@ func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.
 
 // timePing learns from how much later than the quickest a client's ping came. Replies are taken to fare the same.
 func (c *client) timePing(now, late time.Duration) {
-	c.d.host.notePing(late > c.d.share(stalledPing))
+	c.d.host.notePing(c.gateway, late > c.d.share(stalledPing))
 	// The pings that a stall held up come together, and say no more than the first of them.
 	if now-c.pinged > wire.PingEvery/2 || !c.pings.Known() {
 		c.pings.Observe(late)

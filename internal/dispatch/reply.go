@@ -73,7 +73,7 @@ func (c *client) hold(now, spare time.Duration) time.Duration {
 	c.gap += (min(now-c.lastReply, 4*sparseGap) - c.gap) / 16
 	c.lastReply = now
 	// A caller with nothing else open, or one behind a gateway, may be waiting on this reply to send its next query.
-	if c.gap > sparseGap || c.open == 0 || c.conn.Peer().Role == node.Dispatcher {
+	if c.gap > sparseGap || c.open == 0 || c.gateway {
 		return 0
 	}
 	return max(0, min(longestHold, spare))

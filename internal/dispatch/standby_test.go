@@ -9,10 +9,16 @@ import (
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
 	"larkspur/internal/node/cut"
+	"larkspur/internal/route"
+	"larkspur/internal/wire"
 )
 
 // keepStalling pauses dispatchers together for 50 ms, three times a second, until the returned function is called.
 func (r *rig) keepStalling(names ...string) (cure func()) {
+	return r.stutter(50*ms, time.Second/3, names...)
+}
+
+func (r *rig) stutter(stopped, period time.Duration, names ...string) (cure func()) {
 	cured := false
 	var stall func()
 	stall = func() {
@@ -21,9 +27,9 @@ func (r *rig) keepStalling(names ...string) (cure func()) {
 		}
 		for _, name := range names {
 			r.nodes[name].Pause()
-			r.world.At(r.world.Now()+50*ms, r.nodes[name].Resume)
+			r.world.At(r.world.Now()+stopped, r.nodes[name].Resume)
 		}
-		r.world.At(r.world.Now()+time.Second/3, stall)
+		r.world.At(r.world.Now()+period, stall)
 	}
 	stall()
 	return func() { cured = true }
@@ -45,6 +51,59 @@ func TestALoneCellLeavesAHostThatKeepsStalling(t *testing.T) {
 	cure()
 	if r.world.RunFor(30 * time.Second); r.working("b") > 0 {
 		t.Errorf("after the cure the standby has %d machines", r.working("b"))
+	}
+}
+
+func TestAStarvedHostLosesItsCellAtOnceAndForAsLongAsItStarves(t *testing.T) {
+	for phase := time.Duration(0); phase < wire.PingEvery; phase += 7 * ms {
+		t.Run(phase.String(), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, pool)
+			r.oneCell()
+			r.world.RunFor(phase)
+			r.stutter(90*ms, 2*wire.PingEvery, "a") // in step with the pings
+			for r.world.RunFor(850 * ms); r.world.Now() < 30*time.Second; r.world.RunFor(time.Second) {
+				if !r.dispatchers["a"].Shunned() {
+					t.Fatalf("at %v it isn't shunned", r.world.Now())
+				}
+			}
+		})
+	}
+}
+
+func TestAStarvedGatewaysLatePingsAreNotLaidToTheStandby(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pool)
+	r.oneCell()
+	gateway := r.start(node.Dispatcher, "gateway")
+	router := route.New(gateway, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(*route.Result) {}})
+	node.Every(gateway, 100*ms, func() { // or it would be idle, and ping seldom
+		router.Send(&route.Query{Due: gateway.Now(), Deadline: deadline, Claimed: true, Rows: wire.Rows{Count: 1}})
+	})
+	r.world.RunFor(time.Second)
+	r.stutter(90*ms, 100*ms, "a")
+	for range 20 {
+		gateway.Cut(cut.Rule{ID: 1})
+		r.world.RunFor(90 * ms)
+		gateway.Heal(1)
+		r.world.RunFor(10 * ms)
+	}
+	if !r.dispatchers["a"].Shunned() {
+		t.Error("the starved dispatcher has kept its machines")
+	}
+}
+
+func TestALoneCellStaysIfTheStandbyStarvesToo(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, pool)
+	r.oneCell()
+	r.stutter(90*ms, 103*ms, "a")
+	r.world.RunFor(50 * ms)
+	r.stutter(90*ms, 103*ms, "b")
+	for range 30 {
+		if r.world.RunFor(300 * ms); r.dispatchers["a"].Shunned() {
+			t.Fatalf("at %v it has left its machines to the standby", r.world.Now())
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larkspur/internal/match"
-	"larkspur/internal/node"
 	"larkspur/internal/route"
 	"larkspur/internal/wire"
 )
@@ -149,7 +148,7 @@ func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 		switch c := d.clients[i]; {
 		case now-c.heard > clientPatience:
 			c.close()
-		case now-c.heard < clientHeard && c.conn.Peer().Role != node.Dispatcher:
+		case now-c.heard < clientHeard && !c.gateway:
 			heard++
 		}
 	}
