@@ -117,7 +117,9 @@ func (f *forwarder) start(j *job, age time.Duration) {
 		f.send(j)
 		return
 	}
-	f.claimer.Claim(q.Key, f.env.Rand().Uint32(), q.Handle, q.Due+min(wire.GiveUpAfter(q.Deadline), claimPatience))
+	// A query that is late already still gets a short try, so that it can be refused.
+	wait := max(route.GiveUpClaimedAfter(q.Deadline), age+q.Deadline/4)
+	f.claimer.Claim(q.Key, f.env.Rand().Uint32(), q.Handle, q.Due+min(wait, claimPatience))
 	if j.vetting = f.repeats.Common(); j.vetting {
 		f.claimer.Hurry()
 	} else {

@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"fmt"
+	"net"
 	"testing"
 	"time"
 
 	"larkspur/internal/config"
 	"larkspur/internal/lab/virtual"
 	"larkspur/internal/node"
+	"larkspur/internal/node/cut"
 	"larkspur/internal/registrar"
 	"larkspur/internal/route"
 	"larkspur/internal/wire"
@@ -126,5 +128,63 @@ func TestNewConnectionsAreRefusedJustAfterAPause(t *testing.T) {
 		if w.RunFor(20 * time.Millisecond); len(j.answer) == 0 || (<-j.answer).Outcome != want {
 			t.Errorf("query %d did not end %v", i, want)
 		}
+	}
+}
+
+// A stock request carries no time, so a host that stutters adds one stall before it is read, and one before its answer.
+func TestAnUnansweredQueryLeavesTimeForTwoStalls(t *testing.T) {
+	const deadline, stall = 250 * time.Millisecond, 90 * time.Millisecond
+	for silent, want := range map[node.Role]wire.Outcome{node.Dispatcher: wire.DeadlineExceeded, node.Registrar: wire.Unavailable} {
+		w, n, f := beforeARefuser(t, nil, func(state) {})
+		n.Cut(cut.Rule{ID: 1, Roles: []node.Role{silent}})
+		q, _ := route.Pack("id", 1, []uint64{1}, nil, deadline)
+		j := &job{query: q, conn: &conn{}, answer: make(chan route.Result, 1)}
+		n.Post(func() { f.start(j, 0) })
+		if w.RunFor(deadline); len(j.answer) != 0 {
+			t.Errorf("with no %s, it ended before its deadline", silent)
+		}
+		if w.RunFor(deadline - 2*stall); len(j.answer) == 0 || (<-j.answer).Outcome != want {
+			t.Errorf("with no %s, it has not ended %v", silent, want)
+		}
+	}
+}
+
+func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
+	const deadline = 60 * time.Millisecond
+	w, n, f := beforeARefuser(t, nil, func(state) {})
+	q, _ := route.Pack("id", 1, []uint64{1}, nil, deadline)
+	j := &job{query: q, conn: &conn{}, answer: make(chan route.Result, 1)}
+	n.Post(func() { f.start(j, deadline*3/2) })
+	if w.RunFor(deadline / 4); len(j.answer) == 0 || (<-j.answer).Outcome != wire.DeadlineExceeded {
+		t.Error("it was not refused at once")
+	}
+}
+
+func TestARequestIsAsOldAsItsWaitInTheSocket(t *testing.T) {
+	l, err := listen(nil, "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server, err := l.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	const wait = 200 * time.Millisecond
+	time.Sleep(wait) // a connection's age doesn't count
+	sent := time.Now()
+	if _, err := client.Write([]byte("request")); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(wait)
+	read := time.Now()
+	if came := server.(*conn).arrival(read); came.Before(sent) || !came.Before(read) {
+		t.Errorf("it is dated %v after it was sent, and was read after %v", came.Sub(sent), read.Sub(sent))
 	}
 }

@@ -64,8 +64,8 @@ func (g *Gateway) leave(size int64) {
 	g.held.Add(-size)
 }
 
-// infer answers a request that had fully arrived at the given time, which is when its deadline starts to run.
-func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) (*oip.Response, *failure) {
+// infer answers a request that had been fully read at the given time. Its deadline runs from when it reached this host.
+func (g *Gateway) infer(ctx context.Context, r *oip.Request, read time.Time) (*oip.Response, *failure) {
 	given := r.ID // "unavailable" invites a retry with the same ID, and a generated one would be refused
 	if given == "" {
 		r.ID = route.FreshID()
@@ -76,7 +76,7 @@ func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) 
 		return nil, &failure{kind: unavailable, cause: "this server has no configuration yet", id: given}
 	}
 	if at, ok := ctx.Deadline(); ok {
-		deadline = min(deadline, max(at.Sub(arrived), wire.MinDeadline))
+		deadline = min(deadline, max(at.Sub(read), wire.MinDeadline))
 	}
 	q, err := toQuery(r, s.features, deadline)
 	if err != nil {
@@ -87,6 +87,7 @@ func (g *Gateway) infer(ctx context.Context, r *oip.Request, arrived time.Time) 
 		return nil, f
 	}
 	j := &job{query: q, conn: connOf(ctx), answer: make(chan route.Result, 1)}
+	arrived := j.conn.arrival(read)
 	g.env.Post(func() { g.forwarder.start(j, time.Since(arrived)) })
 	select {
 	case <-ctx.Done():

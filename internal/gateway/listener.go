@@ -125,6 +125,20 @@ type conn struct {
 	answered time.Duration
 }
 
+// kernelTick is the most by which the kernel's coarse clock overstates an age.
+const kernelTick = 10 * time.Millisecond
+
+// arrival returns when a request had reached this host at the latest, given when it had been read. A starved process
+// reads late, and the kernel knows when the connection's last bytes came.
+func (c *conn) arrival(read time.Time) time.Time {
+	if info := tcpInfo(c.Conn); info != nil {
+		if came := time.Now().Add(kernelTick - time.Duration(info.Last_data_recv)*time.Millisecond); came.Before(read) {
+			return came
+		}
+	}
+	return read
+}
+
 func (c *conn) Close() error {
 	c.listener.mu.Lock()
 	delete(c.listener.conns, c)

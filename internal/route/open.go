@@ -24,7 +24,17 @@ type pending struct {
 func (p *pending) handle() uint64 { return p.query.Tag >> slotBits }
 
 // giveUp is when the router ends the query itself.
-func (p *pending) giveUp() time.Duration { return p.query.Due + wire.GiveUpAfter(p.query.Deadline) }
+func (p *pending) giveUp() time.Duration {
+	if p.query.Claimed {
+		return p.query.Due + GiveUpClaimedAfter(p.query.Deadline)
+	}
+	return p.query.Due + wire.GiveUpAfter(p.query.Deadline)
+}
+
+// GiveUpClaimedAfter is wire.GiveUpAfter for a sender that claims the ID itself. That needs no hang-up, so it waits only
+// until a dispatcher would have refused the query. The rest of the two deadlines is for stalls of the sender's own host:
+// one before it read the request, and one before it writes the answer.
+func GiveUpClaimedAfter(deadline time.Duration) time.Duration { return deadline + deadline/5 }
 
 // openSet holds the open queries by slot.
 //
