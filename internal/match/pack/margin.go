@@ -62,7 +62,7 @@ func (p *Policy) retuneMargin(now time.Duration, needed float64) {
 	}
 	affordable, tooMuch := 0.0, 1.0
 	if t.jittery || p.aim == match.FewestCalls {
-		if affordable = jitteryLoss; capacityAt(affordable) < needed {
+		if affordable = jitteryLoss; t.jittery && capacityAt(affordable) < needed {
 			p.admission.keepsMargin = true
 		}
 	} else if capacityAt(0) <= needed {
