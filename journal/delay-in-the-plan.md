@@ -32,7 +32,7 @@ A rehearsal has no stalls, so jitter is paid for by a share of the rating. `roug
 With stalls on the workers alone the second pool had 99.97%, and on the dispatchers alone 99.62%. So the spare capacity mostly works off what a frozen
 dispatcher leaves, and the allowance doesn't depend on the types.
 
-`shaky.yaml` measures 7.5 ms and `rough.yaml` 10 to 11. The allowance rises from what quiet hosts get, 1.3% at the peak, at 13.5% of the deadline to 4.8% at 17%. With an earlier policy, 17 more mid boxes took `shaky.yaml` at scale 1
+`shaky.yaml` measures 7.5 ms and `rough.yaml` 10 to 11. The allowance rises from what quiet hosts get, 1.15% at the peak, at 12% of the deadline to 4.8% at 17%. With an earlier policy, 17 more mid boxes took `shaky.yaml` at scale 1
 from 99.72% at $499 a billion only to 99.76% at $505. It was fitted to
 those two scenarios, and worse hosts get no more.
 

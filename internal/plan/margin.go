@@ -7,7 +7,7 @@ const (
 	plannedMargin, minCallShare = 25 * time.Millisecond, 0.55
 	// A rating gives up at most baseMarginCost of the pool for that. It is what hosts that freeze for 25 ms every 10 s
 	// need for 99.9% at a deadline of 60 ms. journal/margin.md has the runs.
-	baseMarginCost = 0.0145
+	baseMarginCost = 0.013
 	// A smaller pool has spare capacity already, since it is rated for unlucky speeds and for bursts. Both shrink with the
 	// root of its size, so doubtsSpare times its speedDoubt counts toward the margin. That is fitted to keep the peak's
 	// price the same at scale 0.1 and 1.
@@ -15,7 +15,7 @@ const (
 	// Once the jitter passes baseJitter of the deadline a rating gives up more, to work off the backlog that each stall
 	// leaves, until at roughJitter it gives up roughCost in all. Hosts that freeze for 12 ms every second and 25 ms every 5 s are
 	// there. journal/delay-in-the-plan.md has the runs.
-	baseJitter, roughJitter, roughCost = 0.135, 0.17, 0.048
+	baseJitter, roughJitter, roughCost = 0.122, 0.17, 0.048
 )
 
 // marginCost is the share of a pool's capacity that its rating leaves spare, for the policy to turn into margin.
