@@ -13,7 +13,7 @@ var machineRule = outlier.Rule{Base: 50 * time.Millisecond, Max: 2 * time.Second
 const (
 	// A machine's result is bad if its trip took badTrip of the deadline more than its path's baseline, on top of twice
 	// the mean excess of the cell's last usualResults. So a delay that all machines share ejects none.
-	badTrip, usualResults = 1.0 / 8, 64
+	badTrip, usualResults = 1.0 / 6, 64
 	// If that many probes in a row are as slow, with no other calls on the path, the delay is the path's own.
 	futileProbes = 3
 	// A probe has the first probeProducts of a recent query, which is renewed every sampleEvery.
