@@ -17,9 +17,9 @@ import (
 const (
 	// listedStall is the shortest stall of a host that the result lists, and maxListedStalls the most for one host.
 	listedStall, maxListedStalls = 25 * time.Millisecond, 1000
-	// idleAfter is how long the hosts get, before they are measured as idle, for witnesses to start or thousands of
-	// processes to end.
-	idleAfter = 2 * time.Second
+	// Before the hosts are measured as idle, they get startSettling for witnesses to start, or endSettling for thousands of
+	// processes to end. Virtual hosts still stalled for over 60 ms more than 2 s after the kill.
+	startSettling, endSettling = 2 * time.Second, 8 * time.Second
 )
 
 // testimony is what one host's witness has reported, with times on the bench's clock.
@@ -45,7 +45,7 @@ func (c *cluster) startWitnesses(next func()) {
 		c.orderWitnesses(peers)
 		if idle := c.opts.WitnessIdle; idle > 0 {
 			c.say("the witnesses measure the idle hosts for %v", idle)
-			c.witnesses.idleBefore = c.env.Now() + idleAfter
+			c.witnesses.idleBefore = c.env.Now() + startSettling
 			c.laid = c.witnesses.idleBefore + idle // only then do the hosts begin to join the cloud
 			c.env.NewTimer(next).Set(c.laid)
 		} else {
@@ -119,7 +119,7 @@ func (c *cluster) hearWitnesses(run *Run, done func()) {
 	idle, from := c.opts.WitnessIdle, c.env.Now()
 	if idle > 0 {
 		c.say("the witnesses measure the idle hosts for %v", idle)
-		from += idleAfter
+		from += endSettling
 		c.Kill(c.cloud().Node) // first, or it would start more workers
 		for _, m := range c.members {
 			if m.alive {
