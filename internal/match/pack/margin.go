@@ -19,8 +19,9 @@ const (
 	// The floor is a share of the usual deadline. It rises with the load, from quietFloor to busyFloor.
 	// Where the aim is fewer calls it rises to savingFloor instead, which at the peak makes a third fewer of them.
 	quietFloor, busyFloor, savingFloor = 0.3, 0.65, 0.8
-	// The headroom is minHeadroom, and bunchingHeadroom times the share that one query is of the work in the shortest deadline.
-	minHeadroom, bunchingHeadroom, maxHeadroom = 0.005, 8, 0.5
+	// The headroom is for bursts: bunchingHeadroom times the share that one query is of the work in the shortest deadline,
+	// less freeHeadroom. So a cell that scores two thousand queries in a deadline keeps none. Its queue absorbs them.
+	bunchingHeadroom, freeHeadroom, maxHeadroom = 8, 0.008, 0.5
 	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a margin does. So x is then
 	// jitteryLoss at least, and a cell that can't afford that lets queries wait only keptWait as long, and refuses the rest.
 	jitteryShare, jitteryLoss, keptWait = 0.15, 0.05, 0.25
@@ -37,7 +38,7 @@ func (p *Policy) needed(since time.Duration, bunching float64) float64 {
 	t.backlog = min(queued, t.backlog+(queued-t.backlog)*float64(since)/float64(since+lastingDeadlines*t.horizon))
 	load := t.steady + t.backlog/(drainDeadlines*t.horizon.Seconds())
 	bunching *= max(1, float64(t.slack)/float64(t.urgency.shortest()))
-	return load / (1 - min(maxHeadroom, minHeadroom+bunchingHeadroom*bunching))
+	return load / (1 - max(0, min(maxHeadroom, bunchingHeadroom*bunching-freeHeadroom)))
 }
 
 // retuneMargin shortens each type's calls as far as the spare capacity allows.
