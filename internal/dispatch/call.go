@@ -126,7 +126,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if probe && w.ejection.Ejected() {
 		w.path.trips.Forget()
 	}
-	excess := w.timeTrip(now, c.sent, &r)
+	excess, news := w.timeTrip(now, c.sent, &r)
 	d.noteTrip(&w.path.trips, excess)
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
@@ -141,7 +141,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		c.machine.Finish(c.ticket, started, finished)
 	}
 	w.calls = slices.Delete(w.calls, i, i+1)
-	w.judge(now, probe, r.End == wire.Failed, excess)
+	w.judge(now, probe, r.End == wire.Failed, news, excess)
 	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
 		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
 	}

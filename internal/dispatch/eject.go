@@ -35,7 +35,7 @@ type ejection struct {
 }
 
 // judge takes the outcome of a call or a probe, and ejects the machine or lets it back.
-func (w *worker) judge(now time.Duration, probe, failed bool, excess time.Duration) {
+func (w *worker) judge(now time.Duration, probe, failed, news bool, excess time.Duration) {
 	d, e, m := w.d, &w.ejection, w.machine
 	if w.wellCalls < minWellCalls && !m.Sick() {
 		w.wellCalls++
@@ -46,7 +46,7 @@ func (w *worker) judge(now time.Duration, probe, failed bool, excess time.Durati
 	useless := m.Quickest()+2*w.path.link.Hop > d.longest && 2*m.Type.Curve.Quickest().Time < d.longest
 	switch {
 	case !e.Ejected():
-		bad := e.Note(failed || (late && !probe))
+		bad := (failed || news) && e.Note(failed || (late && !probe))
 		if useless || (bad && failed) || (m.Sick() && d.mayEject()) {
 			w.eject(now, unfit)
 		} else if bad && d.mayEject() && !d.limit.engaged() {

@@ -27,7 +27,8 @@ type path struct {
 	trips delay.Path // the time that a call and its result spend on the way
 	link  match.Link // what the policy allows for them
 	// offset turns the worker's clock into ours. It is taken from the quickest trips, which are the most even.
-	offset time.Duration
+	offset  time.Duration
+	timedAt time.Duration // when the last result came
 }
 
 // share scales the workload's shortest deadline, which every threshold of delay is measured against.
@@ -51,17 +52,20 @@ func (w *worker) observeTrip(trip time.Duration) {
 	d.usualLink.Hop = min(p.trips.Baseline()/2, d.share(maxAllowance))
 }
 
-// timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline.
-func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.Duration) {
+// timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline, and whether that
+// is news. Results that come together, from a gang or after a stall, met the same delay, and are one sample.
+func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.Duration, news bool) {
 	p, left := &w.path, r.Finished+r.Lingered
 	trip := max(0, now-sent-(left-r.Arrived))
-	w.observeTrip(trip)
-	if p.offset == 0 || trip <= p.trips.Quickest()+time.Microsecond {
+	if news = now-p.timedAt > wakeUp/2 || !p.trips.Known(); news {
+		w.observeTrip(trip)
+	}
+	if p.timedAt = now; p.offset == 0 || trip <= p.trips.Quickest()+time.Microsecond {
 		p.offset = sent + trip/2 - r.Arrived
 	}
 	p.offset = max(sent-r.Arrived, min(p.offset, now-left)) // no frame arrives before it is sent
 	w.d.jitter.Observe(p.trips.Spike())
-	return trip - p.trips.Baseline()
+	return trip - p.trips.Baseline(), news
 }
 
 // timePing learns from how much later than the quickest a client's ping came. Replies are taken to fare the same.
