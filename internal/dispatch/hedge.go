@@ -11,8 +11,9 @@ import (
 // come first are used, and what is still queued of the other attempt is dropped when the query ends.
 const (
 	// A call is overdue once its result is hedgeAfter of the deadline later than predicted. Even then it is left alone
-	// while its first query has more than hedgeWithin of its deadline left, since most stalls end by themselves.
-	hedgeAfter, hedgeWithin = 0.02, 0.25
+	// while its first query has more than hedgeWithin of its deadline left beyond a round trip. Most stalls end by
+	// themselves, and a hedge spends capacity that would otherwise be every query's margin.
+	hedgeAfter, hedgeWithin = 0.02, 0.23
 	// Hedges may add hedgeShare to the products that a cell scores, and it may save up for hedgeBurst of its work.
 	hedgeShare, hedgeBurst = 0.03, 30 * time.Millisecond
 )
@@ -30,7 +31,7 @@ func (w *worker) hedgeAt(c *call, end time.Duration) time.Duration {
 	// On an erratic path it doesn't wait out the whole allowance, since that would leave no time.
 	q, link := owner(c.parts[0]), &w.path.link
 	backBy := w.machine.BackBy(end, c.takes) - max(0, link.Out+link.Back-match.Scale(q.limit, toleratedQueueing))
-	return max(backBy+match.Scale(q.limit, hedgeAfter), q.Deadline-match.Scale(q.limit, hedgeWithin))
+	return max(backBy+match.Scale(q.limit, hedgeAfter), q.Deadline-match.Scale(q.limit, hedgeWithin)-2*link.Hop)
 }
 
 // hedgeOverdue hedges the machine's calls whose time has come. If the machine is silent, that is all of them, whatever
