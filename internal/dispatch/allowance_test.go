@@ -10,7 +10,7 @@ import (
 const usualDeadline = 60 * time.Millisecond
 
 func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
-	const recurring = 6 * time.Millisecond
+	const recurring = 3 * time.Millisecond
 	c, now := &client{d: &Dispatcher{shortest: usualDeadline}}, time.Duration(0)
 	ping := func(times int, late time.Duration) time.Duration {
 		for range times {
@@ -32,7 +32,7 @@ func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
 	if got := ping(10, recurring); got != 2*recurring {
 		t.Errorf("delays of %v got a margin of %v", recurring, got)
 	}
-	if got := ping(10, time.Second); got != usualDeadline/4 {
+	if got := ping(10, time.Second); got != c.d.share(maxAllowance) {
 		t.Errorf("delays of a second got a margin of %v", got)
 	}
 	if got := ping(16, 0); got != wakeUp {

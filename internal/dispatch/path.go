@@ -16,8 +16,9 @@ import (
 const (
 	// wakeUp is the least allowance, for the receiver to wake and read a frame.
 	wakeUp = 500 * time.Microsecond
-	// maxAllowance is the most, as a share of the deadline. More would leave calls so short that they multiply.
-	maxAllowance, limitedAllowance = 0.25, 0.05
+	// maxAllowance is the most, as a share of the deadline. More leaves calls so short that a cell refuses three
+	// queries for each that it saves from being late.
+	maxAllowance, limitedAllowance = 0.1, 0.05
 	// tailMemory is how long a stall counts toward the jitter that the controllers plan for.
 	tailMemory = 10 * time.Second
 )
@@ -49,7 +50,7 @@ func (w *worker) observeTrip(trip time.Duration) {
 	// The spread is of both ways together. A late call only idles the machine, so the result gets more of it.
 	spread := d.allowance(p.trips.Spread(), d.shortest)
 	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: spread / 2, Back: max(wakeUp, spread*3/4), Turn: d.pace.turn}
-	d.usualLink.Hop = min(p.trips.Baseline()/2, d.share(maxAllowance))
+	d.usualLink.Hop = min(p.trips.Baseline()/2, d.shortest/4)
 }
 
 // timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline, and whether that

@@ -116,7 +116,7 @@ func (d *Dispatcher) review() {
 		s.waryUntil = now + clientHeard + reviewEvery
 	}
 	d.relay.rest(now)
-	s.refused += (min(1.0/refusalRelief, float64(s.refusals)/float64(max(s.offered, 1))) - s.refused) / refusalReviews
+	s.refused += (float64(s.refusals)/float64(max(s.offered, 1)) - s.refused) / refusalReviews
 	s.offered, s.refusals = 0, 0
 	d.reviewWaiting(now)
 	d.reviewLimit(now)

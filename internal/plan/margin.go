@@ -15,7 +15,7 @@ const (
 	// Once the jitter passes baseJitter of the deadline a rating gives up more, to work off the backlog that each stall
 	// leaves, until at roughJitter it gives up roughCost in all. Hosts that freeze for 12 ms every second and 25 ms every 5 s are
 	// there. journal/delay-in-the-plan.md has the runs.
-	baseJitter, roughJitter, roughCost = 0.122, 0.17, 0.048
+	baseJitter, roughJitter, roughCost = 0.122, 0.17, 0.045
 )
 
 // marginCost is the share of a pool's capacity that its rating leaves spare, for the policy to turn into margin.

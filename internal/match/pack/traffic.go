@@ -92,6 +92,9 @@ func (t *traffic) note(size int, slack time.Duration) {
 // sooner if its load has doubled, since its short calls would be three times too many for a full load. What usually arrives in the time by which
 // the fold is overdue, as after a stall, is no surge.
 func (t *traffic) surging(now, due time.Duration, capacity float64) bool {
+	if capacity == 0 {
+		return false // or it would retune for every query, just when its host is furthest behind
+	}
 	work := capacity * t.horizon.Seconds()
 	return t.products-t.lasting*max(0, now-due).Seconds() > surgeDeadlines*work+stepSigmas*t.spread*t.size ||
 		(t.busy < 1 && t.products-t.lasting*(now-t.since).Seconds() > max(quietSurge*work, quietSurgeQueries*t.spread*t.size, t.products/2))
