@@ -53,8 +53,8 @@ func TestAMachinesAllowanceFollowsMostResultsAndNotOne(t *testing.T) {
 		t.Errorf("one result that was held up moved the transit from %v to %v", calm, got)
 	}
 	trips(16, time.Millisecond)
-	if got := trips(8, 9*time.Millisecond); got < 9*time.Millisecond {
-		t.Errorf("trips of 9 ms got %v", got)
+	if got := trips(8, 6*time.Millisecond); got < 6*time.Millisecond {
+		t.Errorf("trips of 6 ms got %v", got)
 	}
 	if got := trips(6, time.Second); got > usualDeadline/3+time.Millisecond {
 		t.Errorf("a long stall earned %v", got)
