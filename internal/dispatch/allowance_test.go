@@ -10,7 +10,7 @@ import (
 const usualDeadline = 60 * time.Millisecond
 
 func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
-	const recurring = 3 * time.Millisecond
+	const recurring = 2 * time.Millisecond
 	c, now := &client{d: &Dispatcher{shortest: usualDeadline}}, time.Duration(0)
 	ping := func(times int, late time.Duration) time.Duration {
 		for range times {
@@ -32,8 +32,11 @@ func TestOnlyDelaysThatRecurWidenAClientsMargin(t *testing.T) {
 	if got := ping(10, recurring); got != 2*recurring {
 		t.Errorf("delays of %v got a margin of %v", recurring, got)
 	}
-	if got := ping(10, time.Second); got != c.d.share(maxAllowance) {
+	if got := ping(10, time.Second); got != usualDeadline/10 {
 		t.Errorf("delays of a second got a margin of %v", got)
+	}
+	if got := c.margin(20 * time.Millisecond); got != 5*time.Millisecond {
+		t.Errorf("they got a deadline of 20 ms a margin of %v", got)
 	}
 	if got := ping(16, 0); got != wakeUp {
 		t.Errorf("pings in time left a margin of %v", got)
@@ -56,7 +59,7 @@ func TestAMachinesAllowanceFollowsMostResultsAndNotOne(t *testing.T) {
 	if got := trips(8, 6*time.Millisecond); got < 6*time.Millisecond {
 		t.Errorf("trips of 6 ms got %v", got)
 	}
-	if got := trips(6, time.Second); got > usualDeadline/3+time.Millisecond {
+	if got := trips(6, time.Second); got > usualDeadline/6 {
 		t.Errorf("a long stall earned %v", got)
 	}
 	if got := trips(16, time.Millisecond); got != calm {

@@ -16,9 +16,11 @@ import (
 const (
 	// wakeUp is the least allowance, for the receiver to wake and read a frame.
 	wakeUp = 500 * time.Microsecond
-	// maxAllowance is the most, as a share of the deadline. More leaves calls so short that a cell refuses three
-	// queries for each that it saves from being late.
+	// maxAllowance is the most, as a share of the deadline. More leaves calls so short that a cell refuses more queries
+	// than it saves from being late; journal/ordinary-hosts.md has the runs. At the limit on calls it is limitedAllowance.
 	maxAllowance, limitedAllowance = 0.1, 0.05
+	// A host's delays don't shrink with the deadline, so a short one may have shortAllowance, up to a quarter of it.
+	shortAllowance = 6 * time.Millisecond
 	// tailMemory is how long a stall counts toward the jitter that the controllers plan for.
 	tailMemory = 10 * time.Second
 )
@@ -35,13 +37,17 @@ type path struct {
 // share scales the workload's shortest deadline, which every threshold of delay is measured against.
 func (d *Dispatcher) share(of float64) time.Duration { return match.Scale(d.shortest, of) }
 
+func longestAllowance(deadline time.Duration) time.Duration {
+	return max(match.Scale(deadline, maxAllowance), min(shortAllowance, deadline/4))
+}
+
 // allowance limits the time that is set aside for a path's spread. While the cell is at its limit on calls, the spread
 // is of its own making, and shorter calls would only add to it.
 func (d *Dispatcher) allowance(spread, deadline time.Duration) time.Duration {
 	if d.limit.engaged() {
 		return max(wakeUp, min(spread, match.Scale(deadline, limitedAllowance)))
 	}
-	return max(wakeUp, min(spread, match.Scale(deadline, maxAllowance)))
+	return max(wakeUp, min(spread, longestAllowance(deadline)))
 }
 
 func (w *worker) observeTrip(trip time.Duration) {
@@ -81,7 +87,7 @@ func (c *client) timePing(now, late time.Duration) {
 
 // margin is how long before its deadline a reply must leave. It is generous, since nothing can hedge a late reply.
 func (c *client) margin(deadline time.Duration) time.Duration {
-	return c.hop + max(wakeUp, min(2*c.pings.Spread(), match.Scale(deadline, maxAllowance)))
+	return c.hop + max(wakeUp, min(2*c.pings.Spread(), longestAllowance(deadline)))
 }
 
 // measuredDelay sums up the paths for the controllers. On uneven paths it gives the time that is set aside for them, less

@@ -21,13 +21,13 @@ func CheckDeadline(c *catalog.Catalog, deadline time.Duration) error {
 func CheckDelayed(c *catalog.Catalog, deadline time.Duration, delay catalog.Delay) error {
 	best := &c.Types[0]
 	for i := range c.Types {
-		if t := &c.Types[i]; quickest(t) < quickest(best) {
+		if t := &c.Types[i]; t.Curve.Quickest().Time < best.Curve.Quickest().Time {
 			best = t
 		}
 	}
 	if !meets(best, deadline, delay) {
 		return fmt.Errorf("no type can meet a deadline of %v: the quickest call takes %v, on %s, and the network is allowed %v",
-			deadline, quickest(best), best.Name, rehearsal.Overhead(delay))
+			deadline, best.Curve.Quickest().Time, best.Name, rehearsal.Overhead(delay))
 	}
 	return nil
 }
@@ -84,5 +84,5 @@ func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, po
 
 // meets reports whether any call on the type is quick enough for the deadline.
 func meets(t *catalog.Type, deadline time.Duration, delay catalog.Delay) bool {
-	return quickest(t)+rehearsal.Overhead(delay) <= deadline
+	return t.Curve.Quickest().Time+rehearsal.Overhead(delay) <= deadline
 }

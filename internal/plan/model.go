@@ -84,7 +84,7 @@ func (r *Request) practical(share float64) model {
 		t := &r.Catalog.Types[i]
 		room := match.Scale(deadline-rehearsal.Overhead(r.Workload.Delay), r.speed(i)/(1+noiseSigmas*t.NoiseCV))
 		// A type whose quickest call needs more than the share is still of use.
-		return r.speed(i) * t.Limit(max(match.Scale(room, share), min(room, quickest(t))))
+		return r.speed(i) * t.Limit(max(match.Scale(room, share), min(room, t.Curve.Quickest().Time)))
 	})
 }
 
@@ -105,12 +105,4 @@ func (r *Request) speed(typeIndex int) float64 {
 		return s
 	}
 	return 1
-}
-
-func quickest(t *catalog.Type) time.Duration {
-	least := t.Curve[0].Time
-	for _, p := range t.Curve {
-		least = min(least, p.Time)
-	}
-	return least
 }
