@@ -117,9 +117,8 @@ func (q *query) write(now time.Duration) {
 			d.tally.offer(q.limit, q.Size)
 		}
 		d.tally.answer(why.outcome, now+c.hop-q.Arrived, q.limit)
-		// Once the limit is engaged, refusals are its own doing, and say nothing of whether it should be.
-		if refused := why.outcome == wire.Overloaded; !refused || !d.limit.engaged() {
-			d.limit.noteQuery(refused || why.outcome == wire.DeadlineExceeded || now > q.Deadline)
+		if why.outcome != wire.Overloaded { // refusals are what the limit itself causes
+			d.limit.noteQuery(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 		}
 	}
 	d.traces.add(q, now)

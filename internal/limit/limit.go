@@ -48,7 +48,7 @@ type Limit struct {
 // Share is the part of its usual calls that the cell may make.
 func (l *Limit) Share() float64 { return 1 - l.cut }
 
-// Review takes the queueing delay and the share of queries missed since the last review, and the lowest share that the
+// Review takes the queueing delay and the share of admitted queries missed since the last review, and the lowest share that the
 // cell can work with. It reports whether the delay has proved to be the path's own.
 func (l *Limit) Review(delay, missed, floor float64) (futile bool) {
 	floor, step := max(floor, MinShare), maxStep-l.caution
