@@ -2,7 +2,7 @@
 
 **Problem.** The limit on calls, the margins and the ejector were designed in the simulator and on one host. [Earlier runs](separate-hosts.md) on separate
 hosts left out the bad ones by hand. These runs use shared virtual hosts, with none left out. [The performance page](../docs/performance.md#on-separate-hosts)
-has the method, the meaning of the columns and the runs of the final build. This page has all the runs before them, and what each changed.
+has the method, the meaning of the columns and the whole runs of `cd9f889`, which did no better than the release. This page has all the other runs, and what each changed.
 
 ## What the hosts are like
 
@@ -75,6 +75,15 @@ These were throw-away builds with switches, for 13 to 16 s at scale 1. Given the
 | C | `reclaim` | `ea9a836`, 9401 | 10.6 | 90.1% | 8.3% | 1.0% | 61 ms | 623 | 1, 2 | 25.3 / 0.9 / 0.03 | 5.9 / 0.1 / 0.00 | 11.0 / 0.5 / 0.00 |
 
 In `lost-zone`, two dispatchers share most hosts, so the survivors' tunnels carry up to three times their usual load. The measured delay rose from 13 to over 30 ms.
+
+At `cd9f889` it was worse still, and the limit on calls engaged on most survivors. **Wrong guess:** that this was because refusals counted toward the limit's first cut.
+`0ef4af1` leaves them out. I ran the first 60 s on three sets at once, with seed 9502. From 20 to 50 s the rating allowed about 66% in time. The cause of the rest isn't found.
+
+| hosts | build | withheld | in time, 20 to 50 s | whole run | promises broken | witness: run | idle before | idle after |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| C | `cd9f889` | 14.5 | 34.7% | 45.0% | 1, 2 | 28.5 / 1.0 / 0.02 | 6.8 / 0.1 / 0.00 | 8.0 / 0.1 / 0.00 |
+| B | refusals left out | 12.3 | 22.8% | 37.6% | 1, 2; invalid (G, L) | 27.1 / 2.1 / 0.16 | 10.3 / 0.2 / 0.01 | 3.9 / 0.0 / 0.00 |
+| D | the same | 18.2 | 16.1% | 30.3% | 1, 2; invalid (G, L) | 37.4 / 5.9 / 0.96 | 14.1 / 1.1 / 0.02 | 16.7 / 1.9 / 0.08 |
 
 ## Two sites
 
