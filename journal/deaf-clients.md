@@ -12,7 +12,7 @@ tried it on real processes. Sixteen such connections took a dispatcher to 2.4 Gi
 | stop reading a client that is 4 MiB behind | 120, 98% | kept | 467, 61% | kept |
 
 The shared limit bounds memory, but a client that is dropped dials again, and floods on. Not reading it costs nothing: TCP stops it, and it is closed when it hasn't been heard for 10 s.
-Sixteen connections of 4 MiB just reached the shared limit, so I chose 1 MiB, beyond what the sockets hold. [The figures](../docs/performance.md#memory) are with that.
+Sixteen connections of 4 MiB just reached the shared limit, so I chose 1 MiB, beyond what the sockets hold. [The audit's later floods](audit.md#a-client-that-floods-and-never-reads) are with that.
 
 The stall came with one connection and not with sixteen smaller ones, so I take it for the copying of a buffer of tens of megabytes. I didn't confirm that.
 

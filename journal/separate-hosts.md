@@ -60,7 +60,7 @@ fifty processes. Real machines boot on their own processors, so that part is the
 | --- | --- |
 | start them in turn, once booted | Those seconds had 93 to 98%. But machines came up later than `boot`, and nothing tested a wave any more |
 | start each process during its boot, and hold it back | The wave is true again. Its 900 handshakes still stalled worker hosts for 20 to 30 ms, and those 13 s had 97.9%. I stopped that run |
-| **the same, and a worker waits a millisecond for each seat before it first dials, up to a second** | see [the figures](../docs/performance.md#faults) |
+| **the same, and a worker waits a millisecond for each seat before it first dials, up to a second** | see "Faults" in `git show ea6c255:docs/performance.md` |
 
 One run with starts in turn was worse overall (97.6% against 99.3%): two worker hosts of eighteen were short of CPU for minutes. Their machines got shorter
 calls, and so more of them. [short-stalls.md](short-stalls.md) takes that up.
