@@ -44,3 +44,12 @@ These verdicts are from reading the tests at `cd9f889`.
 | `TestOnlyDelaysThatRecurWidenAClientsMargin` | **Looser.** Its delay fell from 8 to 3 ms. Twice that is the cap, so any larger factor passes too. It takes the cap from the product's own constant |
 | `TestAMachinesAllowanceFollowsMostResultsAndNotOne` | **Looser.** Its recurring trip fell from 9 to 6 ms, as the product no longer allows for 9 in full. A stall may still earn 21 ms where the cap gives 8.5, so the old cap would pass |
 | `TestEjectionsDoubleToTheCapAndResetAfterCalm` | Looser as the rule is: a length is 1 to 1.5 times the nominal one, and calm takes off one level at a time. It tries far more rules, but no longer pins a host's 5 and 160 s |
+
+## After the last change
+
+The same command ran once more at `0ef4af1`, after short deadlines had got their allowance back (`8f8e90d`). The product's author started this run.
+**It failed: 89 violations, all in `bench-two-deadlines`, with nothing void and 5,479 edges. No ID had a second response, no score was wrong, and promises 3 and 4 held.**
+
+- The case went from 97.95 to 99.51% in time, and one window still had 98.91%. The hypervisor withheld 2.6 cores, against 4.7 before, so the gain isn't shown to be the change's.
+- The library ended 88 queries of one dispatcher within about 50 ms, while the witness saw no stall. It can't see one that hits a single core.
+- The late answers in `blips` didn't recur, though nothing was done about them. The three before had each come at a run's first blip.

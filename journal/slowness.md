@@ -74,3 +74,9 @@ The overdue call's parts go back to the policy, and a bit for each product says 
 Each hedge spends capacity that was margin for everyone. Under 0.23 a small pool has no time left to rerun the call, so that is the setting, plus a round trip.
 It pays where the margin is gone on some machines only: with a tenth of them on an erratic path of up to 22 ms, 98.4% were in time when a bug kept hedges from firing, and over 99.5% with them.
 A call that has been sent isn't cancelled, since a machine can't stop one. What is still queued of the losing attempt is dropped.
+
+## Still open
+
+On shared hosts the new query path is no better than the old: it refuses much of what the old answered late. After the loss of a zone there it answered a fifth to a third
+of the load, where its rating allowed two thirds. Counting refusals toward the limit's first cut was the suspect, and taking that out changed nothing. The next
+suspect is admission: high jitter cuts a cell's queue to a quarter, and drops can cut it to a fifth of that. That hasn't been tested.
