@@ -22,8 +22,9 @@ const (
 	// The headroom is for bursts: bunchingHeadroom times the share that one query is of the work in the shortest deadline,
 	// less freeHeadroom. So a cell that scores two thousand queries in a deadline keeps none. Its queue absorbs them.
 	bunchingHeadroom, freeHeadroom, maxHeadroom = 8, 0.008, 0.5
-	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a margin does. So x is then
-	// jitteryLoss at least, and a cell that can't afford that lets queries wait only keptWait as long, and refuses the rest.
+	// Where the jitter is over jitteryShare of the deadline, or the hosts are short of CPU, delays lose more answers than a
+	// margin does, so x is jitteryLoss at least. A jittery cell that can't afford that refuses the excess, by letting
+	// queries wait only keptWait as long.
 	jitteryShare, jitteryLoss, keptWait = 0.15, 0.05, 0.25
 	// Only a backlog that stands counts, since that shows a capacity below the estimate. drainDeadlines is its drain time.
 	drainDeadlines = 2
