@@ -18,8 +18,10 @@ type Dispatcher struct {
 	Zone string `json:"zone,omitempty"`
 }
 
-// Membership lists the dispatchers. Workers and clients keep the highest version that they have heard.
+// Membership lists the dispatchers. Workers and clients keep the one that Supersedes the others that they have heard.
 type Membership struct {
+	// Cluster is as in Snapshot. Dispatchers set it as they pass the membership on.
+	Cluster     string       `json:"cluster,omitempty"`
 	Version     uint64       `json:"version"` // of the configuration that last changed it
 	Dispatchers []Dispatcher `json:"dispatchers"`
 	// Cells is how many of the first dispatchers hold machines while all is well. The others stand by, because a pool
@@ -28,6 +30,12 @@ type Membership struct {
 	Homes Homes `json:"homes,omitempty"`
 	// Layouts takes the place of Cells and Homes for the machines of each listed model version, by NAME/VERSION.
 	Layouts map[string]Layout `json:"layouts,omitempty"`
+}
+
+// Supersedes reports whether the membership should replace an older one. One from another cluster does, whatever its
+// number, since the cluster has been founded anew.
+func (r *Membership) Supersedes(old *Membership) bool {
+	return r.Version > old.Version || OtherCluster(r.Cluster, old.Cluster) || (r.Version == old.Version && old.Cluster == "" && r.Cluster != "")
 }
 
 // Layout says which dispatchers hold one model version's machines. A small version keeps to a few, since its machines

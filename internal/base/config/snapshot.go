@@ -13,6 +13,12 @@ type Snapshot struct {
 	RatedQPS   float64          `json:"rated_qps"`
 	Membership Membership       `json:"roster"`
 	Registrars []string         `json:"registrars"` // addresses
+	// Cluster tells this cluster from any other that is founded on the same hosts. It is empty until every controller can
+	// store it. Epoch rises at each restore.
+	Cluster string `json:"cluster,omitempty"`
+	Epoch   uint64 `json:"epoch,omitempty"`
+	// SoleModel names the one real model of a cluster that lists none. It is empty until a machine has run one.
+	SoleModel string `json:"sole_model,omitempty"`
 	// RealModel says that a machine with a real model has joined, so simulated machines get no batches. Once set, it stays set.
 	RealModel bool    `json:"real_model,omitempty"`
 	Tenants   Tenants `json:"tenants,omitempty"`
@@ -23,3 +29,7 @@ type Snapshot struct {
 	// Draining names the machines that must get no more batches.
 	Draining []string `json:"draining,omitempty"`
 }
+
+// OtherCluster reports whether two values of Snapshot.Cluster are known to name different clusters, whose version numbers
+// can't be compared.
+func OtherCluster(a, b string) bool { return a != b && a != "" && b != "" }

@@ -197,7 +197,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	if d.opts.OnVersion != nil {
 		d.opts.OnVersion(v.Version, v.Hash)
 	}
-	newMembership := d.snapshot == nil || d.snapshot.Membership.Version != v.Membership.Version
+	newMembership := d.snapshot == nil || d.snapshot.Membership.Version != v.Membership.Version || d.snapshot.Cluster != v.Cluster
 	newKind := d.snapshot != nil && d.snapshot.RealModel != v.RealModel
 	if d.snapshot != nil && len(d.snapshot.Models) == 0 && !reflect.DeepEqual(d.snapshot.Workload, v.Workload) {
 		d.policy.adapt(func(p match.Adaptive) { p.Expect(&v.Workload) })
@@ -217,7 +217,9 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	}
 	d.adoptTenants(v.Tenants)
 	if newMembership {
-		d.membershipJSON, _ = json.Marshal(&v.Membership) // strings and integers, which can't fail
+		membership := v.Membership
+		membership.Cluster = v.Cluster
+		d.membershipJSON, _ = json.Marshal(&membership) // strings and integers, which can't fail
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
 		s := &d.readiness
 		s.removed, s.capacityWhenRemoved = !slices.ContainsFunc(v.Membership.Dispatchers, self), s.capacity

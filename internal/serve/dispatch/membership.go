@@ -15,10 +15,11 @@ func (d *Dispatcher) spreadMembership() {
 	}
 }
 
-// updateMembership sends the membership unless the worker has it, and returns the bytes sent.
+// updateMembership sends the membership unless the worker has it, and returns the bytes sent. A worker with a higher number
+// gets it too, since that may be another cluster's.
 func (w *worker) updateMembership() int {
 	d := w.d
-	if d.snapshot == nil || w.membership >= d.snapshot.Membership.Version {
+	if d.snapshot == nil || w.membership == d.snapshot.Membership.Version {
 		return 0
 	}
 	w.membership = d.snapshot.Membership.Version

@@ -31,6 +31,9 @@ type Join struct {
 type Used struct {
 	Version uint64 `json:"version"`
 	Hash    string `json:"hash"`
+	// Cluster and Epoch are the version's, as in config.Snapshot.
+	Cluster string `json:"cluster,omitempty"`
+	Epoch   uint64 `json:"epoch,omitempty"`
 }
 
 // SendSnapshot writes a config snapshot to a dispatcher.
@@ -139,13 +142,18 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
+	if config.OtherCluster(v.Cluster, l.used.Cluster) {
+		l.env.Log().Warn("a controller of another cluster offered a version: restart this dispatcher to join that one", "offered", v.Cluster, "using", l.used.Cluster)
+		l.hangUp()
+		return
+	}
 	if v.Version < l.used.Version || v.Version == l.used.Version && v.Hash != l.used.Hash {
 		l.env.Log().Warn("a controller offered an older version, or another content", "offered", v.Version, "using", l.used.Version)
 		l.hangUp()
 		return
 	}
 	if v.Version > l.used.Version {
-		l.used, l.relay.membership = Used{v.Version, v.Hash}, v.Membership.Dispatchers
+		l.used, l.relay.membership = Used{v.Version, v.Hash, v.Cluster, v.Epoch}, v.Membership.Dispatchers
 		l.opts.OnSnapshot(v)
 	}
 	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
