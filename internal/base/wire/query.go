@@ -10,10 +10,13 @@ import (
 
 // Query asks for the score of each row.
 type Query struct {
-	Tag      uint64        // the client's handle, echoed in the reply
-	Key      uint64        // of the query's ID
-	Attempt  uint32        // tells it from other queries with that ID. It is even, unless SecondAttempt is added
-	Due      time.Duration // when its deadline started to run, on the client's clock
+	Tag     uint64        // the client's handle, echoed in the reply
+	Key     uint64        // of the query's ID
+	Attempt uint32        // tells it from other queries with that ID. It is even, unless SecondAttempt is added
+	Due     time.Duration // when its deadline started to run, on the client's clock
+	// Sent is the earliest that its caller may have sent it, on the same clock. Its ID is judged by this, so no hop moves it
+	// as it may move Due. 0 stands for Due. It may differ from Due only for a dispatcher that speaks revision 1.
+	Sent     time.Duration
 	Deadline time.Duration
 	Reserved bool // the sender, which must be a dispatcher, reserves the ID itself
 	Suspect  bool // it is Reserved, and a model server in the sender's cell went down while it ran the query
@@ -34,9 +37,19 @@ const SecondAttempt = 1
 
 const queryHeader = 46
 
+// The flags in a query's header.
+const (
+	queryGenerated = 1 << iota
+	queryHasSent   // Sent follows the header
+)
+
 // Send writes the query, which may wait up to hold to share a write.
 func (q *Query) Send(c node.Conn, hold time.Duration) {
-	b := c.Reserve(KindQuery, queryHeader+q.Rows.size()+q.Trace.size(), hold)
+	header, hasSent := queryHeader, q.Sent != 0 && q.Sent != q.Due
+	if hasSent {
+		header += 8
+	}
+	b := c.Reserve(KindQuery, header+q.Rows.size()+q.Trace.size(), hold)
 	le.PutUint64(b, q.Tag)
 	le.PutUint64(b[8:], q.Key)
 	putTime(b[16:], q.Due)
@@ -48,7 +61,11 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	}
 	b[37] = flag(q.Generated)
 	le.PutUint64(b[38:], q.ModelVersion)
-	if rest := q.Rows.put(b[queryHeader:]); len(rest) > 0 {
+	if hasSent {
+		b[37] |= queryHasSent
+		putTime(b[queryHeader:], q.Sent)
+	}
+	if rest := q.Rows.put(b[header:]); len(rest) > 0 {
 		q.Trace.put(rest)
 	}
 }
@@ -58,16 +75,23 @@ func (q *Query) Parse(b []byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader || b[37] > 1 {
+	if len(b) < queryHeader || b[37] > queryGenerated|queryHasSent {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
 	q.Suspect = b[32] == 2
-	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37] != 0, le.Uint64(b[38:])
+	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37]&queryGenerated != 0, le.Uint64(b[38:])
 	if q.Sender = 0; q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
 	}
-	rest, err := q.Rows.parse(b[queryHeader:])
+	rest := b[queryHeader:]
+	if q.Sent = q.Due; b[37]&queryHasSent != 0 {
+		if len(rest) < 8 || getTime(rest) == 0 || getTime(rest) == q.Due {
+			return ErrMalformed
+		}
+		q.Sent, rest = getTime(rest), rest[8:]
+	}
+	rest, err := q.Rows.parse(rest)
 	if q.Trace = (Trace{}); len(rest) != 0 {
 		return q.Trace.Parse(rest)
 	}

@@ -236,13 +236,19 @@ func (l *link) dial() {
 	}
 }
 
-// write sends a query, without its trace unless the dispatcher takes traces.
+// write sends a query, without what the dispatcher can't read or doesn't need.
 func (l *link) write(q *wire.Query, hold time.Duration) {
-	if q.Trace.State != wire.Untraced && !l.traces {
-		bare := *q
-		bare.Trace, q = wire.Trace{}, &bare
+	w := *q
+	if !l.traces {
+		w.Trace = wire.Trace{}
 	}
-	q.Send(l.conn, hold)
+	switch {
+	case w.Reserved || w.Generated:
+		w.Sent = 0
+	case w.Sent != w.Due && !l.conn.Peer().Speaks(1): // it judges the ID by Due
+		w.Due, w.Sent = min(w.Due, w.Sent), 0
+	}
+	w.Send(l.conn, hold)
 }
 
 func (l *link) ping() {

@@ -2,6 +2,7 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -48,9 +49,12 @@ type Options struct {
 // Query is one query to send.
 type Query struct {
 	// Handle comes back in the result. It is at most MaxHandle.
-	Handle   uint64
-	Key      uint64        // wire.Key of its ID
-	Due      time.Duration // when its deadline started to run, on the Env's clock
+	Handle uint64
+	Key    uint64        // wire.Key of its ID
+	Due    time.Duration // when its deadline started to run, on the Env's clock
+	// Sent is the earliest that the caller may have sent it, on the same clock. Its ID is judged by this, so margins and
+	// clamps move only Due. 0 stands for Due.
+	Sent     time.Duration
 	Deadline time.Duration
 	Rows     wire.Rows // copied by Send
 	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
@@ -206,7 +210,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	p := r.open.add(l)
 	p.handle = q.Handle
 	w := wire.Query{
-		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Deadline: q.Deadline, Reserved: q.Reserved, Suspect: q.Suspect,
+		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Suspect: q.Suspect,
 		Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
 	if r.versions.split && q.To == "" {

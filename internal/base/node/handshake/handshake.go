@@ -21,7 +21,7 @@ import (
 // of the two applies. Three JSON frames follow: the listener's hello, the dialer's, and the listener's verdict.
 const (
 	magic = "larkspur"
-	// Version is that of the handshake and of every frame. Both ends must have the same.
+	// Version is that of the handshake and of every frame. Both ends must have the same. They may differ in node.Revision.
 	Version      = 4
 	maxHelloSize = 1024
 )
@@ -41,8 +41,9 @@ const (
 
 type hello struct {
 	node.Peer
-	Token   string `json:"token,omitempty"`
-	Refusal string `json:"refusal,omitempty"`
+	Revision int    `json:"revision,omitempty"` // node.Revision
+	Token    string `json:"token,omitempty"`
+	Refusal  string `json:"refusal,omitempty"`
 	// A dialer asks for a lane of Datagrams, and the verdict grants one by giving its token.
 	Datagrams bool   `json:"datagrams,omitempty"`
 	Lane      uint64 `json:"lane,omitempty"`
@@ -239,6 +240,7 @@ func (h *handshake) judge(theirs *hello) (err error) {
 }
 
 func (h *handshake) write(m hello) error {
+	m.Revision = node.Revision
 	text, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -261,5 +263,7 @@ func (h *handshake) read() (m hello, err error) {
 	if _, err := io.ReadFull(h.talk, body); err != nil {
 		return m, err
 	}
-	return m, json.Unmarshal(body, &m)
+	err = json.Unmarshal(body, &m)
+	m.Behind = node.Revision - min(max(m.Revision, 0), node.Revision)
+	return m, err
 }
