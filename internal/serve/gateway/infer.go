@@ -3,9 +3,6 @@ package gateway
 import (
 	"cmp"
 	"reflect"
-	"strconv"
-	"strings"
-	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -35,30 +32,6 @@ func (g *Gateway) publish(s State) {
 
 // Ready reports whether queries are accepted, some dispatcher has machines for them, and this host is well.
 func (g *Gateway) Ready() bool { return g.state.Load().Ready && !g.leaving.Load() }
-
-// admit makes room for a query with a body of that size, until leave. A refusal here comes before any reservation, so it
-// can only be "unavailable": "overloaded" is a response, and the ID may have had one.
-func (g *Gateway) admit(size int64) *failure {
-	open, held := g.enter(size)
-	var cause string
-	switch {
-	case g.draining.Load():
-		cause = "this server is stopping"
-	case open > MaxOpen || held > MaxHeldBytes:
-		cause = "this server has too many queries open"
-	default:
-		return nil
-	}
-	g.leave(size)
-	return unavailable.because(cause)
-}
-
-func (g *Gateway) enter(size int64) (open, held int64) { return g.open.Add(1), g.held.Add(size) }
-
-func (g *Gateway) leave(size int64) {
-	g.open.Add(-1)
-	g.held.Add(-size)
-}
 
 // shed makes the job a refusal of the query with that ID.
 func (g *Gateway) shed(j *Job, id string) *failure {
@@ -93,75 +66,4 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) (f *failure) {
 		j.request.id, j.Query.Generated = r.ID, generated
 	}
 	return f
-}
-
-// outcome counts a job that has ended, and returns its response or its failure. The response points into the job's buffer.
-// Either is valid until its front's next one.
-// If the caller has gone, a failure is no fault of the cluster's.
-func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
-	r, f, now := &j.result, j.request.failure, time.Now()
-	var outputs []oip.Tensor
-	if f == nil && r.Outcome == wire.Predicted {
-		outputs, f = j.outputs()
-	}
-	if f == nil && r.Outcome == wire.Predicted {
-		j.endSpan(nil)
-		g.statisticsOf(j.request.model).note(r.Model.Version, j.arrived, now)
-		return oip.Response{
-			Model: j.request.model, Version: r.Model.Version, ID: j.request.id,
-			Parameters: j.conn.front.parts.parametersOf(r), Outputs: outputs, Plain: j.request.plain,
-		}, nil
-	}
-	g.statisticsOf(j.request.model).note("", j.arrived, now)
-	defer giveBack(&j.buffer)
-	if f == nil {
-		f = j.conn.front.parts.failureOf(r)
-	}
-	// "Unavailable" invites a retry with the same ID, and a generated one would be refused.
-	if f.id == "" && (f.kind != unavailable || !j.Query.Generated) {
-		f.id = j.request.id
-	}
-	if j.endSpan(f); gone {
-		return oip.Response{}, f
-	}
-	return oip.Response{}, g.refused(f)
-}
-
-// answerParts are what a front's latest outcome points to, beside its job's buffer.
-type answerParts struct {
-	parameters [3]oip.Parameter
-	version    uint64 // that they name
-	model      wire.Model
-	scores     [1]oip.Tensor
-	shape      [1]int64
-	failure    failure
-}
-
-func (p *answerParts) failureOf(r *route.Result) *failure {
-	cause := p.failure.cause
-	if cause != string(r.Body) {
-		cause = string(r.Body)
-	}
-	p.failure = failure{kind: kinds[r.Outcome], cause: cause, tallied: r.Dispatcher != "" && !r.Local}
-	return &p.failure
-}
-
-func (p *answerParts) parametersOf(r *route.Result) []oip.Parameter {
-	if p.parameters[0].Name == "" || p.version != r.Version || p.model.Name != r.Model.Name || p.model.Version != r.Model.Version {
-		p.version, p.model = r.Version, r.Model
-		p.parameters = [...]oip.Parameter{{Name: "config_version", Value: strconv.FormatUint(r.Version, 10)}, {Name: "dispatcher"}, {Name: "scored_by", Value: r.Model.String()}}
-	}
-	p.parameters[1].Value = r.Dispatcher
-	return p.parameters[:]
-}
-
-// fail ends a job before it has gone to the loop, unless f is nil. The failure may wait to be sent for longer than the
-// job has its meter, so it mustn't hold on to a long ID.
-func (j *Job) fail(f *failure) {
-	if f != nil {
-		id := cmp.Or(f.id, j.request.id)
-		f.id = strings.ToValidUTF8(strings.Clone(id[:min(len(id), wire.MaxIDBytes+1)]), "")
-		j.request.meter.release()
-		j.Query, j.request = route.Query{}, request{caller: j.request.caller, failure: f}
-	}
 }
