@@ -123,6 +123,7 @@ func (c *conn) read(stream io.Reader) {
 // deliver hands over the whole frames that have been read, and returns why the stream has ended, if it has.
 func (c *conn) deliver() (end error) {
 	c.mu.Lock()
+	fresh := len(c.inbox) > 0
 	c.partial, c.inbox, end = append(c.partial, c.inbox...), emptied(c.inbox), c.end
 	c.mu.Unlock()
 	rest := c.partial
@@ -136,6 +137,9 @@ func (c *conn) deliver() (end error) {
 	}
 	if size := frame.Length(c.partial) - frame.Header; size > node.MaxFrame {
 		return fmt.Errorf("a frame of %d bytes is over the limit of %d", size, node.MaxFrame)
+	}
+	if r, ok := c.handler.(node.Receiver); ok && fresh && len(c.partial) > 0 && !c.closed {
+		r.Receiving(c)
 	}
 	return end
 }

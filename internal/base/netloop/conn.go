@@ -11,11 +11,19 @@ import (
 	"larkspur/internal/base/node/frame"
 )
 
-// ErrSlowPeer closes a connection that holds more than Options.MaxPending unwritten bytes.
+// ErrSlowPeer closes a connection that holds too many unwritten bytes. See Options.MaxPending.
 var ErrSlowPeer = errors.New("the peer does not read what is written to it")
 
 // A client isn't read while over maxAhead bytes wait for it. Clients themselves always read, so this can't deadlock.
 const maxAhead = 1 << 20
+
+const (
+	// stuckAfter is how long a socket may take nothing while more than Options.MaxPending waits for it.
+	stuckAfter = 2 * time.Second
+	// burstFactor times Options.MaxPending may wait for a socket that is taking bytes. By default that is more than the rows
+	// and the scores of all the queries that a dispatcher holds.
+	burstFactor = 8
+)
 
 type conn struct {
 	loop     *Loop
@@ -36,6 +44,9 @@ type conn struct {
 	watching  uint32
 	waited    time.Duration // in the socket, by the frames being delivered
 	stampAge  time.Duration // of the bytes just read, if they were stamped
+	readAt    time.Duration // when bytes last came
+	takenAt   time.Duration // when the socket last took bytes
+	raw       *rawTap       // nil if it speaks our frames
 	dozing    bool
 	dozer     bool // it is among the loop's dozers
 	dirty     bool
@@ -47,7 +58,7 @@ type conn struct {
 }
 
 func (l *Loop) newConn() *conn {
-	c := &conn{loop: l}
+	c := &conn{loop: l, takenAt: l.Now()}
 	c.alarm.Fire = func() {
 		if c.err != nil {
 			if c.loop.Self().Role == node.Client {
@@ -115,9 +126,30 @@ func (c *conn) flush() {
 			c.write()
 		}
 	}
-	if c.Pending() > c.loop.opts.MaxPending {
-		c.failSoon(ErrSlowPeer)
+	if most := c.loop.opts.MaxPending; c.Pending() > most {
+		c.checkStuck(most)
 	}
+}
+
+// checkStuck fails a connection whose peer isn't reading. Size alone doesn't show that: a few large frames pass the limit
+// before the peer can have read the first.
+func (c *conn) checkStuck(most int) {
+	if c.link != nil && c.full && c.loop.Now()-c.takenAt >= stuckAfter && !c.suspended {
+		c.write() // epoll reports room only once there is a lot of it
+	}
+	if c.Pending() > burstFactor*most || c.loop.Now()-c.takenAt >= stuckAfter {
+		c.failSoon(ErrSlowPeer)
+	} else if !c.closed {
+		c.loop.timers.Set(&c.alarm, c.takenAt+stuckAfter)
+	}
+}
+
+// Progress returns when bytes last came, and when the socket last took some. If none wait for it, that is now.
+func (c *conn) Progress() (read, taken time.Duration) {
+	if len(c.queue) == 0 {
+		return c.readAt, c.loop.Now()
+	}
+	return c.readAt, c.takenAt
 }
 
 // flushAll is the last flush, after which nothing could make a lost datagram good.
@@ -152,7 +184,9 @@ func (c *conn) write() {
 	l.stats.Writes++
 	l.stats.Syscalls++
 	n, errno := transfer(unix.SYS_SENDTO, c.link.fd, c.queue[c.sent:])
-	c.sent += n
+	if c.sent += n; n > 0 {
+		c.takenAt = l.Now()
+	}
 	switch {
 	// After an error the read side reports the end, once it has delivered the peer's last frames.
 	case c.sent == len(c.queue), errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR:
@@ -172,7 +206,9 @@ func (c *conn) rewatch() {
 	var events uint32
 	switch {
 	case c.suspended:
-	case c.full && c.link.peer.Role == node.Client && c.Pending() > maxAhead:
+	case c.raw != nil && c.raw.ended && !c.full:
+		events = unix.EPOLLET // for a reset
+	case c.raw != nil && c.raw.ended, c.full && c.raw == nil && c.link.peer.Role == node.Client && c.Pending() > maxAhead:
 		events = unix.EPOLLOUT
 	case c.full:
 		events = unix.EPOLLIN | unix.EPOLLOUT

@@ -176,14 +176,18 @@ type stamp struct {
 
 func (s *stamp) bytes() *byte { return (*byte)(unsafe.Pointer(s)) }
 
-// waited returns how long ago that was, or 0.
-func (s *stamp) waited() time.Duration {
+// age returns how long ago that was, or 0. It is wall time, so a step of that clock could make it any size.
+func (s *stamp) age() time.Duration {
 	if s.Type != unix.SCM_TIMESTAMPNS {
 		return 0
 	}
-	// It is wall time, so a step of that clock could make it any size.
-	if waited := time.Since(time.Unix(s.at.Unix())); waited > 0 && waited < time.Second {
-		return waited
+	return max(time.Since(time.Unix(s.at.Unix())), 0)
+}
+
+// waited is age, for a reader that has no other bound on it, and to which too young is the harmless error.
+func (s *stamp) waited() time.Duration {
+	if age := s.age(); age < time.Second {
+		return age
 	}
 	return 0
 }

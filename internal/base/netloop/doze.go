@@ -73,7 +73,9 @@ func (c *conn) read(b []byte) (int, unix.Errno) {
 	if errno != 0 {
 		return 0, errno
 	}
-	c.stampAge = r.control.waited()
+	if c.stampAge = r.control.waited(); c.raw != nil {
+		c.stampAge = min(r.control.age(), c.loop.Now()-c.raw.empty)
+	}
 	c.noteWait(c.stampAge)
 	return int(n), 0
 }

@@ -46,7 +46,8 @@ type Options struct {
 	// Pace is the least time from the start of one turn to the next. A busy node then handles many frames for each
 	// wake-up and system call. An idle one still reacts at once.
 	Pace time.Duration
-	// MaxPending is how many unwritten bytes a connection may hold before it is closed.
+	// MaxPending is how many unwritten bytes a connection may hold. Past it, one whose socket takes nothing for stuckAfter is
+	// closed, and so is one that holds burstFactor times as many.
 	MaxPending int
 	// DatagramKind, if not 0, lets frames of that kind travel by UDP between a worker and a listener that both set one.
 	// A lost frame is delivered ahead of its sender's next, so the roles must ask after a silence.
@@ -94,6 +95,7 @@ type Loop struct {
 	stampedRead stampedRead
 	interceptor Interceptor // nil in a serving process
 
+	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
 	pace       time.Duration // as the role has set it
 	hurried    bool          // the next turn doesn't wait for the pace
 	spareReads int           // in this turn
@@ -204,7 +206,8 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.poller.nap(began + pace - l.Now())
 		}
 		l.hurried = false
-		events, err := l.poller.wait(l.Now(), next)
+		polled := l.Now()
+		events, err := l.poller.wait(polled, next)
 		if err == nil && l.interceptor != nil && l.interceptor.BeforeReads() {
 			events, err = l.poller.add(events)
 		}
@@ -222,6 +225,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		}
 		l.reportGaps()
 		l.finishTurn(began)
+		l.polled = polled
 		l.inTurns.Add(int64(l.Now()))
 	}
 	return nil

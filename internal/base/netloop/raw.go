@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"time"
 
@@ -15,9 +16,13 @@ import (
 // RawHandler takes the bytes of a connection that speaks some other protocol than our frames.
 type RawHandler interface {
 	// Arrive takes the stream's next bytes, which are valid only during the call, or its end. At is when the last of
-	// them reached this host, on the loop's clock. After the end the handler must close the connection.
+	// them reached this host, on the loop's clock. After the end the handler must close the connection, or call StopReading.
+	// The socket is read however much waits to be written, so the handler must bound that.
 	Arrive(at time.Duration, data []byte, end error)
 }
+
+// maxHandshakeBytes is three times what a client's TLS handshake takes. The library would gather 64 KiB for anyone.
+const maxHandshakeBytes = 8 << 10
 
 // Raw is such a connection. Use it only on the loop's goroutine.
 type Raw struct{ c *conn }
@@ -30,7 +35,7 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 	if config == nil {
 		k.fd, err = duplicate(socket)
 	} else {
-		k.stream = &stream{Conn: socket, reader: bufio.NewReader(socket)}
+		k.stream = &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxHandshakeBytes))}
 		k.tls = tls.Server(k.stream, config)
 		if err = k.tls.HandshakeContext(ctx); err == nil {
 			alpn = k.tls.ConnectionState().NegotiatedProtocol
@@ -44,8 +49,8 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 	l.handOver(k, func() {
 		c := l.newConn()
 		l.adopt(c, k)
-		tap := &rawTap{loop: l}
-		c.handler, c.tap = tap, tap
+		tap := &rawTap{loop: l, adopted: l.Now()}
+		c.handler, c.tap, c.raw = tap, tap, tap
 		c.askForStamps()
 		tap.RawHandler = open(Raw{c}, alpn)
 		c.open()
@@ -56,7 +61,63 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 // rawTap diverts a connection's bytes, and its failure, to a RawHandler.
 type rawTap struct {
 	RawHandler
-	loop *Loop
+	loop  *Loop
+	ended bool // it is no longer read
+
+	// The kernel's stamps say when the last of some bytes came, and by the wall clock. For when the first can have come, there
+	// is only the last time at which the socket is known to have had none.
+	adopted, empty time.Duration
+	earliest       time.Duration // of the bytes that are being delivered
+	// A flooded socket may never be empty. Then the bytes in it are counted, and those behind them came later than that.
+	counted time.Duration
+	ahead   int
+
+	// TLS delivers nothing of a record until all of it has come.
+	header        [recordHeaderBytes]byte
+	headed, left  int           // bytes of the record's header that have come, and of its body that haven't
+	recordBeganBy time.Duration // the value of empty at its first byte
+}
+
+const recordHeaderBytes = 5
+
+// reads is called when epoll has reported the socket, and reports whether to read it.
+func (t *rawTap) reads(c *conn) bool {
+	if t.ended { // so it has been reset
+		c.arrive(nil, unix.EPIPE)
+		return false
+	}
+	switch {
+	case !c.flooded && t.loop.polled > t.adopted:
+		t.empty, t.ahead = t.loop.polled, 0
+	case c.flooded && t.ahead <= 0:
+		t.empty, t.counted = max(t.empty, t.counted), t.loop.Now()
+		t.ahead, _ = unix.IoctlGetInt(c.link.fd, unix.SIOCINQ) // it fails only on a socket that listens
+	}
+	t.earliest = t.empty
+	return true
+}
+
+// noteRecords follows the TLS records in the stream's next bytes.
+func (t *rawTap) noteRecords(b []byte) {
+	if t.earliest = t.empty; t.headed > 0 {
+		t.earliest = t.recordBeganBy
+	}
+	for len(b) > 0 {
+		if t.headed == 0 {
+			t.recordBeganBy = t.empty
+		}
+		if t.headed < recordHeaderBytes {
+			n := copy(t.header[t.headed:], b)
+			if b, t.headed = b[n:], t.headed+n; t.headed < recordHeaderBytes {
+				return
+			}
+			t.left = int(t.header[3])<<8 | int(t.header[4])
+		}
+		n := min(len(b), t.left)
+		if b, t.left = b[n:], t.left-n; t.left == 0 {
+			t.headed = 0
+		}
+	}
 }
 
 func (*rawTap) Poll()                           {}
@@ -78,6 +139,28 @@ func (r Raw) Write(b []byte) (int, error) {
 func (r Raw) Flush() (pending int) {
 	r.c.Flush()
 	return r.c.Pending()
+}
+
+// Earliest is a time on the loop's clock before which none of the bytes that are being delivered had reached this host.
+// It is 0 for those that may have come before the connection was adopted.
+func (r Raw) Earliest() time.Duration { return r.c.raw.earliest }
+
+// Pending is the bytes that the socket has not yet taken.
+func (r Raw) Pending() int { return r.c.Pending() }
+
+// Unacknowledged is the bytes that the socket has taken, and the peer's host has not.
+func (r Raw) Unacknowledged() int {
+	n, _ := unix.IoctlGetInt(r.c.link.fd, unix.SIOCOUTQ) // 0 once it is closed
+	return n
+}
+
+// StopReading keeps a connection open for writing after the end of its incoming stream. The handler gets another end
+// if it then breaks.
+func (r Raw) StopReading() {
+	if c := r.c; !c.closed {
+		c.raw.ended = true
+		c.rewatch()
+	}
 }
 
 // CloseWrite ends the outgoing stream. Nothing must be pending.

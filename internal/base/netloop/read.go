@@ -63,12 +63,12 @@ func (c *conn) ready(events uint32) {
 		c.full = false
 		c.markDirty()
 	}
-	if events == unix.EPOLLOUT {
+	if events == unix.EPOLLOUT || (c.raw != nil && !c.raw.reads(c)) {
 		return
 	}
 	// A short read empties the socket, but an end that came with those bytes would cause no further event.
 	l, ending, more := c.loop, events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, true
-	for i := 0; (i == 0 || l.spareReads > 0) && more && !c.closed; i++ {
+	for i := 0; (i == 0 || l.spareReads > 0) && more && !c.closed && (c.raw == nil || !c.raw.ended); i++ {
 		l.spareReads -= min(i, 1)
 		l.stats.Reads++
 		l.stats.Syscalls++
@@ -80,6 +80,9 @@ func (c *conn) ready(events uint32) {
 		more = n == len(raw) || (ending && n > 0) || errno == unix.EINTR
 		switch {
 		case n > 0:
+			if c.readAt = l.Now(); c.raw != nil {
+				c.raw.ahead -= n
+			}
 			c.receive(raw[:n])
 		case errno == 0:
 			c.arrive(nil, io.EOF)
@@ -111,7 +114,9 @@ func (c *conn) decrypt(raw []byte) {
 		c.arrive(raw, nil)
 		return
 	}
-	k.stream.in = raw
+	if k.stream.in = raw; c.raw != nil {
+		c.raw.noteRecords(raw)
+	}
 	for !c.closed {
 		plain := c.landing(scratch(&c.loop.plain))
 		n, err := k.tls.Read(plain)
@@ -164,5 +169,10 @@ func (c *conn) deliver(data []byte) {
 		l.stats.FramesIn++
 		c.handler.Frame(c, kind, body)
 		l.recycle(&c.in)
+	}
+	if len(c.in) > 0 && !c.closed {
+		if r, ok := c.handler.(node.Receiver); ok {
+			r.Receiving(c)
+		}
 	}
 }
