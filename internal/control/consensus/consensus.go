@@ -34,6 +34,8 @@ type Options struct {
 	// NewCluster lets this member found a cluster if every member's disk is empty. It does nothing otherwise.
 	NewCluster bool
 	Machine    StateMachine
+	// Reads is the latest format of commands that Machine reads. See AllRead.
+	Reads int
 	// Audit replays a log on a machine of its own, and returns that machine's snapshot. Its error wraps ErrDamaged if
 	// the log can't be what was saved. It may be nil.
 	Audit func(*State) ([]byte, error)

@@ -93,6 +93,17 @@ func (m *Member) Addr() string { return m.addr }
 // Status returns what OnChange last reported.
 func (m *Member) Status() Status { return m.status }
 
+// AllRead returns the lowest Options.Reads among the members. One that is out of touch, or too old to say, counts as 0.
+func (m *Member) AllRead() int {
+	lowest := m.opts.Reads
+	for peer, reads := range m.mesh.reads {
+		if peer != m.opts.Index {
+			lowest = min(lowest, reads)
+		}
+	}
+	return lowest
+}
+
 // Propose saves a command, which must not be empty. done gets Apply's result once a majority has the command on disk,
 // or else ErrNotLeader or ErrInDoubt. Commands are applied in the order proposed, and only by the term that took them.
 func (m *Member) Propose(command []byte, done func(result any, err error)) {

@@ -40,6 +40,7 @@ type hello struct {
 	From    int `json:"from"`
 	To      int `json:"to"`
 	Members int `json:"members"`
+	Reads   int `json:"reads,omitempty"`
 }
 
 // mesh is a member's connections to the others.
@@ -47,11 +48,12 @@ type mesh struct {
 	m      *Member
 	out    []*link     // by peer; nil for the member itself
 	in     []node.Conn // by peer
+	reads  []int       // by peer, as the hello on its inbound connection said
 	closed bool
 }
 
 func newMesh(m *Member) *mesh {
-	h := &mesh{m: m, out: make([]*link, len(m.opts.Peers)), in: make([]node.Conn, len(m.opts.Peers))}
+	h := &mesh{m: m, out: make([]*link, len(m.opts.Peers)), in: make([]node.Conn, len(m.opts.Peers)), reads: make([]int, len(m.opts.Peers))}
 	for peer := range h.out {
 		if peer != m.opts.Index {
 			l := &link{mesh: h, peer: peer}
@@ -133,7 +135,7 @@ func (l *link) check() {
 	}
 	l.hangUp()
 	l.conn = m.env.Dial(m.opts.Peers[l.peer], node.Controller, l)
-	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers)})
+	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers), Reads: m.opts.Reads})
 }
 
 func (l *link) hangUp() {
@@ -256,7 +258,7 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 	if old := mesh.in[h.From]; old != nil {
 		old.Close()
 	}
-	mesh.in[h.From], in.peer, in.greeted = c, h.From, true
+	mesh.in[h.From], mesh.reads[h.From], in.peer, in.greeted = c, h.Reads, h.From, true
 	checked.Send(c, kindWelcome, mesh.m.saveTimeReport())
 	if back := mesh.out[h.From]; back.conn == nil {
 		back.timer.Set(mesh.m.env.Now())
@@ -266,7 +268,7 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 
 func (in *inbound) Closed(node.Conn, error) {
 	if in.greeted {
-		in.mesh.in[in.peer] = nil
+		in.mesh.in[in.peer], in.mesh.reads[in.peer] = nil, 0
 		in.mesh.m.peerLost(in.peer)
 	}
 }

@@ -112,6 +112,7 @@ type Version struct {
 
 // Config is the latest saved version. It changes in place, so read it on the node's goroutine and don't keep it.
 type Config struct {
+	Lineage
 	Version    Version           `json:"version"`
 	Settings   Settings          `json:"settings"`
 	Rating     Rating            `json:"rating"`
@@ -119,9 +120,12 @@ type Config struct {
 	// Retired names the dispatchers that were removed. They rejoin the membership only by restarting.
 	Retired []string `json:"retired,omitempty"`
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
+	// Uncounted is set by a restore, until the leader knows what the cloud already runs.
+	Uncounted bool `json:"uncounted,omitempty"`
 	// Requests are those whose outcome isn't saved yet, oldest first. See requests.go.
 	Requests []provider.Request `json:"requests,omitempty"`
 
+	format   int // see format.go
 	machines map[string]Machine
 	names    map[string]string   // of the machines that have an ID, by that ID
 	asked    map[string]struct{} // the names in Requests
@@ -178,6 +182,7 @@ func (c *Config) Ready() bool {
 // ConfigSnapshot returns what dispatchers get of this version.
 func (c *Config) ConfigSnapshot() *config.Snapshot {
 	v := &config.Snapshot{
+		Cluster: c.Cluster, Epoch: c.Epoch,
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
 		RealModel: c.Settings.RealModel, Models: c.listModels(),

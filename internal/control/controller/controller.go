@@ -90,6 +90,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
+	raft.Reads = latestFormat
 	raft.Audit = func(log *consensus.State) ([]byte, error) {
 		snapshot, _, err := Replay(log)
 		return snapshot, err

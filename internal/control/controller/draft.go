@@ -25,7 +25,7 @@ type draft struct {
 }
 
 func newDraft(base *Config) *draft {
-	return &draft{base: base, change: change{Format: format, Base: base.Version.Number, Parent: base.Version.Hash}}
+	return &draft{base: base, change: change{Format: max(format, base.format), Base: base.Version.Number, Parent: base.Version.Hash}}
 }
 
 func (d *draft) note(format string, args ...any) {
@@ -128,7 +128,6 @@ func (d *draft) machineChanges() (put []Machine, remove []string) {
 // finish returns the change to save.
 func (d *draft) finish() *change {
 	d.change.Put, d.change.Remove = d.machineChanges()
-	d.change.Format = formatFor(d.change.Settings, d.change.Put, len(d.change.Requests)+len(d.change.Settled) > 0)
 	reasons := d.notes
 	for _, k := range slices.SortedFunc(maps.Keys(d.causes), func(a, b [2]string) int { return slices.Compare(a[:], b[:]) }) {
 		reasons = append(reasons, fmt.Sprintf("%d %s %s", d.causes[k], k[1], k[0]))

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -101,9 +102,12 @@ func (l *leader) round() {
 		l.found(d)
 		return
 	}
+	if l.upgrade(d) {
+		return
+	}
 	r := l.nextRequest(now)
 	if r != nil {
-		if err := l.edit(d, r.edit); err != nil {
+		if err := cmp.Or(l.edit(d, r.edit), l.checkFormat(d)); err != nil {
 			l.answer(Outcome{}, fmt.Errorf("%w: %w", ErrInvalid, err))
 			return
 		}
@@ -134,6 +138,7 @@ func (l *leader) found(d *draft) {
 		return
 	}
 	*d.editSettings() = l.opts.Initial
+	l.name(d)
 	d.note("first settings")
 	l.busy = true
 	l.conclude(d, nil, plan.Plan{})
@@ -179,13 +184,22 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		l.endRound()
 		return
 	}
-	ch := d.finish()
+	ch, worthSaving := l.state.holdBack(d.finish())
+	if r == nil && !worthSaving {
+		l.endRound()
+		return
+	}
 	if r != nil && r.dryRun {
 		v, err := l.state.after(ch)
 		l.endRound()
 		l.answer(Outcome{v, p}, err)
 		return
 	}
+	l.save(ch, r, p)
+}
+
+// save proposes a round's change, and then ends the round.
+func (l *leader) save(ch *change, r *request, p plan.Plan) {
 	if r != nil {
 		r.proposed = true
 	}

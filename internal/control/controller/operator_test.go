@@ -127,6 +127,6 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	r.expect(restored.Version.Number == 1000 && reflect.DeepEqual(restored.Pool(), c.Config().Pool()), "got %+v", restored.Version)
 	_, err = Renumber(c.Snapshot(), 1)
 	r.expect(err != nil, "a backup was renumbered downwards")
-	err = restored.Restore([]byte(`{"format":5}`))
-	r.expect(err != nil && strings.Contains(err.Error(), "format 5"), "a later format gave %v", err)
+	err = restored.Restore([]byte(`{"format":6}`))
+	r.expect(err != nil && strings.Contains(err.Error(), "format 6"), "a later format gave %v", err)
 }

@@ -185,7 +185,7 @@ func TestARequestSurvivesASnapshotThatEarlierReleasesRefuse(t *testing.T) {
 	r.around = func(int, rentCall, rentDone) {}
 	r.await("a request", 10*time.Second, func() bool { return len(r.leader().Config().Requests) > 0 })
 	c, restored := r.leader(), state{onSaved: func() {}}
-	r.expect(formatOf(c.Snapshot()) == `{"format":3`, "an earlier release would ignore the request")
+	r.expect(formatOf(c.Snapshot()) == `{"format":5`, "an earlier release would ignore the request")
 	renumbered, err := Renumber(c.Snapshot(), 1000)
 	r.must(err)
 	r.must(restored.Restore(renumbered))

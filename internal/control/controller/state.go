@@ -1,42 +1,19 @@
 package controller
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
+	"math/rand/v2"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/scale"
 )
-
-// format is the version of the encoding of changes and snapshots. Format 1 lacks only fields that may be left out.
-//
-// One that has requests or machines' IDs is marked with cloudFormat instead, because an earlier release would ignore
-// those, and so must refuse it. A cluster that rents nothing never writes it, and can go back to that release as it is.
-//
-// Settings that list models are marked with modelsFormat, for the same reason.
-//
-// A version's hash covers the bytes of its change as they were first encoded, and those are never encoded again. So a
-// field can be added without touching any earlier version's hash.
-const format, cloudFormat, modelsFormat = 2, 3, 4
-
-// formatFor returns the format of a change or a snapshot that holds some machines, and perhaps speaks of requests.
-// Its settings may be nil.
-func formatFor(s *Settings, machines []Machine, requests bool) int {
-	if s != nil && len(s.Models) > 0 {
-		return modelsFormat
-	}
-	if requests || slices.ContainsFunc(machines, func(m Machine) bool { return m.ID != "" }) {
-		return cloudFormat
-	}
-	return format
-}
 
 // historyLength is how many versions are remembered.
 const historyLength = 256
@@ -47,6 +24,8 @@ type change struct {
 	Base   uint64 `json:"base"` // the version that it changes
 	// Parent is the base's hash. A controller that has another has parted from the rest, and stops.
 	Parent string `json:"parent,omitempty"`
+	// Lineage is set where it changes.
+	Lineage
 	// Skip is how many version numbers to leave out.
 	Skip uint64 `json:"skip,omitempty"`
 	// Loss halts the controllers (rollcall.go). A change that has it makes no version.
@@ -65,6 +44,8 @@ type change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
+	// Counted clears Config.Uncounted.
+	Counted bool `json:"counted,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 }
@@ -164,6 +145,9 @@ func (s *state) Apply(command []byte) any {
 	sum := sha256.Sum256(append([]byte(s.Version.Hash), command...))
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
+	raiseFormat(&s.Config, &ch, ch.Format)
+	s.Lineage = cmp.Or(ch.Lineage, s.Lineage)
+	s.Uncounted = s.Uncounted && !ch.Counted
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
 		s.Settings = *ch.Settings
@@ -195,8 +179,7 @@ func (s *state) Apply(command []byte) any {
 
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	all := s.all()
-	return encode(snapshot{formatFor(&s.Settings, all, len(s.Requests) > 0), s.Config, all, s.history, s.SetIn, s.restored, s.loss, s.learnt})
+	return encode(snapshot{max(format, s.format), s.Config, s.all(), s.history, s.SetIn, s.restored, s.loss, s.learnt})
 }
 
 // Restore implements consensus.StateMachine.
@@ -206,7 +189,8 @@ func (s *state) Restore(data []byte) error {
 		return err
 	}
 	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
-	s.learnt = snap.Learnt
+	s.learnt, snap.Learnt = snap.Learnt, nil // which every release may skip
+	raiseFormat(&s.Config, &snap, snap.Format)
 	for _, m := range snap.Machines {
 		s.put(m)
 	}
@@ -228,7 +212,8 @@ func Renumber(data []byte, version uint64) ([]byte, error) {
 		return nil, fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
 	}
 	ch := change{
-		Format: format, Base: version - 1, Reason: fmt.Sprintf("restored from version %d", s.Version.Number),
+		Lineage: Lineage{Cluster: cmp.Or(s.Cluster, clusterName(rand.Uint64())), Adopted: s.Adopted || s.Cluster == "", Epoch: max(version, s.Epoch+1)},
+		Format:  latestFormat, Base: version - 1, Reason: fmt.Sprintf("restored from version %d", s.Version.Number),
 		Membership: &s.Membership, Retired: s.Retired, Set: []string{budgetSetting, demandSetting, inTimeSetting, protocolSetting, catalogSetting, workloadSetting},
 	}
 	for _, m := range s.Settings.Models {
@@ -239,28 +224,9 @@ func Renumber(data []byte, version uint64) ([]byte, error) {
 			ch.Remove = append(ch.Remove, m.Name)
 		}
 	}
-	s.Version.Number, s.restored, s.loss = ch.Base, version, nil
+	s.Version.Number, s.restored, s.loss, s.Uncounted = ch.Base, version, nil, true
 	if err, failed := s.Apply(encode(ch)).(error); failed {
 		return nil, err
 	}
 	return s.Snapshot(), nil
-}
-
-func encode(v any) []byte {
-	b, err := json.Marshal(v)
-	if err != nil {
-		panic(fmt.Sprintf("encoding the configuration: %v", err)) // settings are checked before they get here
-	}
-	return b
-}
-
-// decode reads data into v, whose format field is got.
-func decode(data []byte, v any, got *int) error {
-	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("reading the saved configuration: %w", err)
-	}
-	if *got < 1 || *got > modelsFormat {
-		return fmt.Errorf("the saved configuration has format %d, and this build reads up to %d", *got, modelsFormat)
-	}
-	return nil
 }
