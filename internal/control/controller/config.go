@@ -72,7 +72,9 @@ type Settings struct {
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
 	Retiring []string `json:"retiring,omitempty"`
 	// RealModel says that a machine with a real model has joined, so no simulated one is rented, rated or given batches.
-	RealModel bool           `json:"real_model,omitempty"`
+	RealModel bool `json:"real_model,omitempty"`
+	// SoleModel names the one real model of a cluster that lists none. See model.go.
+	SoleModel string         `json:"sole_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`
 	// Models is empty until the operator first rolls one out. See models.go.
 	Models []Model `json:"models,omitempty"`
@@ -182,7 +184,7 @@ func (c *Config) Ready() bool {
 // ConfigSnapshot returns what dispatchers get of this version.
 func (c *Config) ConfigSnapshot() *config.Snapshot {
 	v := &config.Snapshot{
-		Cluster: c.Cluster, Epoch: c.Epoch,
+		Cluster: c.Cluster, Epoch: c.Epoch, SoleModel: c.Settings.SoleModel,
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
 		RealModel: c.Settings.RealModel, Models: c.listModels(),

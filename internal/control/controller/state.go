@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
@@ -212,10 +211,11 @@ func Renumber(data []byte, version uint64) ([]byte, error) {
 		return nil, fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
 	}
 	ch := change{
-		Lineage: Lineage{Cluster: cmp.Or(s.Cluster, clusterName(rand.Uint64())), Adopted: s.Adopted || s.Cluster == "", Epoch: max(version, s.Epoch+1)},
+		Lineage: s.adopt(),
 		Format:  latestFormat, Base: version - 1, Reason: fmt.Sprintf("restored from version %d", s.Version.Number),
 		Membership: &s.Membership, Retired: s.Retired, Set: []string{budgetSetting, demandSetting, inTimeSetting, protocolSetting, catalogSetting, workloadSetting},
 	}
+	ch.Epoch = max(version, s.Epoch+1)
 	for _, m := range s.Settings.Models {
 		ch.Set = append(ch.Set, modelSetting+m.Name, demandSetting+forModel+m.Name, catalogSetting+forModel+m.Name, workloadSetting+forModel+m.Name)
 	}
