@@ -28,7 +28,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	}
 	options := registrar.Options{
 		Listen: c.Listen, Fresh: c.Fresh, MaxKeys: int(c.MaxKeys),
-		OnVoting: func() { fmt.Println(`{"voting":true}`) },
+		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
 	runtime.GOMAXPROCS(1)    // it has one goroutine, and the loop waits more cheaply without spare threads
 	warmHeap(96<<20, 48<<20) // the 67 MB index of keys, and their first seconds

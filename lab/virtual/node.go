@@ -155,6 +155,12 @@ func (n *Node) Alive() bool { return !n.dead }
 // Pause freezes the process. Its frames and timers wait, and its clock runs on.
 func (n *Node) Pause() { n.paused = true }
 
+// Wake ends a Pause of that length, as if the host had been suspended: its clock has stood still.
+func (n *Node) Wake(after time.Duration) {
+	n.origin -= after
+	n.Resume()
+}
+
 // Resume ends a Pause.
 func (n *Node) Resume() {
 	n.paused = false

@@ -22,6 +22,13 @@ func (s *Skew) Observe(sent, now time.Duration) {
 	s.at = now
 }
 
+// ObserveAnswer is Observe for a frame that answers one which we sent at asked. If it seems to be from before then, the peer's
+// clock has stood still, and all its frames would look old from now on. So the mapping starts afresh.
+func (s *Skew) ObserveAnswer(asked, sent, now time.Duration) {
+	s.known = s.known && s.Local(sent) >= asked
+	s.Observe(sent, now)
+}
+
 // Known reports whether any frame has been observed.
 func (s *Skew) Known() bool { return s.known }
 

@@ -20,8 +20,9 @@ type Hello struct {
 	Evicted bool `json:"evicted,omitempty"`
 	// Settled says that it has a dispatcher, and is only asking a better one.
 	Settled bool `json:"settled,omitempty"`
-	// Membership is the version of the membership that it has. It is sent only later ones.
+	// Membership is the version of the membership that it has. It is sent only later ones, or another Cluster's.
 	Membership uint64 `json:"membership,omitempty"`
+	Cluster    string `json:"cluster,omitempty"`
 }
 
 // Move is a dispatcher's request that a worker attach elsewhere, and says how urgent that is.

@@ -16,12 +16,20 @@ func ReserveWithin(deadline time.Duration) time.Duration {
 	return min(deadline+deadline/10, 400*time.Millisecond)
 }
 
+// ReserveTry is the least time for which a dispatcher tries to win the ID of a query that arrives with so much time left. One
+// that comes late still gets a short try, so that it can be refused.
+func ReserveTry(deadline, left time.Duration) time.Duration {
+	within := ReserveWithin(deadline)
+	return min(max(left, within)/4, within)
+}
+
 // MaxFirstTrip is the longest that a connection's first ping may take to be answered. The dispatcher reads the client's
 // clock from pings, so until a quicker one comes, it may take a query to be that much younger than it is.
 const MaxFirstTrip = 300 * time.Millisecond
 
 // Won lists the tags of queries that have won their IDs. No other attempt with those IDs can get a response, so the client may
-// end them without asking anyone. The list waits for a write that happens anyway.
+// end them without asking anyone, until the ID window after Sent or as long as Renewed says. The list waits for a write that
+// happens anyway.
 type Won []byte
 
 const tagBytes = 8
@@ -43,17 +51,58 @@ func (w *Won) Flush(c node.Conn) {
 	}
 }
 
+// Renewed says that an open query's ID has been held for it all along, and until when the query may now get its response.
+type Renewed struct {
+	Tag   uint64
+	Until time.Duration // on the client's clock
+}
+
+// Send writes the renewal.
+func (m *Renewed) Send(c node.Conn) {
+	b := c.Reserve(KindRenewed, 16, 0)
+	le.PutUint64(b, m.Tag)
+	putTime(b[8:], m.Until)
+}
+
+// Parse reads a renewal.
+func (m *Renewed) Parse(b []byte) error {
+	if len(b) != 16 {
+		return ErrMalformed
+	}
+	*m = Renewed{le.Uint64(b), getTime(b[8:])}
+	return nil
+}
+
 // Reservation is a client's request that a dispatcher reserve an ID at the registrars, for a query whose own dispatcher
 // may be lost. Once the ID is won, the client may end the query itself, and no second response can follow.
 type Reservation struct {
 	Key     uint64
 	Attempt uint32
 	By      time.Duration // when the verdict is of no more use, on the client's clock
+
+	// The rest came with revision 1, and is left out if Sent is 0.
+	Sent time.Duration // as in Query
+	// Coming, unless it is 0, says that the query is on its way to this dispatcher by another connection, under Tag. The
+	// dispatcher holds the ID for it until it arrives, or until that time.
+	Coming time.Duration
+	Tag    uint64
 }
+
+// The sizes of a Reservation, without and with Sent.
+const shortReservation, longReservation = 20, 44
 
 // Send writes the reservation.
 func (m *Reservation) Send(c node.Conn) {
-	b := c.Reserve(KindReservation, 20, 0)
+	size := shortReservation
+	if m.Sent != 0 {
+		size = longReservation
+	}
+	b := c.Reserve(KindReservation, size, 0)
+	if m.Sent != 0 {
+		putTime(b[20:], m.Sent)
+		putTime(b[28:], m.Coming)
+		le.PutUint64(b[36:], m.Tag)
+	}
 	le.PutUint64(b, m.Key)
 	le.PutUint32(b[8:], m.Attempt)
 	putTime(b[12:], m.By)
@@ -61,10 +110,14 @@ func (m *Reservation) Send(c node.Conn) {
 
 // Parse reads a reservation.
 func (m *Reservation) Parse(b []byte) error {
-	if len(b) != 20 {
+	long := len(b) == longReservation && getTime(b[20:]) != 0
+	if len(b) != shortReservation && !long {
 		return ErrMalformed
 	}
-	*m = Reservation{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:])}
+	*m = Reservation{Key: le.Uint64(b), Attempt: le.Uint32(b[8:]), By: getTime(b[12:])}
+	if long {
+		m.Sent, m.Coming, m.Tag = getTime(b[20:]), getTime(b[28:]), le.Uint64(b[36:])
+	}
 	return nil
 }
 

@@ -31,7 +31,9 @@ type client struct {
 	hop       time.Duration // one way
 	pings     delay.Path    // how much later than the quickest they came
 	pinged    time.Duration
+	opened    time.Duration
 	heard     time.Duration
+	assured   time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
 	open      int           // queries without a reply
@@ -45,7 +47,7 @@ type client struct {
 
 func (c *client) Opened(node.Conn) {
 	c.heard, c.gap = c.d.env.Now(), holdDivisor*maxHold
-	c.d.clients = append(c.d.clients, c)
+	c.opened, c.d.clients = c.heard, append(c.d.clients, c)
 	if err := c.identify(c.conn.Peer().TokenHash); err != nil {
 		c.drop(err)
 		return
@@ -66,7 +68,10 @@ func (c *client) Closed(node.Conn, error) {
 
 func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	now := c.d.env.Now()
-	c.heard = now
+	if c.heard = now; c.fromBeforeSleep() {
+		c.close()
+		return
+	}
 	var err error
 	switch kind {
 	case wire.KindQuery:
@@ -87,6 +92,9 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 			}
 			c.seesRegistrars = p.Registrars
 			c.tellWon()
+			if c.assured = now; c.d.reserver != nil && c.conn.Peer().Speaks(1) {
+				(&wire.Clock{Echo: p.Now, Now: c.d.reserver.Uptime()}).Send(c.conn)
+			}
 			c.d.sendStatus(c, p.Now)
 		}
 	case wire.KindReservation:
@@ -101,6 +109,14 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	}
 	if err != nil {
 		c.drop(err)
+	}
+}
+
+// Receiving implements node.Receiver. The client's pings may be stuck behind the frame, so it is told that this end is alive.
+func (c *client) Receiving(node.Conn) {
+	if c.heard = c.d.env.Now(); c.heard-c.assured >= wire.ReceivingEvery {
+		c.assured = c.heard
+		c.conn.Reserve(wire.KindReceiving, 0, 0)
 	}
 }
 

@@ -101,6 +101,9 @@ func (d *Dispatcher) writeReplies() {
 			continue
 		}
 		prefetchReplies(c.replies)
+		for _, q := range c.replies {
+			q.checkGrant(now)
+		}
 		if !c.closed && !c.gateway && slices.ContainsFunc(c.replies, func(q *query) bool { return q.tooLateToRespond(now) }) {
 			c.close()
 		}
@@ -150,5 +153,6 @@ func (q *query) write(now time.Duration) {
 		}
 		r.Send(c.conn, 0)
 	}
+	q.grant.Release()
 	q.release(1)
 }

@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 )
@@ -13,14 +15,51 @@ type idState struct {
 	reserving bool // the registrars have yet to answer
 	moved     bool // it is a second attempt, and the first may have the ID
 	awaitsID  bool // it is kept from the policy and the relay until its ID is won
+
+	// The rest is only for an ID that this dispatcher reserves.
+	needsGrant bool
+	key        uint64
+	attempt    uint32
+	sentAfter  time.Duration
+	grant      registrar.Hold
 }
 
 // reserve asks the registrars to reserve the query's ID, unless its sender does that, or generated the ID.
 func (q *query) reserve(now time.Duration, in *wire.Query) {
 	q.idState = idState{reserving: !in.Reserved && !in.Generated}
 	if q.reserving {
-		q.moved = in.Attempt&wire.SecondAttempt != 0
-		q.d.reserver.Reserve(in.Key, in.Attempt, q.handle, q.reserveBy(now))
+		q.needsGrant, q.key, q.attempt, q.moved = true, in.Key, in.Attempt, in.Attempt&wire.SecondAttempt != 0
+		q.sentAfter = q.d.reserver.Arrived(in.Key, in.Attempt, q.client.sentAfter(now, in.Sent))
+		q.d.reserver.ReserveSentAfter(in.Key, in.Attempt, q.handle, q.reserveBy(now), q.sentAfter)
+	}
+}
+
+// sentAfter returns the earliest that a query may have been sent, given that time on the client's clock.
+func (c *client) sentAfter(now, sent time.Duration) time.Duration {
+	return min(now, c.local(sent)) - wire.MaxFirstTrip
+}
+
+// fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile
+// may arrive at any time, and its pings would make it look new.
+func (c *client) fromBeforeSleep() bool {
+	if c.gateway || c.d.reserver == nil {
+		return false
+	}
+	woke, length := c.d.reserver.Sleep().Last()
+	return length > node.MaxSleepBacklog && c.opened <= woke
+}
+
+// checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
+func (q *query) checkGrant(now time.Duration) {
+	if q.needsGrant && causes[q.cause].outcome <= wire.DeadlineExceeded && !q.grant.Stands(now) {
+		q.cause = unreserved
+	}
+}
+
+// tellRenewed tells the client how long it may end a query itself.
+func (c *client) tellRenewed(tag uint64, until time.Duration) {
+	if !c.closed {
+		(&wire.Renewed{Tag: tag, Until: until - c.skew.Local(0)}).Send(c.conn)
 	}
 }
 
@@ -30,16 +69,12 @@ func (q *query) mayBeRepeat() bool {
 	return q.reserving && ((q.moved && q.d.readiness.serving > 0) || q.d.repeats.Common(q.d.reserver, q.limit))
 }
 
-// maxReservationAge is the age of a query, as far as the dispatcher can tell it, at which its ID may no longer be won.
-const maxReservationAge = registrar.Patience - wire.MaxFirstTrip
-
 // reserveBy returns when to stop waiting for the registrars. "Unavailable" should reach the client before it reserves the
 // ID itself, which would make its retry a duplicate. A query that came too late for that still gets a short try,
 // but not so long that the client would hang up first.
 func (q *query) reserveBy(now time.Duration) time.Duration {
-	within := wire.ReserveWithin(q.limit)
-	latest := min(q.limit+q.limit/2, maxReservationAge)
-	return min(max(q.Arrived+within-q.client.hop, now+within/4), q.Arrived+latest)
+	usual, try := q.Arrived+wire.ReserveWithin(q.limit)-q.client.hop, now+wire.ReserveTry(q.limit, q.Arrived+q.limit-now)
+	return min(max(usual, try), q.Arrived+q.limit+q.limit/2)
 }
 
 func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
@@ -53,6 +88,8 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 		why = seenBefore
 	} else if v != registrar.Won {
 		why = unreserved
+	} else {
+		q.holdID()
 	}
 	if why != undecided {
 		q.Ended = false
@@ -62,6 +99,13 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	q.client.won.Add(q.tag)
 	if q.awaitsID {
 		q.place(d.env.Now(), &q.rows, false)
+	}
+}
+
+func (q *query) holdID() {
+	q.d.reserver.Hold(&q.grant, q.key, q.attempt, q.sentAfter)
+	if q.Arrived+wire.GiveUpAfter(q.limit) > q.grant.Until() {
+		q.grant.OnRenewal = func() { q.client.tellRenewed(q.tag, q.grant.Until()) }
 	}
 }
 
@@ -77,7 +121,14 @@ func (c *client) reserve(m wire.Reservation) {
 		tell(registrar.Unknown)
 		return
 	}
-	c.d.reserver.ReserveForClient(c.party.Key(m.Key), m.Attempt, c.local(m.By)-c.hop, tell)
+	// A client of revision 0 names no time of sending, and wants its verdict within Patience of that.
+	key, sentAfter := c.party.Key(m.Key), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
+	c.d.reserver.ReserveForClient(key, m.Attempt, c.local(m.By)-c.hop, sentAfter, func(v registrar.Verdict) {
+		if v == registrar.Won && m.Coming != 0 {
+			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until) })
+		}
+		tell(v)
+	})
 }
 
 // othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't

@@ -1,7 +1,8 @@
 // Package registrar makes sure that a query ID gets one response, whichever dispatchers it reaches.
 //
 // Before a query gets a response, it wins its ID's key at a majority of registrars. A registrar grants a key to one
-// attempt and holds it for Keep, and any two majorities share a registrar, so there is one winner.
+// attempt and holds it for Keep, and any two majorities share a registrar, so there is one winner. A query that stays
+// open for longer has its grants renewed, and gets no response once they have lapsed: see Hold.
 package registrar
 
 import (
@@ -14,15 +15,17 @@ import (
 const (
 	// Window is the promise: of the queries with one ID that are sent within this time, at most one is responded to.
 	Window = 5 * time.Second
-	// Patience is the longest that a reservation may take, counted from when the client sent the query. Without it, an attempt
-	// that sat in a frozen dispatcher's socket could be won after the registrars had forgotten the other attempt.
+	// Patience is the longest that a reservation may take. A registrar passes over one that has waited for longer.
 	Patience = 900 * time.Millisecond
-	// LookBack is how far back a registrar must remember for its vote to count. It exceeds Window + Patience by far
+	// LookBack is how far back a registrar must remember for any of its votes to count. It exceeds Window + Patience by far
 	// more than two clocks drift apart in that time.
 	LookBack = 6 * time.Second
-	// Keep is how long a registrar holds a key. It covers stock requests, which carry no time, and may have
-	// waited for about two seconds unseen.
+	// Keep is how long a registrar holds a key. A vote counts only if the registrar remembers a whole Window before the query
+	// was sent. Otherwise an attempt that had sat in a socket could be won after the other had been forgotten.
 	Keep = 8 * time.Second
+	// MaxAge is therefore the age past which a query can't win its ID. It covers stock requests, which carry no time, and may
+	// have waited for about two seconds unseen.
+	MaxAge = Keep - Window - drift
 	// drift is how far two clocks can part in a Keep, if each is slewed by twice the most that NTP does.
 	drift = Keep * 2 / 1000
 )
@@ -38,6 +41,15 @@ const (
 	kindVotes
 	// kindGiveBack, from a reserver: a tick (4), then keys that it was granted in that tick (8 each).
 	kindGiveBack
+
+	// The rest came with revision 1.
+
+	// kindRenewal is laid out and answered as kindReservation is. A key that the holder has already is granted anew.
+	kindRenewal
+	// kindUptime comes before each kindVotes: how long the registrar has run (8 bytes).
+	kindUptime
+	// kindUnused is empty. A reserver knows that the cluster had granted no key when this registrar started.
+	kindUnused
 )
 
 const (

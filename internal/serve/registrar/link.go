@@ -28,6 +28,7 @@ type link struct {
 	survey    report
 	answers   answers
 	givenBack []byte // keys of one batch, not yet sent
+	clock     node.PeerClock
 }
 
 func (l *link) dial() {
@@ -37,15 +38,19 @@ func (l *link) dial() {
 
 func (l *link) heartbeat() {
 	b := l.reserver.newBatch()
-	b.sent = l.reserver.env.Now()
+	l.reserver.stamp(b)
 	l.send(b)
 }
 
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
-	le.PutUint64(f, uint64(b.sent))
+	kind := kindReservation
+	if b.renews {
+		kind = kindRenewal
+	}
+	f := l.conn.Reserve(kind, reservationHeader+reservationBytes*len(b.reservations), 0)
+	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
 	for i := range b.reservations {
 		at := f[reservationHeader+reservationBytes*i:]
@@ -72,9 +77,10 @@ func (l *link) sendGivenBack(b *batch) {
 	l.givenBack = l.givenBack[:0]
 }
 
-// checkLinks redials, notices silence and sends heartbeats.
+// checkLinks renews grants, redials, notices silence and sends heartbeats.
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
+	c.renew(now)
 	for _, l := range c.links {
 		switch {
 		case l.conn == nil:
@@ -125,6 +131,10 @@ func (l *link) Closed(node.Conn, error) { l.drop() }
 
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.reserver
+	if kind == kindUptime && len(f) == 8 && len(l.owed) > 0 {
+		l.hearUptime(time.Duration(le.Uint64(f)))
+		return
+	}
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
 		c.env.Log().Warn("malformed frame from a registrar", "addr", l.addr, "kind", kind)
 		l.drop()
@@ -152,6 +162,17 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c.recycle(b)
 }
 
+// hearUptime comes before the votes that it goes with, so none is counted by a clock that has stood still.
+func (l *link) hearUptime(uptime time.Duration) {
+	c, now := l.reserver, l.reserver.env.Now()
+	if slept := c.sleep.Observe(&l.clock, l.owed[0].stamp, uptime, now); slept > 0 {
+		c.age(slept)
+	}
+	if uptime < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) && c.voting&l.bit == 0 {
+		l.conn.Reserve(kindUnused, 0, 0)
+	}
+}
+
 // record notes the votes in a frame, and reports whether it was well formed.
 func (l *link) record(b *batch, f []byte) bool {
 	if len(f) < votesHeader || (len(f)-votesHeader)%refusalBytes != 0 {
@@ -176,10 +197,16 @@ func (l *link) record(b *batch, f []byte) bool {
 		b.counted |= l.bit
 		l.reserver.voting |= l.bit
 	}
+	if b.renews {
+		// A registrar that has restarted may vouch too. The ID is still held, so no other attempt can have won it.
+		b.counted |= l.bit
+		return true
+	}
 	// It voted before now, so it remembers from earlier than this supposes.
-	if covered := l.reserver.env.Now() - remembers + Window + drift; b.sentAfter < covered {
+	sleep := &l.reserver.sleep
+	if covered := l.reserver.env.Now() - remembers + Window + drift; sleep.Earliest(b.sentAfter) < covered {
 		for i := range b.reservations {
-			if cl := &b.reservations[i]; cl.sentAfter < covered {
+			if cl := &b.reservations[i]; sleep.Earliest(cl.sentAfter) < covered {
 				cl.forgetful |= l.bit
 			}
 		}

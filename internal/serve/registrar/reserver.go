@@ -52,7 +52,8 @@ type reservation struct {
 	refused     voters // where it wasn't granted, for any reason
 	forgetful   voters // that may have forgotten an attempt sent within Window of this one
 	ended       bool
-	lost        bool // it didn't win, so its grants go back
+	checks      bool // it is only a Check
+	lost        bool // it didn't win, or only checks, so its grants go back
 }
 
 func (cl *reservation) heldAt(registrar voters, by holder) {
@@ -67,7 +68,8 @@ type batch struct {
 	reservations []reservation
 	open         int // reservations that have not ended
 	lost         int
-	sent         time.Duration
+	sent, stamp  time.Duration // on the node's clock, and as node.Sleep stamps that
+	renews       bool          // it is a kindRenewal
 	soonest      time.Duration // no open reservation's time is up before this
 	awaited      voters
 	answered     voters // on a connection that is still open
@@ -98,8 +100,14 @@ type Reserver struct {
 	trip     time.Duration // from sending a batch to its verdicts: a moving average
 
 	gap, lastAdded time.Duration            // the mean time between reservations, and when the last came
-	forClients     map[uint64]func(Verdict) // what ReserveForClient calls, by handle
+	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
 	lastHandle     uint64
+
+	holds    []*Hold
+	awaited  map[attempt]*Hold // for queries that are on their way
+	sleep    node.Sleep
+	started  time.Duration
+	unusedAt time.Duration // the cluster had granted no key by then
 
 	filling  *batch
 	sent     []*batch // those with open reservations, oldest first
@@ -114,7 +122,8 @@ type Reserver struct {
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
 	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never}
-	c.forClients = map[uint64]func(Verdict){}
+	c.forClients, c.awaited = map[uint64]func(Verdict){}, map[attempt]*Hold{}
+	c.started, c.unusedAt = env.Now(), -node.Never/2
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
 	c.beat = node.Every(env, heartbeatEvery, c.checkLinks)
@@ -139,13 +148,51 @@ func (c *Reserver) ReserveSentAfter(key uint64, attemptNumber uint32, handle uin
 	c.add(key, holder(attemptNumber)&attemptMask, handle, by, sentAfter)
 }
 
-// ReserveForClient is Reserve on behalf of a query that was sent to some dispatcher before. It wins whether or not that
-// dispatcher has reserved the key for this attempt, and the verdict goes to tell.
-func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by time.Duration, tell func(Verdict)) {
+// Check is ReserveSentAfter, but gives its grants back even if it wins. Won then says only that no other attempt had the key.
+func (c *Reserver) Check(key, handle uint64, by, sentAfter time.Duration) {
+	c.add(key, holder(c.env.Rand().Uint32())&attemptMask, handle, by, sentAfter)
+	c.filling.reservations[len(c.filling.reservations)-1].checks = true
+}
+
+// ReserveForClient is ReserveSentAfter on behalf of a query that was sent to some dispatcher before. It wins whether or not
+// that dispatcher has reserved the key for this attempt, and the verdict goes to tell.
+func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
 	c.lastHandle++
 	c.forClients[c.lastHandle] = tell
-	c.add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, node.Never)
+	c.add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, sentAfter)
 	c.Hurry()
+}
+
+// UnusedAt says that the cluster had granted no key by that time. Registrars that started earlier have forgotten none, and
+// are told so.
+func (c *Reserver) UnusedAt(t time.Duration) { c.unusedAt = t }
+
+// Uptime is how long the reserver has run.
+func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
+
+// Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
+// over node.MaxSleepBacklog, the caller must doubt every query on the connections that it had before.
+func (c *Reserver) Sleep() *node.Sleep { return &c.sleep }
+
+// age takes a sleep off the time that every reservation and hold has left.
+func (c *Reserver) age(slept time.Duration) {
+	if slept > silentAfter {
+		c.env.Log().Warn("this host's clock has stood still", "for", slept)
+	}
+	for _, h := range c.holds {
+		h.until, h.renewAt = h.until-slept, h.renewAt-slept
+	}
+	for _, b := range c.sent {
+		for i := range b.reservations {
+			b.reservations[i].by -= slept
+		}
+	}
+	c.settleAt(c.env.Now())
+}
+
+func (c *Reserver) stamp(b *batch) {
+	b.sent = c.env.Now()
+	b.stamp = c.sleep.Stamp(b.sent)
 }
 
 // Hurry says that a verdict is now being waited for.
@@ -208,7 +255,8 @@ func (c *Reserver) recycle(b *batch) {
 func (c *Reserver) send() {
 	b, now := c.filling, c.env.Now()
 	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
-	b.sent, c.lastSize = now, len(b.reservations)
+	c.lastSize = len(b.reservations)
+	c.stamp(b)
 	if c.Reachable() {
 		for _, l := range c.links {
 			if c.live&l.bit != 0 {
@@ -218,10 +266,15 @@ func (c *Reserver) send() {
 			}
 		}
 	}
+	c.await(b)
+}
+
+// await sees that a batch which has been sent gets its verdicts.
+func (c *Reserver) await(b *batch) {
 	if b.open > 0 {
 		c.sent = append(c.sent, b)
 		if b.awaited == 0 {
-			b.soonest = now
+			b.soonest = b.sent
 		}
 		c.settleAt(b.soonest)
 	}

@@ -28,9 +28,11 @@ const (
 // Options configure a registrar.
 type Options struct {
 	Listen string
-	// Fresh says that the cluster is brand new, so that there is nothing to have forgotten, and the registrar votes at
-	// once. It must not be set on a restart.
+	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
+	// to have forgotten.
 	Fresh bool
+	// MayBeFresh has it vote as soon as a dispatcher shows that. It is safe at any start.
+	MayBeFresh bool
 	// MaxKeys bounds memory, at 18 bytes a key. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
@@ -46,6 +48,8 @@ type Server struct {
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
 	voting        bool          // and reservers have had time to hear of it
+	announce      node.Timer    // sets voting
+	mayBeFresh    bool
 	reservers     []*session
 	refusals      []byte
 
@@ -56,26 +60,36 @@ type Server struct {
 
 // New starts a registrar.
 func New(env node.Env, o Options) (*Server, error) {
-	s := &Server{env: env, started: env.Now(), voting: o.Fresh, keys: newKeySet(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand().Uint64())}
-	s.surveyed = s.started
+	s := &Server{env: env, voting: o.Fresh, mayBeFresh: o.MayBeFresh}
 	addr, err := env.Listen(o.Listen, s.accept)
 	if err != nil {
 		return nil, fmt.Errorf("registrar: %w", err)
 	}
-	s.addr = addr
-	s.remembersFrom = s.started
+	// An earlier registrar may have had the address until now.
+	s.addr, s.started = addr, env.Now()
+	s.keys = newKeySet(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand().Uint64())
+	s.surveyed, s.remembersFrom = s.started, s.started
 	known := s.started + Keep + silentAfter
 	if o.Fresh {
 		s.remembersFrom, known = s.started-Keep, s.started
 	}
-	env.NewTimer(func() {
+	s.announce = env.NewTimer(func() {
 		s.voting = true
 		env.Log().Info("voting")
 		if o.OnVoting != nil {
 			o.OnVoting()
 		}
-	}).Set(known)
+	})
+	s.announce.Set(known)
 	return s, nil
+}
+
+// unused takes a reserver's word that no key was granted before this registrar started.
+func (s *Server) unused() {
+	if s.mayBeFresh && !s.voting {
+		s.mayBeFresh, s.remembersFrom = false, s.started-Keep
+		s.announce.Set(s.env.Now() + silentAfter)
+	}
 }
 
 // Addr is the bound address.
@@ -114,8 +128,10 @@ func (n *session) Closed(node.Conn, error) {
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
-	case kind == kindReservation && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
-		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:])
+	case (kind == kindReservation || kind == kindRenewal) && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
+		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:], kind == kindRenewal)
+	case kind == kindUnused && len(b) == 0:
+		n.server.unused()
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		n.server.keys.warm(b[giveBackHeader:], keyBytes)
 		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
@@ -129,7 +145,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
-func (n *session) reserve(sent time.Duration, r report, reservations []byte) {
+func (n *session) reserve(sent time.Duration, r report, reservations []byte, renew bool) {
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
@@ -149,11 +165,14 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte) {
 	for i := range len(reservations) / reservationBytes {
 		v, rival := passed, holder(0)
 		if at := reservations[i*reservationBytes:]; grants {
-			v, rival = s.keys.add(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick)
+			v, rival = s.keys.grant(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick, renew)
 		}
 		if v != granted {
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))
 		}
+	}
+	if n.conn.Peer().Speaks(1) {
+		le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
 	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)

@@ -40,7 +40,7 @@ func (c *Reserver) judge(b *batch, cl *reservation, now time.Duration) Verdict {
 			return wait
 		}
 		return Unknown
-	case grants&first != 0 && b.sent < cl.contestEnds:
+	case grants&first != 0 && b.sent < cl.contestEnds && !b.renews:
 		if inTime && (grants|cl.held&counted).count() >= c.majority {
 			return askAgain
 		}
@@ -67,7 +67,7 @@ func (c *Reserver) settle(b *batch) {
 		}
 		cl.ended = true
 		b.open--
-		if v != Won {
+		if (v != Won || cl.checks) && !b.renews {
 			cl.lost = true
 			b.lost++
 			for _, l := range c.links {
@@ -77,7 +77,7 @@ func (c *Reserver) settle(b *batch) {
 		switch {
 		case v == askAgain:
 			c.contest(cl, now)
-		case cl.holder&byClient != 0:
+		case cl.holder&byClient != 0 || b.renews:
 			tell := c.forClients[cl.handle]
 			delete(c.forClients, cl.handle)
 			tell(v)
@@ -97,6 +97,6 @@ func (c *Reserver) settle(b *batch) {
 // contest puts the reservation in the next batch.
 func (c *Reserver) contest(cl *reservation, now time.Duration) {
 	ends := min(cl.contestEnds, now+contestFor)
-	c.filling.add(reservation{key: cl.key, holder: cl.holder, handle: cl.handle, by: cl.by, sentAfter: cl.sentAfter, contestEnds: ends})
+	c.filling.add(reservation{key: cl.key, holder: cl.holder, handle: cl.handle, by: cl.by, sentAfter: cl.sentAfter, contestEnds: ends, checks: cl.checks})
 	c.sendBy(now + min(contestEvery, (cl.by-now)/2))
 }

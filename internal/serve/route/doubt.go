@@ -12,7 +12,7 @@ import (
 // The router's own deadline-exceeded is a response like any other. So it gives one only when this attempt has won the ID,
 // and the connection on which a reply could come is closed. Usually the query's dispatcher has said that it won. If it
 // hasn't, the query is in doubt, and the router reserves the ID through the other dispatchers. If none of them reaches
-// the registrars either, the query ends unavailable, which is not a response.
+// the registrars either, the query ends unavailable, which is not a response. So it does once the win has lapsed.
 
 // askEvery is how long the router waits for a verdict before it asks another dispatcher. That gives it six tries
 // between doubtAt and giving up.
@@ -24,14 +24,14 @@ func askEvery(deadline time.Duration) time.Duration { return wire.ReserveWithin(
 func (p *pending) doubtAt() time.Duration {
 	q := &p.query
 	within := wire.ReserveWithin(q.Deadline)
-	twoTrips, soonest := 2*p.link.slowTrip(), p.sent+within/4
+	twoTrips, soonest := 2*p.link.slowTrip(), p.sent+wire.ReserveTry(q.Deadline, q.Due+q.Deadline-p.sent)
 	onALongPath := max(p.giveUp()-twoTrips-q.Deadline/2, soonest+twoTrips)
 	return max(min(q.Due+within+askEvery(q.Deadline), onALongPath), soonest)
 }
 
-// askBy is when a verdict is of no more use. A win after Patience would prove nothing, since the registrars may have
-// forgotten an earlier attempt by then.
-func (p *pending) askBy() time.Duration { return min(p.giveUp(), p.sent+registrar.Patience) }
+// askBy is when a verdict is of no more use. The registrars may have forgotten an earlier attempt once the query is
+// too old.
+func (p *pending) askBy() time.Duration { return min(p.giveUp(), p.query.Sent+registrar.MaxAge) }
 
 // look takes the next step for a query that is overdue, or whose dispatcher has stalled or is lost.
 func (r *Router) look(p *pending) {
@@ -67,19 +67,38 @@ func (r *Router) hangUpOn(p *pending, l *link) {
 // ask sends the reservation to the next dispatcher in turn that could win it. One that is slow to give verdicts gets one
 // reservation at a time until it gives one, so that reservations can't swamp dispatchers that are already behind.
 func (r *Router) ask(p *pending, now time.Duration) {
-	for range r.links {
-		r.lastAsked = (r.lastAsked + 1) % len(r.links)
-		l := r.links[r.lastAsked]
-		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(p.query.Deadline)
-		if !l.live || l.noRegistrars || l.stalled || l.dormant || behind || (l == p.link && !p.lost) {
-			continue
-		}
-		l.verdictsOwed++
-		l.owesVerdictSince = cmp.Or(l.owesVerdictSince, now)
-		p.asked, p.movable, r.doubts[p.query.Attempt] = true, false, p
-		(&wire.Reservation{Key: p.query.Key, Attempt: p.query.Attempt, By: p.askBy()}).Send(l.conn)
+	// A bulk query may still be on its way. Its own dispatcher can hold the ID for as long as that takes.
+	if p.link.band.bulk && !p.lost && p.link.main.ask(p, now, true) {
 		return
 	}
+	for range r.links {
+		r.lastAsked = (r.lastAsked + 1) % len(r.links)
+		if l := r.links[r.lastAsked]; (l != p.link || p.lost) && l.ask(p, now, false) {
+			return
+		}
+	}
+}
+
+// ask sends the reservation, and reports whether the dispatcher could take it.
+func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
+	r, q := l.router, &p.query
+	behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(q.Deadline)
+	if !l.live || l.noRegistrars || l.stalled || l.dormant || behind {
+		return false
+	}
+	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
+	if !l.conn.Peer().Speaks(1) { // it judges the ID by By alone
+		if m.By, m.Sent = min(m.By, m.Sent+registrar.Patience), 0; m.By <= r.sleep.Stamp(now) {
+			return false
+		}
+	} else if coming {
+		m.Coming, m.Tag = r.sleep.Stamp(p.giveUp()), q.Tag
+	}
+	l.verdictsOwed++
+	l.owesVerdictSince = cmp.Or(l.owesVerdictSince, now)
+	p.asked, p.movable, r.doubts[q.Attempt] = true, false, p
+	m.Send(l.conn)
+	return true
 }
 
 func (l *link) verdict(v wire.Verdict) {
@@ -90,7 +109,7 @@ func (l *link) verdict(v wire.Verdict) {
 	if l.owesVerdictSince = 0; l.verdictsOwed > 0 {
 		l.owesVerdictSince = now
 	}
-	if p := r.doubts[v.Attempt]; p != nil && p.holder != wire.ThisAttempt && now <= p.sent+registrar.Patience {
+	if p := r.doubts[v.Attempt]; p != nil && p.holder != wire.ThisAttempt {
 		p.holder = v.Holder
 		r.lookAt(p, now)
 	}
@@ -105,6 +124,12 @@ func (l *link) won(tags wire.Won) {
 	}
 }
 
+func (r *Router) renewed(m wire.Renewed) {
+	if p := r.open.at(int(m.Tag & (MaxOpen - 1))); p != nil && p.link != nil && p.query.Tag == m.Tag {
+		p.heldUntil = max(p.heldUntil, r.sleep.Local(m.Until))
+	}
+}
+
 // endLost ends a query whose reply can no longer reach the caller.
 func (r *Router) endLost(p *pending) {
 	switch {
@@ -112,6 +137,8 @@ func (r *Router) endLost(p *pending) {
 		r.end(p, wire.Duplicate, causeTaken)
 	case p.holder == wire.UnknownHolder:
 		r.end(p, wire.Unavailable, causeUnsure)
+	case r.env.Now() > p.heldUntil:
+		r.end(p, wire.Unavailable, causeLapsed)
 	case r.env.Now() < p.giveUp():
 		r.end(p, wire.DeadlineExceeded, causeLost)
 	default:

@@ -8,7 +8,11 @@ import (
 
 // A client can lose the last dispatcher that it uses while another works: one outside its subset, one that has come
 // back since it was last dialled, or one that it was passing over for a short stall. It then dials those that have no
-// connection, and holds its queries until one answers, or until their deadlines.
+// connection, and holds its queries until one answers, or until their deadlines. It holds them too while every
+// connection is backed up, unless it has a home: a gateway's callers are better told at once.
+
+// maxHeldBytes bounds the rows that are held, and those that wait for any one side connection.
+const maxHeldBytes = 256 << 20
 
 // dialLost dials, without waiting out their backoffs, the dispatchers that have no connection.
 func (r *Router) dialLost() {
@@ -22,11 +26,14 @@ func (r *Router) dialLost() {
 
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
-	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || !r.awaitsMembers() {
+	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || !(r.awaitsMembers() || r.awaitsRoom(q)) {
 		return false
 	}
+	r.heldBytes += len(q.Rows.Data)
 	kept := *q
-	kept.Rows.Data = bytes.Clone(q.Rows.Data)
+	if !q.copied {
+		kept.Rows.Data, kept.copied = bytes.Clone(q.Rows.Data), true
+	}
 	r.held = append(r.held, kept)
 	r.wakeBy(q.Due + q.Deadline)
 	return true
@@ -36,6 +43,12 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 func (r *Router) awaitsMembers() bool {
 	maySoon := func(l *link) bool { return l.joining() || (l.willing() && l.stalled) }
 	return len(r.spread.members) == 0 && !r.closed && slices.ContainsFunc(r.links, maySoon)
+}
+
+// awaitsRoom reports whether the query has dispatchers to go to, once one has taken what waits for it.
+func (r *Router) awaitsRoom(q *Query) bool {
+	backedUp := func(o *outlet) bool { return o.link.backedUp() }
+	return r.opts.Home == "" && !r.closed && r.heldBytes < maxHeldBytes && slices.ContainsFunc(r.spreaderFor(q).members, backedUp)
 }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.
@@ -56,6 +69,7 @@ func (r *Router) sendHeld() {
 			r.held = append(r.held, *q)
 			r.wakeBy(q.Due + q.Deadline)
 		} else {
+			r.heldBytes -= len(q.Rows.Data)
 			r.send(q, now)
 		}
 	}

@@ -82,10 +82,14 @@ type link struct {
 	verdictsOwed     int
 	owesVerdictSince time.Duration // the first reservation since the last one that it decided, on any connection; or 0
 
-	main        *link // itself, unless it is a side
-	sides       []*link
-	band        int           // of a side
-	neededUntil time.Duration // of a side or a spare
+	main         *link // itself, unless it is a side
+	sides        []*link
+	band         band          // of a side
+	waitingBytes int           // at most, in the rows of its queries that have yet to be written
+	neededUntil  time.Duration // of a side or a spare
+
+	shortest, longest time.Duration // of the deadlines on a main link, since it last had no query open
+	clock             node.PeerClock
 
 	live, leaving bool
 	everLive      bool
@@ -135,6 +139,9 @@ func (r *Router) housekeep() {
 	for _, l := range r.links {
 		l.tick(round && !l.spare)
 		l.tickSides()
+	}
+	if len(r.held) > 0 {
+		r.wakeBy(r.env.Now())
 	}
 	if r.membership.Subsetted() {
 		r.subset.age(r.env.Now())
@@ -242,6 +249,8 @@ func (l *link) write(q *wire.Query, hold time.Duration) {
 	if !l.traces {
 		w.Trace = wire.Trace{}
 	}
+	sleep := &l.router.sleep
+	w.Due, w.Sent = sleep.Stamp(w.Due), sleep.Stamp(sleep.Earliest(w.Sent))
 	switch {
 	case w.Reserved || w.Generated:
 		w.Sent = 0
@@ -254,7 +263,7 @@ func (l *link) write(q *wire.Query, hold time.Duration) {
 func (l *link) ping() {
 	l.pinged = l.router.env.Now()
 	l.awaitAnswer()
-	p := wire.Ping{Now: l.pinged, Registrars: l.router.spread.registrars}
+	p := wire.Ping{Now: l.router.sleep.Stamp(l.pinged), Registrars: l.router.spread.registrars}
 	if l.main.samples >= minSamples {
 		p.RoundTrip = l.main.trips.Quickest()
 	}
@@ -288,7 +297,7 @@ func (l *link) drop(err error) {
 	r := l.router
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.greeted, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, false, 0, 0
-	l.level, l.traces, l.lastResort = level{}, false, false
+	l.level, l.traces, l.lastResort, l.waitingBytes = level{}, false, false, 0
 	l.dials.Eject(r.env.Now(), redialRule, r.env.Rand())
 	r.reselect()
 	for _, p := range r.open.slots {
@@ -299,6 +308,9 @@ func (l *link) drop(err error) {
 }
 
 func (l *link) Opened(c node.Conn) {
+	if c.Peer().Name != l.name {
+		l.main.clock = node.PeerClock{}
+	}
 	l.opened, l.name, l.salt = true, c.Peer().Name, wire.Key(c.Peer().Name)
 	if token := l.router.opts.Token; token != "" {
 		wire.SendToken(c, token)
@@ -313,6 +325,9 @@ func (l *link) Closed(_ node.Conn, err error) {
 		l.redial()
 	}
 }
+
+// Receiving implements node.Receiver.
+func (l *link) Receiving(node.Conn) { l.wake() }
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.wake()
@@ -337,6 +352,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindLoad:
 		var report wire.Load
 		if err = report.Parse(body); err == nil && l.main == l {
+			report.Echo = l.router.sleep.Local(report.Echo)
 			l.load(report)
 		}
 	case wire.KindRoutes:
@@ -354,6 +370,16 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		l.traces = true
 	case wire.KindWon:
 		l.won(body)
+	case wire.KindRenewed:
+		var m wire.Renewed
+		if err = m.Parse(body); err == nil {
+			l.router.renewed(m)
+		}
+	case wire.KindClock:
+		var m wire.Clock
+		if err = m.Parse(body); err == nil {
+			l.hearClock(m)
+		}
 	case wire.KindMembership:
 		err = l.router.readMembership(body)
 	}
@@ -365,7 +391,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 func (l *link) status(s *wire.Status) error {
 	r := l.router
 	if s.Echo != -1 {
-		if err := l.answered(s.Echo); err != nil {
+		if err := l.answered(r.sleep.Local(s.Echo)); err != nil {
 			return err
 		}
 	}
@@ -384,6 +410,17 @@ func (l *link) status(s *wire.Status) error {
 		r.reselect()
 	}
 	return nil
+}
+
+// hearClock comes before the Status that greets a connection, so no query is written by a clock that is known to have stood
+// still.
+func (l *link) hearClock(m wire.Clock) {
+	r := l.router
+	if slept := r.sleep.Observe(&l.main.clock, m.Echo, m.Now, r.env.Now()); slept > 0 {
+		for _, p := range r.open.slots {
+			p.heldUntil -= slept
+		}
+	}
 }
 
 // answered takes the answer to the ping that was sent at that time.
@@ -420,7 +457,7 @@ func (r *Router) readMembership(body []byte) error {
 }
 
 func (r *Router) learn(membership config.Membership) {
-	if membership.Version > r.membership.Version || len(r.membership.Dispatchers) == 0 {
+	if membership.Supersedes(&r.membership) || len(r.membership.Dispatchers) == 0 {
 		r.membership = membership
 		r.subset.rank(&membership)
 		for _, l := range r.links {

@@ -15,12 +15,14 @@ type pending struct {
 	slot    int32
 	holder  wire.Holder // of its ID
 	movable bool
-	waiting bool       // it hasn't been written, since its side connection isn't ready
-	asked   bool       // about its ID
-	lost    bool       // the connection that link had has closed
-	query   wire.Query // as it was sent; it has its rows only if it is movable or waiting
-	sent    time.Duration
-	failure *Result // how an attempt ended, while the other went on
+	waiting bool          // it hasn't been written, since its side connection isn't ready
+	asked   bool          // about its ID
+	lost    bool          // the connection that link had has closed
+	query   wire.Query    // as it was sent; it has its rows only if it is movable or waiting
+	sent    time.Duration // when Send had it
+	// heldUntil is when a win of its ID lapses, unless the dispatcher says that it has been renewed.
+	heldUntil time.Duration
+	failure   *Result // how an attempt ended, while the other went on
 }
 
 // giveUp is when the router ends the query itself.
@@ -72,5 +74,8 @@ func (s *openSet) remove(p *pending) {
 	p.dropSecond()
 	p.link.open--
 	p.link, s.lookAt[p.slot] = nil, node.Never
+	if cap(p.query.Rows.Data) > bulkBytes {
+		p.query.Rows.Data = nil
+	}
 	s.free = append(s.free, p)
 }

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 )
 
 // A query's tag on the wire is a number that no other Send has had, and its slot. A reply may come after its query has
@@ -67,6 +68,7 @@ type Query struct {
 	// Generated says that the ID came from FreshID for this query, and not from the caller.
 	Generated     bool
 	generatedForm bool   // Pack found that the ID looks as if it did
+	copied        bool   // it has been held, and its rows are the router's own
 	ModelVersion  uint64 // the wire.Target of the model and the version that it names
 	Trace         wire.Trace
 }
@@ -92,6 +94,7 @@ var (
 	causeLost         = []byte("the connection to the dispatcher was lost")
 	causeSilent       = []byte("the dispatcher didn't answer")
 	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
+	causeLapsed       = []byte("its dispatcher was lost, and its ID is no longer held for it")
 	causeTaken        = []byte("its dispatcher was lost, and another attempt has the ID")
 )
 
@@ -111,7 +114,7 @@ type Router struct {
 	doubts         map[uint32]*pending // those that have been asked about, by attempt
 	lastAsked      int                 // among the links
 	moveCredit     int                 // queries sent, less what moves have cost
-	longest        longest
+	sleep          node.Sleep
 	result         Result
 	timing         wire.Timing
 	sends          uint64
@@ -120,7 +123,8 @@ type Router struct {
 	closed           bool
 	hungUp           bool // in this pass over the open queries
 	lastSent         time.Duration
-	held             []Query  // see held.go
+	held             []Query // see held.go
+	heldBytes        int
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
 	wake, housekeeps node.Timer
@@ -171,6 +175,10 @@ func (r *Router) Models() map[string][]wire.Model {
 	return models
 }
 
+// Sleep is what the dispatchers' clocks have shown of this host's. Queries' ages allow for it. But after a sleep of over
+// node.MaxSleepBacklog, a caller that takes queries from others must doubt those on the connections that it had before.
+func (r *Router) Sleep() *node.Sleep { return &r.sleep }
+
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.held) + len(r.refused) }
 
@@ -216,13 +224,15 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if r.versions.split && q.To == "" {
 		w.ModelVersion = r.versions.targetOf(q)
 	}
-	if p.waiting = !l.greeted; !p.waiting {
+	if p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp())); p.waiting {
+		l.waitingBytes += len(q.Rows.Data)
+	} else {
 		l.write(&w, hold)
 	}
 	w.Rows.Data = p.query.Rows.Data
-	p.query, p.sent = w, now
+	p.query, p.sent, p.heldUntil = w, now, r.sleep.Earliest(w.Sent)+registrar.Window
 	if q.Reserved || q.Generated {
-		p.holder = wire.ThisAttempt
+		p.holder, p.heldUntil = wire.ThisAttempt, node.Never
 		r.lookAt(p, p.giveUp())
 	} else {
 		r.noteMovable(p, q)
@@ -249,7 +259,7 @@ func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
 		return nil, 0
 	}
 	l.probe(q.Deadline, now, hold)
-	if !q.Reserved && r.longest.note(q.Deadline, now) {
+	if !q.Reserved && (isBulk(q) || !l.admits(q.Deadline)) {
 		l = r.sideFor(l, q, now)
 	}
 	return l, hold

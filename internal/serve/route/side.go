@@ -11,81 +11,102 @@ import (
 
 // Hanging up on one query ends all that share its connection. It takes a stall of two thirds of that query's deadline,
 // and the router may end a query only for a stall of half its own. So deadlines share a connection only within a band,
-// whose ends are a factor of bandRatio apart. The main connection to a dispatcher has the longest deadlines in use, and
-// each shorter band has a side connection. A client with one deadline never opens any.
+// whose ends are a factor of bandRatio apart. The main connection to a dispatcher takes a query if that fits with those
+// that are open on it, and otherwise the query's band has a side connection. A client with one deadline never opens any.
+//
+// A query that could take seconds to upload goes on a side connection too, which its band keeps for such queries. It then holds
+// up neither smaller ones nor the reservation of its own ID.
 const (
 	bandRatio = 4.0 / 3
-	// forgetAfter is how long an unused side connection, or the longest deadline, is kept.
+	// forgetAfter is how long an unused side connection is kept.
 	forgetAfter = 10 * time.Second
+	// A bulk query has over bulkBytes of rows, and a deadline of bulkDeadline or more. One with a shorter deadline has ended
+	// before it is too old to win its ID.
+	bulkBytes, bulkDeadline = 256 << 10, time.Second
 )
 
-// longest is the longest deadline in use.
-type longest struct{ deadline, until time.Duration }
+func isBulk(q *Query) bool { return len(q.Rows.Data) > bulkBytes && q.Deadline >= bulkDeadline }
 
-// note takes in a query's deadline, and reports whether it belongs on a side connection.
-func (m *longest) note(deadline, now time.Duration) (short bool) {
-	if deadline > m.deadline || now > m.until {
-		m.deadline = deadline
+// admits reports whether a query with that deadline may go on the main connection, and if so takes it that it will.
+func (l *link) admits(deadline time.Duration) bool {
+	shortest, longest := deadline, deadline
+	if l.open > 0 {
+		shortest, longest = min(shortest, l.shortest), max(longest, l.longest)
 	}
-	if float64(deadline)*bandRatio <= float64(m.deadline) {
-		return true
+	if float64(shortest)*bandRatio <= float64(longest) {
+		return false
 	}
-	m.until = max(m.until, now+wire.GiveUpAfter(deadline)+forgetAfter)
-	return false
+	l.shortest, l.longest = shortest, longest
+	return true
 }
 
 // sideFor returns a side connection for the query, or nil. It takes the chosen dispatcher's if that is ready, or else
 // another's that is, or else one that is being made, for which the query must wait.
 func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
-	side := chosen.sideFor(q.Deadline, now)
+	side := chosen.sideFor(q, now)
 	spread := r.spreaderFor(q)
 	for i := 0; (side == nil || !side.live) && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
-		if ready := l.side(bandOf(q.Deadline)); spread.outlet(l).share > 0 && (side == nil || (ready != nil && ready.live)) {
-			side = cmp.Or(l.sideFor(q.Deadline, now), side)
+		if ready := l.side(bandOf(q)); spread.outlet(l).share > 0 && (side == nil || (ready != nil && ready.live)) {
+			side = cmp.Or(l.sideFor(q, now), side)
 		}
 	}
 	return side
 }
 
-func bandOf(deadline time.Duration) int {
-	return int(math.Log(float64(deadline)) / math.Log(bandRatio))
+// band tells a dispatcher's side connections apart.
+type band struct {
+	deadlines int
+	bulk      bool
+}
+
+func bandOf(q *Query) band {
+	return band{int(math.Log(float64(q.Deadline)) / math.Log(bandRatio)), isBulk(q)}
 }
 
 // side returns the link for a band, or nil.
-func (l *link) side(band int) *link {
+func (l *link) side(band band) *link {
 	if i := slices.IndexFunc(l.sides, func(s *link) bool { return s.band == band }); i >= 0 {
 		return l.sides[i]
 	}
 	return nil
 }
 
-// sideFor returns the side connection for a short deadline, and dials it if need be. It is nil if that can't take the query.
-func (l *link) sideFor(deadline, now time.Duration) *link {
-	band := bandOf(deadline)
+// sideFor returns the side connection for a query, and dials it if need be. It is nil if that can't take the query.
+func (l *link) sideFor(q *Query, now time.Duration) *link {
+	band := bandOf(q)
 	s := l.side(band)
 	if s == nil {
 		s = &link{router: l.router, addr: l.addr, main: l, band: band}
 		l.sides = append(l.sides, s)
 	}
-	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
+	s.neededUntil = now + wire.GiveUpAfter(q.Deadline) + forgetAfter
 	s.redial()
-	if s.conn == nil || s.backedUp() {
+	if s.conn == nil || s.waitingBytes >= maxHeldBytes || (s.backedUp() && !band.bulk) {
 		return nil
 	}
 	return s
 }
 
-// sendWaiting writes the queries that have waited for the connection. One that is too old by now is given up, since
-// it would only cause a hang-up.
+// sendWaiting writes the queries that have waited for the connection, oldest first, while it has room. One that is too old by
+// now is given up, since it would only cause a hang-up.
 func (l *link) sendWaiting(now time.Duration) {
 	r := l.router
+	var waiting []*pending
 	for _, p := range r.open.slots {
+		if p.link == l && p.waiting {
+			waiting = append(waiting, p)
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b *pending) int { return cmp.Compare(a.sent, b.sent) })
+	l.waitingBytes = 0
+	for _, p := range waiting {
 		switch {
-		case p.link != l || !p.waiting:
 		case now-p.query.Due > oldestSent(p.query.Deadline):
 			p.lose(l)
 			r.lookAt(p, now)
+		case l.band.bulk && l.backedUp():
+			l.waitingBytes += len(p.query.Rows.Data)
 		default:
 			p.waiting = false
 			l.write(&p.query, 0)
@@ -99,7 +120,9 @@ func (l *link) tickSides() {
 			l.sides = slices.Delete(l.sides, i, i+1)
 			s.drop(nil)
 		} else {
-			s.tick(false)
+			if s.tick(false); s.greeted && s.waitingBytes > 0 {
+				s.sendWaiting(l.router.env.Now())
+			}
 		}
 	}
 }

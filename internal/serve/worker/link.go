@@ -154,8 +154,9 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		}
 		// If the new membership has a better dispatcher, go straight there. A machine that attached to the first address
 		// it knew would leave within a second, and strand the queries that were queued for it.
-		w, known := l.w, l.w.Membership().Version
-		if w.SetMembership(r); w.Membership().Version > known && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
+		w := l.w
+		isNew := r.Supersedes(&w.options.Membership) && len(r.Dispatchers) > 0
+		if w.SetMembership(r); isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
 			w.drop(l, nil)
 		}
 	case wire.KindTrace:

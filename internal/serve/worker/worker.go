@@ -98,7 +98,7 @@ func (w *Worker) Membership() config.Membership { return w.options.Membership }
 
 // SetMembership takes a membership, unless it is empty or the worker has seen one as new.
 func (w *Worker) SetMembership(r config.Membership) {
-	if r.Version <= w.options.Membership.Version || len(r.Dispatchers) == 0 {
+	if !r.Supersedes(&w.options.Membership) || len(r.Dispatchers) == 0 {
 		return
 	}
 	w.options.Membership = r
@@ -192,7 +192,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	node.SendJSON(l.conn, wire.KindHello, wire.Hello{
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
-		Membership: w.options.Membership.Version,
+		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster,
 	})
 	w.links = append(w.links, l)
 	return l

@@ -1,0 +1,57 @@
+package wire
+
+import (
+	"time"
+
+	"larkspur/internal/base/node"
+)
+
+// These frames came with revision 1.
+const (
+	// KindClock holds a Clock. A dispatcher sends it to a client before the Status that answers a Ping. A worker whose batches
+	// all look old sends it with only Echo set, and its dispatcher answers with Now added.
+	KindClock byte = iota + 70
+	// KindReceiving is empty. A node sends it every ReceivingEvery while a large frame holds up all else on a connection.
+	KindReceiving
+	// KindRenewed goes from a dispatcher to a client: Renewed.
+	KindRenewed
+	// KindFirstDispatcher is empty. A leading controller sends it to a dispatcher that has just joined, if the cluster had
+	// had none until then, and so had granted no ID.
+	KindFirstDispatcher
+)
+
+// ReceivingEvery is the least time between two frames of KindReceiving.
+const ReceivingEvery = PingEvery / 2
+
+// Clock lets a peer bound the difference between two clocks from both sides.
+type Clock struct {
+	Echo time.Duration // the asker's clock, when it asked
+	// Now is the dispatcher's. For a client it counts from about when the dispatcher started, so it never jumps ahead.
+	Now time.Duration
+}
+
+// Send writes the clock.
+func (m *Clock) Send(c node.Conn) {
+	b := c.Reserve(KindClock, 16, 0)
+	putTime(b, m.Echo)
+	putTime(b[8:], m.Now)
+}
+
+// Parse reads a clock.
+func (m *Clock) Parse(b []byte) error {
+	if len(b) != 16 {
+		return ErrMalformed
+	}
+	*m = Clock{getTime(b), getTime(b[8:])}
+	return nil
+}
+
+// AnswerClock answers a worker's KindClock.
+func AnswerClock(c node.Conn, body []byte, now time.Duration) error {
+	var m Clock
+	err := m.Parse(body)
+	if m.Now = now; err == nil {
+		m.Send(c)
+	}
+	return err
+}

@@ -1,0 +1,134 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/cut"
+)
+
+// longQuery has x send "same" to a cell whose one machine will take about 20 s to get to it.
+func longQuery(t *testing.T) (r *rig, table outcomes, y *sender) {
+	r, table = newCells(t, 1, "a", "b"), outcomes{}
+	slow := r.snapshot.Catalog.Types[0]
+	slow.Slots, slow.Curve = 1, catalog.Curve{{Products: 1, Time: 20 * time.Second}, {Products: 2, Time: 21 * time.Second}}
+	r.snapshot.Catalog.Types[0], r.snapshot.Workload.Classes[0].Deadline = slow, time.Minute
+	r.publish()
+	r.addMachine(slow, 0)
+	r.addMachine(slow, 1)
+	r.connect()
+	x, y := r.sender("x", table), r.sender("y", table)
+	x.send(0, "same", time.Minute, "a")
+	return r, table, y
+}
+
+func kinds(results []route.Result) (all []wire.Outcome) {
+	for _, res := range results {
+		all = append(all, res.Outcome)
+	}
+	return all
+}
+
+func expectKinds(t *testing.T, got []route.Result, want ...wire.Outcome) {
+	t.Helper()
+	if fmt.Sprint(kinds(got)) != fmt.Sprint(want) {
+		t.Errorf("ended as %v, want %v", kinds(got), want)
+	}
+}
+
+func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
+	r, table, y := longQuery(t)
+	y.send(9*time.Second, "same", time.Minute, "b")
+	y.send(18*time.Second, "same", time.Minute, "a")
+	r.world.RunFor(time.Minute)
+	expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate, wire.Predicted)
+}
+
+func TestNoResponseLeavesOnALapsedGrant(t *testing.T) {
+	r, table, y := longQuery(t)
+	r.world.RunFor(100 * ms)
+	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+	y.send(9*time.Second, "same", time.Minute, "b")
+	r.world.RunFor(2 * time.Minute)
+	if got := table["same"]; len(got) != 2 || responses(got) != 1 {
+		t.Errorf("ended as %v", kinds(got))
+	}
+}
+
+func TestAClientEndsALongQueryOnlyWhileItsIDIsHeld(t *testing.T) {
+	t.Run("held", func(t *testing.T) {
+		r, table, y := longQuery(t)
+		y.send(9*time.Second, "same", time.Minute, "b")
+		r.world.RunFor(14 * time.Second)
+		r.nodes["a"].Pause()
+		r.world.RunFor(time.Minute)
+		expectKinds(t, table["same"], wire.Duplicate, wire.DeadlineExceeded)
+	})
+	t.Run("lapsed", func(t *testing.T) {
+		r, table, _ := longQuery(t)
+		r.world.RunFor(100 * ms)
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+		r.world.RunFor(14 * time.Second)
+		r.nodes["a"].Kill()
+		r.world.RunFor(time.Second)
+		expectKinds(t, table["same"], wire.Unavailable)
+	})
+}
+
+// post hands the sender a query now, which it gets to when it next runs.
+func (s *sender) post(id string, within time.Duration, to string, change func(*route.Query)) {
+	q, _ := route.Pack(id, 1, []uint64{1}, nil, within)
+	q.Handle, q.Due, q.To, s.ids = uint64(len(s.ids)), s.Now(), to, append(s.ids, id)
+	if change != nil {
+		change(&q)
+	}
+	s.Post(func() { s.router.Send(&q) })
+}
+
+func TestARepeatThatWaitedInItsClientGetsNoResponse(t *testing.T) {
+	const wait = 4600 * ms
+	for _, within := range []time.Duration{deadline, 10 * time.Second} {
+		for _, how := range []string{"paused", "paused, and its dispatcher freezes", "suspended"} {
+			r, table := newRig(t, few), outcomes{}
+			x := r.sender("x", table)
+			x.send(0, "same", within, "a")
+			r.world.RunFor(4 * time.Second)
+			x.Pause()
+			x.post("same", within, "a", nil)
+			r.world.RunFor(wait)
+			switch how {
+			case "suspended":
+				x.Wake(wait)
+			case "paused":
+				x.Resume()
+			default:
+				r.nodes["a"].Pause()
+				x.Resume()
+			}
+			r.world.RunFor(time.Second + 2*within)
+			t.Run(fmt.Sprint(within, ", ", how), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+		}
+	}
+}
+
+// A proxy that sheds load takes a sixth of the deadline off Due, and one that decodes a large body hands it on late.
+func TestAnIDIsJudgedByWhenItsQueryWasSent(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	x := r.sender("x", table)
+	r.world.RunFor(10 * time.Second)
+	for id, c := range map[string]struct {
+		due, sent time.Duration
+		want      wire.Outcome
+	}{
+		"margin": {5 * time.Second, ms, wire.Predicted}, "late": {2 * time.Second, 2 * time.Second, wire.Predicted}, "old": {0, 4 * time.Second, wire.Unavailable},
+	} {
+		x.post(id, 30*time.Second, "a", func(q *route.Query) { q.Due, q.Sent = q.Due-c.due, q.Due-c.sent })
+		r.world.RunFor(time.Second)
+		t.Run(id, func(t *testing.T) { expectKinds(t, table[id], c.want) })
+	}
+}

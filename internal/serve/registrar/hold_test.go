@@ -1,0 +1,135 @@
+package registrar
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/lab/cut"
+)
+
+// held wins key 7 at the first reserver, and holds it.
+func (c *cluster) held() *Hold {
+	h, sent := new(Hold), c.nodes[0].Now()
+	c.expect(0, 7, Won, ms)
+	c.reservers[0].Hold(h, 7, uint32(len(c.reservations)-1), sent)
+	return h
+}
+
+func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	h := c.held()
+	for range 25 {
+		c.RunFor(4 * time.Second)
+		if c.expect(1, 7, Duplicate, ms); !h.Stands(c.nodes[0].Now()) {
+			t.Fatalf("the hold has lapsed at %v", c.Now())
+		}
+	}
+	h.Release()
+	c.RunFor(MaxAge)
+	c.expect(1, 7, Duplicate, ms)
+	c.RunFor(Keep)
+	c.expect(1, 7, Won, ms)
+}
+
+func TestAHoldOutlastsARestartOfEveryRegistrar(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	h := c.held()
+	for i, r := range c.registrars {
+		r.Kill()
+		c.start(i, false)
+	}
+	c.RunFor(3 * Keep)
+	if c.expect(1, 7, Duplicate, ms); !h.Stands(c.nodes[0].Now()) {
+		t.Error("the hold has lapsed")
+	}
+}
+
+func TestALapsedHoldNeverStandsAgain(t *testing.T) {
+	for name, lose := range map[string]func(c *cluster) (back func()){
+		"cut": func(c *cluster) func() {
+			c.nodes[0].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+			return func() { c.nodes[0].Heal(1) }
+		},
+		"paused":    func(c *cluster) func() { c.nodes[0].Pause(); return c.nodes[0].Resume },
+		"suspended": func(c *cluster) func() { c.nodes[0].Pause(); return func() { c.nodes[0].Wake(20 * time.Second) } },
+	} {
+		c := newCluster(t, 1, 3, 2)
+		h := c.held()
+		back, from := lose(c), c.Now()
+		c.RunFor(Keep + time.Second)
+		c.expect(1, 7, Won, ms)
+		c.Run(from + 20*time.Second) // so the other winner is forgotten too
+		back()
+		for range 100 {
+			if c.RunFor(2 * heartbeatEvery); h.Stands(c.nodes[0].Now()) {
+				t.Fatalf("%s: it stands %v later", name, c.Now()-from)
+			}
+		}
+	}
+}
+
+func TestRegistrarsOfRevision0AreSentNoRenewal(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	for i, r := range c.registrars[:2] {
+		r.Kill()
+		if _, err := New(c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i], Behind: 1}), Options{Listen: c.addrs[i], Fresh: true}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.join(node.Peer{Role: node.Dispatcher, Name: "d"})
+	c.RunFor(10 * ms)
+	h := c.held()
+	if c.RunFor(Window); h.Stands(c.nodes[0].Now()) {
+		t.Error("the hold stands, though only one registrar can renew it")
+	}
+}
+
+func TestACheckLeavesTheKeyFree(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	check := func() Verdict {
+		a, n := new(asked), c.nodes[0]
+		c.reservations = append(c.reservations, a)
+		c.reservers[0].Check(7, uint64(len(c.reservations)-1), n.Now()+100*ms, n.Now())
+		c.RunFor(10 * ms)
+		return a.verdicts[0]
+	}
+	if v := check(); v != Won {
+		t.Errorf("a new key: %v", v)
+	}
+	c.expect(1, 7, Won, ms)
+	if v := check(); v != Duplicate {
+		t.Errorf("a key that has been won: %v", v)
+	}
+}
+
+func TestARegistrarSkipsItsWaitOnlyIfItIsOlderThanTheClustersFirstGrant(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	restart := func() (servers []*Server) {
+		for i, r := range c.registrars {
+			r.Kill()
+			c.registrars[i] = c.Start(r.Self())
+			s, err := New(c.registrars[i], Options{Listen: c.addrs[i], MayBeFresh: true})
+			if err != nil {
+				t.Fatal(err)
+			}
+			servers = append(servers, s)
+		}
+		return servers
+	}
+	servers := restart()
+	c.RunFor(10 * ms)
+	c.join(node.Peer{Role: node.Dispatcher, Name: "first"})
+	c.reservers[0].UnusedAt(c.nodes[0].Now())
+	c.RunFor(400 * ms)
+	if c.expect(0, 7, Won, ms); !servers[0].Voting() {
+		t.Error("a new cluster's registrar doesn't say that it votes")
+	}
+	servers = restart()
+	c.join(node.Peer{Role: node.Dispatcher, Name: "second"})
+	c.RunFor(time.Second)
+	c.expect(0, 7, Unknown, ms)
+	if c.expect(1, 7, Unknown, ms); servers[0].Voting() {
+		t.Error("a restarted registrar says that it votes")
+	}
+}
