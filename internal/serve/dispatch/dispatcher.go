@@ -81,6 +81,8 @@ type Dispatcher struct {
 	alarms  alarms
 	outbox  outbox
 	relay   relay
+	// unplaced has the queries that wait for a machine, and until the next review, those that have stopped waiting.
+	unplaced []*query
 
 	rematch  bool // something has happened that the policy should see
 	matchAt  time.Duration
@@ -163,13 +165,15 @@ func (d *Dispatcher) accept(c node.Conn) node.Handler {
 
 // turn lets the policy act once on everything that this turn brought.
 func (d *Dispatcher) turn() {
+	now := d.env.Now()
+	if s := &d.readiness; d.relay.changed(now) || s.regrouped {
+		s.regrouped, s.reweigh, d.rematch = false, true, true
+		d.releaseLast(now)
+		d.reviewWaiting(now)
+		d.placeAgain(now)
+	}
 	if d.readiness.reweigh {
 		d.announce()
-	}
-	now := d.env.Now()
-	if d.readiness.emptied {
-		d.readiness.emptied = false
-		d.reviewWaiting(now)
 	}
 	if d.rematch {
 		d.rematch = false
@@ -191,6 +195,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 			return
 		}
 		d.readiness.reviewed = d.env.Now()
+		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
 	}

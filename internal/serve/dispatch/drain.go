@@ -27,15 +27,14 @@ func (d *Dispatcher) reviewWaiting(now time.Duration) {
 	s := &d.readiness
 	if retired := s.lastRetired; s.serving == 0 && d.queries.open > 0 {
 		ready := d.relayReady(now)
-		if !ready && d.relay.connecting(now) {
-			s.emptied = true // so the next turn looks again
+		if !ready && (!retired || d.relay.connecting(now)) {
 			return
 		}
 		s.lastRetired = false
 		for _, q := range d.waiting() {
 			if ready {
 				q.passOn(&q.rows)
-			} else if retired {
+			} else {
 				q.end(now, noMachines)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
 )
 
 const (
@@ -29,7 +30,7 @@ func (o *offered) add(c *client, products int) {
 // sendLoad goes with the answer to a ping. It takes the weight that the cell asks for.
 func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
 	o := &d.readiness.offered
-	if weight > 0 {
+	if weight > route.LastResort {
 		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
 	}
 	if o.products = 0; echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted() {

@@ -168,24 +168,23 @@ func (w *worker) sample() *sample { return w.d.sampleOf(w.d.listing.trackOf(w.co
 // version of its model will do only if no cell has that one, and then this cell's are preferred.
 func (q *query) elsewhere(now time.Duration) bool {
 	d := q.d
-	if !d.listing.split || q.track == nil || d.policy.machinesOf(q.track) > 0 || !d.relayReady(now) {
+	if !d.listing.split || q.track == nil {
+		return d.readiness.serving == 0 && d.relayReady(now)
+	}
+	if d.policy.machinesOf(q.track) > 0 {
 		return false
 	}
-	if d.relay.router.Serves(q.track.target) {
+	if d.relayReady(now); d.relayServes(q.track) {
 		return true
 	}
-	return !q.named && d.policy.choose(now, q, nil) == nil && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {
-		return t.model == q.track.model && d.relay.router.Serves(t.target)
+	return !q.named && !d.policy.canScore(q) && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {
+		return t.model == q.track.model && d.relayServes(t)
 	})
 }
 
 // weightOf is the load that the cell asks for one version, as weight is for all of them.
 func (d *Dispatcher) weightOf(t *track) float64 {
-	now, machines, capacity := d.env.Now(), d.policy.machinesOf(t), d.policy.capacityOf(t)
-	if machines == 0 || (machines == 1 && now < t.closingUntil) || d.readiness.leaving || d.opening(t.openedAt, capacity) {
-		return 0
-	}
-	return max(capacity, 1)
+	return d.weigh(t.target, d.policy.machinesOf(t), d.policy.capacityOf(t), t.openedAt, t.closingUntil)
 }
 
 // sendShares goes before each Status.

@@ -46,6 +46,7 @@ type query struct {
 	hasScore []bool // for each product, from its first hedge on
 	hedged   bool
 	retried  bool // after a failed batch
+	unplaced bool // it waits for a machine. See place.go.
 	passedOn bool // it was sent on to another cell, which counts it in its summary
 }
 
@@ -117,29 +118,21 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 		q.keep(&in.Rows)
 	}
 	if !q.Ended {
-		// A grace period of an eighth of the deadline lets a result that is barely late still be used.
-		d.alarms.set(&q.expiry, q.Deadline+in.Deadline/8)
+		q.setExpiry()
 	}
 }
 
-// place passes the query on if this cell has no machine for it, and otherwise enqueues it. It reports whether the query
-// is now in the queue. One that was passed on already goes no further for want of any machine.
-func (q *query) place(now time.Duration, rows *wire.Rows, passedHere bool) bool {
-	switch d := q.d; {
-	case d.listing.split && q.elsewhere(now):
-		q.passOn(rows)
-	case d.readiness.serving > 0:
-		return q.enqueue(now)
-	case !passedHere && d.relayReady(now):
-		q.passOn(rows)
-	default:
-		q.end(now, noMachines)
+func (q *query) setExpiry() {
+	at := q.Deadline + q.limit/8 // a grace period lets a result that is barely late still be used
+	if q.unplaced {
+		at = q.placeBy()
 	}
-	return false
+	q.d.alarms.set(&q.expiry, at)
 }
 
-// enqueue gives the query to the policy, or refuses it.
-func (q *query) enqueue(now time.Duration) bool {
+// enqueue gives the query to the policy, or refuses it. While machines are moving, one that there is no room for
+// follows them, or waits for them.
+func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) bool {
 	q.timing.queued = toMicros(now - q.Arrived)
 	q.timing.idHold = q.timing.queued - q.trace.received
 	if q.track != nil {
@@ -150,19 +143,20 @@ func (q *query) enqueue(now time.Duration) bool {
 		return false
 	}
 	if q.d.congestion.sheds(now-q.Arrived-q.Way, q.limit) || !q.d.policy.Admit(now, &q.Query) {
-		q.noteRefused()
-		why := backlog
-		if q.d.policy.choose(now, q, nil) == nil {
-			why = noMachines
-			if q.d.readiness.serving > 0 {
-				why = noSuchVersion
-			}
+		switch {
+		case q.followsMachines(now, passedHere):
+			q.passOn(rows)
+		case now < q.placeBy() && q.d.machinesArrive(now):
+			q.wait()
+			return true
+		default:
+			q.noteRefused()
+			q.end(now, backlog)
 		}
-		q.end(now, why)
 		return false
 	}
 	q.charge()
-	q.held, q.d.rematch = q.Size, true
+	q.held, q.d.rematch = q.held+q.Size, true
 	return true
 }
 
@@ -196,7 +190,13 @@ func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
 	}
 }
 
-func (q *query) ring(now time.Duration) { q.end(now, noResult) }
+func (q *query) ring(now time.Duration) {
+	if q.unplaced {
+		q.refuseUnplaced(now)
+	} else {
+		q.end(now, noResult)
+	}
+}
 
 // end settles the outcome. It is sent once the ID is won. The first cause stands.
 func (q *query) end(now time.Duration, why cause) {

@@ -12,6 +12,9 @@ const (
 	// cutOffAfter is three of a client's slowest ping intervals. A client that hasn't been heard for that long counts as
 	// gone. A dispatcher that can't use its machines for that long (see reviewReach) hands them to the others.
 	cutOffAfter = 300 * time.Millisecond
+	// settleAfter is how long after its start, or a pause, a dispatcher takes no machine that is of use where it is. By
+	// then the clients and the other dispatchers have dialed it again.
+	settleAfter = cutOffAfter + reviewEvery
 	// closeAfter is how long a silent client or an unused relay keeps its connections.
 	closeAfter = 10 * time.Second
 	// misplacedLoad decides when a new weight is worth a write to every client, which would otherwise hear of it with its
@@ -38,7 +41,12 @@ type readiness struct {
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
 
-	emptied, lastRetired bool // its last machine has just stopped serving, and did so for good
+	idleReviews  int           // in a row, that found no machine serving
+	lastWelcomed time.Duration // when a machine was last told that it may come
+	lastLeft     time.Duration // when a machine last went to another dispatcher
+
+	regrouped   bool // some model version has just got its first machine here, or lost its last
+	lastRetired bool // the cell's last machine has stopped serving for good
 
 	reweigh     bool
 	announced   float64
@@ -60,17 +68,25 @@ type readiness struct {
 func (s *readiness) paused(now time.Duration) bool { return now-s.reviewed > 2*reviewEvery }
 
 func (d *Dispatcher) weight() float64 {
-	if s := &d.readiness; s.serving == 0 || (s.serving == 1 && d.env.Now() < s.closingUntil) || s.leaving {
-		return 0
-	}
-	if d.opening(d.readiness.openedAt, d.readiness.capacity) {
-		return 0
-	}
-	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.
-	return max(d.readiness.capacity, 1)
+	s := &d.readiness
+	return d.weigh(0, s.serving, s.capacity, s.openedAt, s.closingUntil)
 }
 
-// opening reports whether a cell, or its part for one version, should ask for no load yet. Machines arrive one by one, so
+// weigh returns the weight of some machines: the whole cell's, or with a wire.Target, those of one version.
+func (d *Dispatcher) weigh(target uint64, machines int, capacity float64, openedAt, closingUntil time.Duration) float64 {
+	switch {
+	case d.readiness.leaving || (machines == 0 && (d.readiness.removed || !d.relay.reaches(target))):
+		return 0
+	case machines == 0:
+		return route.Relaying
+	case (machines == 1 && d.env.Now() < closingUntil) || d.opening(openedAt, capacity):
+		return route.LastResort
+	}
+	// A cell whose machines fit none of the assumed deadlines may still fit the real ones.
+	return max(capacity, 1)
+}
+
+// opening reports whether a cell, or its part for one version, should ask for load only as a last resort. Machines arrive one by one, so
 // one that has just opened waits until it can carry one client's run of queries.
 func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 	return d.env.Now() < openedAt+reviewEvery && capacity*d.longest.Seconds() < route.RunProducts
@@ -78,7 +94,9 @@ func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: d.snapshot == nil || !d.reserver.Reachable()}
-	s.Weight /= 1 + refusalRelief*d.readiness.refused
+	if s.Weight > route.LastResort {
+		s.Weight /= 1 + refusalRelief*d.readiness.refused
+	}
 	d.sendLoad(c, echo, s.Weight)
 	d.sendShares(c.conn)
 	s.Send(c.conn)
@@ -116,7 +134,7 @@ func (d *Dispatcher) announce() {
 func worthAnnouncing(weight, announced float64, since time.Duration) (worth, due bool) {
 	moved, enough := math.Abs(weight-announced), announced*misplacedLoad.Seconds()
 	worth = moved*wire.PingEvery.Seconds() > enough
-	return worth, worth && (weight == 0 || moved*since.Seconds() >= enough)
+	return worth, worth && (weight <= route.LastResort || moved*since.Seconds() >= enough)
 }
 
 // sayLeaving tells the clients to send nothing more.
@@ -133,7 +151,7 @@ func (d *Dispatcher) sayLeaving() {
 func (d *Dispatcher) reviewReach(now time.Duration) {
 	s := &d.readiness
 	if s.paused(now) {
-		s.graceUntil = now + cutOffAfter + reviewEvery
+		s.graceUntil = now + settleAfter
 	}
 	d.dropStuckClients()
 	heard := d.countClients(now)
@@ -177,7 +195,7 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 	case s.stopping:
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.graceUntil):
-		return "this dispatcher has just woken from a pause"
+		return "this dispatcher has just started, or woken from a pause"
 	case d.host.Ejected() && !h.Insist && !h.Evicted:
 		return "this dispatcher is slower than the others"
 	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):

@@ -14,6 +14,12 @@ type relay struct {
 	router *route.Router // nil until it is needed, which is seldom
 	opened time.Duration
 	used   time.Duration
+	seen   relayState
+}
+
+type relayState struct {
+	changes    uint64
+	connecting bool
 }
 
 // relayReady opens the relay, and reports whether it knows of another cell with machines.
@@ -21,19 +27,38 @@ func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	if r.used = now; r.router == nil {
 		r.router = route.New(d.env, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
-		r.opened = now
+		r.opened, r.seen = now, relayState{connecting: true}
 	}
-	return r.router.Ready()
+	return d.relayServes(nil)
+}
+
+// reaches reports whether an open relay leads straight to machines: any, or with a wire.Target, those of one version.
+func (r *relay) reaches(target uint64) bool {
+	return r.router != nil && r.router.Best(target) > route.LastResort
+}
+
+// changed reports whether the relay has connected, or gained or lost its way to some machines, since the last call.
+func (r *relay) changed(now time.Duration) bool {
+	if r.router == nil {
+		return false
+	}
+	was := r.seen
+	r.seen = relayState{r.router.Changes(), r.connecting(now)}
+	return r.seen != was
 }
 
 // connecting reports whether the relay is too new to have heard from every cell.
 func (r *relay) connecting(now time.Duration) bool {
-	return now < r.opened+reviewEvery && r.router.Live() < max(1, len(r.router.Membership().Dispatchers))
+	return now < r.opened+reviewEvery && r.missesSome()
 }
 
 // passOn sends a query to another cell. The relay must be ready.
 func (q *query) passOn(rows *wire.Rows) {
 	q.held, q.passedOn = q.held+1, true
+	if q.unplaced {
+		q.unplaced = false
+		q.setExpiry()
+	}
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
 	q.d.relay.router.Send(&route.Query{
@@ -54,4 +79,23 @@ func (r *relay) closeIfIdle(now time.Duration) {
 		r.router.Close()
 		r.router = nil
 	}
+}
+
+// relayServes reports whether the relay is open, and has a way to other machines of a version, or with nil, to any. A
+// standby is such a way only if it may reach a cell that this dispatcher doesn't. Otherwise it leads back here.
+func (d *Dispatcher) relayServes(t *track) bool {
+	r, target, own := &d.relay, uint64(0), d.readiness.serving
+	if r.router == nil {
+		return false
+	}
+	if d.listing.split && t != nil {
+		target, own = t.target, d.policy.machinesOf(t)
+	}
+	best := r.router.Best(target)
+	return best >= route.LastResort || (best > 0 && own == 0 && r.missesSome())
+}
+
+// missesSome reports whether an open relay lacks the answers of some dispatcher.
+func (r *relay) missesSome() bool {
+	return r.router.Live() < max(1, len(r.router.Membership().Dispatchers))
 }

@@ -16,6 +16,8 @@ const (
 	// The jitter is that of the last ten seconds, or of the last jitterTrips trips, which a full cell makes in two. That
 	// is enough for a 99th percentile, and one long stall then doesn't shorten the batches for half a minute.
 	jitterTrips = 20_000
+	// standbyAfter is how many reviews find a cell without machines before it stands by, with its relay open.
+	standbyAfter = 10
 )
 
 // recent counts the queries since the last review.
@@ -23,6 +25,7 @@ type recent struct {
 	queries, products int           // that arrived
 	shortest          time.Duration // of their deadlines
 	refused           int           // by the policy
+	unplaced          int           // refused for want of any machine
 	answered, missed  int           // of the others
 }
 
@@ -50,11 +53,15 @@ func (d *Dispatcher) review() {
 	s.load += fastGain * (float64(r.products)/span.Seconds() - s.load)
 	d.jitter.Fade(1-slowGain, jitterTrips)
 	d.stalls.Fade(1-slowGain, jitterTrips)
-	if d.listing.split {
-		d.relayReady(now) // which keeps it open, for the queries of versions that this cell lacks
+	if s.idleReviews++; s.serving > 0 {
+		s.idleReviews = 0
+	}
+	if d.listing.split || (s.idleReviews > standbyAfter && len(d.snapshot.Membership.Dispatchers) > 1) {
+		d.relayReady(now) // which keeps it open, for the queries that this cell has no machine for
 	}
 	d.relay.closeIfIdle(now)
 	d.reviewWaiting(now)
+	d.placeAgain(now)
 	d.reviewCongestion()
 	d.reviewTenants(now)
 	d.reviewHost(now, d.reviewOutliers())

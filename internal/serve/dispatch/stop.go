@@ -71,13 +71,13 @@ func (s *stop) step() {
 	}
 }
 
-// shrink asks machines to move, the largest first, while more than keep of the capacity would stay. A pool that is kept
-// in one cell goes all at once, since it is too small to be shared even for a second.
+// shrink asks machines to move, the largest first, while more than keep of the capacity would stay. Those that keep
+// together go all at once.
 func (d *Dispatcher) shrink(keep float64, how wire.Move) {
 	staying := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return w.asked >= how })
 	slices.SortStableFunc(staying, func(a, b *worker) int { return cmp.Compare(a.weight, b.weight) })
 	for _, w := range staying {
-		if keep <= 0 || d.snapshot.Membership.Cells == 1 {
+		if keep <= 0 || w.keepsTogether() {
 			w.askToMove(how)
 		}
 		keep -= w.weight

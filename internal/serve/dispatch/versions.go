@@ -87,6 +87,16 @@ func (vs *versions) mayScore(v *version, q *query) bool {
 	return !q.named && v.track != nil && v.track.model == q.track.model && vs.machinesOf(q.track) == 0
 }
 
+// canScore reports whether some machine of the cell may score the query.
+func (vs *versions) canScore(q *query) bool {
+	for _, v := range vs.list {
+		if len(v.machines) > 0 && vs.mayScore(v, q) {
+			return true
+		}
+	}
+	return false
+}
+
 // Remove implements match.Policy.
 func (vs *versions) Remove(m *match.Machine) {
 	w, _ := m.Owner.(*worker)
@@ -100,7 +110,7 @@ func (vs *versions) Remove(m *match.Machine) {
 
 // changed tells the gateways which versions are served, after one has got its first machine or lost its last.
 func (vs *versions) changed() {
-	vs.served = nil
+	vs.served, vs.d.readiness.regrouped = nil, true
 	for _, v := range vs.list {
 		if v.booked = 0; len(v.machines) > 0 {
 			vs.served = append(vs.served, v.model)
@@ -272,7 +282,7 @@ func (vs *versions) restart(now time.Duration, v *version) {
 			giveUp(now, p, unmatched)
 		case len(v.machines) > 0:
 			vs.Retry(now, p)
-		case products[q] == q.held && q.elsewhere(now):
+		case products[q] == q.held && vs.d.listing.split && q.elsewhere(now):
 			q.passOn(&q.rows)
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:

@@ -33,13 +33,14 @@ type worker struct {
 	batches  []*batch
 	health
 
-	largestBatch   int       // as it declared, or 0
-	serving        bool      // the policy has it
-	weight         float64   // what it adds to the cell's capacity while serving
-	left           bool      // it has gone to another dispatcher, and is finishing its batches here
-	asked          wire.Move // how it has been asked to move, or 0
-	parked         bool      // by the concurrency limit
-	ejectedOutlier bool      // it is an outlier, and gets no batches because the cell can do without it
+	largestBatch   int           // as it declared, or 0
+	serving        bool          // the policy has it
+	weight         float64       // what it adds to the cell's capacity while serving
+	left           bool          // it has gone to another dispatcher, and is finishing its batches here
+	asked          wire.Move     // how it has been asked to move, or 0
+	releaseAt      time.Duration // by when it may leave, if it has asked to and must wait
+	parked         bool          // by the concurrency limit
+	ejectedOutlier bool          // it is an outlier, and gets no batches because the cell can do without it
 	retireAt       time.Duration
 	membership     uint64 // the version that it has
 }
@@ -93,7 +94,7 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		w.warn(now, left)
 		return err
 	case wire.KindLeave:
-		w.leave(now)
+		w.leave(now, len(body) > 0)
 		return nil
 	default:
 		return fmt.Errorf("unknown frame kind %d", kind)
@@ -119,6 +120,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	}
 	w.largestBatch = h.LargestBatch
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
+	d.readiness.lastWelcomed = now
 	wire.SendHeartbeat(w.conn, wire.KindWelcome, now)
 	return nil
 }
@@ -142,34 +144,6 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 		w.warn(now, a.Warned)
 	}
 	return nil
-}
-
-// leave lets the machine go. The cell's last ones stay a moment, for the queries that wait or are on their way.
-func (w *worker) leave(now time.Duration) {
-	release := func() {
-		w.left = true
-		w.conn.Reserve(wire.KindRelease, 0, 0)
-		w.reconsider()
-	}
-	s := &w.d.readiness
-	switch {
-	case !w.serving || s.leaving:
-	case s.removed && s.capacity-w.weight <= tailShare*s.capacityWhenRemoved:
-		s.closingUntil = now + clientGracePeriod
-		w.d.sayLeaving()
-	case s.serving == 1:
-		s.closingUntil, s.reweigh = now+clientGracePeriod, true
-	case w.d.listing.split && len(w.version.machines) == 1:
-		t := w.version.track
-		t.closingUntil, s.reweigh = now+clientGracePeriod, true
-		w.d.env.NewTimer(release).Set(t.closingUntil)
-		return
-	}
-	if !w.serving || now >= s.closingUntil || (s.serving > 1 && !s.leaving) {
-		release()
-		return
-	}
-	w.d.env.NewTimer(release).Set(s.closingUntil)
 }
 
 func (w *worker) newMachine(now time.Duration) {
@@ -203,7 +177,7 @@ func (w *worker) reconsider() {
 	state, served := w.state(now, retired), w.serving
 	w.serve(state == config.Serving && !retired && !w.parked && !w.ejectedOutlier && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
-		d.readiness.emptied, d.readiness.lastRetired = true, retired
+		d.readiness.lastRetired = retired
 	}
 	w.report(state)
 }
@@ -216,6 +190,7 @@ func (w *worker) serve(on bool) {
 	w.serving, d.rematch, d.readiness.reweigh = on, true, true
 	if on {
 		d.policy.Add(w.machine)
+		d.readiness.regrouped = d.readiness.regrouped || len(d.unplaced) > 0
 		if d.readiness.serving++; d.readiness.serving == 1 {
 			d.readiness.openedAt = d.env.Now()
 		}

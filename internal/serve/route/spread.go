@@ -25,6 +25,14 @@ const (
 	longestStay = 15 * time.Millisecond
 )
 
+// A dispatcher with one of these weights gets queries only while no other has more. Any other weight above 0 is far larger.
+const (
+	// LastResort is the weight of a cell that is just opening or closing.
+	LastResort = 1e-3
+	// Relaying is that of a dispatcher without machines, which can pass queries on to a cell that its client may not reach.
+	Relaying = 1e-6
+)
+
 // outlet is a dispatcher as one spreader sees it.
 type outlet struct {
 	link        *link
@@ -40,7 +48,9 @@ type spreader struct {
 	rand       *rand.Rand
 	target     uint64    // the wire.Target of its version, or 0 for whole cells
 	members    []*outlet // those with a share
-	weighted   bool      // the shares come from weights, and aren't the last resort
+	weighted   bool      // the shares come from weights: some member leads to machines
+	best       float64   // the grade of their weights
+	changes    uint64    // of best
 	registrars bool      // some dispatcher reaches them
 	home       home
 
@@ -60,10 +70,17 @@ func (s *spreader) reweigh(links []*link) {
 	able := func(l *link) bool { return l.usable() && !l.excepted() && (!l.noRegistrars || !s.registrars) }
 	// Dispatchers outside the subset get queries only while no member can take them. A client never tries a dormant one:
 	// if it froze long ago, the client would have to end the query itself, which it may do only as a fault begins.
-	served := slices.ContainsFunc(links, func(l *link) bool { return able(l) && !l.spare && !l.dormant && s.outlet(l).weight > 0 })
-	fit := func(l *link) bool {
+	served := slices.ContainsFunc(links, func(l *link) bool { return able(l) && !l.spare && !l.dormant && s.outlet(l).weight > LastResort })
+	open := func(l *link) bool {
 		return able(l) && ((!l.spare && !l.dormant) || (!served && (!l.dormant || l.router.watchesAll())))
 	}
+	best := 0.0
+	for _, l := range links {
+		if open(l) {
+			best = max(best, grade(s.outlet(l).weight))
+		}
+	}
+	fit := func(l *link) bool { return open(l) && grade(s.outlet(l).weight) == best }
 	total, usable := 0.0, 0
 	for _, l := range links {
 		if fit(l) {
@@ -71,7 +88,10 @@ func (s *spreader) reweigh(links []*link) {
 			usable++
 		}
 	}
-	s.weighted, s.members = total > 0, s.members[:0]
+	if s.best != best {
+		s.changes++
+	}
+	s.weighted, s.best, s.members = total > 0, best, s.members[:0]
 	owed := 0.0
 	for _, l := range links {
 		o := s.outlet(l)
@@ -98,6 +118,14 @@ func (s *spreader) reweigh(links []*link) {
 	if s.run != nil && s.run.share == 0 {
 		s.run = nil
 	}
+}
+
+// grade returns 1 for a cell's usual weights, and any other weight as it is.
+func grade(weight float64) float64 {
+	if weight > LastResort {
+		return 1
+	}
+	return weight
 }
 
 func (l *link) excepted() bool { return l.name != "" && l.name == l.router.opts.Except }

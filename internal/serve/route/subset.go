@@ -129,7 +129,7 @@ func (r *Router) chooseMembers() {
 			if !home {
 				lacking -= l.worth()
 			}
-			if l.live && l.weight > 0 {
+			if l.live && l.weight > LastResort {
 				weight, weighted = weight+l.weight, weighted+1
 			}
 		}
@@ -150,7 +150,7 @@ func (l *link) worth() float64 {
 		return 1
 	case !l.usable() || l.excepted():
 		return 0
-	case l.noRegistrars || l.weight == 0:
+	case l.noRegistrars || l.weight <= LastResort:
 		return idleWorth
 	case l.refusing:
 		return refusingWorth

@@ -159,10 +159,27 @@ func (v *versions) targetOf(q *Query) uint64 {
 }
 
 // Serves reports whether some cell has machines for a version, given as a wire.Target that names its model too.
-func (r *Router) Serves(target uint64) bool {
-	if !r.versions.split {
-		return false
+func (r *Router) Serves(target uint64) bool { return r.Best(target) >= LastResort }
+
+// Best returns the highest weight in use if that is LastResort or less, and otherwise 1. It is for whole cells if the
+// target is 0, and otherwise for that version.
+func (r *Router) Best(target uint64) float64 {
+	if target == 0 {
+		return r.spread.best
 	}
-	t, _, ok := r.versions.table.Find(target, 0)
-	return ok && t.own.weighted
+	if r.versions.split {
+		if t, _, ok := r.versions.table.Find(target, 0); ok {
+			return t.own.best
+		}
+	}
+	return 0
+}
+
+// Changes returns a number that changes when the results of Best do.
+func (r *Router) Changes() uint64 {
+	n := r.spread.changes
+	for _, s := range r.versions.spreaders {
+		n += s.changes
+	}
+	return n
 }
