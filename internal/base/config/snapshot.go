@@ -17,6 +17,9 @@ type Snapshot struct {
 	// store it. Epoch rises at each restore.
 	Cluster string `json:"cluster,omitempty"`
 	Epoch   uint64 `json:"epoch,omitempty"`
+	// Proof shows controllers that one of them made the version. Budget is nil if the controllers don't say it.
+	Proof  string         `json:"proof,omitempty"`
+	Budget *catalog.Money `json:"budget,omitempty"`
 	// SoleModel names the one real model of a cluster that lists none. It is empty until a machine has run one.
 	SoleModel string `json:"sole_model,omitempty"`
 	// RealModel says that a machine with a real model has joined, so simulated machines get no batches. Once set, it stays set.

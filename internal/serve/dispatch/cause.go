@@ -22,6 +22,9 @@ const (
 	lateElsewhere
 	seenBefore
 	unreserved
+	lapsed
+	unread
+	noRoom
 )
 
 var causes = [...]struct {
@@ -44,4 +47,7 @@ var causes = [...]struct {
 	lateElsewhere:    {wire.DeadlineExceeded, wire.MissOtherCell, []byte("the cell that it was passed to did not score it in time")},
 	seenBefore:       {wire.Duplicate, wire.NoMiss, []byte("duplicate ID")},
 	unreserved:       {wire.Unavailable, wire.MissID, []byte("no majority of registrars could say that its ID is new")},
+	lapsed:           {wire.Unavailable, wire.MissID, []byte("the registrars could not be reached to hold its ID for so long")},
+	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},
+	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
 }

@@ -50,6 +50,9 @@ type Options struct {
 	Tracer *tracing.Tracer
 	// OnVersion is called just before a version is first used.
 	OnVersion func(version uint64, hash string)
+	// MustRestart, if set, must end the process. A restore may name other registrars, and two lists that were both in
+	// use could each grant the same ID.
+	MustRestart func(why error)
 }
 
 // Dispatcher is one dispatcher. All its methods run on its Env.
@@ -186,7 +189,7 @@ func (d *Dispatcher) turn() {
 	d.lastTurn = now
 }
 
-// use switches to a newer version. The policy and the registrars are fixed for a cluster's life.
+// use switches to a newer version. The policy and the registrars are fixed for the process's life.
 func (d *Dispatcher) use(v *config.Snapshot) {
 	if d.snapshot == nil {
 		factory, err := policy.Lookup(v.Policy)
@@ -198,6 +201,12 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
+		if at, first := d.uplink.UnusedAt(); first {
+			d.reserver.UnusedAt(at)
+		}
+	} else if !slices.Equal(v.Registrars, d.snapshot.Registrars) && d.opts.MustRestart != nil {
+		d.opts.MustRestart(fmt.Errorf("the cluster's registrars are now %v, and this dispatcher has used %v: start it again", v.Registrars, d.snapshot.Registrars))
+		return
 	}
 	if d.opts.OnVersion != nil {
 		d.opts.OnVersion(v.Version, v.Hash)

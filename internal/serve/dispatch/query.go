@@ -87,6 +87,7 @@ func (p *queryPool) put(q *query) {
 // admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being reserved,
 // unless many IDs have been repeats.
 func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in *wire.Query, a assignment, due time.Duration) {
+	full := !d.hasMemory(party)
 	q := d.queries.get(d)
 	c.open++
 	party.Open++
@@ -108,6 +109,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.timing = timing{queued: q.trace.received, ended: -1}
 	q.reserve(now, in)
 	switch {
+	case full:
+		q.end(now, noRoom)
 	case now >= q.Deadline:
 		q.end(now, arrivedLate)
 	case q.mayBeRepeat():

@@ -72,6 +72,12 @@ func (w *worker) Frame(_ node.Conn, kind byte, body []byte) {
 }
 
 func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
+	switch kind {
+	case wire.KindReceiving:
+		return nil
+	case wire.KindClock:
+		return wire.AnswerClock(w.conn, body, now)
+	}
 	if w.machine == nil {
 		switch {
 		case kind == wire.KindHello:
@@ -107,7 +113,9 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return err
 	}
 	d := w.d
-	w.membership = h.Membership
+	if d.snapshot != nil && h.Cluster == d.snapshot.Cluster {
+		w.membership = h.Membership
+	}
 	w.updateMembership()
 	why := d.unfit(now, &h)
 	machineType, err := d.typeOf(h.Type, h.Model)

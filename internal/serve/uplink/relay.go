@@ -12,21 +12,36 @@ import (
 
 // A dispatcher that reaches no leader sends its summaries through a peer that does. Without that second path the leader
 // could not tell a dispatcher that is cut off from the controllers, and still serving, from one that was lost together
-// with its machines. With it, the leader may take lasting silence for loss.
+// with its machines. With it, the leader may take lasting silence for loss. Config snapshots come down the same path, from
+// any peer that has a newer one, so a revoked token or a drained machine is known wherever the cluster is heard at all.
 
 // Frame kinds of the second path. The dispatcher that lacks a leader dials its peers where clients do.
 const (
 	// KindRelay goes from one dispatcher to another. If empty it asks whether the peer has a leader, and the answer is
-	// KindAck or KindNotLeader. Otherwise it holds a full config.Summary as JSON, for that leader.
+	// KindAck or KindNotLeader. Otherwise it holds a config.Summary as JSON: a full one for that leader, or from revision 1
+	// on, one with only a version. From then on too, a peer that has a later version answers either with KindPassed.
 	KindRelay byte = iota + 62
 	// KindRelayed goes from a dispatcher to the leader, and holds a Relayed as JSON.
 	KindRelayed
 )
 
+// KindPassed goes from one dispatcher to another, and holds a config.Snapshot as JSON.
+const KindPassed byte = 90
+
 // Relayed is a summary that came through a peer.
 type Relayed struct {
 	Dispatcher string         `json:"dispatcher"`
 	Summary    config.Summary `json:"summary"`
+	// Used and Passed are as in the dispatcher's Join. An earlier release leaves them out.
+	Used   Used `json:"used,omitzero"`
+	Passed Used `json:"passed,omitzero"`
+}
+
+// report is what a KindRelay frame holds. An earlier release reads and writes only the summary.
+type report struct {
+	config.Summary
+	Used   Used `json:"used,omitzero"`
+	Passed Used `json:"passed,omitzero"`
 }
 
 const (
@@ -75,12 +90,17 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 		from.Reserve(KindAck, 0, 0)
 	case len(body) == 0:
 		from.Reserve(KindNotLeader, 0, 0)
-	case l.joined:
-		relayed := Relayed{Dispatcher: from.Peer().Name}
-		if err := checked.ReadJSON(KindRelay, body, &relayed.Summary); err != nil {
+	default:
+		var r report
+		if err := checked.ReadJSON(KindRelay, body, &r); err != nil {
 			return err
 		}
-		checked.SendJSON(l.conn, KindRelayed, relayed)
+		if l.joined && r.Full {
+			checked.SendJSON(l.conn, KindRelayed, Relayed{from.Peer().Name, r.Summary, r.Used, r.Passed})
+		}
+		if r.Version < l.used.Version && from.Peer().Speaks(1) && from.Pending() < len(l.snapshotJSON) {
+			checked.Send(from, KindPassed, l.snapshotJSON)
+		}
 	}
 	return nil
 }
@@ -139,16 +159,25 @@ func (p *peer) Closed(node.Conn, error) {
 	p.relay.peers = slices.DeleteFunc(p.relay.peers, func(other *peer) bool { return other == p })
 }
 
-func (p *peer) Frame(_ node.Conn, kind byte, _ []byte) {
-	r := p.relay
+func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
+	r, l := p.relay, p.relay.link
+	if kind == KindPassed {
+		if _, err := l.adopt(kind, body); err != nil {
+			l.env.Log().Warn("refusing a peer's config snapshot", "peer", p.addr, "err", err)
+		}
+	}
 	if kind != KindAck && kind != KindNotLeader {
 		return // what a dispatcher tells every client
 	}
-	p.asked, r.heard = node.Never, r.link.env.Now()
-	if kind == KindAck && r.helper == "" && !r.link.joined {
+	p.asked, r.heard = node.Never, l.env.Now()
+	switch {
+	case l.joined:
+	case kind == KindAck && r.helper == "":
 		r.helper = p.addr
-		s := r.link.opts.Summarize(true)
+		s := l.opts.Summarize(true)
 		s.Full = true
-		checked.SendJSON(p.conn, KindRelay, s)
+		checked.SendJSON(p.conn, KindRelay, report{s, l.fromLeader, l.passed()})
+	case p.conn.Peer().Speaks(1):
+		checked.SendJSON(p.conn, KindRelay, config.Summary{Version: l.used.Version})
 	}
 }

@@ -2,11 +2,16 @@
 package uplink
 
 import (
+	"bytes"
+	"encoding/json"
+	"fmt"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
+	"larkspur/internal/base/wire"
 )
 
 // Frame kinds between a dispatcher and a controller. The dispatcher dials. Those with a body are checked frames.
@@ -23,17 +28,33 @@ const (
 // Join asks for a place in the membership.
 type Join struct {
 	config.Dispatcher
-	// Used is zero while the process has had no config snapshot. A dispatcher that was removed gets back in only then.
-	Used Used `json:"used,omitzero"`
+	// Used is the latest version that a leader sent it, and is zero until one has. Passed is a later one that it has from a
+	// peer, if any. Both are given, since that one doesn't show that the controllers still have the first.
+	Used   Used `json:"used,omitzero"`
+	Passed Used `json:"passed,omitzero"`
 }
 
 // Used names the latest version that a dispatcher has acted on, which the controllers must not have lost.
 type Used struct {
 	Version uint64 `json:"version"`
 	Hash    string `json:"hash"`
-	// Cluster and Epoch are the version's, as in config.Snapshot.
+	// Cluster, Epoch and Proof are the version's, as in config.Snapshot.
 	Cluster string `json:"cluster,omitempty"`
 	Epoch   uint64 `json:"epoch,omitempty"`
+	Proof   string `json:"proof,omitempty"`
+	// Limits is nil if the dispatcher doesn't say them.
+	Limits *Limits `json:"limits,omitempty"`
+}
+
+// Limits is the part of a version that a restore must not undo.
+type Limits struct {
+	Budget  *catalog.Money `json:"budget,omitempty"`
+	Tenants config.Tenants `json:"tenants,omitempty"`
+}
+
+// UsedOf returns what a dispatcher says of a config snapshot that it uses.
+func UsedOf(v *config.Snapshot) Used {
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants}}
 }
 
 // SendSnapshot writes a config snapshot to a dispatcher.
@@ -67,10 +88,15 @@ type Link struct {
 	conn   node.Conn
 	next   int // index of the controller to dial next
 	joined bool
-	used   Used
+	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
+	used, fromLeader Used
+	snapshotJSON     []byte
 	// silence gives up on the connection, or if there is none, dials.
 	silence, report node.Timer
 	relay           *relay
+
+	dialed, unusedAt time.Duration
+	first            bool // a leader has said that this is the cluster's first dispatcher
 }
 
 // New starts looking for the leader. Controllers must not be empty.
@@ -85,6 +111,9 @@ func New(env node.Env, opts Options) *Link {
 
 // Connected reports whether a leader is listening.
 func (l *Link) Connected() bool { return l.joined }
+
+// UnusedAt returns a time by which the cluster had granted no ID, if this is its first dispatcher.
+func (l *Link) UnusedAt() (time.Duration, bool) { return l.unusedAt, l.first }
 
 // Close ends the link. The dispatcher stays in the membership, so that it gets its cell back after a restart.
 func (l *Link) Close() {
@@ -105,9 +134,17 @@ func (l *Link) hangUp() {
 func (l *Link) dial() {
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
-	l.next = (l.next + 1) % len(l.opts.Controllers)
-	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.used})
+	l.next, l.dialed = (l.next+1)%len(l.opts.Controllers), l.env.Now()
+	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed()})
 	l.silence.Set(l.env.Now() + patience)
+}
+
+// passed returns the version in use if only a peer has sent it, or else zero.
+func (l *Link) passed() Used {
+	if l.used.Version == l.fromLeader.Version {
+		return Used{}
+	}
+	return l.used
 }
 
 func (l *Link) summarize(full bool) {
@@ -128,6 +165,8 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
 	switch {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
+	case kind == wire.KindFirstDispatcher && len(body) == 0:
+		l.first, l.unusedAt = true, l.dialed
 	case kind == KindSnapshot:
 		l.snapshot(body)
 	default:
@@ -136,28 +175,39 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 }
 
 func (l *Link) snapshot(body []byte) {
-	v := new(config.Snapshot)
-	if err := checked.ReadJSON(KindSnapshot, body, v); err != nil {
-		l.env.Log().Warn("bad config snapshot from a controller", "err", err)
+	offered, err := l.adopt(KindSnapshot, body)
+	if err == nil && offered.Version < l.fromLeader.Version {
+		err = fmt.Errorf("it is version %d, and %d was sent before", offered.Version, l.fromLeader.Version)
+	}
+	if err != nil {
+		l.env.Log().Warn("refusing a controller's config snapshot", "err", err)
 		l.hangUp()
 		return
 	}
-	if config.OtherCluster(v.Cluster, l.used.Cluster) {
-		l.env.Log().Warn("a controller of another cluster offered a version: restart this dispatcher to join that one", "offered", v.Cluster, "using", l.used.Cluster)
-		l.hangUp()
-		return
-	}
-	if v.Version < l.used.Version || v.Version == l.used.Version && v.Hash != l.used.Hash {
-		l.env.Log().Warn("a controller offered an older version, or another content", "offered", v.Version, "using", l.used.Version)
-		l.hangUp()
-		return
-	}
-	if v.Version > l.used.Version {
-		l.used, l.relay.membership = Used{v.Version, v.Hash, v.Cluster, v.Epoch}, v.Membership.Dispatchers
-		l.opts.OnSnapshot(v)
-	}
-	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
+	if l.fromLeader = offered; !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
 	}
+}
+
+// adopt reads a frame with a config snapshot, and uses that if it is newer than the one in use.
+func (l *Link) adopt(kind byte, body []byte) (Used, error) {
+	v := new(config.Snapshot)
+	payload, err := checked.Read(kind, body)
+	if err == nil {
+		err = json.Unmarshal(payload, v)
+	}
+	offered := UsedOf(v)
+	switch {
+	case err != nil:
+		return offered, err
+	case config.OtherCluster(v.Cluster, l.used.Cluster):
+		return offered, fmt.Errorf("it is of cluster %s, and this dispatcher serves %s until it restarts", v.Cluster, l.used.Cluster)
+	case v.Version == l.used.Version && v.Hash != l.used.Hash:
+		return offered, fmt.Errorf("version %d is in use with another content", v.Version)
+	case v.Version > l.used.Version:
+		l.used, l.snapshotJSON, l.relay.membership = offered, bytes.Clone(payload), v.Membership.Dispatchers
+		l.opts.OnSnapshot(v)
+	}
+	return offered, nil
 }
