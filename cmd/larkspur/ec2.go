@@ -13,7 +13,7 @@ import (
 
 // ec2Flags make a controller rent from EC2.
 type ec2Flags struct {
-	EC2Cluster         string   `name:"ec2-cluster" xor:"cloud" placeholder:"TAG" help:"Rent from EC2, and tag the instances with this. No other cluster in the account may use it."`
+	EC2Cluster         string   `name:"ec2-cluster" xor:"cloud" placeholder:"TAG" help:"Rent from EC2, and tag the instances with this."`
 	EC2Template        string   `name:"ec2-template" placeholder:"NAME" help:"The launch template."`
 	EC2TemplateVersion string   `name:"ec2-template-version" default:"$$Default" placeholder:"N" help:"Its version. Default: the template's own default."`
 	EC2Subnets         []string `name:"ec2-subnets" placeholder:"[ZONE=]ID" help:"The subnets to launch in, at most one in each zone. A type with zones needs ZONE=ID. Default: the template's."`
@@ -32,9 +32,16 @@ func (f *ec2Flags) check() error {
 	return nil
 }
 
-func (f *ec2Flags) provider(ctx context.Context, env node.Env, c *catalog.Catalog) (provider.Provider, error) {
-	return ec2.New(ctx, env, ec2.Options{
-		Cluster: f.EC2Cluster, Template: f.EC2Template, TemplateVersion: f.EC2TemplateVersion, Subnets: f.EC2Subnets, Queue: f.EC2Queue, Catalog: c,
+// provider returns the provider. The catalog is empty unless it may found the cluster.
+func (f *ec2Flags) provider(ctx context.Context, env node.Env, first *catalog.Catalog) (provider.Provider, error) {
+	opts := ec2.Options{
+		Cluster: f.EC2Cluster, Template: f.EC2Template, TemplateVersion: f.EC2TemplateVersion, Subnets: f.EC2Subnets, Queue: f.EC2Queue,
 		Launches: provider.Limit{Burst: f.EC2LaunchBurst, PerSecond: f.EC2LaunchRate},
-	})
+	}
+	if len(first.Types) > 0 {
+		if err := opts.Check(first); err != nil {
+			return nil, err
+		}
+	}
+	return ec2.New(ctx, env, opts)
 }

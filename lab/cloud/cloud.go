@@ -6,6 +6,7 @@ package cloud
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -157,7 +158,10 @@ func (c *Cloud) SetPrice(machineType string, price catalog.Money) error {
 }
 
 // write makes entries durable, and only then acts on them.
-func (c *Cloud) write(entries []Entry) error {
+func (c *Cloud) write(entries []Entry) error { return c.writeBy(node.Never, entries) }
+
+// writeBy is write, unless the store holds the entries up until a time on the ledger's clock.
+func (c *Cloud) writeBy(expires time.Duration, entries []Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
@@ -165,7 +169,15 @@ func (c *Cloud) write(entries []Entry) error {
 	for i := range entries {
 		entries[i].At = now
 	}
-	if err := c.opts.Store.Append(entries); err != nil {
+	inTime := func() error {
+		if c.opts.Clock() >= expires {
+			return ErrExpired
+		}
+		return nil
+	}
+	if err := c.opts.Store.Append(entries, inTime); errors.Is(err, ErrExpired) {
+		return err
+	} else if err != nil {
 		c.env.Log().Error("writing the ledger", "err", err)
 		return ErrLedger
 	}

@@ -34,12 +34,14 @@ type flaky struct {
 	full bool
 }
 
-func (f *flaky) Append(entries []Entry) error {
+func (f *flaky) Append(entries []Entry, confirm func() error) error {
 	if f.full {
 		return errors.New("disk full")
 	}
-	return f.Memory.Append(entries)
+	return f.Memory.Append(entries, confirm)
 }
+
+func always() error { return nil }
 
 func (l *lab) log(what, name string) {
 	l.calls = append(l.calls, fmt.Sprintf("%v %s %s", l.world.Now().Round(time.Second), what, name))
@@ -204,7 +206,7 @@ func TestFileDropsATornLineAndRefusesOtherDamage(t *testing.T) {
 	l.equal(err, nil)
 	_, err = f.Load()
 	l.equal(err, nil)
-	l.equal(f.Append([]Entry{{Event: Released, Name: "a"}}), nil)
+	l.equal(f.Append([]Entry{{Event: Released, Name: "a"}}, always), nil)
 	entries, err := ReadLedger(dir)
 	l.equal(err, nil)
 	l.equal(entries, []Entry{{Event: Rented, Name: "a"}, {Event: Released, Name: "a"}})

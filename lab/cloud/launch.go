@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
 )
 
@@ -16,14 +17,15 @@ func (c *Cloud) launch(call *provider.Call, withdraw bool) (provider.Outcome, er
 	r, now, plain := &call.Request, c.opts.Clock(), c.opts.Habits == nil
 	key := requestKey{call.Cluster, r.Token}
 	if _, answered := c.answers[key]; !answered {
-		if plain && call.Expires != 0 && now >= call.Expires {
-			return provider.Outcome{}, ErrExpired
+		expires := node.Never
+		if plain && call.Expires != 0 {
+			expires = call.Expires
 		}
 		entries := []Entry{{Event: Answered, Cluster: call.Cluster, Request: r, Refusal: provider.ErrWithdrawn}}
 		if !withdraw || !plain {
 			entries = c.fill(call.Cluster, r, now)
 		}
-		if err := c.write(entries); err != nil {
+		if err := c.writeBy(expires, entries); err != nil {
 			return provider.Outcome{}, err
 		}
 		c.timer.Set(c.env.Now())

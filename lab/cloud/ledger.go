@@ -66,8 +66,9 @@ func (e *Entry) MaxPrice() catalog.Money { return max(e.Cap, e.Price) }
 // Store keeps the ledger through the cloud's death.
 type Store interface {
 	Load() ([]Entry, error)
-	// Append returns once all the entries are durable. After a crash or an error, all are there or none.
-	Append(entries []Entry) error
+	// Append returns once all the entries are durable. After a crash or an error, all are there or none. It asks
+	// confirm as late as it can, and adds nothing if that fails.
+	Append(entries []Entry, confirm func() error) error
 }
 
 // Memory is a Store for the simulator. Its zero value is an empty ledger.
@@ -77,7 +78,10 @@ type Memory struct{ Entries []Entry }
 func (m *Memory) Load() ([]Entry, error) { return m.Entries, nil }
 
 // Append implements Store.
-func (m *Memory) Append(entries []Entry) error {
+func (m *Memory) Append(entries []Entry, confirm func() error) error {
+	if err := confirm(); err != nil {
+		return err
+	}
 	m.Entries = append(m.Entries, entries...)
 	return nil
 }
@@ -129,12 +133,12 @@ func (s *File) Load() ([]Entry, error) {
 }
 
 // Append implements Store.
-func (s *File) Append(entries []Entry) error {
+func (s *File) Append(entries []Entry, confirm func() error) error {
 	line, err := json.Marshal(batch{ledgerFormat, entries})
 	if err != nil {
 		return err
 	}
-	return s.file.Append(append(line, '\n'))
+	return s.file.AppendIf(append(line, '\n'), confirm)
 }
 
 // ReadLedger reads the ledger in dir, whether or not a cloud is running on it.

@@ -27,7 +27,7 @@ func loadFile(t *testing.T, dir string, more ...Entry) ([]Entry, error) {
 	defer func() { orFatal(t, f.Close()) }()
 	entries, err := f.Load()
 	if err == nil && len(more) > 0 {
-		orFatal(t, f.Append(more))
+		orFatal(t, f.Append(more, always))
 	}
 	return entries, err
 }

@@ -106,7 +106,9 @@ func (c *Cloud) list(call *provider.Call) (provider.Page, error) {
 		return provider.Page{}, ErrPage
 	}
 	now, size := c.opts.Clock(), shortPageSize
-	page := provider.Page{Terms: provider.Terms{Types: c.opts.Catalog.TypeNames(), MinimumBill: c.habits.MinimumBill, Launches: c.habits.Rents}}
+	page := provider.Page{Terms: provider.Terms{
+		Types: c.opts.Catalog.TypeNames(), MinimumBill: c.habits.MinimumBill, Launches: c.habits.Rents, Lag: c.habits.ListLag + c.habits.LateBy,
+	}}
 	if c.opts.Habits == nil {
 		size = pageSize
 		page.Terms.SoldOut = slices.DeleteFunc(c.opts.Catalog.TypeNames(), func(name string) bool { return !c.isSoldOut(name) })

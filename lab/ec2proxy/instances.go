@@ -165,11 +165,17 @@ func (p *Proxy) visible(id string) bool {
 	return i != nil && time.Since(i.launched) >= p.opts.Lag
 }
 
+// deny returns the reply to a call that names instances which are unknown or too new, if it does.
+func (p *Proxy) deny(ids []string) (reply, bool) {
+	unknown := slices.DeleteFunc(slices.Clone(ids), p.visible)
+	return failure(http.StatusBadRequest, "InvalidInstanceID.NotFound", fmt.Sprintf("The instance IDs '%s' do not exist", strings.Join(unknown, ", "))), len(unknown) > 0
+}
+
 // change applies a call to all the instances in one of its lists, or to none if any is unknown or too new.
 func (p *Proxy) change(call url.Values, list string, apply func(*instance)) reply {
 	ids := members(call, list+".%d")
-	if unknown := slices.DeleteFunc(slices.Clone(ids), p.visible); len(unknown) > 0 {
-		return failure(http.StatusBadRequest, "InvalidInstanceID.NotFound", fmt.Sprintf("The instance IDs '%s' do not exist", strings.Join(unknown, ", ")))
+	if denial, denied := p.deny(ids); denied {
+		return denial
 	}
 	r := p.forward(call)
 	if r.status == http.StatusOK {
@@ -182,7 +188,11 @@ func (p *Proxy) change(call url.Values, list string, apply func(*instance)) repl
 
 // describe lists the instances as they were Lag ago.
 func (p *Proxy) describe(call url.Values) reply {
-	if p.opts.PageSize > 0 {
+	ids := members(call, "InstanceId.%d")
+	if denial, denied := p.deny(ids); denied {
+		return denial
+	}
+	if p.opts.PageSize > 0 && len(ids) == 0 {
 		call.Set("MaxResults", strconv.Itoa(p.opts.PageSize))
 	}
 	r := p.forward(call)

@@ -26,6 +26,8 @@ type Cloud struct {
 	// Type is a spot type that can be launched with Price as its cap, and not with a tenth of that.
 	Type  string
 	Price catalog.Money
+	// InstanceTypes are that type's, if the cloud goes by those.
+	InstanceTypes []string
 	// Many is a number of machines that can be launched, and that fill more than one page.
 	Many int
 	// MaxLag is the longest that a listing, a notice or a call without a reply can take to have its effect.
@@ -103,10 +105,16 @@ func priceCap(c *caller) {
 
 func unknownType(c *caller) {
 	r := c.request("a", 1)
-	r.Type = "no-such-type"
-	c.expectSame(c.launch(c.Provider, r), provider.Outcome{Refusal: provider.ErrUnknownType})
+	r.Type, r.InstanceTypes = "no-such-type", nil
 	terms := must(c, func(done func(provider.Page, error)) { c.Provider.List("", done) }).Terms
-	c.expect(slices.Contains(terms.Types, c.Type) && !slices.Contains(terms.Types, r.Type), "the types are %v", terms.Types)
+	if terms.ByInstanceType { // it can't tell what an earlier copy had, so it has no outcome to give
+		_, err := answered(c, func(done func(provider.Outcome, error)) { c.Provider.Launch(r, node.Never, done) })
+		c.expect(errors.Is(err, provider.ErrRejected), "the launch ended with %v", err)
+	} else {
+		c.expectSame(c.launch(c.Provider, r), provider.Outcome{Refusal: provider.ErrUnknownType})
+	}
+	c.expectRunning()
+	c.expect(terms.Sells(&catalog.Type{Name: c.Type, InstanceTypes: c.InstanceTypes}) && !terms.Sells(&catalog.Type{Name: r.Type}), "the terms are %+v", terms)
 }
 
 func withdrawal(c *caller) {
@@ -214,7 +222,7 @@ func (c *caller) expectRunning(names ...string) {
 }
 
 func (c *caller) request(token string, machines int) provider.Request {
-	r := provider.Request{Token: token, Version: 1, Type: c.Type, Spot: true, MaxPrice: c.Price}
+	r := provider.Request{Token: token, Version: 1, Type: c.Type, InstanceTypes: c.InstanceTypes, Spot: true, MaxPrice: c.Price}
 	for i := range machines {
 		r.Machines = append(r.Machines, provider.Machine{Name: fmt.Sprint(token, "-", i), Seat: i})
 	}

@@ -149,8 +149,14 @@ func (f *File) Replace(content []byte) error {
 }
 
 // Append adds to the content. After a crash or an error, all of it is there or none.
-func (f *File) Append(more []byte) error {
+func (f *File) Append(more []byte) error { return f.AppendIf(more, func() error { return nil }) }
+
+// AppendIf is Append, unless confirm fails. That is asked once the disk has taken the new bytes, just before they count.
+func (f *File) AppendIf(more []byte, confirm func() error) error {
 	if err := writeAt(f.f, more, headerSize+f.header.length); err != nil {
+		return err
+	}
+	if err := confirm(); err != nil {
 		return err
 	}
 	h := f.header.plus(more)

@@ -14,7 +14,7 @@ const (
 	refusalCooldown = 30 * time.Second
 	// refusalMemory is how long after that the type is still taken to be unreliable: ten tries.
 	refusalMemory = 10 * refusalCooldown
-	// maxFirstListing is how long a new leader waits for the last page of its first listing before it rents. The saved
+	// maxFirstListing is how long a new leader waits for the last page of its first listing, if it knows the terms. The saved
 	// version already counts every machine but the orphans, and replacements must be booting 20 s after a fault.
 	maxFirstListing = 3 * time.Second
 )
@@ -22,21 +22,21 @@ const (
 // account is what the leader of one term has learned from the cloud. The saved version says what may be billed
 // (requests.go). The account collects the evidence that lets a version say less, from the calls in calls.go.
 //
-// Evidence only accumulates: no stale or partial listing takes any of it back.
+// No stale or partial listing takes any of that evidence back.
 type account struct {
 	leader *leader
 	calls
+	launches launches
+	releases releases
 
 	bucket provider.Bucket // an estimate of the cloud's, for launches
-	terms  provider.Terms
-	listed bool // the terms are known, and so are the orphans unless the first listing was slow
+	terms  *provider.Terms // nil until they are known
+	listed bool            // the terms are known, and so are the orphans unless the first listing was slow or failed
 
 	instances map[string]instance // by ID
 	// orphans has the price of each instance that bears the cluster's tag but isn't in the saved version, by ID.
-	// Only a restore from a backup makes them, or a stale listing of machines that an earlier leader released.
+	// They come of a restore from a backup, a cloud that went back, or a stale listing of what an earlier leader released.
 	orphans map[string]catalog.Money
-	// toRelease has the price of each instance that is to be ended, by ID.
-	toRelease map[string]catalog.Money
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news          map[string]struct{}
 	changed       bool                     // there is news for which no round has been started
@@ -47,6 +47,7 @@ type account struct {
 type instance struct {
 	launchedBy    time.Duration // no earlier than its launch
 	ended, warned bool
+	endedBy       time.Duration // if ended
 	reclaimAt     time.Duration // if warned
 	listing       int           // the number of the listing that was latest when the cloud last spoke of it
 }
@@ -54,14 +55,22 @@ type instance struct {
 func newAccount(l *leader) *account {
 	a := &account{
 		leader: l, calls: newCalls(l.env), instances: map[string]instance{}, news: map[string]struct{}{},
-		orphans: map[string]catalog.Money{}, toRelease: map[string]catalog.Money{}, cooldownUntil: map[string]time.Duration{},
+		orphans: map[string]catalog.Money{}, cooldownUntil: map[string]time.Duration{},
 	}
-	a.retryRelease = l.env.NewTimer(a.call)
+	a.launches = launches{
+		pacer: newPacer(l.env), attempts: map[string]*attempt{}, inherited: l.state.Version.Number, last: l.env.Now(), faults: map[string]int{},
+	}
+	a.releases = releases{pacer: newPacer(l.env), waiting: map[string]release{}, timer: l.env.NewTimer(a.call)}
 	if l.opts.Provider != nil {
+		if terms := l.opts.Provider.Terms(); terms != nil {
+			a.setTerms(terms)
+		}
 		l.opts.Provider.Watch(a.hearNotice)
 	}
 	return a
 }
+
+func (a *account) setTerms(terms *provider.Terms) { a.terms, a.bucket.Limit = terms, terms.Launches }
 
 func (a *account) close() {
 	if p := a.leader.opts.Provider; p != nil {
@@ -90,18 +99,19 @@ func (a *account) orphansPrice() (sum catalog.Money) {
 }
 
 // sells reports whether the cloud has such a type. Until it has said, the saved catalog is believed.
-func (a *account) sells(machineType string) bool {
-	if !a.listed {
-		known := func(t catalog.Type) bool { return plainType(t.Name) == plainType(machineType) }
+func (a *account) sells(machineType *catalog.Type) bool {
+	if a.terms == nil {
+		known := func(t catalog.Type) bool { return plainType(t.Name) == plainType(machineType.Name) }
 		return a.leader.opts.Provider != nil && slices.ContainsFunc(a.leader.state.Settings.Catalog.Types, known)
 	}
-	return slices.Contains(a.terms.Types, plainType(machineType))
+	return a.terms.Sells(machineType)
 }
 
 // scarce reports whether the cloud has none of a type to rent just now, as far as is known.
 func (a *account) scarce(machineType string, now time.Duration) bool {
-	until, refused := a.cooldownUntil[plainType(machineType)]
-	return slices.Contains(a.terms.SoldOut, plainType(machineType)) || (refused && now < until)
+	plain := plainType(machineType)
+	until, refused := a.cooldownUntil[plain]
+	return (a.terms != nil && slices.Contains(a.terms.SoldOut, plain)) || (refused && now < until) || a.stuck(plain)
 }
 
 func (a *account) refusedLately(machineType string, now time.Duration) bool {
@@ -117,8 +127,8 @@ func (a *account) learn(got provider.Instance) {
 	}
 	i.launchedBy, i.listing = min(i.launchedBy, a.leader.env.Now()-got.Age), a.listings
 	if got.Ended && !i.ended {
-		i.ended = true
-		discard(&a.toRelease, got.ID)
+		i.ended, i.endedBy = true, a.leader.env.Now()
+		discard(&a.releases.waiting, got.ID)
 		a.announce(got.ID)
 	}
 	a.instances[got.ID] = i
@@ -145,22 +155,30 @@ func (a *account) hearNotice(n provider.Notice) {
 // readPage learns from one page of a listing. After the last, it forgets the instances that no longer matter.
 func (a *account) readPage(page provider.Page) {
 	saved := &a.leader.state.Config
+	a.setTerms(&page.Terms)
 	for _, got := range page.Instances {
-		a.learn(got)
-		if _, ours := saved.withID(got.ID); !ours && !saved.hasRequest(got.Token) && a.billed(got.ID) {
-			a.orphans[got.ID] = got.MaxPrice
-			if !a.instances[got.ID].ended {
-				a.toRelease[got.ID] = got.MaxPrice
-			}
+		// A listing that can't be stale outweighs an end that was confirmed: the cloud may have lost its record of that.
+		if i := a.instances[got.ID]; i.ended && !got.Ended && a.listingFrom > i.endedBy+a.terms.Lag {
+			i.ended = false
+			a.instances[got.ID] = i
 		}
-	}
-	a.terms, a.bucket.Limit = page.Terms, page.Terms.Launches
-	if !a.listed && (page.Next == "" || a.leader.env.Now() >= a.leader.health.began+maxFirstListing) {
-		a.listed, a.changed = true, true
+		a.learn(got)
+		if _, ours := saved.withID(got.ID); ours {
+			continue
+		}
+		if r, open := saved.request(got.Token); open {
+			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
+				continue
+			}
+		} else if a.billed(got.ID) {
+			a.orphans[got.ID] = got.MaxPrice
+		}
+		a.release(got.ID, got.Type, got.MaxPrice)
 	}
 	if page.Next != "" {
 		return
 	}
+	a.listed, a.listedFrom, a.changed = true, a.listingFrom, a.changed || !a.listed
 	for id, i := range a.instances {
 		if !a.billed(id) {
 			discard(&a.orphans, id)

@@ -95,7 +95,8 @@ func (l *leader) typesInUse(c *Config) map[string]bool {
 
 // rents reports whether machines of a type may be rented at all, whether or not the cloud has any just now.
 func (l *leader) rents(s *Settings, machineType string) bool {
-	return (!s.RealModel || !s.simulates(machineType)) && !slices.Contains(s.Retiring, machineType) && l.account.sells(machineType)
+	t := s.Catalog.Type(machineType)
+	return t != nil && (!s.RealModel || !s.simulates(machineType)) && !slices.Contains(s.Retiring, machineType) && l.account.sells(t)
 }
 
 // dropRetired takes the retiring types that have no machines left out of the catalog.

@@ -37,7 +37,7 @@ type leader struct {
 	// skipped says that a round was due meanwhile.
 	busy, skipped bool
 	// entered is when this leader first saw each passing machine in its present stage.
-	entered  map[string]entry
+	entered  map[string]*entry
 	gathered time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
 	retrials map[string]*retrial // by type
 	profiles catalog.Catalog     // as of the previous round
@@ -50,13 +50,8 @@ type leader struct {
 	late         func()
 }
 
-type entry struct {
-	stage Stage
-	at    time.Duration
-}
-
 func newLeader(c *Controller, term uint64) *leader {
-	l := &leader{Controller: c, term: term, entered: map[string]entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
+	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.account = newAccount(l)
 	l.gauges = newGauges(c.env.Now())

@@ -180,6 +180,7 @@ func (m *moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
 
 // lot is a group of like machines that could be given up to make room.
 type lot struct {
+	index  int // of their type
 	drop   *int
 	count  int
 	price  catalog.Money // of each
@@ -193,8 +194,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	var warned, spare []lot
 	for _, i := range m.dearFirst() {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
-		warned = append(warned, lot{&m.dropWarned[i], k.Warned, price, true, k.Scarce})
-		spare = append(spare, lot{&m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false, k.Scarce})
+		warned = append(warned, lot{i, &m.dropWarned[i], k.Warned, price, true, k.Scarce})
+		spare = append(spare, lot{i, &m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false, k.Scarce})
 	}
 	goal := m.target.RatedQPS
 	if m.Settings.DemandQPS > 0 {
@@ -216,16 +217,35 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 	case waiting:
 		m.cancelBoots(goal, blocked-freed)
 	case m.Waves > 1:
-		dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
+		if m.wouldBuy(warned, paid) {
+			dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
+		}
 	case m.Shifting: // the next wave of the rollout brings money without a dip
 	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.keepsDeclared() && len(m.Settings.Retiring) == 0):
 	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && !m.keepsAll() && !m.wantsRefused()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
+		if !m.wouldBuy(spare, paid) {
+			break
+		}
 		served := m.ratingLeft() > 0
 		if dip(spare, min(blocked, m.Settings.Budget/dipWaves), true); served && m.ratingLeft() == 0 {
 			clear(m.dropServing) // no swap is worth an outage
 		}
 	}
+}
+
+// wouldBuy reports whether more than is paid for could be rented, once all of some lots had gone.
+func (m *moves) wouldBuy(lots []lot, paid catalog.Money) bool {
+	after := *m.situation
+	after.Stock = slices.Clone(m.Stock)
+	for _, l := range lots {
+		after.Free += l.price * money(l.count)
+		if l.warned {
+			after.Stock[l.index].Warned = 0 // which frees their quota
+		}
+	}
+	more, _ := newMoves(&after, m.target).rentWhatFits()
+	return more > paid
 }
 
 // wantsRefused reports whether the target needs more of a type that the cloud has refused lately. Money that is free is

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -33,8 +32,13 @@ func (c *Config) isAsked(name string) bool {
 	return asked
 }
 
-func (c *Config) hasRequest(token string) bool {
-	return slices.ContainsFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
+// request returns the request with a token, unless it is settled.
+func (c *Config) request(token string) (r provider.Request, open bool) {
+	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
+	if i < 0 {
+		return r, false
+	}
+	return c.Requests[i], true
 }
 
 func (c *Config) setRequests(requests []provider.Request) {
@@ -86,24 +90,29 @@ func (c *Config) liabilityAfter(ch *change) (sum catalog.Money) {
 // addRequests puts queued machines into new requests, as far as the budget and the cloud's rate limit allow.
 func (l *leader) addRequests(d *draft) {
 	a, queued := l.account, d.queued()
-	if len(queued) == 0 && len(d.base.Requests) == 0 {
+	queued = slices.DeleteFunc(queued, d.dropIfOutdated)
+	underWay := func(r provider.Request) bool {
+		try := a.attempt(r)
+		return try.wait == 0 && !try.givenUp // no call for it has failed
+	}
+	if len(queued) == 0 && !slices.ContainsFunc(d.base.Requests, underWay) {
 		a.launches.reset()
 	}
-	if len(queued) == 0 || !a.listed || !a.answers || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
+	if len(queued) == 0 || !a.listed || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
 		return
 	}
 	ch := d.change
 	ch.Put, ch.Remove = d.machineChanges()
 	free, room := d.settings().Budget-d.base.liabilityAfter(&ch)-a.orphansPrice(), a.launches.size
 	for _, r := range d.base.requestsAfter(&ch) {
-		room -= len(r.Machines)
+		room -= len(r.Machines) * count(underWay(r))
 	}
 	// The rate limit counts machines, so the dearest go first: each of those brings the most capacity.
 	slices.SortStableFunc(queued, func(a, b Machine) int { return cmp.Or(cmp.Compare(b.Price, a.Price), cmp.Compare(a.Type, b.Type)) })
 	asked := 0
 	for i, m := range queued {
 		if room <= 0 || m.Price > free {
-			break
+			continue
 		}
 		// One machine of each type jumps the queue. If the type is refused, the rest stop holding a place in the pool.
 		if asked >= room && m.Type == queued[i-1].Type {
@@ -118,12 +127,23 @@ func (l *leader) addRequests(d *draft) {
 	}
 }
 
+// dropIfOutdated removes a queued machine that was ordered from another catalog than the draft's, and reports whether it did.
+// The next round orders again, at the price that goes with the type's present market and instance types.
+func (d *draft) dropIfOutdated(m Machine) bool {
+	t := d.settings().Catalog.Type(m.Type)
+	if t != nil && t.Price == m.Price {
+		return false
+	}
+	d.remove(m, "left the queue, since their price has changed")
+	return true
+}
+
 // requestFor returns the draft's request that a machine belongs in, and adds one if need be.
 func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 	requests := &d.change.Requests
-	runs := d.settings().runs(m.Type)
 	i := slices.IndexFunc(*requests, func(r provider.Request) bool {
-		return r.Type == plainType(m.Type) && r.MaxPrice == m.Price && reflect.DeepEqual(r.Runs, runs)
+		first, _ := d.machine(r.Machines[0].Name)
+		return first.Type == m.Type
 	})
 	if i < 0 {
 		i = len(*requests)
@@ -131,8 +151,11 @@ func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 		*requests = append(*requests, provider.Request{
 			// The random part keeps a cluster that is founded again under the same tag from repeating the old one's tokens.
 			Token:   fmt.Sprintf("v%d-%d-%08x", version, i, l.env.Rand().Uint32()),
-			Version: version, Type: plainType(m.Type), Runs: runs, Spot: t != nil && t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
+			Version: version, Type: plainType(m.Type), Runs: d.settings().runs(m.Type), Spot: t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
 		})
+		if l.account.terms.ByInstanceType {
+			(*requests)[i].InstanceTypes, (*requests)[i].Zone = t.InstanceTypes, t.Zone
+		}
 		if d.change.Membership != nil {
 			(*requests)[i].Membership.Version = version
 		}
@@ -166,8 +189,12 @@ func (d *draft) queued() (queued []Machine) {
 // settleRequests writes into a draft the outcomes that the cloud has given.
 func (l *leader) settleRequests(d *draft) {
 	for _, r := range d.base.Requests {
-		outcome := l.account.attempts[r.Token].outcome
+		try := l.account.attempt(r)
+		outcome := try.outcome
 		if outcome == nil {
+			if try.givenUp && d.base.wants(r) {
+				d.giveUp(r)
+			}
 			continue
 		}
 		d.change.Settled = append(d.change.Settled, r.Token)
@@ -191,11 +218,7 @@ func (l *leader) settleRequests(d *draft) {
 			}
 		}
 		if len(outcome.Instances) < len(r.Machines) && !worthRequeuing(outcome.Refusal) {
-			for _, m := range d.queued() {
-				if plainType(m.Type) == r.Type && m.Price <= r.MaxPrice {
-					d.remove(m, "refused: "+string(outcome.Refusal))
-				}
-			}
+			d.dropQueued(r, "refused: "+string(outcome.Refusal))
 		}
 		if requeued > 0 {
 			d.note("%d %s queued again: %s", requeued, r.Type, outcome.Refusal)
@@ -205,7 +228,27 @@ func (l *leader) settleRequests(d *draft) {
 	}
 }
 
+// giveUp stops counting on the machines of a request that the cloud keeps failing, so that others stand in.
+func (d *draft) giveUp(r provider.Request) {
+	const cause = "given up, since the cloud gives no outcome"
+	for _, asked := range r.Machines {
+		if m, _ := d.machine(asked.Name); m.Stage == Requested {
+			d.move(m, Draining, cause)
+		}
+	}
+	d.dropQueued(r, cause)
+}
+
+// dropQueued removes the queued machines that would fare no better than a request's.
+func (d *draft) dropQueued(r provider.Request, cause string) {
+	for _, m := range d.queued() {
+		if plainType(m.Type) == r.Type && m.Price <= r.MaxPrice {
+			d.remove(m, cause)
+		}
+	}
+}
+
 // worthRequeuing reports whether a refusal says nothing against asking for the same machines under a new token.
 func worthRequeuing(refusal provider.Error) bool {
-	return refusal == provider.ErrThrottled || refusal == provider.ErrWithdrawn
+	return refusal == provider.ErrThrottled || refusal == provider.ErrWithdrawn || refusal == provider.ErrFault
 }

@@ -63,6 +63,8 @@ type rig struct {
 	slowness time.Duration
 	// around, if set, is put around every rent call.
 	around func(controller int, rent rentCall, done rentDone)
+	// wrap, if set, is put around the provider of each controller that starts.
+	wrap func(node.Env, provider.Provider) provider.Provider
 
 	cloudNode *virtual.Node
 	cloud     *cloud.Cloud
@@ -86,8 +88,11 @@ type savedAt struct {
 
 func newRig(t tester, seed uint64, s Settings) *rig { return newRigOn(t, seed, s, nil) }
 
-func newRigOn(t tester, seed uint64, s Settings, habits *cloud.Habits) *rig {
+func newRigOn(t tester, seed uint64, s Settings, habits *cloud.Habits, prepare ...func(*rig)) *rig {
 	r := &rig{World: virtual.NewWorld(seed), t: t, initial: s, habits: habits, live: map[string]string{}, asked: map[string]bool{}}
+	for _, change := range prepare {
+		change(r)
+	}
 	r.fleet = newFleet(r.World, 3)
 	r.startCloud()
 	for i := range r.nodes {
@@ -108,9 +113,13 @@ var peers = []string{"c0", "c1", "c2"}
 
 func (r *rig) start(i int) {
 	n := r.world.Start(node.Peer{Role: node.Controller, Name: peers[i]})
+	var p provider.Provider = tapped{provider.NewClient(n, "cloud"), r, i}
+	if r.wrap != nil {
+		p = r.wrap(n, p)
+	}
 	c, err := New(slowed{n, r}, Options{
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
-		Provider:  tapped{provider.NewClient(n, "cloud"), r, i},
+		Provider:  p,
 		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved,
 		Clock: func() time.Time { return time.Unix(0, 0).Add(r.Now()) },
 	})

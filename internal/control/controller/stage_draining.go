@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"larkspur/internal/base/catalog"
 )
 
 const (
@@ -11,6 +13,8 @@ const (
 	drainSlack = 3 * time.Second
 	// evictWithin bounds a drain after a budget cut, because the ledger must be under the budget within 10 s.
 	evictWithin = 5 * time.Second
+	// inheritedDrain bounds it for a new leader, which can't know how much of that time has gone.
+	inheritedDrain = time.Second
 )
 
 // draining has a machine released once it has no batches left, and removes it once the cloud has stopped billing it.
@@ -25,23 +29,50 @@ func (l *leader) draining(d *draft, m Machine, age time.Duration) {
 	case !l.account.billed(m.id()):
 		d.remove(m, "released")
 	case l.account.ended(m): // and its minimum bill is still running
-	case !l.health.attached(m.Name) || age > drainTimeout(m, d.settings()):
-		l.account.toRelease[m.id()] = m.Price
+	case m.Stage == Draining && (!l.health.attached(m.Name) || age > drainTimeout(d.settings())):
+		l.account.release(m.id(), m.Type, m.Price)
+	}
+}
+
+// releaseEvicted has the machines of a budget cut released. It needs no round, so nothing that holds one up can delay it.
+func (l *leader) releaseEvicted(now time.Duration) {
+	evicted := false
+	for g := range l.state.tallies {
+		evicted = evicted || g.stage == Evicted
+	}
+	if !evicted {
+		return
+	}
+	timeout := min(drainTimeout(&l.state.Settings), evictWithin)
+	for name := range l.state.passing {
+		m := l.state.machines[name]
+		if m.Stage != Evicted || l.state.isAsked(name) {
+			continue
+		}
+		if e := l.entry(m, now); !l.health.attached(name) || now-e.at > timeout || (e.inherited && now-e.at > inheritedDrain) {
+			l.account.release(m.id(), m.Type, m.Price)
+		}
 	}
 }
 
 // ownDrainFor is how long an operator's own machine is kept from batches after a drain.
 const ownDrainFor = time.Hour
 
-func drainTimeout(m Machine, s *Settings) time.Duration {
-	timeout := drainSlack
-	for _, class := range s.Workload.Classes {
-		timeout = max(timeout, drainSlack+2*class.Deadline)
+// drainTimeout is long enough for a batch of any model.
+func drainTimeout(s *Settings) time.Duration {
+	var longest time.Duration
+	cover := func(t *Traffic) {
+		for _, w := range []*catalog.Workload{&t.Workload, cmp.Or(t.Declared, &t.Workload)} {
+			for _, class := range w.Classes {
+				longest = max(longest, class.Deadline)
+			}
+		}
 	}
-	if m.Stage == Evicted {
-		return min(timeout, evictWithin)
+	cover(s.traffic())
+	for i := range s.Models {
+		cover(s.TrafficOf(&s.Models[i]))
 	}
-	return timeout
+	return drainSlack + 2*longest
 }
 
 // victims returns the machines that match, in the order in which to give them up: those that do no work, then the

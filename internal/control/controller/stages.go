@@ -7,6 +7,23 @@ import (
 	"time"
 )
 
+// entry is when this leader first saw a machine in its present stage.
+type entry struct {
+	stage Stage
+	at    time.Duration
+	// inherited says that it was in that stage before this term.
+	inherited bool
+	// For a booting machine: how long it could have been seen to come up, as of a time.
+	waited, asOf time.Duration
+}
+
+func (l *leader) entry(m Machine, now time.Duration) *entry {
+	if e := l.entered[m.Name]; e == nil || e.stage != m.Stage {
+		l.entered[m.Name] = &entry{stage: m.Stage, at: now, asOf: now, inherited: l.state.Version.Number == l.account.launches.inherited}
+	}
+	return l.entered[m.Name]
+}
+
 // advance moves machines on in their lives. It visits only those that aren't simply serving.
 func (l *leader) advance(d *draft, now time.Duration) {
 	for _, name := range l.unsettled() {
@@ -17,20 +34,17 @@ func (l *leader) advance(d *draft, now time.Duration) {
 			l.health.forget(name, now)
 			continue
 		}
-		if l.entered[name].stage != m.Stage {
-			l.entered[name] = entry{m.Stage, now}
-		}
-		age := now - l.entered[name].at
+		e := l.entry(m, now)
 		switch m.Stage {
 		case Requested: // see settleRequests
 		case Booting:
-			l.booting(d, m)
+			l.booting(d, m, e)
 		case Serving:
 			l.serving(d, m)
 		case Warned:
 			l.warned(d, m)
 		case Draining, Evicted:
-			l.draining(d, m, age)
+			l.draining(d, m, now-e.at)
 		}
 	}
 }

@@ -98,9 +98,12 @@ func (c *Client) List(page string, done func(Page, error)) {
 }
 
 // Ping implements Provider.
-func (c *Client) Ping(done func(error)) {
+func (c *Client) Ping(done func(error), _ ...string) {
 	c.call(KindPing, Call{}, func(_ Reply, err error) { done(err) })
 }
+
+// Terms implements Provider.
+func (c *Client) Terms() *Terms { return nil }
 
 // Watch implements Provider.
 func (c *Client) Watch(notice func(Notice)) { c.notice = notice }

@@ -5,6 +5,7 @@
 package provider
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -14,8 +15,8 @@ import (
 // Provider rents machines for one cluster. It tags them as that cluster's, and neither shows nor ends any others in the
 // account. Calls may overlap. Each ends with exactly one call of done, on the node's goroutine and never inside the call.
 //
-// An error settles nothing: the call, or an earlier copy of it, may still take effect. The caller backs off and repeats
-// it, so a provider needs no retries of its own.
+// An error settles nothing: an earlier copy of the call may still take effect, and so may this one unless the error
+// wraps ErrRejected. The caller backs off and repeats it, so a provider needs no retries of its own.
 type Provider interface {
 	// Launch starts a request's machines, or some of them. The first outcome under a token is final: every repeat of the
 	// request returns that outcome and launches nothing. A provider may drop a call that reaches the cloud after
@@ -29,20 +30,26 @@ type Provider interface {
 	Release(ids []string, done func(ended []string, err error))
 	// List returns one page of the cluster's instances. The first page's name is empty.
 	List(page string, done func(Page, error))
-	// Ping tells whether the cloud can be reached. It has no effect, so a follower may call it.
-	Ping(done func(error))
+	// Ping tells whether the cloud works. It has no effect, so a follower may call it. The IDs are of instances that are
+	// known to be well, and the provider may ask about just those: a cloud that has lost a zone may fail wider questions.
+	Ping(done func(error), ids ...string)
+	// Terms returns what every page will say, or nil if only the cloud can tell.
+	Terms() *Terms
 	// Watch sets the function that gets notices, or with nil stops them. Only the leader watches.
 	Watch(notice func(Notice))
 }
 
-// Request asks for machines of one type. The controllers save it before they send it, and never change it.
+// Request asks for machines of one type. The controllers save it before they send it, and never change it. It holds all
+// that decides their bill, as one version of the catalog had it.
 type Request struct {
 	// Token names the request. It has at most 40 ASCII characters.
 	Token string `json:"token"`
 	// Version is the version of the configuration that saved it.
 	Version uint64 `json:"version"`
-	// Type decides the zone too, if it has one.
-	Type string `json:"type"`
+	Type    string `json:"type"`
+	// InstanceTypes and Zone are the type's, for a cloud that has no catalog of its own. See Terms.ByInstanceType.
+	InstanceTypes []string `json:"instance_types,omitempty"`
+	Zone          string   `json:"zone,omitempty"`
 	// Runs is nil if the machines run the model version that the provider's own catalog describes.
 	Runs *Runs `json:"runs,omitempty"`
 	// Spot asks for machines that the cloud may reclaim.
@@ -104,14 +111,33 @@ type Page struct {
 
 // Terms say what a cloud rents, and how it bills.
 type Terms struct {
-	// Types names the catalog's types that the provider can launch.
+	// Types names the types that a cloud with a catalog of its own can launch.
 	Types []string `json:"types"`
+	// ByInstanceType says that it has none, and launches any type that has instance types: in one of Zones if the type has
+	// a zone, and Zones isn't nil.
+	ByInstanceType bool     `json:"-"`
+	Zones          []string `json:"-"`
+	// Uncapped says that a machine which isn't spot is billed at the cloud's price, even if that is over MaxPrice.
+	Uncapped bool `json:"-"`
+	// Lag is how long after a call its effect is expected to be listed. The budget rests on it only after a restore.
+	Lag time.Duration `json:"lag,omitempty"`
+	// Doubt is how long after a launch was sent it has surely been listed, or can never take effect. 0 means no bound.
+	Doubt time.Duration `json:"-"`
 	// SoldOut is a hint that saves a refusal. A cloud that only tells by refusing leaves it empty.
 	SoldOut []string `json:"sold_out,omitempty"`
 	// MinimumBill is how long after its launch an instance is billed even if it has ended.
 	MinimumBill time.Duration `json:"minimum_bill,omitempty"`
 	// Launches is the account's rate limit, if it is known. It is a hint for choosing types: others may share the account.
 	Launches Limit `json:"launches,omitzero"`
+}
+
+// Sells reports whether the cloud can launch a type of the cluster's catalog.
+func (t *Terms) Sells(machineType *catalog.Type) bool {
+	if t.ByInstanceType {
+		return len(machineType.InstanceTypes) > 0 && (machineType.Zone == "" || t.Zones == nil || slices.Contains(t.Zones, machineType.Zone))
+	}
+	plain, _ := catalog.Untagged(machineType.Name)
+	return slices.Contains(t.Types, plain)
 }
 
 // Notice says that the cloud will reclaim an instance after Left. Notices may be lost, late or repeated.
@@ -130,6 +156,8 @@ const (
 	ErrNoReply Error = "the cloud did not answer"
 	// ErrThrottled asks the caller to wait, and to ask for fewer machines at once. It can also be an Outcome's Refusal.
 	ErrThrottled Error = "over the cloud's rate limit"
+	// ErrRejected means that this copy of a launch has had no effect, and will have none. It may come with another error.
+	ErrRejected Error = "the cloud rejected the call"
 	// ErrTokenReused means that another request has this token.
 	ErrTokenReused Error = "the token belongs to a different request"
 )
@@ -142,4 +170,5 @@ const (
 	ErrUnknownType Error = "unknown type"
 	ErrInvalid     Error = "not a valid request"
 	ErrWithdrawn   Error = "withdrawn"
+	ErrFault       Error = "a fault of the cloud's"
 )

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/smithy-go"
 
@@ -28,15 +30,17 @@ const (
 	callTimeout = 20 * time.Second
 	// pingTimeout is short, so that a leader that has lost the cloud finds out before it must step down.
 	pingTimeout = 1400 * time.Millisecond
-	// maxLag is how long EC2 may deny that a new instance exists. It is twice the wait that AWS advises.
-	maxLag = 10 * time.Minute
+	// advisedLag is how long AWS advises waiting for a new instance to show. maxLag is how long EC2 may deny that it exists.
+	advisedLag, maxLag = 5 * time.Minute, 10 * time.Minute
+	// signatureLife is how long after it was signed EC2 may still accept a call.
+	signatureLife = 15 * time.Minute
 	// minimumBill is the least time that EC2 bills a Linux instance for.
 	minimumBill = time.Minute
 )
 
-// Options must be the same on every controller, because any of them may have to repeat a request unchanged.
+// Options should be the same on every controller, because EC2 rejects a request that is repeated with other parameters.
 type Options struct {
-	// Cluster is the tag on this cluster's instances. No other cluster in the account and region may have it.
+	// Cluster is the tag on this cluster's instances.
 	Cluster string
 	// Template is the launch template's name, and TemplateVersion a number, $Default or $Latest.
 	Template, TemplateVersion string
@@ -46,8 +50,32 @@ type Options struct {
 	Queue string
 	// Launches is the account's rate limit on launching instances.
 	Launches provider.Limit
-	// Catalog names the instance types that each machine type may be. A type without any isn't rented.
-	Catalog *catalog.Catalog
+}
+
+func (o *Options) terms() provider.Terms {
+	t := provider.Terms{
+		ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: advisedLag, Doubt: signatureLife + maxLag,
+	}
+	for _, subnet := range o.Subnets {
+		t.Zones = append(t.Zones, subnet[:max(0, strings.LastIndex(subnet, "="))])
+	}
+	t.Zones = slices.DeleteFunc(t.Zones, func(zone string) bool { return len(o.subnetsIn(zone)) != 1 })
+	return t
+}
+
+// Check returns an error if EC2 could rent nothing of a catalog, or a type lacks the subnet that it needs.
+func (o *Options) Check(c *catalog.Catalog) error {
+	terms, some := o.terms(), false
+	for _, t := range c.Types {
+		if len(t.InstanceTypes) > 0 && !terms.Sells(&t) {
+			return fmt.Errorf("type %s needs exactly one subnet in its zone, given as %s=ID", t.Name, t.Zone)
+		}
+		some = some || terms.Sells(&t)
+	}
+	if !some {
+		return fmt.Errorf("no type in catalog %s has instance_types, so EC2 has nothing to rent", c.Name)
+	}
+	return nil
 }
 
 // subnetsIn returns the IDs of a zone's subnets, or without a zone those of all.
@@ -85,18 +113,6 @@ func New(ctx context.Context, env node.Env, opts Options) (*Provider, error) {
 	if !regexp.MustCompile(`^[\w.-]{1,64}$`).MatchString(opts.Cluster) {
 		return nil, fmt.Errorf("the cluster's tag must be 1 to 64 letters, digits, dots, dashes or underscores, not %q", opts.Cluster)
 	}
-	terms := provider.Terms{MinimumBill: minimumBill, Launches: opts.Launches}
-	for _, t := range opts.Catalog.Types {
-		if len(t.InstanceTypes) > 0 {
-			terms.Types = append(terms.Types, t.Name)
-			if len(opts.Subnets) > 0 && len(opts.subnetsIn(t.Zone)) != 1 && t.Zone != "" {
-				return nil, fmt.Errorf("type %s needs exactly one subnet in its zone, given as %s=ID", t.Name, t.Zone)
-			}
-		}
-	}
-	if len(terms.Types) == 0 {
-		return nil, fmt.Errorf("no type in catalog %s has instance_types, so EC2 has nothing to rent", opts.Catalog.Name)
-	}
 	cfg, err := config.LoadDefaultConfig(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("reading the AWS configuration: %w", err)
@@ -106,10 +122,13 @@ func New(ctx context.Context, env node.Env, opts Options) (*Provider, error) {
 	}
 	cfg.Retryer = func() aws.Retryer { return aws.NopRetryer{} } // the controller backs off and repeats
 	return &Provider{
-		ctx: ctx, env: env, opts: opts, api: newAPI(cfg), terms: terms, stopWatching: func() {},
+		ctx: ctx, env: env, opts: opts, api: newAPI(cfg), terms: opts.terms(), stopWatching: func() {},
 		ours: map[string]bool{}, missingSince: map[string]time.Time{}, unnamed: map[string]fleet{},
 	}, nil
 }
+
+// Terms implements provider.Provider.
+func (p *Provider) Terms() *provider.Terms { return &p.terms }
 
 // call runs work off the node's goroutine, and then done on it.
 func call[T any](p *Provider, timeout time.Duration, work func(context.Context) (T, error), done func(T, error)) {
@@ -138,6 +157,13 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", provider.ErrTokenReused, answer)
 	}
 	return answer
+}
+
+// hadNoEffect reports whether EC2 turned a call down before acting on it: by a throttle, or with a client error.
+func hadNoEffect(err error) bool {
+	answer, isAnswer := errors.AsType[smithy.APIError](err)
+	response, isResponse := errors.AsType[*awshttp.ResponseError](err)
+	return isAnswer && (isThrottle(answer.ErrorCode()) || (isResponse && response.HTTPStatusCode()/100 == 4))
 }
 
 func isThrottle(code string) bool {

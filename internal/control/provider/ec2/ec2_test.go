@@ -26,7 +26,7 @@ import (
 
 const price = catalog.Dollar / 10
 
-var boxes = &catalog.Catalog{Types: []catalog.Type{{Name: "box", InstanceTypes: []string{"r5n.large", "r5.large"}}}}
+var instanceTypes = []string{"r5n.large", "r5.large"}
 
 func newLoop(t *testing.T) *netloop.Loop {
 	loop, err := netloop.New(netloop.Options{Self: node.Peer{Role: node.Controller, Name: "caller"}, Log: slog.New(slog.DiscardHandler)})
@@ -46,7 +46,7 @@ func newLoop(t *testing.T) *netloop.Loop {
 
 func newProvider(t *testing.T, loop *netloop.Loop, proxy *ec2proxy.Proxy, cluster string) *Provider {
 	proxy.Setenv(t)
-	p, err := New(t.Context(), loop, Options{Cluster: cluster, Template: ec2proxy.Template, TemplateVersion: "$Default", Queue: proxy.Queue, Catalog: boxes})
+	p, err := New(t.Context(), loop, Options{Cluster: cluster, Template: ec2proxy.Template, TemplateVersion: "$Default", Queue: proxy.Queue})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -80,7 +80,7 @@ func TestContract(t *testing.T) {
 				loop, proxy := newLoop(t), moto.NewProxy(t, habits)
 				return providertest.Cloud{
 					Provider: newProvider(t, loop, proxy, rand.Text()), Neighbor: newProvider(t, loop, proxy, rand.Text()),
-					Post: loop.Post, Wait: time.Sleep, Type: "box", Price: price, Many: 12, MaxLag: habits.Lag,
+					Post: loop.Post, Wait: time.Sleep, Type: "box", InstanceTypes: instanceTypes, Price: price, Many: 12, MaxLag: habits.Lag,
 					Running: func() []string { return names(t, proxy) }, SetCapacity: proxy.SetCapacity, Reclaim: proxy.Warn,
 				}
 			})
@@ -103,7 +103,7 @@ func await[T any](t *testing.T, call func(done func(T, error))) (result T) {
 }
 
 func request(token string, machines int) provider.Request {
-	r := provider.Request{Token: token, Type: "box", MaxPrice: price}
+	r := provider.Request{Token: token, Type: "box", InstanceTypes: instanceTypes, MaxPrice: price}
 	for i := range machines {
 		r.Machines = append(r.Machines, provider.Machine{Name: fmt.Sprint(token, "-", i), Seat: i})
 	}
@@ -142,8 +142,9 @@ func TestBeyondTheContract(t *testing.T) {
 	t.Run("a type with a zone is launched there", func(t *testing.T) {
 		p := newProvider(t, newLoop(t), moto.NewProxy(t, ec2proxy.Options{}), rand.Text())
 		p.opts.Subnets = moto.Subnets
-		p.opts.Catalog = &catalog.Catalog{Types: []catalog.Type{{Name: "box", Zone: "us-east-1c", InstanceTypes: []string{"r5.large"}}}}
-		await(t, func(done func(provider.Outcome, error)) { p.Launch(request("a", 1), node.Never, done) })
+		r := request("a", 1)
+		r.Zone, r.InstanceTypes = "us-east-1c", []string{"r5.large"}
+		await(t, func(done func(provider.Outcome, error)) { p.Launch(r, node.Never, done) })
 		if page := await(t, func(done func(provider.Page, error)) { p.List("", done) }); len(page.Instances) != 1 || page.Instances[0].Zone != "us-east-1c" {
 			t.Errorf("the listing has %+v", page.Instances)
 		}
@@ -155,7 +156,7 @@ func TestBeyondTheContract(t *testing.T) {
 		out := await(t, func(done func(provider.Outcome, error)) { p.Launch(request("a", 2), node.Never, done) })
 		protected, other := out.Instances[0].ID, out.Instances[1].ID
 		proxy.Protect(protected)
-		ended, err := p.terminate(t.Context(), []string{protected, other})
+		ended, err := p.forEach(t.Context(), []string{protected, other}, p.terminate)
 		if !slices.Equal(ended, []string{other}) || err == nil || !strings.Contains(err.Error(), protected) {
 			t.Errorf("%v ended: %v", ended, err)
 		}
@@ -185,13 +186,15 @@ func TestBeyondTheContract(t *testing.T) {
 }
 
 func TestBadOptionsAreRefused(t *testing.T) {
-	for want, opts := range map[string]Options{
-		"cluster's tag":  {Cluster: "shop*", Catalog: boxes},
-		"given as b=ID":  {Cluster: "shop", Subnets: []string{"a=1", "2"}, Catalog: &catalog.Catalog{Types: []catalog.Type{{Zone: "b", InstanceTypes: []string{"x"}}}}},
-		"instance_types": {Cluster: "shop", Catalog: &catalog.Catalog{Types: []catalog.Type{{Name: "box"}}}},
+	(&ec2proxy.Proxy{URL: "http://127.0.0.1:1"}).Setenv(t)
+	_, badTag := New(t.Context(), nil, Options{Cluster: "shop*"})
+	only := func(t catalog.Type) *catalog.Catalog { return &catalog.Catalog{Types: []catalog.Type{t}} }
+	for want, err := range map[string]error{
+		"cluster's tag":  badTag,
+		"given as b=ID":  (&Options{Subnets: []string{"a=1", "2"}}).Check(only(catalog.Type{Zone: "b", InstanceTypes: []string{"x"}})),
+		"instance_types": new(Options).Check(only(catalog.Type{Name: "box"})),
 	} {
-		(&ec2proxy.Proxy{URL: "http://127.0.0.1:1"}).Setenv(t)
-		if _, err := New(t.Context(), nil, opts); err == nil || !strings.Contains(err.Error(), want) {
+		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
@@ -204,9 +207,9 @@ func TestWhereAFleetMayLaunch(t *testing.T) {
 		{"", "east", "x::east y::east"},
 	} {
 		p, r := &Provider{opts: Options{Subnets: strings.Fields(c.subnets)}}, request("a", 1)
-		r.Spot = true
+		r.Spot, r.InstanceTypes, r.Zone = true, []string{"x", "y"}, c.zone
 		var pools []string
-		for _, o := range p.fleetInput(r, &catalog.Type{InstanceTypes: []string{"x", "y"}, Zone: c.zone}).LaunchTemplateConfigs[0].Overrides {
+		for _, o := range p.fleetInput(r).LaunchTemplateConfigs[0].Overrides {
 			if pools = append(pools, fmt.Sprint(o.InstanceType, ":", aws.ToString(o.SubnetId), ":", aws.ToString(o.AvailabilityZone))); *o.MaxPrice != "0.1" {
 				t.Errorf("the cap is %s", *o.MaxPrice)
 			}
@@ -218,7 +221,7 @@ func TestWhereAFleetMayLaunch(t *testing.T) {
 }
 
 func TestMachinesBeyondOneFleetAreAskedForAgain(t *testing.T) {
-	p := &Provider{opts: Options{Catalog: boxes}}
+	p := new(Provider)
 	p.api.CreateFleet = func(_ context.Context, in *ec2.CreateFleetInput, _ ...func(*ec2.Options)) (*ec2.CreateFleetOutput, error) {
 		ids := make([]string, *in.TargetCapacitySpecification.TotalTargetCapacity)
 		return &ec2.CreateFleetOutput{Instances: []types.CreateFleetInstance{{InstanceIds: ids}}}, nil
@@ -231,7 +234,7 @@ func TestMachinesBeyondOneFleetAreAskedForAgain(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	for codes, want := range map[string]provider.Error{
 		"": provider.ErrSoldOut, "UnfulfillableCapacity": provider.ErrSoldOut, "VcpuLimitExceeded": provider.ErrQuota,
-		"InsufficientInstanceCapacity UnauthorizedOperation": provider.ErrInvalid, "InternalError": provider.ErrThrottled,
+		"InsufficientInstanceCapacity UnauthorizedOperation": provider.ErrInvalid, "InternalError": provider.ErrFault,
 		"MaxSpotInstanceCountExceeded": provider.ErrQuota, "RequestLimitExceeded SpotMaxPriceTooLow": provider.ErrThrottled,
 	} {
 		var failures []types.CreateFleetError

@@ -3,6 +3,7 @@ package ec2
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
+	"github.com/aws/smithy-go"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/provider"
@@ -24,6 +26,8 @@ const (
 	// maxFleet is the most instances in one fleet, which is all that EC2's default rate limit lets start at once. EC2
 	// rejects a fleet of over 10,000, and a rejected call would be repeated for ever.
 	maxFleet = 1000
+	// namingRetry is the time between tries at naming the instances of a withdrawn request.
+	namingRetry = time.Second
 	// minSpotCap is the highest spot cap that EC2 rejects.
 	minSpotCap = catalog.Dollar / 1000
 )
@@ -35,58 +39,79 @@ type fleet struct {
 	since time.Time // when this controller learned the outcome
 }
 
-// Launch implements provider.Provider. It returns the outcome once every instance has its name. If that takes over
-// maxLag it returns the outcome anyway, and the controller replaces the machines that never attach.
+// Launch implements provider.Provider. It returns the outcome once every instance has its name, so that the next leader
+// finishes the naming if this one can't. If that takes over maxLag it returns the outcome anyway, and the controller
+// replaces the machines that never attach.
 func (p *Provider) Launch(r provider.Request, _ time.Duration, done func(provider.Outcome, error)) {
-	call(p, launchTimeout, func(ctx context.Context) (provider.Outcome, error) { return p.launch(ctx, r, maxLag) }, done)
+	call(p, launchTimeout, func(ctx context.Context) (provider.Outcome, error) {
+		f, err := p.fleetOf(ctx, r)
+		if err != nil {
+			return provider.Outcome{}, err
+		}
+		if err = p.name(ctx, r, &f); err == nil {
+			return f.Outcome, nil
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.unnamed[r.Token] = f
+		if answer, answered := errors.AsType[smithy.APIError](err); answered { // EC2 has launched, so the request must not be given up
+			err = fmt.Errorf("%w: EC2 can't tag the new instances yet: %s", provider.ErrThrottled, answer.ErrorCode())
+		}
+		return provider.Outcome{}, err
+	}, done)
 }
 
-// Withdraw implements provider.Provider. EC2 can't cancel a token, so it launches. It doesn't wait for names, because a
-// budget cut is waiting for the instances' IDs.
+// Withdraw implements provider.Provider. EC2 can't cancel a token, so it launches. A budget cut is waiting for the
+// instances' IDs, and may keep some of them, so they are named afterwards.
 func (p *Provider) Withdraw(r provider.Request, done func(provider.Outcome, error)) {
-	call(p, launchTimeout, func(ctx context.Context) (provider.Outcome, error) { return p.launch(ctx, r, 0) }, done)
+	call(p, launchTimeout, func(ctx context.Context) (provider.Outcome, error) {
+		f, err := p.fleetOf(ctx, r)
+		if err == nil {
+			go p.keepNaming(r, f)
+		}
+		return f.Outcome, err
+	}, done)
 }
 
-func (p *Provider) launch(ctx context.Context, r provider.Request, namingLimit time.Duration) (_ provider.Outcome, err error) {
+func (p *Provider) keepNaming(r provider.Request, f fleet) {
+	for p.ctx.Err() == nil {
+		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
+		err := p.name(ctx, r, &f)
+		if cancel(); err == nil {
+			return
+		}
+		pause(p.ctx, namingRetry)
+	}
+}
+
+// fleetOf takes a request's fleet from those that are still to be named, or else asks EC2 for it.
+func (p *Provider) fleetOf(ctx context.Context, r provider.Request) (_ fleet, err error) {
 	p.mu.Lock()
 	f, resumed := p.unnamed[r.Token]
 	delete(p.unnamed, r.Token)
 	p.mu.Unlock()
 	if !resumed {
-		if f.Outcome, err = p.createFleet(ctx, r); err != nil {
-			return provider.Outcome{}, err
-		}
+		f.Outcome, err = p.createFleet(ctx, r)
 		f.since = time.Now()
 		p.remember(f.Instances)
 	}
-	if err = p.name(ctx, r, &f); err == nil {
-		return f.Outcome, nil
-	}
-	if time.Since(f.since) >= namingLimit {
-		p.env.Log().Warn("some instances got no name, and won't serve", "token", r.Token, "count", len(f.Instances)-f.named, "err", err)
-		return f.Outcome, nil
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.unnamed[r.Token] = f
-	if notFound(err) {
-		err = fmt.Errorf("%w: EC2 can't tag the new instances yet", provider.ErrThrottled)
-	}
-	return provider.Outcome{}, err
+	return f, err
 }
 
 // createFleet returns the outcome that EC2 keeps under the request's token. A failed call is never a refusal, whatever
 // its code, because an earlier copy of it may have launched.
 func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provider.Outcome, error) {
-	t := p.opts.Catalog.Type(r.Type)
 	switch {
-	case t == nil || len(t.InstanceTypes) == 0:
-		return provider.Outcome{Refusal: provider.ErrUnknownType}, nil
+	case len(r.InstanceTypes) == 0:
+		return provider.Outcome{}, fmt.Errorf("%w: type %s has no instance_types at the saved price", provider.ErrRejected, r.Type)
 	case r.Spot && r.MaxPrice <= minSpotCap:
 		return provider.Outcome{Refusal: provider.ErrPrice}, nil
 	}
-	in := p.fleetInput(r, t)
+	in := p.fleetInput(r)
 	reply, err := p.api.CreateFleet(ctx, in)
+	if hadNoEffect(err) {
+		err = fmt.Errorf("%w: %w", provider.ErrRejected, classify(err))
+	}
 	if err != nil {
 		return provider.Outcome{}, err
 	}
@@ -102,7 +127,7 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	}
 	var out provider.Outcome
 	for _, id := range slices.Sorted(slices.Values(ids)) { // every repeat must pair the same instance with the same machine
-		out.Instances = append(out.Instances, provider.Instance{ID: id, Token: r.Token, Type: r.Type, MaxPrice: r.MaxPrice, Zone: t.Zone})
+		out.Instances = append(out.Instances, provider.Instance{ID: id, Token: r.Token, Type: r.Type, MaxPrice: r.MaxPrice, Zone: r.Zone})
 	}
 	switch {
 	case len(ids) < asked:
@@ -137,7 +162,7 @@ func (p *Provider) describeFleet(ctx context.Context, id string, asked int) (ids
 	return ids, failures, nil
 }
 
-func (p *Provider) fleetInput(r provider.Request, t *catalog.Type) *ec2.CreateFleetInput {
+func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 	machineType := r.Type
 	if r.Runs != nil {
 		machineType = catalog.Tagged(r.Type, r.Runs.String())
@@ -161,12 +186,12 @@ func (p *Provider) fleetInput(r provider.Request, t *catalog.Type) *ec2.CreateFl
 		in.SpotOptions = &types.SpotOptionsRequest{AllocationStrategy: types.SpotAllocationStrategyPriceCapacityOptimized}
 		pool.MaxPrice = new(strconv.FormatFloat(r.MaxPrice.USD(), 'f', -1, 64))
 	}
-	subnets := p.opts.subnetsIn(t.Zone)
-	if t.Zone != "" && len(subnets) == 0 {
-		pool.AvailabilityZone = &t.Zone
+	subnets := p.opts.subnetsIn(r.Zone)
+	if r.Zone != "" && len(subnets) == 0 {
+		pool.AvailabilityZone = &r.Zone
 	}
 	var pools []types.FleetLaunchTemplateOverridesRequest
-	for _, name := range t.InstanceTypes {
+	for _, name := range r.InstanceTypes {
 		if pool.InstanceType = types.InstanceType(name); len(subnets) == 0 {
 			pools = append(pools, pool)
 		}
@@ -183,13 +208,15 @@ func (p *Provider) fleetInput(r provider.Request, t *catalog.Type) *ec2.CreateFl
 }
 
 // refusal says why a fleet fell short. It has an error for each pool that failed, and a pool that was throttled, or met
-// a passing fault of EC2's, is worth asking again whatever the others said.
+// a fault of EC2's, is worth asking again whatever the others said.
 func refusal(failures []types.CreateFleetError) provider.Error {
-	reason := provider.ErrSoldOut
+	reason, fault := provider.ErrSoldOut, false
 	for _, f := range failures {
 		switch code := aws.ToString(f.ErrorCode); {
-		case isThrottle(code) || slices.Contains([]string{"InternalError", "InternalFailure", "ServiceUnavailable", "Unavailable"}, code):
+		case isThrottle(code):
 			return provider.ErrThrottled
+		case slices.Contains([]string{"InternalError", "InternalFailure", "ServiceUnavailable", "Unavailable"}, code):
+			fault = true
 		case code == "SpotMaxPriceTooLow":
 			reason = provider.ErrPrice
 		case code == "MaxSpotInstanceCountExceeded" || code == "InsufficientFreeAddressesInSubnet" || strings.HasSuffix(code, "LimitExceeded"):
@@ -198,10 +225,14 @@ func refusal(failures []types.CreateFleetError) provider.Error {
 			reason = provider.ErrInvalid // such as a missing permission or image, which the operator must hear of
 		}
 	}
+	if fault {
+		return provider.ErrFault
+	}
 	return reason
 }
 
 // name tags instances with their seats and names, which ReadIdentity waits for. A fleet can only tag all its instances alike.
+// After maxLag it gives up, and returns nil.
 func (p *Provider) name(ctx context.Context, r provider.Request, f *fleet) error {
 	for batch := range slices.Chunk(f.Instances[f.named:], namesPerCall) {
 		in := new(ec2.CreateTagsInput)
@@ -210,7 +241,10 @@ func (p *Provider) name(ctx context.Context, r provider.Request, f *fleet) error
 			in.Resources = append(in.Resources, instance.ID)
 			in.Tags = append(in.Tags, tag(tagMachine+instance.ID, fmt.Sprintf("%d %s", m.Seat, m.Name)))
 		}
-		if _, err := p.api.CreateTags(ctx, in); err != nil {
+		if _, err := p.api.CreateTags(ctx, in); err != nil && time.Since(f.since) >= maxLag {
+			p.env.Log().Warn("some instances got no name, and won't serve", "token", r.Token, "count", len(f.Instances)-f.named, "err", err)
+			break
+		} else if err != nil {
 			return err
 		}
 		f.named += len(batch)

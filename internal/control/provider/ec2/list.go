@@ -2,6 +2,7 @@ package ec2
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 
@@ -33,9 +34,17 @@ func (p *Provider) List(page string, done func(provider.Page, error)) {
 }
 
 // Ping implements provider.Provider.
-func (p *Provider) Ping(done func(error)) {
-	call(p, pingTimeout, func(ctx context.Context) (any, error) { return p.api.DescribeInstances(ctx, p.listInput(minPage)) },
-		func(_ any, err error) { done(err) })
+func (p *Provider) Ping(done func(error), ids ...string) {
+	in := p.listInput(minPage)
+	if len(ids) > 0 {
+		in = &ec2.DescribeInstancesInput{InstanceIds: slices.Clone(ids)}
+	}
+	call(p, pingTimeout, func(ctx context.Context) (_ any, err error) {
+		if _, err = p.api.DescribeInstances(ctx, in); notFound(err) {
+			err = nil
+		}
+		return nil, err
+	}, func(_ any, err error) { done(err) })
 }
 
 func (p *Provider) listInput(size int32) *ec2.DescribeInstancesInput {
