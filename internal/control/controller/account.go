@@ -41,6 +41,7 @@ type account struct {
 	news          map[string]struct{}
 	changed       bool                     // there is news for which no round has been started
 	cooldownUntil map[string]time.Duration // by type
+	sawForeign    bool                     // an instance of another cluster's, which has been logged
 }
 
 // instance is what is known of one machine at the cloud.
@@ -62,6 +63,9 @@ func newAccount(l *leader) *account {
 	}
 	a.releases = releases{pacer: newPacer(l.env), waiting: map[string]release{}, timer: l.env.NewTimer(a.call)}
 	if l.opts.Provider != nil {
+		if l.state.Uncounted {
+			l.env.Log().Info("the cluster was restored, so nothing is rented until the cloud's listings must have caught up")
+		}
 		if terms := l.opts.Provider.Terms(); terms != nil {
 			a.setTerms(terms)
 		}
@@ -96,6 +100,22 @@ func (a *account) orphansPrice() (sum catalog.Money) {
 		}
 	}
 	return sum
+}
+
+// counted reports whether a whole listing must have shown every machine that was asked for before this term.
+func (a *account) counted() bool {
+	return a.listed && a.listedFrom >= a.leader.health.began+a.terms.Lag
+}
+
+// mayLaunch reports whether enough is known to ask for machines. A restored version lacks all that were rented since
+// its backup, and may have requests that were settled since.
+func (a *account) mayLaunch() bool {
+	saved := &a.leader.state.Config
+	if !saved.Uncounted {
+		return a.listed
+	}
+	orphans := a.orphansPrice()
+	return a.counted() && (orphans == 0 || saved.Liability()+orphans <= saved.Settings.Budget)
 }
 
 // sells reports whether the cloud has such a type. Until it has said, the saved catalog is believed.
@@ -157,6 +177,13 @@ func (a *account) readPage(page provider.Page) {
 	saved := &a.leader.state.Config
 	a.setTerms(&page.Terms)
 	for _, got := range page.Instances {
+		if saved.foreign(got.Token) {
+			if !got.Ended && !a.sawForeign {
+				a.sawForeign = true
+				a.leader.env.Log().Warn("another cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)
+			}
+			continue
+		}
 		// A listing that can't be stale outweighs an end that was confirmed: the cloud may have lost its record of that.
 		if i := a.instances[got.ID]; i.ended && !got.Ended && a.listingFrom > i.endedBy+a.terms.Lag {
 			i.ended = false

@@ -82,7 +82,7 @@ func (a *account) callLaunches(now time.Duration) {
 	l := a.leader
 	maps.DeleteFunc(a.launches.attempts, func(token string, _ *attempt) bool { _, open := l.state.request(token); return !open })
 	for _, r := range l.state.Requests {
-		if try := a.attempt(r); a.listed && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
+		if try := a.attempt(r); a.mayLaunch() && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
 			a.pursue(r, try, now)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/provider"
@@ -98,7 +99,7 @@ func (l *leader) addRequests(d *draft) {
 	if len(queued) == 0 && !slices.ContainsFunc(d.base.Requests, underWay) {
 		a.launches.reset()
 	}
-	if len(queued) == 0 || !a.listed || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
+	if len(queued) == 0 || !a.mayLaunch() || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
 		return
 	}
 	ch := d.change
@@ -149,8 +150,8 @@ func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 		i = len(*requests)
 		version, t := d.change.Base+1, d.settings().Catalog.Type(m.Type)
 		*requests = append(*requests, provider.Request{
-			// The random part keeps a cluster that is founded again under the same tag from repeating the old one's tokens.
-			Token:   fmt.Sprintf("v%d-%d-%08x", version, i, l.env.Rand().Uint32()),
+			// The random part keeps a cluster that has lost versions from repeating their tokens.
+			Token:   fmt.Sprintf("%s:v%d-%d-%08x", d.base.adopt().Cluster, version, i, l.env.Rand().Uint32()),
 			Version: version, Type: plainType(m.Type), Runs: d.settings().runs(m.Type), Spot: t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
 		})
 		if l.account.terms.ByInstanceType {
@@ -161,6 +162,12 @@ func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 		}
 	}
 	return &(*requests)[i]
+}
+
+// foreign reports whether a token is another cluster's. Those of earlier releases name none.
+func (c *Config) foreign(token string) bool {
+	cluster, _, named := strings.Cut(token, ":")
+	return named && cluster != c.adopt().Cluster
 }
 
 // queued returns the draft's queued machines, in order of name.
@@ -188,6 +195,10 @@ func (d *draft) queued() (queued []Machine) {
 
 // settleRequests writes into a draft the outcomes that the cloud has given.
 func (l *leader) settleRequests(d *draft) {
+	if a := l.account; d.base.Uncounted && a.counted() && len(a.orphans) == 0 {
+		d.change.Counted = true
+		d.note("all that the cloud ran before the restore is known")
+	}
 	for _, r := range d.base.Requests {
 		try := l.account.attempt(r)
 		outcome := try.outcome

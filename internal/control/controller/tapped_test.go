@@ -24,7 +24,9 @@ const idPrefix = "i-"
 
 func prefixed(instances []provider.Instance) {
 	for i := range instances {
-		instances[i].ID = idPrefix + instances[i].ID
+		if instances[i].Token != "" { // an earlier release knew each machine by its name
+			instances[i].ID = idPrefix + instances[i].ID
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ type Provider interface {
 // Request asks for machines of one type. The controllers save it before they send it, and never change it. It holds all
 // that decides their bill, as one version of the catalog had it.
 type Request struct {
-	// Token names the request. It has at most 40 ASCII characters.
+	// Token names the request, and before a colon its cluster. It has at most 64 ASCII characters.
 	Token string `json:"token"`
 	// Version is the version of the configuration that saved it.
 	Version uint64 `json:"version"`
