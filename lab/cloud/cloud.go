@@ -61,6 +61,7 @@ type lease struct {
 	membership *config.Membership
 	runs       *provider.Runs
 	booted     bool
+	mark       string        // of its release
 	reclaimAt  time.Duration // Never unless warned
 	// Listings show its launch from listedAt, and its end from endListedAt, which is Never until it has ended.
 	listedAt, endListedAt time.Duration
@@ -224,6 +225,7 @@ func (c *Cloud) apply(e Entry) {
 	case Released, Reclaimed:
 		l.endListedAt = e.At + c.habits.lag(e.Name, Released)
 		if e.Event == Released {
+			l.mark = e.Token
 			c.releases.Spend(e.At)
 		}
 		c.counts[e.Type]--

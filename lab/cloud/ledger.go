@@ -46,7 +46,7 @@ type Entry struct {
 	Seat  int           `json:"seat,omitempty"`
 	Until time.Duration `json:"until,omitempty"`
 
-	// A rent has these from its request.
+	// A rent has these from its request. A release has its mark as the Token.
 	Cap     catalog.Money `json:"cap,omitempty"`
 	Cluster string        `json:"cluster,omitempty"`
 	Token   string        `json:"token,omitempty"`

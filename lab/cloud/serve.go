@@ -90,7 +90,9 @@ func (c *Cloud) release(call *provider.Call) (ended []string, err error) {
 			continue
 		}
 		if ended = append(ended, name); l != nil {
-			entries = append(entries, l.entry(Released, 0))
+			e := l.entry(Released, 0)
+			e.Token = call.Mark
+			entries = append(entries, e)
 		}
 	}
 	if float64(len(entries)) > c.releases.Tokens(c.opts.Clock()) {
@@ -132,8 +134,15 @@ func (c *Cloud) isSoldOut(machineType string) bool {
 }
 
 func (l *lease) describe(now time.Duration) provider.Instance {
-	return provider.Instance{
+	got := provider.Instance{
 		ID: l.rent.Name, Token: l.rent.Token, Type: l.rent.Type, MaxPrice: l.rent.MaxPrice(), Zone: l.rent.Zone,
-		Age: now - l.rent.At, Ended: now >= l.endListedAt,
+		Age: now - l.rent.At, Ended: now >= l.endListedAt, Machine: provider.Machine{Name: l.rent.Name, Seat: l.rent.Seat},
 	}
+	if l.runs != nil {
+		got.Runs = l.runs.ModelID
+	}
+	if got.Ended {
+		got.Mark = l.mark
+	}
+	return got
 }

@@ -34,9 +34,9 @@ type account struct {
 	listed bool            // the terms are known, and so are the orphans unless the first listing was slow or failed
 
 	instances map[string]instance // by ID
-	// orphans has the price of each instance that bears the cluster's tag but isn't in the saved version, by ID.
+	// orphans has each instance of the cluster's that isn't in the saved version, by ID.
 	// They come of a restore from a backup, a cloud that went back, or a stale listing of what an earlier leader released.
-	orphans map[string]catalog.Money
+	orphans map[string]provider.Instance
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news          map[string]struct{}
 	changed       bool                     // there is news for which no round has been started
@@ -56,16 +56,13 @@ type instance struct {
 func newAccount(l *leader) *account {
 	a := &account{
 		leader: l, calls: newCalls(l.env), instances: map[string]instance{}, news: map[string]struct{}{},
-		orphans: map[string]catalog.Money{}, cooldownUntil: map[string]time.Duration{},
+		orphans: map[string]provider.Instance{}, cooldownUntil: map[string]time.Duration{},
 	}
 	a.launches = launches{
 		pacer: newPacer(l.env), attempts: map[string]*attempt{}, inherited: l.state.Version.Number, last: l.env.Now(), faults: map[string]int{},
 	}
 	a.releases = releases{pacer: newPacer(l.env), waiting: map[string]release{}, timer: l.env.NewTimer(a.call)}
 	if l.opts.Provider != nil {
-		if l.state.Uncounted {
-			l.env.Log().Info("the cluster was restored, so nothing is rented until the cloud's listings must have caught up")
-		}
 		if terms := l.opts.Provider.Terms(); terms != nil {
 			a.setTerms(terms)
 		}
@@ -94,28 +91,12 @@ func (a *account) billed(id string) bool {
 }
 
 func (a *account) orphansPrice() (sum catalog.Money) {
-	for id, price := range a.orphans {
-		if a.billed(id) {
-			sum += price
+	for id, orphan := range a.orphans {
+		if _, adopted := a.leader.state.withID(id); !adopted && a.billed(id) {
+			sum += orphan.MaxPrice
 		}
 	}
 	return sum
-}
-
-// counted reports whether a whole listing must have shown every machine that was asked for before this term.
-func (a *account) counted() bool {
-	return a.listed && a.listedFrom >= a.leader.health.began+a.terms.Lag
-}
-
-// mayLaunch reports whether enough is known to ask for machines. A restored version lacks all that were rented since
-// its backup, and may have requests that were settled since.
-func (a *account) mayLaunch() bool {
-	saved := &a.leader.state.Config
-	if !saved.Uncounted {
-		return a.listed
-	}
-	orphans := a.orphansPrice()
-	return a.counted() && (orphans == 0 || saved.Liability()+orphans <= saved.Settings.Budget)
 }
 
 // sells reports whether the cloud has such a type. Until it has said, the saved catalog is believed.
@@ -191,6 +172,7 @@ func (a *account) readPage(page provider.Page) {
 		}
 		a.learn(got)
 		if _, ours := saved.withID(got.ID); ours {
+			discard(&a.orphans, got.ID)
 			continue
 		}
 		if r, open := saved.request(got.Token); open {
@@ -198,7 +180,9 @@ func (a *account) readPage(page provider.Page) {
 				continue
 			}
 		} else if a.billed(got.ID) {
-			a.orphans[got.ID] = got.MaxPrice
+			if a.orphans[got.ID] = got; saved.Uncounted {
+				continue // a round adopts it or releases it
+			}
 		}
 		a.release(got.ID, got.Type, got.MaxPrice)
 	}

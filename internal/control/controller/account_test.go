@@ -1,12 +1,14 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 )
@@ -17,13 +19,7 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 	backup := r.leader().Snapshot()
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.await("the launches", 5*time.Second, func() bool { return r.billed == 30*catalog.Dollar })
-	r.killControllers()
-	const epoch = 1 << 40
-	restored, err := Renumber(backup, epoch)
-	r.must(err)
-	r.disks = [3]consensus.MemoryDisk{}
-	r.must(r.disks[0].Save(consensus.Found(3, epoch, restored)))
-	r.startControllers()
+	r.restoreFrom(backup)
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(20 * time.Second)
 	r.leader().member.Yield()
@@ -41,4 +37,60 @@ func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
 	r.stranger().Launch(theirs, node.Never, func(provider.Outcome, error) {})
 	r.RunFor(time.Minute)
 	r.expect(r.live["theirs"] != "" && r.leader().Status().LedgerRate == r.latest().Spend, "it was taken for an orphan")
+}
+
+func (r *rig) restoreFrom(backup []byte) {
+	r.killControllers()
+	const version = 1 << 40
+	restored, err := Renumber(backup, version)
+	r.must(err)
+	r.disks = [3]consensus.MemoryDisk{}
+	r.must(r.disks[0].Save(consensus.Found(3, version, restored)))
+	r.startControllers()
+}
+
+func TestARestoredClusterKeepsTheMachinesThatReplacedItsBackups(t *testing.T) {
+	r := onEC2(t, settings(20, 0))
+	backup, old := r.leader().Snapshot(), r.reclaim(1, 0, 0)
+	r.RunFor(3 * time.Minute)
+	r.await("the replacements", time.Minute, r.steady)
+	before := r.latest()
+	r.protect(old...) // the cloud has forgotten them, and won't confirm their end
+	r.restoreFrom(backup)
+	r.RunFor(15 * time.Second)
+	r.expect(r.count(cloud.Released) == 0 && r.latest().RatedQPS >= 0.95*before.RatedQPS, "%d machines were released", r.count(cloud.Released))
+}
+
+func TestACatalogsPricesHoldForEveryModelVersion(t *testing.T) {
+	r := ready(t, settings(100, 1000))
+	r.change(Edit{Rollout: &RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: 5000}})
+	next := r.initial.Catalog
+	next.Types = slices.Clone(next.Types)
+	next.Type("cheap").Price = 2 * catalog.Dollar
+	r.change(Edit{Catalog: &next})
+	cheap := slices.DeleteFunc(slices.Clone(r.leader().Config().Settings.Catalog.Types), func(t catalog.Type) bool { return plainType(t.Name) != "cheap" })
+	r.expect(len(cheap) == 2 && cheap[0].Price == 2*catalog.Dollar && cheap[1].Price == cheap[0].Price, "the types are %+v", cheap)
+}
+
+func TestAFixedPoolGivesUpOnlyWhatTheBudgetCannotPayFor(t *testing.T) {
+	s := settings(10, 0)
+	s.Pool = plan.Pool{"dear": 1, "cheap": 2}
+	r := ready(t, s)
+	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 3 * catalog.Dollar}})
+	r.RunFor(time.Minute)
+	r.expect(r.count(cloud.Released) == 0, "a price for new machines released old ones")
+	r.change(Edit{Budget: new(9 * catalog.Dollar)})
+	r.RunFor(time.Minute)
+	r.expect(r.billed == 9*catalog.Dollar, "the pool is %v", r.live)
+}
+
+func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
+	r := onEC2(t, settings(100, 500))
+	first := r.leader().Config().Membership.Dispatchers[0].Name
+	r.dispatchers[slices.IndexFunc(r.dispatchers, func(d *standIn) bool { return d.name == first })].node.Kill()
+	r.RunFor(5 * time.Second)
+	r.change(Edit{DemandQPS: new(1000.0)})
+	r.RunFor(time.Second)
+	told := r.sent[len(r.sent)-1].Membership.Dispatchers
+	r.expect(len(told) == 3 && told[2].Name == first, "it is told of %v", told)
 }

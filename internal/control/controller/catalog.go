@@ -50,6 +50,17 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 	return nil
 }
 
+// shareOffers gives every model version what a catalog says of the cloud's side of its types. A version keeps only its profiles.
+func (s *Settings) shareOffers(c *catalog.Catalog) {
+	s.Catalog.Types = slices.Clone(s.Catalog.Types)
+	for i := range s.Catalog.Types {
+		t := &s.Catalog.Types[i]
+		if offer := c.Type(plainType(t.Name)); offer != nil {
+			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = offer.Price, offer.Preemptible, offer.InstanceTypes, offer.MaxCount
+		}
+	}
+}
+
 // checkSuccession fails unless a new catalog lets machines serve both now, and once the retiring ones have gone.
 func (l *leader) checkSuccession(s *Settings, inUse map[string]bool) error {
 	only := func(keep func(name string) bool) *catalog.Catalog {

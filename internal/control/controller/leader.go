@@ -111,6 +111,7 @@ func (l *leader) round() {
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
 		l.settleRequests(d)
+		l.recount(d, now)
 		l.advance(d, now)
 		l.keepToRealModel(d)
 		l.dropRetired(d)

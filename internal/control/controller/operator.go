@@ -148,6 +148,9 @@ func (l *leader) edit(d *draft, e Edit) error {
 			return err
 		}
 	}
+	if e.Catalog != nil && e.Rollout == nil {
+		s.shareOffers(e.Catalog)
+	}
 	if err := editPrices(d, s, e); err != nil {
 		return err
 	}

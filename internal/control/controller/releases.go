@@ -108,6 +108,7 @@ func (a *account) callReleases(now time.Duration) {
 			finish()
 			return
 		}
+		l.opts.Provider.Sign(l.state.mark(l.state.Version.Number))
 		a.begin().Release(ids, func(ended []string, err error) {
 			finish()
 			a.end("release", err)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/provider"
 )
 
@@ -151,17 +152,32 @@ func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 		version, t := d.change.Base+1, d.settings().Catalog.Type(m.Type)
 		*requests = append(*requests, provider.Request{
 			// The random part keeps a cluster that has lost versions from repeating their tokens.
-			Token:   fmt.Sprintf("%s:v%d-%d-%08x", d.base.adopt().Cluster, version, i, l.env.Rand().Uint32()),
+			Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), i, l.env.Rand().Uint32()),
 			Version: version, Type: plainType(m.Type), Runs: d.settings().runs(m.Type), Spot: t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
 		})
 		if l.account.terms.ByInstanceType {
 			(*requests)[i].InstanceTypes, (*requests)[i].Zone = t.InstanceTypes, t.Zone
+			// Such a cloud passes on only the first few addresses, so those of the dispatchers that report go first.
+			silent := func(x config.Dispatcher) int { return count(!l.health.reporting(x.Name, l.env.Now())) }
+			all := &(*requests)[i].Membership.Dispatchers
+			*all = slices.SortedStableFunc(slices.Values(*all), func(x, y config.Dispatcher) int { return silent(x) - silent(y) })
 		}
 		if d.change.Membership != nil {
 			(*requests)[i].Membership.Version = version
 		}
 	}
 	return &(*requests)[i]
+}
+
+// mark names a version of this cluster to the cloud. Each token starts with one.
+func (c *Config) mark(version uint64) string {
+	return fmt.Sprintf("%s:v%d", c.adopt().Cluster, version)
+}
+
+// marked returns the version in a mark or a token of this cluster's, or else 0.
+func (c *Config) marked(token string) (version uint64) {
+	_, _ = fmt.Sscanf(token, c.adopt().Cluster+":v%d", &version)
+	return version
 }
 
 // foreign reports whether a token is another cluster's. Those of earlier releases name none.
@@ -195,10 +211,6 @@ func (d *draft) queued() (queued []Machine) {
 
 // settleRequests writes into a draft the outcomes that the cloud has given.
 func (l *leader) settleRequests(d *draft) {
-	if a := l.account; d.base.Uncounted && a.counted() && len(a.orphans) == 0 {
-		d.change.Counted = true
-		d.note("all that the cloud ran before the restore is known")
-	}
 	for _, r := range d.base.Requests {
 		try := l.account.attempt(r)
 		outcome := try.outcome

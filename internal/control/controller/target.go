@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -246,16 +247,33 @@ func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	return kept
 }
 
-// fixedPool returns the operator's pool, shrunk in proportion if a budget cut or a price rise calls for it.
+// fixedPool returns the operator's pool, or as much of it as the budget pays for. Machines that are held keep their price.
+//
+// It adds one machine at a time, of the type that has least of its number, and among equals of the dearest. So the pool
+// shrinks in proportion, and no money is left that would pay for another of its machines.
 func (s *situation) fixedPool() plan.Pool {
-	types := s.Settings.Catalog.Types
-	p := s.pool(func(i int, _ stock) int { return s.Settings.Pool[types[i].Name] })
-	price := p.Price(&s.Settings.Catalog)
-	if price <= s.Settings.Budget {
-		return p
+	types, has, left := s.Settings.Catalog.Types, make([]int, len(s.Stock)), s.Settings.Budget
+	wanted := func(i int) int { return s.Settings.Pool[types[i].Name] }
+	price := func(i int) catalog.Money {
+		if k := s.Stock[i]; has[i] < k.held() {
+			return min(types[i].Price, k.HeldPrice/money(k.held()))
+		}
+		return types[i].Price
 	}
-	share := s.Settings.Budget.USD() / price.USD()
-	return s.pool(func(i int, _ stock) int { return int(share * float64(p[types[i].Name])) })
+	for {
+		next := -1
+		for i := range types {
+			if has[i] < wanted(i) && price(i) <= left &&
+				(next < 0 || cmp.Or(has[i]*wanted(next)-has[next]*wanted(i), cmp.Compare(types[next].Price, types[i].Price)) < 0) {
+				next = i
+			}
+		}
+		if next < 0 {
+			return s.pool(func(i int, _ stock) int { return has[i] })
+		}
+		left -= price(next)
+		has[next]++
+	}
 }
 
 // describe returns a plan for a pool that the planner didn't choose.

@@ -28,6 +28,7 @@ type Call struct {
 	// Expires is a time on the cloud's clock, or 0 for never.
 	Expires time.Duration `json:"expires,omitempty"`
 	IDs     []string      `json:"ids,omitempty"`
+	Mark    string        `json:"mark,omitempty"`
 	Page    string        `json:"page,omitempty"`
 }
 
@@ -56,6 +57,7 @@ type Client struct {
 	waiting []waiter // oldest first
 	timer   node.Timer
 	notice  func(Notice)
+	mark    string
 	// heard is when the latest reply came, and cloudNow is the time on the cloud's clock that it carried.
 	heard, cloudNow time.Duration
 }
@@ -89,8 +91,11 @@ func (c *Client) Withdraw(r Request, done func(Outcome, error)) {
 
 // Release implements Provider.
 func (c *Client) Release(ids []string, done func([]string, error)) {
-	c.call(KindRelease, Call{IDs: ids}, func(r Reply, err error) { done(r.Ended, err) })
+	c.call(KindRelease, Call{IDs: ids, Mark: c.mark}, func(r Reply, err error) { done(r.Ended, err) })
 }
+
+// Sign implements Provider.
+func (c *Client) Sign(mark string) { c.mark = mark }
 
 // List implements Provider.
 func (c *Client) List(page string, done func(Page, error)) {

@@ -28,6 +28,8 @@ type Provider interface {
 	// Release ends instances, and returns the IDs of those that are sure to have ended, now or earlier. It leaves out
 	// an ID that the cloud may merely not have heard of yet.
 	Release(ids []string, done func(ended []string, err error))
+	// Sign sets the mark that later releases leave on their instances, on a cloud that can keep one. It has the form of a token.
+	Sign(mark string)
 	// List returns one page of the cluster's instances. The first page's name is empty.
 	List(page string, done func(Page, error))
 	// Ping tells whether the cloud works. It has no effect, so a follower may call it. The IDs are of instances that are
@@ -93,6 +95,11 @@ type Instance struct {
 	Type     string        `json:"type"`
 	MaxPrice catalog.Money `json:"max_price"`
 	Zone     string        `json:"zone,omitempty"`
+	// Machine and Runs are what its worker starts with, as far as a listing can tell. Runs is as in the Request.
+	Machine Machine         `json:"machine,omitzero"`
+	Runs    catalog.ModelID `json:"runs,omitzero"`
+	// Mark is that of the release that ended it, if any.
+	Mark string `json:"mark,omitempty"`
 	// Age is the time since its launch. Too low a figure is safe, and too high a one isn't.
 	Age time.Duration `json:"age,omitempty"`
 	// Ended says that it was released or reclaimed. False proves nothing, because the answer may be stale.

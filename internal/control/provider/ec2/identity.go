@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -84,9 +83,8 @@ func (m *metadata) identity(ctx context.Context) (Identity, error) {
 	machine := get("tags/instance/" + tagMachine + get("instance-id"))
 	id := Identity{Type: get("tags/instance/" + tagType), Dispatchers: strings.Fields(get("tags/instance/" + tagDispatchers))}
 	if m.err == nil {
-		var seat string
-		seat, id.Name, _ = strings.Cut(machine, " ")
-		id.Seat, m.err = strconv.Atoi(seat)
+		named, err := readMachine(machine)
+		id.Name, id.Seat, m.err = named.Name, named.Seat, err
 	}
 	return id, m.err
 }

@@ -60,10 +60,10 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 				continue
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag
-			got := provider.Instance{
-				ID: aws.ToString(i.InstanceId), Token: tagValue(i.Tags, tagToken), Type: plainType(tagValue(i.Tags, tagType)),
-				MaxPrice: catalog.Money(price), Ended: hasEnded(i.State),
-			}
+			got := provider.Instance{ID: aws.ToString(i.InstanceId), Token: tagValue(i.Tags, tagToken), MaxPrice: catalog.Money(price), Ended: hasEnded(i.State)}
+			plain, runs := catalog.Untagged(tagValue(i.Tags, tagType))
+			got.Type, got.Runs = plain, catalog.ParseModelID(runs)
+			got.Machine, _ = readMachine(tagValue(i.Tags, tagMachine+got.ID)) // it has none until it is named
 			if i.Placement != nil {
 				got.Zone = aws.ToString(i.Placement.AvailabilityZone)
 			}

@@ -25,6 +25,9 @@ func (p *Provider) Release(ids []string, done func([]string, error)) {
 	}, done)
 }
 
+// Sign implements provider.Provider. EC2 keeps nothing of a release, and a tag before each would double the calls of a cut.
+func (p *Provider) Sign(string) {}
+
 // where returns the IDs that are, or that aren't, known to be the cluster's live instances.
 func (p *Provider) where(ids []string, ours bool) []string {
 	p.mu.Lock()

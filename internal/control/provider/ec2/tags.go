@@ -1,13 +1,14 @@
 package ec2
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/provider"
 )
 
 // The keys of an instance's tags. They have no slash, which the instance metadata service forbids.
@@ -46,8 +47,12 @@ func addresses(m config.Membership) string {
 	return list
 }
 
-// plainType returns a type's tag without the model version that it may start with.
-func plainType(value string) string {
-	plain, _ := catalog.Untagged(value)
-	return plain
+// readMachine reads the value of a tagMachine.
+func readMachine(value string) (provider.Machine, error) {
+	seat, name, _ := strings.Cut(value, " ")
+	n, err := strconv.Atoi(seat)
+	if err != nil {
+		return provider.Machine{}, err
+	}
+	return provider.Machine{Name: name, Seat: n}, nil
 }

@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/provider"
+)
+
+// A restored version lacks the machines that were rented since its backup, and lists some that have long gone. So nothing is
+// rented until the listings must have shown all that runs. Meanwhile those machines are all that can serve, so they are
+// adopted into the pool as far as the budget allows. That adds nothing to the bill.
+
+// adoptWithin is how long a new leader waits to hear which machines serve. An orphan must be released within 10 s.
+const adoptWithin = 5 * time.Second
+
+// counted reports whether a whole listing must have shown every machine that was asked for before this term.
+func (a *account) counted() bool {
+	return a.listed && a.listedFrom >= a.leader.health.began+a.terms.Lag
+}
+
+// mayLaunch reports whether enough is known to ask for machines. A backup's open request may have been settled since.
+func (a *account) mayLaunch() bool {
+	saved := &a.leader.state.Config
+	if !saved.Uncounted {
+		return a.listed
+	}
+	orphans := a.orphansPrice()
+	return a.counted() && (orphans == 0 || saved.Liability()+orphans <= saved.Settings.Budget)
+}
+
+// recount brings a restored version in line with what the cloud runs.
+func (l *leader) recount(d *draft, now time.Duration) {
+	a, h := l.account, l.health
+	if !d.base.Uncounted || !a.listed || (now < h.began+adoptWithin && (!h.informed(now) || len(h.inherited) > 0)) {
+		return
+	}
+	var found []provider.Instance
+	for id, orphan := range a.orphans {
+		_, adopted := d.base.withID(id)
+		if _, going := a.releases.waiting[id]; !adopted && !going && !a.instances[id].ended {
+			found = append(found, orphan)
+		}
+	}
+	if len(found) > 0 {
+		l.adopt(d, found)
+	} else if len(a.orphans) == 0 && a.counted() {
+		d.change.Counted = true
+		d.note("all that the cloud ran before the restore is known")
+	}
+}
+
+// adopt puts orphans in the pool, and releases those that have no place. One that serves takes that of machines that don't.
+func (l *leader) adopt(d *draft, orphans []provider.Instance) {
+	serves := func(i provider.Instance) int { return count(l.health.attached(i.Machine.Name)) }
+	slices.SortFunc(orphans, func(x, y provider.Instance) int { return cmp.Or(serves(y)-serves(x), cmp.Compare(x.ID, y.ID)) })
+	idle, free := l.victims(d, func(m Machine) bool { return m.inPool() && !l.health.attached(m.Name) }), d.free()
+	for _, got := range orphans {
+		m := Machine{Name: got.Machine.Name, Type: d.settings().typeOf(got), Seat: got.Machine.Seat, Price: got.MaxPrice}
+		_, taken := d.machine(m.Name)
+		usable := m.Name != "" && m.Type != "" && m.Price > 0 && !taken
+		for ; usable && serves(got) > 0 && free < m.Price && len(idle) > 0; idle = idle[1:] {
+			d.move(idle[0], Evicted, "gave way to machines that serve")
+			free += idle[0].Price
+		}
+		if !usable || free < m.Price {
+			l.account.release(got.ID, got.Type, got.MaxPrice)
+			continue
+		}
+		if got.ID != m.Name {
+			m.ID = got.ID
+		}
+		d.move(m, Booting, "rented after the backup")
+		free -= m.Price
+	}
+}
+
+// typeOf returns the name that the catalog has for an instance's type and model version, if it has one.
+func (s *Settings) typeOf(got provider.Instance) string {
+	for _, t := range s.Catalog.Types {
+		var runs catalog.ModelID
+		if r := s.runs(t.Name); r != nil {
+			runs = r.ModelID
+		}
+		if plainType(t.Name) == got.Type && runs == got.Runs {
+			return t.Name
+		}
+	}
+	return ""
+}
