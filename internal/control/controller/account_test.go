@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/plan"
@@ -63,7 +64,7 @@ func TestARestoredClusterKeepsTheMachinesThatReplacedItsBackups(t *testing.T) {
 
 func TestACatalogsPricesHoldForEveryModelVersion(t *testing.T) {
 	r := ready(t, settings(100, 1000))
-	r.change(Edit{Rollout: &RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: 5000}})
+	r.change(Edit{Rollout: &RolloutEdit{ModelID: catalog.ModelID{Model: "ranker", Version: "2"}, Weight: config.WholeWeight / 2}})
 	next := r.initial.Catalog
 	next.Types = slices.Clone(next.Types)
 	next.Type("cheap").Price = 2 * catalog.Dollar

@@ -174,12 +174,6 @@ func (c *Config) mark(version uint64) string {
 	return fmt.Sprintf("%s:v%d", c.adopt().Cluster, version)
 }
 
-// marked returns the version in a mark or a token of this cluster's, or else 0.
-func (c *Config) marked(token string) (version uint64) {
-	_, _ = fmt.Sscanf(token, c.adopt().Cluster+":v%d", &version)
-	return version
-}
-
 // foreign reports whether a token is another cluster's. Those of earlier releases name none.
 func (c *Config) foreign(token string) bool {
 	cluster, _, named := strings.Cut(token, ":")

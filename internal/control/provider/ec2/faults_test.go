@@ -126,8 +126,10 @@ func TestReleasesWorkInAZonesOutageAndForAForgottenInstance(t *testing.T) {
 	if !release("i-well") {
 		t.Error("an instance in another zone wasn't ended")
 	}
-	if release("i-forgotten") || release("i-forgotten") {
-		t.Error("an instance that may be too new counts as ended")
+	for range 2 {
+		if release("i-forgotten") {
+			t.Error("an instance that may be too new counts as ended")
+		}
 	}
 	for id := range p.missingSince {
 		p.missingSince[id] = time.Now().Add(-maxLag)
