@@ -74,7 +74,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		}
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, Ejected: d.Ejected,
-			Hooks: gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: func(key uint64) any { return d.Explain(key) }},
+			Hooks: gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
 		})
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
@@ -85,8 +85,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		})
 		return running{
 			Addrs: map[string]string{"addr": d.Addr(), "http": c.advertise(rest), "grpc": c.advertise(grpc)},
-			// The gateway goes first, while its open queries can still be served here.
-			Stop: func(done func()) { g.Stop(func() { d.Stop(done) }) },
+			Stop:  func(done func()) { g.StopWith(d.Stop, done) },
 		}, nil
 	})
 }

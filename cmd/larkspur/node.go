@@ -42,7 +42,7 @@ type nodeFlags struct {
 	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
 	Datagrams    bool          `env:"LARKSPUR_DATAGRAMS" help:"Send batches and results by UDP, between dispatchers and workers that both say so."`
 	LogLevel     slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
-	StopTimeout  time.Duration `default:"30s" help:"The longest that a graceful stop may take."`
+	StopTimeout  time.Duration `default:"3m" help:"The longest that a graceful stop may take. The default covers twice the longest deadline."`
 	CPUProfile   string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
 	ControlPipe  bool          `hidden:"" help:"Obey JSON lines on standard input, and exit when it closes."`
 	WriteCounter string        `hidden:"" placeholder:"FILE" help:"Count socket writes in this file, which a bench's agent reads."`

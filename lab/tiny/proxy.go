@@ -1,6 +1,7 @@
 package tiny
 
 import (
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/gateway"
@@ -8,11 +9,20 @@ import (
 )
 
 // AddProxy starts a proxy in front of the cluster, and returns its addresses. It doesn't wait for it to be ready.
-func (c *Cluster) AddProxy() (rest, grpc string) {
+func (c *Cluster) AddProxy() (rest, grpc string) { return c.addProxy(c.options(node.Client, 0)) }
+
+// AddProxyAs is AddProxy with those credentials.
+func (c *Cluster) AddProxyAs(creds *auth.Credentials) (rest, grpc string) {
+	o := c.options(node.Client, 0)
+	o.Credentials = creds
+	return c.addProxy(o)
+}
+
+func (c *Cluster) addProxy(o netloop.Options) (rest, grpc string) {
 	g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0"})
 	c.check(err)
 	c.t.Cleanup(g.Close)
-	c.start(node.Client, 0, func(loop *netloop.Loop) {
+	c.run(o, func(loop *netloop.Loop) {
 		g.ServeBackend(loop, proxy.New(loop, []string{c.Dispatchers[0].Addr}), gateway.Hooks{})
 	})
 	return g.Addrs()

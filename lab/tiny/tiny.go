@@ -39,6 +39,7 @@ type Options struct {
 	Credentials string
 	// NotReadyFor is as in gateway.Options.
 	NotReadyFor time.Duration
+	Tenants     config.Tenants
 }
 
 // Node is one role on its own loop.
@@ -96,7 +97,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	batch := max(10*time.Microsecond, o.BatchTime)
 	box := catalog.Type{Name: "box", Price: catalog.Dollar, Slots: 8, Curve: catalog.Curve{{Products: 1, Time: batch}, {Products: 10_000, Time: batch}}}
 	c := &Cluster{t: t, opts: o, snapshot: config.Snapshot{
-		Version: 1, Policy: policy.Default, RealModel: o.RealModel, Membership: config.Membership{Version: 1},
+		Version: 1, Policy: policy.Default, RealModel: o.RealModel, Tenants: o.Tenants, Membership: config.Membership{Version: 1},
 		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box, server}},
 		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: Deadline, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
 	}}
@@ -145,12 +146,20 @@ func (c *Cluster) check(err error) {
 }
 
 func (c *Cluster) start(role node.Role, i int, build func(*netloop.Loop)) Node {
+	return c.run(c.options(role, i), build)
+}
+
+func (c *Cluster) options(role node.Role, i int) netloop.Options {
 	o := netloop.Options{Self: node.Peer{Role: role, Name: fmt.Sprint(role, "-", i)}, Log: slog.New(slog.DiscardHandler)}
 	var err error
 	if c.opts.Credentials != "" {
 		o.Credentials, err = auth.Load(c.opts.Credentials, role)
 		c.check(err)
 	}
+	return o
+}
+
+func (c *Cluster) run(o netloop.Options, build func(*netloop.Loop)) Node {
 	loop, err := netloop.New(o)
 	c.check(err)
 	build(loop)
@@ -173,7 +182,7 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		c.check(err)
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, Ejected: role.Ejected,
-			Hooks: gateway.Hooks{Explain: func(key uint64) any { return role.Explain(key) }},
+			Hooks: gateway.Hooks{Explain: role.Explain},
 		})
 		rest, grpc := g.Addrs()
 		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: loopback(rest), GRPC: loopback(grpc)}

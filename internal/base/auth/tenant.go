@@ -25,6 +25,14 @@ func DeriveTenantToken(secret, name string) string { return tenantPrefix + Hash(
 // IsTenantToken reports whether a token has the form of a tenant's.
 func IsTenantToken(token string) bool { return strings.HasPrefix(token, tenantPrefix) }
 
+// WithToken returns a client's credentials for the same cluster, with that token.
+func (c *Credentials) WithToken(token string) *Credentials {
+	if c == nil {
+		return nil
+	}
+	return &Credentials{roots: c.roots, token: token}
+}
+
 // SetTenants makes CheckTenant accept the tokens whose hashes pass known. It is safe to call while handshakes run.
 func (c *Credentials) SetTenants(known func(hash string) bool) {
 	if c != nil {

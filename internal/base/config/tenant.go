@@ -1,6 +1,7 @@
 package config
 
 import (
+	"crypto/rand"
 	"fmt"
 	"regexp"
 	"slices"
@@ -26,7 +27,8 @@ type Tenant struct {
 	Weight float64 `json:"weight"`
 	// TokenHash is the auth.Hash of its token. It is empty until a token is issued, and for DefaultTenant.
 	TokenHash string `json:"token_sha256,omitempty"`
-	// Salt keeps its query IDs apart from other tenants'. It is set with the first token, and callers never see it.
+	// Salt keeps its query IDs apart from other tenants'. It is set with the first token. A caller who knew it could
+	// make IDs with the keys of DefaultTenant's, so none is shown a key that has it.
 	Salt uint64 `json:"salt,omitempty"`
 	// Revoked is set only on DefaultTenant. Any other tenant that is revoked leaves the list.
 	Revoked bool `json:"revoked,omitempty"`
@@ -38,6 +40,12 @@ func (t *Tenant) Issue(tokenHash string) {
 	if t.TokenHash = tokenHash; t.Salt == 0 {
 		t.Salt = xxhash.Sum64String(tokenHash) | 1<<63 // the bit keeps its Sender from being DefaultTenant's, 0
 	}
+}
+
+// IssueSecretly is Issue with a salt that doesn't follow from the token.
+func (t *Tenant) IssueSecretly(tokenHash string) {
+	t.Issue(rand.Text())
+	t.TokenHash = tokenHash
 }
 
 // Key returns the key under which the cluster knows one of the tenant's query IDs, given its wire.Key.

@@ -1,15 +1,21 @@
 package httploop
 
 import (
+	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/netloop"
 )
 
-// linger is how long a connection that is closing reads on. Closing a socket with unread bytes resets it, and the
-// client may then lose the last answer.
-const linger = 500 * time.Millisecond
+const (
+	// linger is how long a connection that is closing reads on, once the client's host has all that was written. Closing a
+	// socket with unread bytes resets it, and the client may then lose the last answer.
+	linger = 500 * time.Millisecond
+	// slowFactor times Limits.Transfer is the longest that an answer may take to leave, however steadily it does.
+	slowFactor = 12
+)
 
 // protocol is what differs between HTTP/1.1 and HTTP/2.
 type protocol interface {
@@ -23,6 +29,10 @@ type protocol interface {
 	drain()
 	idle() bool
 	sweep()
+	// refill writes more of the answers that wait, now that the host has taken some bytes.
+	refill()
+	// lastByte follows the end of the incoming stream, between requests or frames.
+	lastByte()
 	// abort ends every open exchange.
 	abort()
 }
@@ -38,15 +48,20 @@ type Conn struct {
 	parser  *parser // that is in the middle of its bytes, if any
 	parsing bool
 
-	written, taken int64 // bytes, by us and by the host
-	leaving        []mark
-	listed         bool // in the server's unsent
+	written, taken, delivered int64 // bytes: by us, by this host, and by the client's as last seen
+	leaving                   []mark
+	listed                    bool // in the server's unsent
 
-	// On the loop's clock: when the latest bytes reached the host, when they were read, and when the latest request began
-	// or ended. Due, unless it is 0, is when the connection is closed.
-	arrived, heard, used, due time.Duration
+	// On the loop's clock: when the latest bytes reached the host, the earliest that the first of them can have, and when
+	// they were read. Began is the earliest for the frame or the HTTP/1.1 request that is being parsed.
+	arrived, earliest, heard, began time.Duration
+	// When the latest request began or ended, and when a backlog of outgoing bytes last moved. Due, unless it is 0, is when
+	// the connection is closed.
+	used, moved, due time.Duration
 
+	ended                       bool // the client will send no more
 	draining, lingering, closed bool
+	weight
 }
 
 // mark is a place in the outgoing stream that someone waits for.
@@ -60,12 +75,20 @@ type mark struct {
 func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 	if len(data) > 0 && !c.closed && !c.lingering {
 		c.server.now = c.server.loop.Now()
-		c.arrived, c.heard = at, c.server.now
+		c.arrived, c.earliest, c.heard = at, c.raw.Earliest(), c.server.now
 		c.handler.Heard()
 		c.feed(data)
+		c.weigh(len(data))
 	}
-	if end != nil {
+	switch {
+	case end == nil, c.closed, c.ended && errors.Is(end, io.EOF): // TLS and TCP each have an end
+	case !errors.Is(end, io.EOF), c.lingering, c.parser != nil:
 		c.Close()
+	default: // a client may close its half, and wait for its answers
+		c.ended = true
+		c.raw.StopReading()
+		c.protocol.lastByte()
+		c.list()
 	}
 }
 
@@ -94,26 +117,73 @@ func (c *Conn) await(w Waiter) {
 // flush writes, and tells the waiters whose bytes have left. On a closed connection that is all of them.
 func (c *Conn) flush() {
 	for again := true; again; {
-		written, left := c.written, 0
+		written, before, left := c.written, c.taken, 0
 		if c.taken = written; !c.closed {
 			c.taken -= int64(c.raw.Flush())
 		}
 		for ; left < len(c.leaving) && c.leaving[left].offset <= c.taken; left++ {
 			c.leaving[left].waiter.Left()
 		}
-		c.leaving = slices.Delete(c.leaving, 0, left)
-		again = c.written > written
+		if c.leaving = slices.Delete(c.leaving, 0, left); c.taken > before && !c.closed {
+			c.moved = c.server.now
+			c.protocol.refill()
+		}
+		if c.stranger && c.taken < written { // its answers are far too small to fill a socket that is read
+			c.Close()
+		}
+		again = c.written > written || (c.closed && len(c.leaving) > 0)
 	}
-	if c.listed = c.taken < c.written; !c.listed && c.draining && !c.lingering && !c.closed && c.protocol.idle() {
+	switch c.listed = c.taken < c.written; {
+	case c.listed || c.lingering || c.closed || (!c.draining && !c.ended) || !c.protocol.idle():
+	case c.ended:
+		c.listed = true // so that closing doesn't list it again
+		c.Close()
+		c.flush()
+	default:
 		c.lingering, c.due = true, c.server.now+linger
+		if c.mayYetRead() {
+			c.due = max(c.due, c.used+c.server.limits.Transfer)
+		}
 		c.raw.CloseWrite()
 	}
 }
 
+// mayYetRead reports whether the client may still be reading an answer that its host has. An HTTP/2 client writes while it
+// reads, so closing could reset it. Once it has read all, it closes the connection itself.
+func (c *Conn) mayYetRead() bool {
+	h, ok := c.protocol.(*http2Conn)
+	return ok && h.lastID > 0 && !h.failed && !c.stranger && c.server.now-c.used < c.server.limits.Transfer
+}
+
+// delivering reports whether the client's host has taken more of a backlog since the last call.
+func (c *Conn) delivering() bool {
+	if c.delivered >= c.written {
+		return false
+	}
+	before := c.delivered
+	c.delivered = c.taken - int64(c.raw.Unacknowledged())
+	return c.delivered > before && c.delivered < c.written
+}
+
+// overdue reports whether bytes that have waited since then should be given up, if they last moved then.
+func (s *Server) overdue(since, moved time.Duration) bool {
+	return s.now-max(since, moved) > s.limits.Transfer || s.now-since > slowFactor*s.limits.Transfer
+}
+
 func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
+	h, _ := c.protocol.(*http2Conn)
+	if (c.listed || c.lingering || (h != nil && h.pinged)) && c.delivering() {
+		if c.moved = now; h != nil && h.pinged {
+			h.pingedAt = now // it waits behind the backlog
+		}
+	}
 	switch {
-	case c.due != 0 && now > c.due, len(c.leaving) > 0 && now-c.leaving[0].since > limits.Transfer:
+	case c.lingering && c.delivered < c.written && !c.stranger && !c.server.overdue(c.used, c.moved):
+		if c.due = max(c.due, now+linger); h != nil && c.moved == now {
+			c.due = now + limits.Transfer
+		}
+	case c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
 		c.Close()
 	case !c.draining && now-c.used > limits.Idle && c.protocol.idle():
 		c.Drain()
@@ -131,6 +201,18 @@ func (c *Conn) Drain() {
 	}
 }
 
+// End gives up the open requests without a word, and closes the connection once the client can have read what has been
+// written. Unlike Drain, it doesn't invite the client's library to send them again.
+func (c *Conn) End() {
+	if c.delivering(); c.stranger || (c.delivered >= c.written && !c.mayYetRead()) {
+		c.Close()
+	} else if !c.closed {
+		c.draining = true
+		c.protocol.abort()
+		c.list()
+	}
+}
+
 // Close drops the connection.
 func (c *Conn) Close() {
 	if c.closed {
@@ -139,6 +221,7 @@ func (c *Conn) Close() {
 	c.closed = true
 	c.raw.Close()
 	delete(c.server.conns, c)
+	c.setHeavy(false)
 	if c.parser != nil && !c.parsing {
 		c.resume() // its read fails
 	}

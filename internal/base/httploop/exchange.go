@@ -3,10 +3,12 @@ package httploop
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
@@ -35,6 +37,7 @@ type Exchange struct {
 	length   int64 // of the body, as declared, or -1
 	answered bool  // or cancelled
 	received bool  // the whole body
+	begun    bool  // an HTTP/1.1 answer has
 	stream         // of HTTP/2
 }
 
@@ -58,6 +61,10 @@ func (x *Exchange) Answered() bool { return x.answered }
 
 // Age is how long ago the latest bytes reached this host.
 func (x *Exchange) Age() time.Duration { return x.conn.server.loop.Now() - x.conn.arrived }
+
+// Oldest is the most that the age can be of the frame, or the HTTP/1.1 request, that is being parsed, from its first byte.
+// Unlike Age, it doesn't rest on the wall clock. For bytes that may have come before the connection was served, it is huge.
+func (x *Exchange) Oldest() time.Duration { return x.conn.server.loop.Now() - x.conn.began }
 
 // Length is that of the request's body, or -1 if it isn't declared.
 func (x *Exchange) Length() int64 { return x.length }
@@ -104,24 +111,67 @@ func (x *Exchange) Request() (*http.Request, error) {
 
 // Respond gives the whole answer, by either protocol. It adds Content-Length and Date, and keeps none of its arguments.
 func (x *Exchange) Respond(status int, header http.Header, body []byte) {
-	if x.answered {
+	x.Announce(status, header, len(body))
+	x.Write(body, nil)
+	x.Finish(nil)
+}
+
+// Announce is Respond for a body of that length which follows by Write and Finish.
+func (x *Exchange) Announce(status int, header http.Header, length int) {
+	if x.answered || x.begun {
 		return
-	}
-	length := strconv.Itoa(len(body))
-	if x.request != nil && x.request.Method == http.MethodHead {
-		body = nil
 	}
 	if h, ok := x.conn.protocol.(*http1); ok {
-		h.respond(x, status, header, length, body)
+		h.announce(x, status, header, strconv.Itoa(length))
 		return
 	}
-	fields := []Field{{Name: ":status", Value: strconv.Itoa(status)}, {Name: "content-length", Value: length}, {Name: "date", Value: x.conn.server.date}}
+	fields := []Field{{Name: ":status", Value: strconv.Itoa(status)}, {Name: "content-length", Value: strconv.Itoa(length)}, {Name: "date", Value: x.conn.server.date}}
 	for name, values := range header {
 		for _, v := range values {
 			fields = append(fields, Field{Name: strings.ToLower(name), Value: v})
 		}
 	}
 	x.Begin(fields)
-	x.Write(body, nil)
-	x.Finish(nil)
+}
+
+// Write sends a piece of the answer, and copies what has to wait. The waiter may be nil. If not, it is told once, later.
+func (x *Exchange) Write(data []byte, w Waiter) { x.write(data, w, true) }
+
+// Lend is Write for bytes that the caller leaves alone until the waiter is told. By HTTP/2, no turn copies many of them.
+func (x *Exchange) Lend(data []byte, w Waiter) { x.write(data, w, false) }
+
+func (x *Exchange) write(data []byte, w Waiter, copies bool) {
+	if x.answered || (x.request != nil && x.request.Method == http.MethodHead) {
+		data = nil
+	}
+	if x.id != 0 {
+		x.enqueue(data, w, copies)
+		return
+	}
+	_, _ = x.conn.Write(data)
+	x.conn.await(w)
+}
+
+// Finish ends the answer. Only HTTP/2 takes trailers, and without Begin they are its headers.
+func (x *Exchange) Finish(trailers []Field) {
+	if x.answered {
+		return
+	}
+	switch x.answered = true; {
+	case x.id == 0:
+		x.conn.await((*ending)(x))
+	case len(x.queue) > 0:
+		x.trailers = slices.Clone(trailers)
+	default:
+		x.end(trailers)
+	}
+}
+
+// Cancel gives up an answer that is unfinished, or waits for a window. By HTTP/1.1 that closes the connection.
+func (x *Exchange) Cancel() {
+	if x.id == 0 && !x.answered {
+		x.conn.Close()
+	} else if x.id != 0 && !x.ended {
+		x.http2().reset(x.id, http2.ErrCodeCancel)
+	}
 }

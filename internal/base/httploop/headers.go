@@ -31,10 +31,12 @@ func (b *block) add(f Field) {
 func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
 	encoded, limit := f.HeaderBlockFragment(), h.server.limits.HeaderBytes
 	if !f.HeadersEnded() {
-		encoded = slices.Clone(encoded)
+		encoded, h.due = slices.Clone(encoded), h.server.now+h.server.limits.Transfer
+		defer func() { h.gathering, h.due = false, 0 }()
 	}
 	const frameHeaderBytes = 9
 	for ended, taken := f.HeadersEnded(), len(encoded); !ended; {
+		h.gathering = taken > lightBytes
 		frame, err := h.framer.ReadFrame()
 		next, ok := frame.(*http2.ContinuationFrame)
 		if err != nil || !ok {

@@ -26,15 +26,18 @@ var errHeaderTooLarge = errors.New("the headers are too large")
 // http1 is a connection that has one request at a time.
 type http1 struct {
 	*Conn
-	current  *Exchange // until its answer has left
-	allowed  int       // bytes that the parser may still read
-	unasked  bool      // the client waits to be asked for the body
-	waiting  []byte    // pipelined
-	waitedAt time.Duration
+	current *Exchange // until its answer has left
+	allowed int       // bytes that the parser may still read
+	unasked bool      // the client waits to be asked for the body
+	waiting []byte    // pipelined
+	// The first of those were read at waitedAt. They keep their times of arrival.
+	waitedAt, waitingArrived, waitingEarliest time.Duration
 }
 
-func (h *http1) idle() bool { return h.current == nil }
+func (h *http1) idle() bool { return h.current == nil && (h.waiting == nil || h.draining) }
 func (h *http1) drain()     {}
+func (h *http1) refill()    {}
+func (h *http1) lastByte()  {}
 
 func (h *http1) sweep() {
 	if h.waiting != nil && h.server.now-h.waitedAt > h.server.limits.Pipelined {
@@ -62,7 +65,7 @@ func (h *http1) parsed(rest []byte) {
 		h.dropWaiting()
 	default:
 		if h.waiting = append(h.waiting, rest...); h.waitedAt == 0 {
-			h.waitedAt = h.server.now
+			h.waitedAt, h.waitingArrived, h.waitingEarliest = h.server.now, h.arrived, h.earliest
 		}
 	}
 	if h.waiting == nil {
@@ -79,8 +82,11 @@ func (h *http1) next() {
 		h.server.now = h.server.loop.Now()
 		h.sweep()
 		data := h.waiting
-		h.waiting, h.arrived = nil, h.server.now
-		h.feed(data)
+		h.waiting, h.arrived, h.earliest = nil, h.waitingArrived, h.waitingEarliest
+		if h.feed(data); h.ended && h.parser != nil {
+			h.Close()
+		}
+		h.list()
 	})
 }
 
@@ -95,7 +101,7 @@ func (h *http1) Read(b []byte) (int, error) {
 }
 
 func (h *http1) parse(p *parser) {
-	h.used, h.due, h.unasked = h.server.now, h.server.now+h.server.limits.Transfer, false
+	h.used, h.due, h.began, h.unasked = h.server.now, h.server.now+h.server.limits.Transfer, h.earliest, false
 	if size, length := h.server.block.scanHead(h.in); size > 0 {
 		h.in = h.in[size:]
 		h.serveScanned(length)
@@ -205,7 +211,7 @@ func (h *http1) readBody(x *Exchange, body io.Reader) {
 	}
 }
 
-func (h *http1) respond(x *Exchange, status int, header http.Header, length string, body []byte) {
+func (h *http1) announce(x *Exchange, status int, header http.Header, length string) {
 	r, b := x.request, &h.server.head
 	if !x.received && (h.unasked || x.length < 0 || x.length > maxDiscardBytes) {
 		h.draining = true
@@ -228,9 +234,7 @@ func (h *http1) respond(x *Exchange, status int, header http.Header, length stri
 	}
 	b.WriteString("\r\n")
 	_, _ = h.Write(b.Bytes())
-	_, _ = h.Write(body)
-	x.answered = true
-	h.await((*ending)(x))
+	x.begun = true
 }
 
 func (h *http1) abort() {

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"larkspur/internal/base/node"
 )
 
 const (
@@ -29,26 +31,28 @@ type http2Conn struct {
 	decoder *hpack.Decoder
 
 	streams map[uint32]*Exchange
-	blocked []*Exchange // with bytes that wait for a window, oldest first
+	blocked []*Exchange // with bytes that wait for a window or for the host, in turn
 	widened bool        // a window has, since they were last tried
+	crowded bool        // some of them wait only for the host
+	sentAt  time.Duration
+	resume  node.Timer // brings a turn in which to send more
 	lastID  uint32
 
 	sendWindow, streamWindow int64 // the connection's, and the one that each stream starts with
 	unacknowledged           int   // bytes of data that have been read since the last WINDOW_UPDATE
 
-	replies   int // since the host last took bytes
+	replies   int // since repliedAt bytes had been written
 	repliedAt int64
 
 	greeted, settled bool // the preface has come, and the SETTINGS after it
-	pinged, failed   bool
-
-	timedAt time.Duration // when the latest ping that times a round trip was sent
-	timing  bool          // its answer hasn't come
+	failed           bool
+	pings
 }
 
 func newHTTP2(c *Conn) *http2Conn {
 	limits := &c.server.limits
 	h := &http2Conn{Conn: c, framer: http2.NewFramer(c, c), streams: map[uint32]*Exchange{}, sendWindow: initialWindow, streamWindow: initialWindow}
+	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
 	h.decoder.SetMaxStringLength(limits.HeaderBytes)
@@ -70,6 +74,15 @@ func (h *http2Conn) idle() bool  { return len(h.streams) == 0 }
 func (h *http2Conn) drain() {
 	if !h.failed {
 		_ = h.framer.WriteGoAway(h.lastID, http2.ErrCodeNo, nil)
+	}
+}
+
+// lastByte cancels the streams that can never end.
+func (h *http2Conn) lastByte() {
+	for _, x := range h.streams {
+		if !x.received {
+			h.reset(x.id, http2.ErrCodeCancel)
+		}
 	}
 }
 
@@ -96,6 +109,7 @@ func (h *http2Conn) parse(*parser) {
 		h.greeted = true
 	}
 	for len(h.in) > 0 && !h.closed && !h.failed {
+		h.began = h.earliest
 		header, err := h.framer.ReadFrameHeader()
 		var frame http2.Frame
 		if err == nil {
@@ -138,6 +152,7 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 			return errProtocol
 		}
 	}
+	h.heardFrame(frame)
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		return h.data(f)
@@ -157,9 +172,6 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 		if !f.IsAck() {
 			_ = h.framer.WritePing(true, f.Data)
 			h.replied()
-		} else if h.timing && f.Data == timingPing {
-			h.timing = false
-			h.handler.RoundTrip(h.server.now - h.timedAt)
 		}
 	case *http2.RSTStreamFrame:
 		x, err := h.find(f.StreamID)
@@ -187,8 +199,8 @@ func (h *http2Conn) find(id uint32) (*Exchange, error) {
 
 // replied counts a frame that no exchange accounts for.
 func (h *http2Conn) replied() {
-	if h.taken > h.repliedAt {
-		h.replies, h.repliedAt = 0, h.taken
+	if h.taken >= h.repliedAt {
+		h.replies, h.repliedAt = 0, h.written
 	}
 	if h.replies++; h.replies > maxUnreadReplies {
 		h.Close()
@@ -296,23 +308,38 @@ func (h *http2Conn) received(x *Exchange) error {
 	return nil
 }
 
-// timingPing tells the pings that time a round trip from those that break a silence.
-var timingPing = [8]byte{1}
-
-// parsed times a round trip if that is due, and sends what the new windows have room for.
+// parsed sends what the new windows have room for.
 func (h *http2Conn) parsed([]byte) {
-	now, every := h.server.now, h.server.limits.TimeEvery
-	if every > 0 && len(h.streams) > 0 && !h.timing && !h.failed && (h.timedAt == 0 || now-h.timedAt >= every) {
-		h.timedAt, h.timing = now, true
-		_ = h.framer.WritePing(false, timingPing)
+	if h.timeTrip(); h.widened {
+		h.sendBlocked()
 	}
-	if h.pinged = false; h.widened {
-		h.widened = false
-		for i := 0; i < len(h.blocked) && h.sendWindow > 0; i++ {
-			h.blocked[i].sendQueued()
-		}
-		h.forgetUnblocked()
+}
+
+// hasRoom reports whether more data may be written in this turn.
+func (h *http2Conn) hasRoom() bool {
+	room := h.written-h.taken < maxUnsent
+	h.crowded = h.crowded || !room
+	return room
+}
+
+// refill leaves the rest to the next turn, so that a quick reader of large answers can't hold up the loop.
+func (h *http2Conn) refill() {
+	if h.crowded && h.written-h.taken < maxUnsent {
+		h.resume.Set(0)
+		h.server.loop.Hurry()
 	}
+}
+
+func (h *http2Conn) sendBlocked() {
+	h.widened, h.crowded = false, false
+	tried := 0
+	for ; tried < len(h.blocked) && h.sendWindow > 0 && h.hasRoom(); tried++ {
+		h.blocked[tried].sendQueued()
+	}
+	if h.crowded { // those that have had their turn go last
+		h.blocked = append(h.blocked[tried:], h.blocked[:tried]...)
+	}
+	h.forgetUnblocked()
 }
 
 func (h *http2Conn) forgetUnblocked() {
@@ -323,9 +350,10 @@ func (h *http2Conn) forgetUnblocked() {
 }
 
 func (h *http2Conn) sweep() {
-	now, limits := h.server.now, &h.server.limits
+	now := h.server.now
 	for _, x := range h.streams {
-		switch deaf := len(x.queue) > 0 && now-x.queue[0].since > limits.Transfer; {
+		// After the client's last byte, no window will be renewed.
+		switch deaf := x.deaf() || (h.ended && len(x.queue) > 0 && min(h.sendWindow, h.streamWindow+x.credit) <= 0); {
 		case deaf && !x.answered:
 			x.dropQueued()
 		case deaf, x.due != 0 && now > x.due:
@@ -333,13 +361,7 @@ func (h *http2Conn) sweep() {
 		}
 	}
 	h.forgetUnblocked()
-	switch silence := now - h.heard; {
-	case silence > limits.PingAfter+limits.PingTimeout && h.pinged:
-		h.Close()
-	case silence > limits.PingAfter && !h.pinged && !h.failed:
-		h.pinged = true
-		_ = h.framer.WritePing(false, [8]byte{})
-	}
+	h.breakSilence()
 }
 
 func (h *http2Conn) reset(id uint32, code http2.ErrCode) {

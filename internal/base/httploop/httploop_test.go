@@ -26,7 +26,7 @@ import (
 	"larkspur/internal/base/netloop"
 )
 
-// echo answers a request with its body. On /early it answers at once, on /age with the request's age, and on /never not at all.
+// echo answers a request with its body. On /early it answers at once, on /age and /oldest with the request's age, and on /later after a while.
 type echo struct {
 	loop   *netloop.Loop
 	server *httploop.Server
@@ -34,6 +34,8 @@ type echo struct {
 
 	conns, open atomic.Int64
 }
+
+const later = 20 * time.Millisecond
 
 type echoed struct {
 	*echo
@@ -66,8 +68,14 @@ func (c *echoed) BodyEnd() {
 	if c.path == "/age" {
 		c.body = []byte(c.x.Age().String())
 	}
-	if c.path != "/never" {
-		c.loop.Post(func() { c.x.Respond(http.StatusOK, http.Header{"X-Echo": {"yes"}}, append([]byte("echo:"), c.body...)) })
+	if c.path == "/oldest" {
+		c.body = []byte(c.x.Oldest().String())
+	}
+	respond := func() { c.x.Respond(http.StatusOK, http.Header{"X-Echo": {"yes"}}, append([]byte("echo:"), c.body...)) }
+	if c.path == "/later" {
+		c.loop.NewTimer(respond).Set(c.loop.Now() + later)
+	} else {
+		c.loop.Post(respond)
 	}
 }
 
@@ -303,7 +311,7 @@ func FuzzAnyBytes(f *testing.F) {
 	for _, c := range http1Cases {
 		f.Add(false, []byte(c.sent))
 	}
-	sent, framer := frames("/", "/early", "/never")
+	sent, framer := frames("/", "/early", "/later")
 	_ = framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
 	_ = framer.WriteDataPadded(1, true, []byte("abc"), []byte{0})
 	_ = framer.WriteData(3, false, []byte("abc"))

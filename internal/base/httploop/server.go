@@ -25,7 +25,7 @@ type Limits struct {
 	HeaderBytes int
 	// Streams is the most requests that are open on an HTTP/2 connection. Window is the bytes that each may have under way.
 	Streams, Window int
-	// Transfer is how long a request may take to arrive, or an answer to leave. Idle is how long a connection may have no request.
+	// Transfer is how long a request may take to arrive, or an answer may make no progress. Idle is how long a connection may have no request.
 	Transfer, Idle time.Duration
 	// An HTTP/2 connection is pinged after PingAfter of silence, and closed after PingTimeout more.
 	PingAfter, PingTimeout time.Duration
@@ -54,6 +54,7 @@ type Server struct {
 	conns   map[*Conn]struct{}
 	unsent  []*Conn // those with bytes that the host has not taken
 	parsers []*parser
+	heavy   []*Conn       // see weigh
 	now     time.Duration // the time of the last sweep, or of the last read since
 
 	block block

@@ -2,13 +2,16 @@ package httploop
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
 )
 
-// The methods here are only for an HTTP/2 exchange, whose answer may come in pieces: Begin, Write, and then Finish.
+// The methods here are only for an HTTP/2 exchange.
+
+// maxUnsent is about the most that is written ahead of the host. The rest waits in its stream's queue, so a ping or a small
+// answer doesn't wait behind all of it.
+const maxUnsent = 256 << 10
 
 // stream is an exchange's HTTP/2 state.
 type stream struct {
@@ -21,12 +24,13 @@ type stream struct {
 
 	credit   int64 // the sending window, less the one that every stream starts with
 	queue    []piece
+	moved    time.Duration // when some of its answer was last written
 	trailers []Field
 	blocked  bool // it is in the connection's list
 	ended    bool
 }
 
-// piece is what is left of one Write, while it waits for a window.
+// piece is what is left of one Write, while it waits for a window or for the host.
 type piece struct {
 	data    []byte
 	waiter  Waiter
@@ -47,11 +51,22 @@ func (x *Exchange) Expect(on bool) {
 // Hold stops or resumes renewing the client's window. At most Limits.Window more bytes come while it is held.
 func (x *Exchange) Hold(on bool) {
 	if x.held = on; !on && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
-		h := x.http2()
-		_ = h.framer.WriteWindowUpdate(x.id, uint32(x.unacknowledged))
-		x.unacknowledged = 0
-		h.replied()
+		x.renew(x.unacknowledged)
 	}
+}
+
+// Allow lets that many more bytes come though the window is held, so that a message which has begun can end.
+func (x *Exchange) Allow(bytes int64) {
+	if lacks := min(bytes-int64(x.conn.server.limits.Window-x.unacknowledged), int64(x.unacknowledged)); lacks > 0 && x.sending && !x.answered {
+		x.renew(int(lacks))
+	}
+}
+
+func (x *Exchange) renew(bytes int) {
+	h := x.http2()
+	_ = h.framer.WriteWindowUpdate(x.id, uint32(bytes))
+	x.unacknowledged -= bytes
+	h.replied()
 }
 
 // Refuse resets a stream that has had no effect, which takes no memory however slowly the client reads.
@@ -69,30 +84,20 @@ func (x *Exchange) Begin(fields []Field) {
 	}
 }
 
-// Write sends a piece of the answer, and copies what has to wait. The waiter may be nil. If not, it is told once, later.
-func (x *Exchange) Write(data []byte, w Waiter) {
+func (x *Exchange) enqueue(data []byte, w Waiter, copies bool) {
 	h, size := x.http2(), len(data)
-	if len(x.queue) == 0 && !x.answered {
+	if len(x.queue) == 0 {
 		data = x.send(data)
 	}
-	if len(data) == 0 || x.answered {
+	if len(data) == 0 {
 		h.await(w)
 		return
 	}
-	if x.queue = append(x.queue, piece{bytes.Clone(data), w, h.server.now, len(data) < size}); !x.blocked {
+	if copies {
+		data = bytes.Clone(data)
+	}
+	if x.queue = append(x.queue, piece{data, w, h.server.now, len(data) < size}); !x.blocked {
 		x.blocked, h.blocked = true, append(h.blocked, x)
-	}
-}
-
-// Finish ends the answer with those trailers, if any. Without Begin they are its headers.
-func (x *Exchange) Finish(trailers []Field) {
-	if x.answered {
-		return
-	}
-	if x.answered = true; len(x.queue) > 0 {
-		x.trailers = slices.Clone(trailers)
-	} else {
-		x.end(trailers)
 	}
 }
 
@@ -125,13 +130,14 @@ func (x *Exchange) sendHeaders(fields []Field, last bool) {
 	}
 }
 
-// send writes as much as the windows allow, and returns the rest.
+// send writes as much as the windows and maxUnsent allow, and returns the rest.
 func (x *Exchange) send(data []byte) []byte {
 	for h := x.http2(); ; {
 		n := min(int64(len(data)), frameBytes, h.sendWindow, h.streamWindow+x.credit)
-		if n <= 0 {
+		if n <= 0 || !h.hasRoom() {
 			return data
 		}
+		x.moved, h.sentAt = h.server.now, h.server.now
 		_ = h.framer.WriteData(x.id, false, data[:n])
 		data, h.sendWindow, x.credit = data[n:], h.sendWindow-n, x.credit-n
 	}
@@ -151,14 +157,34 @@ func (x *Exchange) sendQueued() {
 	}
 }
 
+// deaf reports whether the client has left the stream's answer waiting for too long. One that only waits its turn moves
+// with the connection.
+func (x *Exchange) deaf() bool {
+	h, moved := x.http2(), x.moved
+	if len(x.queue) == 0 {
+		return false
+	}
+	if h.streamWindow+x.credit > 0 {
+		if moved = h.sentAt; h.sendWindow > 0 {
+			moved = max(moved, h.moved)
+		}
+	}
+	return h.server.overdue(x.queue[0].since, moved)
+}
+
 // dropQueued keeps only the rest of a piece that has been started, without which the client couldn't read the trailers.
 func (x *Exchange) dropQueued() {
-	for _, p := range x.queue {
-		x.conn.await(p.waiter)
+	dropped := x.queue
+	if x.queue = nil; dropped[0].started {
+		x.queue, dropped = []piece{dropped[0]}, dropped[1:]
+		if p := &x.queue[0]; len(p.data) <= maxUnsent { // a large one must go on counting
+			x.conn.await(p.waiter)
+			p.data, p.waiter = bytes.Clone(p.data), nil
+		}
+		x.queue[0].since = x.conn.server.now
 	}
-	first := x.queue[0]
-	if x.queue = nil; first.started {
-		x.queue = []piece{{data: first.data, since: x.conn.server.now, started: true}}
+	for _, p := range dropped {
+		x.conn.await(p.waiter)
 	}
 	x.receiver.Deaf()
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
 )
@@ -48,7 +49,7 @@ func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.o
 func (l *Loop) admit(socket net.Conn, datagrams bool, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, socket, "", datagrams)
+	k, err := l.shakeHands(ctx, socket, l.opts.Credentials, "", datagrams)
 	if err != nil {
 		l.accepted.Add(-1)
 		if refused := handshake.Refusal(""); errors.As(err, &refused) {
@@ -69,6 +70,11 @@ func (l *Loop) admit(socket net.Conn, datagrams bool, accept func(node.Conn) nod
 
 // Dial implements node.Env.
 func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	return l.DialAs(l.opts.Credentials, addr, role, h)
+}
+
+// DialAs is Dial with other credentials than the loop's.
+func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h node.Handler) node.Conn {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	c := l.newConn()
 	c.handler, c.abort = h, cancel
@@ -77,7 +83,7 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 		var k *link
 		socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		if err == nil {
-			k, err = l.shakeHands(ctx, socket, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
+			k, err = l.shakeHands(ctx, socket, creds, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
 		}
 		if err != nil {
 			l.Post(func() { c.fail(fmt.Errorf("connecting to the %s at %s: %w", role, addr, err)) })

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
 )
@@ -27,9 +28,10 @@ type link struct {
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, want node.Role, datagrams bool) (*link, error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, datagrams bool) (*link, error) {
 	defer func() { _ = socket.Close() }()
-	end := handshake.End{Self: l.Self(), Credentials: l.opts.Credentials, AlwaysTLS: l.opts.AlwaysTLS, Datagrams: datagrams}
+	// A token is shown only under TLS, and a tenant's counts on loopback too.
+	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token()), Datagrams: datagrams}
 	if l.interceptor != nil {
 		end.Admit = l.interceptor.Admit
 	}

@@ -100,7 +100,7 @@ func changeTenant(d *draft, e *TenantEdit, list config.Tenants, t *config.Tenant
 	case !sha256Form.MatchString(e.TokenHash):
 		return errors.New("a token's hash is its SHA-256, in 64 lower-case hex digits")
 	}
-	t.Issue(e.TokenHash)
+	t.IssueSecretly(e.TokenHash)
 	if slices.ContainsFunc(list, func(o config.Tenant) bool {
 		return o.Name != t.Name && (o.TokenHash == t.TokenHash || o.Sender() == t.Sender())
 	}) {

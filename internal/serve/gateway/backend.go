@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 )
@@ -27,6 +28,8 @@ type State struct {
 	Routes    *config.Routes          // nil unless the configuration lists its models
 	// Tenants is nil if the backend knows nothing of tenants, or has no configuration yet.
 	Tenants *config.Tenants
+	// Sleep is what other nodes' clocks have shown of this host's.
+	Sleep node.Sleep
 
 	known []wire.Model // see remember
 	// byName has each listed model's part of the state. Such a part has listed set, and key too unless it is the default model.
@@ -42,6 +45,8 @@ type Job struct {
 	// Shed, unless it is nil, is why the query must be refused. It may then have no rows. The backend ends it as
 	// overloaded once it has won the ID. One that can't win IDs ends it as unavailable.
 	Shed []byte
+	// Token, unless it is empty, is a tenant's that the gateway can't check. The query must be sent as that tenant's.
+	Token string
 
 	forwarder *forwarder
 	collector collector
@@ -54,14 +59,21 @@ type Job struct {
 	backlog *backlog      // that it counts in, if any
 	work    time.Duration // that it counts for
 
-	rank    int  // see rankOf
-	yielded bool // it is shed for its rank
+	modelKey string // see State.key
+	rank     int    // see rankOf
+	yielded  bool   // it is shed for its rank
 
-	arrived  time.Time     // at this host
-	lag      time.Duration // its part of the scheduling lag, when it reached the loop
-	decoding time.Duration // that it spent away from its front, if it was large
-	trip     trip          // to its client and back
-	result   route.Result
+	began     time.Time     // the earliest that its first byte can have reached this host
+	arrived   time.Time     // when its last did
+	unseen    time.Duration // that it may have waited before it began
+	cut       bool          // it did wait, behind a partition
+	checks    *checks       // of its ID, if it was slow to arrive
+	standsFor time.Duration // for which its ID is still held as it leaves the backend's loop
+	denied    bool          // its Token is no good
+	lag       time.Duration // its part of the scheduling lag, when it reached the loop
+	decoding  time.Duration // that it spent away from its front, if it was large
+	trip      trip          // to its client and back
+	result    route.Result
 }
 
 // collector takes jobs that have ended, on the backend's loop.
@@ -81,9 +93,18 @@ func (j *Job) End(r *route.Result) {
 }
 
 func (j *Job) keep(r *route.Result) {
+	if r.Outcome == wire.Predicted && !j.request.meter.cover(len(r.Body)) {
+		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeNoRoomForAnswer))
+	}
 	j.result = *r
 	j.result.Body = append(borrowFor(&j.buffer, len(r.Body)), r.Body...)
 }
 
 // Refuse ends the job with an outcome that no dispatcher gave.
 func (j *Job) Refuse(o wire.Outcome, cause []byte) { j.End(new(route.LocalResult(0, o, cause))) }
+
+// Deny ends a job whose token the cluster has refused.
+func (j *Job) Deny(cause []byte) {
+	j.denied = true
+	j.Refuse(wire.Invalid, cause)
+}

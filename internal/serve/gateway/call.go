@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"time"
 
 	"larkspur/internal/base/httploop"
@@ -18,7 +19,7 @@ const (
 	// windowBytes is what a client may send before any of it is read: 32 MB a second at a round trip of 8 ms. A unary
 	// call is read at once, but a streaming call's window can stay full.
 	windowBytes = 256 << 10
-	// maxStreamBytes, enough for 700 streams, keeps a quarter of the budget for unary calls and probes.
+	// maxStreamBytes, enough for 700 streams of all senders, keeps a quarter of the budget for unary calls and probes.
 	maxStreamBytes = MaxCallBytes * 3 / 4
 )
 
@@ -26,27 +27,33 @@ const (
 type call struct {
 	exchange *httploop.Exchange
 	conn     *conn
-	tenant   *tenant
+	identity
+	payer    *tenant    // that its bytes count for, if any
 	parent   wire.Trace // as the caller gave it
 	until    time.Time  // the call's own deadline, if it has one
 	bytes    int64      // that it counts for
+	lodged   bool       // among strangers' calls
 	arriving *Job       // whose body is on its way, if any
 }
 
 // Request implements httploop.Handler.
 func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
-	g, base := c.front.g, call{exchange: x, conn: c}
-	if !c.http1.Load() { // which has one request at a time, so that MaxRESTConns bounds them
-		base.bytes = callBytes
-		for _, f := range x.Fields() {
-			base.bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value))
+	g, base, authorization, bytes := c.front.g, &call{exchange: x, conn: c}, "", int64(callBytes)
+	for _, f := range x.Fields() {
+		if bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value)); f.Name == "authorization" && (authorization == "" || c.listener == g.grpc) {
+			authorization = strings.TrimPrefix(authorization+","+f.Value, ",")
 		}
-		if g.calls.Add(base.bytes) > MaxCallBytes {
-			g.calls.Add(-base.bytes)
+	}
+	if base.identity = g.identify(c, authorization); base.denied == nil {
+		c.know(base.tenant)
+	}
+	if !c.http1.Load() { // which has one request at a time, so that MaxRESTConns bounds them
+		if (base.denied == nil && !base.chargeTo(base.tenant, bytes)) || (base.denied != nil && !c.front.lodge(base)) {
 			g.refusals[wire.Unavailable].Add(1)
 			x.Refuse()
 			return nil
 		}
+		base.bytes = bytes
 	}
 	if c.listener == g.grpc {
 		return g.openGRPC(base)
@@ -54,26 +61,53 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 	return g.openREST(base)
 }
 
-// charge counts the call as the tenant's, with that many more bytes, unless all calls would then have more than the limit.
-func (c *call) charge(t *tenant, more, limit int64) *failure {
-	g := c.conn.front.g
-	switch total := g.calls.Load(); {
-	case !t.fits(&t.calls, total-c.bytes, limit):
-		t.refused.Add(1)
-		return g.refused(unavailable.because("this server has too many calls open, and this tenant has its share of them"))
-	case total+more > limit:
-		return g.refused(unavailable.because("this server has too many calls open"))
+// authorize returns why the call isn't served, if it needs a token.
+func (c *call) authorize() *failure {
+	if c.denied != nil || c.tenant.Name == "" {
+		return c.denied
 	}
-	c.tenant, c.bytes = t, c.bytes+more
-	g.calls.Add(more)
-	t.calls.Add(c.bytes)
+	return c.conn.bind(c.tenant)
+}
+
+// chargeTo counts that many bytes as the tenant's, if there is room.
+func (c *call) chargeTo(t *tenant, bytes int64) bool {
+	if !(account{t, c.conn.sender}).fits(callsBytes, bytes, c.conn.front.g.calls.Load(), MaxCallBytes) {
+		t.refused.Add(1)
+		return false
+	}
+	c.payer = t
+	c.count(bytes)
+	return true
+}
+
+// grow counts more bytes for a call that has been charged, unless calls would then have more than the limit.
+func (c *call) grow(more, limit int64) *failure {
+	if g := c.conn.front.g; !(account{c.payer, c.conn.sender}).fits(callsBytes, more, g.calls.Load(), limit) {
+		c.payer.refused.Add(1)
+		return g.refused(unavailable.because("this server has too many calls open, and this caller has its share of them"))
+	}
+	c.resize(more)
 	return nil
+}
+
+// resize is grow whether or not there is room, or by less than nothing.
+func (c *call) resize(more int64) {
+	c.bytes += more
+	c.count(more)
+}
+
+func (c *call) count(bytes int64) {
+	if c.payer != nil {
+		c.conn.front.g.calls.Add(bytes)
+		account{c.payer, c.conn.sender}.add(callsBytes, bytes)
+	}
 }
 
 // dropArriving gives up the job whose body is on its way.
 func (c *call) dropArriving() {
 	if c.arriving != nil {
 		c.arriving.request.meter.release()
+		c.conn.front.g.unread.Add(-1)
 		c.arriving = nil
 	}
 }
@@ -81,11 +115,10 @@ func (c *call) dropArriving() {
 // Done implements httploop.Receiver, with the methods below. A job that has been submitted runs its course.
 func (c *call) Done() {
 	c.dropArriving()
-	if c.bytes > 0 {
-		c.conn.front.g.calls.Add(-c.bytes)
-		if c.tenant != nil {
-			c.tenant.calls.Add(-c.bytes)
-		}
+	c.count(-c.bytes)
+	if c.payer = nil; c.lodged {
+		c.conn.front.strange--
+		c.conn.front.forget(c)
 	}
 }
 

@@ -23,17 +23,16 @@ const acceptAgainAfter = 100 * time.Millisecond
 type conn struct {
 	socket         net.Conn // until its front has taken it over
 	listener       *listener
-	sender         uint32                 // see senderOf
+	sender         *sender
 	tenant         atomic.Pointer[tenant] // that it counts for, if any
+	known          atomic.Bool            // its client may be served; see strangers.go
 	born, accepted time.Time
-	heard          atomic.Int64 // its age in nanoseconds when bytes last came
-	longestSilence atomic.Int64 // in nanoseconds; on HTTP/1.1, of those that may have held up the next request
-	silenceEnded   atomic.Int64 // its age when that one did
 	http1          atomic.Bool
-	heldUntil      atomic.Int64 // the age until which an HTTP/1.1 request may be one that a partition held up
+	heldUntil      atomic.Int64 // the age until which a request may be one that a partition held up
+	silent         atomic.Bool  // a ping has waited for too long
 	retiring       atomic.Bool
-	open           atomic.Int32 // accepted queries without an answer
-	used           atomic.Int64 // nanoseconds from epoch to its last answer, or to when it was accepted
+	open           atomic.Int32 // queries that have all arrived, and whose answers haven't left
+	used           atomic.Int64 // nanoseconds from epoch to when its last answer left, or to when it was accepted
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
@@ -43,6 +42,10 @@ type conn struct {
 	front  *front
 	served *httploop.Conn
 	trips  delay.Path
+	owner  *tenant // of its latest request that was let in
+	// Its age when bytes last came, and the longest silence of those that may have held up its next request.
+	heard, silence, silenceEnded time.Duration
+	vouched                      time.Duration // the longest that a partition can last without TCP's noticing
 }
 
 // accept gives each new connection to the next front, until the listener is closed.
@@ -66,20 +69,22 @@ func (g *Gateway) accept(l *listener) {
 // adopt runs off the front's loop, since it may have to wait for a TLS handshake.
 func (f *front) adopt(c *conn) {
 	c.loop.Store(f.loop)
+	sender := senderOf(c.socket)
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
 	control(socket, func(fd int) { // these fail only once the socket is closed
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(pingTimeout.Milliseconds()))
 	})
-	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: !isGRPC, Idle: pingAfter, Interval: pingAfter})
+	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: keepAliveAfter})
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1.Store(!isGRPC && alpn != "h2")
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
-		switch {
-		case c.hungUp.Load() || f.g.draining.Load():
+		c.sender = f.g.senders.join(sender)
+		f.g.served.Add(1)
+		if c.served.SetStranger(!c.known.Load()); c.hungUp.Load() || f.g.draining.Load() {
 			c.served.Close()
-		case c.http1.Load():
+		} else {
 			c.watchSilence()
 		}
 		return c.served
@@ -95,20 +100,25 @@ func (f *front) adopt(c *conn) {
 // close may be called from any goroutine.
 func (c *conn) close() {
 	c.listener.remove(c)
-	c.hangUp()
+	c.hangUp((*httploop.Conn).Close)
 }
 
-func (c *conn) hangUp() {
+// hangUp has its front end it that way.
+func (c *conn) hangUp(end func(*httploop.Conn)) {
 	c.hungUp.Store(true)
 	_ = c.socket.Close() // it fails if the front has the socket by now
 	if loop := c.loop.Load(); loop != nil {
 		loop.Post(func() {
 			if c.served != nil {
-				c.served.Close()
+				end(c.served)
 			}
 		})
 	}
 }
 
 // Closed implements httploop.Handler.
-func (c *conn) Closed() { c.listener.remove(c) }
+func (c *conn) Closed() {
+	c.listener.remove(c)
+	c.front.g.senders.leave(c.sender)
+	c.front.g.served.Add(-1)
+}

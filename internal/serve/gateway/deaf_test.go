@@ -26,6 +26,7 @@ func liveBytes() int64 {
 // A stock client sends for as long as it can, and reads nothing.
 func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	const products, most = 2000, 48 << 20
+	const underWay = 256<<10/products + 1 // queries that the window has room for
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
 	// A fixed window keeps the client's own buffers out of the count.
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
@@ -49,7 +50,7 @@ func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 
 	tiny.Eventually(t, "unread answers count as open", func() bool { open, _ := d.Gateway.Load(); return open >= 1024 })
 	time.Sleep(3 * time.Second)
-	if open, _ := d.Gateway.Load(); open != 1024 || liveBytes()-before > most {
+	if open, _ := d.Gateway.Load(); open < 1024 || open > 1024+underWay || liveBytes()-before > most {
 		t.Errorf("%d queries are open, and memory has grown by %d MiB", open, (liveBytes()-before)>>20)
 	}
 	expect(t, d, inferPath, body("", 0), 200, scores)

@@ -5,11 +5,14 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 )
 
 var (
 	causeSpoiled   = []byte("the request may have waited out a partition or a pause, and its connection is about to close")
+	causeCut       = []byte("the request may have waited out a partition")
+	causeTooOld    = []byte("the request has taken too long to arrive and be read, so its ID may have been answered and forgotten")
 	causeYielded   = []byte("queries of a higher priority need the room")
 	causeJustWoken = []byte("this server has just woken from a pause")
 )
@@ -22,13 +25,11 @@ type forwarder struct {
 	looks      node.Timer
 	stalls     stalls
 	shedder    shedder
-	priorities priorities // of all callers, where there are no tenants
-	// sinceEpoch converts the loop's clock to the time since epoch.
-	sinceEpoch time.Duration
+	priorities rankings // of all callers, where there are no tenants
 }
 
 func newForwarder(env node.Env, b Backend, publish func(State), conns func() []*conn) *forwarder {
-	f := &forwarder{env: env, backend: b, publish: publish, sinceEpoch: time.Since(epoch) - env.Now()}
+	f := &forwarder{env: env, backend: b, publish: publish}
 	f.stalls = stalls{env: env, conns: conns, looked: env.Now()}
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
@@ -44,7 +45,7 @@ func (f *forwarder) look() {
 	f.stalls.notice()
 	f.stalls.sweep()
 	s := f.backend.State()
-	if f.stalls.wary() {
+	if f.stalls.noticeSleep(s.Sleep.Last()); f.stalls.wary() {
 		s.Accepting, s.Ready = false, false
 	}
 	f.shedder.deadline = s.Deadline
@@ -56,24 +57,35 @@ func (f *forwarder) look() {
 func (f *forwarder) start(j *Job, age time.Duration) {
 	f.stalls.notice()
 	q, now := &j.Query, f.stalls.looked
+	if c := j.checks; c != nil && c.asking { // its own check would make it a duplicate
+		c.then = func() { f.start(j, age+f.env.Now()-now) }
+		return
+	}
 	f.shedder.review(now)
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.shedder.margin(q.Deadline), q.Deadline)
+	q.Sent = now - age - max(j.arrived.Sub(j.began), 0)
+	if c := j.checks; c != nil && c.key == q.Key && c.freeAt > q.Sent-j.unseen {
+		q.Sent, j.unseen = c.freeAt, 0
+	}
 	switch {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
-	case q.Generated && !j.conn.retiring.Load() && !f.stalls.wary(): // it has no other attempt, so its age doesn't matter
+	case q.Generated && !j.cut && !j.conn.retiring.Load() && !f.stalls.wary(): // it has no other attempt, so its age doesn't matter
 		f.accept(j)
 	case f.stalls.spoiled(j.conn):
 		j.turnAway(wire.Unavailable, causeSpoiled)
 	case f.stalls.wary():
 		j.turnAway(wire.Unavailable, causeJustWoken)
+	case j.cut:
+		j.turnAway(wire.Unavailable, causeCut)
+	case now-q.Sent+j.unseen > registrar.MaxAge:
+		j.turnAway(wire.Unavailable, causeTooOld)
 	default:
 		f.accept(j)
 	}
 }
 
 func (f *forwarder) accept(j *Job) {
-	j.conn.open.Add(1)
 	if p, now := f.prioritiesOf(j), f.stalls.looked; j.Shed != nil {
 		j.rank = p.highest(now) // its own is unknown
 	} else if share := p.yieldShare(now, j.rank); share > 0 && f.env.Rand().Float64() < share {
@@ -84,12 +96,12 @@ func (f *forwarder) accept(j *Job) {
 
 func (f *forwarder) prioritiesOf(j *Job) *priorities {
 	if t := j.tenant; t != nil && t.Name != "" {
-		return &t.priorities
+		return t.priorities.of(j.modelKey)
 	}
-	return &f.priorities
+	return f.priorities.of(j.modelKey)
 }
 
-// turnAway ends a job that isn't accepted. It doesn't count as use, which would keep a spoiled connection open.
+// turnAway ends a job that isn't accepted.
 func (j *Job) turnAway(o wire.Outcome, cause []byte) {
 	j.leave()
 	j.result = route.LocalResult(0, o, cause)
@@ -99,9 +111,9 @@ func (j *Job) turnAway(o wire.Outcome, cause []byte) {
 // finish hands an accepted job back to its front.
 func (f *forwarder) finish(j *Job) {
 	j.leave()
-	j.conn.answered = f.env.Now()
-	j.conn.used.Store(int64(j.conn.answered + f.sinceEpoch))
-	j.conn.open.Add(-1)
+	if j.conn.answered = f.env.Now(); j.standsFor == 0 { // a router has just made sure of it, and doesn't say for how long
+		j.standsFor = max(j.Query.Sent+registrar.Window-j.conn.answered, longestStall)
+	}
 	switch p := f.prioritiesOf(j); {
 	case j.result.Outcome == wire.Predicted:
 		p.answered(j.rank)

@@ -204,37 +204,50 @@ func TestARequestMayHaveWaitedAsLongAsItsConnectionWasSilent(t *testing.T) {
 		name  string
 		http1 bool
 		heard []time.Duration // the connection's ages; the last is now
+		ping  time.Duration   // the longest that one has waited
 		want  time.Duration
 	}{
-		{"only pings", false, []time.Duration{1000 * ms, 2000 * ms}, 1000 * ms},
-		{"a backlog may drain for long", false, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 1500 * ms},
-		{"HTTP/1.1 just after a silence", true, []time.Duration{1500 * ms, 1501 * ms}, 1500 * ms},
-		{"HTTP/1.1 has no backlog", true, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, readWithin},
-		{"keep-alive vouches for an idle one", true, []time.Duration{time.Minute}, maxSilence},
+		{"only pings", false, []time.Duration{1000 * ms, 2000 * ms}, 0, 1000 * ms},
+		{"a backlog may drain for long", false, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 1200 * ms, 1500 * ms},
+		{"HTTP/1.1 just after a silence", true, []time.Duration{1200 * ms, 1201 * ms}, 0, 1200 * ms},
+		{"HTTP/1.1 has no backlog", true, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 0, 900 * ms},
+		{"keep-alive vouches for an idle one", true, []time.Duration{time.Minute}, 0, keepAliveWithin},
 	} {
-		conn := &conn{born: time.Now().Add(-c.heard[len(c.heard)-1])}
+		conn := &conn{vouched: keepAliveWithin}
 		conn.http1.Store(c.http1)
 		for _, age := range c.heard {
 			conn.hear(age)
 		}
-		if got := (&stalls{longest: [2]time.Duration{0, longestStall}}).unseen(conn) - longestStall; got < c.want || got > c.want+conn.silence() {
+		if got := conn.unseen(c.ping); got != c.want {
 			t.Errorf("%s: %v, want %v", c.name, got, c.want)
 		}
 	}
 }
 
-func TestAnHTTP1RequestMayAlsoHaveWaitedOutARecentStall(t *testing.T) {
-	const stall = 300 * time.Millisecond
+func TestAnIDIsJudgedByItsFirstByteAndByNoMargin(t *testing.T) {
+	const ms = time.Millisecond
 	w, n, f := beforeARefuser(t, nil, func(State) {})
-	idle := &conn{}
-	idle.http1.Store(true)
-	n.Pause()
-	w.RunFor(stall)
-	n.Resume()
-	if w.RunFor(readWithin); f.stalls.unseen(idle) < maxSilence+stall {
-		t.Errorf("just after a stall: %v", f.stalls.unseen(idle))
-	}
-	if w.RunFor(2 * readWithin); f.stalls.unseen(idle) > maxSilence+2*lookEvery {
-		t.Errorf("long after it: %v", f.stalls.unseen(idle))
+	w.RunFor(registrar.Keep)
+	for i, c := range []struct {
+		age, arriving, unseen time.Duration
+		shedding              float64
+		want                  wire.Outcome
+	}{
+		{1500 * ms, 0, 1300 * ms, 0, wire.Overloaded}, // a slow decode
+		{0, 0, 0, 0.5, wire.Overloaded},               // a margin of a sixth of the deadline
+		{0, 3100 * ms, 0, 0, wire.Unavailable},
+		{1000 * ms, 1000 * ms, 1100 * ms, 0, wire.Unavailable},
+	} {
+		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, time.Minute)
+		j := newJob(q, &conn{})
+		j.began, j.unseen = time.Now(), c.unseen
+		j.arrived = j.began.Add(c.arriving)
+		n.Post(func() {
+			f.shedder.level = c.shedding
+			f.start(j.Job, c.age)
+		})
+		if w.RunFor(time.Second); len(j.answer) == 0 || j.result.Outcome != c.want {
+			t.Errorf("%+v: it ended %v: %s", c, j.result.Outcome, j.result.Body)
+		}
 	}
 }

@@ -30,7 +30,10 @@ type front struct {
 	g       *Gateway
 	loop    *netloop.Loop
 	server  *httploop.Server
-	streams map[*streamCall]struct{}
+	streams map[interface{ drain() }]struct{} // the calls that wouldn't end by themselves
+
+	lodgers []*call // strangers' calls, oldest first
+	strange int     // those, and the ones that have made way and are yet to end
 
 	read []*Job // in this turn, for the backend
 
@@ -58,7 +61,7 @@ func (g *Gateway) newFronts() error {
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		f := &front{g: g, loop: loop, streams: map[*streamCall]struct{}{}, header: http.Header{}}
+		f := &front{g: g, loop: loop, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		loop.EachTurn(f.handOver)
 		f.server = httploop.New(loop, httploop.Limits{
 			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout, Idle: idleTimeout,
@@ -66,7 +69,7 @@ func (g *Gateway) newFronts() error {
 		})
 		g.fronts = append(g.fronts, f)
 	}
-	g.decoders = make(chan struct{}, len(g.fronts))
+	g.decoders, g.encoders = make(chan struct{}, len(g.fronts)), make(chan struct{}, min(len(g.fronts), maxEncoders))
 	return nil
 }
 
@@ -99,7 +102,7 @@ func (f *front) drain() {
 	f.loop.Post(func() {
 		f.server.Drain()
 		for s := range f.streams {
-			s.stop(endStream("this server is stopping").status())
+			s.drain()
 		}
 	})
 }
@@ -112,13 +115,15 @@ func (f *front) close() {
 
 // submit has a job answered, once the backend has ended it. One that has failed already is answered at once.
 func (f *front) submit(j *Job) {
-	if j.request.failure != nil {
+	if f.g.unread.Add(-1); j.request.failure != nil {
 		f.g.startSpan(j)
 		j.request.caller.answer(j)
 		return
 	}
+	s := f.g.state.Load()
+	j.modelKey = s.of(j.request.model).key
 	if j.sign(); j.Shed == nil {
-		f.g.forwarder.shedder.backlog.join(j, f.g.state.Load().Deadline)
+		f.g.forwarder.shedder.backlog.join(j, s.Deadline)
 	}
 	f.g.startSpan(j)
 	f.read = append(f.read, j)
@@ -161,6 +166,7 @@ func (f *front) handBack() {
 	f.loop.Post(func() {
 		f.g.forwarder.shedder.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		for _, j := range jobs {
+			j.review(at, time.Now())
 			j.request.caller.answer(j)
 		}
 	})

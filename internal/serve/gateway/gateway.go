@@ -24,7 +24,7 @@ import (
 // Limits of one gateway. Those of one query are in package wire.
 const (
 	MaxBodyBytes = 32 << 20
-	// MaxHeldBytes bounds the bodies of all open queries together, with what they take once decoded.
+	// MaxHeldBytes bounds the bodies of all open queries together, with what they take once decoded, and their answers.
 	MaxHeldBytes = 256 << 20
 	// MaxCallBytes bounds what calls take beside their bodies. It has room for MaxOpen unary ones.
 	MaxCallBytes = 256 << 20
@@ -32,10 +32,10 @@ const (
 	// MaxConns is for gRPC. HTTP/1.1 takes a connection for each open query, about 2,500 at a dispatcher's rating, and each
 	// caller's pool is as large as its own peak.
 	MaxConns, MaxRESTConns = 4096, 8192
-	// maxPerConn is the most open queries on one HTTP/2 connection or one stream.
+	// maxPerConn is the most open calls on one HTTP/2 connection. A stream with as many open queries has its sender wait.
 	maxPerConn = 1024
 
-	// transferTimeout is how long a request may take to arrive, or a response to leave.
+	// transferTimeout is how long a request may take to arrive, or a response may make no progress.
 	transferTimeout = 10 * time.Second
 	idleTimeout     = 2 * time.Minute
 )
@@ -55,7 +55,7 @@ type Hooks struct {
 	// Tracer records a span for each sampled query. Without one, a caller's trace is only passed on.
 	Tracer *tracing.Tracer
 	// Explain tells what became of the query with that key.
-	Explain func(key uint64) any
+	Explain func(key uint64) []config.Explanation
 	// Refused is told of queries that the gateway ended, and that no dispatcher has counted with that outcome.
 	Refused func(outcome wire.Outcome, queries uint64)
 	// TenantRefused is told whose they were, by wire.Query.Sender, if they were refused for want of room.
@@ -81,6 +81,7 @@ type Gateway struct {
 	rest, grpc *listener // nil if turned off
 	fronts     []*front
 	decoders   chan struct{} // holds one for each large body that is being decoded
+	encoders   chan struct{} // and for each large answer that is being encoded
 	running    sync.Once     // the fronts are started, or never will be
 
 	env       node.Env
@@ -92,12 +93,15 @@ type Gateway struct {
 
 	state           atomic.Pointer[State]
 	tenants         tenants
+	senders         senders
 	probes          probes
 	statistics      statistics  // of the default model
 	otherStatistics sync.Map    // *statistics, by name
 	leaving         atomic.Bool // set by Stop
 	draining        atomic.Bool // it takes no more queries
 	open, held      atomic.Int64
+	unread          atomic.Int64                 // queries that are arriving, or being decoded
+	served          atomic.Int64                 // connections that the fronts have
 	calls           atomic.Int64                 // bytes
 	refusals        [wire.Outcomes]atomic.Uint64 // since the last report
 }
@@ -106,6 +110,7 @@ type Gateway struct {
 func Listen(o Options) (_ *Gateway, err error) {
 	g := &Gateway{opts: o, health: health.NewServer()}
 	g.statistics.versions = map[string]*counts{}
+	g.senders.byID = map[uint32]*sender{}
 	g.publish(State{})
 	if g.rest, err = listen(o.Credentials, o.HTTP, MaxRESTConns, "h2", "http/1.1"); err != nil {
 		err = fmt.Errorf("REST gateway: %w", err)
@@ -159,9 +164,13 @@ func (g *Gateway) Accepting() bool {
 
 // Stop turns not ready, and gives balancers time to notice. Then it takes no more queries, answers those that are open,
 // and calls done on the loop. Call it once, on the loop.
-func (g *Gateway) Stop(done func()) {
+func (g *Gateway) Stop(done func()) { g.StopWith(func(done func()) { done() }, done) }
+
+// StopWith is Stop that also stops the dispatcher beside it. That begins as soon as the backend has the gateway's last query,
+// and not once it is answered: meanwhile the dispatcher would go on taking others' queries.
+func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	if g.env == nil {
-		done()
+		stopDispatcher(done)
 		return
 	}
 	g.leaving.Store(true)
@@ -175,8 +184,12 @@ func (g *Gateway) Stop(done func()) {
 		for _, f := range g.fronts {
 			f.drain()
 		}
-		g.awaitIdle()
+		awaitZero(&g.unread)
+		stopped := make(chan struct{})
+		g.env.Post(func() { stopDispatcher(func() { close(stopped) }) })
+		awaitZero(&g.served) // each closes once its client can have read its last answer
 		g.Close()
+		<-stopped
 		g.env.Post(func() {
 			g.forwarder.close()
 			done()
@@ -184,13 +197,9 @@ func (g *Gateway) Stop(done func()) {
 	}()
 }
 
-// awaitIdle returns once every connection has closed, or no query has been open for a whole second. An idle stream, such
-// as a health watch, would keep its connection for ever.
-func (g *Gateway) awaitIdle() {
-	for busy := time.Now(); len(g.conns()) > 0 && time.Since(busy) < time.Second; time.Sleep(reviewEvery) {
-		if g.open.Load() > 0 {
-			busy = time.Now()
-		}
+func awaitZero(n *atomic.Int64) {
+	for n.Load() > 0 {
+		time.Sleep(reviewEvery)
 	}
 }
 

@@ -35,18 +35,19 @@ var (
 
 // grpcCall is what all gRPC calls share.
 type grpcCall struct {
-	call
+	*call
 	encoding string // of the messages that are flagged as compressed
 
 	prefix   [prefixBytes]byte
-	prefixed int   // bytes of the prefix that have come
-	left     int64 // bytes of the message that haven't
-	begun    bool  // the answer has
+	prefixed int           // bytes of the prefix that have come
+	began    time.Duration // the earliest that the first of them can have, on the front's clock
+	left     int64         // bytes of the message that haven't
+	begun    bool          // the answer has
 }
 
 // messages takes a call's messages in pieces.
 type messages interface {
-	// takes reports whether more bytes are wanted now.
+	// takes reports whether more bytes are wanted.
 	takes() bool
 	begin(size int64)
 	piece([]byte)
@@ -55,25 +56,26 @@ type messages interface {
 
 // grpcRequest is the headers that a call is served by.
 type grpcRequest struct {
-	method, path, contentType, timeout, authorization string
-	traceparent                                       []string
+	method, path, contentType, timeout string
+	traceparent                        []string
 }
 
-func (g *Gateway) openGRPC(base call) httploop.Receiver {
+func (g *Gateway) openGRPC(base *call) httploop.Receiver {
 	c := grpcCall{call: base}
 	r := c.readHeaders()
 	if r.method != http.MethodPost || !strings.HasPrefix(r.contentType, "application/grpc") {
 		c.exchange.Respond(http.StatusUnsupportedMediaType, nil, []byte("This port speaks only gRPC.\n"))
-		return new(c)
+		return base
 	}
 	m := g.services.methods[r.path]
 	if err := c.admit(&r, m); err != nil {
 		c.finish(err)
-		return new(c)
+		return base
 	}
 	switch r.path {
 	case pb.GRPCInferenceService_ModelInfer_FullMethodName:
-		return &unaryCall{inferCall: inferCall{grpcCall: c}}
+		c.noteBeginning() // the call is the query
+		return &unaryCall{inferCall: inferCall{grpcCall: c}, opened: c.began}
 	case pb.GRPCInferenceService_ModelStreamInfer_FullMethodName:
 		return newStreamCall(c)
 	}
@@ -93,8 +95,6 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 			r.timeout = f.Value
 		case "grpc-encoding":
 			c.encoding = f.Value
-		case "authorization":
-			r.authorization = strings.TrimPrefix(r.authorization+","+f.Value, ",")
 		case tracing.Header:
 			r.traceparent = append(r.traceparent, f.Value)
 		}
@@ -105,7 +105,7 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 // admit runs before any of a call's body is read. The method is nil if there is none with that name.
 func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	g := c.conn.front.g
-	t, f := g.authorizeCall(c.conn, r)
+	f := c.authorizeCall(r)
 	timeout, timely := parseTimeout(r.timeout)
 	switch {
 	case f != nil:
@@ -116,7 +116,7 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 		return status.Errorf(codes.Unimplemented, "the compression is %.32q; use gzip, deflate or none", c.encoding)
 	case !timely:
 		return status.Errorf(codes.Internal, "grpc-timeout can't be %.32q", r.timeout)
-	case r.path == pb.GRPCInferenceService_ModelInfer_FullMethodName && g.turnsAway(t):
+	case r.path == pb.GRPCInferenceService_ModelInfer_FullMethodName && g.turnsAway(c.tenant):
 		g.refusals[wire.Unavailable].Add(1)
 		return errTurnedAway
 	}
@@ -125,23 +125,22 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	}
 	if m.stream != nil && m.stream.ClientStreams {
 		c.exchange.Expect(false) // it may be idle for as long as it likes
-		return c.charge(t, windowBytes, maxStreamBytes).status()
+		return c.grow(windowBytes, maxStreamBytes).status()
 	}
-	return c.charge(t, 0, MaxCallBytes).status()
+	return nil
 }
 
 // authorizeCall lets probes in without a token.
-func (g *Gateway) authorizeCall(c *conn, r *grpcRequest) (*tenant, *failure) {
+func (c *grpcCall) authorizeCall(r *grpcRequest) *failure {
 	switch r.path {
 	case grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_Watch_FullMethodName, grpc_health_v1.Health_List_FullMethodName,
 		pb.GRPCInferenceService_ServerLive_FullMethodName, pb.GRPCInferenceService_ServerReady_FullMethodName:
-		return &g.tenants.groups[0], nil
+		return nil
 	}
-	t, f := g.authorize(g.grpc, c, r.authorization)
 	if strings.HasSuffix(r.path, "Infer") {
-		return t, g.refused(f)
+		return c.conn.front.g.refused(c.authorize())
 	}
-	return t, f
+	return c.authorize()
 }
 
 // parseTimeout reads a grpc-timeout, which is up to eight digits and a unit. It may be empty. One of over a year is cut to that.
@@ -159,9 +158,14 @@ func parseTimeout(text string) (_ time.Duration, ok bool) {
 	return min(time.Duration(n), year/units[unit]) * units[unit], true
 }
 
-// split passes on the messages in the call's next bytes, and returns those that weren't wanted.
-func (c *grpcCall) split(b []byte, to messages) (rest []byte) {
+func (c *grpcCall) noteBeginning() { c.began = c.conn.front.loop.Now() - c.exchange.Oldest() }
+
+// split passes on the messages in the call's next bytes.
+func (c *grpcCall) split(b []byte, to messages) {
 	for len(b) > 0 && !c.exchange.Answered() && to.takes() {
+		if c.prefixed == 0 {
+			c.noteBeginning()
+		}
 		if c.prefixed < prefixBytes {
 			n := copy(c.prefix[c.prefixed:], b)
 			if b, c.prefixed = b[n:], c.prefixed+n; c.prefixed < prefixBytes {
@@ -182,7 +186,6 @@ func (c *grpcCall) split(b []byte, to messages) (rest []byte) {
 			to.end()
 		}
 	}
-	return b
 }
 
 // compression returns that of the latest message, or nothing.
@@ -197,13 +200,18 @@ func (c *grpcCall) compression() string {
 func (c *grpcCall) newMessage() []byte { return append(c.conn.front.out, 0, 0, 0, 0, 0) }
 
 func (c *grpcCall) send(message []byte, w httploop.Waiter) {
+	c.frame(message)
+	c.exchange.Write(message, w)
+	c.conn.front.keep(message)
+}
+
+// frame fills in a message's prefix, and sends what must come before it.
+func (c *grpcCall) frame(message []byte) {
 	if !c.begun {
 		c.begun = true
 		c.exchange.Begin(grpcHeaders)
 	}
 	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-prefixBytes))
-	c.exchange.Write(message, w)
-	c.conn.front.keep(message)
 }
 
 // finish ends the call with a status, which is OK if err is nil.

@@ -13,11 +13,13 @@ import (
 type caller interface {
 	// decode makes the job the query that a body asks for. It may run on any goroutine.
 	decode(j *Job, body []byte) *failure
+	// firstID returns the ID that the start of a body seems to have, if any.
+	firstID(start []byte) string
 	// answer is called once for each job that has been submitted. It must have the job's Left called in the end, once.
 	answer(j *Job)
 }
 
-// request is what a job's front keeps of the request, for the answer. The backend's loop doesn't touch it.
+// request is what a job's front keeps of the request, for the answer. The backend's loop touches only its meter.
 type request struct {
 	caller  caller
 	meter   meter
@@ -27,6 +29,7 @@ type request struct {
 	binary  bool     // the scores are wanted as raw bytes
 	plain   []string // except these outputs
 	rest    bool
+	open    bool     // it counts among its connection's open queries
 	model   string   // as it named it
 	failure *failure // if set, the job never goes to the loop
 }
@@ -34,14 +37,16 @@ type request struct {
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
 var spareJobs = sync.Pool{New: func() any { return new(Job) }}
 
-// newJob admits a query whose body is about to be read. If it isn't admitted, the job has a failure.
-func (c *call) newJob(by caller) *Job {
+// newJob admits a query whose body is about to be read, and which is that old at most. If it isn't admitted, the job has a failure.
+func (c *call) newJob(by caller, oldest time.Duration) *Job {
 	j := spareJobs.Get().(*Job)
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
-	if c.conn.retiring.Load() { // the loop would turn it away, and a pause can leave thousands
+	j.Token = c.token
+	c.conn.front.g.unread.Add(1)
+	if c.conn.date(j, oldest); c.conn.retiring.Load() { // the loop would turn it away, and a pause can leave thousands
 		j.request.failure = unavailable.because(string(causeSpoiled))
 	} else {
-		j.request.meter, j.request.failure = c.conn.front.g.newMeter(c.tenant)
+		j.request.meter, j.request.failure = c.conn.front.g.newMeter(account{c.tenant, c.conn.sender})
 	}
 	return j
 }
@@ -50,6 +55,9 @@ func (c *call) newJob(by caller) *Job {
 func (f *front) take(j *Job, encoding string, age time.Duration) {
 	now, m := time.Now(), &j.request.meter
 	j.arrived, j.trip = now.Add(-age), j.conn.trip()
+	if j.request.open = j.request.failure == nil; j.request.open { // a refusal would keep a spoiled connection open
+		j.conn.open.Add(1)
+	}
 	if j.request.failure != nil {
 		j.fail(j.request.failure)
 	} else if body, small := f.smallBody(m, encoding); small {
@@ -85,15 +93,29 @@ const maxDecoderWait = 2 * time.Second
 func (g *Gateway) decodeLarge(j *Job, encoding string) {
 	select {
 	case g.decoders <- struct{}{}:
-		j.decode(j.request.meter.assemble(encoding))
+		first := j.request.meter.first
+		body, f := j.request.meter.assemble(encoding)
+		if f != nil && len(body) == 0 {
+			body = startOf(first, encoding)
+		}
+		j.decode(body, f)
 		<-g.decoders
 	case <-time.After(maxDecoderWait):
-		start := j.request.meter.first
-		if encoding != "" {
-			start = nil
-		}
-		j.decode(start, unavailable.because("too many large requests wait to be decoded"))
+		j.decode(startOf(j.request.meter.first, encoding), unavailable.because("too many large requests wait to be decoded"))
 	}
+}
+
+// startOf returns the start of a body, which has its ID, from the first bytes that came of it.
+func startOf(first []byte, encoding string) []byte {
+	if encoding == "" {
+		return first
+	}
+	source, err := inflate(bytes.NewReader(first), encoding)
+	if err != nil {
+		return nil
+	}
+	start, _ := io.ReadAll(io.LimitReader(source, firstBufferBytes)) // it is cut short, and what came before that will do
+	return start
 }
 
 // decode takes the body, or the part of it that could be read and why no more could.
@@ -115,9 +137,12 @@ func (j *Job) peekID(body []byte) {
 	}
 }
 
-// Left implements httploop.Waiter, for a job's answer. Its meter has counted more bytes than that takes.
-// It is a job's last use.
+// Left implements httploop.Waiter, for a job's answer. It is a job's last use.
 func (j *Job) Left() {
+	if j.request.open {
+		j.conn.used.Store(int64(time.Since(epoch)))
+		j.conn.open.Add(-1)
+	}
 	j.request.meter.release()
 	giveBack(&j.buffer)
 	*j = Job{}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
 )
 
@@ -21,7 +22,7 @@ var epoch = time.Now()
 
 // listener keeps to its limit. A new connection takes the place of the one that has gone longest without a query, so
 // idle ones can't lock out a client or a probe. If all have queries open, the new one is closed at once: left in the
-// backlog, it would make its client wait.
+// backlog, it would make its client wait. While strangers have over 1/strangerDivisor of the places, one of them makes way.
 type listener struct {
 	net.Listener
 	creds *auth.Credentials
@@ -30,7 +31,10 @@ type listener struct {
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
+	known int        // of those; the others are strangers
 	idle  []idleConn // at the last look, idlest first
+	// idleStrangers says that idle has only strangers.
+	idleStrangers bool
 }
 
 // listen takes the protocols to offer by ALPN.
@@ -78,7 +82,7 @@ func (l *listener) next() (*conn, error) {
 		// After a pause, the backlog is mostly clients that have given up, and new ones wait behind them.
 		now := time.Now()
 		if waited, ended := backlogged(socket); !ended || waited <= longestStall {
-			if c := (&conn{socket: socket, listener: l, sender: senderOf(socket), accepted: now, born: now.Add(-waited)}); l.add(c) {
+			if c := (&conn{socket: socket, listener: l, accepted: now, born: now.Add(-waited)}); l.add(c) {
 				return c, nil
 			}
 		}
@@ -97,9 +101,12 @@ func (l *listener) add(c *conn) bool {
 		if idlest == nil || time.Since(epoch)-time.Duration(idlest.used.Load()) < minIdle {
 			return false
 		}
-		delete(l.conns, idlest)
-		idlest.unbind()
-		go idlest.hangUp()
+		l.drop(idlest)
+		go idlest.hangUp((*httploop.Conn).End)
+	}
+	if l.tls == nil {
+		c.known.Store(true)
+		l.known++
 	}
 	c.used.Store(int64(time.Since(epoch)))
 	l.conns[c] = struct{}{}
@@ -115,14 +122,18 @@ type idleConn struct {
 // idlest returns the connection that has gone longest without a query, or nil if all have one. One look at them all serves
 // many calls, since a flood brings thousands of new connections a second. The lock is held.
 func (l *listener) idlest() *conn {
+	if crowded := len(l.conns)-l.known > l.limit/strangerDivisor; crowded != l.idleStrangers {
+		l.idle, l.idleStrangers = nil, crowded
+	}
+	eligible := func(c *conn) bool { return c.open.Load() == 0 && (!l.idleStrangers || !c.known.Load()) }
 	for ; len(l.idle) > 0; l.idle = l.idle[1:] {
 		c := l.idle[0]
-		if _, listed := l.conns[c.conn]; listed && c.open.Load() == 0 && c.used.Load() == c.since {
+		if _, listed := l.conns[c.conn]; listed && eligible(c.conn) && c.used.Load() == c.since {
 			return c.conn
 		}
 	}
 	for c := range l.conns {
-		if c.open.Load() == 0 {
+		if eligible(c) {
 			l.idle = append(l.idle, idleConn{c, c.used.Load()})
 		}
 	}
@@ -136,9 +147,17 @@ func (l *listener) idlest() *conn {
 func (l *listener) remove(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if delete(l.conns, c); len(l.conns) < l.limit/2 {
+	if l.drop(c); len(l.conns) < l.limit/2 {
 		l.idle = nil // it would keep closed connections in memory
 	}
+}
+
+// drop needs the lock.
+func (l *listener) drop(c *conn) {
+	if _, listed := l.conns[c]; listed && c.known.Load() {
+		l.known--
+	}
+	delete(l.conns, c)
 	c.unbind()
 }
 

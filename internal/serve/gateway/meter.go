@@ -22,17 +22,17 @@ const (
 )
 
 var (
-	errNoRoom   = errors.New("this server holds too many request bodies")
+	errNoRoom   = errors.New("this server holds too many requests and answers")
 	errTooLarge = fmt.Errorf("a body may have %d bytes", MaxBodyBytes)
 )
 
 // meter counts one request's memory against MaxHeldBytes, always before it is allocated: first the body as it arrives,
-// then what decoding it will take. Going by the declared length would miss chunked and compressed bodies, and let a
+// then what decoding it will take, and last its answer. Going by the declared length would miss chunked and compressed bodies, and let a
 // few clients that send only headers shut out all others.
 type meter struct {
 	gateway *Gateway
-	tenant  *tenant // nil if it was forced
-	bytes   int64
+	account
+	bytes int64
 
 	buffer *scratch    // borrowed for the body
 	first  []byte      // the body, or its first piece
@@ -41,25 +41,19 @@ type meter struct {
 }
 
 // newMeter admits a request, until the meter's release.
-func (g *Gateway) newMeter(t *tenant) (meter, *failure) {
+func (g *Gateway) newMeter(a account) (meter, *failure) {
 	var f *failure
-	if t.fits(&t.open, g.open.Load(), MaxOpen) {
+	if a.fits(openQueries, 1, g.open.Load(), MaxOpen) {
 		f = g.admit(0)
 	} else {
-		f = unavailable.because("this server has too many queries open, and this tenant has its share of them")
+		f = unavailable.because("this server has too many queries open, and this caller has its share of them")
 	}
 	if f != nil {
-		t.refused.Add(1)
+		a.tenant.refused.Add(1)
 		return meter{}, f
 	}
-	t.open.Add(1)
-	return meter{gateway: g, tenant: t}, nil
-}
-
-// forceMeter counts that many bytes whether or not there is room.
-func (g *Gateway) forceMeter(bytes int64) meter {
-	g.enter(bytes)
-	return meter{gateway: g, bytes: bytes}
+	a.add(openQueries, 1)
+	return meter{gateway: g, account: a}, nil
 }
 
 // release does nothing to a meter that is zero, or released.
@@ -67,10 +61,8 @@ func (m *meter) release() {
 	if m.dropBody(); m.gateway != nil {
 		m.gateway.leave(m.bytes)
 		m.gateway = nil
-		if t := m.tenant; t != nil {
-			t.open.Add(-1)
-			t.held.Add(-m.bytes)
-		}
+		m.account.add(openQueries, -1)
+		m.account.add(heldBytes, -m.bytes)
 	}
 }
 
@@ -82,15 +74,33 @@ func (m *meter) dropBody() {
 
 // take reports whether there was room for more bytes.
 func (m *meter) take(bytes int64) bool {
-	t := m.tenant
-	if held := m.gateway.held.Add(bytes); held > MaxHeldBytes || !t.fits(&t.held, held-1, MaxHeldBytes) {
+	if held := m.gateway.held.Add(bytes); !m.fits(heldBytes, bytes, held-bytes, MaxHeldBytes) {
 		m.gateway.held.Add(-bytes)
-		t.refused.Add(1)
+		m.tenant.refused.Add(1)
 		return false
 	}
-	t.held.Add(bytes)
+	m.account.add(heldBytes, bytes)
 	m.bytes += bytes
 	return true
+}
+
+// cover reports whether there is room for an answer of that size, in place of the request.
+func (m *meter) cover(bytes int) bool {
+	return m.gateway == nil || int64(bytes) <= m.bytes || m.take(int64(bytes)-m.bytes)
+}
+
+// spare is take for bytes that the job can do without. They never keep others out.
+func (m *meter) spare(bytes int) bool {
+	return m.gateway.held.Load() < MaxHeldBytes/4 && m.take(int64(bytes))
+}
+
+// force is cover whether or not there is room.
+func (m *meter) force(bytes int) {
+	if more := int64(bytes) - m.bytes; more > 0 && m.gateway != nil {
+		m.gateway.held.Add(more)
+		m.account.add(heldBytes, more)
+		m.bytes += more
+	}
 }
 
 // add gathers the body's next bytes.

@@ -102,6 +102,6 @@ func (j *Job) fail(f *failure) {
 		id := cmp.Or(f.id, j.request.id)
 		f.id = strings.ToValidUTF8(strings.Clone(id[:min(len(id), wire.MaxIDBytes+1)]), "")
 		j.request.meter.release()
-		j.Query, j.request = route.Query{}, request{caller: j.request.caller, failure: f}
+		j.Query, j.request = route.Query{}, request{caller: j.request.caller, open: j.request.open, failure: f}
 	}
 }

@@ -34,9 +34,12 @@ type pool struct {
 	dispatcher Dispatcher
 	router     *route.Router
 	reserver   *registrar.Reserver // nil until the first config snapshot
+	// awaitsRegistrars is until when a gateway that has never reached them isn't ready.
+	awaitsRegistrars time.Duration
 
 	repeats    registrar.Repeats
 	jobs       map[uint64]*pooled
+	checks     map[uint64]func(free bool) // by handle, like jobs
 	lastHandle uint64
 	unsent     []*pooled     // by deadline
 	turnWork   time.Duration // that this turn has sent on
@@ -51,12 +54,14 @@ type pooled struct {
 	won, got bool          // its ID, and its result
 	waiting  bool          // it is in unsent
 	vetting  bool          // it is not sent until its ID is won
+	attempt  uint32
+	hold     registrar.Hold
 }
 
 var spareEntries = sync.Pool{New: func() any { return new(pooled) }}
 
 func newPool(env node.Env, d Dispatcher) *pool {
-	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}, nextTurn: env.NewTimer(func() {})}
+	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}, checks: map[uint64]func(bool){}, nextTurn: env.NewTimer(func() {})}
 	env.EachTurn(p.sendSome)
 	if d.Accept != nil {
 		env = pipe.New(env, d.Addr, d.Accept)
@@ -80,18 +85,27 @@ func (p *pool) State() State {
 	}
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
-		p.reserver.WritesAtOnce = true
+		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+2*registrar.Keep
 	}
 	if d.SetIntake != nil {
 		d.SetIntake(p.router.Intake())
 	}
 	s := State{Accepting: p.obstacle() == nil, Features: snapshot.Catalog.Features, Models: p.router.Models(), Routes: p.router.Routes()}
-	s.Tenants = &snapshot.Tenants
-	s.Ready = s.Accepting && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
+	if s.Tenants = &snapshot.Tenants; s.Accepting {
+		p.awaitsRegistrars = 0
+	}
+	s.Sleep = *p.reserver.Sleep()
+	s.Ready = (s.Accepting || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
 	if classes := snapshot.Workload.Classes; len(classes) > 0 {
 		s.Deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
 	}
 	return s
+}
+
+// registrarsOut reports whether no dispatcher reaches the registrars. A balancer then has no better gateway to turn to, and
+// queries without an ID are still served. A new gateway first waits for them: in a new cluster they are about to vote.
+func (p *pool) registrarsOut() bool {
+	return !p.router.SeesRegistrars() && p.env.Now() >= p.awaitsRegistrars
 }
 
 // obstacle says why no query with an ID can be accepted now, or is nil.
@@ -120,7 +134,8 @@ func (p *pool) Start(job *Job) {
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
-		p.reserver.ReserveSentAfter(q.Key, p.env.Rand().Uint32(), q.Handle, q.Due+min(wait, reservationPatience), q.Due-j.forwarder.stalls.unseen(j.conn))
+		j.attempt = p.env.Rand().Uint32()
+		p.reserver.ReserveSentAfter(q.Key, j.attempt, q.Handle, q.Due+wait, q.Sent-j.unseen)
 	}
 	switch {
 	case j.Shed != nil:
@@ -131,6 +146,18 @@ func (p *pool) Start(job *Job) {
 	default:
 		p.send(j)
 	}
+}
+
+// check implements checker.
+func (p *pool) check(key uint64, sentAfter time.Duration, tell func(free bool)) {
+	if p.reserver == nil {
+		tell(false)
+		return
+	}
+	p.lastHandle = (p.lastHandle + 1) & route.MaxHandle
+	p.checks[p.lastHandle] = tell
+	p.reserver.Check(key, p.lastHandle, p.env.Now()+registrar.Patience, sentAfter)
+	p.reserver.Hurry()
 }
 
 // send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
@@ -180,10 +207,16 @@ func (p *pool) sendSome() {
 
 func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	j := p.jobs[handle]
+	if j == nil {
+		tell := p.checks[handle]
+		delete(p.checks, handle)
+		tell(v == registrar.Won)
+		return
+	}
 	p.repeats.Note(v)
 	switch v {
 	case registrar.Won:
-		if j.vetting {
+		if p.reserver.Hold(&j.hold, j.Query.Key, j.attempt, j.Query.Sent-j.unseen); j.vetting {
 			p.send(j)
 		}
 		if j.won = true; !j.got {
@@ -225,7 +258,13 @@ func (p *pool) settle(j *pooled) {
 }
 
 func (p *pool) finish(j *pooled) {
-	job := j.Job
+	job, now := j.Job, p.env.Now()
+	if j.won && !job.Query.Generated {
+		if job.standsFor = j.hold.Until() - now; !j.hold.Stands(now) {
+			job.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
+		}
+		j.hold.Release()
+	}
 	if j.Job = nil; !j.waiting {
 		spareEntries.Put(j)
 	}

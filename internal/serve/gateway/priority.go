@@ -5,7 +5,8 @@ import (
 )
 
 // Triton's "priority" parameter says whose queries to refuse first. 1 is the highest, and is also the default, so only a
-// query that asks to ever yields. Priorities compare within one tenant, or among all callers where there are no tenants.
+// query that asks to ever yields. Priorities compare within one model, since no other's machines would be freed, and
+// within one tenant, or among all callers where there are no tenants.
 //
 // A pressure from 0 to lowestRank says how many of the lowest ranks are shed, the last of them in part. Each refusal
 // raises it by yieldStep, as far as that sheds only lower ranks than the refused query's. Each answer to a rank that is
@@ -28,6 +29,19 @@ type priorities struct {
 	pressure float64
 	until    time.Duration
 	inUse    [lowestRank + 1]time.Duration // until then
+}
+
+// rankings has each model's priorities, by State.key.
+type rankings map[string]*priorities
+
+func (r *rankings) of(model string) *priorities {
+	if *r == nil {
+		*r = rankings{}
+	}
+	if (*r)[model] == nil {
+		(*r)[model] = new(priorities)
+	}
+	return (*r)[model]
 }
 
 // yieldShare notes a query of that rank, and returns the share of such queries to shed.

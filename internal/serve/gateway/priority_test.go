@@ -10,7 +10,7 @@ import (
 func (g *Gateway) NoteRefusals(n int) {
 	g.env.Post(func() {
 		for range n {
-			g.forwarder.priorities.refused(g.env.Now(), 0)
+			g.forwarder.priorities.of("").refused(g.env.Now(), 0)
 		}
 	})
 }

@@ -163,7 +163,7 @@ func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
 		for range 1000 {
 			call(pb.GRPCInferenceService_ServerLive_FullMethodName, make([]byte, 5), true)
 		}
-		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() > before+10<<20 })
+		tiny.Eventually(t, "the answers count", func() bool { return d.Gateway.CallBytes() >= min(before+10<<20, gateway.MaxCallBytes*3/4) })
 	}
 	time.Sleep(gateway.TransferTimeout / 2) // as above
 	tiny.Eventually(t, "there is room again", func() bool { return d.Gateway.CallBytes() <= gateway.MaxCallBytes/2 })

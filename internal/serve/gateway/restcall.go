@@ -17,14 +17,14 @@ var lengthField = strings.ToLower(oip.LengthHeader)
 
 // restCall is one REST request, by either version of HTTP.
 type restCall struct {
-	call
+	*call
 	// The model and the version in a query's path, and its headers.
 	model, version, encoding, jsonLength string
 
 	answered *Job // whose answer is leaving, if any
 }
 
-func (g *Gateway) openREST(base call) httploop.Receiver {
+func (g *Gateway) openREST(base *call) httploop.Receiver {
 	c := &restCall{call: base}
 	method, path := c.exchange.Field(":method"), c.exchange.Field(":path")
 	if model, version, ok := plainInferPath(path); ok && method == http.MethodPost {
@@ -56,14 +56,21 @@ func (c *restCall) Header() http.Header         { return c.conn.front.header }
 func (c *restCall) WriteHeader(code int)        { c.respond(code, nil) }
 func (c *restCall) Write(b []byte) (int, error) { return len(b), nil }
 
-// respond gives the whole answer, with the headers that have been set. It closes an HTTP/1.1 connection that is spoiled.
+// respond gives the whole answer.
 func (c *restCall) respond(code int, body []byte) {
+	c.announce(code, len(body))
+	c.exchange.Write(body, nil)
+	c.exchange.Finish(nil)
+}
+
+// announce begins the answer, with the headers that have been set. It closes an HTTP/1.1 connection that is spoiled.
+func (c *restCall) announce(code, length int) {
 	if c.conn.http1.Load() && c.conn.retiring.Load() {
 		c.conn.served.Drain()
 	}
 	header := c.Header()
 	header["X-Content-Type-Options"] = noSniff
-	c.exchange.Respond(code, header, body)
+	c.exchange.Announce(code, header, length)
 	clear(header)
 }
 
@@ -105,7 +112,7 @@ func (c *restCall) infer(model, version string) *failure {
 	if c.encoding, c.jsonLength = x.Field("content-encoding"), x.Field(lengthField); c.encoding == "identity" {
 		c.encoding = ""
 	}
-	if c.arriving = c.newJob(c); c.arriving.request.failure != nil {
+	if c.arriving = c.newJob(c, x.Oldest()); c.arriving.request.failure != nil {
 		c.BodyEnd()
 	}
 	return nil
@@ -116,6 +123,8 @@ func (c *restCall) Body(b []byte) {
 	if j := c.arriving; j != nil {
 		if j.request.failure = j.request.meter.add(b); j.request.failure != nil {
 			c.BodyEnd()
+		} else if j.request.meter.length != c.exchange.Length() || j.request.meter.rest != nil {
+			c.conn.front.checkID(j, c.encoding)
 		}
 	}
 }
@@ -159,14 +168,20 @@ func (c *restCall) answer(j *Job) {
 	case f != nil:
 		c.answered = j
 		c.fail(f)
+	case j.large():
+		c.respondLarge(j, detach(response))
+		return
 	default:
 		c.answered = j
 		body := response.Append(front.out, c.Header(), j.request.binary)
+		j.request.meter.force(len(body))
 		c.respond(http.StatusOK, body)
 		front.keep(body)
 	}
 	giveBack(&j.buffer)
 }
+
+func (c *restCall) Deaf() { c.exchange.Cancel() }
 
 func (c *restCall) Done() {
 	if c.call.Done(); c.answered != nil {

@@ -77,6 +77,7 @@ func newServiceCall(call grpcCall, m *method) *serviceCall {
 	if m.stream.ClientStreams {
 		c.inbox = make(chan []byte, windowBytes/maxOtherBytes)
 	}
+	c.conn.front.streams[c] = struct{}{}
 	go func() {
 		err := m.stream.Handler(m.server, c)
 		c.conn.front.loop.Post(func() { c.finish(err) })
@@ -147,7 +148,10 @@ func (c *serviceCall) Deaf() {
 	c.finish(unavailable.because("the answers on this stream were not read").status())
 }
 
+func (c *serviceCall) drain() { c.finish(unavailable.because("this server is stopping").status()) }
+
 func (c *serviceCall) Done() {
+	delete(c.conn.front.streams, c)
 	c.cancel()
 	c.call.Done()
 }

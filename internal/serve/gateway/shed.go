@@ -199,7 +199,7 @@ func (s *shedder) adjust(lag, span time.Duration, busy float64) {
 	refused := min(pressure-cheap, maxShedShare)
 	away := refused * cheap / turningAway
 	if s.spread != nil {
-		s.spread(min(refused+s.backlog.share, 1))
+		s.spread(min(1-(1-refused)*(1-s.backlog.share), maxShedShare)) // the backlog refuses a share of what is left
 	}
 	s.awayThreshold.Store(uint32(away * (1 << 32)))
 	s.threshold.Store(uint32(max(refused-away, 0) / (1 - away) * (1 << 32)))

@@ -26,5 +26,6 @@ func (j *Job) endSpan(f *failure) {
 			s.Fail(f.Error())
 		}
 		s.Text("id", j.request.id).EndNow()
+		j.request.span = nil
 	}
 }

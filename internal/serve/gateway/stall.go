@@ -4,36 +4,44 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
-	"larkspur/internal/serve/registrar"
 )
 
-// Stock requests carry no time, so one that waited out a partition or a pause looks new, and another attempt of it may have
-// been answered and forgotten since. No request has waited for longer than its connection has been silent, and idle
-// connections are pinged. So a connection is spoiled once it has been silent for maxSilence, or once this process has
-// stood still for longestStall. Its requests are then refused, and it is closed.
+// Stock requests carry no time, and another attempt of one that has waited may have been answered and forgotten since.
+// So each is dated by the earliest that it can have been sent: when its first byte can have reached this host, less the
+// silence of its connection before that. Only registrars that remember a whole ID window before then count for it.
+//
+// A request that waited out a partition isn't accepted at all. Idle connections are probed to find those: by TCP's
+// keep-alive, which can't see past a proxy, and on HTTP/2 by pings too. A connection is spoiled once a keep-alive has been
+// lost, a ping has waited for maxSilence, or this process has stood still for longestStall. Its requests are then refused,
+// and it is closed.
 //
 // HTTP/2 and gRPC connections stay spoiled, since their backlog can take any time to drain. HTTP/1.1 has no backlog,
-// so it is spoiled only while a held request could still come. It has no ping either, so TCP's keep-alive stands in,
-// which can't see past a proxy. And it is closed only with an answer, since a client may be reusing it at any moment.
+// so it is spoiled only while a held request could still come. And it is closed only with an answer, since a client may be
+// reusing it at any moment.
 const (
 	lookEvery    = 50 * time.Millisecond
 	longestStall = 400 * time.Millisecond
-	// maxSilence and longestStall, with reservationPatience for the reservation, fit in what registrar.Keep has over the ID window.
-	maxSilence          = 1900 * time.Millisecond
-	reservationPatience = registrar.Patience - longestStall
-	// pingAfter is the silence after which a connection is pinged. TCP allows no less.
-	pingAfter = time.Second
+	// maxSilence leaves a second of registrar.MaxAge for the request to be read.
+	maxSilence = 1900 * time.Millisecond
+	// keepAliveAfter is the silence after which TCP probes. It allows no less. The answer comes within keepAliveWithin of the
+	// silence's start, beside the round trip.
+	keepAliveAfter, keepAliveWithin = time.Second, 1300 * time.Millisecond
+	// pingAfter is the silence after which an HTTP/2 connection is pinged. The ping has left within pingWithin.
+	pingAfter, pingWithin = 200 * time.Millisecond, 300 * time.Millisecond
 	// pingTimeout is how long a client may leave a ping, or any other bytes, unacknowledged. It is grpc-go's default.
 	pingTimeout = 20 * time.Second
-	// readWithin is ample time to read a request that has reached this host.
+	// shortestCut is the least wait of a ping that counts as a partition. TCP takes 200 ms to make good one lost packet.
+	shortestCut = 300 * time.Millisecond
+	// readWithin is ample time for the requests that were held up together to arrive.
 	readWithin = time.Second
 	// afterStall is how long every request is refused after a stall, since clients bring their backlogs on new connections
-	// too. It is also how long a spoiled connection gets to write its last answer.
+	// too. It is also how long a connection's are after a cut that is too short to spoil it.
 	afterStall = 250 * time.Millisecond
 )
 
-// watchSilence watches for an HTTP/1.1 peer's host to stop answering TCP's keep-alive probes.
+// watchSilence watches for the peer's host to stop answering TCP's keep-alive probes.
 func (c *conn) watchSilence() {
 	loop := c.front.loop
 	var timer node.Timer
@@ -42,94 +50,125 @@ func (c *conn) watchSilence() {
 		if info == nil {
 			return
 		}
-		c.RoundTrip(time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond)
+		trip := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		if c.vouched = min(keepAliveWithin+trip, maxSilence); c.http1.Load() {
+			c.RoundTrip(trip)
+		}
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
-		next := maxSilence - silence
+		next := c.vouched - silence
 		if next <= 0 {
-			// TCP doubles its wait after each try, so a request may come as long after a partition as that lasted.
-			c.heldUntil.Store(int64(time.Since(c.born) + silence + readWithin))
+			c.wasCut(silence)
 			next = readWithin / 4
 		}
 		timer.Set(loop.Now() + next)
 	})
+	c.vouched = keepAliveWithin
 	timer.Set(loop.Now())
+}
+
+// wasCut notes a partition that has lasted so long. TCP doubles its wait after each try, so a request may come as long
+// after it again.
+func (c *conn) wasCut(length time.Duration) {
+	c.heldUntil.Store(max(c.heldUntil.Load(), int64(time.Since(c.born)+length+readWithin)))
+}
+
+// held reports whether a request that comes now may be one that a partition held up.
+func (c *conn) held(now time.Time) bool {
+	until := time.Duration(c.heldUntil.Load())
+	return until > 0 && now.Sub(c.born) < until
 }
 
 // Heard implements httploop.Handler. It notes how long the connection was silent.
 func (c *conn) Heard() { c.hear(time.Since(c.born)) }
 
 func (c *conn) hear(age time.Duration) {
-	silence := int64(age) - c.heard.Swap(int64(age))
-	if silence > c.longestSilence.Load() || c.http1.Load() && age-time.Duration(c.silenceEnded.Load()) > readWithin {
-		c.longestSilence.Store(silence)
-		c.silenceEnded.Store(int64(age))
+	if silence := age - c.heard; silence > c.silence || age-c.silenceEnded > readWithin {
+		c.silence, c.silenceEnded = silence, age
 	}
+	c.heard = age
 }
 
-func (c *conn) silence() time.Duration { return time.Since(c.born) - time.Duration(c.heard.Load()) }
+// unseen is the longest that a request which begins now can have waited before it reached this host. That is the silence
+// before it, unless TCP vouches for the path, and on HTTP/2 the longest that a ping has waited.
+func (c *conn) unseen(longestPing time.Duration) time.Duration {
+	if c.http1.Load() {
+		return min(c.silence, c.vouched)
+	}
+	return max(min(c.silence, c.vouched), pingWithin+longestPing)
+}
+
+// date notes when a job's request, which is that old at most, can have been sent, and whether a partition held it up.
+func (c *conn) date(j *Job, oldest time.Duration) {
+	now, pings := time.Now(), c.served.Silence()
+	j.began, j.unseen = now.Add(-min(oldest, now.Sub(c.born))), c.unseen(pings.Longest)
+	j.cut = c.held(now) || (pings.Cut >= shortestCut && c.front.loop.Now()-pings.CutEnded < afterStall)
+	if pings.Longest+pingWithin > maxSilence {
+		c.silent.Store(true)
+	}
+}
 
 // stalls notices when the loop has stood still, and closes spoiled connections.
 type stalls struct {
 	env              node.Env
 	conns            func() []*conn
 	looked, waryTill time.Duration
-	woke             time.Time // from the last stall
+	woke             time.Time     // from the last stall
+	slept            time.Duration // when the host last woke from a sleep
 	retiring         []*conn
-	// longest is the longest time between looks: since rotated, and in the readWithin or more before that.
-	longest [2]time.Duration
-	rotated time.Duration
 }
 
 func (s *stalls) notice() {
 	now := s.env.Now()
 	if now-s.looked > longestStall {
-		s.woke, s.waryTill = time.Now(), now+afterStall
-		for _, c := range s.conns() {
-			if !c.http1.Load() {
-				s.spoiled(c)
-			}
-		}
+		s.wake(now)
 	}
-	if now-s.rotated > readWithin {
-		s.longest, s.rotated = [2]time.Duration{0, s.longest[0]}, now
-	}
-	s.longest[0], s.looked = max(s.longest[0], now-s.looked), now
+	s.looked = now
 }
 
-// unseen is the longest that a request can have waited before it was read, on a connection that isn't spoiled.
-func (s *stalls) unseen(c *conn) time.Duration {
-	stall := longestStall // a stream's requests may wait that long for room, with no stall of the loop
-	if c.http1.Load() {
-		stall = min(stall, max(s.longest[0], s.longest[1]))
+// noticeSleep follows a pause in which the host's clocks stood still too. To its clients that was a partition.
+func (s *stalls) noticeSleep(woke, length time.Duration) {
+	if woke != s.slept && length > longestStall {
+		for _, c := range s.conns() {
+			c.wasCut(length)
+		}
+		s.wake(s.env.Now())
 	}
-	return min(max(time.Duration(c.longestSilence.Load())+c.silence(), readWithin), maxSilence) + stall
+	s.slept = woke
+}
+
+func (s *stalls) wake(now time.Duration) {
+	s.woke, s.waryTill = time.Now(), now+afterStall
+	for _, c := range s.conns() {
+		if !c.http1.Load() {
+			s.spoiled(c)
+		}
+	}
 }
 
 func (s *stalls) wary() bool { return s.looked < s.waryTill }
 
 // spoiled reports whether the connection's requests may have waited unseen, and if so retires it.
 func (s *stalls) spoiled(c *conn) bool {
-	beforeStall := c.born.Before(s.woke)
+	beforeStall, held := c.born.Before(s.woke), c.held(time.Now())
 	switch {
 	case c.retiring.Load():
 	case c.http1.Load():
-		justWoken := beforeStall && min(time.Since(s.woke), time.Since(c.accepted)) < readWithin
-		if justWoken || time.Since(c.born) < time.Duration(c.heldUntil.Load()) {
+		if held || (beforeStall && min(time.Since(s.woke), time.Since(c.accepted)) < readWithin) {
 			c.retiring.Store(true)
 		}
-	case beforeStall || c.longestSilence.Load() > int64(maxSilence):
+	case beforeStall || held || c.silent.Load():
 		c.retiring.Store(true)
 		c.answered, s.retiring = s.env.Now(), append(s.retiring, c)
 	}
 	return c.retiring.Load()
 }
 
-// sweep closes the retired connections whose accepted queries have all been answered.
+// sweep ends the retired connections whose answers have all left.
 func (s *stalls) sweep() {
 	s.retiring = slices.DeleteFunc(s.retiring, func(c *conn) bool {
 		done := c.open.Load() == 0 && !s.wary() && s.looked-c.answered >= afterStall
 		if done {
-			go c.close() // which may wait for a handshake
+			go c.hangUp((*httploop.Conn).End) // which may wait for a handshake
 		}
 		return done
 	})

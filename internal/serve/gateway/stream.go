@@ -1,30 +1,23 @@
 package gateway
 
-import (
-	"larkspur/internal/base/auth"
-	"larkspur/internal/base/node"
-)
-
 // failureBytes is the most that a failure takes while it waits to be sent.
 const failureBytes = 1 << 10
 
 // streamCall is one ModelStreamInfer call. It answers each query as soon as it can, so answers may come out of order.
+//
+// While maxPerConn are open, its window isn't renewed. Queries that were under way are still taken as they come: left
+// to wait, they would grow too old for their IDs.
 type streamCall struct {
 	inferCall
-	open int // queries whose answers haven't left
+	open     int // queries whose answers haven't left
+	refusals int // those of them that never went to the backend
 
-	// While maxPerConn are open, the bytes that come wait in unread, but not for long: they age unseen, as they do behind a stall.
-	unread []byte
-	wake   node.Timer
-
-	closed  bool  // the client has sent its last message
 	stopped bool  // no more queries are taken
 	status  error // that it ends with, once its answers have left
 }
 
 func newStreamCall(c grpcCall) *streamCall {
 	s := &streamCall{inferCall: inferCall{grpcCall: c, streaming: true}}
-	s.wake = c.conn.front.loop.NewTimer(s.readOn)
 	c.conn.front.streams[s] = struct{}{}
 	return s
 }
@@ -33,53 +26,40 @@ func endStream(cause string) *failure {
 	return unavailable.because(cause + "; queries that have no answer on this stream were not accepted")
 }
 
-func (s *streamCall) takes() bool { return !s.stopped && s.open < maxPerConn }
+func (s *streamCall) takes() bool { return !s.stopped }
 
 func (s *streamCall) Body(b []byte) {
-	if s.unread != nil {
-		s.unread = append(s.unread, b...)
-	} else if rest := s.split(b, s); len(rest) > 0 && !s.stopped {
-		s.unread = append(s.unread, rest...)
-		s.exchange.Hold(true)
-		s.wake.Set(s.conn.front.loop.Now() + longestStall)
+	s.split(b, s)
+	s.pace()
+}
+
+// pace holds the window while the stream is full, but never in the middle of a message.
+func (s *streamCall) pace() {
+	s.exchange.Hold(s.stopped || s.open >= maxPerConn)
+	if !s.stopped && s.prefixed > 0 {
+		s.exchange.Allow(s.left + int64(prefixBytes-s.prefixed))
 	}
 }
 
 func (s *streamCall) BodyEnd() {
-	switch s.closed = true; {
-	case s.unread != nil:
-	case s.prefixed > 0:
+	if s.prefixed > 0 {
 		s.stop(errCutShort)
-	default:
+	} else {
 		s.stop(nil)
-	}
-}
-
-// readOn runs once there is room for the unread bytes, or they have waited too long.
-func (s *streamCall) readOn() {
-	if !s.takes() {
-		s.stop(s.conn.front.g.refused(endStream("too many queries are open")).status())
-		return
-	}
-	if s.unread = s.split(s.unread, s); len(s.unread) > 0 && !s.stopped {
-		s.wake.Set(s.conn.front.loop.Now() + longestStall)
-		return
-	}
-	s.unread = nil
-	if s.exchange.Hold(s.stopped); s.closed {
-		s.BodyEnd()
 	}
 }
 
 func (s *streamCall) begin(size int64) {
 	var err error
-	switch g := s.conn.front.g; {
-	case s.tenant.revoked.Load(): // since the stream began
-		err = g.refused(unauthenticated.because(auth.ErrUnknownTenant.Error())).status()
-	case g.open.Load() > 2*MaxOpen: // even refusals take memory while they wait to be read
+	g := s.conn.front.g
+	switch f := s.authorizeAgain(); {
+	case f != nil:
+		err = g.refused(f).status()
+	// Even refusals take memory while they wait to be read.
+	case s.refusals > 0 && !(account{s.payer, s.conn.sender}).fits(callsBytes, failureBytes, g.calls.Load(), MaxCallBytes):
 		err = g.refused(endStream("too many queries are open")).status()
 	default:
-		err = s.admitMessage(s, size)
+		err = s.admitMessage(s, size, s.began)
 	}
 	if s.exchange.Expect(true); err != nil {
 		s.stop(err)
@@ -92,14 +72,15 @@ func (s *streamCall) end() {
 	s.take()
 }
 
+func (s *streamCall) drain() { s.stop(endStream("this server is stopping").status()) }
+
 // stop takes no more queries, and ends the call once those that it has taken have been answered.
 func (s *streamCall) stop(status error) {
 	if !s.stopped {
-		s.stopped, s.status, s.unread = true, status, nil
+		s.stopped, s.status = true, status
 		s.dropArriving()
 		s.exchange.Expect(false)
 		s.exchange.Hold(true)
-		s.wake.Set(node.Never)
 	}
 	if s.open == 0 {
 		s.finish(s.status)
@@ -107,18 +88,27 @@ func (s *streamCall) stop(status error) {
 }
 
 func (s *streamCall) answer(j *Job) {
-	g := s.conn.front.g
-	response, f := g.outcome(j, s.exchange.Answered())
-	if f == nil {
-		s.send(response.AppendStreamed(s.newMessage(), j.request.binary, ""), (*streamed)(j))
+	response, f := s.conn.front.g.outcome(j, s.exchange.Answered())
+	switch {
+	case f == nil && j.large():
+		r := detach(response)
+		s.sendLarge(j, func(b []byte) []byte { return r.AppendStreamed(b, j.request.binary, "") }, (*streamed)(j), func() {})
+	case f == nil:
+		message := response.AppendStreamed(s.newMessage(), j.request.binary, "")
+		j.request.meter.force(len(message))
+		s.send(message, (*streamed)(j))
 		giveBack(&j.buffer)
-		return
+	default:
+		if j.request.failure != nil { // it may have no meter, and each stream that isn't read could hold thousands
+			s.refusals++
+			s.resize(failureBytes)
+		}
+		response.Model, response.ID = Model, f.id
+		s.send(response.AppendStreamed(s.newMessage(), false, f.Error()), (*streamed)(j))
+		if j.denied {
+			s.stop(f.status())
+		}
 	}
-	if j.request.failure != nil { // it counts until it has left, or each stream that isn't read could hold maxPerConn of them
-		j.request.meter = g.forceMeter(failureBytes)
-	}
-	response.Model, response.ID = Model, f.id
-	s.send(response.AppendStreamed(s.newMessage(), false, f.Error()), (*streamed)(j))
 }
 
 // streamed is a Job as the httploop.Waiter for its answer on a stream.
@@ -126,11 +116,15 @@ type streamed Job
 
 func (j *streamed) Left() {
 	s := j.request.caller.(*streamCall)
+	if j.request.failure != nil {
+		s.refusals--
+		s.resize(-failureBytes)
+	}
 	(*Job)(j).Left()
 	if s.open--; s.stopped {
 		s.stop(nil)
-	} else if s.unread != nil {
-		s.wake.Set(0)
+	} else {
+		s.pace()
 	}
 }
 

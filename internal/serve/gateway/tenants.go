@@ -32,10 +32,10 @@ const (
 type tenant struct {
 	config.Tenant               // Weight is the loop's alone
 	part          atomic.Uint64 // its share of the limits, as the bits of a float64
-	priorities    priorities
-	revoked       atomic.Bool
+	priorities    rankings
 
-	open, held, calls, conns atomic.Int64 // its parts of the gateway's counts
+	holdings
+	conns atomic.Int64
 
 	arrived     atomic.Int64  // queries since the shedder's last review
 	read, bytes atomic.Int64  // those of them whose bodies were read, and the bodies
@@ -88,38 +88,61 @@ func (ts *tenants) adopt(list config.Tenants) {
 		byHash[""] = nil // present, to say that tenants are declared
 	}
 	ts.byHash.Store(&byHash)
-	for _, t := range before {
-		t.revoked.Store(t.Name != "" && !slices.Contains(ts.all, t))
-	}
 }
 
-// authorize returns whose request it is, from its Authorization header. A tenant's token counts on loopback too.
-func (g *Gateway) authorize(l *listener, c *conn, header string) (*tenant, *failure) {
+// identity is whose a request is.
+type identity struct {
+	header string              // Authorization
+	table  *map[string]*tenant // that it was looked up in
+	tenant *tenant             // nil if it is denied
+	token  string              // a tenant's, that is left to the backend to check
+	denied *failure
+}
+
+// identify goes by an Authorization header. A tenant's token counts on loopback too.
+func (g *Gateway) identify(c *conn, header string) identity {
+	l, who := c.listener, identity{header: header, table: g.tenants.byHash.Load()}
 	var byHash map[string]*tenant
-	table := g.tenants.byHash.Load()
-	if table != nil {
-		byHash = *table
+	if who.table != nil {
+		byHash = *who.table
 	}
 	t, declared := byHash[""]
 	switch token := auth.Bearer(header); {
 	case auth.IsTenantToken(token) && g.state.Load().Deadline == 0:
-		return nil, unavailable.because("this server has no configuration yet")
-	case auth.IsTenantToken(token) && table != nil:
+		who.denied = unavailable.because("this server has no configuration yet")
+	case auth.IsTenantToken(token) && who.table != nil:
 		if t = byHash[auth.Hash(token)]; t == nil {
-			return nil, unauthenticated.because(auth.ErrUnknownTenant.Error())
+			who.denied = unauthenticated.because(auth.ErrUnknownTenant.Error())
 		}
 	case !declared:
-		return &g.tenants.groups[c.sender%senderGroups], l.authorize(header)
-	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil: // to ask about queries: the cells take none of its own
-		return &g.tenants.groups[0], nil
-	case t == nil:
-		return nil, unauthenticated.because(auth.ErrNoTenant.Error())
-	default:
-		if f := l.authorize(header); f != nil {
-			return nil, f
+		if t, who.denied = &g.tenants.groups[c.sender.id%senderGroups], l.authorize(header); auth.IsTenantToken(token) {
+			who.token = token
 		}
+	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil: // to ask about queries: the cells take none of its own
+		t = &g.tenants.groups[0]
+	case t == nil:
+		who.denied = unauthenticated.because(auth.ErrNoTenant.Error())
+	default:
+		who.denied = l.authorize(header)
 	}
-	return t, c.bind(t)
+	if who.denied == nil {
+		who.tenant = t
+	}
+	return who
+}
+
+// authorizeAgain is authorize for a call that may have outlasted the tenants that it began with.
+func (c *call) authorizeAgain() *failure {
+	g := c.conn.front.g
+	if c.table == g.tenants.byHash.Load() {
+		return c.denied
+	}
+	if c.identity = g.identify(c.conn, c.header); c.denied == nil && c.payer != nil {
+		c.count(-c.bytes)
+		c.payer = c.tenant
+		c.count(c.bytes)
+	}
+	return c.denied
 }
 
 // bind counts the connection as a tenant's, from its first request. While connections are short, one that the tenant has
@@ -167,7 +190,7 @@ func (j *Job) sign() {
 	if t := j.tenant; t != nil && t.Name != "" {
 		j.Query.Key, j.Query.Sender = t.Key(j.Query.Key), t.Sender()
 	} else {
-		j.Query.Sender = j.conn.sender
+		j.Query.Sender = j.conn.sender.id
 	}
 }
 

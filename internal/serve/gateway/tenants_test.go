@@ -42,11 +42,13 @@ func TestOneTenantCannotTakeAllTheMemoryOrConnections(t *testing.T) {
 	var meters []meter
 	for name, take := range map[string]func(*tenant) bool{
 		"queries": func(owner *tenant) bool {
-			m, f := g.newMeter(owner)
+			m, f := g.newMeter(account{owner, new(sender)})
 			meters = append(meters, m)
 			return f == nil
 		},
-		"bytes": func(owner *tenant) bool { return (&meter{gateway: g, tenant: owner}).take(1 << 20) },
+		"bytes": func(owner *tenant) bool {
+			return (&meter{gateway: g, account: account{owner, new(sender)}}).take(1 << 20)
+		},
 		"connections": func(owner *tenant) bool {
 			socket, _ := net.Pipe()
 			c := &conn{socket: socket, listener: l}

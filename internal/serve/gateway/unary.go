@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,12 +20,12 @@ type inferCall struct {
 	head      []byte // the start of a message that has been refused, which has its ID
 }
 
-// admitMessage makes a job of the message that has begun. An error ends the call.
-func (c *inferCall) admitMessage(by caller, size int64) error {
+// admitMessage makes a job of the message that began then, on the front's clock. An error ends the call.
+func (c *inferCall) admitMessage(by caller, size int64, began time.Duration) error {
 	if size > MaxBodyBytes {
 		return tooLargeStatus(c.conn.front.g.refused(readFailure(errTooLarge)))
 	}
-	c.arriving = c.newJob(by)
+	c.arriving = c.newJob(by, c.conn.front.loop.Now()-began)
 	return nil
 }
 
@@ -36,6 +37,9 @@ func (c *inferCall) piece(b []byte) {
 	if r.failure == nil {
 		had := min(r.meter.length, firstBufferBytes)
 		if r.failure = r.meter.add(b); r.failure == nil {
+			if c.left > int64(len(b)) || r.meter.rest != nil { // or else it is about to be reserved
+				c.conn.front.checkID(c.arriving, c.compression())
+			}
 			return
 		}
 		c.head = append(c.head, r.meter.first[:had]...)
@@ -47,8 +51,8 @@ func (c *inferCall) piece(b []byte) {
 // take passes on the job whose message has all come.
 func (c *inferCall) take() {
 	j := c.arriving
-	if c.compression() == "" && c.head != nil {
-		j.peekID(c.head)
+	if c.head != nil && (c.streaming || c.compression() == "") { // only a stream's failure needs an ID
+		j.peekID(startOf(c.head, c.compression()))
 	}
 	c.arriving, c.head = nil, nil
 	c.conn.front.take(j, c.compression(), c.exchange.Age())
@@ -87,7 +91,10 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 }
 
 // unaryCall is one ModelInfer call.
-type unaryCall struct{ inferCall }
+type unaryCall struct {
+	inferCall
+	opened time.Duration // see grpcCall.began
+}
 
 func (c *unaryCall) Body(b []byte) { c.split(b, c) }
 func (*unaryCall) takes() bool     { return true }
@@ -96,7 +103,7 @@ func (*unaryCall) end()            {}
 func (c *unaryCall) begin(size int64) {
 	if c.arriving != nil {
 		c.finish(errNotOne)
-	} else if err := c.admitMessage(c, size); err != nil {
+	} else if err := c.admitMessage(c, size, c.opened); err != nil {
 		c.finish(err)
 	}
 }
@@ -115,8 +122,14 @@ func (c *unaryCall) BodyEnd() {
 func (c *unaryCall) answer(j *Job) {
 	response, f := c.conn.front.g.outcome(j, c.exchange.Answered())
 	switch {
+	case f == nil && j.large():
+		r := detach(response)
+		c.sendLarge(j, func(b []byte) []byte { return r.AppendProto(b, j.request.binary) }, j, func() { c.finish(nil) })
+		return
 	case f == nil:
-		c.send(response.AppendProto(c.newMessage(), j.request.binary), j)
+		message := response.AppendProto(c.newMessage(), j.request.binary)
+		j.request.meter.force(len(message))
+		c.send(message, j)
 		c.finish(nil)
 		giveBack(&j.buffer)
 		return

@@ -5,8 +5,6 @@
 package proxy
 
 import (
-	"bytes"
-
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
@@ -15,7 +13,11 @@ import (
 
 // Backend is the gateway.Backend of a proxy.
 type Backend struct {
-	router     *route.Router
+	env        node.Env
+	seeds      []string
+	own        *session
+	others     map[string]*session // by the tenants' tokens that callers have shown
+	reviews    node.Timer
 	jobs       map[uint64]*gateway.Job // by handle
 	lastHandle uint64
 	defaults   wire.Defaults // the latest that any dispatcher has sent
@@ -23,8 +25,8 @@ type Backend struct {
 
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
 func New(env node.Env, seeds []string) *Backend {
-	b := &Backend{jobs: map[uint64]*gateway.Job{}}
-	b.router = route.New(overhearing{env, b}, route.Options{Seeds: seeds, Done: b.ended})
+	b := &Backend{env: env, seeds: seeds, others: map[string]*session{}, jobs: map[uint64]*gateway.Job{}}
+	b.own, b.reviews = b.newSession("", seeds), env.NewTimer(b.review)
 	return b
 }
 
@@ -34,34 +36,43 @@ func (b *Backend) Start(j *gateway.Job) {
 		j.Refuse(wire.Unavailable, j.Shed) // "overloaded" is a response, which needs the ID reserved first
 		return
 	}
-	b.lastHandle = (b.lastHandle + 1) & route.MaxHandle
-	j.Query.Handle, b.jobs[b.lastHandle] = b.lastHandle, j
-	b.router.Send(&j.Query)
-	j.Sent() // the router has its own copy
+	s := b.sessionOf(j.Token)
+	if s == nil {
+		j.Refuse(wire.Unavailable, causeTooManyTokens)
+		return
+	}
+	s.used = b.env.Now()
+	s.start(j)
 }
 
 func (b *Backend) ended(r *route.Result) {
-	j, result := b.jobs[r.Handle], *r
+	j := b.jobs[r.Handle]
 	delete(b.jobs, r.Handle)
-	result.Body = bytes.Clone(r.Body)
-	j.End(&result)
+	j.End(r)
 }
 
 // State implements gateway.Backend.
 func (b *Backend) State() gateway.State {
 	d := b.defaults
-	s := gateway.State{Accepting: d.Deadline > 0 && b.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: b.router.Models()}
-	s.Ready, s.Routes = s.Accepting && b.router.Ready(), b.router.Routes()
+	s := gateway.State{Accepting: d.Deadline > 0 && b.own.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: b.own.router.Models()}
+	s.Ready, s.Routes = s.Accepting && b.own.router.Ready(), b.own.router.Routes()
+	s.Sleep = *b.own.router.Sleep()
 	return s
 }
 
 // Err says why no dispatcher can be reached, or is nil if one can.
 func (b *Backend) Err() error {
-	if b.router.Live() > 0 {
+	if b.own.router.Live() > 0 {
 		return nil
 	}
-	return b.router.Err()
+	return b.own.router.Err()
 }
 
 // Close implements gateway.Backend.
-func (b *Backend) Close() { b.router.Close() }
+func (b *Backend) Close() {
+	b.reviews.Set(node.Never)
+	b.own.router.Close()
+	for _, s := range b.others {
+		s.router.Close()
+	}
+}

@@ -1,0 +1,109 @@
+package httploop
+
+import (
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// Pings time a busy HTTP/2 connection's round trip, and tell why an idle one is silent.
+//
+// A ping that goes unanswered may mean a partition. But some clients, such as libcurl, read a connection only when they next use
+// it. The order of their frames tells the two apart: such a client answers the ping and then writes its request, while a
+// request that a partition held up was written before the ping came.
+
+// Each kind of ping has its own data.
+var silencePing, timingPing = [8]byte{}, [8]byte{1}
+
+// strangerPatience times Limits.PingAfter passes before a stranger is pinged.
+const strangerPatience = 5
+
+type pings struct {
+	timedAt time.Duration // when the latest ping that times a round trip was sent
+	timing  bool          // its answer hasn't come
+
+	pinged    bool          // nothing has come since a ping that breaks a silence
+	pingedAt  time.Duration // or later, if it has waited behind a backlog that was moving
+	pingedEnd int64         // the bytes that had then been written
+	unreached time.Duration // how long the client's host is known to have lacked it
+	wasIdle   bool          // no request was open then
+	unjudged  time.Duration // how long it had waited when bytes next came, until its answer or a request follows
+
+	idleAnswers int  // in a row, with no request between
+	prompt      bool // there have been two, so the client reads while it is idle
+	silence     Silence
+}
+
+// Silence is what an HTTP/2 connection's pings have shown. A wait counts only until bytes reached this host.
+type Silence struct {
+	// Longest is the longest that a ping has gone unanswered, but for those that a client answered before its next request.
+	Longest time.Duration
+	// Cut is the latest wait for which the path or a prompt client is known to be at fault. CutEnded is on the loop's clock.
+	Cut, CutEnded time.Duration
+}
+
+// Silence returns nothing for HTTP/1.1.
+func (c *Conn) Silence() Silence {
+	if h, ok := c.protocol.(*http2Conn); ok {
+		return h.silence
+	}
+	return Silence{}
+}
+
+// timeTrip times a round trip if that is due.
+func (h *http2Conn) timeTrip() {
+	now, every := h.server.now, h.server.limits.TimeEvery
+	if every > 0 && len(h.streams) > 0 && !h.timing && !h.failed && (h.timedAt == 0 || now-h.timedAt >= every) {
+		h.timedAt, h.timing = now, true
+		_ = h.framer.WritePing(false, timingPing)
+	}
+}
+
+// breakSilence is part of each sweep.
+func (h *http2Conn) breakSilence() {
+	now, after := h.server.now, h.server.limits.PingAfter
+	if h.stranger {
+		after *= strangerPatience
+	}
+	switch {
+	case !h.pinged && now-h.heard > after && !h.failed:
+		h.delivering() // so that only what moves from now on counts
+		_ = h.framer.WritePing(false, silencePing)
+		h.pinged, h.pingedAt, h.pingedEnd, h.unreached, h.wasIdle = true, now, h.written, 0, len(h.streams) == 0
+	case !h.pinged:
+	case now-h.pingedAt > h.server.limits.PingTimeout && !h.ended:
+		h.Close()
+	case h.delivered < h.pingedEnd && h.taken >= h.pingedEnd:
+		h.unreached = now - h.pingedAt
+	}
+}
+
+// heardFrame comes before a frame is acted on.
+func (h *http2Conn) heardFrame(frame http2.Frame) {
+	if h.pinged {
+		wait := max(h.began-h.pingedAt, 0)
+		h.pinged, h.unjudged = false, max(h.unjudged, wait)
+		cut := min(h.unreached, wait)
+		if h.prompt {
+			cut = wait
+		}
+		if cut > 0 {
+			h.silence.Cut, h.silence.CutEnded = cut, h.server.now
+		}
+		if h.silence.Longest = max(h.silence.Longest, cut); !h.wasIdle {
+			h.silence.Longest = max(h.silence.Longest, wait)
+		}
+	}
+	switch f := frame.(type) {
+	case *http2.HeadersFrame, *http2.DataFrame:
+		h.silence.Longest, h.unjudged, h.idleAnswers = max(h.silence.Longest, h.unjudged), 0, 0
+	case *http2.PingFrame:
+		if f.IsAck() && f.Data == silencePing {
+			h.unjudged, h.idleAnswers = 0, h.idleAnswers+1
+			h.prompt = h.prompt || h.idleAnswers > 1
+		} else if f.IsAck() && h.timing && f.Data == timingPing {
+			h.timing = false
+			h.handler.RoundTrip(h.server.now - h.timedAt)
+		}
+	}
+}

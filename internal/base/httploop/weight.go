@@ -1,0 +1,41 @@
+package httploop
+
+import "slices"
+
+// The parsers' buffers grow with what a client sends, before any handler can count it or ask for a token. Thousands of
+// connections could each fill theirs. So only a few may be heavy at once, and the one that has been so longest makes way.
+const (
+	// maxHeavy is for each server. One takes up to 150 KiB.
+	maxHeavy = 64
+	// lightBytes is far over the head of a usual request, and over a whole probe.
+	lightBytes = 4 << 10
+)
+
+type weight struct {
+	stranger  bool // see SetStranger
+	gathering bool // it is in the middle of a header block of over lightBytes
+	heavy     bool
+}
+
+// SetStranger says whether the client has yet to show that it may be served. A stranger may make small requests, and must
+// read their answers. Otherwise it may be dropped.
+func (c *Conn) SetStranger(on bool) { c.stranger = on }
+
+// weigh follows the parsing of that many bytes. A stranger stays heavy, since the buffers never shrink.
+func (c *Conn) weigh(bytes int) {
+	c.setHeavy(!c.closed && (c.gathering || (c.stranger && (c.heavy || c.parser != nil || bytes > lightBytes))))
+}
+
+func (c *Conn) setHeavy(on bool) {
+	s := c.server
+	switch {
+	case on == c.heavy:
+	case on:
+		if c.heavy, s.heavy = true, append(s.heavy, c); len(s.heavy) > maxHeavy {
+			s.heavy[0].Close()
+		}
+	default:
+		i := slices.Index(s.heavy, c)
+		c.heavy, s.heavy = false, slices.Delete(s.heavy, i, i+1)
+	}
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// resource is something that a gateway has a limit on, and shares out.
+type resource int
+
+const (
+	openQueries resource = iota
+	heldBytes
+	callsBytes
+	resources
+)
+
+// holdings is what one tenant or sender has of each resource.
+type holdings [resources]atomic.Int64
+
+// sender is one host of stock callers, or on loopback one connection. See senderOf.
+type sender struct {
+	id    uint32
+	conns int // under the table's lock
+	holdings
+}
+
+// senders are those that have connections.
+type senders struct {
+	mu   sync.Mutex
+	byID map[uint32]*sender
+}
+
+func (ss *senders) join(id uint32) *sender {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	s := ss.byID[id]
+	if s == nil {
+		s = &sender{id: id}
+		ss.byID[id] = s
+	}
+	s.conns++
+	return s
+}
+
+func (ss *senders) leave(s *sender) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if s.conns--; s.conns == 0 {
+		delete(ss.byID, s.id)
+	}
+}
+
+// account is whom something counts for.
+type account struct {
+	tenant *tenant
+	sender *sender
+}
+
+// freeDivisor: once three quarters of a limit are taken, a sender may hold only this part of what is still free. So those that
+// hold little find room, however many hold much.
+const freeDivisor = 8
+
+// fits reports whether the account may have more of a limit, of which all together hold total. A tenant's senders share what
+// the tenant can be sure of while the others are idle.
+func (a account) fits(r resource, more, total, limit int64) bool {
+	t := a.tenant
+	if total+more > limit || !t.fits(&t.holdings[r], total, limit) {
+		return false
+	}
+	if t.Name != "" {
+		total, limit = t.holdings[r].Load(), limit*3/4
+	}
+	return total < limit*3/4 || a.sender.holdings[r].Load()+more <= (limit-total)/freeDivisor
+}
+
+func (a account) add(r resource, more int64) {
+	a.tenant.holdings[r].Add(more)
+	a.sender.holdings[r].Add(more)
+}

@@ -1,0 +1,157 @@
+package gateway_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/gateway"
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/tiny"
+)
+
+// withTokens starts a cluster with the tenants web and ads, off loopback.
+func withTokens(t *testing.T) (c *tiny.Cluster, creds *auth.Credentials, web, ads string) {
+	dir, list := t.TempDir(), config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1}, {Name: "ads", Weight: 1}}
+	if err := auth.Generate(dir, "127.0.0.1"); err != nil {
+		t.Fatal(err)
+	}
+	web, ads = auth.NewTenantToken(), auth.NewTenantToken()
+	list[1].IssueSecretly(auth.Hash(web))
+	list[2].IssueSecretly(auth.Hash(ads))
+	creds, _ = auth.Load(dir, node.Client)
+	return tiny.Start(t, tiny.Options{Credentials: dir, Tenants: list}), creds, web, ads
+}
+
+func askAs(t *testing.T, c *http.Client, url, id, token string) int {
+	code, _ := fetch(t, c, url+inferPath, body(id, 0), "Authorization", "Bearer "+token)
+	return code
+}
+
+func https(config *tls.Config) *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: config}}
+}
+
+func TestAProxySendsAsItsCallersTenantOrElseAsItsOwn(t *testing.T) {
+	c, creds, web, ads := withTokens(t)
+	rest, _ := c.AddProxyAs(creds.WithToken(web))
+	proxy, direct, tls := "http://"+rest, "https://"+c.Dispatchers[1].HTTP, https(creds.ClientTLS(node.Dispatcher))
+	tiny.Eventually(t, "the proxy is ready", func() bool { code, _ := fetch(t, tls, proxy+"/v2/health/ready", ""); return code == 200 })
+	for i, step := range []struct {
+		url, token string
+		want       int
+	}{
+		{proxy, "", 200}, {direct, web, 409}, {proxy, web, 409},
+		{proxy, ads, 200}, {direct, ads, 409},
+		{direct, creds.Token(), 200},
+		{proxy, auth.NewTenantToken(), 401},
+	} {
+		if got := askAs(t, tls, step.url, "a", step.token); got != step.want {
+			t.Errorf("step %d: got %d, want %d", i, got, step.want)
+		}
+	}
+}
+
+func TestATenantCannotLearnItsSalt(t *testing.T) {
+	c, creds, web, _ := withTokens(t)
+	tls, keys := https(creds.ClientTLS(node.Dispatcher)), ""
+	askAs(t, tls, "https://"+c.Dispatchers[0].HTTP, "a", web)
+	for _, d := range c.Dispatchers {
+		var all []config.Explanation
+		_, text := fetch(t, tls, "https://"+d.HTTP+gateway.ExplainPath+"?id=a", "", "Authorization", "Bearer "+web)
+		_ = json.Unmarshal([]byte(text), &all)
+		for _, e := range all {
+			keys = e.Key
+		}
+	}
+	if keys != config.FormatKey(wire.Key("a")) {
+		t.Errorf("it is shown the key %q", keys)
+	}
+	var one, other config.Tenant
+	one.IssueSecretly("hash")
+	if other.IssueSecretly("hash"); one.Salt == other.Salt {
+		t.Error("the salt follows from the token")
+	}
+}
+
+func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
+	c, creds, web, _ := withTokens(t)
+	connect := func() *grpc.ClientConn {
+		conn, err := grpc.NewClient(c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = conn.Close() })
+		return conn
+	}
+	for range 4 {
+		health := grpc_health_v1.NewHealthClient(connect())
+		for range 1000 {
+			if watch, err := health.Watch(t.Context(), &grpc_health_v1.HealthCheckRequest{}); err == nil {
+				_, _ = watch.Recv()
+			}
+		}
+	}
+	if bytes := c.Dispatchers[0].Gateway.CallBytes(); bytes > 0 {
+		t.Errorf("they take %d bytes of the room for callers", bytes)
+	}
+	service := pb.NewGRPCInferenceServiceClient(connect())
+	if _, err := service.ServerReady(t.Context(), &pb.ServerReadyRequest{}); err != nil {
+		t.Error("a probe:", err)
+	}
+	if _, err := service.ModelInfer(metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+web), message("")); err != nil {
+		t.Error("a query:", err)
+	}
+}
+
+func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
+	const streams, each = 18, 1000
+	_, d := beforeAPadder(t, 1000)
+	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	for range streams {
+		stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
+		for range each {
+			_ = stream.Send(message(""))
+		}
+	}
+	tiny.Eventually(t, "its answers wait", func() bool { open, _ := d.Gateway.Load(); return open >= gateway.MaxOpen/2 })
+	for range 10 {
+		time.Sleep(50 * time.Millisecond)
+		expect(t, d, inferPath, body("", 0), 200, "scores")
+	}
+}
+
+func TestACompressedMessageThatIsRefusedKeepsItsID(t *testing.T) {
+	_, d := beforeAPadder(t, 12)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(ctx, grpc.UseCompressor("gzip"))
+	defer d.Gateway.Fill()()
+	for i := range 2 {
+		r := message(fmt.Sprint(i))
+		r.RawInputContents = [][]byte{make([]byte, i<<20)}
+		_ = stream.Send(r)
+		if got, err := stream.Recv(); err != nil || !strings.HasPrefix(got.GetErrorMessage(), "unavailable") || got.GetInferResponse().GetId() != r.GetId() {
+			t.Errorf("got %v, %v", got, err)
+		}
+	}
+}

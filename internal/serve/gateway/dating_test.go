@@ -1,0 +1,158 @@
+package gateway_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/tiny"
+)
+
+func trickle(w io.Writer, text string, over time.Duration) {
+	const pieces = 40
+	for i := range pieces {
+		_, _ = io.WriteString(w, text[len(text)*i/pieces:len(text)*(i+1)/pieces])
+		time.Sleep(over / pieces)
+	}
+}
+
+func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{})
+	for name, repeated := range map[string]bool{"new": false, "repeated": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if repeated {
+				expect(t, c.Dispatchers[1], inferPath, body(name, 0), 200, scores)
+			}
+			conn := dial(t, c.Dispatchers[0].HTTP)
+			trickle(conn, post(body(name, 0)+strings.Repeat(" ", 5000)), 8600*time.Millisecond)
+			if code, text := readAnswer(t, conn); (code == http.StatusOK) == repeated {
+				t.Errorf("got %d %s", code, text)
+			}
+		})
+	}
+}
+
+func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
+	conn := dial(t, c.Dispatchers[0].HTTP)
+	_, _ = io.WriteString(conn, post(body("a", time.Minute)))
+	time.Sleep(8700 * time.Millisecond)
+	expect(t, c.Dispatchers[1], inferPath, body("a", time.Minute), 409, "duplicate")
+	if code, text := readAnswer(t, conn); code != http.StatusOK {
+		t.Errorf("the first attempt got %d %s", code, text)
+	}
+}
+
+func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
+	t.Parallel()
+	const queries = 2500
+	p, d := beforeAPadder(t, 1000)
+	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithInitialWindowSize(64<<10))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
+	for i := range queries {
+		_ = stream.Send(message(fmt.Sprint(i)))
+	}
+	tiny.Eventually(t, "all are taken, though no answer is read", func() bool { return p.started.Load() == queries })
+	for range queries {
+		if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
+			t.Fatalf("got %v, %v", r, err)
+		}
+	}
+}
+
+// lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.
+func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
+	conn := dial(t, addr)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer, stream := http2.NewFramer(conn, conn), uint32(1)
+	_ = framer.WriteSettings()
+	read := func(within time.Duration) (data bool) {
+		_ = conn.SetReadDeadline(time.Now().Add(within))
+		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+			if ping, ok := frame.(*http2.PingFrame); ok {
+				_ = framer.WritePing(true, ping.Data)
+			}
+			if headers, ok := frame.(*http2.HeadersFrame); ok && headers.StreamEnded() {
+				break
+			}
+			data = data || frame.Header().Type == http2.FrameData
+		}
+		return data
+	}
+	return func(id string) bool {
+		read(50 * time.Millisecond)
+		var block bytes.Buffer
+		fields := hpack.NewEncoder(&block)
+		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", pb.GRPCInferenceService_ModelInfer_FullMethodName}, {"content-type", "application/grpc"}} {
+			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+		}
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+		_ = framer.WriteData(stream, true, framed(0, proto.Message(message(id))))
+		stream += 2
+		return read(10 * time.Second)
+	}
+}
+
+func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
+	t.Parallel()
+	answered := lazyClient(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
+		if time.Sleep(idle); !answered(fmt.Sprint(i)) {
+			t.Errorf("no answer after %v", idle)
+		}
+	}
+}
+
+func TestAGRPCRequestThatWaitedOutAShortPartitionIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{})
+	for name, dial := range grpcClients {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, d := new(partition), c.Dispatchers[0]
+			d.GRPC = p.before(t, d.GRPC)
+			send := dial(t, d)
+			if !send(name + " first") {
+				t.Error("no response before the partition")
+			}
+			time.Sleep(1500 * time.Millisecond)
+			p.Lock()
+			time.AfterFunc(1400*time.Millisecond, p.Unlock)
+			if send(name + " held") {
+				t.Error("the request was accepted after the partition")
+			}
+		})
+	}
+}
+
+func TestGatewaysStayReadyWhileAllLackTheRegistrars(t *testing.T) {
+	c := tiny.Start(t, tiny.Options{})
+	d := c.Dispatchers[0]
+	for _, r := range c.Registrars {
+		r.Kill()
+	}
+	accepting := make(chan bool)
+	tiny.Eventually(t, "it has noticed", func() bool {
+		d.Post(func() { accepting <- d.Gateway.Accepting() })
+		return !<-accepting
+	})
+	tiny.Eventually(t, "it is ready", d.Gateway.Ready)
+}

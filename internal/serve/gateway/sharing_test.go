@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"math"
+	"net"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+)
+
+// HasIdleConnection reports whether a new REST connection could take another's place.
+func (g *Gateway) HasIdleConnection() bool {
+	g.rest.mu.Lock()
+	defer g.rest.mu.Unlock()
+	return g.rest.idlest() != nil
+}
+
+func TestATenantWithinItsShareIsSparedInTheWorstFlood(t *testing.T) {
+	g, web, partner := withTenants()
+	s := &g.forwarder.shedder
+	s.spread, s.level, s.backlog.share = g.tenants.spread, 0.9, 0.9
+	for range 50 {
+		g.sheds(web, 0)
+		for range 4000 {
+			g.sheds(partner, 0)
+		}
+		s.adjust(time.Second, reviewEvery, 1)
+	}
+	if web.overShare() || !partner.overShare() {
+		t.Errorf("web is shed %.2f times as much as the mean", 1+math.Float64frombits(web.shedBias.Load()))
+	}
+}
+
+func TestRefusalsOfOneModelMakeNoOtherYield(t *testing.T) {
+	w, n, f := beforeARefuser(t, nil, func(State) {})
+	ask := func(model string, rank int) *job {
+		q, _ := route.Pack(route.FreshID(), 1, []uint64{1}, nil, time.Second)
+		j := newJob(q, &conn{})
+		j.Query.Generated, j.modelKey, j.rank = true, model, rank
+		n.Post(func() { f.start(j.Job, 0) })
+		w.RunFor(5 * time.Millisecond)
+		return j
+	}
+	for range 40 {
+		if j := ask("ads", 0); j.result.Outcome != wire.Overloaded {
+			t.Fatal(j.result.Outcome)
+		}
+	}
+	if same, other := ask("ads", 1), ask("", 1); !same.yielded || other.yielded {
+		t.Errorf("its own low priority yielded: %v; the other model's: %v", same.yielded, other.yielded)
+	}
+}
+
+func TestAnOpenStreamFollowsTheDefaultTenant(t *testing.T) {
+	web, open, revoked := config.Tenant{Name: "web", Weight: 1}, config.Tenant{Name: config.DefaultTenant, Weight: 1}, config.Tenant{Name: config.DefaultTenant, Revoked: true}
+	web.Issue("w")
+	lists := map[string]config.Tenants{"no tenants": nil, "default is listed": {open, web}, "default is revoked": {revoked, web}}
+	for before, first := range lists {
+		for after, second := range lists {
+			g := new(Gateway)
+			g.tenants.adopt(first)
+			c := &call{conn: &conn{front: &front{g: g}, listener: &listener{}, sender: new(sender)}}
+			if c.identity = g.identify(c.conn, ""); c.denied != nil {
+				continue
+			}
+			c.chargeTo(c.tenant, callBytes)
+			c.bytes = callBytes
+			g.tenants.adopt(second)
+			fresh := g.identify(c.conn, "")
+			if f := c.authorizeAgain(); (f == nil) != (fresh.denied == nil) || c.tenant != fresh.tenant {
+				t.Errorf("%s, and then %s: got %v, and a new stream %v", before, after, f, fresh.denied)
+			}
+			if c.Done(); g.calls.Load() != 0 {
+				t.Errorf("%s, and then %s: %d bytes still count", before, after, g.calls.Load())
+			}
+		}
+	}
+}
+
+func TestSlowUploadsOfAFewSendersLeaveRoomForAnother(t *testing.T) {
+	g, web, _ := withTenants()
+	for _, owner := range []*tenant{&g.tenants.groups[0], web} {
+		var meters []*meter
+		for range 8 {
+			m := &meter{gateway: g, account: account{owner, new(sender)}}
+			for m.bytes < MaxBodyBytes && m.take(pieceBytes) {
+			}
+			meters = append(meters, m)
+		}
+		other := &meter{gateway: g, account: account{owner, new(sender)}}
+		if !other.take(pieceBytes) {
+			t.Errorf("tenant %q: %d MiB are held, and there is no room for a small query", owner.Name, g.held.Load()>>20)
+		}
+		for _, m := range append(meters, other) {
+			m.release()
+		}
+	}
+}
+
+func TestStrangersTakeOneAnothersPlaces(t *testing.T) {
+	l := &listener{limit: 32, tls: new(tls.Config), conns: map[*conn]struct{}{}}
+	add := func() *conn {
+		socket, _ := net.Pipe()
+		c := &conn{socket: socket, listener: l}
+		if !l.add(c) {
+			t.Fatal("no room")
+		}
+		c.used.Add(-int64(minIdle))
+		return c
+	}
+	for range l.limit {
+		add().known.Store(true)
+		l.known++
+	}
+	for range 100 {
+		add()
+	}
+	if lost := l.limit - l.known; lost > l.limit/strangerDivisor+1 {
+		t.Errorf("%d connections with tokens have made way", lost)
+	}
+}

@@ -1,0 +1,110 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/gateway"
+	"larkspur/internal/serve/route"
+)
+
+const (
+	// maxSessions has room for every tenant's token, and for the one that it replaced.
+	maxSessions = 2 * config.MaxTenants
+	// A caller's session is closed after idleSession without a query, or after refusedSession if its token is no good.
+	idleSession, refusedSession = 2 * time.Minute, time.Second
+	// A new session's queries wait for its connections: for settleWithin if one dispatcher has answered or refused, since
+	// another may know better, and otherwise for connectWithin.
+	settleWithin, connectWithin = 50 * time.Millisecond, time.Second
+	reviewEvery                 = 10 * time.Millisecond
+)
+
+var (
+	causeTooManyTokens = []byte("this proxy's callers are using too many tokens")
+	causeNotConnected  = []byte("no dispatcher has yet taken the tenant's token")
+)
+
+// session sends the queries of one token. A dispatcher knows a query's tenant by its connection, so each has its own router.
+type session struct {
+	backend *Backend
+	token   string // empty for the proxy's own
+	router  *route.Router
+
+	began, used time.Duration
+	settled     bool           // its first connections have been made, or have failed
+	waiting     []*gateway.Job // for that
+	refused     bool           // a dispatcher has refused the token since one last took it
+}
+
+func (b *Backend) newSession(token string, seeds []string) *session {
+	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == ""}
+	s.router = route.New(overhearing{b.env, s}, route.Options{Seeds: seeds, Done: b.ended})
+	return s
+}
+
+// sessionOf returns nil if there is no room for another.
+func (b *Backend) sessionOf(token string) *session {
+	env, dials := b.env.(tokenDialer)
+	switch {
+	case token == "" || (dials && token == env.Credentials().Token()):
+		return b.own
+	case b.others[token] == nil && dials && len(b.others) < maxSessions:
+		seeds := slices.Clone(b.seeds)
+		for _, d := range b.own.router.Membership().Dispatchers {
+			if !slices.Contains(seeds, d.Addr) {
+				seeds = append(seeds, d.Addr)
+			}
+		}
+		b.others[token] = b.newSession(token, seeds)
+		b.reviews.Set(b.env.Now() + reviewEvery)
+	}
+	return b.others[token]
+}
+
+func (s *session) start(j *gateway.Job) {
+	switch b := s.backend; {
+	case !s.settled:
+		s.waiting = append(s.waiting, j)
+	case s.denied():
+		j.Deny([]byte(auth.ErrUnknownTenant.Error()))
+	default:
+		b.lastHandle = (b.lastHandle + 1) & route.MaxHandle
+		j.Query.Handle, b.jobs[b.lastHandle] = b.lastHandle, j
+		s.router.Send(&j.Query)
+		j.Sent() // the router has its own copy
+	}
+}
+
+func (s *session) denied() bool { return s.refused && s.router.Live() == 0 }
+
+// review sends or ends the queries that have nothing more to wait for.
+func (s *session) review(now time.Duration) {
+	age, waiting := now-s.began, s.waiting
+	s.settled = s.settled || s.router.Settled() || age > connectWithin || (age > settleWithin && (s.refused || s.router.Live() > 0))
+	s.waiting = nil
+	for _, j := range waiting {
+		if !s.settled && now > j.Query.Due+j.Query.Deadline {
+			j.Refuse(wire.Unavailable, causeNotConnected)
+		} else {
+			s.start(j)
+		}
+	}
+}
+
+func (b *Backend) review() {
+	now, next := b.env.Now(), refusedSession
+	for token, s := range b.others {
+		if s.review(now); !s.settled {
+			next = reviewEvery
+		} else if idle := now - s.used; s.router.Open() == 0 && (idle > idleSession || (idle > refusedSession && s.denied())) {
+			s.router.Close()
+			delete(b.others, token)
+		}
+	}
+	if len(b.others) > 0 {
+		b.reviews.Set(now + next)
+	}
+}
