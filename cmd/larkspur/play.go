@@ -125,7 +125,7 @@ func (f *playFlags) options() (play.Options, plan.Plan, error) {
 	if err != nil {
 		return opts, first, err
 	}
-	opts.ByID = f.RouteByID
+	opts.ByID, opts.Scenario.Catalog.Real = f.RouteByID, false // a run has no callers of its own, so it may simulate any model
 	s, end := opts.Scenario, f.Duration
 	if end == 0 && f.Scenario == "" {
 		end = defaultDuration

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/profile"
+	"larkspur/internal/serve/worker/oipbackend"
 )
 
 func init() {
@@ -63,23 +64,23 @@ func (c *profileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer model.Close()
-	if model, err = model.Probe(ctx, c.Largest); err != nil {
+	features := cmp.Or(c.Features, model.Features())
+	if features < 0 {
+		return errors.New("the model doesn't say what it takes: pass --features, or name a sample_file in its URL")
+	}
+	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, features)}
+	if model, err = model.Probe(ctx, c.Largest, &trial); err != nil {
 		return err
 	} else if doubt := model.Doubt(); doubt != nil {
-		fmt.Fprintln(os.Stderr, "queries with the model's own tensors may be neither merged nor split:", doubt)
+		fmt.Fprintln(os.Stderr, "queries go whole, so each takes a call of its own:", doubt)
 	}
-	features := cmp.Or(c.Features, model.Features())
-	batches := func(products int) []wire.Rows { return model.Sample(products, c.QuerySize) }
 	if model.GuessesSize() {
 		fmt.Fprintf(os.Stderr, "each query of this model takes a call of its own; timing queries of %d products (--query-size)\n", c.QuerySize)
 	}
-	switch {
-	case model.OwnSample():
-		features = max(features, 0)
-	case features < 0:
-		return errors.New("the model doesn't say what it takes: pass --features, or name a sample_file in its URL")
-	default:
-		batches = profile.Ranking(c.Largest, features, model.Precision())
+	batches := func(products int) []wire.Rows { return model.Sample(products, c.QuerySize) }
+	if !model.OwnSample() {
+		ranking := profile.Ranking(max(c.Largest, model.Fit(1)), features, model.Precision())
+		batches = func(products int) []wire.Rows { return ranking(model.Fit(products)) }
 	}
 	limitThreads(c.Slots)
 	ctx, stopWorker := context.WithCancel(ctx)
@@ -89,15 +90,15 @@ func (c *profileCmd) Run(ctx context.Context) error {
 		return err
 	}
 	t, err := profile.Measure(ctx, profile.Live(timer, batches), profile.Options{
-		Largest: c.Largest, Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
+		Largest: model.Largest(c.Largest), Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
 		Progress: func(stage string) { fmt.Fprintln(os.Stderr, stage) },
 	})
 	if err != nil {
 		return err
 	}
-	t.Name, t.Price = c.Type, catalog.FromUSD(c.USDPerHour)
+	t.Name, t.Price, t.Whole = c.Type, catalog.FromUSD(c.USDPerHour), model.Whole()
 	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(catalog.Catalog{Name: t.Name, Features: features, Types: []catalog.Type{t}})
+		return json.NewEncoder(os.Stdout).Encode(catalog.Catalog{Name: t.Name, Features: features, Real: true, Types: []catalog.Type{t}})
 	}
 	_, err = fmt.Print(profile.YAML(&t, features))
 	return err

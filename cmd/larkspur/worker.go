@@ -102,7 +102,7 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 	loop.EachTurn(func() {
 		if c.Announce && ((m != nil && m.Dispatcher() != "") || c.serverAttached()) {
 			c.Announce = false
-			fmt.Println(`{"ready":true}`)
+			_, _ = fmt.Fprintln(roleOut, `{"ready":true}`)
 		}
 	})
 	booted, stop := false, func(done func()) { done() }

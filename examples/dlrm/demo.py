@@ -138,7 +138,7 @@ class Demo(ExitStack):
 
 def serve(demo: Demo) -> None:
     # A worker's probe knows no category's name, so it can't see that each product has its own.
-    settings = "--settings=repeat=user&per_row=category"
+    settings = "--settings=repeat=user&per_row=dense,sparse,category,click,purchase"
     start = [sys.executable, str(HERE / "server.py"), "dlrm-{version}.onnx", "--port=0", settings]
     urls = {}
     for version in VERSIONS:

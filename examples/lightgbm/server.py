@@ -85,7 +85,8 @@ def main() -> None:
     # Named after its file, a retrained model can't pass for the old one.
     Handler.version = hashlib.sha256(args.model.read_bytes()).hexdigest()[:12]
     with ThreadingHTTPServer(("127.0.0.1", args.port), Handler) as server:
-        print(f"http://127.0.0.1:{server.server_port}{MODEL}", flush=True)
+        # Trees score each row by itself, and per_row says so. Without it, queries are neither merged nor split.
+        print(f"http://127.0.0.1:{server.server_port}{MODEL}?per_row=*", flush=True)
         server.serve_forever()
 
 

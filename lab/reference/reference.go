@@ -74,7 +74,8 @@ func Load(ctx context.Context, s *scenario.Scenario, log io.Writer) (*Set, error
 		time.Sleep(readyPoll)
 	}
 	largest := slices.MinFunc(s.Catalog.Types, func(a, b catalog.Type) int { return a.Curve.Max() - b.Curve.Max() }).Curve.Max()
-	if model, err = model.Probe(ctx, largest); err != nil {
+	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, s.Catalog.Features)}
+	if model, err = model.Probe(ctx, largest, &trial); err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	set, err := Ask(ctx, model, s.Catalog.Features, sizes(s), s.Seed)

@@ -23,8 +23,10 @@ type Catalog struct {
 	Model   string `json:"model,omitempty"`
 	Version string `json:"version,omitempty"`
 	// Features is how many features the model needs for each product. With 0 it needs none, and ignores any.
-	Features int    `json:"features,omitempty"`
-	Types    []Type `json:"types"`
+	Features int `json:"features,omitempty"`
+	// Real says that it describes a real model, so no simulated machine may serve in its cluster.
+	Real  bool   `json:"real,omitempty"`
+	Types []Type `json:"types"`
 	// ZoneTraffic is the price of a gigabyte between two zones. It is set only if a type has a zone.
 	ZoneTraffic Money `json:"zone_traffic,omitempty"`
 }
@@ -51,6 +53,8 @@ type Type struct {
 	NoiseCV     float64       `json:"noise_cv,omitempty"`
 	SpeedSpread float64       `json:"speed_spread,omitempty"`
 	Burst       *Burst        `json:"burst,omitempty"`
+	// Whole says that its model's rows aren't declared independent, so that each query is a batch of its own.
+	Whole bool `json:"whole,omitempty"`
 	// Zone is where its machines run. Empty leaves that to the cloud. See zones.go.
 	Zone string `json:"zone,omitempty"`
 	// InstanceTypes are the EC2 instance types that such a machine may be. The profile and the price must hold for each.

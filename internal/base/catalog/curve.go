@@ -18,7 +18,8 @@ type Curve []Point
 // Max is the largest batch.
 func (c Curve) Max() int { return c[len(c)-1].Products }
 
-// Time returns how long a batch of n products takes. Past Max it returns the time of Max.
+// Time returns how long a batch of n products takes. Past Max, where only a query that goes whole can be, the
+// time grows in proportion.
 func (c Curve) Time(n int) time.Duration {
 	if n <= c[0].Products {
 		return c[0].Time
@@ -28,7 +29,7 @@ func (c Curve) Time(n int) time.Duration {
 			return a.Time + (b.Time-a.Time)*time.Duration(n-a.Products)/time.Duration(b.Products-a.Products)
 		}
 	}
-	return c[len(c)-1].Time
+	return c[len(c)-1].Time * time.Duration(n) / time.Duration(c.Max())
 }
 
 // Rate is the products a second of one slot that runs batches of n products.

@@ -78,10 +78,11 @@ func (c *Catalog) TypeNames() []string {
 }
 
 func (c *Catalog) read(v input.Value) {
-	v.Keys("name", "model", "version", "types", "features", "usd_per_gb_between_zones")
+	v.Keys("name", "model", "version", "types", "features", "real", "usd_per_gb_between_zones")
 	c.Name = v.Get("name").Name()
 	c.readFirst(v)
 	c.Features = v.Get("features").Or("0").Int(0, wire.MaxFeatures)
+	c.Real = v.Get("real").Or("false").Bool()
 	for _, item := range v.Get("types").List(1, MaxTypes, "types") {
 		for _, t := range inZones(readType(item), item.Get("zones")) {
 			if c.Type(t.Name) != nil {
@@ -138,7 +139,7 @@ func (c *Catalog) readFirst(v input.Value) {
 }
 
 func readType(v input.Value) Type {
-	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "instance_types", "start", "zones")
+	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole", "instance_types", "start", "zones")
 	t := Type{
 		Name:        v.Get("name").Name(),
 		Price:       ReadPrice(v.Get("usd_per_hour")),
@@ -148,6 +149,7 @@ func readType(v input.Value) Type {
 		Curve:       readCurve(v.Get("curve")),
 		NoiseCV:     v.Get("noise_cv").Or("0").Float(0, 10),
 		SpeedSpread: v.Get("speed_spread").Or("0").Float(0, 0.99),
+		Whole:       v.Get("whole").Or("false").Bool(),
 	}
 	if _, tag := Untagged(t.Name); tag != "" {
 		v.Get("name").Failf("can't start with %q, which is how a cluster names a model version's types", tag+tagMark)

@@ -104,6 +104,21 @@ func (p *Part) Pack(buffer []byte) wire.Rows {
 	return wire.Rows{Count: p.Rows, Format: wire.Columnar, Data: table}
 }
 
+// Undivided returns a query's own tensors with none of them marked as having rows, so that it reaches the model as it was sent.
+func Undivided(rows wire.Rows) wire.Rows {
+	if !wire.Table(rows.Data).HasRows(rows.Count) {
+		return rows
+	}
+	p, err := ReadPart(&rows)
+	if err != nil {
+		return rows // its worker will say so
+	}
+	clear(p.ByRow)
+	whole := p.Pack(nil)
+	whole.Shopper = rows.Shopper
+	return whole
+}
+
 var errGap = errors.New("the answer doesn't cover every row")
 
 // Join returns the outputs in the reply to a query with that many rows. They may point into the body.

@@ -50,22 +50,49 @@ type Signature struct {
 	Outputs  []Spec `json:"outputs,omitempty"`
 	// PerQuery names tensors that belong to the whole query although their first dimension is Any, such as a shopper's history.
 	PerQuery []string `json:"per_query,omitempty"`
-	// Rowwise is what is known of the other tensors whose first dimension is Any. A shape alone proves nothing.
+	// Rowwise is what the operator has declared of the other tensors whose first dimension is Any.
 	Rowwise
 	// Ranker says that the workers can also make the model's inputs from a shopper, products and features.
-	Ranker bool `json:"ranker,omitempty"`
+	Ranker  bool    `json:"ranker,omitempty"`
+	Ranking Ranking `json:"ranking,omitzero"`
+	// Weights is a hash of the model's answer to a fixed request, if its server names no version and its queries are split.
+	// Machines with other signatures never share a query.
+	Weights string `json:"weights,omitempty"`
+}
+
+// Ranking says how the workers score a ranking query.
+type Ranking struct {
+	// Roles names the tensors for the shopper, the products, the features and the scores. Those not in use are empty.
+	Roles [4]string `json:"roles"`
+	// Whole says that it is neither merged nor split.
+	Whole bool `json:"whole,omitempty"`
+	// EveryShopper says that the model needs the shopper once for each product.
+	EveryShopper bool `json:"every_shopper,omitempty"`
+	// Widens says that the scores are FP64 if the features are, and otherwise as the wire.Model says.
+	Widens bool `json:"widens,omitempty"`
+}
+
+// Scoring returns a model with the precision of the scores that it gives to ranking queries of that format.
+func Scoring(m *wire.Model, f wire.Format) *wire.Model {
+	if f.Precision == wire.FP64 && m.Scores != wire.FP64 {
+		if s := SignatureOf(m); s != nil && s.Ranking.Widens {
+			wide := *m
+			wide.Scores = wire.FP64
+			return &wide
+		}
+	}
+	return m
 }
 
 // Every, in a list of names, stands for each tensor that may have rows.
 const Every = "*"
 
-// Rowwise names the tensors whose use has been declared or established. A query with any other is neither merged nor split.
+// Rowwise names the tensors that are declared to have independent rows. Neither a shape nor a probe can prove that, so a
+// query with any other that may have rows is neither merged nor split.
 type Rowwise struct {
 	// RowInputs have a row for each product. Each row of RowOutputs depends on that row of them, and on no other.
 	RowInputs  []string `json:"row_inputs,omitempty"`
 	RowOutputs []string `json:"row_outputs,omitempty"`
-	// SharedInputs were found to serve every product alike, so each part of a query needs them whole.
-	SharedInputs []string `json:"shared_inputs,omitempty"`
 }
 
 // Listed reports whether a list holds that name, or Every.
@@ -132,16 +159,16 @@ func (s *Signature) MayHaveRows(specs []Spec, name string) bool {
 	return !slices.Contains(s.PerQuery, name) && (spec == nil || (len(spec.Shape) > 0 && spec.Shape[0] < 0))
 }
 
-// HasRows reports whether an input is known to have a row for each product.
+// HasRows reports whether an input is declared to have a row for each product.
 func (s *Signature) HasRows(input string) bool {
 	return s.MayHaveRows(s.Inputs, input) && Listed(s.RowInputs, input)
 }
 
 // Divisible reports whether a query with these inputs, which asks for these outputs, may be merged and split. The use of
-// each tensor must be known. An output for the whole query may depend on all of its rows, as a mean does, so it forbids both.
+// each tensor must be declared. An output for the whole query may depend on all of its rows, as a mean does, so it forbids both.
 func (s *Signature) Divisible(inputs []Tensor, outputs []string) bool {
 	unknown := func(t Tensor) bool {
-		return t.Rows() >= 0 && s.MayHaveRows(s.Inputs, t.Name) && !Listed(s.RowInputs, t.Name) && !slices.Contains(s.SharedInputs, t.Name)
+		return t.Rows() >= 0 && s.MayHaveRows(s.Inputs, t.Name) && !Listed(s.RowInputs, t.Name)
 	}
 	whole := func(output string) bool { return !s.MayHaveRows(s.Outputs, output) || !Listed(s.RowOutputs, output) }
 	switch {
@@ -153,7 +180,7 @@ func (s *Signature) Divisible(inputs []Tensor, outputs []string) bool {
 		return !slices.ContainsFunc(s.Outputs, func(o Spec) bool { return whole(o.Name) })
 	}
 	// Nothing is declared, so any name that isn't an input's may be an output's.
-	return len(s.RowOutputs) > 0 && !slices.ContainsFunc(s.PerQuery, func(name string) bool { return Find(inputs, name) == nil })
+	return slices.Contains(s.RowOutputs, Every) && !slices.ContainsFunc(s.PerQuery, func(name string) bool { return Find(inputs, name) == nil })
 }
 
 // Check says why the model doesn't take inputs with these names, datatypes and shapes, or doesn't give these outputs.
@@ -193,39 +220,53 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 	return nil
 }
 
+// TakesAsSent reports whether a request that has the form of a ranking query is also one that the model's server declares,
+// and would answer as it stands. The signature may be nil.
+func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
+	if s == nil || len(s.Inputs) == 0 || s.Check(inputs, outputs) != nil {
+		return false
+	}
+	return !s.Ranking.EveryShopper || !slices.ContainsFunc(inputs, func(t Tensor) bool { return t.Rows() > 1 })
+}
+
 // Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each
-// product. These must have equally many, except that one with a single row is for the whole query. In a query that must
-// reach the model as it was sent, none is marked, and Rows is only a measure of its work.
+// product. These have equally many, except that one with a single row is for the whole query. Any other query must reach
+// the model as it was sent. There none is marked, and Rows is only a measure of its work.
 func (s *Signature) Query(inputs []Tensor, outputs []string) (Part, error) {
 	p := Part{Rows: 1, Inputs: inputs, ByRow: make([]bool, len(inputs)), Outputs: outputs}
 	if err := s.Check(inputs, outputs); err != nil {
 		return p, err
 	}
-	var first *Tensor // with other than one row
-	longest := -1     // of those that may have rows
+	var free, declared []int // the inputs' first dimensions, but for the single rows that are declared
 	for i := range inputs {
 		t := &inputs[i]
 		if t.Rows() < 0 || !s.MayHaveRows(s.Inputs, t.Name) {
 			continue
 		}
-		switch longest, p.ByRow[i] = max(longest, t.Rows()), Listed(s.RowInputs, t.Name); {
-		case !p.ByRow[i] || t.Rows() == 1:
-		case first == nil:
-			first, p.Rows = t, t.Rows()
-		case t.Rows() != p.Rows:
-			return p, fmt.Errorf("input %.64q has %d rows and input %.64q has %d, and each needs one for every product; "+
-				"if either is for the whole query, name it in per_query in the model's URL", first.Name, p.Rows, t.Name, t.Rows())
+		free = append(free, t.Rows())
+		if p.ByRow[i] = Listed(s.RowInputs, t.Name); p.ByRow[i] && t.Rows() != 1 {
+			declared = append(declared, t.Rows())
 		}
 	}
-	// A shared input that is as long as the products may be read by row after all, in a way that no probe showed.
-	divisible := s.Divisible(inputs, outputs) && (p.Rows == 1 || !slices.ContainsFunc(inputs, func(t Tensor) bool {
-		return t.Rows() == p.Rows && slices.Contains(s.SharedInputs, t.Name)
-	}))
-	if !divisible && first == nil && longest >= 0 {
-		p.Rows = longest
+	divisible := s.Divisible(inputs, outputs) && (declared == nil || slices.Min(declared) == slices.Max(declared))
+	switch {
+	case divisible && declared != nil:
+		p.Rows = declared[0]
+	case free == nil:
+	case slices.Min(free) > wire.MaxProducts && s.mayScoreRows():
+		p.Rows = slices.Min(free) // whichever holds the products, they are too many
+	case declared != nil:
+		p.Rows = min(max(1, slices.Max(declared)), wire.MaxProducts)
+	default:
+		p.Rows = min(max(1, slices.Max(free)), wire.MaxProducts)
 	}
 	for i := range inputs {
 		p.ByRow[i] = p.ByRow[i] && divisible && inputs[i].Rows() == p.Rows
 	}
 	return p, nil
+}
+
+// mayScoreRows reports whether any output may have a row for each product.
+func (s *Signature) mayScoreRows() bool {
+	return len(s.Outputs) == 0 || slices.ContainsFunc(s.Outputs, func(o Spec) bool { return s.MayHaveRows(s.Outputs, o.Name) })
 }

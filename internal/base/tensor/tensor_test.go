@@ -33,7 +33,6 @@ func TestMismatchesNameTheirCause(t *testing.T) {
 		`input "dense" must be FP32, and is FP64`:                        {inputs: []Tensor{zeros("dense", Float64, 5, 13), ids}},
 		`input "dense" must have shape [-1 13], and has [5 12]`:          {inputs: []Tensor{zeros("dense", Float32, 5, 12), ids}},
 		`input "ids" must have shape [-1 -1], and has [5]`:               {inputs: []Tensor{dense, zeros("ids", Int64, 5)}},
-		`input "dense" has 5 rows and input "ids" has 4`:                 {inputs: []Tensor{dense, zeros("ids", Int64, 4, 2)}},
 		`input "ids" is missing`:                                         {inputs: []Tensor{dense}},
 		`input "ids" is given twice`:                                     {inputs: []Tensor{dense, ids, ids}},
 		`there is no input "age"; the inputs are ["dense" "ids" "hint"]`: {inputs: []Tensor{dense, ids, zeros("age", Int8)}},

@@ -103,6 +103,16 @@ func (t Table) Columns(rows int) iter.Seq[Column] {
 	}
 }
 
+// HasRows reports whether any column of a table that has that many rows can be cut by row.
+func (t Table) HasRows(rows int) bool {
+	for c := range t.Columns(rows) {
+		if c.Layout != Whole {
+			return true
+		}
+	}
+	return false
+}
+
 // Slice returns count of the column's rows, starting at row from.
 func (c Column) Slice(rows, from, count int) Column {
 	switch c.Layout {

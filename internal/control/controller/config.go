@@ -71,7 +71,7 @@ type Settings struct {
 	Speeds map[string]float64 `json:"speeds,omitempty"`
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
 	Retiring []string `json:"retiring,omitempty"`
-	// RealModel says that a machine with a real model has joined, so no simulated one is rented, rated or given batches.
+	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
 	RealModel bool `json:"real_model,omitempty"`
 	// SoleModel names the one real model of a cluster that lists none. See model.go.
 	SoleModel string         `json:"sole_model,omitempty"`
@@ -187,7 +187,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		Cluster: c.Cluster, Epoch: c.Epoch, SoleModel: c.Settings.SoleModel,
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
-		RealModel: c.Settings.RealModel, Models: c.listModels(),
+		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(),
 	}
 	if v.Tenants = c.Settings.Tenants; len(v.Tenants) > 0 {
 		v.RatedPart = c.ratedPart()

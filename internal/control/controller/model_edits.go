@@ -39,6 +39,9 @@ type RollbackEdit struct {
 
 // editModels writes into a draft the parts of an edit that list, weigh or retire versions.
 func (l *leader) editModels(d *draft, e *Edit) (err error) {
+	if e.bringsRealModel() {
+		d.endSimulation("the catalog is a real model's")
+	}
 	if e.Repeated && e.ModelsInForce(d.settings()) && e.Rollout == nil && (e.Rollback != nil || e.Retire != "") {
 		d.note("a repeated change found the models as it asks")
 		return nil
@@ -271,7 +274,7 @@ func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Cata
 				continue
 			}
 			if found = true; c.Type(t.Name) == nil {
-				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, cmp.Or(p.Boot, t.Boot)
+				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole, cmp.Or(p.Boot, t.Boot)
 				c.Types = append(c.Types, t)
 			}
 		}

@@ -8,16 +8,19 @@ import (
 	"larkspur/internal/base/catalog"
 )
 
-// YAML returns a catalog that holds one measured type, and has its name.
+// YAML returns the catalog of a real model, which holds one measured type, and has its name.
 func YAML(t *catalog.Type, features int) string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: %q\nfeatures: %d\ntypes:\n", t.Name, features)
+	fmt.Fprintf(&b, "name: %q\nfeatures: %d\nreal: true\ntypes:\n", t.Name, features)
 	fmt.Fprintf(&b, "  - name: %q\n    usd_per_hour: %.6f\n    slots: %d\n", t.Name, t.Price.USD(), t.Slots)
 	points := make([]string, len(t.Curve))
 	for i, p := range t.Curve {
 		points[i] = fmt.Sprintf("[%d, %.3f]", p.Products, 1000*max(p.Time, time.Microsecond).Seconds())
 	}
 	fmt.Fprintf(&b, "    curve: [%s]\n    noise_cv: %.3f\n", strings.Join(points, ", "), t.NoiseCV)
+	if t.Whole {
+		b.WriteString("    whole: true\n")
+	}
 	if t.SpeedSpread > 0 {
 		fmt.Fprintf(&b, "    speed_spread: %.3f\n", t.SpeedSpread)
 	}

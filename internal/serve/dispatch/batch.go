@@ -1,12 +1,14 @@
 package dispatch
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
@@ -35,6 +37,8 @@ type batchPool struct {
 	last   uint64
 	frame  wire.Batch // scratch
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
+
+	records crashRecords
 }
 
 func (p *batchPool) get() *batch {
@@ -73,15 +77,15 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 	b.products, b.parts = 0, append(b.parts, parts...)
 	s.batches.open++
 	*frame = wire.Batch{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
-	bytes := 0
+	size := 0
 	for _, p := range parts {
-		frame.Parts = append(frame.Parts, owner(p).rows.Slice(p.From, p.Count))
+		frame.Parts = append(frame.Parts, w.rowsOf(p))
 		data := frame.Parts[len(frame.Parts)-1].Data
 		prefetch.Slice(data)
-		b.products, bytes = b.products+p.Count, bytes+len(data)
+		b.products, size = b.products+p.Count, size+len(data)
 		frame.StartBy = max(frame.StartBy, p.Query.Deadline)
 	}
-	if bytes > maxBatchBytes { // which no single query is
+	if size > maxBatchBytes { // which no single query is
 		s.batches.put(b)
 		s.Send(m, parts[:len(parts)/2])
 		s.Send(m, parts[len(parts)/2:])
@@ -103,9 +107,9 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 
 // probe sends a batch whose scores nobody waits for, to see how the machine and its path fare now.
 func (w *worker) probe(now time.Duration) {
-	b, sample := w.d.batches.get(), &w.sample().rows
-	b.products, b.hedgeAt = min(sample.Count, w.machine.Type.Curve.Max()), node.Never
-	w.send(now, b, &wire.Batch{StartBy: node.Never, Parts: []wire.Rows{sample.Slice(0, b.products)}})
+	b := w.d.batches.get()
+	b.products, b.hedgeAt = min(probeProducts, w.machine.Type.Curve.Max()), node.Never
+	w.send(now, b, &wire.Batch{StartBy: node.Never, Parts: []wire.Rows{wire.Trial(b.products)}})
 }
 
 // send books a batch on the machine, and writes it.
@@ -119,10 +123,10 @@ func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 
 func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
 
-// giveUp ends a part's query, unless a hedge may yet score that part.
+// giveUp ends a part's query, unless a hedge, or the query sent whole, may yet score that part.
 func giveUp(now time.Duration, p match.Part, why cause) {
 	q := owner(p)
-	if !q.hedged || q.held-p.Count < q.unscored {
+	if !superseded(p) && (!q.hedged || q.held-p.Count < q.unscored) {
 		q.end(now, why)
 	}
 	q.release(p.Count)
@@ -150,13 +154,15 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	case probe:
 		b.machine.FinishProbe(b.ticket, started, finished)
 	default:
-		if err := b.deliver(now, &w.version.model, r.Body); err != nil {
+		if err := w.deliver(now, b, r.Body); err != nil {
 			return err
 		}
 		b.machine.Finish(b.ticket, started, finished)
 	}
 	w.batches = slices.Delete(w.batches, i, i+1)
-	w.noteOutcome(now, probe, r.End == wire.Failed)
+	if r.End != wire.Failed || !bytes.HasPrefix(r.Body, []byte(wire.FailedAlone)) {
+		w.noteOutcome(now, probe, r.End == wire.Failed)
+	}
 	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
 		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
 	}
@@ -169,11 +175,11 @@ func (w *worker) result(now time.Duration, body []byte) error {
 }
 
 // deliver copies each part's scores into its query.
-func (b *batch) deliver(now time.Duration, model *wire.Model, scores []byte) error {
-	want := 0
+func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
+	want, model := 0, &w.version.model
 	for _, p := range b.parts {
 		if format := owner(p).rows.Format; !format.IsColumnar() {
-			want += p.Count * format.ScoreBytes(model.Scores)
+			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
 		} else if table, _, err := wire.CutTable(scores[min(want, len(scores)):], p.Count); err == nil {
 			want += len(table)
 		} else {
@@ -188,17 +194,18 @@ func (b *batch) deliver(now time.Duration, model *wire.Model, scores []byte) err
 		if q.rows.Format.IsColumnar() {
 			scores = q.collect(now, model, p, scores)
 		} else {
-			width := q.rows.Format.ScoreBytes(model.Scores)
-			if !q.Ended {
-				q.score(model, p.From*width, q.Size*width, scores[:p.Count*width])
+			by := tensor.Scoring(model, q.rows.Format)
+			width := q.rows.Format.ScoreBytes(by.Scores)
+			if !q.Ended && !superseded(p) {
+				q.score(by, p.From*width, q.Size*width, scores[:p.Count*width])
 			}
 			scores = scores[p.Count*width:]
 		}
-		if q.unscored -= q.countScored(p); q.unscored == 0 {
-			if s := q.d.sampleOf(q.track); now >= s.renewAt {
-				s.take(now+machineBackoff.Max, &q.rows)
+		if !superseded(p) {
+			if q.unscored -= q.countScored(p); q.unscored == 0 {
+				w.vindicate(now, q)
+				q.end(now, scored)
 			}
-			q.end(now, scored)
 		}
 		q.release(p.Count)
 	}
@@ -209,20 +216,17 @@ func (b *batch) deliver(now time.Duration, model *wire.Model, scores []byte) err
 // cause.
 func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 	if r.End == wire.Rejected {
-		if len(b.parts) == 0 {
-			w.sample().renewAt = 0 // a rejected probe measures nothing, so the next query must replace it
-		}
 		w.isolate(now, b.parts, r.Body)
 		return
 	}
-	if w.serverLost(now, b, r.Body) {
+	if w.serverLost(now, b, r.Body) || w.failedAlone(now, b.parts, r.Body) {
 		return
 	}
 	for _, p := range b.parts {
 		switch q := owner(p); {
 		case r.End == wire.Expired && now >= q.Deadline-2*w.path.link.Hop:
 			giveUp(now, p, batchExpired)
-		case q.retried:
+		case q.retried || superseded(p):
 			giveUp(now, p, batchFailed)
 		default:
 			q.retried = true

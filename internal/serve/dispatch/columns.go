@@ -16,7 +16,7 @@ import (
 func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte) (rest []byte) {
 	piece, had := wire.Piece{From: p.From, Count: p.Count}, len(q.scores)
 	switch piece.Table, rest, _ = wire.CutTable(body, p.Count); {
-	case q.Ended:
+	case q.Ended || superseded(p):
 	case had+piece.Size() > wire.MaxAnswerBytes:
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:

@@ -11,8 +11,8 @@ import (
 // costs little. Its cap has a machine back within seconds of being cured.
 var machineBackoff = outlier.Rule{Base: 50 * time.Millisecond, Max: 2 * time.Second}
 
-// A probe is a small batch that tests a machine, and whose scores nobody waits for. It holds the first probeProducts
-// products of a recent query: few, so that it takes little of the machine's time.
+// A probe is a small batch that tests a machine, and whose scores nobody waits for. It is the worker's own trial batch,
+// so no caller's query can make it fail or take long. It has few products, so that it takes little of the machine's time.
 const probeProducts = 16
 
 // noteOutcome takes the outcome of a batch or a probe. It ejects a machine whose model keeps failing, and lets it back after a good probe.
@@ -25,9 +25,7 @@ func (w *worker) noteOutcome(now time.Duration, probe, failed bool) {
 			e.Eject(now, machineBackoff, d.env.Rand())
 		}
 	case !probe: // it was sent before the ejection
-	// If no model has scored the probe's sample yet, the sample may be what fails. A cell without machines gets no query
-	// to replace it, so there a failed probe doesn't count.
-	case failed && (w.sample().proven() || d.readiness.serving > 0):
+	case failed:
 		e.Eject(now, machineBackoff, d.env.Rand())
 	default:
 		e.Readmit(now)
@@ -38,7 +36,7 @@ func (w *worker) noteOutcome(now time.Duration, probe, failed bool) {
 // machine that is thought slow, since that estimate may be what keeps batches from it; those probes back off.
 func (w *worker) probeDue(now time.Duration) bool {
 	switch {
-	case len(w.batches) > 0 || w.sample().rows.Count == 0 || w.machine.Throttled(now) || w.left:
+	case len(w.batches) > 0 || w.machine.Throttled(now) || w.left:
 		return false
 	case w.ejection.Ejected():
 		return now >= w.ejection.ProbeAt()
@@ -46,18 +44,4 @@ func (w *worker) probeDue(now time.Duration) bool {
 		return now-w.probedAt >= wire.HeartbeatEvery // in place of a heartbeat, so that it is back as soon as it is cured
 	}
 	return w.serving && w.machine.Suspect() && now-w.probedAt >= max(wire.HeartbeatEvery, min(w.probedAt-w.batchSentAt, machineBackoff.Max))
-}
-
-// sample is what probes are made of. It is from a query that was scored, or until there is one, from the latest to come.
-type sample struct {
-	rows    wire.Rows
-	renewAt time.Duration // 0 unless a model has scored it
-}
-
-func (s *sample) proven() bool { return s.renewAt != 0 }
-
-func (s *sample) take(renewAt time.Duration, rows *wire.Rows) {
-	kept := s.rows.Data[:0]
-	s.rows, s.renewAt = rows.Slice(0, min(rows.Count, probeProducts)), renewAt
-	s.rows.Data = append(kept, s.rows.Data...)
 }

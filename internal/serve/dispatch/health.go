@@ -99,6 +99,9 @@ func (w *worker) silentAt() time.Duration {
 	return node.Never
 }
 
+// Receiving implements node.Receiver. A long result that is still arriving shows that the machine is alive.
+func (w *worker) Receiving(node.Conn) { w.heard, w.unanswered = w.d.env.Now(), false }
+
 // heartbeatDue returns when the machine should next get a heartbeat, which also keeps it from leaving.
 func (w *worker) heartbeatDue() time.Duration {
 	if w.toldParked && w.parked {
@@ -133,12 +136,15 @@ func (w *worker) ring(now time.Duration) {
 		return
 	}
 	silentAt := w.silentAt()
-	if now-dropAfter > silentAt || (w.unanswered && now-dropAfter > w.heartbeatAt) {
+	// A batch may take far longer than its profile says. While the worker answers, and a query waits for it, it is left to run.
+	awaited := func(q *query) bool { return !q.Ended }
+	if (now-dropAfter > silentAt && !w.runs(awaited)) || (w.unanswered && now-dropAfter > w.heartbeatAt) {
 		w.drop(errors.New("it has stopped answering"))
 		return
 	}
 	w.reconsider() // first, so that no hedge goes to the same machine
-	w.hedgeOverdue(now, now >= silentAt)
+	// A real model that is silent on a hedge too may just need that long, and would take up one machine after another.
+	w.hedgeOverdue(now, now >= silentAt && (!w.config.Model.Real || w.runs(func(q *query) bool { return !q.hedged })))
 	switch {
 	case w.probeDue(now):
 		w.probe(now)

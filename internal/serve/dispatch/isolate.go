@@ -1,9 +1,12 @@
 package dispatch
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
 
@@ -16,51 +19,97 @@ const (
 	maxCandidates = 64
 )
 
-// isolate handles a batch that the model has rejected. If it held one query, that query is invalid. Otherwise nobody
-// knows which is at fault, so its parts go out again in smaller batches, side by side, until the bad one is alone.
-// These batches bypass the policy, which would merge them with other queries again.
+// isolate handles a batch that the model has rejected. If it held one query, all of it and as it was sent, that query is
+// invalid. If it held less, the query is tried whole. Otherwise nobody knows which is at fault, so its parts go out again
+// in smaller batches, side by side, until the bad one is alone. These batches bypass the policy, which would merge them
+// with other queries again.
 func (w *worker) isolate(now time.Duration, parts []match.Part, reason []byte) {
-	if len(parts) == 1 {
+	if len(parts) == 1 && !parts[0].Query.Ended && !superseded(parts[0]) {
 		q := owner(parts[0])
-		q.reject(now, &q.version.model, reason)
+		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
+		if w.config.Model.Real && !q.undivided && (divided || parts[0].Count < q.Size) {
+			parts[0] = q.recall(parts[0], reason)
+		} else if q.recalled && !bytes.Equal(q.reason, reason) {
+			q.reject(now, &w.version.model, fmt.Appendf(nil, "%s; and %s, %s", reason, wire.NotAsSent, q.reason))
+		} else {
+			q.reject(now, &w.version.model, reason)
+		}
 	}
 	parts = slices.DeleteFunc(parts, func(p match.Part) bool {
-		ended := p.Query.Ended
-		if ended {
+		over := p.Query.Ended || superseded(p)
+		if over {
 			owner(p).release(p.Count)
 		}
-		return ended
+		return over
 	})
 	for group := range slices.Chunk(parts, max(1, (len(parts)+splitWays-1)/splitWays)) {
-		w.sendApart(now, group)
+		if !w.d.sendToEarliest(now, group, append(w.peers(), w)) {
+			for _, p := range group {
+				w.d.policy.Retry(now, p)
+			}
+		}
 	}
 }
 
-// sendApart sends parts of a batch that w rejected as one batch, to the machine that should finish it first.
-func (w *worker) sendApart(now time.Duration, parts []match.Part) {
-	d, machines := w.d, w.version.machines
-	candidates := append(make([]*worker, 0, 1+maxCandidates), w)
-	first := d.env.Rand().IntN(len(machines) + 1)
-	for i := range min(len(machines), maxCandidates) {
-		candidates = append(candidates, machines[(first+i)%len(machines)])
+// recall returns the whole query in place of a part that the model has rejected. What its other parts bring is ignored.
+func (q *query) recall(p match.Part, reason []byte) match.Part {
+	q.undivided, q.recalled, q.reason, q.held = true, true, bytes.Clone(reason), q.held+q.Size-p.Count
+	q.forgetScores()
+	return match.Part{Query: &q.Query, Count: q.Size}
+}
+
+// failedAlone handles a batch of one part that has failed on a server which is well, and reports whether that is so. The
+// part gets one more try, alone again, and on another machine if there is one.
+func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byte) bool {
+	if len(parts) != 1 || !bytes.HasPrefix(reason, []byte(wire.FailedAlone)) {
+		return false
 	}
-	if !d.sendToEarliest(now, parts, candidates) {
-		for _, p := range parts {
-			d.policy.Retry(now, p)
+	q := owner(parts[0])
+	again := !q.retried && !q.Ended && !superseded(parts[0])
+	if !q.recalled {
+		q.reason = bytes.Clone(reason)
+	}
+	if q.retried, q.failedOn = true, w; !again {
+		giveUp(now, parts[0], batchFailed)
+	} else if !w.d.sendToEarliest(now, parts, w.peers()) && !w.d.sendToEarliest(now, parts, []*worker{w}) {
+		w.d.policy.Retry(now, parts[0])
+	}
+	return true
+}
+
+// vindicate notes that the machine has scored a query, so that one which failed on it was at fault after all.
+func (w *worker) vindicate(now time.Duration, q *query) {
+	w.d.batches.records.noteScored(q)
+	if other := q.failedOn; other != nil && other != w && !other.left {
+		other.noteOutcome(now, false, true)
+		other.reconsider()
+		other.watch()
+	}
+}
+
+// peers returns some of the other machines of the worker's version.
+func (w *worker) peers() []*worker {
+	machines := w.version.machines
+	peers, first := make([]*worker, 0, 1+maxCandidates), w.d.env.Rand().IntN(len(machines)+1)
+	for i := range min(len(machines), maxCandidates) {
+		if other := machines[(first+i)%len(machines)]; other != w {
+			peers = append(peers, other)
 		}
 	}
+	return peers
 }
 
 // sendToEarliest sends parts as one batch to the candidate that should finish it first, and reports whether any can take it.
 func (d *Dispatcher) sendToEarliest(now time.Duration, parts []match.Part, candidates []*worker) bool {
-	products := 0
+	products, q := 0, owner(parts[0])
+	whole := len(parts) == 1 && q.version.takesWhole(q)
 	for _, p := range parts {
 		products += p.Count
 	}
 	var best *match.Machine
 	var bestEnd time.Duration
 	for _, c := range candidates {
-		if m := c.machine; c.serving && products <= m.Type.Curve.Max() && !slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
+		if m := c.machine; c.serving && (whole || products <= m.Type.Curve.Max()) && !slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
 			if end := max(m.FreeAt(now), m.CooldownUntil()) + m.Predict(products); best == nil || end < bestEnd {
 				best, bestEnd = m, end
 			}

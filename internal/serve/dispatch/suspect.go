@@ -15,6 +15,7 @@ import (
 // only while some other machine would be left if this one went down too. It goes alone, unless too many suspects wait for
 // that. A cell that has lost its last machine passes its suspects on, marked as such.
 // A suspect under which a second server goes down is the culprit: it ends, and its fellow suspects are cleared.
+// What kills a server may kill its worker too, as in a container that runs out of memory, so a lost worker counts the same.
 // See journal/fatal-queries.md.
 
 const (
@@ -29,8 +30,12 @@ const (
 type suspicion struct {
 	crashed *worker // nil if there has been none
 	cleared bool
-	lost    *worker // the first whose connection closed while it had the query
+	culprit bool
+	content uint64 // a hash of its rows, for a real model. See fatal.go.
+	// failedOn is a machine that failed on it alone, and seemed well.
+	failedOn *worker
 	exposure
+	form
 }
 
 // inAnotherCell stands for the machine that crashed under a suspect which another cell has passed on.
@@ -46,45 +51,35 @@ func (w *worker) serverLost(now time.Duration, b *batch, reason []byte) bool {
 	}
 	w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
 	w.reconsider()
-	if during && !w.sample().proven() {
-		w.sample().rows.Count = 0 // it may be from the culprit
-	}
-	var explained []*worker
 	for _, p := range b.parts {
-		switch q := owner(p); {
-		case during && q.crashed != nil && q.crashed != w:
-			explained = append(explained, q.crashed, w)
-			q.end(now, batchFailed)
-			q.release(p.Count)
-			continue
-		case during && q.crashed == nil:
-			q.crashed, q.cleared = w, false
+		if during {
+			owner(p).lostWith(w)
 		}
 		d.policy.Retry(now, p)
-	}
-	if len(explained) > 0 {
-		d.clearSuspects(explained...)
 	}
 	return true
 }
 
-// lostWith notes that the worker has gone with an open batch of the query. What kills a server may kill its worker too,
-// as in a container that runs out of memory. Machines also die by themselves, so only a second loss makes a suspect.
+// lostWith notes that a server, or its worker, has gone down with an open batch of the query.
 func (q *query) lostWith(w *worker) {
-	switch {
-	case !w.config.Model.Real:
-	case q.lost == nil:
-		q.lost = w
-	case q.lost != w && q.crashed == nil:
-		q.crashed, q.cleared = w, false
+	if !w.config.Model.Real || q.crashed == w {
+		return
+	}
+	d, first := q.d, q.crashed
+	q.crashed, q.cleared, q.culprit = w, false, first != nil
+	d.batches.records.noteCrash(d.env.Now(), q, w)
+	if q.culprit {
+		q.end(d.env.Now(), batchFailed)
+		d.clearSuspects(first, w)
 	}
 }
 
 // clearSuspects clears the queries that are suspected of the crashes which a culprit explains.
 func (d *Dispatcher) clearSuspects(explained ...*worker) {
 	for _, q := range d.queries.all {
-		q.cleared = q.cleared || slices.Contains(explained, q.crashed)
+		q.cleared = q.cleared || (!q.culprit && slices.Contains(explained, q.crashed))
 	}
+	d.batches.records.forget(explained)
 }
 
 // admitSuspect takes a suspect from another cell, and reports whether any version may score it.
@@ -94,7 +89,11 @@ func (vs *versions) admitSuspect(now time.Duration, q *query) bool {
 		return false
 	}
 	v.take(q)
-	for from, most := 0, v.machines[0].machine.Type.Curve.Max(); from < q.Size; from += most {
+	most := v.machines[0].machine.Type.Curve.Max()
+	if v.takesWhole(q) {
+		most = q.Size
+	}
+	for from := 0; from < q.Size; from += most {
 		vs.suspects = append(vs.suspects, match.Part{Query: &q.Query, From: from, Count: min(most, q.Size-from)})
 	}
 	return true
@@ -107,7 +106,7 @@ func (vs *versions) trySuspects(now time.Duration) time.Duration {
 	var waiting []match.Part
 	for _, p := range all {
 		switch q := owner(p); {
-		case q.Ended || now >= q.Deadline:
+		case q.Ended || q.culprit || now >= q.Deadline || superseded(p):
 			giveUp(now, p, batchFailed)
 		case q.passedOn:
 			q.release(p.Count)
@@ -141,7 +140,7 @@ func groupSize(now time.Duration, waiting []match.Part, queued int) int {
 	turns, products := rounds*max(1, len(q.version.machines)-1), 0
 	for i, p := range waiting {
 		products += p.Count
-		if i*turns >= queued || p.Count < p.Query.Size || owner(p).version != q.version || products > m.Type.Curve.Max() {
+		if i*turns >= queued || p.Count < p.Query.Size || owner(p).version != q.version || q.version.takesWhole(owner(p)) || products > m.Type.Curve.Max() {
 			return max(i, 1)
 		}
 	}

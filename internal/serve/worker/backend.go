@@ -51,6 +51,9 @@ type Job struct {
 	result           wire.Result
 }
 
+// Due is the latest time at which any of its queries can use its scores, or node.Never if that isn't known.
+func (j *Job) Due() time.Duration { return j.startBy }
+
 // Fits says why the job is no batch for a machine of that type, if it isn't.
 func (j *Job) Fits(t *catalog.Type) error {
 	if most := t.Curve.Max(); j.Products < 1 || j.Products > most {

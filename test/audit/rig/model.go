@@ -80,7 +80,7 @@ func (c *Cluster) addModel() {
 	listener := must(net.Listen("tcp", m.http))
 	go func() { _ = m.server.Serve(listener) }() // until it is closed
 	m.args = []string{
-		"--model", "http://" + m.http + "/v2/models/" + modelName, "--catalog", filepath.Join(c.dir, "catalog.yaml"), "--type", "small",
+		"--model", "http://" + m.http + "/v2/models/" + modelName + "?per_row=*", "--catalog", filepath.Join(c.dir, "catalog.yaml"), "--type", "small",
 		"--seat", fmt.Sprint(len(c.Models)), "--dispatchers", strings.Join(addrs(c.Dispatchers), ","),
 	}
 	m.start()

@@ -1,8 +1,8 @@
 // Package codec merges a batch's parts into requests for a model server, and splits the responses by row. It does no I/O.
 //
 // A part is either a ranking query's rows, from which the model's inputs are made (ranker.go), or the model's own
-// tensors. Parts share a request if they differ only in their rows. Which tensors have rows is declared by the operator, or
-// established by a probe (probe.go).
+// tensors. Parts share a request if they differ only in their rows, and the operator has declared those independent. A
+// probe may disprove that (veto.go). Any other query reaches the model in a request of its own, as it was sent.
 package codec
 
 import (
@@ -22,7 +22,7 @@ type Options struct {
 	Names
 	// PerQuery is as in tensor.Signature.
 	PerQuery []string
-	// PerRow names the tensors that are taken to have an independent row for each product, whatever a probe shows.
+	// PerRow names the tensors that are declared to have an independent row for each product.
 	PerRow []string
 	// Repeat names inputs for the whole query that the model also takes with a row for each product. Their one row is
 	// then repeated, which lets queries share a request.
@@ -31,8 +31,6 @@ type Options struct {
 	Sample *oip.Request
 	// MaxRows, unless it is 0, is the most rows in a request.
 	MaxRows int
-	// Batches says that the server itself merges requests along the first dimension of every input.
-	Batches bool
 	// Optional names the inputs that a query may leave out.
 	Optional []string
 }
@@ -43,9 +41,13 @@ type Codec struct {
 	encoded   string
 	options   Options
 	ranker    *ranker // nil if the model takes only its own tensors
+	scores    wire.Precision
 	sample    tensor.Part
-	doubt     error // why some queries of the model's own tensors must go whole
-	unranked  error // why it takes no ranking queries, although its tensors fit them
+	ranking   tensor.Part // the inputs of a trial's ranking query, once it is probed
+	resizes   int         // unless it is 0, the model takes a sample that goes whole with any number of rows up to this
+	defaults  []string    // the outputs that the model has given a request which named none
+	doubt     error       // why queries must go whole
+	unsure    bool        // a call of the probe failed
 }
 
 // InputError is the failure of a batch whose content the model can't be given, or whose answer is too large.
@@ -54,16 +56,13 @@ type InputError struct{ error }
 // AnswerError is the failure of a batch whose response doesn't fit its request.
 type AnswerError struct{ error }
 
-// New returns the codec for a model that its server describes like this. Until Probe, it divides only what PerRow names.
+// New returns the codec for a model that its server describes like this. Until Probe, it believes its metadata and its options.
 func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	m.Inputs = slices.Clone(m.Inputs)
 	for i := range m.Inputs {
 		m.Inputs[i].Optional = m.Inputs[i].Optional || slices.Contains(o.Optional, m.Inputs[i].Name)
 	}
 	c = &Codec{signature: tensor.Signature{Platform: m.Platform, Inputs: m.Inputs, Outputs: m.Outputs, PerQuery: o.PerQuery}, options: o}
-	if err := c.checkOptions(); err != nil {
-		return nil, err
-	}
 	c.ranker, err = bind(m, o.Names, o.PerQuery)
 	if err == nil && o.Sample != nil && len(m.Outputs) == 0 {
 		c.ranker, err = nil, errors.New("a model that declares no outputs can't both have a sample_file and take ranking queries")
@@ -71,12 +70,17 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	if err != nil && o.Names != (Names{}) { // a model needn't take ranking queries, unless the operator has said how it does
 		return nil, err
 	}
-	c.signature.Ranker, c.signature.Rowwise = c.ranker != nil, o.declared()
+	if err := c.checkOptions(); err != nil {
+		return nil, err
+	}
+	c.signature.Rowwise = tensor.Rowwise{RowInputs: o.PerRow, RowOutputs: o.PerRow}
+	if len(o.PerRow) > 0 {
+		c.signature.RowInputs = slices.Concat(o.PerRow, o.Repeat)
+	}
+	if c.ranker != nil {
+		c.signature.Ranker, c.signature.Ranking, c.scores = true, c.ranker.describe(&o), c.declaredScores()
+	}
 	return c, c.settle()
-}
-
-func (o *Options) declared() tensor.Rowwise {
-	return tensor.Rowwise{RowInputs: o.PerRow, RowOutputs: o.PerRow}
 }
 
 // settle makes what follows from the signature.
@@ -100,7 +104,7 @@ func (c *Codec) checkOptions() error {
 	for _, name := range c.options.PerRow {
 		if name != tensor.Every && undeclared(name) {
 			return fmt.Errorf("per_row names %q, and the model has no such input or output", name)
-		} else if !s.MayHaveRows(s.Inputs, name) || !s.MayHaveRows(s.Outputs, name) {
+		} else if free := s.MayHaveRows(s.Inputs, name) && s.MayHaveRows(s.Outputs, name); slices.Contains(s.PerQuery, name) || (!free && !c.ranker.uses(name)) {
 			return fmt.Errorf("per_row names %q, so its first dimension must be -1, and per_query mustn't name it", name)
 		}
 	}
@@ -127,9 +131,7 @@ func (c *Codec) Check(parts []wire.Rows) error {
 			continue
 		case c.ranker == nil:
 			return fmt.Errorf("the model takes no shopper and products, but its own inputs, %q", tensor.Names(c.signature.Inputs))
-		case c.unranked != nil:
-			return c.unranked
-		case want == AnyWidth:
+		case c.Features() == AnyWidth:
 			want = max(have, 1)
 		}
 		if p.Format.IDBytes == 0 || (want != 0 && have != want) {
@@ -143,33 +145,32 @@ func (c *Codec) Check(parts []wire.Rows) error {
 type Infer func(*oip.Request) (*oip.Response, error)
 
 // Run scores parts that have passed Check, with as few calls as it can, one after another. It returns the Body of a
-// wire.Result, and the precision of the model's scores. Errors of infer are returned as they are.
-func (c *Codec) Run(parts []wire.Rows, infer Infer) (body []byte, scores wire.Precision, err error) {
+// wire.Result. Errors of infer are returned as they are.
+func (c *Codec) Run(parts []wire.Rows, infer Infer) (body []byte, err error) {
 	b := batches.Get().(*batch)
 	defer b.release()
-	b.codec, b.infer, b.scores, b.results = c, infer, c.declaredScores(), slices.Grow(b.results, len(parts))[:len(parts)]
+	b.codec, b.infer, b.results = c, infer, slices.Grow(b.results, len(parts))[:len(parts)]
 	groups, err := b.group(parts)
 	if err != nil {
-		return nil, 0, InputError{err}
+		return nil, InputError{err}
 	}
 	err = b.rank(parts)
 	for i := 0; i < len(groups) && err == nil; i++ {
 		err = b.run(groups[i])
 	}
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	if body = slices.Concat(b.results...); len(body) > wire.MaxAnswerBytes {
-		return nil, 0, InputError{fmt.Errorf("its outputs take %d bytes, and may take %d", len(body), wire.MaxAnswerBytes)}
+		return nil, InputError{fmt.Errorf("its outputs take %d bytes, and may take %d", len(body), wire.MaxAnswerBytes)}
 	}
-	return body, b.scores, nil
+	return body, nil
 }
 
 // batch is the state of one Run.
 type batch struct {
 	codec   *Codec
 	infer   Infer
-	scores  wire.Precision
 	results [][]byte // for each part
 	arena   []byte   // holds the merged inputs, and the results. Fresh memory would cost more than filling it does.
 }

@@ -152,7 +152,20 @@ func anyModel(t *rapid.T) (*model, Options) {
 	for _, out := range m.Outputs {
 		m.kinds[out.Name] = outputKind(max(0, rapid.IntRange(0, 3*int(outputKinds)-1).Draw(t, "output")-2*int(outputKinds)))
 	}
-	o.PerQuery, o.MaxRows = m.PerQuery, m.maxRows
+	o.PerQuery, o.MaxRows, o.PerRow = m.PerQuery, m.maxRows, []string{}
+	// The operator declares some of what is true.
+	for _, in := range m.Inputs {
+		if declare := rapid.IntRange(0, 9).Draw(t, "declare") > 0; declare && m.byRow(in.Name) {
+			o.PerRow = append(o.PerRow, in.Name)
+		} else if declare && m.MayHaveRows(m.Inputs, in.Name) && !slices.Contains(o.Repeat, in.Name) {
+			o.PerQuery = append(slices.Clip(o.PerQuery), in.Name)
+		}
+	}
+	for _, out := range m.Outputs {
+		if m.kinds[out.Name] == rowwise && m.MayHaveRows(m.Outputs, out.Name) && rapid.IntRange(0, 9).Draw(t, "declare") > 0 {
+			o.PerRow = append(o.PerRow, out.Name)
+		}
+	}
 	return m, o
 }
 
@@ -177,12 +190,15 @@ func (m *model) anyRequest(t *rapid.T) *oip.Request {
 	return r
 }
 
-// codec returns one that has probed the model.
+// codec returns one that has probed the model. Unless the options say otherwise, every row is declared independent.
 func (m *model) codec(t rapid.TB, o Options) *Codec {
 	calls := m.calls
+	if o.PerRow == nil {
+		o.PerRow = []string{tensor.Every}
+	}
 	c, err := New(oip.Metadata{Inputs: m.Inputs, Outputs: m.Outputs}, o)
 	if err == nil {
-		c, err = c.Probe(20, m.infer)
+		c, err = c.Probe(20, wire.Rows{}, m.infer)
 	}
 	if m.calls = calls; err != nil {
 		t.Fatal(err)
@@ -220,7 +236,7 @@ func TestAnyMergeAndSplitGivesTheServersOwnAnswer(t *testing.T) {
 			for _, p := range batch {
 				rows = append(rows, queries[p.query].Slice(p.from, p.count))
 			}
-			body, _, err := c.Run(rows, func(r *oip.Request) (*oip.Response, error) {
+			body, err := c.Run(rows, func(r *oip.Request) (*oip.Response, error) {
 				limit := m.maxRows
 				defer func() { m.maxRows = limit }()
 				if slices.ContainsFunc(rows, func(p wire.Rows) bool { return isWhole(p, r) }) {
@@ -298,7 +314,7 @@ func TestQueriesShareARequestOnlyWhereThatIsSafe(t *testing.T) {
 		for i := range c.rows {
 			parts = append(parts, m.query(t, c.rows[i], c.users[i], c.output))
 		}
-		if _, _, err := m.codec(t, Options{Repeat: c.repeat}).Run(parts, m.infer); err != nil || m.calls != c.calls {
+		if _, err := m.codec(t, Options{Repeat: c.repeat}).Run(parts, m.infer); err != nil || m.calls != c.calls {
 			t.Errorf("%s: %d calls, %v; want %d", name, m.calls, err, c.calls)
 		}
 	}
@@ -318,23 +334,26 @@ func TestQueriesOfOneProductAreMergedOnlyWhereTheirRowsAreKnown(t *testing.T) {
 		firstRow []string
 		calls    int
 	}{
-		"only the probe":            {Options{}, []string{"user"}, 2},
-		"a limit on rows":           {Options{MaxRows: 8}, []string{"user"}, 2},
-		"a sample of one product":   {Options{Sample: sample(1, 1)}, []string{"user"}, 2},
-		"a sample that broadcasts":  {Options{Sample: sample(2, 1)}, []string{"user"}, 2},
-		"a sample with every row":   {Options{Sample: sample(2, 2)}, nil, 1},
-		"a server that batches all": {Options{Batches: true}, nil, 1},
-		"repeat, by mistake":        {Options{Repeat: []string{"user"}}, []string{"user"}, 2},
-		"repeat":                    {Options{Repeat: []string{"user"}}, nil, 1},
+		"no declaration":           {Options{PerRow: []string{}}, nil, 3},
+		"per_query":                {Options{PerQuery: []string{"user"}}, []string{"user"}, 2},
+		"per_row, by mistake":      {Options{}, []string{"user"}, 3},
+		"a limit on rows":          {Options{MaxRows: 8}, []string{"user"}, 3},
+		"a sample of one product":  {Options{Sample: sample(1, 1)}, []string{"user"}, 3},
+		"a sample that broadcasts": {Options{Sample: sample(2, 1)}, []string{"user"}, 3},
+		"a sample with every row":  {Options{Sample: sample(2, 2)}, nil, 1},
+		"repeat, by mistake":       {Options{Repeat: []string{"user"}}, []string{"user"}, 3},
+		"repeat":                   {Options{Repeat: []string{"user"}, PerRow: []string{"ids", "click"}}, nil, 1},
 	} {
 		m.firstRow = c.firstRow
 		parts, want := []wire.Rows{m.query(t, 1, 7, "click"), m.query(t, 1, 8, "click"), m.query(t, 1, 7, "click")}, []byte(nil)
 		for i := range parts {
-			alone, _, _ := m.codec(t, c.options).Run(parts[i:i+1], m.infer)
+			p, _ := tensor.ReadPart(&parts[i])
+			parts[i] = m.codec(t, c.options).pack(t, request(p))
+			alone, _ := m.codec(t, c.options).Run(parts[i:i+1], m.infer)
 			want = append(want, alone...)
 		}
 		m.calls = 0
-		if got, _, err := m.codec(t, c.options).Run(parts, m.infer); err != nil || !slices.Equal(got, want) || m.calls != c.calls {
+		if got, err := m.codec(t, c.options).Run(parts, m.infer); err != nil || !slices.Equal(got, want) || m.calls != c.calls {
 			t.Errorf("%s: got %x in %d calls, %v; want %x in %d", name, got, m.calls, err, want, c.calls)
 		}
 	}
@@ -349,19 +368,21 @@ func TestRankingQueriesKeepToPerQuery(t *testing.T) {
 		{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 8)},
 		{Shopper: 8, Count: 1, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4)},
 	}
-	for name, want := range map[string][]uint64{"shopper": {7, 8}, "products": nil, "scores": nil} {
-		c, err := New(metadata, Options{PerQuery: []string{name}})
+	for name, want := range map[string][]uint64{"shopper": {7, 8}, "products": {7, 7, 8}, "scores": {7, 7, 8}} {
+		c, err := New(metadata, Options{PerQuery: []string{name}, PerRow: []string{tensor.Every}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		var shoppers []uint64
+		calls := 0
 		if err = c.Check(parts); err == nil {
-			_, _, err = c.Run(parts, func(r *oip.Request) (*oip.Response, error) {
+			_, err = c.Run(parts, func(r *oip.Request) (*oip.Response, error) {
+				calls++
 				shoppers, _ = r.Inputs[0].AppendUint64s(shoppers)
 				return &oip.Response{Outputs: []oip.Tensor{{Name: "scores", Datatype: oip.Float32, Shape: r.Inputs[1].Shape, Raw: r.Inputs[1].Raw}}}, nil
 			})
 		}
-		if !slices.Equal(shoppers, want) || (err == nil) != (want != nil) {
+		if !slices.Equal(shoppers, want) || err != nil || calls != 2 {
 			t.Errorf("per_query=%s: the model got the shoppers %v, %v; want %v", name, shoppers, err, want)
 		}
 	}
@@ -375,13 +396,13 @@ func TestSampleBatchesCostWhatRealQueriesWould(t *testing.T) {
 	for _, c := range []struct {
 		options Options
 		calls   int
-	}{{Options{}, 2}, {Options{Sample: sample}, 3}, {Options{Sample: sample, Repeat: []string{"user"}}, 1}} {
+	}{{Options{}, 1}, {Options{PerRow: []string{}, Sample: sample}, 1}, {Options{Sample: sample}, 3}, {Options{Sample: sample, Repeat: []string{"user"}}, 1}} {
 		codec, products := m.codec(t, c.options), 0
 		m.calls = 0
 		for _, p := range codec.Sample(10, 5) {
 			products += p.Count
 		}
-		if _, _, err := codec.Run(codec.Sample(10, 5), m.infer); err != nil || products != 10 || m.calls != c.calls {
+		if _, err := codec.Run(codec.Sample(10, 5), m.infer); err != nil || products != 10 || m.calls != c.calls {
 			t.Errorf("%+v: %d products in %d calls, %v", c.options, products, m.calls, err)
 		}
 	}
@@ -394,7 +415,7 @@ func TestFaultsAreBlamedOnTheirCause(t *testing.T) {
 		`no output "click"`:            func(r *oip.Response) { r.Outputs = nil },
 		"a row for each of 3 products": func(r *oip.Response) { r.Outputs[0] = r.Outputs[0].Slice(0, 2) },
 	} {
-		_, _, err := m.codec(t, Options{}).Run(parts, func(r *oip.Request) (*oip.Response, error) {
+		_, err := m.codec(t, Options{}).Run(parts, func(r *oip.Request) (*oip.Response, error) {
 			response, _ := m.infer(r)
 			spoil(response)
 			return response, nil
@@ -403,7 +424,7 @@ func TestFaultsAreBlamedOnTheirCause(t *testing.T) {
 			t.Errorf("got %v, want %s", err, cause)
 		}
 	}
-	_, _, err := m.codec(t, Options{PerQuery: []string{"ids"}}).Run(parts, m.infer)
+	_, err := m.codec(t, Options{PerRow: []string{}}).Run(parts, m.infer)
 	if _, ok := errors.AsType[InputError](err); !ok || !strings.Contains(err.Error(), "needs it whole") {
 		t.Errorf("a query that was cut by another signature: %v", err)
 	}
@@ -440,12 +461,12 @@ func TestRankingQueriesFitTheServersLimits(t *testing.T) {
 		"a fixed size":   {4, 4, 0, [][2]int{{4, 4}, {4, 4}}},
 		"one shopper":    {1, -1, 0, [][2]int{{1, 3}, {1, 2}}},
 	} {
-		codec, err := New(oip.Metadata{Inputs: []tensor.Spec{spec("shopper", oip.Int64, c.shopper), spec("products", oip.Uint32, c.products)}}, Options{MaxRows: c.maxRows})
+		codec, err := New(oip.Metadata{Inputs: []tensor.Spec{spec("shopper", oip.Int64, c.shopper), spec("products", oip.Uint32, c.products)}}, Options{MaxRows: c.maxRows, PerRow: []string{tensor.Every}})
 		if err != nil {
 			t.Fatal(err)
 		}
 		var got [][2]int
-		body, _, err := codec.Run([]wire.Rows{rank(7, 1, 2, 3), rank(8, 4, 5)}, func(r *oip.Request) (*oip.Response, error) {
+		body, err := codec.Run([]wire.Rows{rank(7, 1, 2, 3), rank(8, 4, 5)}, func(r *oip.Request) (*oip.Response, error) {
 			got = append(got, [2]int{r.Inputs[0].Rows(), r.Inputs[1].Rows()})
 			return &oip.Response{Outputs: []oip.Tensor{{Name: "predict", Datatype: oip.Float32, Shape: r.Inputs[1].Shape, Raw: slices.Clone(r.Inputs[1].Raw)}}}, r.Inputs[0].Check()
 		})
@@ -475,7 +496,7 @@ func FuzzRun(f *testing.F) {
 		parts := []wire.Rows{query, query.Slice(from, query.Count-from)}
 		for _, metadata := range []oip.Metadata{{}, {Inputs: m.Inputs, Outputs: m.Outputs}} {
 			c, _ := New(metadata, Options{PerRow: everyRow.RowInputs, Repeat: []string{"user"}, MaxRows: 3})
-			body, _, err := c.Run(parts, m.infer)
+			body, err := c.Run(parts, m.infer)
 			for i := 0; i < len(parts) && err == nil; i++ {
 				if _, body, err = wire.CutTable(body, parts[i].Count); err != nil {
 					t.Fatalf("part %d: %v", i, err)
@@ -509,7 +530,7 @@ func BenchmarkQuery(b *testing.B) {
 					p, _ := m.Query(request.Inputs, nil)
 					parts[i] = p.Pack(parts[i].Data)
 				}
-				body, _, err := c.Run(parts, func(*oip.Request) (*oip.Response, error) { return &oip.Response{Outputs: outputs}, nil })
+				body, err := c.Run(parts, func(*oip.Request) (*oip.Response, error) { return &oip.Response{Outputs: outputs}, nil })
 				for i := 0; i < queries && err == nil; i++ {
 					piece := wire.Piece{Count: int(rows)}
 					piece.Table, body, _ = wire.CutTable(body, piece.Count)

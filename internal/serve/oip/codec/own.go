@@ -2,6 +2,8 @@ package codec
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -72,6 +74,18 @@ func (c *Codec) prepare(m *member) error {
 	return nil
 }
 
+// Reshapes reports whether a part that runs by itself would be refused, cut or widened on account of its rows, so that the
+// model's word on it is none on the query as it was sent. ByRow reports whether its answer is cut by row at all.
+func (c *Codec) Reshapes(part *wire.Rows) (reshapes, byRow bool) {
+	if !part.Format.IsColumnar() || !wire.Table(part.Data).HasRows(part.Count) {
+		return false, false
+	}
+	p, err := tensor.ReadPart(part)
+	m := member{Part: p}
+	m.ByRow = slices.Clone(p.ByRow)
+	return err != nil || c.prepare(&m) != nil || !slices.Equal(m.ByRow, p.ByRow) || p.Rows > cmp.Or(c.options.MaxRows, p.Rows), true
+}
+
 // mergesWith reports whether two parts have the same inputs, but for their rows.
 func (m *member) mergesWith(other *member) bool {
 	if m.alone || other.alone || len(m.Inputs) != len(other.Inputs) {
@@ -137,6 +151,13 @@ func (b *batch) merge(group []member) tensor.Part {
 func (b *batch) run(group []member) error {
 	merged, divisible := b.merge(group), group[0].divisible
 	outputs, err := b.call(&merged, 0, func(r *oip.Response, rows int) ([]oip.Tensor, error) {
+		if divisible && len(merged.Outputs) == 0 { // or one query's input could cost the others an output
+			for _, name := range b.codec.defaults {
+				if tensor.Find(r.Outputs, name) == nil {
+					return nil, errNoOutput(name)
+				}
+			}
+		}
 		return takeOutputs(r, merged.Outputs, rows, divisible)
 	})
 	if err != nil {
@@ -168,11 +189,19 @@ func (b *batch) run(group []member) error {
 	return nil
 }
 
-func errNoOutput(name string) error { return fmt.Errorf("its answer has no output %.64q", name) }
+func errNoOutput(name string) error {
+	if name == "" {
+		return errors.New("its answer has no outputs")
+	}
+	return fmt.Errorf("its answer has no output %.64q", name)
+}
 
 // takeOutputs returns the outputs that are wanted, or all if none is named. If byRow is set, each must have that many rows.
 func takeOutputs(r *oip.Response, wanted []string, rows int, byRow bool) ([]oip.Tensor, error) {
 	outputs := slices.DeleteFunc(r.Outputs, func(t oip.Tensor) bool { return len(wanted) > 0 && !slices.Contains(wanted, t.Name) })
+	if len(outputs) == 0 {
+		return nil, errNoOutput(append(slices.Clip(wanted), "")[0])
+	}
 	for i := range outputs {
 		if t := &outputs[i]; byRow && t.Rows() != rows {
 			return nil, fmt.Errorf("its output %.64q has shape %v, and needs a row for each of %d products; "+

@@ -56,79 +56,107 @@ func sum(values []float64) (total float64) {
 	return total
 }
 
-func TestAProbeDividesOnlyWhatItHasEstablished(t *testing.T) {
+var trialRow = wire.Rows{Shopper: 1, Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}, Data: make([]byte, 8)}
+
+func probed(t *testing.T, m oip.Metadata, o Options, infer Infer) *Codec {
+	t.Helper()
+	c, err := New(m, o)
+	if err == nil {
+		c, err = c.Probe(1000, trialRow, infer)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func TestOnlyADeclarationThatNoProbeDisprovesDividesQueries(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	at := func(s []float64, i int) float64 { return s[min(i, len(s)-1)] }
 	plain := func(x, s []float64, i int) float64 { return x[i] + at(s, i) }
-	known := func(x, s []float64, i int) float64 { return x[i] + max(0, at(s, i)-1) }
-	noisy := func(x, s []float64, i int) float64 { return plain(x, s, i) + random.Float64() }
-	share := func(x, s []float64, i int) float64 { return x[i]/sum(x) + at(s, i) }
-	const never, always, unlessAsLong = 0, 1, 2
 	for name, c := range map[string]struct {
 		formula
-		options  Options
-		divided  int
-		unranked bool
-		doubt    string
+		independent bool // as far as anything shows
 	}{
-		"rows":                     {formula: plain, divided: always},
-		"last bits by batch size":  {formula: func(x, s []float64, i int) float64 { return plain(x, s, i) * (1 + 3e-7*float64(len(x)%7)) }, divided: always},
-		"a history":                {func(x, s []float64, i int) float64 { return x[i] * (1 + sum(s)) }, Options{}, unlessAsLong, true, ""},
-		"a history's last item":    {func(x, s []float64, i int) float64 { return x[i] + s[len(s)-1] }, Options{}, unlessAsLong, true, ""},
-		"a faint history":          {func(x, s []float64, i int) float64 { return x[i] + 1e-6*sum(s) }, Options{}, unlessAsLong, true, ""},
-		"a history's length":       {func(x, s []float64, i int) float64 { return x[i] + float64(len(s)) }, Options{}, never, true, "made no difference"},
-		"values that it ignores":   {known, Options{}, never, false, `["shopper"] made no difference`},
-		"a sample that it doesn't": {known, Options{Sample: formulaQuery(random, 30, 30)}, always, false, ""},
-		"per_row":                  {known, Options{PerRow: []string{"shopper"}}, always, false, ""},
-		"a server that batches":    {known, Options{Batches: true}, always, false, ""},
-		"shares of a total":        {share, Options{}, never, true, "not seen to have an independent row"},
-		"the same, by Triton":      {share, Options{Batches: true}, never, true, "not seen to have an independent row"},
-		"the same, by per_row":     {share, Options{PerRow: []string{"*"}}, always, false, ""},
-		"less the best":            {func(x, s []float64, i int) float64 { return x[i] + at(s, i) - slices.Max(s) }, Options{}, never, true, "not seen"},
-		"a discount by place":      {func(x, s []float64, i int) float64 { return plain(x, s, i) / math.Log2(float64(2+i)) }, Options{}, never, true, "not seen"},
-		"only the first hundred":   {func(x, s []float64, i int) float64 { return plain(x, s, i) * float64(1-min(1, i/100)) }, Options{}, never, true, "not seen"},
-		"a constant":               {func([]float64, []float64, int) float64 { return 1 }, Options{}, never, false, "made no difference"},
-		"noise":                    {noisy, Options{}, never, false, "different answers"},
-		"noise, by Triton":         {noisy, Options{Batches: true}, always, false, ""},
+		"rows":                    {plain, true},
+		"last bits by batch size": {func(x, s []float64, i int) float64 { return plain(x, s, i) * (1 + 3e-7*float64(len(x)%7)) }, true},
+		"last bits at random":     {func(x, s []float64, i int) float64 { return plain(x, s, i) * (1 + 3e-7*random.Float64()) }, true},
+		"noise":                   {func(x, s []float64, i int) float64 { return plain(x, s, i) + random.Float64() }, true},
+		"values that it ignores":  {func(x, s []float64, i int) float64 { return x[i] + max(0, at(s, i)-1) }, true},
+		"a constant":              {func([]float64, []float64, int) float64 { return 1 }, true},
+		"a history":               {func(x, s []float64, i int) float64 { return x[i] * (1 + sum(s)) }, false},
+		"a history's last item":   {func(x, s []float64, i int) float64 { return x[i] + s[len(s)-1] }, false},
+		"a history's length":      {func(x, s []float64, i int) float64 { return x[i] + float64(len(s)) }, false},
+		"shares of a total":       {func(x, s []float64, i int) float64 { return x[i]/sum(x) + at(s, i) }, false},
+		"the same, with noise":    {func(x, _ []float64, i int) float64 { return x[i] / sum(x) * (1 + 3e-7*random.Float64()) }, false},
+		"less the best":           {func(x, s []float64, i int) float64 { return x[i] + at(s, i) - slices.Max(s) }, false},
+		"a discount by place":     {func(x, s []float64, i int) float64 { return plain(x, s, i) / math.Log2(float64(2+i)) }, false},
+		"a faint one":             {func(x, s []float64, i int) float64 { return plain(x, s, i) * (1 - 0.03*float64(i)/float64(i+20)) }, false},
+		"only the first hundred":  {func(x, s []float64, i int) float64 { return plain(x, s, i) * float64(1-min(1, i/100)) }, false},
 	} {
-		codec, err := New(formulaMetadata, c.options)
-		if err == nil {
-			codec, err = codec.Probe(1000, c.infer)
-		}
-		if err != nil {
-			t.Fatal(name, err)
-		}
-		if doubt := codec.Doubt(); (doubt == nil) != (c.doubt == "") || (doubt != nil && !strings.Contains(doubt.Error(), c.doubt)) {
-			t.Errorf("%s: the doubt is %v, want %q", name, doubt, c.doubt)
-		}
-		for second, want := range map[int]bool{5: c.divided == always, 1: c.divided != never} {
-			rows := codec.pack(t, formulaQuery(random, 5, second))
-			if p, _ := tensor.ReadPart(&rows); p.ByRow[0] != want || p.Rows != 5 {
-				t.Errorf("%s, with a second input of %d: %d rows, by row: %v", name, second, p.Rows, p.ByRow)
+		for perRow, declared := range map[string]bool{"": false, "features,scores": false, "features,shopper": false, "features,shopper,scores": true, "*": true} {
+			o := Options{MaxRows: 500, PerRow: strings.FieldsFunc(perRow, func(r rune) bool { return r == ',' })}
+			codec, divides, doubt := probed(t, formulaMetadata, o, c.infer), declared && c.independent, "doesn't declare"
+			if declared {
+				doubt = "a probe disproves per_row"
 			}
-		}
-		err = codec.Check([]wire.Rows{{Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}}})
-		if (err != nil) != c.unranked || (err != nil && !strings.Contains(err.Error(), "depends on the other rows")) {
-			t.Errorf("%s: a ranking query got %v", name, err)
+			if got := codec.Doubt(); (got == nil) != divides || (got != nil && !strings.Contains(got.Error(), doubt)) {
+				t.Errorf("%s, per_row=%s: the doubt is %v", name, perRow, got)
+			}
+			rows := codec.pack(t, formulaQuery(random, 5, 5))
+			if p, _ := tensor.ReadPart(&rows); p.ByRow[0] != divides || p.Rows != 5 {
+				t.Errorf("%s, per_row=%s: %d rows, by row: %v", name, perRow, p.Rows, p.ByRow)
+			}
+			calls, ranking := 0, []wire.Rows{trialRow, trialRow}
+			_, err := codec.Run(ranking, func(r *oip.Request) (*oip.Response, error) { calls++; return c.infer(r) })
+			if err != nil || codec.Check(ranking) != nil || (calls == 1) != divides || codec.signature.Ranking.Whole == divides {
+				t.Errorf("%s, per_row=%s: two ranking queries took %d calls, %v", name, perRow, calls, err)
+			}
 		}
 	}
 }
 
-func TestWithoutAProbeEveryQueryGoesWhole(t *testing.T) {
-	for cause, metadata := range map[string]oip.Metadata{"no such ID": formulaMetadata, "declares no inputs": {}} {
-		codec, err := New(metadata, Options{})
-		if err != nil {
-			t.Fatal(err)
+func TestAModelThatRefusesTheProbesValuesIsProbedWithItsTrial(t *testing.T) {
+	for name, c := range map[string]struct {
+		formula
+		whole bool
+	}{
+		"rows":    {func(x, _ []float64, i int) float64 { return x[i] + 1 }, false},
+		"softmax": {func(x, _ []float64, _ int) float64 { return 1 / float64(len(x)) }, true},
+	} {
+		codec := probed(t, formulaMetadata, Options{PerRow: []string{tensor.Every}}, func(r *oip.Request) (*oip.Response, error) {
+			if slices.ContainsFunc(r.Inputs[0].Raw, func(b byte) bool { return b != 0 }) {
+				return nil, errors.New("no such feature")
+			}
+			return c.infer(r)
+		})
+		if codec.Whole() != c.whole || codec.Divides() == c.whole {
+			t.Errorf("%s: whole: %v, for %v", name, codec.Whole(), codec.Doubt())
 		}
-		failed, err := codec.Probe(1000, func(*oip.Request) (*oip.Response, error) { return nil, errors.New("no such ID") })
-		if err != nil || failed.Doubt() == nil || !strings.Contains(failed.Doubt().Error(), cause) || failed.Signature() != codec.Signature() {
-			t.Fatalf("got %v and %v, want %s", err, failed.Doubt(), cause)
-		}
+	}
+}
+
+func TestWithoutADeclarationEveryQueryGoesWhole(t *testing.T) {
+	for _, metadata := range []oip.Metadata{formulaMetadata, {}} {
+		codec := probed(t, metadata, Options{}, func(*oip.Request) (*oip.Response, error) { return nil, errors.New("no such ID") })
 		for _, history := range []int{0, 1, 3, 5} {
-			rows := failed.pack(t, formulaQuery(rand.New(rand.NewPCG(1, 1)), 5, history))
+			rows := codec.pack(t, formulaQuery(rand.New(rand.NewPCG(1, 1)), 5, history))
 			if p, _ := tensor.ReadPart(&rows); p.Rows != 5 || slices.Contains(p.ByRow, true) {
-				t.Errorf("%s, a history of %d: %d rows, by row: %v", cause, history, p.Rows, p.ByRow)
+				t.Errorf("a history of %d: %d rows, by row: %v", history, p.Rows, p.ByRow)
 			}
 		}
+	}
+}
+
+func TestASqueezedRankerKeepsItsDeclarationForRankingQueriesAlone(t *testing.T) {
+	codec := probed(t, formulaMetadata, Options{PerRow: []string{tensor.Every}}, func(r *oip.Request) (*oip.Response, error) {
+		response, err := formula(func(x, _ []float64, i int) float64 { return x[i] }).infer(r)
+		if o := &response.Outputs[0]; o.Len() == 1 {
+			o.Shape = nil
+		}
+		return response, err
+	})
+	if rows := codec.pack(t, formulaQuery(rand.New(rand.NewPCG(1, 1)), 1, 1)); codec.Whole() || wire.Table(rows.Data).HasRows(1) {
+		t.Errorf("the signature is %s", codec.Signature())
 	}
 }

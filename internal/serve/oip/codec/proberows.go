@@ -2,7 +2,6 @@ package codec
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -18,40 +17,46 @@ const (
 	maxProbeBytes = 1 << 20
 )
 
-// newProbeRequest returns the request that a probe varies. In each input that may have rows, row 2k differs from row 2k+1.
-// The values are the sample's as far as it has different ones.
-func (c *Codec) newProbeRequest(largest int) (p tensor.Part, err error) {
-	s, random, sample := &c.signature, rand.New(rand.NewPCG(2, 2)), c.options.Sample
-	if p.Rows = min(probeRows, largest) &^ 1; p.Rows < 2 {
-		return p, errors.New("batches of one row can't be probed")
-	}
-	if sample != nil {
-		p.Inputs = slices.Clone(sample.Inputs)
-	}
-	for _, spec := range s.Inputs {
-		if sample == nil && !spec.Optional {
-			t := invent(spec, probeWidth, random)
-			t.Raw, _ = differing(&t, random)
-			p.Inputs = append(p.Inputs, t)
-		}
-	}
+// varied returns a request like one that the model accepts, with that many rows in each input that ByRow marks. Row 2k differs
+// from row 2k+1. The values are those of a sample_file as far as it has different ones, and so are a trial's IDs.
+func (c *Codec) varied(p tensor.Part, rows int) tensor.Part {
+	random := rand.New(rand.NewPCG(2, 2))
+	p.Rows, p.Inputs = rows, slices.Clone(p.Inputs)
 	for i := range p.Inputs {
 		t := &p.Inputs[i]
-		// A sample's input with several rows, and fewer than another has, may be a history. It is tried as rows all the same.
-		if p.ByRow = append(p.ByRow, t.Rows() > 0 && s.MayHaveRows(s.Inputs, t.Name)); p.ByRow[i] {
-			*t = inPairs(t, p.Rows, sample != nil, random)
+		if spec := tensor.Lookup(c.signature.Inputs, t.Name); spec != nil && c.ranker == nil && c.options.Sample == nil {
+			*t = invent(*spec, probeWidth, random)
+			t.Raw, _ = differing(t, random)
+		}
+		if p.ByRow[i] {
+			*t = inPairs(t, rows, c.options.Sample != nil || (c.ranker != nil && !t.Datatype.Float()), random)
 		}
 	}
-	if !slices.Contains(p.ByRow, true) {
-		return p, errors.New("the model declares no inputs to probe")
-	}
-	for _, o := range s.Outputs {
-		if s.MayHaveRows(s.Outputs, o.Name) {
-			p.Outputs = append(p.Outputs, o.Name)
-		}
-	}
-	return p, nil
+	return p
 }
+
+// reorder returns those rows of a request, in that order.
+func reorder(p tensor.Part, order []int) tensor.Part {
+	p.Rows, p.Inputs = len(order), slices.Clone(p.Inputs)
+	for i := range p.Inputs {
+		if p.ByRow[i] {
+			p.Inputs[i] = pick(&p.Inputs[i], order)
+		}
+	}
+	return p
+}
+
+// cycle returns that many rows' numbers, which start at from and go round and round.
+func cycle(rows, from, of int) []int {
+	order := make([]int, rows)
+	for i := range order {
+		order[i] = (from + i) % of
+	}
+	return order
+}
+
+// tile repeats or cuts a tensor's rows, until it has that many.
+func tile(t *oip.Tensor, rows int) oip.Tensor { return pick(t, cycle(rows, 0, rows)) }
 
 // inPairs returns a tensor like t with that many rows, in pairs that differ. If keep is set, it prefers t's own rows.
 func inPairs(t *oip.Tensor, rows int, keep bool, random *rand.Rand) oip.Tensor {
@@ -109,12 +114,12 @@ func eachRow(t *oip.Tensor) []oip.Tensor {
 	return rows
 }
 
-// pick returns those rows of a tensor, in that order.
+// pick returns those rows of a tensor, in that order. Past its last row they start again.
 func pick(t *oip.Tensor, order []int) oip.Tensor {
 	rows := eachRow(t)
 	picked := oip.Tensor{Name: t.Name, Datatype: t.Datatype, Shape: append([]int64{int64(len(order))}, t.Shape[1:]...)}
 	for _, i := range order {
-		picked.Raw = append(picked.Raw, rows[i].Raw...)
+		picked.Raw = append(picked.Raw, rows[i%len(rows)].Raw...)
 	}
 	return picked
 }

@@ -53,13 +53,17 @@ var largestID = map[oip.Datatype]uint64{
 	oip.Uint64: math.MaxUint64, oip.Int64: math.MaxInt64, oip.Uint32: math.MaxUint32, oip.Int32: math.MaxInt32,
 }
 
-// oneForEachRow reports whether a tensor of that shape can have one value for each row.
+// oneForEachRow reports whether an input of that shape has one value for each row. A free second dimension may hold a list.
 func oneForEachRow(shape []int64) bool {
+	return len(shape) <= 1 || (len(shape) == 2 && shape[1] == 1)
+}
+
+// mayHoldScores reports whether an output of that shape can have one value for each row. A probe sees whether it has.
+func mayHoldScores(shape []int64) bool {
 	return len(shape) == 0 || !slices.ContainsFunc(shape[1:], func(d int64) bool { return d > 1 })
 }
 
-// bind decides what goes in each of the model's inputs, and which output holds the scores. Ranking queries are always
-// merged and split, so perQuery may name the shopper, and no other tensor that they use.
+// bind decides what goes in each of the model's inputs, and which output holds the scores.
 func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
 	if len(m.Inputs) == 0 { // some servers declare nothing unless the model's author did
 		m.Inputs = []tensor.Spec{{Name: cmp.Or(n.Features, "features"), Datatype: asSent, Shape: []int64{tensor.Any, AnyWidth}}}
@@ -83,8 +87,6 @@ func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
 		}
 		if (len(d.Shape) > 0 && d.Shape[0] == 1 || slices.Contains(perQuery, d.Name)) && in.role == shopper && len(m.Inputs) > 1 {
 			r.oneShopper = true
-		} else if slices.Contains(perQuery, d.Name) {
-			return nil, errNeedsRows(d.Name)
 		} else if len(d.Shape) > 0 && d.Shape[0] > 0 {
 			r.fixed = int(d.Shape[0])
 		}
@@ -95,24 +97,44 @@ func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
 	} else if len(m.Outputs) > 1 {
 		r.output = cmp.Or(r.output, "scores")
 	}
-	for _, name := range perQuery {
-		if name == r.output || (r.output == "" && tensor.Lookup(m.Inputs, name) == nil) { // any undeclared output may be the scores
-			return nil, errNeedsRows(name)
-		}
-	}
 	if len(m.Outputs) == 0 {
 		return r, nil
 	}
 	if d := tensor.Lookup(m.Outputs, r.output); d == nil {
 		return nil, fmt.Errorf("the model has no output named %q", r.output)
-	} else if (d.Datatype != "" && !isFloat(d.Datatype)) || !oneForEachRow(d.Shape) {
+	} else if (d.Datatype != "" && !isFloat(d.Datatype)) || !mayHoldScores(d.Shape) {
 		return nil, fmt.Errorf("the model's output %q must hold one FP32 or FP64 score for each row, not %s %v", d.Name, d.Datatype, d.Shape)
 	}
 	return r, nil
 }
 
-func errNeedsRows(name string) error {
-	return fmt.Errorf("per_query names %q, which needs a row for each product of a ranking query", name)
+// byRow reports whether an input has a row for each product.
+func (r *ranker) byRow(in *input) bool { return in.role != shopper || !r.oneShopper }
+
+// uses reports whether a tensor has a row for each product of a ranking query. The ranker may be nil.
+func (r *ranker) uses(name string) bool {
+	return r != nil && (name == r.output || slices.ContainsFunc(r.inputs, func(in input) bool { return in.Name == name && r.byRow(&in) }))
+}
+
+// describe returns the ranker's part of a signature. Its queries go whole unless all of their tensors are declared.
+func (r *ranker) describe(o *Options) (d tensor.Ranking) {
+	undeclared := func(name string) bool { return !tensor.Listed(o.PerRow, name) || slices.Contains(o.PerQuery, name) }
+	d.Roles[len(d.Roles)-1], d.Whole = r.output, undeclared(r.output)
+	for _, in := range r.inputs {
+		d.Roles[in.role], d.Whole = in.Name, d.Whole || (r.byRow(&in) && undeclared(in.Name))
+	}
+	for _, name := range o.PerQuery { // where the model declares no outputs, any may be the scores
+		d.Whole = d.Whole || (r.output == "" && !slices.Contains(d.Roles[:], name))
+	}
+	return d
+}
+
+// Fit returns how many products a trial's ranking query should have, in place of that many.
+func (c *Codec) Fit(products int) int {
+	if c.ranker == nil || !c.signature.Ranking.Whole {
+		return products
+	}
+	return cmp.Or(c.ranker.fixed, min(products, cmp.Or(c.options.MaxRows, products)))
 }
 
 func (c *Codec) featuresInput() (in input) {
@@ -130,11 +152,12 @@ func (c *Codec) Features() int { return c.featuresInput().width }
 // Precision is that of the features that the model declares, or FP32.
 func (c *Codec) Precision() wire.Precision { return precisionOf(c.featuresInput().Datatype) }
 
+// Scores is the precision of a ranking query's scores, as a wire.Model holds it.
+func (c *Codec) Scores() wire.Precision { return c.scores }
+
 func (c *Codec) declaredScores() wire.Precision {
-	if c.ranker != nil {
-		if d := tensor.Lookup(c.signature.Outputs, c.ranker.output); d != nil {
-			return precisionOf(d.Datatype)
-		}
+	if d := tensor.Lookup(c.signature.Outputs, c.ranker.output); d != nil {
+		return precisionOf(d.Datatype)
 	}
 	return wire.FP32
 }
@@ -148,27 +171,39 @@ func precisionOf(d oip.Datatype) wire.Precision {
 
 // rank scores the parts that are ranking queries.
 func (b *batch) rank(parts []wire.Rows) error {
-	for from := 0; from < len(parts); {
-		if parts[from].Format.IsColumnar() {
-			from++
+	var group []wire.Rows
+	var places []int
+	for first := range parts {
+		if parts[first].Format.IsColumnar() || b.results[first] != nil {
 			continue
 		}
-		// The ranking queries of a mixed batch would share more requests if they were gathered, but such batches are rare.
-		to := from + 1
-		for to < len(parts) && !parts[to].Format.IsColumnar() && (!b.codec.ranker.oneShopper || parts[to].Shopper == parts[from].Shopper) {
-			to++
+		group, places = append(group[:0], parts[first]), append(places[:0], first)
+		for i := first + 1; i < len(parts) && !b.codec.signature.Ranking.Whole; i++ {
+			if b.codec.ranksTogether(&parts[first], &parts[i]) {
+				group, places = append(group, parts[i]), append(places, i)
+			}
 		}
-		scores, err := b.rankTogether(parts[from:to])
+		scores, size, err := b.rankTogether(group)
 		if err != nil {
 			return err
 		}
-		b.results[from], from = scores, to
+		for _, i := range places {
+			b.results[i], scores = scores[:size*parts[i].Count], scores[size*parts[i].Count:]
+		}
 	}
 	return nil
 }
 
-func (b *batch) rankTogether(parts []wire.Rows) ([]byte, error) {
-	r, p := b.codec.ranker, tensor.Part{}
+// ranksTogether reports whether a part can share a request with a ranking query's, and reach the model as it would alone.
+func (c *Codec) ranksTogether(a, b *wire.Rows) bool {
+	in := c.featuresInput()
+	return !b.Format.IsColumnar() && (!c.ranker.oneShopper || a.Shopper == b.Shopper) &&
+		(in.width != AnyWidth || a.Format.Features == b.Format.Features) && (in.Datatype != asSent || a.Format.Precision == b.Format.Precision)
+}
+
+// rankingInputs returns the model's inputs for the parts of ranking queries.
+func (b *batch) rankingInputs(parts []wire.Rows) (p tensor.Part, err error) {
+	r := b.codec.ranker
 	for i := range parts {
 		p.Rows += parts[i].Count
 	}
@@ -176,7 +211,7 @@ func (b *batch) rankTogether(parts []wire.Rows) ([]byte, error) {
 		p.Outputs = []string{r.output}
 	}
 	for _, in := range r.inputs {
-		gather, byRow := in.ids, in.role != shopper || !r.oneShopper
+		gather, byRow := in.ids, r.byRow(&in)
 		if in.role == features {
 			gather = in.features
 		}
@@ -186,18 +221,36 @@ func (b *batch) rankTogether(parts []wire.Rows) ([]byte, error) {
 		}
 		t, err := gather(b, from, rows)
 		if err != nil {
-			return nil, InputError{err}
+			return p, InputError{err}
 		}
 		p.Inputs, p.ByRow = append(p.Inputs, t), append(p.ByRow, byRow)
 	}
-	outputs, err := b.call(&p, r.fixed, r.takeScores)
+	return p, nil
+}
+
+// rankTogether returns the parts' scores, and the size of one.
+func (b *batch) rankTogether(parts []wire.Rows) (scores []byte, size int, err error) {
+	c := b.codec
+	p, err := b.rankingInputs(parts)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	if b.scores, err = outputs[0].Precision(); err != nil {
-		return nil, AnswerError{err}
+	fixed, want := c.ranker.fixed, c.scores
+	if c.signature.Ranking.Whole {
+		clear(p.ByRow)
+		fixed = 0
 	}
-	return outputs[0].Raw[:p.Rows*b.scores.Bytes()], nil // without those of the padding
+	outputs, err := b.call(&p, fixed, c.ranker.takeScores)
+	if err != nil {
+		return nil, 0, err
+	}
+	if c.signature.Ranking.Widens && parts[0].Format.Precision == wire.FP64 {
+		want = wire.FP64
+	}
+	if t := &outputs[0]; t.Datatype != oip.Float(want) {
+		return nil, 0, AnswerError{fmt.Errorf("its output %q is %s, where it used to be %s", t.Name, t.Datatype, oip.Float(want))}
+	}
+	return outputs[0].Raw[:p.Rows*want.Bytes()], want.Bytes(), nil // without those of the padding
 }
 
 func (r *ranker) takeScores(response *oip.Response, rows int) ([]oip.Tensor, error) {
@@ -237,8 +290,8 @@ func (in input) ids(b *batch, parts []wire.Rows, rows int) (oip.Tensor, error) {
 // features gathers the features of every row. It fails if the input can't hold one exactly.
 func (in input) features(b *batch, parts []wire.Rows, rows int) (oip.Tensor, error) {
 	precision, width := precisionOf(in.Datatype), int(parts[0].Format.Features)
-	if in.Datatype == asSent && slices.ContainsFunc(parts, func(p wire.Rows) bool { return p.Format.Precision == wire.FP64 }) {
-		precision = wire.FP64
+	if in.Datatype == asSent {
+		precision = parts[0].Format.Precision
 	}
 	t := oip.Tensor{Name: in.Name, Datatype: oip.Float(precision), Shape: []int64{int64(rows), int64(width)}}
 	t.Raw = b.buffer(precision.Bytes() * rows * width)

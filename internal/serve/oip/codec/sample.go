@@ -1,6 +1,7 @@
 package codec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -18,7 +19,7 @@ const sampleShopper = math.MaxUint64
 
 // OwnSample reports whether trial batches and profiles are made by Sample. Otherwise they are ranking queries.
 func (c *Codec) OwnSample() bool {
-	return c.ranker == nil || c.unranked != nil || c.options.Sample != nil
+	return c.ranker == nil || c.options.Sample != nil
 }
 
 func (c *Codec) newSample() (tensor.Part, error) {
@@ -73,31 +74,72 @@ func invent(spec tensor.Spec, free int64, random *rand.Rand) oip.Tensor {
 	return t
 }
 
+// Whole reports whether the model's usual query, of which trial batches and profiles are made, is neither merged nor split.
+func (c *Codec) Whole() bool {
+	if c.OwnSample() {
+		return !slices.Contains(c.sample.ByRow, true)
+	}
+	return c.signature.Ranking.Whole
+}
+
+// Largest returns the most products that a profile should time, in place of that many. Nothing cuts a whole query to fit.
+func (c *Codec) Largest(products int) int {
+	if !c.Whole() {
+		return products
+	}
+	return min(products, cmp.Or(c.options.MaxRows, products))
+}
+
 // GuessesSize reports whether a batch's time depends on the size of its queries, which can't share a request, and no
 // sample request gives that size.
 func (c *Codec) GuessesSize() bool {
-	return c.OwnSample() && c.options.Sample == nil && slices.Contains(c.sample.ByRow, false)
+	return c.OwnSample() && c.options.Sample == nil && !c.Whole() && slices.Contains(c.sample.ByRow, false)
 }
 
 // Sample returns a batch of that many products, made of copies of the sample request. If that was invented, its row is
-// repeated for queries of querySize products.
+// repeated for queries of querySize products. A sample that goes whole is one query of that size, if the model takes that.
 func (c *Codec) Sample(products, querySize int) (parts []wire.Rows) {
 	p := c.sample
-	if c.options.Sample == nil {
-		s, inputs := &c.signature, slices.Clone(p.Inputs)
-		if c.options.MaxRows > 0 && !slices.Contains(p.ByRow, true) { // nothing will cut it to fit
-			querySize = min(querySize, c.options.MaxRows)
-		}
-		for i, t := range inputs {
-			if s.MayHaveRows(s.Inputs, t.Name) && !slices.Contains(s.SharedInputs, t.Name) {
-				inputs[i] = t.Pad(min(products, querySize))
-			}
-		}
-		p, _ = s.Query(inputs, nil) // only the number of rows has changed
+	if c.resizes > 0 {
+		p = c.resized(min(products, c.resizes))
+	} else if c.options.Sample == nil && !c.Whole() {
+		p = c.resized(min(products, querySize))
 	}
 	rows := p.Pack(nil)
-	for rows.Shopper = sampleShopper; products > 0; products -= rows.Count {
+	if rows.Shopper = sampleShopper; c.Whole() {
+		return slices.Repeat([]wire.Rows{rows}, max(1, (products+rows.Count/2)/rows.Count))
+	}
+	for ; products > 0; products -= rows.Count {
 		parts = append(parts, rows.Slice(0, min(products, rows.Count)))
 	}
 	return parts
 }
+
+// resized returns the sample with that many rows in each input that may hold its products.
+func (c *Codec) resized(rows int) tensor.Part {
+	s, p := &c.signature, c.sample
+	p.Inputs = slices.Clone(p.Inputs)
+	for i := range p.Inputs {
+		if t := &p.Inputs[i]; t.Rows() == c.sample.Rows && s.MayHaveRows(s.Inputs, t.Name) {
+			*t, p.Rows = tile(t, rows), rows
+		}
+	}
+	return p
+}
+
+// findSizes sees whether the model takes a sample that goes whole with its fewest and its most rows. One with jagged inputs doesn't.
+func (c *Codec) findSizes(largest int, infer Infer) {
+	if !c.OwnSample() || !c.Whole() {
+		return
+	}
+	one := c.resized(1)
+	most := max(1, min(c.Largest(largest), wire.MaxRowBytes/max(1, len(one.Pack(nil).Data))))
+	for _, rows := range []int{1, most} {
+		if _, err := infer(request(c.resized(rows))); err != nil {
+			return
+		}
+	}
+	c.resizes = most
+}
+
+func request(p tensor.Part) *oip.Request { return &oip.Request{Inputs: p.Inputs, Outputs: p.Outputs} }

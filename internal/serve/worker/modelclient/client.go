@@ -4,8 +4,13 @@ package modelclient
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -20,7 +25,6 @@ type serverInfo struct {
 // Config is what Triton's model configuration adds to the metadata.
 type Config struct {
 	MaxBatch int      // the most rows in one call, or 0 for any number
-	Batches  bool     // the server itself states a limit, which makes every input's first dimension that of the batch
 	Optional []string // the inputs that a request may leave out
 }
 
@@ -32,10 +36,12 @@ type protocol interface {
 	describe(ctx context.Context) (oip.Metadata, error)
 	ready(ctx context.Context) error
 	infer(ctx context.Context, r *oip.Request, traceparent string) (*oip.Response, error)
+	// forget drops the idle connections, on one of which answers are out of step with requests.
+	forget()
 	close()
 }
 
-// Client is safe for concurrent use. A call whose context has no deadline gets wire.MaxDeadline.
+// Client is safe for concurrent use. A call whose context has no deadline gets twice wire.MaxDeadline.
 type Client struct {
 	// Name and Version are those in the URL. Version may be empty.
 	Name, Version string
@@ -45,6 +51,8 @@ type Client struct {
 
 	target   *target
 	protocol protocol
+	idPrefix string // of its requests' IDs
+	calls    atomic.Uint64
 }
 
 // Open returns a client for the model at a URL such as http://127.0.0.1:8000/v2/models/ranker. It doesn't connect yet.
@@ -54,8 +62,18 @@ func Open(modelURL string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
-	if t.grpc {
+	return newClient(t)
+}
+
+// Reopen returns a client for the same model that shares no connection with this one, and has read the token's file anew.
+func (c *Client) Reopen() (*Client, error) {
+	_ = c.target.readToken() // as in Ready
+	return newClient(c.target)
+}
+
+func newClient(t *target) (c *Client, err error) {
+	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
+	if c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"; t.grpc {
 		c.protocol, err = newGRPC(t)
 	} else {
 		c.protocol = newREST(t)
@@ -79,7 +97,6 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
 	}
-	config.Batches = config.MaxBatch > 0
 	if stated := c.target.maxBatch; config.MaxBatch <= 0 || (stated > 0 && stated < config.MaxBatch) {
 		config.MaxBatch = stated
 	}
@@ -92,7 +109,15 @@ func (c *Client) Describe(ctx context.Context) (oip.Metadata, error) {
 	if err != nil {
 		return m, fmt.Errorf("reading the model's metadata: %w", err)
 	}
-	return m, nil
+	return m, c.checkName(m.Name)
+}
+
+// checkName checks what a server calls the model, if anything. Some ignore the name in a request.
+func (c *Client) checkName(name string) error {
+	if name == "" || name == c.Name || name == c.target.answersAs {
+		return nil
+	}
+	return fmt.Errorf("%w: it says %.64q, and the URL names %q; if those are one model, add answers_as=NAME to the URL", ErrOtherModel, name, c.Name)
 }
 
 // Ready returns nil if the server says that the model can be called. It first reads the token's file again, so polling it
@@ -102,12 +127,19 @@ func (c *Client) Ready(ctx context.Context) error {
 	return c.protocol.ready(ctx)
 }
 
-// Infer makes one call. It sets the request's Model, Version and Binary, and keeps none of its tensors.
+// Infer makes one call. It sets the request's ID, Model, Version and Binary, and keeps none of its tensors.
 func (c *Client) Infer(ctx context.Context, r *oip.Request, trace wire.Trace) (*oip.Response, error) {
 	traceparent := ""
 	if trace.State != wire.Untraced {
 		traceparent = trace.Traceparent()
 	}
-	r.Model, r.Version = c.Name, c.Version
-	return c.protocol.infer(ctx, r, traceparent)
+	r.Model, r.Version, r.ID = c.Name, c.Version, c.idPrefix+strconv.FormatUint(c.calls.Add(1), 10)
+	response, err := c.protocol.infer(ctx, r, traceparent)
+	if err != nil {
+		return nil, err
+	} else if response.ID != r.ID && strings.HasPrefix(response.ID, c.idPrefix) { // not every server echoes an ID
+		c.protocol.forget()
+		return nil, answered(http.StatusBadGateway, "its answer is to another request")
+	}
+	return response, c.checkName(response.Model)
 }

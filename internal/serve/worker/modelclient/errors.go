@@ -10,6 +10,11 @@ import (
 // maxCause is how many bytes of a server's error are passed on: enough for a sentence, and too few for a stack trace.
 const maxCause = 300
 
+const noOutputs = "its answer has no outputs"
+
+// ErrOtherModel is the error of a server that says it runs another model than the URL names.
+var ErrOtherModel = errors.New("the server runs another model")
+
 var errNotReady = errors.New("the model server says that the model isn't ready")
 
 // AnswerError is a server's answer that holds no result.

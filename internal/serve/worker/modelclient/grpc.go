@@ -71,6 +71,8 @@ func newGRPC(t *target) (*channel, error) {
 	return ch, err
 }
 
+func (*channel) forget() {} // each call has a stream of its own
+
 func (ch *channel) close() { _ = ch.conn.Close() } // it fails only if it is closed already
 
 // intercept gives every call its token and a deadline, and gives its failure the form that it has in REST.
@@ -140,6 +142,9 @@ func (ch *channel) infer(ctx context.Context, request *oip.Request, traceparent 
 	response, err := oip.ResponseFromProto(message)
 	if err != nil {
 		return nil, unreadable(err)
+	}
+	if len(response.Outputs) == 0 {
+		return nil, answered(http.StatusOK, noOutputs)
 	}
 	return response, nil
 }

@@ -18,12 +18,12 @@ const openVINO = "OpenVINO Model Server"
 
 // rest is the protocol's HTTP form.
 type rest struct {
-	*pool
+	*caller
 	inferPath string
 	binary    atomic.Bool // the server takes raw tensors
 }
 
-func newREST(t *target) *rest { return &rest{pool: &pool{target: t}, inferPath: t.path + "/infer"} }
+func newREST(t *target) *rest { return &rest{caller: newCaller(t), inferPath: t.path + "/infer"} }
 
 func (r *rest) greet(ctx context.Context) (server serverInfo, err error) {
 	if err = r.getJSON(ctx, r.root, &server); err == nil {
@@ -74,7 +74,7 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 	if err := oip.CheckJSON(request.Inputs, request.Binary, nil); err != nil {
 		return nil, fmt.Errorf("the model server takes only JSON: %w", err)
 	}
-	m.body = request.WriteParts(m.header)
+	m.body = request.Write(m.header)
 	header, body, err := r.do(ctx, &m)
 	if err != nil {
 		return nil, err
@@ -82,6 +82,9 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 	response, err := oip.ReadResponse(header, body)
 	if err != nil {
 		return nil, unreadable(err)
+	}
+	if len(response.Outputs) == 0 {
+		return nil, answered(http.StatusOK, cmp.Or(errorText(body), noOutputs))
 	}
 	return response, nil
 }
@@ -98,9 +101,14 @@ func (r *rest) getJSON(ctx context.Context, path string, v any) error {
 func (r *rest) do(ctx context.Context, m *message) (http.Header, []byte, error) {
 	a, err := r.exchange(ctx, m)
 	if err == nil && a.status != http.StatusOK {
-		var said struct{ Error string }
-		_ = json.Unmarshal(a.body, &said) // other servers send plain text
-		err = answered(a.status, cmp.Or(said.Error, string(bytes.TrimSpace(a.body))))
+		err = answered(a.status, cmp.Or(errorText(a.body), string(bytes.TrimSpace(a.body))))
 	}
 	return a.header, a.body, err
+}
+
+// errorText returns the protocol's error message in a body, or nothing. Some servers send plain text instead.
+func errorText(body []byte) string {
+	var said struct{ Error string }
+	_ = json.Unmarshal(body, &said)
+	return said.Error
 }

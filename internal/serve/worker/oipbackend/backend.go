@@ -4,11 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/http"
-	"slices"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -18,15 +13,7 @@ import (
 	"larkspur/internal/serve/worker/modelclient"
 )
 
-const (
-	// A batch of one query must fail this many times before the query counts as rejected. A refusal is a status in the
-	// 400s. A crash is a status 500, an unusable answer or a closed connection. It takes more proof, since a server does
-	// those for faults of its own as well as for an exception that an input has caused.
-	refusalsNeeded, crashesNeeded = 2, 3
-	// A server that has failed a batch and then scored the same batch fails at random. For erraticFor after that, its
-	// crashes make no query invalid (journal/rejections.md).
-	erraticFor = time.Minute
-)
+var errAbandoned = errors.New("the server answers on new connections, and not on this call's")
 
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
 // or runs another version. The fields from env on belong to the node's goroutine.
@@ -35,7 +22,9 @@ type backend struct {
 	version wire.Model
 	profile *catalog.Type
 	trial   *Trial
-	erred   atomic.Pointer[time.Time] // when a batch last failed and then succeeded
+	record  *record
+	calls   context.Context // ends with abandon
+	abandon context.CancelFunc
 
 	env      node.Env
 	broken   func(cause error)
@@ -52,11 +41,16 @@ func (b *backend) Slots() int { return b.profile.Slots }
 
 // Check implements worker.Backend.
 func (b *backend) Check(j *worker.Job) error {
-	if err := j.Fits(b.profile); err != nil {
+	if err := j.Fits(b.profile); err != nil && (len(j.Parts) != 1 || j.Products < 1) { // a query that goes whole may be of any size
 		return err
+	} else if isTrial(j) {
+		return nil
 	}
 	return b.model.Check(j.Parts)
 }
+
+// isTrial reports whether a job is the dispatcher's wire.Trial.
+func isTrial(j *worker.Job) bool { return len(j.Parts) == 1 && j.Parts[0].Format.IDBytes == 0 }
 
 // Start implements worker.Backend.
 func (b *backend) Start(j *worker.Job) {
@@ -65,15 +59,23 @@ func (b *backend) Start(j *worker.Job) {
 	if b.cause != nil {
 		err = lost(b.cause, false)
 	}
+	due := time.Now()
+	if j.Due() != node.Never {
+		due = due.Add(min(j.Due()-j.Started, wire.MaxDeadline))
+	}
 	b.env.Go(func() {
-		if growStack(0); err == nil {
-			j.Scores, err, unwell = b.run(j)
+		switch growStack(0); {
+		case err != nil:
+		case isTrial(j):
+			err = b.try(min(j.Products, b.profile.Curve.Max()))
+		default:
+			j.Scores, err, unwell = b.run(j, due)
 		}
 	}, func() {
 		if _, answered := errors.AsType[*modelclient.AnswerError](err); err == nil {
 			b.scored(j.Products)
 		} else if answered || !errors.Is(err, worker.ErrRejected) {
-			b.suspect = max(b.suspect, j.Products)
+			b.suspect = max(b.suspect, min(j.Products, b.profile.Curve.Max()))
 		}
 		if unwell != nil {
 			b.end(unwell)
@@ -104,93 +106,24 @@ func (b *backend) end(cause error) {
 	}
 }
 
-// runBatch scores rows within a deadline. The scores of any other version than the declared one are thrown away.
-func (b *backend) runBatch(parts []wire.Rows, products int, trace wire.Trace) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), batchDeadline(b.profile, products))
+// runBatch scores rows, and gives up once due has passed and they have taken far longer than the profile says. The scores
+// of any other version than the declared one are thrown away.
+func (b *backend) runBatch(parts []wire.Rows, products int, trace wire.Trace, due time.Time) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(b.calls, max(batchDeadline(b.profile, products), time.Until(due)))
 	defer cancel()
 	scores, by, err := b.model.score(ctx, parts, trace)
-	if by == (wire.Model{}) {
-		return scores, err
-	} else if !slices.ContainsFunc(parts, func(p wire.Rows) bool { return !p.Format.IsColumnar() }) {
-		by.Scores = b.version.Scores // only a ranking query shows it
-	}
-	if err == nil && by != b.version {
+	if err == nil && by != (wire.Model{}) && by != b.version {
 		return nil, errChanged
+	} else if err != nil && b.calls.Err() != nil {
+		return nil, errAbandoned
 	}
 	return scores, err
 }
 
 // try runs a trial batch. See Trial.
 func (b *backend) try(products int) error {
-	if _, err := b.runBatch(b.trial.rows(products, b.model), products, wire.Trace{}); err != nil {
+	if _, err := b.runBatch(b.trial.rows(products, b.model), products, wire.Trace{}, time.Time{}); err != nil {
 		return fmt.Errorf("a trial batch of %d products: %w", products, err)
 	}
 	return nil
-}
-
-// run scores a job, or finds out whose fault it is that it can't. unwell is set if the server is unfit for any job.
-//
-// A status alone doesn't tell: some servers answer 400 when their device is lost, and many answer 500 to a bad input.
-// So a query is rejected only if it fails alone, more than once, on a server that scores a trial batch in between.
-func (b *backend) run(j *worker.Job) (scores []byte, err, unwell error) {
-	scores, err = b.runBatch(j.Parts, j.Products, j.Trace)
-	_, answered := errors.AsType[*modelclient.AnswerError](err)
-	_, unsent := errors.AsType[modelclient.UnsentError](err)
-	needed, merged := failuresNeeded(err), len(j.Parts) > 1
-	switch {
-	case err == nil || errors.Is(err, worker.ErrRejected):
-		return scores, err, nil
-	case errors.Is(err, errChanged):
-		return nil, err, err
-	case needed == 0 && (answered || errors.Is(err, context.DeadlineExceeded)):
-		return nil, err, nil // the next poll looks into it
-	case merged && needed == refusalsNeeded:
-		return nil, rejection(err), nil // the dispatcher splits it, which is quicker than anything that could be tried here
-	}
-	// A batch that has killed its server isn't split, or it would kill one more in each round.
-	if unwell = b.try(j.Products); unwell != nil {
-		return nil, lost(err, !unsent && needed != refusalsNeeded), unwell
-	} else if needed == 0 {
-		return nil, err, nil
-	} else if merged {
-		return nil, rejection(err), nil
-	}
-	for range needed - 1 {
-		if scores, err = b.runBatch(j.Parts, j.Products, j.Trace); err == nil {
-			b.erred.Store(new(time.Now()))
-			return scores, nil, nil
-		} else if failuresNeeded(err) != needed {
-			return nil, err, nil
-		}
-	}
-	if at := b.erred.Load(); needed == crashesNeeded && at != nil && time.Since(*at) < erraticFor {
-		return nil, err, nil
-	}
-	return nil, rejection(err), nil
-}
-
-// lost is the error of a job whose server is down. The dispatcher suspects a job that the server was running.
-func lost(err error, during bool) error {
-	if during {
-		return fmt.Errorf("%s: %w", wire.LostDuring, err)
-	}
-	return fmt.Errorf("%s: %w", wire.LostBefore, err)
-}
-
-func rejection(err error) error { return fmt.Errorf("%w: %w", worker.ErrRejected, err) }
-
-// failuresNeeded returns how often a query must fail like that to be rejected, or 0 if no query can be the cause.
-func failuresNeeded(err error) int {
-	answer, answered := errors.AsType[*modelclient.AnswerError](err)
-	switch {
-	case !answered && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)):
-		return crashesNeeded // as when an exception escapes a simple server's handler
-	case !answered || answer.Status == http.StatusRequestTimeout || answer.Status == http.StatusTooManyRequests:
-		return 0
-	case answer.Status/100 == 4:
-		return refusalsNeeded
-	case answer.Status == http.StatusInternalServerError || answer.Status == http.StatusOK:
-		return crashesNeeded
-	}
-	return 0
 }

@@ -43,7 +43,7 @@ func newPool(t *testing.T, servers ...habits) *pool {
 	for _, h := range servers {
 		s := mockmodel.Start(t, h)
 		p.servers = append(p.servers, s)
-		p.cluster.AddServer(s.URL)
+		p.cluster.AddServer(s.URL + "?per_row=*")
 	}
 	d := p.cluster.Dispatchers[0]
 	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()))

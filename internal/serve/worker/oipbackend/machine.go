@@ -1,6 +1,7 @@
 package oipbackend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -17,6 +18,8 @@ const (
 	// A server that has scored nothing for this long gets a trial batch, since a broken one may still say that it is
 	// ready. With the batch's own deadline, that is within the 10 s that the rating has to follow a fault.
 	idleAfter = 3 * time.Second
+	// reachWait is how long a server gets to describe its model, and to say that it is ready, before a join.
+	reachWait = 5 * time.Second
 )
 
 // Machine runs a worker for as long as the model's server can answer, and so is in the rating only then. Each stay in
@@ -28,6 +31,8 @@ type Machine struct {
 	trial   Trial
 	options worker.Options
 	poll    node.Timer
+	record  record
+	lineage lineage
 
 	// These are nil while it is out of the pool.
 	worker  *worker.Worker
@@ -35,14 +40,17 @@ type Machine struct {
 
 	reclaimAt time.Duration // 0 until it is warned
 	leaving   bool
+	leftAt    time.Duration // when it last began to leave
+	weighedAt time.Duration
 	complaint string // the latest, which isn't logged again
 	stopped   func()
 }
 
-// Serve starts a machine of one type. It fills in the options' Type and Backend.
+// Serve starts a machine of one type. It takes the model over, and fills in the options' Type and Backend.
 func Serve(env node.Env, model *Model, t *catalog.Type, trial Trial, o worker.Options) *Machine {
 	m := &Machine{env: env, model: model, profile: t, trial: trial, options: o}
 	m.options.Type = t.Name
+	model.Close() // each stay has connections of its own
 	m.poll = env.NewTimer(m.look)
 	m.look()
 	return m
@@ -76,8 +84,10 @@ func (m *Machine) Stop(done func()) {
 func (m *Machine) look() {
 	switch {
 	case m.stopped != nil:
-	case m.leaving:
+	case m.leaving && m.env.Now()-m.leftAt < batchGrace:
 		m.poll.Set(m.env.Now() + pollEvery/10)
+	case m.leaving:
+		m.unstick(m.backend)
 	case m.worker == nil:
 		m.join()
 	default:
@@ -88,24 +98,29 @@ func (m *Machine) look() {
 func (m *Machine) join() {
 	var b *backend
 	var err error
+	known := m.lineage
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), 2*wire.MaxDeadline)
 		defer cancel()
-		b, err = qualify(ctx, m.model, m.profile, &m.trial)
+		b, err = qualify(ctx, m.model, m.profile, &m.trial, known)
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
 		switch {
-		case m.stopped != nil:
 		case err != nil:
 			m.complain("staying out of the pool until the model answers", err)
+		case m.stopped != nil:
+			b.model.Close()
 		default:
 			m.env.Log().Info("the model is ready", "model", b.version.Name, "version", b.version.Version)
 			if doubt := b.model.Doubt(); doubt != nil {
-				m.env.Log().Warn("queries with the model's own tensors may be neither merged nor split", "cause", doubt)
+				m.env.Log().Warn("queries go whole: they are neither merged nor split", "cause", doubt)
 			}
-			b.env, b.scoredAt = m.env, m.env.Now()
+			b.env, b.record, b.scoredAt, m.weighedAt = m.env, &m.record, m.env.Now(), m.env.Now()
+			b.calls, b.abandon = context.WithCancel(context.Background())
+			m.lineage.latest = cmp.Or(b.model.weights, m.lineage.latest)
 			b.broken = func(cause error) {
 				if m.backend == b {
+					m.lineage.drifts = m.lineage.drifts || errors.Is(cause, errReweighed)
 					m.complain("leaving the pool until the model answers", cause)
 					m.leave()
 				}
@@ -118,6 +133,27 @@ func (m *Machine) join() {
 	})
 }
 
+// unstick ends the calls that keep the machine from leaving, and so from joining again, once the server scores a trial
+// batch on a new connection. Until then it may be busy with them.
+func (m *Machine) unstick(b *backend) {
+	m.env.Go(func() {
+		if model, err := reach(b.calls, m.model); err == nil {
+			defer model.Close()
+			fresh := *b.model
+			fresh.client = model.client
+			ctx, cancel := context.WithTimeout(b.calls, batchDeadline(m.profile, 1))
+			defer cancel()
+			if _, _, err := fresh.Score(ctx, m.trial.rows(1, &fresh)); err == nil || errors.Is(err, errChanged) {
+				select { // the answer that it was busy with may be on its way
+				case <-b.calls.Done():
+				case <-time.After(pollEvery):
+					b.abandon()
+				}
+			}
+		}
+	}, func() { m.poll.Set(m.env.Now() + pollEvery/10) })
+}
+
 // watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
 // runs a trial batch.
 func (m *Machine) watch(b *backend) {
@@ -125,12 +161,17 @@ func (m *Machine) watch(b *backend) {
 	if m.env.Now()-b.scoredAt >= idleAfter {
 		trial = max(trial, 1)
 	}
-	var err error
+	// Where queries go whole no batch checks the weights, and a drift would be taken for new ones at the next join.
+	weigh := !m.lineage.drifts && !b.model.Divides() && m.env.Now()-m.weighedAt >= idleAfter
+	var err, reweighed error
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
 		defer cancel()
 		if err = b.model.Ready(ctx); err == nil {
 			err = b.model.unchanged(ctx)
+		}
+		if err == nil && weigh {
+			reweighed = b.model.reweigh(ctx)
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -141,6 +182,9 @@ func (m *Machine) watch(b *backend) {
 		}
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
+		if weigh {
+			m.weighedAt, m.lineage.drifts = m.env.Now(), m.lineage.drifts || errors.Is(reweighed, errReweighed)
+		}
 		if err != nil {
 			b.end(err)
 		} else if trial > 0 {
@@ -160,9 +204,11 @@ func (m *Machine) leave() {
 	if m.leaving {
 		return
 	}
-	m.leaving = true
+	m.leaving, m.leftAt = true, m.env.Now()
 	m.worker.Stop(func() {
 		m.options.Membership = m.worker.Membership()
+		m.backend.abandon()
+		m.backend.model.Close()
 		m.worker, m.backend, m.leaving = nil, nil, false
 		if m.stopped != nil {
 			m.stopped()

@@ -30,6 +30,8 @@ type Model struct {
 	client   *modelclient.Client
 	names    Names
 	metadata oip.Metadata
+	// weights is nil unless a probe has found that the server names no version, and its answers show its weights.
+	weights *codec.Weights
 }
 
 // Connect reads the metadata of the model at a URL such as http://127.0.0.1:8000/v2/models/ranker.
@@ -38,16 +40,26 @@ func Connect(ctx context.Context, modelURL string, names Names) (*Model, error) 
 	if err != nil {
 		return nil, err
 	}
-	m, err := (&Model{client: client, names: names}).reread(ctx)
-	if err != nil {
-		client.Close()
-	}
-	return m, err
+	return describe(ctx, client, names)
 }
 
-// reread returns the model as its server describes it now.
-func (m *Model) reread(ctx context.Context) (_ *Model, err error) {
-	m = &Model{client: m.client, names: m.names}
+// reconnect returns the model as its server describes it now, by new connections. The old ones may have gone silent.
+func (m *Model) reconnect(ctx context.Context) (*Model, error) {
+	client, err := m.client.Reopen()
+	if err != nil {
+		return nil, err
+	}
+	return describe(ctx, client, m.names)
+}
+
+// describe closes the client if it fails.
+func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *Model, err error) {
+	defer func() {
+		if err != nil {
+			client.Close()
+		}
+	}()
+	m := &Model{client: client, names: names}
 	if m.metadata, err = m.client.Describe(ctx); err != nil {
 		return nil, err
 	}
@@ -60,7 +72,7 @@ func (m *Model) reread(ctx context.Context) (_ *Model, err error) {
 	if err != nil {
 		return nil, err
 	}
-	options.MaxRows, options.Batches, options.Optional = config.MaxBatch, config.Batches, config.Optional
+	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
 	if options.Sample, err = readSample(m.client.SampleFile); err != nil {
 		return nil, fmt.Errorf("sample_file: %w", err)
 	}
@@ -88,20 +100,31 @@ func (m *Model) Close() { m.client.Close() }
 // Ready returns nil if the server says that the model can be called.
 func (m *Model) Ready(ctx context.Context) error { return m.client.Ready(ctx) }
 
-// Probe returns the model with what codec.Codec.Probe has established of it. Its server must be ready.
-func (m *Model) Probe(ctx context.Context, largest int) (*Model, error) {
-	const tries = 3 // a server that fails now and then mustn't lose its batching for that
-	probed := *m
-	var err error
-	probed.Codec, err = m.Codec.Probe(largest, func(request *oip.Request) (response *oip.Response, err error) {
-		for range tries {
-			if response, err = m.client.Infer(ctx, request, wire.Trace{}); err == nil || ctx.Err() != nil {
-				break
-			}
-		}
+// Probe returns the model with what codec.Codec.Probe has found out. Its server must be ready.
+func (m *Model) Probe(ctx context.Context, largest int, trial *Trial) (*Model, error) {
+	return m.probe(ctx, largest, trial, false)
+}
+
+// probe is Probe for a model whose answers may be known to drift. See lineage.
+func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts bool) (_ *Model, err error) {
+	probed, named := *m, m.client.Version != "" || len(m.metadata.Versions) > 0
+	infer := func(request *oip.Request) (*oip.Response, error) {
+		response, err := m.persist(ctx, request)
+		named = named || (err == nil && response.Version != "")
 		return response, err
-	})
-	return &probed, cmp.Or(err, ctx.Err())
+	}
+	if probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer); err != nil || named {
+		return &probed, cmp.Or(ctx.Err(), err)
+	}
+	switch weights := probed.Weigh(largest, infer); {
+	case named:
+	case drifts:
+		probed.Codec, err = probed.KeepTo(nil, errDrifts)
+	default:
+		probed.weights = weights
+		probed.Codec, err = probed.KeepTo(weights, errUnweighed)
+	}
+	return &probed, cmp.Or(ctx.Err(), err)
 }
 
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
@@ -113,8 +136,8 @@ func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by
 // score is Score, with a trace to pass on to the server.
 func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
-	scores, precision, err := m.Run(parts, func(request *oip.Request) (*oip.Response, error) {
-		response, err := m.client.Infer(ctx, request, trace)
+	scores, err = m.Run(parts, func(request *oip.Request) (*oip.Response, error) {
+		response, err := m.infer(ctx, request, trace)
 		if err == nil && last != nil && last.Version != response.Version {
 			return nil, errChanged
 		}
@@ -129,9 +152,53 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace) 
 	if err != nil || last == nil {
 		return scores, by, err
 	}
-	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: precision, Signature: m.Signature()}
+	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: m.Scores(), Signature: m.Signature()}
+	if m.Divides() {
+		if err := m.reweigh(ctx); err != nil {
+			return nil, by, aside(err)
+		}
+	}
 	by.Version, err = m.versionOf(ctx, last)
-	return scores, by, err
+	return scores, by, aside(err)
+}
+
+// aside returns the error of a call that holds nothing of a batch's, so that no query is blamed for it.
+func aside(err error) error {
+	if err == nil || errors.Is(err, errChanged) {
+		return err
+	}
+	return errors.New(err.Error())
+}
+
+func (m *Model) infer(ctx context.Context, request *oip.Request, trace wire.Trace) (*oip.Response, error) {
+	response, err := m.client.Infer(ctx, request, trace)
+	if errors.Is(err, modelclient.ErrOtherModel) {
+		return nil, fmt.Errorf("%w: %w", errChanged, err)
+	}
+	return response, err
+}
+
+// persist makes a call that holds no caller's query. A server that fails now and then mustn't lose its batching for that.
+func (m *Model) persist(ctx context.Context, request *oip.Request) (response *oip.Response, err error) {
+	const tries = 3
+	for range tries {
+		if response, err = m.infer(ctx, request, wire.Trace{}); err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return response, err
+}
+
+// reweigh returns nil if the model's weights are as the probe found them, as far as that is known.
+func (m *Model) reweigh(ctx context.Context) error {
+	if m.weights == nil {
+		return nil
+	}
+	same, err := m.weights.Hold(func(r *oip.Request) (*oip.Response, error) { return m.persist(ctx, r) })
+	if err == nil && !same {
+		return errReweighed
+	}
+	return err
 }
 
 // versionOf returns the version that gave a response. Most servers name it there.

@@ -96,7 +96,7 @@ func connect(t *testing.T, s *server, names Names) (*Model, error) {
 	t.Helper()
 	listener := httptest.NewServer(s)
 	t.Cleanup(listener.Close)
-	return Connect(t.Context(), listener.URL+"/v2/models/m", names)
+	return Connect(t.Context(), listener.URL+"/v2/models/m?per_row=*", names)
 }
 
 func TestMergedBatchReachesTheModelRowByRow(t *testing.T) {

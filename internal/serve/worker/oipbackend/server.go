@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// StartServer runs a model's server until ctx or this process ends, and connects to it. The command's first line of
+// StartServer runs a model's server, and every process in its group, until ctx, the server or this process ends, and connects to it. The command's first line of
 // output must be the model's URL. The server may print that before it is ready. If it ends by itself, ended is told why.
 func StartServer(ctx context.Context, command []string, names Names, log io.Writer, ended func(error)) (*Model, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -28,7 +28,7 @@ func StartServer(ctx context.Context, command []string, names Names, log io.Writ
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	go func() {
 		runtime.LockOSThread() // the kernel sends Pdeathsig when the thread that started the process ends
-		err := cmd.Run()
+		err := runTethered(cmd)
 		if _ = w.Close(); ctx.Err() == nil {
 			if cmd.ProcessState != nil {
 				err = fmt.Errorf("%s", cmd.ProcessState)

@@ -105,8 +105,8 @@ func taggerPool(t *testing.T, s *tagger) (*tiny.Cluster, map[string]asker) {
 	t.Parallel()
 	cluster, server := tiny.Start(t, tiny.Options{RealModel: true}), httptest.NewServer(s)
 	t.Cleanup(server.Close)
-	cluster.AddServer(server.URL + "/v2/models/tagger")
-	cluster.AddServer(server.URL + "/v2/models/tagger")
+	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
+	cluster.AddServer(server.URL + "/v2/models/tagger?per_row=*")
 	d := cluster.Dispatchers[0]
 	native, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
 	if err != nil {
@@ -252,7 +252,6 @@ func TestBadTensorsGetTheirCauseByEveryProtocol(t *testing.T) {
 	for cause, spoil := range map[string]func(*oip.Request){
 		`input "ids" must be INT16, and is INT32`:          func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int32{1, 2}, 2, 1) },
 		`input "ids" must have shape [-1 -1], and has [2]`: func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int16{1, 2}, 2) },
-		`input "title" has 2 rows and input "ids" has 3`:   func(r *oip.Request) { r.Inputs[1] = client.NewTensor("ids", []int16{1, 2, 3}, 3, 1) },
 		`input "title" is missing`:                         func(r *oip.Request) { r.Inputs = r.Inputs[1:] },
 		`there is no output "scores"`:                      func(r *oip.Request) { r.Outputs = []string{"scores"} },
 		"no such title":                                    func(r *oip.Request) { r.Inputs[0] = client.NewTensor("title", []string{"a", "poison"}, 2) },

@@ -26,16 +26,21 @@ func (t *Trial) rows(products int, model *Model) []wire.Rows {
 	if model.OwnSample() {
 		return model.Sample(products, products)
 	}
+	return []wire.Rows{t.ranking(model.Fit(products), model)}
+}
+
+func (t *Trial) ranking(products int, model *Model) wire.Rows {
 	precision := model.Precision()
 	row := binary.LittleEndian.AppendUint64(nil, t.Product)
 	for _, v := range t.Features {
 		row = precision.Append(row, v)
 	}
 	format := wire.Format{IDBytes: 8, Precision: precision, Features: uint16(len(t.Features))}
-	return []wire.Rows{{Shopper: t.Shopper, Count: products, Format: format, Data: slices.Repeat(row, products)}}
+	return wire.Rows{Shopper: t.Shopper, Count: products, Format: format, Data: slices.Repeat(row, products)}
 }
 
-// A batch is given up after batchGrace plus batchFactor times what the profile says. That is far past any noise or
+// A batch that no query waits for is given up after batchGrace plus batchFactor times what the profile says.
+// That is far past any noise or
 // throttling, which are the dispatcher's to judge, and still takes a hung server out of the rating within seconds.
 const (
 	batchGrace  = 2 * time.Second
@@ -48,15 +53,17 @@ func batchDeadline(t *catalog.Type, products int) time.Duration {
 
 // qualify probes the model, makes trial batches of the smallest and the largest size on every slot, and returns a backend
 // for the version that answered them. They also warm the server up, so a slow one isn't cut short: it fails once it has ended.
-func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Trial) (*backend, error) {
-	described, err := model.reread(ctx)
+func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Trial, known lineage) (_ *backend, err error) {
+	described, err := reach(ctx, model)
 	if err != nil {
 		return nil, err
 	}
-	if err := described.Ready(ctx); err != nil {
-		return nil, err
-	}
-	if model, err = described.Probe(ctx, profile.Curve.Max()); err != nil {
+	defer func() {
+		if err != nil {
+			described.Close()
+		}
+	}()
+	if model, err = described.probe(ctx, profile.Curve.Max(), trial, known.drifts); err != nil {
 		return nil, err
 	}
 	var versions []wire.Model
@@ -83,10 +90,25 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 	if len(slices.Compact(versions)) > 1 {
 		return nil, errChanged
 	}
-	if model.Doubt() != nil { // the server may have been unwell then, and recovered for the trials
-		if again, err := described.Probe(ctx, profile.Curve.Max()); err != nil || again.Signature() != model.Signature() {
-			return nil, cmp.Or(err, errors.New("two probes of the model's rows disagree"))
+	if model.Unsure() { // the server may have been unwell then, and recovered for the trials
+		if again, err := described.probe(ctx, profile.Curve.Max(), trial, known.drifts); err != nil || !again.Agrees(model.Codec) {
+			return nil, cmp.Or(err, errors.New("two probes of the model disagree"))
 		}
 	}
-	return &backend{model: model, version: versions[0], profile: profile, trial: trial}, versions[0].Check()
+	return &backend{model: model, version: versions[0], profile: profile, trial: trial}, cmp.Or(versions[0].Check(), known.admit(model))
+}
+
+// reach returns the model on new connections, if its server says that it is ready. That takes no work, so it gets little time.
+func reach(ctx context.Context, model *Model) (*Model, error) {
+	ctx, cancel := context.WithTimeout(ctx, reachWait)
+	defer cancel()
+	model, err := model.reconnect(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := model.Ready(ctx); err != nil {
+		model.Close()
+		return nil, err
+	}
+	return model, nil
 }

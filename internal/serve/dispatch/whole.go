@@ -1,0 +1,65 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/match/whole"
+)
+
+// A real model's query is merged and split only where the operator has declared its rows independent. Any other is a
+// batch of its own, however large. Simulated machines score each row by itself.
+
+// form is what decides whether a query may be divided.
+type form struct {
+	ranking   bool // the version's signature decides
+	undivided bool // no version may divide it
+	// recalled says that the model rejected a slice of it, after which only the whole query counts.
+	recalled bool
+	reason   []byte // the model's, for the latest failure of it alone
+}
+
+// examine notes what must be known of a query's rows before it is admitted to a version.
+func (q *query) examine(now time.Duration, rows *wire.Rows) {
+	q.ranking = !rows.Format.IsColumnar()
+	q.undivided = !q.ranking && !wire.Table(rows.Data).HasRows(rows.Count)
+	if q.d.snapshot.RealModel {
+		q.recognise(now, rows)
+	}
+}
+
+// keepingWhole returns the version's policy, given the one for the queries that may be divided.
+func (v *version) keepingWhole(p match.Policy, w *catalog.Workload) match.Policy {
+	if !v.model.Real {
+		return p
+	}
+	return whole.Beside(p, w, func(q *match.Query) bool { return v.takesWhole(q.Owner.(*query)) })
+}
+
+func (v *version) takesWhole(q *query) bool {
+	if !v.model.Real || !q.ranking {
+		return v.model.Real && q.undivided
+	}
+	s := tensor.SignatureOf(&v.model)
+	return q.undivided || (s != nil && s.Ranking.Whole)
+}
+
+// superseded reports whether a part is a slice of a query that has since been sent whole.
+func superseded(p match.Part) bool { return owner(p).recalled && p.Count < p.Query.Size }
+
+// rowsOf returns a part as a worker gets it.
+func (w *worker) rowsOf(p match.Part) wire.Rows {
+	q := owner(p)
+	if !q.rows.Format.IsColumnar() || !q.undivided || !w.config.Model.Real || p.Count < q.Size {
+		return q.rows.Slice(p.From, p.Count)
+	}
+	// Its count is now only a measure of its work, and a worker of the last release takes none over its largest batch.
+	rows := tensor.Undivided(q.rows)
+	if !w.conn.Peer().Speaks(1) && !wire.Table(rows.Data).HasRows(rows.Count) {
+		rows.Count = min(rows.Count, w.machine.Type.Curve.Max())
+	}
+	return rows
+}
