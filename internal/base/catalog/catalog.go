@@ -41,6 +41,11 @@ func (c *Catalog) Type(name string) *Type {
 	return nil
 }
 
+// Whole reports whether the model's queries go whole, as any of its types says.
+func (c *Catalog) Whole() bool {
+	return slices.ContainsFunc(c.Types, func(t Type) bool { return t.Whole })
+}
+
 // Type is one kind of machine, with its profile: how it performs, as measured offline. A slot runs one batch at a time.
 type Type struct {
 	Name        string        `json:"name"`

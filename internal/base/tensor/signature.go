@@ -55,6 +55,8 @@ type Signature struct {
 	// Ranker says that the workers can also make the model's inputs from a shopper, products and features.
 	Ranker  bool    `json:"ranker,omitempty"`
 	Ranking Ranking `json:"ranking,omitzero"`
+	// Whole says that the model's usual query is neither merged nor split, which its machines are then rated for.
+	Whole bool `json:"whole,omitempty"`
 	// Weights is a hash of the model's answer to a fixed request, if its server names no version and its queries are split.
 	// Machines with other signatures never share a query.
 	Weights string `json:"weights,omitempty"`

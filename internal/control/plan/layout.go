@@ -61,6 +61,9 @@ func (r *Request) arrange(n counts) Layout {
 
 // batches returns how many batches a second the machines make at their limit.
 func (r *Request) batches(n counts) (batches float64) {
+	if r.Catalog.Whole() {
+		return r.profileLimit(n)
+	}
 	deadline := r.Workload.ShortestDeadline()
 	for i, count := range n {
 		if t := &r.Catalog.Types[i]; t.Limit(deadline) > 0 {
@@ -86,7 +89,9 @@ func (r *Request) maxCuts(n counts) float64 {
 	for i, count := range n {
 		if t := &r.Catalog.Types[i]; count > 0 && float64(count)*t.Limit(deadline) > majorShare*products && !r.isBaseline() {
 			// A part that lacked the type would be rehearsed without it, however much of the pool it is.
-			cuts = min(cuts, float64(count), products*deadline.Seconds()*gatherShare/float64(t.Curve.Best(deadline)))
+			if cuts = min(cuts, float64(count)); !r.Catalog.Whole() {
+				cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(t.Curve.Best(deadline)))
+			}
 		}
 	}
 	return cuts

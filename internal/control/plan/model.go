@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan/ilp"
 	"larkspur/internal/control/plan/rehearsal"
 	"larkspur/internal/serve/match"
@@ -35,24 +34,39 @@ func (m model) at(types int, count func(typeIndex int) float64) float64 {
 	return 0
 }
 
+// stream is a part of a workload that a machine serves at one rate.
+type stream struct {
+	products float64   // in the mean query
+	rates    []float64 // of one machine of each type, in products a second
+}
+
 // flow shares each type's time among the workload's deadlines. rate gives one machine's products a second.
-func flow(w *catalog.Workload, rate func(typeIndex int, deadline time.Duration) float64) model {
+func (r *Request) flow(rate func(typeIndex int, deadline time.Duration) float64) model {
 	var deadlines []time.Duration
-	products := map[time.Duration]float64{} // in the mean query
-	for i := range w.Classes {
-		c := &w.Classes[i]
+	var streams []stream
+	for i := range r.Workload.Classes {
+		c := &r.Workload.Classes[i]
 		if !slices.Contains(deadlines, c.Deadline) {
-			deadlines = append(deadlines, c.Deadline)
+			s := stream{rates: make([]float64, len(r.Catalog.Types))}
+			for t := range s.rates {
+				s.rates[t] = rate(t, c.Deadline)
+			}
+			deadlines, streams = append(deadlines, c.Deadline), append(streams, s)
 		}
-		products[c.Deadline] += c.Share * c.MeanSize()
+		streams[slices.Index(deadlines, c.Deadline)].products += c.Share * c.MeanSize()
 	}
+	return shareAmong(streams)
+}
+
+// shareAmong shares each type's time among streams.
+func shareAmong(streams []stream) model {
 	return func(p *ilp.Problem, machines []ilp.Sum) ilp.Var {
 		qps := p.Real(0, unlimited)
 		used := make([]ilp.Sum, len(machines))
-		for _, d := range deadlines {
-			unserved := qps.Times(products[d])
+		for _, s := range streams {
+			unserved := qps.Times(s.products)
 			for t := range machines {
-				if r := rate(t, d); r > 0 && len(deadlines) == 1 {
+				if r := s.rates[t]; r > 0 && len(streams) == 1 {
 					unserved = unserved.Plus(-r, machines[t]) // nothing to share, so the problem stays small
 				} else if r > 0 {
 					share := p.Real(0, unlimited).Times(1)
@@ -72,7 +86,12 @@ func flow(w *catalog.Workload, rate func(typeIndex int, deadline time.Duration) 
 
 // ideal is the limit: every batch has its type's best size, and may take the whole deadline.
 func (r *Request) ideal() model {
-	return flow(r.Workload, func(t int, deadline time.Duration) float64 {
+	if r.Catalog.Whole() {
+		return r.wholeFlow(0, func(t int, deadline time.Duration) (should, may time.Duration) {
+			return match.Scale(deadline, r.speed(t)), match.Scale(deadline, r.speed(t))
+		})
+	}
+	return r.flow(func(t int, deadline time.Duration) float64 {
 		return r.speed(t) * r.Catalog.Types[t].Limit(match.Scale(deadline, r.speed(t)))
 	})
 }
@@ -81,10 +100,16 @@ func (r *Request) ideal() model {
 // They also end early by the jitter, though it takes at most half of their time. The reserve isn't counted.
 func (r *Request) practical(share float64) model {
 	const noiseSigmas = 2 // standard deviations of a batch's time that it leaves room for
-	return flow(r.Workload, func(i int, deadline time.Duration) float64 {
+	longest := func(i int, deadline time.Duration) (length, room time.Duration) {
+		room = match.Scale(deadline-rehearsal.Overhead(r.Workload.Delay), r.speed(i)/(1+noiseSigmas*r.Catalog.Types[i].NoiseCV))
+		return min(match.Scale(room, share), max(room/2, room-match.Scale(r.Workload.Delay.Jitter, r.speed(i)))), room
+	}
+	if r.Catalog.Whole() {
+		return r.wholeFlow(r.Reserve, longest)
+	}
+	return r.flow(func(i int, deadline time.Duration) float64 {
 		t := &r.Catalog.Types[i]
-		room := match.Scale(deadline-rehearsal.Overhead(r.Workload.Delay), r.speed(i)/(1+noiseSigmas*t.NoiseCV))
-		length := min(match.Scale(room, share), max(room/2, room-match.Scale(r.Workload.Delay.Jitter, r.speed(i))))
+		length, room := longest(i, deadline)
 		// A type whose quickest batch needs more than that is still of use.
 		return r.speed(i) * t.Limit(max(length, min(room, t.Curve.Quickest().Time))) / (1 + r.Reserve)
 	})

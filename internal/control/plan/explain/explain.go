@@ -148,6 +148,8 @@ func (s *Summary) types() [][]string {
 
 func note(t *catalog.Type, n int, limit float64) string {
 	switch {
+	case limit == 0 && t.Whole:
+		return "too slow for some queries, which go whole"
 	case n > 0 && n == t.MaxCount:
 		return "at its quota"
 	case limit == 0:

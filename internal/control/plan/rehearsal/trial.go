@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/match/whole"
 )
 
 // trial is one run at one rate. It stands where the dispatcher does, and is the policy's Sink.
@@ -50,6 +51,9 @@ func newTrial(c Cell, stream []arrival, room []query, qps float64, stopEarly boo
 	calm := *c.Workload
 	calm.Delay.Jitter = 0 // a rehearsal has no stalls, and the rating allows for their margin separately
 	t.policy = c.Policy(t.catalog, &calm)
+	if t.catalog.Whole() {
+		t.policy = whole.Beside(t.policy, &calm, func(*match.Query) bool { return true })
+	}
 	link := &match.Link{Hop: c.Workload.Delay.Hop(), Out: match.UsualJitter, Back: match.UsualJitter}
 	for i, count := range c.Counts {
 		profile := &t.catalog.Types[i]

@@ -85,9 +85,11 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 
 // settle makes what follows from the signature.
 func (c *Codec) settle() (err error) {
-	if c.encoded = c.signature.Encode(); c.OwnSample() {
+	if c.OwnSample() {
 		c.sample, err = c.newSample()
 	}
+	c.signature.Whole = c.Whole()
+	c.encoded = c.signature.Encode()
 	return err
 }
 
