@@ -99,16 +99,22 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 			c.served = served{models, now + wire.PingEvery}
 		}
 	}
-	packed, fitting, err := route.PackTensors(nil, own, route.Candidates(c.served.models, c.router.Routes(), model, version))
+	routes := c.router.Routes()
+	choice := route.Choice{Model: model, Version: version, Served: route.Candidates(c.served.models, routes, model, version)}
+	if routes != nil && len(routes.Models) > 0 {
+		choice.Listed = routes.Model(cmp.Or(model, routes.Models[0].Name))
+	}
+	packed, err := choice.Pack(nil, own)
 	if err != nil {
 		kind := ErrInvalid
 		if errors.Is(err, route.ErrNotServing) {
-			kind = ErrUnavailable
+			if kind = ErrUnavailable; q.Generated {
+				kind = ErrOverloaded // there is no ID to try again
+			}
 		}
 		done(Result{}, &Error{Kind: kind, ID: own.ID, Cause: err.Error(), Local: true})
 		return
 	}
-	packed.ModelVersion = wire.Target(model, cmp.Or(version, fitting))
 	packed.Due, packed.Generated, packed.Trace = q.Due, q.Generated, q.Trace
 	c.send(&packed, own.ID, done)
 }

@@ -13,10 +13,10 @@ import (
 const WholeWeight = 200
 
 // Model is one model that a cluster serves. A configuration lists none until the operator first rolls one out. Until then
-// the cluster serves whatever its workers run.
+// the cluster serves one model, in whichever versions its workers run.
 type Model struct {
 	Name string `json:"name"`
-	// Aliases are other names that requests and workers may use for it. Only the default model has any.
+	// Aliases are other names that requests may use for it. Only the default model has any.
 	Aliases  []string      `json:"aliases,omitempty"`
 	Features int           `json:"features,omitempty"` // as in a catalog
 	Deadline time.Duration `json:"deadline"`           // of a stock request that names none
@@ -48,23 +48,33 @@ type VersionUsage struct {
 	Refused  uint64 `json:"refused,omitempty"`
 	Rejected uint64 `json:"rejected,omitempty"`
 	Lent     uint64 `json:"lent,omitempty"` // its part of Summary.Lent.Products
+	// Diverted counts the queries of its shoppers that another version was given, because this one had no machine or
+	// doesn't take their tensors. They are not among its Queries. A few are counted as the weights move.
+	Diverted uint64 `json:"diverted,omitempty"`
 }
 
 // Add adds the counts of another.
 func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Queries, u.Products, u.InTime = u.Queries+other.Queries, u.Products+other.Products, u.InTime+other.InTime
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
+	u.Diverted += other.Diverted
 }
 
 // Routes is what a client needs to tell which version scores a query. The first model is the default one.
 type Routes struct {
-	Version uint64  `json:"version"` // of the configuration. Clients keep the highest that they have heard.
+	// Version and Cluster are the configuration's. Clients keep the highest version that they have heard of the cluster.
+	Version uint64  `json:"version"`
+	Cluster string  `json:"cluster,omitempty"`
 	Models  []Model `json:"models"`
+	Sole    string  `json:"sole,omitempty"` // Snapshot.SoleModel, while there are no Models
 }
 
 // Routes returns what clients are told of the snapshot's models.
 func (s *Snapshot) Routes() Routes {
-	r := Routes{Version: s.Version, Models: slices.Clone(s.Models)}
+	r := Routes{Version: s.Version, Cluster: s.Cluster, Models: slices.Clone(s.Models)}
+	if len(r.Models) == 0 {
+		r.Models, r.Sole = nil, s.SoleModel
+	}
 	for i := range r.Models {
 		m := &r.Models[i]
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
@@ -81,6 +91,55 @@ func (r *Routes) Model(name string) *Model {
 		return &r.Models[i]
 	}
 	return nil
+}
+
+// RunBy returns the listed model that a machine runs, or nil. A real model is known by its own name alone. Simulated
+// machines have a name of their own, which is an alias of the default model.
+func (r *Routes) RunBy(m wire.Model) *Model {
+	listed := r.Model(m.Name)
+	if listed != nil && listed.Name != m.Name && (m.Real || m.Name == catalog.FirstModel.Model) {
+		return nil
+	}
+	return listed
+}
+
+// Answers reports whether a machine's scores may answer a query with that wire.Query.ModelVersion. Where no model is
+// listed or known to be the sole one, any may be the default.
+func (r *Routes) Answers(target uint64, m wire.Model) bool {
+	names, listed := []string{m.Name}, r.RunBy(m)
+	switch {
+	case listed != nil:
+		names = append([]string{listed.Name}, listed.Aliases...)
+		if listed == &r.Models[0] {
+			names = append(names, "")
+		}
+		if slices.ContainsFunc(listed.Versions, func(v ModelVersion) bool { return target == wire.Preferred(listed.Name, v.Version) }) {
+			return true
+		}
+	case r.Model(m.Name) != nil:
+		return false
+	case len(r.Models) == 0 && (!m.Real || r.Sole == "" || r.Sole == m.Name):
+		names = append(names, "", catalog.FirstModel.Model)
+	case m.Name == catalog.FirstModel.Model:
+		return false // as a request's name, that is the default model's
+	}
+	return slices.ContainsFunc(names, func(name string) bool { return slices.Contains(Targets(name, m.Version), target) })
+}
+
+// Targets returns the values of wire.Query.ModelVersion that ask for a model by one name, and allow that version.
+func Targets(name, version string) []uint64 {
+	return []uint64{wire.Target(name, ""), wire.Target(name, version), wire.Preferred(name, version)}
+}
+
+// VersionFor returns the version that a shopper belongs to, as a Table finds it, or nil if none has a weight.
+func (m *Model) VersionFor(shopper uint64) (version *ModelVersion) {
+	place := placeOf(shopper, wire.Key(m.Name))
+	for i := range m.Versions {
+		if v := &m.Versions[i]; v.Weight > 0 && place >= 0 {
+			version, place = v, place-v.Weight
+		}
+	}
+	return version
 }
 
 // IDs lists every version as NAME/VERSION.
@@ -166,12 +225,14 @@ func (t *Table[T]) Find(target, shopper uint64) (version T, place int, ok bool) 
 	case c.named:
 		return c.versions[0], Named, true
 	}
-	i, place := 0, int(scramble(shopper^c.salt)%WholeWeight)
+	i, place := 0, placeOf(shopper, c.salt)
 	for i < len(c.versions)-1 && place >= c.upTo[i] {
 		i++
 	}
 	return c.versions[i], place, true
 }
+
+func placeOf(shopper, salt uint64) int { return int(scramble(shopper^salt) % WholeWeight) }
 
 // scramble is the finalizer of SplitMix64, so that IDs which count up, or are all even, spread evenly.
 func scramble(x uint64) uint64 {

@@ -6,15 +6,17 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// These frames are sent only in a cluster whose configuration lists its models. A client that doesn't know them ignores
-// them, and dispatchers pass its queries on to cells that can score them.
+// A client that doesn't know these frames ignores them, and dispatchers pass its queries on to cells that can score them.
 const (
 	// KindRoutes goes from a dispatcher to clients, at first and on each change: config.Routes as JSON.
 	KindRoutes byte = 50
-	// KindShares holds Shares. A dispatcher sends it before each Status. A gateway sends it to its own dispatcher, with
-	// only the intakes set.
+	// KindShares holds Shares. A dispatcher sends it before each Status while machines may run several versions. A gateway
+	// sends it to its own dispatcher, with only the intakes set.
 	KindShares byte = 51
 )
+
+// SimulatedModel is the Model.Name of a simulated machine that was told no other.
+const SimulatedModel = "two-tower"
 
 // Target returns what Query.ModelVersion holds for a query that names a model and a version. An empty model stands for the
 // cluster's default one, and an empty version leaves the choice to the cluster.

@@ -40,6 +40,8 @@ func (w *worker) describe(now time.Duration) (state config.WorkerState, reason s
 		return config.WorkerDraining, "the cloud is about to reclaim it"
 	case w.config.Model.Real != d.snapshot.RealModel:
 		return config.WorkerDraining, "real models and simulated machines never serve together, and the pool is of the other kind"
+	case w.awaitsName():
+		return config.WorkerBooting, "the controllers have yet to save which model the cluster serves"
 	case now >= w.silentAt() && w.heard > w.silentAt():
 		return config.WorkerSilent, "it answers heartbeats, but its model has not finished an overdue batch"
 	case now >= w.silentAt():

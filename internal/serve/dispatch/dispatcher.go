@@ -18,7 +18,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -212,18 +211,14 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.opts.OnVersion(v.Version, v.Hash)
 	}
 	newMembership := d.snapshot == nil || d.snapshot.Membership.Version != v.Membership.Version || d.snapshot.Cluster != v.Cluster
-	newKind := d.snapshot != nil && d.snapshot.RealModel != v.RealModel
-	if d.snapshot != nil && len(d.snapshot.Models) == 0 && !reflect.DeepEqual(d.snapshot.Workload, v.Workload) {
-		d.policy.adapt(func(p match.Adaptive) { p.Expect(&v.Workload) })
-	}
+	skipped := d.snapshot == nil || v.Version != d.snapshot.Version+1
 	newDefaults := d.snapshot == nil || d.snapshot.Defaults() != v.Defaults()
 	d.snapshot = v
 	d.shortest, d.longest = v.Deadlines()
-	newTypes := d.adoptTypes(&v.Catalog)
-	d.adoptModels()
-	if newTypes || newKind || len(d.draining)+len(v.Draining) > 0 {
-		d.drain(v.Draining)
-	}
+	d.adoptTypes(&v.Catalog)
+	d.adoptModels(skipped)
+	d.dropStrangers()
+	d.drain(v.Draining)
 	if newDefaults {
 		for _, c := range d.clients {
 			d.sendDefaults(c.conn)
@@ -237,6 +232,9 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
 		s := &d.readiness
 		s.removed, s.capacityWhenRemoved = !slices.ContainsFunc(v.Membership.Dispatchers, self), s.capacity
+		if !s.removed && !s.stopping {
+			s.leaving, s.reweigh = false, true
+		}
 		for _, c := range d.clients {
 			d.sendMembership(c.conn)
 		}
@@ -244,17 +242,14 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	}
 }
 
-// adoptTypes reports whether any profile is new. A type keeps its pointer while its profile stands, so a change of
-// price or quota doesn't discard what has been learned about its machines.
-func (d *Dispatcher) adoptTypes(c *catalog.Catalog) (changed bool) {
+// adoptTypes takes a catalog's profiles. A type keeps its pointer while its profile stands, so a change of price or quota
+// doesn't discard what has been learned about its machines. One that the catalog lacks stays for those that are leaving.
+func (d *Dispatcher) adoptTypes(c *catalog.Catalog) {
 	for i := range c.Types {
-		t := &c.Types[i]
-		old := d.types[t.Name]
-		if old == nil || !old.SameProfile(t) {
-			d.types[t.Name], changed = t, true
+		if t, old := &c.Types[i], d.types[c.Types[i].Name]; old == nil || !old.SameProfile(t) {
+			d.types[t.Name] = t
 		}
 	}
-	return changed
 }
 
 func (d *Dispatcher) sendMembership(c node.Conn) {

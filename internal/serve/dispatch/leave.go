@@ -51,7 +51,7 @@ func (d *Dispatcher) releaseLast(now time.Duration) {
 
 func (w *worker) releaseIfDue(now time.Duration) {
 	d := w.d
-	if !w.serving || now >= w.releaseAt || (d.readiness.handingOver(now) && d.relayServes(w.version.track)) {
+	if !w.serving || now >= w.releaseAt || (d.readiness.handingOver(now) && !d.readiness.leaving && d.relayServes(w.version.track)) {
 		w.release()
 	}
 }

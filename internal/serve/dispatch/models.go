@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -13,11 +14,11 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// Until the operator first rolls a model out, the configuration lists none, and a cell serves whatever its workers run.
+// Until the operator first rolls a model out, the configuration lists none, and a cell serves any version of one model.
 // From then on it takes only workers of the listed versions, and gives each query to the version that config.Table finds.
 // Clients use the same table, so a query seldom reaches a cell that lacks its version. One that does is passed on.
 
-// listing is the dispatcher's state for the listed models. It is zero while there are none.
+// listing is the dispatcher's state for the listed models. It has only its routes while there are none.
 type listing struct {
 	routes config.Routes
 	split  bool
@@ -30,7 +31,8 @@ type listing struct {
 // listedModel is one model. Its versions take the same inputs, so they share the sample for probes.
 type listedModel struct {
 	*config.Model
-	first   bool // it is the default model
+	first   bool   // it is the default model
+	target  uint64 // the wire.Target that names it, and no version
 	sample  sample
 	offered offers
 	places  []uint32 // as in config.Summary; nil if there were none
@@ -50,49 +52,51 @@ type track struct {
 	announced        float64       // its weight, as clients were last told
 }
 
-// adoptModels follows a new config snapshot.
-func (d *Dispatcher) adoptModels() {
+// adoptModels follows a new config snapshot. skipped says that versions have gone by which this dispatcher never had.
+// Clients may have their routes, so they need these under the new number even if nothing has changed here.
+func (d *Dispatcher) adoptModels(skipped bool) {
 	l, routes := &d.listing, d.snapshot.Routes()
-	if len(routes.Models) == 0 {
-		return
-	}
-	changed, old := !reflect.DeepEqual(routes.Models, l.routes.Models), l.tracks
-	if l.tracks = nil; changed {
+	unchanged, old, wasSplit := l.routes, l.tracks, l.split
+	unchanged.Version = routes.Version
+	changed := skipped || !reflect.DeepEqual(routes, unchanged)
+	if l.table, l.tracks = nil, nil; changed {
 		l.routes, l.split = routes, routes.Split()
 	}
-	l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
-		t := keptTrack(slices.Concat(old, l.tracks), catalog.ModelID{Model: m.Name, Version: v.Version})
-		if t.model.Model != nil && !reflect.DeepEqual(t.model.Workload, m.Workload) {
-			d.policy.expect(t.model, m.Workload)
+	if len(routes.Models) > 0 {
+		l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
+			t := keptTrack(slices.Concat(old, l.tracks), catalog.ModelID{Model: m.Name, Version: v.Version})
+			t.ModelVersion, t.model.Model, t.model.first = v, m, m == &d.snapshot.Models[0]
+			l.tracks = append(l.tracks, t)
+			return t
+		})
+	}
+	d.policy.relabel()
+	if changed {
+		for _, c := range d.clients {
+			if d.sendRoutes(c.conn); wasSplit && !l.split {
+				wire.Shares(nil).Send(c.conn)
+			}
+			d.sendStatus(c, -1)
 		}
-		t.ModelVersion, t.model.Model, t.model.first = v, m, m == &d.snapshot.Models[0]
-		l.tracks = append(l.tracks, t)
-		return t
-	})
-	if !changed {
-		return
 	}
-	for _, v := range d.policy.list {
-		v.track = l.trackOf(v.model)
-	}
+}
+
+// dropStrangers drops the workers that the config snapshot in use would turn away, or take as another type.
+func (d *Dispatcher) dropStrangers() {
 	for _, w := range slices.Clone(d.workers) {
 		if w.usage == nil {
 			continue
 		}
 		plain, _ := catalog.Untagged(w.config.Type)
 		if name, err := d.typeOf(plain, w.config.Model); err != nil || name != w.config.Type {
-			w.drop(fmt.Errorf("the configuration now says otherwise of model %v", w.config.Model))
+			w.drop(cmp.Or(err, fmt.Errorf("the configuration now gives it the type %q", name)))
 		}
-	}
-	for _, c := range d.clients {
-		d.sendRoutes(c.conn)
-		d.sendStatus(c, -1)
 	}
 }
 
 // keptTrack returns a version's track from a list, or else a new one.
 func keptTrack(list []*track, id catalog.ModelID) *track {
-	model := new(listedModel)
+	model := &listedModel{target: wire.Target(id.Model, "")}
 	for _, t := range list {
 		if t.usage.ModelID == id {
 			return t
@@ -106,7 +110,7 @@ func keptTrack(list []*track, id catalog.ModelID) *track {
 
 // trackOf returns the track of what a machine has declared, or nil.
 func (l *listing) trackOf(m wire.Model) *track {
-	if l.table == nil {
+	if l.routes.RunBy(m) == nil {
 		return nil
 	}
 	t, _, _ := l.table.Find(wire.Target(m.Name, m.Version), 0)
@@ -120,15 +124,35 @@ func (d *Dispatcher) typeOf(plain string, m wire.Model) (string, error) {
 		name = catalog.Tagged(plain, t.Tag)
 	} else if d.listing.table != nil {
 		return "", fmt.Errorf("model %v is not one that the cluster serves: 'larkspur rollout %[1]v' adds it", m)
+	} else if sole := d.soleModel(m); sole != "" && sole != m.Name {
+		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, sole)
 	}
-	if d.types[name] == nil {
+	if d.snapshot == nil || d.snapshot.Catalog.Type(name) == nil {
 		return "", fmt.Errorf("the catalog has no type %q", name)
 	}
 	return name, nil
 }
 
+// soleModel returns the name of the one model that machines like this may run while none is listed, if that is known.
+func (d *Dispatcher) soleModel(like wire.Model) string {
+	switch {
+	case d.snapshot == nil || (!like.Real && like.Name == wire.SimulatedModel):
+		return ""
+	case like.Real:
+		return d.snapshot.SoleModel
+	}
+	return d.snapshot.Catalog.First().Model
+}
+
+// awaitsName reports whether the machine must wait for the controllers to save which model the cluster serves, so that
+// no two cells take different ones for it. Controllers that have named no cluster can't save that yet.
+func (w *worker) awaitsName() bool {
+	s := w.d.snapshot
+	return w.version == nil && w.config.Model.Real && s.Cluster != "" && s.SoleModel == "" && len(s.Models) == 0
+}
+
 func (d *Dispatcher) sendRoutes(c node.Conn) {
-	if d.listing.table != nil && c.Peer().Role != node.Worker {
+	if c.Peer().Role != node.Worker {
 		node.SendJSON(c, wire.KindRoutes, &d.listing.routes)
 	}
 }
@@ -136,7 +160,8 @@ func (d *Dispatcher) sendRoutes(c node.Conn) {
 // assignment is the version that should score a query. It is zero while no models are listed.
 type assignment struct {
 	track *track
-	named bool // the query names it, so no other version will do
+	named bool   // the query names it, so no other version will do
+	owed  *track // the version that its shopper belongs to, unless it is named. Its sender may have chosen another.
 }
 
 // assign finds a query's version among the listed ones. The result has no track if there is none.
@@ -151,7 +176,11 @@ func (d *Dispatcher) assign(q *wire.Query) assignment {
 		}
 		m.places[place] += uint32(q.Rows.Count)
 	}
-	return assignment{t, place == config.Named}
+	a := assignment{track: t, named: place == config.Named}
+	if d.listing.split && !a.named {
+		a.owed, _, _ = d.listing.table.Find(t.model.target, q.Rows.Shopper)
+	}
+	return a
 }
 
 // sampleOf returns the sample for probes of a track's machines. The track may be nil.
@@ -206,6 +235,9 @@ func (q *query) count(missed bool) {
 	if q.version != nil && q.version.track != nil {
 		u = &q.version.track.usage
 	}
+	if q.owed != nil && u != &q.owed.usage {
+		q.owed.usage.Diverted++
+	}
 	u.Queries, u.Products = u.Queries+1, u.Products+uint64(q.Size)
 	switch {
 	case q.cause == rejected:
@@ -227,17 +259,8 @@ func (l *listing) summarize(s *config.Summary) {
 			}
 			s.Places[m.Name], m.places = m.places, nil
 		}
-		if t.usage.Queries > 0 {
+		if t.usage.Queries+t.usage.Diverted > 0 {
 			s.Versions, t.usage = append(s.Versions, t.usage), config.VersionUsage{ModelID: t.usage.ModelID}
-		}
-	}
-}
-
-// expect tells the policies of a model's versions that its workload has changed.
-func (vs *versions) expect(m *listedModel, w *catalog.Workload) {
-	for _, v := range vs.list {
-		if p, ok := v.Policy.(match.Adaptive); ok && v.track != nil && v.track.model == m {
-			p.Expect(w)
 		}
 	}
 }

@@ -184,8 +184,12 @@ func (q *query) forgetScores() {
 	q.unscored, q.hasScore = q.Size, nil
 }
 
-// reject ends the query with the reason for which a model refuses it.
+// reject ends the query with the reason for which a model refuses it. A version that only stands in for the query's own
+// can't call it invalid.
 func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
+	if !q.passedOn && q.track != nil && q.version != nil && q.version.track != q.track {
+		q.end(now, noSuchVersion)
+	}
 	if !q.Ended {
 		q.forgetScores()
 		q.score(model, 0, len(reason), reason)

@@ -62,6 +62,7 @@ func (d *Dispatcher) review() {
 	d.relay.closeIfIdle(now)
 	d.reviewWaiting(now)
 	d.placeAgain(now)
+	d.policy.tellServed()
 	d.reviewCongestion()
 	d.reviewTenants(now)
 	d.reviewHost(now, d.reviewOutliers())

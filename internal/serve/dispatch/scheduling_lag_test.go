@@ -49,17 +49,26 @@ func TestADispatcherOnAWeakHostGivesMachinesAway(t *testing.T) {
 func TestParkedMachinesAreReported(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, largePool)
-	parked, working := 0, 0
+	// The limit swings as it settles, and may be lifted for a moment. So this takes the mean of the second second.
+	const summaries = 4
+	sum := 0
 	r.play(largeLoad, func() {
 		r.weaken("a", 45)
 		r.weaken("b", 45)
-		r.world.RunFor(2 * time.Second)
-		for _, u := range r.summaries["a"].Types {
-			parked, working = parked+u.Parked, working+u.Machines
+		r.world.RunFor(time.Second)
+		for range summaries {
+			r.world.RunFor(time.Second / summaries)
+			parked := 0
+			for _, u := range r.summaries["a"].Types {
+				parked += u.Parked
+			}
+			if sum += parked; parked+r.working("a") != 75 {
+				t.Errorf("of 75 machines, %d are parked and %d working", parked, r.working("a"))
+			}
 		}
 	}, 0)
-	if parked < 10 || parked+working != 75 {
-		t.Errorf("of 75 machines, %d are parked and %d working", parked, working)
+	if sum < 10*summaries {
+		t.Errorf("of 75 machines, %d are parked on average", sum/summaries)
 	}
 }
 

@@ -22,6 +22,9 @@ type tenants struct {
 	// bySender has the declared tenants. If there are none, it has the stock clients that gateways have lately sent for.
 	bySender map[uint32]*share.Party
 
+	// unknown stands for the tenants that only a gateway knows, while the default tenant can't. It gets what is spare.
+	unknown share.Party
+
 	whole division
 	// charging is the account for which a pool admitted the latest query, and so must be charged if the policy takes it.
 	charging *share.Account
@@ -149,7 +152,9 @@ func (c *client) partyOf(q *wire.Query) *share.Party {
 	switch {
 	case p != nil:
 		return p
-	case t.declared() || t.bySender == nil: // the gateway is a version ahead or behind, or no config snapshot has come yet
+	case c.party.Revoked(): // the gateway is a version ahead or behind, and has taken the token
+		return &t.unknown
+	case t.declared() || t.bySender == nil: // the same, or no config snapshot has come yet
 		return c.party
 	}
 	p = share.NewSender()

@@ -1,10 +1,13 @@
 package dispatch
 
 import (
+	"cmp"
+	"reflect"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
@@ -15,11 +18,13 @@ import (
 type version struct {
 	match.Policy
 	model    wire.Model
-	track    *track    // nil while the configuration lists no models
-	targets  []uint64  // the wire.Targets that name it meanwhile
-	weight   float64   // what its machines add to the cell's capacity
-	machines []*worker // those that serve
-	capacity float64   // products a second, by their profiles
+	track    *track            // nil while the configuration lists no models
+	targets  []uint64          // the wire.Targets that it answers to, of queries that came while no models were listed
+	first    bool              // it is of the default model
+	workload *catalog.Workload // that its policy expects
+	weight   float64           // what its machines add to the cell's capacity
+	machines []*worker         // those that serve
+	capacity float64           // products a second, by their profiles
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked float64
@@ -34,7 +39,8 @@ type versions struct {
 	d        *Dispatcher
 	factory  match.Factory
 	list     []*version
-	served   []wire.Model // as last told to the gateways
+	served   []wire.Model // by this cell's machines
+	told     []wire.Model // to the clients
 	suspects []match.Part // that wait to be tried alone. See suspect.go.
 	screen   screen
 }
@@ -63,16 +69,52 @@ func (vs *versions) Add(m *match.Machine) {
 }
 
 func (vs *versions) newVersion(m wire.Model) *version {
-	s := vs.d.snapshot
-	v, types, workload := &version{model: m, track: vs.d.listing.trackOf(m)}, &s.Catalog, &s.Workload
+	v, types := &version{model: m, track: vs.d.listing.trackOf(m)}, &vs.d.snapshot.Catalog
 	if v.track != nil {
-		types, workload = new(s.Catalog.Only(v.track.Tag)), v.track.model.Workload
+		types = new(types.Only(v.track.Tag))
 	}
-	for _, name := range []string{"", m.Name, catalog.FirstModel.Model} {
-		v.targets = append(v.targets, wire.Target(name, ""), wire.Target(name, m.Version))
-	}
-	v.Policy = vs.factory(types, workload)
+	v.workload = vs.workloadOf(v)
+	v.Policy = vs.factory(types, v.workload)
 	return v
+}
+
+func (vs *versions) workloadOf(v *version) *catalog.Workload {
+	if v.track != nil {
+		return v.track.model.Workload
+	}
+	return &vs.d.snapshot.Workload
+}
+
+// relabel works out again what each version is to the configuration, after that or the versions have changed.
+func (vs *versions) relabel() {
+	for _, v := range vs.list {
+		v.track = vs.d.listing.trackOf(v.model)
+		v.targets, v.first = nil, vs.isDefault(v)
+		if v.first || v.model.Name != catalog.FirstModel.Model {
+			v.targets = config.Targets(v.model.Name, v.model.Version)
+		}
+		if v.first {
+			v.targets = slices.Concat(v.targets, config.Targets("", v.model.Version), config.Targets(catalog.FirstModel.Model, v.model.Version))
+		}
+		workload := vs.workloadOf(v)
+		if p, ok := v.Policy.(match.Adaptive); ok && !reflect.DeepEqual(v.workload, workload) {
+			p.Expect(workload)
+		}
+		v.workload = workload
+	}
+}
+
+// isDefault reports whether a version is of the model that a query gets if it names none. Until the controllers have
+// saved which that is, it is the one with the default model's name, or else the cell's only one.
+func (vs *versions) isDefault(v *version) bool {
+	switch d, name := vs.d, v.model.Name; {
+	case d.listing.table != nil:
+		return v.track != nil && v.track.model.first
+	case !v.model.Real || d.snapshot.SoleModel != "":
+		return name == cmp.Or(d.soleModel(v.model), name)
+	default:
+		return name == catalog.FirstModel.Model || !slices.ContainsFunc(vs.served, func(m wire.Model) bool { return m.Real && m.Name != name })
+	}
 }
 
 // mayScore reports whether the version may score a query. If the query is assigned to a version that has machines here,
@@ -80,7 +122,7 @@ func (vs *versions) newVersion(m wire.Model) *version {
 func (vs *versions) mayScore(v *version, q *query) bool {
 	switch {
 	case q.track == nil: // it may have come just before the models were listed
-		return (q.wanted == 0 || slices.Contains(v.targets, q.wanted)) && (v.track == nil || v.track.model.first)
+		return slices.Contains(v.targets, q.wanted)
 	case v.track == q.track:
 		return true
 	}
@@ -116,15 +158,31 @@ func (vs *versions) changed() {
 			vs.served = append(vs.served, v.model)
 		}
 	}
-	for _, c := range vs.d.clients {
-		vs.sendServed(c.conn)
+	vs.relabel()
+	vs.tellServed()
+}
+
+// tellServed tells the clients of any change in what the cell serves. A standby names what it can pass queries on to,
+// since a client that reaches no cell must still pack them. It can't pick among versions that no configuration lists.
+func (vs *versions) tellServed() {
+	d, served := vs.d, vs.served
+	if d.readiness.idleReviews > standbyAfter && len(served) == 0 && d.relay.router != nil {
+		if served = d.relay.router.CellModels(); d.listing.table == nil && len(served) > 1 {
+			served = nil
+		}
+	}
+	if !slices.Equal(served, vs.told) {
+		vs.told = served
+		for _, c := range d.clients {
+			vs.sendServed(c.conn)
+		}
 	}
 }
 
 // sendServed tells a peer which versions the cell serves. Gateways and proxies need that, and workers don't.
 func (vs *versions) sendServed(c node.Conn) {
 	if c.Peer().Role != node.Worker {
-		node.SendJSON(c, wire.KindModels, vs.served)
+		node.SendJSON(c, wire.KindModels, vs.told)
 	}
 }
 
@@ -160,7 +218,7 @@ func (v *version) take(q *query) {
 // capacity, except that one with few machines is spared the queries that it would be slow to finish.
 func (vs *versions) choose(now time.Duration, q *query, except []*version) (best *version) {
 	if len(vs.list) == 1 && except == nil { // the usual case, in which there is nothing to compare
-		if v := vs.list[0]; v.track == q.track && (q.track != nil || q.wanted == 0) && len(v.machines) > 0 {
+		if v := vs.list[0]; v.track == q.track && (q.track != nil || (q.wanted == 0 && v.first)) && len(v.machines) > 0 {
 			return v
 		}
 	}

@@ -178,7 +178,7 @@ func (w *worker) reconsider() {
 	}
 	// Simulated machines and real ones never serve together. The first real one waits for the controllers to save
 	// that the pool is real, so that every cell stops making scores up by the time that any gives true ones.
-	retired := now >= w.retireAt || w.config.Model.Real != d.snapshot.RealModel || (len(d.draining) > 0 && d.draining[w.config.Name])
+	retired := now >= w.retireAt || w.config.Model.Real != d.snapshot.RealModel || w.awaitsName() || (len(d.draining) > 0 && d.draining[w.config.Name])
 	if !w.parked && w.path.parkedFor > 0 {
 		w.unpark()
 	}

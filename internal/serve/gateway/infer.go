@@ -17,8 +17,8 @@ func (g *Gateway) publish(s State) {
 		g.tenants.adopt(*s.Tenants)
 	}
 	old := g.state.Load()
-	s.divide(old)
-	if s.remember(old); old != nil && reflect.DeepEqual(*old, s) {
+	s.remember(old)
+	if s.divide(old); old != nil && reflect.DeepEqual(*old, s) {
 		return
 	}
 	g.state.Store(&s)
@@ -44,10 +44,12 @@ func (g *Gateway) shed(j *Job, id string) *failure {
 }
 
 // prepare makes the job the query that a request asks for. Nothing in the job then points into the request's body.
-func (g *Gateway) prepare(j *Job, r *oip.Request) (f *failure) {
-	s := g.state.Load().of(r.Model)
+func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
+	s, f := g.state.Load().resolve(r.Model, r.Version) // again, since the models may have changed while the body came
 	j.request.id, j.request.binary, j.request.plain, j.request.model = r.ID, r.Binary, r.Plain, r.Model
-	j.rank = rankOf(r.Priority)
+	if j.rank = rankOf(r.Priority); f != nil {
+		return f
+	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)
 	if deadline == 0 {
 		return unavailable.because("this server has no configuration yet")
@@ -62,8 +64,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) (f *failure) {
 	if j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline); f != nil {
 		return f
 	}
-	if f = s.pin(&j.Query, r.Version); f == nil {
-		j.request.id, j.Query.Generated = r.ID, generated
-	}
-	return f
+	s.pin(&j.Query)
+	j.request.id, j.Query.Generated = r.ID, generated
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -28,20 +29,26 @@ const (
 
 // checkServed checks the model's name, and the version if one is given.
 func (g *Gateway) checkServed(name, version string) *failure {
-	s := g.state.Load()
-	if s.byName != nil {
-		return s.checkListed(name, version)
+	_, f := g.state.Load().resolve(name, version)
+	return f
+}
+
+// resolve returns the state of the one model that a request names, or why there is none.
+func (s *State) resolve(name, version string) (*State, *failure) {
+	part := s.byName[name]
+	switch {
+	case part != nil && part.listed != nil:
+		return part, part.checkListed(name, version)
+	case part != nil:
+		return part, part.checkVersion(name, version)
+	case s.Routes != nil && len(s.Routes.Models) > 0:
+		return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the cluster has %q", name, s.Routes.IDs()))
+	case name == Model:
+		return nil, unavailable.because("machines run several models, and the controllers have yet to save which is the default one")
+	case len(s.known) == 0 && s.byName[Model].model() == "":
+		return nil, unavailable.because("no machine has said yet which model the cluster serves")
 	}
-	if name != Model && len(s.candidates(name, "")) == 0 {
-		names := []string{Model}
-		for _, m := range s.known {
-			if !slices.Contains(names, m.Name) {
-				names = append(names, m.Name)
-			}
-		}
-		return notFound.because(fmt.Sprintf("there is no model %.64q; the names are %q", name, names))
-	}
-	return s.checkVersion(version)
+	return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the names are %q", name, slices.Sorted(maps.Keys(s.byName))))
 }
 
 // served lists the versions of the model that some machine runs.
@@ -56,43 +63,35 @@ func (s *State) versions() (versions []string) {
 }
 
 // checkVersion can't fault any version while no machine is serving.
-func (s *State) checkVersion(version string) *failure {
+func (s *State) checkVersion(name, version string) *failure {
 	if version == "" {
 		return nil
 	}
 	if versions := s.versions(); len(versions) > 0 && !slices.Contains(versions, version) {
-		return notFound.because(fmt.Sprintf("no machine runs version %.64q of %q; the versions are %q", version, Model, versions))
+		return notFound.because(fmt.Sprintf("no machine runs version %.64q of %q; the versions are %q", version, name, versions))
 	}
 	return nil
 }
 
-// pin has a query scored by the version that it names, if any. During an upgrade only some cells may have that version.
-func (s *State) pin(q *route.Query, version string) *failure {
-	if s.listed != nil {
-		q.ModelVersion = wire.Target(s.listed.Name, version) // the router knows which cells have it
-		return nil
+// pin sends a query to a cell that has the version which it names, if some cells have only others. With listed models
+// the router knows that.
+func (s *State) pin(q *route.Query) {
+	if s.listed != nil || len(s.known) < 2 {
+		return
 	}
-	if version == "" {
-		return nil
-	}
-	q.ModelVersion = wire.Key(version)
 	var having []string
 	lacking := false
 	for dispatcher, models := range s.Models {
-		if slices.ContainsFunc(models, func(m wire.Model) bool { return m.Version == version }) {
+		if slices.ContainsFunc(models, func(m wire.Model) bool { return slices.Contains(config.Targets(s.model(), m.Version), q.ModelVersion) }) {
 			having = append(having, dispatcher)
 		} else if len(models) > 0 {
 			lacking = true
 		}
 	}
-	if len(having) == 0 {
-		return s.checkVersion(version)
-	}
-	if lacking {
+	if lacking && len(having) > 0 {
 		slices.Sort(having)
 		q.To = having[q.Key%uint64(len(having))]
 	}
-	return nil
 }
 
 // datatypes returns that of features which every served version takes whole, and that which holds any version's scores.

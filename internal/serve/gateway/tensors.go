@@ -27,12 +27,9 @@ func (s *State) remember(old *State) {
 	}
 }
 
-// candidates returns the versions that may score a request for that model and version, which may be empty.
-func (s *State) candidates(name, version string) []wire.Model {
-	if name == Model || s.listed != nil {
-		name = ""
-	}
-	return route.Candidates(s.known, nil, name, version)
+// candidates returns the versions of the state's model that may score a request for that version, which may be empty.
+func (s *State) candidates(version string) []wire.Model {
+	return route.Candidates(s.known, nil, "", version)
 }
 
 func takesRanking(m wire.Model) bool {
@@ -49,20 +46,23 @@ func isRanking(r *oip.Request) bool {
 }
 
 // readQuery packs a request into rows, if it fits. A request that could be of either kind is a ranking query if it names
-// "ranker". It sets the request's Version if only one takes its tensors.
+// "ranker".
 func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
-	served := s.candidates(r.Model, r.Version)
+	served := s.candidates(r.Version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
 	var err error
 	if !simulated && (!ranks || r.Model != Model || !isRanking(r)) {
-		var version string
-		q, version, err = route.PackTensors(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Shopper: r.Shopper, Deadline: deadline}, served)
-		r.Version = cmp.Or(r.Version, version)
+		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
+		q, err = choice.Pack(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
 	}
 	if ranks {
-		q, err = toQuery(rows, r, s.Features, deadline)
+		mayBeOwn := errors.Is(err, route.ErrNotServing)
+		if q, err = toQuery(rows, r, s.Features, deadline); err != nil && mayBeOwn {
+			err = route.ErrNotServing
+		}
+		q.ModelVersion = wire.Target(s.model(), r.Version)
 	}
 	switch {
 	case errors.Is(err, route.ErrNotServing):
@@ -94,7 +94,7 @@ func (j *Job) outputs() ([]oip.Tensor, *failure) {
 // ownSignature returns what the model's server declares, or nil if the model is described as taking ranking queries.
 // Of several versions it takes the last in order of name.
 func (s *State) ownSignature(name, version string) *tensor.Signature {
-	served := s.candidates(name, version)
+	served := s.candidates(version)
 	if len(served) == 0 || (name == Model && slices.ContainsFunc(served, takesRanking)) {
 		return nil
 	}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -29,17 +30,21 @@ var ErrNotServing = errors.New("no machine is serving the model")
 var errSimulated = errors.New("simulated machines take only a shopper, products and features")
 
 // Candidates returns the served versions that may score a query which names that model and version. Either may be empty,
-// as in wire.Target. routes is nil unless the configuration lists its models.
+// as in wire.Target. routes may be nil.
 func Candidates(served []wire.Model, routes *config.Routes, name, version string) []wire.Model {
 	var listed *config.Model
 	if routes != nil && len(routes.Models) > 0 {
 		listed = routes.Model(cmp.Or(name, routes.Models[0].Name))
+	} else if routes != nil && routes.Sole != "" && (name == "" || name == catalog.FirstModel.Model) {
+		name = routes.Sole
+	} else if name == catalog.FirstModel.Model && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Name == name }) {
+		name = ""
 	}
 	other := func(m wire.Model) bool {
 		if version != "" && m.Version != version {
 			return true
 		} else if listed != nil {
-			return routes.Model(m.Name) != listed
+			return routes.RunBy(m) != listed
 		}
 		return name != "" && m.Name != name
 	}
@@ -47,6 +52,50 @@ func Candidates(served []wire.Model, routes *config.Routes, name, version string
 		return served
 	}
 	return slices.DeleteFunc(slices.Clone(served), other)
+}
+
+// Choice is what a query may be scored by.
+type Choice struct {
+	Model, Version string        // that it names, as in wire.Target
+	Listed         *config.Model // that model, if the configuration lists it
+	Served         []wire.Model  // its Candidates
+}
+
+// Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
+// shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
+func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
+	q, fitting, err := PackTensors(buffer, t, c.Served)
+	if c.Listed == nil || c.Version != "" || (err == nil && fitting == "") {
+		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
+		return q, err
+	}
+	own, order := c.Listed.VersionFor(t.shopper(Identify(t.ID).Key)), slices.Clone(c.Listed.Versions)
+	if own == nil {
+		return q, cmp.Or(err, ErrNotServing)
+	}
+	rank := func(v config.ModelVersion) int {
+		if v == *own {
+			return config.WholeWeight + 1
+		}
+		return v.Weight
+	}
+	slices.SortStableFunc(order, func(a, b config.ModelVersion) int { return rank(b) - rank(a) })
+	var refusal, unknown error
+	ownServes := len(Candidates(c.Served, nil, "", own.Version)) > 0
+	for _, v := range order {
+		switch served := Candidates(c.Served, nil, "", v.Version); {
+		case v.Weight == 0 && (ownServes || len(served) == 0):
+		case len(served) == 0:
+			unknown = ErrNotServing // it may take the tensors
+		default:
+			if q, _, err = PackTensors(buffer, t, served); err == nil {
+				q.ModelVersion = wire.Preferred(c.Listed.Name, v.Version)
+				return q, nil
+			}
+			refusal = cmp.Or(refusal, err)
+		}
+	}
+	return q, cmp.Or(unknown, refusal)
 }
 
 // PackTensors is PackInto for a model's own tensors. served holds the versions that may score the query. If they don't

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -14,11 +15,26 @@ import (
 
 // versions is what a router knows of the cluster's models.
 type versions struct {
-	routes    *config.Routes // nil unless the configuration lists its models
+	routes    *config.Routes       // nil until a dispatcher has sent some
+	vetted    map[scoring]struct{} // that routes.Answers has passed
 	split     bool
 	table     *config.Table[*track]
 	spreaders []*spreader
 }
+
+// scoring is a query's target, and what scored it.
+type scoring struct {
+	target uint64
+	model  wire.Model
+}
+
+// maxVetted bounds versions.vetted, which otherwise grows with every version that workers bring.
+const maxVetted = 1024
+
+var (
+	causeOtherModel = []byte("the cell that it reached has only another model")
+	causeBehind     = []byte("the dispatcher that it reached has yet to hear of the latest models")
+)
 
 // track is one model version, with the others of its model.
 type track struct {
@@ -33,11 +49,14 @@ func (r *Router) Routes() *config.Routes { return r.versions.routes }
 
 func (r *Router) readRoutes(body []byte) error {
 	routes, v := new(config.Routes), &r.versions
-	if err := json.Unmarshal(body, routes); err != nil || (v.routes != nil && routes.Version <= v.routes.Version) {
+	if err := json.Unmarshal(body, routes); err != nil {
 		return err
 	}
+	if v.routes != nil && routes.Version <= v.routes.Version && !config.OtherCluster(routes.Cluster, v.routes.Cluster) {
+		return nil
+	}
 	old, siblings := v.spreaders, map[string]*[]*track{}
-	*v = versions{routes: routes, split: routes.Split()}
+	*v = versions{routes: routes, split: routes.Split(), vetted: map[scoring]struct{}{}}
 	if v.split {
 		v.table = config.NewTable(routes, func(m *config.Model, version *config.ModelVersion) *track {
 			s := r.spreaderOf(old, wire.Target(m.Name, version.Version))
@@ -63,6 +82,33 @@ func (r *Router) readRoutes(body []byte) error {
 	return nil
 }
 
+// vet checks a dispatcher's reply against the newest routes, which the dispatcher may lack. No prediction of another model
+// gets through, nor a verdict of "invalid" that was reached by older routes.
+func (v *versions) vet(q *wire.Query, r *wire.Reply) {
+	switch {
+	case v.routes == nil:
+	case r.Outcome == wire.Invalid && r.Model.Name == "" && r.Version < v.routes.Version && len(v.routes.Models) > 0:
+		if r.Outcome, r.Body = wire.Unavailable, causeBehind; q.Generated {
+			r.Outcome = wire.Overloaded // there is no ID to try again
+		}
+	case r.Model.Name != "" && !v.answers(scoring{q.ModelVersion, r.Model}):
+		r.Outcome, r.Body, r.Model = wire.Overloaded, causeOtherModel, wire.Model{}
+	}
+}
+
+func (v *versions) answers(s scoring) bool {
+	if _, ok := v.vetted[s]; ok {
+		return true
+	}
+	if !v.routes.Answers(s.target, s.model) {
+		return false
+	}
+	if len(v.vetted) < maxVetted {
+		v.vetted[s] = struct{}{}
+	}
+	return true
+}
+
 // spreaderOf returns a version's spreader from a list, or a new one.
 func (r *Router) spreaderOf(list []*spreader, target uint64) *spreader {
 	for _, s := range list {
@@ -83,11 +129,35 @@ func (s *spreader) outlet(l *link) *outlet {
 		if l.outlets == nil {
 			l.outlets = map[uint64]*outlet{}
 		}
-		share := l.shares.Of(s.target)
-		o = &outlet{link: l, weight: share.Weight, intake: share.Intake}
+		o = &outlet{link: l}
 		l.outlets[s.target] = o
 	}
 	return o
+}
+
+// shareOf returns what a dispatcher asks for one version. One that doesn't know of several versions gives only its cell's
+// weight, which is then for the version that its machines run.
+func (l *link) shareOf(target uint64) wire.Share {
+	if len(l.shares) > 0 {
+		return l.shares.Of(target)
+	}
+	routes := l.router.versions.routes
+	for _, m := range l.models {
+		if listed := routes.RunBy(m); listed != nil && wire.Target(listed.Name, m.Version) == target {
+			return wire.Share{Weight: l.weight}
+		}
+	}
+	return wire.Share{}
+}
+
+// takeShares brings a version's outlets up to date with what the dispatchers have said, and reports whether a weight has changed.
+func (s *spreader) takeShares(links ...*link) (changed bool) {
+	for _, l := range links {
+		o, share := s.outlet(l), l.shareOf(s.target)
+		changed = changed || o.weight != share.Weight
+		o.weight, o.intake = share.Weight, share.Intake
+	}
+	return changed
 }
 
 func (l *link) readShares(body []byte) error {
@@ -95,9 +165,7 @@ func (l *link) readShares(body []byte) error {
 		return err
 	}
 	for _, s := range l.router.versions.spreaders {
-		o, share := s.outlet(l), l.shares.Of(s.target)
-		if o.intake = share.Intake; o.weight != share.Weight {
-			o.weight = share.Weight
+		if s.takeShares(l) {
 			s.reweigh(l.router.links)
 		}
 	}
@@ -108,6 +176,7 @@ func (l *link) readShares(body []byte) error {
 func (r *Router) reweigh() {
 	r.spread.reweigh(r.links)
 	for _, s := range r.versions.spreaders {
+		s.takeShares(r.links...)
 		s.reweigh(r.links)
 	}
 }
@@ -182,4 +251,17 @@ func (r *Router) Changes() uint64 {
 		n += s.changes
 	}
 	return n
+}
+
+// CellModels returns the versions that machines run in the cells which the router reaches, in a fixed order.
+func (r *Router) CellModels() (models []wire.Model) {
+	for _, l := range r.links {
+		if l.live && l.weight >= LastResort && !l.excepted() {
+			models = append(models, l.models...)
+		}
+	}
+	slices.SortFunc(models, func(a, b wire.Model) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
+	})
+	return slices.Compact(models)
 }
