@@ -11,7 +11,7 @@ import (
 
 // Defaults returns what stock requests are read with.
 func (s *Snapshot) Defaults() wire.Defaults {
-	return wire.Defaults{Features: s.Catalog.Features, Deadline: DefaultDeadline(&s.Workload)}
+	return wire.Defaults{Features: s.Catalog.Features, Deadline: cmp.Or(s.Deadline, DefaultDeadline(&s.Workload))}
 }
 
 // DefaultDeadline is that of a stock request which names none: the deadline of the workload's largest class.

@@ -1,6 +1,10 @@
 package config
 
-import "larkspur/internal/base/catalog"
+import (
+	"time"
+
+	"larkspur/internal/base/catalog"
+)
 
 // Snapshot is the config snapshot: the part of one saved version of the configuration that a dispatcher acts on. Its size
 // doesn't grow with the pool.
@@ -13,6 +17,8 @@ type Snapshot struct {
 	RatedQPS   float64          `json:"rated_qps"`
 	Membership Membership       `json:"roster"`
 	Registrars []string         `json:"registrars"` // addresses
+	// Deadline is that of a stock request which names none, by the declared workload. An earlier release leaves it out.
+	Deadline time.Duration `json:"deadline,omitempty"`
 	// Cluster tells this cluster from any other that is founded on the same hosts. It is empty until every controller can
 	// store it. Epoch rises at each restore.
 	Cluster string `json:"cluster,omitempty"`

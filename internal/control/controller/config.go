@@ -187,7 +187,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		Cluster: c.Cluster, Epoch: c.Epoch, SoleModel: c.Settings.SoleModel,
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
-		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(),
+		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(), Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
 	}
 	if v.Tenants = c.Settings.Tenants; len(v.Tenants) > 0 {
 		v.RatedPart = c.ratedPart()

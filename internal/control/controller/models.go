@@ -286,8 +286,8 @@ func (c *Config) listModels() (models []config.Model) {
 	s := &c.Settings
 	for i := range s.Models {
 		m := &s.Models[i]
-		workload := &s.TrafficOf(m).Workload
-		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(workload), Workload: workload}
+		t := s.TrafficOf(m)
+		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(cmp.Or(t.Declared, &t.Workload)), Workload: &t.Workload}
 		for j := range m.Versions {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: v.Tag, Dormant: c.dormant(m, v)}
