@@ -8,18 +8,15 @@ import (
 	"larkspur/internal/base/catalog"
 )
 
-// keepToRealModel ends the use of simulated machines, for good, once a machine with a real model has been reported.
-// Their scores are made up, so they can't stand in for it.
+// keepToRealModel ends the use of simulated machines once a machine with a real model has been reported, or the catalog is one's.
 func (l *leader) keepToRealModel(d *draft) {
+	if l.health.sawReal {
+		d.endSimulation("a real model has joined")
+	} else if d.settings().Catalog.Real {
+		d.endSimulation("the catalog is a real model's")
+	}
 	l.keepToOneModel(d)
-	if !l.health.sawReal || d.settings().RealModel {
-		return
-	}
-	d.editSettings().RealModel = true
-	d.note("a real model has joined, so simulated machines are no longer used")
-	for _, m := range d.find(func(m Machine) bool { return m.inPool() && !m.leaving() && d.settings().simulates(m.Type) }) {
-		d.move(m, Draining, "simulated")
-	}
+	l.followWhole(d)
 }
 
 // keepToOneModel saves the name of the real model that a cluster without a list serves. Dispatchers then take no worker of

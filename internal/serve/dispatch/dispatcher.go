@@ -101,7 +101,6 @@ type Dispatcher struct {
 	lastTurn    time.Duration
 	turnGap     time.Duration
 	congestion  congestion
-	sample      sample
 	host        host
 	hedgeBudget hedgeBudget
 

@@ -28,12 +28,11 @@ type listing struct {
 	intake wire.Shares // of the gateway in this process
 }
 
-// listedModel is one model. Its versions take the same inputs, so they share the sample for probes.
+// listedModel is one model.
 type listedModel struct {
 	*config.Model
 	first   bool   // it is the default model
 	target  uint64 // the wire.Target that names it, and no version
-	sample  sample
 	offered offers
 	places  []uint32 // as in config.Summary; nil if there were none
 }
@@ -182,16 +181,6 @@ func (d *Dispatcher) assign(q *wire.Query) assignment {
 	}
 	return a
 }
-
-// sampleOf returns the sample for probes of a track's machines. The track may be nil.
-func (d *Dispatcher) sampleOf(t *track) *sample {
-	if t == nil {
-		return &d.sample
-	}
-	return &t.model.sample
-}
-
-func (w *worker) sample() *sample { return w.d.sampleOf(w.d.listing.trackOf(w.config.Model)) }
 
 // elsewhere reports whether another cell should score a query, because this one has no machine for its version. Another
 // version of its model will do only if no cell has that one, and then this cell's are preferred.

@@ -101,9 +101,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.wanted, q.assignment = in.ModelVersion, a
 	if in.Suspect {
 		q.crashed = inAnotherCell
-	} else if s := d.sampleOf(a.track); !s.proven() {
-		s.take(0, &in.Rows)
 	}
+	q.examine(now, &in.Rows)
 	q.trace.begin(in.Key, now-due)
 	q.startSpan(in.Trace, now-due)
 	q.timing = timing{queued: q.trace.received, ended: -1}

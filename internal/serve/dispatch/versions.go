@@ -74,7 +74,7 @@ func (vs *versions) newVersion(m wire.Model) *version {
 		types = new(types.Only(v.track.Tag))
 	}
 	v.workload = vs.workloadOf(v)
-	v.Policy = vs.factory(types, v.workload)
+	v.Policy = v.keepingWhole(vs.factory(types, v.workload), v.workload)
 	return v
 }
 

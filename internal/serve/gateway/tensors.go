@@ -46,13 +46,13 @@ func isRanking(r *oip.Request) bool {
 }
 
 // readQuery packs a request into rows, if it fits. A request that could be of either kind is a ranking query if it names
-// "ranker".
+// "ranker", unless that is the model's own name.
 func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
 	served := s.candidates(r.Version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
 	var err error
-	if !simulated && (!ranks || r.Model != Model || !isRanking(r)) {
+	if !simulated && (!ranks || r.Model != Model || !isRanking(r) || s.goesAsSent(r, served)) {
 		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
 		q, err = choice.Pack(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
@@ -71,6 +71,20 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 		return q, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
 	return q, nil
+}
+
+// goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if it is
+// what the model declares, and either that is the model's own name, or its values are none of a ranking query's.
+func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
+	return slices.ContainsFunc(served, func(m wire.Model) bool {
+		if !tensor.SignatureOf(&m).TakesAsSent(r.Inputs, r.Outputs) {
+			return false
+		} else if m.Name == Model {
+			return true
+		}
+		_, err := toQuery(nil, r, s.Features, wire.MaxDeadline)
+		return err != nil
+	})
 }
 
 // outputs returns the tensors of a job that was predicted. They point into its buffer.
