@@ -51,8 +51,8 @@ type member struct {
 	fallen      bool          // it ended unasked
 	born        time.Duration // when a worker first started
 
-	onReady, onExit func()
-	waiting         []func(*answer, error) // for the answers to its orders
+	onListen, onReady, onExit func()
+	waiting                   []func(*answer, error) // for the answers to its orders
 }
 
 // Start implements play.Stage.
@@ -179,9 +179,14 @@ func (c *cluster) startCloud() {
 }
 
 func (c *cluster) startRest() {
-	c.startAll(node.Registrar, nil)
 	c.startAll(node.Controller, nil)
-	c.startAll(node.Dispatcher, func() { c.startAll(node.Client, c.player.ClientsReady) })
+	// Registrars skip their wait only if they listen before the first dispatcher joins.
+	serving := newGathering(2, func(error) { c.startAll(node.Client, c.player.ClientsReady) })
+	listening := newGathering(len(c.roles[node.Registrar]), func(error) { c.startAll(node.Dispatcher, func() { serving.add(nil) }) })
+	for _, m := range c.roles[node.Registrar] {
+		m.onListen = func() { listening.add(nil) }
+	}
+	c.startAll(node.Registrar, func() { serving.add(nil) })
 }
 
 // startAll starts a role in a new cluster. Ready may be nil.
@@ -318,6 +323,9 @@ func (c *cluster) heard(m *member, at time.Duration, line *report) {
 		} else {
 			done(line.Answer, nil)
 		}
+	}
+	if line.Addr != "" {
+		once(&m.onListen)
 	}
 	if line.Ready || line.Voting || line.Addr != "" && m.Node.Role == node.Cloud {
 		once(&m.onReady)

@@ -87,6 +87,7 @@ func New(env node.Env, o Options) (*Server, error) {
 // unused takes a reserver's word that no key was granted before this registrar started.
 func (s *Server) unused() {
 	if s.mayBeFresh && !s.voting {
+		s.env.Log().Info("the cluster is new, so there is nothing to have forgotten")
 		s.mayBeFresh, s.remembersFrom = false, s.started-Keep
 		s.announce.Set(s.env.Now() + silentAfter)
 	}

@@ -205,6 +205,9 @@ func (c *Cluster) boot(o Options) {
 	for range o.Models {
 		c.addModel()
 	}
+	c.await("the registrars' votes", time.Minute, func() bool {
+		return !slices.ContainsFunc(c.Registrars, func(r *Node) bool { return !r.ready.Load() })
+	})
 	c.await("the first pool", time.Minute, func() bool {
 		v := c.Latest()
 		return v.RatedQPS > modelQPS*float64(o.Models) && !slices.ContainsFunc(v.Pool, func(g judge.Group) bool { return g.State != "serving" })
