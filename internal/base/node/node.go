@@ -126,6 +126,19 @@ func Flush(c Conn) {
 	}
 }
 
+// TakenSince reports whether the peer's host has taken any of a connection's bytes since that time, or has none to take. It is
+// false if the Env can't tell.
+func TakenSince(c Conn, t time.Duration) bool {
+	p, ok := c.(interface {
+		Progress() (read, taken time.Duration)
+	})
+	if !ok {
+		return false
+	}
+	_, taken := p.Progress()
+	return taken > t
+}
+
 // Pacer is an Env whose turns can be spaced further apart than it was set up for.
 type Pacer interface {
 	// Pace sets the least time from the start of one turn to the next. 0 restores the Env's own.

@@ -15,9 +15,16 @@ import (
 	"larkspur/internal/serve/uplink"
 )
 
-// maxUnread bounds the bytes of replies that all clients together have left unread, so that clients which stop reading
-// can't use up the dispatcher's memory (journal/deaf-clients.md).
-const maxUnread = 64 << 20
+const (
+	// maxUnread bounds the bytes of replies that wait for clients which have taken none for deafAfter, so that those which
+	// stop reading can't use up the dispatcher's memory (journal/deaf-clients.md).
+	maxUnread, deafAfter = 64 << 20, time.Second
+	// Past maxUnsent bytes for all clients together, a prediction of over largeReply bytes is refused if others wait on its
+	// connection. Past half as much again, it is refused in any case.
+	maxUnsent, largeReply = 256 << 20, 64 << 10
+	// maxRefusing is how many queries a full dispatcher may hold, without their rows, while it wins their IDs to refuse them.
+	maxRefusing = maxOpenQueries / 4
+)
 
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
 type client struct {
@@ -130,17 +137,38 @@ func (c *client) drop(err error) {
 	c.close()
 }
 
-// dropStuckClients bounds the replies that wait for all clients together. Those that hold the most go first.
+// dropStuckClients bounds the replies that wait for clients which have stopped reading. Those that hold the most go first.
 func (d *Dispatcher) dropStuckClients() {
-	unread := 0
-	for _, c := range d.clients {
-		unread += c.conn.Pending()
-	}
-	for unread > maxUnread {
-		c := slices.MaxFunc(d.clients, func(a, b *client) int { return cmp.Compare(a.conn.Pending(), b.conn.Pending()) })
-		unread -= c.conn.Pending()
+	for d.sumOverClients((*client).unread) > maxUnread {
+		c := slices.MaxFunc(d.clients, func(a, b *client) int { return cmp.Compare(a.unread(), b.unread()) })
 		c.drop(errors.New("it doesn't read its replies"))
 	}
+}
+
+func (d *Dispatcher) sumOverClients(of func(*client) int) (sum int) {
+	for _, c := range d.clients {
+		sum += of(c)
+	}
+	return sum
+}
+
+func (c *client) unsent() int { return c.conn.Pending() }
+
+// unread is unsent, if the client has stopped reading.
+func (c *client) unread() int {
+	if node.TakenSince(c.conn, c.d.env.Now()-deafAfter) {
+		return 0
+	}
+	return c.unsent()
+}
+
+// hasRoomFor reports whether a prediction of that size may be written.
+func (c *client) hasRoomFor(size int) bool {
+	if size <= largeReply {
+		return true
+	}
+	all := c.d.sumOverClients((*client).unsent) + size
+	return all <= maxUnsent || (c.unsent() == 0 && all <= maxUnsent+maxUnsent/2)
 }
 
 // local turns a time on the client's clock into one on ours.
@@ -160,7 +188,7 @@ func (c *client) query(now time.Duration, body []byte) {
 		c.turnAway(q.Tag, wire.Invalid, auth.ErrNoTenant.Error())
 	case d.snapshot == nil:
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher has no configuration yet")
-	case !d.hasMemory(party):
+	case !d.hasMemory(party) && (q.Reserved || q.Generated || d.queries.open >= maxOpenQueries+maxRefusing):
 		party.Count(now, false, true)
 		c.turnAway(q.Tag, notNow(&q), "this dispatcher holds as many queries as it can")
 	default:
@@ -196,7 +224,7 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 	return a, q.Check()
 }
 
-// notNow returns the outcome of a query that the dispatcher has no room for. "Overloaded" would be the ID's one response,
+// notNow returns the outcome of a query that the dispatcher can't take at all. "Overloaded" would be the ID's one response,
 // which needs a reservation unless the ID was generated. So other IDs get "unavailable", and may be retried.
 func notNow(q *wire.Query) wire.Outcome {
 	if q.Generated {

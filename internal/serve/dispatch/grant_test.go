@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func kinds(results []route.Result) (all []wire.Outcome) {
 
 func expectKinds(t *testing.T, got []route.Result, want ...wire.Outcome) {
 	t.Helper()
-	if fmt.Sprint(kinds(got)) != fmt.Sprint(want) {
+	if !slices.Equal(kinds(got), want) {
 		t.Errorf("ended as %v, want %v", kinds(got), want)
 	}
 }

@@ -127,6 +127,9 @@ func (q *query) tooLateToRespond(now time.Duration) bool {
 }
 
 func (q *query) write(now time.Duration) {
+	if q.cause == scored && !q.client.hasRoomFor(len(q.scores)) {
+		q.cause = unread
+	}
 	d, c, why := q.d, q.client, &causes[q.cause]
 	took := now + c.hop - q.Arrived
 	missed := q.cause != seenBefore && q.cause != rejected && (q.cause != scored || took > q.limit)

@@ -52,7 +52,7 @@ func (c *client) fromBeforeSleep() bool {
 // checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
 func (q *query) checkGrant(now time.Duration) {
 	if q.needsGrant && causes[q.cause].outcome <= wire.DeadlineExceeded && !q.grant.Stands(now) {
-		q.cause = unreserved
+		q.cause = lapsed
 	}
 }
 

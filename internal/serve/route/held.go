@@ -9,7 +9,7 @@ import (
 // A client can lose the last dispatcher that it uses while another works: one outside its subset, one that has come
 // back since it was last dialled, or one that it was passing over for a short stall. It then dials those that have no
 // connection, and holds its queries until one answers, or until their deadlines. It holds them too while every
-// connection is backed up, unless it has a home: a gateway's callers are better told at once.
+// connection is backed up or briefly silent, unless it has a home: a gateway's callers are better told at once.
 
 // maxHeldBytes bounds the rows that are held, and those that wait for any one side connection.
 const maxHeldBytes = 256 << 20
@@ -26,7 +26,7 @@ func (r *Router) dialLost() {
 
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
-	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || !(r.awaitsMembers() || r.awaitsRoom(q)) {
+	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || (!r.awaitsMembers() && !r.awaitsLink(q, now)) {
 		return false
 	}
 	r.heldBytes += len(q.Rows.Data)
@@ -45,10 +45,13 @@ func (r *Router) awaitsMembers() bool {
 	return len(r.spread.members) == 0 && !r.closed && slices.ContainsFunc(r.links, maySoon)
 }
 
-// awaitsRoom reports whether the query has dispatchers to go to, once one has taken what waits for it.
-func (r *Router) awaitsRoom(q *Query) bool {
-	backedUp := func(o *outlet) bool { return o.link.backedUp() }
-	return r.opts.Home == "" && !r.closed && r.heldBytes < maxHeldBytes && slices.ContainsFunc(r.spreaderFor(q).members, backedUp)
+// awaitsLink reports whether some connection may take the query soon: one that is backed up, or whose silence is still
+// short beside the deadline.
+func (r *Router) awaitsLink(q *Query, now time.Duration) bool {
+	maySoon := func(l *link) bool {
+		return l.greeted && !l.leaving && !l.excepted() && (l.backedUp() || (!l.live && now-l.heard < q.Deadline/2))
+	}
+	return r.opts.Home == "" && !r.closed && r.heldBytes < maxHeldBytes && slices.ContainsFunc(r.links, maySoon)
 }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.

@@ -33,8 +33,11 @@ const (
 	// with a dispatcher that is really gone.
 	maxExtension = 5 * time.Second
 	// A drained link is closed once its last results are written, because Close doesn't wait for a full socket. The worker
-	// checks for that every flushEvery, and gives up after flushWait.
+	// checks for that every flushEvery, and gives up once none has been taken for flushWait.
 	flushEvery, flushWait = 10 * time.Millisecond, 2 * time.Second
+	// If every frame for checkClockAfter has looked over lateFrame old, the dispatcher's clock may have stood still, and the
+	// worker asks it for the time. Otherwise every batch would seem to have expired.
+	checkClockAfter, lateFrame = 250 * time.Millisecond, 2 * time.Millisecond
 )
 
 var (
@@ -58,6 +61,8 @@ type link struct {
 
 	timer      node.Timer
 	due, heard time.Duration
+	checked    time.Duration // when a frame last looked prompt, or the dispatcher was asked for the time
+	assured    time.Duration // when a frame last ended, or the dispatcher was told that one is arriving
 	extended   time.Duration // the grace periods given since the last frame
 }
 
@@ -88,7 +93,7 @@ func (l *link) timeUp() {
 	case l.state != draining:
 		l.w.drop(l, errSilent)
 	case l.open > 0: // the last answer sets the timer again
-	case l.conn.Pending() > 0 && now < l.due+flushWait:
+	case l.conn.Pending() > 0 && (now < l.due+flushWait || node.TakenSince(l.conn, now-flushWait)):
 		l.timer.Set(now + flushEvery)
 	default:
 		l.w.drop(l, nil)
@@ -108,8 +113,27 @@ func (l *link) Opened(c node.Conn) {
 
 func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connection closed: %w", err)) }
 
+// Receiving implements node.Receiver. A large batch on a slow link holds up heartbeats, so each end must hear otherwise that
+// the other is alive.
+func (l *link) Receiving(c node.Conn) {
+	now := l.w.env.Now()
+	if l.hear(now, wire.KindReceiving); now-l.assured >= wire.ReceivingEvery && c.Peer().Speaks(1) {
+		l.assured = now
+		c.Reserve(wire.KindReceiving, 0, 0)
+	}
+}
+
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	now := l.w.env.Now()
+	l.assured = now
+	l.hear(now, kind)
+	if err := l.handle(now, kind, body); err != nil {
+		l.w.drop(l, err)
+	}
+}
+
+// hear notes a sign of life.
+func (l *link) hear(now time.Duration, kind byte) {
 	switch kind {
 	case wire.KindPark:
 		l.heard = now + wire.ParkedHeartbeatEvery // its silence counts from then
@@ -127,8 +151,16 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	if left := l.due - l.heard; l.state == attached && (left < wire.WorkerPatience/2 || left > wire.WorkerPatience) {
 		l.wakeAt(l.heard + wire.WorkerPatience)
 	}
-	if err := l.handle(now, kind, body); err != nil {
-		l.w.drop(l, err)
+}
+
+// observe takes the time that the dispatcher stamped on a frame.
+func (l *link) observe(sent, now time.Duration) {
+	switch l.skew.Observe(sent, now); {
+	case now-l.skew.Local(sent) <= lateFrame:
+		l.checked = now
+	case now-l.checked >= checkClockAfter && l.conn.Peer().Speaks(1):
+		l.checked = now
+		(&wire.Clock{Echo: now}).Send(l.conn)
 	}
 }
 
@@ -141,7 +173,7 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		if err != nil {
 			return err
 		}
-		l.skew.Observe(sent, now)
+		l.observe(sent, now)
 		if kind != wire.KindWelcome {
 			wire.SendHeartbeat(l.conn, wire.KindHeartbeat, now)
 		} else if l.state == greeting {
@@ -159,6 +191,12 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		if w.SetMembership(r); isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
 			w.drop(l, nil)
 		}
+	case wire.KindClock:
+		var m wire.Clock
+		if err := m.Parse(body); err != nil {
+			return err
+		}
+		l.skew.ObserveAnswer(m.Echo, m.Now, now)
 	case wire.KindTrace:
 		return l.trace.Parse(body)
 	case wire.KindReject:
@@ -190,7 +228,7 @@ func (l *link) runBatch(now time.Duration, body []byte) error {
 	if l.dozer != nil {
 		now -= l.dozer.Waited()
 	}
-	l.skew.Observe(batch.Sent, now)
+	l.observe(batch.Sent, now)
 	j.arrived, j.startBy = now, node.Never
 	if batch.StartBy < node.Never/2 { // anything later would overflow
 		j.startBy = l.skew.Local(batch.StartBy)

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// Two peers answer over paths of any delay, and now and then sleep or restart, while this node's clock sometimes stands still.
+func TestSleepIsNoticedExactlyWhenItHappens(t *testing.T) {
+	const ms = time.Millisecond
+	rapid.Check(t, func(t *rapid.T) {
+		var s Sleep
+		var clocks [2]PeerClock
+		now, uptimes := time.Hour, [2]time.Duration{time.Minute, time.Minute}
+		pass := func(d time.Duration) { now, uptimes = now+d, [2]time.Duration{uptimes[0] + d, uptimes[1] + d} }
+		ask := func(peer int, longest int) time.Duration {
+			asked := s.Stamp(now)
+			pass(time.Duration(rapid.IntRange(0, longest).Draw(t, "out")) * ms)
+			uptime := uptimes[peer]
+			pass(time.Duration(rapid.IntRange(0, longest).Draw(t, "back")) * ms)
+			return s.Observe(&clocks[peer], asked, uptime, now)
+		}
+		for range 20 {
+			if peer := rapid.IntRange(0, 1).Draw(t, "peer"); rapid.Bool().Draw(t, "falls behind") {
+				uptimes[peer] /= 2
+			}
+			if slept := ask(0, 2000) + ask(1, 2000) + ask(0, 2) + ask(1, 2); slept != 0 {
+				t.Fatalf("awake, it slept for %v", slept)
+			}
+			before, length := now, time.Duration(rapid.IntRange(20, 100_000).Draw(t, "sleep"))*ms
+			uptimes = [2]time.Duration{uptimes[0] + length, uptimes[1] + length}
+			if slept := ask(0, 2) + ask(1, 2); slept < length || slept > length+20*ms || s.Earliest(before) > before-length {
+				t.Fatalf("a sleep of %v seemed %v, and made the past %v older", length, slept, before-s.Earliest(before))
+			}
+			if pass(MaxSleepBacklog + ms); s.Earliest(now) != now {
+				t.Fatal("the present is still in doubt")
+			}
+		}
+	})
+}

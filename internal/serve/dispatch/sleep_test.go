@@ -1,0 +1,58 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/lab/cut"
+)
+
+func TestServiceResumesAfterAHostIsSuspended(t *testing.T) {
+	t.Parallel()
+	for _, victim := range []string{"a", "client", "r0", "mid-0"} {
+		for _, length := range []time.Duration{30 * ms, 250 * ms, 3 * time.Second, 20 * time.Second} {
+			r := newRig(t, few)
+			r.nodes[victim].Pause()
+			r.world.RunFor(length)
+			r.nodes[victim].Wake(length)
+			r.world.RunFor(5 * time.Second)
+			for i := range 50 {
+				r.send(time.Duration(i)*20*ms, fmt.Sprint("q", i), 20, deadline, []string{"a", "b"}[i%2])
+			}
+			r.world.RunFor(2 * time.Second)
+			for i, s := range r.sent {
+				if s.result == nil || s.result.Outcome != wire.Predicted || s.took > deadline {
+					t.Errorf("%s suspended for %v: query %d ended as %+v after %v", victim, length, i, s.result, s.took)
+					break
+				}
+			}
+		}
+	}
+}
+
+// The repeat is sent as its dispatcher's host is suspended. It arrives when that wakes, or later, as TCP tries again.
+func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
+	const length = 9 * time.Second
+	for _, later := range []time.Duration{0, 500 * ms, 2 * time.Second} {
+		r, table := newRig(t, few), outcomes{}
+		x, y := r.sender("x", table), r.sender("y", table)
+		y.send(0, "same", time.Minute, "b")
+		r.world.RunFor(time.Second)
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Client}})
+		r.nodes["a"].Pause()
+		x.post("same", time.Minute, "a", nil)
+		r.world.RunFor(ms)
+		x.Pause() // or it would hang up
+		r.world.RunFor(length)
+		r.nodes["a"].Wake(length)
+		r.world.RunFor(later)
+		r.nodes["a"].Heal(1)
+		r.world.RunFor(time.Second)
+		x.Resume()
+		r.world.RunFor(time.Second)
+		t.Run(later.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+	}
+}

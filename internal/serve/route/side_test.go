@@ -1,0 +1,62 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+)
+
+func TestAShortQueryEndsNoLongOneInEitherOrder(t *testing.T) {
+	for _, order := range [][2]time.Duration{{deadline, 10 * time.Second}, {10 * time.Second, deadline}} {
+		r := newRig(Options{}, 1)
+		r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return 200 * ms }
+		handles := map[time.Duration]uint64{}
+		for _, d := range order {
+			handles[d] = r.send(Query{Deadline: d})
+			r.RunFor(5 * ms)
+		}
+		r.expect(t, handles[deadline], wire.DeadlineExceeded, true)
+		r.expect(t, handles[10*time.Second], wire.Predicted, false)
+	}
+}
+
+func TestQueriesWaitForAConnectionThatIsBackedUp(t *testing.T) {
+	for _, size := range []int{bulkBytes, 4 << 20} {
+		r := newRig(Options{}, 1)
+		rows := wire.Rows{Count: size / 4096, Format: wire.Format{IDBytes: 4, Features: 1023}, Data: make([]byte, size)}
+		var handles []uint64
+		for range 2 * maxUnsent / size {
+			handles = append(handles, r.send(Query{Deadline: 10 * time.Second, Rows: rows}))
+		}
+		for _, h := range handles {
+			r.expect(t, h, wire.Predicted, false)
+		}
+	}
+}
+
+func TestALongQueryWaitsOutAShortStallOfTheOnlyDispatcher(t *testing.T) {
+	r := newRig(Options{}, 1)
+	r.stubs[0].Pause()
+	r.RunFor(300 * ms)
+	long, short := r.send(Query{Deadline: 10 * time.Second}), r.send(Query{})
+	r.expect(t, short, wire.Unavailable, true)
+	r.stubs[0].Resume()
+	r.expect(t, long, wire.Predicted, false)
+}
+
+func TestARouterFollowsAClusterThatIsFoundedAnew(t *testing.T) {
+	r := newRig(Options{}, 1, 1)
+	for _, m := range []config.Membership{
+		{Cluster: "old", Version: 9, Dispatchers: r.membership.Dispatchers[:1]},
+		{Cluster: "new", Version: 1, Dispatchers: r.membership.Dispatchers},
+	} {
+		r.membership = m
+		r.stubs[0].Kill()
+		r.start(0, 1)
+		if r.RunFor(time.Second); r.Membership().Cluster != m.Cluster || len(r.Membership().Dispatchers) != len(m.Dispatchers) {
+			t.Fatalf("it has %+v, want %+v", r.Membership(), m)
+		}
+	}
+}

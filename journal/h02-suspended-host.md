@@ -1,0 +1,19 @@
+# H2: after a host was suspended, nothing was answered for up to 100 minutes
+
+**Found by** an independent test, on real processes and in a paused virtual machine.
+
+**Cause.** `node.Skew` keeps the least offset that it has seen between two clocks. While a host is suspended its clock stands still, so afterwards all its frames looked old: registrars passed over its reservations, dispatchers refused its queries, and workers let its batches expire. No frame could undo that belief.
+
+**Fix.** The node that slept finds out itself (`node.Sleep`). Registrars send their uptime with each vote, and dispatchers with each answer to a ping. A question and its answer bound the difference between the clocks from both sides, and a peer whose clock is ahead of those bounds shows that ours stood still. A peer that restarts only falls behind, so it needs no identity.
+
+The sleeper adds the lost time to the stamps in its frames, so its peers' offsets are right again. It also adds it to the age of all that it took before, and takes it off every hold. The uptime comes just before the votes, so none is counted by the stopped clock.
+
+What peers sent during the sleep arrives afterwards, and looks new. So for up to 1 s after waking every query counts as that much older, and after a sleep of over 1 s a dispatcher closes the connections that it had.
+
+Workers guard no ID, so they simply ask for the time when every frame for 250 ms has looked old.
+
+**Tests.** `TestServiceResumesAfterAHostIsSuspended`, `TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse`, the suspended cases of `TestARepeatThatWaitedInItsClientGetsNoResponse` and `TestALapsedHoldNeverStandsAgain`, and `TestSleepIsNoticedExactlyWhenItHappens`.
+
+**Rejected.** Resetting the receiver's offset makes stale queries look new, and so does a new connection, unless the sender knows that it slept. `CLOCK_BOOTTIME` counts a host's sleep, but not a virtual machine's pause.
+
+**Left.** A client can't notice a sleep during which every dispatcher restarted, if they have been up for less time than their last runs.
