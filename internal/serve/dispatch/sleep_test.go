@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
 )
 
@@ -54,5 +55,23 @@ func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
 		x.Resume()
 		r.world.RunFor(time.Second)
 		t.Run(later.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+	}
+}
+
+// The repeat is written only once the client has noticed its sleep, and its frames look prompt again.
+func TestARepeatThatOutlastsItsClientsSleepGetsNoResponse(t *testing.T) {
+	for _, length := range []time.Duration{5 * time.Second, time.Minute} { // after which its connections have been closed
+		r, table := newRig(t, few), outcomes{}
+		x := r.sender("x", table)
+		x.send(0, "same", time.Minute, "a")
+		r.world.RunFor(4 * time.Second)
+		called := x.Now()
+		x.Pause()
+		r.world.RunFor(length)
+		x.Wake(length)
+		r.world.RunFor(200 * ms)
+		x.post("same", time.Minute, "a", func(q *route.Query) { q.Due = called })
+		r.world.RunFor(time.Second)
+		t.Run(length.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
 	}
 }

@@ -300,8 +300,12 @@ func (l *link) drop(err error) {
 	l.level, l.traces, l.lastResort, l.waitingBytes = level{}, false, false, 0
 	l.dials.Eject(r.env.Now(), redialRule, r.env.Rand())
 	r.reselect()
+	// A bulk query can't be moved, so one that is unwritten waits for the next connection while its dispatcher answers.
+	retry := l.band.bulk && l.main.willing() && !r.closed
 	for _, p := range r.open.slots {
-		if p.lose(l) {
+		if retry && p.link == l && p.waiting {
+			l.waitingBytes += len(p.query.Rows.Data)
+		} else if p.lose(l) {
 			r.lookAt(p, r.env.Now())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 )
 
@@ -59,4 +60,17 @@ func TestARouterFollowsAClusterThatIsFoundedAnew(t *testing.T) {
 			t.Fatalf("it has %+v, want %+v", r.Membership(), m)
 		}
 	}
+}
+
+func TestABulkQueryOutlastsASlowFirstPing(t *testing.T) {
+	r := newRig(Options{}, 1)
+	rows := wire.Rows{Count: 100, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, 400_000)}
+	r.stubs[0].holder = wire.ThisAttempt
+	r.SetDelay(func(_, _ node.Peer) time.Duration { return wire.MaxFirstTrip * 3 / 5 })
+	r.RunFor(time.Second)
+	h := r.send(Query{Deadline: 10 * time.Second, Rows: rows})
+	r.RunFor(2 * time.Second)
+	r.SetDelay(func(_, _ node.Peer) time.Duration { return 0 })
+	r.RunFor(time.Second)
+	r.expect(t, h, wire.Predicted, false)
 }
