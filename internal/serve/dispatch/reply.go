@@ -153,6 +153,8 @@ func (q *query) write(now time.Duration) {
 		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome, Body: why.text}
 		if q.cause == scored || q.cause == rejected {
 			r.Model, r.Body = *q.model, q.scores
+		} else if q.cause == batchFailed && q.reason != nil {
+			r.Body = q.reason
 		}
 		r.Send(c.conn, 0)
 	}

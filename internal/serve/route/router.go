@@ -380,16 +380,16 @@ func (r *Router) finish(p *pending) {
 
 func (r *Router) reply(l *link, w *wire.Reply) {
 	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name}
-	response := w.Outcome <= wire.DeadlineExceeded
 	p := r.tagged(l, w.Tag)
 	if p == nil {
 		// The attempt that lost the ID says so, whenever it can.
-		if response && r.opts.Stray != nil {
+		if w.Outcome <= wire.DeadlineExceeded && r.opts.Stray != nil {
 			r.opts.Stray(&r.result)
 		}
 		return
 	}
-	if r.result.Handle = p.handle; response {
+	r.versions.vet(&p.query, &r.result.Reply)
+	if r.result.Handle = p.handle; r.result.Outcome <= wire.DeadlineExceeded {
 		r.finish(p)
 	} else {
 		r.attemptFailed(p, l)
