@@ -15,8 +15,8 @@ const (
 	KindReceiving
 	// KindRenewed goes from a dispatcher to a client: Renewed.
 	KindRenewed
-	// KindFirstDispatcher is empty. A leading controller sends it to a dispatcher that has just joined, if the cluster had
-	// had none until then, and so had granted no ID.
+	// KindFirstDispatcher goes from a leading controller to a dispatcher that has just joined. It is a heartbeat that holds
+	// a time. That long after the join arrived, the cluster had still had no dispatcher, and so had granted no ID.
 	KindFirstDispatcher
 )
 
