@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
+	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/tracing/export"
 )
 
@@ -22,7 +23,7 @@ func init() {
 }
 
 // softLimitBytes is the Go runtime's soft memory limit. It is above the sum of a dispatcher's own bounds: 256 MiB each for
-// its open queries, the gateway's request bodies and the gateway's open RPCs, and 64 MiB for unread replies.
+// its open queries, the gateway's bodies and answers, and the gateway's open RPCs, and 64 MiB for unread replies.
 const softLimitBytes = 1 << 30
 
 type dispatcherCmd struct {
@@ -49,7 +50,8 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 	out := json.NewEncoder(roleOut)
 	flushTraces := func() {}
 	defer func() { flushTraces() }()
-	return c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
+	var mustRestart error
+	err := c.run(ctx, node.Dispatcher, c.Pace, func(loop *netloop.Loop) (running, error) {
 		tracer, flush, err := export.Start(ctx, export.Options{
 			Endpoint: c.OTLPEndpoint, MaxPerSecond: c.MaxTraces, Node: c.Name, Version: version(), Log: loop.Log(),
 		})
@@ -68,13 +70,18 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 			Listen: c.Listen, Advertise: c.advertise, HTTP: c.advertise(rest), GRPC: c.advertise(grpc), Controllers: c.Controllers,
 			SendTimings: c.ControlPipe, Tracer: tracer, Zone: c.Zone,
 			OnVersion: func(version uint64, hash string) { _ = out.Encode(map[string]any{"version": version, "hash": hash}) },
+			MustRestart: func(why error) {
+				mustRestart = why
+				loop.Stop()
+			},
 		})
 		if err != nil {
 			return running{}, err
 		}
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, Ejected: d.Ejected,
-			Hooks: gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
+			Detour: func() gateway.Backend { return proxy.New(loop, []string{d.Addr()}) },
+			Hooks:  gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
 		})
 		var waiting node.Timer
 		waiting = node.Every(loop, 10*time.Millisecond, func() {
@@ -88,6 +95,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 			Stop:  func(done func()) { g.StopWith(d.Stop, done) },
 		}, nil
 	})
+	return cmp.Or(err, mustRestart)
 }
 
 // nameAt returns a name that a dispatcher gets again when it restarts at this address, so that it takes its old place

@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/proxy"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/machine"
@@ -182,7 +183,8 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		c.check(err)
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, Ejected: role.Ejected,
-			Hooks: gateway.Hooks{Explain: role.Explain},
+			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}) },
+			Hooks:  gateway.Hooks{Explain: role.Explain},
 		})
 		rest, grpc := g.Addrs()
 		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: loopback(rest), GRPC: loopback(grpc)}

@@ -152,6 +152,19 @@ func (c *conn) Progress() (read, taken time.Duration) {
 	return c.readAt, c.takenAt
 }
 
+// Undelivered is Pending, with the bytes that the socket has taken and the peer's host has not.
+func (c *conn) Undelivered() int {
+	if c.closed || c.link == nil {
+		return 0
+	}
+	return c.Pending() + c.unacknowledged()
+}
+
+func (c *conn) unacknowledged() int {
+	n, _ := unix.IoctlGetInt(c.link.fd, unix.SIOCOUTQ) // 0 once it is closed
+	return n
+}
+
 // flushAll is the last flush, after which nothing could make a lost datagram good.
 func (c *conn) flushAll() {
 	if c.mixed = true; c.route != nil {

@@ -149,10 +149,7 @@ func (r Raw) Earliest() time.Duration { return r.c.raw.earliest }
 func (r Raw) Pending() int { return r.c.Pending() }
 
 // Unacknowledged is the bytes that the socket has taken, and the peer's host has not.
-func (r Raw) Unacknowledged() int {
-	n, _ := unix.IoctlGetInt(r.c.link.fd, unix.SIOCOUTQ) // 0 once it is closed
-	return n
-}
+func (r Raw) Unacknowledged() int { return r.c.unacknowledged() }
 
 // StopReading keeps a connection open for writing after the end of its incoming stream. The handler gets another end
 // if it then breaks.

@@ -19,6 +19,9 @@ const (
 	// clientGracePeriod is a grace period, for clients to hear that the dispatcher is leaving and for their last queries to
 	// arrive.
 	clientGracePeriod = 100 * time.Millisecond
+	// Last, it waits for its replies to reach their clients, while they move within stuckReplies. Up to statusBytes for a
+	// client may be only answers to pings, of which some are always on their way.
+	stuckReplies, statusBytes = time.Second, 1 << 10
 )
 
 // Stop hands the cell and its load to the other dispatchers, answers what it has accepted, and then calls done.
@@ -39,6 +42,9 @@ type stop struct {
 	began    time.Duration // the present stage
 	capacity float64
 	emptied  bool
+
+	undelivered int
+	moved       time.Duration // when that last changed
 }
 
 func (s *stop) step() {
@@ -58,17 +64,46 @@ func (s *stop) step() {
 				q.passOn(&q.rows)
 			}
 		}
-		if elapsed >= clientGracePeriod && (d.queries.open == 0 || elapsed > 2*d.longest+dropAfter) {
+		if elapsed >= clientGracePeriod && !s.owesAnswers(now) {
 			s.emptied, s.began = true, now
 			for _, w := range d.workers {
 				w.askToMove(wire.Evict)
 			}
 		}
-	case (len(d.workers) == 0 && d.queries.open == 0) || elapsed >= handover:
+	case ((len(d.workers) == 0 && d.queries.open == 0) || elapsed >= handover) && !s.owesAnswers(now) && !s.delivering(now):
 		s.timer.Set(node.Never)
 		d.uplink.Close()
 		s.done()
 	}
+}
+
+// owesAnswers reports whether some open query may still be answered, by its own deadline. One that has ended stays open
+// while a machine has its rows, and a silent one would keep it until dropAfter.
+func (s *stop) owesAnswers(now time.Duration) bool {
+	d := s.d
+	if d.queries.open > 0 && !s.emptied && now-s.began <= 2*d.longest+dropAfter {
+		return true
+	}
+	for _, q := range d.queries.all {
+		if d.queries.open > 0 && !q.Ended && now < q.Arrived+2*q.limit {
+			return true
+		}
+	}
+	return false
+}
+
+// delivering reports whether replies are still on their way to clients. Closing would lose them.
+func (s *stop) delivering(now time.Duration) bool {
+	total := 0
+	for _, c := range s.d.clients {
+		if conn, ok := c.conn.(interface{ Undelivered() int }); ok && conn.Undelivered() > statusBytes {
+			total += conn.Undelivered()
+		}
+	}
+	if total != s.undelivered {
+		s.undelivered, s.moved = total, now
+	}
+	return total > 0 && now-s.moved < stuckReplies
 }
 
 // shrink asks machines to move, the largest first, while more than keep of the capacity would stay. Those that keep

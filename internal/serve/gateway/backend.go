@@ -45,7 +45,7 @@ type Job struct {
 	// Shed, unless it is nil, is why the query must be refused. It may then have no rows. The backend ends it as
 	// overloaded once it has won the ID. One that can't win IDs ends it as unavailable.
 	Shed []byte
-	// Token, unless it is empty, is a tenant's that the gateway can't check. The query must be sent as that tenant's.
+	// Token is the tenant's token that the caller has shown, if any. The gateway has checked it only if State has Tenants.
 	Token string
 
 	forwarder *forwarder

@@ -72,6 +72,8 @@ type Dispatcher struct {
 	SetIntake func(wire.Intake)
 	// Ejected, if set, says that the host is unwell, and that stock clients would do better elsewhere.
 	Ejected func() bool
+	// Detour, if set, opens a backend that has other dispatchers reserve IDs, for when this host can't reach the registrars.
+	Detour func() Backend
 	Hooks
 }
 

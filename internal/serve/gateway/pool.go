@@ -37,6 +37,7 @@ type pool struct {
 	// awaitsRegistrars is until when a gateway that has never reached them isn't ready.
 	awaitsRegistrars time.Duration
 
+	detour     detour
 	repeats    registrar.Repeats
 	jobs       map[uint64]*pooled
 	checks     map[uint64]func(free bool) // by handle, like jobs
@@ -71,6 +72,7 @@ func newPool(env node.Env, d Dispatcher) *pool {
 }
 
 func (p *pool) Close() {
+	p.detour.close()
 	p.router.Close()
 	if p.reserver != nil {
 		p.reserver.Close()
@@ -86,8 +88,9 @@ func (p *pool) State() State {
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
 		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+2*registrar.Keep
+		p.detour.unneeded = p.env.Now()
 	}
-	if d.SetIntake != nil {
+	if p.reviewDetour(); d.SetIntake != nil {
 		d.SetIntake(p.router.Intake())
 	}
 	s := State{Accepting: p.obstacle() == nil, Features: snapshot.Catalog.Features, Models: p.router.Models(), Routes: p.router.Routes()}
@@ -123,7 +126,9 @@ func (p *pool) obstacle() []byte {
 func (p *pool) Start(job *Job) {
 	q := &job.Query
 	if cause := p.obstacle(); cause != nil && !q.Generated {
-		job.Refuse(wire.Unavailable, cause)
+		if !p.divert(job) {
+			job.Refuse(wire.Unavailable, cause)
+		}
 		return
 	}
 	p.lastHandle = (p.lastHandle + 1) & route.MaxHandle

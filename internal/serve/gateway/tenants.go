@@ -95,7 +95,7 @@ type identity struct {
 	header string              // Authorization
 	table  *map[string]*tenant // that it was looked up in
 	tenant *tenant             // nil if it is denied
-	token  string              // a tenant's, that is left to the backend to check
+	token  string              // if it is a tenant's
 	denied *failure
 }
 
@@ -107,17 +107,18 @@ func (g *Gateway) identify(c *conn, header string) identity {
 		byHash = *who.table
 	}
 	t, declared := byHash[""]
-	switch token := auth.Bearer(header); {
-	case auth.IsTenantToken(token) && g.state.Load().Deadline == 0:
+	if token := auth.Bearer(header); auth.IsTenantToken(token) {
+		who.token = token
+	}
+	switch {
+	case who.token != "" && g.state.Load().Deadline == 0:
 		who.denied = unavailable.because("this server has no configuration yet")
-	case auth.IsTenantToken(token) && who.table != nil:
-		if t = byHash[auth.Hash(token)]; t == nil {
+	case who.token != "" && who.table != nil:
+		if t = byHash[auth.Hash(who.token)]; t == nil {
 			who.denied = unauthenticated.because(auth.ErrUnknownTenant.Error())
 		}
 	case !declared:
-		if t, who.denied = &g.tenants.groups[c.sender.id%senderGroups], l.authorize(header); auth.IsTenantToken(token) {
-			who.token = token
-		}
+		t, who.denied = &g.tenants.groups[c.sender.id%senderGroups], l.authorize(header)
 	case t == nil && l.creds.CheckBearer(node.Operator, header) == nil: // to ask about queries: the cells take none of its own
 		t = &g.tenants.groups[0]
 	case t == nil:

@@ -24,7 +24,7 @@ type tokenDialer interface {
 
 func (e overhearing) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 	h = &overheard{Handler: h, session: e.session}
-	if token := e.session.token; token != "" {
+	if token := e.session.token; token != "" && e.Self().Role == node.Client {
 		env := e.Env.(tokenDialer)
 		return env.DialAs(env.Credentials().WithToken(token), addr, role, h)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	"larkspur/internal/serve/route"
@@ -41,7 +42,11 @@ type session struct {
 
 func (b *Backend) newSession(token string, seeds []string) *session {
 	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == ""}
-	s.router = route.New(overhearing{b.env, s}, route.Options{Seeds: seeds, Done: b.ended})
+	o := route.Options{Seeds: seeds, Done: b.ended}
+	if b.env.Self().Role != node.Client { // whose handshake has a certificate, and no token
+		o.Token = token
+	}
+	s.router = route.New(overhearing{b.env, s}, o)
 	return s
 }
 
