@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/pipe"
 	"larkspur/internal/base/wire"
@@ -99,9 +97,7 @@ func (p *pool) State() State {
 	}
 	s.Sleep = *p.reserver.Sleep()
 	s.Ready = (s.Accepting || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
-	if classes := snapshot.Workload.Classes; len(classes) > 0 {
-		s.Deadline = slices.MaxFunc(classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) }).Deadline
-	}
+	s.Deadline = snapshot.Defaults().Deadline
 	return s
 }
 
