@@ -39,6 +39,12 @@ type Options struct {
 	// Audit replays a log on a machine of its own, and returns that machine's snapshot. Its error wraps ErrDamaged if
 	// the log can't be what was saved. It may be nil.
 	Audit func(*State) ([]byte, error)
+	// CheckAlone is given a log of format 1 that no other member's could be compared with. Its error stops the member.
+	CheckAlone func(*State) error
+	// Identify returns the identity of a log, or with nil that of Machine.
+	Identify func(*State) Identity
+	// FinishRestore amends a restored snapshot with what the other members' logs know. These three may be nil.
+	FinishRestore func(snapshot []byte, others []Identity) ([]byte, error)
 	// Accept gets the connections of peers that aren't controllers. If it is nil they are turned away.
 	Accept func(node.Conn) node.Handler
 	// Serve answers a request from CallLeader, once.

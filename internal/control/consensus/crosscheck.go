@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // crossCheck verifies a log of format 1. That format has no checksums, so a flipped bit may have left the log readable
@@ -47,6 +45,11 @@ func (c *crossCheck) verdict() (*State, error) {
 	}
 	c.changed = false
 	self, peers := c.m.opts.Index, c.m.opts.Peers
+	if slices.ContainsFunc(c.logs, func(log *State) bool {
+		return log.Restoring || log.Founding && log.Term > c.logs[self].Term && !log.Unverified
+	}) {
+		return &State{}, nil // a restore replaces it, right or wrong
+	}
 	opponents := c.opponents(self)
 	if len(opponents) == 0 {
 		return c.comparedPart()
@@ -108,13 +111,12 @@ func (c *crossCheck) comparedPart() (*State, error) {
 			firsts = append(firsts, first)
 		}
 	}
+	if check := c.m.opts.CheckAlone; len(firsts) == 0 && check != nil && !slices.ContainsFunc(c.logs, func(log *State) bool { return log.end().after(own.end()) }) {
+		return own, check(own)
+	}
 	if len(firsts) == 0 || slices.Min(firsts) == own.start() {
 		return own, nil
 	}
-	part, start := *own, own.upTo(slices.Min(firsts))
-	data, err := c.m.audit(&start)
-	end := start.end()
-	part.Snapshot = &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Term: &end.Term, Index: &end.Index, ConfState: voters(len(c.logs))}}
-	part.Commit, part.Entries = end.Index, own.Entries[len(start.Entries):]
+	part, err := c.m.shorten(own, slices.Min(firsts))
 	return &part, err
 }

@@ -28,8 +28,10 @@ type State struct {
 	Term, Vote, Commit uint64
 	// Founding marks the disk that starts a new or restored cluster, until that cluster has had a leader.
 	Founding bool
-	Snapshot *pb.Snapshot
-	Entries  []*pb.Entry
+	// Restoring marks a disk from Refound, until its member has heard from the others.
+	Restoring bool
+	Snapshot  *pb.Snapshot
+	Entries   []*pb.Entry
 
 	// Load sets these, and they aren't stored. Damaged says that the disk is empty because it was set aside.
 	// Unverified says that the state was stored without checksums.

@@ -24,6 +24,8 @@ type Member struct {
 	stored   State // the term, vote, commit index and founding mark; the rest is in log
 	applied  position
 	status   Status
+	named    string // the cluster, once the disk is known to be its
+	logBytes int    // in the entries applied since the last snapshot
 	// lossTerm is the latest term in which a majority is known to have been recovering, and commandTerm that of the
 	// latest command applied (lossterm.go).
 	lossTerm, commandTerm uint64

@@ -37,10 +37,11 @@ const (
 )
 
 type hello struct {
-	From    int `json:"from"`
-	To      int `json:"to"`
-	Members int `json:"members"`
-	Reads   int `json:"reads,omitempty"`
+	From    int    `json:"from"`
+	To      int    `json:"to"`
+	Members int    `json:"members"`
+	Reads   int    `json:"reads,omitempty"`
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // mesh is a member's connections to the others.
@@ -114,6 +115,7 @@ type link struct {
 	timer    node.Timer
 	conn     node.Conn
 	welcomed bool
+	asking   bool     // a question of the recovery awaits its answer
 	checks   int      // since the last answer
 	slowSave slowSave // as the peer last reported
 	failures int      // dials in a row that weren't welcomed
@@ -135,14 +137,14 @@ func (l *link) check() {
 	}
 	l.hangUp()
 	l.conn = m.env.Dial(m.opts.Peers[l.peer], node.Controller, l)
-	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers), Reads: m.opts.Reads})
+	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers), Reads: m.opts.Reads, Cluster: m.cluster()})
 }
 
 func (l *link) hangUp() {
 	if l.conn != nil {
 		l.conn.Close()
 	}
-	l.conn, l.welcomed, l.checks = nil, false, 0
+	l.conn, l.welcomed, l.asking, l.checks = nil, false, false, 0
 	l.failCalls()
 }
 
@@ -176,6 +178,7 @@ func (l *link) frame(kind byte, body []byte) error {
 		r.newRound()
 	case r != nil && kind == kindAnswer:
 		var a answer
+		l.asking = false
 		if err = json.Unmarshal(body, &a); err == nil {
 			r.onAnswer(l.peer, a)
 		}
@@ -195,6 +198,9 @@ type inbound struct {
 	mesh    *mesh
 	peer    int
 	greeted bool
+	// cluster is the peer's, as it dialed. One of another cluster is told whose this member is, and is never obeyed.
+	cluster  string
+	stranger bool
 }
 
 func (in *inbound) Opened(node.Conn) {}
@@ -216,6 +222,8 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 		return err
 	case !in.greeted:
 		return in.greet(c, body)
+	case kind != kindPing && kind != kindAsk && (in.stranger || otherCluster(in.cluster, m.named)):
+		return fmt.Errorf("it belongs to another cluster, %s", in.cluster)
 	case kind == kindPing:
 		in.mesh.out[in.peer].readSaveTime(body)
 		checked.Send(c, kindWelcome, m.saveTimeReport())
@@ -253,13 +261,17 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 		return fmt.Errorf("the lists of controllers differ: number %d of %d took number %d of %d for number %d",
 			h.From, h.Members, opts.Index, len(opts.Peers), h.To)
 	}
+	in.peer, in.greeted, in.cluster, in.stranger = h.From, true, h.Cluster, otherCluster(h.Cluster, mesh.m.named)
+	checked.Send(c, kindWelcome, mesh.m.saveTimeReport())
+	if in.stranger {
+		return nil
+	}
 	// The old connection may still hold a vote or an acknowledgement from the peer's previous life. Read after our
 	// answer to its recovery, that would be a promise which the peer doesn't know that it made.
 	if old := mesh.in[h.From]; old != nil {
 		old.Close()
 	}
-	mesh.in[h.From], mesh.reads[h.From], in.peer, in.greeted = c, h.Reads, h.From, true
-	checked.Send(c, kindWelcome, mesh.m.saveTimeReport())
+	mesh.in[h.From], mesh.reads[h.From] = c, h.Reads
 	if back := mesh.out[h.From]; back.conn == nil {
 		back.timer.Set(mesh.m.env.Now())
 	}
@@ -267,7 +279,7 @@ func (in *inbound) greet(c node.Conn, body []byte) error {
 }
 
 func (in *inbound) Closed(node.Conn, error) {
-	if in.greeted {
+	if in.greeted && !in.stranger {
 		in.mesh.in[in.peer], in.mesh.reads[in.peer] = nil, 0
 		in.mesh.m.peerLost(in.peer)
 	}

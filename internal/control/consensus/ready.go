@@ -9,8 +9,12 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// snapshotEvery is the number of applied entries that makes a member replace them with a snapshot.
-const snapshotEvery = 256
+// A member replaces its applied entries with a snapshot when there are snapshotEvery of them, or they hold maxLogBytes. A
+// recovering member is sent a whole log in one frame.
+const (
+	snapshotEvery = 256
+	maxLogBytes   = 4 << 20
+)
 
 // advance does all the work that Raft has ready.
 func (m *Member) advance() {
@@ -107,7 +111,7 @@ func (m *Member) handle(rd raft.Ready) error {
 			r.done(nil, nil)
 		}
 	}
-	return m.compact()
+	return errors.Join(m.noteName(), m.compact())
 }
 
 func (m *Member) persist(rd raft.Ready) error {
@@ -146,7 +150,7 @@ func (m *Member) apply(e *pb.Entry) {
 		m.noteLeadership()
 		return
 	}
-	m.commandTerm = e.GetTerm()
+	m.commandTerm, m.logBytes = e.GetTerm(), m.logBytes+len(e.GetData())
 	result := m.opts.Machine.Apply(e.GetData())
 	if len(m.proposals) > 0 && m.proposals[0].id == e.GetIndex() {
 		r := m.proposals[0]
@@ -157,7 +161,7 @@ func (m *Member) apply(e *pb.Entry) {
 
 func (m *Member) restore(s *pb.Snapshot) error {
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
-	if len(s.GetData()) == 0 {
+	if m.logBytes = 0; len(s.GetData()) == 0 {
 		return nil
 	}
 	if err := m.opts.Machine.Restore(s.GetData()); err != nil {
@@ -167,9 +171,10 @@ func (m *Member) restore(s *pb.Snapshot) error {
 }
 
 func (m *Member) compact() error {
-	if first, _ := m.log.FirstIndex(); m.applied.Index < first+snapshotEvery {
+	if first, _ := m.log.FirstIndex(); m.applied.Index < first+snapshotEvery && m.logBytes < maxLogBytes {
 		return nil
 	}
+	m.logBytes = 0
 	if _, err := m.log.CreateSnapshot(m.applied.Index, voters(len(m.opts.Peers)), m.opts.Machine.Snapshot()); err != nil {
 		return err
 	}

@@ -10,12 +10,13 @@ import (
 // types are our own, so that no change to the Raft library's structs can change the format. Their names, order and
 // omitted fields are the format, and a field that may be absent is a pointer.
 type stateRecord struct {
-	Term     uint64          `json:"term"`
-	Vote     uint64          `json:"vote"`
-	Commit   uint64          `json:"commit"`
-	Founding bool            `json:"founding,omitempty"`
-	Snapshot *snapshotRecord `json:"snapshot,omitempty"`
-	Entries  []entryRecord   `json:"entries,omitempty"`
+	Term      uint64          `json:"term"`
+	Vote      uint64          `json:"vote"`
+	Commit    uint64          `json:"commit"`
+	Founding  bool            `json:"founding,omitempty"`
+	Restoring bool            `json:"restoring,omitempty"`
+	Snapshot  *snapshotRecord `json:"snapshot,omitempty"`
+	Entries   []entryRecord   `json:"entries,omitempty"`
 }
 
 type snapshotRecord struct {
@@ -39,7 +40,7 @@ type entryRecord struct {
 
 // MarshalJSON implements json.Marshaler.
 func (s State) MarshalJSON() ([]byte, error) {
-	r := stateRecord{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Founding: s.Founding}
+	r := stateRecord{Term: s.Term, Vote: s.Vote, Commit: s.Commit, Founding: s.Founding, Restoring: s.Restoring}
 	if s.Snapshot != nil {
 		r.Snapshot = &snapshotRecord{Data: s.Snapshot.GetData()}
 		from, to := s.Snapshot.GetMetadata(), &r.Snapshot.Metadata
@@ -65,7 +66,7 @@ func (s *State) UnmarshalJSON(data []byte) error {
 }
 
 func (r *stateRecord) state() State {
-	s := State{Term: r.Term, Vote: r.Vote, Commit: r.Commit, Founding: r.Founding}
+	s := State{Term: r.Term, Vote: r.Vote, Commit: r.Commit, Founding: r.Founding, Restoring: r.Restoring}
 	if r.Snapshot != nil {
 		meta := r.Snapshot.Metadata
 		s.Snapshot = &pb.Snapshot{Data: r.Snapshot.Data, Metadata: &pb.SnapshotMetadata{

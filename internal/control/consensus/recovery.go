@@ -1,11 +1,10 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
@@ -34,15 +33,14 @@ const (
 // This is safe while fewer than half of the members have lost data at once. A member counts as whole again when it has
 // joined, and restarts that lose nothing don't count at all. model_test.go checks that exhaustively.
 type recovery struct {
-	m       *Member
-	disk    State
-	best    State  // the most up-to-date log of this round that can be trusted
-	term    uint64 // the highest that anyone has reported in this round
-	round   uint64
-	answers survey
-	check   *crossCheck // nil unless the disk is unverified
-	started time.Duration
-	timer   node.Timer
+	m        *Member
+	disk     State
+	identity Identity // of the disk
+	round    uint64
+	answers  survey
+	check    *crossCheck // nil unless the disk is unverified
+	started  time.Duration
+	timer    node.Timer
 }
 
 type ask struct {
@@ -56,10 +54,8 @@ type ask struct {
 
 func newRecovery(m *Member, disk State) *recovery {
 	r := &recovery{m: m, answers: make(survey, len(m.opts.Peers)), started: m.env.Now()}
-	if r.disk = disk; disk.Unverified {
+	if r.disk, r.identity = disk, m.identify(&disk); disk.Unverified {
 		r.check = newCrossCheck(m, disk)
-	} else {
-		r.trust(disk)
 	}
 	r.timer = m.env.NewTimer(func() {
 		r.timer.Set(m.env.Now() + askEvery)
@@ -70,48 +66,49 @@ func newRecovery(m *Member, disk State) *recovery {
 	return r
 }
 
-// trust settles what the member's own disk holds.
-func (r *recovery) trust(disk State) {
-	disk.Unverified = false
-	r.disk, r.check, r.term = disk, nil, max(r.term, disk.Term)
-	if disk.end().after(r.best.end()) {
-		r.best = disk
-	}
-}
-
 // newRound forgets all that the member has heard, and asks everyone again.
 func (r *recovery) newRound() {
 	r.round++
 	clear(r.answers)
-	r.best, r.term = State{}, 0
-	if r.check == nil {
-		r.trust(r.disk)
-	}
 	r.ask()
 }
 
+// ask puts the question to each peer that has answered the last one. An answer may hold a whole log, so questions that
+// piled up would keep the peer busy.
 func (r *recovery) ask() {
-	q := ask{Round: r.round, Have: r.best.end(), Settled: r.m.env.Now()-r.started >= ballotWait}
-	for peer := range r.answers {
-		if c := r.m.mesh.conn(peer); c != nil {
-			q.Compare = r.check != nil && r.check.logs[peer] == nil
+	_, ours := r.survey()
+	best := ours.best()
+	q := ask{Round: r.round, Have: best.end(), Settled: r.m.env.Now()-r.started >= ballotWait}
+	for peer, l := range r.m.mesh.out {
+		if c := r.m.mesh.conn(peer); c != nil && !l.asking {
+			l.asking, q.Compare = true, r.check != nil && r.check.logs[peer] == nil
 			checked.SendJSON(c, kindAsk, q)
 		}
 	}
 }
 
+// survey returns the name of the cluster to join, and the answers as that cluster takes them, the member's own among them.
+func (r *recovery) survey() (cluster string, ours survey) {
+	self := r.m.opts.Index
+	r.answers[self] = new(r.m.answer(ask{}))
+	cluster = r.answers.cluster(self)
+	return cluster, r.answers.within(cluster)
+}
+
 func (m *Member) answer(q ask) answer {
 	var s State
+	var id Identity
 	if m.recovery != nil {
-		s = m.recovery.disk
+		s, id = m.recovery.disk, m.recovery.identity
 	} else {
-		s = m.state()
+		s, id = m.state(), m.identify(nil)
 	}
 	a := answer{
 		Round: q.Round, Settled: q.Settled, Term: s.Term, Recovering: m.recovery != nil, Leading: m.status.Leading,
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
+		Restoring: s.Restoring, End: s.end(), Identity: id,
 	}
-	if q.Compare || !s.Unverified && s.end().after(q.Have) {
+	if q.Compare || !s.Unverified && !s.Restoring && s.end().after(q.Have) {
 		a.Log = &s
 	}
 	return a
@@ -119,42 +116,44 @@ func (m *Member) answer(q ask) answer {
 
 func (r *recovery) onAnswer(peer int, a answer) {
 	if a.Round != r.round {
+		r.ask()
 		return
 	}
+	old := r.answers[peer]
 	if r.check != nil {
-		r.check.hear(peer, &a, r.answers[peer] == nil)
+		r.check.hear(peer, &a, old == nil)
 	}
-	if !a.Unverified {
-		r.term = max(r.term, a.Term)
-		if a.Log != nil && a.Log.end().after(r.best.end()) {
-			r.best = *a.Log
-		}
+	if old != nil && a.Log == nil && a.Cluster == old.Cluster && !old.Unverified {
+		a.Log = old.Log
 	}
-	a.Log = nil
 	r.answers[peer] = &a
 	r.decide()
 }
 
-// obstacle says why the member can't join yet, or returns "".
-func (r *recovery) obstacle() string {
-	s := r.answers
-	empty := func(a *answer) bool { return a.Empty }
+// obstacle says why the member can't join yet, or returns "". s is the answers as the cluster to join takes them.
+func (r *recovery) obstacle(s survey) string {
+	best, empty := s.best(), func(a *answer) bool { return a.Empty }
 	silent := r.names(func(a *answer) bool { return a == nil })
 	unverified := r.names(func(a *answer) bool { return a != nil && a.Unverified })
+	restoring := r.names(func(a *answer) bool { return a != nil && a.Restoring })
 	switch {
 	case r.check != nil && r.check.dispute != "":
 		return r.check.dispute
-	case r.check == nil && s.vouched(r.term), r.m.opts.unguarded && !r.best.Empty():
+	case s.count(func(a *answer) bool { return !a.Unverified && !a.Restoring && a.End.after(best.end()) }) > 0:
+		return "copying the log"
+	case r.check == nil && s.vouched(s.term()), r.m.opts.unguarded && !best.Empty():
 		return ""
 	case !s.complete():
 		return "waiting to hear from " + silent
+	case restoring != "":
+		return "waiting for " + restoring + " to finish its restore"
 	case unverified != "":
 		return "waiting for " + unverified + " to check a log of format 1 against the others'"
-	case r.best.Empty() && s.count(func(a *answer) bool { return a.Damaged }) > 0:
+	case best.Empty() && s.count(func(a *answer) bool { return a.Damaged }) > 0:
 		return "every controller's disk is empty or damaged: restore a backup"
-	case r.best.Empty() && !r.m.opts.NewCluster:
+	case best.Empty() && !r.m.opts.NewCluster:
 		return "every controller's disk is empty: restore a backup, or start one of them as a new cluster"
-	case !r.best.Empty() && !r.best.Founding && s.majority(empty):
+	case !best.Empty() && !best.Founding && s.majority(empty):
 		return fmt.Sprintf("%d of %d disks are empty or damaged, so saved versions may be gone: restore a backup", s.count(empty), len(s))
 	}
 	return ""
@@ -183,22 +182,34 @@ func (r *recovery) tryToJoin() error {
 		if disk, err := r.check.verdict(); err != nil {
 			return err
 		} else if disk != nil {
-			r.trust(*disk)
+			r.disk, r.check = *disk, nil
+			if r.disk.Unverified = false; disk.Damaged {
+				r.identity = Identity{}
+			}
 		}
 	}
-	r.answers[m.opts.Index] = new(m.answer(ask{}))
-	if why := r.obstacle(); why != "" {
+	r.survey()
+	why, err := r.finishRestore()
+	if err != nil {
+		return err
+	}
+	cluster, ours := r.survey()
+	if why = cmp.Or(why, r.strangerObstacle(cluster, ours), r.obstacle(ours)); why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
 	}
 	r.timer.Set(node.Never)
-	s := r.best
+	s := ours.best()
 	if s.Empty() {
 		s = Found(len(r.answers), 1, nil)
 	}
 	// The member may have voted in this term. A vote for itself, which it never asks for, keeps it from voting again.
-	s.Term, s.Vote = max(s.Term, r.term), raftID(m.opts.Index)
-	m.lossTerm = r.answers.lossTerm(s.Term)
+	s.Term, s.Vote = max(s.Term, ours.term()), raftID(m.opts.Index)
+	m.lossTerm = ours.lossTerm(s.Term)
+	s.Restoring = false
+	if ours.count(func(a *answer) bool { return a.Log != nil && a.End == s.end() && a.name() != "" }) > 0 {
+		m.named = cluster
+	}
 	if err := m.save(s); err != nil {
 		return err
 	}
@@ -207,13 +218,4 @@ func (r *recovery) tryToJoin() error {
 	}
 	m.noteLeadership()
 	return nil
-}
-
-// Found returns the state that starts a cluster from a snapshot of its state machine. Saved on one member's disk, it is
-// copied by all the others as they recover, provided that epoch is above every term and log index that they have seen.
-func Found(members int, epoch uint64, snapshot []byte) State {
-	return State{Term: epoch, Commit: epoch, Founding: true, Snapshot: &pb.Snapshot{
-		Data:     snapshot,
-		Metadata: &pb.SnapshotMetadata{Term: &epoch, Index: &epoch, ConfState: voters(members)},
-	}}
 }

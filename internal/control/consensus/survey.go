@@ -2,17 +2,20 @@ package consensus
 
 // answer is what a member tells a recovering one.
 type answer struct {
-	Round      uint64 `json:"round"`   // the question's
-	Settled    bool   `json:"settled"` // the question's
-	Term       uint64 `json:"term"`
-	Recovering bool   `json:"recovering"`
-	Leading    bool   `json:"leading"`
-	Empty      bool   `json:"empty"`
-	Damaged    bool   `json:"damaged"`
-	Unverified bool   `json:"unverified"`
-	Founding   bool   `json:"founding"`
-	LossTerm   uint64 `json:"doubt"`
-	Log        *State `json:"log,omitempty"` // only if the asker has a use for it
+	Round      uint64   `json:"round"`   // the question's
+	Settled    bool     `json:"settled"` // the question's
+	Term       uint64   `json:"term"`
+	Recovering bool     `json:"recovering"`
+	Leading    bool     `json:"leading"`
+	Empty      bool     `json:"empty"`
+	Damaged    bool     `json:"damaged"`
+	Unverified bool     `json:"unverified"`
+	Founding   bool     `json:"founding"`
+	LossTerm   uint64   `json:"doubt"`
+	Restoring  bool     `json:"restoring,omitempty"`
+	End        position `json:"end"`
+	Identity
+	Log *State `json:"log,omitempty"` // only if the asker has a use for it
 }
 
 // survey is the answers to one round of a recovering member's questions, by member. The asker's own is among them, and a
@@ -32,6 +35,26 @@ func (s survey) majority(match func(*answer) bool) bool { return s.count(match) 
 
 // complete reports whether every member has answered, recovering or not.
 func (s survey) complete() bool { return s.count(func(*answer) bool { return true }) == len(s) }
+
+// term returns the highest term that anyone has reported.
+func (s survey) term() (term uint64) {
+	for _, a := range s {
+		if a != nil && !a.Unverified && !a.Restoring {
+			term = max(term, a.Term)
+		}
+	}
+	return term
+}
+
+// best returns the most up-to-date log that has been received and can be trusted.
+func (s survey) best() (best State) {
+	for _, a := range s {
+		if a != nil && a.Log != nil && !a.Unverified && !a.Restoring && a.Log.end().after(best.end()) {
+			best = *a.Log
+		}
+	}
+	return best
+}
 
 // vouched reports whether a working majority has answered, with the leader of the highest term that the asker knows.
 //

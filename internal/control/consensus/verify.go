@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -41,7 +42,27 @@ func (m *Member) load() (State, error) {
 	if errors.Is(err, ErrDamaged) {
 		return m.setAside(err)
 	}
-	return s, err
+	if err != nil || s.Empty() || s.Unverified || m.opts.Audit == nil || s.bytesUpTo(s.Commit) < maxLogBytes {
+		return s, err
+	}
+	return m.shorten(&s, s.Commit) // an earlier release's log may be too long to send
+}
+
+// shorten returns a log with a snapshot in place of the entries up to an index.
+func (m *Member) shorten(log *State, index uint64) (State, error) {
+	short, start := *log, log.upTo(index)
+	data, err := m.audit(&start)
+	end := start.end()
+	short.Snapshot = &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Term: &end.Term, Index: &end.Index, ConfState: voters(log.Members())}}
+	short.Commit, short.Entries = end.Index, slices.Clone(log.Entries[len(start.Entries):])
+	return short, err
+}
+
+func (s *State) bytesUpTo(index uint64) (n int) {
+	for _, e := range s.upTo(index).Entries {
+		n += len(e.GetData())
+	}
+	return n
 }
 
 func (m *Member) setAside(cause error) (State, error) {
