@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"larkspur/internal/control/admin"
@@ -14,21 +15,32 @@ func init() {
 
 type backupCommand struct {
 	operatorFlags
-	File string `arg:"" help:"The file to write. An existing one is replaced only by a complete backup."`
+	File   string `arg:"" help:"The file to write. An existing one is replaced only by a complete backup."`
+	Format int    `placeholder:"N" help:"Write the state in an earlier release's format, to go back to that release. The changelog gives N."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	type written struct {
-		File    string `json:"file"`
-		Version uint64 `json:"version"`
+		File    string   `json:"file"`
+		Version uint64   `json:"version"`
+		LeftOut []string `json:"left_out,omitempty"`
 	}
 	return call(&c.operatorFlags, func(a *admin.Client) (written, error) {
 		backup, err := a.Backup(ctx)
+		var leftOut []string
+		if err == nil && c.Format != 0 {
+			leftOut, err = backup.Downgrade(c.Format)
+		}
 		if err != nil {
 			return written{}, err
 		}
-		return written{c.File, backup.Version}, backup.Write(c.File)
-	}, func(t table, w written) { t.row("Wrote version %d to %s.", w.Version, w.File) })
+		return written{c.File, backup.Version, leftOut}, backup.Write(c.File)
+	}, func(t table, w written) {
+		t.row("Wrote version %d to %s.", w.Version, w.File)
+		if len(w.LeftOut) > 0 {
+			t.row("Left out: %s.", strings.Join(w.LeftOut, ", "))
+		}
+	})
 }
 
 type restoreCommand struct {
@@ -43,6 +55,9 @@ func (c *restoreCommand) Run() error {
 	r, err := admin.Restore(admin.RestoreOptions{File: c.File, Dir: c.Dir, Members: c.Members, Force: c.Force, Now: time.Now()})
 	return c.print(r, err, func(t table) {
 		t.row("Restored version %d as version %d. Start all %d controllers; the others copy this one.", r.From, r.Version, r.Members)
+		for _, kept := range r.Kept {
+			t.row("From the folder: %s.", kept)
+		}
 		if r.SetAside != "" {
 			t.row("The folder's log was damaged, and is now %s.", r.SetAside)
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,8 +36,8 @@ type controllerCommand struct {
 	NewCluster  bool     `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
 	ec2Flags
 
-	// These make version 1, and are ignored once there is one.
-	Registrars   []string `required:"" placeholder:"ADDR" help:"For version 1: the registrars' addresses."`
+	// These make version 1, and are ignored once there is one, but for the registrars after a restore.
+	Registrars   []string `required:"" placeholder:"ADDR" help:"For version 1, and after a restore: the registrars' addresses."`
 	Settings     string   `required:"" xor:"settings" aliases:"scenario" placeholder:"FILE" help:"For version 1: the catalog, budget, demand and classes. A scenario will do."`
 	SettingsJSON string   `required:"" xor:"settings" name:"scenario-json" hidden:"" help:"Checked and scaled settings, as JSON."`
 	Scale        float64  `default:"1" help:"For version 1: multiplies the budget, demand and quotas."`
@@ -57,10 +58,13 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	if err := c.check(); err != nil {
 		return err
 	}
-	opts, err := c.firstVersion()
-	if err != nil {
+	// The settings' files may have been edited since they made version 1, so only a founder stops for a mistake in them.
+	founding := c.NewCluster && !consensus.HasLog(c.Dir)
+	opts, err := c.firstVersion(founding)
+	if err != nil && founding {
 		return err
 	}
+	opts.NoInitial, opts.Secret, opts.Initial.Registrars = err, rand.Text(), c.Registrars
 	disk, err := consensus.OpenDisk(c.Dir)
 	if err != nil {
 		return err
@@ -71,6 +75,9 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	defer endCalls()
 	var failure error
 	err = c.run(ctx, node.Controller, 0, func(loop *netloop.Loop) (running, error) {
+		if opts.NoInitial != nil {
+			loop.Log().Warn("the settings can't make a version 1, which matters only if there is none", "err", opts.NoInitial)
+		}
 		out := json.NewEncoder(roleOut) // a controller carries on if no one reads its lines
 		opts.OnSaved = func(saved *controller.Config) {
 			var line any = saved.Version
@@ -111,7 +118,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 }
 
 // firstVersion returns the options that come from the settings.
-func (c *controllerCommand) firstVersion() (controller.Options, error) {
+func (c *controllerCommand) firstVersion(founding bool) (controller.Options, error) {
 	name := cmp.Or(c.Policy, policy.Default)
 	if _, err := policy.Lookup(name); err != nil {
 		return controller.Options{}, err
@@ -121,7 +128,7 @@ func (c *controllerCommand) firstVersion() (controller.Options, error) {
 		return controller.Options{}, err
 	}
 	dispatchers := s.Dispatchers
-	if (c.Cloud != "" || c.EC2Cluster != "") && c.NewCluster {
+	if (c.Cloud != "" || c.EC2Cluster != "") && founding {
 		first, err := s.Plan(name)
 		if err != nil {
 			return controller.Options{}, err

@@ -20,12 +20,9 @@ const (
 	backupFormat = 2
 	// maxBackup bounds a backup's file, in bytes. Its state has to fit in one frame between controllers.
 	maxBackup = 2 * node.MaxFrame
-	// maxAhead is an hour, in milliseconds. A restore numbers its version by the clock, so if a saved version is further
-	// ahead of the clock than this, the clock is taken to be wrong.
-	maxAhead = 3_600_000
 )
 
-// Backup is everything that the controllers have saved. It holds no credentials.
+// Backup is everything that the controllers have saved. It holds no credentials that let anyone connect.
 type Backup struct {
 	Format  int    `json:"format"`
 	Members int    `json:"controllers"`
@@ -65,6 +62,15 @@ func (b *Backup) check() error {
 		return fmt.Errorf("is damaged: %w", err)
 	}
 	return nil
+}
+
+// Downgrade puts the state in an earlier release's format, and names the fields that it left out.
+func (b *Backup) Downgrade(format int) (dropped []string, err error) {
+	state, dropped, err := controller.Downgrade(b.State, format)
+	if err == nil {
+		*b = newBackup(b.Members, b.Version, state)
+	}
+	return dropped, err
 }
 
 // Write replaces a file with the backup, or leaves it as it was.
@@ -119,15 +125,13 @@ type Restored struct {
 	From    uint64 `json:"from_version"`
 	Version uint64 `json:"version"`
 	Members int    `json:"controllers"`
+	// Kept names what the folder knew beyond the backup, and the restore has not undone.
+	Kept []string `json:"kept,omitempty"`
 	// SetAside is where the folder's own log was moved to, if it was damaged.
 	SetAside string `json:"set_aside,omitempty"`
 }
 
 // Restore makes a folder the start of a new history, which the other controllers copy when they start.
-//
-// The lost controllers may have saved any number of versions, and reached any term, since the source was
-// written. Adding a margin wouldn't do, as restoring one backup twice would then use the same numbers twice. So the
-// version, the term and the log index all jump to the time in milliseconds, which rises faster than they do.
 func Restore(opts RestoreOptions) (r Restored, err error) {
 	var source Backup
 	if opts.File != "" {
@@ -152,33 +156,32 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 	damaged := errors.Is(err, consensus.ErrDamaged) && opts.File != ""
 	switch {
 	case damaged:
-		log, own = consensus.State{}, controller.Version{}
+		log = consensus.State{}
+		state, own, _ = controller.Replay(&log) // an empty log has nothing to fail on
 	case err != nil:
 		return r, err
 	case opts.File == "" && own.Number == 0:
 		return r, fmt.Errorf("%s holds no saved version: name a backup file", opts.Dir)
 	case opts.File == "":
 		source = newBackup(log.Members(), own.Number, state)
+	}
+	start, err := controller.Restore(source.State, state, opts.Now)
+	r = Restored{From: source.Version, Version: start.Version.Number, Members: cmp.Or(opts.Members, source.Members), Kept: start.Kept}
+	switch {
+	case err != nil:
+		return r, err
+	case start.OtherCluster && !opts.Force:
+		return r, fmt.Errorf("%s belongs to another cluster than the backup: name the right folder, or pass --force", opts.Dir)
 	case own.Number > source.Version && !opts.Force:
 		return r, fmt.Errorf("%s holds version %d, and the backup only %d: leave the file out to keep the later one, or pass --force",
 			opts.Dir, own.Number, source.Version)
-	}
-	epoch := uint64(max(opts.Now.UnixMilli(), 0))
-	// A version can be ahead of the clock, for some minutes after the controllers have skipped numbers.
-	r = Restored{From: source.Version, Version: max(epoch, source.Version+1, own.Number+1), Members: cmp.Or(opts.Members, source.Members)}
-	if r.Members < 1 {
+	case r.Members < 1:
 		return r, fmt.Errorf("a cluster can't have %d controllers", r.Members)
-	}
-	if epoch <= log.Term || r.Version > epoch+maxAhead {
-		return r, fmt.Errorf("this host's clock, %s, is behind an earlier restore's", opts.Now.Format(time.RFC3339))
-	}
-	if state, err = controller.Renumber(source.State, r.Version); err != nil {
-		return r, err
 	}
 	if damaged {
 		if r.SetAside, err = disk.SetAside(); err != nil {
 			return r, err
 		}
 	}
-	return r, disk.Save(consensus.Found(r.Members, epoch, state))
+	return r, disk.Save(consensus.Refound(r.Members, max(r.Version, log.Term+1), start.Snapshot))
 }

@@ -34,7 +34,7 @@ func TestRestoreOnlyMovesVersionsUp(t *testing.T) {
 	for _, step := range []struct {
 		file     string
 		machines int
-	}{{file, 4}, {file, 4}, {"", 2}} {
+	}{{file, 2}, {file, 2}, {"", 2}} {
 		must(c.client().SetBudget(ctx, 2))
 		c.awaitMachines(2)
 		before, pool := must(c.client().Status(ctx)), must(c.client().Machines(ctx))
@@ -71,12 +71,15 @@ func TestRestoreRefusals(t *testing.T) {
 		"has format 3":     {File: variant("newer", `"format":2`, `"format":3`), Dir: dir, Now: now},
 		"checksum":         {File: variant("damaged", `"state":"e`, `"state":"f`), Dir: dir, Now: now},
 		"no saved version": {Dir: t.TempDir(), Now: now},
-		"clock":            {Dir: dir, Now: time.UnixMilli(1)},
 	} {
 		_, err := Restore(opts)
 		wantError(t, err, want)
 	}
-	if r := must(Restore(RestoreOptions{Dir: dir, Now: now})); r.From <= backup.Version {
+	r := must(Restore(RestoreOptions{Dir: dir, Now: now}))
+	if r.From <= backup.Version {
 		t.Errorf("the refusals cost the folder its version: %+v", r)
+	}
+	if behind := must(Restore(RestoreOptions{Dir: dir, Now: time.UnixMilli(1)})); behind.Version <= r.Version {
+		t.Errorf("on a clock that is behind, version %d followed %d", behind.Version, r.Version)
 	}
 }

@@ -129,5 +129,5 @@ func TestOldDisksHaltTheControllersAndARestoreIsTheWayOn(t *testing.T) {
 		}
 	}
 	c.restore("")
-	c.awaitMachines(4)
+	c.awaitMachines(2) // the halt's evidence holds the cut
 }

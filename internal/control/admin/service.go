@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -60,6 +61,10 @@ func NewService(env node.Env, opts controller.Options) (*Service, error) {
 
 // pass has the leader answer a request.
 func (s *Service) pass(q request, done func(reply)) {
+	if err := s.checkLeaderKnows(&q.Change); err != nil && s.Member().Status().Leader != consensus.NoLeader {
+		done(reply{Error: err})
+		return
+	}
 	s.Member().CallLeader(value(q).Value, func(body json.RawMessage, err error) {
 		var r reply
 		if err == nil {
@@ -76,7 +81,9 @@ func (s *Service) pass(q request, done func(reply)) {
 // leader's, and so that a change made without one is known not to be saved, instead of having an unknown outcome.
 func (s *Service) serve(body json.RawMessage, done func(reply)) {
 	var q request
-	if err := json.Unmarshal(body, &q); err != nil {
+	fields := json.NewDecoder(bytes.NewReader(body))
+	fields.DisallowUnknownFields() // a later release may pass on what this one would skip
+	if err := fields.Decode(&q); err != nil {
 		done(s.failure(err))
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 
 	"larkspur/internal/base/durable"
 )
@@ -28,6 +30,12 @@ func OpenDisk(dir string) (*FileDisk, error) {
 		return nil, err
 	}
 	return &FileDisk{file}, nil
+}
+
+// HasLog reports whether a folder holds a log, whole or not.
+func HasLog(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, fileName))
+	return err == nil
 }
 
 // Close releases the folder.

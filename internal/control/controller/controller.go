@@ -38,6 +38,10 @@ type Options struct {
 	Initial Settings
 	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
 	Dispatchers int
+	// NoInitial says why there is no Initial. It stops the controller if it turns out to need them.
+	NoInitial error
+	// Secret is random, and goes into a new cluster's name and key. A simulation leaves it empty.
+	Secret string
 	// Clock gives the time of day, which floors and the history of the load go by. The default is time.Now.
 	Clock func() time.Time
 	// OnSaved is called on every controller as it applies a version, and again for those it replays after a restart.
@@ -95,11 +99,23 @@ func New(env node.Env, opts Options) (*Controller, error) {
 		snapshot, _, err := Replay(log)
 		return snapshot, err
 	}
+	raft.Identify, raft.FinishRestore, raft.CheckAlone = c.identify, c.finishRestore, c.checkAlone
+	if raft.Serve != nil {
+		raft.Serve = c.afterRestore(raft.Serve)
+	}
 	var err error
 	if c.member, err = consensus.New(env, raft); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+func (c *Controller) identify(log *consensus.State) consensus.Identity {
+	if log == nil {
+		return c.state.identity()
+	}
+	s, _ := replay(log) // which has been audited
+	return s.identity()
 }
 
 // Addr is where the controller listens.
@@ -114,7 +130,7 @@ func (c *Controller) Config() *Config { return &c.state.Config }
 // History returns the latest versions, oldest first.
 func (c *Controller) History() []Version { return slices.Clone(c.state.history) }
 
-// Snapshot encodes the configuration, for a backup. Renumber reads it.
+// Snapshot encodes the configuration, for a backup. Restore reads it.
 func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
 
 // Status returns this controller's state. If the controllers have halted, Recovering says why.
@@ -155,6 +171,8 @@ func (c *Controller) inOffice() bool { return c.leader != nil || c.rollCall != n
 func (c *Controller) takeOffice() {
 	switch {
 	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.loss != nil:
+	case c.state.Version.Number == 0 && c.opts.NoInitial != nil:
+		c.unreadable(c.opts.NoInitial)
 	case c.member.MayHaveLostCommands():
 		c.rollCall = newRollCall(c)
 	default:

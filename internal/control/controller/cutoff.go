@@ -8,7 +8,7 @@ import (
 
 // A leader may have a majority and still be cut off from the cloud, or from every dispatcher. It can't know whether the
 // others are better off, so it saves what it lacks, and a follower that has it takes over. When the cloud itself is down
-// no one does, and the leader keeps what it knows.
+// no one does, and the leader keeps what it knows. The cloud outranks the dispatchers, since only it can meet a budget cut.
 
 const (
 	// cloudTimeout is how long the cloud may be silent. A ping takes a fraction of that.
@@ -28,6 +28,8 @@ type Cutoff struct {
 	Term        uint64 `json:"term"`
 	Cloud       bool   `json:"cloud,omitempty"`
 	Dispatchers bool   `json:"dispatchers,omitempty"`
+	// Controllers goes with Cloud. It has a bit for each controller, by index, that can't be told so by this leader.
+	Controllers uint64 `json:"controllers,omitempty"`
 }
 
 // in returns the cutoff as it stands in a term.
@@ -45,6 +47,9 @@ func (l *leader) noteCutoff(d *draft, now time.Duration) {
 		Cloud:       l.opts.Provider != nil && !l.account.answers && now-l.account.reached > cloudTimeout,
 		Dispatchers: len(d.base.Membership.Dispatchers) > 0 && now-l.health.heard > dispatchersTimeout,
 	}
+	if is.Cloud && d.base.Upgraded() {
+		is.Controllers = l.member.OutOfTouch()
+	}
 	note := func(what string, was, is bool) {
 		if is && !was {
 			d.note("the leader can't reach %s", what)
@@ -56,6 +61,9 @@ func (l *leader) noteCutoff(d *draft, now time.Duration) {
 		d.change.Cutoff = &is
 		note("the cloud", was.Cloud, is.Cloud)
 		note("any dispatcher", was.Dispatchers, is.Dispatchers)
+		if d.empty() {
+			d.note("the controllers that the leader reaches have changed")
+		}
 	}
 }
 
@@ -65,6 +73,8 @@ type takeoverWatch struct {
 	// Each timer has a flag that says whether it, or the call that it makes, is pending.
 	ping, takeover  node.Timer
 	pinging, taking bool
+	// checking is the flag of the ping that a dispatcher's dial prompts.
+	checking bool
 }
 
 func newTakeoverWatch(c *Controller) *takeoverWatch {
@@ -101,14 +111,34 @@ func (u *takeoverWatch) pingCloud() {
 		again()
 		return
 	}
+	u.offer(u.reachesMore())
 	c.opts.Provider.Ping(func(err error) {
 		u.offer(err == nil && u.lacks().Cloud)
 		again()
 	})
 }
 
-// dialedByDispatcher notes that a dispatcher reaches this controller.
-func (u *takeoverWatch) dialedByDispatcher() { u.offer(u.lacks().Dispatchers) }
+// reachesMore reports whether this controller, as the leader, could tell one that the present leader can't. That one may have
+// the cloud. If none has, the leadership could go round, so it takes a pending cut unless this controller reaches them all.
+func (u *takeoverWatch) reachesMore() bool {
+	missing := u.c.member.OutOfTouch()
+	return u.lacks().Controllers&^missing&^(1<<u.c.opts.Consensus.Index) != 0 && (missing == 0 || u.c.state.CutPending())
+}
+
+// dialedByDispatcher notes that a dispatcher reaches this controller. That is no gain if it would lose the leader's cloud.
+func (u *takeoverWatch) dialedByDispatcher() {
+	switch lacks := u.lacks(); {
+	case !lacks.Dispatchers || u.checking || u.taking:
+	case lacks.Cloud || u.c.opts.Provider == nil:
+		u.offer(true)
+	default:
+		u.checking = true
+		u.c.opts.Provider.Ping(func(err error) {
+			u.checking = false
+			u.offer(err == nil && u.lacks().Dispatchers)
+		})
+	}
+}
 
 // offer starts the wait before a takeover, if this controller is better off than the leader.
 func (u *takeoverWatch) offer(betterOff bool) {

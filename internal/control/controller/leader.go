@@ -120,7 +120,7 @@ func (l *leader) round() {
 		l.noteCutoff(d, now)
 	}
 	l.busy = true
-	l.tend(d, r != nil, func(p plan.Plan) {
+	l.tend(d, r != nil || l.keepCut(d, now), func(p plan.Plan) {
 		dispatchersQPS := l.dispatchersRating(d)
 		l.limitToDispatchers(d, dispatchersQPS)
 		p.LimitTo(dispatchersQPS)
@@ -156,8 +156,8 @@ func (l *leader) nextRequest(now time.Duration) *request {
 
 // cutting reports whether a budget cut is about to be saved.
 func (l *leader) cutting() bool {
-	if len(l.requests) == 0 {
-		return false
+	if _, kept := l.state.keptCut(); kept || len(l.requests) == 0 {
+		return kept
 	}
 	r := l.requests[0]
 	return !r.dryRun && r.edit.Budget != nil && *r.edit.Budget < l.state.Settings.Budget

@@ -1,19 +1,26 @@
 package controller
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/serve/uplink"
 )
 
 // Lineage says which history a version belongs to. It is zero until the state is Upgraded.
 type Lineage struct {
-	// Cluster is 12 hex digits, made from the nanosecond and the place of its founding. A restore keeps it.
+	// Cluster is 12 hex digits, drawn when the cluster is founded. A restore keeps it.
 	Cluster string `json:"cluster,omitempty"`
 	// Adopted says that the cluster had no name at first, so that what has none may be its own.
 	Adopted bool `json:"adopted,omitempty"`
-	// Epoch rises at each restore.
+	// Epoch rises wherever versions may have been lost: at a restore, and when a majority of controllers has restarted.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
@@ -21,10 +28,15 @@ type Lineage struct {
 func (l *leader) name(d *draft) {
 	lineage := d.base.adopt()
 	if d.base.Version.Number == 0 {
-		lineage = Lineage{Cluster: clusterName(l.opts.Clock().UnixNano(), l.env.Now(), l.opts.Consensus.Peers)}
+		lineage = Lineage{Cluster: clusterName(l.opts.Secret, l.opts.Clock().UnixNano(), l.env.Now(), l.opts.Consensus.Peers)}
 	}
 	lineage.Epoch = max(1, millis(l.opts.Clock()))
-	d.change.Format, d.change.Lineage = latestFormat, lineage
+	d.change.Format, d.change.Lineage, d.change.Key = latestFormat, lineage, l.newKey()
+}
+
+// newKey returns a key for the proofs of versions.
+func (c *Controller) newKey() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(c.opts.Secret)))
 }
 
 // adopt returns the lineage, with a name if an earlier release left it without. That name comes from the registrars, which
@@ -39,3 +51,68 @@ func (c *Config) adopt() Lineage {
 func clusterName(from ...any) string { return fmt.Sprintf("%012x", xxhash.Sum64(encode(from))>>16) }
 
 func millis(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }
+
+// era is a run of consecutive versions of one epoch. The eras tell whether a version is in this history long after its hash
+// has been forgotten, since versions can be lost only where a new one begins.
+type era struct {
+	Epoch uint64 `json:"epoch,omitempty"`
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// maxEras is how many are remembered.
+const maxEras = 1024
+
+// noteEra adds a version to the eras.
+func (s *state) noteEra(epoch, version uint64) {
+	switch n := len(s.eras); {
+	case n == 0:
+		// Earlier releases kept no eras. A number this close before their oldest version can't be from before a skip.
+		s.eras = []era{{epoch, version - min(version-1, skippedVersions/2), version}}
+	case s.eras[n-1].Epoch == epoch && s.eras[n-1].Last+1 == version:
+		s.eras[n-1].Last = version
+	default:
+		s.eras = append(s.eras[max(0, n+1-maxEras):], era{epoch, version, version})
+	}
+}
+
+// has reports whether a version is in this history. An epoch of 0 is unknown.
+func (s *state) has(used *uplink.Used) bool {
+	if config.OtherCluster(used.Cluster, s.Cluster) {
+		return false
+	}
+	if i := slices.IndexFunc(s.history, func(v Version) bool { return v.Number == used.Version }); i >= 0 {
+		return s.history[i].Hash == used.Hash
+	}
+	return used.Version == 0 || s.inEra(used.Epoch, used.Version)
+}
+
+func (s *state) inEra(epoch, version uint64) bool {
+	return slices.ContainsFunc(s.eras, func(e era) bool {
+		return e.First <= version && version <= e.Last && (epoch == 0 || epoch == e.Epoch)
+	})
+}
+
+// published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
+func (s *state) published() *config.Snapshot {
+	v := s.ConfigSnapshot()
+	v.Budget = new(s.Settings.Budget)
+	if cut, pending := s.keptCut(); pending {
+		v.Budget = &cut
+	}
+	if s.key != "" {
+		v.Proof = s.proof(uplink.UsedOf(v))
+	}
+	return v
+}
+
+func (s *state) proof(used uplink.Used) string {
+	used.Proof = ""
+	mac := hmac.New(sha256.New, []byte(s.key))
+	mac.Write(encode(used))
+	return hex.EncodeToString(mac.Sum(nil)[:16])
+}
+
+func (s *state) proven(used *uplink.Used) bool {
+	return s.key != "" && hmac.Equal([]byte(used.Proof), []byte(s.proof(*used)))
+}

@@ -6,6 +6,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -61,7 +62,9 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 		k.conn.Reserve(uplink.KindAck, 0, 0)
 		l.hear(k.join.Name, &s)
 	case kind == uplink.KindRelayed && k.sent > 0 && checked.ReadJSON(kind, body, &relayed) == nil:
-		l.hearRelayed(&relayed)
+		if c := k.controller; c.vet(relayed.Dispatcher, &relayed.Used) && c.vet(relayed.Dispatcher, &relayed.Passed) && !l.resigned {
+			l.hearRelayed(&relayed)
+		}
 	default:
 		l.env.Log().Warn("bad frame from a dispatcher", "peer", k.conn.Peer().Name, "kind", kind)
 		k.turnAway()
@@ -73,8 +76,7 @@ func (c *Controller) greet(k *link) {
 	switch {
 	case !c.inOffice():
 		k.turnAway()
-	case c.state.lacks(k.join.Used):
-		c.halt(loss{k.join.Name, k.join.Used.Version})
+	case !c.vet(k.join.Name, &k.join.Used) || !c.vet(k.join.Name, &k.join.Passed):
 		k.turnAway()
 	case c.rollCall != nil:
 		c.rollCall.hear(k)
@@ -97,6 +99,11 @@ func (l *leader) admit(k *link) {
 			return
 		}
 		k.confirmed = true
+		// No ID can have been granted yet, so registrars that run by now need not wait. After a restore or a skip, that is unknown.
+		if s := &l.state; len(s.Membership.Dispatchers)+len(s.Retired) == 0 && s.restored == 0 && s.Version.Number < skippedVersions &&
+			k.join.Used.Version == 0 && k.conn.Peer().Speaks(1) {
+			k.conn.Reserve(wire.KindFirstDispatcher, 0, 0)
+		}
 		l.publish()
 		l.wake()
 	})
@@ -137,7 +144,7 @@ func (l *leader) publish() {
 			continue
 		}
 		if k.sent = l.state.Version.Number; l.published.version != k.sent {
-			l.published = published{k.sent, encode(l.state.ConfigSnapshot())}
+			l.published = published{k.sent, encode(l.state.published())}
 		}
 		checked.Send(k.conn, uplink.KindSnapshot, l.published.snapshot)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/uplink"
 )
@@ -13,7 +14,7 @@ import (
 // When a majority of controllers returns with old or empty disks, the latest versions may be gone from the log. The
 // dispatchers still know of them: each says, as it joins, which version it has used. If that one isn't in the history,
 // the controllers halt: they save nothing, send no config snapshots and leave the cloud alone, until an operator restores the
-// cluster. Dispatchers keep serving on what they have.
+// cluster. Dispatchers keep serving on what they have. The cloud's record of what was launched and released is evidence too.
 //
 // That news must come before the first new version, which would take a lost one's number. So after a majority has
 // restarted, the elected controller holds a roll call before it starts to lead: it waits for each dispatcher to join.
@@ -25,15 +26,15 @@ const (
 	// minRollCall is how long dispatchers that the membership lacks have, as an old or empty log knows nothing of them. It
 	// lets a running one try each of five controllers three times.
 	minRollCall = 500 * time.Millisecond
-	// skippedVersions is how many numbers are left out if a dispatcher stays silent, since it may have used the next
-	// ones. That is three days of versions at the leader's top rate, and months of them at the usual one.
+	// skippedVersions is how many numbers are left out where the next ones may have been used, if the clock is no help.
+	// That is three days of versions at the leader's top rate, and months of them at the usual one.
 	skippedVersions = 1_000_000
 )
 
 // loss is the evidence that saved versions are gone.
 type loss struct {
-	Dispatcher string `json:"dispatcher"`
-	Version    uint64 `json:"version"` // that it has used
+	Dispatcher string `json:"dispatcher"` // empty if the evidence is the cloud's
+	uplink.Used
 }
 
 // halted says why the controllers have halted, and what to do, or returns "".
@@ -41,40 +42,84 @@ func (s *state) halted() string {
 	if s.loss == nil {
 		return ""
 	}
-	return fmt.Sprintf("saved versions were lost: dispatcher %s has used a version %d that the controllers don't have, and their latest is %d. "+
-		"Stop them all, and run 'larkspur restore' with the latest folder or backup", s.loss.Dispatcher, s.loss.Version, s.Version.Number)
+	evidence := fmt.Sprintf("dispatcher %s has used a version %d", s.loss.Dispatcher, s.loss.Version)
+	if s.loss.Dispatcher == "" {
+		evidence = fmt.Sprintf("the cloud has launched or released a machine for a version %d", s.loss.Version)
+	}
+	return fmt.Sprintf("saved versions were lost: %s that the controllers don't have, and their latest is %d. "+
+		"Stop them all, and run 'larkspur restore' with the latest folder or backup", evidence, s.Version.Number)
 }
 
-// lacks reports whether a version that a dispatcher has used is missing from the history. Versions from before a restore
-// were given up on purpose, and those that have left the history can't be judged.
-func (s *state) lacks(used uplink.Used) bool {
-	if used.Version == 0 || used.Version < s.restored || len(s.history) == historyLength && used.Version < s.history[0].Number {
-		return false
+// vet judges the version that a dispatcher has used, and reports whether the dispatcher may be sent another. It may halt the
+// controllers, or begin a roll call to save what the dispatcher knows.
+func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
+	s := &c.state
+	if s.has(used) {
+		return true
 	}
-	return !slices.ContainsFunc(s.history, func(v Version) bool { return v.Number == used.Version && v.Hash == used.Hash })
+	news := newDraft(&s.Config)
+	s.hearWitness(news, used)
+	// Anyone with a dispatcher's credentials can name a version. One without a proof is believed only if it may well be lost.
+	believed := s.proven(used) || c.rollCall != nil || !s.Upgraded() ||
+		(s.Adopted && used.Version < s.Version.Number && !s.inEra(0, used.Version))
+	switch {
+	case config.OtherCluster(used.Cluster, s.Cluster):
+		// After a majority has restarted, it may be the controllers who have another cluster's disks.
+		if c.rollCall != nil && !s.restoration.Unheard &&
+			slices.ContainsFunc(s.Membership.Dispatchers, func(d config.Dispatcher) bool { return d.Name == dispatcher }) {
+			c.halt(loss{dispatcher, *used})
+		}
+		return false
+	case !believed:
+		return s.givenUp(used) && used.Version < s.Version.Number
+	case !s.givenUp(used):
+		c.halt(loss{dispatcher, *used})
+		return false
+	case !news.empty():
+		if c.rollCall == nil {
+			c.leaveOffice()
+			c.rollCall = newRollCall(c)
+		}
+		c.rollCall.witnesses[used.Hash] = used
+	}
+	return true
+}
+
+// traced judges a version that launched or released one of the cluster's instances, and halts if it has been lost.
+func (l *leader) traced(version uint64) bool {
+	if s := &l.state; version < max(s.restoredAbove(), s.eras[0].First) || s.inEra(0, version) {
+		return true
+	}
+	if !l.resigned {
+		l.halt(loss{Used: uplink.Used{Version: version}})
+	}
+	return false
 }
 
 // rollCall is the start of a term in which the log may have gone back.
 type rollCall struct {
 	c        *Controller
 	answered map[string]bool
-	timer    node.Timer
-	began    time.Duration
-	skipping bool     // a skip has been proposed
-	joins    []*link  // to admit at the end
-	edits    []func() // to try again at the end
+	vouched  bool // a dispatcher that was running before has answered
+	// witnesses has the versions that a restore gave up, by hash.
+	witnesses     map[string]*uplink.Used
+	timer         node.Timer
+	began         time.Duration
+	saving, saved bool     // the roll call's version
+	joins         []*link  // to admit at the end
+	edits         []func() // to try again at the end
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, began: c.env.Now()}
+	r := &rollCall{c: c, answered: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
 	return r
 }
 
-// hear takes a dispatcher whose version is in the history.
+// hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
-	r.answered[k.join.Name] = true
+	r.answered[k.join.Name], r.vouched = true, r.vouched || k.join.Used.Version > 0
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
 }
@@ -84,13 +129,11 @@ func (r *rollCall) review() {
 	c, silent, lasted := r.c, r.silent(), r.c.env.Now()-r.began
 	allOfNewCluster := c.state.Version.Number == 0 && c.opts.Dispatchers > 0 && len(r.answered) >= c.opts.Dispatchers
 	switch {
-	case r.skipping, lasted < minRollCall && !allOfNewCluster:
-	case len(silent) == 0:
-		r.pass()
-	case lasted < rollCallFor:
+	case r.saving, lasted < minRollCall && !allOfNewCluster:
+	case len(silent) > 0 && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
 	default:
-		r.skip(silent)
+		r.conclude(silent)
 	}
 }
 
@@ -103,23 +146,61 @@ func (r *rollCall) silent() (names []string) {
 	return names
 }
 
-// skip goes on without the silent dispatchers, under numbers that they can't have used. If one of them has used a lost
-// version, the controllers halt when it joins.
-func (r *rollCall) skip(silent []string) {
-	c := r.c
-	r.skipping = true
-	ch := change{
-		Format: format, Base: c.state.Version.Number, Parent: c.state.Version.Hash, Skip: skippedVersions,
-		Reason: "numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at " + strings.Join(silent, ", "),
+// conclude saves a version that begins a new epoch and keeps what the witnesses know, and then starts to lead.
+func (r *rollCall) conclude(silent []string) {
+	c, s := r.c, &r.c.state
+	d := newDraft(&s.Config)
+	if !r.saved && s.Version.Number > 0 {
+		r.beginEpoch(d, silent)
 	}
-	c.env.Log().Warn(ch.Reason)
-	c.member.Propose(encode(ch), func(_ any, err error) {
-		if r.skipping = false; c.rollCall == r && err == nil {
-			r.pass()
+	for _, hash := range sortedKeys(r.witnesses) {
+		s.hearWitness(d, r.witnesses[hash])
+	}
+	if d.empty() {
+		r.pass()
+		return
+	}
+	r.saving = true
+	c.env.Log().Warn(d.finish().Reason)
+	c.member.Propose(encode(d.change), func(result any, err error) {
+		if r.saving = false; c.rollCall == r && err == nil && result == nil {
+			r.saved = true
+			r.review()
 		} else if c.rollCall == r {
 			r.timer.Set(c.env.Now() + roundEvery)
 		}
 	})
+}
+
+// beginEpoch also skips the numbers that lost versions may have, unless the dispatchers have shown that there are none. If a
+// silent one has used a lost version, the controllers halt when it joins.
+func (r *rollCall) beginEpoch(d *draft, silent []string) {
+	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
+	skip := len(silent) > 0 || !r.vouched && !s.restoration.Unheard
+	switch {
+	case len(silent) > 0:
+		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))
+	case skip:
+		d.note("numbers skipped: a majority of controllers restarted, and no dispatcher knows which version was in use")
+	case s.Upgraded():
+		d.note("a majority of controllers restarted")
+	}
+	// As in a restore, the clock keeps one old disk from leading to the same numbers twice.
+	if skip && now > max(ch.Base, skippedVersions) {
+		ch.Skip = now - ch.Base
+	} else if skip {
+		ch.Skip = skippedVersions
+	}
+	if s.Upgraded() {
+		ch.Lineage = s.Lineage
+		ch.Epoch = max(now, s.Epoch+1)
+		if s.key == "" {
+			ch.Key = r.c.newKey()
+		}
+	}
+	if s.restoration.Unheard {
+		s.editRestoration(d).Unheard = false
+	}
 }
 
 func (r *rollCall) pass() {
@@ -145,7 +226,9 @@ func (r *rollCall) close() {
 func (c *Controller) halt(evidence loss) {
 	c.leaveOffice()
 	c.halting = true
-	c.member.Propose(encode(change{Format: format, Loss: &evidence}), func(any, error) {
+	ch := &change{Format: max(format, c.state.format), Loss: &evidence}
+	ch, _ = within(ch, ch.Format)
+	c.member.Propose(encode(ch), func(any, error) {
 		c.halting = false
 		c.takeOffice()
 	})

@@ -25,6 +25,9 @@ type change struct {
 	Parent string `json:"parent,omitempty"`
 	// Lineage is set where it changes.
 	Lineage
+	// Key is set once, with the first lineage or soon after.
+	Key         string       `json:"key,omitempty"`
+	Restoration *restoration `json:"restoration,omitempty"`
 	// Skip is how many version numbers to leave out.
 	Skip uint64 `json:"skip,omitempty"`
 	// Loss halts the controllers (rollcall.go). A change that has it makes no version.
@@ -56,6 +59,9 @@ type state struct {
 	SetIn             map[string]uint64
 	history           []Version
 	restored          uint64 // the version that the latest restore made
+	restoration       restoration
+	eras              []era
+	key               string // of the proofs of versions
 	loss              *loss
 	learnt            map[string]scale.Memory // by stream
 	onSaved, onHalted func()
@@ -64,14 +70,17 @@ type state struct {
 }
 
 type snapshot struct {
-	Format   int                     `json:"format"`
-	Config   Config                  `json:"config"`
-	Machines []Machine               `json:"machines"`
-	History  []Version               `json:"history"`
-	SetIn    map[string]uint64       `json:"set_in,omitempty"`
-	Restored uint64                  `json:"restored,omitempty"`
-	Loss     *loss                   `json:"loss,omitempty"`
-	Learnt   map[string]scale.Memory `json:"learnt,omitempty"`
+	Format      int                     `json:"format"`
+	Config      Config                  `json:"config"`
+	Machines    []Machine               `json:"machines"`
+	History     []Version               `json:"history"`
+	SetIn       map[string]uint64       `json:"set_in,omitempty"`
+	Restored    uint64                  `json:"restored,omitempty"`
+	Loss        *loss                   `json:"loss,omitempty"`
+	Learnt      map[string]scale.Memory `json:"learnt,omitempty"`
+	Eras        []era                   `json:"eras,omitempty"`
+	Key         string                  `json:"key,omitempty"`
+	Restoration restoration             `json:"restoration,omitzero"`
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -145,7 +154,9 @@ func (s *state) Apply(command []byte) any {
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
 	raiseFormat(&s.Config, &ch, ch.Format)
-	s.Lineage = cmp.Or(ch.Lineage, s.Lineage)
+	s.Lineage, s.key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.key, ch.Key)
+	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
+	s.noteEra(s.Epoch, v.Number)
 	s.Uncounted = s.Uncounted && !ch.Counted
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
@@ -178,7 +189,14 @@ func (s *state) Apply(command []byte) any {
 
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	return encode(snapshot{max(format, s.format), s.Config, s.all(), s.history, s.SetIn, s.restored, s.loss, s.learnt})
+	snap := snapshot{
+		Format: max(format, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
+		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration,
+	}
+	if s.Upgraded() {
+		snap.Eras = s.eras
+	}
+	return encode(snap)
 }
 
 // Restore implements consensus.StateMachine.
@@ -190,6 +208,11 @@ func (s *state) Restore(data []byte) error {
 	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
 	s.learnt, snap.Learnt = snap.Learnt, nil // which every release may skip
 	raiseFormat(&s.Config, &snap, snap.Format)
+	if s.eras, s.key, s.restoration = snap.Eras, snap.Key, snap.Restoration; len(s.eras) == 0 {
+		for _, v := range s.history {
+			s.noteEra(0, v.Number)
+		}
+	}
 	for _, m := range snap.Machines {
 		s.put(m)
 	}
@@ -198,35 +221,4 @@ func (s *state) Restore(data []byte) error {
 		s.onSaved()
 	}
 	return nil
-}
-
-// Renumber turns a snapshot into the start of a restored cluster: the same configuration under a later version, which
-// must be above any that the old cluster may have saved. Machines that were still queued are dropped, and a halt ends.
-func Renumber(data []byte, version uint64) ([]byte, error) {
-	s := state{onSaved: func() {}}
-	if err := s.Restore(data); err != nil {
-		return nil, err
-	}
-	if version <= s.Version.Number {
-		return nil, fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
-	}
-	ch := change{
-		Lineage: s.adopt(),
-		Format:  latestFormat, Base: version - 1, Reason: fmt.Sprintf("restored from version %d", s.Version.Number),
-		Membership: &s.Membership, Retired: s.Retired, Set: []string{budgetSetting, demandSetting, inTimeSetting, protocolSetting, catalogSetting, workloadSetting},
-	}
-	ch.Epoch = max(version, s.Epoch+1)
-	for _, m := range s.Settings.Models {
-		ch.Set = append(ch.Set, modelSetting+m.Name, demandSetting+forModel+m.Name, catalogSetting+forModel+m.Name, workloadSetting+forModel+m.Name)
-	}
-	for _, m := range s.all() {
-		if s.queued(m) {
-			ch.Remove = append(ch.Remove, m.Name)
-		}
-	}
-	s.Version.Number, s.restored, s.loss, s.Uncounted = ch.Base, version, nil, true
-	if err, failed := s.Apply(encode(ch)).(error); failed {
-		return nil, err
-	}
-	return s.Snapshot(), nil
 }

@@ -1,0 +1,40 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/lab/cut"
+)
+
+func TestTheControllerThatReachesTheCloudKeepsTheLeadership(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	lucky := (r.leading() + 1) % 3
+	for i, n := range r.nodes {
+		if i == lucky {
+			n.Cut(cut.Rule{Roles: []node.Role{node.Dispatcher}})
+		} else {
+			n.Cut(cut.Rule{Roles: []node.Role{node.Cloud}})
+		}
+	}
+	r.RunFor(10 * time.Second)
+	term := r.leader().term
+	v := r.change(Edit{Budget: new(10 * catalog.Dollar)}).Version
+	r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
+	r.RunFor(30 * time.Second)
+	r.expect(r.leading() == lucky && r.leader().term == term, "the leadership went round")
+}
+
+func TestACutIsMetThroughAControllerThatTheLeaderCannotReach(t *testing.T) {
+	for step := 1; step <= 2; step++ {
+		r := ready(t, settings(100, 3000))
+		leader := r.leading()
+		lucky := (leader + step) % 3
+		r.cutOff(node.Cloud)(lucky)
+		r.nodes[leader].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes[lucky].Self()}})
+		v := r.change(Edit{Budget: new(10 * catalog.Dollar)}).Version
+		r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
+	}
+}
