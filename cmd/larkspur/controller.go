@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -59,7 +60,8 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	// The settings' files may have been edited since they made version 1, so only a founder stops for a mistake in them.
-	founding := c.NewCluster && !consensus.HasLog(c.Dir)
+	_, hasLog := consensus.LastWritten(c.Dir)
+	founding := c.NewCluster && !hasLog
 	opts, err := c.firstVersion(founding)
 	if err != nil && founding {
 		return err
@@ -103,6 +105,9 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 			if opts.Provider, err = c.provider(calls, loop, &opts.Initial.Catalog); err != nil {
 				return running{}, err
 			}
+		}
+		if written, ok := consensus.LastWritten(c.Dir); ok {
+			opts.DiskIdle = time.Since(written)
 		}
 		service, err := admin.NewService(loop, opts)
 		if err != nil {

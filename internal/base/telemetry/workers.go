@@ -57,10 +57,19 @@ type sighting struct {
 	round int // of its dispatcher's
 }
 
+var workerStates = map[config.MachineState]config.WorkerState{
+	config.Serving: config.WorkerServing, config.Silent: config.WorkerSilent, config.Drained: config.WorkerDraining,
+}
+
 func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, s *config.Summary) {
 	for _, changed := range s.Machines {
 		if w := m.workers[changed.Name]; w != nil && changed.State == config.Gone && w.Dispatcher == dispatcher {
 			w.lose("it has left its dispatcher, or was dropped for not answering")
+		}
+		// Until a dispatcher has described its workers, as one of an earlier release never does, their states are all that is known.
+		if state, attached := workerStates[changed.State]; attached && src.round == 0 && len(s.Workers) == 0 {
+			report := config.WorkerReport{Name: changed.Name, Type: changed.Type, Own: changed.Own, State: state}
+			m.workers[changed.Name] = &sighting{Worker{WorkerReport: report, Dispatcher: dispatcher}, now, 0}
 		}
 	}
 	for _, report := range s.Workers {

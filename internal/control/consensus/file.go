@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"larkspur/internal/base/durable"
 )
@@ -32,10 +33,13 @@ func OpenDisk(dir string) (*FileDisk, error) {
 	return &FileDisk{file}, nil
 }
 
-// HasLog reports whether a folder holds a log, whole or not.
-func HasLog(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, fileName))
-	return err == nil
+// LastWritten returns when a folder's log was last written, if it holds one, whole or not.
+func LastWritten(dir string) (at time.Time, ok bool) {
+	info, err := os.Stat(filepath.Join(dir, fileName))
+	if err != nil {
+		return at, false
+	}
+	return info.ModTime(), true
 }
 
 // Close releases the folder.

@@ -165,6 +165,9 @@ func (a *account) readPage(page provider.Page) {
 			}
 			continue
 		}
+		if !a.leader.traced(max(saved.marked(got.Token), saved.marked(got.Mark))) {
+			return
+		}
 		// A listing that can't be stale outweighs an end that was confirmed: the cloud may have lost its record of that.
 		if i := a.instances[got.ID]; i.ended && !got.Ended && a.listingFrom > i.endedBy+a.terms.Lag {
 			i.ended = false

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// EditAge says how long ago this controller applied a version that holds an operator's settings. That is never longer
-// than the version has existed.
+// EditAge says how long ago this controller applied a version that holds an operator's settings, or last wrote to a disk that
+// held it before a restart. That is never longer than the version has existed.
 type EditAge struct {
 	Version uint64        `json:"version"`
 	Age     time.Duration `json:"age_ns"`
@@ -30,6 +30,9 @@ func (c *Controller) timeEdits() {
 	for _, version := range versions {
 		if _, timed := c.editedAt[version]; !timed {
 			c.editedAt[version] = c.env.Now()
+			if slices.ContainsFunc(c.state.history, func(v Version) bool { return v.Number >= version && c.onDisk[v.Hash] }) {
+				c.editedAt[version] = c.diskWritten
+			}
 		}
 	}
 }

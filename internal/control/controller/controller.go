@@ -42,6 +42,8 @@ type Options struct {
 	NoInitial error
 	// Secret is random, and goes into a new cluster's name and key. A simulation leaves it empty.
 	Secret string
+	// DiskIdle is how long ago the disk was last written, if that is known.
+	DiskIdle time.Duration
 	// Clock gives the time of day, which floors and the history of the load go by. The default is time.Now.
 	Clock func() time.Time
 	// OnSaved is called on every controller as it applies a version, and again for those it replays after a restart.
@@ -65,6 +67,9 @@ type Controller struct {
 
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
+	// onDisk has the hashes of the versions that the disk held at the start, and diskWritten is a time by which it did.
+	onDisk      map[string]bool
+	diskWritten time.Duration
 }
 
 // Status is what one controller knows beyond the saved configuration.
@@ -90,14 +95,20 @@ func New(env node.Env, opts Options) (*Controller, error) {
 		opts.Clock = time.Now
 	}
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
+	c.onDisk, c.diskWritten = map[string]bool{}, env.Now()-max(0, opts.DiskIdle)
 	c.takeoverWatch = newTakeoverWatch(c)
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
 	raft.Reads = latestFormat
 	raft.Audit = func(log *consensus.State) ([]byte, error) {
-		snapshot, _, err := Replay(log)
-		return snapshot, err
+		s, err := replay(log)
+		if c.member == nil && err == nil { // the log is this controller's own
+			for _, v := range s.history {
+				c.onDisk[v.Hash] = true
+			}
+		}
+		return s.Snapshot(), err
 	}
 	raft.Identify, raft.FinishRestore, raft.CheckAlone = c.identify, c.finishRestore, c.checkAlone
 	if raft.Serve != nil {

@@ -141,14 +141,27 @@ type deaf struct{ *standIn }
 
 func (deaf) Frame(node.Conn, byte, []byte) {}
 
-func TestTheCloudsTraceOfALostVersionHalts(t *testing.T) {
-	r := ready(t, settings(100, 3000))
-	before := r.latest().Number
-	r.killControllers()
+func TestALossIsNoticedFromTheCloudAlone(t *testing.T) {
+	r := withOldDisks(t, 1)
+	entries := len(r.store.Entries)
 	r.restartDispatchers(r.dispatchers)
 	r.startControllers()
-	l := r.leader().leader
-	r.expect(l.traced(1) && l.traced(before) && l.traced(r.latest().Number), "a saved version was taken for a lost one")
-	r.expect(!l.traced(before+1), "a skipped version was taken for a saved one")
-	r.await("the halt", time.Second, r.halted)
+	r.await("the halt", 5*time.Second, r.halted)
+	r.RunFor(time.Minute)
+	r.expect(len(r.store.Entries) == entries, "the old budget was spent")
+}
+
+func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	edited := r.change(Edit{DemandQPS: new(2000.0)}).Version.Number
+	r.RunFor(time.Second)
+	r.killControllers()
+	r.startControllers()
+	started := r.Now()
+	r.nodes[2].Pause()
+	r.RunFor(5 * time.Second)
+	r.nodes[2].Resume()
+	later := r.change(Edit{Budget: new(90 * catalog.Dollar)}).Version.Number
+	ages := r.leader().EditAges()
+	r.expect(len(ages) == 2 && ages[0] == EditAge{edited, r.Now() - started} && ages[1].Version == later && ages[1].Age < time.Second, "got %v", ages)
 }

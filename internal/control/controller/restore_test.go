@@ -84,19 +84,23 @@ func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 }
 
 func TestARestoreOnAClockThatIsBehindGoesAboveEveryWitness(t *testing.T) {
-	for _, witness := range []string{"the other folders", "the dispatchers"} {
+	for _, witness := range []string{"the other folders", "the dispatchers", "the cloud"} {
 		r := ready(t, settings(100, 3000))
 		backup := r.leader().Snapshot()
 		r.killControllers()
 		r.restore(0, backup, time.UnixMilli(1<<40))
 		r.startControllers()
 		before := r.change(Edit{DemandQPS: new(1000.0)}).Version.Number
-		r.RunFor(time.Second)
+		r.RunFor(10 * time.Second)
 		r.killControllers()
-		if r.disks[1] = (consensus.MemoryDisk{}); witness == "the dispatchers" {
+		if r.disks[1] = (consensus.MemoryDisk{}); witness != "the other folders" {
 			r.disks = [3]consensus.MemoryDisk{}
-		} else {
+		}
+		if witness != "the dispatchers" {
 			r.restartDispatchers(r.dispatchers)
+		}
+		if witness != "the cloud" {
+			r.cloudNode.Kill()
 		}
 		r.restore(1, backup, time.UnixMilli(1<<30))
 		r.versions = r.versions[:1] // the rig expects them in rising order, and the first that is restored is never used

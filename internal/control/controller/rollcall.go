@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -85,13 +86,32 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 	return true
 }
 
-// traced judges a version that launched or released one of the cluster's instances, and halts if it has been lost.
-func (l *leader) traced(version uint64) bool {
-	if s := &l.state; version < max(s.restoredAbove(), s.eras[0].First) || s.inEra(0, version) {
-		return true
+// marked returns the version that a token or a release's mark names, or 0 if it isn't one of this cluster's.
+func (c *Config) marked(mark string) (version uint64) {
+	if !c.foreign(mark) {
+		_, rest, _ := strings.Cut(mark, ":v")
+		number, _, _ := strings.Cut(rest, "-")
+		version, _ = strconv.ParseUint(number, 10, 64)
 	}
-	if !l.resigned {
-		l.halt(loss{Used: uplink.Used{Version: version}})
+	return version
+}
+
+// traced judges a version that launched or released one of the cluster's instances. If the history lacks it, the leader resigns
+// and traced returns false: to halt, or after a restore to go above that version. A deposed leader can save neither.
+func (l *leader) traced(version uint64) bool {
+	s, used := &l.state, uplink.Used{Version: version}
+	switch {
+	case version < max(s.restoredAbove(), s.eras[0].First) || s.inEra(0, version):
+		return true
+	case l.resigned:
+	case s.Uncounted && version > s.Version.Number:
+		l.leaveOffice()
+		l.rollCall = newRollCall(l.Controller)
+		l.rollCall.witnesses[used.Hash] = &used
+	case s.Uncounted:
+		return true
+	default:
+		l.halt(loss{Used: used})
 	}
 	return false
 }
