@@ -2,6 +2,7 @@ package controller
 
 import (
 	"slices"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -16,6 +17,7 @@ type link struct {
 	conn       node.Conn
 	leader     *leader // that it joined
 	join       uplink.Join
+	joined     time.Duration // when that was read
 	// confirmed says that a majority has vouched for the leader since the join.
 	confirmed     bool
 	closed        bool
@@ -54,6 +56,7 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	var relayed uplink.Relayed
 	switch {
 	case kind == uplink.KindJoin && k.leader == nil && checked.ReadJSON(kind, body, &k.join) == nil && k.join.Name != "":
+		k.joined = k.controller.env.Now()
 		k.controller.greet(k)
 	case l == nil:
 		k.turnAway()
@@ -93,6 +96,7 @@ func (l *leader) admit(k *link) {
 		}
 	}
 	k.leader, l.links = l, append(l.links, k)
+	held := l.env.Now() - k.joined
 	l.member.Confirm(func(err error) {
 		if err != nil || l.resigned {
 			k.turnAway()
@@ -102,7 +106,7 @@ func (l *leader) admit(k *link) {
 		// No ID can have been granted yet, so registrars that run by now need not wait. After a restore or a skip, that is unknown.
 		if s := &l.state; len(s.Membership.Dispatchers)+len(s.Retired) == 0 && s.restored == 0 && s.Version.Number < skippedVersions &&
 			k.join.Used.Version == 0 && k.conn.Peer().Speaks(1) {
-			k.conn.Reserve(wire.KindFirstDispatcher, 0, 0)
+			wire.SendHeartbeat(k.conn, wire.KindFirstDispatcher, held)
 		}
 		l.publish()
 		l.wake()
