@@ -38,7 +38,7 @@ func TestAQueryNamesAVersionOnlyIfOthersCannotTakeIt(t *testing.T) {
 
 func TestAQueryGoesWholeIfItsVersionsWouldDivideItDifferently(t *testing.T) {
 	version := func(name string, rows ...string) wire.Model {
-		s := tensor.Signature{Rowwise: tensor.Rowwise{RowInputs: rows, RowOutputs: rows}}
+		s := tensor.Signature{Rowwise: tensor.Rowwise{RowInputs: rows, RowOutputs: []string{tensor.Every}}}
 		return wire.Model{Name: "m", Version: name, Signature: s.Encode()}
 	}
 	query := &Tensors{Deadline: time.Second, Inputs: []tensor.Tensor{{Name: "x", Datatype: tensor.Int8, Shape: []int64{3}, Raw: make([]byte, 3)}}}

@@ -119,7 +119,7 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	}
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
 	switch unwell = b.try(trial); {
-	case unwell != nil && kind != busy:
+	case unwell != nil && (kind != busy || b.model.weights != nil): // one that names no version may be loading other weights
 		return nil, lost(err, kind == crash || kind == unclear), unwell
 	case unwell != nil || kind == unsent:
 		return nil, err, nil // the next poll looks into it

@@ -1,0 +1,50 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/twotower"
+)
+
+// resend sends one and the same content under a new ID, and returns its outcome.
+func (r *rig) resend(shopper uint64) wire.Outcome {
+	i := len(r.sent)
+	q, err := route.Pack(fmt.Sprint("again", i), shopper, []uint64{1, 2, 3}, nil, serverDeadline)
+	must(r.t, err)
+	r.sent = append(r.sent, sent{at: r.world.Now(), want: twotower.Append(nil, &q.Rows)})
+	r.client.Post(func() { q.Handle, q.Due = uint64(i), r.client.Now(); r.router.Send(&q) })
+	r.world.RunFor(time.Second)
+	return r.sent[i].result.Outcome
+}
+
+func TestAFatalQueryThatIsSentAgainAndAgainCostsTwoServersAndNeverTheLast(t *testing.T) {
+	for _, killsWorker := range []bool{false, true} {
+		for _, servers := range []int{2, 3, 6} {
+			r, f := newMortalServers(t, servers)
+			f.worker = killsWorker
+			for range 8 {
+				if outcome := r.resend(f.shopper); outcome != wire.DeadlineExceeded {
+					t.Errorf("%d servers: it ended as %v", servers, outcome)
+				}
+			}
+			if share := r.offer(20, time.Second, 20); f.crashes != min(2, servers-1) || share < 1 {
+				t.Errorf("it crashed %d of %d servers, workers too: %v; then %.2f were in time", f.crashes, servers, killsWorker, share)
+			}
+		}
+	}
+}
+
+func TestAContentThatHasBeenScoredIsNotHeldAgainstLaterQueries(t *testing.T) {
+	r, f := newMortalServers(t, 2)
+	f.sound, f.worker = 1, true
+	r.resend(f.shopper)
+	r.resend(f.shopper) // its machine dies for reasons of its own
+	f.sound = 1
+	if outcome := r.resend(f.shopper); outcome != wire.Predicted || f.crashes != 1 {
+		t.Errorf("after %d crashes, it ended as %v on the last server", f.crashes, outcome)
+	}
+}

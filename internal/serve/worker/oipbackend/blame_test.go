@@ -1,0 +1,112 @@
+package oipbackend_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"larkspur/client"
+	"larkspur/internal/serve/oip"
+	"larkspur/lab/tiny"
+)
+
+func TestOneQuerysFailureCostsItsNeighboursNothingWhateverTheStatus(t *testing.T) {
+	for status, invalid := range map[int]bool{200: true, 429: false, 502: false, 503: false, 504: false} {
+		t.Run(fmt.Sprint(status), func(t *testing.T) {
+			t.Parallel()
+			s := scaled(1).failOn(func(w http.ResponseWriter) {
+				w.WriteHeader(status)
+				_, _ = io.WriteString(w, `{"error": "it can't be -7"}`)
+			})
+			f := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1))
+			together(60, func(i int) {
+				if x := features(float32(i), 1); i%10 != 5 {
+					got, err := f.own(x)
+					f.expect("a good query", s.model([]oip.Tensor{x}), got, err)
+				} else if _, err := f.own(features(-7, 1)); err == nil || errors.Is(err, client.ErrInvalid) != invalid || !strings.Contains(err.Error(), "it can't be -7") {
+					t.Errorf("the bad query got %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestAQueryOfWhichTheModelRejectsASliceIsSentWhole(t *testing.T) {
+	t.Parallel()
+	s := scaled(1)
+	// It wants a query's last row only together with its first, which no probe can know.
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		sliced := r.Method == http.MethodPost && slices.Contains(firsts(inputs), 1299) && !slices.Contains(firsts(inputs), 1000)
+		if sliced {
+			http.Error(w, "too few rows", http.StatusBadRequest)
+		}
+		return sliced
+	}
+	f := newFront(t, serve(t, s).url+"?per_row=*", serve(t, s).url+"?per_row=*").await(features(1, 1))
+	x := features(1000, 300) // over the largest batch
+	got, err := f.own(x)
+	f.expect("its own tensors", s.model([]oip.Tensor{x}), got, err)
+	got, err = f.rank(x)
+	f.expect("a ranking query", s.model([]oip.Tensor{x}), got, err)
+}
+
+func TestAServerThatFailsAtRandomMakesNoQueryInvalid(t *testing.T) {
+	var turn atomic.Int64
+	var mu sync.Mutex
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, c := range map[string]struct {
+		status int
+		fails  func() bool
+	}{
+		"every other replica lacks the model": {http.StatusNotFound, func() bool { return turn.Add(1)%2 == 1 }},
+		"a trial, and then three failures":    {http.StatusInternalServerError, func() bool { return []bool{true, false, true, true, true, false}[min(5, turn.Add(1)-1)] }},
+		"a third of the calls":                {http.StatusInternalServerError, func() bool { mu.Lock(); defer mu.Unlock(); return random.IntN(3) == 0 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := scaled(1)
+			server := serve(t, s)
+			f := newFront(t, server.url).await(features(1, 1))
+			turn.Store(0)
+			s.before = func(w http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
+				fails := r.Method == http.MethodPost && c.fails()
+				if fails {
+					http.Error(w, "not now", c.status)
+				}
+				return fails
+			}
+			server.Store(&s)
+			for i := range 30 {
+				if _, err := f.rank(features(float32(i), 1)); errors.Is(err, client.ErrInvalid) {
+					t.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
+func TestQueriesThatWereCutByRowSurviveAnUpgradeToAVersionThatNeedsThemWhole(t *testing.T) {
+	t.Parallel()
+	first, second := scaled(1), scaled(1)
+	second.version, second.model = "2", func(inputs []oip.Tensor) []oip.Tensor {
+		return scoresOf(slices.Repeat([]float32{float32(inputs[0].Rows())}, inputs[0].Rows()))
+	}
+	server := serve(t, first)
+	f := newFront(t, server.url+"?per_row=*").await(features(1, 1))
+	server.Store(&second) // which the worker finds out from the answer to this query, or just before it
+	tiny.Eventually(t, "the query is answered", func() bool {
+		got, err := f.own(features(1, 3))
+		if errors.Is(err, client.ErrInvalid) {
+			t.Fatal(err)
+		} else if err == nil {
+			f.expect("the second version's answer", scoresOf([]float32{3, 3, 3}), got, nil)
+		}
+		return err == nil
+	})
+}
