@@ -21,9 +21,7 @@ func (s *Service) change(c Change, resent bool, done func(reply)) {
 		done(s.failure(fmt.Errorf("%w: %w", controller.ErrInvalid, err)))
 		return
 	}
-	if now := s.Config(); resent && edit.ModelsInForce(&now.Settings) && inForce(&edit, now.Settings.Of(edit.For())) && (edit.Tenant == nil || edit.Tenant.InForce(now.Settings.Tenants)) {
-		edit.Base, edit.Repeated = new(now.Version.Number), true
-	}
+	edit.ID, edit.Resent = c.id(), resent
 	before := Pool{Limits: brief(s.Config().Version).Limits, Pool: map[string]int{}}
 	for _, t := range s.types() {
 		if t.Machines > 0 {

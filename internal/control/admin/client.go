@@ -26,7 +26,7 @@ const (
 	// electionSlacks is how many times the controllers' slack, their extra timeout for slow disks, is added to
 	// electionWait. An election is five saves in a row, and may need a second round.
 	electionSlacks = 4
-	// busyWait is how long it is tried again while controllers take connections and say nothing, as they do in a slow sync.
+	// busyWait is how long it is tried again while no controller says anything, as in a slow sync or a restart.
 	busyWait = 10 * time.Second
 	// watchEvery is how often the other controllers are asked who leads, while one has a request.
 	watchEvery = 500 * time.Millisecond
@@ -142,7 +142,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			if refused {
 				slack = max(slack, time.Duration(refusal.SlackSeconds*float64(time.Second)))
 			}
-			answered, silent = answered || refused, silent || errors.Is(err, context.DeadlineExceeded)
+			answered, silent = answered || refused, silent || absent(err)
 			reasons = append(reasons, fmt.Errorf("%s: %w", addr, err))
 		}
 		var patience time.Duration
@@ -160,6 +160,12 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			return x.failed(errorf(http.StatusServiceUnavailable, "%s:\n%v", what, errors.Join(reasons...)))
 		}
 	}
+}
+
+// absent reports whether an error is what a controller gives while it is stuck or restarting.
+func absent(err error) bool {
+	socket, failed := errors.AsType[*net.OpError](err)
+	return errors.Is(err, context.DeadlineExceeded) || errors.Is(err, io.EOF) || (failed && socket.Op != "remote error") // which is a TLS alert
 }
 
 // failed returns the error of an exchange whose last try was refused. That proves nothing about an earlier one.

@@ -34,9 +34,9 @@ const (
 	maxBody        = 8 << 20
 	maxHeader      = 16 << 10
 	maxConnections = 256
-	// maxChanges is how many changes are read or waited for at once, which bounds the memory that their bodies take. The
-	// leader works on one at a time anyway.
-	maxChanges = 2
+	// maxChanges is how many changes over smallBody are read or waited for at once, which bounds the memory that their bodies
+	// take. A small one, such as a budget cut, never waits for those.
+	maxChanges, smallBody = 2, 1 << 10
 	// readTimeout is how long a caller may take to send its request, so that a slow one can't keep its place for long.
 	readTimeout = 10 * time.Second
 	// requestTimeout leaves room to plan for a new catalog, which can take many seconds on a busy host.
@@ -143,12 +143,14 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) change(w http.ResponseWriter, r *http.Request) {
-	select {
-	case s.changing <- struct{}{}:
-		defer func() { <-s.changing }()
-	case <-time.After(readTimeout / 2):
-		write(w, reply{Error: errorf(http.StatusServiceUnavailable, "too many changes at once; nothing was saved")})
-		return
+	if r.ContentLength < 0 || r.ContentLength > smallBody {
+		select {
+		case s.changing <- struct{}{}:
+			defer func() { <-s.changing }()
+		case <-time.After(readTimeout / 2):
+			write(w, reply{Error: errorf(http.StatusServiceUnavailable, "too many changes at once; nothing was saved")})
+			return
+		}
 	}
 	change, err := readChange(w, r)
 	if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {

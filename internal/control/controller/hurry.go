@@ -16,6 +16,9 @@ import (
 const (
 	// plannerTimeout is how long a round waits for the planner. It is a small part of a short notice.
 	plannerTimeout = 400 * time.Millisecond
+	// roundTimeout is how long a round waits in all, if its settings are new, so that the last plan and rating say little.
+	// Budget cuts and the leader's other work wait behind it.
+	roundTimeout = 2 * time.Second
 	// provisionalShare is the share of the last rehearsed efficiency that a provisional rating counts on.
 	provisionalShare = 0.97
 )
@@ -29,15 +32,24 @@ func (l *leader) offLoop(work, next func()) {
 	})
 }
 
-// promptly is offLoop with a timeout. If the work takes longer than plannerTimeout, late is called then, and finally is
-// called in place of next when the work ends.
-func (l *leader) promptly(work, next, late, finally func()) {
+// patience returns how long a round with new settings may still wait for the planner.
+func (l *leader) patience() time.Duration {
+	return max(l.began+roundTimeout-l.env.Now(), plannerTimeout/4)
+}
+
+// promptly is offLoop with a timeout. If the work takes longer, late is called then, and finally is called in place of next
+// when the work ends. A dry run has no timeout, since it holds nothing up.
+func (l *leader) promptly(timeout time.Duration, work, next, late, finally func()) {
+	if l.isCopy {
+		l.offLoop(work, next)
+		return
+	}
 	over := false
 	l.late = func() {
 		over = true
 		late()
 	}
-	l.plannerTimer.Set(l.env.Now() + plannerTimeout)
+	l.plannerTimer.Set(l.env.Now() + timeout)
 	l.offLoop(work, func() {
 		if over {
 			finally()

@@ -1,8 +1,7 @@
 package controller
 
 import (
-	"cmp"
-	"fmt"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -30,12 +29,18 @@ type leader struct {
 	health    *health
 	account   *account
 	gauges    *gauges
-	requests  []*request
 	published published
+	// requests are the edits that wait to be saved, and dryRuns those that aren't to be (queue.go).
+	requests, dryRuns []*request
+	// dryRunning says that a dry run is being planned. isCopy marks the copy of the leader that plans it.
+	dryRunning, isCopy bool
 
 	// busy is set from the start of a round until its version is saved, so drafts never overlap.
 	// skipped says that a round was due meanwhile.
 	busy, skipped bool
+	// edited says that the latest round served an edit, and hurried that it made do without the planner's choice.
+	edited, hurried bool
+	began           time.Duration // the latest round
 	// entered is when this leader first saw each passing machine in its present stage.
 	entered  map[string]*entry
 	gathered time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
@@ -77,7 +82,7 @@ func (l *leader) resign() {
 	for _, link := range l.links {
 		link.turnAway()
 	}
-	for _, r := range l.requests {
+	for _, r := range slices.Concat(l.requests, l.dryRuns) {
 		if !r.proposed { // a proposed one may yet be saved, and Propose will report that
 			l.env.Post(func() { r.done(Outcome{}, consensus.ErrNotLeader) })
 		}
@@ -89,6 +94,7 @@ func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.account.call()
+	l.startDryRun(now)
 	if l.skipped = l.busy; l.busy {
 		return
 	}
@@ -101,9 +107,11 @@ func (l *leader) round() {
 		return
 	}
 	r := l.nextRequest(now)
-	if r != nil {
-		if err := cmp.Or(l.edit(d, r.edit), l.checkFormat(d)); err != nil {
-			l.answer(Outcome{}, fmt.Errorf("%w: %w", ErrInvalid, err))
+	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
+	if l.edited, l.hurried, l.began = r != nil, false, now; r != nil {
+		var err error
+		if d, err = l.draftOf(r); err != nil {
+			l.answer(Outcome{}, err)
 			return
 		}
 	} else {
@@ -120,11 +128,16 @@ func (l *leader) round() {
 		l.noteCutoff(d, now)
 	}
 	l.busy = true
-	l.tend(d, r != nil || l.keepCut(d, now), func(p plan.Plan) {
+	l.plan(d, r != nil || l.keepCut(d, now), func(p plan.Plan) { l.conclude(d, r, p) })
+}
+
+// plan gives a draft its moves and its rating, and calls next with the pool that it is on the way to.
+func (l *leader) plan(d *draft, edited bool, next func(plan.Plan)) {
+	l.tend(d, edited, func(p plan.Plan) {
 		dispatchersQPS := l.dispatchersRating(d)
 		l.limitToDispatchers(d, dispatchersQPS)
 		p.LimitTo(dispatchersQPS)
-		l.conclude(d, r, p)
+		next(p)
 	})
 }
 
@@ -140,42 +153,9 @@ func (l *leader) found(d *draft) {
 	l.conclude(d, nil, plan.Plan{})
 }
 
-// nextRequest returns the edit for this round, if any. It stays in the queue until it is answered.
-func (l *leader) nextRequest(now time.Duration) *request {
-	if len(l.requests) == 0 {
-		return nil
-	}
-	if l.cutting() && l.account.launching(now) {
-		return nil // the cut is simpler to meet once that launch has landed, or expired on a cloud that lets it
-	}
-	if l.requests[0].edit.Rollout != nil && !l.health.informed(now) {
-		return nil // it needs to know what the machines run
-	}
-	return l.requests[0]
-}
-
-// cutting reports whether a budget cut is about to be saved.
-func (l *leader) cutting() bool {
-	if _, kept := l.state.keptCut(); kept || len(l.requests) == 0 {
-		return kept
-	}
-	r := l.requests[0]
-	return !r.dryRun && r.edit.Budget != nil && *r.edit.Budget < l.state.Settings.Budget
-}
-
-// answer ends the request at the head of the queue.
-func (l *leader) answer(o Outcome, err error) {
-	r := l.requests[0]
-	l.requests = l.requests[1:]
-	l.wake()
-	r.done(o, err)
-}
-
 // conclude ends a round, by saving its draft if there is anything in it. r is the request that it serves, or nil.
 func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
-	if r == nil || !r.dryRun {
-		l.addRequests(d)
-	}
+	l.addRequests(d)
 	if d.empty() {
 		l.endRound()
 		return
@@ -183,12 +163,6 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 	ch, worthSaving := l.state.holdBack(d.finish())
 	if r == nil && !worthSaving {
 		l.endRound()
-		return
-	}
-	if r != nil && r.dryRun {
-		v, err := l.state.after(ch)
-		l.endRound()
-		l.answer(Outcome{v, p}, err)
 		return
 	}
 	l.save(ch, r, p)
@@ -199,6 +173,7 @@ func (l *leader) save(ch *change, r *request, p plan.Plan) {
 	if r != nil {
 		r.proposed = true
 	}
+	cut := l.cutting()
 	l.member.Propose(encode(ch), func(result any, err error) {
 		l.endRound()
 		if err == nil {
@@ -211,7 +186,9 @@ func (l *leader) save(ch *change, r *request, p plan.Plan) {
 		} else {
 			l.env.Log().Warn("not saved", "reason", ch.Reason, "err", err)
 		}
-		if r != nil {
+		if r != nil && err == nil && l.hurried {
+			l.answerWithPlan(o.Version, cut)
+		} else if r != nil {
 			l.answer(o, err)
 		}
 		l.account.call()

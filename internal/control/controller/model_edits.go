@@ -42,10 +42,6 @@ func (l *leader) editModels(d *draft, e *Edit) (err error) {
 	if e.bringsRealModel() {
 		d.endSimulation("the catalog is a real model's")
 	}
-	if e.Repeated && e.ModelsInForce(d.settings()) && e.Rollout == nil && (e.Rollback != nil || e.Retire != "") {
-		d.note("a repeated change found the models as it asks")
-		return nil
-	}
 	switch {
 	case count(e.Rollout != nil)+count(e.Rollback != nil)+count(e.Retire != "") > 1:
 		err = errors.New("a change can hold only one of a rollout, a rollback and a retirement")
@@ -59,24 +55,6 @@ func (l *leader) editModels(d *draft, e *Edit) (err error) {
 	return err
 }
 
-// ModelsInForce reports whether the models already are as the edit would leave them.
-func (e *Edit) ModelsInForce(s *Settings) bool {
-	switch {
-	case e.Rollout != nil:
-		m := s.Model(e.Rollout.Model)
-		return m != nil && m.Rollout.Version == e.Rollout.Version && m.Rollout.Weight == e.Rollout.Weight &&
-			m.Rollout.Phase != RollingBack && m.Rollout.Phase != RolledBack
-	case e.Rollback != nil:
-		m := s.Model(e.Rollback.Model)
-		return m != nil && (m.Rollout.Phase == RolledBack || (m.Rollout.Phase == RollingBack && !e.Rollback.Now))
-	case e.Retire != "":
-		id := catalog.ParseModelID(e.Retire)
-		m := s.Model(id.Model)
-		return m == nil || !slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return !v.Retired && (id.Version == "" || id.Version == v.Version) })
-	}
-	return true
-}
-
 func (l *leader) rollOut(d *draft, edit *Edit) error {
 	e := edit.Rollout
 	switch err := e.Check(); {
@@ -86,9 +64,6 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		return errors.New("a share of the queries is from 0 to 100%, and the time to bake can't be negative")
 	case len(d.settings().Pool) > 0:
 		return errors.New("a fixed pool can't be shared among versions: set a demand first")
-	case edit.Repeated && edit.ModelsInForce(d.settings()):
-		d.note("%v is being rolled out", e.ModelID)
-		return nil
 	case len(d.settings().Models) == 0:
 		if err := l.listFirst(d, e.ModelID); err != nil {
 			return err

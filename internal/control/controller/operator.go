@@ -9,7 +9,6 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
-	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/plan"
 )
 
@@ -45,8 +44,9 @@ type Edit struct {
 	Rollback *RollbackEdit `json:"rollback,omitempty"`
 	// Retire is the NAME or NAME/VERSION to release and unlist.
 	Retire string `json:"retire,omitempty"`
-	// Repeated says that an earlier copy of this edit may have been saved, and that the settings are as it asks.
-	Repeated bool `json:"repeated,omitempty"`
+	// ID, if set, is the same for every copy of the edit. Resent says that an earlier copy may have been saved.
+	ID     string `json:"id,omitempty"`
+	Resent bool   `json:"resent,omitempty"`
 	// Drain names a machine to take out of service. A rented one is released, and replaced if it is needed.
 	Drain string `json:"drain,omitempty"`
 	// Undrain names a drained worker of the operator's own, to take back into service.
@@ -64,35 +64,6 @@ type Outcome struct {
 
 // ErrInvalid is wrapped by the error of an edit that can't be right. Nothing was saved.
 var ErrInvalid = errors.New("invalid change")
-
-// request is an edit that waits for its round.
-type request struct {
-	edit   Edit
-	dryRun bool
-	done   func(Outcome, error)
-
-	proposed bool
-}
-
-// Change saves an edit, together with the pool and rating that follow from it. done is never called inside Change.
-// Its error wraps ErrInvalid or ErrConflict, or is consensus.ErrNotLeader or consensus.ErrInDoubt.
-func (c *Controller) Change(e Edit, dryRun bool, done func(Outcome, error)) {
-	if r := c.rollCall; r != nil {
-		r.edits = append(r.edits, func() { c.Change(e, dryRun, done) })
-		return
-	}
-	if c.leader == nil {
-		c.env.Post(func() { done(Outcome{}, consensus.ErrNotLeader) })
-		return
-	}
-	c.leader.requests = append(c.leader.requests, &request{edit: e, dryRun: dryRun, done: func(o Outcome, err error) {
-		if c, ok := errors.AsType[conflict](err); ok {
-			err = c // which the leader took for an invalid edit
-		}
-		done(o, err)
-	}})
-	c.leader.wake()
-}
 
 // check rejects settings that nothing can be planned from.
 func (s *Settings) check() error {
@@ -142,9 +113,11 @@ func (l *leader) edit(d *draft, e Edit) error {
 	if err := l.editOneModel(d, &e); err != nil {
 		return err
 	}
-	d.change.Set = e.settings(s)
+	if d.change.Set = e.settings(s); e.ID != "" {
+		d.change.Set = append(d.change.Set, editID+e.ID)
+	}
 	if e.Tenant != nil {
-		if err := editTenant(d, e.Tenant, e.Repeated); err != nil {
+		if err := editTenant(d, e.Tenant); err != nil {
 			return err
 		}
 	}

@@ -1,9 +1,11 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"larkspur/internal/base/catalog"
@@ -29,85 +31,139 @@ func (c conflict) Error() string {
 
 func (conflict) Unwrap() error { return ErrConflict }
 
-// The names of the settings that operators set. A price's name ends with its type, and a floor's with its own.
+// The names of what operators set. They are saved, and never depend on how an edit spelt a model, a version or a type.
 const (
 	budgetSetting   = "budget"
 	demandSetting   = "demand"
 	inTimeSetting   = "target"
 	protocolSetting = "protocol"
 	catalogSetting  = "catalog"
-	floorSetting    = "floor "
-	priceSetting    = "price of "
-	// forModel and a model's name follow the name of a setting that is not the default model's.
+	profilesSetting = "profiles"
+	// Each of these is followed by a name.
+	floorSetting      = "floor "
+	priceSetting      = "price of "
+	workerSetting     = "state of worker "
+	dispatcherSetting = "membership of dispatcher "
+	// forModel and a model's or a version's name follow the name of a setting that is not the default model's.
 	forModel = " of "
+	// anySetting stands for the names that have been forgotten.
+	anySetting = "settings"
+	// editID and an edit's ID are noted like a setting, so that a repeat of the edit can be told from a conflict.
+	editID = "change "
 )
 
-// settings names what the edit sets. A drain or a removal sets nothing, and no edit undoes one.
+// maxEditIDs and maxSettings bound the names that are remembered. Drains and tenants bring new ones without end.
+const maxEditIDs, maxSettings = 256, 2048
+
+// settings names what the edit sets, in a state with these settings.
 func (e *Edit) settings(s *Settings) (names []string) {
-	of, id := "", catalog.ParseModelID(e.For())
-	if m := s.Model(id.Model); (m != nil && m.Traffic != nil) || (m == nil && e.Rollout != nil && len(s.Models) > 0) {
-		of = forModel + id.Model
+	add := func(is bool, name string) {
+		if is {
+			names = append(names, name)
+		}
 	}
-	if id.Version != "" && e.Catalog == nil {
-		of = forModel + e.Model
+	m, v, _ := s.find(catalog.ParseModelID(e.For())) // an edit for a model that isn't there is refused, or adds it
+	of := m.suffix()
+	if m == nil && e.Rollout != nil && len(s.Models) > 0 {
+		of = forModel + e.Rollout.Model
 	}
-	if name, ok := e.weighs(s); ok {
-		names = append(names, modelSetting+name)
-	}
-	if e.Budget != nil {
-		names = append(names, budgetSetting)
-	}
-	if e.DemandQPS != nil || e.Auto {
-		names = append(names, demandSetting+of)
+	add(e.Budget != nil, budgetSetting)
+	add(e.InTime != nil, inTimeSetting)
+	add(e.Protocol != nil, protocolSetting)
+	add(e.Workload != nil, workloadSetting+of)
+	add(e.RemoveFloor != "", floorSetting+e.RemoveFloor+of)
+	add(e.Drain != "", workerSetting+e.Drain)
+	add(e.Undrain != "", workerSetting+e.Undrain)
+	add(e.RemoveDispatcher != "", dispatcherSetting+e.RemoveDispatcher)
+	if v != nil {
+		add(e.DemandQPS != nil, demandSetting+forModel+m.ID(v))
+	} else {
+		add(e.DemandQPS != nil || e.Auto, demandSetting+of)
 	}
 	if e.Floor != nil {
 		names = append(names, floorSetting+e.Floor.Name+of)
 	}
-	if e.RemoveFloor != "" {
-		names = append(names, floorSetting+e.RemoveFloor+of)
-	}
-	if e.InTime != nil {
-		names = append(names, inTimeSetting)
-	}
-	if e.Protocol != nil {
-		names = append(names, protocolSetting)
-	}
-	if e.Catalog != nil {
-		names = append(names, catalogSetting+of)
-	}
-	if e.Workload != nil {
-		names = append(names, workloadSetting+of)
-	}
 	if e.Tenant != nil {
 		names = append(names, tenantSetting+e.Tenant.Name)
 	}
+	if e.Catalog != nil {
+		if names = append(names, catalogSetting+of); m != nil {
+			names = append(names, profilesSetting+forModel+m.ID(cmp.Or(v, m.heaviest())))
+		}
+		for _, t := range e.Catalog.Types {
+			names = append(names, priceSetting+t.Name)
+		}
+	}
 	for _, machineType := range sortedKeys(e.Prices) {
-		names = append(names, priceSetting+machineType)
+		names = append(names, priceSetting+plainType(machineType))
+	}
+	return append(names, e.modelSettings(s)...)
+}
+
+// suffix returns what follows the name of a setting of the model, which may be nil.
+func (m *Model) suffix() string {
+	if m == nil || m.Traffic == nil {
+		return ""
+	}
+	return forModel + m.Name
+}
+
+// modelSettings names what a rollout, a rollback or a retirement sets.
+func (e *Edit) modelSettings(s *Settings) (names []string) {
+	var id catalog.ModelID
+	switch {
+	case e.Rollout != nil:
+		id = e.Rollout.ModelID
+	case e.Rollback != nil:
+		id.Model = e.Rollback.Model
+	case e.Retire != "":
+		id = catalog.ParseModelID(e.Retire)
+	default:
+		return nil
+	}
+	m := s.Model(id.Model)
+	if m != nil {
+		id.Model = m.Name
+	}
+	if names = []string{modelSetting + id.Model}; e.Rollout != nil && e.Rollout.Catalog != nil {
+		names = append(names, profilesSetting+forModel+id.String())
+	}
+	if m == nil || e.Retire == "" {
+		return names
+	}
+	for i := range m.Versions { // it discards all that was set for what it retires
+		if v := &m.Versions[i]; id.Version == "" || id.Version == v.Version {
+			names = append(names, demandSetting+forModel+m.ID(v), profilesSetting+forModel+m.ID(v))
+		}
+	}
+	if id.Version == "" && m.Traffic != nil {
+		names = append(names, demandSetting+m.suffix(), workloadSetting+m.suffix())
+		for _, floor := range m.Traffic.Floors {
+			names = append(names, floorSetting+floor.Name+m.suffix())
+		}
 	}
 	return names
 }
 
-// weighs returns the model whose versions or weights the edit changes, if any, by the name that the settings list.
-func (e *Edit) weighs(s *Settings) (name string, ok bool) {
-	switch {
-	case e.Rollout != nil:
-		name = e.Rollout.Model
-	case e.Rollback != nil:
-		name = e.Rollback.Model
-	case e.Retire != "":
-		name = catalog.ParseModelID(e.Retire).Model
-	default:
-		return "", false
-	}
-	if m := s.Model(name); m != nil {
-		name = m.Name
-	}
-	return name, true
-}
-
 // replaces reports whether setting a discards what an operator gave for b. A catalog holds every price.
 func replaces(a, b string) bool {
-	return a == b || a == catalogSetting && strings.HasPrefix(b, priceSetting)
+	return a == b || a == anySetting || a == catalogSetting && strings.HasPrefix(b, priceSetting)
+}
+
+// setSince returns a conflict if an operator has set any of an edit's settings after a version.
+func (s *state) setSince(e *Edit, base uint64) error {
+	if s.restored > base {
+		return conflict{anySetting, s.restored, base}
+	}
+	for _, set := range sortedKeys(s.SetIn) {
+		if s.SetIn[set] <= base {
+			continue
+		}
+		if slices.ContainsFunc(e.settings(&s.Settings), func(name string) bool { return replaces(name, set) || replaces(set, name) }) {
+			return conflict{set, s.SetIn[set], base}
+		}
+	}
+	return nil
 }
 
 // checkBase refuses an edit that could undo what an operator has set since its base.
@@ -118,23 +174,44 @@ func (s *state) checkBase(e *Edit) error {
 	if *e.Base > s.Version.Number {
 		return fmt.Errorf("its base, version %d, is above the latest, %d", *e.Base, s.Version.Number)
 	}
-	for _, name := range e.settings(&s.Settings) {
-		for _, set := range sortedKeys(s.SetIn) {
-			if version := s.SetIn[set]; version > *e.Base && (replaces(name, set) || replaces(set, name)) {
-				return conflict{set, version, *e.Base}
-			}
-		}
+	return s.setSince(e, *e.Base)
+}
+
+// savedAs returns the version that an earlier copy of a resent edit made, if all that it set still stands.
+func (s *state) savedAs(e *Edit) (Version, bool) {
+	number, saved := s.SetIn[editID+e.ID]
+	if !e.Resent || !saved || s.setSince(e, number) != nil {
+		return Version{}, false
 	}
-	return nil
+	if i := slices.IndexFunc(s.history, func(v Version) bool { return v.Number == number }); i >= 0 {
+		return s.history[i], true
+	}
+	return s.Version, true
 }
 
 // noteSet records that an operator gave these settings in the latest version.
 func (s *state) noteSet(names []string) {
+	if len(names) == 0 {
+		return
+	}
+	if s.SetIn == nil {
+		s.SetIn = map[string]uint64{}
+	}
 	for _, name := range names {
-		if s.SetIn == nil {
-			s.SetIn = map[string]uint64{}
-		}
 		maps.DeleteFunc(s.SetIn, func(old string, _ uint64) bool { return replaces(name, old) })
 		s.SetIn[name] = s.Version.Number
+	}
+	oldestFirst := sortedKeys(s.SetIn)
+	slices.SortStableFunc(oldestFirst, func(a, b string) int { return cmp.Compare(s.SetIn[a], s.SetIn[b]) })
+	ids, settings := 0, 0
+	for _, name := range slices.Backward(oldestFirst) {
+		if strings.HasPrefix(name, editID) {
+			if ids++; ids > maxEditIDs {
+				delete(s.SetIn, name)
+			}
+		} else if settings++; settings > maxSettings && name != anySetting {
+			s.SetIn[anySetting] = max(s.SetIn[anySetting], s.SetIn[name])
+			delete(s.SetIn, name)
+		}
 	}
 }

@@ -66,14 +66,16 @@ func (l *steward) rate(d *draft, next func()) {
 		next()
 	case l.rehearsed != nil && maps.Equal(r.Healthy, l.rehearsed.Healthy):
 		adopt(l.rehearsed)
-	case unlike || l.efficiency == 0:
-		l.offLoop(rehearse, func() { adopt(r) })
 	case same && l.overdue > 0:
 		next()
 	case l.overdue >= maxOverdue:
 		guess()
 	default:
-		l.promptly(rehearse, func() { adopt(r) },
+		timeout := plannerTimeout
+		if unlike || l.efficiency == 0 {
+			timeout = l.patience()
+		}
+		l.promptly(timeout, rehearse, func() { adopt(r) },
 			func() { l.overdue++; guess() },
 			func() {
 				if l.overdue--; l.basis == basis {

@@ -142,7 +142,7 @@ func (c *Controller) Time() time.Time { return c.opts.Clock() }
 func (l *leader) editFloors(d *draft, e *Edit) (err error) {
 	s := d.editSettings()
 	if name := e.RemoveFloor; name != "" {
-		if _, ok := s.Floors.Find(name); !ok && !e.Repeated {
+		if _, ok := s.Floors.Find(name); !ok {
 			return fmt.Errorf("there is no floor %q", name)
 		}
 		s.Floors = s.Floors.Without(name)

@@ -16,6 +16,9 @@ const (
 	bootMargin = 4 * time.Second
 	// briefNotice is a notice so short that waiting for the quota to come free beats booting another type.
 	briefNotice = 10 * time.Second
+	// maxMachines is the most machines in a pool, and maxOfType of one type. The leader drafts a version in one turn of its
+	// loop, and a larger one would keep it from its followers until they chose another.
+	maxMachines, maxOfType = 60_000, 40_000
 )
 
 // situation is all that the choice of moves depends on. It shares nothing that changes, so it can leave the node's
@@ -86,6 +89,7 @@ func (l *leader) survey(d *draft) *situation {
 		Stock: make([]stock, len(settings.Catalog.Types)), MostWell: l.troubles.mostWell, Unsure: l.troubles.unsure,
 		MeetsDemand: d.base.Rating.machinesQPS() >= settings.DemandQPS,
 	}
+	s.Settings.Catalog = bounded(settings.Catalog, settings.Budget)
 	s.Zones, s.Ration = dispatcherZones(d), l.account.ration(d, now)
 	of := func(machineType string) *stock {
 		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {
@@ -164,6 +168,17 @@ func (l *leader) survey(d *draft) *situation {
 		s.fit(notice)
 	}
 	return s
+}
+
+// bounded returns a catalog in which no type has a quota of over maxOfType, if the budget pays for more.
+func bounded(c catalog.Catalog, budget catalog.Money) catalog.Catalog {
+	for i, t := range c.Types {
+		if budget/max(1, t.Price) > maxOfType && (t.MaxCount == 0 || t.MaxCount > maxOfType) {
+			c.Types = slices.Clone(c.Types)
+			c.Types[i].MaxCount = maxOfType
+		}
+	}
+	return c
 }
 
 func count(is bool) int {

@@ -14,6 +14,7 @@ func (l *leader) order(d *draft, t *catalog.Type, n int) {
 		taken[m.Seat] = true
 	}
 	cluster := d.base.adopt().Cluster
+	n = min(n, maxMachines-d.base.Version.Machines-d.rented)
 	for seat := 0; n > 0; seat++ {
 		if !taken[seat] {
 			// A version is saved only once, so a name that holds its number is never used again. The last part keeps it

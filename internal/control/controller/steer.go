@@ -2,6 +2,7 @@ package controller
 
 import (
 	"reflect"
+	"time"
 
 	"larkspur/internal/control/plan"
 )
@@ -9,14 +10,13 @@ import (
 // steering is a steward's memory of its choices of moves.
 type steering struct {
 	idle     *situation // the latest that called for no move; it isn't planned for again
-	choosing bool       // a choice that ran late is still being worked out
-	chosen   *moves     // what that gave
+	choosing int        // choices that ran late, and are still being worked out
+	chosen   *moves     // what the last of those gave
 	previous *moves     // the latest choice
 }
 
-// steer adds to a draft the moves that bring the pool closer to its target, and calls next. A round that serves an
-// operator's edit waits for the planner however long it takes. Any other waits for plannerTimeout, and then rents a
-// stopgap.
+// steer adds to a draft the moves that bring the pool closer to its target, and calls next. If the planner is late, it
+// evicts what a cut calls for, or rents a stopgap. A round that serves an operator's edit waits longer for it.
 func (l *steward) steer(d *draft, edited bool, next func(target plan.Plan)) {
 	able := l.ableToSteer(d)
 	if !edited && !able {
@@ -37,22 +37,30 @@ func (l *steward) steer(d *draft, edited bool, next func(target plan.Plan)) {
 		next(m.target)
 	}
 	makeDo := func() {
-		l.carryOut(d, stopgap(s, l.plannedEfficiency(d, s)).within(previous))
+		if l.hurried = true; edited {
+			l.evict(d, s, nil)
+		}
+		if able {
+			l.carryOut(d, stopgap(s, l.plannedEfficiency(d, s)).within(previous))
+		}
 		next(plan.Plan{})
+	}
+	ask := func(timeout time.Duration) {
+		l.promptly(timeout, func() { m = choose(s, previous) }, finish,
+			func() { l.choosing++; makeDo() },
+			func() { l.choosing, l.chosen, l.previous = l.choosing-1, m, m })
 	}
 	switch {
 	case m != nil && reflect.DeepEqual(s, m.situation):
 		finish()
 	case edited:
-		l.offLoop(func() { m = choose(s, previous) }, finish)
-	case l.choosing:
+		ask(l.patience())
+	case l.choosing > 0:
 		makeDo()
 	case reflect.DeepEqual(s, l.idle):
 		next(plan.Plan{})
 	default:
-		l.promptly(func() { m = choose(s, previous) }, finish,
-			func() { l.choosing = true; makeDo() },
-			func() { l.choosing, l.chosen, l.previous = false, m, m })
+		ask(plannerTimeout)
 	}
 }
 

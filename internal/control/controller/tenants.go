@@ -25,18 +25,9 @@ type TenantEdit struct {
 
 var sha256Form = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
-// InForce reports whether the tenants already are as the edit would leave them.
-func (e *TenantEdit) InForce(list config.Tenants) bool {
-	i := list.Index(e.Name)
-	if i < 0 || list[i].Revoked {
-		return e.Revoke
-	}
-	return !e.Revoke && (e.Weight == nil || *e.Weight == list[i].Weight) && (e.TokenHash == "" || e.TokenHash == list[i].TokenHash)
-}
-
 // editTenant writes a tenant's edit into a draft. Callers without a tenant's token keep working when the first tenant
 // is added: they become config.DefaultTenant, with weight 1.
-func editTenant(d *draft, e *TenantEdit, repeated bool) error {
+func editTenant(d *draft, e *TenantEdit) error {
 	unlisted := config.Tenants{{Name: config.DefaultTenant, Weight: 1}}
 	list := slices.Clone(d.settings().Tenants)
 	if len(list) == 0 {
@@ -45,9 +36,6 @@ func editTenant(d *draft, e *TenantEdit, repeated bool) error {
 	i := list.Index(e.Name)
 	exists := i >= 0 && !list[i].Revoked
 	switch {
-	case repeated:
-		d.note("tenant %s left as it is", e.Name)
-		return nil
 	case e.Revoke && (e.Add || e.Weight != nil || e.TokenHash != ""):
 		return errors.New("a tenant can't be revoked and changed at once")
 	case e.Add && exists:

@@ -1,0 +1,164 @@
+package controller
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/schedule"
+)
+
+// withAds returns a rig with a second model.
+func withAds(t *testing.T, budget catalog.Money, demand float64) *rig {
+	r := ready(t, quick(budget, demand))
+	ads := rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	r.RunFor(20 * time.Second)
+	r.await("both models", time.Minute, r.steady)
+	return r
+}
+
+func TestAnEditConflictsByWhatItChangesHoweverItIsSpelt(t *testing.T) {
+	r := withAds(t, 100, 500)
+	r.startOwn("own", r.initial.Catalog.Types[1], false)
+	r.addDispatcher()
+	r.change(Edit{Model: "ads", Auto: true})
+	r.RunFor(2 * time.Second)
+	price := func(name string) Edit { return Edit{Prices: map[string]catalog.Money{name: catalog.Dollar}} }
+	floor := func(model string) Edit {
+		from := r.leader().Time().Add(time.Hour)
+		return Edit{Model: model, Floor: &schedule.Floor{Name: "sale", QPS: 10, From: from, Until: from.Add(time.Hour)}}
+	}
+	delay := func(model string) Edit { return Edit{Model: model, Workload: &Declaration{Path: new(time.Millisecond)}} }
+	for _, c := range []struct {
+		late  Edit
+		later []Edit
+	}{
+		{price("cheap"), []Edit{price("ads/1:cheap")}},
+		{Edit{Model: "ads", Catalog: &r.initial.Catalog}, []Edit{price("cheap")}},
+		{price("dear"), []Edit{{Model: "ads/1", Catalog: &r.initial.Catalog}}},
+		{floor("ads/1"), []Edit{floor("ads")}},
+		{delay("ranker/1"), []Edit{delay("")}},
+		{Edit{Retire: "ads"}, []Edit{{Model: "ads", DemandQPS: new(200.0)}}},
+		{Edit{Drain: "own"}, []Edit{{Drain: "own"}, {Undrain: "own"}}},
+		{Edit{RemoveDispatcher: "d3"}, []Edit{{RemoveDispatcher: "d3"}}},
+	} {
+		c.late.Base = new(r.latest().Number)
+		for _, e := range c.later {
+			r.change(e)
+		}
+		r.RunFor(time.Second)
+		_, err := r.try(c.late, false)
+		r.expect(errors.Is(err, ErrConflict), "%s after %s gave %v", encode(c.late), encode(c.later), err)
+	}
+}
+
+func TestNoEditFromBeforeARestoreIsSavedAfterIt(t *testing.T) {
+	r := ready(t, settings(100, 500))
+	late := Edit{Base: new(r.latest().Number), Tenant: &TenantEdit{Name: "ads", Add: true, TokenHash: fmt.Sprintf("%064d", 1)}}
+	r.restoreFrom(r.leader().Snapshot())
+	_, err := r.try(late, false)
+	r.expect(errors.Is(err, ErrConflict), "it gave %v", err)
+}
+
+func TestAForgottenNameStillStopsALateEdit(t *testing.T) {
+	var s state
+	for i := range 2 * maxSettings {
+		s.Version.Number++
+		s.noteSet([]string{fmt.Sprint(workerSetting, i), fmt.Sprint(editID, i)})
+	}
+	if n := len(s.SetIn); n > maxSettings+maxEditIDs+1 {
+		t.Errorf("%d names are remembered", n)
+	}
+	if s.checkBase(&Edit{Base: new(uint64(5)), Drain: "7"}) == nil || s.checkBase(&Edit{Base: new(s.Version.Number - 5), Drain: "7"}) != nil {
+		t.Error("a forgotten name is judged wrongly")
+	}
+}
+
+func TestAResentEditIsAppliedUnlessThatVeryEditWasSaved(t *testing.T) {
+	r := ready(t, quick(100, 500))
+	r.change(rolloutOf("ranker/2"))
+	longer := rolloutOf("ranker/2")
+	longer.Rollout.Bake, longer.Base, longer.ID, longer.Resent = time.Hour, new(r.latest().Number), "longer", true
+	saved := r.change(longer).Version
+	r.expect(r.model("").Rollout.Bake == time.Hour, "the bake is %v", r.model("").Rollout.Bake)
+	r.leader().member.Yield()
+	r.RunFor(5 * time.Second)
+	r.expect(r.change(longer).Version == saved, "a second copy made another version")
+}
+
+func TestDryRunsChangeNothing(t *testing.T) {
+	r := withAds(t, 24, 1700)
+	before, released := r.latest(), len(r.store.Entries)
+	for _, e := range []Edit{{Budget: new(catalog.Money(0))}, {Retire: "ads"}, {Model: "ads", DemandQPS: new(2000.0)}} {
+		_, err := r.try(e, true)
+		r.must(err)
+		r.RunFor(5 * time.Second)
+	}
+	r.expect(r.latest() == before && len(r.store.Entries) == released, "the pool changed")
+}
+
+func TestAnEditThatIsNotSavedLeavesACanarysBakeAlone(t *testing.T) {
+	r := ready(t, quick(100, 500))
+	r.change(rolloutOf("ranker/2"))
+	r.await("a canary", 10*time.Second, func() bool { return r.model("").Version("2").Weight == config.WholeWeight/20 })
+	refused := rolloutOf("ranker/2")
+	refused.Prices = map[string]catalog.Money{"no-such-type": 1}
+	for range 7 {
+		r.RunFor(2 * time.Second)
+		_, _ = r.try(Edit{Rollback: &RollbackEdit{}}, true)
+		_, err := r.try(refused, false)
+		r.expect(errors.Is(err, ErrInvalid), "the edit gave %v", err)
+	}
+	r.expect(r.model("").Rollout.Phase != Canary, "it is still baking")
+}
+
+func TestTheLeaderDoesItsOwnWorkUnderAStreamOfRequests(t *testing.T) {
+	for _, dryRun := range []bool{true, false} {
+		r := ready(t, settings(100, 2000))
+		r.slowness = 100 * time.Millisecond
+		var again func(Outcome, error)
+		again = func(Outcome, error) { r.leader().Change(Edit{InTime: new(0.999)}, dryRun, again) }
+		again(Outcome{}, nil)
+		again(Outcome{}, nil)
+		for name := range r.live {
+			r.frozen[name] = true
+		}
+		r.await("a rating of 0", 5*time.Second, func() bool { return r.latest().RatedQPS == 0 })
+	}
+}
+
+func TestACutIsSavedInTimeWhileThePlannerIsSlow(t *testing.T) {
+	r := ready(t, settings(100, 4000))
+	r.slowness = 40 * time.Second
+	var raised Outcome
+	r.leader().Change(Edit{InTime: new(0.9999)}, true, func(Outcome, error) {})
+	r.leader().Change(Edit{DemandQPS: new(5000.0)}, false, func(o Outcome, _ error) { raised = o })
+	asked := r.Now()
+	cut := r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.expect(r.Now()-asked < 8*time.Second && cut.Plan.Price == cut.Version.Spend && cut.Version.RatedQPS < 2100, "after %v, the cut is %+v", r.Now()-asked, cut)
+	r.await("the releases", 3*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
+	r.await("the other edit's answer", 5*time.Minute, func() bool { return raised.Version.Number != 0 })
+	r.expect(raised.Version.Number < cut.Version.Number && raised.Plan.RatedQPS > 0, "it is %+v", raised)
+}
+
+func TestAReadCanWaitForTheEditsThatHaveArrived(t *testing.T) {
+	r := ready(t, settings(100, 500))
+	r.slowness = time.Minute
+	c, demand := r.leader(), 0.0
+	c.Change(Edit{DemandQPS: new(700.0)}, false, func(Outcome, error) {})
+	c.AfterEdits(func(error) { demand = c.Config().Settings.DemandQPS })
+	r.await("the read", 5*time.Second, func() bool { return demand != 0 })
+	r.expect(demand == 700, "it saw a demand of %v", demand)
+}
+
+func TestAHugeBudgetPlansABoundedPool(t *testing.T) {
+	r := ready(t, settings(100, 500))
+	out, err := r.try(Edit{Budget: new(10_000_000 * catalog.Dollar), DemandQPS: new(0.0)}, true)
+	r.must(err)
+	r.expect(out.Version.Machines > 30_000 && out.Version.Machines <= 60_000 && out.Plan.Pool.Machines() <= 60_000, "it would save %d machines", out.Version.Machines)
+}
