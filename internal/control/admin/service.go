@@ -100,7 +100,13 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == statusPath:
 			done(value(s.status(q.History)))
 		case q.Path == versionsPath:
-			done(value(s.versions()))
+			s.AfterEdits(func(err error) { // so that it settles whether a change that got no answer was saved
+				if err != nil {
+					done(s.failure(err))
+				} else {
+					done(value(s.versions()))
+				}
+			})
 		case q.Path == machinesPath:
 			done(value(s.machines()))
 		case q.Path == workersPath:
@@ -130,6 +136,8 @@ func (s *Service) failure(err error) reply {
 		code = http.StatusConflict
 	case errors.Is(err, controller.ErrInvalid):
 		code = http.StatusBadRequest
+	case errors.Is(err, controller.ErrBusy):
+		code = http.StatusServiceUnavailable
 	case errors.Is(err, consensus.ErrInDoubt), errors.Is(err, consensus.ErrNoAnswer):
 		code = http.StatusGatewayTimeout
 	case errors.Is(err, consensus.ErrNotLeader):

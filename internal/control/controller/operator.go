@@ -178,6 +178,7 @@ func (l *leader) editTraffic(d *draft, e *Edit) error {
 		if err := l.replaceCatalog(d, *e.Catalog); err != nil {
 			return err
 		}
+		l.followCatalog(d, e.Catalog)
 	}
 	return declare(d, s, e.Workload)
 }
