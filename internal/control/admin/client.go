@@ -145,7 +145,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 			answered, silent = answered || refused, silent || absent(err)
 			reasons = append(reasons, fmt.Errorf("%s: %w", addr, err))
 		}
-		var patience time.Duration
+		patience := retryPause // a kept connection may have just been closed
 		if silent && (x.maybeSaved != nil || !answered) {
 			patience = busyWait
 		}

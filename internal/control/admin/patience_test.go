@@ -19,6 +19,7 @@ func TestACommandWaitsForControllersThatAreRestarting(t *testing.T) {
 	go func() {
 		_ = port.SetDeadline(time.Now().Add(time.Second))
 		for conn, err := port.Accept(); err == nil; conn, err = port.Accept() {
+			_, _ = conn.Read(make([]byte, 4096))
 			conn.Close()
 		}
 		_ = port.SetDeadline(time.Time{})

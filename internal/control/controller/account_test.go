@@ -95,3 +95,15 @@ func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
 	told := r.sent[len(r.sent)-1].Membership.Dispatchers
 	r.expect(len(told) == 3 && told[2].Name == first, "it is told of %v", told)
 }
+
+func TestACutAfterAPriceRiseKeepsTheMachinesThatFit(t *testing.T) {
+	s := settings(40, 800)
+	s.Catalog.Types = s.Catalog.Types[1:]
+	r := ready(t, withoutReserve(s))
+	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
+	r.change(Edit{DemandQPS: new(2000.0)})
+	r.await("the larger pool", time.Minute, r.steady)
+	r.change(Edit{Budget: new(18 * catalog.Dollar)})
+	r.RunFor(time.Minute)
+	r.expect(r.latest().Spend > 16*catalog.Dollar, "the pool costs %d", r.latest().Spend)
+}

@@ -71,7 +71,8 @@ func choose(s *situation, previous *moves) *moves {
 
 // settles reports whether the target of the moves, which may be nil, still holds in a later situation.
 func (m *moves) settles(s *situation) bool {
-	if m == nil || (m.target.Rationed && s.Ration != nil && s.Ration.NextWave) {
+	// A target from before an eviction priced the machines that stay at the mean of all, and the dearest have gone.
+	if m == nil || (m.Free < 0 && s.Free >= 0) || (m.target.Rationed && s.Ration != nil && s.Ration.NextWave) {
 		return false
 	}
 	return (m.backlogged() || !s.backlogged()) && reflect.DeepEqual(s.question(), m.question())
