@@ -97,11 +97,12 @@ func TestANewInstanceIsToldOfTheDispatchersThatReportFirst(t *testing.T) {
 }
 
 func TestACutAfterAPriceRiseKeepsTheMachinesThatFit(t *testing.T) {
-	s := settings(40, 800)
+	s := settings(60, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	r := ready(t, withoutReserve(s))
+	r.must(r.cloud.SetPrice("cheap", 2*catalog.Dollar))
 	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
-	r.change(Edit{DemandQPS: new(2000.0)})
+	r.change(Edit{DemandQPS: new(2500.0)})
 	r.await("the larger pool", time.Minute, r.steady)
 	r.change(Edit{Budget: new(18 * catalog.Dollar)})
 	r.RunFor(time.Minute)
