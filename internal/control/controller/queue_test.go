@@ -33,7 +33,9 @@ func TestAnEditConflictsByWhatItChangesHoweverItIsSpelt(t *testing.T) {
 		from := r.leader().Time().Add(time.Hour)
 		return Edit{Model: model, Floor: &schedule.Floor{Name: "sale", QPS: 10, From: from, Until: from.Add(time.Hour)}}
 	}
-	delay := func(model string) Edit { return Edit{Model: model, Workload: &Declaration{Path: new(time.Millisecond)}} }
+	delay := func(model string) Edit {
+		return Edit{Model: model, Workload: &Declaration{Path: new(time.Millisecond)}}
+	}
 	for _, c := range []struct {
 		late  Edit
 		later []Edit
