@@ -77,6 +77,8 @@ type Query struct {
 	// Inputs are the model's own tensors, as its server takes them. They take the place of Products and their features,
 	// and Shopper is then optional: it keeps a shopper's queries with one version of the model.
 	Inputs []Tensor
+	// HasShopper says that a Shopper of 0 beside Inputs is the shopper with that ID. Otherwise 0 stands for none.
+	HasShopper bool
 	// Outputs names those that a query with Inputs wants. None means all.
 	Outputs []string
 	// Deadline counts from the call. The query ends within twice this time, whatever happens to the cluster.

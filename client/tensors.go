@@ -73,7 +73,7 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 		return nil, errors.New("a query may have Inputs, or Products and their features, and this one has both")
 	}
 	own := &route.Tensors{ID: id, Inputs: slices.Clone(q.Inputs), Outputs: slices.Clone(q.Outputs), Deadline: deadline}
-	if q.Shopper != 0 {
+	if q.Shopper != 0 || q.HasShopper {
 		own.Shopper = strconv.FormatUint(q.Shopper, 10)
 	}
 	for i := range own.Inputs {

@@ -82,7 +82,6 @@ func ReadProto(message []byte) (*Request, error) { return ReadProtoInto(new(Requ
 func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 	const usualInputs = 3
 	inputs, raws := make([][]byte, 0, usualInputs), make([][]byte, 0, usualInputs)
-	var timeoutGiven parameter
 	var f field
 	var err error
 	for err == nil && f.cut(&message) {
@@ -95,14 +94,8 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 			r.ID, err = text(f.bytes)
 		case f.is(fieldParameters):
 			p := readParameter(f.bytes)
-			if err = p.refuse(); string(p.name) == "timeout" {
-				timeoutGiven = p
-			} else if string(p.name) == "traceparent" {
+			if err = r.adopt(p); p.name == "traceparent" && p.kind == stringValue {
 				r.Traceparent = p.text
-			} else if string(p.name) == priorityParameter && !p.notNumber {
-				r.Priority = priority(p.value)
-			} else if string(p.name) == shopperParameter {
-				r.Shopper = p.String()
 			}
 		case f.is(fieldInputs):
 			inputs = append(inputs, f.bytes)
@@ -115,12 +108,6 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 		}
 	}
 	if err = cmp.Or(err, checkCount(max(len(inputs), len(r.Outputs)))); err != nil {
-		return nil, err
-	}
-	if timeoutGiven.notNumber {
-		return nil, errors.New("the timeout parameter must be a number of microseconds")
-	}
-	if r.Timeout, err = timeout(timeoutGiven.value); err != nil {
 		return nil, err
 	}
 	if r.Binary = len(raws) > 0; r.Binary && len(raws) != len(inputs) {
@@ -160,51 +147,31 @@ func text(b []byte) (string, error) {
 	return intern(b), nil
 }
 
-// parameter is one entry in a map of InferParameter. A boolean's value is 0 or 1, and a string's is its length.
-type parameter struct {
-	name, text []byte
-	value      float64
-	integer    uint64 // the value without rounding, if it is one
-	notNumber  bool
-}
-
-func (p parameter) String() string {
-	if p.notNumber {
-		return string(p.text)
-	}
-	return strconv.FormatUint(p.integer, 10)
-}
-
+// readParameter reads one entry in a map of InferParameter.
 func readParameter(entry []byte) (p parameter) {
 	for f := (field{}); f.cut(&entry); {
 		if f.is(fieldKey) {
-			p.name = f.bytes
+			p.name = intern(f.bytes)
 		}
 		for v := (field{}); f.is(fieldValue) && v.cut(&f.bytes); {
-			p.integer = v.scalar
 			switch varint := v.wireType == protowire.VarintType; {
 			case v.is(fieldString):
-				p.value, p.notNumber, p.text = float64(len(v.bytes)), true, v.bytes
+				p.kind, p.number, p.text = stringValue, float64(len(v.bytes)), v.bytes
 			case varint && v.number == fieldInt64:
-				p.value, p.notNumber = float64(int64(v.scalar)), false
-			case varint && (v.number == fieldUint || v.number == fieldBool):
-				p.value, p.notNumber = float64(v.scalar), v.number == fieldBool
+				p.kind, p.number, p.text = integerValue, float64(int64(v.scalar)), strconv.AppendInt(nil, int64(v.scalar), 10)
+			case varint && v.number == fieldUint:
+				p.kind, p.number, p.text = integerValue, float64(v.scalar), strconv.AppendUint(nil, v.scalar, 10)
+			case varint && v.number == fieldBool:
+				p.kind, p.number = booleanValue, float64(v.scalar)
 			case v.wireType == protowire.Fixed64Type && v.number == fieldDouble:
-				p.value, p.notNumber = math.Float64frombits(v.scalar), false
+				p.kind, p.number = floatValue, math.Float64frombits(v.scalar)
 			}
 		}
 	}
-	return p
-}
-
-// refuse is parameters.refuseRest for the gRPC form.
-func (p parameter) refuse() error {
-	for _, name := range changesAnswer {
-		if name == string(p.name) && p.value != 0 {
-			return unsupported(name)
-		}
+	if p.kind == stringValue && !utf8.Valid(p.text) {
+		p.kind = otherValue
 	}
-	return nil
+	return p
 }
 
 func readWantedOutput(message []byte) (name string, err error) {

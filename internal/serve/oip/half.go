@@ -3,6 +3,7 @@ package oip
 import (
 	"math"
 	"strconv"
+	"strings"
 
 	"larkspur/internal/base/tensor"
 )
@@ -54,9 +55,22 @@ func (h half) parse(word string) (bits uint64, err error) {
 		return sign | h.infinity(), nil
 	}
 	exponent := max(math.Ilogb(v), 1-h.bias())
-	bits = uint64(exponent+h.bias()-1)<<h + uint64(math.RoundToEven(math.Ldexp(v, int(h)-exponent)))
+	steps := math.Ldexp(v, int(h)-exponent)
+	if steps-math.Floor(steps) == 0.5 { // the number itself may be to either side of this tie
+		const allDigits = 100 // of any tie
+		steps += 0.5 * float64(strings.Compare(significant(word), significant(strconv.FormatFloat(v, 'e', allDigits, 64))))
+	}
+	bits = uint64(exponent+h.bias()-1)<<h + uint64(math.RoundToEven(steps))
 	if bits >= h.infinity() {
 		return 0, strconv.ErrRange
 	}
 	return sign | bits, nil
+}
+
+// significant returns a number's digits, which put numbers in order if no power of ten lies between them.
+func significant(number string) string {
+	if i := strings.IndexAny(number, "eE"); i >= 0 {
+		number = number[:i]
+	}
+	return strings.Trim(strings.Replace(number, ".", "", 1), "-0")
 }

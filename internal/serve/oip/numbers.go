@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
-	"regexp"
 	"slices"
 	"strconv"
 
@@ -13,29 +12,42 @@ import (
 )
 
 // JSON has no word for these values. Infinity is written as a number too large for any datatype, which a reader takes
-// as infinite or refuses, but can't take for another value.
+// as infinite or refuses, but can't take for another value. RapidJSON, and so tritonclient, refuses an exponent over 308.
 const (
 	nan      = "null"
-	infinity = "1e999"
+	infinity = "2e308"
+	// usualInfinity is only read.
+	usualInfinity = "1e999"
 )
 
-// pythonWords matches a string, so as to pass over it, or a word that Python's json module writes for such a value.
-var pythonWords = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|NaN|Infinity`)
+// pythonWords are what Python's json module, tritonclient and Triton write for those values. The spaces keep a word
+// from becoming part of a number.
+var pythonWords = [...]struct{ word, standard string }{{"NaN", nan}, {"Infinity", " " + infinity + " "}, {"-Infinity", " -" + infinity + " "}}
 
-// standardJSON replaces those words, since most model servers are written in Python.
-func standardJSON(text []byte) []byte {
+// standardJSON replaces those words outside strings. If onlyInLists is set it leaves a member's value, where null would
+// mean that there is none.
+func standardJSON(text []byte, onlyInLists bool) []byte {
 	if !bytes.Contains(text, []byte("NaN")) && !bytes.Contains(text, []byte("Infinity")) {
-		return text // the search below takes longer than parsing does
+		return text
 	}
-	return pythonWords.ReplaceAllFunc(text, func(word []byte) []byte {
-		switch word[0] {
-		case 'N':
-			return []byte(nan)
-		case 'I':
-			return []byte(infinity)
+	standard, copied, isMember := make([]byte, 0, len(text)), 0, false
+	for i := 0; i < len(text); i++ {
+		switch text[i] {
+		case '"':
+			i = endOfString(text, i)
+		case ':', ',', '[':
+			isMember = text[i] == ':'
+		case 'N', 'I', '-':
+			for _, p := range pythonWords {
+				if (!onlyInLists || !isMember) && (&scanner{text[i:]}).word(p.word) {
+					standard, copied = append(append(standard, text[copied:i]...), p.standard...), i+len(p.word)
+					i = copied - 1
+					break
+				}
+			}
 		}
-		return word
-	})
+	}
+	return append(standard, text[copied:]...)
 }
 
 // parseNumbers converts a valid JSON array, flat or nested, to raw elements. Decoding it into []any would round large
@@ -130,9 +142,9 @@ func parseFloat(word string, size int) (bits uint64, err error) {
 	switch word {
 	case nan:
 		v = math.NaN()
-	case infinity:
+	case infinity, usualInfinity:
 		v = math.Inf(1)
-	case "-" + infinity:
+	case "-" + infinity, "-" + usualInfinity:
 		v = math.Inf(-1)
 	default:
 		// An FP32 value that is written out in full parses several times as quickly as FP64, and then needs no rounding.
@@ -185,6 +197,8 @@ func AppendFloat(b []byte, v float64) []byte {
 		return append(b, infinity...)
 	case math.IsInf(v, -1):
 		return append(b, "-"+infinity...)
+	case v == 0 && math.Signbit(v):
+		return append(b, "-0.0"...) // many readers take -0 for an integer, which has no sign
 	}
 	return strconv.AppendFloat(b, v, 'g', -1, 64)
 }

@@ -129,7 +129,7 @@ func TestValuesThatJSONLacksPassThrough(t *testing.T) {
 	}
 	written := r.Write(http.Header{}, false)
 	again, err := ReadResponse(nil, written)
-	if !bytes.Contains(written, []byte("[null,1e999,-1e999,-0]")) || err != nil || !reflect.DeepEqual(again, r) {
+	if !bytes.Contains(written, []byte("[null,2e308,-2e308,-0.0]")) || err != nil || !reflect.DeepEqual(again, r) {
 		t.Errorf("wrote %s, and read %+v, %v", written, again, err)
 	}
 }

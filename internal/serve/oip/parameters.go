@@ -1,11 +1,16 @@
 package oip
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
+
+	"larkspur/internal/base/wire"
 )
 
 // parameters are the options of a request, or of one of its tensors. A reader takes those that it honours. Of the
@@ -54,8 +59,6 @@ func (p *parameters) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-const shopperParameter, priorityParameter = "shopper", "priority"
-
 // changesAnswer lists the protocol's extensions that we lack, and that ask for another answer than plain scores in the
 // response: the top classes, tensors in shared memory, or state kept between requests.
 var changesAnswer = []string{
@@ -72,17 +75,109 @@ func (p parameters) take(name string, v any) error {
 	return nil
 }
 
-// refuseRest names a parameter of changesAnswer. One that is 0, false or empty asks for nothing, and some clients send those.
-func (p parameters) refuseRest() error {
-	for _, name := range changesAnswer {
-		if text := p.get(name); text != nil && !slices.Contains([]string{"0", "false", `""`, "null"}, string(text)) {
-			return unsupported(name)
+// parameter is one option, by either protocol. Only its methods and Request.adopt give it a meaning.
+type parameter struct {
+	name string
+	kind parameterKind
+	// number is 0 or 1 for a boolean, and the length of a string.
+	number float64
+	// text is a string's content, or an integer's digits, or else what JSON had.
+	text []byte
+}
+
+type parameterKind int
+
+const (
+	noValue parameterKind = iota
+	booleanValue
+	integerValue
+	floatValue
+	stringValue
+	// otherValue has no form in gRPC: a list, an object, or a string that isn't text.
+	otherValue
+)
+
+func (e jsonParameter) decode() parameter {
+	p := parameter{name: e.name, kind: otherValue, number: 1, text: e.value}
+	switch e.value[0] {
+	case '[', '{':
+	case 'n':
+		p.kind, p.number = noValue, 0
+	case 't':
+		p.kind = booleanValue
+	case 'f':
+		p.kind, p.number = booleanValue, 0
+	case '"':
+		if s, err := unquote(e.value); err == nil {
+			p.kind, p.number, p.text = stringValue, float64(len(s)), []byte(s)
 		}
+	default:
+		p.number, _ = strconv.ParseFloat(string(e.value), 64) // infinite if it is too large
+		if p.kind = integerValue; bytes.ContainsAny(e.value, ".eE") || p.number == 0 {
+			p.kind = floatValue // -0 too
+		}
+	}
+	return p
+}
+
+// each calls use on the parameters, until it fails.
+func (p parameters) each(use func(parameter) error) (err error) {
+	for i := 0; i < len(p) && err == nil; i++ {
+		err = use(p[i].decode())
+	}
+	return err
+}
+
+// adopt takes one of the request's own parameters.
+func (r *Request) adopt(p parameter) (err error) {
+	isNumber := p.kind == integerValue || p.kind == floatValue
+	switch p.name {
+	case "timeout":
+		if !isNumber && p.kind != noValue {
+			return p.wrong("a number of microseconds")
+		}
+		r.Timeout, err = timeout(p.number)
+	case "priority":
+		if r.Priority = 0; isNumber {
+			r.Priority = priority(p.number)
+		}
+	case "shopper":
+		switch {
+		case p.kind == noValue:
+			r.Shopper = ""
+		case p.kind == integerValue, p.kind == stringValue:
+			r.Shopper = string(p.text)
+		case p.kind == floatValue && !math.IsNaN(p.number) && !math.IsInf(p.number, 0):
+			r.Shopper = wire.ShopperName(p.number)
+		default:
+			return p.wrong("a finite number, or a string of whole characters")
+		}
+	default:
+		return p.refuse()
+	}
+	return err
+}
+
+func (p parameter) wrong(want string) error {
+	shown := fmt.Sprintf("%.32s", p.text)
+	switch p.kind {
+	case stringValue:
+		shown = strconv.Quote(shown)
+	case booleanValue:
+		shown = strconv.FormatBool(p.number != 0)
+	case floatValue:
+		shown = fmt.Sprint(p.number)
+	}
+	return fmt.Errorf("the parameter %q can't be %s: it must be %s", p.name, strings.ToValidUTF8(shown, "?"), want)
+}
+
+// refuse names a parameter of changesAnswer. One that is 0, false or empty asks for nothing, and some clients send those.
+func (p parameter) refuse() error {
+	if p.number != 0 && slices.Contains(changesAnswer, p.name) {
+		return fmt.Errorf("the parameter %q is not supported", p.name)
 	}
 	return nil
 }
-
-func unsupported(name string) error { return fmt.Errorf("the parameter %.64q is not supported", name) }
 
 func inTensor(name string, err error) error {
 	if err == nil {

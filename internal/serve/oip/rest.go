@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
 	"larkspur/internal/base/tensor"
 )
@@ -21,7 +20,7 @@ const LengthHeader = "Inference-Header-Content-Length"
 const maxObjects = 4*tensor.MaxTensors + 64
 
 type tensorJSON struct {
-	Name       string          `json:"name"`
+	Name       exactString     `json:"name"`
 	Datatype   Datatype        `json:"datatype,omitempty"`
 	Shape      []int64         `json:"shape,omitzero"`
 	Parameters parameters      `json:"parameters,omitempty"`
@@ -29,16 +28,16 @@ type tensorJSON struct {
 }
 
 type requestJSON struct {
-	ID         string       `json:"id,omitempty"`
+	ID         exactString  `json:"id,omitempty"`
 	Parameters parameters   `json:"parameters,omitempty"`
 	Inputs     []tensorJSON `json:"inputs,omitempty"`
 	Outputs    []tensorJSON `json:"outputs,omitempty"`
 }
 
 type responseJSON struct {
-	Model      string       `json:"model_name"`
-	Version    string       `json:"model_version,omitempty"`
-	ID         string       `json:"id,omitempty"`
+	Model      exactString  `json:"model_name"`
+	Version    exactString  `json:"model_version,omitempty"`
+	ID         exactString  `json:"id,omitempty"`
 	Parameters parameters   `json:"parameters,omitempty"`
 	Outputs    []tensorJSON `json:"outputs,omitempty"`
 }
@@ -51,29 +50,24 @@ func ReadRequest(h http.Header, body []byte) (*Request, error) {
 // ReadRequestBody is ReadRequest, given the value of LengthHeader.
 func ReadRequestBody(length string, body []byte) (*Request, error) {
 	var j requestJSON
-	tail, err := readJSON(length, body, &j)
+	tail, err := readJSON(length, body, &j, true)
 	if err != nil {
 		return nil, err
 	}
 	if err := checkCount(len(j.Outputs)); err != nil {
 		return nil, err
 	}
-	r, microseconds := &Request{ID: j.ID}, 0.0
-	if err := cmp.Or(j.Parameters.take("timeout", &microseconds), j.Parameters.take("binary_data_output", &r.Binary), j.Parameters.refuseRest()); err != nil {
+	r := &Request{ID: string(j.ID)}
+	if err := cmp.Or(j.Parameters.each(r.adopt), j.Parameters.take("binary_data_output", &r.Binary)); err != nil {
 		return nil, err
 	}
-	if text := j.Parameters.get(priorityParameter); text != nil {
-		number, _ := strconv.ParseFloat(string(text), 64) // 0 if it is no number
-		r.Priority = priority(number)
-	}
-	r.Shopper = strings.Trim(string(j.Parameters.get(shopperParameter)), `"`)
 	for _, o := range j.Outputs {
-		binary := r.Binary
-		if err := cmp.Or(o.Parameters.take("binary_data", &binary), o.Parameters.refuseRest()); err != nil {
-			return nil, inTensor(o.Name, err)
+		name, binary := string(o.Name), r.Binary
+		if err := cmp.Or(o.Parameters.take("binary_data", &binary), o.Parameters.each(parameter.refuse)); err != nil {
+			return nil, inTensor(name, err)
 		}
-		if r.Outputs = append(r.Outputs, o.Name); !binary {
-			r.Plain = append(r.Plain, o.Name)
+		if r.Outputs = append(r.Outputs, name); !binary {
+			r.Plain = append(r.Plain, name)
 		}
 	}
 	if len(r.Outputs) > 0 {
@@ -81,12 +75,9 @@ func ReadRequestBody(length string, body []byte) (*Request, error) {
 			r.Plain = nil
 		}
 	}
-	if r.Timeout, err = timeout(microseconds); err != nil {
-		return nil, err
-	}
 	r.Inputs, err = readTensors(j.Inputs, tail)
 	for _, in := range j.Inputs {
-		err = cmp.Or(err, inTensor(in.Name, in.Parameters.refuseRest()))
+		err = cmp.Or(err, inTensor(string(in.Name), in.Parameters.each(parameter.refuse)))
 	}
 	return r, err
 }
@@ -124,14 +115,11 @@ func (r *Request) WriteParts(h http.Header) [][]byte {
 // ReadResponse parses the HTTP body of a successful response. It keeps only the parameters that are strings.
 func ReadResponse(h http.Header, body []byte) (*Response, error) {
 	var j responseJSON
-	if h.Get(LengthHeader) == "" {
-		body = standardJSON(body)
-	}
-	tail, err := readJSON(h.Get(LengthHeader), body, &j)
+	tail, err := readJSON(h.Get(LengthHeader), body, &j, false)
 	if err != nil {
 		return nil, err
 	}
-	r := &Response{Model: j.Model, Version: j.Version, ID: j.ID}
+	r := &Response{Model: string(j.Model), Version: string(j.Version), ID: string(j.ID)}
 	for _, p := range j.Parameters {
 		var s string
 		if (&scanner{p.value}).string(&s) || (p.value[0] == '"' && json.Unmarshal(p.value, &s) == nil) {
@@ -168,7 +156,7 @@ func (r *Response) Write(h http.Header, binary bool) []byte { return r.Append(ni
 
 // readJSON decodes the JSON part of a body, and returns the bytes after it. Content-Type is ignored, because
 // tritonclient sends none and curl sends a wrong one.
-func readJSON(length string, body []byte, v usual) (tail []byte, err error) {
+func readJSON(length string, body []byte, v usual, isRequest bool) (tail []byte, err error) {
 	n := len(body)
 	if length != "" {
 		if n, err = strconv.Atoi(length); err != nil || n < 0 || n > len(body) {
@@ -182,7 +170,11 @@ func readJSON(length string, body []byte, v usual) (tail []byte, err error) {
 	if v.scan(body[:n]) {
 		return body[n:], nil
 	}
-	err = json.Unmarshal(body[:n], v)
+	text := standardJSON(body[:n], isRequest)
+	if v.scan(text) {
+		return body[n:], nil
+	}
+	err = json.Unmarshal(text, v)
 	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		return nil, fmt.Errorf("the body can't have a JSON %.64s at %q", wrong.Value, "."+wrong.Field)
 	} else if err != nil {
@@ -210,7 +202,7 @@ func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
 	}
 	tensors := make([]Tensor, len(list))
 	for i, j := range list {
-		t := Tensor{Name: j.Name, Datatype: j.Datatype, Shape: j.Shape}
+		t := Tensor{Name: string(j.Name), Datatype: j.Datatype, Shape: j.Shape}
 		var size *int
 		err := j.Parameters.take("binary_data_size", &size)
 		switch {

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"larkspur/internal/base/tensor"
@@ -21,6 +23,52 @@ func endOfString(text []byte, i int) int {
 		}
 	}
 	return i
+}
+
+// unquote decodes a valid JSON string. It refuses one that isn't text, which encoding/json would change.
+func unquote(quoted []byte) (s string, err error) {
+	if (&scanner{quoted}).string(&s) {
+		return s, nil
+	} else if !utf8.Valid(quoted) {
+		return "", fmt.Errorf("the string %.64q isn't UTF-8", quoted[1:len(quoted)-1])
+	}
+	for i := 0; i < len(quoted); i++ {
+		if quoted[i] != '\\' {
+			continue
+		} else if first := escapedUnit(quoted[i:]); !utf16.IsSurrogate(first) {
+			i++
+		} else if utf16.DecodeRune(first, escapedUnit(quoted[i+unitLength:])) != utf8.RuneError {
+			i += 2*unitLength - 1
+		} else {
+			return "", fmt.Errorf("a string has %s, which is half of a character and has no form in UTF-8", quoted[i:i+unitLength])
+		}
+	}
+	var decoded string
+	err = json.Unmarshal(quoted, &decoded)
+	return decoded, err
+}
+
+const unitLength = len(`\u0000`)
+
+// escapedUnit returns the UTF-16 unit whose escape starts the text, or 0.
+func escapedUnit(text []byte) rune {
+	if len(text) < unitLength || text[0] != '\\' || text[1] != 'u' {
+		return 0
+	}
+	unit, _ := strconv.ParseUint(string(text[2:unitLength]), 16, 16) // the JSON is valid
+	return rune(unit)
+}
+
+// exactString is a name or an ID, which is decoded by unquote.
+type exactString string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (e *exactString) UnmarshalJSON(text []byte) (err error) {
+	if text[0] != '"' {
+		return json.Unmarshal(text, (*string)(e))
+	}
+	*(*string)(e), err = unquote(text)
+	return err
 }
 
 // parseStrings is parseNumbers for BYTES.
@@ -43,9 +91,9 @@ func parseStrings(data []byte) ([]byte, error) {
 			raw = tensor.AppendString(raw, s)
 			continue
 		}
-		var s string
-		if err := json.Unmarshal(data[start:i+1], &s); err != nil {
-			return nil, err
+		s, err := unquote(data[start : i+1])
+		if err != nil {
+			return nil, fmt.Errorf("value %d: %w", n-1, err)
 		}
 		raw = tensor.AppendString(raw, s)
 	}

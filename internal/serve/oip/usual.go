@@ -6,8 +6,8 @@ import (
 )
 
 // encoding/json takes 15 µs over a request's few names, and 120 ns over each number that it only passes on. So a body
-// in the usual form is scanned here: one with known keys, and with no escapes, nulls or text outside
-// ASCII. Any other goes to encoding/json, which also words every error. A fuzz test holds the two to the same result.
+// in the usual form is scanned here: one with known keys, and with no escapes, text outside ASCII, or null in place of a name
+// or a list. Any other goes to encoding/json, which also words every error. A fuzz test holds the two to the same result.
 
 // usual is a message that can be scanned.
 type usual interface {
@@ -23,7 +23,7 @@ func (j *requestJSON) scan(text []byte) bool {
 	ok := s.object(func(key []byte) bool {
 		switch string(key) {
 		case "id":
-			return s.string(&j.ID)
+			return s.string((*string)(&j.ID))
 		case "parameters":
 			return s.parameters(&j.Parameters)
 		case "inputs":
@@ -167,8 +167,8 @@ func (s *scanner) value(depth int) (ok bool) {
 	case '"':
 		_, ok = s.quoted()
 		return ok
-	case 't', 'f':
-		return s.word("true") || s.word("false")
+	case 't', 'f', 'n':
+		return s.word("true") || s.word("false") || s.word(nan)
 	case '[':
 		return depth > 0 && s.list('[', ']', func() bool {
 			s.wholeNumbers()
@@ -217,7 +217,7 @@ func (s *scanner) tensor(t *tensorJSON) bool {
 	return s.object(func(key []byte) bool {
 		switch string(key) {
 		case "name":
-			return s.string(&t.Name)
+			return s.string((*string)(&t.Name))
 		case "datatype":
 			return s.string((*string)(&t.Datatype))
 		case "shape":
@@ -247,11 +247,11 @@ func (j *responseJSON) scan(text []byte) bool {
 	ok := s.object(func(key []byte) bool {
 		switch string(key) {
 		case "model_name":
-			return s.string(&j.Model)
+			return s.string((*string)(&j.Model))
 		case "model_version":
-			return s.string(&j.Version)
+			return s.string((*string)(&j.Version))
 		case "id":
-			return s.string(&j.ID)
+			return s.string((*string)(&j.ID))
 		case "parameters":
 			return s.parameters(&j.Parameters)
 		case "outputs":
@@ -275,13 +275,9 @@ func takeUsual(text []byte, v any) bool {
 	if err != nil {
 		return false
 	}
-	switch to := v.(type) {
-	case *float64:
-		*to = float64(n)
-	case **int:
+	to, ok := v.(**int)
+	if ok {
 		*to = new(int(n))
-	default:
-		return false
 	}
-	return true
+	return ok
 }

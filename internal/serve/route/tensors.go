@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -160,18 +159,22 @@ func (t *Tensors) read(m *wire.Model) (tensor.Part, error) {
 func (t *Tensors) shopper(otherwise uint64) uint64 {
 	name := t.Shopper
 	if in := tensor.Find(t.Inputs, "shopper"); name == "" && in != nil && len(in.Raw) > 0 {
-		if size := in.Datatype.Size(); size > 0 {
+		if p, err := in.Precision(); err == nil {
+			name = wire.ShopperName(p.Value(in.Raw))
+		} else if size := in.Datatype.Size(); in.Datatype.Signed() {
+			spare := 64 - 8*size
+			return uint64(int64(in.Bits(0, size)<<spare) >> spare)
+		} else if size > 0 {
 			return in.Bits(0, size)
-		}
-		for s := range in.Strings() {
-			name = string(s)
-			break
+		} else {
+			for s := range in.Strings() {
+				name = string(s)
+				break
+			}
 		}
 	}
 	if name == "" {
 		return otherwise
-	} else if id, err := strconv.ParseUint(name, 10, 64); err == nil {
-		return id
 	}
-	return wire.Key(name)
+	return wire.Shopper(name)
 }
