@@ -42,6 +42,10 @@ func mkdirAll(dir string, sync func(string) error) error {
 
 // WriteFile replaces a private file. After a crash or an error it holds the new data, or what it held before.
 func WriteFile(path string, data []byte) error {
+	path, err := replaceable(path)
+	if err != nil {
+		return err
+	}
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
 	if err != nil {
 		return err
@@ -53,6 +57,35 @@ func WriteFile(path string, data []byte) error {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return Sync(filepath.Dir(path))
+}
+
+// replaceable follows symbolic links to the file that path stands for, which needn't exist yet. Renaming onto a link, a
+// pipe or a device would replace it, and leave the data where nobody looks.
+func replaceable(path string) (string, error) {
+	const mostLinks = 40
+	for range mostLinks {
+		info, err := os.Lstat(path)
+		switch {
+		case err != nil || info.Mode().IsRegular():
+			return path, nil // writing it will name any fault
+		case info.Mode()&os.ModeSymlink == 0:
+			return "", fmt.Errorf("%s is not a regular file", path)
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(target) {
+			dir, _ := filepath.Split(path)
+			target = dir + target // not cleaned, since ".." may follow a link
+		}
+		dir, name := filepath.Split(target)
+		if dir, err = filepath.EvalSymlinks(dir + "."); err != nil {
+			return "", err
+		}
+		path = filepath.Join(dir, name)
+	}
+	return "", fmt.Errorf("%s: %w", path, syscall.ELOOP)
 }
 
 // A read that fails with an I/O error is tried readTries times, readPause apart. That outlasts a hiccup of a network
