@@ -21,7 +21,6 @@ var (
 	labelledLine = regexp.MustCompile(`(?m)^(?:"[^"\n]*"|[^#"\n,;\t|]*)([,;\t|]) *"?[0-9][0-9.]*"? *[,;\t|]`)
 	// numberLike is a number in any spelling.
 	numberLike = regexp.MustCompile(`^[-+]?[.,]?[0-9][0-9.,_\p{Zs}]*([eE][-+]?[0-9]+)? *%?$`)
-	totalLabel = regexp.MustCompile(`(?i)^(grand |sub)?(totals?|sum|all):?$`)
 	// grouped is a number whose one mark may group thousands or start a fraction.
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 	// thousands is a number with commas that can only group thousands, where the decimal mark is a point.
@@ -55,6 +54,12 @@ func (r record) numbers() (n int) {
 	return n
 }
 
+func (r record) hasDecimalComma() bool {
+	return slices.ContainsFunc(r.cells, func(cell string) bool {
+		return strings.Contains(cell, ",") && numberLike.MatchString(cell) && !thousands.MatchString(strings.TrimRight(cell, " %"))
+	})
+}
+
 // isData tells a table's first row from a title or a header. One number is enough, so that a typo isn't skipped.
 func (r record) isData() bool {
 	return r.numbers() >= 2 || numberLike.MatchString(r.cell(0)) || numberLike.MatchString(r.cell(1))
@@ -62,11 +67,12 @@ func (r record) isData() bool {
 
 // table is a CSV file without its titles, comments and empty rows.
 type table struct {
-	separator  rune
 	header     []string // nil if there is none
 	headerLine int
-	rows       []record
-	numeric    [maxColumns]bool // whether any row has a number in the column
+	// decimalCommas says that a comma in a number can't be taken to group thousands.
+	decimalCommas bool
+	rows          []record
+	numeric       [maxColumns]bool // whether any row has a number in the column
 }
 
 // ReadCSV calls read on each row's cells in the two wanted columns, and returns the first failure that it met.
@@ -84,6 +90,8 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 	if err != nil {
 		doc.failf(max(t.headerLine, 1), "%w", err)
 	}
+	t.decimalCommas = t.decimalCommas || slices.ContainsFunc(t.rows, record.hasDecimalComma)
+	var rows []Row
 	for i := 0; i < len(t.rows) && doc.err == nil; i++ {
 		r := t.rows[i]
 		// An unquoted 1,000 or 0,25 would otherwise be read as two cells.
@@ -93,20 +101,19 @@ func ReadCSV(f File, want [2]Column, read func(Row)) error {
 		case width == 0 && len(r.cells) != len(t.rows[0].cells) && r.numbers() != t.rows[0].numbers() && r.numbers() >= 2:
 			doc.failf(r.line, "the row has %d numbers and the first has %d; write numbers without commas", r.numbers(), t.rows[0].numbers())
 		}
-		if !slices.Contains(columns[:], 0) && t.isTotal(r) {
-			doc.failf(r.line, "the row starts with %.40q, and looks like a total or a note; remove it", r.cell(0))
+		if label, is := t.isLabelledTotal(r, columns); is {
+			doc.failf(r.line, "the row has %.40q, and looks like a total or a note; remove it", label)
 		}
-		read(Row{
-			doc.cell(r.cell(columns[0]), r.line, want[0].Name, t.separator, true),
-			doc.cell(r.cell(columns[1]), r.line, want[1].Name, t.separator, false),
+		rows = append(rows, Row{
+			doc.cell(r.cell(columns[0]), r.line, want[0].Name, t.decimalCommas, true),
+			doc.cell(r.cell(columns[1]), r.line, want[1].Name, t.decimalCommas, false),
 		})
+		read(rows[i])
+	}
+	if doc.err == nil {
+		t.checkSums(rows, columns[1], want[1])
 	}
 	return doc.err
-}
-
-// isTotal goes by a first column that holds labels or IDs: a total is named so, or has no number where the others do.
-func (t *table) isTotal(r record) bool {
-	return totalLabel.MatchString(r.cell(0)) || (numberLike.MatchString(t.rows[0].cell(0)) && !strings.ContainsAny(r.cell(0), "0123456789"))
 }
 
 func readTable(f File, want [2]Column) (*table, error) {
@@ -123,10 +130,11 @@ func readTable(f File, want [2]Column) (*table, error) {
 	}
 	r.TrimLeadingSpace = r.Comma != '\t'
 
-	t := &table{separator: r.Comma}
+	t := &table{decimalCommas: r.Comma != ','}
 	for {
 		cells, err := r.Read()
 		if errors.Is(err, io.EOF) {
+			t.findCommentedHeader(text, string(r.Comma), want)
 			return t, nil
 		} else if err != nil {
 			return nil, fmt.Errorf("%s: %w", f, err)
@@ -142,8 +150,25 @@ func readTable(f File, want [2]Column) (*table, error) {
 	}
 }
 
+// findCommentedHeader finds a header that starts with #, as NumPy writes one, and as a column of row numbers is named.
+func (t *table) findCommentedHeader(text, separator string, want [2]Column) {
+	if t.header != nil || len(t.rows) == 0 {
+		return
+	}
+	known := func(cell string) bool { return want[0].isDescribed(cell) || want[1].isDescribed(cell) }
+	for i, line := range strings.SplitN(text, "\n", t.rows[0].line)[:t.rows[0].line-1] {
+		cells := strings.SplitN(line, separator, maxColumns)
+		for k := range cells {
+			cells[k] = strings.Trim(cells[k], `#" `)
+		}
+		if len(cells) == len(t.rows[0].cells) && slices.ContainsFunc(cells, known) && strings.HasPrefix(line, "#") {
+			t.header, t.headerLine = cells, i+1
+		}
+	}
+}
+
 // add takes the next line. The header is the last one before the data that has a wanted column's name, or else the
-// last with two headings.
+// last with a heading beyond the first column.
 func (t *table) add(r record, want [2]Column) {
 	names := func(cells []string) bool {
 		return slices.ContainsFunc(cells, want[0].isNamed) || slices.ContainsFunc(cells, want[1].isNamed)
@@ -156,14 +181,14 @@ func (t *table) add(r record, want [2]Column) {
 		for i, cell := range r.cells {
 			t.numeric[i] = t.numeric[i] || numberLike.MatchString(cell)
 		}
-	case filled >= 2 && (names(r.cells) || !names(t.header)):
+	case (filled >= 2 || (r.cell(0) == "" && t.header == nil)) && (names(r.cells) || !names(t.header)):
 		t.header, t.headerLine = r.cells, r.line
 	}
 }
 
 // cell returns one cell, with a number as spreadsheets write it turned into a plain one. Where a whole number is
 // wanted, a point may group thousands whatever the separator.
-func (d *document) cell(text string, line int, name string, separator rune, whole bool) Value {
+func (d *document) cell(text string, line int, name string, decimalCommas, whole bool) Value {
 	v := Value{d, &tree{line: line}, name}
 	if text == "" {
 		return v
@@ -173,9 +198,9 @@ func (d *document) cell(text string, line int, name string, separator rune, whol
 	switch {
 	case spaced.MatchString(number):
 		number = strings.Join(strings.Fields(number), "")
-	case separator == ',' && thousands.MatchString(number):
+	case !decimalCommas && thousands.MatchString(number):
 		number = strings.ReplaceAll(number, ",", "")
-	case grouped.MatchString(number) && (separator != ',' || whole):
+	case grouped.MatchString(number) && (decimalCommas || whole):
 		v.Failf("%q may have a thousands mark or a decimal one; write it without grouping, and not with three decimals", text)
 	default:
 		number = strings.Replace(number, ",", ".", 1)

@@ -12,7 +12,7 @@ import (
 )
 
 func readSizes(text string) (got [][2]float64, err error) {
-	columns := [2]Column{{"products", []string{"products", "size"}}, {"weight", []string{"count", "share"}}}
+	columns := [2]Column{{"products", []string{"products", "size"}, []string{"batch"}}, {"weight", []string{"count", "share"}, nil}}
 	err = ReadCSV(Bytes("t.csv", []byte(text)), columns, func(r Row) {
 		got = append(got, [2]float64{float64(r[0].Int(1, 10_000)), r[1].Float(0, 1e9)})
 	})
@@ -26,30 +26,28 @@ func savedTables(t testing.TB) map[string]string {
 		t.Fatal(err)
 	}
 	return map[string]string{
-		"clean":                     clean,
-		"byte-order mark":           "\ufeff" + clean,
-		"UTF-16 with tabs":          utf16,
-		"old Mac line ends":         strings.ReplaceAll(clean, "\n", "\r"),
-		"no header":                 "20,0.25\n1000,3",
-		"title and gaps":            "Sizes, March\n\nproducts,weight\n20,0.25\n,\n# the rest\n1000,3\n\n",
-		"decimal commas":            "products;weight\n20;0,25\n1000;3\n",
-		"quoted and padded":         "\"products\", \"weight\"\n\"20\", \"0.25\"\n\"1,000\", 3.0\n",
-		"spaced thousands":          "products;weight\n20;0,25\n1\u00a0000;3\n",
-		"percentages":               "products,weight\n20,25%\n1000,300 %\n",
-		"more columns":              "n,share,note\n20,0.25,a basket\n1000,3,\n",
-		"columns the other way":     "Weight,Products\n0.25,20\n3,1000\n",
-		"an ID first":               "id,products,count\n1,20,0.25\n2,1000,3\n",
-		"an ID between":             "products,queryId,count\n20,1,0.25\n1000,2,3\n",
-		"a nameless index":          ",Batch Size,count\n0,20,0.25\n1,1000,3\n",
-		"a label first":             "page;products;hits\nhome;20;0,25\nsearch;1000;3\n",
-		"one name, reversed":        "hits,products\n0.25,20\n3,1000\n",
-		"synonyms, reversed":        "count,size\n0.25,20\n3,1000\n",
-		"only weight is named":      "weight,n\n0.25,20\n3,1000\n",
-		"a line of units":           "id,products,count\n-,each,a day\n1,20,0.25\n2,1000,3\n",
-		"unknown names":             "a,b,c\n20,0.25,1\n1000,3,2\n",
-		"a running total":           "size,p,cumulative share\n20,0.25,0.25\n1000,3,3.25\n",
-		"two weights, in order":     "size,count,share\n20,0.25,8%\n1000,3,92%\n",
-		"no header, a third column": "20,0.25,7\n1000,3,9\n",
+		"clean":                  clean,
+		"byte-order mark":        "\ufeff" + clean,
+		"UTF-16 with tabs":       utf16,
+		"old Mac line ends":      strings.ReplaceAll(clean, "\n", "\r"),
+		"no header":              "20,0.25\n1000,3",
+		"title and gaps":         "Sizes, March\n\nproducts,weight\n20,0.25\n,\n# the rest\n1000,3\n\n",
+		"decimal commas":         "products;weight\n20;0,25\n1000;3\n",
+		"quoted and padded":      "\"products\", \"weight\"\n\"20\", \"0.25\"\n\"1,000\", 3.0\n",
+		"spaced thousands":       "products;weight\n20;0,25\n1\u00a0000;3\n",
+		"percentages":            "products,weight\n20,25%\n1000,300 %\n",
+		"more columns":           "size,share,note\n20,0.25,a basket\n1000,3,\n",
+		"columns the other way":  "Weight,Products\n0.25,20\n3,1000\n",
+		"an ID first":            "id,products,count\n1,20,0.25\n2,1000,3\n",
+		"an ID between":          "products,queryId,count\n20,1,0.25\n1000,2,3\n",
+		"a nameless index":       ",Batch Size,count\n0,20,0.25\n1,1000,3\n",
+		"a label first":          "page;products;count\nhome;20;0,25\nsearch;1000;3\n",
+		"synonyms, reversed":     "count,size\n0.25,20\n3,1000\n",
+		"another column between": "products,latency,count\n20,7,0.25\n1000,9,3\n",
+		"a header as a comment":  "# weight,products\n0.25,20\n3,1000\n",
+		"rows numbered under #":  "#,products,weight\n1,20,0.25\n2,1000,3\n",
+		"a line of units":        "id,products,count\n-,each,a day\n1,20,0.25\n2,1000,3\n",
+		"a running total":        "size,share,cumulative share\n20,0.25,0.25\n1000,3,3.25\n",
 	}
 }
 
@@ -63,27 +61,34 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 
 func TestDoubtfulTablesAreRefused(t *testing.T) {
 	for text, want := range map[string]string{
-		"products,weight\n":                            "t.csv:1: found no rows",
-		"products,weight\n1.000,2\n":                   `t.csv:2: products: "1.000" may have a thousands mark`,
-		"products;weight\n10;1,500\n":                  `t.csv:2: weight: "1,500" may have a thousands mark`,
-		"products,weight\n1,000,2\n":                   "t.csv:2: the row has 3 cells",
-		"products,weight\nlO,2\n20,1\n":                `t.csv:2: products: must be a plain number`,
-		"products,weight\n10,1\n20\n":                  "t.csv:3: weight: missing",
-		"products,weight\n10,NaN\n":                    "t.csv:2: weight: must be a plain number",
-		"products,weight\n10,1\n\"20,1\n":              "line 3",
-		"id,products,count\n1,1.000,2\n":               `t.csv:2: products: "1.000" may have a thousands mark`,
-		"id,products\n1,20\n2,30\n":                    `t.csv:1: the header "id,products" doesn't show which columns`,
-		"id,products,count\n1,20,5\nSumme,20,5\n":      `t.csv:3: the row starts with "Summe", and looks like a total`,
-		"page,products,count\nhome,20,5\nTotal,20,5\n": "looks like a total",
-		"id,a,b\n1,20,5\n":                             "doesn't show which columns",
-		"sku,basket,hits\n71,20,5\n":                   "doesn't show which columns",
-		"count,basket\n5,20\n":                         "doesn't show which columns",
-		"id,products,count,share\n1,20,5,0.5\n":        "doesn't show which columns",
-		"products,latency,count\n20,7,5\n":             "doesn't show which columns",
-		"min size,max size,count\n1,20,5\n":            "doesn't show which columns",
-		"products,weight,Products\n1,20,5\n":           "gives two columns one name",
-		"1,20,5000\n2,100,3000\n":                      "t.csv:1: the first column may only number the rows",
-		"20,5\n1,000,2\n":                              "t.csv:2: the row has 3 numbers and the first has 2",
+		"products,weight\n":                                    "t.csv:1: found no rows",
+		"products,weight\n1.000,2\n":                           `t.csv:2: products: "1.000" may have a thousands mark`,
+		"products;weight\n10;1,500\n":                          `t.csv:2: weight: "1,500" may have a thousands mark`,
+		"products,weight\n1,000,2\n":                           "t.csv:2: the row has 3 cells",
+		"products,weight\nlO,2\n20,1\n":                        `t.csv:2: products: must be a plain number`,
+		"products,weight\n10,1\n20\n":                          "t.csv:3: weight: missing",
+		"products,weight\n10,NaN\n":                            "t.csv:2: weight: must be a plain number",
+		"products,weight\n10,1\n\"20,1\n":                      "line 3",
+		"id,products,count\n1,1.000,2\n":                       `t.csv:2: products: "1.000" may have a thousands mark`,
+		"id,products\n1,20\n2,30\n":                            `t.csv:1: the header "id,products" doesn't show which columns`,
+		"id,products,count\n1,20,5\nSumme,20,5\n":              `t.csv:3: the row has "Summe", and looks like a total`,
+		"page,products,count\nhome,20,5\nTotal,20,5\n":         "looks like a total",
+		"id,a,b\n1,20,5\n":                                     "doesn't show which columns",
+		"sku,basket,hits\n71,20,5\n":                           "doesn't show which columns",
+		"count,basket\n5,20\n":                                 "doesn't show which columns",
+		"id,products,count,share\n1,20,5,0.5\n":                "doesn't show which columns",
+		"min size,max size,count\n1,20,5\n":                    "doesn't show which columns",
+		"products,weight,Products\n1,20,5\n":                   "gives two columns one name",
+		"1,20,5000\n2,100,3000\n":                              "t.csv:1: there are numbers beyond the second column",
+		"20,5\n1,000,2\n":                                      "t.csv:2: the row has 3 numbers and the first has 2",
+		"n,share,note\n20,0.25,a basket\n1000,3,\n":            "name the two columns",
+		"page;products;hits\nhome;20;0,25\nsearch;1000;3\n":    "name the two columns",
+		"hits,products\n0.25,20\n3,1000\n":                     "name the two columns",
+		"weight,n\n0.25,20\n3,1000\n":                          "name the two columns",
+		"a,b,c\n20,0.25,1\n1000,3,2\n":                         "name the two columns",
+		"size,p,cumulative share\n20,0.25,0.25\n1000,3,3.25\n": "name the two columns",
+		"size,count,share\n20,0.25,8%\n1000,3,92%\n":           "name the two columns",
+		"20,0.25,7\n1000,3,9\n":                                "name the two columns",
 	} {
 		if _, err := readSizes(text); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %s", text, err, want)

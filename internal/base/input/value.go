@@ -39,6 +39,9 @@ func (v Value) Failed() bool { return v.doc.err != nil }
 // Given reports whether the file has a value here.
 func (v Value) Given() bool { return v.tree.kind != absent }
 
+// Blank reports whether the key is written, with nothing after it.
+func (v Value) Blank() bool { return v.tree.blank }
+
 // IsList reports whether the value is a list.
 func (v Value) IsList() bool { return v.tree.kind == list }
 

@@ -40,6 +40,7 @@ const (
 // tree is a YAML node with its aliases and merges resolved.
 type tree struct {
 	kind   kind
+	blank  bool // it is absent, though it has a place in the file
 	line   int
 	text   string
 	inside int     // values below this one, at any depth
@@ -159,6 +160,8 @@ func (d *document) convert(n *yaml.Node, depth int) *tree {
 		// The text as written, because YAML would read the name 007 as the number 7, and the count 010 as 8.
 		t.kind, t.text = scalar, strings.TrimSpace(n.Value)
 		t.inside = len(t.text) / bytesPerValue
+	default:
+		t.blank = true
 	}
 	for _, item := range t.items {
 		t.inside = min(t.inside+1+item.inside, maxValues+1)

@@ -86,9 +86,17 @@ func readSizeFile(v input.Value, add func(products, weight input.Value)) error {
 }
 
 var sizeColumns = [2]input.Column{
-	{Name: "products", Synonyms: []string{"products", "product", "size", "sizes", "items", "candidates"}},
-	{Name: "weight", Synonyms: []string{
-		"weight", "weights", "count", "counts", "share", "fraction", "frequency", "freq", "probability", "prob",
-		"percent", "percentage", "pct", "%", "queries", "requests",
-	}},
+	{
+		Name:       "products",
+		Synonyms:   []string{"products", "product", "size", "sizes", "items", "candidates"},
+		Qualifiers: []string{"number", "num", "n", "of", "count", "per", "batch", "query", "request"},
+	},
+	{
+		Name: "weight",
+		Synonyms: []string{
+			"weight", "weights", "count", "counts", "share", "fraction", "proportion", "frequency", "freq", "probability", "prob",
+			"percent", "percentage", "pct", "%", "queries", "requests",
+		},
+		Qualifiers: []string{"number", "num", "n", "of", "relative", "query", "request", "traffic"},
+	},
 }

@@ -55,6 +55,11 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readDemand(v.Get("demand_qps"), v.Get("first_demand_qps"), v.Get("load"))
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
+	for _, key := range []string{"demand_qps", "pool"} {
+		if v.Get(key).Blank() && !v.Get("demand_qps").Given() && !v.Get("pool").Given() {
+			v.Get(key).Failf("is empty; give it a value, or write demand_qps: max to spend the whole budget")
+		}
+	}
 }
 
 // ReadCatalog reads the catalog that v names.
