@@ -165,7 +165,13 @@ class HAProxy(Balancer):
 class GRPCBalancing(Balancer):
     def sender(self) -> Send:
         target = "ipv4:" + ",".join(d["grpc"] for d in self.dispatchers)  # in production, a DNS name with these
-        options = [("grpc.service_config", (BALANCERS / "grpc-service-config.json").read_text())]
+        options = [
+            ("grpc.service_config", (BALANCERS / "grpc-service-config.json").read_text()),
+            ("grpc.keepalive_time_ms", 1000),
+            ("grpc.keepalive_timeout_ms", 500),
+            ("grpc.http2.ping_timeout_ms", 500),
+            ("grpc.http2.max_pings_without_data", 0),
+        ]
         client = self.enterContext(triton_grpc.InferenceServerClient(target, channel_args=options))
 
         def send(query: Query) -> list[float]:

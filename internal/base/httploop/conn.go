@@ -173,9 +173,9 @@ func (s *Server) overdue(since, moved time.Duration) bool {
 func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
 	h, _ := c.protocol.(*http2Conn)
-	if (c.listed || c.lingering || (h != nil && h.pinged)) && c.delivering() {
-		if c.moved = now; h != nil && h.pinged {
-			h.pingedAt = now // it waits behind the backlog
+	if (c.listed || c.lingering || (h != nil && h.awaitsPing())) && c.delivering() {
+		if c.moved = now; h != nil {
+			h.excusePings()
 		}
 	}
 	switch {

@@ -19,14 +19,19 @@ var silencePing, timingPing = [8]byte{}, [8]byte{1}
 const strangerPatience = 5
 
 type pings struct {
-	timedAt time.Duration // when the latest ping that times a round trip was sent
-	timing  bool          // its answer hasn't come
+	timedAt  time.Duration // when the latest ping that times a round trip was sent
+	timedEnd int64         // the bytes that had then been written
+	timing   bool          // its answer hasn't come
+	// Requests that come ahead of that answer were written before the client had the ping, at queuedFrom or so. They have
+	// waited in its socket or on the way for queued at least, and those ahead of the last answer for wasQueued.
+	queuedFrom, queued, wasQueued time.Duration
 
 	pinged    bool          // nothing has come since a ping that breaks a silence
 	pingedAt  time.Duration // or later, if it has waited behind a backlog that was moving
 	pingedEnd int64         // the bytes that had then been written
 	unreached time.Duration // how long the client's host is known to have lacked it
 	wasIdle   bool          // no request was open then
+	requested bool          // some of a request has come since
 	unjudged  time.Duration // how long it had waited when bytes next came, until its answer or a request follows
 
 	idleAnswers int  // in a row, with no request between
@@ -38,6 +43,8 @@ type pings struct {
 type Silence struct {
 	// Longest is the longest that a ping has gone unanswered, but for those that a client answered before its next request.
 	Longest time.Duration
+	// Queued is how long requests are now taking to get here, behind others, though the connection isn't silent.
+	Queued time.Duration
 	// Cut is the latest wait for which the path or a prompt client is known to be at fault. CutEnded is on the loop's clock.
 	Cut, CutEnded time.Duration
 }
@@ -45,6 +52,7 @@ type Silence struct {
 // Silence returns nothing for HTTP/1.1.
 func (c *Conn) Silence() Silence {
 	if h, ok := c.protocol.(*http2Conn); ok {
+		h.silence.Queued = max(h.queued, h.wasQueued)
 		return h.silence
 	}
 	return Silence{}
@@ -54,8 +62,23 @@ func (c *Conn) Silence() Silence {
 func (h *http2Conn) timeTrip() {
 	now, every := h.server.now, h.server.limits.TimeEvery
 	if every > 0 && len(h.streams) > 0 && !h.timing && !h.failed && (h.timedAt == 0 || now-h.timedAt >= every) {
-		h.timedAt, h.timing = now, true
 		_ = h.framer.WritePing(false, timingPing)
+		h.timedAt, h.timedEnd, h.queuedFrom, h.timing = now, h.written, now, true
+	}
+}
+
+// awaitsPing reports whether a ping has been waiting for a sweep or more.
+func (h *http2Conn) awaitsPing() bool {
+	return h.pinged || (h.timing && h.server.now-h.timedAt >= sweepEvery)
+}
+
+// excusePings is called while a backlog is moving, for those that wait behind it.
+func (h *http2Conn) excusePings() {
+	if h.delivered < h.pingedEnd {
+		h.pingedAt = h.server.now
+	}
+	if h.delivered < h.timedEnd {
+		h.queuedFrom = h.server.now
 	}
 }
 
@@ -70,6 +93,7 @@ func (h *http2Conn) breakSilence() {
 		h.delivering() // so that only what moves from now on counts
 		_ = h.framer.WritePing(false, silencePing)
 		h.pinged, h.pingedAt, h.pingedEnd, h.unreached, h.wasIdle = true, now, h.written, 0, len(h.streams) == 0
+		h.requested = false
 	case !h.pinged:
 	case now-h.pingedAt > h.server.limits.PingTimeout && !h.ended:
 		h.Close()
@@ -97,12 +121,17 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 	switch f := frame.(type) {
 	case *http2.HeadersFrame, *http2.DataFrame:
 		h.silence.Longest, h.unjudged, h.idleAnswers = max(h.silence.Longest, h.unjudged), 0, 0
+		if h.requested = true; h.timing {
+			h.queued = max(h.queued, h.began-h.queuedFrom)
+		}
 	case *http2.PingFrame:
 		if f.IsAck() && f.Data == silencePing {
 			h.unjudged, h.idleAnswers = 0, h.idleAnswers+1
-			h.prompt = h.prompt || h.idleAnswers > 1
+			if h.prompt = h.prompt || h.idleAnswers > 1; !h.requested { // nothing was queued
+				h.wasQueued = 0
+			}
 		} else if f.IsAck() && h.timing && f.Data == timingPing {
-			h.timing = false
+			h.timing, h.wasQueued, h.queued = false, h.queued, 0
 			h.handler.RoundTrip(h.server.now - h.timedAt)
 		}
 	}

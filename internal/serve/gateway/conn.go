@@ -45,7 +45,9 @@ type conn struct {
 	owner  *tenant // of its latest request that was let in
 	// Its age when bytes last came, and the longest silence of those that may have held up its next request.
 	heard, silence, silenceEnded time.Duration
-	vouched                      time.Duration // the longest that a partition can last without TCP's noticing
+	handshake                    time.Duration // that TLS took, if that was long
+	screening
+	vouched time.Duration // the longest that a partition can last without TCP's noticing
 }
 
 // accept gives each new connection to the next front, until the listener is closed.
@@ -73,6 +75,7 @@ func (f *front) adopt(c *conn) {
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
 	control(socket, func(fd int) { // these fail only once the socket is closed
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(pingTimeout.Milliseconds()))
+		c.firstSequence, c.numbered = firstSequence(fd)
 	})
 	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: keepAliveAfter})
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)

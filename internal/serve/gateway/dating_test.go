@@ -2,8 +2,10 @@ package gateway_test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -13,8 +15,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/protobuf/proto"
 
+	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
 )
@@ -78,6 +80,16 @@ func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
 	}
 }
 
+func writeCall(framer *http2.Framer, stream uint32, id string) {
+	var block bytes.Buffer
+	fields := hpack.NewEncoder(&block)
+	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", pb.GRPCInferenceService_ModelInfer_FullMethodName}, {"content-type", "application/grpc"}} {
+		_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+	_ = framer.WriteData(stream, true, framed(0, message(id)))
+}
+
 // lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.
 func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
 	conn := dial(t, addr)
@@ -99,13 +111,7 @@ func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
 	}
 	return func(id string) bool {
 		read(50 * time.Millisecond)
-		var block bytes.Buffer
-		fields := hpack.NewEncoder(&block)
-		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", pb.GRPCInferenceService_ModelInfer_FullMethodName}, {"content-type", "application/grpc"}} {
-			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
-		}
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
-		_ = framer.WriteData(stream, true, framed(0, proto.Message(message(id))))
+		writeCall(framer, stream, id)
 		stream += 2
 		return read(10 * time.Second)
 	}
@@ -155,4 +161,71 @@ func TestGatewaysStayReadyWhileAllLackTheRegistrars(t *testing.T) {
 		return !<-accepting
 	})
 	tiny.Eventually(t, "it is ready", d.Gateway.Ready)
+}
+
+// Its bytes come without a break, so only the late answers to pings show how long they have waited.
+func TestARequestIsAsOldAsTheQueueOfACongestedConnection(t *testing.T) {
+	t.Parallel()
+	const calls = 40
+	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	conn, written := dial(t, d.GRPC), bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(written, conn)
+	_ = framer.WriteSettings()
+	for i := range uint32(calls) {
+		writeCall(framer, 2*i+1, fmt.Sprint(i))
+	}
+	trickle(conn, written.String(), 4*time.Second)
+	for answered := map[uint32]bool{}; ; {
+		frame, err := framer.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		h := frame.Header()
+		answered[h.StreamID] = answered[h.StreamID] || h.Type == http2.FrameData
+		if h.StreamID == 2*calls-1 && h.Type == http2.FrameHeaders && h.Flags.Has(http2.FlagHeadersEndStream) {
+			if !answered[1] || answered[h.StreamID] {
+				t.Errorf("the first call was answered: %v; the last: %v", answered[1], answered[h.StreamID])
+			}
+			return
+		}
+	}
+}
+
+// lateFinish holds up the last message of a TLS handshake.
+type lateFinish struct {
+	net.Conn
+	writes int
+}
+
+func (c *lateFinish) Write(b []byte) (int, error) {
+	if c.writes++; c.writes == 2 {
+		time.Sleep(3200 * time.Millisecond)
+	}
+	return c.Conn.Write(b)
+}
+
+func TestARequestMayHaveWaitedWithTheEndOfItsHandshake(t *testing.T) {
+	t.Parallel()
+	c, creds, _, _ := withTokens(t)
+	conn := tls.Client(&lateFinish{Conn: dial(t, c.Dispatchers[0].HTTP)}, creds.ClientTLS(node.Dispatcher))
+	if err := conn.HandshakeContext(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(300 * time.Millisecond) // TCP sends the rest again once the first segment has been acknowledged
+	_, _ = io.WriteString(conn, strings.Replace(post(body("a", 0)), "Host:", "Authorization: Bearer "+creds.Token()+"\r\nHost:", 1))
+	if code, text := readAnswer(t, conn); code != http.StatusServiceUnavailable {
+		t.Errorf("got %d %s", code, text)
+	}
+}
+
+func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
+	t.Parallel()
+	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP)
+	for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
+		time.Sleep(idle)
+		_, _ = io.WriteString(conn, post(body(fmt.Sprint(i), 0)))
+		if code, text := readAnswer(t, conn); code != http.StatusOK {
+			t.Fatalf("after %v: got %d %s", idle, code, text)
+		}
+	}
 }

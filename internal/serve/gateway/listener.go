@@ -50,7 +50,10 @@ func listen(creds *auth.Credentials, addr string, limit int, protocols ...string
 		config.NextProtos = protocols
 	}
 	// The kernel then dates the bytes that come before a connection is accepted too. Without that they only look newer.
-	control(l.(*net.TCPListener), func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
+	control(l.(*net.TCPListener), func(fd int) {
+		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) // see screen.go
+	})
 	return &listener{Listener: l, creds: creds, tls: config, limit: limit, conns: map[*conn]struct{}{}}, nil
 }
 

@@ -54,15 +54,18 @@ func (c *conn) watchSilence() {
 		if c.vouched = min(keepAliveWithin+trip, maxSilence); c.http1.Load() {
 			c.RoundTrip(trip)
 		}
+		c.screen(info)
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 		next := c.vouched - silence
 		if next <= 0 {
 			c.wasCut(silence)
 			next = readWithin / 4
 		}
-		timer.Set(loop.Now() + next)
+		timer.Set(loop.Now() + min(next, screenEvery))
 	})
-	c.vouched = keepAliveWithin
+	if c.vouched = keepAliveWithin; c.listener.tls != nil && time.Since(c.born) > shortestCut {
+		c.handshake = time.Since(c.born)
+	}
 	timer.Set(loop.Now())
 }
 
@@ -79,7 +82,10 @@ func (c *conn) held(now time.Time) bool {
 }
 
 // Heard implements httploop.Handler. It notes how long the connection was silent.
-func (c *conn) Heard() { c.hear(time.Since(c.born)) }
+func (c *conn) Heard() {
+	c.hear(time.Since(c.born))
+	c.unscreen()
+}
 
 func (c *conn) hear(age time.Duration) {
 	if silence := age - c.heard; silence > c.silence || age-c.silenceEnded > readWithin {
@@ -100,7 +106,11 @@ func (c *conn) unseen(longestPing time.Duration) time.Duration {
 // date notes when a job's request, which is that old at most, can have been sent, and whether a partition held it up.
 func (c *conn) date(j *Job, oldest time.Duration) {
 	now, pings := time.Now(), c.served.Silence()
-	j.began, j.unseen = now.Add(-min(oldest, now.Sub(c.born))), c.unseen(pings.Longest)
+	age, waited := now.Sub(c.born), max(pings.Longest, pings.Queued)
+	j.began, j.unseen = now.Add(-min(oldest+waited, age)), c.unseen(waited)-waited
+	if c.handshake > 0 && age < 2*c.handshake+readWithin { // it may have been held up with the end of that
+		j.unseen = max(j.unseen, min(c.handshake, j.began.Sub(c.born)))
+	}
 	j.cut = c.held(now) || (pings.Cut >= shortestCut && c.front.loop.Now()-pings.CutEnded < afterStall)
 	if pings.Longest+pingWithin > maxSilence {
 		c.silent.Store(true)
