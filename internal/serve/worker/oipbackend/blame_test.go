@@ -99,14 +99,30 @@ func TestQueriesThatWereCutByRowSurviveAnUpgradeToAVersionThatNeedsThemWhole(t *
 	}
 	server := serve(t, first)
 	f := newFront(t, server.url+"?per_row=*").await(features(1, 1))
-	server.Store(&second) // which the worker finds out from the answer to this query, or just before it
-	tiny.Eventually(t, "the query is answered", func() bool {
-		got, err := f.own(features(1, 3))
-		if errors.Is(err, client.ErrInvalid) {
-			t.Fatal(err)
-		} else if err == nil {
-			f.expect("the second version's answer", scoresOf([]float32{3, 3, 3}), got, nil)
+	// The first version's server holds the query until the second is serving, and then turns out to have changed too.
+	held, release := make(chan struct{}), make(chan struct{})
+	first.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		if r.Method != http.MethodPost || firsts(inputs)[0] != 77 {
+			return false
 		}
+		server.Store(&second)
+		close(held)
+		<-release
+		_, _ = w.Write((&oip.Response{Version: "2", Outputs: second.model(inputs)}).Write(w.Header(), false))
+		return true
+	}
+	server.Store(&first)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		got, err := f.own(features(77, 3))
+		f.expect("the query", scoresOf([]float32{3, 3, 3}), got, err)
+	})
+	<-held
+	f.cluster.AddServer(serve(t, second).url)
+	tiny.Eventually(t, "the second version serves", func() bool {
+		_, err := f.client.Score(t.Context(), client.Query{ModelVersion: "2", Inputs: []oip.Tensor{features(1, 1)}})
 		return err == nil
 	})
+	close(release)
+	wg.Wait()
 }

@@ -182,25 +182,40 @@ func TestAWorkerThatIsOutOfThePoolFollowsItsTokensFile(t *testing.T) {
 }
 
 func TestAWorkerJoinsAgainAfterItsConnectionsHaveGoneSilent(t *testing.T) {
-	t.Parallel()
-	s := scaled(1)
-	var cutAt atomic.Int64
-	var born sync.Map // when each connection was first used
-	s.before = func(_ http.ResponseWriter, r *http.Request, _ []oip.Tensor) bool {
-		at, _ := born.LoadOrStore(r.RemoteAddr, time.Now().UnixNano())
-		silent := at.(int64) < cutAt.Load()
-		if silent {
-			<-r.Context().Done()
-		}
-		return silent
+	for name, calling := range map[string]bool{"idle ones": false, "one with a call that may take a minute": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, stuck := scaled(1), make(chan struct{})
+			var down atomic.Bool
+			var cutAt atomic.Int64
+			var born sync.Map // when each connection was first used
+			s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+				switch at, _ := born.LoadOrStore(r.RemoteAddr, time.Now().UnixNano()); {
+				case r.Method == http.MethodPost && firsts(inputs)[0] == 77 && !down.Load() && cutAt.Load() == 0:
+					close(stuck)
+					<-r.Context().Done()
+				case at.(int64) < cutAt.Load():
+					<-r.Context().Done()
+				case down.Load():
+					w.WriteHeader(http.StatusServiceUnavailable)
+				default:
+					return false
+				}
+				return true
+			}
+			f := newFront(t, serve(t, s).url).await(features(1, 1))
+			if calling {
+				go func() {
+					_, _ = f.client.Score(t.Context(), client.Query{Deadline: time.Minute, Inputs: []oip.Tensor{features(77, 1)}})
+				}()
+				<-stuck
+			}
+			down.Store(true)
+			time.Sleep(time.Second) // for the worker's next poll
+			tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+			cutAt.Store(time.Now().UnixNano())
+			down.Store(false)
+			f.await(features(1, 1))
+		})
 	}
-	f := newFront(t, serve(t, s).url).await(features(1, 1))
-	cutAt.Store(time.Now().UnixNano())
-	go func() {
-		_, _ = f.client.Score(t.Context(), client.Query{Deadline: time.Minute, Inputs: []oip.Tensor{features(9, 1)}})
-	}()
-	tiny.Eventually(t, "it answers again", func() bool {
-		_, err := f.client.Score(t.Context(), client.Query{Deadline: time.Second, Inputs: []oip.Tensor{features(1, 1)}})
-		return err == nil
-	})
 }
