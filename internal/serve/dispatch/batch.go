@@ -38,7 +38,9 @@ type batchPool struct {
 	frame  wire.Batch // scratch
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
 
+	// These are what failed batches have shown of contents and of senders.
 	records crashRecords
+	wastes  wastes
 }
 
 func (p *batchPool) get() *batch {
@@ -215,6 +217,9 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 // unscored handles a batch that ended without scores. A query is retried only once after a failure, since it may be the
 // cause.
 func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
+	if len(b.parts) > 0 && r.End != wire.Expired {
+		w.noteWaste(b, r.Finished-r.Started)
+	}
 	if r.End == wire.Rejected {
 		w.isolate(now, b.parts, r.Body)
 		return

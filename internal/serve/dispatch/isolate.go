@@ -26,6 +26,7 @@ const (
 func (w *worker) isolate(now time.Duration, parts []match.Part, reason []byte) {
 	if len(parts) == 1 && !parts[0].Query.Ended && !superseded(parts[0]) {
 		q := owner(parts[0])
+		w.d.batches.wastes.charge(now, q)
 		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
 		if w.config.Model.Real && !q.undivided && (divided || parts[0].Count < q.Size) {
 			parts[0] = q.recall(parts[0], reason)
@@ -65,6 +66,7 @@ func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byt
 		return false
 	}
 	q := owner(parts[0])
+	w.d.batches.wastes.charge(now, q)
 	again := !q.retried && !q.Ended && !superseded(parts[0])
 	if !q.recalled {
 		q.reason = bytes.Clone(reason)
@@ -80,6 +82,7 @@ func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byt
 // vindicate notes that the machine has scored a query, so that one which failed on it was at fault after all.
 func (w *worker) vindicate(now time.Duration, q *query) {
 	w.d.batches.records.noteScored(q)
+	w.d.batches.wastes.credit(q.party)
 	if other := q.failedOn; other != nil && other != w && !other.left {
 		other.noteOutcome(now, false, true)
 		other.reconsider()

@@ -28,6 +28,7 @@ func (q *query) examine(now time.Duration, rows *wire.Rows) {
 	q.undivided = !q.ranking && !wire.Table(rows.Data).HasRows(rows.Count)
 	if q.d.snapshot.RealModel {
 		q.recognise(now, rows)
+		q.risk = q.d.batches.wastes.of(now, q.party)
 	}
 }
 
@@ -36,7 +37,9 @@ func (v *version) keepingWhole(p match.Policy, w *catalog.Workload) match.Policy
 	if !v.model.Real {
 		return p
 	}
-	return whole.Beside(p, w, func(q *match.Query) bool { return v.takesWhole(q.Owner.(*query)) })
+	return whole.Beside(p, w, func(q *match.Query) bool {
+		return v.takesWhole(q.Owner.(*query)) || v.keepsApart(q.Owner.(*query))
+	})
 }
 
 func (v *version) takesWhole(q *query) bool {

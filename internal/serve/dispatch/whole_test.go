@@ -38,7 +38,7 @@ func (listwise) Check(*worker.Job) error { return nil }
 
 func (l listwise) Start(j *worker.Job) {
 	p := &j.Parts[0]
-	if trial := p.Format.IDBytes == 0; !trial && (len(j.Parts) > 1 || 4*p.Count != len(l.sent[p.Shopper].want)) {
+	if len(j.Parts) > 1 || (p.Shopper < uint64(len(l.sent)) && 4*p.Count != len(l.sent[p.Shopper].want)) {
 		l.t.Errorf("a batch has %d parts, the first with %d products", len(j.Parts), p.Count)
 	}
 	j.Scores = twotower.Append(j.Scores, p)

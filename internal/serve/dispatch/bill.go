@@ -1,0 +1,81 @@
+package dispatch
+
+import (
+	"maps"
+	"time"
+
+	"larkspur/internal/serve/share"
+)
+
+// Senders share machine time, which is counted in products (tenants.go). Two kinds of query take more than their products say:
+// one that goes whole, and one that the model fails on. The second also holds up the queries that share its batch.
+
+// A sender's waste is the mean of about its last wasteMemory queries. It lapses after wasteLasts without any.
+const wasteMemory, wasteLasts = 16, 10 * time.Second
+
+// wastes has the slot time that some senders' queries have lately cost by failing. Each new query pays that in advance, since
+// a bill that came afterwards would come too late for the others.
+type wastes map[*share.Party]*waste
+
+type waste struct{ each, until time.Duration }
+
+func (all wastes) of(now time.Duration, p *share.Party) time.Duration {
+	if w := all[p]; w != nil && now < w.until {
+		return w.each
+	}
+	return 0
+}
+
+// charge notes that a query is the cause of its failed batches.
+func (all *wastes) charge(now time.Duration, q *query) {
+	w := (*all)[q.party]
+	if w == nil || now >= w.until {
+		if maps.DeleteFunc(*all, func(_ *share.Party, w *waste) bool { return now >= w.until }); *all == nil {
+			*all = wastes{}
+		}
+		w = new(waste)
+		(*all)[q.party] = w
+	}
+	w.each, w.until, q.wasted = w.each+(q.wasted-w.each)/wasteMemory, now+wasteLasts, 0
+}
+
+// credit notes that a sender's query has been scored.
+func (all wastes) credit(p *share.Party) {
+	if w := all[p]; w != nil {
+		w.each -= w.each / wasteMemory
+	}
+}
+
+// noteWaste counts the time of a batch that has failed against each of its queries, any of which may be the cause.
+func (w *worker) noteWaste(b *batch, took time.Duration) {
+	// The others then run again in smaller batches, each with a fixed time of its own.
+	again := time.Duration(min(len(b.parts), splitWays)-1) * w.machine.Predict(1)
+	for _, p := range b.parts {
+		owner(p).wasted += max(0, took) + again
+	}
+}
+
+// keepsApart reports whether a query is so likely to fail that a batch of its own costs less than sharing one.
+func (v *version) keepsApart(q *query) bool {
+	if q.risk == 0 || len(v.machines) == 0 {
+		return false
+	}
+	m := v.machines[0].machine
+	return q.risk > m.Predict(1) && q.Size <= m.Within(q.limit/2)
+}
+
+// weight returns the products that a query counts for. One that goes whole pays for a batch's fixed time, as the mean query does.
+func (q *query) weight() float64 {
+	for _, v := range q.d.policy.list {
+		if !v.model.Real || v.track != q.track || len(v.machines) == 0 {
+			continue
+		}
+		w, products := v.machines[0], float64(q.Size)
+		if t := w.machine.Type; v.takesWhole(q) {
+			mean := v.workload.MeanSize()
+			products = mean * float64(t.Curve.Time(q.Size)) / float64(t.Curve.Time(int(mean)))
+		}
+		return products + q.risk.Seconds()*w.weight/float64(w.machine.Type.Slots)*share.RatedPart(q.d.snapshot)
+	}
+	return float64(q.Size)
+}
