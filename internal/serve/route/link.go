@@ -85,6 +85,7 @@ type link struct {
 	main         *link // itself, unless it is a side
 	sides        []*link
 	band         band          // of a side
+	retries      int           // of a side's dial, since it was last greeted
 	waitingBytes int           // at most, in the rows of its queries that have yet to be written
 	neededUntil  time.Duration // of a side or a spare
 
@@ -439,7 +440,7 @@ func (l *link) answered(pinged time.Duration) error {
 		l.measured, l.samples = now, l.samples+1
 	}
 	if !l.greeted {
-		l.greeted = true
+		l.greeted, l.retries = true, 0
 		l.ping() // if a stall held up the first, this one corrects the dispatcher's reading of our clock
 		l.sendWaiting(now)
 	}

@@ -123,7 +123,24 @@ func (l *link) tickSides() {
 			if s.tick(false); s.greeted && s.waitingBytes > 0 {
 				s.sendWaiting(l.router.env.Now())
 			}
+			if l.live && l.quiet <= 1 {
+				s.retryDial()
+			}
 		}
+	}
+}
+
+// retryDial starts a side's connection again if that is overdue. The caller has seen that the main one works. After a lost
+// packet the kernel would wait a second, and the band's queries with it. Each retry waits twice as long, so that a handshake
+// which is only slow gets through. The queries that wait for the side go on waiting.
+func (l *link) retryDial() {
+	const dialTrips = 6 // of TCP, the prefaces, TLS, the hellos and the first ping
+	patience := (2*wire.PingEvery + dialTrips*l.slowTrip()) << l.retries
+	if l.conn != nil && !l.greeted && time.Duration(l.quiet)*wire.PingEvery > patience-wire.PingEvery/2 {
+		l.conn.Close()
+		l.opened = false
+		l.retries++
+		l.dial()
 	}
 }
 

@@ -74,3 +74,38 @@ func TestABulkQueryOutlastsASlowFirstPing(t *testing.T) {
 	r.RunFor(time.Second)
 	r.expect(t, h, wire.Predicted, false)
 }
+
+// lossyEnv loses the first packet of each dial while lossy is set. The kernel would send it again after a second.
+type lossyEnv struct {
+	node.Env
+	lossy bool
+}
+
+func (e *lossyEnv) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	if e.lossy {
+		return unopened{}
+	}
+	return e.Env.Dial(addr, role, h)
+}
+
+type unopened struct{ node.Conn }
+
+func (unopened) Pending() int { return 0 }
+func (unopened) Close()       {}
+
+func TestASideWhoseDialWasLostIsDialledAgainSoon(t *testing.T) {
+	r := newRig(Options{}, 1)
+	env := &lossyEnv{Env: r.client}
+	r.Router.Close()
+	r.Router = New(env, r.opts)
+	r.RunFor(100 * ms)
+	r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return 5 * time.Second }
+	r.send(Query{Deadline: 10 * time.Second})
+	r.RunFor(ms)
+	r.stubs[0].delay, env.lossy = nil, true
+	r.send(Query{})
+	r.RunFor(50 * ms)
+	env.lossy = false
+	r.RunFor(150 * ms)
+	r.expect(t, r.send(Query{}), wire.Predicted, false)
+}

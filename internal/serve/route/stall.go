@@ -84,6 +84,11 @@ func (r *Router) mayEject(one *link) bool {
 
 // wake notes a frame from the dispatcher.
 func (l *link) wake() {
+	if l.quiet > 1 {
+		for _, s := range l.sides {
+			s.retryDial()
+		}
+	}
 	l.quiet, l.heard, l.owesSince, l.unheard = 0, l.router.env.Now(), 0, 0
 	if awake := l.dormant && !l.spare; l.stalled || awake {
 		l.stalled, l.dormant = false, l.dormant && !awake

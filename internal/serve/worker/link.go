@@ -52,6 +52,7 @@ type link struct {
 	conn     node.Conn
 	dozer    node.Dozer // the same connection, if it can be left unread while every slot is busy
 	state    linkState
+	opened   bool
 	unwanted bool // the dispatcher has sent Move
 	evicted  bool // and that was wire.Evict
 	silent   bool // for WorkerPatience, so any other will do
@@ -102,10 +103,15 @@ func (l *link) timeUp() {
 
 // Opened takes the dispatcher's own name, because a worker started by hand knows only addresses.
 func (l *link) Opened(c node.Conn) {
+	l.opened = true
 	if name := c.Peer().Name; name != l.name {
-		if l.w.linkTo(name) != nil {
+		switch other := l.w.linkTo(name); {
+		case other == nil:
+		case other.opened:
 			l.w.drop(l, fmt.Errorf("its address leads to %s", name))
 			return
+		default: // that address may be out of date
+			l.w.drop(other, nil)
 		}
 		l.name = name
 	}

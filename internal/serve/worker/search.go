@@ -71,6 +71,9 @@ func (s *search) step() {
 			lost := s.left[i]
 			s.left = append(slices.Delete(s.left, i, i+1), lost)
 		}
+		if w.serving == nil && len(s.left) > 0 && !s.rejected { // a dispatcher that rejects it has sent its membership
+			s.left = append(s.left, w.otherSeeds()...)
+		}
 	}
 	for len(s.left) > 0 {
 		if s.asked == maxAsksInARow {

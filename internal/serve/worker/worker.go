@@ -25,7 +25,10 @@ type Options struct {
 	Own  bool   // the operator started it, and no cloud bills it
 	// Membership is where to start. With version 0, the first dispatcher to answer replaces it.
 	Membership config.Membership
-	Backend    Backend
+	// Seeds are asked too while no member takes the worker, since a seed may be a name that follows a dispatcher to a new
+	// address. They default to the dispatchers of a Membership with version 0.
+	Seeds   []config.Dispatcher
+	Backend Backend
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -51,6 +54,9 @@ type Worker struct {
 
 // New starts a worker.
 func New(env node.Env, o Options) *Worker {
+	if o.Seeds == nil && o.Membership.Version == 0 {
+		o.Seeds = o.Membership.Dispatchers
+	}
 	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
 	w.queue.heldResults.timer = env.NewTimer(func() { w.queue.release(w.queue.heldResults.until) })
 	w.queue.warm(o.LargestBatch)
@@ -95,6 +101,9 @@ func (w *Worker) Dispatcher() string {
 
 // Membership returns the newest membership that the worker has seen.
 func (w *Worker) Membership() config.Membership { return w.options.Membership }
+
+// Seeds returns Options.Seeds.
+func (w *Worker) Seeds() []config.Dispatcher { return w.options.Seeds }
 
 // SetMembership takes a membership, unless it is empty or the worker has seen one as new.
 func (w *Worker) SetMembership(r config.Membership) {
@@ -165,6 +174,13 @@ func (w *Worker) better() []config.Dispatcher {
 		return w.order
 	}
 	return w.order[:w.rank(w.serving.name)]
+}
+
+// otherSeeds lists the seeds whose addresses aren't in the membership.
+func (w *Worker) otherSeeds() []config.Dispatcher {
+	return slices.DeleteFunc(slices.Clone(w.options.Seeds), func(seed config.Dispatcher) bool {
+		return slices.ContainsFunc(w.order, func(d config.Dispatcher) bool { return d.Addr == seed.Addr })
+	})
 }
 
 // rank is a dispatcher's place in the order. One that isn't in the membership comes last.
