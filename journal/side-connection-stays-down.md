@@ -6,4 +6,6 @@
 
 **Fix.** While the main connection answers, a side that isn't ready after 100 ms and six round trips is dialled again, with twice the patience each time. That is checked on each tick, and when the main connection ends a silence.
 
-**Test.** `TestASideWhoseDialWasLostIsDialledAgainSoon`.
+That left two such outcomes in one run of eight. A side that had stayed open through the cut can also be slower to recover than the main connection, which would explain them. So a silent side with nothing open is replaced before it gets a query.
+
+**Tests.** `TestASideWhoseDialWasLostIsDialledAgainSoon`, `TestASilentSideIsReplacedBeforeItGetsAQuery`.

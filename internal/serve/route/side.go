@@ -81,6 +81,9 @@ func (l *link) sideFor(q *Query, now time.Duration) *link {
 		l.sides = append(l.sides, s)
 	}
 	s.neededUntil = now + wire.GiveUpAfter(q.Deadline) + forgetAfter
+	if s.greeted && !s.live && s.open == 0 && l.live {
+		s.drop(errSilent) // after a cut, the kernel may be slower to try this one again than it was the main one
+	}
 	s.redial()
 	if s.conn == nil || s.waitingBytes >= maxHeldBytes || (s.backedUp() && !band.bulk) {
 		return nil

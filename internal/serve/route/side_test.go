@@ -79,13 +79,27 @@ func TestABulkQueryOutlastsASlowFirstPing(t *testing.T) {
 type lossyEnv struct {
 	node.Env
 	lossy bool
+	last  *mutable
 }
 
 func (e *lossyEnv) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 	if e.lossy {
 		return unopened{}
 	}
-	return e.Env.Dial(addr, role, h)
+	e.last = &mutable{Handler: h}
+	return e.Env.Dial(addr, role, e.last)
+}
+
+// mutable gets no frames once it is mute.
+type mutable struct {
+	node.Handler
+	mute bool
+}
+
+func (h *mutable) Frame(c node.Conn, kind byte, body []byte) {
+	if !h.mute {
+		h.Handler.Frame(c, kind, body)
+	}
 }
 
 type unopened struct{ node.Conn }
@@ -93,16 +107,31 @@ type unopened struct{ node.Conn }
 func (unopened) Pending() int { return 0 }
 func (unopened) Close()       {}
 
-func TestASideWhoseDialWasLostIsDialledAgainSoon(t *testing.T) {
+// withALongQuery returns a rig whose main connection has one open, so that short queries go on a side.
+func withALongQuery() (*rig, *lossyEnv) {
 	r := newRig(Options{}, 1)
 	env := &lossyEnv{Env: r.client}
-	r.Router.Close()
+	r.Close()
 	r.Router = New(env, r.opts)
 	r.RunFor(100 * ms)
 	r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return 5 * time.Second }
 	r.send(Query{Deadline: 10 * time.Second})
 	r.RunFor(ms)
-	r.stubs[0].delay, env.lossy = nil, true
+	r.stubs[0].delay = nil
+	return r, env
+}
+
+func TestASilentSideIsReplacedBeforeItGetsAQuery(t *testing.T) {
+	r, env := withALongQuery()
+	r.expect(t, r.send(Query{}), wire.Predicted, false)
+	env.last.mute = true
+	r.RunFor(300 * ms)
+	r.expect(t, r.send(Query{}), wire.Predicted, false)
+}
+
+func TestASideWhoseDialWasLostIsDialledAgainSoon(t *testing.T) {
+	r, env := withALongQuery()
+	env.lossy = true
 	r.send(Query{})
 	r.RunFor(50 * ms)
 	env.lossy = false
