@@ -206,7 +206,7 @@ func (m *Machine) leave() {
 	}
 	m.leaving, m.leftAt = true, m.env.Now()
 	m.worker.Stop(func() {
-		m.options.Membership = m.worker.Membership()
+		m.options.Membership, m.options.Seeds = m.worker.Membership(), m.worker.Seeds()
 		m.backend.abandon()
 		m.backend.model.Close()
 		m.worker, m.backend, m.leaving = nil, nil, false
