@@ -17,7 +17,7 @@ func init() {
 type registrarCmd struct {
 	nodeFlags
 	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers."`
-	Fresh   bool   `help:"Vote at once, not after 8 s. Only for a new cluster's first start: on a restart it can let an ID be answered twice."`
+	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
 	Lease   string `hidden:"" help:"Ignored, so that command lines which name a lease file keep working."`
 	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at 18 bytes each. Default: 33554432."`
 }
@@ -27,7 +27,7 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--max-keys may be at most %d", registrar.MaxKeys)
 	}
 	options := registrar.Options{
-		Listen: c.Listen, Fresh: c.Fresh, MaxKeys: int(c.MaxKeys),
+		Listen: c.Listen, MayBeFresh: c.Fresh, MaxKeys: int(c.MaxKeys),
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
 	runtime.GOMAXPROCS(1)    // it has one goroutine, and the loop waits more cheaply without spare threads

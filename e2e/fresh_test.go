@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"larkspur/internal/serve/registrar"
+)
+
+func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	addr, peer, began := freeAddr(t), freeAddr(t), time.Now()
+	first := u.start("registrar", "--listen", addr, "--fresh")
+	first.addr("addr")
+	u.start("controller", "--controllers", peer, "--index=0", "--dir", u.path("log"), "--new-cluster", "--admin=127.0.0.1:0",
+		"--scenario", "testdata/calm.yaml", "--registrars", addr)
+	startDispatcher := func(name string) *command {
+		d := u.start("dispatcher", "--name", name, "--controllers", peer, "--listen=127.0.0.1:0")
+		d.awaitText(`"version"`)
+		return d
+	}
+	dispatcher := startDispatcher("d")
+	hadWaitLeft := time.Since(began) < registrar.Window
+	if first.awaitText("msg=voting"); hadWaitLeft && !strings.Contains(first.stderr.String(), "the cluster is new") {
+		t.Error("a new cluster's registrar waited")
+	}
+
+	for _, c := range []*command{first, dispatcher} {
+		c.signal(syscall.SIGKILL)
+		c.exit()
+	}
+	began = time.Now()
+	second := u.start("registrar", "--listen", addr, "--fresh")
+	second.addr("addr")
+	startDispatcher("d")
+	startDispatcher("another")
+	if second.awaitText(`{"voting":true}`); time.Since(began) < registrar.Keep {
+		t.Errorf("after a restart it voted within %v", time.Since(began))
+	}
+}
+
+func TestARegistrarVotesThoughItsOutputIsFull(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	unread, full, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _, _ = unread.Close(), full.Close() }()
+	_ = full.SetWriteDeadline(time.Now().Add(time.Second))
+	_, _ = full.Write(make([]byte, 4<<20)) // it ends at the deadline
+
+	ctx, kill := context.WithCancel(t.Context())
+	var log output
+	cmd := exec.CommandContext(ctx, binary, "registrar", "--log-level=debug")
+	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"HOME=" + u.home}, full, &log
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer func() { kill(); _ = cmd.Wait() }()
+	u.await("its vote", func() bool { return strings.Contains(log.String(), "msg=voting") })
+	_ = cmd.Process.Signal(syscall.SIGTERM)
+	u.await("its loop to take the signal", func() bool { return strings.Contains(log.String(), "msg=stopped") })
+}
