@@ -30,8 +30,9 @@ type Move byte
 
 // The moves, weakest first.
 const (
-	Offer Move = iota + 1 // it would be of more use elsewhere
-	Evict                 // it is of no use here
+	Stay  Move = iota // an earlier request is withdrawn. It came with revision 1.
+	Offer             // it would be of more use elsewhere
+	Evict             // it is of no use here
 )
 
 // Notes are what a dispatcher has learned about a machine: its speed, noise and credit. The worker keeps the latest for

@@ -208,6 +208,12 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 	case wire.KindReject:
 		return fmt.Errorf("%w: %s", errRejected, body)
 	case wire.KindMove:
+		if len(body) > 0 && wire.Move(body[0]) == wire.Stay {
+			if l.unwanted, l.evicted = false, false; l.state == attached {
+				l.w.stay()
+			}
+			return nil
+		}
 		l.evicted = len(body) > 0 && wire.Move(body[0]) == wire.Evict
 		if !l.unwanted {
 			l.unwanted = true
