@@ -1,29 +1,36 @@
 package dispatch
 
 import (
+	"errors"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 )
 
 // A caller whose query has failed may well send it again, under a new ID. So suspicion (suspect.go) is remembered by a
-// query's content. Content that a model has scored lately is never held against a later query.
+// query's content, and told to the other dispatchers. Content that a model has scored lately is never held against a later query.
 const (
 	// After one crash the content is a suspect for suspectFor. After a second it is refused for twice as long, and so on,
 	// and is then a suspect until it is scored, or until rememberFor has passed without a crash.
 	suspectFor, rememberFor = 30 * time.Second, time.Hour
 	// These bound the memory: the contents that servers went down under, and those that were scored.
 	maxCrashes, maxScored = 1 << 12, 1 << 16
+	// The other dispatchers are told of crashes at most every tellEvery, on connections that last for tellWait.
+	tellEvery, tellWait = 50 * time.Millisecond, time.Second
 )
 
 // crashRecords is what a dispatcher remembers of contents, by their hashes.
 type crashRecords struct {
 	crashes map[uint64]crashRecord
 	scored  *[maxScored]uint64 // the latest in each place
+	untold  wire.Crashes
+	toldAt  time.Duration
 }
 
 type crashRecord struct {
@@ -51,27 +58,78 @@ func (q *query) recognise(now time.Duration, rows *wire.Rows) {
 }
 
 // noteCrash remembers that a server has gone down under a query.
-func (c *crashRecords) noteCrash(now time.Duration, q *query, w *worker) {
-	if q.content == 0 || (c.scored != nil && c.scored[q.content%maxScored] == q.content) {
+func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker) {
+	c := &d.batches.records
+	r, count := c.crashes[q.content], 1
+	if now-r.at < rememberFor {
+		if count = r.count; r.on != w {
+			count++
+		}
+	}
+	if q.culprit { // the first crash may have been in another cell
+		count = max(count, 2)
+	}
+	if q.content == 0 || !c.keep(q.content, crashRecord{count, now, w}) {
 		return
 	}
+	if c.untold == nil {
+		c.untold = wire.Crashes{}
+		d.env.NewTimer(d.tellCrashes).Set(max(now, c.toldAt+tellEvery))
+	}
+	c.untold[q.content] = uint8(min(count, math.MaxUint8))
+}
+
+// keep stores a record, unless its content has been scored, and reports whether it has stored it.
+func (c *crashRecords) keep(content uint64, r crashRecord) bool {
+	if c.scored != nil && c.scored[content%maxScored] == content {
+		return false
+	}
 	if len(c.crashes) >= maxCrashes {
-		maps.DeleteFunc(c.crashes, func(_ uint64, r crashRecord) bool { return r.count < 2 || now-r.at >= rememberFor })
+		maps.DeleteFunc(c.crashes, func(_ uint64, old crashRecord) bool { return old.count < 2 || r.at-old.at >= rememberFor })
 	}
 	if c.crashes == nil || len(c.crashes) >= maxCrashes {
 		c.crashes = map[uint64]crashRecord{}
 	}
-	r := c.crashes[q.content]
-	if now-r.at >= rememberFor {
-		r.count = 0
+	c.crashes[content] = r
+	return true
+}
+
+// tellCrashes tells the other dispatchers, any of which may get the query next, and may hold the pool's last server.
+func (d *Dispatcher) tellCrashes() {
+	c, now := &d.batches.records, d.env.Now()
+	for _, peer := range d.snapshot.Membership.Dispatchers {
+		if peer.Name != d.env.Self().Name {
+			d.env.NewTimer(d.env.Dial(peer.Addr, node.Dispatcher, teller(c.untold)).Close).Set(now + tellWait)
+		}
 	}
-	if r.on != w {
-		r.count++
+	c.untold, c.toldAt = nil, now
+}
+
+// teller is the handler of a connection that carries one frame.
+type teller wire.Crashes
+
+func (teller) Frame(node.Conn, byte, []byte) {}
+func (teller) Closed(node.Conn, error)       {}
+
+func (t teller) Opened(c node.Conn) {
+	if c.Peer().Speaks(1) {
+		wire.Crashes(t).Send(c)
 	}
-	if q.culprit { // the first crash may have been in another cell
-		r.count = max(r.count, 2)
+}
+
+// hearCrashes takes what another dispatcher tells.
+func (c *client) hearCrashes(now time.Duration, body []byte) error {
+	if !c.gateway {
+		return errors.New("only a dispatcher may tell of crashes")
 	}
-	c.crashes[q.content] = crashRecord{r.count, now, w}
+	told, err := wire.ParseCrashes(body)
+	records, elsewhere := &c.d.batches.records, new(worker)
+	for _, content := range slices.Sorted(maps.Keys(told)) {
+		if r := records.crashes[content]; int(told[content]) > r.count || now-r.at >= suspectFor {
+			records.keep(content, crashRecord{int(told[content]), now, elsewhere})
+		}
+	}
+	return err
 }
 
 // noteScored clears a query's content.

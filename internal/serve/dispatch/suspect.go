@@ -69,7 +69,7 @@ func (q *query) lostWith(w *worker) {
 	}
 	d, first := q.d, q.crashed
 	q.crashed, q.cleared, q.culprit = w, false, first != nil
-	d.batches.records.noteCrash(d.env.Now(), q, w)
+	d.noteCrash(d.env.Now(), q, w)
 	if q.culprit {
 		q.end(d.env.Now(), batchFailed)
 		d.clearSuspects(first, w)

@@ -1,0 +1,32 @@
+package wire
+
+import "larkspur/internal/base/node"
+
+// KindCrashes goes from a dispatcher to each of the others that speaks revision 1, on a connection of its own: Crashes.
+const KindCrashes byte = 95
+
+// Crashes counts the model servers that have gone down under some queries, by a hash of each one's content.
+type Crashes map[uint64]uint8
+
+const crashBytes = 9
+
+// Send writes them, in any order.
+func (all Crashes) Send(c node.Conn) {
+	b := c.Reserve(KindCrashes, crashBytes*len(all), 0)
+	for content, count := range all {
+		le.PutUint64(b, content)
+		b[8], b = count, b[crashBytes:]
+	}
+}
+
+// ParseCrashes reads them.
+func ParseCrashes(b []byte) (Crashes, error) {
+	if len(b)%crashBytes != 0 {
+		return nil, ErrMalformed
+	}
+	all := Crashes{}
+	for ; len(b) > 0; b = b[crashBytes:] {
+		all[le.Uint64(b)] = max(1, b[8])
+	}
+	return all, nil
+}
