@@ -33,7 +33,7 @@ var ErrExists = errors.New("the folder already holds credentials")
 
 // Generate makes a new authority, tokens and role certificates in dir. Hosts are the names and IP addresses under which
 // stock TLS clients reach dispatchers and controllers; nodes and the Go client need none.
-func Generate(dir string, hosts ...string) error {
+func Generate(dir string, hosts ...string) (err error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
@@ -42,6 +42,11 @@ func Generate(dir string, hosts ...string) error {
 			return fmt.Errorf("%s: %w", dir, ErrExists)
 		}
 	}
+	defer func() {
+		if err != nil { // half an authority could be neither renewed nor made again
+			_, _ = os.Remove(filepath.Join(dir, CAFile)), os.Remove(filepath.Join(dir, caKeyFile)) // they may not exist yet
+		}
+	}()
 	for _, role := range tokenRoles {
 		token := rand.Text()
 		if err := errors.Join(write(dir, TokenFile(role), []byte(token+"\n")), write(dir, hashFile(role), []byte(Hash(token)+"\n"))); err != nil {
