@@ -32,6 +32,13 @@ func (c Column) isDescribed(cell string) (described bool) {
 	return described
 }
 
+func describesBoth(header []string, want [2]Column) bool {
+	has := func(c Column) bool {
+		return slices.ContainsFunc(header, c.isNamed) || slices.ContainsFunc(header, c.isDescribed)
+	}
+	return has(want[0]) && has(want[1])
+}
+
 // findColumns returns the places of the wanted columns. A header must name or describe each of them, and a table
 // without one must have no other numbers.
 func (t *table) findColumns(want [2]Column) (places [2]int, err error) {

@@ -17,16 +17,18 @@ type Row [2]Value
 var (
 	// dataLine finds the separator: what ends the first cell of the first line that starts with a number.
 	dataLine = regexp.MustCompile(`(?m)^ *(?:"[0-9][^"\n]*"|[0-9][0-9.\p{Zs}]*) *([,;\t|]) *"?[-+.0-9]`)
-	// labelledLine finds it where no line does: it is what comes between a label and a number.
-	labelledLine = regexp.MustCompile(`(?m)^(?:"[^"\n]*"|[^#"\n,;\t|]*)([,;\t|]) *"?[0-9][0-9.]*"? *[,;\t|]`)
+	// labelledLine finds it where no line does: it is what comes between the labels and a number.
+	labelledLine = regexp.MustCompile(`(?m)^(?:(?:"[^"\n]*"|[^#"\n,;\t|]*)([,;\t|]))+? *"?[0-9][0-9.]*"? *[,;\t|]`)
+	// errorCell is what a spreadsheet writes for a formula that failed. At the start of a line it would pass for a comment.
+	errorCell = regexp.MustCompile(`(?m)^(#N/A|#[A-Z/0]+[!?])([,;\t|])`)
 	// numberLike is a number in any spelling.
 	numberLike = regexp.MustCompile(`^[-+]?[.,]?[0-9][0-9.,_\p{Zs}]*([eE][-+]?[0-9]+)? *%?$`)
 	// grouped is a number whose one mark may group thousands or start a fraction.
 	grouped = regexp.MustCompile(`^[1-9][0-9]{0,2}[.,][0-9]{3}$`)
 	// thousands is a number with commas that can only group thousands, where the decimal mark is a point.
 	thousands = regexp.MustCompile(`^[1-9][0-9]{0,2}(,[0-9]{3})+(\.[0-9]*)?$`)
-	// spaced is a whole number with its thousands set apart.
-	spaced = regexp.MustCompile(`^[1-9][0-9]{0,2}(\p{Zs}[0-9]{3})+$`)
+	// spaced is a number with its thousands set apart.
+	spaced = regexp.MustCompile(`^[1-9][0-9]{0,2}(\p{Zs}[0-9]{3})+([.,][0-9]*)?$`)
 )
 
 // maxColumns is far above what any table here has, and keeps the search of its header cheap.
@@ -121,7 +123,7 @@ func readTable(f File, want [2]Column) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := csv.NewReader(strings.NewReader(text))
+	r := csv.NewReader(strings.NewReader(errorCell.ReplaceAllString(text, `"$1"$2`)))
 	r.FieldsPerRecord, r.Comment = -1, '#'
 	if m := dataLine.FindStringSubmatch(text); m != nil {
 		r.Comma = rune(m[1][0])
@@ -167,16 +169,16 @@ func (t *table) findCommentedHeader(text, separator string, want [2]Column) {
 	}
 }
 
-// add takes the next line. The header is the last one before the data that has a wanted column's name, or else the
+// add takes the next line. The header is the last one before the data that shows the wanted columns, or else the
 // last with a heading beyond the first column.
 func (t *table) add(r record, want [2]Column) {
 	names := func(cells []string) bool {
-		return slices.ContainsFunc(cells, want[0].isNamed) || slices.ContainsFunc(cells, want[1].isNamed)
+		return slices.ContainsFunc(cells, want[0].isNamed) || slices.ContainsFunc(cells, want[1].isNamed) || describesBoth(cells, want)
 	}
 	filled := len(slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" }))
 	switch {
 	case filled == 0:
-	case len(t.rows) > 0 || r.isData():
+	case len(t.rows) > 0 || r.isData() || (r.numbers() > 0 && describesBoth(t.header, want)):
 		t.rows = append(t.rows, r)
 		for i, cell := range r.cells {
 			t.numeric[i] = t.numeric[i] || numberLike.MatchString(cell)
@@ -197,7 +199,7 @@ func (d *document) cell(text string, line int, name string, decimalCommas, whole
 	number = strings.TrimSpace(number)
 	switch {
 	case spaced.MatchString(number):
-		number = strings.Join(strings.Fields(number), "")
+		number = strings.Replace(strings.Join(strings.Fields(number), ""), ",", ".", 1)
 	case !decimalCommas && thousands.MatchString(number):
 		number = strings.ReplaceAll(number, ",", "")
 	case grouped.MatchString(number) && (decimalCommas || whole):
