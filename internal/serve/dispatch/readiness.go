@@ -52,12 +52,11 @@ type readiness struct {
 	announced   float64
 	announcedAt time.Duration
 
-	useless      string // why it can't use machines, if it can't
-	uselessSince time.Duration
-	reviewed     time.Duration
-	graceUntil   time.Duration // a grace period after a pause, in which old pings make clients that have left seem present
-	stopping     bool
-	leaving      bool
+	reach
+	reviewed   time.Duration
+	graceUntil time.Duration // a grace period after a pause, in which old pings make clients that have left seem present
+	stopping   bool
+	leaving    bool
 
 	// Machines leave a dispatcher that is out of the membership by themselves, and clients follow its weight down.
 	removed             bool
@@ -145,36 +144,6 @@ func (d *Dispatcher) sayLeaving() {
 	}
 }
 
-// reviewReach looks for network partitions that cut off this dispatcher alone, and then tells its machines to move.
-// Machines that stayed with a dispatcher which clients or registrars can't reach would be paid for and idle, while the
-// other cells took its load.
-func (d *Dispatcher) reviewReach(now time.Duration) {
-	s := &d.readiness
-	if s.paused(now) {
-		s.graceUntil = now + settleAfter
-	}
-	d.dropStuckClients()
-	heard := d.countClients(now)
-	d.reserver.SetClients(d.clientsToReport(heard, now-s.reviewed))
-	why := ""
-	if !d.reserver.Reachable() && d.othersReachRegistrars(now) {
-		why = "other dispatchers reach the registrars, and this one doesn't"
-	} else if heard == 0 && d.reserver.MaxClients() > 0 {
-		why = "clients reach other dispatchers, and not this one"
-	} else if d.uplink.Isolated() {
-		why = "this dispatcher reaches neither a leader nor another dispatcher"
-	}
-	if s.useless == "" {
-		s.uselessSince = now
-	}
-	s.useless, s.reviewed, s.reweigh = why, now, true
-	if why != "" && now-s.uselessSince >= cutOffAfter {
-		for _, w := range d.workers {
-			w.askToMove(wire.Evict)
-		}
-	}
-}
-
 func (d *Dispatcher) countClients(now time.Duration) (heard int) {
 	for i := len(d.clients) - 1; i >= 0; i-- {
 		switch c := d.clients[i]; {
@@ -196,6 +165,8 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.graceUntil):
 		return "this dispatcher has just started, or woken from a pause"
+	case h.Settled && s.yielded:
+		return "callers and most dispatchers don't reach this one"
 	case d.host.Ejected() && !h.Insist && !h.Evicted:
 		return "this dispatcher is slower than the others"
 	case h.Settled || (!h.Insist && now-s.uselessSince >= cutOffAfter):

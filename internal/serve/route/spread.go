@@ -67,7 +67,7 @@ func (s *spreader) reweigh(links []*link) {
 	s.credit()
 	// In an outage of the registrars every dispatcher is as good as any other, since generated IDs need none.
 	s.registrars = slices.ContainsFunc(links, func(l *link) bool { return l.willing() && !l.dormant && !l.noRegistrars })
-	able := func(l *link) bool { return l.usable() && !l.excepted() && (!l.noRegistrars || !s.registrars) }
+	able := func(l *link) bool { return l.usable() && !l.excepted() && (!l.lacksRegistrars() || !s.registrars) }
 	// Dispatchers outside the subset get queries only while no member can take them. A client never tries a dormant one:
 	// if it froze long ago, the client would have to end the query itself, which it may do only as a fault begins.
 	served := slices.ContainsFunc(links, func(l *link) bool { return able(l) && !l.spare && !l.dormant && s.outlet(l).weight > LastResort })
@@ -126,6 +126,11 @@ func grade(weight float64) float64 {
 		return 1
 	}
 	return weight
+}
+
+// lacksRegistrars reports whether the dispatcher can't win this router's IDs. A gateway or a relay wins its own.
+func (l *link) lacksRegistrars() bool {
+	return l.noRegistrars && l.router.opts.Home == "" && l.router.opts.Except == ""
 }
 
 func (l *link) excepted() bool { return l.name != "" && l.name == l.router.opts.Except }

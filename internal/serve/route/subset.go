@@ -150,7 +150,7 @@ func (l *link) worth() float64 {
 		return 1
 	case !l.usable() || l.excepted():
 		return 0
-	case l.noRegistrars || l.weight <= LastResort:
+	case l.lacksRegistrars() || l.weight <= LastResort:
 		return idleWorth
 	case l.refusing:
 		return refusingWorth

@@ -1,0 +1,139 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/base/wire"
+)
+
+// Machines that stayed with a dispatcher which callers or registrars can't reach would be paid for and idle, while the
+// other cells took its load or refused it. A dispatcher learns that it is such a one from its clients, from the other
+// dispatchers, and from the claims that all dispatchers report to the registrars, which answer with the highest.
+//
+// A claim is a count of Go clients, or from wantsMachines on, says that the dispatcher is short of machines and misses
+// another dispatcher, which may have them. The queries that it refuses in a second are added to that.
+const (
+	wantsMachines = 1 << 30
+	// claimAfter is how long that must last, which is longer than a restart or a handover takes.
+	claimAfter = time.Second
+	// An idle dispatcher that is cut off from most others gives its machines up to a claim after yieldAfter, or after
+	// yieldUnaskedAfter if nothing is being refused: a balancer sends no queries to a gateway that isn't ready.
+	yieldAfter, yieldUnaskedAfter = time.Second, 4 * time.Second
+	// idleCell is the share of its capacity under which a cell counts as idle.
+	idleCell = 0.25
+	// unnoticedQPS is what a running average of queries falls to within seconds of the last.
+	unnoticedQPS = 0.5
+	// peerSilence is how long another dispatcher's router may leave between pings, and subsetPeerSilence where it uses a subset.
+	peerSilence, subsetPeerSilence = time.Second, 5 * time.Second
+)
+
+// reach is what a dispatcher has seen of a partition.
+type reach struct {
+	useless      string // why it can't use machines, if it can't
+	uselessSince time.Duration
+
+	queries, turnedAway float64       // running averages, for each second
+	wanting, idle       time.Duration // for how long it has had a claim, and has been idle in the face of one
+	yielded             bool          // it has given its machines up to a claim, and is still cut off
+}
+
+// reviewReach looks for network partitions that cut off this dispatcher, and then tells its machines to move.
+func (d *Dispatcher) reviewReach(now time.Duration) {
+	s := &d.readiness
+	if s.paused(now) {
+		s.graceUntil, s.wanting, s.idle = now+settleAfter, 0, 0
+	}
+	d.dropStuckClients()
+	heard, span := d.countClients(now), now-s.reviewed
+	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.claim(now, max(span, reviewEvery))))
+	claim, why := d.reserver.MaxClients(), ""
+	switch {
+	case !d.reserver.Reachable() && d.othersReachRegistrars(now):
+		why = "other dispatchers reach the registrars, and this one doesn't"
+	case !d.reserver.Reachable() && d.alone(now):
+		why = "this dispatcher reaches neither the registrars nor another dispatcher"
+	case heard == 0 && claim > 0 && claim < wantsMachines:
+		why = "clients reach other dispatchers, and not this one"
+	case d.uplink.Isolated():
+		why = "this dispatcher reaches neither a leader nor another dispatcher"
+	}
+	if s.useless == "" {
+		s.uselessSince = now
+	}
+	s.useless, s.reviewed, s.reweigh = why, now, true
+	if d.yields(now, claim) || (why != "" && now-s.uselessSince >= cutOffAfter) {
+		for _, w := range d.workers {
+			w.askToMove(wire.Evict)
+		}
+	}
+}
+
+// claim returns this dispatcher's claim on machines that it can't reach, or 0.
+func (d *Dispatcher) claim(now, span time.Duration) int {
+	s, r := &d.readiness, &d.recent
+	s.queries += 2 * fastGain * (float64(r.queries)/span.Seconds() - s.queries)
+	s.turnedAway += 2 * fastGain * (float64(r.refused+r.unplaced)/span.Seconds() - s.turnedAway)
+	short := s.refused > refusingShare
+	if s.serving == 0 {
+		short = d.snapshot.RatedQPS > 0 && !d.relayServes(nil)
+	}
+	if s.wanting += reviewEvery; !short || s.leaving || d.peersHeard(now) >= d.peers() {
+		s.wanting = 0
+	}
+	if s.wanting < claimAfter {
+		return 0
+	}
+	d.relayReady(now) // so that the others hear from it, if they can
+	return wantsMachines + int(s.turnedAway)
+}
+
+// yields reports whether the dispatcher should now give its machines up to the highest claim.
+func (d *Dispatcher) yields(now time.Duration, claim int) bool {
+	s := &d.readiness
+	if !s.yielded && claim < wantsMachines {
+		s.idle = 0
+		return false
+	}
+	cutOff, refused := 2*d.peersHeard(now) < d.peers(), float64(claim-wantsMachines)
+	s.yielded = s.yielded && cutOff
+	if s.idle += reviewEvery; !cutOff || s.serving == 0 || s.load > idleCell*s.capacity || 2*s.queries > refused+unnoticedQPS {
+		s.idle = 0
+	}
+	if s.idle < yieldAfter || (refused == 0 && s.idle < yieldUnaskedAfter) {
+		return false
+	}
+	d.env.Log().Warn("callers and most dispatchers don't reach this one, and another is short of machines, so it gives its own up")
+	s.yielded, s.idle = true, 0
+	return true
+}
+
+// peers counts the other dispatchers in the membership.
+func (d *Dispatcher) peers() int {
+	if d.readiness.removed {
+		return len(d.snapshot.Membership.Dispatchers)
+	}
+	return len(d.snapshot.Membership.Dispatchers) - 1
+}
+
+// peersHeard counts the other dispatchers whose gateways or relays reach this one.
+func (d *Dispatcher) peersHeard(now time.Duration) int {
+	silence, names := peerSilence, map[string]bool{}
+	if d.snapshot.Membership.Subsetted() {
+		silence = subsetPeerSilence
+	}
+	for _, c := range d.clients {
+		if name := c.conn.Peer().Name; c.gateway && now-c.heard < silence && name != d.env.Self().Name {
+			names[name] = true
+		}
+	}
+	return len(names)
+}
+
+// alone reports whether there are other dispatchers, and this one is in touch with none of them.
+func (d *Dispatcher) alone(now time.Duration) bool {
+	if d.peers() == 0 || d.peersHeard(now) > 0 {
+		return false
+	}
+	d.relayReady(now)
+	return now > d.relay.opened+peerSilence && d.relay.router.Live() <= 1
+}
