@@ -36,14 +36,14 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 	case p.pressure.patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
 		return false // in an overload all classes have one limit, or each could shut the others out
 	case p.slots <= fewSlots || float64(e.Count) > room:
-		return p.plan.holds(p, now, e, index, p.maxWait(usable)) || p.worthTrying(e, usable)
+		return p.plan.holds(p, now, e, index, ahead, p.maxWait(usable)) || p.worthTrying(e, usable)
 	case len(p.mix.tiers) > 0 && match.Scale(usable, float64(p.slots)) <= fewSlots*p.mix.usual/2:
 		// Long batches hold most of the slots, so few will free in time for this query.
-		return p.plan.holds(p, now, e, index, usable)
+		return p.plan.holds(p, now, e, index, ahead, usable)
 	default:
 		// Among many slots one is always about to free, so they drain the queue at an even rate.
 		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
-			(!p.large(e) || p.plan.holds(p, now, e, index, usable) || p.worthTrying(e, usable))
+			(!p.large(e) || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
 	}
 }
 

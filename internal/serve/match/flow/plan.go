@@ -18,6 +18,9 @@ const (
 	maxLull = 50
 	// The overload's rate is judged over refusedMemory queries, which outlasts a chance burst just after its end.
 	refusedMemory = 200
+	// maxPlayed bounds the entries that one admission plays out, ahead of the new one and behind it. So many take the slots
+	// several rounds, and a rate tells their time as well.
+	maxPlayed = 512
 )
 
 // plan plays the queue out on the slots' predicted free times, where one query is too much of the work for a rate to tell.
@@ -29,19 +32,20 @@ type plan struct {
 
 	// lull is by how many products the latest arrivals fall short of a rate between the cell's and the overload's. That
 	// is a CUSUM test, which tells the start and the end of an overload within a few queries.
-	lull     float64
-	refused  float64 // the share of about the last refusedMemory queries
-	arrived  time.Duration
-	possible float64 // the products that the cell could have scored between the last two arrivals
+	lull    float64
+	refused float64 // the share of about the last refusedMemory queries
+	// Queries come out of order from several senders, so the one before this was due at previous, and the latest at arrived.
+	arrived, previous time.Duration
+	possible          float64 // the products that the cell could have scored in the time between the last two to come
 }
 
 // noteGap counts the time before an arrival toward the lull.
 func (pl *plan) noteGap(p *Policy, arrived time.Duration) {
-	if pl.possible = 0; arrived > pl.arrived {
-		pl.possible, pl.arrived = p.capacity*(arrived-pl.arrived).Seconds(), arrived
-	}
+	passed := p.capacity * max(0, arrived-pl.arrived).Seconds()
+	pl.possible = p.capacity * (arrived - pl.previous).Abs().Seconds()
+	pl.arrived, pl.previous = max(pl.arrived, arrived), arrived
 	// Arrivals come at 1 ÷ (1 − refused) of the cell's rate, and the test is halfway to that, as a ratio.
-	gained := pl.possible * p.pressure.efficiency() / math.Sqrt(1-pl.refused)
+	gained := passed * p.pressure.efficiency() / math.Sqrt(1-pl.refused)
 	pl.lull = min(maxLull*p.mix.burst, p.capacity*minHorizon.Seconds(), pl.lull+gained)
 }
 
@@ -55,7 +59,7 @@ func (pl *plan) noteQuery(products int, admitted bool) {
 
 // holds reports whether a new entry, at that index of the queue, would start within a wait and finish in time, and so
 // would those behind it.
-func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index int, wait time.Duration) bool {
+func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration) bool {
 	pl.slots = pl.slots[:0]
 	owed := float64(p.queue.products) // and what the machines would score in the time that their batches still take
 	for _, g := range p.groups {
@@ -74,7 +78,17 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index int, wait ti
 	if p.slots <= fewSlots && owed > owedShare*work+min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull {
 		return false
 	}
-	pl.entries = append(append(append(pl.entries[:0], p.queue.entries[:index]...), *e), p.queue.entries[index:]...)
+	queued := p.queue.entries
+	if index > maxPlayed || len(queued) > index+maxPlayed {
+		if !p.scoresBy(now, p.queue.products+e.Count, max(e.deadline, queued[len(queued)-1].deadline)) {
+			return false
+		}
+		if index > maxPlayed {
+			return float64(ahead) <= p.capacity*wait.Seconds() && p.scoresBy(now, ahead+e.Count, e.deadline)
+		}
+		queued = queued[:index+maxPlayed]
+	}
+	pl.entries = append(append(append(pl.entries[:0], queued[:index]...), *e), queued[index:]...)
 	pl.order = pl.order[:0]
 	for i := range pl.slots {
 		pl.order = append(pl.order, opening{pl.slots[i].opens, i})
@@ -110,6 +124,15 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index int, wait ti
 		pl.order.sink(0)
 	}
 	return true
+}
+
+// scoresBy reports whether the cell's rate gets through that many products by a deadline, after the batches that run now.
+func (p *Policy) scoresBy(now time.Duration, products int, deadline time.Duration) bool {
+	var running time.Duration
+	for _, g := range p.groups {
+		running = max(running, g.Curve.Time(g.full.size))
+	}
+	return float64(products) <= p.capacity*(deadline-now-p.transit()-running).Seconds()
 }
 
 // fill plans a slot's batch, from the first entry that has time for one. It returns the batch's size, and the range of

@@ -30,10 +30,15 @@ type queue struct {
 
 // place returns where an entry with that deadline belongs, and how many products are ahead of it there.
 func (q *queue) place(deadline time.Duration) (index, ahead int) {
-	index, ahead = len(q.entries), q.products
-	for index > 0 && q.entries[index-1].deadline > deadline {
-		index--
-		ahead -= q.entries[index].Count
+	n := len(q.entries)
+	if n > 0 && deadline < q.entries[n/2].deadline { // an urgent query mustn't have to walk past a long backlog
+		for ; q.entries[index].deadline <= deadline; index++ {
+			ahead += q.entries[index].Count
+		}
+		return index, ahead
+	}
+	for index, ahead = n, q.products; index > 0 && q.entries[index-1].deadline > deadline; index-- {
+		ahead -= q.entries[index-1].Count
 	}
 	return index, ahead
 }
