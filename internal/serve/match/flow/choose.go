@@ -117,11 +117,20 @@ func (p *Policy) oldest(now time.Duration, s *slot, index int, best fit, backlog
 	return index
 }
 
-// othersFor returns the next slot of each type that loses less than g on a short batch.
+// othersFor returns the next slot of each type that loses less than g on a short batch, or in a small cell, all their slots.
 func (p *Policy) othersFor(now time.Duration, g *group) []slot {
 	others := p.plan.slots[:0]
 	for _, other := range p.groups {
-		if other.fixedCost < g.fixedCost {
+		switch {
+		case other.fixedCost >= g.fixedCost:
+		case p.slots <= fewSlots:
+			for m := range other.all {
+				p.plan.frees = m.AppendFrees(p.plan.frees[:0], now)
+				for _, at := range p.plan.frees {
+					others = append(others, m.slotAt(now, at))
+				}
+			}
+		default:
 			next := other.peek(now)
 			frees := max(next.frees, next.ready)
 			if next.ready == node.Never { // each of them waits for a result
@@ -134,16 +143,21 @@ func (p *Policy) othersFor(now time.Duration, g *group) []slot {
 	return others
 }
 
-// cover reports whether the types of those slots can score that many products by a deadline.
+// cover reports whether the types of those slots can score that many products by a deadline. A small cell's have no
+// even rate. Each counts for half of one batch, since admission has planned other queries on it, and goes on doing so.
 func (p *Policy) cover(others []slot, deadline time.Duration, products int) bool {
 	left := float64(products)
 	for i := range others {
 		g, available := others[i].group, others[i].left(deadline)
-		if f := g.table.within(available, p.tie); f.size > 0 {
+		switch f := g.table.within(available, p.tie); {
+		case p.slots <= fewSlots:
+			left -= float64(f.size / 2)
+		case f.size > 0:
 			wait := max(0, available-g.efficient)
-			if left -= float64(f.size) + g.rate*wait.Seconds()*min(1, float64(f.size)/float64(g.full.size)); left <= 0 {
-				return true
-			}
+			left -= float64(f.size) + g.rate*wait.Seconds()*min(1, float64(f.size)/float64(g.full.size))
+		}
+		if left <= 0 {
+			return true
 		}
 	}
 	return false
