@@ -211,3 +211,42 @@ func TestAClientThatReachesOnlyAStandbyLearnsWhatTheModelTakes(t *testing.T) {
 		t.Errorf("it knows of %v", router.Models())
 	}
 }
+
+func TestAClientThatIsCutOffFromAModelsCellLearnsWhatItTakes(t *testing.T) {
+	t.Parallel()
+	r := newListedRig(t)
+	route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["b"].Addr()}})
+	r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+	knowsAds := func() bool { return len(route.Candidates(r.router.Models()["a"], r.router.Routes(), "ads", "")) > 0 }
+	if r.world.RunFor(2 * time.Second); !knowsAds() {
+		t.Errorf("it knows of %v", r.router.Models())
+	}
+	for seat := range 4 {
+		r.nodes[fmt.Sprint("ads/1-", seat)].Kill()
+	}
+	if r.world.RunFor(time.Second); knowsAds() {
+		t.Error("it is told of a model that no machine runs")
+	}
+}
+
+func TestANamedVersionIsFoundInAnotherCellWithoutAList(t *testing.T) {
+	t.Parallel()
+	r := &listedRig{rig: newCells(t, 1, "a", "b", "c")}
+	kind := *r.snapshot.Catalog.Type("mid")
+	for seat := range 7 {
+		spec := machine.Spec{Name: fmt.Sprint("mid-", seat), Type: kind, Seat: seat, Membership: r.snapshot.Membership}
+		if seat == 6 {
+			spec.Runs = catalog.ModelID{Model: "ranker", Version: "2"}
+		}
+		machine.New(r.start(node.Worker, spec.Name), spec)
+	}
+	r.dial("client")
+	r.world.RunFor(2 * time.Second)
+	r.stream(40, "", "2", "")
+	r.world.RunFor(1200 * ms)
+	for _, a := range r.asks {
+		if a.got != "ranker/2" {
+			t.Fatalf("a query got %s", a.got)
+		}
+	}
+}

@@ -187,7 +187,16 @@ func (d *Dispatcher) assign(q *wire.Query) assignment {
 func (q *query) elsewhere(now time.Duration) bool {
 	d := q.d
 	if !d.listing.split || q.track == nil {
-		return d.readiness.serving == 0 && d.relayReady(now)
+		if d.readiness.serving == 0 {
+			return d.relayReady(now)
+		}
+		// Cells judge themselves as they judge each other, so the one that it goes to won't send it back.
+		fits := func(m wire.Model) bool { return d.listing.routes.Answers(q.wanted, m) }
+		if d.listing.table != nil || d.policy.canScore(q) || slices.ContainsFunc(d.policy.served, fits) || !d.relayReady(now) {
+			return false
+		}
+		_, ok := d.relay.router.CellFor(q.wanted, q.trace.key)
+		return ok
 	}
 	if d.policy.machinesOf(q.track) > 0 {
 		return false

@@ -61,7 +61,12 @@ func (q *query) passOn(rows *wire.Rows) {
 	}
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
+	to := ""
+	if q.d.listing.table == nil {
+		to, _ = q.d.relay.router.CellFor(q.wanted, q.trace.key)
+	}
 	q.d.relay.router.Send(&route.Query{
+		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Reserved: true, Suspect: q.suspected(),
 		Sender: q.party.Sender(), Trace: q.parent,
 	})

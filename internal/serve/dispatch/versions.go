@@ -36,13 +36,13 @@ type version struct {
 // versions is the dispatcher's policy. It admits each query to one version, and passes everything else on to the
 // policy of the query's or the machine's version. Most clusters have one version, except during a rollout.
 type versions struct {
-	d        *Dispatcher
-	factory  match.Factory
-	list     []*version
-	served   []wire.Model // by this cell's machines
-	told     []wire.Model // to the clients
-	suspects []match.Part // that wait to be tried alone. See suspect.go.
-	screen   screen
+	d                  *Dispatcher
+	factory            match.Factory
+	list               []*version
+	served             []wire.Model // by this cell's machines
+	toPeers, toClients []wire.Model // as last told
+	suspects           []match.Part // that wait to be tried alone. See suspect.go.
+	screen             screen
 }
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
@@ -162,27 +162,34 @@ func (vs *versions) changed() {
 	vs.tellServed()
 }
 
-// tellServed tells the clients of any change in what the cell serves. A standby names what it can pass queries on to,
-// since a client that reaches no cell must still pack them. It can't pick among versions that no configuration lists.
+// tellServed tells the clients of any change in what the cell serves. It also names what it can pass queries on to, since
+// a client that is cut off from a model's cells must still pack its queries. Only a standby names those to other
+// dispatchers, which don't repeat them: two cells would otherwise keep each other's news alive for ever.
 func (vs *versions) tellServed() {
-	d, served := vs.d, vs.served
-	if d.readiness.idleReviews > standbyAfter && len(served) == 0 && d.relay.router != nil {
-		if served = d.relay.router.CellModels(); d.listing.table == nil && len(served) > 1 {
-			served = nil
-		}
+	d, toPeers, toClients := vs.d, vs.served, vs.served
+	standby := d.readiness.idleReviews > standbyAfter && len(vs.served) == 0
+	if d.relay.router != nil && (standby || d.listing.split) {
+		toClients = d.relay.router.CellModels(vs.served)
 	}
-	if !slices.Equal(served, vs.told) {
-		vs.told = served
+	if standby {
+		toPeers = toClients
+	}
+	if !slices.Equal(toPeers, vs.toPeers) || !slices.Equal(toClients, vs.toClients) {
+		vs.toPeers, vs.toClients = toPeers, toClients
 		for _, c := range d.clients {
 			vs.sendServed(c.conn)
 		}
 	}
 }
 
-// sendServed tells a peer which versions the cell serves. Gateways and proxies need that, and workers don't.
+// sendServed tells a peer which versions the cell serves. Workers don't need that.
 func (vs *versions) sendServed(c node.Conn) {
-	if c.Peer().Role != node.Worker {
-		node.SendJSON(c, wire.KindModels, vs.told)
+	switch c.Peer().Role {
+	case node.Worker:
+	case node.Dispatcher:
+		node.SendJSON(c, wire.KindModels, vs.toPeers)
+	default:
+		node.SendJSON(c, wire.KindModels, vs.toClients)
 	}
 }
 
@@ -334,13 +341,13 @@ func (vs *versions) restart(now time.Duration, v *version) {
 		q := owner(p)
 		switch other := vs.choose(now, q, nil); {
 		case q.version != v: // an earlier part has restarted it
-		case q.passedOn && vs.d.listing.split:
+		case q.passedOn:
 			q.release(p.Count)
 		case q.Ended || now >= q.Deadline:
 			giveUp(now, p, unmatched)
 		case len(v.machines) > 0:
 			vs.Retry(now, p)
-		case products[q] == q.held && vs.d.listing.split && q.elsewhere(now):
+		case products[q] == q.held && (vs.d.listing.split || vs.d.readiness.serving > 0) && !q.passedOn && q.elsewhere(now):
 			q.passOn(&q.rows)
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:

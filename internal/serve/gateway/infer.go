@@ -64,7 +64,6 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline); f != nil {
 		return f
 	}
-	s.pin(&j.Query)
 	j.request.id, j.Query.Generated = r.ID, generated
 	return nil
 }

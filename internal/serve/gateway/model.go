@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -71,27 +70,6 @@ func (s *State) checkVersion(name, version string) *failure {
 		return notFound.because(fmt.Sprintf("no machine runs version %.64q of %q; the versions are %q", version, name, versions))
 	}
 	return nil
-}
-
-// pin sends a query to a cell that has the version which it names, if some cells have only others. With listed models
-// the router knows that.
-func (s *State) pin(q *route.Query) {
-	if s.listed != nil || len(s.known) < 2 {
-		return
-	}
-	var having []string
-	lacking := false
-	for dispatcher, models := range s.Models {
-		if slices.ContainsFunc(models, func(m wire.Model) bool { return slices.Contains(config.Targets(s.model(), m.Version), q.ModelVersion) }) {
-			having = append(having, dispatcher)
-		} else if len(models) > 0 {
-			lacking = true
-		}
-	}
-	if lacking && len(having) > 0 {
-		slices.Sort(having)
-		q.To = having[q.Key%uint64(len(having))]
-	}
 }
 
 // datatypes returns that of features which every served version takes whole, and that which holds any version's scores.

@@ -253,8 +253,9 @@ func (r *Router) Changes() uint64 {
 	return n
 }
 
-// CellModels returns the versions that machines run in the cells which the router reaches, in a fixed order.
-func (r *Router) CellModels() (models []wire.Model) {
+// CellModels returns the versions that machines run in the cells which the router reaches, with some more, in a fixed order.
+func (r *Router) CellModels(more []wire.Model) []wire.Model {
+	models := slices.Clone(more)
 	for _, l := range r.links {
 		if l.live && l.weight >= LastResort && !l.excepted() {
 			models = append(models, l.models...)
@@ -264,4 +265,22 @@ func (r *Router) CellModels() (models []wire.Model) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
 	})
 	return slices.Compact(models)
+}
+
+// CellFor finds a cell for a query where no models are listed, and cells may run different versions. It reports whether
+// any that is in use can score it. The dispatcher's name is empty if all can.
+func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
+	var having []string
+	for _, o := range r.spread.members {
+		if slices.ContainsFunc(o.link.models, func(m wire.Model) bool {
+			m.Signature = "" // it is long, and plays no part
+			return r.versions.routes == nil || r.versions.answers(scoring{target, m})
+		}) {
+			having = append(having, o.link.name)
+		}
+	}
+	if len(having) == 0 || len(having) == len(r.spread.members) {
+		return "", len(having) > 0
+	}
+	return having[key%uint64(len(having))], true
 }
