@@ -119,7 +119,7 @@ type Config struct {
 	Settings   Settings          `json:"settings"`
 	Rating     Rating            `json:"rating"`
 	Membership config.Membership `json:"roster"`
-	// Retired names the dispatchers that were removed. They rejoin the membership only by restarting.
+	// Retired names the dispatchers that were removed. One that reports joins again.
 	Retired []string `json:"retired,omitempty"`
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
 	// Uncounted is set by a restore, until the leader knows what the cloud already runs.

@@ -113,10 +113,10 @@ func (l *leader) admit(k *link) {
 	})
 }
 
-// enrol puts the dispatchers that have joined in the membership.
+// enrol puts the dispatchers that have joined in the membership. One that was removed comes back if it still reports.
 func (l *leader) enrol(d *draft) {
 	for _, k := range l.links {
-		if !k.confirmed || l.listed(k) {
+		if !k.confirmed || l.listed(k) || (k.sent > 0 && !l.health.reporting(k.join.Name, l.env.Now())) {
 			continue
 		}
 		r := d.editMembership()
@@ -131,10 +131,9 @@ func (l *leader) enrol(d *draft) {
 	}
 }
 
-// listed reports whether the saved version has a place for the link's dispatcher, in the membership or out of it.
+// listed reports whether the saved membership has the link's dispatcher.
 func (l *leader) listed(k *link) bool {
-	return k.sent > 0 || slices.Contains(l.state.Membership.Dispatchers, k.join.Dispatcher) ||
-		(k.join.Used.Version > 0 && slices.Contains(l.state.Retired, k.join.Name))
+	return slices.Contains(l.state.Membership.Dispatchers, k.join.Dispatcher)
 }
 
 // publish sends the saved version to the dispatchers that lack it.

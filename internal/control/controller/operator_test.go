@@ -88,11 +88,11 @@ func TestDispatchersComeAndGo(t *testing.T) {
 	listed := func() int { return len(r.leader().Config().Membership.Dispatchers) }
 	r.addDispatcher()
 	r.await("the fourth", time.Second, func() bool { return listed() == 4 })
+	r.dispatchers[0].node.Kill()
 	r.change(Edit{RemoveDispatcher: "d0"})
 	r.nodes[r.leading()].Kill()
 	r.RunFor(10 * time.Second)
-	r.expect(listed() == 3 && len(r.dispatchers[0].reported) == 0, "a removed dispatcher came back with the new leader")
-	r.dispatchers[0].node.Kill()
+	r.expect(listed() == 3, "a removed dispatcher came back with the new leader")
 	r.dispatchers[0].boot()
 	r.await("its return after a restart", 5*time.Second, func() bool { return listed() == 4 })
 }

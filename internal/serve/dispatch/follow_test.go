@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
+	"larkspur/internal/serve/uplink"
 	"larkspur/internal/serve/worker"
 	"larkspur/lab/cut"
 	"larkspur/lab/machine"
@@ -248,5 +249,54 @@ func TestANamedVersionIsFoundInAnotherCellWithoutAList(t *testing.T) {
 		if a.got != "ranker/2" {
 			t.Fatalf("a query got %s", a.got)
 		}
+	}
+}
+
+func TestACellThatHasMissedARolloutKeepsItsVersionsQueries(t *testing.T) {
+	t.Parallel()
+	r := &listedRig{rig: newCells(t, 1, "a", "b")}
+	s, kind := &r.snapshot, *r.snapshot.Catalog.Type("mid")
+	s.Membership.Version, s.Membership.Cells = 2, 1
+	s.Membership.Layouts = map[string]config.Layout{"ranker/2": {Slot: 1, Cells: 1}}
+	r.publish()
+	for seat, runs := range []catalog.ModelID{{}, {}, {Model: "ranker", Version: "2"}} {
+		if seat == 2 {
+			r.world.RunFor(time.Second)
+			s.Models = []config.Model{{Name: "ranker", Aliases: []string{wire.SimulatedModel}, Workload: &s.Workload, Versions: []config.ModelVersion{
+				{Version: "1", Weight: config.WholeWeight - 10}, {Version: "2", Weight: 10},
+			}}}
+			s.Version++
+			r.nodes["controller"].Post(func() { uplink.SendSnapshot(r.links["b"], s) })
+		}
+		name := fmt.Sprint("mid-", seat)
+		machine.New(r.start(node.Worker, name), machine.Spec{Name: name, Type: kind, Seat: seat, Membership: s.Membership, Runs: runs})
+	}
+	r.dial("client")
+	r.world.RunFor(time.Second)
+	r.stream(100, "", "", "")
+	r.world.RunFor(1200 * ms)
+	got := map[string]int{}
+	for _, a := range r.asks {
+		got[a.got]++
+	}
+	if len(got) != 2 || got["two-tower/1"] < 85 || got["ranker/2"] == 0 {
+		t.Errorf("at weights of 95 to 5, the queries got %v", got)
+	}
+}
+
+func TestANewTenantIsServedByACellThatIsBehind(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, map[string]int{"mid": 2})
+	r.snapshot.Tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 1, Revoked: true}}
+	r.publish()
+	var got []wire.Outcome
+	gateway := r.start(node.Dispatcher, "gateway")
+	router := route.New(gateway, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) { got = append(got, res.Outcome) }})
+	r.world.RunFor(time.Second)
+	gateway.Post(func() {
+		router.Send(&route.Query{Due: gateway.Now(), Deadline: deadline, Reserved: true, Sender: 7, Rows: wire.Rows{Count: 1}})
+	})
+	if r.world.RunFor(time.Second); !slices.Equal(got, []wire.Outcome{wire.Predicted}) {
+		t.Errorf("it ended %v", got)
 	}
 }
