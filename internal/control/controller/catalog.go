@@ -30,6 +30,15 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 	}
 	s.Catalog.Types = slices.Clone(c.Types)
 	for _, t := range old.Types {
+		// A profile measures a type, and doesn't say how to rent or start one.
+		if fresh := s.Catalog.Type(t.Name); fresh != nil && s.RealModel {
+			if len(fresh.Start) == 0 {
+				fresh.Start = t.Start
+			}
+			if len(fresh.InstanceTypes) == 0 {
+				fresh.InstanceTypes = t.InstanceTypes
+			}
+		}
 		if inUse[t.Name] && c.Type(t.Name) == nil {
 			s.Catalog.Types, s.Retiring = append(s.Catalog.Types, t), append(s.Retiring, t.Name)
 		}
@@ -56,7 +65,10 @@ func (s *Settings) shareOffers(c *catalog.Catalog) {
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
 		if offer := c.Type(plainType(t.Name)); offer != nil {
-			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = offer.Price, offer.Preemptible, offer.InstanceTypes, offer.MaxCount
+			t.Price, t.Preemptible, t.MaxCount = offer.Price, offer.Preemptible, offer.MaxCount
+			if len(offer.InstanceTypes) > 0 || !s.RealModel {
+				t.InstanceTypes = offer.InstanceTypes
+			}
 		}
 	}
 }
