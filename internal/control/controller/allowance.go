@@ -2,6 +2,8 @@ package controller
 
 import (
 	"cmp"
+	"math"
+	"slices"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
@@ -9,8 +11,9 @@ import (
 
 // All versions share one budget, and each is planned within an allowance. While the budget is enough for all, a version
 // may spend whatever the others don't. When it isn't, each is entitled to a part in proportion to the work that its weight
-// brings it, and the others give back what they hold of that. So a shortage cuts every model by about the same share, and
-// a version that is being rolled out grows only with money that is spare.
+// brings it, and the others give back as much of that as it can really buy machines with. So a shortage cuts every model by
+// about the same share, no machine goes for money that would lie idle, and a version that is being rolled out grows only
+// with money that is spare.
 
 // claim is one version's place among the others, as its steering sees it.
 type claim struct {
@@ -38,17 +41,7 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 	if !m.wantsMachines(v) {
 		return c
 	}
-	entitled := s.entitlements()
-	c.allowance = s.Budget
-	for i := range s.Models {
-		other := &s.Models[i]
-		for j := range other.Versions {
-			if o := &other.Versions[j]; o.Tag != v.Tag {
-				c.allowance -= max(spent[o.Tag], min(entitled[o.Tag], l.stewardOf(o.Tag).price(s.needs(other, o, present), s.Budget)))
-			}
-		}
-	}
-	c.allowance = max(c.allowance, entitled[v.Tag])
+	c.allowance = allowanceOf(v.Tag, l.stakes(d), s.Budget)
 	c.budget = c.allowance
 	// A new budget makes the planner choose again, so a target that still fits keeps the one that it was chosen for.
 	if p := l.stewardOf(v.Tag).previous; c.allowance < s.Budget && p != nil && !p.target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
@@ -58,44 +51,145 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 	return c
 }
 
-// price estimates what it costs to hold a rate, from the latest target. Without one it returns unknown.
-func (l *steward) price(qps float64, unknown catalog.Money) catalog.Money {
+// price estimates what it costs to hold a rate, from the latest target. It is at most limit, and is that without a target.
+func (l *steward) price(qps float64, limit catalog.Money) catalog.Money {
 	switch p := l.previous; {
 	case qps == 0:
 		return 0
 	case p == nil || p.target.RatedQPS == 0:
-		return unknown
+		return limit
 	case !p.target.Short && qps >= p.Settings.DemandQPS:
-		return p.target.Price
+		return min(limit, p.target.Price)
 	default:
-		return catalog.Money(min(float64(unknown), float64(p.target.Price)*qps/p.target.RatedQPS))
+		return catalog.Money(min(float64(limit), float64(p.target.Price)*qps/p.target.RatedQPS))
 	}
 }
 
-// entitlements divides the budget among the versions, by tag. A version's work is priced on its best type, at its limit.
-func (s *Settings) entitlements() map[string]catalog.Money {
-	work, total := map[string]float64{}, 0.0
-	for i := range s.Models {
-		m := &s.Models[i]
-		for j := range m.Versions {
-			v, best := &m.Versions[j], 0.0
-			n := s.narrowed(m, v.Tag)
-			for _, t := range n.Catalog.Types {
-				best = max(best, plan.Limit(&n.Catalog, n.PlannedWorkload(), plan.Pool{t.Name: 1})/float64(max(1, t.Price)))
+// stake is one version's part in the budget.
+type stake struct {
+	tag string
+	// work is what its weight would cost on its best type, at its limit.
+	work float64
+	// spent is the price of its part of the pool, and kept of the machines that aren't draining.
+	spent, kept catalog.Money
+	// each is the least that one of those costs, and unit the least that another would. Either is 0 if there is none.
+	each, unit catalog.Money
+	// It is entitled to no more than it could spend, and if the budget allows, to the one machine without which it fails.
+	// Those floors are given in the order of their rank.
+	floor, ceiling, entitled catalog.Money
+	rank                     int
+	// owed is the price of the whole machines that it lacks, within its entitlement. Unsure says that it has no target yet.
+	owed   catalog.Money
+	unsure bool
+}
+
+// stakes returns every version's stake in a draft.
+func (l *leader) stakes(d *draft) (all []*stake) {
+	s, spent, now := d.settings(), d.spendByTag(nil), l.env.Now()
+	kept := map[string]tally{} // by type
+	d.eachGroup(func(m Machine, n int, price catalog.Money) {
+		if m.inPool() && !m.leaving() {
+			kept[m.Type] = tally{count: kept[m.Type].count + n, price: kept[m.Type].price + price}
+		}
+	})
+	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
+	var needs []float64
+	s.eachVersion(func(m *Model, v *ModelVersion) {
+		k, n, best := &stake{tag: v.Tag, spent: spent[v.Tag], unsure: l.stewardOf(v.Tag).previous == nil}, s.narrowed(m, v.Tag), 0.0
+		for _, t := range n.Catalog.Types {
+			has, limit := kept[t.Name], plan.Limit(&n.Catalog, n.PlannedWorkload(), plan.Pool{t.Name: 1})
+			if k.kept += has.price; has.count > 0 {
+				k.each = least(k.each, (has.price+money(has.count-1))/money(has.count))
 			}
-			if best > 0 {
-				work[v.Tag] = s.needs(m, v, present) / best
-				total += work[v.Tag]
+			room := stock{Serving: has.count}.room(&t, s.Budget)
+			if !l.rents(s, t.Name) || l.account.scarce(t.Name, now) || l.account.refusedLately(t.Name, now) || limit == 0 {
+				room = 0
+			}
+			if room > 0 {
+				k.unit, k.ceiling = least(k.unit, t.Price), k.ceiling+money(room)*t.Price
+			}
+			if room > 0 || has.count > 0 {
+				best = max(best, limit/float64(max(1, t.Price)))
 			}
 		}
-	}
-	entitled := map[string]catalog.Money{}
-	for tag, part := range work {
-		if total > 0 {
-			entitled[tag] = catalog.Money(float64(s.Budget) * (part / total))
+		need := s.needs(m, v, present)
+		if k.ceiling += k.kept; best > 0 {
+			k.work = need / best
+		}
+		own := d.base.VersionRating(m, v).Healthy.Machines() > 0 && k.spent == 0
+		switch first := cmp.Or(k.each, k.unit); {
+		case own:
+		case m.Rollout.Now && v.Goal > v.Weight:
+			k.floor = first
+		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Weight == slices.Max(m.weights()))):
+			k.floor, k.rank = first, 1+count(k.kept == 0)
+		}
+		all, needs = append(all, k), append(needs, need)
+	})
+	entitle(all, s.Budget)
+	for i, k := range all {
+		if wants := max(k.floor, l.stewardOf(k.tag).price(needs[i], k.entitled)); k.unit > 0 && wants > k.kept {
+			k.owed = (wants - k.kept) / k.unit * k.unit
 		}
 	}
-	return entitled
+	return all
+}
+
+// entitle divides the budget in proportion to the work, between each stake's floor and its ceiling.
+func entitle(all []*stake, budget catalog.Money) {
+	left, most := budget, 0.0
+	for _, k := range slices.SortedStableFunc(slices.Values(all), func(a, b *stake) int { return a.rank - b.rank }) {
+		if k.floor > left {
+			k.floor = 0
+		}
+		if left -= k.floor; k.work > 0 {
+			most = max(most, float64(k.ceiling)/k.work)
+		}
+	}
+	at := func(rate float64) (sum catalog.Money) {
+		for _, k := range all {
+			k.entitled = max(k.floor, catalog.Money(min(float64(k.ceiling), math.Round(rate*k.work))))
+			sum += k.entitled
+		}
+		return sum
+	}
+	fits := 0.0
+	for range 64 {
+		if middle := (fits + most) / 2; at(middle) <= budget {
+			fits = middle
+		} else {
+			most = middle
+		}
+	}
+	at(fits)
+}
+
+// allowanceOf returns what the version with a tag may spend.
+func allowanceOf(tag string, all []*stake, budget catalog.Money) catalog.Money {
+	mine, spare, spent, lacking := new(stake), budget, money(0), -budget
+	for _, k := range all {
+		spent, lacking = spent+k.spent, lacking+k.kept+k.owed*money(count(!k.unsure))
+		if k.tag == tag {
+			mine = k
+		} else {
+			spare -= max(k.spent, k.kept+k.owed)
+		}
+	}
+	if spent > budget { // a cut
+		return max(mine.entitled, spare)
+	}
+	// The money that is lacking comes from versions with no entitlement, and then from those furthest over theirs.
+	over := func(k *stake) catalog.Money { return max(0, k.kept-k.entitled) }
+	for _, k := range slices.SortedStableFunc(slices.Values(all), func(a, b *stake) int {
+		return cmp.Or(count(a.entitled > 0)-count(b.entitled > 0), cmp.Compare(over(b), over(a)))
+	}) {
+		gives := min(max(0, lacking), over(k))
+		if k == mine {
+			return max(k.entitled, k.kept-gives, spare)
+		}
+		lacking -= k.each * money(machinesFor(gives, k.each))
+	}
+	return 0
 }
 
 // SpendByTag returns the price of each model version's part of the pool.
@@ -105,14 +199,19 @@ func (c *Config) SpendByTag() map[string]catalog.Money { return newDraft(c).spen
 // machines each type has in the cloud's quota, in several parts.
 func (d *draft) spendByTag(counted func(machineType string, n int)) map[string]catalog.Money {
 	spent := map[string]catalog.Money{}
-	add := func(m Machine, n int, price catalog.Money) {
+	d.eachGroup(func(m Machine, n int, price catalog.Money) {
 		if m.inPool() {
 			spent[tagOf(m.Type)] += price
 		}
 		if counted != nil && m.Stage != "" && !m.Own {
 			counted(m.Type, n)
 		}
-	}
+	})
+	return spent
+}
+
+// eachGroup calls add for groups of like machines, with counts and prices that add up to the draft's. Some are negative.
+func (d *draft) eachGroup(add func(like Machine, n int, price catalog.Money)) {
 	for g, t := range d.base.tallies {
 		add(Machine{Type: g.machineType, Stage: g.stage}, t.count, t.price)
 	}
@@ -121,7 +220,6 @@ func (d *draft) spendByTag(counted func(machineType string, n int)) map[string]c
 		add(old, -1, -old.Price)
 		add(m, 1, m.Price)
 	}
-	return spent
 }
 
 // free returns the money that the draft's pool may still grow by. It is negative after a budget cut, until enough has

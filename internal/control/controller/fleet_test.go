@@ -36,6 +36,7 @@ type fleet struct {
 	parked   map[string]int   // for each machine that serves
 	odd      []config.Offered // added to each summary
 	refusing bool
+	answered int                                   // the queries that a summary has for each part of a listed version's weight
 	edit     func(*config.Summary)                 // nil for none
 	delay    func(dispatcher string) catalog.Delay // nil for none
 }
@@ -47,14 +48,15 @@ type standIn struct {
 	uplink      *uplink.Link
 	snapshot    *config.Snapshot
 	reported    map[string]config.MachineState
-	unreachable bool // by workers
+	types       map[string]string // under which it has reported machines
+	unreachable bool              // by workers
 }
 
 func newFleet(w *virtual.World, dispatchers int) *fleet {
 	f := &fleet{
 		world: w, running: map[string]cloud.Machine{}, own: map[string]bool{}, frozen: map[string]bool{},
 		real: map[string]bool{}, notices: map[string]time.Duration{},
-		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond,
+		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond, answered: 1,
 	}
 	for range dispatchers {
 		f.addDispatcher()
@@ -63,7 +65,7 @@ func newFleet(w *virtual.World, dispatchers int) *fleet {
 }
 
 func (f *fleet) addDispatcher() {
-	d := &standIn{fleet: f, name: fmt.Sprint("d", len(f.dispatchers))}
+	d := &standIn{fleet: f, name: fmt.Sprint("d", len(f.dispatchers)), types: map[string]string{}}
 	f.dispatchers = append(f.dispatchers, d)
 	d.boot()
 }
@@ -154,6 +156,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 		default:
 			states[name] = config.Serving
 		}
+		d.types[name] = machineType
 		report := config.Machine{Name: name, Type: machineType, Own: d.own[name], State: states[name]}
 		report.Model = wire.Model{Name: runs(m).Model, Version: runs(m).Version, Real: d.real[name]}
 		if end, warned := d.notices[name]; warned {
@@ -168,7 +171,7 @@ func (d *standIn) summarize(full bool) config.Summary {
 	}
 	for _, name := range sortedKeys(d.reported) {
 		if states[name] == "" && !full {
-			s.Machines = append(s.Machines, config.Machine{Name: name, State: config.Gone})
+			s.Machines = append(s.Machines, config.Machine{Name: name, Type: d.types[name], State: config.Gone})
 		}
 	}
 	d.reported = states
@@ -181,6 +184,13 @@ func (d *standIn) summarize(full bool) config.Summary {
 	s.Offered = append(s.Offered, d.odd...)
 	if d.delay != nil {
 		s.Delay = d.delay(d.name)
+	}
+	for _, m := range d.snapshot.Models {
+		for _, v := range m.Versions {
+			if n := uint64(v.Weight * d.answered); n > 0 {
+				s.Versions = append(s.Versions, config.VersionUsage{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Queries: n, InTime: n})
+			}
+		}
 	}
 	if d.edit != nil {
 		d.edit(&s)

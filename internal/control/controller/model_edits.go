@@ -105,9 +105,13 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		}
 	}
 	m = d.editModel(e.Model)
+	was, v := m.Rollout, m.Version(e.Version)
 	m.Rollout = Rollout{Version: e.Version, Weight: e.Weight, Bake: e.Bake, Phase: Shifting}
-	v, first := m.Version(e.Version), e.Weight
-	if canary := min(e.Canary, e.Weight); canary > v.Before && canary >= v.Weight && !slices.ContainsFunc(m.Versions, func(o ModelVersion) bool { return o.Version != v.Version && o.Weight > o.Before }) {
+	// A version that has a larger share already is compared at that. One that is to gain nothing needs no canary.
+	first, canary := e.Weight, max(min(e.Canary, e.Weight), v.Before)
+	if was.Phase == Shifting && was.Passed >= canary && was.Bake >= e.Bake {
+		m.Rollout.Passed, m.Rollout.Bake = was.Passed, was.Bake // it has had what is asked for
+	} else if e.Canary > 0 && e.Weight > v.Before {
 		m.Rollout.Phase, first = Canary, canary
 	}
 	m.aim(first)
@@ -294,8 +298,12 @@ func rollBack(d *draft, e *RollbackEdit) error {
 		m.HoldQPS = rated
 	}
 	m.rollBack()
+	// A version without machines gets its weight with the first of them. The others answer until then, and so keep theirs.
+	m.Rollout.Now = e.Now && slices.ContainsFunc(m.Versions, func(v ModelVersion) bool {
+		return v.Goal > v.Weight && len(d.base.VersionRating(m, &v).Healthy) == 0
+	})
 	for i := range m.Versions {
-		if v := &m.Versions[i]; e.Now {
+		if v := &m.Versions[i]; e.Now && !m.Rollout.Now {
 			v.Weight = v.Goal
 		}
 	}
@@ -316,7 +324,8 @@ func retireModel(d *draft, id catalog.ModelID) error {
 	}
 	m = d.editModel(m.Name)
 	for i := range m.Versions {
-		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
+		old := &m.Versions[i]
+		if old.Ahead = 0; v == nil || old.Version == v.Version {
 			*old = ModelVersion{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Retired: true}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 // A machine runs one version of one model. The settings list no models until the operator first rolls one out. From then
 // on the saved catalog has a copy of each type for each model version (catalog.Tagged), and the leader keeps a pool for
 // each version by the same rules as for a whole cluster. narrow.go shows those rules one version at a time, allowance.go
-// divides the budget, and rollout.go moves the weights.
+// divides the budget, rollout.go and weights.go move the weights, and canary.go judges a canary.
 //
 // In these files a "version" is a model's, and not the configuration's.
 
@@ -67,6 +67,9 @@ type ModelVersion struct {
 	Weight int `json:"weight,omitempty"`
 	Goal   int `json:"goal,omitempty"`
 	Before int `json:"before,omitempty"`
+	// Ahead is the weight that it gained, or lost if negative, only because the versions that lose were short of machines.
+	// That move is undone if their machines come back.
+	Ahead int `json:"ahead,omitempty"`
 	// DemandQPS is the rate to rent for beyond its weight, for the queries that name it.
 	DemandQPS float64 `json:"demand_qps,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
@@ -93,6 +96,11 @@ type Rollout struct {
 	Weight  int           `json:"weight"` // that the version has at the end
 	Bake    time.Duration `json:"bake,omitempty"`
 	Phase   Phase         `json:"phase"`
+	// Baked is how much of Bake the canary is known to have served well. Passed is its goal when it passed.
+	Baked  time.Duration `json:"baked,omitempty"`
+	Passed int           `json:"passed,omitempty"`
+	// Now says that a rollback gives a version all its weight as soon as it has a machine.
+	Now bool `json:"now,omitempty"`
 	// Cause says why the leader rolled it back, unless an operator did.
 	Cause string `json:"cause,omitempty"`
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"maps"
 	"reflect"
+	"time"
 )
 
 // rater is a steward's memory of its ratings.
@@ -13,6 +14,7 @@ type rater struct {
 	// a rehearsal which began before one of them is discarded.
 	rehearsed *Rating
 	basis     int
+	lastSeen  time.Duration // when its version last had a machine, or else when this leader first looked
 }
 
 // maxOverdue bounds the rehearsals that run at once while a pool keeps changing.

@@ -1,0 +1,94 @@
+package controller
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/lab/cloud"
+)
+
+func cloudShortage(machineType string) cloud.Reclaim {
+	return cloud.Reclaim{Type: machineType, SoldOutFor: time.Hour}
+}
+
+// addModel adds a model on the types of a catalog, which may be nil, and lets the pools settle.
+func (r *rig) addModel(name string, demand float64, types ...catalog.Type) {
+	r.t.Helper()
+	e := rolloutOf(name + "/1")
+	if e.DemandQPS = &demand; len(types) > 0 {
+		e.Rollout.Catalog = &catalog.Catalog{Name: name, Types: types}
+	}
+	r.change(e)
+	r.RunFor(15 * time.Second)
+}
+
+func (r *rig) modelRating(name string) float64 { return r.leader().Config().ModelRating(r.model(name)) }
+
+func TestAShortBudgetLeavesEachSmallModelItsMachine(t *testing.T) {
+	t.Parallel()
+	r, small := ready(t, quick(40, 1000)), []string{"a", "b", "c"}
+	for _, name := range small {
+		r.addModel(name, 10)
+	}
+	spend := r.latest().Spend
+	r.change(Edit{Budget: &spend})
+	for _, demand := range []float64{1200, 50000} {
+		r.change(Edit{DemandQPS: &demand})
+		r.RunFor(20 * time.Second)
+		r.expect(r.count(cloud.Released) == 0 && r.latest().Spend == spend, "a demand of %.0f had %d machines released", demand, r.count(cloud.Released))
+	}
+	r.change(Edit{Budget: new(spend / 2)})
+	r.RunFor(20 * time.Second)
+	r.expect(!slices.ContainsFunc(append(small, "ranker"), func(name string) bool { return r.modelRating(name) == 0 }), "a cut left a model with no machine")
+}
+
+func TestNoMachineGoesForMoneyThatCannotBeSpent(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*rig) catalog.Type{
+		"isn't sold": func(r *rig) catalog.Type {
+			own := r.initial.Catalog.Types[0]
+			own.Name = "own"
+			return own
+		},
+		"is sold out": func(r *rig) catalog.Type {
+			_, err := r.cloud.Reclaim(cloudShortage("dear"))
+			r.must(err)
+			r.RunFor(10 * time.Second)
+			return r.initial.Catalog.Types[0]
+		},
+		"is at its quota": func(r *rig) catalog.Type { return r.initial.Catalog.Types[0] },
+	} {
+		s := quick(42, 3000)
+		s.Catalog.Types[0].MaxCount = 1
+		r := ready(t, s)
+		began := r.Now()
+		r.addModel("ads", 20000, prepare(r))
+		r.RunFor(time.Minute)
+		r.expect(r.lowestRating(began) >= 3000 && r.modelRating("ranker") >= 3000, "machines were released for a type that %s", name)
+	}
+}
+
+func TestEntitlementsStayWithinTheBudgetAndUseIt(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 1000 {
+		all, budget, most := make([]*stake, 1+random.IntN(6)), money(random.IntN(1e7)), money(0)
+		for i := range all {
+			k := &stake{work: 1 + 1000*random.Float64(), ceiling: money(random.IntN(1e7)), rank: random.IntN(3)}
+			k.floor, all[i], most = min(k.ceiling, money(random.IntN(1e6))), k, most+k.ceiling
+		}
+		entitle(all, budget)
+		sum := money(0)
+		for _, k := range all {
+			if sum += k.entitled; k.entitled < k.floor || k.entitled > k.ceiling {
+				t.Fatalf("%+v is out of its bounds", k)
+			}
+		}
+		if sum > budget || sum < min(budget, most)-money(len(all)) {
+			t.Fatalf("%d of %d is given out, and %d could be spent", sum, budget, most)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"larkspur/internal/base/config"
+)
+
+// A canary passes only on good news: its own shoppers were answered, as often as the others' were. It is rolled back on
+// bad news that one ordinary fault can't explain. With neither, it stays a canary.
+
+const (
+	// A canary is worse than the other versions if its share of bad outcomes is over theirs by canaryTolerance, which is all
+	// that the promise allows, and by canarySigmas standard deviations of the count.
+	canaryTolerance, canarySigmas = 0.01, 3
+	// minCanaryQueries is the fewest that it must fail to be rolled back, or answer to pass. So one stall, or one bad query
+	// and its retries, doesn't fail a canary with little traffic.
+	minCanaryQueries = 20
+	// maxAbsence is for how many seconds its shoppers may be left to other versions, before that counts as a failure. It
+	// covers the loss of a machine or a dispatcher.
+	maxAbsence = 10
+	// routesSettle is how long routers may still go by the previous weights.
+	routesSettle = time.Second
+	// maxLosses is how often it may lose machines without a warning, if that comes to as many as it has. Those that it
+	// loses within lossSpan count as one occasion.
+	maxLosses, lossSpan = 3, 5 * time.Second
+	// retrialFor is the most time that it bakes again for, after too many of its shoppers went unanswered.
+	retrialFor = time.Minute
+	// The time baked is saved in bakeSteps steps, of at least minBakeStep.
+	bakeSteps, minBakeStep = 10, 10 * time.Second
+)
+
+// baking is what a leader has seen of one model's canary.
+type baking struct {
+	// baked is the time that it has had its weight, as of asOf. running says that it has it now.
+	baked, asOf time.Duration
+	running     bool
+	// all are the counts since it first had a weight, and trial those since its time last began. Nothing is counted at first.
+	all, trial comparison
+	counting   bool
+	// Its weight has been the same since weighed.
+	weight  int
+	weighed time.Duration
+	// absence counts the seconds in which other versions stood in for it. The last of them ends at absentUntil.
+	absence     int
+	absentUntil time.Duration
+	// It has lost that many machines, on that many occasions, of which the last began at lostAt.
+	lost, losses int
+	lostAt       time.Duration
+	// waitsFor says why it hasn't passed, once its time is up.
+	waitsFor string
+}
+
+type comparison struct{ canary, others config.VersionUsage }
+
+// worse returns the shares of bad outcomes, and their number for the canary if its share is too high.
+func (c *comparison) worse(judge func(*config.VersionUsage) (bad, of uint64)) (excess uint64, share, usual float64) {
+	bad, of := judge(&c.canary)
+	othersBad, others := judge(&c.others)
+	share, usual = float64(bad)/float64(max(1, of)), float64(othersBad)/float64(max(1, others))
+	if allowed := (usual + canaryTolerance) * float64(of); float64(bad) > allowed+canarySigmas*math.Sqrt(allowed) {
+		excess = bad
+	}
+	return excess, share, usual
+}
+
+func failedQueries(u *config.VersionUsage) (bad, of uint64) {
+	return u.Queries - u.Refused - u.InTime, u.Queries - u.Refused
+}
+
+func divertedQueries(u *config.VersionUsage) (bad, of uint64) {
+	return u.Diverted, u.Queries + u.Diverted
+}
+
+func unansweredQueries(u *config.VersionUsage) (bad, of uint64) {
+	return u.Queries + u.Diverted - u.InTime, u.Queries + u.Diverted
+}
+
+// hearVersions adds a summary's counts to the canaries that are being judged.
+func (l *leader) hearVersions(s *config.Summary) {
+	now := l.env.Now()
+	for _, u := range s.Versions {
+		b, m := l.baking[u.Model], l.state.Settings.Model(u.Model)
+		if b == nil || m == nil || !b.counting {
+			continue
+		}
+		if now < b.weighed+routesSettle {
+			u.Diverted = 0
+		}
+		switch v := m.Version(u.Version); {
+		case u.Version == m.Rollout.Version:
+			b.all.canary.Add(&u)
+			b.trial.canary.Add(&u)
+			if u.Diverted > 0 && now >= b.absentUntil {
+				b.absence, b.absentUntil = b.absence+1, now+time.Second
+			}
+		case v != nil && v.Before > 0: // one that is being rolled back is no standard
+			b.all.others.Add(&u)
+			b.trial.others.Add(&u)
+		}
+	}
+}
+
+// lostMachines counts the machines with a tag that a draft gives up because they ended unwarned, died or never came up.
+func (l *leader) lostMachines(d *draft, tag string) (n int) {
+	for name, m := range d.moved {
+		old, e := d.base.machines[name], l.entered[name]
+		if tagOf(old.Type) == tag && old.lasting() && !m.lasting() && m.Stage != Warned {
+			t := d.settings().Catalog.Type(old.Type)
+			n += count(l.account.ended(old) || l.health.unseen(name) > deadAfter || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
+		}
+	}
+	return n
+}
+
+// failure says how a canary with that many machines has failed, or returns "".
+func (b *baking) failure(machines int) string {
+	if bad, share, usual := b.all.worse(failedQueries); bad >= minCanaryQueries {
+		return fmt.Sprintf("%.1f%% of the canary's queries were late, lost or rejected, against %.1f%% of the others", 100*share, 100*usual)
+	}
+	if bad, share, _ := b.all.worse(divertedQueries); bad >= minCanaryQueries && b.absence > maxAbsence {
+		return fmt.Sprintf("%.1f%% of the canary's queries were left to other versions, because it was down or doesn't take their inputs", 100*share)
+	}
+	if b.losses >= maxLosses && b.lost >= machines {
+		return fmt.Sprintf("%d of the canary's machines died or never came up", b.lost)
+	}
+	return ""
+}
+
+// judgeCanary ends the canary phase, one way or the other, when it is time to. The time runs while the canary has its
+// weight, or as much of it as the budget or the operator's workers can carry.
+func (l *leader) judgeCanary(d *draft, m *Model) {
+	v, now := m.Version(m.Rollout.Version), l.env.Now()
+	b := l.baking[m.Name]
+	if b == nil {
+		b = &baking{baked: m.Rollout.Baked}
+		l.baking[m.Name] = b
+	}
+	if n := l.lostMachines(d, v.Tag); n > 0 {
+		if b.lost += n; b.losses == 0 || now-b.lostAt > lossSpan {
+			b.losses, b.lostAt = b.losses+1, now
+		}
+	}
+	if cause := b.failure(d.base.rented(v.Tag)); cause != "" {
+		m = d.editModel(m.Name)
+		m.rollBack()
+		m.Rollout.Cause = cause
+		d.note("%s is being rolled back: %s", m.ID(v), cause)
+		return
+	}
+	if v.Weight != b.weight {
+		b.weight, b.weighed = v.Weight, now
+	}
+	if b.running {
+		b.baked += l.health.watched(b.asOf)
+	}
+	moves := l.stewardOf(v.Tag).previous
+	growing := moves == nil || !moves.target.Short || !moves.none() || moves.any(func(k stock) bool { return k.Coming > 0 })
+	weighted := v.Weight > v.Before || v.Weight >= v.Goal
+	b.running, b.counting = weighted && (b.running || v.Weight >= v.Goal || !growing), b.counting || weighted
+	b.asOf = max(b.asOf, l.health.heard)
+
+	unanswered, share, usual := b.trial.worse(unansweredQueries)
+	switch bake := m.Rollout.Bake; {
+	case !b.running:
+	case b.baked < bake:
+		if unanswered == 0 && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) && d.base.Upgraded() {
+			d.editModel(m.Name).Rollout.Baked = b.baked.Truncate(time.Second)
+			d.note("%s has been a canary for %v", m.ID(v), b.baked.Truncate(time.Second))
+		}
+	case unanswered > 0:
+		b.waitsFor = fmt.Sprintf("it is compared again, since it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual)
+		b.trial, b.baked = comparison{}, bake-min(max(bake, time.Second), retrialFor)
+	case b.trial.canary.InTime < minCanaryQueries:
+		b.waitsFor = fmt.Sprintf("waiting for it to answer %d queries. Without traffic, roll it out with --canary 0", minCanaryQueries)
+	default:
+		m = d.editModel(m.Name)
+		m.Rollout.Phase, m.Rollout.Passed = Shifting, v.Goal
+		m.aim(m.Rollout.Weight)
+		d.note("%s has passed as a canary", m.ID(v))
+	}
+}

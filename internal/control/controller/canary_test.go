@@ -1,0 +1,166 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+)
+
+// canaryOf is a rollout to every shopper, after a canary of that weight.
+func canaryOf(id string, weight int, bake time.Duration) Edit {
+	e := rolloutOf(id)
+	e.Rollout.Canary, e.Rollout.Bake = weight, bake
+	return e
+}
+
+func (r *rig) weight(version string) int { return r.model("").Version(version).Weight }
+
+func (r *rig) awaitWeight(version string, weight int) {
+	r.t.Helper()
+	r.await("a weight for "+version, time.Minute, func() bool { return r.weight(version) == weight })
+}
+
+// canaryGets has each summary say that of version 2's shoppers, and that version 1 answered all of its own.
+func (r *rig) canaryGets(u config.VersionUsage) {
+	u.ModelID = catalog.ParseModelID("ranker/2")
+	r.edit = func(s *config.Summary) {
+		s.Versions = []config.VersionUsage{{ModelID: catalog.FirstModel, Queries: 190, InTime: 190}, u}
+	}
+}
+
+func TestACanaryThatIsAskedForIsGiven(t *testing.T) {
+	t.Parallel()
+	rolledOut := func(r *rig, e Edit) {
+		r.change(e)
+		r.awaitPhase(Done, time.Minute)
+	}
+	for name, before := range map[string]func(*rig){
+		"after a larger one": func(r *rig) {
+			r.change(canaryOf("ranker/2", whole/5, time.Hour))
+			r.awaitWeight("2", whole/5)
+		},
+		"after none": func(r *rig) {
+			r.change(canaryOf("ranker/2", 0, 0))
+			r.await("a first wave", time.Minute, func() bool { return r.weight("2") > whole/20 })
+		},
+		"in another version's rollback": func(r *rig) {
+			rolledOut(r, canaryOf("ranker/bad", 0, 0))
+			r.change(Edit{Rollback: &RollbackEdit{}})
+		},
+		"at the share that it has": func(r *rig) {
+			e := canaryOf("ranker/2", 0, 0)
+			e.Rollout.Weight = whole / 20
+			rolledOut(r, e)
+		},
+	} {
+		r := ready(t, quick(40, 3000))
+		began := r.Now()
+		before(r)
+		r.change(canaryOf("ranker/2", whole/20, time.Hour))
+		r.awaitWeight("1", whole-whole/20)
+		r.RunFor(20 * time.Second)
+		r.expect(r.model("").Rollout.Phase == Canary && r.weight("2") == whole/20, "%s: %+v", name, r.model(""))
+		r.expect(r.lowestRating(began) >= 3000, "%s: the rating fell to %.0f", name, r.lowestRating(began))
+	}
+}
+
+func TestARepeatedRolloutKeepsTheCanaryThatItPassed(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(40, 3000))
+	r.change(rolloutOf("ranker/2"))
+	r.awaitPhase(Shifting, time.Minute)
+	r.change(rolloutOf("ranker/2"))
+	r.expect(r.model("").Rollout.Phase == Shifting, "the same command began a second canary")
+	r.change(canaryOf("ranker/2", whole/20, time.Hour))
+	r.expect(r.model("").Rollout.Phase == Canary, "a longer canary was skipped")
+}
+
+func TestACanaryPassesOnlyIfItsShoppersAreAnswered(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		gets config.VersionUsage
+		want Phase
+		says string
+	}{
+		"takes no query": {config.VersionUsage{Diverted: 10}, RolledBack, "left to other versions"},
+		"is often down":  {config.VersionUsage{Queries: 7, InTime: 7, Diverted: 3}, RolledBack, "left to other versions"},
+		"refuses all":    {config.VersionUsage{Queries: 10, Refused: 10}, Canary, "unanswered"},
+		"refuses some":   {config.VersionUsage{Queries: 10, InTime: 9, Refused: 1}, Canary, "unanswered"},
+		"gets no query":  {config.VersionUsage{}, Canary, "--canary 0"},
+	} {
+		r := ready(t, quick(40, 3000))
+		r.canaryGets(c.gets)
+		r.change(rolloutOf("ranker/2"))
+		r.RunFor(40 * time.Second)
+		detail := r.leader().RolloutDetail(r.model(""))
+		r.expect(r.model("").Rollout.Phase == c.want && strings.Contains(detail, c.says), "one that %s: %+v, %q", name, r.model("").Rollout, detail)
+		if r.edit = nil; c.want == Canary {
+			r.awaitPhase(Shifting, 25*time.Second)
+		}
+	}
+}
+
+func TestACanaryOutlastsOneShortAbsence(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(40, 3000))
+	r.change(rolloutOf("ranker/2"))
+	r.awaitWeight("2", whole/20)
+	r.RunFor(2 * time.Second)
+	r.canaryGets(config.VersionUsage{Diverted: 10})
+	r.RunFor(4 * time.Second)
+	r.edit = nil
+	r.awaitPhase(Shifting, 20*time.Second)
+}
+
+func TestACanaryWhoseMachinesKeepDyingIsRolledBack(t *testing.T) {
+	t.Parallel()
+	for _, lives := range []time.Duration{0, 3 * time.Second} {
+		r, born := ready(t, quick(40, 3000)), map[string]time.Duration{}
+		r.change(canaryOf("ranker/2", whole/20, time.Hour))
+		r.await("a rollback", 4*time.Minute, func() bool {
+			for name, m := range r.running {
+				if _, seen := born[name]; !seen {
+					born[name] = r.Now()
+				}
+				if m.Runs != nil && r.Now() >= born[name]+lives {
+					delete(r.running, name)
+				}
+			}
+			return r.model("").Rollout.Phase == RolledBack
+		})
+		r.expect(strings.Contains(r.model("").Rollout.Cause, "died or never came up"), "%+v", r.model("").Rollout)
+	}
+}
+
+func TestTimeBakedOutlastsLeadersAndSilences(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*rig){
+		"a new leader": func(r *rig) {
+			i := r.leading()
+			r.nodes[i].Kill()
+			r.RunFor(3 * time.Second)
+			r.start(i)
+		},
+		"no summaries": func(r *rig) {
+			for _, d := range r.dispatchers {
+				d.node.Kill()
+			}
+			r.RunFor(3 * time.Second)
+			for _, d := range r.dispatchers {
+				d.boot()
+			}
+		},
+	} {
+		r := ready(t, quick(40, 3000))
+		r.change(canaryOf("ranker/2", whole/20, time.Minute))
+		r.awaitWeight("2", whole/20)
+		r.RunFor(45 * time.Second)
+		fault(r)
+		r.RunFor(10 * time.Second)
+		r.expect(r.model("").Rollout.Phase == Canary, "after %s, it passed early", name)
+		r.awaitPhase(Shifting, 20*time.Second)
+	}
+}
