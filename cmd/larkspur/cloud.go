@@ -54,6 +54,7 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 			return running{}, err
 		}
 		fleet.Running, fleet.Scatter, fleet.Features = provider.Running, c.Scatter, s.Actual.Features
+		fleet.Evacuate = provider.Evacuate
 		return running{Addrs: map[string]string{"addr": provider.Addr()}, Control: bench.ServeCloud(provider, os.Stdout)}, nil
 	}), ledger.Close())
 }

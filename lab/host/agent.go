@@ -100,8 +100,12 @@ func newShift(folder string) *shift {
 	return &shift{folder: folder, named: map[string]*child{}, running: map[*child]bool{}, spent: map[node.Role]time.Duration{}}
 }
 
-// Stop ends every process, and calls done when they have all gone.
+// Stop ends every process, and calls done when they have all gone. Without a bench, it first lets the machines be replaced.
 func (a *Agent) Stop(done func()) {
+	if a.bench == nil && a.carrier != nil {
+		a.carrier.leave(func() { a.endShift(done) })
+		return
+	}
 	if a.bench != nil {
 		a.bench.tether.stop()
 	}

@@ -20,6 +20,7 @@ type carrier struct {
 	Carry
 	tether   *tether
 	joined   bool
+	left     func() // set while it waits to leave
 	machines map[string]*carried
 	packs    []*pack
 	lastPack int
@@ -50,14 +51,34 @@ type pack struct {
 
 func newCarrier(a *Agent, carry Carry) *carrier {
 	c := &carrier{agent: a, Carry: carry, machines: map[string]*carried{}, early: map[string]*child{}}
-	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, opened: func(conn node.Conn) {
+	c.tether = &tether{env: a.env, addr: carry.Cloud, role: node.Cloud, frame: c.frame, lost: c.mayGo, opened: func(conn node.Conn) {
 		node.SendJSON(conn, kindJoin, joining{a.session, carry.Cores, slices.Collect(maps.Keys(c.machines))})
 	}}
 	c.tether.start()
 	return c
 }
 
+// leave asks the cloud to have the machines replaced. It calls done when they are, or can't be.
+func (c *carrier) leave(done func()) {
+	if c.left = done; !c.tether.open {
+		c.mayGo(nil)
+		return
+	}
+	c.tether.conn.Reserve(kindLeaving, 0, 0)
+}
+
+func (c *carrier) mayGo(error) {
+	if done := c.left; done != nil {
+		c.left = nil
+		done()
+	}
+}
+
 func (c *carrier) frame(kind byte, body []byte) {
+	if kind == kindMayGo {
+		c.mayGo(nil)
+		return
+	}
 	var orders []machine.Order
 	if kind != kindOrders || json.Unmarshal(body, &orders) != nil {
 		c.agent.env.Log().Warn("bad frame from the cloud", "kind", kind)

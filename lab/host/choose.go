@@ -26,7 +26,7 @@ func (f *Fleet) choose(name, machineType string, seat int) (best *member) {
 	first := f.env.Rand().IntN(max(len(f.hosts), 1))
 	for i := range f.hosts {
 		m := f.hosts[(first+i)%len(f.hosts)]
-		if m.conn != nil && f.env.Now()-m.heard < silenceTimeout && (best == nil || load(m) < load(best)) {
+		if f.takesMachines(m) && (best == nil || load(m) < load(best)) {
 			best = m
 		}
 	}

@@ -13,8 +13,10 @@ import (
 
 // Frames between a host and the cloud. The host dials.
 const (
-	kindJoin   byte = iota + 64 // host: joining
-	kindOrders                  // cloud: []machine.Order. The first one, which may be empty, answers the join.
+	kindJoin    byte = iota + 64 // host: joining
+	kindOrders                   // cloud: []machine.Order. The first one, which may be empty, answers the join.
+	kindLeaving                  // host, empty: it is stopping, and waits for kindMayGo
+	kindMayGo                    // cloud, empty
 )
 
 // joining introduces a host to the cloud.
@@ -31,6 +33,8 @@ type Fleet struct {
 	seed uint64
 	// Running is the cloud's method of that name. It must be set before the Env runs.
 	Running func(name string) bool
+	// Evacuate is the cloud's too, or nil if a host that stops is to take its machines with it.
+	Evacuate func(names []string) bool
 	// Scatter spreads every cell over all the hosts, instead of keeping it to a few.
 	Scatter bool
 	// Features is the catalog's, for machines that run a real model.
@@ -48,6 +52,7 @@ type member struct {
 	joined   joining
 	conn     node.Conn // nil while it is away
 	heard    time.Duration
+	leaving  bool
 	machines int
 	coming   map[string]bool // machines that are still booting, whose processes it starts meanwhile
 	orders   []machine.Order
@@ -185,6 +190,23 @@ func (f *Fleet) join(c node.Conn, j joining) *member {
 	return m
 }
 
+// evacuating has a stopping host's machines warned, and reports whether it should wait for them to be replaced. In a stop
+// of the whole cluster there is no one to replace them, or nowhere.
+func (f *Fleet) evacuating(m *member) bool {
+	var names []string
+	for name, p := range f.placed {
+		if p.host == m {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return len(names) > 0 && f.Evacuate != nil && slices.ContainsFunc(f.hosts, f.takesMachines) && f.Evacuate(names)
+}
+
+func (f *Fleet) takesMachines(m *member) bool {
+	return m.conn != nil && !m.leaving && f.env.Now()-m.heard < silenceTimeout
+}
+
 func (m *member) order(o machine.Order) { m.orders = append(m.orders, o) }
 
 func (m *member) flush() {
@@ -213,6 +235,8 @@ func (v *visit) Frame(c node.Conn, kind byte, body []byte) {
 	switch {
 	case kind == kindHeartbeat && v.host != nil:
 		c.Reserve(kindHeartbeat, 0, 0)
+	case kind == kindLeaving && v.host != nil:
+		v.host.leaving = true
 	case kind == kindJoin && v.host == nil && json.Unmarshal(body, &j) == nil && j.Cores > 0:
 		v.host = v.fleet.join(c, j)
 	default:
@@ -223,4 +247,7 @@ func (v *visit) Frame(c node.Conn, kind byte, body []byte) {
 	}
 	v.host.heard = v.fleet.env.Now()
 	v.fleet.placeHomeless()
+	if v.host.leaving && !v.fleet.evacuating(v.host) {
+		c.Reserve(kindMayGo, 0, 0)
+	}
 }

@@ -67,6 +67,7 @@ type Controller struct {
 
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
+	absentSince   map[string]time.Duration // see absent.go
 	// onDisk has the hashes of the versions that the disk held at the start, and diskWritten is a time by which it did.
 	onDisk      map[string]bool
 	diskWritten time.Duration
@@ -97,7 +98,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
 	c.onDisk, c.diskWritten = map[string]bool{}, env.Now()-max(0, opts.DiskIdle)
 	c.takeoverWatch = newTakeoverWatch(c)
-	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted}
+	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted, onAbsence: c.timeAbsence}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
 	raft.Reads = latestFormat

@@ -40,11 +40,14 @@ func (c Cutoff) in(term uint64) Cutoff {
 	return c
 }
 
+// lacksProvider reports whether this controller was started without the cloud that the pool is rented from.
+func (c *Controller) lacksProvider() bool { return c.opts.Provider == nil && len(c.state.tallies) > 0 }
+
 // noteCutoff writes into a draft any change in what the leader can't reach.
 func (l *leader) noteCutoff(d *draft, now time.Duration) {
 	was, is := d.base.Cutoff.in(l.term), Cutoff{
 		Term:        l.term,
-		Cloud:       l.opts.Provider != nil && !l.account.answers && now-l.account.reached > cloudTimeout,
+		Cloud:       l.lacksProvider() || l.opts.Provider != nil && !l.account.answers && now-l.account.reached > cloudTimeout,
 		Dispatchers: len(d.base.Membership.Dispatchers) > 0 && now-l.health.heard > dispatchersTimeout,
 	}
 	if is.Cloud && d.base.Upgraded() {
@@ -130,7 +133,7 @@ func (u *takeoverWatch) dialedByDispatcher() {
 	switch lacks := u.lacks(); {
 	case !lacks.Dispatchers || u.checking || u.taking:
 	case lacks.Cloud || u.c.opts.Provider == nil:
-		u.offer(true)
+		u.offer(lacks.Cloud || !u.c.lacksProvider())
 	default:
 		u.checking = true
 		u.c.opts.Provider.Ping(func(err error) {

@@ -42,12 +42,15 @@ type health struct {
 
 	attachments map[string]int           // how many cells each machine is attached to, inherited included
 	lost        map[string]time.Duration // when a machine's last attachment ended
-	relapses    map[string]relapse
-	own         map[string]config.Machine // the operator's machines
-	notices     map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
-	ailing      map[string]config.Machine // those that were last reported as slow, degraded or an outlier
-	declared    map[string]wire.Model     // what each machine runs
-	saved       *Config
+	// missedBefore is how long each inherited machine was missing before this term. See absent.go.
+	missedBefore map[string]time.Duration
+	nextShare    time.Duration
+	relapses     map[string]relapse
+	own          map[string]config.Machine // the operator's machines
+	notices      map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
+	ailing       map[string]config.Machine // those that were last reported as slow, degraded or an outlier
+	declared     map[string]wire.Model     // what each machine runs
+	saved        *Config
 	// sawReal says that a machine with a real model has been reported, in any state.
 	sawReal bool
 	// blind says that the summaries may not cover the whole load, because a dispatcher with machines is silent.
@@ -146,6 +149,7 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	}
 	switch r, relapsed := h.relapses[m.Name]; m.State {
 	case config.Serving:
+		delete(h.missedBefore, m.Name)
 		if m.Slow || m.Degraded || m.Outlier {
 			h.ailing[m.Name] = m
 		} else {
@@ -238,13 +242,13 @@ func (h *health) absence(name string, now time.Duration) time.Duration {
 	return 0
 }
 
-// unseen returns for how long the leader has watched a machine answer no dispatcher at all.
+// unseen returns for how long the leaders have watched a machine answer no dispatcher at all.
 func (h *health) unseen(name string) time.Duration {
 	since, lost := h.lost[name]
 	if !lost {
 		return 0
 	}
-	return h.watched(max(since, h.relapses[name].since))
+	return h.watched(max(since, h.relapses[name].since)) + h.missedBefore[name]
 }
 
 // present reports whether a machine that has served may be counted on.
@@ -259,6 +263,7 @@ func (h *health) forget(name string, now time.Duration) {
 	if h.absence(name, now) >= missingAfter {
 		discard(&h.lost, name)
 		delete(h.own, name)
+		delete(h.missedBefore, name)
 		delete(h.declared, name)
 		discard(&h.ailing, name)
 		delete(h.relapses, name)

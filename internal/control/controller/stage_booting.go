@@ -1,6 +1,11 @@
 package controller
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/config"
+)
 
 // bootGrace is how long past its boot time a machine may take to reach a dispatcher.
 const bootGrace = time.Minute
@@ -18,7 +23,16 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 		d.move(m, Serving, "up")
 	case l.account.warned(m):
 		d.move(m, Draining, "warned while booting")
+	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
+		d.move(m, Draining, "booting with no address that a dispatcher still has")
 	case e.waited > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
 	}
+}
+
+// sharesAddress reports whether a machine that was given one list of dispatchers, if any, can find one of another.
+func sharesAddress(given, present []config.Dispatcher) bool {
+	return len(given) == 0 || slices.ContainsFunc(given, func(g config.Dispatcher) bool {
+		return slices.ContainsFunc(present, func(p config.Dispatcher) bool { return p.Addr == g.Addr })
+	})
 }

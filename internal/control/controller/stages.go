@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"larkspur/internal/base/config"
 )
 
 // entry is when this leader first saw a machine in its present stage.
@@ -15,11 +17,14 @@ type entry struct {
 	inherited bool
 	// For a booting machine: how long it could have been seen to come up, as of a time.
 	waited, asOf time.Duration
+	// dispatchers is the membership at that time, which is about what a booting machine was given.
+	dispatchers []config.Dispatcher
 }
 
 func (l *leader) entry(m Machine, now time.Duration) *entry {
 	if e := l.entered[m.Name]; e == nil || e.stage != m.Stage {
 		l.entered[m.Name] = &entry{stage: m.Stage, at: now, asOf: now, inherited: l.state.Version.Number == l.account.launches.inherited}
+		l.entered[m.Name].dispatchers = l.state.Membership.Dispatchers
 	}
 	return l.entered[m.Name]
 }

@@ -33,7 +33,9 @@ type change struct {
 	// Loss halts the controllers (rollcall.go). A change that has it makes no version.
 	Loss *loss `json:"loss,omitempty"`
 	// Learning makes no version either (scaling.go).
-	Learning   *learning          `json:"learning,omitempty"`
+	Learning *learning `json:"learning,omitempty"`
+	// Nor does Absence (absent.go).
+	Absence    *absence           `json:"absence,omitempty"`
 	Reason     string             `json:"reason"`
 	Settings   *Settings          `json:"settings,omitempty"`
 	Rating     *Rating            `json:"rating,omitempty"`
@@ -65,6 +67,7 @@ type state struct {
 	loss              *loss
 	learnt            map[string]scale.Memory // by stream
 	onSaved, onHalted func()
+	onAbsence         func(*absence) // may be nil
 	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
 }
@@ -135,6 +138,10 @@ func (s *state) Apply(command []byte) any {
 	}
 	if s.loss != nil {
 		return consensus.ErrNotLeader
+	}
+	if ch.Absence != nil {
+		s.noteAbsence(ch.Absence)
+		return nil
 	}
 	if ch.Learning != nil {
 		s.learn(ch.Learning)
@@ -213,6 +220,7 @@ func (s *state) Restore(data []byte) error {
 			s.noteEra(0, v.Number)
 		}
 	}
+	s.noteAbsence(&absence{}) // it may have missed the end of one
 	for _, m := range snap.Machines {
 		s.put(m)
 	}
