@@ -24,4 +24,9 @@ func TestAClusterWithoutAListKeepsToItsFirstRealModel(t *testing.T) {
 	r.nodes[r.leading()].Kill()
 	r.RunFor(time.Minute)
 	r.expect(sole() == "shop", "in an outage, the model became %q", sole())
+
+	c := r.initial.Catalog
+	c.Model = "ranker"
+	r.change(Edit{Catalog: &c})
+	r.await("the catalog's model", 2*time.Second, func() bool { return sole() == "ranker" })
 }

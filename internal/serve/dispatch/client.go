@@ -31,6 +31,7 @@ type client struct {
 	d         *Dispatcher
 	conn      node.Conn
 	gateway   bool   // it is another dispatcher's router, or this one's own
+	relay     bool   // it is the router of a relay, so its queries have been passed on
 	tokenHash string // of its tenant's token, if it showed one
 	party     *share.Party
 	skew      node.Skew
@@ -109,6 +110,10 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		if err = m.Parse(body); err == nil {
 			c.reserve(m)
 		}
+	case wire.KindCrashes:
+		err = c.hearCrashes(now, body)
+	case kindRelaying:
+		c.relay = c.gateway
 	case uplink.KindRelay:
 		err = c.d.uplink.ServeRelay(c.conn, body)
 	default:

@@ -59,9 +59,12 @@ func TestTheWeakestMachinesAreParkedFirst(t *testing.T) {
 	r.play(largeLoad, func() {
 		r.weaken("a", 45)
 		r.weaken("b", 45)
-		r.world.RunFor(2 * time.Second)
-		for _, u := range r.summaries["a"].Types {
-			parked[u.Type] = u.Parked
+		r.world.RunFor(time.Second)
+		for range 4 { // summaries, since the limit may be lifted for a moment as it settles
+			r.world.RunFor(time.Second / 4)
+			for _, u := range r.summaries["a"].Types {
+				parked[u.Type] += u.Parked
+			}
 		}
 	}, 0)
 	if parked["small"] == 0 || parked["accel"] > 0 {

@@ -73,13 +73,15 @@ func (w *worker) keepsTogether() bool {
 	return m.Cells == 1
 }
 
-// bringOthers has the machines that keep together with this one follow it, if it has found a better dispatcher by itself.
+// bringOthers has other machines follow this one: those that keep together with it, if it has found a better dispatcher
+// by itself, and all of them if it was a scout.
 func (w *worker) bringOthers() {
-	if w.asked != 0 || !w.keepsTogether() {
+	scout := w.asked != 0 && w.d.readiness.leaderless
+	if !scout && (w.asked != 0 || !w.keepsTogether()) {
 		return
 	}
 	for _, other := range w.d.workers {
-		if other != w && other.config.Model == w.config.Model {
+		if other != w && (scout || other.config.Model == w.config.Model) {
 			other.askToMove(wire.Offer)
 		}
 	}
@@ -91,7 +93,7 @@ func (s *readiness) handingOver(now time.Duration) bool {
 }
 
 // followsMachines reports whether a query that the cell has no room for should go where its machines have just gone. One
-// that a dispatcher sent here does so only from a cell that is stopping, so that it can't go back and forth.
+// that was passed here does so only from a cell that is stopping, so that it can't go back and forth.
 func (q *query) followsMachines(now time.Duration, passedHere bool) bool {
 	s := &q.d.readiness
 	return s.handingOver(now) && (!passedHere || s.stopping) && q.d.relayServes(q.track)

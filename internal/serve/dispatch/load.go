@@ -4,12 +4,17 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/route"
 )
 
 const (
 	// A cell is refusing while it has refused over refusingShare of the last second's queries. One burst stays under that.
 	refusingShare = 0.05
+	// Without subsets, nothing levels cells that a partition has loaded unevenly, or left with too few machines for a large
+	// query. So a cell that refuses over spillShare, which is half of what promise 2 allows, passes the excess to those that aren't
+	// refusing. A query is passed on for that only once.
+	spillShare = 0.005
 	// busyCell is the part of a cell's capacity that only dozens of clients, or one that uses every cell, would fill.
 	busyCell = 0.5
 )
@@ -33,8 +38,37 @@ func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
 	if weight > route.LastResort {
 		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
 	}
-	if o.products = 0; echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted() {
-		(&wire.Load{Echo: echo, Work: o.work, Refusing: d.readiness.refused > refusingShare}).Send(c.conn)
+	if o.products = 0; c.relay || (echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()) {
+		(&wire.Load{Echo: echo, Work: o.work, Refusing: d.readiness.refused > refusingShare || (c.relay && d.congestion.strained())}).Send(c.conn)
+	}
+}
+
+// reviewSpill decides whether the cell passes on what it has no room for. That would only add to a shortage of CPU.
+func (d *Dispatcher) reviewSpill(now time.Duration) {
+	s, adaptive := &d.readiness, false
+	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
+	if s.spills = adaptive && s.refused > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0; s.spills {
+		d.relayReady(now)
+	}
+}
+
+// strained reports whether the hosts are wholly busy.
+func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
+
+// spill passes a query that this cell has no room for to one that has, or else refuses it.
+func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
+	d, to, target := q.d, "", uint64(0)
+	if d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
+		if d.listing.split && q.track != nil {
+			target = q.track.target
+		}
+		to = d.relay.router.CellWithRoom(target, q.wanted)
+	}
+	if to == "" {
+		q.end(now, why)
+	} else {
+		q.refusal = why
+		q.passTo(to, rows)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 const maxPlacingWait = time.Second
 
 // place passes the query on if this cell has no machine for it, and otherwise enqueues it. It reports whether the query
-// stays here, and so needs its rows. passedHere says that a gateway or a relay chose this cell for it.
+// stays here, and so needs its rows. passedHere says that another cell has passed it on.
 func (q *query) place(now time.Duration, rows *wire.Rows, passedHere bool) bool {
 	d := q.d
 	switch {
@@ -69,7 +69,7 @@ func (d *Dispatcher) placeAgain(now time.Duration) {
 	d.unplaced = d.unplaced[:0]
 	for _, q := range waiting {
 		if q.unplaced = false; !q.Ended && !q.passedOn {
-			if q.place(now, &q.rows, false); !q.Ended {
+			if q.place(now, &q.rows, q.client.relay); !q.Ended {
 				q.setExpiry()
 			}
 		}

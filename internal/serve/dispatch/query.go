@@ -43,6 +43,7 @@ type query struct {
 	unscored int // products without a score
 	held     int // products that the policy or a batch holds, and one more while its reply waits
 	cause    cause
+	refusal  cause  // why this cell had no room for it, if it was passed on for that
 	hasScore []bool // for each product, from its first hedge on
 	hedged   bool
 	retried  bool // after a failed batch
@@ -80,7 +81,7 @@ func (p *queryPool) put(q *query) {
 	p.buffers.put(&q.rows.Data)
 	p.buffers.put(&q.scores)
 	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
-	q.suspicion = suspicion{}
+	q.suspicion, q.refusal = suspicion{}, undecided
 	p.free = append(p.free, q)
 }
 
@@ -116,7 +117,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 		q.awaitsID = true
 		q.keep(&in.Rows)
 		d.reserver.Hurry()
-	case q.place(now, &in.Rows, in.Reserved):
+	case q.place(now, &in.Rows, c.relay):
 		q.keep(&in.Rows)
 	}
 	if !q.Ended {
@@ -141,7 +142,7 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 		q.track.queries++
 	}
 	if !q.withinShare(now) {
-		q.end(now, overShare)
+		q.spill(now, rows, overShare)
 		return false
 	}
 	if q.d.congestion.sheds(now-q.Arrived-q.Way, q.limit) || !q.d.policy.Admit(now, &q.Query) {
@@ -153,7 +154,7 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 			return true
 		default:
 			q.noteRefused()
-			q.end(now, backlog)
+			q.spill(now, rows, backlog)
 		}
 		return false
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/wire"
@@ -19,6 +20,12 @@ const (
 	// An idle dispatcher that is cut off from most others gives its machines up to a claim after yieldAfter, or after
 	// yieldUnaskedAfter if nothing is being refused: a balancer sends no queries to a gateway that isn't ready.
 	yieldAfter, yieldUnaskedAfter = time.Second, 4 * time.Second
+	// A leader takes a dispatcher that it doesn't hear for lost, and replaces its machines. One that has had no leader for
+	// leaderlessAfter, and misses a peer, may be on the wrong side of a partition, or there may be no leader at all. It
+	// then takes no machine that has a dispatcher, and after scoutAfter, sends one of its own to look for another.
+	leaderlessAfter, scoutAfter = 2 * time.Second, 3 * time.Second
+	// askFor is how long a request to move stands after its cause has gone.
+	askFor = time.Second
 	// idleCell is the share of its capacity under which a cell counts as idle.
 	idleCell = 0.25
 	// unnoticedQPS is what a running average of queries falls to within seconds of the last.
@@ -34,6 +41,8 @@ type reach struct {
 
 	queries, turnedAway float64       // running averages, for each second
 	wanting, idle       time.Duration // for how long it has had a claim, and has been idle in the face of one
+	leaderless          bool          // and it misses a peer
+	waryUntil           time.Duration // it takes no machine that has a dispatcher
 	yielded             bool          // it has given its machines up to a claim, and is still cut off
 }
 
@@ -61,10 +70,39 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 		s.uselessSince = now
 	}
 	s.useless, s.reviewed, s.reweigh = why, now, true
-	if d.yields(now, claim) || (why != "" && now-s.uselessSince >= cutOffAfter) {
+	s.leaderless = d.uplink.Leaderless() >= leaderlessAfter && d.peersHeard(now) < d.peers()
+	if s.leaderless {
+		s.waryUntil = now + askFor // when an outage ends, the others may be a little later, and still have scouts out
+	}
+	switch {
+	case d.yields(now, claim) || (why != "" && now-s.uselessSince >= cutOffAfter):
 		for _, w := range d.workers {
 			w.askToMove(wire.Evict)
 		}
+	case s.leaderless && d.uplink.Leaderless() >= scoutAfter:
+		d.scout()
+	case !s.yielded && !s.stopping && !d.host.Ejected():
+		for _, w := range d.workers {
+			w.askToStay(now)
+		}
+	}
+}
+
+// scout keeps one machine looking for a dispatcher that will take it. The others follow if it finds one. If all of them
+// looked, an outage of the controllers would swamp the dispatchers with handshakes.
+func (d *Dispatcher) scout() {
+	if !slices.ContainsFunc(d.workers, func(w *worker) bool { return w.serving && w.asked != 0 }) {
+		if i := slices.IndexFunc(d.workers, func(w *worker) bool { return w.serving }); i >= 0 {
+			d.workers[i].askToMove(wire.Offer)
+		}
+	}
+}
+
+// askToStay withdraws a request to move that has come to nothing. The machine would otherwise go once it could.
+func (w *worker) askToStay(now time.Duration) {
+	if w.asked != 0 && !w.left && now >= w.askedAt+askFor && w.conn.Peer().Speaks(1) {
+		w.asked = 0
+		w.conn.Reserve(wire.KindMove, 1, 0)[0] = byte(wire.Stay)
 	}
 }
 

@@ -80,3 +80,68 @@ func TestStockCallersAreServedWhateverOneDispatcherIsCutFrom(t *testing.T) {
 		}
 	}
 }
+
+func TestDispatchersThatLoseTheLeaderTogetherSendTheirMachinesToOneThatHasIt(t *testing.T) {
+	t.Parallel()
+	r := newLoneCell(t, 1, map[string]int{"small": 10}, "a", "b", "c")
+	r.stockLoad(100, func(string, bool) bool { return true })
+	for _, name := range []string{"a", "b"} {
+		r.nodes[name].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["c"].Self(), r.nodes["controller"].Self()}})
+	}
+	r.world.RunFor(5 * time.Second)
+	for range 20 {
+		if r.world.RunFor(time.Second); r.working("c") != 10 {
+			t.Fatalf("at %v the leader hears of %d machines", r.world.Now(), r.working("c"))
+		}
+	}
+}
+
+func TestNoMachineMovesForAnOutageOfTheControllersAndADeadStandby(t *testing.T) {
+	t.Parallel()
+	r := newLoneCell(t, 1, map[string]int{"small": 10}, "a", "b", "c")
+	r.stockLoad(100, func(string, bool) bool { return true })
+	r.nodes["c"].Kill()
+	r.nodes["controller"].Pause()
+	r.world.At(r.world.Now()+10*time.Second, r.nodes["controller"].Resume)
+	moved := map[int]bool{}
+	for range 400 {
+		r.world.RunFor(50 * ms)
+		for i, m := range r.machines {
+			if m.Dispatcher() != "a" {
+				moved[i] = true
+			}
+		}
+	}
+	if len(moved) > 0 {
+		t.Errorf("%d machines have moved", len(moved))
+	}
+}
+
+func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
+	for name, harm := range map[string]func(r *rig){
+		"most clients reach only one": func(r *rig) {
+			route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
+			r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+		},
+		"a machine is alone at a standby": func(r *rig) {
+			r.oneCell()
+			r.nodes["small-0"].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["a"].Self()}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, map[string]int{"small": 40})
+			harm(r)
+			r.world.RunFor(3 * time.Second)
+			random := r.client.Rand()
+			for at := time.Duration(0); at < 8*time.Second; at += time.Duration(random.ExpFloat64() / 700 * 1e9) {
+				r.send(at, fmt.Sprint("q", len(r.sent)), []int{20, 100, 200, 1200}[random.IntN(4)], deadline, "")
+			}
+			r.world.RunFor(9 * time.Second)
+			r.sent = r.sent[len(r.sent)/4:]
+			if all, causes := r.missed(deadline); all > len(r.sent)/200 {
+				t.Errorf("of %d queries, missed %v", len(r.sent), causes)
+			}
+		})
+	}
+}

@@ -41,6 +41,8 @@ type readiness struct {
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
 
+	spills bool // see spillShare
+
 	idleReviews  int           // in a row, that found no machine serving
 	lastWelcomed time.Duration // when a machine was last told that it may come
 	lastLeft     time.Duration // when a machine last went to another dispatcher
@@ -165,6 +167,8 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 		return "this dispatcher is stopping"
 	case h.Settled && (s.paused(now) || now < s.graceUntil):
 		return "this dispatcher has just started, or woken from a pause"
+	case now < s.waryUntil && !h.Insist && !h.Evicted:
+		return "this dispatcher reaches no leader, and another may"
 	case h.Settled && s.yielded:
 		return "callers and most dispatchers don't reach this one"
 	case d.host.Ejected() && !h.Insist && !h.Evicted:
@@ -178,7 +182,7 @@ func (d *Dispatcher) unfit(now time.Duration, h *wire.Hello) string {
 
 func (w *worker) askToMove(how wire.Move) {
 	if w.machine != nil && !w.left && w.asked < how {
-		w.asked = how
+		w.asked, w.askedAt = how, w.d.env.Now()
 		w.conn.Reserve(wire.KindMove, 1, 0)[0] = byte(how)
 	}
 }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 )
@@ -26,7 +27,7 @@ type relayState struct {
 func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	if r.used = now; r.router == nil {
-		r.router = route.New(d.env, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
+		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
 		r.opened, r.seen = now, relayState{connecting: true}
 	}
 	return d.relayServes(nil)
@@ -54,6 +55,15 @@ func (r *relay) connecting(now time.Duration) bool {
 
 // passOn sends a query to another cell. The relay must be ready.
 func (q *query) passOn(rows *wire.Rows) {
+	to := ""
+	if q.d.listing.table == nil {
+		to, _ = q.d.relay.router.CellFor(q.wanted, q.trace.key)
+	}
+	q.passTo(to, rows)
+}
+
+// passTo is passOn to one dispatcher, or with no name, to any.
+func (q *query) passTo(to string, rows *wire.Rows) {
 	q.held, q.passedOn = q.held+1, true
 	if q.unplaced {
 		q.unplaced = false
@@ -61,10 +71,6 @@ func (q *query) passOn(rows *wire.Rows) {
 	}
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
-	to := ""
-	if q.d.listing.table == nil {
-		to, _ = q.d.relay.router.CellFor(q.wanted, q.trace.key)
-	}
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Reserved: true, Suspect: q.suspected(),
@@ -74,6 +80,9 @@ func (q *query) passOn(rows *wire.Rows) {
 
 func (d *Dispatcher) passedBack(r *route.Result) {
 	q := d.queries.all[r.Handle]
+	if r.Outcome == wire.Overloaded && q.refusal != undecided {
+		q.end(d.env.Now(), q.refusal)
+	}
 	q.adopt(d.env.Now(), &r.Reply)
 	q.release(1)
 }
@@ -103,4 +112,30 @@ func (d *Dispatcher) relayServes(t *track) bool {
 // missesSome reports whether an open relay lacks the answers of some dispatcher.
 func (r *relay) missesSome() bool {
 	return r.router.Live() < max(1, len(r.router.Membership().Dispatchers))
+}
+
+// kindRelaying is empty, and is the first frame that a relay sends to a dispatcher of revision 1 or later.
+const kindRelaying byte = 91
+
+// relayEnv is the Env of a relay's router. It makes each connection known as a relay's.
+type relayEnv struct{ node.Env }
+
+func (e relayEnv) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	return e.Env.Dial(addr, role, relayHandler{h})
+}
+
+type relayHandler struct{ node.Handler }
+
+func (h relayHandler) Opened(c node.Conn) {
+	if c.Peer().Speaks(1) {
+		c.Reserve(kindRelaying, 0, 0)
+	}
+	h.Handler.Opened(c)
+}
+
+// Receiving implements node.Receiver.
+func (h relayHandler) Receiving(c node.Conn) {
+	if r, ok := h.Handler.(node.Receiver); ok {
+		r.Receiving(c)
+	}
 }

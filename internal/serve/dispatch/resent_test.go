@@ -11,12 +11,14 @@ import (
 )
 
 // resend sends one and the same content under a new ID, and returns its outcome.
-func (r *rig) resend(shopper uint64) wire.Outcome {
+func (r *rig) resend(shopper uint64) wire.Outcome { return r.resendTo("", shopper) }
+
+func (r *rig) resendTo(dispatcher string, shopper uint64) wire.Outcome {
 	i := len(r.sent)
 	q, err := route.Pack(fmt.Sprint("again", i), shopper, []uint64{1, 2, 3}, nil, serverDeadline)
 	must(r.t, err)
 	r.sent = append(r.sent, sent{at: r.world.Now(), want: twotower.Append(nil, &q.Rows)})
-	r.client.Post(func() { q.Handle, q.Due = uint64(i), r.client.Now(); r.router.Send(&q) })
+	r.client.Post(func() { q.Handle, q.Due, q.To = uint64(i), r.client.Now(), dispatcher; r.router.Send(&q) })
 	r.world.RunFor(time.Second)
 	return r.sent[i].result.Outcome
 }
@@ -46,5 +48,23 @@ func TestAContentThatHasBeenScoredIsNotHeldAgainstLaterQueries(t *testing.T) {
 	f.sound = 1
 	if outcome := r.resend(f.shopper); outcome != wire.Predicted || f.crashes != 1 {
 		t.Errorf("after %d crashes, it ended as %v on the last server", f.crashes, outcome)
+	}
+}
+
+func TestAFatalQueryThatIsSentToEveryCellCostsNoMore(t *testing.T) {
+	for _, servers := range []int{2, 3, 6} {
+		r, f := newMortalServers(t, servers)
+		r.snapshot.Membership.Cells = 2
+		r.snapshot.Membership.Version++
+		r.publish()
+		if r.world.RunFor(5 * time.Second); r.working("a") == 0 || r.working("b") == 0 {
+			t.Fatalf("the cells have %d and %d machines", r.working("a"), r.working("b"))
+		}
+		for i := range 8 {
+			r.resendTo([]string{"a", "b"}[i%2], f.shopper)
+		}
+		if f.crashes != min(2, servers-1) {
+			t.Errorf("it crashed %d of %d servers", f.crashes, servers)
+		}
 	}
 }

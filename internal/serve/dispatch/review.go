@@ -64,6 +64,7 @@ func (d *Dispatcher) review() {
 	d.placeAgain(now)
 	d.policy.tellServed()
 	d.reviewCongestion()
+	d.reviewSpill(now)
 	d.reviewTenants(now)
 	d.reviewHost(now, d.reviewOutliers())
 	d.reviewReach(now)

@@ -212,7 +212,7 @@ func (q *query) withinShare(now time.Duration) bool {
 // work is the machine time that the query takes.
 func (q *query) work() float64 {
 	part, _ := q.divided()
-	return float64(q.Size) * part.prices.Of(q.limit)
+	return q.weight() * part.prices.Of(q.limit)
 }
 
 // charge counts a query that the policy has taken.

@@ -33,11 +33,12 @@ type worker struct {
 	batches  []*batch
 	health
 
-	largestBatch   int           // as it declared, or 0
-	serving        bool          // the policy has it
-	weight         float64       // what it adds to the cell's capacity while serving
-	left           bool          // it has gone to another dispatcher, and is finishing its batches here
-	asked          wire.Move     // how it has been asked to move, or 0
+	largestBatch   int       // as it declared, or 0
+	serving        bool      // the policy has it
+	weight         float64   // what it adds to the cell's capacity while serving
+	left           bool      // it has gone to another dispatcher, and is finishing its batches here
+	asked          wire.Move // how it has been asked to move, or 0
+	askedAt        time.Duration
 	releaseAt      time.Duration // by when it may leave, if it has asked to and must wait
 	parked         bool          // by the concurrency limit
 	ejectedOutlier bool          // it is an outlier, and gets no batches because the cell can do without it

@@ -272,10 +272,7 @@ func (r *Router) CellModels(more []wire.Model) []wire.Model {
 func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
 	var having []string
 	for _, o := range r.spread.members {
-		if slices.ContainsFunc(o.link.models, func(m wire.Model) bool {
-			m.Signature = "" // it is long, and plays no part
-			return r.versions.routes == nil || r.versions.answers(scoring{target, m})
-		}) {
+		if o.link.canScore(target) {
 			having = append(having, o.link.name)
 		}
 	}
@@ -283,4 +280,34 @@ func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
 		return "", len(having) > 0
 	}
 	return having[key%uint64(len(having))], true
+}
+
+// canScore reports whether the dispatcher has named a version that may score a query with that target.
+func (l *link) canScore(target uint64) bool {
+	v := &l.router.versions
+	return slices.ContainsFunc(l.models, func(m wire.Model) bool {
+		m.Signature = "" // it is long, and plays no part
+		return v.routes == nil || v.answers(scoring{target, m})
+	})
+}
+
+// CellWithRoom picks by weight among the cells that can score a query with the target wanted, and don't say that they are
+// refusing. Version is as Best's target. It returns the dispatcher's name, or nothing.
+func (r *Router) CellWithRoom(version, wanted uint64) (name string) {
+	s, sum := &r.spread, 0.0
+	if version != 0 {
+		i := slices.IndexFunc(r.versions.spreaders, func(s *spreader) bool { return s.target == version })
+		if i < 0 {
+			return ""
+		}
+		s = r.versions.spreaders[i]
+	}
+	for _, o := range s.members {
+		if o.weight > LastResort && !o.link.refusing && o.link.canScore(wanted) {
+			if sum += o.weight; s.rand.Float64()*sum < o.weight {
+				name = o.link.name
+			}
+		}
+	}
+	return name
 }

@@ -61,6 +61,7 @@ type relay struct {
 	turn       int           // index in the membership of the next peer to ask
 	helper     string        // the address of the peer that took this period's summary, if one did
 	heard      time.Duration // from a leader or any peer
+	led        time.Duration // when it last had a leader, or a peer with one
 }
 
 // peer is a connection to another dispatcher.
@@ -72,7 +73,7 @@ type peer struct {
 }
 
 func newRelay(l *Link) *relay {
-	r := &relay{link: l, turn: l.env.Rand().IntN(1 << 20), heard: l.env.Now()}
+	r := &relay{link: l, turn: l.env.Rand().IntN(1 << 20), heard: l.env.Now(), led: l.env.Now()}
 	r.timer = node.Every(l.env, SummaryEvery, r.askPeers)
 	return r
 }
@@ -80,6 +81,9 @@ func newRelay(l *Link) *relay {
 // Isolated reports whether the dispatcher has peers, and reaches neither one of them nor a leader. If there is a leader,
 // it takes this dispatcher for lost, and replaces the machines that stay here.
 func (l *Link) Isolated() bool { return l.env.Now()-l.relay.heard > isolatedAfter }
+
+// Leaderless returns for how long no summary has had a way to a leader.
+func (l *Link) Leaderless() time.Duration { return l.env.Now() - l.relay.led }
 
 // ServeRelay handles a KindRelay frame from another dispatcher.
 func (l *Link) ServeRelay(from node.Conn, body []byte) error {
@@ -173,7 +177,7 @@ func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
 	switch {
 	case l.joined:
 	case kind == KindAck && r.helper == "":
-		r.helper = p.addr
+		r.helper, r.led = p.addr, l.env.Now()
 		s := l.opts.Summarize(true)
 		s.Full = true
 		checked.SendJSON(p.conn, KindRelay, report{s, l.fromLeader, l.passed()})

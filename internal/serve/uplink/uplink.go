@@ -165,6 +165,7 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
 	switch {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
+		l.relay.led = l.env.Now()
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
