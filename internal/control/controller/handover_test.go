@@ -86,3 +86,18 @@ func TestAControllerThatWasStartedWithoutItsCloudHandsOver(t *testing.T) {
 	r.RunFor(30 * time.Second)
 	r.expect(r.leader().term == term, "it took over for the dispatchers")
 }
+
+func TestADrainLastsAsLongAsTheWorkerRuns(t *testing.T) {
+	r := ready(t, withoutReserve(settings(100, 300)))
+	r.startOwn("mine", r.initial.Catalog.Types[1], false)
+	r.RunFor(5 * time.Second)
+	r.change(Edit{Drain: "mine"})
+	drained := func() bool { return slices.Contains(r.dispatchers[0].snapshot.Draining, "mine") }
+	r.RunFor(ownDrainFor + time.Minute)
+	r.expect(drained(), "it is back in service")
+	delete(r.running, "mine")
+	r.RunFor(ownDrainFor - time.Minute)
+	r.expect(drained(), "a restart would put it back")
+	r.RunFor(2 * time.Minute)
+	r.expect(!drained(), "it is listed for ever")
+}

@@ -59,6 +59,7 @@ type health struct {
 
 type cell struct {
 	machines map[string]struct{}
+	drained  map[string]struct{} // the operator's machines that it holds, and sends no batches
 	heard    time.Duration
 	died     bool // its connection closed while it was reporting, which a partition or a freeze doesn't do
 }
@@ -118,7 +119,7 @@ func (h *health) detachAll(set map[string]struct{}, at time.Duration) {
 func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 	c := h.cells[dispatcher]
 	if c == nil {
-		c = &cell{machines: map[string]struct{}{}}
+		c = &cell{machines: map[string]struct{}{}, drained: map[string]struct{}{}}
 		h.cells[dispatcher] = c
 	}
 	if h.hearing == node.Never || now-h.heard >= silentAfter {
@@ -128,6 +129,7 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 	unlisted := map[string]struct{}{}
 	if s.Full {
 		unlisted = maps.Clone(c.machines)
+		clear(c.drained)
 	}
 	for _, m := range s.Machines {
 		delete(unlisted, m.Name)
@@ -141,6 +143,9 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	if rented, ok := h.saved.machines[m.Name]; ok && !rented.Own && m.Type != rented.Type && tagOf(m.Type) != tagOf(rented.Type) {
 		return // it runs another version than it was rented for, so it never counts as up
+	}
+	if delete(c.drained, m.Name); m.Own && m.State == config.Drained {
+		c.drained[m.Name] = struct{}{}
 	}
 	h.declared[m.Name] = m.Model
 	h.sawReal = h.sawReal || m.Model.Real
@@ -233,6 +238,16 @@ func (h *health) reporting(dispatcher string, now time.Duration) bool {
 
 // attached reports whether a dispatcher sends the machine batches.
 func (h *health) attached(name string) bool { return h.attachments[name] > 0 }
+
+// holdsDrained reports whether a drained machine of the operator's is still at a dispatcher.
+func (h *health) holdsDrained(name string, now time.Duration) bool {
+	for _, c := range h.cells {
+		if _, held := c.drained[name]; held && now-c.heard < silentAfter {
+			return true
+		}
+	}
+	return false
+}
 
 // absence is how long a machine that used to serve has been at no dispatcher.
 func (h *health) absence(name string, now time.Duration) time.Duration {

@@ -21,8 +21,10 @@ const (
 func (l *leader) draining(d *draft, m Machine, age time.Duration) {
 	switch {
 	case m.Own:
-		// It isn't ours to stop. It stays listed for long enough that the operator can.
-		if age > ownDrainFor {
+		// It isn't ours to stop. It stays listed while it runs, and for long enough that a restart doesn't put it back.
+		if e := l.entry(m, l.env.Now()); l.health.holdsDrained(m.Name, l.env.Now()) {
+			e.at = l.env.Now()
+		} else if age > ownDrainFor {
 			d.remove(m, "of the operator's no longer held back")
 		}
 	case d.base.isAsked(m.Name): // its request has to be settled first
@@ -55,7 +57,7 @@ func (l *leader) releaseEvicted(now time.Duration) {
 	}
 }
 
-// ownDrainFor is how long an operator's own machine is kept from batches after a drain.
+// ownDrainFor is how long an operator's own machine stays drained after it has stopped.
 const ownDrainFor = time.Hour
 
 // drainTimeout is long enough for a batch of any model.
