@@ -14,7 +14,9 @@ type rater struct {
 	// a rehearsal which began before one of them is discarded.
 	rehearsed *Rating
 	basis     int
-	lastSeen  time.Duration // when its version last had a machine, or else when this leader first looked
+	// propped says that the latest rating is provisional, or that of an earlier, smaller pool.
+	propped  bool
+	lastSeen time.Duration // when its version last had a machine, or else when this leader first looked
 }
 
 // maxOverdue bounds the rehearsals that run at once while a pool keeps changing.
@@ -44,11 +46,15 @@ func (l *steward) rate(d *draft, next func()) {
 	adopt := func(r *Rating) {
 		// A version's weight rests on its rating with nothing to spare. Rehearsals are a little noisy, and a provisional
 		// rating is cautious, so neither may rate a pool under a part of it that has been rehearsed.
+		own := r.QPS
 		if s.Shifting && len(r.Degraded) == 0 {
 			r.QPS = max(r.QPS, l.previous.vouchesFor(s, r))
 		}
 		if s.Shifting && d.change.Settings == nil && d.change.Membership == nil && !old.Provisional && r.includes(&old) {
 			r.QPS = max(r.QPS, old.QPS)
+		}
+		if l.propped = r.Provisional || own < old.QPS; s.Growing {
+			l.idle = nil // its cells may have waited for this rating
 		}
 		l.setRating(d, r)
 		next()

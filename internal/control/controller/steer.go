@@ -91,7 +91,7 @@ func (l *leader) ableToSteer(d *draft) bool {
 	return l.health.informed(now) && (l.opts.Provider == nil || l.account.listed)
 }
 
-func (l *leader) carryOut(d *draft, m *moves) {
+func (l *steward) carryOut(d *draft, m *moves) {
 	drain := func(n int, cause string, match func(Machine) bool) {
 		if n > 0 {
 			victims := l.victims(d, match)
@@ -116,7 +116,9 @@ func (l *leader) carryOut(d *draft, m *moves) {
 	settled := m.none() && !m.any(func(k stock) bool { return k.Coming+k.Warned+k.Leaving+k.Unwell > 0 })
 	cells, was := m.target.Cells, d.membership().Cells
 	if m.Shifting {
-		cells, settled = m.cellsOnTheWay(was), true
+		if cells, settled = m.cellsOnTheWay(was), true; cells > was && l.cellsMayDip(d, m) {
+			cells = was
+		}
 	}
 	if cells > was || (cells > 0 && cells < was && settled) {
 		d.editMembership().Cells = cells
@@ -137,4 +139,13 @@ func (m *moves) cellsOnTheWay(was int) int {
 		return m.target.Cells
 	}
 	return max(cells(func(stock) int { return 0 }), min(was, cells(func(k stock) int { return k.Coming + k.Missing })))
+}
+
+// cellsMayDip reports whether more cells might rate a version under what its weight rests on. Smaller cells are less
+// efficient, so a pool that has only just outgrown its cells keeps them until its rating has made up for that.
+func (l *steward) cellsMayDip(d *draft, m *moves) bool {
+	const littleGrowth = 1.1
+	old, now := &d.base.Rating, Rating{Healthy: m.healthy(), Degraded: d.base.Rating.Degraded}
+	return m.Growing && now.includes(old) && m.limit(now.Healthy) < littleGrowth*old.LimitQPS &&
+		(l.propped || plan.Arrange(m.request(), old.Healthy).Cells <= d.membership().Cells)
 }

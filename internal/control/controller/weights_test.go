@@ -134,3 +134,23 @@ func TestARollbackOutlastsTheRetirementOfItsVersion(t *testing.T) {
 	r.awaitPhase(RolledBack, 20*time.Second)
 	r.expect(r.weight("1") == whole, "%+v", r.model(""))
 }
+
+func TestAGrowingVersionIsNeverRatedLowerForHavingMoreCells(t *testing.T) {
+	t.Parallel()
+	s := quick(0, 12000)
+	s.Catalog.Types[1].MaxCount, s.Workload.Classes[0].Deadline = 0, 25*time.Millisecond
+	r := newRig(t, 1, s)
+	r.startWorkers("1", 0, 180)
+	r.await("a rating", 10*time.Second, func() bool { return len(r.versions) > 0 && r.latest().RatedQPS >= 12000 })
+	r.change(canaryOf("ranker/2", 0, 0))
+	r.startWorkers("2", 0, 56)
+	rated := 0.0
+	for i := 56; r.leader().Config().Membership.Layouts["ranker/2"].Cells < 2; i++ {
+		r.expect(i < 140, "it never got a second cell")
+		r.startWorkers("2", i, i+1)
+		r.RunFor(time.Second)
+		was, m := rated, r.model("")
+		rated = r.leader().Config().VersionRating(m, m.Version("2")).QPS
+		r.expect(rated >= was, "its rating fell from %.0f to %.0f with worker %d", was, rated, i+1)
+	}
+}
