@@ -81,6 +81,9 @@ type stake struct {
 	// owed is the price of the whole machines that it lacks, within its entitlement. Unsure says that it has no target yet.
 	owed   catalog.Money
 	unsure bool
+	// auto says that its demand follows the load. If not, declared is the price of its demand.
+	auto     bool
+	declared catalog.Money
 }
 
 // stakes returns every version's stake in a draft.
@@ -124,8 +127,16 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Weight == slices.Max(m.weights()))):
 			k.floor, k.rank = first, 1+count(k.kept == 0)
 		}
+		switch k.auto = s.TrafficOf(m).Auto; {
+		case k.auto:
+		case k.unsure:
+			k.declared = k.kept
+		default:
+			k.declared = l.stewardOf(v.Tag).price(need, min(k.ceiling, s.Budget))
+		}
 		all, needs = append(all, k), append(needs, need)
 	})
+	keepDeclared(all, s.Budget)
 	entitle(all, s.Budget)
 	for i, k := range all {
 		if wants := max(k.floor, l.stewardOf(k.tag).price(needs[i], k.entitled)); k.unit > 0 && wants > k.kept {
@@ -133,6 +144,25 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		}
 	}
 	return all
+}
+
+// keepDeclared raises the floors of fixed demands to their price, if the budget has that beside most of what the automatic
+// ones hold. So a load that any client can raise takes nothing from a demand that the operator has set.
+func keepDeclared(all []*stake, budget catalog.Money) {
+	const most = 0.9
+	for _, k := range all {
+		if k.auto {
+			budget -= max(k.floor, min(k.kept-k.each, catalog.Money(most*float64(k.kept))))
+		} else {
+			budget -= max(k.floor, k.declared)
+		}
+	}
+	if budget < 0 || !slices.ContainsFunc(all, func(k *stake) bool { return k.auto }) {
+		return
+	}
+	for _, k := range all {
+		k.floor = max(k.floor, k.declared)
+	}
 }
 
 // entitle divides the budget in proportion to the work, between each stake's floor and its ceiling.

@@ -92,3 +92,27 @@ func TestEntitlementsStayWithinTheBudgetAndUseIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodTakesNoMachineFromAFixedDemand(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(30, 1000))
+	r.addModel("ads", 1000)
+	r.qps = func(time.Duration) float64 { return 20000 }
+	r.change(Edit{Auto: true})
+	r.await("the spare money in use", time.Minute, func() bool { return r.latest().Spend == 30*catalog.Dollar })
+	had := r.runningAs("ads/1")
+	r.RunFor(20 * time.Second)
+	r.expect(r.leader().Config().Settings.DemandQPS > 10000 && r.modelRating("ads") >= 1000, "it is rated for %.0f", r.modelRating("ads"))
+
+	i := r.leading()
+	r.nodes[i].Kill()
+	r.start(i)
+	for name, m := range r.running {
+		if runs(m).Model == "ads" {
+			delete(r.running, name)
+			break
+		}
+	}
+	r.RunFor(30 * time.Second)
+	r.expect(r.runningAs("ads/1") == had, "after a new leader and a death, it has %d machines of %d", r.runningAs("ads/1"), had)
+}
