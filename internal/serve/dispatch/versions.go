@@ -17,14 +17,15 @@ import (
 // machines, so no split, retry or hedge can mix two versions' scores in one answer.
 type version struct {
 	match.Policy
-	model    wire.Model
-	track    *track            // nil while the configuration lists no models
-	targets  []uint64          // the wire.Targets that it answers to, of queries that came while no models were listed
-	first    bool              // it is of the default model
-	workload *catalog.Workload // that its policy expects
-	weight   float64           // what its machines add to the cell's capacity
-	machines []*worker         // those that serve
-	capacity float64           // products a second, by their profiles
+	model     wire.Model
+	track     *track            // nil while the configuration lists no models
+	targets   []uint64          // the wire.Targets that it answers to, of queries that came while no models were listed
+	first     bool              // it is of the default model
+	workload  *catalog.Workload // that its policy expects
+	deadlines deadlines         // in that
+	weight    float64           // what its machines add to the cell's capacity
+	machines  []*worker         // those that serve
+	capacity  float64           // products a second, by their profiles
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked float64
@@ -57,7 +58,7 @@ func (vs *versions) Add(m *match.Machine) {
 		i, vs.list = len(vs.list), append(vs.list, vs.newVersion(w.config.Model))
 	}
 	v := vs.list[i]
-	w.version, w.profiled = v, max(m.Type.Limit(vs.d.longest), 1)
+	w.version, w.profiled = v, max(m.Type.Limit(v.deadlines.longest), 1)
 	v.machines, v.capacity = append(v.machines, w), v.capacity+w.profiled
 	v.Add(m)
 	if len(v.machines) == 1 {
@@ -74,6 +75,7 @@ func (vs *versions) newVersion(m wire.Model) *version {
 		types = new(types.Only(v.track.Tag))
 	}
 	v.workload = vs.workloadOf(v)
+	v.deadlines = deadlinesOf(v.workload)
 	v.Policy = v.keepingWhole(vs.factory(types, v.workload), v.workload)
 	return v
 }
@@ -100,7 +102,7 @@ func (vs *versions) relabel() {
 		if p, ok := v.Policy.(match.Adaptive); ok && !reflect.DeepEqual(v.workload, workload) {
 			p.Expect(workload)
 		}
-		v.workload = workload
+		v.workload, v.deadlines = workload, deadlinesOf(workload)
 	}
 }
 

@@ -211,7 +211,9 @@ func (w *worker) serve(on bool) {
 }
 
 // capacity is in products a second.
-func (w *worker) capacity() float64 { return w.machine.Type.Limit(w.d.longest) * w.machine.Strength() }
+func (w *worker) capacity() float64 {
+	return w.machine.Type.Limit(w.deadlines().longest) * w.machine.Strength()
+}
 
 // weigh brings the machine's part of the cell's capacity up to date.
 func (w *worker) weigh() {
