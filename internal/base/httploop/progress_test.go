@@ -94,7 +94,7 @@ func TestARequestIsAsOldAsItsFirstByte(t *testing.T) {
 
 func TestAnAnswerThatIsReadSlowlyButSteadilyOutlastsTheTimeout(t *testing.T) {
 	t.Parallel()
-	const transfer, size, steps = time.Second, 24 << 20, 100
+	const transfer, size, steps = 3 * time.Second, 24 << 20, 100
 	e := start(t, false, transfer)
 	conn := e.dial(t)
 	must(t, conn.SetReadBuffer(256<<10))

@@ -1,0 +1,40 @@
+package gateway_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+	"larkspur/lab/known"
+	"larkspur/lab/tiny"
+)
+
+func TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition(t *testing.T) {
+	known.Issue(t, "a partition between two keep-alives leaves no trace on an HTTP/1.1 connection")
+	p := new(partition)
+	conn := dial(t, p.before(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP))
+	_, _ = io.WriteString(conn, post(body("first", 0)))
+	readAnswer(t, conn)
+	p.Lock()
+	time.AfterFunc(700*time.Millisecond, p.Unlock)
+	_, _ = io.WriteString(conn, post(body("held", 0)))
+	if code, text := readAnswer(t, conn); code != http.StatusServiceUnavailable {
+		t.Errorf("got %d %s", code, text)
+	}
+}
+
+func TestKnownIssueAnEarlierReleasesTenantCannotReachDefaultsKeys(t *testing.T) {
+	known.Issue(t, "the salt of a tenant that c2b517d added follows from its token")
+	hash := auth.Hash(auth.NewTenantToken())
+	salt := xxhash.Sum64String(hash) | 1<<63
+	web, others := config.Tenant{Name: "web", TokenHash: hash, Salt: salt}, config.Tenant{Name: config.DefaultTenant}
+	if wanted := wire.Key("order"); web.Key(wanted^salt) == others.Key(wanted) {
+		t.Error("the tenant can name any key of the default tenant's")
+	}
+}

@@ -1,0 +1,13 @@
+# U1, U8: a proxy showed neither its own tenant's token nor its callers'
+
+**Found by** an independent test.
+
+**How it showed.** On loopback a tenant's proxy sent as `default`, so its IDs were answered twice and it outlived its token. Tenants behind one proxy shared IDs.
+
+**Cause.** A token is shown only under TLS, which only the Go client turned on for it. A proxy has no list of tenants, and ignored `Authorization`.
+
+**Fix.** A loop that dials with a tenant's token always uses TLS. A proxy opens a router for each token that its callers show, and says `unauthenticated` when the dispatchers refuse it.
+
+**Tests.** `TestAProxySendsAsItsCallersTenantOrElseAsItsOwn`.
+
+**Cost.** A connection to each dispatcher for each token. A token's first query waits for those.

@@ -1,0 +1,15 @@
+# W23: requests were accepted after a partition of under 2 s, and stale predictions were sent
+
+**Found by** a reading of the promises.
+
+**How it showed.** A request that waited up to 1.9 s behind a partition was accepted. A gateway that woke from a pause sent predictions many deadlines late.
+
+**Cause.** Connections were probed only after 1 s of silence, and one lost probe was allowed. Nothing looked at the time as an answer left.
+
+**Fix.** HTTP/2 is pinged after 0.2 s, and a ping that waits 0.3 s counts as a partition. One lost TCP keep-alive counts on either protocol. As an answer is written, a prediction past two deadlines becomes `deadline exceeded`, and any response whose hold on its ID has lapsed becomes `unavailable`.
+
+**Tests.** `TestAGRPCRequestThatWaitedOutAShortPartitionIsNotAccepted`, `TestAPredictionThatWaitedOutAPauseIsNotSent`, `TestAnIDIsHeldWhileItsQueryIsOpen`.
+
+**Still open.** A partition that falls between two probes leaves no trace at the receiver: a segment that is sent again looks like a first one. That is up to 1.3 s on HTTP/1.1, where Linux probes at most once a second, and about 0.7 s on HTTP/2. `TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition`.
+
+**Cost.** An idle HTTP/2 connection is pinged about four times a second, not once.
