@@ -16,4 +16,4 @@
 - A registrar that has just restarted may vouch for a renewal. No other attempt can win at it until 5 s after its start, which is after the hold would have lapsed. So a hold outlasts a restart of all three.
 - Registrars of `c2b517d` can't renew. While most are of that release, a query that is open for over 5 s ends `unavailable`.
 
-**Cost.** One renewal every 1.6 s for each query that is open that long. A long query ends `unavailable` if its dispatcher reaches no majority of registrars for 3 to 5 s.
+**Cost.** One renewal every 1.6 s for each query that is open that long. A long query ends `unavailable` if its dispatcher reaches no majority of registrars, even through its peers, for 3 to 5 s.

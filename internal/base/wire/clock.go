@@ -18,6 +18,8 @@ const (
 	// KindFirstDispatcher goes from a leading controller to a dispatcher that has just joined. It is a heartbeat that holds
 	// a time. That long after the join arrived, the cluster had still had no dispatcher, and so had granted no ID.
 	KindFirstDispatcher
+	// KindTunnel goes between two dispatchers, and carries the frames of a connection to a registrar. See registrar.Tunnel.
+	KindTunnel
 )
 
 // ReceivingEvery is the least time between two frames of KindReceiving.

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/share"
 	"larkspur/internal/serve/uplink"
 )
@@ -49,8 +50,9 @@ type client struct {
 	replyBy   time.Duration
 	closed    bool
 
-	won            wire.Won // its queries whose IDs are won, and which it hasn't been told of
-	seesRegistrars bool     // as its last ping said
+	toRegistrar    *registrar.Tunnel // nil unless the connection is one
+	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
+	seesRegistrars bool              // as its last ping said
 }
 
 func (c *client) Opened(node.Conn) {
@@ -69,6 +71,9 @@ func (c *client) Opened(node.Conn) {
 func (c *client) Closed(node.Conn, error) {
 	if c.party != nil && !c.closed {
 		c.party.Conns--
+	}
+	if c.toRegistrar != nil {
+		c.toRegistrar.Close()
 	}
 	c.closed = true
 	c.d.clients = remove(c.d.clients, c)
@@ -114,6 +119,8 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		err = c.hearCrashes(now, body)
 	case kindRelaying:
 		c.relay = c.gateway
+	case wire.KindTunnel:
+		err = c.tunnel(body)
 	case uplink.KindRelay:
 		err = c.d.uplink.ServeRelay(c.conn, body)
 	default:

@@ -199,6 +199,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
+		d.reserver.Peers = d.peerAddrs
 		if at, first := d.uplink.UnusedAt(); first {
 			d.reserver.UnusedAt(at)
 		}

@@ -53,7 +53,7 @@ func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 func TestNoResponseLeavesOnALapsedGrant(t *testing.T) {
 	r, table, y := longQuery(t)
 	r.world.RunFor(100 * ms)
-	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar, node.Dispatcher}})
 	y.send(9*time.Second, "same", time.Minute, "b")
 	r.world.RunFor(2 * time.Minute)
 	if got := table["same"]; len(got) != 2 || responses(got) != 1 {
@@ -73,7 +73,7 @@ func TestAClientEndsALongQueryOnlyWhileItsIDIsHeld(t *testing.T) {
 	t.Run("lapsed", func(t *testing.T) {
 		r, table, _ := longQuery(t)
 		r.world.RunFor(100 * ms)
-		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar, node.Dispatcher}})
 		r.world.RunFor(14 * time.Second)
 		r.nodes["a"].Kill()
 		r.world.RunFor(time.Second)
@@ -132,4 +132,32 @@ func TestAnIDIsJudgedByWhenItsQueryWasSent(t *testing.T) {
 		r.world.RunFor(time.Second)
 		t.Run(id, func(t *testing.T) { expectKinds(t, table[id], c.want) })
 	}
+}
+
+func TestADispatcherThatIsCutFromTheRegistrarsReachesThemThroughAPeer(t *testing.T) {
+	t.Run("for a client that reaches no other", func(t *testing.T) {
+		r, table := newRig(t, few), outcomes{}
+		x, y := r.sender("x", table), r.sender("y", table)
+		x.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+		for _, heal := range []bool{false, true} {
+			if heal {
+				r.nodes["a"].Heal(1)
+			}
+			id := fmt.Sprint(heal)
+			x.send(5*time.Second, id, deadline, "")
+			y.send(6*time.Second, id, deadline, "b")
+			x.send(7*time.Second, id, deadline, "")
+			r.world.RunFor(8 * time.Second)
+			expectKinds(t, table[id], wire.Predicted, wire.Duplicate, wire.Duplicate)
+		}
+	})
+	t.Run("for a query that is open", func(t *testing.T) {
+		r, table, y := longQuery(t)
+		r.world.RunFor(1500 * ms)
+		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+		y.send(15*time.Second, "same", time.Minute, "b")
+		r.world.RunFor(time.Minute)
+		expectKinds(t, table["same"], wire.Duplicate, wire.Predicted)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
@@ -129,6 +130,29 @@ func (c *client) reserve(m wire.Reservation) {
 		}
 		tell(v)
 	})
+}
+
+// tunnel takes a frame from a dispatcher that reaches the registrars through this one.
+func (c *client) tunnel(body []byte) (err error) {
+	switch {
+	case c.toRegistrar != nil:
+		return c.toRegistrar.Pass(body)
+	case c.d.reserver == nil:
+		c.close()
+	default:
+		c.toRegistrar, err = c.d.reserver.Tunnel(c.conn, body, c.close)
+	}
+	return err
+}
+
+// peerAddrs lists the other dispatchers, from the one after this one on, so that no single one carries every tunnel.
+func (d *Dispatcher) peerAddrs() (addrs []string) {
+	all := d.snapshot.Membership.Dispatchers
+	self := slices.IndexFunc(all, func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name })
+	for _, x := range slices.Concat(all[self+1:], all[:max(self, 0)]) {
+		addrs = append(addrs, x.Addr)
+	}
+	return addrs
 }
 
 // othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't

@@ -87,12 +87,12 @@ func (c *Reserver) renew(now time.Duration) {
 			b.renews = true
 		}
 		if c.addRenewal(b, h, now); len(b.reservations) == maxBatch {
-			c.sendRenewals(b)
+			c.way().sendRenewals(b)
 			b = nil
 		}
 	}
 	if b != nil {
-		c.sendRenewals(b)
+		c.way().sendRenewals(b)
 	}
 }
 

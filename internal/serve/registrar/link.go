@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -80,6 +81,7 @@ func (l *link) sendGivenBack(b *batch) {
 // checkLinks renews grants, redials, notices silence and sends heartbeats.
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
+	c.reviewTunnels(now)
 	c.renew(now)
 	for _, l := range c.links {
 		switch {
@@ -166,7 +168,9 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 func (l *link) hearUptime(uptime time.Duration) {
 	c, now := l.reserver, l.reserver.env.Now()
 	if slept := c.sleep.Observe(&l.clock, l.owed[0].stamp, uptime, now); slept > 0 {
-		c.age(slept)
+		if cmp.Or(c.direct, c).age(slept); slept > silentAfter {
+			c.env.Log().Warn("this host's clock has stood still", "for", slept)
+		}
 	}
 	if uptime < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) && c.voting&l.bit == 0 {
 		l.conn.Reserve(kindUnused, 0, 0)
@@ -203,7 +207,7 @@ func (l *link) record(b *batch, f []byte) bool {
 		return true
 	}
 	// It voted before now, so it remembers from earlier than this supposes.
-	sleep := &l.reserver.sleep
+	sleep := l.reserver.sleep
 	if covered := l.reserver.env.Now() - remembers + Window + drift; sleep.Earliest(b.sentAfter) < covered {
 		for i := range b.reservations {
 			if cl := &b.reservations[i]; sleep.Earliest(cl.sentAfter) < covered {

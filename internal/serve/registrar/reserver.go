@@ -89,6 +89,8 @@ type Reserver struct {
 	// WritesAtOnce has each batch written as it is sent, and not at the end of the turn. A loop that takes no pause between
 	// turns then has the verdicts in the next one.
 	WritesAtOnce bool
+	// Peers, if set, lists the other dispatchers' addresses, through which it may reach the registrars. See tunnel.go.
+	Peers func() []string
 
 	env      node.Env
 	verdict  func(handle uint64, v Verdict)
@@ -105,9 +107,13 @@ type Reserver struct {
 
 	holds    []*Hold
 	awaited  map[attempt]*Hold // for queries that are on their way
-	sleep    node.Sleep
+	sleep    *node.Sleep
 	started  time.Duration
 	unusedAt time.Duration // the cluster had granted no key by then
+
+	// indirect goes through peers, and has this one as its direct. The two share sleep and forClients.
+	direct, indirect *Reserver
+	reachedAt        time.Duration
 
 	filling  *batch
 	sent     []*batch // those with open reservations, oldest first
@@ -123,7 +129,7 @@ type Reserver struct {
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
 	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never}
 	c.forClients, c.awaited = map[uint64]func(Verdict){}, map[attempt]*Hold{}
-	c.started, c.unusedAt = env.Now(), -node.Never/2
+	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
 	c.beat = node.Every(env, heartbeatEvery, c.checkLinks)
@@ -145,11 +151,12 @@ func (c *Reserver) Reserve(key uint64, attemptNumber uint32, handle uint64, by t
 // ReserveSentAfter is Reserve for a query that may be older than Patience, and was sent no earlier than sentAfter. It
 // counts only the registrars that remember a whole Window before then. None remembers more than Keep.
 func (c *Reserver) ReserveSentAfter(key uint64, attemptNumber uint32, handle uint64, by, sentAfter time.Duration) {
-	c.add(key, holder(attemptNumber)&attemptMask, handle, by, sentAfter)
+	c.way().add(key, holder(attemptNumber)&attemptMask, handle, by, sentAfter)
 }
 
 // Check is ReserveSentAfter, but gives its grants back even if it wins. Won then says only that no other attempt had the key.
 func (c *Reserver) Check(key, handle uint64, by, sentAfter time.Duration) {
+	c = c.way()
 	c.add(key, holder(c.env.Rand().Uint32())&attemptMask, handle, by, sentAfter)
 	c.filling.reservations[len(c.filling.reservations)-1].checks = true
 }
@@ -159,7 +166,7 @@ func (c *Reserver) Check(key, handle uint64, by, sentAfter time.Duration) {
 func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
 	c.lastHandle++
 	c.forClients[c.lastHandle] = tell
-	c.add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, sentAfter)
+	c.way().add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, sentAfter)
 	c.Hurry()
 }
 
@@ -172,12 +179,12 @@ func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
 // Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
 // over node.MaxSleepBacklog, the caller must doubt every query on the connections that it had before.
-func (c *Reserver) Sleep() *node.Sleep { return &c.sleep }
+func (c *Reserver) Sleep() *node.Sleep { return c.sleep }
 
 // age takes a sleep off the time that every reservation and hold has left.
 func (c *Reserver) age(slept time.Duration) {
-	if slept > silentAfter {
-		c.env.Log().Warn("this host's clock has stood still", "for", slept)
+	if c.indirect != nil {
+		c.indirect.age(slept)
 	}
 	for _, h := range c.holds {
 		h.until, h.renewAt = h.until-slept, h.renewAt-slept
@@ -197,7 +204,7 @@ func (c *Reserver) stamp(b *batch) {
 
 // Hurry says that a verdict is now being waited for.
 func (c *Reserver) Hurry() {
-	if len(c.filling.reservations) > 0 {
+	if c = c.way(); len(c.filling.reservations) > 0 {
 		now := c.env.Now()
 		c.sendBy(max(now, min(c.lastSent+hurryEvery, now+(c.filling.soonest-now)/hurryDivisor)))
 	}
@@ -209,6 +216,9 @@ func (c *Reserver) Reachable() bool { return (c.live & c.voting).count() >= c.ma
 // Close disconnects. Open and later reservations end Unknown.
 func (c *Reserver) Close() {
 	c.beat.Set(node.Never)
+	if c.indirect != nil {
+		c.indirect.Close()
+	}
 	for _, l := range c.links {
 		l.drop()
 	}
