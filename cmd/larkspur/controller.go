@@ -17,6 +17,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/provider/ec2"
 	"larkspur/internal/control/settings"
 	"larkspur/internal/serve/policy"
 	"larkspur/lab/play"
@@ -102,7 +103,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if c.Cloud != "" {
 			opts.Provider = provider.NewClient(loop, c.Cloud)
 		} else if c.EC2Cluster != "" {
-			if opts.Provider, err = c.provider(calls, loop, &opts.Initial.Catalog); err != nil {
+			if opts.Provider, err = ec2.New(calls, loop, c.ec2Options()); err != nil {
 				return running{}, err
 			}
 		}
@@ -131,6 +132,11 @@ func (c *controllerCommand) firstVersion(founding bool) (controller.Options, err
 	s, err := c.readSettings()
 	if err != nil {
 		return controller.Options{}, err
+	}
+	if c.EC2Cluster != "" {
+		if err := new(c.ec2Options()).Check(&s.Catalog); err != nil {
+			return controller.Options{}, err
+		}
 	}
 	dispatchers := s.Dispatchers
 	if (c.Cloud != "" || c.EC2Cluster != "") && founding {

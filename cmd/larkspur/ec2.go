@@ -1,12 +1,10 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/provider/ec2"
 )
@@ -32,16 +30,9 @@ func (f *ec2Flags) check() error {
 	return nil
 }
 
-// provider returns the provider. The catalog is empty unless it may found the cluster.
-func (f *ec2Flags) provider(ctx context.Context, env node.Env, first *catalog.Catalog) (provider.Provider, error) {
-	opts := ec2.Options{
+func (f *ec2Flags) ec2Options() ec2.Options {
+	return ec2.Options{
 		Cluster: f.EC2Cluster, Template: f.EC2Template, TemplateVersion: f.EC2TemplateVersion, Subnets: f.EC2Subnets, Queue: f.EC2Queue,
 		Launches: provider.Limit{Burst: f.EC2LaunchBurst, PerSecond: f.EC2LaunchRate},
 	}
-	if len(first.Types) > 0 {
-		if err := opts.Check(first); err != nil {
-			return nil, err
-		}
-	}
-	return ec2.New(ctx, env, opts)
 }
