@@ -13,3 +13,4 @@
 **Cost.** A new cluster whose first dispatcher joins before its registrars listen takes no IDs for 6 s. With `--fresh`, `{"voting":true}` comes 0.3 s after that dispatcher joins, or else after the usual 8 s.
 
 **A wrong guess.** The moment of the dial alone was too early a bound: a new leader holds joins for 0.5 s, and registrars that start beside the dispatcher are a little slower to listen.
+On four busy cores, 9 of 16 new clusters still had a registrar that listened too late, because it warmed its heap first. It now listens first, and none of 16 did.

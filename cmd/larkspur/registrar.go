@@ -28,10 +28,10 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	}
 	options := registrar.Options{
 		Listen: c.Listen, MayBeFresh: c.Fresh, MaxKeys: int(c.MaxKeys),
+		Prepare:  func() { warmHeap(96<<20, 48<<20) }, // the 67 MB index of keys, and their first seconds
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
-	runtime.GOMAXPROCS(1)    // it has one goroutine, and the loop waits more cheaply without spare threads
-	warmHeap(96<<20, 48<<20) // the 67 MB index of keys, and their first seconds
+	runtime.GOMAXPROCS(1) // it has one goroutine, and the loop waits more cheaply without spare threads
 	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
 		if c.Lease != "" {
 			loop.Log().Warn("--lease is ignored, and its file may be deleted: a registrar waits the same time after every start", "file", c.Lease)

@@ -35,6 +35,9 @@ type Options struct {
 	MayBeFresh bool
 	// MaxKeys bounds memory, at 18 bytes a key. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
+	// Prepare, if set, is slow work that must come before the keys' memory is taken. It runs once the registrar listens,
+	// since the sooner it does that, the likelier it is to be shown fresh.
+	Prepare func()
 	// OnVoting, if set, is called when Voting becomes true. A rolling restart waits for it before going on.
 	OnVoting func()
 }
@@ -67,6 +70,9 @@ func New(env node.Env, o Options) (*Server, error) {
 	}
 	// An earlier registrar may have had the address until now.
 	s.addr, s.started = addr, env.Now()
+	if o.Prepare != nil {
+		o.Prepare()
+	}
 	s.keys = newKeySet(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand().Uint64())
 	s.surveyed, s.remembersFrom = s.started, s.started
 	known := s.started + Keep + silentAfter
