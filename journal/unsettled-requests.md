@@ -17,4 +17,4 @@ A request in doubt that draws errors for 10 s is given up, but only while other 
 all would launch when it ended. It is still repeated, since a repeat is the quickest way to an outcome. Each repeat that is in doubt renews the doubt, so the repeats stop after 25 minutes.
 The request is settled once listings have shown all its machines to have ended, or 25 minutes after the last doubt: 15 for the signature, and 10 for the listing.
 
-While such a request is open its type counts as sold out. Otherwise each cooldown would end in another stuck request, until they held the whole budget.
+While such a request keeps failing, its type counts as sold out. Otherwise each cooldown would end in another stuck request, until they held the whole budget.

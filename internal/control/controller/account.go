@@ -112,7 +112,7 @@ func (a *account) sells(machineType *catalog.Type) bool {
 func (a *account) scarce(machineType string, now time.Duration) bool {
 	plain := plainType(machineType)
 	until, refused := a.cooldownUntil[plain]
-	return (a.terms != nil && slices.Contains(a.terms.SoldOut, plain)) || (refused && now < until) || a.stuck(plain)
+	return (a.terms != nil && slices.Contains(a.terms.SoldOut, plain)) || (refused && now < until) || a.stuck(plain, now)
 }
 
 func (a *account) refusedLately(machineType string, now time.Duration) bool {
@@ -158,7 +158,8 @@ func (a *account) readPage(page provider.Page) {
 	saved := &a.leader.state.Config
 	a.setTerms(&page.Terms)
 	for _, got := range page.Instances {
-		if saved.foreign(got.Token) {
+		// A cluster that went back to an earlier release comes out of its next upgrade with another name.
+		if _, ours := saved.withID(got.ID); !ours && saved.foreign(got.Token) {
 			if !got.Ended && !a.sawForeign {
 				a.sawForeign = true
 				a.leader.env.Log().Warn("another cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)

@@ -25,7 +25,7 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 	r.RunFor(20 * time.Second)
 	r.leader().member.Yield()
 	r.await("the largest pool", 3*time.Minute, func() bool { return r.steady() && r.billed == 30*catalog.Dollar })
-	r.expect(!r.leader().Config().Uncounted, "every later leader would wait too")
+	r.await("the end of the wait, for every later leader", 45*time.Second, func() bool { return !r.leader().Config().Uncounted })
 }
 
 func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
@@ -51,14 +51,26 @@ func (r *rig) restoreFrom(backup []byte) {
 }
 
 func TestARestoredClusterKeepsTheMachinesThatReplacedItsBackups(t *testing.T) {
+	for _, dispatchersAway := range []time.Duration{0, 12 * time.Second} {
+		restoreBesideReplacements(t, dispatchersAway)
+	}
+}
+
+func restoreBesideReplacements(t *testing.T, dispatchersAway time.Duration) {
 	r := onEC2(t, settings(20, 0))
 	backup, old := r.leader().Snapshot(), r.reclaim(1, 0, 0)
 	r.RunFor(3 * time.Minute)
 	r.await("the replacements", time.Minute, r.steady)
 	before := r.latest()
 	r.protect(old...) // the cloud has forgotten them, and won't confirm their end
+	if dispatchersAway > 0 {
+		for _, d := range r.dispatchers {
+			d.node.Kill()
+			r.At(r.Now()+dispatchersAway, d.boot)
+		}
+	}
 	r.restoreFrom(backup)
-	r.RunFor(15 * time.Second)
+	r.RunFor(dispatchersAway + 15*time.Second)
 	r.expect(r.count(cloud.Released) == 0 && r.latest().RatedQPS >= 0.95*before.RatedQPS, "%d machines were released", r.count(cloud.Released))
 }
 

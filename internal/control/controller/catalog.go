@@ -30,14 +30,9 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 	}
 	s.Catalog.Types = slices.Clone(c.Types)
 	for _, t := range old.Types {
-		// A profile measures a type, and doesn't say how to rent or start one.
-		if fresh := s.Catalog.Type(t.Name); fresh != nil && s.RealModel {
-			if len(fresh.Start) == 0 {
-				fresh.Start = t.Start
-			}
-			if len(fresh.InstanceTypes) == 0 {
-				fresh.InstanceTypes = t.InstanceTypes
-			}
+		// A profile measures a type, and doesn't say how to start one. See withOffers too.
+		if fresh := s.Catalog.Type(t.Name); fresh != nil && s.RealModel && len(fresh.Start) == 0 {
+			fresh.Start = t.Start
 		}
 		if inUse[t.Name] && c.Type(t.Name) == nil {
 			s.Catalog.Types, s.Retiring = append(s.Catalog.Types, t), append(s.Retiring, t.Name)
@@ -57,20 +52,6 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 		d.note("%s to be replaced", strings.Join(s.Retiring, ", "))
 	}
 	return nil
-}
-
-// shareOffers gives every model version what a catalog says of the cloud's side of its types. A version keeps only its profiles.
-func (s *Settings) shareOffers(c *catalog.Catalog) {
-	s.Catalog.Types = slices.Clone(s.Catalog.Types)
-	for i := range s.Catalog.Types {
-		t := &s.Catalog.Types[i]
-		if offer := c.Type(plainType(t.Name)); offer != nil {
-			t.Price, t.Preemptible, t.MaxCount = offer.Price, offer.Preemptible, offer.MaxCount
-			if len(offer.InstanceTypes) > 0 || !s.RealModel {
-				t.InstanceTypes = offer.InstanceTypes
-			}
-		}
-	}
 }
 
 // checkSuccession fails unless a new catalog lets machines serve both now, and once the retiring ones have gone.

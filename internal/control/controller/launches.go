@@ -45,6 +45,7 @@ type attempt struct {
 	// if there is none.
 	firstDoubt, lastDoubt time.Duration
 	failingSince          time.Duration // or Never
+	failsUntil            time.Duration // a cooldown after the latest call that failed since it was given up
 	// givenUp says that its machines are to leave the pool. Their money is held until it is settled.
 	givenUp bool
 	listed  map[string]struct{} // the IDs that listings have shown with its token
@@ -71,10 +72,11 @@ func (a *account) launching(now time.Duration) bool {
 		slices.ContainsFunc(a.leader.state.Requests, func(r provider.Request) bool { return a.attempt(r).outcome == nil })
 }
 
-// stuck reports whether a request for a type has been given up, and still holds its money.
-func (a *account) stuck(machineType string) bool {
+// stuck reports whether a request for a type has been given up, and has lately failed again. Another would only hold more money.
+func (a *account) stuck(machineType string, now time.Duration) bool {
 	return slices.ContainsFunc(a.leader.state.Requests, func(r provider.Request) bool {
-		return r.Type == machineType && a.attempt(r).givenUp
+		try := a.attempt(r)
+		return r.Type == machineType && try.givenUp && now < try.failsUntil
 	})
 }
 
@@ -91,6 +93,9 @@ func (a *account) callLaunches(now time.Duration) {
 // pursue takes the next step towards a request's outcome. It withdraws one that is unwanted or doesn't fit a budget cut.
 func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	l, t := a.leader, a.leader.state.typeAsked(r)
+	if t != nil && l.filedOffer(t) != nil {
+		return // until the next version has saved that
+	}
 	// The cloud would bill today's price, and the request counts at an earlier one.
 	outdated := a.terms.Uncapped && !r.Spot && t != nil && t.Price > r.MaxPrice
 	if a.terms.ByInstanceType && len(r.InstanceTypes) == 0 && t != nil && t.Preemptible == r.Spot && !outdated {
@@ -162,6 +167,9 @@ func (a *account) launched(r provider.Request, try *attempt, outcome provider.Ou
 	case !errors.Is(err, provider.ErrNoReply):
 		try.failingSince = min(try.failingSince, now)
 		try.givenUp = try.givenUp || now-giveUpAfter >= try.failingSince || l.state.CutPending()
+	}
+	if try.givenUp {
+		try.failsUntil = now + refusalCooldown
 	}
 }
 

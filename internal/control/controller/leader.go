@@ -103,6 +103,7 @@ func (l *leader) round() {
 		l.found(d)
 		return
 	}
+	l.saveFiledOffers(d)
 	if l.upgrade(d) {
 		return
 	}

@@ -13,6 +13,8 @@ const (
 	// When the budget can't pay for a machine and its replacement together, the old one must go first, and capacity dips
 	// while the new one boots. minDipGain is the least factor by which capacity must then rise for that to be worth it.
 	minDipGain = 1.02
+	// farGain is that factor for a fixed demand that would still not be met.
+	farGain = 1.25
 	// dipWaves is how many waves such a swap of the whole pool takes. Each releases at most 1/dipWaves of the budget,
 	// which bounds the dip.
 	dipWaves = 20
@@ -88,7 +90,7 @@ func (m *moves) none() bool {
 }
 
 // keepsAll reports whether a fixed demand needs every machine that serves, and even the target falls short of it.
-// None is then given up before its replacement is serving.
+// None is then given up before its replacement is serving, unless the pool is far from the best.
 func (m *moves) keepsAll() bool { return m.Settings.keepsDeclared() && m.target.Short }
 
 // rentWhatFits returns the price of what it rents, and of what the target needs beyond that.
@@ -223,7 +225,7 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 		}
 	case m.Shifting: // the next wave of the rollout brings money without a dip
 	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.keepsDeclared() && len(m.Settings.Retiring) == 0):
-	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && !m.keepsAll() && !m.wantsRefused()):
+	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && (!m.keepsAll() || m.farFrom(goal)) && !m.wantsRefused()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		if !m.wouldBuy(spare, paid) {
 			break
@@ -233,6 +235,12 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			clear(m.dropServing) // no swap is worth an outage
 		}
 	}
+}
+
+// farFrom reports whether the pool is so far under a goal that a swap is worth its dip, even if the demand stays out of reach.
+// A pool that waits for a scarce type isn't.
+func (m *moves) farFrom(goal float64) bool {
+	return goal > farGain*m.ratingLeft() && !m.any(func(k stock) bool { return k.Scarce || k.Refused })
 }
 
 // wouldBuy reports whether more than is paid for could be rented, once all of some lots had gone.

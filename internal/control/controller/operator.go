@@ -94,6 +94,9 @@ func (l *leader) edit(d *draft, e Edit) error {
 		return err
 	}
 	s := d.editSettings()
+	if e.Catalog != nil {
+		e.Catalog = s.withOffers(*e.Catalog)
+	}
 	if e.Budget != nil {
 		s.Budget = *e.Budget
 		d.note("budget set to $%.2f an hour", s.Budget.USD())
@@ -122,7 +125,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 		}
 	}
 	if e.Catalog != nil && e.Rollout == nil {
-		s.shareOffers(e.Catalog)
+		s.shareOffers(e.Catalog, e.Model != "")
 	}
 	if err := editPrices(d, s, e); err != nil {
 		return err

@@ -75,14 +75,20 @@ func (l *leader) nextRequest(now time.Duration) *request {
 		r := l.requests[0]
 		if r.edit == nil {
 			l.answer(Outcome{}, nil)
-		} else if v, saved := l.state.savedAs(r.edit); saved {
-			l.answer(Outcome{v, l.state.heldPlan()}, nil)
-		} else if l.edited || (l.cutting() && l.account.launching(now)) {
+			continue
+		}
+		if l.edited || (l.cutting() && l.account.launching(now)) {
 			break // a cut is simpler to meet once that launch has landed, or expired on a cloud that lets it
-		} else if _, err := l.copy(false).draftOf(r); err != nil {
-			l.answer(Outcome{}, err)
-		} else {
+		}
+		_, err := l.copy(false).draftOf(r)
+		if err == nil {
 			return r
+		}
+		// A copy that was saved stands in the way of the next. Without a base, one that it doesn't stop is saved again.
+		if v, saved := l.state.savedAs(r.edit); saved {
+			l.answer(Outcome{v, l.state.heldPlan()}, nil)
+		} else {
+			l.answer(Outcome{}, err)
 		}
 	}
 	return nil

@@ -52,17 +52,26 @@ func (l *leader) recount(d *draft, now time.Duration) {
 	}
 }
 
-// adopt puts orphans in the pool, and releases those that have no place. One that serves takes that of machines that don't.
+// adopt puts orphans in the pool, and releases those that have no place. Each takes that of machines
+// which the cloud doesn't list, and one that serves that of any which don't.
 func (l *leader) adopt(d *draft, orphans []provider.Instance) {
 	serves := func(i provider.Instance) int { return count(l.health.attached(i.Machine.Name)) }
 	slices.SortFunc(orphans, func(x, y provider.Instance) int { return cmp.Or(serves(y)-serves(x), cmp.Compare(x.ID, y.ID)) })
-	idle, free := l.victims(d, func(m Machine) bool { return m.inPool() && !l.health.attached(m.Name) }), d.free()
+	unlisted := func(m Machine) int {
+		i, known := l.account.instances[m.id()]
+		return count(l.account.listedFrom >= 0 && (!known || i.ended))
+	}
+	idle, free := l.victims(d, func(m Machine) bool {
+		_, unreported := l.health.inherited[m.Name]
+		return m.inPool() && (!l.health.attached(m.Name) || (unreported && unlisted(m) > 0))
+	}), d.free()
+	slices.SortStableFunc(idle, func(x, y Machine) int { return unlisted(y) - unlisted(x) })
 	for _, got := range orphans {
 		m := Machine{Name: got.Machine.Name, Type: d.settings().typeOf(got), Seat: got.Machine.Seat, Price: got.MaxPrice}
 		_, taken := d.machine(m.Name)
 		usable := m.Name != "" && m.Type != "" && m.Price > 0 && !taken
-		for ; usable && serves(got) > 0 && free < m.Price && len(idle) > 0; idle = idle[1:] {
-			d.move(idle[0], Evicted, "gave way to machines that serve")
+		for ; usable && free < m.Price && len(idle) > 0 && serves(got)+unlisted(idle[0]) > 0; idle = idle[1:] {
+			d.move(idle[0], Evicted, "gave way to machines that run")
 			free += idle[0].Price
 		}
 		if !usable || free < m.Price {

@@ -223,7 +223,8 @@ func (l *leader) settleRequests(d *draft) {
 				if id := outcome.Instances[i].ID; id != m.Name {
 					m.ID = id
 				}
-				if m.Stage == Requested {
+				// One that was given up is paid for now, so it stays until the plan finds it spare.
+				if m.Stage == Requested || (m.Stage == Draining && try.givenUp) {
 					d.move(m, Booting, "rented")
 				} else {
 					d.move(m, m.Stage, "rented, and no longer wanted")

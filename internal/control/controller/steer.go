@@ -38,7 +38,7 @@ func (l *steward) steer(d *draft, edited bool, next func(target plan.Plan)) {
 	}
 	makeDo := func() {
 		if l.hurried = true; edited {
-			l.evict(d, s, nil)
+			l.evict(d, s, s.affordable(s.pool(func(_ int, k stock) int { return k.held() }))) // the mix that works, made smaller
 		}
 		if able {
 			l.carryOut(d, stopgap(s, l.plannedEfficiency(d, s)).within(previous))

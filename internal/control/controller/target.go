@@ -42,7 +42,7 @@ func (s *situation) question() *situation {
 // the pool that is best once they have gone.
 func (s *situation) target() plan.Plan {
 	if len(s.Settings.Pool) > 0 {
-		return s.describe(s.fixedPool())
+		return s.describe(s.affordable(s.Settings.Pool))
 	}
 	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
 		for _, lim := range []limits{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
@@ -247,24 +247,25 @@ func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	return kept
 }
 
-// fixedPool returns the operator's pool, or as much of it as the budget pays for. Machines that are held keep their price.
+// affordable returns as much of a pool as the budget pays for. Machines that are held keep their price.
 //
 // It adds one machine at a time, of the type that has least of its number, and among equals of the dearest. So the pool
-// shrinks in proportion, and no money is left that would pay for another of its machines.
-func (s *situation) fixedPool() plan.Pool {
+// shrinks in proportion, and no money is left that would pay for another of its machines. Those that are held come first.
+func (s *situation) affordable(whole plan.Pool) plan.Pool {
 	types, has, left := s.Settings.Catalog.Types, make([]int, len(s.Stock)), s.Settings.Budget
-	wanted := func(i int) int { return s.Settings.Pool[types[i].Name] }
+	wanted := func(i int) int { return whole[types[i].Name] }
 	price := func(i int) catalog.Money {
 		if k := s.Stock[i]; has[i] < k.held() {
 			return min(types[i].Price, k.HeldPrice/money(k.held()))
 		}
 		return types[i].Price
 	}
+	fresh := func(i int) int { return count(has[i] >= s.Stock[i].held()) }
 	for {
 		next := -1
 		for i := range types {
 			if has[i] < wanted(i) && price(i) <= left &&
-				(next < 0 || cmp.Or(has[i]*wanted(next)-has[next]*wanted(i), cmp.Compare(types[next].Price, types[i].Price)) < 0) {
+				(next < 0 || cmp.Or(fresh(i)-fresh(next), has[i]*wanted(next)-has[next]*wanted(i), cmp.Compare(types[next].Price, types[i].Price)) < 0) {
 				next = i
 			}
 		}

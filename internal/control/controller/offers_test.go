@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/lab/cloud"
+)
+
+func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	ads := rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	profiles := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
+	cheap := profiles.Type("cheap")
+	cheap.InstanceTypes, cheap.Preemptible, cheap.MaxCount = nil, false, 0
+	r.change(Edit{Model: "ads", Catalog: &profiles})
+	c := &r.leader().Config().Settings.Catalog
+	for _, name := range []string{"cheap", "ads/1:cheap"} {
+		r.expect(c.Type(name).Preemptible && slices.Equal(c.Type(name).InstanceTypes, []string{"cheap.large"}), "%s is %+v", name, c.Type(name))
+	}
+	r.expect(c.Type("cheap").MaxCount == 60, "the default model has lost its quota")
+}
+
+func TestTheUpgradeSavesTheInstanceTypesThatTheLastReleaseRented(t *testing.T) {
+	for name, c := range map[string]struct {
+		setIn map[string]uint64
+		want  string
+		price catalog.Money
+	}{
+		"only the file was edited":            {nil, "filed", 3},
+		"a price was set after the catalog":   {map[string]uint64{catalogSetting: 3, priceSetting + "cpu": 4}, "filed", 3},
+		"a catalog gave both price and types": {map[string]uint64{catalogSetting: 3}, "saved", 2},
+	} {
+		l := &leader{Controller: &Controller{state: state{Config: newConfig(), SetIn: c.setIn}}}
+		l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 2, InstanceTypes: []string{"saved"}}}
+		l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 3, InstanceTypes: []string{"filed"}}}
+		d := newDraft(&l.state.Config)
+		l.saveFiledOffers(d)
+		if got := d.settings().Catalog.Types[0]; got.InstanceTypes[0] != c.want || got.Price != c.price {
+			t.Errorf("%s: the type is %+v", name, got)
+		}
+	}
+}
+
+func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
+	s := settings(30, 500)
+	s.Catalog.Types = s.Catalog.Types[1:]
+	r := onEC2(t, s)
+	r.failType("cheap", errServer)
+	r.change(Edit{DemandQPS: new(2000.0)})
+	r.RunFor(15 * time.Second)
+	r.heal()
+	r.awaitRating(2000, 35*time.Second)
+	r.expect(r.count(cloud.Released) == 0, "%d machines were paid for and never used", r.count(cloud.Released))
+}
+
+func TestATypeIsRentedAtItsNewPriceWhileAnOlderRequestIsInDoubt(t *testing.T) {
+	s := settings(100, 500)
+	s.Catalog.Types = s.Catalog.Types[1:]
+	s.Catalog.Types[0].Preemptible = false
+	r := onEC2(t, s)
+	r.failType("cheap", errServer)
+	r.change(Edit{DemandQPS: new(1500.0)})
+	r.RunFor(2 * time.Second)
+	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 6 * catalog.Dollar / 5}})
+	r.heal()
+	r.awaitRating(1500, 40*time.Second)
+}
+
+func TestAHigherBudgetReleasesNothingOfAFixedPool(t *testing.T) {
+	s := settings(7, 0)
+	s.Pool = map[string]int{"cheap": 10, "dear": 1}
+	r := ready(t, s)
+	r.change(Edit{Budget: new(17 * catalog.Dollar / 2)})
+	r.RunFor(time.Minute)
+	r.expect(r.count(cloud.Released) == 0 && len(r.rented("cheap")) == 8, "the pool is %v", r.live)
+}
+
+func TestACutThatThePlannerIsLateForKeepsTheMix(t *testing.T) {
+	s := settings(100, 0)
+	s.Pool = map[string]int{"cheap": 40, "dear": 4}
+	r := ready(t, s)
+	r.slowness = time.Minute
+	r.change(Edit{Budget: new(36 * catalog.Dollar)})
+	r.RunFor(5 * time.Second)
+	r.expect(len(r.rented("cheap")) == 20 && len(r.rented("dear")) == 2, "the pool is %v", r.live)
+}
+
+func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
+	s := settings(100, 9000)
+	s.Catalog.Type("cheap").MaxCount = 20
+	r := ready(t, withoutReserve(s))
+	r.slowness = 10 * time.Second
+	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.expect(r.leader().Config().Counts()["dear"][Serving] == 2, "the cut kept no dear machines")
+	r.slowness = 0
+	r.await("a better pool", 5*time.Minute, func() bool { return len(r.rented("cheap")) >= 12 })
+}
