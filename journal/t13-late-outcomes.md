@@ -1,0 +1,13 @@
+# T13: outcomes come after two deadlines on a starved host
+
+**Found by** the audit. It is still open.
+
+**How it shows.** A client whose host stalls sends a query, or ends it, late. `bench peak --scale 0.4 --duration 12s` on four cores ended 2 of 1.4 million queries after two deadlines, and its load generator fell behind. The audit's `dispatcher-alone` had 22 such outcomes on a host with a load of about 48, and none on a quiet one. With seed 470224 and idle cores, `bench-two-deadlines`, `proxy` and `stutter-lasts` had no violation.
+
+**Cause.** The client gives up at 1.8 deadlines, so a stall of its own of over 0.2 deadlines at that moment makes the outcome late. That is 5 ms of 25.
+
+**Why it wasn't moved.** A dispatcher may refuse as late as 1.125 deadlines, and that refusal must survive a stall of half a deadline, or the client ends queries with no allowed cause. That leaves 0.375 deadlines at the very most, so an earlier give-up trades one broken clause for the other. Refusing sooner at short deadlines would make room, at a cost in answers. That is untried.
+
+Two causes of outcomes from the client with no allowed cause are gone: see `q11-short-ends-long.md` and `side-connection-stays-down.md`.
+
+**Test.** `TestKnownIssueAShortStallOfAClientMakesItsOwnOutcomeLate`, which is expected to fail.
