@@ -300,3 +300,23 @@ func TestANewTenantIsServedByACellThatIsBehind(t *testing.T) {
 		t.Errorf("it ended %v", got)
 	}
 }
+
+func TestAMachineIsJudgedByItsOwnModelsDeadlines(t *testing.T) {
+	t.Parallel()
+	r := newListedRig(t)
+	urgent := r.snapshot.Workload
+	urgent.Classes = slices.Clone(urgent.Classes)
+	urgent.Classes[0].Deadline = 5 * ms
+	r.snapshot.Models[1].Workload = &urgent
+	r.publish()
+	r.stutter(8*ms, 23*ms, "ranker/1-0")
+	for range 40 {
+		r.stream(50, "ranker", "1", "")
+		r.world.RunFor(250 * ms)
+		for _, m := range r.summaries["a"].Machines {
+			if m.State != config.Serving || m.Outlier {
+				t.Fatalf("after stalls of 8 ms in a deadline of 60, a machine is reported as %+v", m)
+			}
+		}
+	}
+}

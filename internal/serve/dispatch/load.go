@@ -39,7 +39,8 @@ func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
 		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
 	}
 	if o.products = 0; c.relay || (echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()) {
-		(&wire.Load{Echo: echo, Work: o.work, Refusing: d.readiness.refused > refusingShare || (c.relay && d.congestion.strained())}).Send(c.conn)
+		full := c.relay && (d.readiness.excess > refusingShare || d.congestion.strained())
+		(&wire.Load{Echo: echo, Work: o.work, Refusing: full || d.readiness.refused > refusingShare}).Send(c.conn)
 	}
 }
 
@@ -47,7 +48,8 @@ func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
 func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
-	if s.spills = adaptive && s.refused > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0; s.spills {
+	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
+	if s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0; s.spills {
 		d.relayReady(now)
 	}
 }
@@ -58,7 +60,7 @@ func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
 // spill passes a query that this cell has no room for to one that has, or else refuses it.
 func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 	d, to, target := q.d, "", uint64(0)
-	if d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
+	if d.recent.excess++; d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
 		if d.listing.split && q.track != nil {
 			target = q.track.target
 		}

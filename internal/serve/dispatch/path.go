@@ -38,7 +38,7 @@ type path struct {
 	parkedFor int           // samples since it was parked
 }
 
-// share returns that share of the workload's shortest deadline, which every threshold of delay is measured against.
+// share returns that share of any model's shortest deadline, which the thresholds for the whole cell are measured against.
 func (d *Dispatcher) share(of float64) time.Duration { return match.Scale(d.shortest, of) }
 
 // allowance returns the time that is set aside for a path's spread.
@@ -54,9 +54,9 @@ func (w *worker) observeTrip(now, trip time.Duration) {
 	}
 	// With short batches or many slots, one stall spoils many trips in a row. So they are sampled as seldom as pings,
 	// unless most of them are long.
-	if now-p.sampledAt >= wire.PingEvery || p.trips.Median()-p.trips.Baseline() > d.share(longTrip) {
+	if now-p.sampledAt >= wire.PingEvery || p.trips.Median()-p.trips.Baseline() > w.share(longTrip) {
 		// The answer may have waited for this dispatcher ever since its last turn, which is no fault of the machine.
-		p.long.Note(trip-(now-d.lastTurn)-p.trips.Baseline() > d.share(longTrip), d.usualLong)
+		p.long.Note(trip-(now-d.lastTurn)-p.trips.Baseline() > w.share(longTrip), d.usualLong)
 		// An ejected machine's trips are heartbeats, which come half as often. One that met no queue at all counts for two,
 		// so a host that is cured is cleared as soon as a busy one, and one that is only relieved of its load is not.
 		if w.ejectedOutlier && trip-p.trips.Baseline() < wakeUp {
@@ -82,7 +82,7 @@ func (w *worker) unpark() {
 func (w *worker) setLink() {
 	d, p := w.d, &w.path
 	// The spread is of both ways together. A late batch only idles the machine, so the result gets more of it.
-	spread := allowance(p.trips.Spread(), d.shortest)
+	spread := allowance(p.trips.Spread(), w.deadlines().shortest)
 	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: spread / 2, Back: max(wakeUp, spread*3/4), Turn: d.turnGap}
 	d.usualLink.Hop = min(p.trips.Baseline()/2, d.shortest/4)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
@@ -118,10 +119,16 @@ func TestNoMachineMovesForAnOutageOfTheControllersAndADeadStandby(t *testing.T) 
 }
 
 func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
+	crowd := func(r *rig) {
+		route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
+		r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+	}
 	for name, harm := range map[string]func(r *rig){
-		"most clients reach only one": func(r *rig) {
-			route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
-			r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+		"most clients reach only one": crowd,
+		"and there are tenants": func(r *rig) {
+			r.snapshot.Tenants, r.snapshot.RatedPart = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}, 0.85
+			r.publish()
+			crowd(r)
 		},
 		"a machine is alone at a standby": func(r *rig) {
 			r.oneCell()

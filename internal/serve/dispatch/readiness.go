@@ -41,7 +41,8 @@ type readiness struct {
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
 
-	spills bool // see spillShare
+	excess float64 // the running average of the share of queries that there was no room for
+	spills bool    // see spillShare
 
 	idleReviews  int           // in a row, that found no machine serving
 	lastWelcomed time.Duration // when a machine was last told that it may come

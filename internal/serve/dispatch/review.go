@@ -25,6 +25,7 @@ type recent struct {
 	queries, products int           // that arrived
 	shortest          time.Duration // of their deadlines
 	refused           int           // by the policy
+	excess            int           // that there was no room for, in the cell or in their senders' shares
 	unplaced          int           // refused for want of any machine
 	answered, missed  int           // of the others
 }
