@@ -320,3 +320,25 @@ func TestAMachineIsJudgedByItsOwnModelsDeadlines(t *testing.T) {
 		}
 	}
 }
+
+func TestAVersionThatOnlyStandsInCannotCallAQueryInvalid(t *testing.T) {
+	t.Parallel()
+	r := newListedRig(t)
+	for _, version := range []string{"1", "2"} {
+		for seat := range 4 {
+			r.nodes[fmt.Sprint("ranker/", version, "-", seat)].Kill()
+		}
+	}
+	env, kind := r.start(node.Worker, "picky"), r.snapshot.Catalog.Types[0]
+	b := machine.NewBackend(env, kind, 1)
+	b.Run(catalog.ParseModelID("ranker/2"))
+	worker.New(env, worker.Options{Type: "mid", Membership: r.snapshot.Membership, Backend: picky{b, env, 0, func(uint64) bool { return true }}})
+	r.world.RunFor(time.Second)
+	r.stream(40, "", "", "")
+	r.world.RunFor(1200 * ms)
+	for _, a := range r.asks {
+		if own := r.snapshot.Models[0].VersionFor(a.shopper).Version; (a.got == "invalid") != (own == "2") {
+			t.Errorf("a shopper of version %s got %s", own, a.got)
+		}
+	}
+}

@@ -182,6 +182,15 @@ func (d *Dispatcher) assign(q *wire.Query) assignment {
 	return a
 }
 
+// hasStandIn reports whether a version of this cell has the query only because its own has no machine.
+func (q *query) hasStandIn() bool {
+	if q.passedOn || q.track == nil || q.version == nil {
+		return false
+	}
+	d, given := q.d, q.version.track
+	return given != q.track || (q.owed != nil && given != q.owed && d.policy.machinesOf(q.owed) == 0 && !d.relayServes(q.owed))
+}
+
 // elsewhere reports whether another cell should score a query, because this one has no machine for its version. Another
 // version of its model will do only if no cell has that one, and then this cell's are preferred.
 func (q *query) elsewhere(now time.Duration) bool {

@@ -187,7 +187,7 @@ func (q *query) forgetScores() {
 // reject ends the query with the reason for which a model refuses it. A version that only stands in for the query's own
 // can't call it invalid.
 func (q *query) reject(now time.Duration, model *wire.Model, reason []byte) {
-	if !q.passedOn && q.track != nil && q.version != nil && q.version.track != q.track {
+	if q.hasStandIn() {
 		q.end(now, noSuchVersion)
 	}
 	if !q.Ended {

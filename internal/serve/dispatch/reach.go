@@ -34,6 +34,8 @@ const (
 	peerSilence, subsetPeerSilence = time.Second, 5 * time.Second
 )
 
+const noClients = "clients reach other dispatchers, and not this one"
+
 // reach is what a dispatcher has seen of a partition.
 type reach struct {
 	useless      string // why it can't use machines, if it can't
@@ -61,8 +63,8 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 		why = "other dispatchers reach the registrars, and this one doesn't"
 	case !d.reserver.Reachable() && d.alone(now):
 		why = "this dispatcher reaches neither the registrars nor another dispatcher"
-	case heard == 0 && claim > 0 && claim < wantsMachines:
-		why = "clients reach other dispatchers, and not this one"
+	case heard == 0 && claim > 0 && (claim < wantsMachines || s.useless == noClients): // its own claim may hide their counts
+		why = noClients
 	case d.uplink.Isolated():
 		why = "this dispatcher reaches neither a leader nor another dispatcher"
 	}

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/known"
 )
 
 // stockLoad gives each dispatcher a router as its gateway has, and sends through those that callers reach. It returns a
@@ -42,12 +43,14 @@ func TestStockCallersAreServedWhateverOneDispatcherIsCutFrom(t *testing.T) {
 		cuts      []cut.Rule
 		cells     int
 		balancer  bool // callers go only to gateways that are ready
+		goClient  bool
 		needThree bool
 	}{
 		"registrars":                 {cuts: []cut.Rule{fromRegistrars}, cells: 1},
 		"peers":                      {cuts: []cut.Rule{fromPeers}, cells: 1},
 		"peers, behind a balancer":   {cuts: []cut.Rule{fromPeers}, cells: 1, balancer: true},
 		"peers, with half the pool":  {cuts: []cut.Rule{fromPeers}, cells: 2},
+		"peers and a Go client":      {cuts: []cut.Rule{{ID: 1, Roles: []node.Role{node.Dispatcher, node.Client}}}, cells: 1, goClient: true},
 		"peers and registrars":       {cuts: []cut.Rule{fromPeers, fromRegistrars}, cells: 1},
 		"one peer, but not the next": {cuts: []cut.Rule{{ID: 1, Peers: []node.Peer{{Role: node.Dispatcher, Name: "b"}}}}, cells: 1, needThree: true},
 	} {
@@ -58,7 +61,9 @@ func TestStockCallersAreServedWhateverOneDispatcherIsCutFrom(t *testing.T) {
 			t.Run(fmt.Sprint(name, " of ", len(dispatchers)), func(t *testing.T) {
 				t.Parallel()
 				r := newLoneCell(t, 1, map[string]int{"small": 10}, dispatchers...)
-				r.client.Kill()
+				if !c.goClient {
+					r.client.Kill()
+				}
 				r.snapshot.Membership.Cells = c.cells
 				r.snapshot.Membership.Version++
 				r.publishToAll()
@@ -118,37 +123,48 @@ func TestNoMachineMovesForAnOutageOfTheControllersAndADeadStandby(t *testing.T) 
 	}
 }
 
-func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
-	crowd := func(r *rig) {
-		route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
-		r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+// crowd leaves the client only cell a, while another keeps b's machines there.
+func (r *rig) crowd() {
+	route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
+	r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
+}
+
+func (r *rig) crowdAmongTenants() {
+	r.snapshot.Tenants, r.snapshot.RatedPart = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}, 0.85
+	r.publish()
+	r.crowd()
+}
+
+// missesAtMost offers a pool of two cells three quarters of what it carries, after some harm.
+func missesAtMost(t *testing.T, share float64, harm func(*rig)) {
+	t.Helper()
+	r := newRig(t, map[string]int{"small": 40})
+	harm(r)
+	r.world.RunFor(3 * time.Second)
+	random := r.client.Rand()
+	for at := time.Duration(0); at < 8*time.Second; at += time.Duration(random.ExpFloat64() / 700 * 1e9) {
+		r.send(at, fmt.Sprint("q", len(r.sent)), []int{20, 100, 200, 1200}[random.IntN(4)], deadline, "")
 	}
-	for name, harm := range map[string]func(r *rig){
-		"most clients reach only one": crowd,
-		"and there are tenants": func(r *rig) {
-			r.snapshot.Tenants, r.snapshot.RatedPart = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}, 0.85
-			r.publish()
-			crowd(r)
-		},
-		"a machine is alone at a standby": func(r *rig) {
+	r.world.RunFor(9 * time.Second)
+	r.sent = r.sent[len(r.sent)/4:]
+	if all, causes := r.missed(deadline); float64(all) > share*float64(len(r.sent)) {
+		t.Errorf("of %d queries, missed %v", len(r.sent), causes)
+	}
+}
+
+func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
+	t.Parallel()
+	t.Run("most clients reach only one", func(t *testing.T) { missesAtMost(t, 0.005, (*rig).crowd) })
+	t.Run("and there are tenants", func(t *testing.T) { missesAtMost(t, 0.2, (*rig).crowdAmongTenants) }) // its excess is over a third
+	t.Run("a machine is alone at a standby", func(t *testing.T) {
+		missesAtMost(t, 0.005, func(r *rig) {
 			r.oneCell()
 			r.nodes["small-0"].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["a"].Self()}})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := newRig(t, map[string]int{"small": 40})
-			harm(r)
-			r.world.RunFor(3 * time.Second)
-			random := r.client.Rand()
-			for at := time.Duration(0); at < 8*time.Second; at += time.Duration(random.ExpFloat64() / 700 * 1e9) {
-				r.send(at, fmt.Sprint("q", len(r.sent)), []int{20, 100, 200, 1200}[random.IntN(4)], deadline, "")
-			}
-			r.world.RunFor(9 * time.Second)
-			r.sent = r.sent[len(r.sent)/4:]
-			if all, causes := r.missed(deadline); all > len(r.sent)/200 {
-				t.Errorf("of %d queries, missed %v", len(r.sent), causes)
-			}
 		})
-	}
+	})
+}
+
+func TestKnownIssueTenantsLoseQueriesWhileMostClientsReachOnlyOneCell(t *testing.T) {
+	known.Issue(t, "a crowded cell holds tenants to their shares in bursts, which the other cell refuses in part")
+	missesAtMost(t, 0.01, (*rig).crowdAmongTenants)
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/virtual"
 )
 
 func TestAQueryGoesByWeightAmongTheVersionsThatTakeIt(t *testing.T) {
@@ -88,5 +90,17 @@ func TestRoutesOfAClusterThatWasFoundedAnewReplaceHigherNumbers(t *testing.T) {
 		if err := r.readRoutes([]byte(c.routes)); err != nil || r.Routes().Version != c.want {
 			t.Errorf("after %s it has %+v, %v", c.routes, r.Routes(), err)
 		}
+	}
+}
+
+func TestAQueryThatWasPackedForOneVersionKeepsItsTarget(t *testing.T) {
+	r := &Router{env: virtual.NewWorld(1).Start(node.Peer{Role: node.Client, Name: "client"}), closed: true}
+	if err := r.readRoutes([]byte(`{"version":1,"models":[{"name":"m","versions":[{"version":"1","weight":100},{"version":"2","weight":100}]}]}`)); err != nil {
+		t.Fatal(err)
+	}
+	r.versions.spreaders[1].weighted = true
+	part := tensor.Part{Rows: 1}
+	if q := (&Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack(nil)}); r.versions.targetOf(q) != q.ModelVersion {
+		t.Error("it goes as a query of the version that stands in")
 	}
 }

@@ -219,9 +219,11 @@ func (r *Router) spreaderFor(q *Query) *spreader {
 	return &r.spread
 }
 
-// targetOf returns what the query's ModelVersion is on the wire.
+// targetOf returns what the query's ModelVersion is on the wire. One that was packed for a certain version keeps it, so
+// that the dispatcher knows any other for a stand-in.
 func (v *versions) targetOf(q *Query) uint64 {
-	if t, named := v.trackFor(q); t != nil && !named {
+	packedFor := func(t *track) bool { return t.preferred == q.ModelVersion }
+	if t, named := v.trackFor(q); t != nil && !named && !(q.Rows.Format.IsColumnar() && slices.ContainsFunc(*t.siblings, packedFor)) {
 		return t.preferred
 	}
 	return q.ModelVersion
