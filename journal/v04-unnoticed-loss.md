@@ -10,4 +10,4 @@
 
 **Tests.** `TestALossIsNoticedHoweverLateItsWitnessComes`, `TestNoNumberIsReusedWhenEveryDispatcherRestartsToo`, `TestALossIsNoticedFromTheCloudAlone`.
 
-**What else was tried, and what is left.** EC2 keeps no mark of a release, so there only a lost launch shows.
+**What else was tried, and what is left.** On EC2 the mark is a tag on one instance for each version that releases. It is set beside the release, with no retry, so that it can't delay a cut, and it goes when EC2 forgets the instance. It has not been tried on AWS itself.

@@ -104,6 +104,8 @@ type Provider struct {
 	missingSince map[string]time.Time
 	// unnamed has the fleets in which some instances still lack their names, by token.
 	unnamed map[string]fleet
+	// mark is the latest from Sign, and marked the latest that was put in a tag.
+	mark, marked string
 }
 
 // New returns a provider whose calls end with ctx. It finds the region, the credentials and the endpoint as the AWS

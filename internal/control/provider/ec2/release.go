@@ -10,6 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
+	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
 	"github.com/aws/smithy-go"
 
 	"larkspur/internal/control/provider"
@@ -20,13 +21,35 @@ func (p *Provider) Release(ids []string, done func([]string, error)) {
 	ids = slices.Clone(ids)
 	call(p, callTimeout, func(ctx context.Context) ([]string, error) {
 		found, unsure := p.forEach(ctx, p.where(ids, false), p.lookUp)
+		p.leaveMark(p.where(ids, true))
 		ended, err := p.forEach(ctx, p.where(ids, true), p.terminate)
 		return append(found, ended...), cmp.Or(err, unsure)
 	}, done)
 }
 
-// Sign implements provider.Provider. EC2 keeps nothing of a release, and a tag before each would double the calls of a cut.
-func (p *Provider) Sign(string) {}
+// Sign implements provider.Provider. EC2 keeps nothing of a release, so the mark becomes a tag.
+func (p *Provider) Sign(mark string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.mark = mark
+}
+
+// leaveMark tags one of the instances that are being released, unless another has this mark already. The release neither
+// waits for that nor depends on it.
+func (p *Provider) leaveMark(ids []string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(ids) == 0 || p.mark == p.marked {
+		return
+	}
+	p.marked = p.mark
+	in := &ec2.CreateTagsInput{Resources: ids[:1], Tags: []types.Tag{tag(tagReleased, p.mark)}}
+	go func() {
+		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
+		defer cancel()
+		_, _ = p.api.CreateTags(ctx, in)
+	}()
+}
 
 // where returns the IDs that are, or that aren't, known to be the cluster's live instances.
 func (p *Provider) where(ids []string, ours bool) []string {

@@ -18,6 +18,7 @@ const (
 	tagType        = "larkspur:type"
 	tagMaxPrice    = "larkspur:max-price" // in millionths of a dollar an hour
 	tagDispatchers = "larkspur:dispatchers"
+	tagReleased    = "larkspur:released" // the mark of a release
 	// tagMachine and an instance's ID make the key whose value is that instance's seat and name.
 	tagMachine = "larkspur:machine:"
 )
