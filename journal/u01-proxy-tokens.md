@@ -6,7 +6,7 @@
 
 **Cause.** A token is shown only under TLS, which only the Go client turned on for it. A proxy has no list of tenants, and ignored `Authorization`.
 
-**Fix.** A loop that dials with a tenant's token always uses TLS. A proxy opens a router for each token that its callers show, and says `unauthenticated` when the dispatchers refuse it.
+**Fix.** A loop that dials with a tenant's token always uses TLS. A proxy opens a router for each token that its callers show, and says `unauthenticated` when the dispatchers refuse it. One that has no configuration yet no longer calls a token wrong.
 
 **Tests.** `TestAProxySendsAsItsCallersTenantOrElseAsItsOwn`.
 

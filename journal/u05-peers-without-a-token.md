@@ -8,6 +8,8 @@
 
 **Fix.** A connection is a stranger until it shows a token. Strangers' calls have a small room of their own, where a new one replaces the oldest, so a probe always gets in. Only 64 connections on a loop may be in the middle of a large header block, or be strangers that have filled their buffers. A stranger that doesn't read is closed, a TLS handshake may take 8 KiB, and strangers make way for new connections first.
 
-**Tests.** `TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes`, `TestOnlyAFewConnectionsMayGatherLargeHeaderBlocks`, `TestStrangersTakeOneAnothersPlaces`.
+The node protocol had the same gap: silent connections could keep all of a listener's places for 5 s at a time, and TLS gathered 256 KiB for each. The oldest handshake now makes way, and one may take 24 KiB.
+
+**Tests.** `TestUnfinishedHandshakesCannotKeepAllThePlaces`, `TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes`, `TestOnlyAFewConnectionsMayGatherLargeHeaderBlocks`, `TestStrangersTakeOneAnothersPlaces`.
 
 **Choices.** A low limit on strangers' connections would be simpler, but every caller is one until its first request, and a pool opens thousands at once. So 12,000 idle strangers still take about 250 MiB.

@@ -40,12 +40,13 @@ func (c *Credentials) SetTenants(known func(hash string) bool) {
 	}
 }
 
-// CheckTenant returns the hash of a tenant's token, or ErrUnknownTenant.
+// CheckTenant returns the hash of a tenant's token. Its error is ErrUnknownTenant only once the tenants are known.
 func (c *Credentials) CheckTenant(token string) (hash string, err error) {
-	if hash = Hash(token); c != nil {
-		if known := c.tenants.Load(); known != nil && (*known)(hash) {
-			return hash, nil
-		}
+	if c == nil || c.tenants.Load() == nil {
+		return "", errors.New("this server knows no tenants yet")
 	}
-	return "", ErrUnknownTenant
+	if hash = Hash(token); !(*c.tenants.Load())(hash) {
+		return "", ErrUnknownTenant
+	}
+	return hash, nil
 }

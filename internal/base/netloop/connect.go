@@ -32,11 +32,12 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 			case err != nil: // out of descriptors, most likely
 				l.Log().Warn("cannot accept a connection", "error", err)
 				time.Sleep(100 * time.Millisecond)
-			case l.accepted.Load() >= int64(l.opts.MaxConns):
+			case !l.strangers.makeRoom(l.accepted.Load() >= int64(l.opts.MaxConns), l.opts.MaxConns/strangerDivisor):
 				handshake.TurnAway(socket)
 			default:
 				l.accepted.Add(1)
-				l.helpers.Go(func() { l.admit(socket, datagrams, accept) })
+				s := l.strangers.add(socket)
+				l.helpers.Go(func() { l.admit(s, datagrams, accept) })
 			}
 		}
 	})
@@ -46,14 +47,14 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 // Conns returns how many accepted connections are open or in their handshake, and how many may be.
 func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.opts.MaxConns) }
 
-func (l *Loop) admit(socket net.Conn, datagrams bool, accept func(node.Conn) node.Handler) {
+func (l *Loop) admit(s *stranger, datagrams bool, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, socket, l.opts.Credentials, "", datagrams)
-	if err != nil {
+	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "", datagrams)
+	if l.strangers.remove(s); err != nil {
 		l.accepted.Add(-1)
 		if refused := handshake.Refusal(""); errors.As(err, &refused) {
-			l.Log().Warn("refused a connection", "from", socket.RemoteAddr(), "reason", err)
+			l.Log().Warn("refused a connection", "from", s.socket.RemoteAddr(), "reason", err)
 		}
 		return
 	}

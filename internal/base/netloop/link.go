@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"syscall"
 
@@ -35,7 +36,7 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 	if l.interceptor != nil {
 		end.Admit = l.interceptor.Admit
 	}
-	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(socket)}}
+	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxNodeHandshakeBytes))}}
 	agreed, err := end.Shake(ctx, k.stream, want)
 	if err != nil {
 		return nil, err

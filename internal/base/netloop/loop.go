@@ -52,7 +52,8 @@ type Options struct {
 	// DatagramKind, if not 0, lets frames of that kind travel by UDP between a worker and a listener that both set one.
 	// A lost frame is delivered ahead of its sender's next, so the roles must ask after a silence.
 	DatagramKind byte
-	// MaxConns is how many accepted connections may be open or in their handshake. More are turned away.
+	// MaxConns is how many accepted connections may be open or in their handshake. More are turned away,
+	// unless handshakes have many of the places. See strangers.
 	MaxConns         int
 	HandshakeTimeout time.Duration
 	// Writes, if set, gets the loop's socket writes added to it after each turn. Many loops may share it.
@@ -103,10 +104,11 @@ type Loop struct {
 	stalled    bool
 	running    []func() // the posted functions of this turn; kept for its capacity
 
-	ctx      context.Context // ends when the loop does
-	cancel   context.CancelFunc
-	helpers  sync.WaitGroup
-	accepted atomic.Int64
+	ctx       context.Context // ends when the loop does
+	cancel    context.CancelFunc
+	helpers   sync.WaitGroup
+	accepted  atomic.Int64
+	strangers strangers
 
 	mu       sync.Mutex
 	posted   []func()

@@ -69,6 +69,7 @@ type Job struct {
 	cut       bool          // it did wait, behind a partition
 	checks    *checks       // of its ID, if it was slow to arrive
 	standsFor time.Duration // for which its ID is still held as it leaves the backend's loop
+	holder    *pooled       // that holds its ID until its answer has left, if any
 	denied    bool          // its Token is no good
 	lag       time.Duration // its part of the scheduling lag, when it reached the loop
 	decoding  time.Duration // that it spent away from its front, if it was large

@@ -229,3 +229,11 @@ func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIDIsHeldWhileItsAnswerWaitsForItsReader(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{})
+	rudeClient(t, c.Dispatchers[0].GRPC)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
+	time.Sleep(8700 * time.Millisecond)
+	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+}

@@ -35,7 +35,8 @@ type front struct {
 	lodgers []*call // strangers' calls, oldest first
 	strange int     // those, and the ones that have made way and are yet to end
 
-	read []*Job // in this turn, for the backend
+	read []*Job    // in this turn, for the backend
+	left []*pooled // whose answers have left, for the backend too
 
 	// Only the backend's loop uses these.
 	ended   []*Job // in its turn, for this front
@@ -63,6 +64,7 @@ func (g *Gateway) newFronts() error {
 		}
 		f := &front{g: g, loop: loop, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		loop.EachTurn(f.handOver)
+		node.Every(loop, lookEvery, f.release)
 		f.server = httploop.New(loop, httploop.Limits{
 			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout, Idle: idleTimeout,
 			TimeEvery: timeEvery, PingAfter: pingAfter, PingTimeout: pingTimeout, Pipelined: longestStall,
@@ -142,6 +144,20 @@ func (f *front) handOver() {
 			j.lag = (at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at)
 			g.forwarder.shedder.took(j.lag, j.decoding, j.Query.Deadline)
 			g.forwarder.start(j, now.Sub(j.arrived))
+		}
+	})
+}
+
+// release has the backend let go of the IDs whose answers have left.
+func (f *front) release() {
+	left := f.left
+	if len(left) == 0 {
+		return
+	}
+	f.left = make([]*pooled, 0, len(left))
+	f.g.env.Post(func() {
+		for _, j := range left {
+			j.release()
 		}
 	})
 }

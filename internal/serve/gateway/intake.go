@@ -143,6 +143,9 @@ func (j *Job) Left() {
 		j.conn.used.Store(int64(time.Since(epoch)))
 		j.conn.open.Add(-1)
 	}
+	if f := j.conn.front; j.holder != nil {
+		f.left = append(f.left, j.holder)
+	}
 	j.request.meter.release()
 	giveBack(&j.buffer)
 	*j = Job{}

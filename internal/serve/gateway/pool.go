@@ -86,7 +86,7 @@ func (p *pool) State() State {
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
 		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+2*registrar.Keep
-		p.detour.unneeded = p.env.Now()
+		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
 	}
 	if p.reviewDetour(); d.SetIntake != nil {
 		d.SetIntake(p.router.Intake())
@@ -99,6 +99,16 @@ func (p *pool) State() State {
 	s.Ready = (s.Accepting || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
 	s.Deadline = snapshot.Defaults().Deadline
 	return s
+}
+
+// peers returns the addresses of the other dispatchers.
+func (p *pool) peers() (addrs []string) {
+	for _, d := range p.router.Membership().Dispatchers {
+		if d.Name != p.env.Self().Name {
+			addrs = append(addrs, d.Addr)
+		}
+	}
+	return addrs
 }
 
 // registrarsOut reports whether no dispatcher reaches the registrars. A balancer then has no better gateway to turn to, and
@@ -258,15 +268,21 @@ func (p *pool) settle(j *pooled) {
 	}
 }
 
+// release ends the hold on an ID, once the answer has left its front. A slow reader's can wait there for long.
+func (j *pooled) release() {
+	j.hold.Release()
+	spareEntries.Put(j)
+}
+
 func (p *pool) finish(j *pooled) {
 	job, now := j.Job, p.env.Now()
 	if j.won && !job.Query.Generated {
 		if job.standsFor = j.hold.Until() - now; !j.hold.Stands(now) {
 			job.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}
-		j.hold.Release()
+		job.holder = j
 	}
-	if j.Job = nil; !j.waiting {
+	if j.Job = nil; !j.waiting && job.holder == nil {
 		spareEntries.Put(j)
 	}
 	delete(p.jobs, job.Query.Handle)
