@@ -54,20 +54,13 @@ func TestOneShortSpellParksNothingForLong(t *testing.T) {
 
 func TestTheWeakestMachinesAreParkedFirst(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, largePool)
-	parked := map[string]int{}
-	r.play(largeLoad, func() {
-		r.weaken("a", 45)
-		r.weaken("b", 45)
-		r.world.RunFor(time.Second)
-		for range 4 { // summaries, since the limit may be lifted for a moment as it settles
-			r.world.RunFor(time.Second / 4)
-			for _, u := range r.summaries["a"].Types {
-				parked[u.Type] += u.Parked
-			}
+	summaries, none, strongest := parkedOnWeakHosts(t), 0, 0
+	for _, parked := range summaries {
+		if strongest += parked["accel"]; parked["small"] == 0 {
+			none++
 		}
-	}, 0)
-	if parked["small"] == 0 || parked["accel"] > 0 {
-		t.Errorf("parked: %v", parked)
+	}
+	if none > 1 || strongest > 0 {
+		t.Errorf("parked: %v", summaries)
 	}
 }

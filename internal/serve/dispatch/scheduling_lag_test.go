@@ -46,29 +46,40 @@ func TestADispatcherOnAWeakHostGivesMachinesAway(t *testing.T) {
 	}
 }
 
-func TestParkedMachinesAreReported(t *testing.T) {
-	t.Parallel()
+// parkedOnWeakHosts returns what cell a reports as parked, by type, in each summary of its second second on a weak host.
+// The limit rises until it meets harm again, so one of them may catch it lifted.
+func parkedOnWeakHosts(t *testing.T) (summaries [4]map[string]int) {
+	t.Helper()
 	r := newRig(t, largePool)
-	// The limit swings as it settles, and may be lifted for a moment. So this takes the mean of the second second.
-	const summaries = 4
-	sum := 0
 	r.play(largeLoad, func() {
 		r.weaken("a", 45)
 		r.weaken("b", 45)
 		r.world.RunFor(time.Second)
-		for range summaries {
-			r.world.RunFor(time.Second / summaries)
-			parked := 0
+		for i := range summaries {
+			r.world.RunFor(time.Second / 4)
+			all := r.working("a")
+			summaries[i] = map[string]int{}
 			for _, u := range r.summaries["a"].Types {
-				parked += u.Parked
+				summaries[i][u.Type], all = u.Parked, all+u.Parked
 			}
-			if sum += parked; parked+r.working("a") != 75 {
-				t.Errorf("of 75 machines, %d are parked and %d working", parked, r.working("a"))
+			if all != 75 {
+				t.Errorf("of 75 machines, %d are parked or working", all)
 			}
 		}
 	}, 0)
-	if sum < 10*summaries {
-		t.Errorf("of 75 machines, %d are parked on average", sum/summaries)
+	return summaries
+}
+
+func TestParkedMachinesAreReported(t *testing.T) {
+	t.Parallel()
+	summaries, few := parkedOnWeakHosts(t), 0
+	for _, parked := range summaries {
+		if parked["accel"]+parked["mid"]+parked["small"] < 10 {
+			few++
+		}
+	}
+	if few > 1 {
+		t.Errorf("parked: %v", summaries)
 	}
 }
 

@@ -223,7 +223,7 @@ func (r *Router) spreaderFor(q *Query) *spreader {
 // that the dispatcher knows any other for a stand-in.
 func (v *versions) targetOf(q *Query) uint64 {
 	packedFor := func(t *track) bool { return t.preferred == q.ModelVersion }
-	if t, named := v.trackFor(q); t != nil && !named && !(q.Rows.Format.IsColumnar() && slices.ContainsFunc(*t.siblings, packedFor)) {
+	if t, named := v.trackFor(q); t != nil && !named && (!q.Rows.Format.IsColumnar() || !slices.ContainsFunc(*t.siblings, packedFor)) {
 		return t.preferred
 	}
 	return q.ModelVersion
