@@ -43,7 +43,7 @@ func (m *Model) ahead() bool {
 func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 	s := scales{Model: m, hold: d.settings().demandOf(m)}
 	if m.HoldQPS > 0 {
-		s.hold = min(s.hold, m.HoldQPS)
+		s.hold = min(s.hold, max(m.HoldQPS, d.base.ModelRating(m))) // it may have reached more since that was noted
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
