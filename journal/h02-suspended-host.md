@@ -17,3 +17,5 @@ Workers guard no ID, so they simply ask for the time when every frame for 250 ms
 **Rejected.** Resetting the receiver's offset makes stale queries look new, and so does a new connection, unless the sender knows that it slept. `CLOCK_BOOTTIME` counts a host's sleep, but not a virtual machine's pause.
 
 **Left.** A client can't notice a sleep during which every dispatcher restarted, if they have been up for less time than their last runs.
+
+**The first fix was incomplete.** It summed all sleeps that came under 10 s apart. An independent test suspended a host for 100 ms every 2.5 s, and in time each counted as seconds. Each sleep now ages only what came before it (`TestShortSleepsAgeOnlyWhatCameBeforeThem`).

@@ -7,3 +7,5 @@
 **Fix.** Part of a frame is a sign of life (`node.Receiver`), and its receiver says so to the sender every 25 ms. A large query with a long deadline goes on a connection of its own band, so it holds up no small one. If its ID isn't won in 0.4 s, the client reserves it over the main connection, and the dispatcher holds it until the query arrives. A worker that is leaving waits for as long as its last results move.
 
 **Tests.** `TestASlowUploadKeepsItsConnectionAndItsID`, `TestABatchThatTakesSecondsToArriveIsSilenceToNeitherEnd`.
+
+**The first fix was incomplete.** An independent test sent 200 queries of 200 KB, each too small to count as large, and two thirds were too old on arrival. A query is now bulk by the bytes that are open ahead of it too. Only its own dispatcher is asked while that answers, since a win through another holds nothing. `TestABacklogOnASlowLinkKeepsItsIDs` shows it.

@@ -1,6 +1,9 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// UnnoticedSleep is about the longest sleep that a Sleep misses, besides what a round trip hides.
@@ -9,8 +12,8 @@ const (
 	// about as long again, and is dated as if the clock had run. So after a longer sleep, the connections from before it
 	// must not be trusted.
 	MaxSleepBacklog = time.Second
-	// sleepsAddFor is how long sleeps add up. Nothing older than this can pass for recent.
-	sleepsAddFor = 10 * time.Second
+	// sleepsKeptFor is how long a sleep is remembered. Nothing older than this can pass for recent.
+	sleepsKeptFor = 10 * time.Second
 )
 
 // Sleep notices, from peers' clocks, that this node's own has stood still. That happens while a virtual machine is paused or
@@ -19,9 +22,14 @@ const (
 // It also gives stamps: the clock plus all the time slept. A node puts those in its frames, so that a peer's Skew stays right.
 type Sleep struct {
 	total  time.Duration
-	length time.Duration // of the latest sleeps
-	woke   time.Duration // when the last was noticed
+	recent []oneSleep // oldest first
+	long   oneSleep   // the last of over MaxSleepBacklog
 }
+
+type oneSleep struct{ woke, length time.Duration }
+
+// doubtedUntil is the latest date that something from before the sleep's end can have.
+func (s oneSleep) doubtedUntil() time.Duration { return s.woke + min(s.length, MaxSleepBacklog) }
 
 // PeerClock bounds a peer's uptime less this node's stamp.
 type PeerClock struct {
@@ -40,10 +48,7 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 		p.least, p.most, p.known = least, most, true
 	case least > p.most+UnnoticedSleep:
 		slept = most - p.least
-		if now-s.woke > sleepsAddFor {
-			s.length = 0
-		}
-		s.total, s.length, s.woke = s.total+slept, s.length+slept, now
+		s.note(oneSleep{now, slept})
 		p.least, p.most = least-slept, most-slept
 	default:
 		p.most = min(p.most, most)
@@ -60,11 +65,35 @@ func (s *Sleep) Local(stamp time.Duration) time.Duration { return stamp - s.tota
 
 // Earliest returns the earliest that something may have happened, if the node's clock dates it t.
 func (s *Sleep) Earliest(t time.Duration) time.Duration {
-	if t <= s.woke+min(s.length, MaxSleepBacklog) {
-		return t - s.length
+	// The backlog of several sleeps in a row is misdated by all of them, so each is judged by the date that later ones leave.
+	for i := len(s.recent) - 1; i >= 0 && t <= s.recent[i].woke+MaxSleepBacklog; i-- {
+		if t <= s.recent[i].doubtedUntil() {
+			t -= s.recent[i].length
+		}
 	}
 	return t
 }
 
-// Last returns when the last sleep was noticed, and its length together with those just before it. Both are 0 at first.
-func (s *Sleep) Last() (woke, length time.Duration) { return s.woke, s.length }
+// Last returns when the last sleep was noticed, and its length. A longer one just before it takes its place, so that a caller
+// who looks now and then misses none that matters. Both are 0 at first.
+func (s *Sleep) Last() (woke, length time.Duration) {
+	for i := len(s.recent) - 1; i >= 0 && s.recent[len(s.recent)-1].woke-s.recent[i].woke <= MaxSleepBacklog; i-- {
+		if s.recent[i].length > length {
+			woke, length = s.recent[i].woke, s.recent[i].length
+		}
+	}
+	return woke, length
+}
+
+// LongSince reports whether a sleep of over MaxSleepBacklog has been noticed since that time.
+func (s *Sleep) LongSince(t time.Duration) bool { return s.long.length > 0 && t <= s.long.woke }
+
+// note takes a sleep.
+func (s *Sleep) note(next oneSleep) {
+	s.total += next.length
+	// The list is made anew, since a copy of s may be in another goroutine's hands.
+	kept := slices.DeleteFunc(slices.Clone(s.recent), func(old oneSleep) bool { return next.woke-old.woke > sleepsKeptFor })
+	if s.recent = append(kept, next); next.length > MaxSleepBacklog {
+		s.long = next
+	}
+}

@@ -40,3 +40,23 @@ func TestSleepIsNoticedExactlyWhenItHappens(t *testing.T) {
 		}
 	})
 }
+
+func TestShortSleepsAgeOnlyWhatCameBeforeThem(t *testing.T) {
+	const length, gap = 100 * time.Millisecond, 2500 * time.Millisecond
+	var s Sleep
+	var clock PeerClock
+	now, uptime := time.Hour, time.Minute
+	s.Observe(&clock, now, uptime, now)
+	for range 100 {
+		now, uptime = now+gap, uptime+gap+length
+		s.Observe(&clock, s.Stamp(now), uptime, now)
+	}
+	if _, last := s.Last(); last > 2*length || s.LongSince(0) {
+		t.Errorf("the last sleep seems to have lasted %v", last)
+	}
+	for ago, sleeps := range map[time.Duration]time.Duration{-2 * length: 0, 0: 1, 2*gap + length: 3} {
+		if added := now - ago - s.Earliest(now-ago); added < sleeps*length || added > sleeps*(length+length/10) {
+			t.Errorf("what happened %v ago counts as %v older", ago, added)
+		}
+	}
+}

@@ -158,6 +158,6 @@ func (q *query) write(now time.Duration) {
 		}
 		r.Send(c.conn, 0)
 	}
-	q.grant.Release()
+	q.releaseID()
 	q.release(1)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 )
@@ -43,17 +42,21 @@ func (c *client) sentAfter(now, sent time.Duration) time.Duration {
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile
 // may arrive at any time, and its pings would make it look new.
 func (c *client) fromBeforeSleep() bool {
-	if c.gateway || c.d.reserver == nil {
-		return false
-	}
-	woke, length := c.d.reserver.Sleep().Last()
-	return length > node.MaxSleepBacklog && c.opened <= woke
+	return !c.gateway && c.d.reserver != nil && c.d.reserver.Sleep().LongSince(c.opened)
 }
 
 // checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
 func (q *query) checkGrant(now time.Duration) {
 	if q.needsGrant && causes[q.cause].outcome <= wire.DeadlineExceeded && !q.grant.Stands(now) {
 		q.cause = lapsed
+	}
+}
+
+// releaseID ends the query's hold, and any that its client asked for just as it arrived.
+func (q *query) releaseID() {
+	if q.needsGrant {
+		q.grant.Release()
+		q.d.reserver.Arrived(q.key, q.attempt, 0)
 	}
 }
 

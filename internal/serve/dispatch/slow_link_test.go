@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,9 +67,9 @@ func (c *slowConn) Reserve(kind byte, size int, hold time.Duration) []byte {
 	return c.queue[len(c.queue)-1].body
 }
 
-// A query of 1 MB takes 10 s to reach the dispatcher, which is longer than an ID is remembered.
-func TestASlowUploadKeepsItsConnectionAndItsID(t *testing.T) {
-	r, table := newCells(t, 1, "a", "b"), outcomes{}
+// withASlowClient returns a rig with two clients, of which x has a slow link.
+func withASlowClient(t *testing.T) (r *rig, table outcomes, x, y *sender) {
+	r, table = newCells(t, 1, "a", "b"), outcomes{}
 	r.nodes["a"].Kill()
 	env := r.start(node.Dispatcher, "a")
 	_, err := dispatch.New(slowListener{env}, dispatch.Options{Listen: r.dispatchers["a"].Addr(), Controllers: []string{"127.0.0.1:7000"}})
@@ -77,14 +78,36 @@ func TestASlowUploadKeepsItsConnectionAndItsID(t *testing.T) {
 		r.addMachine(r.snapshot.Catalog.Types[0], seat)
 	}
 	r.connect()
-	x, y := &sender{Node: r.start(node.Client, "x")}, r.sender("y", table)
+	x, y = &sender{Node: r.start(node.Client, "x")}, r.sender("y", table)
 	x.router = route.New(slowEnv{x}, route.Options{
 		Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) { table[x.ids[res.Handle]] = append(table[x.ids[res.Handle]], *res) },
 	})
 	r.world.RunFor(time.Second)
-	x.post("large", time.Minute, "a", func(q *route.Query) {
-		q.Rows = wire.Rows{Count: 250, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, 1e6)}
+	return r, table, x, y
+}
+
+// upload sends "a" a query with so many kB of rows, of which 100 take a second.
+func (s *sender) upload(id string, kB int) {
+	s.post(id, time.Minute, "a", func(q *route.Query) {
+		q.Rows = wire.Rows{Count: kB / 4, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, kB*1000)}
 	})
+}
+
+func TestABacklogOnASlowLinkKeepsItsIDs(t *testing.T) {
+	r, table, x, _ := withASlowClient(t)
+	for i := range 10 {
+		x.upload(fmt.Sprint("q", i), 100)
+	}
+	r.world.RunFor(15 * time.Second)
+	for _, id := range x.ids {
+		expectKinds(t, table[id], wire.Predicted)
+	}
+}
+
+// The query takes 10 s to reach the dispatcher, which is longer than an ID is remembered.
+func TestASlowUploadKeepsItsConnectionAndItsID(t *testing.T) {
+	r, table, x, y := withASlowClient(t)
+	x.upload("large", 1000)
 	x.send(time.Second, "small", time.Minute, "a")
 	y.send(9*time.Second, "large", time.Minute, "b")
 	r.world.RunFor(2 * time.Second)

@@ -39,8 +39,7 @@ func (r *Router) look(p *pending) {
 	case r.move(p, now):
 		r.lookAt(p, max(p.doubtAt(), now+askEvery(p.query.Deadline))) // a reservation from here would block the second attempt
 	case p.holder == wire.UnknownHolder && now < p.askBy() && !r.closed:
-		r.ask(p, now)
-		r.lookAt(p, min(now+askEvery(p.query.Deadline), p.askBy()))
+		r.lookAt(p, min(now+r.ask(p, now), p.askBy()))
 	case p.lost && p.second == nil:
 		r.endLost(p)
 	case now < p.giveUp():
@@ -66,26 +65,27 @@ func (r *Router) hangUpOn(p *pending, l *link) {
 
 // ask sends the reservation to the next dispatcher in turn that could win it. One that is slow to give verdicts gets one
 // reservation at a time until it gives one, so that reservations can't swamp dispatchers that are already behind.
-func (r *Router) ask(p *pending, now time.Duration) {
-	// A bulk query may still be on its way. Its own dispatcher can hold the ID for as long as that takes.
-	if p.link.band.bulk && !p.lost && p.link.main.ask(p, now, true) {
-		return
+// It returns how long to wait for the verdict.
+func (r *Router) ask(p *pending, now time.Duration) time.Duration {
+	// A bulk query may still be on its way, and only its own dispatcher can hold the ID for as long as that takes.
+	if own := p.link.main; p.link.band.bulk && !p.lost && (own.live || p.link.live) && own.greeted && own.conn.Peer().Speaks(1) {
+		own.ask(p, now, true)
+		return wire.ReserveWithin(p.query.Deadline)
 	}
 	for range r.links {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
-		if l := r.links[r.lastAsked]; (l != p.link || p.lost) && l.ask(p, now, false) {
-			return
+		l := r.links[r.lastAsked]
+		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(p.query.Deadline)
+		if l.live && !l.noRegistrars && !l.stalled && !l.dormant && !behind && (l != p.link || p.lost) && l.ask(p, now, false) {
+			break
 		}
 	}
+	return askEvery(p.query.Deadline)
 }
 
 // ask sends the reservation, and reports whether the dispatcher could take it.
 func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 	r, q := l.router, &p.query
-	behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(q.Deadline)
-	if !l.live || l.noRegistrars || l.stalled || l.dormant || behind {
-		return false
-	}
 	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
 	if !l.conn.Peer().Speaks(1) { // it judges the ID by By alone
 		if m.By, m.Sent = min(m.By, m.Sent+registrar.Patience), 0; m.By <= r.sleep.Stamp(now) {

@@ -90,6 +90,7 @@ type link struct {
 	neededUntil  time.Duration // of a side or a spare
 
 	shortest, longest time.Duration // of the deadlines on a main link, since it last had no query open
+	longBytes         int           // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
 	clock             node.PeerClock
 
 	live, leaving bool

@@ -22,6 +22,8 @@ type pending struct {
 	sent    time.Duration // when Send had it
 	// heldUntil is when a win of its ID lapses, unless the dispatcher says that it has been renewed.
 	heldUntil time.Duration
+	counted   *link // whose longBytes has its bytes, if any
+	bytes     int
 	failure   *Result // how an attempt ended, while the other went on
 }
 
@@ -73,6 +75,9 @@ func (s *openSet) add(l *link) *pending {
 func (s *openSet) remove(p *pending) {
 	p.dropSecond()
 	p.link.open--
+	if p.counted != nil {
+		p.counted.longBytes -= p.bytes
+	}
 	p.link, s.lookAt[p.slot] = nil, node.Never
 	if cap(p.query.Rows.Data) > bulkBytes {
 		p.query.Rows.Data = nil

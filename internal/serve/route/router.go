@@ -217,6 +217,10 @@ func (r *Router) send(q *Query, now time.Duration) {
 	r.attempts += 2 * wire.SecondAttempt
 	p := r.open.add(l)
 	p.handle = q.Handle
+	if l.main == l && q.Deadline >= bulkDeadline {
+		p.counted, p.bytes = l, len(q.Rows.Data)
+		l.longBytes += p.bytes
+	}
 	w := wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Suspect: q.Suspect,
 		Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
@@ -259,7 +263,7 @@ func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
 		return nil, 0
 	}
 	l.probe(q.Deadline, now, hold)
-	if !q.Reserved && (isBulk(q) || !l.admits(q.Deadline)) {
+	if !q.Reserved && (l.isBulk(q) || !l.admits(q.Deadline)) {
 		l = r.sideFor(l, q, now)
 	}
 	return l, hold

@@ -14,18 +14,21 @@ import (
 // whose ends are a factor of bandRatio apart. The main connection to a dispatcher takes a query if that fits with those
 // that are open on it, and otherwise the query's band has a side connection. A client with one deadline never opens any.
 //
-// A query that could take seconds to upload goes on a side connection too, which its band keeps for such queries. It then holds
-// up neither smaller ones nor the reservation of its own ID.
+// A query that could take seconds to upload, by its own size or by those ahead of it, goes on a side connection too, which its band
+// keeps for such queries. It then holds up neither smaller ones nor the reservation of its own ID.
 const (
 	bandRatio = 4.0 / 3
 	// forgetAfter is how long an unused side connection is kept.
 	forgetAfter = 10 * time.Second
-	// A bulk query has over bulkBytes of rows, and a deadline of bulkDeadline or more. One with a shorter deadline has ended
-	// before it is too old to win its ID.
+	// Queries with a deadline of bulkDeadline or more may have bulkBytes of rows open on a main connection, and the rest are
+	// bulk. One with a shorter deadline has ended before it is too old to win its ID.
 	bulkBytes, bulkDeadline = 256 << 10, time.Second
 )
 
-func isBulk(q *Query) bool { return len(q.Rows.Data) > bulkBytes && q.Deadline >= bulkDeadline }
+// isBulk reports whether a query for this dispatcher goes on a connection for bulk.
+func (l *link) isBulk(q *Query) bool {
+	return q.Deadline >= bulkDeadline && l.longBytes+len(q.Rows.Data) > bulkBytes
+}
 
 // admits reports whether a query with that deadline may go on the main connection, and if so takes it that it will.
 func (l *link) admits(deadline time.Duration) bool {
@@ -43,12 +46,13 @@ func (l *link) admits(deadline time.Duration) bool {
 // sideFor returns a side connection for the query, or nil. It takes the chosen dispatcher's if that is ready, or else
 // another's that is, or else one that is being made, for which the query must wait.
 func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
-	side := chosen.sideFor(q, now)
+	band := band{int(math.Log(float64(q.Deadline)) / math.Log(bandRatio)), chosen.isBulk(q)}
+	side := chosen.sideFor(band, q.Deadline, now)
 	spread := r.spreaderFor(q)
 	for i := 0; (side == nil || !side.live) && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
-		if ready := l.side(bandOf(q)); spread.outlet(l).share > 0 && (side == nil || (ready != nil && ready.live)) {
-			side = cmp.Or(l.sideFor(q, now), side)
+		if ready := l.side(band); spread.outlet(l).share > 0 && (side == nil || (ready != nil && ready.live)) {
+			side = cmp.Or(l.sideFor(band, q.Deadline, now), side)
 		}
 	}
 	return side
@@ -60,10 +64,6 @@ type band struct {
 	bulk      bool
 }
 
-func bandOf(q *Query) band {
-	return band{int(math.Log(float64(q.Deadline)) / math.Log(bandRatio)), isBulk(q)}
-}
-
 // side returns the link for a band, or nil.
 func (l *link) side(band band) *link {
 	if i := slices.IndexFunc(l.sides, func(s *link) bool { return s.band == band }); i >= 0 {
@@ -73,14 +73,13 @@ func (l *link) side(band band) *link {
 }
 
 // sideFor returns the side connection for a query, and dials it if need be. It is nil if that can't take the query.
-func (l *link) sideFor(q *Query, now time.Duration) *link {
-	band := bandOf(q)
+func (l *link) sideFor(band band, deadline, now time.Duration) *link {
 	s := l.side(band)
 	if s == nil {
 		s = &link{router: l.router, addr: l.addr, main: l, band: band}
 		l.sides = append(l.sides, s)
 	}
-	s.neededUntil = now + wire.GiveUpAfter(q.Deadline) + forgetAfter
+	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
 	if s.greeted && !s.live && s.open == 0 && l.live {
 		s.drop(errSilent) // after a cut, the kernel may be slower to try this one again than it was the main one
 	}
