@@ -14,6 +14,9 @@ import (
 	"larkspur/internal/serve/share"
 )
 
+// newCellFor is how long a cell that has just got its machines lends no burst to a tenant that is over its share.
+const newCellFor = time.Second
+
 // tenants decides whose query each one is, and whether that party has room for it. The rule is package share's.
 type tenants struct {
 	list     config.Tenants
@@ -180,7 +183,9 @@ func (q *query) withinShare(now time.Duration) bool {
 	}
 	if part.pool.Due(now) {
 		part.pool.Rate = d.readiness.capacity * share.RatedPart(d.snapshot)
+		part.pool.New = t.declared() && now < d.readiness.openedAt+newCellFor
 		if track != nil {
+			part.pool.New = t.declared() && now < track.openedAt+newCellFor
 			part.pool.Rate = d.policy.capacityOf(track) * share.RatedPart(&config.Snapshot{Tenants: t.list, RatedPart: track.RatedPart})
 		}
 		part.pool.Drain(now, d.policy.pressure(track))

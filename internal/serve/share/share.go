@@ -51,6 +51,8 @@ type Supply struct {
 	Deadline time.Duration // the workload's shortest
 	// Variance is that of the work which arrives in some time, over its mean.
 	Variance float64
+	// New says that the machines have just come from another cell, so the pool has yet to see a flood that is under way.
+	New bool
 }
 
 // excess is the work that has lately been offered beyond some rate.
@@ -117,7 +119,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration, patient bool)
 	const perNanosecond = 1e-9
 	rate := p.Rate * perNanosecond
 	depth := rate * float64(p.Deadline) * depthShare * max(a.Share, minShare)
-	if !a.excess.over || !p.short {
+	if !a.excess.over || (!p.short && !p.New) {
 		burst := burstDepth * p.Variance
 		if a.excess.over && patient { // a whole burst would stand in the real queue, so it gets the depth of a whole share
 			burst = min(burst, rate*float64(p.Deadline)*depthShare)
