@@ -20,17 +20,18 @@ func init() {
 }
 
 type profileCmd struct {
-	Model      string        `arg:"" help:"The model's URL, such as http://127.0.0.1:8000/v2/models/ranker. It must have no other load."`
-	Type       string        `required:"" placeholder:"NAME" help:"What to call this type of machine."`
-	USDPerHour float64       `required:"" name:"usd-per-hour" help:"What one costs."`
-	Largest    int           `default:"1000" help:"The largest batch, in products."`
-	Slots      int           `default:"1" help:"How many batches the server runs side by side."`
-	Features   int           `help:"Features for each product. Default: what the model declares."`
-	QuerySize  int           `default:"64" placeholder:"N" help:"Products in a usual query, for a model whose queries can't share a call. Default: 64."`
-	Repeats    int           `default:"20" help:"How often to time each size."`
-	Duty       float64       `default:"0.25" help:"How busy to keep the server while its curve is timed. It must be below any knee."`
-	Soak       time.Duration `default:"20s" help:"How long to look for a knee. 0 doesn't look."`
-	JSON       bool          `help:"Print the catalog as JSON, with times in nanoseconds and prices in millionths."`
+	Model        string        `arg:"" help:"The model's URL, such as http://127.0.0.1:8000/v2/models/ranker. It must have no other load."`
+	Type         string        `required:"" placeholder:"NAME" help:"What to call this type of machine."`
+	USDPerHour   float64       `required:"" name:"usd-per-hour" help:"What one costs."`
+	Largest      int           `default:"1000" help:"The largest batch, in products."`
+	Slots        int           `default:"1" help:"How many batches the server runs side by side."`
+	Features     int           `help:"Features for each product. Default: what the model declares."`
+	QuerySize    int           `default:"64" placeholder:"N" help:"Products in a usual query, for a model whose queries can't share a call. Default: 64."`
+	Repeats      int           `default:"20" help:"How often to time each size."`
+	Duty         float64       `default:"0.25" help:"How busy to keep the server while its curve is timed. It must be below any knee."`
+	Soak         time.Duration `default:"20s" help:"How long to look for a knee. 0 doesn't look."`
+	ModelVersion string        `placeholder:"VERSION" help:"The model's version, if its server names none and its workers will."`
+	JSON         bool          `help:"Print the catalog as JSON, with times in nanoseconds and prices in millionths."`
 	tensorFlags
 }
 
@@ -59,7 +60,7 @@ func (c *profileCmd) Run(ctx context.Context) error {
 	if catalog.FromUSD(c.USDPerHour) < 1 {
 		return errors.New("--usd-per-hour must be more than 0")
 	}
-	model, err := c.connect(ctx, c.Model, "")
+	model, err := c.connect(ctx, c.Model, c.ModelVersion)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -28,7 +29,7 @@ func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *cata
 	go func() {
 		var trial oipbackend.Trial
 		// The server outlasts ctx, to score the last batches of a graceful stop. It ends with this process.
-		model, err := oipbackend.StartServer(context.WithoutCancel(ctx), t.Start, c.names(c.ModelVersion), roleLog, ended)
+		model, err := oipbackend.StartServer(context.WithoutCancel(ctx), t.Start, c.names(cmp.Or(c.ModelVersion, catalog.FirstModel.Version)), roleLog, ended)
 		if err == nil {
 			trial, err = c.trial(model, features)
 		}

@@ -7,9 +7,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
 	"larkspur/internal/serve/gateway"
@@ -34,7 +36,10 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opts.Idle, opts.NoCloud, opts.Scenario.Dispatchers = true, c.NoCloud, first.Dispatchers
+	// A real model's cluster rents only the types that say how to start it.
+	types := opts.Scenario.Catalog.Types
+	rentsNone := opts.Scenario.Catalog.Real && !slices.ContainsFunc(types, func(t catalog.Type) bool { return len(t.Start) > 0 })
+	opts.Idle, opts.NoCloud, opts.Scenario.Dispatchers = true, c.NoCloud || rentsNone, first.Dispatchers
 	o, err := c.options(opts, first)
 	if err != nil {
 		return err

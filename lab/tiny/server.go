@@ -17,8 +17,11 @@ var server = catalog.Type{
 }
 
 // AddServer starts a worker in front of a model server. It doesn't wait for the worker to join.
-func (c *Cluster) AddServer(modelURL string) {
-	model, err := oipbackend.Connect(c.t.Context(), modelURL, oipbackend.Names{})
+func (c *Cluster) AddServer(modelURL string) { c.AddServerAs(modelURL, "1") }
+
+// AddServerAs is AddServer with the worker's name for the version, which may be empty.
+func (c *Cluster) AddServerAs(modelURL, version string) {
+	model, err := oipbackend.Connect(c.t.Context(), modelURL, oipbackend.Names{Version: version})
 	c.check(err)
 	c.t.Cleanup(model.Close)
 	seat := c.servers

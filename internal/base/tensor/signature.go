@@ -68,8 +68,8 @@ type Ranking struct {
 	Roles [4]string `json:"roles"`
 	// Whole says that it is neither merged nor split.
 	Whole bool `json:"whole,omitempty"`
-	// EveryShopper says that the model needs the shopper once for each product.
-	EveryShopper bool `json:"every_shopper,omitempty"`
+	// AsSent says that the model takes a ranking query's own tensors, with the shopper only once, where they fit its inputs.
+	AsSent bool `json:"as_sent,omitempty"`
 	// Widens says that the scores are FP64 if the features are, and otherwise as the wire.Model says.
 	Widens bool `json:"widens,omitempty"`
 }
@@ -134,6 +134,14 @@ func SignatureOf(m *wire.Model) *Signature {
 	}
 	signatures.Store(m.Signature, s)
 	return s
+}
+
+// Brief returns as much of a model's signature as controllers need, which is whether its queries go whole.
+func Brief(m *wire.Model) string {
+	if s := SignatureOf(m); s != nil {
+		return (&Signature{Whole: s.Whole}).Encode()
+	}
+	return ""
 }
 
 // Lookup returns the spec with that name, or nil.
@@ -222,13 +230,9 @@ func (s *Signature) Check(inputs []Tensor, outputs []string) error {
 	return nil
 }
 
-// TakesAsSent reports whether a request that has the form of a ranking query is also one that the model's server declares,
-// and would answer as it stands. The signature may be nil.
+// TakesAsSent reports whether a request that has the form of a ranking query is also one of the model's own. The signature may be nil.
 func (s *Signature) TakesAsSent(inputs []Tensor, outputs []string) bool {
-	if s == nil || len(s.Inputs) == 0 || s.Check(inputs, outputs) != nil {
-		return false
-	}
-	return !s.Ranking.EveryShopper || !slices.ContainsFunc(inputs, func(t Tensor) bool { return t.Rows() > 1 })
+	return s != nil && (s.Ranking.AsSent || !s.Ranker) && s.Check(inputs, outputs) == nil
 }
 
 // Query checks a query's tensors, each of which has passed its own Check, and finds those that have a row for each

@@ -5,7 +5,8 @@ import "larkspur/internal/base/node"
 // KindCrashes goes from a dispatcher to each of the others that speaks revision 1, on a connection of its own: Crashes.
 const KindCrashes byte = 95
 
-// Crashes counts the model servers that have gone down under some queries, by a hash of each one's content.
+// Crashes counts the model servers that have gone down under some queries, by a hash of each one's content. A count
+// of 0 stands for the loss of one worker.
 type Crashes map[uint64]uint8
 
 const crashBytes = 9
@@ -26,7 +27,7 @@ func ParseCrashes(b []byte) (Crashes, error) {
 	}
 	all := Crashes{}
 	for ; len(b) > 0; b = b[crashBytes:] {
-		all[le.Uint64(b)] = max(1, b[8])
+		all[le.Uint64(b)] = b[8]
 	}
 	return all, nil
 }

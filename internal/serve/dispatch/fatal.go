@@ -14,11 +14,14 @@ import (
 )
 
 // A caller whose query has failed may well send it again, under a new ID. So suspicion (suspect.go) is remembered by a
-// query's content, and told to the other dispatchers. Content that a model has scored lately is never held against a later query.
+// query's content, and told to the other dispatchers. Content that the same version has scored lately is allowed one more crash.
 const (
 	// After one crash the content is a suspect for suspectFor. After a second it is refused for twice as long, and so on,
 	// and is then a suspect until it is scored, or until rememberFor has passed without a crash.
 	suspectFor, rememberFor = 30 * time.Second, time.Hour
+	// Machines are lost by themselves far more often than servers crash. So one loss counts only for lostFor, which is within
+	// the 10 s that a fault excuses. Content counts as scored lately for as long.
+	lostFor = 8 * time.Second
 	// These bound the memory: the contents that servers went down under, and those that were scored.
 	maxCrashes, maxScored = 1 << 12, 1 << 16
 	// The other dispatchers are told of crashes at most every tellEvery, on connections that last for tellWait.
@@ -28,7 +31,7 @@ const (
 // crashRecords is what a dispatcher remembers of contents, by their hashes.
 type crashRecords struct {
 	crashes map[uint64]crashRecord
-	scored  *[maxScored]uint64 // the latest in each place
+	scored  *[maxScored]scoredMark // the latest in each place
 	untold  wire.Crashes
 	toldAt  time.Duration
 }
@@ -37,7 +40,24 @@ type crashRecord struct {
 	count int
 	at    time.Duration // of the latest
 	on    *worker
+	lost  bool // all that is known is that one worker went
 }
+
+type scoredMark struct {
+	key uint64
+	at  time.Duration
+}
+
+// holds reports whether the record is recent enough to make its content a suspect, or with two crashes the culprit.
+func (r crashRecord) holds(now time.Duration) bool {
+	if r.lost {
+		return now-r.at < lostFor
+	}
+	return r.count > 0 && now-r.at < suspectFor<<min(r.count-1, 10)
+}
+
+// scoredKey stands for a content on the machine's version.
+func (w *worker) scoredKey(q *query) uint64 { return q.content ^ w.version.target() }
 
 // recognise makes a new query a suspect, or the culprit, if servers have gone down under its content.
 func (q *query) recognise(now time.Duration, rows *wire.Rows) {
@@ -49,16 +69,17 @@ func (q *query) recognise(now time.Duration, rows *wire.Rows) {
 		q.content ^= q.track.target
 	}
 	r, known := q.d.batches.records.crashes[q.content]
-	if !known {
+	if !known || now-r.at >= rememberFor {
 		return
 	}
-	if recent := now-r.at < suspectFor<<min(r.count-1, 10); now-r.at < rememberFor && (recent || r.count > 1) {
-		q.crashed, q.culprit = r.on, recent && r.count > 1
+	// A cell that passes a query on knows best whether it is still a suspect: it may have found the culprit since it told us.
+	if q.culprit = r.holds(now) && r.count > 1; q.culprit || (!q.client.relay && (r.holds(now) || r.count > 1)) {
+		q.crashed = r.on
 	}
 }
 
 // noteCrash remembers that a server has gone down under a query.
-func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker) {
+func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker, serverCrashed bool) {
 	c := &d.batches.records
 	r, count := c.crashes[q.content], 1
 	if now-r.at < rememberFor {
@@ -69,21 +90,25 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker) {
 	if q.culprit { // the first crash may have been in another cell
 		count = max(count, 2)
 	}
-	if q.content == 0 || !c.keep(q.content, crashRecord{count, now, w}) {
+	resent := r.count > 0 && r.at <= q.Arrived // and so has had its allowance
+	if key := w.scoredKey(q); !resent && c.scored != nil && c.scored[key%maxScored].key == key && now-c.scored[key%maxScored].at < lostFor {
+		count--
+	}
+	if q.content == 0 || count < 1 {
 		return
 	}
+	r = crashRecord{count, now, w, count == 1 && !serverCrashed}
+	c.keep(q.content, r)
 	if c.untold == nil {
 		c.untold = wire.Crashes{}
 		d.env.NewTimer(d.tellCrashes).Set(max(now, c.toldAt+tellEvery))
 	}
-	c.untold[q.content] = uint8(min(count, math.MaxUint8))
+	if c.untold[q.content] = uint8(min(count, math.MaxUint8)); r.lost {
+		c.untold[q.content] = 0
+	}
 }
 
-// keep stores a record, unless its content has been scored, and reports whether it has stored it.
-func (c *crashRecords) keep(content uint64, r crashRecord) bool {
-	if c.scored != nil && c.scored[content%maxScored] == content {
-		return false
-	}
+func (c *crashRecords) keep(content uint64, r crashRecord) {
 	if len(c.crashes) >= maxCrashes {
 		maps.DeleteFunc(c.crashes, func(_ uint64, old crashRecord) bool { return old.count < 2 || r.at-old.at >= rememberFor })
 	}
@@ -91,7 +116,6 @@ func (c *crashRecords) keep(content uint64, r crashRecord) bool {
 		c.crashes = map[uint64]crashRecord{}
 	}
 	c.crashes[content] = r
-	return true
 }
 
 // tellCrashes tells the other dispatchers, any of which may get the query next, and may hold the pool's last server.
@@ -125,26 +149,29 @@ func (c *client) hearCrashes(now time.Duration, body []byte) error {
 	told, err := wire.ParseCrashes(body)
 	records, elsewhere := &c.d.batches.records, new(worker)
 	for _, content := range slices.Sorted(maps.Keys(told)) {
-		if r := records.crashes[content]; int(told[content]) > r.count || now-r.at >= suspectFor {
-			records.keep(content, crashRecord{int(told[content]), now, elsewhere})
+		if r, count := records.crashes[content], int(told[content]); count > r.count || (r.count < 2 && !r.holds(now)) || now-r.at >= rememberFor {
+			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0})
 		}
 	}
 	return err
 }
 
 // noteScored clears a query's content.
-func (c *crashRecords) noteScored(q *query) {
+func (c *crashRecords) noteScored(now time.Duration, w *worker, q *query) {
 	if q.content == 0 {
 		return
 	}
 	if c.scored == nil {
-		c.scored = new([maxScored]uint64)
+		c.scored = new([maxScored]scoredMark)
 	}
-	c.scored[q.content%maxScored] = q.content
+	key := w.scoredKey(q)
+	c.scored[key%maxScored] = scoredMark{key, now}
 	delete(c.crashes, q.content)
 }
 
 // forget clears the contents whose one crash a culprit explains.
-func (c *crashRecords) forget(explained []*worker) {
-	maps.DeleteFunc(c.crashes, func(_ uint64, r crashRecord) bool { return r.count == 1 && slices.Contains(explained, r.on) })
+func (c *crashRecords) forget(culprit *query, explained ...*worker) {
+	maps.DeleteFunc(c.crashes, func(content uint64, r crashRecord) bool {
+		return content != culprit.content && r.count == 1 && slices.Contains(explained, r.on)
+	})
 }

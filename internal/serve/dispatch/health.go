@@ -56,7 +56,7 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 // tooSlow reports whether the machine or its path has become so slow that no batch would be back by any deadline.
 // A type whose profile barely fits the assumed deadlines is never too slow, since it may still fit the real ones.
 func (w *worker) tooSlow() bool {
-	m, longest := w.machine, w.d.longest
+	m, longest := w.machine, w.deadlines().longest
 	return m.Quickest()+2*w.path.link.Hop > longest && 2*m.Type.Curve.Quickest().Time < longest
 }
 
@@ -81,7 +81,7 @@ func (w *worker) report(state config.MachineState) {
 // speed returns the machine's capacity as a multiple of its profile's. A slow machine loses more than its strength says,
 // because fewer products fit in a batch, and share the batch's fixed cost. A batch gets about half of the deadline.
 func (w *worker) speed() float64 {
-	strength, t, batch := w.machine.Strength(), w.machine.Type, w.d.longest/2
+	strength, t, batch := w.machine.Strength(), w.machine.Type, w.deadlines().longest/2
 	if usual := t.Limit(batch); w.config.Slow && usual > 0 {
 		return strength * t.Limit(match.Scale(batch, strength)) / usual
 	}
@@ -91,10 +91,10 @@ func (w *worker) speed() float64 {
 // silentAt returns when the machine counts as silent if nothing comes from it, or node.Never if it owes nothing.
 func (w *worker) silentAt() time.Duration {
 	if due, busy := w.machine.DueBack(); busy {
-		return due + max(w.d.share(silentAfter), min(w.batches[0].takes, dropAfter))
+		return due + max(w.share(silentAfter), min(w.batches[0].takes, dropAfter))
 	}
 	if w.unanswered {
-		return w.heartbeatAt + w.path.link.Transit() + w.d.share(silentAfter)
+		return w.heartbeatAt + w.path.link.Transit() + w.share(silentAfter)
 	}
 	return node.Never
 }

@@ -81,7 +81,7 @@ func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byt
 
 // vindicate notes that the machine has scored a query, so that one which failed on it was at fault after all.
 func (w *worker) vindicate(now time.Duration, q *query) {
-	w.d.batches.records.noteScored(q)
+	w.d.batches.records.noteScored(now, w, q)
 	w.d.batches.wastes.credit(q.party)
 	if other := q.failedOn; other != nil && other != w && !other.left {
 		other.noteOutcome(now, false, true)

@@ -55,24 +55,28 @@ func (w *worker) serverLost(now time.Duration, b *batch, reason []byte) bool {
 	w.reconsider()
 	for _, p := range b.parts {
 		if during {
-			owner(p).lostWith(w)
+			owner(p).suspect(w, true)
 		}
 		d.policy.Retry(now, p)
 	}
 	return true
 }
 
-// lostWith notes that a server, or its worker, has gone down with an open batch of the query.
-func (q *query) lostWith(w *worker) {
+// lostWith notes that a worker has gone with an open batch of the query.
+func (q *query) lostWith(w *worker) { q.suspect(w, false) }
+
+// suspect notes that a server, or its worker, has gone down with an open batch of the query.
+func (q *query) suspect(w *worker, serverCrashed bool) {
 	if !w.config.Model.Real || q.crashed == w {
 		return
 	}
 	d, first := q.d, q.crashed
 	q.crashed, q.cleared, q.culprit = w, false, first != nil
-	d.noteCrash(d.env.Now(), q, w)
+	d.noteCrash(d.env.Now(), q, w, serverCrashed)
 	if q.culprit {
 		q.end(d.env.Now(), batchFailed)
 		d.clearSuspects(first, w)
+		d.batches.records.forget(q, first, w)
 	}
 }
 
@@ -81,7 +85,6 @@ func (d *Dispatcher) clearSuspects(explained ...*worker) {
 	for _, q := range d.queries.all {
 		q.cleared = q.cleared || (!q.culprit && slices.Contains(explained, q.crashed))
 	}
-	d.batches.records.forget(explained)
 }
 
 // admitSuspect takes a suspect from another cell, and reports whether any version may score it.

@@ -77,10 +77,11 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 // what the model declares, and either that is the model's own name, or its values are none of a ranking query's.
 func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
 	return slices.ContainsFunc(served, func(m wire.Model) bool {
-		if !tensor.SignatureOf(&m).TakesAsSent(r.Inputs, r.Outputs) {
-			return false
-		} else if m.Name == Model {
+		switch signature := tensor.SignatureOf(&m); {
+		case m.Name == Model && signature.TakesAsSent(r.Inputs, r.Outputs):
 			return true
+		case signature == nil || len(signature.Inputs) == 0 || signature.Check(r.Inputs, r.Outputs) != nil:
+			return false
 		}
 		_, err := toQuery(nil, r, s.Features, wire.MaxDeadline)
 		return err != nil
@@ -109,7 +110,18 @@ func (j *Job) outputs() ([]oip.Tensor, *failure) {
 // Of several versions it takes the last in order of name.
 func (s *State) ownSignature(name, version string) *tensor.Signature {
 	served := s.candidates(version)
-	if len(served) == 0 || (name == Model && slices.ContainsFunc(served, takesRanking)) {
+	// A model that would get a request of the ranking form as its own must be described by its own outputs.
+	var form []oip.Tensor
+	for _, in := range s.rankingSignature().Inputs {
+		if shape := slices.Clone(in.Shape); !in.Optional {
+			shape[0] = 1
+			form = append(form, oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: shape})
+		}
+	}
+	ranks := func(m wire.Model) bool {
+		return takesRanking(m) && (m.Name != Model || !tensor.SignatureOf(&m).TakesAsSent(form, nil))
+	}
+	if len(served) == 0 || (name == Model && slices.ContainsFunc(served, ranks)) {
 		return nil
 	}
 	return tensor.SignatureOf(&served[len(served)-1])

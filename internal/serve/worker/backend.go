@@ -54,6 +54,9 @@ type Job struct {
 // Due is the latest time at which any of its queries can use its scores, or node.Never if that isn't known.
 func (j *Job) Due() time.Duration { return j.startBy }
 
+// SplitsAnyway reports whether its dispatcher is of the last release, which splits ranking queries whatever a model declares.
+func (j *Job) SplitsAnyway() bool { return j.from != nil && !j.from.conn.Peer().Speaks(1) }
+
 // Fits says why the job is no batch for a machine of that type, if it isn't.
 func (j *Job) Fits(t *catalog.Type) error {
 	if most := t.Curve.Max(); j.Products < 1 || j.Products > most {

@@ -38,16 +38,18 @@ type Options struct {
 // Codec is for one version of one model. It is safe for concurrent use.
 type Codec struct {
 	signature tensor.Signature
-	encoded   string
-	options   Options
-	ranker    *ranker // nil if the model takes only its own tensors
-	scores    wire.Precision
-	sample    tensor.Part
-	ranking   tensor.Part // the inputs of a trial's ranking query, once it is probed
-	resizes   int         // unless it is 0, the model takes a sample that goes whole with any number of rows up to this
-	defaults  []string    // the outputs that the model has given a request which named none
-	doubt     error       // why queries must go whole
-	unsure    bool        // a call of the probe failed
+	// declared is the signature by which one batch may be cut to fit the server. See KeepTo.
+	declared tensor.Signature
+	encoded  string
+	options  Options
+	ranker   *ranker // nil if the model takes only its own tensors
+	scores   wire.Precision
+	sample   tensor.Part
+	ranking  tensor.Part // the inputs of a trial's ranking query, once it is probed
+	resizes  int         // unless it is 0, the model takes a sample that goes whole with any number of rows up to this
+	defaults []string    // the outputs that the model has given a request which named none
+	doubt    error       // why queries must go whole
+	unsure   bool        // a call of the probe failed
 }
 
 // InputError is the failure of a batch whose content the model can't be given, or whose answer is too large.
@@ -80,6 +82,7 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	if c.ranker != nil {
 		c.signature.Ranker, c.signature.Ranking, c.scores = true, c.ranker.describe(&o), c.declaredScores()
 	}
+	c.declared = c.signature
 	return c, c.settle()
 }
 

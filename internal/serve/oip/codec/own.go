@@ -59,6 +59,11 @@ func (c *Codec) prepare(m *member) error {
 		return err
 	}
 	if m.divisible = slices.Contains(m.ByRow, true); !m.divisible {
+		if c.options.MaxRows > 0 { // one that is over it can only be refused
+			if cut := c.cuttable(&m.Part); cut != nil && cut.Rows > c.options.MaxRows {
+				m.Part = *cut
+			}
+		}
 		return nil
 	}
 	divisible := s.Divisible(m.Inputs, m.Outputs)
@@ -67,11 +72,24 @@ func (c *Codec) prepare(m *member) error {
 		switch hasRows := s.HasRows(t.Name); {
 		case m.ByRow[i] && (!hasRows || !divisible):
 			return fmt.Errorf("input %.64q was sent by row, and this version of the model needs it whole", t.Name)
-		case hasRows && t.Rows() == 1 && slices.Contains(c.options.Repeat, t.Name) && len(t.Raw)*m.Rows <= maxRepeatedBytes:
+		case hasRows && t.Rows() == 1 && c.repeats(t.Name) && len(t.Raw)*m.Rows <= maxRepeatedBytes:
 			*t, m.ByRow[i] = t.Pad(m.Rows), true
 		}
 	}
 	return nil
+}
+
+// cuttable returns a query that has come whole with the rows that are declared for it, or nil if there are none.
+func (c *Codec) cuttable(p *tensor.Part) *tensor.Part {
+	if cut, err := c.declared.Query(p.Inputs, p.Outputs); err == nil && slices.Contains(cut.ByRow, true) {
+		return &cut
+	}
+	return nil
+}
+
+// repeats reports whether an input's single row may be repeated. A ranking query's shopper always is.
+func (c *Codec) repeats(input string) bool {
+	return slices.Contains(c.options.Repeat, input) || (input == c.signature.Ranking.Roles[shopper] && c.ranker.uses(input) && !c.signature.Ranking.Whole)
 }
 
 // Reshapes reports whether a part that runs by itself would be refused, cut or widened on account of its rows, so that the
@@ -158,7 +176,7 @@ func (b *batch) run(group []member) error {
 				}
 			}
 		}
-		return takeOutputs(r, merged.Outputs, rows, divisible)
+		return takeOutputs(r, merged.Outputs, rows, slices.Contains(merged.ByRow, true))
 	})
 	if err != nil {
 		return err

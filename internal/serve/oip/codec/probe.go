@@ -45,6 +45,7 @@ func (c *Codec) Probe(largest int, trial wire.Rows, infer Infer) (*Codec, error)
 		c.signature.Rowwise = tensor.Rowwise{}
 	}
 	c.signature.Ranking.Whole = c.signature.Ranking.Whole || ranked != nil
+	c.declared = c.signature
 	if err := c.settle(); err != nil {
 		return nil, err
 	}
@@ -122,15 +123,41 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		scores, _, err := ask(p.Pad(rows))
 		c.signature.Ranking.Widens, c.unsure = scores == wire.FP64, c.unsure || err != nil
 	}
-	// Only with these names can a ranking query also be a request of the model's own.
-	if roles := c.signature.Ranking.Roles; roles[shopper] == "shopper" && roles[products] == "products" && !r.oneShopper && r.fixed == 0 {
-		p := one
-		p.ByRow = slices.Clone(p.ByRow)
-		p.ByRow[slices.IndexFunc(r.inputs, func(in input) bool { return in.role == shopper })] = false
-		_, _, err := ask(p.Pad(rows))
-		c.signature.Ranking.EveryShopper, c.unsure = err != nil, c.unsure || err != nil
-	}
+	c.signature.Ranking.AsSent = c.takesAsSent(one, trial, rows, infer)
 	return one, nil
+}
+
+// takesAsSent reports whether the model answers a ranking query's own tensors, which have the shopper only once. One that
+// declares no inputs usually wants features alone, so it must also show that it would otherwise lose something.
+func (c *Codec) takesAsSent(one tensor.Part, trial wire.Rows, rows int, infer Infer) bool {
+	r, roles, declared := c.ranker, c.signature.Ranking.Roles, len(c.signature.Inputs) > 0
+	if declared && (roles[shopper] != "shopper" || roles[products] != "products") {
+		return false
+	} else if declared && r.oneShopper {
+		return true
+	}
+	p := one.Pad(rows)
+	ids := func(name string, id uint64, rows int) oip.Tensor {
+		return tile(&oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: tensor.AppendBits(nil, id, 8)}, rows)
+	}
+	if p.Inputs = slices.Clone(p.Inputs); declared {
+		*tensor.Find(p.Inputs, "shopper") = *tensor.Find(one.Inputs, "shopper")
+	} else {
+		p.Inputs = append([]oip.Tensor{ids("shopper", trial.Shopper, 1), ids("products", trial.Product(0), rows)}, p.Inputs...)
+	}
+	response, err := infer(request(p))
+	if err == nil {
+		_, err = r.takeScores(response, rows)
+	}
+	if c.unsure = c.unsure || err != nil; err != nil || declared {
+		return err == nil
+	}
+	plain, err := infer(request(one.Pad(rows)))
+	if err != nil || len(response.Outputs) > 1 || alike(plain.Outputs, response.Outputs) {
+		return err == nil && len(response.Outputs) > 1
+	}
+	again, err := infer(request(one.Pad(rows))) // a model that is random differs from itself too
+	return err == nil && alike(plain.Outputs, again.Outputs)
 }
 
 // accepted returns a request of the model's own that it should accept. ByRow marks the inputs for which hasRows holds.

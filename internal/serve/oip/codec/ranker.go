@@ -129,9 +129,14 @@ func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 	return d
 }
 
+// NeedsWhole reports whether a part is of a ranking query whose rows may depend on each other.
+func (c *Codec) NeedsWhole(part wire.Rows) bool {
+	return !part.Format.IsColumnar() && c.declared.Ranking.Whole
+}
+
 // Fit returns how many products a trial's ranking query should have, in place of that many.
 func (c *Codec) Fit(products int) int {
-	if c.ranker == nil || !c.signature.Ranking.Whole {
+	if c.ranker == nil || !c.declared.Ranking.Whole {
 		return products
 	}
 	return cmp.Or(c.ranker.fixed, min(products, cmp.Or(c.options.MaxRows, products)))
@@ -236,7 +241,7 @@ func (b *batch) rankTogether(parts []wire.Rows) (scores []byte, size int, err er
 		return nil, 0, err
 	}
 	fixed, want := c.ranker.fixed, c.scores
-	if c.signature.Ranking.Whole {
+	if c.declared.Ranking.Whole {
 		clear(p.ByRow)
 		fixed = 0
 	}

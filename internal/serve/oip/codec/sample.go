@@ -84,7 +84,7 @@ func (c *Codec) Whole() bool {
 
 // Largest returns the most products that a profile should time, in place of that many. Nothing cuts a whole query to fit.
 func (c *Codec) Largest(products int) int {
-	if !c.Whole() {
+	if !c.Whole() || (c.OwnSample() && c.cuttable(&c.sample) != nil) || (!c.OwnSample() && !c.declared.Ranking.Whole) {
 		return products
 	}
 	return min(products, cmp.Or(c.options.MaxRows, products))
@@ -134,7 +134,7 @@ func (c *Codec) findSizes(largest int, infer Infer) {
 	}
 	one := c.resized(1)
 	most := max(1, min(c.Largest(largest), wire.MaxRowBytes/max(1, len(one.Pack(nil).Data))))
-	for _, rows := range []int{1, most} {
+	for _, rows := range []int{1, min(most, cmp.Or(c.options.MaxRows, most))} {
 		if _, err := infer(request(c.resized(rows))); err != nil {
 			return
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 
@@ -20,24 +21,34 @@ type Weights struct {
 	answer  []oip.Tensor
 }
 
-// Weigh returns a probed model's weights, or nil if its answers show nothing of them: if they are random, or all the same.
+// Weigh returns a probed model's weights, or nil if its answers show too little of them: if they are random, or all the same,
+// or if it makes nothing of some input's IDs. It then doesn't know them, and may have any embeddings for those that it does.
 func (c *Codec) Weigh(largest int, infer Infer) *Weights {
-	s := &c.signature
-	accepted := c.accepted(c.ranking, func(name string) bool { return s.MayHaveRows(s.Inputs, name) })
+	accepted := c.accepted(c.ranking, c.signature.HasRows)
 	rows := min(probeRows, largest, cmp.Or(c.options.MaxRows, largest))
 	if !c.OwnSample() {
 		accepted, rows = c.ranking, cmp.Or(c.ranker.fixed, rows)
 	}
 	varied := reorder(c.varied(accepted, (rows+1)&^1), cycle(rows, 0, rows))
-	for _, p := range []tensor.Part{varied, accepted} {
-		if response, err := infer(request(p)); err == nil && slices.ContainsFunc(response.Outputs, informative) {
-			w := &Weights{p, response.Outputs}
-			if same, _ := w.Hold(infer); same {
-				return w
+	response, err := infer(request(varied))
+	if err != nil || !slices.ContainsFunc(response.Outputs, informative) {
+		return nil
+	}
+	w := &Weights{varied, response.Outputs}
+	if same, _ := w.Hold(infer); !same {
+		return nil
+	}
+	for i := range varied.Inputs {
+		if t := &varied.Inputs[i]; varied.ByRow[i] && !t.Datatype.Float() && t.Datatype != tensor.Bool {
+			shifted := Weights{varied, w.answer}
+			shifted.request.Inputs = slices.Clone(varied.Inputs)
+			shifted.request.Inputs[i] = pick(t, cycle(rows, 1, rows))
+			if same, _ := shifted.Hold(infer); same {
+				return nil
 			}
 		}
 	}
-	return nil
+	return w
 }
 
 // informative reports whether a tensor holds two different values.
@@ -63,20 +74,41 @@ func (c *Codec) Divides() bool {
 	return len(c.signature.RowInputs) > 0 || (c.ranker != nil && !c.signature.Ranking.Whole)
 }
 
-// KeepTo returns a codec whose queries are shared only with machines that have the same weights. With nil, they go whole for
-// that cause.
-func (c *Codec) KeepTo(w *Weights, cause error) (*Codec, error) {
+// KeepTo returns a codec whose queries are shared only with machines that have the same weights. With nil, each goes whole to one
+// machine, for that cause. It is cut there only if the server's limit needs that.
+func (c *Codec) KeepTo(w *Weights, cause error, largest int, infer Infer) (*Codec, error) {
 	kept := *c
-	switch {
-	case !c.Divides():
-	case w == nil:
-		kept.signature.Rowwise, kept.signature.Ranking.Whole, kept.doubt, kept.unsure = tensor.Rowwise{}, c.ranker != nil, cause, true
-	default:
-		hash := xxhash.New()
-		for _, t := range slices.SortedFunc(slices.Values(w.answer), func(a, b oip.Tensor) int { return cmp.Compare(a.Name, b.Name) }) {
-			_, _ = hash.Write(t.Raw) // it never fails
-		}
-		kept.signature.Weights = fmt.Sprintf("%016x", hash.Sum64())
+	if w != nil {
+		kept.signature.Weights = w.hash()
+		return &kept, kept.settle()
 	}
-	return &kept, kept.settle()
+	kept.signature.Rowwise, kept.signature.Ranking.Whole, kept.doubt, kept.unsure = tensor.Rowwise{}, c.ranker != nil, cause, true
+	if err := kept.settle(); err != nil {
+		return nil, err
+	}
+	kept.findSizes(largest, infer)
+	return &kept, nil
+}
+
+// hash is the same for answers that differ only in their last bits, but for a value that lies on the edge between two steps.
+// So it takes few values.
+func (w *Weights) hash() string {
+	const mostValues, bits, bitsOfHalves = 32, 12, 5
+	hash := xxhash.New()
+	for _, t := range slices.SortedFunc(slices.Values(w.answer), func(a, b oip.Tensor) int { return cmp.Compare(a.Name, b.Name) }) {
+		raw, kept, usual := t.Raw, bits, usualSize(&t)
+		if t.Datatype.Size() == 2 {
+			kept = bitsOfHalves
+		}
+		if n := t.Len(); t.Datatype.Float() {
+			raw = nil
+			for i := range min(n, mostValues) {
+				v := oip.FloatAt(&t, i*n/min(n, mostValues))
+				_, exponent := math.Frexp(max(math.Abs(v), usual))
+				raw = fmt.Append(raw, math.Ldexp(math.Round(math.Ldexp(v, kept-exponent)), exponent-kept)+0, " ") // + 0 makes -0 into 0
+			}
+		}
+		_, _ = hash.Write(raw) // it never fails
+	}
+	return fmt.Sprintf("%016x", hash.Sum64())
 }

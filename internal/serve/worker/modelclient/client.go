@@ -84,6 +84,9 @@ func newClient(t *target) (c *Client, err error) {
 // Close closes the client's connections.
 func (c *Client) Close() { c.protocol.close() }
 
+// Forget closes the idle connections, after an answer that doesn't fit its request. Another may follow it.
+func (c *Client) Forget() { c.protocol.forget() }
+
 // Negotiate learns what the server supports, and returns the model's configuration if it has one.
 // Until then tensors go as JSON over REST. Call it again after the server may have restarted.
 func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {

@@ -36,7 +36,12 @@ type answer struct {
 	status int
 	header http.Header
 	body   []byte
+	conn   net.Conn
 }
+
+// spoil closes the connection of an answer that holds no result. That may come from a watchdog, while the handler goes on to
+// write an answer too, which the next call would take for its own.
+func (a *answer) spoil() { _ = a.conn.Close() } // it fails only if it is closed already
 
 func newCaller(t *target) *caller {
 	c := &caller{target: t, origin: "http://" + t.host, transport: &http.Transport{
@@ -79,11 +84,10 @@ func (c *caller) exchange(ctx context.Context, m *message) (answer, error) {
 		return a, unanswered(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)), true)
 	case len(a.body) > node.MaxFrame:
 		return a, unreadable(fmt.Errorf("it is over %d MB", node.MaxFrame>>20))
-	case a.status != http.StatusOK:
-		// An error may come from a watchdog, while the handler goes on to write an answer too. The next call would take that for its own.
-		_ = (*used).Close()
+	default:
+		a.conn = *used
+		return a, nil
 	}
-	return a, nil
 }
 
 func (c *caller) read(request *http.Request) (answer, error) {
@@ -94,5 +98,5 @@ func (c *caller) read(request *http.Request) (answer, error) {
 	defer response.Body.Close()
 	body := bytes.NewBuffer(make([]byte, 0, bytes.MinRead+min(max(0, response.ContentLength), node.MaxFrame)))
 	_, err = body.ReadFrom(io.LimitReader(response.Body, node.MaxFrame+1))
-	return answer{response.StatusCode, response.Header, body.Bytes()}, err
+	return answer{status: response.StatusCode, header: response.Header, body: body.Bytes()}, err
 }

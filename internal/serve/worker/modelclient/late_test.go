@@ -41,7 +41,11 @@ func lagging(t *testing.T, status int, echoesID bool) *Client {
 			}
 			switch answer := response.Write(http.Header{}, false); {
 			case calls.Add(1) == 1:
-				write(status, answer)
+				if echoesID {
+					write(status, answer)
+				} else {
+					write(status, []byte(`{"error": "it took too long"}`))
+				}
 				owed = answer
 			case owed != nil:
 				write(http.StatusOK, owed)
@@ -60,7 +64,8 @@ func lagging(t *testing.T, status int, echoesID bool) *Client {
 }
 
 func TestALateAnswerIsNeverTakenForTheNextCalls(t *testing.T) {
-	for status, echoesID := range map[int]bool{http.StatusGatewayTimeout: false, http.StatusOK: true} {
+	for i, status := range []int{http.StatusOK, http.StatusOK, http.StatusGatewayTimeout} {
+		echoesID := i == 0
 		c, answered := lagging(t, status, echoesID), 0
 		for i := range 5 {
 			raw := wire.FP32.Append(nil, float64(i))

@@ -57,9 +57,9 @@ func (r *rest) describe(ctx context.Context) (m oip.Metadata, err error) {
 
 // ready also reads the body, in which some servers say no with a status of 200.
 func (r *rest) ready(ctx context.Context) error {
-	_, body, err := r.do(ctx, &message{method: http.MethodGet, path: r.path + "/ready"})
+	a, err := r.do(ctx, &message{method: http.MethodGet, path: r.path + "/ready"})
 	var said struct{ Ready *bool }
-	if err == nil && json.Unmarshal(body, &said) == nil && said.Ready != nil && !*said.Ready {
+	if err == nil && json.Unmarshal(a.body, &said) == nil && said.Ready != nil && !*said.Ready {
 		return errNotReady
 	}
 	return err
@@ -75,35 +75,39 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 		return nil, fmt.Errorf("the model server takes only JSON: %w", err)
 	}
 	m.body = request.Write(m.header)
-	header, body, err := r.do(ctx, &m)
+	a, err := r.do(ctx, &m)
 	if err != nil {
 		return nil, err
 	}
-	response, err := oip.ReadResponse(header, body)
-	if err != nil {
-		return nil, unreadable(err)
+	response, err := oip.ReadResponse(a.header, a.body)
+	switch {
+	case err != nil:
+		err = unreadable(err)
+	case len(response.Outputs) == 0:
+		err = answered(http.StatusOK, cmp.Or(errorText(a.body), noOutputs))
+	default:
+		return response, nil
 	}
-	if len(response.Outputs) == 0 {
-		return nil, answered(http.StatusOK, cmp.Or(errorText(body), noOutputs))
-	}
-	return response, nil
+	a.spoil()
+	return nil, err
 }
 
 func (r *rest) getJSON(ctx context.Context, path string, v any) error {
-	_, body, err := r.do(ctx, &message{method: http.MethodGet, path: path})
+	a, err := r.do(ctx, &message{method: http.MethodGet, path: path})
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(body, v)
+	return json.Unmarshal(a.body, v)
 }
 
 // do returns an answer whose status is 200.
-func (r *rest) do(ctx context.Context, m *message) (http.Header, []byte, error) {
+func (r *rest) do(ctx context.Context, m *message) (answer, error) {
 	a, err := r.exchange(ctx, m)
 	if err == nil && a.status != http.StatusOK {
+		a.spoil()
 		err = answered(a.status, cmp.Or(errorText(a.body), string(bytes.TrimSpace(a.body))))
 	}
-	return a.header, a.body, err
+	return a, err
 }
 
 // errorText returns the protocol's error message in a body, or nothing. Some servers send plain text instead.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -13,7 +14,10 @@ import (
 	"larkspur/internal/serve/worker/modelclient"
 )
 
-var errAbandoned = errors.New("the server answers on new connections, and not on this call's")
+var (
+	errAbandoned     = errors.New("the server answers on new connections, and not on this call's")
+	errOldDispatcher = errors.New("this dispatcher may have split a query that must go whole: upgrade it, or declare per_row in the model's URL")
+)
 
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
 // or runs another version. The fields from env on belong to the node's goroutine.
@@ -58,6 +62,8 @@ func (b *backend) Start(j *worker.Job) {
 	var err, unwell error
 	if b.cause != nil {
 		err = lost(b.cause, false)
+	} else if j.SplitsAnyway() && slices.ContainsFunc(j.Parts, b.model.NeedsWhole) {
+		err = errOldDispatcher
 	}
 	due := time.Now()
 	if j.Due() != node.Never {

@@ -40,9 +40,9 @@ type Machine struct {
 
 	reclaimAt time.Duration // 0 until it is warned
 	leaving   bool
-	leftAt    time.Duration // when it last began to leave
 	weighedAt time.Duration
-	complaint string // the latest, which isn't logged again
+	leftAt    time.Duration // when it last began to leave
+	complaint string        // the latest, which isn't logged again
 	stopped   func()
 }
 
@@ -115,12 +115,14 @@ func (m *Machine) join() {
 			if doubt := b.model.Doubt(); doubt != nil {
 				m.env.Log().Warn("queries go whole: they are neither merged nor split", "cause", doubt)
 			}
-			b.env, b.record, b.scoredAt, m.weighedAt = m.env, &m.record, m.env.Now(), m.env.Now()
+			b.env, b.record, b.scoredAt = m.env, &m.record, m.env.Now()
 			b.calls, b.abandon = context.WithCancel(context.Background())
 			m.lineage.latest = cmp.Or(b.model.weights, m.lineage.latest)
 			b.broken = func(cause error) {
 				if m.backend == b {
-					m.lineage.drifts = m.lineage.drifts || errors.Is(cause, errReweighed)
+					if errors.Is(cause, errReweighed) {
+						m.lineage.noteChange(m.env.Now())
+					}
 					m.complain("leaving the pool until the model answers", cause)
 					m.leave()
 				}
@@ -162,7 +164,7 @@ func (m *Machine) watch(b *backend) {
 		trial = max(trial, 1)
 	}
 	// Where queries go whole no batch checks the weights, and a drift would be taken for new ones at the next join.
-	weigh := !m.lineage.drifts && !b.model.Divides() && m.env.Now()-m.weighedAt >= idleAfter
+	weigh := m.lineage.changedAt == 0 && !b.model.Divides() && m.env.Now()-m.weighedAt >= idleAfter
 	var err, reweighed error
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
@@ -183,7 +185,10 @@ func (m *Machine) watch(b *backend) {
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
 		if weigh {
-			m.weighedAt, m.lineage.drifts = m.env.Now(), m.lineage.drifts || errors.Is(reweighed, errReweighed)
+			m.weighedAt = m.env.Now()
+		}
+		if errors.Is(reweighed, errReweighed) {
+			m.lineage.noteChange(m.env.Now())
 		}
 		if err != nil {
 			b.end(err)

@@ -20,7 +20,8 @@ import (
 // Names says which of the model's tensors is which, as codec.Names does.
 type Names struct {
 	Shopper, Products, Features, Scores string
-	// Version is the model's version, for a server that names none. It is "1" if empty.
+	// Version is the model's version, for a server that names none. If it is empty the version is "1", and no
+	// query of such a server is split.
 	Version string
 }
 
@@ -30,7 +31,7 @@ type Model struct {
 	client   *modelclient.Client
 	names    Names
 	metadata oip.Metadata
-	// weights is nil unless a probe has found that the server names no version, and its answers show its weights.
+	// weights is nil unless the server names no version, its rows are declared, and its answers show its weights.
 	weights *codec.Weights
 }
 
@@ -113,17 +114,21 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		named = named || (err == nil && response.Version != "")
 		return response, err
 	}
-	if probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer); err != nil || named {
+	if probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer); err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
-	switch weights := probed.Weigh(largest, infer); {
+	weights := probed.Weigh(largest, infer)
+	switch {
 	case named:
+		weights = nil
+	case m.names.Version == "":
+		probed.Codec, err = probed.KeepTo(nil, errUnnamed, largest, infer)
 	case drifts:
-		probed.Codec, err = probed.KeepTo(nil, errDrifts)
+		probed.Codec, err = probed.KeepTo(nil, errDrifts, largest, infer)
 	default:
-		probed.weights = weights
-		probed.Codec, err = probed.KeepTo(weights, errUnweighed)
+		probed.Codec, err = probed.KeepTo(weights, errUnweighed, largest, infer)
 	}
+	probed.weights = weights
 	return &probed, cmp.Or(ctx.Err(), err)
 }
 
@@ -147,6 +152,7 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace) 
 	if _, rejected := errors.AsType[codec.InputError](err); rejected {
 		err = fmt.Errorf("%w: %w", worker.ErrRejected, err)
 	} else if _, unusable := errors.AsType[codec.AnswerError](err); unusable {
+		m.client.Forget()
 		err = &modelclient.AnswerError{Status: http.StatusOK, Text: err.Error()}
 	}
 	if err != nil || last == nil {

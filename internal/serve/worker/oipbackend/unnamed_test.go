@@ -1,0 +1,120 @@
+package oipbackend_test
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"larkspur/client"
+	"larkspur/internal/base/tensor"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/oip"
+	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/tiny"
+)
+
+func signatureOf(t *testing.T, s script) *tensor.Signature {
+	m, err := oipbackend.Connect(t.Context(), serve(t, s).url+"?per_row=*", oipbackend.Names{Version: "1"})
+	if err == nil {
+		defer m.Close()
+		m, err = m.Probe(t.Context(), 100, &oipbackend.Trial{Product: 1, Features: []float64{0, 0}})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return tensor.SignatureOf(&wire.Model{Signature: m.Signature()})
+}
+
+func TestNoiseInTheLastBitsMakesNoOtherWeights(t *testing.T) {
+	t.Parallel()
+	s := unnamed(1)
+	s.model = func(inputs []oip.Tensor) []oip.Tensor {
+		values := firsts(inputs)
+		for i := range values {
+			values[i] *= 1 + 1.2e-7*float32(rand.IntN(2))
+		}
+		return scoresOf(values)
+	}
+	exact := signatureOf(t, unnamed(1)).Weights
+	if noisy, other := signatureOf(t, s).Weights, signatureOf(t, unnamed(1.001)).Weights; exact == "" || noisy != exact || other == exact {
+		t.Errorf("the weights are %q, with noise %q, and 0.1%% greater %q", exact, noisy, other)
+	}
+}
+
+func TestAnUnnamedModelThatKnowsNoneOfTheProbesIDsIsNotSplit(t *testing.T) {
+	t.Parallel()
+	for firstKnown, whole := range map[uint64]bool{0: false, 1000: true} {
+		s := unnamed(1)
+		s.inputs = append(s.inputs, declare("products", oip.Uint64, -1))
+		s.model = func(inputs []oip.Tensor) []oip.Tensor {
+			values := firsts(inputs)
+			ids, _ := client.Values[uint64](inputs, "products")
+			for i, id := range ids {
+				if id >= firstKnown {
+					values[i] += float32(id)
+				}
+			}
+			return scoresOf(values)
+		}
+		if got := signatureOf(t, s); got.Ranking.Whole != whole || got.Whole != whole {
+			t.Errorf("with embeddings from ID %d on, the signature is %s", firstKnown, got.Encode())
+		}
+	}
+}
+
+func TestADeclaredQueryThatKeepsToOneMachineIsStillCutToFitItsServer(t *testing.T) {
+	t.Parallel()
+	s := unnamed(0) // whose answers show nothing
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		large := r.Method == http.MethodPost && inputs[0].Rows() > 32
+		if large {
+			http.Error(w, "too many rows", http.StatusBadRequest)
+		}
+		return large
+	}
+	f := newFront(t, serve(t, s).url+"?per_row=*&max_batch_size=32").await(features(1, 1))
+	got, err := f.own(features(1, 50))
+	f.expect("its own tensors", scoresOf(make([]float32, 50)), got, err)
+	got, err = f.rank(features(1, 50))
+	f.expect("a ranking query", scoresOf(make([]float32, 50)), got, err)
+}
+
+func TestAnUnnamedServerWhoseQueriesGoWholeMayComeBackWithFresherData(t *testing.T) {
+	t.Parallel()
+	server, fresher := serve(t, unnamed(1)), unnamed(1.001)
+	f := newFront(t, server.url).await(features(1, 1))
+	var up atomic.Bool
+	fresher.before = func(w http.ResponseWriter, _ *http.Request, _ []oip.Tensor) bool {
+		down := !up.Load()
+		if down {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return down
+	}
+	server.Store(&fresher)
+	tiny.Eventually(t, "it has left", func() bool { return !f.cluster.Dispatchers[0].Gateway.Ready() })
+	up.Store(true)
+	f.neverMixes(func(w []float32) bool { return slices.Equal(w, []float32{1.001}) })
+}
+
+func TestWithNoNameForTheVersionAQueryKeepsToOneMachine(t *testing.T) {
+	t.Parallel()
+	f := newFront(t)
+	for _, weight := range []float32{1, 2, 3} {
+		s := unnamed(1)
+		s.model = func(inputs []oip.Tensor) []oip.Tensor {
+			values := firsts(inputs)
+			for i := range values {
+				if values[i] == 1 { // which no made-up feature is
+					values[i] = weight
+				}
+			}
+			return scoresOf(values)
+		}
+		f.cluster.AddServerAs(serve(t, s).url+"?per_row=*", "")
+	}
+	answers := 0
+	f.neverMixes(func(w []float32) bool { answers += len(w); return answers > 50 })
+}

@@ -1,0 +1,17 @@
+# H9: a fatal query took down a pool of two, or any pool if it was sent again
+
+**Found by** an independent test.
+
+**Cause.** The first loss of a worker made no suspect, and suspicion ended with the query.
+
+**Fix.** Any loss makes suspects. Dispatchers remember a suspect by a hash of its content, and tell each other; without that, two cells lost 4 of 6 servers, or both of 2. Content that the same version has just scored is allowed one crash, or one dead machine would stop a load that repeats one query.
+
+A second test found that the first fix excused such content for ever, and that one killed worker kept a harmless query from a pool's last server for 30 s. A lost worker now counts for 8 s (`resent_later_test.go`).
+
+CI then found that telling the other cells cost good queries in a pool of three. A cell cleared its suspects and passed them on, and the next cell suspected them anew. The sender's word now stands.
+
+**Tests.** `TestAFatalQueryThatIsSentAgainAndAgainCostsTwoServersAndNeverTheLast`, `TestAFatalQueryThatIsSentToEveryCellCostsNoMore`, `TestAContentThatHasBeenScoredIsNotHeldAgainstLaterQueries`.
+
+**Cost.** When one of two real machines dies, its open queries are lost. Each real query is hashed.
+
+**Left.** Fatal queries that differ in any byte count apart, and with one server left the culprit's neighbours are lost with it.

@@ -1,0 +1,13 @@
+# U4: rejected queries took other callers' capacity
+
+**Found by** an independent test, and admitted in [rejections.md](rejections.md). In virtual time, a tenant whose rejected queries were under 1% of its share by products left another 8% in time.
+
+**Cause.** The batches that find a bad query were charged to nobody, and held up the queries that had shared the first.
+
+| tried | the other tenant in time |
+| --- | --- |
+| charge the sender when the culprit is found | 22%: a burst is let in before the first bill |
+| charge each query its sender's mean waste in advance | 94% |
+| **that, and batches of its own once the waste is over a batch's fixed time** | 99% or more |
+
+**Test.** `TestATenantsRejectedQueriesDontTakeAnothersShare`.
