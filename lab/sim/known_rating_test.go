@@ -1,0 +1,69 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"larkspur/lab/known"
+	"larkspur/lab/play"
+	"larkspur/lab/report"
+	"larkspur/lab/sim"
+)
+
+func wantNoViolation(t *testing.T, r *report.Result) {
+	t.Helper()
+	for _, v := range r.Violations {
+		t.Error(v)
+	}
+}
+
+func TestKnownIssueSomeRandomFaultsBreakPromise2(t *testing.T) {
+	known.Issue(t, "an overloaded small pool falls a little short after a change of classes")
+	for _, seed := range []uint64{960353, 960786} {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			text, _ := randomScenario(seed, false, false)
+			r, _ := playText(t, text, 1)
+			wantNoViolation(t, r)
+		})
+	}
+}
+
+func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
+	known.Issue(t, "the rating is too high for hosts that stall")
+	for _, name := range []string{"shaky", "rough", "bad-hosts", "crowded"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantNoViolation(t, playFrom(t, readScaled(t, name, 0.1), 0))
+		})
+	}
+}
+
+func TestKnownIssueAPoolWithShortDeadlinesIsRatedNearItsLimit(t *testing.T) {
+	known.Issue(t, "the allowance for hops leaves a very short deadline almost no time")
+	r, _ := playText(t, `{name: short, catalog: larkspur, budget_usd_per_hour: 20, pool: {mid: 30},
+  classes: [{name: quick, share: 1, deadline: 8ms, sizes: [[10, 1]]}], load: [{at: 0s, rated: 0.1}, {at: 12s, rated: 0.1}]}`, 1)
+	wantNoViolation(t, r)
+}
+
+func TestKnownIssueAPoolWithHugeQueriesIsRatedNearItsCapacity(t *testing.T) {
+	known.Issue(t, "a small pool with rare huge queries is rated under 90% of what it holds")
+	s := readScaled(t, "testdata/cases/huge-trickle.yaml", 1)
+	s.Workload.Classes, s.Events = s.Events[0].Classes, nil
+	s.DemandQPS, s.Pool = 0, map[string]int{"small": 40}
+	search := play.Options{Scenario: s, Policy: "pack", Dispatchers: 2, FindCapacity: true}
+	capacity := *must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: search, ScoreEvery: 50, Threads: 1})).CapacityQPS
+	if rated := must(s.Plan("pack")).RatedQPS; rated < 0.9*capacity {
+		t.Errorf("it is rated at %.0f, and holds %.0f", rated, capacity)
+	}
+}
+
+func TestKnownIssueLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
+	known.Issue(t, "a lighter mix is put off for as long as queries are refused")
+	r, _ := playText(t, `{name: lighter, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 30},
+  classes: [{name: all, share: 1, deadline: 60ms, sizes: [[400, 1]]}], load: [{at: 0s, rated: 8}, {at: 40s, rated: 8}],
+  events: [{at: 2s, classes: [{name: all, share: 1, deadline: 60ms, sizes: [[100, 1]]}]}]}`, 1)
+	if last := r.Series[len(r.Series)-1]; last.RatedQPS < 0.8*last.InTimeQPS {
+		t.Errorf("it is rated at %.0f, and answers %.0f in time", last.RatedQPS, last.InTimeQPS)
+	}
+}
