@@ -6,7 +6,7 @@
 
 **Cause.** A restore read only its source.
 
-**Fix.** Any folder or dispatcher that holds a version which the source lacks is a witness. The lowest budget among them holds, and a token that one of them no longer honours is void. A late witness starts another roll call, and can't touch what an operator has set since. Going back to an earlier release now uses a fresh backup in its format, which is refused if a revoked client token would work again.
+**Fix.** Any folder or dispatcher that holds a version which the source lacks is a witness. The lowest budget that one of them was cut to holds, and a token that one of them revoked is void (but see [older branches](restore-believes-older-branches.md)). A late witness starts another roll call, and can't touch what an operator has set since. Going back to an earlier release now uses a fresh backup in its format, which is refused if a revoked client token would work again.
 
 **Tests.** `TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows`, `TestARestoreFromAHaltedFolderEndsTheHaltAndKeepsTheCut`, `TestGoingBackNeverRevivesTheClientToken`.
 

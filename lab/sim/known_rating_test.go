@@ -41,7 +41,7 @@ func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
 
 func TestKnownIssueAPoolWithShortDeadlinesIsRatedNearItsLimit(t *testing.T) {
 	known.Issue(t, "the allowance for hops leaves a very short deadline almost no time")
-	r, _ := playText(t, `{name: short, catalog: larkspur, budget_usd_per_hour: 20, pool: {mid: 30},
+	r, _ := playText(t, `{name: short, catalog: larkspur, budget_usd_per_hour: 20, pool: {mid: 30}, dispatchers: 2,
   classes: [{name: quick, share: 1, deadline: 8ms, sizes: [[10, 1]]}], load: [{at: 0s, rated: 0.1}, {at: 12s, rated: 0.1}]}`, 1)
 	wantNoViolation(t, r)
 }
@@ -60,7 +60,7 @@ func TestKnownIssueAPoolWithHugeQueriesIsRatedNearItsCapacity(t *testing.T) {
 
 func TestKnownIssueLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
 	known.Issue(t, "a lighter mix is put off for as long as queries are refused")
-	r, _ := playText(t, `{name: lighter, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 30},
+	r, _ := playText(t, `{name: lighter, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 30}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 60ms, sizes: [[400, 1]]}], load: [{at: 0s, rated: 8}, {at: 40s, rated: 8}],
   events: [{at: 2s, classes: [{name: all, share: 1, deadline: 60ms, sizes: [[100, 1]]}]}]}`, 1)
 	if last := r.Series[len(r.Series)-1]; last.RatedQPS < 0.8*last.InTimeQPS {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"encoding/json"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -26,6 +27,8 @@ type Snapshot struct {
 	// Proof shows controllers that one of them made the version. Budget is nil if the controllers don't say it.
 	Proof  string         `json:"proof,omitempty"`
 	Budget *catalog.Money `json:"budget,omitempty"`
+	// Origins says where the budget and the revocations come from. Dispatchers only hand it back.
+	Origins json.RawMessage `json:"origins,omitempty"`
 	// SoleModel names the one real model of a cluster that lists none. It is empty until a machine has run one.
 	SoleModel string `json:"sole_model,omitempty"`
 	// RealModel says that a machine with a real model has joined, so simulated machines get no batches. Once set, it stays set.

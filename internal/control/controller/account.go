@@ -159,7 +159,7 @@ func (a *account) readPage(page provider.Page) {
 	a.setTerms(&page.Terms)
 	for _, got := range page.Instances {
 		// A cluster that went back to an earlier release comes out of its next upgrade with another name.
-		if _, ours := saved.withID(got.ID); !ours && saved.foreign(got.Token) {
+		if _, ours := saved.withID(got.ID); !ours && saved.foreign(got.Token) && !a.leader.state.inherited(got.Token) {
 			if !got.Ended && !a.sawForeign {
 				a.sawForeign = true
 				a.leader.env.Log().Warn("another cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)

@@ -21,6 +21,8 @@ const (
 	// because when an outage ends for all, the leader catches up too. After a budget cut the ledger must be within the
 	// budget in 10 s. With the waits above, this leaves 4 s of those for draining machines.
 	takeoverAfter = 750 * time.Millisecond
+	// relayAfter is when a follower that only reaches more controllers takes over: after any that has the cloud would have.
+	relayAfter = 2*pingEvery + takeoverAfter + 250*time.Millisecond
 )
 
 // Cutoff says what the leader of one term can't reach. It means nothing in a later term.
@@ -78,11 +80,19 @@ type takeoverWatch struct {
 	pinging, taking bool
 	// checking is the flag of the ping that a dispatcher's dial prompts.
 	checking bool
+	// relay is pending for the term relayTerm, unless that is 0.
+	relay     node.Timer
+	relayTerm uint64
 }
 
 func newTakeoverWatch(c *Controller) *takeoverWatch {
 	u := &takeoverWatch{c: c}
 	u.ping, u.takeover = c.env.NewTimer(u.pingCloud), c.env.NewTimer(u.takeOver)
+	u.relay = c.env.NewTimer(func() {
+		if u.relayTerm = 0; u.reachesMore() {
+			u.takeOver()
+		}
+	})
 	return u
 }
 
@@ -97,6 +107,10 @@ func (u *takeoverWatch) lacks() Cutoff {
 // arm schedules a ping of the cloud, if the latest version says that the leader can't reach it. The jitter gives every
 // follower a chance to be first.
 func (u *takeoverWatch) arm() {
+	if is := u.c.state.Cutoff; is.Controllers != 0 && is.Term != u.relayTerm && u.c.opts.Provider != nil {
+		u.relayTerm = is.Term
+		u.relay.Set(u.c.env.Now() + relayAfter)
+	}
 	if env := u.c.env; !u.pinging && u.c.state.Cutoff.Cloud && u.c.opts.Provider != nil {
 		u.pinging = true
 		u.ping.Set(env.Now() + time.Duration(env.Rand().Int64N(int64(2*pingEvery))))
@@ -114,7 +128,6 @@ func (u *takeoverWatch) pingCloud() {
 		again()
 		return
 	}
-	u.offer(u.reachesMore())
 	c.opts.Provider.Ping(func(err error) {
 		u.offer(err == nil && u.lacks().Cloud)
 		again()

@@ -97,9 +97,11 @@ func (s *state) inEra(epoch, version uint64) bool {
 func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
 	v.Budget = new(s.Settings.Budget)
+	o := s.origins
 	if cut, pending := s.keptCut(); pending {
-		v.Budget = &cut
+		v.Budget, o.Budget = &cut, s.restoration.Cut
 	}
+	v.Origins = encode(o)
 	if s.key != "" {
 		v.Proof = s.proof(uplink.UsedOf(v))
 	}

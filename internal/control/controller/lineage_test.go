@@ -165,3 +165,12 @@ func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
 	ages := r.leader().EditAges()
 	r.expect(len(ages) == 2 && ages[0] == EditAge{edited, r.Now() - started} && ages[1].Version == later && ages[1].Age < time.Second, "got %v", ages)
 }
+
+func TestAVersionFromBeforeAnEarlierReleasesHistoryHaltsNothing(t *testing.T) {
+	r := upgrading(t, modelsFormat)
+	c := r.leader()
+	c.state.eras[0].First = c.state.eras[0].Last // as if it had skipped numbers, and then forgotten that
+	c.state.history = c.state.history[len(c.state.history)-1:]
+	r.expect(!c.vet("d9", &uplink.Used{Version: 2, Hash: "0123"}), "it passed")
+	r.change(Edit{DemandQPS: new(3000.0)})
+}

@@ -23,15 +23,20 @@ type restoration struct {
 	// Epoch and Version are above those of every version that is known to have been given up.
 	Epoch   uint64 `json:"epoch"`
 	Version uint64 `json:"version"`
+	// From is the source's version.
+	From uint64 `json:"from"`
 	// Unheard says that the dispatchers haven't had their roll call yet.
 	Unheard bool `json:"unheard,omitempty"`
 	// Budget is the lowest that a witness knows, if that is below the source's. The leader cuts to it.
 	Budget *catalog.Money `json:"budget,omitempty"`
+	Cut    origin         `json:"cut,omitzero"`
 	// Tokens has the hashes of the tenants' tokens in the source. Only those can have been revived.
 	Tokens []string `json:"tokens,omitempty"`
 	// See consensus.Identity.
 	Restores []uint64 `json:"restores,omitempty"`
-	Replaces []string `json:"replaces,omitempty"`
+	Replaces []string `json:"replaces,omitempty"` // once for each folder
+	// Inherits names the clusters that lost most of their folders to a restore of this one. Their machines are this one's now.
+	Inherits []string `json:"inherits,omitempty"`
 }
 
 // Restored is the start of a restored cluster.
@@ -102,9 +107,12 @@ func (s *state) renumber(version, id uint64) error {
 		}
 	}
 	ch.Epoch = max(version, s.Epoch+1)
-	ch.Restoration = &restoration{Epoch: ch.Epoch, Version: version, Unheard: true, Restores: append(slices.Clone(s.restoration.Restores), id)}
+	ch.Restoration = &restoration{
+		Epoch: ch.Epoch, Version: version, From: s.Version.Number, Unheard: true,
+		Restores: append(slices.Clone(s.restoration.Restores), id), Inherits: s.restoration.Inherits,
+	}
 	if cut, pending := s.keptCut(); pending {
-		ch.Restoration.Budget = &cut
+		ch.Restoration.Budget, ch.Restoration.Cut = &cut, s.restoration.Cut
 	}
 	for _, t := range s.Settings.Tenants {
 		if t.TokenHash != "" {
@@ -149,6 +157,13 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 		return nil, err
 	}
 	d := s.hearFolders(others)
+	r := cmp.Or(d.change.Restoration, &s.restoration)
+	for _, name := range r.Replaces {
+		folders := len(r.Replaces) - len(slices.DeleteFunc(slices.Clone(r.Replaces), func(x string) bool { return x == name }))
+		if 2*folders > len(others)+1 && !slices.Contains(r.Inherits, name) { // with fewer, that cluster may live on elsewhere
+			r.Inherits = append(r.Inherits, name)
+		}
+	}
 	given := c.opts.Initial.Registrars
 	if len(given) > 0 && !slices.Equal(slices.Sorted(slices.Values(given)), slices.Sorted(slices.Values(s.Settings.Registrars))) {
 		d.editSettings().Registrars = given
@@ -183,6 +198,12 @@ func (s *state) hearFolders(logs []consensus.Identity) *draft {
 	return d
 }
 
+// inherited reports whether a token is of a cluster that a restore has put an end to.
+func (s *state) inherited(token string) bool {
+	cluster, _, _ := strings.Cut(token, ":")
+	return slices.Contains(s.restoration.Inherits, cluster)
+}
+
 // givenUp reports whether the latest restore was meant to lose a version that the history lacks.
 func (s *state) givenUp(used *uplink.Used) bool {
 	if used.Epoch == 0 {
@@ -199,15 +220,23 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		return
 	}
 	s.goAbove(d, used)
-	if used.Limits == nil {
+	// An epoch has one history, so other content under one of its numbers was never saved.
+	if used.Limits == nil || s.tooOld(used.Epoch, used.Version) || (used.Epoch > 0 && s.inEra(used.Epoch, used.Version)) {
 		return
 	}
+	o := origins{Revoked: origin{Version: used.Version}, Since: used.Version} // if an earlier release made the version
+	if len(used.Limits.Origins) > 0 {
+		o = origins{}
+		_ = json.Unmarshal(used.Limits.Origins, &o) // without them nothing is kept
+	}
 	kept := cmp.Or(d.change.Restoration, &s.restoration).Budget
-	if b := used.Limits.Budget; b != nil && *b >= 0 && *b < *cmp.Or(kept, &s.Settings.Budget) && !s.setSinceRestore(budgetSetting) {
-		s.editRestoration(d).Budget = b
+	if b := used.Limits.Budget; b != nil && *b >= 0 && *b < *cmp.Or(kept, &s.Settings.Budget) &&
+		s.offHistory(o.Budget) && !s.setSinceRestore(budgetSetting) {
+		r := s.editRestoration(d)
+		r.Budget, r.Cut = b, o.Budget
 		d.note("the budget stays cut to $%.2f an hour, as in version %d", b.USD(), used.Version)
 	}
-	s.keepRevocations(d, used.Limits.Tenants)
+	s.keepRevocations(d, used.Limits.Tenants, &o)
 }
 
 // goAbove makes a draft's number and epoch higher than those of a version that was given up.
@@ -233,10 +262,11 @@ func (s *state) editRestoration(d *draft) *restoration {
 	return d.change.Restoration
 }
 
-// keepRevocations takes out of a draft the source's tokens that a witness's list of tenants no longer honours.
-func (s *state) keepRevocations(d *draft, known config.Tenants) {
+// keepRevocations takes out of a draft the source's tokens that a witness has revoked. Where its origins don't go back to the
+// source, every token that its list of tenants lacks counts as revoked.
+func (s *state) keepRevocations(d *draft, known config.Tenants, o *origins) {
 	list, notes := slices.Clone(d.settings().Tenants), len(d.notes)
-	if len(known) > 0 && known[0].Revoked && (len(list) == 0 || !list[0].Revoked) && !s.setSinceRestore(tenantSetting+config.DefaultTenant) {
+	if defaultRevoked(known) && !defaultRevoked(list) && s.offHistory(o.Revoked) && !s.setSinceRestore(tenantSetting+config.DefaultTenant) {
 		if len(list) == 0 {
 			list = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}
 		}
@@ -246,7 +276,7 @@ func (s *state) keepRevocations(d *draft, known config.Tenants) {
 	for i, t := range slices.Backward(list) {
 		switch {
 		case !slices.Contains(s.restoration.Tokens, t.TokenHash):
-		case slices.ContainsFunc(known, func(k config.Tenant) bool { return k.TokenHash == t.TokenHash }):
+		case honours(known, t.TokenHash), o.Since <= s.restoration.From && !slices.Contains(o.Void, voided(t.TokenHash)):
 		case known.Index(t.Name) >= 0:
 			list[i].TokenHash = ""
 			d.note("the replaced token of tenant %s stays void, so it needs a new one", t.Name)

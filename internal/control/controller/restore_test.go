@@ -9,7 +9,9 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/provider"
 	"larkspur/lab/cut"
 )
 
@@ -32,7 +34,7 @@ func (r *rig) restartDispatchers(which []*standIn) {
 	}
 }
 
-func tokenHash(n int) string { return fmt.Sprintf("%064x", n) }
+func tokenHash(n int) string { return fmt.Sprintf("%04x%060x", n, 0) }
 
 func TestARestoreKeepsCutsAndRevocationsThatAnyWitnessKnows(t *testing.T) {
 	for _, witness := range []string{"its folder", "another folder", "a dispatcher", "a late dispatcher"} {
@@ -177,5 +179,63 @@ func TestARestoreEndsAContradictionOnWhicheverControllerItIsRun(t *testing.T) {
 		if c.Config().Version != start.Version {
 			t.Errorf("controller %d has version %d, and says %q", i, c.Config().Version.Number, c.Status().Recovering)
 		}
+	}
+}
+
+func TestABranchFromBeforeARaiseOrATokenUndoesNeither(t *testing.T) {
+	for _, branch := range []string{"an earlier restore", "old disks", "an unsaved entry"} {
+		r := ready(t, settings(20, 1000))
+		monday, old := r.leader().Snapshot(), r.disks
+		for i := range old {
+			old[i] = *r.disks[i].Copy()
+		}
+		first := r.leading()
+		if branch == "an unsaved entry" {
+			r.nodes[first].Cut(cut.Rule{})
+			r.leader().Change(Edit{Budget: new(15 * catalog.Dollar)}, false, func(Outcome, error) {})
+			r.RunFor(3 * time.Second)
+			r.nodes[first].Kill()
+		}
+		r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+		tuesday := r.leader().Snapshot()
+		r.killControllers()
+		switch branch {
+		case "an earlier restore":
+			r.restore(first, monday, time.UnixMilli(1<<40))
+		case "old disks":
+			r.disks = old
+			r.restartDispatchers(r.dispatchers)
+			r.startControllers()
+			r.RunFor(5 * time.Second)
+			r.killControllers()
+		}
+		r.restore(first, tuesday, time.UnixMilli(1<<41))
+		r.startControllers()
+		r.RunFor(10 * time.Second)
+		s := r.leader().Config().Settings
+		r.expect(s.Budget == 30*catalog.Dollar && honours(s.Tenants, tokenHash(1)), "after %s, the settings are %+v", branch, s)
+	}
+}
+
+func TestARestoreTakesOverTheMachinesOfAClusterThatItEnds(t *testing.T) {
+	for folders, want := range map[int]bool{1: false, 2: true, 3: true} {
+		trial := trialDisks(t, 0)
+		log, err := trial[0].Load()
+		other, _ := replay(&log)
+		r := ready(t, settings(100, 3000))
+		r.must(err)
+		backup := r.leader().Snapshot()
+		r.killControllers()
+		copy(r.disks[:], trial[:folders])
+		r.stranger().Launch(provider.Request{
+			Token: other.mark(9) + "-0", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "theirs"}},
+		}, node.Never, func(provider.Outcome, error) {})
+		r.asked["theirs"], r.pool["theirs"] = true, Machine{} // for the rig's checks
+		r.RunFor(time.Second)
+		r.restore(0, backup, time.UnixMilli(1<<40))
+		r.startControllers()
+		r.RunFor(2 * time.Minute)
+		_, pooled := r.leader().Config().machines["theirs"]
+		r.expect((pooled || !r.cloud.Running("theirs")) == want, "with %d of its folders, its machine is pooled: %v", folders, pooled)
 	}
 }

@@ -71,6 +71,10 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 			c.halt(loss{dispatcher, *used})
 		}
 		return false
+	case s.tooOld(used.Epoch, used.Version) && !s.givenUp(used):
+		c.env.Log().Warn("a dispatcher's version is too old to compare with the saved ones: check the budget and the tenants, and restart it",
+			"dispatcher", dispatcher, "version", used.Version)
+		return false
 	case !believed:
 		return s.givenUp(used) && used.Version < s.Version.Number
 	case !s.givenUp(used):

@@ -62,6 +62,7 @@ type state struct {
 	history           []Version
 	restored          uint64 // the version that the latest restore made
 	restoration       restoration
+	origins           origins
 	eras              []era
 	key               string // of the proofs of versions
 	loss              *loss
@@ -82,6 +83,7 @@ type snapshot struct {
 	Loss        *loss                   `json:"loss,omitempty"`
 	Learnt      map[string]scale.Memory `json:"learnt,omitempty"`
 	Eras        []era                   `json:"eras,omitempty"`
+	Origins     *origins                `json:"origins,omitempty"`
 	Key         string                  `json:"key,omitempty"`
 	Restoration restoration             `json:"restoration,omitzero"`
 }
@@ -167,6 +169,7 @@ func (s *state) Apply(command []byte) any {
 	s.Uncounted = s.Uncounted && !ch.Counted
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
+		s.noteOrigins(ch.Settings)
 		s.Settings = *ch.Settings
 		maps.DeleteFunc(s.learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}
@@ -201,7 +204,7 @@ func (s *state) Snapshot() []byte {
 		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration,
 	}
 	if s.Upgraded() {
-		snap.Eras = s.eras
+		snap.Eras, snap.Origins = s.eras, &s.origins
 	}
 	return encode(snap)
 }
@@ -219,6 +222,11 @@ func (s *state) Restore(data []byte) error {
 		for _, v := range s.history {
 			s.noteEra(0, v.Number)
 		}
+	}
+	if snap.Origins != nil {
+		s.origins = *snap.Origins
+	} else {
+		s.guessOrigins()
 	}
 	s.noteAbsence(&absence{}) // it may have missed the end of one
 	for _, m := range snap.Machines {

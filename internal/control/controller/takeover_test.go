@@ -38,3 +38,22 @@ func TestACutIsMetThroughAControllerThatTheLeaderCannotReach(t *testing.T) {
 		r.await("the ledger under the budget", 10*time.Second, func() bool { return r.billed <= v.Budget })
 	}
 }
+
+func TestAFollowerWithTheCloudGoesBeforeOneThatReachesMore(t *testing.T) {
+	for seed := range uint64(12) {
+		r := newRig(t, seed, settings(100, 3000))
+		r.await("the first pool", 10*time.Second, r.steady)
+		leader := r.leading()
+		lucky, other := (leader+1)%3, (leader+2)%3
+		r.cutOff(node.Cloud)(lucky)
+		// As with five controllers: both followers hear that the leader lacks one which the unlucky follower reaches.
+		r.change(Edit{Budget: new(10 * catalog.Dollar)})
+		l := r.leader()
+		for _, i := range []int{lucky, other} {
+			r.controllers[i].state.Cutoff = Cutoff{Term: l.term, Cloud: true, Controllers: 1 << lucky}
+			r.controllers[i].takeoverWatch.arm()
+		}
+		r.await("another leader", 3*time.Second, func() bool { return r.leading() >= 0 && r.leading() != leader })
+		r.expect(r.leading() == lucky, "seed %d: the follower without the cloud took over", seed)
+	}
+}

@@ -48,13 +48,14 @@ type Used struct {
 
 // Limits is the part of a version that a restore must not undo.
 type Limits struct {
-	Budget  *catalog.Money `json:"budget,omitempty"`
-	Tenants config.Tenants `json:"tenants,omitempty"`
+	Budget  *catalog.Money  `json:"budget,omitempty"`
+	Tenants config.Tenants  `json:"tenants,omitempty"`
+	Origins json.RawMessage `json:"origins,omitempty"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
 func UsedOf(v *config.Snapshot) Used {
-	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants}}
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins}}
 }
 
 // SendSnapshot writes a config snapshot to a dispatcher.

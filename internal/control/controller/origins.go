@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"slices"
+
+	"larkspur/internal/base/config"
+)
+
+// A version that a restore's source lacks need not be later than the source: it may be of a branch that left the history before
+// the budget was raised, or a token issued. So each version says where its limits come from, and only a cut or a revocation
+// that was made off the source's history outlives a restore.
+
+// origins says where a version's limits come from.
+type origins struct {
+	// Budget is the version that last changed the budget, and Revoked the one that last revoked the default tenant.
+	Budget  origin `json:"budget,omitzero"`
+	Revoked origin `json:"revoked,omitzero"`
+	// Void has the start of the hash of each token that was revoked or replaced after version Since.
+	Void  []string `json:"void,omitempty"`
+	Since uint64   `json:"since,omitempty"`
+}
+
+type origin struct {
+	Epoch   uint64 `json:"epoch,omitempty"`
+	Version uint64 `json:"version"`
+}
+
+const (
+	maxVoid    = 512
+	voidDigits = 12
+)
+
+func voided(tokenHash string) string { return tokenHash[:min(len(tokenHash), voidDigits)] }
+
+func defaultRevoked(list config.Tenants) bool { return len(list) > 0 && list[0].Revoked }
+
+func honours(list config.Tenants, tokenHash string) bool {
+	return slices.ContainsFunc(list, func(t config.Tenant) bool { return t.TokenHash == tokenHash })
+}
+
+// noteOrigins is told of the latest version's settings, before they replace the previous ones.
+func (s *state) noteOrigins(next *Settings) {
+	o, here := &s.origins, origin{s.Epoch, s.Version.Number}
+	if next.Budget != s.Settings.Budget {
+		o.Budget = here
+	}
+	if defaultRevoked(next.Tenants) && !defaultRevoked(s.Settings.Tenants) {
+		o.Revoked = here
+	}
+	for _, t := range s.Settings.Tenants {
+		if t.TokenHash != "" && !honours(next.Tenants, t.TokenHash) {
+			o.Void = append(o.Void, voided(t.TokenHash))
+		}
+	}
+	if len(o.Void) > maxVoid {
+		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], here.Version
+	}
+}
+
+// guessOrigins gives an earlier release's snapshot the latest origins that it can have.
+func (s *state) guessOrigins() {
+	s.origins = origins{Revoked: origin{Version: s.Version.Number}, Since: s.Version.Number}
+	for _, v := range slices.Backward(s.history) {
+		if v.Budget != s.Settings.Budget {
+			break
+		}
+		s.origins.Budget.Version = v.Number
+	}
+}
+
+// tooOld reports whether a version is from before all the eras, which only an earlier release can have left out.
+func (s *state) tooOld(epoch, version uint64) bool {
+	return epoch == 0 && len(s.eras) > 0 && version < s.eras[0].First
+}
+
+func (s *state) offHistory(o origin) bool {
+	return !s.inEra(o.Epoch, o.Version) && !s.tooOld(o.Epoch, o.Version)
+}

@@ -1,0 +1,13 @@
+# A restore left the machines of the cluster that it replaced
+
+**Found by.** An independent test.
+
+**How it showed.** After a mistaken `--new-cluster` and a restore, the bill was twice the budget for good.
+
+**Cause.** They bore another name, so they were neither counted nor ended.
+
+**Fix.** A restore that overwrites most of a cluster's folders takes over its machines.
+
+**Tests.** `TestARestoreTakesOverTheMachinesOfAClusterThatItEnds`.
+
+**What else was tried, and what is left.** One folder isn't enough, as that cluster may live on elsewhere. Until the restore, the new cluster still leaves the lost one's machines alone, and only logs that.
