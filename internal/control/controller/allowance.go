@@ -124,7 +124,7 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		case own:
 		case m.Rollout.Now && v.Goal > v.Weight:
 			k.floor = first
-		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Weight == slices.Max(m.weights()))):
+		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Goal > 0 || v.Weight == slices.Max(m.weights()))):
 			k.floor, k.rank = first, 1+count(k.kept == 0)
 		}
 		switch k.auto = s.TrafficOf(m).Auto; {

@@ -3,6 +3,9 @@ package controller
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/lab/known"
 )
 
 func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
@@ -19,4 +22,44 @@ func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
 	r.change(step)
 	r.awaitPhase(Done, 2*time.Minute)
 	r.expect(r.lowestRating(began) >= 2000, "the rating fell to %.0f", r.lowestRating(began))
+}
+
+// twoSizes has a cheap type, and one that does four times the work for three and a half times the price.
+func twoSizes(cents catalog.Money, demand float64) Settings {
+	s, curve := quick(0, demand), catalog.Curve{{Products: 1, Time: 4 * time.Millisecond}, {Products: 200, Time: 24 * time.Millisecond}}
+	s.Budget, s.Catalog.Types = cents*cent, []catalog.Type{
+		{Name: "cheap", Price: 10 * cent, Boot: time.Second, Slots: 1, MaxCount: 60, Curve: curve},
+		{Name: "dear", Price: 35 * cent, Boot: time.Second, Slots: 4, MaxCount: 3, Curve: curve},
+	}
+	s.Workload.Classes[0].Deadline, s.Workload.Classes[0].Sizes[0].Products = 200*time.Millisecond, 50
+	return s
+}
+
+const cent = catalog.Dollar / 100
+
+func shareOf(id string, percent int) Edit {
+	return Edit{Rollout: &RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: whole * percent / 100}}
+}
+
+func TestARolloutOnAShortBudgetKeepsTheMachineOfTheVersionThatItRaises(t *testing.T) {
+	t.Parallel()
+	r, ads := ready(t, twoSizes(120, 200)), shareOf("ads/1", 100)
+	ads.DemandQPS = new(900.0)
+	for _, e := range []Edit{shareOf("ranker/2", 10), ads, shareOf("ads/2", 10), {Budget: new(90 * cent)}, {DemandQPS: new(600.0)}, shareOf("ranker/2", 50)} {
+		r.change(e)
+		r.RunFor(8 * time.Second)
+	}
+	r.expect(r.runningAs("ranker/2") > 0, "it has no machine")
+}
+
+func TestKnownIssueTwoShortModelsSpendTheWholeBudget(t *testing.T) {
+	known.Issue(t, "two models that are both short leave money for a cheap machine unspent")
+	r, ads := ready(t, twoSizes(90, 1400)), shareOf("ads/1", 100)
+	ads.DemandQPS = new(1400.0)
+	r.change(ads)
+	for _, cents := range []catalog.Money{90, 120, 140, 150} {
+		r.change(Edit{Budget: new(cents * cent)})
+		r.RunFor(time.Minute)
+		r.expect(r.latest().Spend > (cents-10)*cent, "%d of %d cents are spent", r.latest().Spend/cent, cents)
+	}
 }
