@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
+	"larkspur/internal/control/consensus"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/known"
 )
@@ -34,4 +35,15 @@ func TestKnownIssueTheRatingFallsWhenEveryDispatcherFreezes(t *testing.T) {
 		d.node.Pause()
 	}
 	r.await("a rating of 0", 10*time.Second, func() bool { return r.latest().RatedQPS == 0 })
+}
+
+func TestKnownIssueAClusterThatIsFoundedAnewShowsTheLostOnesBill(t *testing.T) {
+	known.Issue(t, "the lost cluster's machines bear another name, so they are neither counted nor ended")
+	r := ready(t, settings(100, 3000))
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers)
+	r.disks, r.versions = [3]consensus.MemoryDisk{}, nil
+	r.startControllers()
+	r.RunFor(time.Minute)
+	r.expect(r.halted() || r.leader().Status().LedgerRate == r.billed, "the cloud bills %d", r.billed)
 }
