@@ -6,8 +6,8 @@
 
 **Cause.** The stop waited for the workload's deadline and not the queries'. The cell's handover began only after the gateway's last answer. An answer counted as sent once this host's kernel had it.
 
-**Fix.** The handover begins as soon as the gateway has passed on its last query. The dispatcher waits for each open query's own deadline, and for its replies to be acknowledged. A stock connection reads on until the client's host has everything, and on HTTP/2 until the client closes it, for up to 10 s. The default `--stop-timeout` covers two of the longest deadlines.
+**Fix.** The handover begins as soon as the gateway has passed on its last query. The dispatcher waits for queries that are still being uploaded, which a later independent test found missing, for each open query's own deadline, and for its replies to be acknowledged. A stock connection reads on until the client's host has everything, and on HTTP/2 until the client closes it, for up to 10 s. The default `--stop-timeout` covers two of the longest deadlines.
 
-**Tests.** `TestAStopAnswersAQueryWithALongerDeadlineThanTheWorkloads`, `TestAStopWaitsForASlowReader`.
+**Tests.** `TestAStopAnswersAQueryWithALongerDeadlineThanTheWorkloads`, `TestAStopWaitsForAQueryThatIsStillArriving`, `TestAStopWaitsForASlowReader`.
 
 **Cost.** A stop can take over two minutes, and an idle HTTP/2 client that reads only during its calls adds up to 10 s.

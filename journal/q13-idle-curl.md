@@ -6,7 +6,7 @@
 
 **Cause.** libcurl reads only during a call, so an idle ping went unanswered, as in a partition.
 
-**Fix.** The order of frames tells the two apart. Such a client answers the ping and then writes its request, while a held request was written before the ping came. TCP's keep-alive must also have been answered, and the client must not be one that has answered idle pings before.
+**Fix.** The order of frames tells the two apart. Such a client answers the ping and then writes its request, while a held request was written before the ping came. TCP's keep-alive must also have been answered, and the client must not be one that has answered idle pings at once before. At first late answers counted too, and an independent test found that a curl with two gateways gives those.
 
 **Tests.** `TestAClientThatReadsOnlyDuringItsCallsIsServed`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `TestAProxySendsAsItsCallersTenantOrElseAsItsOwn`.
 
-**Cost.** A connection to each dispatcher for each token. A token's first query waits for those.
+**Cost.** A connection to each dispatcher for each token. A token's first query waits for those. At first it waited 50 ms for one that was frozen, and was lost, as an independent test found. It now waits only for as many as the proxy's own router has.

@@ -79,6 +79,7 @@ type Dispatcher struct {
 	Node
 	config.Dispatcher
 	Gateway *gateway.Gateway
+	Role    *dispatch.Dispatcher
 }
 
 // Cluster has two dispatchers with two machines each, and three registrars.
@@ -187,6 +188,7 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 			Hooks:  gateway.Hooks{Explain: role.Explain},
 		})
 		rest, grpc := g.Addrs()
+		d.Role = role
 		d.Gateway, d.Dispatcher = g, config.Dispatcher{Name: loop.Self().Name, Addr: role.Addr(), HTTP: loopback(rest), GRPC: loopback(grpc)}
 	})
 	c.Dispatchers, c.snapshot.Membership.Dispatchers = append(c.Dispatchers, d), append(c.snapshot.Membership.Dispatchers, d.Dispatcher)

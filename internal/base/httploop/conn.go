@@ -185,6 +185,8 @@ func (c *Conn) sweep() {
 		}
 	case c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
 		c.Close()
+	case c.ended && now-c.heard > 2*slowFactor*limits.Transfer: // nothing else would tell that the client has gone
+		c.Close()
 	case !c.draining && now-c.used > limits.Idle && c.protocol.idle():
 		c.Drain()
 	case !c.lingering:

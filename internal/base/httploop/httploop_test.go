@@ -33,6 +33,7 @@ type echo struct {
 	addr   string
 
 	conns, open atomic.Int64
+	mute        atomic.Bool // it answers nothing
 }
 
 const later = 20 * time.Millisecond
@@ -65,6 +66,9 @@ func (c *echoed) Deaf()         {}
 func (c *echoed) Done()         { c.open.Add(-1) }
 
 func (c *echoed) BodyEnd() {
+	if c.mute.Load() {
+		return
+	}
 	if c.path == "/age" {
 		c.body = []byte(c.x.Age().String())
 	}

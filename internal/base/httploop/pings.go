@@ -34,7 +34,7 @@ type pings struct {
 	requested bool          // some of a request has come since
 	unjudged  time.Duration // how long it had waited when bytes next came, until its answer or a request follows
 
-	idleAnswers int  // in a row, with no request between
+	idleAnswers int  // quick ones in a row, with no request between
 	prompt      bool // there have been two, so the client reads while it is idle
 	silence     Silence
 }
@@ -45,7 +45,8 @@ type Silence struct {
 	Longest time.Duration
 	// Queued is how long requests are now taking to get here, behind others, though the connection isn't silent.
 	Queued time.Duration
-	// Cut is the latest wait for which the path or a prompt client is known to be at fault. CutEnded is on the loop's clock.
+	// Cut is the latest wait in which the path was cut, or after which a prompt client's request came ahead of its answer.
+	// CutEnded is on the loop's clock.
 	Cut, CutEnded time.Duration
 }
 
@@ -102,31 +103,38 @@ func (h *http2Conn) breakSilence() {
 	}
 }
 
+func (h *http2Conn) noteCut(length time.Duration) {
+	if s := &h.silence; length > 0 {
+		if s.CutEnded < h.server.now {
+			s.Cut = 0
+		}
+		s.Cut, s.CutEnded, s.Longest = max(s.Cut, length), h.server.now, max(s.Longest, length)
+	}
+}
+
 // heardFrame comes before a frame is acted on.
 func (h *http2Conn) heardFrame(frame http2.Frame) {
 	if h.pinged {
 		wait := max(h.began-h.pingedAt, 0)
 		h.pinged, h.unjudged = false, max(h.unjudged, wait)
-		cut := min(h.unreached, wait)
-		if h.prompt {
-			cut = wait
-		}
-		if cut > 0 {
-			h.silence.Cut, h.silence.CutEnded = cut, h.server.now
-		}
-		if h.silence.Longest = max(h.silence.Longest, cut); !h.wasIdle {
+		if h.noteCut(min(h.unreached, wait)); h.prompt || !h.wasIdle {
 			h.silence.Longest = max(h.silence.Longest, wait)
 		}
 	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame, *http2.DataFrame:
+		if h.prompt {
+			h.noteCut(h.unjudged)
+		}
 		h.silence.Longest, h.unjudged, h.idleAnswers = max(h.silence.Longest, h.unjudged), 0, 0
 		if h.requested = true; h.timing {
 			h.queued = max(h.queued, h.began-h.queuedFrom)
 		}
 	case *http2.PingFrame:
 		if f.IsAck() && f.Data == silencePing {
-			h.unjudged, h.idleAnswers = 0, h.idleAnswers+1
+			if h.unjudged, h.idleAnswers = 0, h.idleAnswers+1; h.server.now-h.pingedAt > sweepEvery {
+				h.idleAnswers = 0 // libcurl also reads when it uses another connection
+			}
 			if h.prompt = h.prompt || h.idleAnswers > 1; !h.requested { // nothing was queued
 				h.wasQueued = 0
 			}

@@ -118,3 +118,19 @@ func TestOnlyAFewConnectionsMayGatherLargeHeaderBlocks(t *testing.T) {
 	time.Sleep(100 * time.Millisecond)
 	await(t, "connections are open", &e.conns, kept)
 }
+
+func TestAHalfClosedConnectionThatIsNeverAnsweredIsClosed(t *testing.T) {
+	t.Parallel()
+	sent, framer := frames("/")
+	_ = framer.WriteData(1, true, nil)
+	for http2, text := range map[bool]string{false: request("/", ""), true: sent.String()} {
+		e := start(t, http2, 50*time.Millisecond)
+		e.mute.Store(true)
+		conn := e.dial(t)
+		_, _ = io.WriteString(conn, text)
+		_ = conn.CloseWrite() // on a slow host it is dropped sooner
+		_, _ = io.Copy(io.Discard, conn)
+		await(t, "connections are open", &e.conns, 0)
+		await(t, "exchanges are open", &e.open, 0)
+	}
+}

@@ -152,6 +152,9 @@ func (c *conn) Progress() (read, taken time.Duration) {
 	return c.readAt, c.takenAt
 }
 
+// MidFrame reports whether part of a frame has come.
+func (c *conn) MidFrame() bool { return len(c.in) > 0 }
+
 // Undelivered is Pending, with the bytes that the socket has taken and the peer's host has not.
 func (c *conn) Undelivered() int {
 	if c.closed || c.link == nil {

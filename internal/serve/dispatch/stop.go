@@ -19,9 +19,9 @@ const (
 	// clientGracePeriod is a grace period, for clients to hear that the dispatcher is leaving and for their last queries to
 	// arrive.
 	clientGracePeriod = 100 * time.Millisecond
-	// Last, it waits for its replies to reach their clients, while they move within stuckReplies. Up to statusBytes for a
+	// It waits for queries to arrive, and last for its replies to reach their clients, while they move within stuckAfter. Up to statusBytes for a
 	// client may be only answers to pings, of which some are always on their way.
-	stuckReplies, statusBytes = time.Second, 1 << 10
+	stuckAfter, statusBytes = time.Second, 1 << 10
 )
 
 // Stop hands the cell and its load to the other dispatchers, answers what it has accepted, and then calls done.
@@ -45,6 +45,7 @@ type stop struct {
 
 	undelivered int
 	moved       time.Duration // when that last changed
+	uploaded    time.Duration // when bytes last came of a query that was still arriving
 }
 
 func (s *stop) step() {
@@ -81,6 +82,9 @@ func (s *stop) step() {
 // while a machine has its rows, and a silent one would keep it until dropAfter.
 func (s *stop) owesAnswers(now time.Duration) bool {
 	d := s.d
+	if s.receiving(now) {
+		return true
+	}
 	if d.queries.open > 0 && !s.emptied && now-s.began <= 2*d.longest+dropAfter {
 		return true
 	}
@@ -90,6 +94,23 @@ func (s *stop) owesAnswers(now time.Duration) bool {
 		}
 	}
 	return false
+}
+
+// receiving reports whether a client is still uploading queries that it sent before it heard of the stop.
+func (s *stop) receiving(now time.Duration) bool {
+	for _, c := range s.d.clients {
+		if conn, ok := c.conn.(upload); ok && conn.MidFrame() {
+			read, _ := conn.Progress()
+			s.uploaded = max(s.uploaded, read)
+		}
+	}
+	return s.uploaded > 0 && now-s.uploaded < stuckAfter
+}
+
+// upload is a connection on which a frame may take long.
+type upload interface {
+	MidFrame() bool
+	Progress() (read, taken time.Duration)
 }
 
 // delivering reports whether replies are still on their way to clients. Closing would lose them.
@@ -103,7 +124,7 @@ func (s *stop) delivering(now time.Duration) bool {
 	if total != s.undelivered {
 		s.undelivered, s.moved = total, now
 	}
-	return total > 0 && now-s.moved < stuckReplies
+	return total > 0 && now-s.moved < stuckAfter
 }
 
 // shrink asks machines to move, the largest first, while more than keep of the capacity would stay. Those that keep

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 )
@@ -18,8 +19,10 @@ const (
 // holdings is what one tenant or sender has of each resource.
 type holdings [resources]atomic.Int64
 
-// sender is one host of stock callers, or on loopback one connection. See senderOf.
+// sender is one host of stock callers, or on loopback one connection. See senderOf. Each connection also has one of
+// its own, since a host may be a balancer.
 type sender struct {
+	host  *sender // of a connection's own
 	id    uint32
 	conns int // under the table's lock
 	holdings
@@ -31,6 +34,7 @@ type senders struct {
 	byID map[uint32]*sender
 }
 
+// join returns a new connection's own sender.
 func (ss *senders) join(id uint32) *sender {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
@@ -40,13 +44,13 @@ func (ss *senders) join(id uint32) *sender {
 		ss.byID[id] = s
 	}
 	s.conns++
-	return s
+	return &sender{host: s, id: id}
 }
 
 func (ss *senders) leave(s *sender) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s.conns--; s.conns == 0 {
+	if s.host.conns--; s.host.conns == 0 {
 		delete(ss.byID, s.id)
 	}
 }
@@ -58,7 +62,7 @@ type account struct {
 }
 
 // freeDivisor: once three quarters of a limit are taken, a sender may hold only this part of what is still free. So those that
-// hold little find room, however many hold much.
+// hold little find room, however many hold much. A host's connections share the next eighth of the limit in the same way.
 const freeDivisor = 8
 
 // fits reports whether the account may have more of a limit, of which all together hold total. A tenant's senders share what
@@ -71,10 +75,13 @@ func (a account) fits(r resource, more, total, limit int64) bool {
 	if t.Name != "" {
 		total, limit = t.holdings[r].Load(), limit*3/4
 	}
-	return total < limit*3/4 || a.sender.holdings[r].Load()+more <= (limit-total)/freeDivisor
+	light := func(s *sender, limit int64) bool { return s.holdings[r].Load()+more <= (limit-total)/freeDivisor }
+	return total < limit*3/4 || light(cmp.Or(a.sender.host, a.sender), limit) || light(a.sender, limit*7/8)
 }
 
 func (a account) add(r resource, more int64) {
 	a.tenant.holdings[r].Add(more)
-	a.sender.holdings[r].Add(more)
+	for s := a.sender; s != nil; s = s.host {
+		s.holdings[r].Add(more)
+	}
 }

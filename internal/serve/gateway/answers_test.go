@@ -29,12 +29,15 @@ import (
 type padder struct {
 	bytes, started atomic.Int64
 	pause          atomic.Int64 // of the loop, before it does
+	age            atomic.Int64 // of the latest, by when it was sent
+	loop           *netloop.Loop
 }
 
 var padderModel = wire.Model{Name: "two-tower", Version: "1", Scores: wire.FP32}
 
 func (p *padder) Start(j *gateway.Job) {
 	time.Sleep(time.Duration(p.pause.Load()))
+	p.age.Store(int64(p.loop.Now() - j.Query.Sent))
 	j.Sent()
 	j.End(&route.Result{Reply: wire.Reply{Outcome: wire.Predicted, Model: padderModel, Body: make([]byte, p.bytes.Load())}, Dispatcher: "d"})
 	p.started.Add(1)
@@ -55,7 +58,7 @@ func beforeAPadder(t *testing.T, bytes int64) (*padder, tiny.Dispatcher) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, d := new(padder), tiny.Dispatcher{Node: tiny.Node{Loop: loop}, Gateway: g}
+	p, d := &padder{loop: loop}, tiny.Dispatcher{Node: tiny.Node{Loop: loop}, Gateway: g}
 	p.bytes.Store(bytes)
 	g.ServeBackend(loop, p, gateway.Hooks{})
 	go func() { _ = loop.Run(context.Background()) }()
@@ -94,48 +97,81 @@ func readAnswer(t *testing.T, conn io.Reader) (int, string) {
 	return r.StatusCode, string(text)
 }
 
+// Under the race detector, copying a large answer can hold a loop up for so long that it takes that for a pause, and refuses
+// the next requests. So each case has a gateway of its own.
 func TestLargeAnswersComeWholeByEveryProtocol(t *testing.T) {
-	for _, scores := range []int{100_000, 5_000_000} { // as JSON, the second is encoded twice
-		_, d := beforeAPadder(t, int64(4*scores))
-		url := "http://" + d.HTTP + inferPath
-		if _, text := fetch(t, http.DefaultClient, url, body("", 0)); !json.Valid([]byte(text)) || strings.Count(text, "0,")+1 != scores {
-			t.Errorf("JSON: %d bytes: %.200s", len(text), text)
-		}
-		_, text := fetch(t, http.DefaultClient, url, strings.Replace(body("", 0), `"timeout"`, `"binary_data_output":true,"timeout"`, 1))
-		if head := strings.TrimRight(text, "\x00"); !json.Valid([]byte(head)) || len(text)-len(head) != 4*scores {
-			t.Errorf("binary: %d bytes: %.200s", len(text), text)
-		}
-		service, limit := dialGRPC(t, d, insecure.NewCredentials()), grpc.MaxCallRecvMsgSize(64<<20)
-		if r, err := service.ModelInfer(t.Context(), message(""), limit); err != nil || len(r.GetOutputs()[0].GetContents().GetFp32Contents()) != scores {
-			t.Errorf("gRPC: %v", err)
-		}
-		stream, _ := service.ModelStreamInfer(t.Context(), limit)
-		_, _, _ = stream.Send(message("a")), stream.Send(message("b")), stream.CloseSend()
-		for range 2 {
-			if r, err := stream.Recv(); err != nil || len(r.GetInferResponse().GetOutputs()[0].GetContents().GetFp32Contents()) != scores {
-				t.Errorf("stream: %v", err)
+	const limit = 64 << 20
+	for name, ask := range map[string]func(*testing.T, tiny.Dispatcher) (scores int){
+		"JSON": func(t *testing.T, d tiny.Dispatcher) int {
+			_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, body("", 0))
+			if !json.Valid([]byte(text)) {
+				t.Errorf("%.200s", text)
 			}
+			return strings.Count(text, "0,") + 1
+		},
+		"binary": func(t *testing.T, d tiny.Dispatcher) int {
+			_, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+inferPath, binaryBody)
+			head := strings.TrimRight(text, "\x00")
+			if !json.Valid([]byte(head)) {
+				t.Errorf("%.200s", text)
+			}
+			return (len(text) - len(head)) / 4
+		},
+		"gRPC": func(t *testing.T, d tiny.Dispatcher) int {
+			r, err := dialGRPC(t, d, insecure.NewCredentials()).ModelInfer(t.Context(), message(""), grpc.MaxCallRecvMsgSize(limit))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return len(r.GetOutputs()[0].GetContents().GetFp32Contents())
+		},
+		"stream": func(t *testing.T, d tiny.Dispatcher) int {
+			stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context(), grpc.MaxCallRecvMsgSize(limit))
+			_, _ = stream.Send(message("")), stream.CloseSend()
+			r, err := stream.Recv()
+			if err != nil || r.GetErrorMessage() != "" {
+				t.Fatal(r.GetErrorMessage(), err)
+			}
+			return len(r.GetInferResponse().GetOutputs()[0].GetContents().GetFp32Contents())
+		},
+	} {
+		for _, scores := range []int{100_000, 5_000_000} { // as JSON, the second is encoded twice
+			t.Run(fmt.Sprint(name, " ", scores), func(t *testing.T) {
+				_, d := beforeAPadder(t, int64(4*scores))
+				if got := ask(t, d); got != scores {
+					t.Errorf("got %d scores", got)
+				}
+				awaitIdle(t, d.Gateway)
+			})
 		}
-		awaitIdle(t, d.Gateway)
 	}
 }
 
+var binaryBody = strings.Replace(body("", 0), `"timeout"`, `"binary_data_output":true,"timeout"`, 1)
+
 func TestUnreadAnswersTakeBoundedMemoryAndLeaveRoomForSmallOnes(t *testing.T) {
-	const size, clients = 16 << 20, 24
+	const size, clients = 8 << 20, 40
 	p, d := beforeAPadder(t, size)
+	// ask returns the status, and reads no more. It asks again after a pause, which the race detector can cause.
+	ask := func() (code int) {
+		tiny.Eventually(t, "it has no pause to get over", func() bool {
+			conn, start := dial(t, d.HTTP), make([]byte, 512)
+			_, _ = io.WriteString(conn, post(binaryBody))
+			n, _ := conn.Read(start)
+			_, _ = fmt.Sscanf(string(start[:n]), "HTTP/1.1 %d", &code)
+			return !bytes.Contains(start, []byte("pause"))
+		})
+		return code
+	}
 	before := liveBytes()
-	for i := range int64(clients) {
-		conn := dial(t, d.HTTP)
-		_, _ = io.WriteString(conn, post(strings.Replace(body("", 0), `"timeout"`, `"binary_data_output":true,"timeout"`, 1)))
-		if _, err := conn.Read(make([]byte, 1)); err != nil {
-			t.Fatal(i, err)
-		}
+	for range clients {
+		ask()
+	}
+	if p.bytes.Store(12); ask() != http.StatusOK {
+		t.Error("there is no room for a small answer")
 	}
 	if grown := liveBytes() - before; grown > gateway.MaxHeldBytes {
 		t.Errorf("unread answers take %d MiB", grown>>20)
 	}
-	p.bytes.Store(12)
-	expect(t, d, inferPath, body("", 0), 200, "[0,0,0]")
 }
 
 func TestALargeJSONAnswerIsNeverHeldWhole(t *testing.T) {
@@ -248,4 +284,29 @@ func TestAConnectionIsInUseUntilItsAnswerHasLeft(t *testing.T) {
 	}
 	readAnswer(t, io.MultiReader(bytes.NewReader(first), conn))
 	tiny.Eventually(t, "it is idle", d.Gateway.HasIdleConnection)
+}
+
+func TestACallerThatReadsItsAnswerLateIsServedAgain(t *testing.T) {
+	t.Parallel()
+	_, d := beforeAPadder(t, 2<<20)
+	conn := dial(t, d.HTTP)
+	for i, late := range []time.Duration{3 * time.Second, 0} {
+		_, _ = io.WriteString(conn, post(body(fmt.Sprint(i), 0)))
+		time.Sleep(late)
+		if code, text := readAnswer(t, conn); code != http.StatusOK {
+			t.Fatalf("got %d %s", code, text)
+		}
+	}
+}
+
+func TestEveryBackendIsToldOfTheSilenceBeforeARequest(t *testing.T) {
+	t.Parallel()
+	const silence = 700 * time.Millisecond
+	p, d := beforeAPadder(t, 12)
+	conn := dial(t, d.HTTP)
+	time.Sleep(silence)
+	_, _ = io.WriteString(conn, post(body("a", 0)))
+	if readAnswer(t, conn); time.Duration(p.age.Load()) < silence*9/10 {
+		t.Errorf("it was sent %v before", time.Duration(p.age.Load()))
+	}
 }

@@ -129,8 +129,10 @@ func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
 	defer conn.Close()
 	for range streams {
 		stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
-		for range each {
-			_ = stream.Send(message(""))
+		for i := range each {
+			if _ = stream.Send(message("")); i%20 == 0 {
+				time.Sleep(time.Millisecond) // a burst of all would be a flood as well
+			}
 		}
 	}
 	tiny.Eventually(t, "its answers wait", func() bool { open, _ := d.Gateway.Load(); return open >= gateway.MaxOpen/2 })

@@ -19,6 +19,9 @@ import (
 // acceptAgainAfter is the wait after a failure to accept, which is most likely for want of descriptors.
 const acceptAgainAfter = 100 * time.Millisecond
 
+// tcpLongestRetry is TCP_RTO_MAX_MS. It has a closed window probed as often as an idle connection.
+const tcpLongestRetry = 44
+
 // conn is a stock client's connection.
 type conn struct {
 	socket         net.Conn // until its front has taken it over
@@ -46,6 +49,7 @@ type conn struct {
 	// Its age when bytes last came, and the longest silence of those that may have held up its next request.
 	heard, silence, silenceEnded time.Duration
 	handshake                    time.Duration // that TLS took, if that was long
+	opening                      time.Duration // that TCP's own handshake may have taken, if it lost a packet and no TLS follows
 	screening
 	vouched time.Duration // the longest that a partition can last without TCP's noticing
 }
@@ -75,7 +79,12 @@ func (f *front) adopt(c *conn) {
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
 	control(socket, func(fd int) { // these fail only once the socket is closed
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(pingTimeout.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(keepAliveAfter.Milliseconds())) // and before Linux 6.15
 		c.firstSequence, c.numbered = firstSequence(fd)
+		// A client writes as soon as its own half of the handshake is over. Ours is sent again after 1, 3, 7 s and so on.
+		if info := tcpInfo(fd); info != nil && info.Total_retrans > 0 && c.listener.tls == nil {
+			c.opening = (2<<min(info.Total_retrans, 8) - 1) * time.Second
+		}
 	})
 	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: keepAliveAfter})
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)

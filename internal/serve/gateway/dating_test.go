@@ -91,6 +91,7 @@ func writeCall(framer *http2.Framer, stream uint32, id string) {
 }
 
 // lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.
+// With no ID it only does that, as libcurl does when it uses another connection.
 func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
 	conn := dial(t, addr)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
@@ -110,7 +111,9 @@ func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
 		return data
 	}
 	return func(id string) bool {
-		read(50 * time.Millisecond)
+		if read(50 * time.Millisecond); id == "" {
+			return true
+		}
 		writeCall(framer, stream, id)
 		stream += 2
 		return read(10 * time.Second)
@@ -123,6 +126,11 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
 		if time.Sleep(idle); !answered(fmt.Sprint(i)) {
 			t.Errorf("no answer after %v", idle)
+		}
+	}
+	for _, id := range []string{"", "", "", "last"} {
+		if time.Sleep(900 * time.Millisecond); !answered(id) {
+			t.Error("no answer after it had read between its calls")
 		}
 	}
 }

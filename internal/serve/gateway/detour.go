@@ -48,7 +48,6 @@ func (p *pool) divert(j *Job) bool {
 	if j.tenant != nil { // the dispatcher that gets it salts its key, by its token
 		j.Query.Key = j.tenant.Key(j.Query.Key)
 	}
-	j.Query.Sent -= j.unseen
 	p.detour.needed = p.env.Now()
 	p.detour.Start(j)
 	return true

@@ -63,9 +63,9 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	}
 	f.shedder.review(now)
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.shedder.margin(q.Deadline), q.Deadline)
-	q.Sent = now - age - max(j.arrived.Sub(j.began), 0)
-	if c := j.checks; c != nil && c.key == q.Key && c.freeAt > q.Sent-j.unseen {
-		q.Sent, j.unseen = c.freeAt, 0
+	q.Sent = now - age - max(j.arrived.Sub(j.began), 0) - j.unseen
+	if c := j.checks; c != nil && c.key == q.Key && c.freeAt > 0 {
+		q.Sent = max(q.Sent, c.freeAt)
 	}
 	switch {
 	case q.Returned():
@@ -78,7 +78,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 		j.turnAway(wire.Unavailable, causeJustWoken)
 	case j.cut:
 		j.turnAway(wire.Unavailable, causeCut)
-	case now-q.Sent+j.unseen > registrar.MaxAge:
+	case now-q.Sent > registrar.MaxAge:
 		j.turnAway(wire.Unavailable, causeTooOld)
 	default:
 		f.accept(j)

@@ -213,10 +213,10 @@ func TestARequestMayHaveWaitedAsLongAsItsConnectionWasSilent(t *testing.T) {
 		{"HTTP/1.1 has no backlog", true, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 0, 900 * ms},
 		{"keep-alive vouches for an idle one", true, []time.Duration{time.Minute}, 0, keepAliveWithin},
 	} {
-		conn := &conn{vouched: keepAliveWithin}
+		conn := new(conn)
 		conn.http1.Store(c.http1)
 		for _, age := range c.heard {
-			conn.hear(age)
+			conn.hear(age, keepAliveWithin)
 		}
 		if got := conn.unseen(c.ping); got != c.want {
 			t.Errorf("%s: %v, want %v", c.name, got, c.want)

@@ -146,7 +146,7 @@ func (p *pool) Start(job *Job) {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
 		j.attempt = p.env.Rand().Uint32()
-		p.reserver.ReserveSentAfter(q.Key, j.attempt, q.Handle, q.Due+wait, q.Sent-j.unseen)
+		p.reserver.ReserveSentAfter(q.Key, j.attempt, q.Handle, q.Due+wait, q.Sent)
 	}
 	switch {
 	case j.Shed != nil:
@@ -227,7 +227,7 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	p.repeats.Note(v)
 	switch v {
 	case registrar.Won:
-		if p.reserver.Hold(&j.hold, j.Query.Key, j.attempt, j.Query.Sent-j.unseen); j.vetting {
+		if p.reserver.Hold(&j.hold, j.Query.Key, j.attempt, j.Query.Sent); j.vetting {
 			p.send(j)
 		}
 		if j.won = true; !j.got {

@@ -8,23 +8,26 @@ import (
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/node"
 )
 
 // A path that drops only large packets holds a request up, and lets keep-alives through. But the answer to one is numbered
 // after all that the client has sent, so it shows that bytes are missing. The kernel tells no one that. So an idle
 // connection gets a socket filter that drops such answers, and the path then looks as silent as in any partition.
-const (
-	// screenAfter is the idle time from which that is done, since a filter takes the kernel some work to set up. With a look
-	// every screenEvery, it is in place for the second keep-alive.
-	screenAfter, screenEvery = 1200 * time.Millisecond, 700 * time.Millisecond
-)
+//
+// Only a keep-alive that has passed the filter shows that no request is waiting to be sent again.
+
+// screenAfter is just before the first keep-alive. A filter takes the kernel some work to set up, so it is no sooner.
+const screenAfter = 800 * time.Millisecond
 
 // screening belongs to a connection's front.
 type screening struct {
 	firstSequence uint32 // the number of the client's first byte
 	numbered      bool   // that is known
 	screened      bool
-	received      uint64 // bytes, when the filter was made
+	vouchesFrom   time.Time // from then on, a keep-alive has passed it or none has been sent
+	received      uint64    // bytes, when the filter was made
 }
 
 // firstSequence reads the headers of the SYN, which the kernel keeps unless it has answered with a cookie.
@@ -42,13 +45,19 @@ func firstSequence(fd int) (_ uint32, ok bool) {
 	return binary.BigEndian.Uint32(syn[start+4:]) + 1, ok && errno == 0 && size >= start+tcpHeader
 }
 
-// screen sets up the filter, if the connection has been idle for long enough.
-func (c *conn) screen(info *unix.TCPInfo) {
+// screen sets up the filter, if the connection has been idle for long enough. It returns how soon to be called again.
+func (c *conn) screen(info *unix.TCPInfo) time.Duration {
 	if c.screened && info.Bytes_received != c.received { // the start of a TLS record
 		c.unscreen()
 	}
-	if c.screened || !c.numbered || time.Duration(info.Last_data_recv)*time.Millisecond < screenAfter {
-		return
+	idle := time.Duration(info.Last_data_recv) * time.Millisecond
+	if c.screened || !c.numbered {
+		return screenAfter
+	} else if idle < screenAfter {
+		return max(screenAfter-idle, reviewEvery)
+	}
+	if c.vouchesFrom = time.Now(); idle >= keepAliveAfter {
+		c.vouchesFrom = c.vouchesFrom.Add(c.vouched)
 	}
 	var program []unix.SockFilter
 	for _, step := range screenFor(c.firstSequence + uint32(info.Bytes_received)) {
@@ -57,6 +66,18 @@ func (c *conn) screen(info *unix.TCPInfo) {
 	}
 	err := unix.SetsockoptSockFprog(c.served.FD(), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
 	c.screened, c.numbered, c.received = err == nil, err == nil, info.Bytes_received
+	return screenAfter
+}
+
+// mostHidden is the longest that bytes which come now can have waited, with no keep-alive lost.
+func (c *conn) mostHidden() time.Duration {
+	switch {
+	case !c.numbered: // and only a partition is noticed
+		return maxSilence
+	case c.screened && time.Now().After(c.vouchesFrom):
+		return c.vouched
+	}
+	return node.Never
 }
 
 func (c *conn) unscreen() {

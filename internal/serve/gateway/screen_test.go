@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"testing"
+	"time"
 
 	"golang.org/x/net/bpf"
 )
@@ -33,6 +34,23 @@ func TestOnlyAnAcknowledgementFromPastMissingBytesIsScreenedOut(t *testing.T) {
 			if n, err := filter.Run(segment); err != nil || (n != 0) != c.kept {
 				t.Errorf("%s, at %d: got %d, %v", name, next, n, err)
 			}
+		}
+	}
+}
+
+func TestOnlyAKeepAliveThatWasScreenedVouchesForAConnection(t *testing.T) {
+	const silence = 2200 * time.Millisecond
+	for _, c := range []struct {
+		screening
+		want time.Duration
+	}{
+		{screening{numbered: true}, silence},
+		{screening{numbered: true, screened: true, vouchesFrom: time.Now().Add(time.Hour)}, silence},
+		{screening{numbered: true, screened: true}, keepAliveWithin},
+	} {
+		conn := &conn{screening: c.screening, vouched: keepAliveWithin}
+		if conn.hear(silence, conn.mostHidden()); conn.unseen(0) != c.want {
+			t.Errorf("%+v: %v", c, conn.unseen(0))
 		}
 	}
 }

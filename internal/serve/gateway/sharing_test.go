@@ -123,3 +123,22 @@ func TestStrangersTakeOneAnothersPlaces(t *testing.T) {
 		t.Errorf("%d connections with tokens have made way", lost)
 	}
 }
+
+func TestConnectionsOfOneHostLeaveRoomForEachOtherAndForOtherHosts(t *testing.T) {
+	for _, deaf := range []int{1, 32, 1000} {
+		g := &Gateway{senders: senders{byID: map[uint32]*sender{}}}
+		from := func(host uint32) account { return account{&g.tenants.groups[0], g.senders.join(host)} }
+		var all []account
+		for range deaf {
+			all = append(all, from(1))
+		}
+		for i := range 2 * MaxOpen {
+			_, _ = g.newMeter(all[i%deaf])
+		}
+		for host := range uint32(2) {
+			if _, f := g.newMeter(from(1 + host)); f != nil || g.open.Load() > MaxOpen*7/8 {
+				t.Errorf("%d connections hold %d, and host %d got %v", deaf, g.open.Load(), 1+host, f)
+			}
+		}
+	}
+}

@@ -54,14 +54,16 @@ func (c *conn) watchSilence() {
 		if c.vouched = min(keepAliveWithin+trip, maxSilence); c.http1.Load() {
 			c.RoundTrip(trip)
 		}
-		c.screen(info)
+		nextScreen := c.screen(info)
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
 		next := c.vouched - silence
 		if next <= 0 {
-			c.wasCut(silence)
-			next = readWithin / 4
+			// While the client's window is closed, TCP probes that instead, and on older kernels ever more seldom.
+			if next = readWithin / 4; info.Notsent_bytes == 0 || info.Unacked > 0 || info.Probes > 1 {
+				c.wasCut(silence)
+			}
 		}
-		timer.Set(loop.Now() + min(next, screenEvery))
+		timer.Set(loop.Now() + min(next, nextScreen))
 	})
 	if c.vouched = keepAliveWithin; c.listener.tls != nil && time.Since(c.born) > shortestCut {
 		c.handshake = time.Since(c.born)
@@ -83,12 +85,13 @@ func (c *conn) held(now time.Time) bool {
 
 // Heard implements httploop.Handler. It notes how long the connection was silent.
 func (c *conn) Heard() {
-	c.hear(time.Since(c.born))
+	c.hear(time.Since(c.born), c.mostHidden())
 	c.unscreen()
 }
 
-func (c *conn) hear(age time.Duration) {
-	if silence := age - c.heard; silence > c.silence || age-c.silenceEnded > readWithin {
+// hear takes the connection's age, and the most of the silence before it that can have held up a request.
+func (c *conn) hear(age, most time.Duration) {
+	if silence := min(age-c.heard, most); silence > c.silence || age-c.silenceEnded > readWithin {
 		c.silence, c.silenceEnded = silence, age
 	}
 	c.heard = age
@@ -98,9 +101,9 @@ func (c *conn) hear(age time.Duration) {
 // before it, unless TCP vouches for the path, and on HTTP/2 the longest that a ping has waited.
 func (c *conn) unseen(longestPing time.Duration) time.Duration {
 	if c.http1.Load() {
-		return min(c.silence, c.vouched)
+		return c.silence
 	}
-	return max(min(c.silence, c.vouched), pingWithin+longestPing)
+	return max(c.silence, pingWithin+longestPing)
 }
 
 // date notes when a job's request, which is that old at most, can have been sent, and whether a partition held it up.
@@ -110,6 +113,9 @@ func (c *conn) date(j *Job, oldest time.Duration) {
 	j.began, j.unseen = now.Add(-min(oldest+waited, age)), c.unseen(waited)-waited
 	if c.handshake > 0 && age < 2*c.handshake+readWithin { // it may have been held up with the end of that
 		j.unseen = max(j.unseen, min(c.handshake, j.began.Sub(c.born)))
+	}
+	if age < c.opening+readWithin {
+		j.unseen = max(j.unseen, c.opening)
 	}
 	j.cut = c.held(now) || (pings.Cut >= shortestCut && c.front.loop.Now()-pings.CutEnded < afterStall)
 	if pings.Longest+pingWithin > maxSilence {

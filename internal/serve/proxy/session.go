@@ -17,10 +17,10 @@ const (
 	maxSessions = 2 * config.MaxTenants
 	// A caller's session is closed after idleSession without a query, or after refusedSession if its token is no good.
 	idleSession, refusedSession = 2 * time.Minute, time.Second
-	// A new session's queries wait for its connections: for settleWithin if one dispatcher has answered or refused, since
+	// A new session's queries wait until it has as many dispatchers as the proxy's own. At most they wait for settleWithin if one dispatcher has answered or refused, since
 	// another may know better, and otherwise for connectWithin.
 	settleWithin, connectWithin = 50 * time.Millisecond, time.Second
-	reviewEvery                 = 10 * time.Millisecond
+	reviewEvery                 = time.Millisecond
 )
 
 var (
@@ -88,7 +88,8 @@ func (s *session) denied() bool { return s.refused && s.router.Live() == 0 }
 // review sends or ends the queries that have nothing more to wait for.
 func (s *session) review(now time.Duration) {
 	age, waiting := now-s.began, s.waiting
-	s.settled = s.settled || s.router.Settled() || age > connectWithin || (age > settleWithin && (s.refused || s.router.Live() > 0))
+	caughtUp := s.router.Ready() && s.router.Live() >= s.backend.own.router.Live()
+	s.settled = s.settled || caughtUp || age > connectWithin || (age > settleWithin && (s.refused || s.router.Live() > 0))
 	s.waiting = nil
 	for _, j := range waiting {
 		if !s.settled && now > j.Query.Due+j.Query.Deadline {
