@@ -8,6 +8,8 @@
 
 **Fix.** The handover begins as soon as the gateway has passed on its last query. The dispatcher waits for queries that are still being uploaded, which a later independent test found missing, for each open query's own deadline, and for its replies to be acknowledged. A stock connection reads on until the client's host has everything, and on HTTP/2 until the client closes it, for up to 10 s. The default `--stop-timeout` covers two of the longest deadlines.
 
-**Tests.** `TestAStopAnswersAQueryWithALongerDeadlineThanTheWorkloads`, `TestAStopWaitsForAQueryThatIsStillArriving`, `TestAStopWaitsForASlowReader`.
+That test also found that HAProxy cut a stopping gateway's streams once its probes were refused, and that a stream's further queries heard nothing until its last answer. Probes are now answered to the end, and each such query is refused at once.
+
+**Tests.** `TestAStoppingGatewayAnswersProbesAndRefusesAStreamsFurtherQueries`, `TestAStopAnswersAQueryWithALongerDeadlineThanTheWorkloads`, `TestAStopWaitsForAQueryThatIsStillArriving`, `TestAStopWaitsForASlowReader`.
 
 **Cost.** A stop can take over two minutes, and an idle HTTP/2 client that reads only during its calls adds up to 10 s.

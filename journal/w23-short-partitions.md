@@ -6,9 +6,11 @@
 
 **Cause.** Connections were probed only after 1 s of silence, and one lost probe was allowed. Nothing looked at the time as an answer left.
 
-**Fix.** HTTP/2 is pinged after 0.2 s, and a ping that waits 0.3 s counts as a partition. One lost TCP keep-alive counts on either protocol. As an answer is written, a prediction past two deadlines becomes `deadline exceeded`, and any response whose hold on its ID has lapsed becomes `unavailable`. A dispatcher's gateway holds the ID until the answer has left, however slowly it is read.
+**Fix.** HTTP/2 is pinged after 0.2 s, and a ping that the client's host lacks for 0.3 s counts as a partition. One lost TCP keep-alive counts on either protocol. As an answer is written, a prediction past two deadlines becomes `deadline exceeded`, and any response whose hold on its ID has lapsed becomes `unavailable`. A dispatcher's gateway holds the ID until the answer has left, however slowly it is read.
 
 **Tests.** `TestAGRPCRequestThatWaitedOutAShortPartitionIsNotAccepted`, `TestAPredictionThatWaitedOutAPauseIsNotSent`, `TestAnIDIsHeldWhileItsQueryIsOpen`, `TestAnIDIsHeldWhileItsAnswerWaitsForItsReader`.
+
+**What failed.** At first a late answer counted too, from a client that usually answers at once. An independent test found that this refused every query of a Node.js caller that computes for 0.7 s between them. Such a wait now only adds to the request's age. `TestAClientThatIsBusyForAMomentIsServed`.
 
 **Still open.** A partition that falls between two probes leaves no trace at the receiver: a segment that is sent again looks like a first one. That is up to 1.3 s on HTTP/1.1, where Linux probes at most once a second, and about 0.7 s on HTTP/2. `TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition`.
 

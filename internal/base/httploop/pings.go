@@ -45,7 +45,7 @@ type Silence struct {
 	Longest time.Duration
 	// Queued is how long requests are now taking to get here, behind others, though the connection isn't silent.
 	Queued time.Duration
-	// Cut is the latest wait in which the path was cut, or after which a prompt client's request came ahead of its answer.
+	// Cut is the latest wait in which the client's host lacked the ping. A client that is only busy has none.
 	// CutEnded is on the loop's clock.
 	Cut, CutEnded time.Duration
 }
@@ -103,29 +103,21 @@ func (h *http2Conn) breakSilence() {
 	}
 }
 
-func (h *http2Conn) noteCut(length time.Duration) {
-	if s := &h.silence; length > 0 {
-		if s.CutEnded < h.server.now {
-			s.Cut = 0
-		}
-		s.Cut, s.CutEnded, s.Longest = max(s.Cut, length), h.server.now, max(s.Longest, length)
-	}
-}
-
 // heardFrame comes before a frame is acted on.
 func (h *http2Conn) heardFrame(frame http2.Frame) {
 	if h.pinged {
 		wait := max(h.began-h.pingedAt, 0)
 		h.pinged, h.unjudged = false, max(h.unjudged, wait)
-		if h.noteCut(min(h.unreached, wait)); h.prompt || !h.wasIdle {
+		cut := min(h.unreached, wait)
+		if cut > 0 {
+			h.silence.Cut, h.silence.CutEnded = cut, h.server.now
+		}
+		if h.silence.Longest = max(h.silence.Longest, cut); h.prompt || !h.wasIdle {
 			h.silence.Longest = max(h.silence.Longest, wait)
 		}
 	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame, *http2.DataFrame:
-		if h.prompt {
-			h.noteCut(h.unjudged)
-		}
 		h.silence.Longest, h.unjudged, h.idleAnswers = max(h.silence.Longest, h.unjudged), 0, 0
 		if h.requested = true; h.timing {
 			h.queued = max(h.queued, h.began-h.queuedFrom)

@@ -149,7 +149,7 @@ func TestLargeAnswersComeWholeByEveryProtocol(t *testing.T) {
 var binaryBody = strings.Replace(body("", 0), `"timeout"`, `"binary_data_output":true,"timeout"`, 1)
 
 func TestUnreadAnswersTakeBoundedMemoryAndLeaveRoomForSmallOnes(t *testing.T) {
-	const size, clients = 8 << 20, 40
+	const size, clients = 8 << 20, 60
 	p, d := beforeAPadder(t, size)
 	// ask returns the status, and reads no more. It asks again after a pause, which the race detector can cause.
 	ask := func() (code int) {
@@ -169,7 +169,7 @@ func TestUnreadAnswersTakeBoundedMemoryAndLeaveRoomForSmallOnes(t *testing.T) {
 	if p.bytes.Store(12); ask() != http.StatusOK {
 		t.Error("there is no room for a small answer")
 	}
-	if grown := liveBytes() - before; grown > gateway.MaxHeldBytes {
+	if grown := liveBytes() - before; grown > gateway.MaxHeldBytes*5/4 { // with the loops' own buffers
 		t.Errorf("unread answers take %d MiB", grown>>20)
 	}
 }

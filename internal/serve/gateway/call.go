@@ -33,6 +33,7 @@ type call struct {
 	until    time.Time  // the call's own deadline, if it has one
 	bytes    int64      // that it counts for
 	lodged   bool       // among strangers' calls
+	refusal  *failure   // of each further query, if set
 	arriving *Job       // whose body is on its way, if any
 }
 

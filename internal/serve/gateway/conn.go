@@ -45,6 +45,7 @@ type conn struct {
 	front  *front
 	served *httploop.Conn
 	trips  delay.Path
+	late   bool    // it came during a stop, so it can only probe
 	owner  *tenant // of its latest request that was let in
 	// Its age when bytes last came, and the longest silence of those that may have held up its next request.
 	heard, silence, silenceEnded time.Duration
@@ -93,8 +94,10 @@ func (f *front) adopt(c *conn) {
 		c.http1.Store(!isGRPC && alpn != "h2")
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
-		f.g.served.Add(1)
-		if c.served.SetStranger(!c.known.Load()); c.hungUp.Load() || f.g.draining.Load() {
+		if c.late = f.g.draining.Load(); !c.late {
+			f.g.served.Add(1)
+		}
+		if c.served.SetStranger(!c.known.Load()); c.hungUp.Load() || (c.late && isGRPC) {
 			c.served.Close()
 		} else {
 			c.watchSilence()
@@ -132,5 +135,7 @@ func (c *conn) hangUp(end func(*httploop.Conn)) {
 func (c *conn) Closed() {
 	c.listener.remove(c)
 	c.front.g.senders.leave(c.sender)
-	c.front.g.served.Add(-1)
+	if !c.late {
+		c.front.g.served.Add(-1)
+	}
 }

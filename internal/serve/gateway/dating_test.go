@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -92,8 +93,7 @@ func writeCall(framer *http2.Framer, stream uint32, id string) {
 
 // lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.
 // With no ID it only does that, as libcurl does when it uses another connection.
-func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
-	conn := dial(t, addr)
+func lazyClient(conn net.Conn) (answered func(id string) bool) {
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
@@ -122,7 +122,7 @@ func lazyClient(t *testing.T, addr string) (answered func(id string) bool) {
 
 func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	t.Parallel()
-	answered := lazyClient(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	answered := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
 		if time.Sleep(idle); !answered(fmt.Sprint(i)) {
 			t.Errorf("no answer after %v", idle)
@@ -135,25 +135,38 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	}
 }
 
+// As for REST, a filter on the client's socket plays the partition, and the request is simply sent as that ends.
 func TestAGRPCRequestThatWaitedOutAShortPartitionIsNotAccepted(t *testing.T) {
 	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
-	for name, dial := range grpcClients {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			p, d := new(partition), c.Dispatchers[0]
-			d.GRPC = p.before(t, d.GRPC)
-			send := dial(t, d)
-			if !send(name + " first") {
-				t.Error("no response before the partition")
-			}
-			time.Sleep(1500 * time.Millisecond)
-			p.Lock()
-			time.AfterFunc(1400*time.Millisecond, p.Unlock)
-			if send(name + " held") {
-				t.Error("the request was accepted after the partition")
-			}
-		})
+	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	answered := lazyClient(conn)
+	if !answered("first") {
+		t.Error("no answer before the partition")
+	}
+	raw, _ := conn.SyscallConn()
+	_ = raw.Control(func(fd uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+		time.Sleep(1400 * time.Millisecond)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+	})
+	if answered("held") {
+		t.Error("the request was accepted after the partition")
+	}
+}
+
+// Its host takes the pings, and its process answers them late.
+func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
+	t.Parallel()
+	p, d := new(partition), tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	d.GRPC = p.before(t, d.GRPC)
+	send := grpcClients["gRPC"](t, d)
+	send("first")
+	time.Sleep(time.Second)
+	p.Lock()
+	time.AfterFunc(900*time.Millisecond, p.Unlock)
+	if !send("second") {
+		t.Error("it was refused")
 	}
 }
 

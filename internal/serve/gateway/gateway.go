@@ -103,7 +103,7 @@ type Gateway struct {
 	draining        atomic.Bool // it takes no more queries
 	open, held      atomic.Int64
 	unread          atomic.Int64                 // queries that are arriving, or being decoded
-	served          atomic.Int64                 // connections that the fronts have
+	served          atomic.Int64                 // connections that the fronts have, from before a stop
 	calls           atomic.Int64                 // bytes
 	refusals        [wire.Outcomes]atomic.Uint64 // since the last report
 }
@@ -178,11 +178,17 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	g.leaving.Store(true)
 	g.health.Shutdown()
 	go func() {
-		if g.probes.any() {
+		probed := g.probes.any()
+		if probed {
 			time.Sleep(g.opts.NotReadyFor)
 		}
 		g.draining.Store(true)
-		g.stopListening()
+		for _, l := range g.listeners() {
+			// A balancer whose probes were refused would take the server for dead, and cut its streams.
+			if l != g.rest || !probed {
+				_ = l.Close()
+			}
+		}
 		for _, f := range g.fronts {
 			f.drain()
 		}

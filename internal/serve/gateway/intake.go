@@ -43,9 +43,12 @@ func (c *call) newJob(by caller, oldest time.Duration) *Job {
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
 	j.Token = c.token
 	c.conn.front.g.unread.Add(1)
-	if c.conn.date(j, oldest); c.conn.retiring.Load() { // the loop would turn it away, and a pause can leave thousands
+	switch c.conn.date(j, oldest); {
+	case c.refusal != nil:
+		j.request.failure = c.refusal.because(c.refusal.cause)
+	case c.conn.retiring.Load(): // the loop would turn it away, and a pause can leave thousands
 		j.request.failure = unavailable.because(string(causeSpoiled))
-	} else {
+	default:
 		j.request.meter, j.request.failure = c.conn.front.g.newMeter(account{c.tenant, c.conn.sender})
 	}
 	return j

@@ -65,7 +65,7 @@ func (c *restCall) respond(code int, body []byte) {
 
 // announce begins the answer, with the headers that have been set. It closes an HTTP/1.1 connection that is spoiled.
 func (c *restCall) announce(code, length int) {
-	if c.conn.http1.Load() && c.conn.retiring.Load() {
+	if c.conn.late || (c.conn.http1.Load() && c.conn.retiring.Load()) {
 		c.conn.served.Drain()
 	}
 	header := c.Header()

@@ -12,6 +12,9 @@ import (
 	"larkspur/internal/serve/route"
 )
 
+// Draining reports whether a stop has come to take no more queries.
+func (g *Gateway) Draining() bool { return g.draining.Load() }
+
 // HasIdleConnection reports whether a new REST connection could take another's place.
 func (g *Gateway) HasIdleConnection() bool {
 	g.rest.mu.Lock()

@@ -1,5 +1,7 @@
 package gateway
 
+import "cmp"
+
 // failureBytes is the most that a failure takes while it waits to be sent.
 const failureBytes = 1 << 10
 
@@ -50,19 +52,21 @@ func (s *streamCall) BodyEnd() {
 }
 
 func (s *streamCall) begin(size int64) {
-	var err error
 	g := s.conn.front.g
-	switch f := s.authorizeAgain(); {
-	case f != nil:
-		err = g.refused(f).status()
-	// Even refusals take memory while they wait to be read.
-	case s.refusals > 0 && !(account{s.payer, s.conn.sender}).fits(callsBytes, failureBytes, g.calls.Load(), MaxCallBytes):
-		err = g.refused(endStream("too many queries are open")).status()
-	default:
-		err = s.admitMessage(s, size, s.began)
+	if f := s.authorizeAgain(); f != nil && s.refusal == nil {
+		s.wind(f, g.refused(f).status())
+	} else if size > MaxBodyBytes && s.refusal == nil {
+		s.wind(endStream("a message was too large"), tooLargeStatus(g.refused(readFailure(errTooLarge))))
 	}
-	if s.exchange.Expect(true); err != nil {
-		s.stop(err)
+	// Even refusals take memory while they wait to be read.
+	if s.refusals > 0 && !(account{s.payer, s.conn.sender}).fits(callsBytes, failureBytes, g.calls.Load(), MaxCallBytes) {
+		s.stop(g.refused(endStream("too many queries are open")).status())
+	}
+	if !s.stopped {
+		s.arriving = s.newJob(s, s.conn.front.loop.Now()-s.began)
+		if s.exchange.Expect(true); size > MaxBodyBytes {
+			s.arriving.request.failure = readFailure(errTooLarge)
+		}
 	}
 }
 
@@ -72,12 +76,25 @@ func (s *streamCall) end() {
 	s.take()
 }
 
-func (s *streamCall) drain() { s.stop(endStream("this server is stopping").status()) }
+func (s *streamCall) drain() {
+	f := endStream("this server is stopping")
+	s.wind(f, f.status())
+}
+
+// wind ends the call once its accepted queries have been answered. That may take long, so meanwhile each further one is refused.
+func (s *streamCall) wind(refusal *failure, status error) {
+	if s.refusal == nil && !s.stopped {
+		s.refusal, s.status = refusal, status
+	}
+	if s.open == s.refusals && (s.arriving == nil || s.arriving.request.failure != nil) {
+		s.stop(s.status)
+	}
+}
 
 // stop takes no more queries, and ends the call once those that it has taken have been answered.
 func (s *streamCall) stop(status error) {
 	if !s.stopped {
-		s.stopped, s.status = true, status
+		s.stopped, s.status = true, cmp.Or(s.status, status)
 		s.dropArriving()
 		s.exchange.Expect(false)
 		s.exchange.Hold(true)
@@ -106,7 +123,7 @@ func (s *streamCall) answer(j *Job) {
 		response.Model, response.ID = Model, f.id
 		s.send(response.AppendStreamed(s.newMessage(), false, f.Error()), (*streamed)(j))
 		if j.denied {
-			s.stop(f.status())
+			s.wind(f.because(f.cause), f.status())
 		}
 	}
 }
@@ -123,8 +140,8 @@ func (j *streamed) Left() {
 	(*Job)(j).Left()
 	if s.open--; s.stopped {
 		s.stop(nil)
-	} else {
-		s.pace()
+	} else if s.pace(); s.refusal != nil {
+		s.wind(nil, nil)
 	}
 }
 

@@ -20,15 +20,6 @@ type inferCall struct {
 	head      []byte // the start of a message that has been refused, which has its ID
 }
 
-// admitMessage makes a job of the message that began then, on the front's clock. An error ends the call.
-func (c *inferCall) admitMessage(by caller, size int64, began time.Duration) error {
-	if size > MaxBodyBytes {
-		return tooLargeStatus(c.conn.front.g.refused(readFailure(errTooLarge)))
-	}
-	c.arriving = c.newJob(by, c.conn.front.loop.Now()-began)
-	return nil
-}
-
 // tooLargeStatus has the code that gRPC's own servers give.
 func tooLargeStatus(f *failure) error { return status.Error(codes.ResourceExhausted, f.Error()) }
 
@@ -101,10 +92,13 @@ func (*unaryCall) takes() bool     { return true }
 func (*unaryCall) end()            {}
 
 func (c *unaryCall) begin(size int64) {
-	if c.arriving != nil {
+	switch front := c.conn.front; {
+	case c.arriving != nil:
 		c.finish(errNotOne)
-	} else if err := c.admitMessage(c, size, c.opened); err != nil {
-		c.finish(err)
+	case size > MaxBodyBytes:
+		c.finish(tooLargeStatus(front.g.refused(readFailure(errTooLarge))))
+	default:
+		c.arriving = c.newJob(c, front.loop.Now()-c.opened)
 	}
 }
 

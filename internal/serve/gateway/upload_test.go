@@ -2,13 +2,18 @@ package gateway_test
 
 import (
 	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc/credentials/insecure"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/wire"
+	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/tiny"
 )
 
@@ -40,4 +45,30 @@ func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
 	default:
 		<-stopped // once the upload has stalled
 	}
+}
+
+func TestAStoppingGatewayAnswersProbesAndRefusesAStreamsFurtherQueries(t *testing.T) {
+	t.Parallel()
+	d := tiny.Start(t, tiny.Options{BatchTime: 4 * time.Second}).Dispatchers[0]
+	expect(t, d, "/v2/health/ready", "", 200, "true")
+	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
+	slow := message("slow")
+	slow.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 30e6}}}
+	_ = stream.Send(slow)
+	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
+	stopped := make(chan struct{})
+	d.Post(func() { d.Gateway.Stop(func() { close(stopped) }) })
+	tiny.Eventually(t, "it takes no more", d.Gateway.Draining)
+	time.Sleep(100 * time.Millisecond)
+	if code, text := fetch(t, &http.Client{Transport: &http.Transport{}}, "http://"+d.HTTP+"/v2/health/ready", ""); code != http.StatusServiceUnavailable {
+		t.Errorf("a probe got %d %s", code, text)
+	}
+	_ = stream.Send(message("next"))
+	for _, id := range []string{"next", "slow"} {
+		r, err := stream.Recv()
+		if err != nil || r.GetInferResponse().GetId() != id || strings.HasPrefix(r.GetErrorMessage(), "unavailable") != (id == "next") {
+			t.Fatalf("want the end of %s, got %v, %v", id, r, err)
+		}
+	}
+	<-stopped
 }

@@ -5,6 +5,7 @@
 package proxy
 
 import (
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
@@ -48,7 +49,11 @@ func (b *Backend) Start(j *gateway.Job) {
 func (b *Backend) ended(r *route.Result) {
 	j := b.jobs[r.Handle]
 	delete(b.jobs, r.Handle)
-	j.End(r)
+	if r.Outcome == wire.Invalid && string(r.Body) == auth.ErrNoTenant.Error() {
+		j.Deny(r.Body)
+	} else {
+		j.End(r)
+	}
 }
 
 // State implements gateway.Backend.
