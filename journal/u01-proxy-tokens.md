@@ -11,3 +11,5 @@
 **Tests.** `TestAProxySendsAsItsCallersTenantOrElseAsItsOwn`.
 
 **Cost.** A connection to each dispatcher for each token. A token's first query waits for those. At first it waited 50 ms for one that was frozen, and was lost, as an independent test found. It now waits only for as many as the proxy's own router has.
+
+The same test found that each wrong token's router redialled for a second, so 200 a second took the proxy. One is now closed as soon as it is refused, and only 16 open at once. `TestWrongTokensLeaveAProxyRoomForGoodOnes`.

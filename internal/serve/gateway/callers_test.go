@@ -67,6 +67,19 @@ func TestAProxySendsAsItsCallersTenantOrElseAsItsOwn(t *testing.T) {
 	}
 }
 
+func TestWrongTokensLeaveAProxyRoomForGoodOnes(t *testing.T) {
+	c, creds, web, _ := withTokens(t)
+	rest, _ := c.AddProxyAs(creds)
+	proxy := "http://" + rest
+	tiny.Eventually(t, "the proxy is ready", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 200 })
+	for range 40 {
+		askAs(t, http.DefaultClient, proxy, "", auth.NewTenantToken())
+	}
+	if code := askAs(t, http.DefaultClient, proxy, "a", web); code != 200 {
+		t.Errorf("a good token got %d", code)
+	}
+}
+
 func TestATenantCannotLearnItsSalt(t *testing.T) {
 	c, creds, web, _ := withTokens(t)
 	tls, keys := https(creds.ClientTLS(node.Dispatcher)), ""

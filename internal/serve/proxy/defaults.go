@@ -37,14 +37,14 @@ type overheard struct {
 }
 
 func (h *overheard) Opened(c node.Conn) {
-	h.session.refused = false
+	h.session.refusals = 0
 	h.Handler.Opened(c)
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {
 	// The dispatcher's reason crosses the wire as text.
 	if err != nil && strings.Contains(err.Error(), auth.ErrUnknownTenant.Error()) {
-		h.session.refused = true
+		h.session.refusals++
 	}
 	h.Handler.Closed(c, err)
 }

@@ -14,20 +14,22 @@ import (
 
 // Backend is the gateway.Backend of a proxy.
 type Backend struct {
-	env        node.Env
-	seeds      []string
-	own        *session
-	others     map[string]*session // by the tenants' tokens that callers have shown
-	reviews    node.Timer
-	jobs       map[uint64]*gateway.Job // by handle
-	lastHandle uint64
-	defaults   wire.Defaults // the latest that any dispatcher has sent
+	env             node.Env
+	seeds           []string
+	own             *session
+	others          map[string]*session // by the tenants' tokens that callers have shown
+	opening         []*session          // those of them that haven't settled
+	refused         map[string]bool     // tokens, since the last sweep
+	reviews, sweeps node.Timer
+	jobs            map[uint64]*gateway.Job // by handle
+	lastHandle      uint64
+	defaults        wire.Defaults // the latest that any dispatcher has sent
 }
 
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
 func New(env node.Env, seeds []string) *Backend {
-	b := &Backend{env: env, seeds: seeds, others: map[string]*session{}, jobs: map[uint64]*gateway.Job{}}
-	b.own, b.reviews = b.newSession("", seeds), env.NewTimer(b.review)
+	b := &Backend{env: env, seeds: seeds, others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
+	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	return b
 }
 
@@ -35,6 +37,10 @@ func New(env node.Env, seeds []string) *Backend {
 func (b *Backend) Start(j *gateway.Job) {
 	if j.Shed != nil {
 		j.Refuse(wire.Unavailable, j.Shed) // "overloaded" is a response, which needs the ID reserved first
+		return
+	}
+	if b.refused[j.Token] {
+		j.Deny(causeWrongToken)
 		return
 	}
 	s := b.sessionOf(j.Token)
@@ -76,6 +82,7 @@ func (b *Backend) Err() error {
 // Close implements gateway.Backend.
 func (b *Backend) Close() {
 	b.reviews.Set(node.Never)
+	b.sweeps.Set(node.Never)
 	b.own.router.Close()
 	for _, s := range b.others {
 		s.router.Close()

@@ -15,8 +15,11 @@ import (
 const (
 	// maxSessions has room for every tenant's token, and for the one that it replaced.
 	maxSessions = 2 * config.MaxTenants
-	// A caller's session is closed after idleSession without a query, or after refusedSession if its token is no good.
-	idleSession, refusedSession = 2 * time.Minute, time.Second
+	// maxOpening bounds the handshakes that wrong tokens can cause.
+	maxOpening = 16
+	// A caller's session is closed after idleSession without a query, or once its token is refused. That is remembered until
+	// the next sweep.
+	idleSession, sweepEvery = 2 * time.Minute, time.Second
 	// A new session's queries wait until it has as many dispatchers as the proxy's own. At most they wait for settleWithin if one dispatcher has answered or refused, since
 	// another may know better, and otherwise for connectWithin.
 	settleWithin, connectWithin = 50 * time.Millisecond, time.Second
@@ -25,6 +28,7 @@ const (
 
 var (
 	causeTooManyTokens = []byte("this proxy's callers are using too many tokens")
+	causeWrongToken    = []byte(auth.ErrUnknownTenant.Error())
 	causeNotConnected  = []byte("no dispatcher has yet taken the tenant's token")
 )
 
@@ -37,7 +41,7 @@ type session struct {
 	began, used time.Duration
 	settled     bool           // its first connections have been made, or have failed
 	waiting     []*gateway.Job // for that
-	refused     bool           // a dispatcher has refused the token since one last took it
+	refusals    int            // of the token, since a dispatcher last took it
 }
 
 func (b *Backend) newSession(token string, seeds []string) *session {
@@ -56,7 +60,7 @@ func (b *Backend) sessionOf(token string) *session {
 	switch {
 	case token == "" || (dials && token == env.Credentials().Token()):
 		return b.own
-	case b.others[token] == nil && dials && len(b.others) < maxSessions:
+	case b.others[token] == nil && dials && len(b.others) < maxSessions && len(b.opening) < maxOpening:
 		seeds := slices.Clone(b.seeds)
 		for _, d := range b.own.router.Membership().Dispatchers {
 			if !slices.Contains(seeds, d.Addr) {
@@ -64,7 +68,9 @@ func (b *Backend) sessionOf(token string) *session {
 			}
 		}
 		b.others[token] = b.newSession(token, seeds)
-		b.reviews.Set(b.env.Now() + reviewEvery)
+		if b.opening = append(b.opening, b.others[token]); len(b.opening) == 1 {
+			b.reviews.Set(b.env.Now() + reviewEvery)
+		}
 	}
 	return b.others[token]
 }
@@ -74,7 +80,7 @@ func (s *session) start(j *gateway.Job) {
 	case !s.settled:
 		s.waiting = append(s.waiting, j)
 	case s.denied():
-		j.Deny([]byte(auth.ErrUnknownTenant.Error()))
+		j.Deny(causeWrongToken)
 	default:
 		b.lastHandle = (b.lastHandle + 1) & route.MaxHandle
 		j.Query.Handle, b.jobs[b.lastHandle] = b.lastHandle, j
@@ -83,13 +89,14 @@ func (s *session) start(j *gateway.Job) {
 	}
 }
 
-func (s *session) denied() bool { return s.refused && s.router.Live() == 0 }
+func (s *session) denied() bool { return s.refusals > 0 && s.router.Live() == 0 }
 
 // review sends or ends the queries that have nothing more to wait for.
 func (s *session) review(now time.Duration) {
 	age, waiting := now-s.began, s.waiting
 	caughtUp := s.router.Ready() && s.router.Live() >= s.backend.own.router.Live()
-	s.settled = s.settled || caughtUp || age > connectWithin || (age > settleWithin && (s.refused || s.router.Live() > 0))
+	refusedByAll := s.denied() && s.refusals >= s.backend.own.router.Live()
+	s.settled = caughtUp || refusedByAll || age > connectWithin || (age > settleWithin && (s.refusals > 0 || s.router.Live() > 0))
 	s.waiting = nil
 	for _, j := range waiting {
 		if !s.settled && now > j.Query.Due+j.Query.Deadline {
@@ -100,17 +107,33 @@ func (s *session) review(now time.Duration) {
 	}
 }
 
+// review runs while sessions are opening.
 func (b *Backend) review() {
-	now, next := b.env.Now(), refusedSession
-	for token, s := range b.others {
-		if s.review(now); !s.settled {
-			next = reviewEvery
-		} else if idle := now - s.used; s.router.Open() == 0 && (idle > idleSession || (idle > refusedSession && s.denied())) {
-			s.router.Close()
-			delete(b.others, token)
+	now := b.env.Now()
+	b.opening = slices.DeleteFunc(b.opening, func(s *session) bool {
+		if s.review(now); s.settled && s.denied() {
+			b.end(s)
+		}
+		return s.settled
+	})
+	if len(b.opening) > 0 {
+		b.reviews.Set(now + reviewEvery)
+	}
+}
+
+func (b *Backend) sweep() {
+	clear(b.refused)
+	for _, s := range b.others {
+		if s.settled && s.router.Open() == 0 && (s.denied() || b.env.Now()-s.used > idleSession) {
+			b.end(s)
 		}
 	}
-	if len(b.others) > 0 {
-		b.reviews.Set(now + next)
+}
+
+func (b *Backend) end(s *session) {
+	if s.denied() {
+		b.refused[s.token] = true
 	}
+	s.router.Close()
+	delete(b.others, s.token)
 }
