@@ -95,7 +95,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	if q.party, q.Slack = party, 0; d.tenants.declared() {
 		q.Slack = max(0, in.Deadline-d.longest) // or one tenant's long batches would keep the others from the slots
 	}
-	d.recent.arrive(in.Deadline, in.Rows.Count)
+	if d.recent.arrive(in.Deadline, in.Rows.Count); c.gateway {
+		d.recent.stock++
+	}
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size

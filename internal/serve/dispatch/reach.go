@@ -12,9 +12,12 @@ import (
 // dispatchers, and from the claims that all dispatchers report to the registrars, which answer with the highest.
 //
 // A claim is a count of Go clients, or from wantsMachines on, says that the dispatcher is short of machines and misses
-// another dispatcher, which may have them. The queries that it refuses in a second are added to that.
+// another dispatcher, which may have them. It then holds the queries that it refuses in a second, and in
+// its lowest bits the Go clients that would follow machines to it.
 const (
 	wantsMachines = 1 << 30
+	followerBits  = 10
+	maxFollowers  = 1<<followerBits - 1
 	// claimAfter is how long that must last, which is longer than a restart or a handover takes.
 	claimAfter = time.Second
 	// An idle dispatcher that is cut off from most others gives its machines up to a claim after yieldAfter, or after
@@ -41,11 +44,11 @@ type reach struct {
 	useless      string // why it can't use machines, if it can't
 	uselessSince time.Duration
 
-	queries, turnedAway float64       // running averages, for each second
-	wanting, idle       time.Duration // for how long it has had a claim, and has been idle in the face of one
-	leaderless          bool          // and it misses a peer
-	waryUntil           time.Duration // it takes no machine that has a dispatcher
-	yielded             bool          // it has given its machines up to a claim, and is still cut off
+	queries, stock, turnedAway float64       // running averages, for each second
+	wanting, idle              time.Duration // for how long it has had a claim, and has been idle in the face of one
+	leaderless                 bool          // and it misses a peer
+	waryUntil                  time.Duration // it takes no machine that has a dispatcher
+	yielded                    bool          // it has given its machines up to a claim, and is still cut off
 }
 
 // reviewReach looks for network partitions that cut off this dispatcher, and then tells its machines to move.
@@ -56,7 +59,7 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 	}
 	d.dropStuckClients()
 	heard, span := d.countClients(now), now-s.reviewed
-	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.claim(now, max(span, reviewEvery))))
+	d.reserver.SetClients(max(d.clientsToReport(heard, span), d.claim(now, max(span, reviewEvery), heard)))
 	claim, why := d.reserver.MaxClients(), ""
 	switch {
 	case !d.reserver.Reachable() && d.othersReachRegistrars(now):
@@ -77,7 +80,7 @@ func (d *Dispatcher) reviewReach(now time.Duration) {
 		s.waryUntil = now + askFor // when an outage ends, the others may be a little later, and still have scouts out
 	}
 	switch {
-	case d.yields(now, claim) || (why != "" && now-s.uselessSince >= cutOffAfter):
+	case d.yields(now, claim, heard) || (why != "" && now-s.uselessSince >= cutOffAfter):
 		for _, w := range d.workers {
 			w.askToMove(wire.Evict)
 		}
@@ -109,9 +112,10 @@ func (w *worker) askToStay(now time.Duration) {
 }
 
 // claim returns this dispatcher's claim on machines that it can't reach, or 0.
-func (d *Dispatcher) claim(now, span time.Duration) int {
+func (d *Dispatcher) claim(now, span time.Duration, clients int) int {
 	s, r := &d.readiness, &d.recent
 	s.queries += 2 * fastGain * (float64(r.queries)/span.Seconds() - s.queries)
+	s.stock += 2 * fastGain * (float64(r.stock)/span.Seconds() - s.stock)
 	s.turnedAway += 2 * fastGain * (float64(r.refused+r.unplaced)/span.Seconds() - s.turnedAway)
 	short := s.refused > refusingShare
 	if s.serving == 0 {
@@ -124,19 +128,27 @@ func (d *Dispatcher) claim(now, span time.Duration) int {
 		return 0
 	}
 	d.relayReady(now) // so that the others hear from it, if they can
-	return wantsMachines + int(s.turnedAway)
+	// Machines that serve Go clients are worth moving only to where there are none, and from where they won't be claimed back.
+	if s.serving > 0 || (s.turnedAway < 1 && d.cutOff(now)) {
+		clients = 0
+	}
+	return wantsMachines + min(int(s.turnedAway)<<followerBits, wantsMachines/2) + min(clients, maxFollowers)
 }
 
 // yields reports whether the dispatcher should now give its machines up to the highest claim.
-func (d *Dispatcher) yields(now time.Duration, claim int) bool {
+func (d *Dispatcher) yields(now time.Duration, claim, clients int) bool {
 	s := &d.readiness
 	if !s.yielded && claim < wantsMachines {
 		s.idle = 0
 		return false
 	}
-	cutOff, refused := 2*d.peersHeard(now) < d.peers(), float64(claim-wantsMachines)
+	cutOff, refused := d.cutOff(now), float64((claim-wantsMachines)>>followerBits)
 	s.yielded = s.yielded && cutOff
-	if s.idle += reviewEvery; !cutOff || s.serving == 0 || s.load > idleCell*s.capacity || 2*s.queries > refused+unnoticedQPS {
+	queries, load := s.queries, s.load // that would lose the machines
+	if claim&maxFollowers >= min(clients, maxFollowers) && queries > 0 {
+		queries, load = s.stock, load*s.stock/queries
+	}
+	if s.idle += reviewEvery; !cutOff || s.serving == 0 || load > idleCell*s.capacity || 2*queries > refused+unnoticedQPS {
 		s.idle = 0
 	}
 	if s.idle < yieldAfter || (refused == 0 && s.idle < yieldUnaskedAfter) {
@@ -146,6 +158,9 @@ func (d *Dispatcher) yields(now time.Duration, claim int) bool {
 	s.yielded, s.idle = true, 0
 	return true
 }
+
+// cutOff reports whether most of the other dispatchers don't reach this one.
+func (d *Dispatcher) cutOff(now time.Duration) bool { return 2*d.peersHeard(now) < d.peers() }
 
 // peers counts the other dispatchers in the membership.
 func (d *Dispatcher) peers() int {

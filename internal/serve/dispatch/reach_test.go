@@ -168,3 +168,36 @@ func TestKnownIssueTenantsLoseQueriesWhileMostClientsReachOnlyOneCell(t *testing
 	known.Issue(t, "a crowded cell holds tenants to their shares in bursts, which the other cell refuses in part")
 	missesAtMost(t, 0.01, (*rig).crowdAmongTenants)
 }
+
+func TestMachinesLeaveACutOffDispatcherOnlyIfItsGoClientsCanFollow(t *testing.T) {
+	for name, c := range map[string]struct {
+		dispatchers             []string
+		stock, balancer, pinned bool // pinned: the Go client reaches only the dispatcher that is cut off
+		ends                    string
+	}{
+		"stock callers are refused":  {dispatchers: []string{"a", "b", "c"}, stock: true, ends: "b"},
+		"a balancer holds them back": {dispatchers: []string{"a", "b", "c"}, stock: true, balancer: true, ends: "b"},
+		"at the only other":          {dispatchers: []string{"a", "b"}, stock: true, ends: "b"},
+		"nobody would gain":          {dispatchers: []string{"a", "b"}, ends: "a"},
+		"the client can't follow":    {dispatchers: []string{"a", "b", "c"}, pinned: true, ends: "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newLoneCell(t, 1, map[string]int{"small": 10}, c.dispatchers...)
+			r.stockLoad(30, func(name string, ready bool) bool { return c.stock && name != "a" && (ready || !c.balancer) })
+			for i := range 1500 {
+				r.send(time.Duration(i)*20*ms, fmt.Sprint("q", i), 50, deadline, "")
+			}
+			r.world.RunFor(2 * time.Second)
+			if r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Dispatcher}}); c.pinned {
+				r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self(), r.nodes["c"].Self()}})
+			}
+			r.world.RunFor(9 * time.Second)
+			for range 18 {
+				if r.world.RunFor(time.Second); r.working(c.ends) != 10 {
+					t.Fatalf("at %v, %s has %d machines", r.world.Now(), c.ends, r.working(c.ends))
+				}
+			}
+		})
+	}
+}

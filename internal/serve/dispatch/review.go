@@ -26,6 +26,7 @@ type recent struct {
 	shortest          time.Duration // of their deadlines
 	refused           int           // by the policy
 	excess            int           // that there was no room for, in the cell or in their senders' shares
+	stock             int           // of the queries, those from gateways and relays
 	unplaced          int           // refused for want of any machine
 	answered, missed  int           // of the others
 }
