@@ -6,7 +6,7 @@
 
 **Cause.** A skip put the numbers 17 minutes ahead of the clock, and the restore trusted the clock alone.
 
-**Fix.** Skips go to the clock and no further. The restored controller finishes the restore as it starts: it hears every other folder, and goes above their terms and versions. The roll call then goes above the dispatchers'. Each restore has an ID, so an old copy of a restored disk restores nothing.
+**Fix.** After a restore, skips go to the clock and no further. The restored controller finishes the restore as it starts: it hears every other folder, and goes above their terms and versions. The roll call then goes above the dispatchers'. Each restore has an ID, so an old copy of a restored disk restores nothing.
 
 **Tests.** `TestARestoreOnAClockThatIsBehindGoesAboveEveryWitness`, `TestAnOldCopyOfARestoredDiskRestoresNothing`, `TestTheLaterOfTwoRestoresOverwritesEveryFolder`.
 

@@ -174,3 +174,17 @@ func TestAVersionFromBeforeAnEarlierReleasesHistoryHaltsNothing(t *testing.T) {
 	r.expect(!c.vet("d9", &uplink.Used{Version: 2, Hash: "0123"}), "it passed")
 	r.change(Edit{DemandQPS: new(3000.0)})
 }
+
+func TestSkipsDifferEachTimeAndStaySmall(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	c, founded := r.leader(), time.UnixMilli(1_800_000_000_000)
+	c.state.Epoch = millis(founded)
+	skip := func(after time.Duration) uint64 {
+		c.opts.Clock = func() time.Time { return founded.Add(after) }
+		d := newDraft(&c.state.Config)
+		(&rollCall{c: c}).beginEpoch(d, nil)
+		return d.change.Skip
+	}
+	first, second := skip(time.Hour), skip(2*time.Hour)
+	r.expect(first > skippedVersions && second > first+skippedVersions && second < 1<<31, "it skips %d, and then %d", first, second)
+}

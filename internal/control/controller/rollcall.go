@@ -27,7 +27,7 @@ const (
 	// minRollCall is how long dispatchers that the membership lacks have, as an old or empty log knows nothing of them. It
 	// lets a running one try each of five controllers three times.
 	minRollCall = 500 * time.Millisecond
-	// skippedVersions is how many numbers are left out where the next ones may have been used, if the clock is no help.
+	// skippedVersions is how many numbers are left out where the next ones may have been used, at the least.
 	// That is three days of versions at the leader's top rate, and months of them at the usual one.
 	skippedVersions = 1_000_000
 )
@@ -209,10 +209,14 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	case s.Upgraded():
 		d.note("a majority of controllers restarted")
 	}
-	// As in a restore, the clock keeps one old disk from leading to the same numbers twice.
-	if skip && now > max(ch.Base, skippedVersions) {
+	// The clock keeps one old disk from leading to the same numbers twice.
+	switch {
+	case !skip:
+	case s.restored > 0 && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
-	} else if skip {
+	case s.Upgraded() && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
+		ch.Skip = skippedVersions + now - s.Epoch
+	default:
 		ch.Skip = skippedVersions
 	}
 	if s.Upgraded() {
