@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/net/http2"
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/config"
@@ -37,4 +38,20 @@ func TestKnownIssueAnEarlierReleasesTenantCannotReachDefaultsKeys(t *testing.T) 
 	if wanted := wire.Key("order"); web.Key(wanted^salt) == others.Key(wanted) {
 		t.Error("the tenant can name any key of the default tenant's")
 	}
+}
+
+func TestKnownIssueAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
+	known.Issue(t, "its request comes ahead of its answer to a ping, as one that a proxy has held up does")
+	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	_ = framer.WriteSettings()
+	time.Sleep(3 * time.Second)
+	writeCall(framer, 1, "a")
+	for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+		if frame.Header().Type == http2.FrameData {
+			return
+		}
+	}
+	t.Error("it got no prediction")
 }
