@@ -44,4 +44,5 @@ classes: [{name: c, share: 1, deadline: 3s, sizes: [[2, 1]]}], load: [{at: 0s, q
 	}
 	u.start(append([]string{"worker", "--model", server.URL + "?per_row=*", "--model-version=1"}, where...)...)
 	u.await("a real answer", answered)
+	u.await("a rating for what the worker declares", func() bool { return strings.Contains(u.start("versions").succeed(), "merges and splits") })
 }

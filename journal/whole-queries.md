@@ -13,6 +13,8 @@ A tenant's share prices a whole query by its batch's time. By products, a flood 
 
 In virtual time, 2 and 12 machines hold 99% at their rating, and at three times that they keep 110% and 102% of it.
 
+**A mistake.** The leader's test passed, and on real processes it never learnt anything: dispatchers left the signature out of their summaries. They now keep that one field, and `TestAProfiledCatalogNeverGivesSimulatedScores` checks it from end to end. That test also found `up` waiting for ever for machines that a real model's catalog can't rent.
+
 **Tests.** `TestWholeQueriesHoldTheirRatingAndAnOverloadIsRefused`, `TestNoPolicyMergesOrSplitsAWholeQuery`, `TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn`, `TestTheRatingFollowsWhetherTheWorkersTakeQueriesWhole`, `TestATenantsSmallWholeQueriesDontTakeAnothersShare`.
 
 **Left.** Simulated machines merge whatever the mark says. A declared model is rated as if none of its queries went whole.

@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
 
@@ -181,7 +182,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		*u = config.Usage{Type: u.Type}
 	}
 	for i := range s.Machines {
-		s.Machines[i].Model.Signature = "" // it is long, and controllers have no use for it
+		s.Machines[i].Model.Signature = tensor.Brief(&s.Machines[i].Model) // the rest is long, and controllers have no use for it
 	}
 	s.Offered = t.offered.take(nil, "")
 	d.listing.summarize(&s)
