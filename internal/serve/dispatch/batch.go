@@ -93,6 +93,9 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 		s.Send(m, parts[len(parts)/2:])
 		return
 	}
+	if w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return p.Count < p.Query.Size }) {
+		b.id |= wire.Unsplit
+	}
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
 	w.startSpans(now, b)
 	w.send(now, b, frame)

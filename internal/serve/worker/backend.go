@@ -54,6 +54,9 @@ type Job struct {
 // Due is the latest time at which any of its queries can use its scores, or node.Never if that isn't known.
 func (j *Job) Due() time.Duration { return j.startBy }
 
+// MayBeShared reports whether other machines may score other rows of its queries.
+func (j *Job) MayBeShared() bool { return j.id&wire.Unsplit == 0 }
+
 // SplitsAnyway reports whether its dispatcher is of the last release, which splits ranking queries whatever a model declares.
 func (j *Job) SplitsAnyway() bool { return j.from != nil && !j.from.conn.Peer().Speaks(1) }
 

@@ -114,10 +114,10 @@ func (b *backend) end(cause error) {
 
 // runBatch scores rows, and gives up once due has passed and they have taken far longer than the profile says. The scores
 // of any other version than the declared one are thrown away.
-func (b *backend) runBatch(parts []wire.Rows, products int, trace wire.Trace, due time.Time) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(b.calls, max(batchDeadline(b.profile, products), time.Until(due)))
+func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(b.calls, max(batchDeadline(b.profile, j.Products), time.Until(due)))
 	defer cancel()
-	scores, by, err := b.model.score(ctx, parts, trace)
+	scores, by, err := b.model.score(ctx, j.Parts, j.Trace, shared)
 	if err == nil && by != (wire.Model{}) && by != b.version {
 		return nil, errChanged
 	} else if err != nil && b.calls.Err() != nil {
@@ -128,7 +128,7 @@ func (b *backend) runBatch(parts []wire.Rows, products int, trace wire.Trace, du
 
 // try runs a trial batch. See Trial.
 func (b *backend) try(products int) error {
-	if _, err := b.runBatch(b.trial.rows(products, b.model), products, wire.Trace{}, time.Time{}); err != nil {
+	if _, err := b.runBatch(&worker.Job{Parts: b.trial.rows(products, b.model), Products: products}, false, time.Time{}); err != nil {
 		return fmt.Errorf("a trial batch of %d products: %w", products, err)
 	}
 	return nil

@@ -37,6 +37,8 @@ const (
 	// A server may fail at random, so a query gets up to mostTries. Those past the least take no more than a quarter of the
 	// time that it has left, and triesShare of a slot's time, in bursts of triesBurst.
 	mostTries, triesShare, triesBurst = 12, 0.05, 200 * time.Millisecond
+	// Once a query has failed that often, the same status needs only the least for steadyFor.
+	steadyFor = 5 * time.Second
 	// A server that has failed a batch and then scored the same batch fails at random. For erraticFor after that, the same
 	// status makes no query invalid (journal/rejections.md).
 	erraticFor = time.Minute
@@ -71,16 +73,17 @@ func classify(err error) (failure, int) {
 type record struct {
 	mu      sync.Mutex
 	erred   map[int]time.Time // by status: when a batch last failed and then succeeded
+	steady  map[int]time.Time // likewise: when one last failed mostTries times
 	spentTo time.Time         // when the time for more tries will all have come back
 }
 
-func (r *record) noteErratic(status int) {
+func (r *record) note(in *map[int]time.Time, status int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.erred == nil {
-		r.erred = map[int]time.Time{}
+	if *in == nil {
+		*in = map[int]time.Time{}
 	}
-	r.erred[status] = time.Now()
+	(*in)[status] = time.Now()
 }
 
 func (r *record) erratic(status int) bool {
@@ -89,12 +92,12 @@ func (r *record) erratic(status int) bool {
 	return time.Since(r.erred[status]) < erraticFor
 }
 
-// spend reports whether one more try of that length can be afforded, and if so counts it.
-func (r *record) spend(took time.Duration) bool {
+// spend reports whether one more try of that length is needed and can be afforded, and if so counts it.
+func (r *record) spend(status int, took time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	owed := max(0, time.Until(r.spentTo)) + time.Duration(float64(took)/triesShare)
-	if owed > time.Duration(float64(triesBurst)/triesShare) {
+	if time.Since(r.steady[status]) < steadyFor || owed > time.Duration(float64(triesBurst)/triesShare) {
 		return false
 	}
 	r.spentTo = time.Now().Add(owed)
@@ -104,7 +107,7 @@ func (r *record) spend(took time.Duration) bool {
 // run scores a job that is of use until due, or finds out whose fault it is that it can't. unwell is set if the server is
 // unfit for any job.
 func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell error) {
-	scores, err = b.runBatch(j.Parts, j.Products, j.Trace, due)
+	scores, err = b.runBatch(j, j.MayBeShared(), due)
 	kind, _ := classify(err)
 	merged, trial := len(j.Parts) > 1, min(j.Products, b.profile.Curve.Max())
 	switch {
@@ -136,16 +139,18 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 func (b *backend) repeat(j *worker.Job, due time.Time, err error) ([]byte, error) {
 	kind, status := classify(err)
 	until, took := time.Now().Add(time.Until(due)/4), time.Duration(0)
-	for tries := 1; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(took)); tries++ {
+	for tries := 1; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(status, took)); tries++ {
 		began := time.Now()
-		scores, again := b.runBatch(j.Parts, j.Products, j.Trace, due)
+		scores, again := b.runBatch(j, j.MayBeShared(), due)
 		if again == nil {
-			b.record.noteErratic(status)
+			b.record.note(&b.record.erred, status)
 			return scores, nil
 		} else if now, _ := classify(again); now != kind {
 			return nil, again
 		}
-		took, err = time.Since(began), again
+		if took, err = time.Since(began), again; tries == mostTries-1 {
+			b.record.note(&b.record.steady, status)
+		}
 	}
 	if b.record.erratic(status) {
 		return nil, failedAlone(err)

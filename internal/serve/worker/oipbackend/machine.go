@@ -163,8 +163,8 @@ func (m *Machine) watch(b *backend) {
 	if m.env.Now()-b.scoredAt >= idleAfter {
 		trial = max(trial, 1)
 	}
-	// Where queries go whole no batch checks the weights, and a drift would be taken for new ones at the next join.
-	weigh := m.lineage.changedAt == 0 && !b.model.Divides() && m.env.Now()-m.weighedAt >= idleAfter
+	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
+	weigh := (m.lineage.changedAt == 0 || b.model.Divides()) && m.env.Now()-m.weighedAt >= idleAfter
 	var err, reweighed error
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
@@ -187,7 +187,9 @@ func (m *Machine) watch(b *backend) {
 		if weigh {
 			m.weighedAt = m.env.Now()
 		}
-		if errors.Is(reweighed, errReweighed) {
+		if changed := errors.Is(reweighed, errReweighed); changed && b.model.Divides() {
+			err = cmp.Or(err, reweighed)
+		} else if changed {
 			m.lineage.noteChange(m.env.Now())
 		}
 		if err != nil {

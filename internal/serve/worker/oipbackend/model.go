@@ -135,18 +135,18 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 // Score runs one batch of parts that have passed Check, and returns each row's outputs as the server gave them. It also
 // returns which version of the model that was, which is zero if no part had anything to score.
 func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by wire.Model, err error) {
-	return m.score(ctx, parts, wire.Trace{})
+	return m.score(ctx, parts, wire.Trace{}, true)
 }
 
-// score is Score, with a trace to pass on to the server.
-func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace) (scores []byte, by wire.Model, err error) {
+// score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
+func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
 	scores, err = m.Run(parts, func(request *oip.Request) (*oip.Response, error) {
 		response, err := m.infer(ctx, request, trace)
 		if err == nil && last != nil && last.Version != response.Version {
 			return nil, errChanged
 		}
-		last = response
+		last, shared = response, shared || last != nil
 		return response, err
 	})
 	if _, rejected := errors.AsType[codec.InputError](err); rejected {
@@ -159,7 +159,7 @@ func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace) 
 		return scores, by, err
 	}
 	by = wire.Model{Name: m.client.Name, Real: true, Features: m.Precision(), Scores: m.Scores(), Signature: m.Signature()}
-	if m.Divides() {
+	if m.Divides() && shared {
 		if err := m.reweigh(ctx); err != nil {
 			return nil, by, aside(err)
 		}
