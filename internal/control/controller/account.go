@@ -115,6 +115,12 @@ func (a *account) scarce(machineType string, now time.Duration) bool {
 	return (a.terms != nil && slices.Contains(a.terms.SoldOut, plain)) || (refused && now < until) || a.stuck(plain, now)
 }
 
+// lastRefused reports whether the cloud has refused a type, and launched none since.
+func (a *account) lastRefused(machineType string) bool {
+	_, refused := a.cooldownUntil[plainType(machineType)]
+	return refused
+}
+
 func (a *account) refusedLately(machineType string, now time.Duration) bool {
 	until, refused := a.cooldownUntil[plainType(machineType)]
 	return refused && now < until+refusalMemory

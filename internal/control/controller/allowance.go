@@ -81,6 +81,8 @@ type stake struct {
 	// owed is the price of the whole machines that it lacks, within its entitlement. Unsure says that it has no target yet.
 	owed   catalog.Money
 	unsure bool
+	// yields is what it must give up, whatever it is entitled to, for the first machine of an immediate rollback.
+	yields catalog.Money
 	// auto says that its demand follows the load. If not, declared is the price of its demand.
 	auto     bool
 	declared catalog.Money
@@ -97,6 +99,7 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 	})
 	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
 	var needs []float64
+	going, awaited := map[string]*stake{}, map[string]catalog.Money{} // in an immediate rollback, by model
 	s.eachVersion(func(m *Model, v *ModelVersion) {
 		k, n, best := &stake{tag: v.Tag, spent: spent[v.Tag], unsure: l.stewardOf(v.Tag).previous == nil}, s.narrowed(m, v.Tag), 0.0
 		for _, t := range n.Catalog.Types {
@@ -107,6 +110,8 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 			room := stock{Serving: has.count}.room(&t, s.Budget)
 			if !l.rents(s, t.Name) || l.account.scarce(t.Name, now) || l.account.refusedLately(t.Name, now) || limit == 0 {
 				room = 0
+			} else if l.account.lastRefused(t.Name) {
+				room = min(room, 1) // so that the others give up no more than it takes to find out
 			}
 			if room > 0 {
 				k.unit, k.ceiling = least(k.unit, t.Price), k.ceiling+money(room)*t.Price
@@ -123,9 +128,14 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		switch first := cmp.Or(k.each, k.unit); {
 		case own:
 		case m.Rollout.Now && v.Goal > v.Weight:
-			k.floor = first
+			if k.floor = first; k.kept == 0 {
+				awaited[m.Name] += first
+			}
 		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Goal > 0 || v.Weight == slices.Max(m.weights()))):
 			k.floor, k.rank = first, 1+count(k.kept == 0)
+		}
+		if m.Rollout.Now && v.Version == m.Rollout.Version {
+			going[m.Name] = k
 		}
 		switch k.auto = s.TrafficOf(m).Auto; {
 		case k.auto:
@@ -136,6 +146,9 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		}
 		all, needs = append(all, k), append(needs, need)
 	})
+	for model, k := range going {
+		k.yields = min(k.kept, awaited[model])
+	}
 	keepDeclared(all, s.Budget)
 	entitle(all, s.Budget)
 	for i, k := range all {
@@ -208,14 +221,15 @@ func allowanceOf(tag string, all []*stake, budget catalog.Money) catalog.Money {
 	if spent > budget { // a cut
 		return max(mine.entitled, spare)
 	}
-	// The money that is lacking comes from versions with no entitlement, and then from those furthest over theirs.
-	over := func(k *stake) catalog.Money { return max(0, k.kept-k.entitled) }
+	// The money that is lacking comes from a version that is rolled back at once, then from those with no entitlement, and
+	// then from those furthest over theirs.
+	over := func(k *stake) catalog.Money { return max(k.yields, k.kept-k.entitled) }
 	for _, k := range slices.SortedStableFunc(slices.Values(all), func(a, b *stake) int {
-		return cmp.Or(count(a.entitled > 0)-count(b.entitled > 0), cmp.Compare(over(b), over(a)))
+		return cmp.Or(cmp.Compare(b.yields, a.yields), count(a.entitled > 0)-count(b.entitled > 0), cmp.Compare(over(b), over(a)))
 	}) {
 		gives := min(max(0, lacking), over(k))
 		if k == mine {
-			return max(k.entitled, k.kept-gives, spare)
+			return max(k.entitled*money(count(k.yields == 0)), k.kept-gives, spare)
 		}
 		lacking -= k.each * money(machinesFor(gives, k.each))
 	}

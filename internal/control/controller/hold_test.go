@@ -63,3 +63,20 @@ func TestKnownIssueTwoShortModelsSpendTheWholeBudget(t *testing.T) {
 		r.expect(r.latest().Spend > (cents-10)*cent, "%d of %d cents are spent", r.latest().Spend/cent, cents)
 	}
 }
+
+func TestAnImmediateRollbackIsPaidForByTheVersionThatGoes(t *testing.T) {
+	t.Parallel()
+	r, ads := ready(t, twoSizes(200, 1200)), shareOf("ads/1", 100)
+	ads.DemandQPS = new(300.0)
+	for _, e := range []Edit{ads, shareOf("ads/2", 100)} {
+		r.change(e)
+		r.RunFor(10 * time.Second)
+	}
+	r.change(Edit{Budget: new(r.latest().Spend)})
+	others := r.runningAs("ranker/1")
+	r.change(Edit{Rollback: &RollbackEdit{Model: "ads", Now: true}})
+	r.await("the rollback", 15*time.Second, func() bool {
+		r.expect(r.runningAs("ranker/1") == others && r.runningAs("ads/1")+r.runningAs("ads/2") > 0, "the wrong machines went")
+		return r.model("ads").Version("1").Weight == whole
+	})
+}
