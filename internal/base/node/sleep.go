@@ -35,7 +35,21 @@ func (s oneSleep) doubtedUntil() time.Duration { return s.woke + min(s.length, M
 type PeerClock struct {
 	least, most, at time.Duration
 	known           bool
+	reconnected     bool          // since the last answer
+	broke           time.Duration // when it was last found not to have run on with ours, on a new connection
 }
+
+// Reconnected says that the next answer comes by a new connection, and so perhaps from another run of the peer. With another,
+// it is from another peer.
+func (p *PeerClock) Reconnected(another bool, now time.Duration) {
+	if p.reconnected = p.known; p.known && another {
+		p.known, p.broke = false, now
+	}
+}
+
+// Vouches reports whether the peer's clock would have shown a sleep since that time. One that has restarted can't, so the age
+// of anything from before then is in doubt.
+func (p *PeerClock) Vouches(t time.Duration) bool { return p.broke == 0 || t >= p.broke }
 
 // Observe takes the uptime that a peer gave in answer to a frame with the stamp asked. It returns how long this node has
 // slept at most, if that is news. A peer that has slept or restarted falls behind, and is measured afresh.
@@ -43,7 +57,10 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	least, most := uptime-s.Stamp(now), uptime-asked
 	drift := (now - p.at) >> driftShift
 	p.least, p.most, p.at = p.least-drift, p.most+drift, now
-	switch {
+	if p.reconnected && (!p.known || most < p.least || least > p.most+UnnoticedSleep) {
+		p.broke = now
+	}
+	switch p.reconnected = false; {
 	case !p.known || most < p.least:
 		p.least, p.most, p.known = least, most, true
 	case least > p.most+UnnoticedSleep:

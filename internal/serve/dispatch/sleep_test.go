@@ -75,3 +75,45 @@ func TestARepeatThatOutlastsItsClientsSleepGetsNoResponse(t *testing.T) {
 		t.Run(length.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
 	}
 }
+
+// No clock can show the client that it slept: one dispatcher is frozen, and the other's has started again.
+func TestARepeatWhoseDispatcherRestartedWhileItsClientSleptGetsNoResponse(t *testing.T) {
+	const length = 9 * time.Second
+	r, table := newRig(t, few), outcomes{}
+	x := r.sender("x", table)
+	x.send(0, "same", time.Minute, "a")
+	r.world.RunFor(4 * time.Second)
+	called := x.Now()
+	x.Pause()
+	r.world.RunFor(length - time.Second)
+	r.nodes["a"].Pause()
+	r.lose("b", "kill")()
+	r.world.RunFor(time.Second)
+	x.Wake(length)
+	r.world.RunFor(500 * ms)
+	x.post("same", time.Minute, "", func(q *route.Query) { q.Due = called })
+	x.post("new", time.Minute, "", nil)
+	r.world.RunFor(5 * time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
+	expectKinds(t, table["new"], wire.Predicted)
+}
+
+func TestTwoSleepsOfOneLengthDoNotHideEachOther(t *testing.T) {
+	const length = 9 * time.Second
+	r, table := newRig(t, few), outcomes{}
+	x, b := r.sender("x", table), r.nodes["b"]
+	x.send(0, "same", time.Minute, "a")
+	r.world.RunFor(time.Second)
+	b.Pause()
+	r.world.At(r.world.Now()+length, func() { b.Wake(length) })
+	r.world.RunFor(3 * time.Second)
+	called := x.Now()
+	x.Pause()
+	r.world.RunFor(length)
+	r.nodes["a"].Pause()
+	x.Wake(length)
+	r.world.RunFor(500 * ms)
+	x.post("same", time.Minute, "", func(q *route.Query) { q.Due = called })
+	r.world.RunFor(5 * time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
+}

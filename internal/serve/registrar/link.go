@@ -128,7 +128,11 @@ func (l *link) drop() {
 	l.owed = nil
 }
 
-func (l *link) Opened(c node.Conn)      { l.answers.name = c.Peer().Name }
+func (l *link) Opened(c node.Conn) {
+	l.answers.name = c.Peer().Name
+	l.clock.Reconnected(false, l.reserver.env.Now())
+}
+
 func (l *link) Closed(node.Conn, error) { l.drop() }
 
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
@@ -208,9 +212,9 @@ func (l *link) record(b *batch, f []byte) bool {
 	}
 	// It voted before now, so it remembers from earlier than this supposes.
 	sleep := l.reserver.sleep
-	if covered := l.reserver.env.Now() - remembers + Window + drift; sleep.Earliest(b.sentAfter) < covered {
+	if covered := l.reserver.env.Now() - remembers + Window + drift; sleep.Earliest(b.sentAfter) < covered || !l.clock.Vouches(b.sentAfter) {
 		for i := range b.reservations {
-			if cl := &b.reservations[i]; sleep.Earliest(cl.sentAfter) < covered {
+			if cl := &b.reservations[i]; sleep.Earliest(cl.sentAfter) < covered || !l.clock.Vouches(cl.sentAfter) {
 				cl.forgetful |= l.bit
 			}
 		}

@@ -174,7 +174,8 @@ func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by, sentAf
 // are told so.
 func (c *Reserver) UnusedAt(t time.Duration) { c.unusedAt = t }
 
-// Uptime is how long the reserver has run.
+// Uptime is how long the reserver has run since it started, or woke from a long sleep. A client that has slept too would
+// otherwise see this clock run on with its own.
 func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
 // Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
@@ -185,6 +186,9 @@ func (c *Reserver) Sleep() *node.Sleep { return c.sleep }
 func (c *Reserver) age(slept time.Duration) {
 	if c.indirect != nil {
 		c.indirect.age(slept)
+	}
+	if slept > node.MaxSleepBacklog {
+		c.started = c.env.Now()
 	}
 	for _, h := range c.holds {
 		h.until, h.renewAt = h.until-slept, h.renewAt-slept

@@ -86,9 +86,12 @@ func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 // ask sends the reservation, and reports whether the dispatcher could take it.
 func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 	r, q := l.router, &p.query
+	if !l.clock.Vouches(p.dated) {
+		return false
+	}
 	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
 	if !l.conn.Peer().Speaks(1) { // it judges the ID by By alone
-		if m.By, m.Sent = min(m.By, m.Sent+registrar.Patience), 0; m.By <= r.sleep.Stamp(now) {
+		if m.By, m.Sent = min(m.By, m.Sent+leeway(q, p.dated)+registrar.Patience), 0; m.By <= r.sleep.Stamp(now) {
 			return false
 		}
 	} else if coming {

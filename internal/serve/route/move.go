@@ -30,7 +30,7 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	if !p.movable || !useful || (from.usable() && !p.lost) || r.moveCredit < moveCost {
 		return false
 	}
-	to, hold := r.place(&Query{Key: w.Key, Deadline: w.Deadline, ModelVersion: w.ModelVersion, Rows: w.Rows}, now)
+	to, hold := r.place(&Query{Key: w.Key, Sent: p.dated, Deadline: w.Deadline, ModelVersion: w.ModelVersion, Rows: w.Rows}, now)
 	if to == nil || to.main == from || !to.greeted {
 		return false
 	}
@@ -41,7 +41,7 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	p.second, p.movable = to, false
 	to.open++
 	w.Attempt += wire.SecondAttempt
-	to.write(&w, hold)
+	to.write(&w, p.dated, hold)
 	return true
 }
 

@@ -216,7 +216,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	}
 	r.attempts += 2 * wire.SecondAttempt
 	p := r.open.add(l)
-	p.handle = q.Handle
+	p.handle, p.dated = q.Handle, q.dated()
 	if l.main == l && q.Deadline >= bulkDeadline {
 		p.counted, p.bytes = l, len(q.Rows.Data)
 		l.longBytes += p.bytes
@@ -231,7 +231,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp())); p.waiting {
 		l.waitingBytes += len(q.Rows.Data)
 	} else {
-		l.write(&w, hold)
+		l.write(&w, p.dated, hold)
 	}
 	w.Rows.Data = p.query.Rows.Data
 	p.query, p.sent, p.heldUntil = w, now, r.sleep.Earliest(w.Sent)+registrar.Window
@@ -259,6 +259,9 @@ func (r *Router) number(q *Query) uint64 {
 // place returns the connection for a query, or nil, and how long its frame may wait.
 func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
 	l, hold := r.choose(q, now)
+	if l != nil && !l.clock.Vouches(q.dated()) {
+		l = r.vouching(q)
+	}
 	if l == nil {
 		return nil, 0
 	}
@@ -267,6 +270,25 @@ func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
 		l = r.sideFor(l, q, now)
 	}
 	return l, hold
+}
+
+// dated is when this host's clock gave the query its age, or Never if that age doesn't matter.
+func (q *Query) dated() time.Duration {
+	if q.Reserved || q.Generated {
+		return node.Never
+	}
+	return max(q.Due, q.Sent)
+}
+
+// vouching returns a dispatcher for a query from before the chosen one's restart, or nil. One without machines will
+// pass it on.
+func (r *Router) vouching(q *Query) (best *link) {
+	for _, l := range r.links {
+		if (q.To == "" || q.To == Random) && l.usable() && !l.dormant && l.clock.Vouches(q.dated()) && (best == nil || l.share > best.share) {
+			best = l
+		}
+	}
+	return best
 }
 
 // oldestSent is the greatest age that a query is sent with. It leaves the dispatcher two fifths of a deadline.
