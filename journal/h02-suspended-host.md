@@ -18,6 +18,6 @@ Workers guard no ID, so they simply ask for the time when every frame for 250 ms
 
 **A restart hides a sleep.** The property test of random faults found a second response: a client slept for 9 s, and woke to one frozen dispatcher and one that had restarted. So a peer whose clock doesn't carry on over a new connection vouches for nothing from before it. Such a query goes to another dispatcher or ends `unavailable`, and such a registrar's vote doesn't count for it (`TestARepeatWhoseDispatcherRestartedWhileItsClientSleptGetsNoResponse`). Two sleeps of one length hid each other too, so a dispatcher's uptime starts again after a long one (`TestTwoSleepsOfOneLengthDoNotHideEachOther`).
 
-**Left.** A peer that the node has never heard from is still believed. So a sleep goes unnoticed if, on waking, a client reaches only dispatchers that are new to it. A renewal also counts at registrars that restarted during a dispatcher's sleep, which matters only to a repeat sent over 5 s after its first attempt.
+**Left.** A peer that the node has never heard from is still believed. So a sleep goes unnoticed if, on waking, a client reaches only dispatchers that are new to it (`TestKnownIssueASleepThatOnlyNewDispatchersCouldShow`). Doubting every new peer would close that, but would refuse the queries that wait for a new member of a subset. That is untried. A renewal also counts at registrars that restarted during a dispatcher's sleep, which matters only to a repeat sent over 5 s after its first attempt.
 
 **The first fix was incomplete.** It summed all sleeps that came under 10 s apart. An independent test suspended a host for 100 ms every 2.5 s, and in time each counted as seconds. Each sleep now ages only what came before it (`TestShortSleepsAgeOnlyWhatCameBeforeThem`).
