@@ -25,4 +25,4 @@ A later independent test found four more faults in this work:
 - Each backend had to take the unseen wait off a query's time itself, and the proxy's didn't. The forwarder now does. `TestEveryBackendIsToldOfTheSilenceBeforeARequest`.
 - An answered keep-alive was taken to show that no request waits. Only one that has passed the filter does, so the filter is now set up before the first. `TestOnlyAKeepAliveThatWasScreenedVouchesForAConnection`.
 - Without TLS, a request can wait with the last packet of TCP's handshake. Our half's retransmissions now count. Only that test's script shows it, since it needs root.
-- A caller that read a large answer late was taken to be cut off, since TCP probes a closed window ever more seldom. `TestACallerThatReadsItsAnswerLateIsServedAgain`.
+- A caller that read a large answer late was taken to be cut off, since TCP probes a closed window ever more seldom. `TestACallerThatReadsItsAnswerLateIsServedAgain`. That test then failed once in 100 runs: Linux leaves one early probe unanswered, and the next goes out just as the gateway looks. So it takes three.

@@ -59,7 +59,8 @@ func (c *conn) watchSilence() {
 		next := c.vouched - silence
 		if next <= 0 {
 			// While the client's window is closed, TCP probes that instead, and on older kernels ever more seldom.
-			if next = readWithin / 4; info.Notsent_bytes == 0 || info.Unacked > 0 || info.Probes > 1 {
+			// Two probes may lack an answer: Linux gives one in half a second, and the latest may be on its way.
+			if next = readWithin / 4; info.Notsent_bytes == 0 || info.Unacked > 0 || info.Probes > 2 {
 				c.wasCut(silence)
 			}
 		}
