@@ -1,0 +1,36 @@
+# What the fixes since `c2b517d` cost
+
+Each comparison ran the two commits in turn, on a 32-core virtual machine with no other work. The fixes were measured together, so nothing here says which one costs what.
+[Performance](../docs/performance.md#on-one-host) has the latest runs. The pool's price and the share in time are unchanged, and the dispatchers take 17% more CPU at the peak.
+
+## An earlier set at the peak
+
+`bench peak --duration 20s`, with no run to warm the host up. Both commits broke promises 1 and 2 in their first run, in which the virtual CPUs waited longest for the host's.
+
+| run | commit | the CPUs' wait | worst 10 s | $ a billion | dispatchers' cores |
+| --- | --- | --- | --- | --- | --- |
+| 1 | `c2b517d` | 87 s | about 92% over the run | | |
+| 1 | `4d3d9a5` | 48 s | about 98% over the run | | |
+| 2 | `c2b517d` | 10 s | 99.943% | 499.52 | 3.99 |
+| 2 | `4d3d9a5` | 4 s | 99.981% | 498.85 | 4.68 |
+| 3 | `c2b517d` | 0.5 s | 99.999% | 497.98 | 3.79 |
+| 3 | `4d3d9a5` | 1 s | 99.988% | 498.80 | 4.45 |
+
+## Stock floods
+
+`bench peak --scale 0.25 --pack 200 --dispatchers 1 --protocol P --rated 3 --duration 8s`, three runs each. The figures are the shares in time. The cause of the fall wasn't found.
+
+| P | `c2b517d` | `3db0eac` |
+| --- | --- | --- |
+| `grpc-stream` | 59 to 62% | 61 to 62% |
+| `grpc` | 59 to 62% | 50 to 58% |
+| `rest-binary` | 66 to 72% | 59 to 60% |
+
+## Queries that go whole
+
+Without `per_row`, each query pays a call's fixed time. `plan` on the reference catalog, at 30,000 queries a second, then gives $565 a billion. No real model was run both ways.
+
+## Not measured
+
+- The CPU that `net/http` adds to a worker that calls its model server by REST.
+- Availability: nothing is rented for 5 minutes after a restore on EC2, and a graceful stop can take over 2 minutes.
