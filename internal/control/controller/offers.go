@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -9,15 +10,18 @@ import (
 // A type's offer is the cloud's side of it: its price, market, instance types and quota. Each model version has a copy of
 // each type, with a profile of its own. The budget holds only while a price goes with its market and instance types.
 
-// withOffers returns a catalog in which a type that names no instance types has those, and the market, that it has now.
-// A file of profiles names none.
-func (s *Settings) withOffers(c catalog.Catalog) *catalog.Catalog {
+// withOffers returns an edit's catalog, in which a type that names no instance types has those, and the market, that it now
+// has in the version that the edit is for. A file of profiles names none.
+func (s *Settings) withOffers(e *Edit) *catalog.Catalog {
+	c, tag := *e.Catalog, ""
+	if m, v, _ := s.find(catalog.ParseModelID(e.For())); m != nil {
+		tag = cmp.Or(v, m.heaviest()).Tag
+	}
 	c.Types = slices.Clone(c.Types)
 	for i := range c.Types {
-		for _, old := range s.Catalog.Types {
-			if t := &c.Types[i]; len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 && plainType(old.Name) == t.Name {
-				t.InstanceTypes, t.Preemptible = old.InstanceTypes, t.Preemptible || old.Preemptible
-			}
+		t := &c.Types[i]
+		if old := s.Catalog.Type(catalog.Tagged(t.Name, tag)); old != nil && len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 {
+			t.InstanceTypes, t.Preemptible = old.InstanceTypes, t.Preemptible || old.Preemptible
 		}
 	}
 	return &c
@@ -30,7 +34,7 @@ func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool) {
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
 		switch offer := c.Type(plainType(t.Name)); {
-		case offer == nil:
+		case offer == nil || (len(offer.InstanceTypes) == 0 && len(t.InstanceTypes) > 0):
 		case !ofOneModel:
 			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = offer.Price, offer.Preemptible, offer.InstanceTypes, offer.MaxCount
 		case slices.Equal(t.InstanceTypes, offer.InstanceTypes) && (len(t.InstanceTypes) == 0 || t.Preemptible == offer.Preemptible):

@@ -100,3 +100,16 @@ func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
 	r.slowness = 0
 	r.await("a better pool", 5*time.Minute, func() bool { return len(r.rented("cheap")) >= 12 })
 }
+
+func TestAFileOfProfilesKeepsItsOwnModelsInstanceTypes(t *testing.T) {
+	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	for _, instanceTypes := range [][]string{{"smaller.large"}, nil} {
+		file := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
+		file.Type("cheap").Price, file.Type("cheap").InstanceTypes = catalog.Dollar/4, instanceTypes
+		r.change(Edit{Model: "ads", Catalog: &file})
+		c := &r.leader().Config().Settings.Catalog
+		r.expect(slices.Equal(c.Type("ads/1:cheap").InstanceTypes, []string{"smaller.large"}) && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
+	}
+}

@@ -95,7 +95,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 	}
 	s := d.editSettings()
 	if e.Catalog != nil {
-		e.Catalog = s.withOffers(*e.Catalog)
+		e.Catalog = s.withOffers(&e)
 	}
 	if e.Budget != nil {
 		s.Budget = *e.Budget
