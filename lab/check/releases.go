@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/plan"
 	"larkspur/lab/record"
 )
 
@@ -39,12 +40,13 @@ func (l levels) around(t time.Duration) (after, lowest float64) {
 }
 
 // releases checks that a machine which the declared workload needs leaves the pool only when replaced, failed or cut from
-// the budget, or to make room for its replacement. It was needed if the limit of the rest is under the demand, and a fixed
-// pool needs all of its machines. It was replaced if the pool is no smaller than at some time shortly before.
+// the budget, or to make room for its replacement. It was needed if the limit of the rest is under the demand. A fixed pool
+// needs its whole limit from machines that have no trouble at all. It was replaced if the pool is no smaller than at some
+// time shortly before.
 func (j *judge) releases() {
-	fl, need := j.fleet, j.fixedDemand()
-	if j.run.Scenario.Pool != nil {
-		need = math.Inf(1)
+	fl, need, fixed := j.fleet, j.fixedDemand(), j.run.Scenario.Pool
+	if fixed != nil {
+		need = plan.Limit(fl.actual, shortened(j.run.Scenario.Workload.Classes, 0), fixed)
 	}
 	if need == 0 || len(j.Versions) == 0 {
 		return
@@ -56,9 +58,13 @@ func (j *judge) releases() {
 	for i := range j.facts.Ledger {
 		r := &j.facts.Ledger[i]
 		up := fl.ableSpans(r).within(fl.wanted[r.Machine])
-		if fl.addAble(working, r, up); len(up) > 0 {
+		if len(up) > 0 {
 			held.add(r, spans{{up[0].From, up[len(up)-1].To}}, 1)
 		}
+		if fixed != nil {
+			up = up.minus(fl.troubledSpans(r.Machine))
+		}
+		fl.addAble(working, r, up)
 	}
 	limits, sizes, cuts := j.levels(working), j.levels(held), j.budgetCuts()
 	for i := range j.facts.Ledger {
@@ -80,6 +86,20 @@ func (j *judge) releases() {
 				"the rest have a limit of %.0f queries a second for the declared workload", r.Machine, why, limit)
 		}
 	}
+}
+
+// troubledSpans says when a fault was in force on a machine, or noise that named it.
+func (fl *fleet) troubledSpans(machine string) spans {
+	var list []Span
+	for _, f := range fl.hit[machine] {
+		list = append(list, Span{f.At, f.Until})
+	}
+	for _, n := range fl.noise {
+		if n.victims[machine] {
+			list = append(list, Span{n.At, n.Until})
+		}
+	}
+	return union(list)
 }
 
 // budgetCuts returns when the pool was being fitted to a budget that its ledger was over.
