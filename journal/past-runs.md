@@ -210,7 +210,7 @@ Margin and hedging pay only where hosts stall. With `larkspur sim shaky --scale 
 - [With too few cores](#with-too-few-cores) the goal is 70% in time, with the rest refused at once and promise 1 kept. All three are missed.
 - At scale 0.1, `shaky` and `rough` break promise 2 in the simulator.
 - At scale 0.1, `shaky` in `bench` is further than 0.2 points from the simulator. `rough` and `far` have no whole run in `bench`.
-- The [independent audit](audit-rerun.md) failed in 1 of its 68 cases: see the [known misses](../docs/promises.md#known-misses). It found no second response and no wrong score, and promises 3 and 4 held.
+- The [independent audit](audit-rerun.md) failed in 1 of its 68 cases. It found no second response and no wrong score, and promises 3 and 4 held.
 - At scale 1 on one host, `reclaim` and `overload` [break promise 2](#faults-and-noise-on-one-host), as they did in the release.
 - On the three `paper-*` scenarios the goal is 1.4 times `kairos`, and a rating within 95% of the capacity. [The release](#other-scenarios-and-kairos) missed both, with ratings at 91, 86 and 93%.
 - The release's [simulator](#the-simulators-speed) reached a million queries a second only at full scale, on 8 cores or more.
