@@ -17,7 +17,7 @@ func (j *judge) operatorChanges() {
 		if change.Kind != record.Budget && change.Kind != record.Price || change.Until == node.Never {
 			continue
 		}
-		for k := j.Versions.index(change.Until + j.newsSlack(change.Until)); k < len(j.Versions); k++ {
+		for k := j.firstBound(change); k < len(j.Versions); k++ {
 			v := &j.Versions[k]
 			if value, known := setting(v, change); known && !j.askedSince(i, v, value) {
 				j.violate(LatestChange, max(v.At, change.Until), "version %d has a %s of $%v an hour, after a change to $%v was acknowledged at %.3f s",
@@ -26,6 +26,24 @@ func (j *judge) operatorChanges() {
 			}
 		}
 	}
+}
+
+// firstBound returns the index of the first version that an acknowledged change binds. The time of a version is known
+// only roughly, so where the version that saved the change can be told by its value, their order decides instead.
+func (j *judge) firstBound(change *record.Fault) int {
+	byTime := j.Versions.index(change.Until + j.newsSlack(change.Until))
+	for i := range j.facts.Faults {
+		if f := &j.facts.Faults[i]; f != change && f.Kind == change.Kind && f.Type == change.Type && f.Amount == change.Amount && f.At <= j.Versions[byTime].At+j.run.ClockError {
+			return byTime
+		}
+	}
+	for k := j.Versions.index(change.At-j.run.ClockError-1) + 1; k < byTime; k++ {
+		before, known := setting(&j.Versions[k-1], change)
+		if value, _ := setting(&j.Versions[k], change); known && value == change.Amount && before != value {
+			return k
+		}
+	}
+	return byTime
 }
 
 // setting returns a version's value of what a change set, if the record has it.

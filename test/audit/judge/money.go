@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -24,23 +25,30 @@ func (e *Evidence) money(r *Report) {
 			r.Add(Violation, "4.ledger", "renting %s at %v takes the ledger to %d, of %d", m.Machine, m.Rented, e.spend(m.Rented), budget)
 		}
 	}
-	var over time.Duration
-	var budget int64
+	// over says, for each budget that the ledger has yet to meet, how long it has been above it. A further cut doesn't
+	// give an earlier one more time.
+	over := map[int64]time.Duration{}
 	orphaned := map[string]time.Duration{}
 	for at := e.Start; at < e.End; at += step {
 		if e.cloudAway(at) {
 			continue
 		}
-		v := e.latest(at)
-		if over += step; e.spend(at) <= v.Budget || v.Budget < budget {
-			over = 0
-		} else if over == grace+2*step {
-			r.Add(Violation, "4.cut", "at %v the ledger is %d, and has been over the budget of %d for %v", at, e.spend(at), v.Budget, grace)
+		v, spend := e.latest(at), e.spend(at)
+		next := map[int64]time.Duration{v.Budget: step}
+		for budget, span := range over {
+			raised := max(budget, v.Budget)
+			next[raised] = max(next[raised], span+step)
 		}
-		if e.Lag > 0 && over > step && !v.CutPending {
-			r.Add(Violation, "4.cut", "at %v the ledger is %d of %d, and version %d doesn't call the cut pending", at, e.spend(at), v.Budget, v.Version)
+		maps.DeleteFunc(next, func(budget int64, _ time.Duration) bool { return spend <= budget })
+		over = next
+		for budget, span := range over {
+			if span == grace+2*step {
+				r.Add(Violation, "4.cut", "at %v the ledger is %d, and has been over the budget of %d for %v", at, spend, budget, grace)
+			}
 		}
-		budget = v.Budget
+		if e.Lag > 0 && over[v.Budget] > step && !v.CutPending {
+			r.Add(Violation, "4.cut", "at %v the ledger is %d of %d, and version %d doesn't call the cut pending", at, spend, v.Budget, v.Version)
+		}
 		for _, m := range e.Ledger {
 			if m.Rented <= at && at < m.Ended && v.state(m.Machine) == "" {
 				if orphaned[m.Machine] += step; orphaned[m.Machine] == grace+2*step {
