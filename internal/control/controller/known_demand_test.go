@@ -20,8 +20,7 @@ func TestKnownIssueAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 }
 
-func TestKnownIssueNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
-	known.Issue(t, "a model gives up machines whenever the cloud's last refusal of another's type is forgotten")
+func TestNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
 	r := newRigOn(t, 1, quick(42, 3000), &cloud.Habits{})
 	r.await("the first pool", 10*time.Second, r.steady)
 	_, err := r.cloud.Reclaim(cloudShortage("dear"))
