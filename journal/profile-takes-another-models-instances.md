@@ -5,3 +5,4 @@
 - **Cause:** A type without instance types took those of the first version that had any.
 - **Fix:** It takes those of the version that the file is for.
 - **Tests:** `TestAFileOfProfilesKeepsItsOwnModelsInstanceTypes`.
+- **Its twin,** from a reading of the code: `larkspur price` set one price for versions with different instance types. It now sets those that rent the same. `TestAPriceHoldsOnlyForTheInstanceTypesThatItWasGivenFor` shows it.

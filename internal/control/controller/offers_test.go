@@ -113,3 +113,15 @@ func TestAFileOfProfilesKeepsItsOwnModelsInstanceTypes(t *testing.T) {
 		r.expect(slices.Equal(c.Type("ads/1:cheap").InstanceTypes, []string{"smaller.large"}) && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 	}
 }
+
+func TestAPriceHoldsOnlyForTheInstanceTypesThatItWasGivenFor(t *testing.T) {
+	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	file := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
+	file.Type("cheap").Price, file.Type("cheap").InstanceTypes = catalog.Dollar/4, []string{"smaller.large"}
+	r.change(Edit{Model: "ads", Catalog: &file})
+	r.change(Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
+	c := &r.leader().Config().Settings.Catalog
+	r.expect(c.Type("ads/1:cheap").Price == catalog.Dollar/5 && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
+}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -189,13 +190,21 @@ func (l *leader) editTraffic(d *draft, e *Edit) error {
 func editPrices(d *draft, s *Settings, e Edit) error {
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for _, name := range sortedKeys(e.Prices) {
-		found := false
+		named := s.Catalog.Type(name)
+		offer := named
 		for i := range s.Catalog.Types {
-			if t := &s.Catalog.Types[i]; plainType(t.Name) == plainType(name) { // the cloud has one price for all model versions
-				t.Price, found = e.Prices[name], true
+			t := &s.Catalog.Types[i]
+			if plainType(t.Name) != plainType(name) {
+				continue
+			}
+			// The cloud has one price for all model versions that rent the same instance types.
+			if offer = cmp.Or(offer, t); slices.Equal(t.InstanceTypes, offer.InstanceTypes) {
+				t.Price = e.Prices[name]
+			} else if named == nil {
+				return fmt.Errorf("%s and %s have different instance types, so name one of them", offer.Name, t.Name)
 			}
 		}
-		if !found {
+		if offer == nil {
 			return fmt.Errorf("the catalog has no type %q", name)
 		}
 		d.note("price of %s set to $%.4f an hour", name, e.Prices[name].USD())
