@@ -28,6 +28,8 @@ type Explanation struct {
 	Hops map[string]time.Duration `json:"hops_ns"`
 	// Batches lists the first few of its BatchCount batches.
 	Batches    []ExplainedBatch `json:"calls"`
+
+	Space Space `json:"-"` // of its key
 	BatchCount int              `json:"call_count"`
 }
 

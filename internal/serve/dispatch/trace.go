@@ -31,6 +31,7 @@ type trace struct {
 	id                           [16]byte // of the caller's distributed trace, if any
 	key, version                 uint64
 	deadline, received, answered micros
+	space                        config.Space
 	products, batchCount         uint16
 	cause                        cause
 	miss                         wire.Miss
@@ -85,7 +86,7 @@ func (r *traces) at(i int) *trace {
 
 func (r *traces) add(q *query, now time.Duration) {
 	t := &q.trace
-	t.version, t.products, t.cause = q.d.snapshot.Version, uint16(q.Size), q.cause
+	t.version, t.products, t.cause, t.space = q.d.snapshot.Version, uint16(q.Size), q.cause, q.party.Tenant.Space()
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
 	t.hops, q.timing.traced = q.hops(t.answered-q.timing.ready), r.count
 	*r.at(r.count) = *t
@@ -124,7 +125,7 @@ func (d *Dispatcher) Explain(key uint64) []config.Explanation {
 func (d *Dispatcher) explain(t *trace) config.Explanation {
 	why := causes[t.cause]
 	e := config.Explanation{
-		Key: config.FormatKey(t.key), Recorded: t.recorded,
+		Key: config.FormatKey(t.key), Space: t.space, Recorded: t.recorded,
 		Dispatcher: d.env.Self().Name, Version: t.version, Products: int(t.products), Deadline: t.deadline.duration(),
 		Received: t.received.duration(), Answered: t.answered.duration(),
 		Outcome: why.outcome.String(), Cause: string(why.text), BatchCount: int(t.batchCount),

@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
@@ -107,6 +109,8 @@ func (g *Gateway) restStats(w *restCall, r *http.Request) *failure {
 	return nil
 }
 
+var defaultSpace = (&config.Tenant{Name: config.DefaultTenant}).Space()
+
 func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 	id := r.URL.Query().Get("id")
 	if id == "" {
@@ -120,7 +124,9 @@ func (g *Gateway) restExplain(w *restCall, r *http.Request) *failure {
 		return f
 	}
 	g.env.Post(func() {
-		all := g.hooks.Explain(t.Key(wire.Key(id)))
+		all := slices.DeleteFunc(g.hooks.Explain(t.Key(wire.Key(id))), func(e config.Explanation) bool {
+			return t.Name != "" && t.Space() != cmp.Or(e.Space, defaultSpace) // what came before any tenant was declared
+		})
 		for i := 0; i < len(all) && r.URL.Query().Get("tenant") == ""; i++ { // the cluster's own key would give the tenant's salt away
 			all[i].Key = config.FormatKey(wire.Key(id))
 		}
