@@ -6,10 +6,13 @@
 
 **Cause.** A key is the ID's hash XOR the tenant's salt, the hash can be inverted, and `default`'s salt is 0. The salt also followed from the tenant's own token.
 
-**Fix.** A new tenant's salt is random, and `explain` shows a tenant the key without it.
+**Fix.** Registrars and traces keep a *space* beside each key, which names its tenant. Equal keys meet only in one space, or where a dispatcher named none, as `c2b517d`'s don't.
+The key itself is unchanged, so old and new nodes agree on every ID throughout an upgrade. The hole closes as the last of them is upgraded, with no step for the operator.
 
-**Tests.** `TestATenantCannotLearnItsSalt`.
+A new tenant's salt is also random, and `explain` shows a tenant the key without it. That alone was the first fix, and left out the tenants that `c2b517d` had added.
 
-**Choices.** A one-way hash of salt and key would need no secret. But old and new dispatchers would then have two keys for one ID during an upgrade, and could answer it twice.
+**Tests.** `TestAnEarlierReleasesTenantCannotReachDefaultsKeys`, `TestEqualHashesMeetOnlyInOneSpaceOrWhereNoneIsNamed`, `TestAKeyIsGivenBackOnlyInItsOwnSpace`, `TestATenantCannotLearnItsSalt`.
 
-**Still open.** For the same reason a tenant that `c2b517d` added keeps its salt until it is revoked and added again. `TestKnownIssueAnEarlierReleasesTenantCannotReachDefaultsKeys`.
+**Choices.** A new salt, or a one-way hash, gives one ID two keys while it spreads. Reserving both for a while isn't enough: a dispatcher that is cut off from the controllers may use the old one for any time.
+
+**Cost.** With tenants, 4 more bytes for each key, on the wire and in a registrar's memory.

@@ -6,12 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/net/http2"
 
-	"larkspur/internal/base/auth"
-	"larkspur/internal/base/config"
-	"larkspur/internal/base/wire"
 	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
@@ -27,16 +23,6 @@ func TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition(t *testing.T) {
 	_, _ = io.WriteString(conn, post(body("held", 0)))
 	if code, text := readAnswer(t, conn); code != http.StatusServiceUnavailable {
 		t.Errorf("got %d %s", code, text)
-	}
-}
-
-func TestKnownIssueAnEarlierReleasesTenantCannotReachDefaultsKeys(t *testing.T) {
-	known.Issue(t, "the salt of a tenant that c2b517d added follows from its token")
-	hash := auth.Hash(auth.NewTenantToken())
-	salt := xxhash.Sum64String(hash) | 1<<63
-	web, others := config.Tenant{Name: "web", TokenHash: hash, Salt: salt}, config.Tenant{Name: config.DefaultTenant}
-	if wanted := wire.Key("order"); web.Key(wanted^salt) == others.Key(wanted) {
-		t.Error("the tenant can name any key of the default tenant's")
 	}
 }
 
