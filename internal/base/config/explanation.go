@@ -27,10 +27,10 @@ type Explanation struct {
 	// Hops has the time of each wire.Hop that it made, by name. The way back ends where the reply left the dispatcher.
 	Hops map[string]time.Duration `json:"hops_ns"`
 	// Batches lists the first few of its BatchCount batches.
-	Batches    []ExplainedBatch `json:"calls"`
+	Batches []ExplainedBatch `json:"calls"`
 
-	Space Space `json:"-"` // of its key
-	BatchCount int              `json:"call_count"`
+	Space      Space `json:"-"` // of its key
+	BatchCount int   `json:"call_count"`
 }
 
 // ExplainedBatch is one batch that held some of a query's products.
