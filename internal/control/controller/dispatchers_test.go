@@ -25,7 +25,9 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	}
 	r.expect(machines.RatedQPS >= demand, "rated for %v by the native protocol", machines.RatedQPS)
 
-	byJSON := func(dispatchers int) float64 { return plan.DispatchersRating(catalog.REST, &s.Workload, dispatchers) }
+	byJSON := func(dispatchers int) float64 {
+		return plan.Layout{Dispatchers: dispatchers}.Rating(catalog.REST, &s.Catalog, &s.Workload)
+	}
 	o := r.change(Edit{Protocol: new(catalog.REST)})
 	r.expect(o.Version.RatedQPS == byJSON(3) && o.Plan.RatedQPS == byJSON(3), "by JSON: %+v", o)
 
@@ -34,8 +36,9 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	r.dispatchers[2].boot()
 	expectRating("its return", byJSON(3))
 
+	capacity := plan.DispatcherCapacity(catalog.REST, &s.Catalog, &s.Workload)
 	r.edit = func(s *config.Summary) {
-		assumed := plan.DispatcherCapacity(catalog.REST, 100) * s.Span.Seconds()
+		assumed := capacity * s.Span.Seconds()
 		s.Busy, s.Outcomes[wire.Predicted], s.Outcomes[wire.Overloaded] = 1, uint64(0.4*assumed), uint64(0.2*assumed)
 	}
 	expectRating("dispatchers that carry half", byJSON(3)/2)

@@ -74,7 +74,7 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 		l.watcherOf(m).followSpread(d, m, samples[l.watcherOf(m)])
 	}
 	was := *d.settings()
-	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, was.Workload.MeanSize())
+	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, plan.DispatcherCapacity(was.Protocol, &was.Catalog, &was.Workload))
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds
 		for _, name := range sortedKeys(sample.Speeds) {

@@ -7,7 +7,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/stats"
-	"larkspur/internal/control/plan"
 )
 
 // DispatcherLoad is what the dispatchers did in one period, and how busy that kept them.
@@ -53,12 +52,11 @@ func (s *DispatcherSpeed) Speed(p catalog.Protocol) float64 {
 	return cmp.Or(s.speed, 1)
 }
 
-// Observe takes one sample, with the protocol and the mean size that the rating assumes.
-func (s *DispatcherSpeed) Observe(l DispatcherLoad, p catalog.Protocol, meanSize float64) {
+// Observe takes one sample, with the protocol and the plan.DispatcherCapacity that the rating assumes.
+func (s *DispatcherSpeed) Observe(l DispatcherLoad, p catalog.Protocol, assumed float64) {
 	if p != s.protocol {
 		*s = DispatcherSpeed{protocol: p}
 	}
-	assumed := plan.DispatcherCapacity(p, meanSize)
 	atLeast, atMost := 0.0, math.Inf(1)
 	if l.MaxBusy >= minBusy {
 		atLeast = l.InTime / l.MaxBusy / assumed

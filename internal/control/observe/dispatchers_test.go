@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/control/plan"
 )
 
 func TestDispatcherSpeed(t *testing.T) {
-	const size = 244
-	assumed := plan.DispatcherCapacity(catalog.GRPC, size)
+	const assumed = 50_000
 	type stretch struct {
 		samples              int
 		inTime, missed, busy float64 // the first two as shares of the assumed capacity
@@ -33,7 +31,7 @@ func TestDispatcherSpeed(t *testing.T) {
 		var s DispatcherSpeed
 		for _, l := range c.load {
 			for range l.samples {
-				s.Observe(DispatcherLoad{InTime: l.inTime * assumed, Missed: l.missed * assumed, MeanBusy: l.busy, MaxBusy: l.busy}, catalog.GRPC, size)
+				s.Observe(DispatcherLoad{InTime: l.inTime * assumed, Missed: l.missed * assumed, MeanBusy: l.busy, MaxBusy: l.busy}, catalog.GRPC, assumed)
 			}
 		}
 		if got := s.Speed(catalog.GRPC); math.Abs(got-c.want) > 1e-9 || s.Speed(catalog.REST) != 1 {

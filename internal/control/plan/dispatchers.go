@@ -8,7 +8,7 @@ import (
 )
 
 // Dispatchers have a capacity of their own, apart from their machines'. It depends on the protocol and on the size of the
-// queries. A first plan takes it from the table below. A running cluster corrects that by what it measures
+// queries and their rows. A first plan takes it from the table below. A running cluster corrects that by what it measures
 // (observe.DispatcherSpeed). See journal/protocols.md.
 const (
 	// These are the cores of a dispatcher that serves stock clients. Its own loop limits what it answers. The rest are for
@@ -20,6 +20,8 @@ const (
 	// dispatcherPlannedShare is how busy the planner's dispatchers are at the pool's limit. Once one is lost, the rest
 	// must still be within their rating.
 	dispatcherPlannedShare = 0.6
+	// featureTime is how long a dispatcher takes to pass on one feature, of four bytes. That is 0.5 GB a second.
+	featureTime = 8 * time.Nanosecond
 )
 
 // StockDelay returns the delay to plan for where none is declared. A stock request and its answer spend about 4 ms more
@@ -53,15 +55,29 @@ func DispatcherCores(p catalog.Protocol) int {
 }
 
 // DispatcherCapacity returns the most queries a second that one dispatcher is assumed to answer.
-func DispatcherCapacity(p catalog.Protocol, meanSize float64) float64 {
+func DispatcherCapacity(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workload) float64 {
 	t := dispatcherTimes[p]
-	return 1 / (t.query.Seconds() + t.product.Seconds()*meanSize)
+	return 1 / (t.query.Seconds() + t.product.Seconds()*w.MeanSize() + relayTime(c, w))
 }
 
-// DispatchersRating returns the queries a second that so many dispatchers are rated for, at the assumed capacity.
-// A cluster's rating is the lesser of this and its machines' Rating.
+// relayTime returns the seconds that a dispatcher takes to pass on the mean query's features.
+func relayTime(c *catalog.Catalog, w *catalog.Workload) float64 {
+	return featureTime.Seconds() * float64(c.Features) * w.MeanSize()
+}
+
+// Rating returns the queries a second that the dispatchers are rated for, at the assumed capacity. A cluster's rating is
+// the lesser of this and its machines' Rating.
+func (l Layout) Rating(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workload) float64 {
+	capacity := float64(l.Dispatchers) * DispatcherCapacity(p, c, w)
+	if l.Cells > 0 && c.Features > 0 { // whichever dispatcher reads a query, its features go through one that has machines
+		capacity = min(capacity, float64(l.Cells)/relayTime(c, w))
+	}
+	return math.Floor(dispatcherRatedShare * capacity)
+}
+
+// DispatchersRating is Layout.Rating for a model without features.
 func DispatchersRating(p catalog.Protocol, w *catalog.Workload, dispatchers int) float64 {
-	return math.Floor(dispatcherRatedShare * float64(dispatchers) * DispatcherCapacity(p, w.MeanSize()))
+	return Layout{Dispatchers: dispatchers}.Rating(p, new(catalog.Catalog), w)
 }
 
 // gateways returns how many dispatchers it takes to read and answer a pool's queries. Any dispatcher can do that for
@@ -70,7 +86,7 @@ func (r *Request) gateways(n counts) int {
 	if r.Protocol == catalog.Native {
 		return 0
 	}
-	full := r.ideal().estimate(n) / DispatcherCapacity(r.Protocol, r.Workload.MeanSize())
+	full := r.ideal().estimate(n) / DispatcherCapacity(r.Protocol, r.Catalog, r.Workload)
 	return int(math.Ceil(max(full/dispatcherPlannedShare, 1+full/dispatcherRatedShare)))
 }
 

@@ -38,8 +38,9 @@ func (r *Request) arrange(n counts) Layout {
 			anchors = max(anchors, count)
 		}
 	}
-	cores := r.ideal().estimate(n)*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
-	cells := int(math.Ceil(cores / maxBusy))
+	limit := r.ideal().estimate(n)
+	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
+	cells := int(math.Ceil(cores/maxBusy + limit*relayTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
 	spare := 1 // so that the others can carry the load of one that is lost
 	if r.isBaseline() {
 		spare = 0

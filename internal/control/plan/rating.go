@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"math"
 	"slices"
@@ -98,8 +99,8 @@ func (r *Request) speedDeviation(n counts) float64 {
 // efficiencies remembers rehearsals, because a controller rates its pool again whenever a machine comes or goes.
 var efficiencies = struct {
 	sync.Mutex
-	byCell map[string]func() float64
-}{byCell: map[string]func() float64{}}
+	byCell map[[sha256.Size]byte]func() float64
+}{byCell: map[[sha256.Size]byte]func() float64{}}
 
 // efficiency returns the share of its limit that a cell holds in rehearsal.
 func (r *Request) efficiency(cell counts, effort int) float64 {
@@ -114,14 +115,15 @@ func (r *Request) efficiency(cell counts, effort int) float64 {
 	}
 	workload := *r.Workload
 	workload.Delay.Jitter = 0 // a rehearsal has no stalls, so a new jitter needs none either
-	key, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries})
+	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries})
 	if err != nil {
 		return 0 // a profile with a number that isn't finite
 	}
+	key := sha256.Sum256(text)
 
 	const maxRemembered = 2048 // rehearsals, which bounds the cache's memory
 	efficiencies.Lock()
-	rehearse := efficiencies.byCell[string(key)]
+	rehearse := efficiencies.byCell[key]
 	if rehearse == nil {
 		if len(efficiencies.byCell) == maxRemembered {
 			clear(efficiencies.byCell)
@@ -138,7 +140,7 @@ func (r *Request) efficiency(cell counts, effort int) float64 {
 			}
 			return min(1, c.Capacity(limit)/limit)
 		})
-		efficiencies.byCell[string(key)] = rehearse
+		efficiencies.byCell[key] = rehearse
 	}
 	efficiencies.Unlock()
 	return rehearse()

@@ -17,12 +17,12 @@ func TestThePlanHasDispatchersEnoughForTheProtocol(t *testing.T) {
 		s.SetProtocol(catalog.Protocol(p))
 		s.Dispatchers = 0
 		enough, err := s.Plan(policy.Default)
-		if left := plan.DispatchersRating(s.Protocol, &s.Workload, enough.Dispatchers-1); err != nil || left < enough.RatedQPS || enough.RatedQPS < s.DemandQPS {
+		if left := (plan.Layout{Dispatchers: enough.Dispatchers - 1}).Rating(s.Protocol, &s.Catalog, &s.Workload); err != nil || left < enough.RatedQPS || enough.RatedQPS < s.DemandQPS {
 			t.Errorf("by %v: %+v, and %v a second once a dispatcher is lost: %v", s.Protocol, enough, left, err)
 		}
 		s.Dispatchers = 2
 		few, err := s.Plan(policy.Default)
-		if want := plan.DispatchersRating(s.Protocol, &s.Workload, 2); err != nil || few.RatedQPS != want || few.MachinesQPS < s.DemandQPS {
+		if want := (plan.Layout{Dispatchers: 2}).Rating(s.Protocol, &s.Catalog, &s.Workload); err != nil || few.RatedQPS != want || few.MachinesQPS < s.DemandQPS {
 			t.Errorf("by %v on two dispatchers: %+v, want a rating of %v: %v", s.Protocol, few, want, err)
 		}
 	}

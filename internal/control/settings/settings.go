@@ -62,7 +62,7 @@ func (s *Cluster) Plan(policy string) (plan.Plan, error) {
 	if errors.Is(err, plan.ErrNoPool) {
 		err = fmt.Errorf("%s: %w", s.Origin, err)
 	}
-	p.LimitTo(plan.DispatchersRating(s.Protocol, &s.Workload, p.Dispatchers))
+	p.LimitTo(p.Rating(s.Protocol, &s.Catalog, &s.Workload))
 	return p, err
 }
 

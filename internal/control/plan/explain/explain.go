@@ -70,7 +70,7 @@ func New(name string, r plan.Request, p plan.Plan) *Summary {
 		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p,
 	}
 	s.Protocol, s.DispatcherCores = r.Protocol, plan.DispatcherCores(r.Protocol)
-	s.DispatchersQPS = plan.DispatchersRating(r.Protocol, r.Workload, p.Dispatchers)
+	s.DispatchersQPS = p.Rating(r.Protocol, r.Catalog, r.Workload)
 	s.TrafficUSD = p.Traffic.USD()
 	s.MeanSize = r.Workload.MeanSize()
 	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()

@@ -1,0 +1,39 @@
+package settings
+
+import (
+	"testing"
+
+	"larkspur/internal/control/plan"
+	"larkspur/internal/serve/policy"
+)
+
+func TestWideRowsAreRatedWithinWhatTheDispatchersCanRelay(t *testing.T) {
+	const relayed = 0.5e9 // bytes a second, as docs/model-servers.md gives it
+	for name, c := range map[string]struct {
+		scale                 float64
+		features, dispatchers int
+		pool                  plan.Pool
+	}{
+		"the peak":                 {scale: 1, features: 300},
+		"a small pool":             {scale: 0.02, features: 100},
+		"too few dispatchers":      {scale: 0.1, features: 300, dispatchers: 2},
+		"fewer cells than of them": {scale: 1, features: 4000, dispatchers: 8, pool: plan.Pool{"accel": 2}},
+	} {
+		s, err := Read("peak")
+		if err != nil {
+			t.Fatal(err)
+		}
+		s = s.Scale(c.scale)
+		s.Catalog.Features, s.Dispatchers, s.Pool = c.features, c.dispatchers, c.pool
+		p, err := s.Plan(policy.Default)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if each := p.RatedQPS * s.Workload.MeanSize() * 4 * float64(c.features) / float64(p.Cells); each > relayed {
+			t.Errorf("%s: at the rating, each of %d cells must relay %.1f GB a second", name, p.Cells, each/1e9)
+		}
+		if c.dispatchers == 0 && p.MachinesQPS > 0 {
+			t.Errorf("%s: the planner chose too few dispatchers: %+v", name, p)
+		}
+	}
+}
