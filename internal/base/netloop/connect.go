@@ -87,6 +87,9 @@ func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h no
 			k, err = l.shakeHands(ctx, socket, creds, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
 		}
 		if err != nil {
+			if l.names.process != nil && errors.Is(err, handshake.ErrRefused) && !l.names.refused.Swap(true) {
+				l.Log().Warn("a peer has turned this node away", "peer", addr, "reason", err)
+			}
 			l.Post(func() { c.fail(fmt.Errorf("connecting to the %s at %s: %w", role, addr, err)) })
 			return
 		}
@@ -125,6 +128,9 @@ func (l *Loop) adopt(c *conn, k *link) {
 	}
 	if l.interceptor != nil {
 		l.interceptor.Adopt(Socket{c})
+	}
+	if k.tenure.inQuestion() { // it was still in its handshake when the others were asked
+		c.Reserve(kindPresence, 0, 0)
 	}
 	c.rewatch()
 }

@@ -25,11 +25,14 @@ type link struct {
 	route  *route // nil if all bytes go by this socket
 	early  []byte // read from the socket behind the handshake
 	closed func()
+	// tenure is the dialer's hold on its name, if it has one. It is set only at the listener's end.
+	tenure *tenure
+	named  bool // this end has dialled as a process that can hold a name
 }
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, datagrams bool) (*link, error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, datagrams bool) (_ *link, err error) {
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
 	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token()), Datagrams: datagrams}
@@ -37,11 +40,20 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 		end.Admit = l.interceptor.Admit
 	}
 	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxNodeHandshakeBytes))}}
+	end.Process, end.Claim = l.names.process, func(ctx context.Context, peer node.Peer, process string) (err error) {
+		k.tenure, err = l.claimName(ctx, peer, process)
+		return err
+	}
+	defer func() {
+		if err != nil {
+			k.tenure.leave()
+		}
+	}()
 	agreed, err := end.Shake(ctx, k.stream, want)
 	if err != nil {
 		return nil, err
 	}
-	k.peer, k.tls = agreed.Peer, agreed.TLS
+	k.peer, k.tls, k.named = agreed.Peer, agreed.TLS, want != "" && end.Process != nil
 	if k.fd, k.early, err = k.stream.detach(); err == nil && agreed.Lane != 0 {
 		k.route = newRoute(agreed.Lane, socket, k.fd, want != "")
 	}
@@ -53,7 +65,7 @@ func (k *link) close() {
 	if k.fd = -1; k.route != nil && k.route.own {
 		k.route.port.close()
 	}
-	if k.closed != nil {
+	if k.tenure.leave(); k.closed != nil {
 		k.closed()
 	}
 }

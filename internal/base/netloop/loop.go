@@ -109,6 +109,7 @@ type Loop struct {
 	helpers   sync.WaitGroup
 	accepted  atomic.Int64
 	strangers strangers
+	names     names
 
 	mu       sync.Mutex
 	posted   []func()
@@ -131,6 +132,7 @@ func New(opts Options) (*Loop, error) {
 		arrivals: map[*link]struct{}{},
 	}
 	l.warm()
+	l.names.init(&opts)
 	var err error
 	if l.poller, err = newPoller(&l.stats); err != nil {
 		return nil, err

@@ -166,8 +166,9 @@ func (c *conn) deliver(data []byte) {
 			data = data[frame.Length(data):]
 		}
 		kind, body, _ := frame.Cut(whole)
-		l.stats.FramesIn++
-		c.handler.Frame(c, kind, body)
+		if l.stats.FramesIn++; kind != kindPresence || len(body) > 0 || c.link == nil || !c.hearPresence() {
+			c.handler.Frame(c, kind, body)
+		}
 		l.recycle(&c.in)
 	}
 	if len(c.in) > 0 && !c.closed {

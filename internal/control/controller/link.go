@@ -55,7 +55,7 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 	var s config.Summary
 	var relayed uplink.Relayed
 	switch {
-	case kind == uplink.KindJoin && k.leader == nil && checked.ReadJSON(kind, body, &k.join) == nil && k.join.Name != "":
+	case kind == uplink.KindJoin && k.leader == nil && checked.ReadJSON(kind, body, &k.join) == nil && k.join.Name != "" && k.join.Name == k.conn.Peer().Name:
 		k.joined = k.controller.env.Now()
 		k.controller.greet(k)
 	case l == nil:

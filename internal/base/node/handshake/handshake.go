@@ -3,6 +3,7 @@ package handshake
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -47,12 +48,18 @@ type hello struct {
 	// A dialer asks for a lane of Datagrams, and the verdict grants one by giving its token.
 	Datagrams bool   `json:"datagrams,omitempty"`
 	Lane      uint64 `json:"lane,omitempty"`
+	// A dialer gives the public half of End.Process, and its signature of this TLS session.
+	Process []byte `json:"process,omitempty"`
+	Proof   []byte `json:"proof,omitempty"`
 }
 
 // Refusal is a failed handshake that is worth a line in the log, unlike a peer that merely left.
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
+
+// ErrRefused is a dialer's error once the listener has given a reason for turning it away.
+var ErrRefused = errors.New("refused")
 
 func preface(s security) []byte { return append([]byte(magic), Version, byte(s)) }
 
@@ -73,6 +80,11 @@ type End struct {
 	Datagrams bool
 	// Admit, if set, may hold up the handshake once the peer has named itself.
 	Admit func(ctx context.Context, peer node.Peer) error
+	// Process, if set, tells this run of a node from any other with the same certificate and name.
+	Process ed25519.PrivateKey
+	// Claim, if set, may refuse a dialer that has proved its role by a certificate. It gets the public half of the dialer's
+	// Process, or "" if that has none.
+	Claim func(ctx context.Context, peer node.Peer, process string) error
 }
 
 // Agreement is the outcome of a handshake.
@@ -186,6 +198,9 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	if h.tls != nil && ours.Role == node.Client {
 		ours.Token = h.Credentials.Token()
 	}
+	if h.tls != nil && h.Process != nil {
+		ours.Process, ours.Proof = h.Process.Public().(ed25519.PublicKey), ed25519.Sign(h.Process, h.session())
+	}
 	if err := h.admit(ctx, theirs.Peer); err != nil {
 		return node.Peer{}, err
 	}
@@ -194,7 +209,7 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	}
 	verdict, err := h.read()
 	if h.lane = verdict.Lane; err == nil && verdict.Refusal != "" {
-		err = fmt.Errorf("refused: %s", verdict.Refusal)
+		err = fmt.Errorf("%w: %s", ErrRefused, verdict.Refusal)
 	}
 	return theirs.Peer, err
 }
@@ -210,7 +225,10 @@ func (h *handshake) asListener(ctx context.Context) (node.Peer, error) {
 	if err := h.admit(ctx, theirs.Peer); err != nil {
 		return node.Peer{}, err
 	}
-	if err := h.judge(&theirs); err != nil {
+	if err = h.judge(&theirs); err == nil {
+		err = h.claim(ctx, &theirs)
+	}
+	if err != nil {
 		_ = h.write(hello{Refusal: err.Error()}) // it is refused whether or not it hears why
 		return node.Peer{}, Refusal(err.Error())
 	}
@@ -237,6 +255,23 @@ func (h *handshake) judge(theirs *hello) (err error) {
 		return fmt.Errorf("the role %q needs its certificate", theirs.Role)
 	}
 	return nil
+}
+
+func (h *handshake) claim(ctx context.Context, theirs *hello) error {
+	switch {
+	case h.Claim == nil || h.tls == nil || theirs.Role == node.Client:
+		return nil
+	case len(theirs.Process) > 0 && (len(theirs.Process) != ed25519.PublicKeySize || !ed25519.Verify(theirs.Process, h.session(), theirs.Proof)):
+		return errors.New("the hello's proof of its process is wrong")
+	}
+	return h.Claim(ctx, theirs.Peer, string(theirs.Process))
+}
+
+// session returns bytes that only the two ends of this TLS session know, so that a signature of them is good for no other.
+func (h *handshake) session() []byte {
+	state := h.tls.ConnectionState()
+	b, _ := state.ExportKeyingMaterial("EXPORTER-larkspur-process", nil, 32) // TLS 1.3 always can
+	return b
 }
 
 func (h *handshake) write(m hello) error {
