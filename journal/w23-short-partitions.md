@@ -14,4 +14,14 @@
 
 **Still open.** A partition that falls between two probes leaves no trace at the receiver: a segment that is sent again looks like a first one. That is up to 1.3 s on HTTP/1.1, where Linux probes at most once a second, and about 0.7 s on HTTP/2. `TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition`.
 
+No fix is possible for HTTP/1.1 behind a proxy, which is that test's case. The proxy's kernel answers every probe, and the gateway's host gets the very packets that a client would send after idling for as long. Whatever refuses the one refuses the other. Without a proxy, these were weighed:
+
+| idea | why not |
+| --- | --- |
+| TCP timestamps | a segment that is sent again gets a new one |
+| `TCP_INFO` | it counts the receiver's own losses, and packets out of order. A lone lost request is neither |
+| more probes | the kernel's timer allows one a second, and a Linux peer answers two at most |
+| gaps in IPv4's packet numbers | not in IPv6 or from every system, and a socket isn't told them |
+| closing idle connections within 0.3 s | a close races with the next request, so queries would be lost with no fault |
+
 **Cost.** An idle HTTP/2 connection is pinged about four times a second, not once.

@@ -3,6 +3,7 @@
 package tiny
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,7 @@ const Deadline = 2 * time.Second
 // Options change the cluster.
 type Options struct {
 	BatchTime time.Duration // of any batch; 0 means next to none
+	Deadline  time.Duration // of the workload, if not the usual Deadline
 	Features  int           // that the model needs
 	// RealModel starts it without machines, for AddServer to bring them.
 	RealModel bool
@@ -101,7 +103,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	c := &Cluster{t: t, opts: o, snapshot: config.Snapshot{
 		Version: 1, Policy: policy.Default, RealModel: o.RealModel, Tenants: o.Tenants, Membership: config.Membership{Version: 1},
 		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box, server}},
-		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: Deadline, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
+		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: cmp.Or(o.Deadline, Deadline), Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
 	}}
 	runs := make([]catalog.ModelID, 4) // by seat
 	if o.Models {

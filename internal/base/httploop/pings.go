@@ -1,6 +1,7 @@
 package httploop
 
 import (
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -11,9 +12,17 @@ import (
 // A ping that goes unanswered may mean a partition. But some clients, such as libcurl, read a connection only when they next use
 // it. The order of their frames tells the two apart: such a client answers the ping and then writes its request, while a
 // request that a partition held up was written before the ping came.
+//
+// Others, such as httpx, write before they read. So the answer that leaves a connection idle has a parting ping ahead of it, and
+// each answer to that brings another. A client that reads while it is idle answers them all within a few round trips. One that
+// answers the first and then stops isn't reading, and only TCP can vouch for its path, as by HTTP/1.1.
 
 // Each kind of ping has its own data.
 var silencePing, timingPing = [8]byte{}, [8]byte{1}
+
+// partingPing is the first byte of such a ping's data, which ends with the latest stream's ID.
+// A client may read two of them with the answer, so it must answer partingPings.
+const partingPing, partingPings = 2, 3
 
 // strangerPatience times Limits.PingAfter passes before a stranger is pinged.
 const strangerPatience = 5
@@ -37,6 +46,10 @@ type pings struct {
 	idleAnswers int  // quick ones in a row, with no request between
 	prompt      bool // there have been two, so the client reads while it is idle
 	silence     Silence
+
+	hasRead   bool // it has acknowledged the settings
+	partings  int  // parting pings that it has answered since its latest request
+	readsIdle bool // it has once answered them all
 }
 
 // Silence is what an HTTP/2 connection's pings have shown. A wait counts only until bytes reached this host.
@@ -68,6 +81,24 @@ func (h *http2Conn) timeTrip() {
 	}
 }
 
+// part comes before a whole answer. gRPC's libraries all read while they are idle, and get no parting pings.
+func (h *http2Conn) part() {
+	if len(h.streams)-len(h.blocked) <= 1 && !h.prompt && !h.readsIdle && !h.stranger {
+		_ = h.framer.WritePing(false, h.parting())
+	}
+}
+
+func (h *http2Conn) parting() (data [8]byte) {
+	data[0] = partingPing
+	binary.BigEndian.PutUint32(data[4:], h.lastID)
+	return data
+}
+
+// notReading reports whether an idle client's silence is its own habit.
+func (h *http2Conn) notReading() bool {
+	return !h.prompt && !h.readsIdle && (h.partings > 0 || (!h.hasRead && h.lastID == 0))
+}
+
 // awaitsPing reports whether a ping has been waiting for a sweep or more.
 func (h *http2Conn) awaitsPing() bool {
 	return h.pinged || (h.timing && h.server.now-h.timedAt >= sweepEvery)
@@ -96,7 +127,7 @@ func (h *http2Conn) breakSilence() {
 		h.pinged, h.pingedAt, h.pingedEnd, h.unreached, h.wasIdle = true, now, h.written, 0, len(h.streams) == 0
 		h.requested = false
 	case !h.pinged:
-	case now-h.pingedAt > h.server.limits.PingTimeout && !h.ended:
+	case now-h.pingedAt > h.server.limits.PingTimeout && !h.ended && (h.partings == 0 || !h.notReading()):
 		h.Close()
 	case h.delivered < h.pingedEnd && h.taken >= h.pingedEnd:
 		h.unreached = now - h.pingedAt
@@ -117,8 +148,13 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 		}
 	}
 	switch f := frame.(type) {
+	case *http2.SettingsFrame:
+		h.hasRead = h.hasRead || f.IsAck()
 	case *http2.HeadersFrame, *http2.DataFrame:
-		h.silence.Longest, h.unjudged, h.idleAnswers = max(h.silence.Longest, h.unjudged), 0, 0
+		if !h.notReading() {
+			h.silence.Longest = max(h.silence.Longest, h.unjudged)
+		}
+		h.unjudged, h.idleAnswers, h.partings = 0, 0, 0
 		if h.requested = true; h.timing {
 			h.queued = max(h.queued, h.began-h.queuedFrom)
 		}
@@ -133,6 +169,11 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 		} else if f.IsAck() && h.timing && f.Data == timingPing {
 			h.timing, h.wasQueued, h.queued = false, h.queued, 0
 			h.handler.RoundTrip(h.server.now - h.timedAt)
+		} else if f.IsAck() && f.Data == h.parting() && !h.readsIdle {
+			if h.partings++; len(h.streams) == 0 {
+				h.readsIdle = h.partings >= partingPings
+				h.part()
+			}
 		}
 	}
 }

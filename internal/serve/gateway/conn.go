@@ -22,6 +22,19 @@ const acceptAgainAfter = 100 * time.Millisecond
 // tcpLongestRetry is TCP_RTO_MAX_MS. It has a closed window probed as often as an idle connection.
 const tcpLongestRetry = 44
 
+// tcpShortestRetry is TCP_RTO_MIN_US. By default a lost packet of an answer is sent again only after slowestRetry, which is past
+// two usual deadlines. So that is lowered to 1/retryDivisor of the deadline. TCP still allows for the round trips that it sees.
+const tcpShortestRetry, retryDivisor, slowestRetry = 45, 4, 200 * time.Millisecond
+
+// retrySoon does nothing before Linux 6.15. The kernel refuses less than two of its ticks.
+func retrySoon(fd int, deadline time.Duration) {
+	for least := deadline / retryDivisor; least > 0 && least < slowestRetry; least *= 2 {
+		if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpShortestRetry, int(least.Microseconds())); !errors.Is(err, unix.EINVAL) {
+			return
+		}
+	}
+}
+
 // conn is a stock client's connection.
 type conn struct {
 	socket         net.Conn // until its front has taken it over
@@ -81,6 +94,7 @@ func (f *front) adopt(c *conn) {
 	control(socket, func(fd int) { // these fail only once the socket is closed
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(pingTimeout.Milliseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(keepAliveAfter.Milliseconds())) // and before Linux 6.15
+		retrySoon(fd, f.g.state.Load().Deadline)
 		c.firstSequence, c.numbered = firstSequence(fd)
 		// A client writes as soon as its own half of the handshake is over. Ours is sent again after 1, 3, 7 s and so on.
 		if info := tcpInfo(fd); info != nil && info.Total_retrans > 0 && c.listener.tls == nil {

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
 	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
@@ -24,20 +22,4 @@ func TestKnownIssueARESTRequestIsNotAcceptedAfterAShortPartition(t *testing.T) {
 	if code, text := readAnswer(t, conn); code != http.StatusServiceUnavailable {
 		t.Errorf("got %d %s", code, text)
 	}
-}
-
-func TestKnownIssueAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
-	known.Issue(t, "its request comes ahead of its answer to a ping, as one that a proxy has held up does")
-	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer := http2.NewFramer(conn, conn)
-	_ = framer.WriteSettings()
-	time.Sleep(3 * time.Second)
-	writeCall(framer, 1, "a")
-	for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-		if frame.Header().Type == http2.FrameData {
-			return
-		}
-	}
-	t.Error("it got no prediction")
 }

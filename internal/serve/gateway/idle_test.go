@@ -1,0 +1,144 @@
+package gateway_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+	"unsafe"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/node"
+	"larkspur/lab/tiny"
+)
+
+func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
+	t.Parallel()
+	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	_ = framer.WriteSettings()
+	time.Sleep(3 * time.Second)
+	writeCall(framer, 1, "a")
+	for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+		if frame.Header().Type == http2.FrameData {
+			return
+		}
+	}
+	t.Error("it got no prediction")
+}
+
+// restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what reads for a while.
+func restByHTTP2(t *testing.T, through *partition) (predicted func(id string) bool, read func(time.Duration) bool) {
+	c, creds, web, _ := withTokens(t)
+	config := creds.ClientTLS(node.Dispatcher)
+	config.NextProtos = []string{"h2"}
+	conn := tls.Client(dial(t, through.before(t, c.Dispatchers[0].HTTP)), config)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer, stream := http2.NewFramer(conn, conn), uint32(1)
+	_ = framer.WriteSettings()
+	read = func(within time.Duration) (scored bool) {
+		_ = conn.SetReadDeadline(time.Now().Add(within))
+		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
+			switch f := frame.(type) {
+			case *http2.PingFrame:
+				_ = framer.WritePing(true, f.Data)
+			case *http2.SettingsFrame:
+				_ = framer.WriteSettingsAck()
+			case *http2.DataFrame:
+				if scored = scored || bytes.Contains(f.Data(), []byte("outputs")); f.StreamEnded() {
+					return scored
+				}
+			}
+		}
+		return false
+	}
+	return func(id string) bool {
+		var block bytes.Buffer
+		fields := hpack.NewEncoder(&block)
+		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + web}} {
+			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+		}
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+		_ = framer.WriteData(stream, true, []byte(body(id, 0)))
+		stream += 2
+		return read(10 * time.Second)
+	}, read
+}
+
+func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
+	t.Parallel()
+	predicted, _ := restByHTTP2(t, new(partition))
+	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
+		if time.Sleep(idle); !predicted(fmt.Sprint(i)) {
+			t.Fatalf("query %d got no prediction after %v", i, idle)
+		}
+	}
+}
+
+func TestARESTClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
+	t.Parallel()
+	p := new(partition)
+	predicted, read := restByHTTP2(t, p)
+	if !predicted("first") {
+		t.Fatal("no prediction before the partition")
+	}
+	read(350 * time.Millisecond) // too short for two pings that break a silence
+	p.Lock()
+	time.AfterFunc(2500*time.Millisecond, p.Unlock)
+	if predicted("held") {
+		t.Error("the request was accepted after the partition")
+	}
+}
+
+// dropped counts the packets that a socket's filter has dropped.
+func dropped(fd uintptr) uint32 {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info[unix.SK_MEMINFO_DROPS]
+}
+
+func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
+	t.Parallel()
+	const deadline, shortestRetry = 60 * time.Millisecond, 45
+	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: deadline}).Dispatchers[0].HTTP)
+	raw, _ := conn.SyscallConn()
+	var err error
+	if _ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) }); err != nil {
+		t.Skip("the kernel is older than Linux 6.15:", err)
+	}
+	// A busy host can only add to the time, so the quickest of several shows TCP's own.
+	quickest := time.Hour
+	for try := 0; try < 20 && quickest > 2*deadline; try++ {
+		_, _ = io.WriteString(conn, post(body("", time.Minute)))
+		readAnswer(t, conn)
+		var sent time.Time
+		_ = raw.Control(func(fd uintptr) {
+			dropData := []unix.SockFilter{
+				{Code: unix.BPF_LD | unix.BPF_LEN}, {Code: unix.BPF_JMP | unix.BPF_JGT, K: 60, Jf: 1}, // the longest header
+				{Code: unix.BPF_RET}, {Code: unix.BPF_RET, K: 60},
+			}
+			before := dropped(fd)
+			_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &unix.SockFprog{Len: 4, Filter: &dropData[0]})
+			sent = time.Now()
+			_, _ = io.WriteString(conn, post(body("", time.Minute)))
+			for dropped(fd) == before && time.Since(sent) < time.Second {
+				time.Sleep(time.Millisecond)
+			}
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
+		})
+		if code, _ := readAnswer(t, conn); code == http.StatusOK {
+			quickest = min(quickest, time.Since(sent))
+		}
+	}
+	if quickest > 2*deadline {
+		t.Errorf("it took %v at least", quickest)
+	}
+}

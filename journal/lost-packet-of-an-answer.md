@@ -1,0 +1,13 @@
+# One lost packet made a stock client's answer late
+
+**Found by** an independent test, which saw a few answers in millions past two deadlines.
+
+**Cause.** Linux waits at least 0.2 s before it sends a lone packet again.
+
+**Fix.** Each of a gateway's connections has that least wait set to a quarter of the default deadline, by `TCP_RTO_MIN_US`. TCP still adds the round trips that it sees, delayed acknowledgements included.
+
+**Test.** `TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines`. It took 209 ms before.
+
+**Cost.** A client that delays its acknowledgement for longer can get a packet twice.
+
+**Left.** The option came with Linux 6.15. A request's lost packet is sent again by the client's own kernel.
