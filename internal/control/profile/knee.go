@@ -22,9 +22,11 @@ const (
 	slowShare = 0.2
 	// A gentler drive gets this many times as long to reach the knee as the flat-out one took.
 	gentleFactor = 6
-	// A knee must show in kneeRepeats more drives, after the same work as in the first, give or take the share repeatShare
-	// of it and repeatSlack. The slack is a period of a Linux CPU quota, which a drive may enter at any point.
-	kneeRepeats, repeatShare, repeatSlack = 2, 0.25, 100 * time.Millisecond
+	// A knee must show in more drives, after the same work as in the first, give or take the share repeatShare of it and
+	// repeatSlack. The slack is a period of a Linux CPU quota, which a drive may enter at any point.
+	repeatShare, repeatSlack = 0.25, 100 * time.Millisecond
+	// Slow spells pass one such drive in five at most. Most of the drives come last, when the cooldown is known and shorter.
+	firstRepeats, lastRepeats = 2, 7
 	// After kneeSearches that each met a slow spell, the host is too unsteady to tell.
 	kneeSearches = 3
 )
@@ -64,14 +66,8 @@ func (p *profiler) searchKnee(ctx context.Context, t *catalog.Type) (*catalog.Bu
 	// From the lowest balance to the highest is twice the credit, and the share is at least what has held so far.
 	cooldown := func(share float64) time.Duration { return time.Duration(2*hard.busy*(1-share)/share) + kneeLasts }
 	share, duty, top := p.Duty, p.Duty, hard.busy/hard.elapsed
-	for range kneeRepeats {
-		again, err := p.drive(ctx, t, size, cooldown(share), 1, time.Duration(2*hard.elapsed))
-		if err != nil {
-			return nil, err
-		}
-		if hard.busy == 0 || again.busy == 0 || again.speed == 0 || math.Abs(again.busy-hard.busy) > repeatShare*hard.busy+float64(repeatSlack) {
-			return nil, errSpell
-		}
+	if err := p.repeat(ctx, t, size, hard, cooldown(share), firstRepeats); err != nil {
+		return nil, err
 	}
 	for range 6 {
 		duty = (duty + top) / 2
@@ -89,7 +85,28 @@ func (p *profiler) searchKnee(ctx context.Context, t *catalog.Type) (*catalog.Bu
 			break
 		}
 	}
+	p.Progress("making sure that it comes each time")
+	if err := p.repeat(ctx, t, size, hard, cooldown(share), lastRepeats); err != nil {
+		return nil, err
+	}
 	return &catalog.Burst{SustainedShare: share, Credit: time.Duration(hard.busy - share*hard.elapsed), ThrottledSpeed: hard.speed}, nil
+}
+
+// repeat drives the server flat out several times, and fails with errSpell unless each goes as the first did. The pauses
+// differ, so that spells which keep a period of their own don't fall in step with the drives.
+func (p *profiler) repeat(ctx context.Context, t *catalog.Type, size int, first drive, cooldown time.Duration, times int) error {
+	for i := range times {
+		_, stagger := math.Modf(float64(i) * math.Phi)
+		pause := cooldown + time.Duration(stagger*(2*first.elapsed+float64(kneeLasts)))
+		again, err := p.drive(ctx, t, size, pause, 1, time.Duration(2*first.elapsed))
+		if err != nil {
+			return err
+		}
+		if first.busy == 0 || again.busy == 0 || again.speed == 0 || math.Abs(again.busy-first.busy) > repeatShare*first.busy+float64(repeatSlack) {
+			return errSpell
+		}
+	}
+	return nil
 }
 
 // drive lets the server cool down, and then keeps it busy for a share of the time, until it turns slow or the time is up.

@@ -113,48 +113,47 @@ func TestSlowSpellsBecomeASpreadOfSpeeds(t *testing.T) {
 	}
 }
 
-// neighbored has no knee. Once its curve is measured, it is half as slow again in spells that come and go at random.
+// neighbored has no knee. Once its curve is measured, it is slower in spells that come and go.
 type neighbored struct {
 	drifting
-	random  *rand.Rand
+	lasts   func(slow bool) time.Duration // nil until the spells begin
+	factor  float64
 	slow    bool
 	changes time.Duration
 }
 
 func (n *neighbored) Run(_ context.Context, products, _ int) ([]time.Duration, error) {
-	for n.random != nil && n.changes < n.now {
-		n.slow, n.changes = !n.slow, n.changes+time.Duration(n.random.ExpFloat64()*float64(2*time.Second))
+	for n.lasts != nil && n.changes < n.now {
+		n.slow = !n.slow
+		n.changes += n.lasts(n.slow)
 	}
 	took := time.Duration(products) * 10 * time.Microsecond
 	if n.slow {
-		took += took / 2
+		took = time.Duration(n.factor * float64(took))
 	}
 	n.now += took
 	return []time.Duration{took}, nil
 }
 
 func TestANeighborsSpellsAreNoKneeAndNoError(t *testing.T) {
-	const hosts = 300
-	knees := 0
+	const hosts = 6000
 	for seed := range uint64(hosts) {
-		n := new(neighbored)
+		random := rand.New(rand.NewPCG(seed, 1))
+		between := func(low, high float64) float64 { return low * math.Pow(high/low, random.Float64()) }
+		n, means := &neighbored{factor: between(1.3, 4)}, map[bool]float64{false: between(0.1, 10), true: between(0.3, 10)}
+		// The spells come at random, or keep a period to within a tenth.
+		draw := []func() float64{random.ExpFloat64, func() float64 { return between(0.9, 1.1) }}[seed%2]
 		got, err := profile.Measure(t.Context(), n, profile.Options{
-			Largest: 1000, Slots: 1, Repeats: 10, Duty: 0.25, Soak: 3 * time.Second,
+			Largest: 1000, Slots: 1, Repeats: 2, Duty: 0.25, Soak: 3 * time.Second,
 			Progress: func(stage string) {
-				if n.random == nil && strings.Contains(stage, "knee") {
-					n.random = rand.New(rand.NewPCG(seed, 1))
+				if strings.Contains(stage, "knee") {
+					n.lasts = func(slow bool) time.Duration { return time.Duration(draw() * means[slow] * float64(time.Second)) }
 				}
 			},
 		})
-		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+		if err != nil || got.Burst != nil {
+			t.Errorf("seed %d, with spells of %v seconds: the knee is %+v: %v", seed, means, got.Burst, err)
 		}
-		if got.Burst != nil {
-			knees++
-		}
-	}
-	if t.Logf("%d knees", knees); knees > hosts/50 {
-		t.Errorf("%d of %d hosts were given a knee", knees, hosts)
 	}
 }
 
