@@ -17,6 +17,9 @@ const (
 	nearlyBest = 0.97
 	// minCellMachines is the size at which cutting a pool finer starts to cost capacity, because a small cell can't absorb bursts.
 	minCellMachines = 30
+	// A dispatcher that freezes loses its cell's load meanwhile, which no spare machine makes up for. With spreadCells, a
+	// window can take two freezes of 200 ms within the 1% that it may miss. So a pool that is large enough gets that many.
+	spreadCells = 6
 	// minCellDepth is the same in work: how many of the largest queries a cell should serve within one deadline.
 	minCellDepth = 40
 	// A type matters to the layout if it holds majorShare of the capacity. A cell's traffic should fill its best batch
@@ -41,9 +44,9 @@ func (r *Request) arrange(n counts) Layout {
 	limit := r.ideal().estimate(n)
 	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
 	cells := int(math.Ceil(cores/maxBusy + limit*relayTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
-	spare := 1 // so that the others can carry the load of one that is lost
+	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
 	if r.isBaseline() {
-		spare = 0
+		spare, spread = 0, 0
 		cells = max(cells, (r.slots(n)+largestBaselineCell-1)/largestBaselineCell)
 		// The cell with the fewest base machines sets the rating, so give all the same number.
 		if base := n[r.kairos().base()]; base > cells && cells > 0 {
@@ -51,7 +54,7 @@ func (r *Request) arrange(n counts) Layout {
 		}
 	}
 	most := max(1, min(anchors, max(cells, min(n.machines()/minCellMachines, int(r.maxCuts(n))))))
-	dispatchers, zones := max(2, min(cells+spare, anchors), r.gateways(n)), max(1, r.zoneCount)
+	dispatchers, zones := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(n)), max(1, r.zoneCount)
 	// Each zone gets as many cells as the next, if the pool is large enough.
 	dispatchers = cmp.Or(r.Dispatchers, max(dispatchers, min(most, (dispatchers+zones-1)/zones*zones)))
 	if most = min(most, dispatchers); most/zones*zones >= max(1, cells) {

@@ -35,7 +35,7 @@ func TestMoreBatchesForTheSameQueriesTakeMoreDispatchers(t *testing.T) {
 		}
 		return Arrange(r, Pool{"box": 800_000 / products}).Dispatchers // 200,000 queries a second
 	}
-	if few, many := dispatchers(4000), dispatchers(100); few != 4 || many != 12 {
-		t.Errorf("%d dispatchers for 5,000 batches a second and %d for 200,000, want 4 and 12", few, many)
+	if few, many := dispatchers(4000), dispatchers(100); few != 6 || many != 12 {
+		t.Errorf("%d dispatchers for 5,000 batches a second and %d for 200,000, want 6 and 12", few, many)
 	}
 }

@@ -25,6 +25,9 @@ const (
 	recheckShare, recheckFactor = 0.88, 4
 	// meanMisses is the value of efficiency's effort that selects the trials of a pool with huge queries. See lumps.go.
 	meanMisses = 0
+	// A window is sparse if its 1% is under sparseQueries queries, or under the products of sparseLargest of the largest.
+	// One burst then breaks it.
+	sparseQueries, sparseLargest = 10, 3
 	// rounding keeps a rating that is lifted to MinShare from falling just short of it.
 	rounding = 1e-3
 	// As far as the pool held it, such a rating is lifted by speedError more, since the limit rests on measured speeds.
@@ -42,8 +45,8 @@ func (r *Request) rating(n counts) float64 {
 	if limit == 0 || r.profileLimit(n) == 0 {
 		return 0
 	}
-	share := r.rehearsedShare(n)
-	held := limit * share
+	found := r.rehearse(n)
+	held := limit * found.share
 	if r.byQueries {
 		return held
 	}
@@ -55,24 +58,45 @@ func (r *Request) rating(n counts) float64 {
 		allowance += slack
 	}
 	rated := held * (1 - allowance) * r.usableShare(n)
+	// A large pool with huge queries is promised 90% of what it holds for 30 s, which leaves no room for this.
+	if !r.isBaseline() && r.sparse(held) && (n.machines() < minMachines || largestShare(r.Workload, limit) <= hugeShare) {
+		rated = min(rated, held*found.lasting())
+	}
 	floor := r.minRating(n, limit, held) // caution alone must not under-rate a pool
 	return max(rated, floor*(1+rounding), min(held, floor*(1+speedError)))
 }
 
-// rehearsedShare returns the share of its limit that a pool holds.
-func (r *Request) rehearsedShare(n counts) float64 {
+// sparse reports whether chance alone can break a window at a rate.
+func (r *Request) sparse(qps float64) bool {
+	const window, mayMiss = 10, 0.01 // seconds, and the share of them
+	size, _ := largest(r.Workload)
+	return qps*window*mayMiss < max(sparseQueries, sparseLargest*size/r.Workload.MeanSize())
+}
+
+// finding is what a rehearsal has shown of a cell.
+type finding struct {
+	share float64 // of its limit that it holds
+	// lasting returns the share of that at which it holds for hours. The first call plays more trials.
+	lasting func() float64
+}
+
+var holdsNothing = finding{lasting: func() float64 { return 1 }}
+
+// rehearse returns the finding for a pool's cells.
+func (r *Request) rehearse(n counts) finding {
+	cells := r.arrange(n).Cells
+	sparesOne := r.Catalog.Real && cells == 1
 	if r.huge(n) {
-		cells := r.arrange(n).Cells
-		return r.efficiency(n.cut(cells, float64(cells), shapeBits+2), meanMisses) // every machine counts
+		return r.efficiency(n.cut(cells, float64(cells), shapeBits+2), meanMisses, sparesOne) // every machine counts
 	}
 	cell := r.shape(n, 1)
-	share := r.efficiency(cell, 1)
-	if share < recheckShare && !r.isBaseline() {
+	found := r.efficiency(cell, 1, sparesOne)
+	if found.share < recheckShare && !r.isBaseline() {
 		if larger := r.shape(n, recheckFactor); !slices.Equal(larger, cell) {
-			share = r.efficiency(larger, recheckFactor)
+			found = r.efficiency(larger, recheckFactor, sparesOne)
 		}
 	}
-	return share
+	return found
 }
 
 // ByQueries returns a pool's capacity as the KAIROS paper counts it: 99% of queries in time over a whole run. It is no
@@ -99,14 +123,14 @@ func (r *Request) speedDeviation(n counts) float64 {
 // efficiencies remembers rehearsals, because a controller rates its pool again whenever a machine comes or goes.
 var efficiencies = struct {
 	sync.Mutex
-	byCell map[[sha256.Size]byte]func() float64
-}{byCell: map[[sha256.Size]byte]func() float64{}}
+	byCell map[[sha256.Size]byte]func() finding
+}{byCell: map[[sha256.Size]byte]func() finding{}}
 
-// efficiency returns the share of its limit that a cell holds in rehearsal.
-func (r *Request) efficiency(cell counts, effort int) float64 {
+// efficiency rehearses a cell.
+func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 	factory, err := policy.Lookup(r.policy())
 	if err != nil {
-		return 0
+		return holdsNothing
 	}
 	profiles := catalog.Catalog{Types: slices.Clone(r.Catalog.Types)}
 	for i := range profiles.Types {
@@ -115,9 +139,9 @@ func (r *Request) efficiency(cell counts, effort int) float64 {
 	}
 	workload := *r.Workload
 	workload.Delay.Jitter = 0 // a rehearsal has no stalls, so a new jitter needs none either
-	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries})
+	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries, sparesOne})
 	if err != nil {
-		return 0 // a profile with a number that isn't finite
+		return holdsNothing // a profile with a number that isn't finite
 	}
 	key := sha256.Sum256(text)
 
@@ -128,17 +152,26 @@ func (r *Request) efficiency(cell counts, effort int) float64 {
 		if len(efficiencies.byCell) == maxRemembered {
 			clear(efficiencies.byCell)
 		}
-		rehearse = sync.OnceValue(func() float64 {
-			limit := r.profileLimit(cell)
-			if limit == 0 {
-				return 0
-			}
-			c := rehearsal.Cell{Catalog: &profiles, Workload: r.Workload, Policy: factory, Counts: cell, Queries: r.trialLength(cell, effort), ByQueries: r.byQueries}
-			if effort == meanMisses {
+		rehearse = sync.OnceValue(func() finding {
+			limit, qps := r.profileLimit(cell), 0.0
+			c := rehearsal.Cell{Catalog: &profiles, Workload: &workload, Policy: factory, Counts: cell, ByQueries: r.byQueries, SparesOne: sparesOne}
+			switch {
+			case limit == 0:
+			case effort == meanMisses:
 				c.Queries = r.cheapQueries(cell) / 2
-				return min(1, hugeCapacity(c, limit)/limit)
+				qps = hugeCapacity(c, limit)
+			default:
+				c.Queries = r.trialLength(cell, effort)
+				qps = c.Capacity(limit)
 			}
-			return min(1, c.Capacity(limit)/limit)
+			if qps == 0 {
+				return holdsNothing
+			}
+			found := finding{min(1, qps/limit), holdsNothing.lasting}
+			if r.sparse(qps) {
+				found.lasting = sync.OnceValue(func() float64 { return c.Lasting(qps) })
+			}
+			return found
 		})
 		efficiencies.byCell[key] = rehearse
 	}

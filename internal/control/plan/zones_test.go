@@ -47,7 +47,7 @@ func TestZones(t *testing.T) {
 		alone := narrowed(r, "small-1/zone-a")
 		alone.Budget = calm.Price // so that it can't be insured
 		uninsured := solve(t, alone)
-		if len(calm.Pool) != 12 || !calm.Insurance.Covered || calm.Traffic != 0 || calm.Cells != 3 || uninsured.Insurance.Covered ||
+		if len(calm.Pool) != 12 || !calm.Insurance.Covered || calm.Traffic != 0 || calm.Cells != 6 || uninsured.Insurance.Covered ||
 			calm.Price.USD() > 1.03*uninsured.Price.USD() || calm.Insurance.Spread == 0 {
 			t.Errorf("%+v, against %+v", calm, uninsured)
 		}
@@ -70,6 +70,7 @@ func TestZones(t *testing.T) {
 
 	t.Run("a pool that the budget couldn't replace is cut down", func(t *testing.T) {
 		one := narrowed(r, "small-1/zone-a", "mid/zone-a")
+		one.Budget += catalog.Dollar // enough for the demand on mid alone
 		p := solve(t, one)
 		left := maps.Clone(p.Pool)
 		delete(left, "small-1/zone-a")

@@ -38,6 +38,8 @@ type Cell struct {
 	Seed     uint64
 	// ByQueries judges as the KAIROS paper does: 99% of all the queries in the trial, whatever their sizes and times.
 	ByQueries bool
+	// SparesOne says that no query may run on every machine at once, as with a real model and no other cell.
+	SparesOne bool
 }
 
 // Result describes one trial, after its warm-up.
@@ -93,6 +95,29 @@ func (c Cell) Capacity(limitQPS float64) float64 {
 		try((held + failed) / 2)
 	}
 	return sustained
+}
+
+// Lasting returns the share of a rate at which the cell goes on holding in many more trials, each with other luck.
+//
+// The search of Capacity ends where one trial only just holds, so about every other trial would fail there. That matters
+// where a window can spare only a few misses. The share is 1 if a lower rate doesn't help.
+func (c Cell) Lasting(qps float64) float64 {
+	const trials, step, lowest = 8, 0.9, 0.4
+	share := 1.0
+	for range trials {
+		c.Seed++
+		stream := newStream(c)
+		room := make([]query, len(stream))
+		for !newTrial(c, stream, room, share*qps, true).run().Held {
+			if share *= step; share < lowest {
+				return 1
+			}
+		}
+	}
+	if share < 1 {
+		share *= step // or it would again be a rate that only just held
+	}
+	return share
 }
 
 // ShortestTrial is how long a trial should last, for queues and credit to settle.

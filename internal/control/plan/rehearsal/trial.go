@@ -23,6 +23,7 @@ type trial struct {
 	spare     []*batch
 	judge     *judge
 	stopEarly bool // once the trial can no longer hold
+	spared    spared
 }
 
 type query struct {
@@ -62,6 +63,9 @@ func newTrial(c Cell, stream []arrival, room []query, qps float64, stopEarly boo
 			m := match.NewMachine(profile, link, 0)
 			m.Owner = &machine{catalog.NewBox(profile, 0, (float64(rank)+0.5)/float64(count), t.random), i}
 			t.policy.Add(m)
+			if c.SparesOne {
+				t.spared.machines++
+			}
 		}
 	}
 	// A slow trickle still gets enough queries for a share of them to mean something.
@@ -102,6 +106,9 @@ func (t *trial) run() Result {
 
 // Send implements match.Sink.
 func (t *trial) Send(m *match.Machine, parts []match.Part) {
+	if parts = t.spared.screen(m, parts, t.running); len(parts) == 0 {
+		return
+	}
 	products := 0
 	for _, p := range parts {
 		products += p.Count
@@ -135,6 +142,7 @@ func (t *trial) finish(c *batch) {
 		}
 	}
 	t.policy.Freed(t.now, c.machine)
+	t.releaseSpared()
 	t.spare = append(t.spare, c)
 }
 

@@ -7,11 +7,9 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/plan"
-	"larkspur/lab/known"
 )
 
-func TestKnownIssueTheRatingHoldsForQueriesThatNeedEveryServer(t *testing.T) {
-	known.Issue(t, "a split query leaves one real server free, and the planner counts on all of them")
+func TestTheRatingHoldsForQueriesThatNeedEveryServer(t *testing.T) {
 	const servers, large = 2, 9000 // one server alone needs 279 ms
 	r, _ := newMortalServers(t, servers)
 	// The large queries have 8% of the products.
