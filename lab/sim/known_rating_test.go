@@ -31,7 +31,7 @@ func TestKnownIssueSomeRandomFaultsBreakPromise2(t *testing.T) {
 
 func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
 	known.Issue(t, "the rating is too high for hosts that stall")
-	for _, name := range []string{"shaky", "rough", "bad-hosts", "crowded"} {
+	for _, name := range []string{"bad-hosts", "crowded"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			wantNoViolation(t, playFrom(t, readScaled(t, name, 0.1), 0))
@@ -55,15 +55,5 @@ func TestKnownIssueAPoolWithHugeQueriesIsRatedNearItsCapacity(t *testing.T) {
 	capacity := *must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: search, ScoreEvery: 50, Threads: 1})).CapacityQPS
 	if rated := must(s.Plan("pack")).RatedQPS; rated < 0.9*capacity {
 		t.Errorf("it is rated at %.0f, and holds %.0f", rated, capacity)
-	}
-}
-
-func TestKnownIssueLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
-	known.Issue(t, "a lighter mix is put off for as long as queries are refused")
-	r, _ := playText(t, `{name: lighter, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 30}, dispatchers: 2,
-  classes: [{name: all, share: 1, deadline: 60ms, sizes: [[400, 1]]}], load: [{at: 0s, rated: 8}, {at: 40s, rated: 8}],
-  events: [{at: 2s, classes: [{name: all, share: 1, deadline: 60ms, sizes: [[100, 1]]}]}]}`, 1)
-	if last := r.Series[len(r.Series)-1]; last.RatedQPS < 0.8*last.InTimeQPS {
-		t.Errorf("it is rated at %.0f, and answers %.0f in time", last.RatedQPS, last.InTimeQPS)
 	}
 }

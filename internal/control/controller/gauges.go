@@ -14,6 +14,10 @@ import (
 // a mix of queries is measured.
 const overloadMemory = 5 * observe.Every
 
+// beneathFlood is the share of the rating at which the rated mix must still arrive for lighter traffic to count as a flood
+// on top of it. Otherwise the traffic has changed.
+const beneathFlood = 0.1
+
 // gauges turn the dispatchers' summaries into changes of demand, workloads and speeds.
 type gauges struct {
 	next        time.Duration
@@ -32,9 +36,10 @@ type gauges struct {
 	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
 	vetting bool
 	vetted  *catalog.Workload // that the next draft should adopt
-	// Until overloadedUntil no lighter mix is adopted. A flood of small queries would otherwise raise the rating just
-	// when load is being refused.
+	// Until overloadedUntil a flood of small queries isn't adopted as the mix. It would raise the rating just when load is
+	// being refused.
 	overloadedUntil time.Duration
+	overloadQPS     float64 // the highest load of that overload
 }
 
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }

@@ -75,7 +75,7 @@ type reserving struct {
 // hear takes one summary. Capacity shortens queues and batches, which leaves time for a stall on any hop. It does nothing for
 // a query that is impossible or fatal to the model, or for a shortage of registrars or dispatchers.
 func (r *reserving) hear(s *config.Summary) {
-	r.fault = r.fault || s.NoRegistrars
+	r.fault = r.fault || (s.NoRegistrars && len(s.Offered) > 0) // a dispatcher that starts has yet to reach them
 	for _, o := range s.Offered {
 		r.curable += float64(o.Missed)
 	}

@@ -111,14 +111,18 @@ func (l *watcher) followDelay(d *draft, sample observe.Sample) {
 // followMix has the measured mix vetted, if it should replace the rated one.
 func (l *watcher) followMix(d *draft, sample observe.Sample, now time.Duration) {
 	g, was := l.gauges, d.settings()
+	if now >= g.overloadedUntil {
+		g.overloadQPS = 0
+	}
 	if sample.Refusing {
-		g.overloadedUntil = now + overloadMemory
+		g.overloadedUntil, g.overloadQPS = now+overloadMemory, max(g.overloadQPS, sample.Queries)
 	}
 	declared := was.servable(*was.DeclaredWorkload(), was.Workload.Delay)
 	feasible := func(deadline time.Duration) bool { return was.feasible(deadline, was.Workload.Delay) }
 	switch w, changed := g.mix.Observe(sample.Offered, &was.Workload, &declared, feasible); {
 	case !changed || g.vetting:
-	case now < g.overloadedUntil && !reflect.DeepEqual(w, declared) && l.survey(d).lighter(&w):
+	case now < g.overloadedUntil && !reflect.DeepEqual(w, declared) && l.survey(d).lighter(&w) &&
+		g.overloadQPS*observe.Holds(&w, &was.Workload) >= beneathFlood*d.base.Rating.QPS:
 		g.mix.Forget()
 	default:
 		l.vet(d, w)

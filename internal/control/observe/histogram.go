@@ -102,13 +102,20 @@ func expect(w *catalog.Workload) *histogram {
 // differs reports whether the counted queries can't well have come from the expected mix.
 func (h *histogram) differs(expected *histogram) bool {
 	n, mean := h.total.queries, expected.total.size()
-	variance, excess := 0.0, 0.0
+	variance, excess, urgent := 0.0, 0.0, 0.0
 	for _, b := range h.sorted() {
 		e := expected.bins[b.key()]
 		// The sizes within a bin aren't known. They span a factor of two, so they spread by about a fifth.
 		variance += b.queries / n * (math.Pow(b.size()-mean, 2) + math.Pow(b.size()/5, 2))
 		beyondChance := b.queries - n*e.queries - sigmas*math.Sqrt(max(1, n*e.queries))
 		excess += max(0, beyondChance) * max(b.size()/h.total.products, 1/n)
+		if b.deadline < expected.total.deadline/2 {
+			urgent += b.queries
+		}
+	}
+	// Each class is promised its own 99%, and a far shorter deadline needs machines kept free for it, however few have it.
+	if urgent > rare*n+sigmas*math.Sqrt(max(1, rare*n)) {
+		return true
 	}
 	// Rare large queries make up much of the spread. A sample that is short of them also understates its own error.
 	// That makes the mean slow to show that they have stopped, so their absence is looked for by itself.

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"math"
 	"reflect"
 	"time"
 
@@ -127,4 +128,21 @@ func (m *Mix) measured(assumed *catalog.Workload) (catalog.Workload, bool) {
 // underestimated reports whether a larger sample shows the mean size of a measured mix to be too low.
 func (m *Mix) underestimated(assumed *catalog.Workload) bool {
 	return m.basis > 0 && m.long.total.queries >= refineFactor*m.basis && m.long.total.size() > (1+refineTolerance)*assumed.MeanSize()
+}
+
+// Holds returns how many queries of one mix there are in each query of another: 1 if they are the same, and 0 if the other
+// lacks some kind of query that carries much of the first one's products.
+func Holds(mix, part *catalog.Workload) float64 {
+	all, sought, share := expect(mix), expect(part), 1.0
+	for _, b := range sought.sorted() {
+		if b.products*float64(2*len(sought.bins)) < sought.total.products {
+			continue // chance decides too much of a minor kind
+		}
+		found, ok := all.bins[b.key()]
+		if !ok || math.Abs(found.size()/b.size()-1) > sameSize {
+			return 0
+		}
+		share = min(share, found.queries/b.queries)
+	}
+	return share
 }

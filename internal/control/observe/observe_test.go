@@ -86,6 +86,19 @@ func TestMixFollowsAChangeAndThenHolds(t *testing.T) {
 	}
 }
 
+func TestARareUrgentClassIsNoticed(t *testing.T) {
+	const ms = time.Millisecond
+	r, assumed := rand.New(rand.NewPCG(1, 0)), workload(class(100*ms, 1, 400))
+	var m Mix
+	for range 8 {
+		offered := draw(r, workload(class(100*ms, 0.99, 400), class(8*ms, 0.01, 20)), 1000)
+		if w, changed := m.Observe(offered, &assumed, &assumed, always); changed && w.ShortestDeadline() == 8*ms {
+			return
+		}
+	}
+	t.Error("after 8 s the mix still lacks it")
+}
+
 func TestAMixThatWasFirstMeasuredTooLightIsCorrected(t *testing.T) {
 	const deadline = 60 * time.Millisecond
 	for seed := range uint64(50) {

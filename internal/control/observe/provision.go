@@ -22,6 +22,9 @@ const (
 	// widespread is the share of the demand, in queries a second, that must be unlike the declared mix before the measured
 	// mix is taken to hold at the whole demand.
 	widespread = 0.1
+	// A fixed demand is owed at any moment, however light the load was before. So there it is enough that such a share of
+	// the load is unlike the declared mix, unless those queries are under oddShare of the demand, as one odd client's are.
+	oddShare = 0.01
 	// sameSize is how far the mean sizes of two bins may differ, as a share, for their queries to count as alike.
 	sameSize = 0.1
 	// loadSamples is how many samples of the load the median is taken over.
@@ -91,7 +94,11 @@ func (e *Evidence) wantedMix(load float64) catalog.Workload {
 	rated, declared, wanted := expect(e.Rated), expect(e.Declared), *e.Rated
 	// The share is rounded up to a quarter of an octave, so that it doesn't move with every sample.
 	share := math.Exp2(math.Ceil(4*math.Log2(load/e.Demand)) / 4)
-	if share < 1 && load*rated.unlike(declared) < widespread*e.Demand {
+	enough := widespread * e.Demand
+	if e.Floor {
+		enough = min(enough, max(widespread*load, oddShare*e.Demand))
+	}
+	if share < 1 && load*rated.unlike(declared) < enough {
 		var blend histogram
 		blend.addScaled(rated, share)
 		blend.addScaled(declared, 1-share)

@@ -19,7 +19,7 @@ func TestFewQueriesAreNeverMultiplied(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const demand = 1000
 		declared, rated := anyMix(t, "declared"), anyMix(t, "rated")
-		load, planned := rapid.Float64Range(1, widespread*demand-1).Draw(t, "load"), declared
+		load, planned := rapid.Float64Range(1, oddShare*demand-1).Draw(t, "load"), declared
 		var p Provision
 		for second := range 2 * releaseSamples {
 			was := planned

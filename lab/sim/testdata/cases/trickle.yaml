@@ -1,4 +1,4 @@
-# Five minutes at a rating of 18 queries a second.
+# Five minutes at a rating so low that one miss can break a window.
 name: trickle
 catalog: larkspur
 budget_usd_per_hour: 4
