@@ -11,9 +11,12 @@ import (
 )
 
 // server is the type of the machines that AddServer starts. With one slot, queries that come together share a batch.
-var server = catalog.Type{
-	Name: "server", Price: catalog.Dollar, Slots: 1,
-	Curve: catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 200, Time: 6 * time.Millisecond}},
+func (o *Options) server() catalog.Type {
+	curve := o.ServerCurve
+	if curve == nil {
+		curve = catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 200, Time: 6 * time.Millisecond}}
+	}
+	return catalog.Type{Name: "server", Price: catalog.Dollar, Slots: 1, Curve: curve}
 }
 
 // AddServer starts a worker in front of a model server. It doesn't wait for the worker to join.
@@ -28,6 +31,6 @@ func (c *Cluster) AddServerAs(modelURL, version string) {
 	c.servers++
 	c.start(node.Worker, seat, func(loop *netloop.Loop) {
 		trial := oipbackend.Trial{Features: make([]float64, c.opts.Features)}
-		oipbackend.Serve(loop, model, &server, trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership})
+		oipbackend.Serve(loop, model, new(c.opts.server()), trial, worker.Options{Seat: seat, Own: true, Membership: c.snapshot.Membership})
 	})
 }

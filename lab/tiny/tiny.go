@@ -36,6 +36,8 @@ type Options struct {
 	Features  int           // that the model needs
 	// RealModel starts it without machines, for AddServer to bring them.
 	RealModel bool
+	// ServerCurve, if set, is the profile of those machines.
+	ServerCurve catalog.Curve
 	// Models lists three: ranker, whose versions 1 and 2 have equal weights; ads, which needs a feature; and idle, which has no machine.
 	Models bool
 	// Credentials is a folder from auth.Generate. With it, dispatchers listen on every interface, and so ask for TLS.
@@ -102,7 +104,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	box := catalog.Type{Name: "box", Price: catalog.Dollar, Slots: 8, Curve: catalog.Curve{{Products: 1, Time: batch}, {Products: 10_000, Time: batch}}}
 	c := &Cluster{t: t, opts: o, snapshot: config.Snapshot{
 		Version: 1, Policy: policy.Default, RealModel: o.RealModel, Tenants: o.Tenants, Membership: config.Membership{Version: 1},
-		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box, server}},
+		Catalog:  catalog.Catalog{Features: o.Features, Types: []catalog.Type{box, o.server()}},
 		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: cmp.Or(o.Deadline, Deadline), Sizes: []catalog.Size{{Products: 100, Weight: 1}}}}},
 	}}
 	runs := make([]catalog.ModelID, 4) // by seat

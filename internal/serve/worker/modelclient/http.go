@@ -6,10 +6,10 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
 	"sync/atomic"
 
 	"larkspur/internal/base/node"
@@ -22,8 +22,13 @@ const readBufferBytes = 16 << 10
 // caller makes HTTP/1.1 calls, on connections that it keeps open.
 type caller struct {
 	*target
-	origin    string
-	transport *http.Transport
+	origin string
+
+	// A call has a transport to itself until its answer has been judged, so no other can take a connection that is to be closed.
+	mu   sync.Mutex
+	idle []*http.Transport // each with one connection at most; the latest is last
+
+	forgotten atomic.Uint64 // calls of forget, which reaches the transports that are in use too
 }
 
 type message struct {
@@ -36,62 +41,94 @@ type answer struct {
 	status int
 	header http.Header
 	body   []byte
-	conn   net.Conn
 }
 
-// spoil closes the connection of an answer that holds no result. That may come from a watchdog, while the handler goes on to
-// write an answer too, which the next call would take for its own.
-func (a *answer) spoil() { _ = a.conn.Close() } // it fails only if it is closed already
-
 func newCaller(t *target) *caller {
-	c := &caller{target: t, origin: "http://" + t.host, transport: &http.Transport{
-		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return t.dial(ctx) },
-		TLSClientConfig: t.tls, TLSHandshakeTimeout: dialTimeout, DisableCompression: true, ReadBufferSize: readBufferBytes,
-		MaxIdleConnsPerHost: math.MaxInt, // there are never more than there have been calls at once
-	}}
+	c := &caller{target: t, origin: "http://" + t.host}
 	if t.tls != nil {
 		c.origin = "https://" + t.host
 	}
 	return c
 }
 
-func (c *caller) forget() { c.transport.CloseIdleConnections() }
-func (c *caller) close()  { c.forget() }
+func (c *caller) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.forgotten.Add(1)
+	for _, t := range c.idle {
+		t.CloseIdleConnections()
+	}
+}
+
+func (c *caller) close() { c.forget() }
+
+func (c *caller) take() (t *http.Transport) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.idle) - 1; last >= 0 {
+		t, c.idle = c.idle[last], c.idle[:last]
+		return t
+	}
+	return &http.Transport{
+		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
+		TLSClientConfig: c.tls, TLSHandshakeTimeout: dialTimeout, DisableCompression: true, ReadBufferSize: readBufferBytes,
+		MaxIdleConnsPerHost: 1,
+	}
+}
+
+// call sends a message, and has use judge its answer. If that holds no result, its connection is closed: the answer may come
+// from a watchdog, while the handler goes on to write one too, which the next call would take for its own.
+func (c *caller) call(ctx context.Context, m *message, use func(answer) error) error {
+	t, forgotten := c.take(), c.forgotten.Load()
+	a, err := c.exchange(ctx, t, m)
+	if err == nil {
+		err = use(a)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.idle = append(c.idle, t); err != nil || c.forgotten.Load() != forgotten {
+		t.CloseIdleConnections()
+	}
+	return err
+}
 
 // exchange sends a message and reads its answer. A server may close an idle connection at any time, so a message that gets
 // no answer on a used connection is sent again on another.
-func (c *caller) exchange(ctx context.Context, m *message) (answer, error) {
+func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a answer, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*wire.MaxDeadline)
 	defer cancel()
-	var conn atomic.Pointer[net.Conn]
-	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn.Store(&got.Conn) }})
-	request, err := http.NewRequestWithContext(traced, m.method, c.origin+m.path, bytes.NewReader(m.body))
-	if err != nil {
-		return answer{}, unanswered(err, false)
+	var connected, stale atomic.Bool
+	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:              func(got httptrace.GotConnInfo) { connected.Store(true); stale.Store(got.Reused) },
+		GotFirstResponseByte: func() { stale.Store(false) },
+	})
+	// The transport would itself send again only a message that it has written whole, or not at all.
+	for again := true; again; again = err != nil && stale.Swap(false) && ctx.Err() == nil {
+		var request *http.Request
+		if request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, bytes.NewReader(m.body)); err != nil {
+			return a, unanswered(err, false)
+		}
+		if m.header != nil {
+			request.Header = m.header.Clone()
+		}
+		if value := *c.authorization.Load(); value != "" {
+			request.Header.Set("Authorization", value)
+		}
+		a, err = read(t, request)
 	}
-	if m.header != nil {
-		request.Header = m.header
-	}
-	request.Header["Idempotency-Key"] = nil // which lets the transport send it again, and isn't itself sent
-	if value := *c.authorization.Load(); value != "" {
-		request.Header.Set("Authorization", value)
-	}
-	a, err := c.read(request)
-	switch used := conn.Load(); {
-	case used == nil:
+	switch {
+	case !connected.Load():
 		return a, unanswered(cmp.Or(ctx.Err(), err), false)
 	case err != nil:
 		return a, unanswered(cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", io.ErrUnexpectedEOF, err)), true)
 	case len(a.body) > node.MaxFrame:
 		return a, unreadable(fmt.Errorf("it is over %d MB", node.MaxFrame>>20))
-	default:
-		a.conn = *used
-		return a, nil
 	}
+	return a, nil
 }
 
-func (c *caller) read(request *http.Request) (answer, error) {
-	response, err := c.transport.RoundTrip(request)
+func read(t *http.Transport, request *http.Request) (answer, error) {
+	response, err := t.RoundTrip(request)
 	if err != nil {
 		return answer{}, err
 	}

@@ -7,7 +7,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -79,4 +82,36 @@ func TestALateAnswerIsNeverTakenForTheNextCalls(t *testing.T) {
 			t.Errorf("after status %d, %d of 5 calls were answered", status, answered)
 		}
 	}
+}
+
+func TestAnErrorOrAClosedConnectionCostsNoOtherCall(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		request, _ := oip.ReadRequest(r.Header, body)
+		if wire.FP32.Value(request.Inputs[0].Raw) == 1 {
+			http.Error(w, "not that", http.StatusInternalServerError)
+			return
+		}
+		answer := (&oip.Response{Outputs: []oip.Tensor{{Name: "y", Datatype: oip.Float32, Shape: []int64{1}, Raw: request.Inputs[0].Raw[:4]}}}).Write(w.Header(), false)
+		w.Header().Set("Content-Length", fmt.Sprint(len(answer)))
+		if _, _ = w.Write(answer); wire.FP32.Value(request.Inputs[0].Raw) == 2 { // as an idle timeout does, with no warning
+			_ = http.NewResponseController(w).Flush()
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer server.Close()
+	c := open(t, &url.URL{Scheme: "http", Host: server.Listener.Addr().String(), Path: "/v2/models/m"})
+	var calls sync.WaitGroup
+	for range 4 {
+		calls.Go(func() {
+			for i := range 300 {
+				raw := append(wire.FP32.Append(nil, float64(i%3)), make([]byte, 4*5000)...) // more than one write
+				if _, err := infer(t.Context(), c, raw); (err != nil) != (i%3 == 1) || (err != nil && !strings.Contains(err.Error(), "not that")) {
+					t.Errorf("call %d got %v", i, err)
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
 }

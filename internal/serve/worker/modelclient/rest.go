@@ -57,9 +57,9 @@ func (r *rest) describe(ctx context.Context) (m oip.Metadata, err error) {
 
 // ready also reads the body, in which some servers say no with a status of 200.
 func (r *rest) ready(ctx context.Context) error {
-	a, err := r.do(ctx, &message{method: http.MethodGet, path: r.path + "/ready"})
+	body, err := r.get(ctx, r.path+"/ready")
 	var said struct{ Ready *bool }
-	if err == nil && json.Unmarshal(a.body, &said) == nil && said.Ready != nil && !*said.Ready {
+	if err == nil && json.Unmarshal(body, &said) == nil && said.Ready != nil && !*said.Ready {
 		return errNotReady
 	}
 	return err
@@ -75,39 +75,45 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 		return nil, fmt.Errorf("the model server takes only JSON: %w", err)
 	}
 	m.body = request.Write(m.header)
-	a, err := r.do(ctx, &m)
+	var response *oip.Response
+	err := r.do(ctx, &m, func(a answer) (err error) {
+		if response, err = oip.ReadResponse(a.header, a.body); err != nil {
+			return unreadable(err)
+		} else if len(response.Outputs) == 0 {
+			return answered(http.StatusOK, cmp.Or(errorText(a.body), noOutputs))
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	response, err := oip.ReadResponse(a.header, a.body)
-	switch {
-	case err != nil:
-		err = unreadable(err)
-	case len(response.Outputs) == 0:
-		err = answered(http.StatusOK, cmp.Or(errorText(a.body), noOutputs))
-	default:
-		return response, nil
-	}
-	a.spoil()
-	return nil, err
+	return response, nil
 }
 
 func (r *rest) getJSON(ctx context.Context, path string, v any) error {
-	a, err := r.do(ctx, &message{method: http.MethodGet, path: path})
+	body, err := r.get(ctx, path)
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(a.body, v)
+	return json.Unmarshal(body, v)
 }
 
-// do returns an answer whose status is 200.
-func (r *rest) do(ctx context.Context, m *message) (answer, error) {
-	a, err := r.exchange(ctx, m)
-	if err == nil && a.status != http.StatusOK {
-		a.spoil()
-		err = answered(a.status, cmp.Or(errorText(a.body), string(bytes.TrimSpace(a.body))))
-	}
-	return a, err
+func (r *rest) get(ctx context.Context, path string) (body []byte, err error) {
+	err = r.do(ctx, &message{method: http.MethodGet, path: path}, func(a answer) error {
+		body = a.body
+		return nil
+	})
+	return body, err
+}
+
+// do is call for an answer whose status must be 200.
+func (r *rest) do(ctx context.Context, m *message, use func(answer) error) error {
+	return r.call(ctx, m, func(a answer) error {
+		if a.status != http.StatusOK {
+			return answered(a.status, cmp.Or(errorText(a.body), string(bytes.TrimSpace(a.body))))
+		}
+		return use(a)
+	})
 }
 
 // errorText returns the protocol's error message in a body, or nothing. Some servers send plain text instead.

@@ -35,6 +35,16 @@ type backend struct {
 	cause    error         // why it has ended
 	scoredAt time.Duration // when the server last gave scores
 	suspect  int           // the products of the largest batch that has failed since one as large succeeded
+	running  []*worker.Job
+}
+
+// busyFor is how much longer the open batches should take by the profile, with a quarter to spare. A server with no free
+// instance scores a trial batch only after them.
+func (b *backend) busyFor() (left time.Duration) {
+	for _, j := range b.running {
+		left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now())
+	}
+	return left
 }
 
 // Model implements worker.Backend.
@@ -58,7 +68,7 @@ func isTrial(j *worker.Job) bool { return len(j.Parts) == 1 && j.Parts[0].Format
 
 // Start implements worker.Backend.
 func (b *backend) Start(j *worker.Job) {
-	j.Started = b.env.Now()
+	j.Started, b.running = b.env.Now(), append(b.running, j)
 	var err, unwell error
 	if b.cause != nil {
 		err = lost(b.cause, false)
@@ -78,6 +88,7 @@ func (b *backend) Start(j *worker.Job) {
 			j.Scores, err, unwell = b.run(j, due)
 		}
 	}, func() {
+		b.running = slices.DeleteFunc(b.running, func(other *worker.Job) bool { return other == j })
 		if _, answered := errors.AsType[*modelclient.AnswerError](err); err == nil {
 			b.scored(j.Products)
 		} else if answered || !errors.Is(err, worker.ErrRejected) {
@@ -127,8 +138,12 @@ func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, e
 }
 
 // try runs a trial batch. See Trial.
-func (b *backend) try(products int) error {
-	if _, err := b.runBatch(&worker.Job{Parts: b.trial.rows(products, b.model), Products: products}, false, time.Time{}); err != nil {
+func (b *backend) try(products int) error { return b.tryBehind(products, 0) }
+
+// tryBehind is try on a server that may be busy for so long first.
+func (b *backend) tryBehind(products int, busy time.Duration) error {
+	due := time.Now().Add(busy + batchDeadline(b.profile, products))
+	if _, err := b.runBatch(&worker.Job{Parts: b.trial.rows(products, b.model), Products: products}, false, due); err != nil {
 		return fmt.Errorf("a trial batch of %d products: %w", products, err)
 	}
 	return nil

@@ -159,8 +159,8 @@ func (m *Machine) unstick(b *backend) {
 // watch asks the server whether it is ready and unchanged. If a batch has failed, or none has been scored lately, it also
 // runs a trial batch.
 func (m *Machine) watch(b *backend) {
-	trial := b.suspect
-	if m.env.Now()-b.scoredAt >= idleAfter {
+	trial, failed, began, busy := b.suspect, b.suspect > 0, m.env.Now(), b.busyFor()
+	if began-b.scoredAt >= idleAfter && busy == 0 {
 		trial = max(trial, 1)
 	}
 	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
@@ -180,10 +180,13 @@ func (m *Machine) watch(b *backend) {
 			err, trial = nil, max(trial, 1)
 		}
 		if err == nil && trial > 0 {
-			err = b.try(trial)
+			err = b.tryBehind(trial, busy)
 		}
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)
+		if !failed && errors.Is(err, context.DeadlineExceeded) && (b.scoredAt > began || b.busyFor() > 0) { // a batch has overtaken it
+			err, trial = nil, 0
+		}
 		if weigh {
 			m.weighedAt = m.env.Now()
 		}

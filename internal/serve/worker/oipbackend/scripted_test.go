@@ -126,8 +126,11 @@ type front struct {
 	client  *client.Client
 }
 
-func newFront(t *testing.T, urls ...string) *front {
-	f := &front{T: t, cluster: tiny.Start(t, tiny.Options{Features: 2, RealModel: true})}
+func newFront(t *testing.T, urls ...string) *front { return newFrontOf(t, tiny.Options{}, urls...) }
+
+func newFrontOf(t *testing.T, o tiny.Options, urls ...string) *front {
+	o.Features, o.RealModel = 2, true
+	f := &front{T: t, cluster: tiny.Start(t, o)}
 	f.cluster.Dispatchers[1].Kill()
 	for _, url := range urls {
 		f.cluster.AddServer(url)
