@@ -14,4 +14,9 @@ CI then found that telling the other cells cost good queries in a pool of three.
 
 **Cost.** When one of two real machines dies, its open queries are lost. Each real query is hashed.
 
-**Left.** Fatal queries that differ in any byte count apart, and with one server left the culprit's neighbours are lost with it.
+**Coincidences.** A reading of the code found that only the cell which scored a content cleared it. The others kept their counts for an hour, so two unrelated crashes made it a culprit there. They are now told that it was scored. `TestCrashesThatOnlyCoincideWithAContentDoNotAddUpInOtherCells`.
+
+**Left.** Fatal queries that differ in any byte count apart.
+
+With one server left, the culprit's neighbours are lost with it, and no dispatcher can both save them and keep that server. A crash says only that one of the batch's queries was fatal. Whichever is tried first may be that one, and then the last server goes, with every query until one restarts.
+Never merging in a pool of two would avoid the choice only for servers with one slot, and would cost up to all that merging gains, at all times. So the neighbours are refused, unless the crashed server is back within their deadline. `TestKnownIssueAFatalQuerysNeighboursAreLostInAPoolOfTwo`.

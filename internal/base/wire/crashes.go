@@ -9,6 +9,9 @@ const KindCrashes byte = 95
 // of 0 stands for the loss of one worker.
 type Crashes map[uint64]uint8
 
+// Cleared, in place of a count, says that the content has been scored since.
+const Cleared = 255
+
 const crashBytes = 9
 
 // Send writes them, in any order.

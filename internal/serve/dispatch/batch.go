@@ -28,6 +28,7 @@ type batch struct {
 	parts     []match.Part  // none in a probe
 	hedgeAt   time.Duration
 	hedged    bool
+	uncopied  []*query // that its hedge left out
 	spans     []batchSpan
 }
 
@@ -224,7 +225,7 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 		w.noteWaste(b, r.Finished-r.Started)
 	}
 	if r.End == wire.Rejected {
-		w.isolate(now, b.parts, r.Body)
+		w.isolate(now, b, r.Body)
 		return
 	}
 	if w.serverLost(now, b, r.Body) || w.failedAlone(now, b.parts, r.Body) {

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -14,9 +15,44 @@ import (
 
 // collect moves a part's table from the start of a result's body, which has been checked, to the query's answer.
 func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte) (rest []byte) {
-	piece, had := wire.Piece{From: p.From, Count: p.Count}, len(q.scores)
-	switch piece.Table, rest, _ = wire.CutTable(body, p.Count); {
-	case q.Ended || superseded(p):
+	table, rest, _ := wire.CutTable(body, p.Count)
+	for from, count := range q.unscoredRuns(p) {
+		piece := wire.Piece{From: from, Count: count, Table: table}
+		if count < p.Count {
+			piece.Table = wire.NewTable(nil)
+			for c := range table.Columns(p.Count) {
+				piece.Table = piece.Table.Add(c.Slice(p.Count, from-p.From, count))
+			}
+		}
+		q.addPiece(now, model, piece)
+	}
+	return rest
+}
+
+// unscoredRuns yields the start and the length of each run of a part's rows that the query still needs. A hedge brings some twice.
+func (q *query) unscoredRuns(p match.Part) iter.Seq2[int, int] {
+	return func(yield func(from, count int) bool) {
+		switch {
+		case q.Ended || superseded(p):
+		case len(q.hasScore) == 0:
+			yield(p.From, p.Count)
+		default:
+			for from, end := p.From, p.From+p.Count; from < end; from++ {
+				start := from
+				for from < end && !q.hasScore[from] {
+					from++
+				}
+				if from > start && !yield(start, from-start) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece) {
+	switch had := len(q.scores); {
+	case q.Ended:
 	case had+piece.Size() > wire.MaxAnswerBytes:
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:
@@ -24,7 +60,6 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 		piece.Put(q.scores[had:])
 		q.model = model
 	}
-	return rest
 }
 
 // extend makes a buffer that get returned, or nil, longer by so many bytes.

@@ -59,6 +59,13 @@ func newTensorClient(r *rig) *tensorClient {
 		if got, err := tensor.Join(res.Body, want.Rows()); err != nil || !reflect.DeepEqual(got, []tensor.Tensor{want}) {
 			r.t.Errorf("query %d got other outputs: %v", res.Handle, err)
 		}
+		rows := 0
+		for piece, rest, err := wire.CutPiece(res.Body); err == nil; piece, rest, err = wire.CutPiece(rest) {
+			rows += piece.Count
+		}
+		if rows != want.Rows() { // copies would count against the limit on outputs
+			r.t.Errorf("query %d has %d rows, and its answer %d", res.Handle, want.Rows(), rows)
+		}
 	}})
 	r.world.RunFor(2 * time.Second)
 	return c
@@ -103,6 +110,33 @@ func TestOwnTensorsSurviveSplitsHedgesAndLostMachines(t *testing.T) {
 	}
 	if c.outcomes["predicted"] < queries*95/100 || hedged == 0 {
 		t.Errorf("the outcomes are %v, with %d products hedged", c.outcomes, hedged)
+	}
+}
+
+// lateEcho takes 1.5 s longer over the first batch of a query's first rows, and 1.9 s over any with its last.
+type lateEcho struct {
+	echo
+	env     node.Env
+	stalled *bool
+}
+
+func (l lateEcho) Start(j *worker.Job) {
+	var extra time.Duration
+	if data := j.Parts[0].Data; bytes.Contains(data, []byte("0/99980001")) {
+		extra = 1900 * ms
+	} else if bytes.Contains(data, []byte("0/0")) && !*l.stalled {
+		extra, *l.stalled = 1500*ms, true
+	}
+	l.env.NewTimer(func() { l.echo.Start(j) }).Set(l.env.Now() + extra)
+}
+
+func TestBothCopiesOfAHedgedBatchAddItsRowsToTheAnswerOnce(t *testing.T) {
+	r, stalled := newRig(t, nil), false
+	r.addBackends(map[string]int{"mid": 8}, 0, func(env node.Env, b *machine.Backend) worker.Backend { return lateEcho{echo{b, t}, env, &stalled} })
+	c, sum := newTensorClient(r), r.total()
+	c.ask(0, 5*time.Second, 10_000, nil)
+	if r.world.RunFor(6 * time.Second); c.outcomes["predicted"] != 1 || sum.hedged == 0 {
+		t.Errorf("the outcomes are %v, with %d products hedged", c.outcomes, sum.hedged)
 	}
 }
 

@@ -3,7 +3,6 @@ package dispatch
 import (
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -99,13 +98,19 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker, serverCra
 	}
 	r = crashRecord{count, now, w, count == 1 && !serverCrashed}
 	c.keep(q.content, r)
+	if r.lost {
+		count = 0
+	}
+	d.tellSoon(now, q.content, uint8(min(count, wire.Cleared-1)))
+}
+
+func (d *Dispatcher) tellSoon(now time.Duration, content uint64, count uint8) {
+	c := &d.batches.records
 	if c.untold == nil {
 		c.untold = wire.Crashes{}
 		d.env.NewTimer(d.tellCrashes).Set(max(now, c.toldAt+tellEvery))
 	}
-	if c.untold[q.content] = uint8(min(count, math.MaxUint8)); r.lost {
-		c.untold[q.content] = 0
-	}
+	c.untold[content] = count
 }
 
 func (c *crashRecords) keep(content uint64, r crashRecord) {
@@ -149,14 +154,16 @@ func (c *client) hearCrashes(now time.Duration, body []byte) error {
 	told, err := wire.ParseCrashes(body)
 	records, elsewhere := &c.d.batches.records, new(worker)
 	for _, content := range slices.Sorted(maps.Keys(told)) {
-		if r, count := records.crashes[content], int(told[content]); count > r.count || (r.count < 2 && !r.holds(now)) || now-r.at >= rememberFor {
+		if r, count := records.crashes[content], int(told[content]); count == wire.Cleared {
+			delete(records.crashes, content)
+		} else if count > r.count || (r.count < 2 && !r.holds(now)) || now-r.at >= rememberFor {
 			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0})
 		}
 	}
 	return err
 }
 
-// noteScored clears a query's content.
+// noteScored clears a query's content, at the other dispatchers too. They would otherwise add up crashes that only coincided with it.
 func (c *crashRecords) noteScored(now time.Duration, w *worker, q *query) {
 	if q.content == 0 {
 		return
@@ -166,7 +173,10 @@ func (c *crashRecords) noteScored(now time.Duration, w *worker, q *query) {
 	}
 	key := w.scoredKey(q)
 	c.scored[key%maxScored] = scoredMark{key, now}
-	delete(c.crashes, q.content)
+	if _, known := c.crashes[q.content]; known {
+		delete(c.crashes, q.content)
+		w.d.tellSoon(now, q.content, wire.Cleared)
+	}
 }
 
 // forget clears the contents whose one crash a culprit explains.

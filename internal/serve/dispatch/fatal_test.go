@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -18,8 +19,10 @@ import (
 type fatality struct {
 	shopper uint64
 	crashes int
-	sound   int  // how many of the batches with that shopper are scored first, as if only later rows were fatal
-	worker  bool // the worker dies with its server
+	sound   int           // how many of the batches with that shopper are scored first, as if only later rows were fatal
+	worker  bool          // the worker dies with its server
+	once    bool          // after a crash, the rest are sound
+	after   time.Duration // that a server takes to die
 }
 
 func (s *habitualServer) Model() wire.Model {
@@ -39,9 +42,11 @@ func (s *habitualServer) dies(j *worker.Job) bool {
 			return false
 		}
 		s.down, cause = true, wire.LostDuring
-		s.fatal.crashes++
+		if s.fatal.crashes++; s.fatal.once {
+			s.fatal.sound = math.MaxInt
+		}
 	}
-	end := s.env.Now() + 2*time.Millisecond
+	end := s.env.Now() + 2*time.Millisecond + s.fatal.after
 	if s.fatal.worker {
 		s.env.NewTimer(s.env.(*virtual.Node).Exit).Set(end)
 		return true

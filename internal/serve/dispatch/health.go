@@ -143,8 +143,7 @@ func (w *worker) ring(now time.Duration) {
 		return
 	}
 	w.reconsider() // first, so that no hedge goes to the same machine
-	// A real model that is silent on a hedge too may just need that long, and would take up one machine after another.
-	w.hedgeOverdue(now, now >= silentAt && (!w.config.Model.Real || w.runs(func(q *query) bool { return !q.hedged })))
+	w.hedgeOverdue(now, now >= silentAt)
 	switch {
 	case w.probeDue(now):
 		w.probe(now)

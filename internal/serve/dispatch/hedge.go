@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -47,10 +48,12 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 		if !silent && (!w.mayHedge(b) || d.congestion.Engaged() || d.hedgeBudget.spent > d.share(hedgeWithin).Seconds()*d.readiness.capacity) {
 			continue
 		}
-		b.hedged = true
+		b.hedged, b.uncopied = true, b.uncopied[:0]
 		for _, p := range b.parts {
-			if q := owner(p); !q.Ended {
-				q.hedged, q.held = true, q.held+p.Count
+			if q := owner(p); !w.mayCopy(q) {
+				b.uncopied = append(b.uncopied, q)
+			} else if !q.Ended {
+				q.hedged, q.hedgedFrom, q.held = true, w, q.held+p.Count
 				d.hedgeBudget.spent += float64(p.Count)
 				d.tally.hedged += uint64(p.Count)
 				d.policy.Retry(now, p)
@@ -59,6 +62,9 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 		}
 	}
 }
+
+// copied reports whether the batch's part of the query has been hedged.
+func (b *batch) copied(q *query) bool { return b.hedged && !slices.Contains(b.uncopied, q) }
 
 // countScored returns how many of a part's products had no score yet. A hedged query remembers which have.
 func (q *query) countScored(p match.Part) (fresh int) {

@@ -23,11 +23,16 @@ const (
 // invalid. If it held less, the query is tried whole. Otherwise nobody knows which is at fault, so its parts go out again
 // in smaller batches, side by side, until the bad one is alone. These batches bypass the policy, which would merge them
 // with other queries again.
-func (w *worker) isolate(now time.Duration, parts []match.Part, reason []byte) {
+func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
+	parts := b.parts
 	if len(parts) == 1 && !parts[0].Query.Ended && !superseded(parts[0]) {
 		q := owner(parts[0])
 		w.d.batches.wastes.charge(now, q)
 		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
+		if divided && q.recalled && b.id&^wire.Unsplit <= q.recalledAfter { // a hedge's copy, from before it was sent whole
+			q.release(parts[0].Count)
+			return
+		}
 		if w.config.Model.Real && !q.undivided && (divided || parts[0].Count < q.Size) {
 			parts[0] = q.recall(parts[0], reason)
 		} else if q.recalled && !bytes.Equal(q.reason, reason) {
@@ -55,6 +60,7 @@ func (w *worker) isolate(now time.Duration, parts []match.Part, reason []byte) {
 // recall returns the whole query in place of a part that the model has rejected. What its other parts bring is ignored.
 func (q *query) recall(p match.Part, reason []byte) match.Part {
 	q.undivided, q.recalled, q.reason, q.held = true, true, bytes.Clone(reason), q.held+q.Size-p.Count
+	q.recalledAfter = q.d.batches.last
 	q.forgetScores()
 	return match.Part{Query: &q.Query, Count: q.Size}
 }

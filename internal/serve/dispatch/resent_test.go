@@ -68,3 +68,20 @@ func TestAFatalQueryThatIsSentToEveryCellCostsNoMore(t *testing.T) {
 		}
 	}
 }
+
+func TestCrashesThatOnlyCoincideWithAContentDoNotAddUpInOtherCells(t *testing.T) {
+	r, f := newMortalServers(t, 10)
+	r.snapshot.Membership.Cells = 2
+	r.snapshot.Membership.Version++
+	r.publish()
+	f.worker, f.once = true, true
+	for i, cell := range []string{"a", "b", "a", "b"} {
+		r.world.RunFor(20 * time.Second)
+		if f.sound = 0; i >= 2 {
+			f.sound = 1 << 10
+		}
+		if outcome := r.resendTo(cell, f.shopper); outcome != wire.Predicted || f.crashes != min(i+1, 2) {
+			t.Fatalf("after %d crashes, it ended as %v in cell %s", f.crashes, outcome, cell)
+		}
+	}
+}

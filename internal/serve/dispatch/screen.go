@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
 )
@@ -34,7 +36,8 @@ func (e *exposure) ranOn(m *match.Machine) {
 	}
 }
 
-// sparesOnlyOne reports whether the query is running on every server in the pool but one, or on all.
+// sparesOnlyOne reports whether the query is running on every server in the pool but one, or on all. A server that has fallen
+// silent under it may be dying of it, and so is not spared.
 func (q *query) sparesOnlyOne(now time.Duration) bool {
 	d, v := q.d, q.version
 	others := max(1, d.servingLike(v)-1)
@@ -46,7 +49,13 @@ func (q *query) sparesOnlyOne(now time.Duration) bool {
 			others--
 		}
 	}
-	return others <= 0 && !d.servedElsewhere(now, v)
+	return (others <= 0 || q.silencesAllButOne()) && !d.servedElsewhere(now, v)
+}
+
+func (q *query) silencesAllButOne() bool {
+	return q.d.servingLike(q.version) == 1 && slices.ContainsFunc(q.d.workers, func(w *worker) bool {
+		return !w.serving && w.config.State == config.Silent && w.runsQuery(q)
+	})
 }
 
 // isLastSpared reports whether the machine is the only one that would survive the query.
@@ -114,7 +123,7 @@ func maxExposed(machines int) int { return max(1, min(2, machines-1), machines/2
 func (q *query) waitUntil(now time.Duration) time.Duration {
 	switch {
 	case q.Ended || q.suspected() || q.passedOn:
-	case q.sparesOnlyOne(now) && q.d.servingLike(q.version) > 1:
+	case q.sparesOnlyOne(now) && (q.d.servingLike(q.version) > 1 || q.silencesAllButOne()):
 		return q.Deadline
 	case !q.unlimited && q.unscored == q.Size:
 		return q.holdUntil

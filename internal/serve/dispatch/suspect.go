@@ -34,6 +34,8 @@ type suspicion struct {
 	content uint64 // a hash of its rows, for a real model. See fatal.go.
 	// failedOn is a machine that failed on it alone, and seemed well.
 	failedOn *worker
+	// hedgedFrom is the machine whose batches of it were hedged.
+	hedgedFrom *worker
 	// wasted is the slot time of the failed batches that it was in, and risk what its sender's queries have lately wasted. See bill.go.
 	wasted, risk time.Duration
 	exposure
@@ -54,10 +56,15 @@ func (w *worker) serverLost(now time.Duration, b *batch, reason []byte) bool {
 	w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
 	w.reconsider()
 	for _, p := range b.parts {
+		q := owner(p)
 		if during {
-			owner(p).suspect(w, true)
+			q.suspect(w, true)
 		}
-		d.policy.Retry(now, p)
+		if b.copied(q) && q.held-p.Count >= q.unscored { // its hedge is its second try
+			q.release(p.Count)
+		} else {
+			d.policy.Retry(now, p)
+		}
 	}
 	return true
 }
@@ -200,4 +207,10 @@ func (w *worker) runsQuery(q *query) bool {
 func (w *worker) mayHedge(b *batch) bool {
 	hedged := func(p match.Part) bool { return owner(p).hedged }
 	return !w.config.Model.Real || (w.d.servingLike(w.version) > 2 && !slices.ContainsFunc(b.parts, hedged))
+}
+
+// mayCopy reports whether the query may be in the hedge of one of the machine's batches. A real model that is silent on a hedge
+// too may be dying of that query, or just need that long, and it would take up one machine after another.
+func (w *worker) mayCopy(q *query) bool {
+	return !w.config.Model.Real || (!q.suspected() && (!q.hedged || q.hedgedFrom == w))
 }

@@ -18,8 +18,9 @@ type form struct {
 	ranking   bool // the version's signature decides
 	undivided bool // no version may divide it
 	// recalled says that the model rejected a slice of it, after which only the whole query counts.
-	recalled bool
-	reason   []byte // the model's, for the latest failure of it alone
+	recalled      bool
+	recalledAfter uint64 // the latest batch then
+	reason        []byte // the model's, for the latest failure of it alone
 }
 
 // examine notes what must be known of a query's rows before it is admitted to a version.

@@ -238,7 +238,7 @@ func (w *worker) Closed(node.Conn, error) {
 	w.reconsider()
 	for _, c := range w.batches {
 		for _, p := range c.parts {
-			if owner(p).lostWith(w); c.hedged {
+			if owner(p).lostWith(w); c.copied(owner(p)) {
 				giveUp(d.env.Now(), p, noResult)
 			} else {
 				d.policy.Retry(d.env.Now(), p)

@@ -1,0 +1,15 @@
+# One slow query was hedged from server to server
+
+**Found by** an independent test.
+
+**How it showed.** A query that killed its server after 3 s took down all of 6, and both of 2. One that only took 3 s tied up all 6, and a quarter of the good queries failed.
+
+**Cause.** A silent machine's batches were all hedged if any of them held a query that hadn't been, and a hedge is merged with fresh queries. The rule that spares the last server didn't count silent machines.
+
+**Fix.** A hedge leaves out each query that has been hedged from another machine. A query that runs on a silent machine is kept off the last one that serves, which covers a split query's held parts too.
+
+**A twin** showed in the new test: when the first server died, its hedged batch was retried as well, and killed a third.
+
+**Test.** `TestAQueryThatKillsSlowlyCostsTwoServersAndNeverTheLast`.
+
+**Cost.** In a pool of two real servers, the queries on one that stalls wait for it. So do those that were hedged together with a slow query.
