@@ -130,7 +130,8 @@ type judge struct {
 func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
 	tally.settle(nil)
 	j := judge{run: run, tally: tally, facts: facts, found: map[Clause]int{}, reach: newReach(run, tally, facts)}
-	j.Violations, j.Versions, j.Excused = []Violation{}, newHistory(facts.Versions), excused(run, facts.Faults)
+	j.Violations, j.Versions = []Violation{}, newHistory(facts.Versions)
+	j.Excused = excused(run, facts.Faults, func(string) bool { return true })
 	j.Invalid = generatorFaults(run, tally)
 	if len(j.Versions) == 0 || len(facts.Ledger) == 0 {
 		j.Invalid = append(j.Invalid, "the record lacks the saved versions or the cloud's ledger")

@@ -65,16 +65,39 @@ func (j *judge) pendingCuts() (cuts []pendingCut) {
 }
 
 // allowance returns by when the ledger must have followed something that was saved at t. The 10 s don't run while the cloud
-// is silent. On a cloud with habits they grow by its lags, and don't run while the controllers wait for release tokens.
+// is silent. On a cloud with habits they grow by its lags, and by the wait for the tokens of the releases so far and one more.
 func (j *judge) allowance() func(t time.Duration) time.Duration {
-	stopped, length := j.reach.cloudSilent(), Window+j.run.ClockError
-	if h := j.run.Scenario.Cloud; h != nil {
+	stopped, length, h := j.reach.cloudSilent(), Window+j.run.ClockError, j.run.Scenario.Cloud
+	if h != nil {
 		length += h.ListLag + h.LateBy + h.MinimumBill
-		stopped = stopped.or(j.outOfTokens(h.Releases, func(r *record.Rental) (time.Duration, bool) {
-			return r.Ended, r.Ended != node.Never && !j.ranOutOfNotice(r)
-		}))
 	}
-	return func(t time.Duration) time.Duration { return stopped.after(t, length) }
+	if h == nil || h.Releases.Burst == 0 {
+		return func(t time.Duration) time.Duration { return stopped.after(t, length) }
+	}
+	released := j.ledgerTimes(func(r *record.Rental) (time.Duration, bool) {
+		return r.Ended, r.Ended != node.Never && !j.ranOutOfNotice(r)
+	})
+	return memo(func(t time.Duration) time.Duration {
+		from, bucket := min(stopped.after(t, 1), j.run.End()), cloud.Bucket{Limit: h.Releases}
+		next, _ := slices.BinarySearch(released, from)
+		for _, at := range released[:next] {
+			bucket.Spend(at)
+		}
+		for short := 1 - bucket.Tokens(from); ; short, next = short+1, next+1 {
+			by := stopped.after(t, length+j.refill(h.Releases, short))
+			if next == len(released) || released[next] > by {
+				return by
+			}
+		}
+	})
+}
+
+// refill is how long a bucket takes to gain some tokens.
+func (j *judge) refill(limit cloud.Limit, tokens float64) time.Duration {
+	if tokens <= 0 {
+		return 0
+	}
+	return time.Duration(min(tokens/limit.PerSecond, j.run.End().Seconds()) * float64(time.Second))
 }
 
 // ranOutOfNotice reports whether it was the cloud that ended a machine, which takes no token.
@@ -82,31 +105,27 @@ func (j *judge) ranOutOfNotice(r *record.Rental) bool {
 	return slices.ContainsFunc(j.fleet.hit[r.Machine], func(f *record.Fault) bool { return f.Kind == record.Reclaim && r.Ended >= f.Until })
 }
 
-// outOfRentTokens returns when the cloud's rate limit held launches back. The first pool, rented before time 0, is exempt.
-func (j *judge) outOfRentTokens() spans {
+// outOfRentTokens replays the bucket of launches, and returns when it was about empty. The first pool, rented before time 0, is exempt.
+func (j *judge) outOfRentTokens() (empty spans) {
 	h := j.run.Scenario.Cloud
 	if h == nil {
 		return nil
 	}
-	return j.outOfTokens(h.Rents, func(r *record.Rental) (time.Duration, bool) { return r.Rented, r.Rented >= 0 })
+	bucket, enough := cloud.Bucket{Limit: h.Rents}, min(float64(h.Rents.Burst), 1+refillSlack*h.Rents.PerSecond)
+	for _, at := range j.ledgerTimes(func(r *record.Rental) (time.Duration, bool) { return r.Rented, r.Rented >= 0 }) {
+		bucket.Spend(at)
+		empty = empty.extend(Span{at, at + j.refill(h.Rents, enough-bucket.Tokens(at))})
+	}
+	return empty
 }
 
-// outOfTokens replays a token bucket, and returns when it was about empty. Spends says when a rental took a token, if it did.
-func (j *judge) outOfTokens(limit cloud.Limit, spends func(*record.Rental) (time.Duration, bool)) (empty spans) {
-	var times []time.Duration
+// ledgerTimes returns, in order, when something happened to the rentals that it happened to.
+func (j *judge) ledgerTimes(when func(*record.Rental) (time.Duration, bool)) (times []time.Duration) {
 	for i := range j.facts.Ledger {
-		if at, spent := spends(&j.facts.Ledger[i]); spent {
+		if at, happened := when(&j.facts.Ledger[i]); happened {
 			times = append(times, at)
 		}
 	}
 	slices.Sort(times)
-	bucket, enough := cloud.Bucket{Limit: limit}, min(float64(limit.Burst), 1+refillSlack*limit.PerSecond)
-	for _, at := range times {
-		bucket.Spend(at)
-		if short := enough - bucket.Tokens(at); short > 0 {
-			wait := min(short/limit.PerSecond, j.run.End().Seconds())
-			empty = empty.extend(Span{at, at + time.Duration(wait*float64(time.Second))})
-		}
-	}
-	return empty
+	return times
 }

@@ -36,8 +36,11 @@ func (j *judge) dispatchersLimit() func(t time.Duration, qps float64, classes []
 	r := j.reach
 	lost := r.each(node.Dispatcher, func(d node.Peer) spans {
 		alone := r.apart(d, node.Peer{Role: node.Client}).or(r.apart(d, node.Peer{Role: node.Worker}))
-		unheard := r.all(node.Controller, func(c node.Peer) spans { return r.apart(c, d) })
-		return alone.or(unheard).or(r.cutFromMajority(d, node.Registrar)).widen(0, Window)
+		unheard := r.throughPeers(d, func(p node.Peer) spans {
+			return r.all(node.Controller, func(c node.Peer) spans { return r.apart(c, p) })
+		})
+		noIDs := r.throughPeers(d, func(p node.Peer) spans { return r.cutFromMajority(p, node.Registrar) })
+		return alone.or(unheard).or(noIDs).widen(0, Window)
 	})
 	return func(t time.Duration, qps float64, classes []catalog.Class) float64 {
 		surviving := 0.0

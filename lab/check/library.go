@@ -146,13 +146,19 @@ func (j *judge) stranded(p path, causesOf func(path) causes) causes {
 // A graceful restart is no cause by itself, but may take away the last way.
 func (j *judge) storeLost(p path, stalls *stalls, causesOf func(path) causes) spans {
 	shortest := record.MinStall(p.deadline)
-	return j.reach.all(node.Dispatcher, func(d node.Peer) spans {
+	var caused spans
+	lost := func(n node.Peer, cause spans) spans {
+		caused = caused.or(cause)
+		return cause.or(j.reach.restarting(n).widen(0, reconnect))
+	}
+	noWay := j.reach.all(node.Dispatcher, func(d node.Peer) spans {
 		beyond := j.reach.noMajority(node.Registrar, func(r node.Peer) spans {
 			stalled := stalls.played(r.Name, shortest).or(stalls.witnessed(stalls.nodeHosts[d.Name], r.Name, shortest))
-			return j.reach.apart(d, r).or(j.reach.restarting(r)).widen(0, reconnect).or(stalled)
+			return lost(r, j.reach.apart(d, r).widen(0, reconnect).or(stalled))
 		})
-		return causesOf(path{p.client, d.Name, p.deadline}).any().or(j.reach.restarting(d)).widen(0, reconnect).or(beyond)
+		return lost(d, causesOf(path{p.client, d.Name, p.deadline}).any().widen(0, reconnect)).or(beyond)
 	})
+	return noWay.within(caused)
 }
 
 // memo returns a function that remembers what f gave.

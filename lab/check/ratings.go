@@ -94,8 +94,9 @@ func (j *judge) bound(tl *timeline, clause Clause, what string, test func(*recor
 		}
 		stretch = nil
 	}
+	windows := excused(j.run, j.facts.Faults, func(string) bool { return false })
 	for span, c := range tl.stretches(j.run.End(), cuts) {
-		judged := spans{span}.minus(j.Excused)
+		judged := spans{span}.minus(windows)
 		if len(judged) == 0 {
 			continue
 		}

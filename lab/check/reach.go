@@ -115,6 +115,11 @@ func (r *reach) cutFromMajority(n node.Peer, role node.Role) spans {
 	return r.noMajority(role, func(other node.Peer) spans { return r.apart(n, other) })
 }
 
+// throughPeers returns when a dispatcher was cut off from something, and so was every peer that it could talk to.
+func (r *reach) throughPeers(d node.Peer, cutOff func(node.Peer) spans) spans {
+	return r.all(node.Dispatcher, func(p node.Peer) spans { return r.apart(d, p).or(cutOff(p)) })
+}
+
 // ungoverned returns when no controller was in touch with both a node and a majority of the controllers.
 func (r *reach) ungoverned(n node.Peer) spans {
 	return r.all(node.Controller, func(c node.Peer) spans { return r.cutFromMajority(c, node.Controller).or(r.apart(c, n)) })

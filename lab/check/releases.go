@@ -70,11 +70,11 @@ func (j *judge) releases() {
 	for i := range j.facts.Ledger {
 		r := &j.facts.Ledger[i]
 		served := spans{{r.Booted, r.Ended}}.within(fl.wanted[r.Machine])
-		if len(served) == 0 || r.Ended >= j.run.End() {
+		if len(served) == 0 {
 			continue
 		}
 		left := served[len(served)-1].To
-		if left <= 0 || cuts.has(left) || j.failed(r.Machine, left) {
+		if left <= 0 || left >= j.run.End() || j.cutFromBudget(r, left, cuts) || j.failed(r.Machine, left) {
 			continue
 		}
 		limit, _ := limits.around(left)
@@ -112,6 +112,14 @@ func (j *judge) budgetCuts() spans {
 		}
 	}
 	return union(list)
+}
+
+// cutFromBudget reports whether a machine left at t for a cut, and the pool that the cut led to had no room for it.
+func (j *judge) cutFromBudget(r *record.Rental, t time.Duration, cuts spans) bool {
+	k := slices.IndexFunc(cuts, func(s Span) bool { return s.From <= t && t < s.To })
+	return k >= 0 && slices.ContainsFunc(j.Versions[j.Versions.index(t):j.Versions.index(cuts[k].To)+1], func(v record.Version) bool {
+		return v.Price()+r.MaxPrice() > v.Budget
+	})
 }
 
 // troubles reports whether a fault was in force at t, or ended so lately that the controllers may not have noticed.

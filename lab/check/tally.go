@@ -169,10 +169,13 @@ func (t *Tally) again(q *record.Query) {
 		t.offend(Answered, q)
 	case q.Outcome == wire.Invalid:
 		t.offend(Accepted, q)
-	case q.Responded() && t.previous.Responded() && (q.Sent-t.previous.Sent).Abs() <= IDWindow:
+	case q.Responded() && t.previous.Responded() && holdsID(&t.previous, q.Sent) && holdsID(q, t.previous.Sent):
 		t.second(q)
 	}
 }
+
+// holdsID reports whether an attempt had yet to let go of its ID when another was sent: it was open, or within the window.
+func holdsID(q *record.Query, sent time.Duration) bool { return sent <= max(q.Sent+IDWindow, q.Took) }
 
 func (t *Tally) second(q *record.Query) {
 	t.Totals.Duplicates++

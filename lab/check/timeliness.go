@@ -17,9 +17,9 @@ const maxFrozenShare = 0.02 + 1e-12
 // opensWindow reports whether the start of some noise excuses anything.
 func opensWindow(noise *record.Fault) bool { return noise.Delay > 0 || noise.Frozen > maxFrozenShare }
 
-// excused returns the due times that promise 2 doesn't cover. Each span opens one deadline before its fault, because
-// a query that is still open when its dispatcher dies is lost to that fault too.
-func excused(run *record.Run, faults []record.Fault) spans {
+// excused returns the 10 s from each fault, which promise 2 doesn't cover. For the chosen classes each span opens one
+// deadline earlier, because a query that is still open when its dispatcher dies is lost to that fault too.
+func excused(run *record.Run, faults []record.Fault, chosen func(class string) bool) spans {
 	var starts []time.Duration
 	for _, f := range faults {
 		switch f.Kind {
@@ -36,14 +36,31 @@ func excused(run *record.Run, faults []record.Fault) spans {
 			}
 		}
 	}
-	for _, p := range run.Phases()[1:] {
+	phases := run.Phases()
+	for _, p := range phases[1:] {
 		starts = append(starts, p.At)
 	}
-	list := make([]Span, len(starts))
-	for i, at := range starts {
-		list[i] = Span{at - run.LongestDeadline() - run.ClockError, at + Window}
+	var list []Span
+	for _, at := range starts {
+		list = append(list, Span{at - run.ClockError, at + Window})
+		for i, p := range phases {
+			until := at
+			if i+1 < len(phases) {
+				until = min(at, phases[i+1].At)
+			}
+			for _, c := range p.Classes {
+				if chosen(c.Name) {
+					list = append(list, Span{max(p.At, at-c.Deadline-run.ClockError), until})
+				}
+			}
+		}
 	}
 	return union(list)
+}
+
+// outside returns those of the buckets that aren't excused. A bucket is excused if its end is, so no excuse runs past its 10 s.
+func (l *layout) outside(excused spans, buckets []int) []int {
+	return slices.DeleteFunc(slices.Clone(buckets), func(i int) bool { return excused.has(l.start(i+1) - 1) })
 }
 
 // timeliness judges what promise 2 says of answers.
@@ -55,17 +72,14 @@ func (j *judge) timeliness() {
 	var meanSize float64
 	loads := j.tenantLoads()
 	owed, bound := loads.owed, "the rating"
-	for i, rest := 0, j.Excused; i < t.buckets; i++ {
-		// A bucket is excused if its end is, so no excuse runs past its 10 s.
-		end := t.start(i + 1)
-		for len(rest) > 0 && rest[0].To < end {
-			rest = rest[1:]
+	for i := range t.buckets {
+		middle := t.start(i+1) - t.step/2
+		// A flood may begin or end within a bucket, whose queries are then partly above the rating.
+		on, over, products := loads.floodOver(t.start(i))
+		if !over {
+			on, over, products = loads.floodOver(t.start(i+1) - 1)
 		}
-		if len(rest) > 0 && rest[0].From < end {
-			continue
-		}
-		middle := end - t.step/2
-		if on, over, products := loads.floodOver(middle); over {
+		if over {
 			above, rated[i] = append(above, i), products*t.step.Seconds()
 			continue
 		} else if on || !j.Versions.Exceeded(j.run, middle) {
@@ -86,13 +100,14 @@ func (j *judge) timeliness() {
 		}
 		above, rated[i] = append(above, i), ratedQPS*meanSize*t.step.Seconds()
 	}
+	j.groups(atRating)
+	atRating, above = t.outside(j.Excused, atRating), t.outside(j.Excused, above)
 	j.AtRating, j.AboveRating = t.start(len(atRating)), t.start(len(above))
 
 	j.LowestShare = j.enforce(t.windows(atRating, nil), rule{InTimeQueries, 99, "queries at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTime, w.Offered }})
 	j.enforce(t.windows(atRating, nil), rule{InTimeProduct, 99, "products at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTimeProducts, w.Products }})
-	j.groups(atRating)
 	j.tenants(slices.Sorted(slices.Values(slices.Concat(atRating, above))), loads)
 
 	j.enforce(t.windows(above, nil), rule{Shedding, 99, "queries above the rating that weren't refused at once as overloaded were in time",
@@ -121,9 +136,18 @@ func (t *Tally) sumGroups(judged []int) []Group {
 	return groups
 }
 
-func (j *judge) groups(judged []int) {
+// groups judges each over the buckets at the rating. A class is excused only by its own deadline, not by another's longer one.
+func (j *judge) groups(atRating []int) {
 	t := j.tally
-	for column, g := range t.sumGroups(judged)[:t.shared] {
+	groups := t.sumGroups(t.outside(j.Excused, atRating))[:t.shared]
+	for _, p := range j.run.Phases() {
+		for _, c := range p.Classes {
+			column := slices.Index(t.groups, "class "+c.Name)
+			own := excused(j.run, j.facts.Faults, func(class string) bool { return class == c.Name })
+			groups[column] = t.sumGroups(t.outside(own, atRating))[column]
+		}
+	}
+	for column, g := range groups {
 		if g.Name = t.groups[column]; g.Offered > 0 {
 			j.Groups = append(j.Groups, g)
 		}

@@ -15,19 +15,13 @@ func (e *Evidence) owed() []bool {
 	if e.Demand == 0 {
 		return owed
 	}
-	var boot time.Duration // of the slowest replacement
-	for _, m := range e.Ledger {
-		if m.Rented > e.Start {
-			boot = max(boot, e.machineType(m.Type).Boot)
-		}
-	}
 	quickest := slices.MinFunc(e.Types, func(a, b Type) int { return cmp.Compare(a.Boot, b.Boot) }).Boot
 	from := -Never
 	for i := range owed {
 		at := time.Duration(i) * step
 		begins := func(f *Fault) bool { return f.setsBack() && at <= f.At && f.At < at+step }
 		if e.anyFault(begins) || at >= e.Start && (e.cloudAway(at) || e.dispatchersLimit(at) < e.Demand || !e.affordable(at)) {
-			from = max(from, at+recovery+boot)
+			from = max(from, at+recovery+e.slowestBoot(at))
 		}
 		// A delay can make the whole pool useless, and no replacement could have served sooner than the quickest type boots.
 		if e.anyFault(func(f *Fault) bool { return begins(f) && f.Kind == "noise" && f.Role == "worker" && f.Delay > 0 }) {
@@ -36,6 +30,16 @@ func (e *Evidence) owed() []bool {
 		owed[i] = at > from
 	}
 	return owed
+}
+
+// slowestBoot is that of the machines that were booting at a setback, or were rented in the time to recover from it.
+func (e *Evidence) slowestBoot(at time.Duration) (boot time.Duration) {
+	for _, m := range e.Ledger {
+		if m.Rented > e.Start && m.Rented <= at+recovery && min(m.Booted, m.Ended) >= at-e.Slack {
+			boot = max(boot, e.machineType(m.Type).Boot)
+		}
+	}
+	return boot
 }
 
 func (f *Fault) setsBack() bool {

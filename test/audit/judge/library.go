@@ -137,28 +137,29 @@ func (e *Evidence) parts(s Stall, c *Attempt, node string) bool {
 }
 
 // hasWay reports whether, all the while that an attempt was open, its client could reach a dispatcher other than the attempt's,
-// and two of the three registrars through it.
+// and two of the three registrars through it. If only graceful restarts were in its way, it should have had one.
 func (e *Evidence) hasWay(c *Attempt) bool {
 	from := c.Due - redial
 	closed, away := map[string]bool{c.Dispatcher: true}, map[string]bool{}
+	caused := e.stood(c, c.Dispatcher, from)
 	for i := range e.Faults {
 		f := &e.Faults[i]
 		for _, node := range f.Nodes {
 			switch gone := f.Kind == "restart"; {
 			case f.Role != "dispatcher" && f.Role != "registrar" || f.At > c.Ended+e.Slack || e.back(f, node) < from-f.backoff():
 			case f.Role == "dispatcher" && (gone || f.cutsClient(c.Via) || f.cuts("registrar")):
-				closed[node] = true
+				closed[node], caused = true, caused || !gone
 			case f.Role == "registrar" && (gone || f.cuts("dispatcher")):
-				away[node] = true
+				away[node], caused = true, caused || !gone
 			}
 		}
 	}
 	for _, s := range e.Stalls {
 		if strings.HasPrefix(s.Node, "registrar") && s.Until >= c.Due && s.At <= c.Ended && e.stood(c, s.Node, c.Due) {
-			away[s.Node] = true
+			away[s.Node], caused = true, true
 		}
 	}
-	return len(away) < 2 && slices.ContainsFunc(e.Used, func(s Sighting) bool {
+	return !caused || len(away) < 2 && slices.ContainsFunc(e.Used, func(s Sighting) bool {
 		return s.At <= max(from, e.Start) && !closed[s.Node] && !e.stood(c, s.Node, from)
 	})
 }

@@ -23,6 +23,8 @@ func (e *Evidence) money(r *Report) {
 		rented[m.Machine] = true
 		if budget := e.budgetFor(m); e.spend(m.Rented) > budget {
 			r.Add(Violation, "4.ledger", "renting %s at %v takes the ledger to %d, of %d", m.Machine, m.Rented, e.spend(m.Rented), budget)
+		} else if k := e.asked(m.Machine); k > 0 && e.Versions[k].CutPending {
+			r.Add(Violation, "4.ledger", "version %d asks for %s while a cut is pending", e.Versions[k].Version, m.Machine)
 		}
 	}
 	// over says, for each budget that the ledger has yet to meet, how long it has been above it. A further cut doesn't
@@ -70,17 +72,22 @@ func (v *Version) price() (sum int64) {
 // it was saved under, while a later cut is pending.
 func (e *Evidence) budgetFor(m Rental) int64 {
 	budget := e.budgetAround(m.Rented)
-	if e.Lag == 0 || !e.latest(m.Rented).CutPending {
-		return budget
+	if k := e.asked(m.Machine); k >= 0 && e.Lag > 0 && e.latest(m.Rented).CutPending {
+		return max(budget, e.Versions[k].Budget)
 	}
+	return budget
+}
+
+// asked returns the index of the first version that holds a machine's request, or -1.
+func (e *Evidence) asked(machine string) int {
 	for i := range e.Versions {
 		for _, request := range e.Versions[i].Requests {
-			if slices.Contains(request.Machines, m.Machine) {
-				return max(budget, e.Versions[i].Budget)
+			if slices.Contains(request.Machines, machine) {
+				return i
 			}
 		}
 	}
-	return budget
+	return -1
 }
 
 // budgetAround returns the highest budget that may have been in force at that time, which is known only to within Slack.

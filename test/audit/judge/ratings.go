@@ -73,7 +73,8 @@ func (e *Evidence) ratings(r *Report) {
 			}
 			t, factor := e.machineType(m.Type), e.slowdown(m.Machine, at)
 			able += t.limit(time.Duration(float64(longest)/factor)) / factor / size
-			if m.Booted <= max(e.Start, at-excuse) && states[m.Machine] == "serving" && !e.harmed(m.Machine, at-excuse, at) {
+			if m.Booted <= max(e.Start, at-excuse) && inService(states[m.Machine]) && !e.harmed(m.Machine, at-excuse, at) &&
+				(states[m.Machine] != "warned" || e.noticeRuns(m.Machine, at)) {
 				healthy, count = healthy+t.limit(shortest-e.pathDelay(m.Machine, at))/size, count+1
 			}
 		}
@@ -110,6 +111,12 @@ func minShare(classes []Class, limit float64) float64 {
 
 func (e *Evidence) lost(node string, at time.Duration) bool {
 	return e.anyFault(func(f *Fault) bool { return f.cuts("dispatcher") && f.during(at, at) && slices.Contains(f.Nodes, node) })
+}
+
+// noticeRuns reports whether every notice that may be a warned machine's has over a window left.
+func (e *Evidence) noticeRuns(machine string, at time.Duration) bool {
+	given := func(f *Fault) bool { return f.warns(machine) && f.during(at-excuse, at) }
+	return e.anyFault(given) && !e.anyFault(func(f *Fault) bool { return given(f) && f.Until-excuse-e.Slack <= at })
 }
 
 func (e *Evidence) harmed(machine string, from, to time.Duration) bool {

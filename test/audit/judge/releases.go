@@ -29,17 +29,28 @@ func (e *Evidence) releases(r *Report) {
 			}
 			wasCut = wasCut || newer.Budget < older.Budget && newer.Budget < max(older.price(), e.spend(newer.At))
 		}
-		if v.At < e.Start || wasCut || e.servingLimit(v) >= needed*(1-1e-9) {
+		if v.At < e.Start || e.servingLimit(v) >= needed*(1-1e-9) {
 			continue
 		}
 		states := v.states()
 		for machine, was := range before.states() {
-			if inService(was) && !inService(states[machine]) && !e.failed(machine, v.At) && !e.makesRoom(machine, before, v) {
+			if !inService(was) || inService(states[machine]) || wasCut && !e.fitsAgain(machine, v) {
+				continue
+			}
+			if !e.failed(machine, v.At) && !e.makesRoom(machine, before, v) {
 				r.Add(Violation, "2.released", "at %v version %d (%s) lets %s go, which still answers, and leaves a limit of %.0f where %.0f is needed",
 					v.At, v.Version, v.Reason, machine, e.servingLimit(v), needed)
 			}
 		}
 	}
+}
+
+// fitsAgain reports whether a version, and each that follows it while the pool is fitted to a cut, has room for a machine.
+func (e *Evidence) fitsAgain(machine string, v *Version) bool {
+	k := slices.IndexFunc(e.Ledger, func(m Rental) bool { return m.Machine == machine })
+	return k < 0 || !slices.ContainsFunc(e.Versions, func(next Version) bool {
+		return next.Version >= v.Version && next.At <= v.At+overlap+e.Lag && next.price()+e.Ledger[k].Price > next.Budget
+	})
 }
 
 // failed reports whether a machine had lately stopped answering, was drained by the operator, or was reclaimed or about to be.

@@ -6,11 +6,12 @@ import (
 	"time"
 )
 
-const (
-	idWindow = 5 * time.Second
-	// shortestPartition is the least that a server can tell from an idle connection: TCP probes once a second at most.
-	shortestPartition = 2 * time.Second
-)
+const idWindow = 5 * time.Second
+
+// holdsID reports whether an attempt was still open, or within the window, when another left.
+func (c *Attempt) holdsID(other *Attempt) bool {
+	return other.departed() <= max(c.departed()+idWindow, min(c.Ended, c.departed()+2*c.Deadline))
+}
 
 // responses checks promise 1, but for the library's own outcomes.
 func (e *Evidence) responses(r *Report) {
@@ -34,7 +35,7 @@ func (e *Evidence) responses(r *Report) {
 			}
 			for j := range i {
 				o := &attempts[j]
-				if c.responded() && o.responded() && ((c.departed()-o.departed()).Abs() <= idWindow || c.Purpose == SentBack) {
+				if c.responded() && o.responded() && (c.holdsID(o) && o.holdsID(c) || c.Purpose == SentBack) {
 					r.Add(Violation, "1.one-response", "%v and %v", o, c)
 				}
 			}
@@ -62,11 +63,11 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 	} else if c.Purpose != Rejected && c.Outcome == Invalid {
 		r.Add(Violation, "1.accepted", "%v", c)
 	}
-	switch held := e.heldUp(c); {
-	case c.responded() && held > shortestPartition:
+	if held := e.waited(c, (*Fault).partsStock); c.responded() && held > 2*c.Deadline {
 		r.Add(Violation, "1.held-up", "accepted after %v behind a partition: %v", held, c)
-	case c.responded() && held > 2*c.Deadline:
-		r.Add(Edge, "1.held-up-briefly", "accepted after %v behind a partition: %v", held, c)
+	}
+	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && held > 2*c.Deadline {
+		r.Add(Violation, "1.held-up", "predicted after %v at a frozen gateway: %v", held, c)
 	}
 	if c.Purpose == Probe {
 		return
@@ -85,10 +86,10 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 	}
 }
 
-// heldUp is how long a stock request waited on an open connection for a partition to end.
-func (e *Evidence) heldUp(c *Attempt) (longest time.Duration) {
+// waited is how long a stock request waited for the end of a fault that had begun before it left.
+func (e *Evidence) waited(c *Attempt, holds func(*Fault, *Attempt) bool) (longest time.Duration) {
 	for i := range e.Faults {
-		if f := &e.Faults[i]; f.partsStock(c) && f.At+e.Slack <= c.departed() && f.Until <= c.Ended+e.Slack {
+		if f := &e.Faults[i]; holds(f, c) && f.At+e.Slack <= c.departed() && f.Until <= c.Ended+e.Slack {
 			longest = max(longest, f.Until-c.departed())
 		}
 	}
@@ -97,6 +98,10 @@ func (e *Evidence) heldUp(c *Attempt) (longest time.Duration) {
 
 func (f *Fault) partsStock(c *Attempt) bool {
 	return f.Kind == "partition" && slices.Contains(f.From, "stock") && slices.Contains(f.Nodes, c.Gateway)
+}
+
+func (f *Fault) pausesGateway(c *Attempt) bool {
+	return f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway)
 }
 
 // bystander checks that a good query doesn't fail beside one that the model rejects.
@@ -141,7 +146,7 @@ func (e *Evidence) gatewayHit(c *Attempt, kinds ...string) bool {
 // gatewayAway reports whether a stock client's dispatcher was frozen or cut off from it while the attempt was open.
 func (e *Evidence) gatewayAway(c *Attempt, before time.Duration) bool {
 	return c.Gateway != "" && e.anyFault(func(f *Fault) bool {
-		return (f.partsStock(c) || f.Kind == "pause" && slices.Contains(f.Nodes, c.Gateway)) && f.during(c.Sent-before-f.backoff(), c.Ended)
+		return (f.partsStock(c) || f.pausesGateway(c)) && f.during(c.Sent-before-f.backoff(), c.Ended)
 	})
 }
 

@@ -168,6 +168,24 @@ func (e *Evidence) lateLaunch(asked int, pending bool) {
 	e.Versions[asked].Requests = []struct{ Machines []string }{{[]string{"x"}}}
 }
 
+// whileOpen has an ID predicted again 7 s after an attempt that took that long to be predicted.
+func (e *Evidence) whileOpen(took time.Duration) {
+	c := &e.Attempts[500]
+	c.Deadline, c.Ended, e.Attempts[1900].ID, e.Attempts[1900].Purpose = 10*time.Second, c.Due+took, c.ID, Again
+}
+
+// warn gives the whole pool a notice at 4 s, and rates it under 80% from 5 s.
+func (e *Evidence) warn(until time.Duration) {
+	e.Faults = []Fault{{Kind: "reclaim", At: 4 * time.Second, Until: until}}
+	e.Versions[1].Pool[0].State, e.Versions[1].RatedQPS = "warned", 190
+}
+
+// cutTo cuts the budget of a fixed demand at 5 s.
+func (e *Evidence) cutTo(budget int64) {
+	e.Faults = []Fault{{Kind: "budget", At: 4 * time.Second, Until: 5 * time.Second, Amount: budget}}
+	e.Demand, e.Versions[1].Budget = 200, budget
+}
+
 // plants each break a clause. Those with no clause are near misses, which must pass.
 var plants = []struct {
 	clause string
@@ -347,6 +365,33 @@ var plants = []struct {
 	{"4.cut", func(e *Evidence) { e.lateLaunch(0, true); e.MinimumBill = 14 * time.Second }},
 	{"4.rented-twice", func(e *Evidence) { e.Ledger = append(e.Ledger, e.Ledger[0]) }},
 	{"4.cut", func(e *Evidence) { e.cut(); e.Ledger[0].Ended = 16 * time.Second }},
+	{"1.one-response", func(e *Evidence) { e.whileOpen(8 * time.Second) }},
+	{"", func(e *Evidence) { e.whileOpen(6 * time.Second) }},
+	{"1.held-up", func(e *Evidence) {
+		e.holdUp(Predicted)
+		e.Faults[0].Until, e.Attempts[500].Ended, e.Attempts[500].Deadline = 3*time.Second, 3*time.Second, 200*time.Millisecond
+	}},
+	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
+	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},
+	{"1.unavailable", func(e *Evidence) {
+		e.unavailable()
+		e.Faults[0].Kind, e.Faults[0].Nodes = "restart", []string{"d0", "d1"}
+	}},
+	{"2.queries", func(e *Evidence) { e.End, e.Attempts = 5*time.Second, e.Attempts[:1000]; e.spoil(0, 20, 1, Overloaded) }},
+	{"2.group", func(e *Evidence) { e.Attempts[9].Class, e.Attempts[9].Outcome = 1, Overloaded }},
+	{"2.queries", func(e *Evidence) { // a machine that is rented long after a fault gives it no more time
+		e.giveUp()
+		e.Faults, e.Types[0].Boot = []Fault{kill("controller", "c2")}, time.Minute
+		e.Ledger = append(e.Ledger, Rental{"x", "box", 1, 25 * time.Second, Never, 26 * time.Second})
+	}},
+	{"2.under-rated", func(e *Evidence) { e.warn(time.Minute) }},
+	{"", func(e *Evidence) { e.warn(15 * time.Second); e.End = 15 * time.Second }},
+	{"", func(e *Evidence) { e.release(); e.cutTo(24) }},
+	{"2.released", func(e *Evidence) { e.release(); e.cutTo(25) }},
+	{"4.ledger", func(e *Evidence) {
+		e.lateLaunch(1, true)
+		e.Ledger[0].Ended, e.Ledger[1].Ended = 5*time.Second, 5*time.Second
+	}},
 	{"4.orphan", func(e *Evidence) { e.Ledger = append(e.Ledger, Rental{"x", "box", 1, 0, Never, 11 * time.Second}) }},
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	step   = 100 * time.Millisecond
 	excuse = 10 * time.Second
 	window = int(excuse / step)
+	// busyClient is how many judged queries make a client busy.
+	busyClient = 1000
 )
 
 // share is a part of a whole.
@@ -103,7 +106,7 @@ func (e *Evidence) timeliness(r *Report) {
 	e.windows(r, moments, true, "")
 	e.tenants(r, moments)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
-		if g := groups[name]; g.whole >= 1000 && g.under(0.99) {
+		if g := groups[name]; (g.whole >= busyClient || !strings.HasPrefix(name, "client ")) && g.under(0.99) {
 			r.Add(gradeShare(g, stalled*g.whole/judged.whole, 0.99), "2.group", "%s: %v in time", name, g)
 		}
 	}
@@ -158,10 +161,7 @@ func (e *Evidence) windows(r *Report, all []moment, above bool, tenant string) (
 	for i := range moments {
 		stalled += moments[i].stalled
 	}
-	window := window
-	if above && len(moments) >= window/5 {
-		window = min(window, len(moments)) // the promise sets no window above the rating
-	}
+	window := max(1, min(window, len(moments))) // under 10 s in all form one window
 	type result struct {
 		share
 		goal, stalled float64

@@ -1,0 +1,59 @@
+# Z5: where the checkers were looser than the promises
+
+- **Found by:** a reading of both checkers against the promises. Random faults on varied traffic found the one wrong verdict.
+- **How it showed:** In planted records, which passed.
+- **Cause:** Each allowance was written for 60 ms and one class, or to make one run pass, and was wider than its reason.
+- **Tests:** `lab/check/strict_test.go`, and the last plants of the audit's `selftest.go`. Each plant passed the earlier checker.
+
+## Closed
+
+| checker | it passed | now |
+| --- | --- | --- |
+| both | A second response after 5 s, while the first attempt was still open | A violation |
+| both | `unavailable` when only graceful restarts were in the way | It needs a fault or a stall |
+| both | Any release just after a cut, however many | Only of a machine that the resulting pool had no room for |
+| `lab/check` | Misses of any class, and a rating that was too high, for the run's longest deadline before each fault | A class gets its own deadline, a window the longest then in use, and the rating none |
+| `lab/check` | A needed machine that was drained, and not yet released at the end | It is judged |
+| `lab/check` | A rating that left out a dispatcher which was cut only from the controllers or the registrars | It survives while a peer can relay |
+| `lab/check` | A cut's 10 s stood still while the bucket held up to 3 s of refill | They grow by the wait for the tokens that were needed |
+| audit | A stock request accepted after under 2 s behind a partition, and a prediction for one that waited at a frozen gateway | Violations, past two deadlines |
+| audit | Any misses in under 10 s of judged time, or in a class or quartile of under 1,000 queries | They are judged |
+| audit | A rating that left out warned machines for a whole notice | They count until its last 10 s |
+| audit | A fixed demand excused for the slowest boot of the whole run | Only for the machines that followed the setback |
+| audit | A new request while a cut was pending | A violation |
+| storms | No recovery was asked of a cloud with habits | It is |
+
+One verdict was wrong the other way. A flood that began in the second half of a 10 ms bucket had its first queries judged as at the rating, so its class failed on a handful of rightful refusals.
+A bucket is now above the rating if a flood takes it there at either end.
+
+## Kept, and why
+
+| allowance | why it follows from the promises |
+| --- | --- |
+| An excuse opens a deadline early | A query that is open when its dispatcher dies is lost to that fault |
+| Busy clients are the 64 busiest, with 1,000 queries | The promises give no number, and with fewer a share is mostly chance |
+| Stretches under 10 s are joined | The promises set no window for them at all, so joining is the stricter choice |
+| "At once" is a quarter of the deadline, for 99% | The promises give no number |
+| Bytes on a closed connection aren't responses | No checker at the client can see them |
+| The simulator checks one query's scores in N | `bench` and the audit check every one |
+| The rating may be 2% over the limit | The promises set no ceiling. This clause is an extra one |
+| `lab/check` takes limits from the planner's code | The audit computes its own |
+| A machine is healthy from 10 s after a boot or fault, and has failed for 10 s after one, or in the last 10 s of a notice | The controllers get one window to notice, and a rating must fall before the machine goes |
+| A kill's victims are able from their restart | The record doesn't say which came back when. It loosens only the extra clause |
+| A dispatcher's limit is the measured one | The promises don't define it, and it is written in the checker, not asked of the planner |
+| 20 s and a boot follow a spell that ruled the demand out, and the rent bucket counts as empty with 3 s of refill | Nothing can be rented during the spell, and a controller can find tokens only by trying |
+| The budget rules a demand out at the present rated share, less 2% and one machine | No pool reaches its limit, and machines come whole |
+| "Replaced" is no smaller than at some time in 30 s | A ledger doesn't say which machine a new one replaces. The fixed demand's clause catches a pool that stays short |
+| Sound machines may be swapped under a short rating | The promises allow it if the budget has no room for both and most are well |
+| A version may be reported 1 s late, and times are compared within the clocks' error | A record has only the times at which things were seen |
+| Only budgets and prices are checked for being undone | Scenarios make no other change that a version shows. The controller's tests cover every kind of edit |
+| A cut that falls due after the run isn't judged | The record doesn't reach that far |
+| Storms aren't held to promise 2 until the end | They may leave no dispatcher, or no majority, for over 10 s |
+| The audit passes a stock request that a frozen or cut-off gateway didn't answer, or that a restarting one refused to connect | Only the other end of its connection can answer it |
+| The audit counts an ID as in time if any attempt was | The promise is about the ID's one response |
+| The audit calls a miss void if the host starved it | The run still fails |
+
+## Kept, though it doesn't follow
+
+- The tests with a 60 ms deadline on real processes leave out up to 2% of queries that missed in a witnessed stall, which the promises don't excuse. Without that, a busy host fails them by chance. `bench` itself leaves out nothing.
+- The audit measures tenants and floods in products, and not in machine time, and has no groups within a tenant. It takes the shortest deadline for the 80% and the longest for the ceiling, and caps each dispatcher at 50,000 queries a second. `lab/check` is exact on all of these.
