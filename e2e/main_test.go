@@ -3,10 +3,11 @@ package e2e
 
 import (
 	"bytes"
-	"crypto/rand"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"larkspur/lab/report"
 )
@@ -29,6 +32,7 @@ func TestMain(m *testing.M) {
 	// The tests wait on the clock, and need little CPU.
 	_ = flag.Set("test.parallel", "8")
 	if flag.Parse(); testing.Short() {
+		fmt.Println("-short skips every test on real processes")
 		return
 	}
 	dir, err := os.MkdirTemp("", "larkspur-e2e-")
@@ -50,6 +54,8 @@ type user struct {
 	*testing.T
 	home string
 	env  []string // more variables for the commands
+	// release is another binary to run than the one under test.
+	release string
 }
 
 func newUser(t *testing.T) user {
@@ -64,8 +70,9 @@ type command struct {
 	user
 	cmd            *exec.Cmd
 	stdout, stderr output
-	mark           string // in the environment of every process that descends from it
-	done           chan struct{}
+	// mark is its limit on file locks, which Linux ignores. Every process that descends from it inherits it.
+	mark uint64
+	done chan struct{}
 }
 
 type output struct {
@@ -87,8 +94,9 @@ func (o *output) String() string {
 
 func (u user) start(args ...string) *command {
 	u.Helper()
-	c := &command{user: u, cmd: exec.Command(binary, args...), mark: "E2E_MARK=" + rand.Text(), done: make(chan struct{})}
-	c.cmd.Env = append([]string{c.mark, "HOME=" + u.home, "TMPDIR=" + u.home}, u.env...)
+	c := &command{user: u, mark: rand.Uint64N(1 << 62), done: make(chan struct{})}
+	c.cmd = exec.Command("prlimit", append([]string{fmt.Sprintf("--locks=%d:", c.mark), "--", cmp.Or(u.release, binary)}, args...)...)
+	c.cmd.Env = append([]string{"HOME=" + u.home, "TMPDIR=" + u.home}, u.env...)
 	c.cmd.Stdout, c.cmd.Stderr = &c.stdout, &c.stderr
 	if err := c.cmd.Start(); err != nil {
 		u.Fatal(err)
@@ -164,9 +172,9 @@ func (c *command) family() map[int]string {
 	found := map[int]string{}
 	entries, _ := os.ReadDir("/proc")
 	for _, e := range entries {
-		if pid, err := strconv.Atoi(e.Name()); err == nil {
-			if env, _ := os.ReadFile(filepath.Join("/proc", e.Name(), "environ")); bytes.Contains(env, []byte(c.mark)) {
-				line, _ := os.ReadFile(filepath.Join("/proc", e.Name(), "cmdline"))
+		var limit unix.Rlimit
+		if pid, err := strconv.Atoi(e.Name()); err == nil && unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && limit.Cur == c.mark {
+			if line, _ := os.ReadFile(filepath.Join("/proc", e.Name(), "cmdline")); len(line) > 0 { // one that has ended has none
 				found[pid] = string(bytes.ReplaceAll(line, []byte{0}, []byte{' '}))
 			}
 		}
