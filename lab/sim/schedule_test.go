@@ -18,7 +18,7 @@ type schedule struct {
 	budget   float64
 	lostDisk bool
 	events   []string
-	over     time.Duration // when the last fault has ended
+	over     time.Duration // when the last event that is no fault has ended
 }
 
 const (
@@ -41,20 +41,7 @@ func randomScenario(seed uint64, storm, habits bool) (text string, end time.Dura
 	s := &schedule{Rand: rand.New(rand.NewPCG(seed, 0)), storm: storm, habits: habits}
 	demand := oneOf(s, 1500, 2000, 3000)
 	s.budget = float64(demand) * oneOf(s, 0.0022, 0.003)
-	at := time.Second
-	for range eventsEach {
-		at += s.span(3 * time.Second)
-		events, lasts := s.fault()
-		for _, event := range events {
-			s.events = append(s.events, fmt.Sprintf("  - {at: %v, %s}", at, event))
-		}
-		if s.over = max(s.over, at+lasts); !storm {
-			at = s.over + 11*time.Second // the next begins outside this one's excuse
-		}
-	}
-	if end = s.over + 21*time.Second; storm {
-		end = s.over + calm
-	}
+	end = s.play(s.fault)
 	cloud := ""
 	if habits {
 		cloud, end = s.cloud(), end+lagsEnd
@@ -75,6 +62,25 @@ events:
 %s
 %s`, seed, s.budget, demand, oneOf(s, 3, 3, 5), oneOf(s, 2, 3, 4), classes(60, 1000), load, end, load,
 		s.span(4500*time.Millisecond), end, strings.Join(s.events, "\n"), cloud), end
+}
+
+// play draws the faults, and returns when the run ends.
+func (s *schedule) play(fault func() (events []string, lasts time.Duration)) (end time.Duration) {
+	at, over := time.Second, time.Duration(0)
+	for range eventsEach {
+		at += s.span(3 * time.Second)
+		events, lasts := fault()
+		for _, event := range events {
+			s.events = append(s.events, fmt.Sprintf("  - {at: %v, %s}", at, event))
+		}
+		if over = max(over, at+lasts); !s.storm {
+			at = over + 11*time.Second // the next begins outside this one's excuse
+		}
+	}
+	if s.storm {
+		return max(over, s.over) + calm
+	}
+	return max(over, s.over) + 21*time.Second
 }
 
 // cloud draws habits. Its rate limits are for a pool of about 25 machines what EC2's are for thousands, or tighter.

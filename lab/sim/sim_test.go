@@ -17,7 +17,7 @@ import (
 	"larkspur/lab/sim"
 )
 
-// schedulesEnv chooses the random schedules that each of the two fault tests plays. N plays seeds 1 to N, A-B plays seeds
+// schedulesEnv chooses the random schedules that each test of random faults plays. N plays seeds 1 to N, A-B plays seeds
 // A to B, and commas join such ranges. These tests read no file, so a binary from `go test -c` runs them anywhere.
 const schedulesEnv = "LARKSPUR_SCHEDULES"
 
@@ -83,26 +83,29 @@ func TestStormsAreSafeAndEndInRecovery(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := randomScenario(seed, true, false)
 		r, _ := playText(t, text, 1)
-		for _, v := range r.Violations {
-			if !strings.HasPrefix(string(v.Clause), "2.") {
-				t.Error(v)
-			}
-		}
+		checkSafe(t, r)
 		checkRecovered(t, r, end-check.Window)
 	})
 }
 
-// The habits of a real cloud can keep the pool short for minutes, so these storms are held to the promises of safety.
+// The habits of a real cloud can keep the pool short for minutes, so at the end it need only serve what it is rated for.
 func TestStormsOnARealCloudAreSafe(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		text, _ := randomScenario(seed, true, true)
+		text, end := randomScenario(seed, true, true)
 		r, _ := playText(t, text, 1)
-		for _, v := range r.Violations {
-			if v.Promise != 2 {
-				t.Error(v)
-			}
-		}
+		checkSafe(t, r)
+		checkRecovered(t, r, end-check.Window)
 	})
+}
+
+// checkSafe holds a run to every promise but the second.
+func checkSafe(t *testing.T, r *report.Result) {
+	t.Helper()
+	for _, v := range r.Violations {
+		if v.Promise != 2 {
+			t.Error(v)
+		}
+	}
 }
 
 func checkRecovered(t *testing.T, r *report.Result, from time.Duration) {
