@@ -148,6 +148,6 @@ func TestAFloodIsAboveTheRatingFromItsFirstQueryToItsLast(t *testing.T) {
 		{"a query just after it is refused", func(r *run) {
 			scheduled(0, 0)(r)
 			r.Rows[len(r.Rows)-1].Due++
-		}, breaks(InTimeGroup)},
+		}, breaks(InTimeGroup, TenantShare)},
 	})
 }
