@@ -28,7 +28,7 @@ const ReceivingEvery = PingEvery / 2
 // Clock lets a peer bound the difference between two clocks from both sides.
 type Clock struct {
 	Echo time.Duration // the asker's clock, when it asked
-	// Now is the dispatcher's. For a client it counts from about when the dispatcher started, so it never jumps ahead.
+	// Now is the dispatcher's. For a client it is registrar.Reserver.Uptime, which never jumps ahead.
 	Now time.Duration
 }
 

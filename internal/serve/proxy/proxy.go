@@ -16,6 +16,7 @@ import (
 type Backend struct {
 	env             node.Env
 	seeds           []string
+	sleep           *node.Sleep
 	own             *session
 	others          map[string]*session // by the tenants' tokens that callers have shown
 	opening         []*session          // those of them that haven't settled
@@ -28,7 +29,7 @@ type Backend struct {
 
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
 func New(env node.Env, seeds []string) *Backend {
-	b := &Backend{env: env, seeds: seeds, others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
+	b := &Backend{env: env, seeds: seeds, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	return b
 }
@@ -67,7 +68,7 @@ func (b *Backend) State() gateway.State {
 	d := b.defaults
 	s := gateway.State{Accepting: d.Deadline > 0 && b.own.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: b.own.router.Models()}
 	s.Ready, s.Routes = s.Accepting && b.own.router.Ready(), b.own.router.Routes()
-	s.Sleep = *b.own.router.Sleep()
+	s.Sleep = *b.sleep
 	return s
 }
 

@@ -14,7 +14,8 @@ const longestHold = 2*wire.MaxDeadline + Keep
 //
 // A grant shuts out the attempts that are sent within Window of it. So the query may get its response until Window after it
 // was sent, or after the last renewal, and an attempt that is sent while it is open is a duplicate. A renewal counts only if
-// a majority has made it before that time is up, since the key may have had another winner in any gap.
+// a majority has made it before that time is up, since the key may have had another winner in any gap. Only a registrar whose
+// clock has run on with this host's since the last one can tell, so no hold outlasts a restart of a majority.
 //
 // The zero Hold doesn't stand. A Hold must not be copied or cleared until it is released.
 type Hold struct {
@@ -111,7 +112,7 @@ func (c *Reserver) addRenewal(b *batch, h *Hold, now time.Duration) {
 		}
 	}
 	by := min(h.until, now+Patience)
-	b.add(reservation{key: h.key, holder: h.holder | shared, handle: handle, by: by, sentAfter: node.Never, contestEnds: node.Never})
+	b.add(reservation{key: h.key, holder: h.holder | shared, handle: handle, by: by, sentAfter: h.until - Window, contestEnds: node.Never})
 }
 
 func (c *Reserver) sendRenewals(b *batch) {

@@ -32,16 +32,39 @@ func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 	c.expect(1, 7, Won, ms)
 }
 
-func TestAHoldOutlastsARestartOfEveryRegistrar(t *testing.T) {
+func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h := c.held()
 	for i, r := range c.registrars {
 		r.Kill()
 		c.start(i, false)
+		c.RunFor(Window)
 	}
 	c.RunFor(3 * Keep)
 	if c.expect(1, 7, Duplicate, ms); !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed")
+	}
+}
+
+// No clock shows the sleep: the first registrar shares the host, and the others restart once the repeat has been answered.
+func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
+	const length = 2 * Keep
+	c := newCluster(t, 1, 3, 2)
+	h := c.held()
+	c.nodes[0].Pause()
+	c.registrars[0].Pause()
+	c.RunFor(Keep + time.Second)
+	c.expect(1, 7, Won, ms)
+	for i := 1; i < 3; i++ {
+		c.registrars[i].Kill()
+		c.start(i, false)
+	}
+	c.RunFor(length - Keep - time.Second - 150*ms)
+	c.nodes[0].Wake(length)
+	c.registrars[0].Wake(length)
+	until := h.Until()
+	if c.RunFor(Keep); h.Until() > until {
+		t.Error("the hold has been renewed")
 	}
 }
 

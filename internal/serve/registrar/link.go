@@ -29,7 +29,7 @@ type link struct {
 	survey    report
 	answers   answers
 	givenBack []byte // keys of one batch, not yet sent
-	clock     node.PeerClock
+	clock     *node.PeerClock
 }
 
 func (l *link) dial() {
@@ -130,7 +130,7 @@ func (l *link) drop() {
 
 func (l *link) Opened(c node.Conn) {
 	l.answers.name = c.Peer().Name
-	l.clock.Reconnected(false, l.reserver.env.Now())
+	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
 }
 
 func (l *link) Closed(node.Conn, error) { l.drop() }
@@ -152,6 +152,9 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	if len(l.owed) == 0 {
 		c.live |= l.bit
 	}
+	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reachable() {
+		first.firstReached = c.env.Now()
+	}
 	for i := 0; b.lost > 0 && i < len(b.reservations); i++ {
 		if cl := &b.reservations[i]; cl.lost {
 			l.giveBack(b, cl)
@@ -171,7 +174,7 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 // hearUptime comes before the votes that it goes with, so none is counted by a clock that has stood still.
 func (l *link) hearUptime(uptime time.Duration) {
 	c, now := l.reserver, l.reserver.env.Now()
-	if slept := c.sleep.Observe(&l.clock, l.owed[0].stamp, uptime, now); slept > 0 {
+	if slept := c.sleep.Observe(l.clock, l.owed[0].stamp, uptime, now); slept > 0 {
 		if cmp.Or(c.direct, c).age(slept); slept > silentAfter {
 			c.env.Log().Warn("this host's clock has stood still", "for", slept)
 		}
@@ -206,18 +209,26 @@ func (l *link) record(b *batch, f []byte) bool {
 		l.reserver.voting |= l.bit
 	}
 	if b.renews {
-		// A registrar that has restarted may vouch too. The ID is still held, so no other attempt can have won it.
+		// What it remembers doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.
 		b.counted |= l.bit
-		return true
 	}
-	// It voted before now, so it remembers from earlier than this supposes.
-	sleep := l.reserver.sleep
-	if covered := l.reserver.env.Now() - remembers + Window + drift; sleep.Earliest(b.sentAfter) < covered || !l.clock.Vouches(b.sentAfter) {
+	if l.doubts(b, b.sentAfter, remembers) {
 		for i := range b.reservations {
-			if cl := &b.reservations[i]; sleep.Earliest(cl.sentAfter) < covered || !l.clock.Vouches(cl.sentAfter) {
+			if cl := &b.reservations[i]; l.doubts(b, cl.sentAfter, remembers) {
 				cl.forgetful |= l.bit
 			}
 		}
 	}
 	return true
+}
+
+// doubts reports whether the registrar's vote says nothing of a query that was sent, or whose hold was last renewed, at that time.
+func (l *link) doubts(b *batch, sentAfter, remembers time.Duration) bool {
+	c := l.reserver
+	// No query with an ID was taken before a majority was first reached.
+	if !l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached)) {
+		return true
+	}
+	// It voted before now, so it remembers from earlier than this supposes.
+	return !b.renews && c.sleep.Earliest(sentAfter) < c.env.Now()-remembers+Window+drift
 }

@@ -43,7 +43,7 @@ func (v voters) count() int { return bits.OnesCount16(uint16(v)) }
 type reservation struct {
 	key, handle uint64
 	by          time.Duration
-	sentAfter   time.Duration // its query was sent no earlier; Never if LookBack covers it
+	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier; Never if LookBack covers it
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
 	rival       holder // the first attempt that was found to have it
@@ -108,8 +108,11 @@ type Reserver struct {
 	holds    []*Hold
 	awaited  map[attempt]*Hold // for queries that are on their way
 	sleep    *node.Sleep
-	started  time.Duration
+	started  time.Duration // as Uptime counts
+	untold   time.Duration // of this host's sleeps, since Uptime last broke
 	unusedAt time.Duration // the cluster had granted no key by then
+
+	firstReached time.Duration // a majority; Never until then
 
 	// indirect goes through peers, and has this one as its direct. The two share sleep and forClients.
 	direct, indirect *Reserver
@@ -127,7 +130,7 @@ type Reserver struct {
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
-	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never}
+	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
 	c.forClients, c.awaited = map[uint64]func(Verdict){}, map[attempt]*Hold{}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
@@ -174,8 +177,8 @@ func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by, sentAf
 // are told so.
 func (c *Reserver) UnusedAt(t time.Duration) { c.unusedAt = t }
 
-// Uptime is how long the reserver has run since it started, or woke from a long sleep. A client that has slept too would
-// otherwise see this clock run on with its own.
+// Uptime is how long the reserver has run, less a node.ClockBreak whenever its host's sleeps add up to node.MaxHiddenSleep. A
+// client that has slept too would otherwise see this clock run on with its own.
 func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
 // Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
@@ -187,8 +190,8 @@ func (c *Reserver) age(slept time.Duration) {
 	if c.indirect != nil {
 		c.indirect.age(slept)
 	}
-	if slept > node.MaxSleepBacklog {
-		c.started = c.env.Now()
+	if c.untold += slept; c.untold > node.MaxHiddenSleep {
+		c.started, c.untold = c.started+node.ClockBreak, 0
 	}
 	for _, h := range c.holds {
 		h.until, h.renewAt = h.until-slept, h.renewAt-slept

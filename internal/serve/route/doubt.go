@@ -86,7 +86,7 @@ func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 // ask sends the reservation, and reports whether the dispatcher could take it.
 func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 	r, q := l.router, &p.query
-	if !l.clock.Vouches(p.dated) {
+	if !l.vouches(p.dated) {
 		return false
 	}
 	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
@@ -129,7 +129,7 @@ func (l *link) won(tags wire.Won) {
 
 func (r *Router) renewed(m wire.Renewed) {
 	if p := r.open.at(int(m.Tag & (MaxOpen - 1))); p != nil && p.link != nil && p.query.Tag == m.Tag {
-		p.heldUntil = max(p.heldUntil, r.sleep.Local(m.Until))
+		p.heldUntil = max(p.heldUntil, m.Until)
 	}
 }
 
@@ -140,7 +140,7 @@ func (r *Router) endLost(p *pending) {
 		r.end(p, wire.Duplicate, causeTaken)
 	case p.holder == wire.UnknownHolder:
 		r.end(p, wire.Unavailable, causeUnsure)
-	case r.env.Now() > p.heldUntil:
+	case r.sleep.Stamp(r.env.Now()) > p.heldUntil:
 		r.end(p, wire.Unavailable, causeLapsed)
 	case r.env.Now() < p.giveUp():
 		r.end(p, wire.DeadlineExceeded, causeLost)

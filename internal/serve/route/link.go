@@ -71,6 +71,7 @@ type link struct {
 	samples    int           // that trips has had
 	measured   time.Duration // when trips last got a sample
 	heard      time.Duration
+	resumed    time.Duration // as a stamp: when a frame last ended a long silence
 	pinged     time.Duration
 	owesSince  time.Duration // the first ping since the last frame, or 0
 	overdue    node.Timer    // for that ping
@@ -90,9 +91,9 @@ type link struct {
 	waitingBytes int           // at most, in the rows of its queries that have yet to be written
 	neededUntil  time.Duration // of a side or a spare
 
-	shortest, longest time.Duration // of the deadlines on a main link, since it last had no query open
-	longBytes         int           // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
-	clock             node.PeerClock
+	shortest, longest time.Duration   // of the deadlines on a main link, since it last had no query open
+	longBytes         int             // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
+	clock             *node.PeerClock // nil until it first opens
 
 	live, leaving bool
 	everLive      bool
@@ -252,7 +253,7 @@ func (l *link) write(q *wire.Query, dated, hold time.Duration) {
 	if !l.traces {
 		w.Trace = wire.Trace{}
 	}
-	sleep := &l.router.sleep
+	sleep := l.router.sleep
 	w.Due, w.Sent = sleep.Stamp(w.Due), sleep.Stamp(sleep.Earliest(w.Sent))
 	switch {
 	case w.Reserved || w.Generated:
@@ -321,7 +322,7 @@ func (l *link) drop(err error) {
 }
 
 func (l *link) Opened(c node.Conn) {
-	l.main.clock.Reconnected(c.Peer().Name != l.name, l.router.env.Now())
+	l.clock = l.router.sleep.Connected(c.Peer().Name+"@"+l.addr, l.router.env.Now())
 	l.opened, l.name, l.salt = true, c.Peer().Name, wire.Key(c.Peer().Name)
 	if token := l.router.opts.Token; token != "" {
 		wire.SendToken(c, token)
@@ -427,12 +428,14 @@ func (l *link) status(s *wire.Status) error {
 // still.
 func (l *link) hearClock(m wire.Clock) {
 	r := l.router
-	if slept := r.sleep.Observe(&l.main.clock, m.Echo, m.Now, r.env.Now()); slept > 0 {
-		for _, p := range r.open.slots {
-			p.heldUntil -= slept
-		}
+	if r.sleep.Observe(l.clock, m.Echo, m.Now, r.env.Now()); r.wantsClock {
+		r.wantsClock = false
+		r.wakeBy(r.env.Now())
 	}
 }
+
+// vouches reports whether a sleep since that time would be known, to this host or to the dispatcher.
+func (l *link) vouches(dated time.Duration) bool { return l.router.sleep.Vouches(l.clock, dated) }
 
 // answered takes the answer to the ping that was sent at that time.
 func (l *link) answered(pinged time.Duration) error {

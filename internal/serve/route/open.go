@@ -21,7 +21,7 @@ type pending struct {
 	query   wire.Query    // as it was sent; it has its rows only if it is movable or waiting
 	sent    time.Duration // when Send had it
 	dated   time.Duration // as Query.dated
-	// heldUntil is when a win of its ID lapses, unless the dispatcher says that it has been renewed.
+	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
 	heldUntil time.Duration
 	counted   *link // whose longBytes has its bytes, if any
 	bytes     int

@@ -45,6 +45,8 @@ type Options struct {
 	Except string
 	// Home is the address of a dispatcher that gets as many of the queries as balance allows. See home.go.
 	Home string
+	// Sleep, if set, is shared with the other routers on this Env. A new one can then take queries that are older than itself.
+	Sleep *node.Sleep
 }
 
 // Query is one query to send.
@@ -95,6 +97,7 @@ var (
 	causeSilent       = []byte("the dispatcher didn't answer")
 	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
 	causeLapsed       = []byte("its dispatcher was lost, and its ID is no longer held for it")
+	causeUnread       = []byte("its answer waited for this client until its ID was no longer held for it")
 	causeTaken        = []byte("its dispatcher was lost, and another attempt has the ID")
 )
 
@@ -114,7 +117,7 @@ type Router struct {
 	doubts         map[uint32]*pending // those that have been asked about, by attempt
 	lastAsked      int                 // among the links
 	moveCredit     int                 // queries sent, less what moves have cost
-	sleep          node.Sleep
+	sleep          *node.Sleep
 	result         Result
 	timing         wire.Timing
 	sends          uint64
@@ -125,6 +128,7 @@ type Router struct {
 	lastSent         time.Duration
 	held             []Query // see held.go
 	heldBytes        int
+	wantsClock       bool     // one of them waits for a reading of a dispatcher's clock
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
 	wake, housekeeps node.Timer
@@ -132,7 +136,7 @@ type Router struct {
 
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
-	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}}
+	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
 	r.spread.rand, r.attempts = env.Rand(), env.Rand().Uint32()&^wire.SecondAttempt
 	r.subset.init(r.attempts, o.Seeds, env.Now())
 	r.wake = env.NewTimer(r.endDue)
@@ -177,7 +181,7 @@ func (r *Router) Models() map[string][]wire.Model {
 
 // Sleep is what the dispatchers' clocks have shown of this host's. Queries' ages allow for it. But after a sleep of over
 // node.MaxSleepBacklog, a caller that takes queries from others must doubt those on the connections that it had before.
-func (r *Router) Sleep() *node.Sleep { return &r.sleep }
+func (r *Router) Sleep() *node.Sleep { return r.sleep }
 
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.held) + len(r.refused) }
@@ -234,7 +238,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		l.write(&w, p.dated, hold)
 	}
 	w.Rows.Data = p.query.Rows.Data
-	p.query, p.sent, p.heldUntil = w, now, r.sleep.Earliest(w.Sent)+registrar.Window
+	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(r.sleep.Earliest(w.Sent))+registrar.Window
 	if q.Reserved || q.Generated {
 		p.holder, p.heldUntil = wire.ThisAttempt, node.Never
 		r.lookAt(p, p.giveUp())
@@ -259,7 +263,7 @@ func (r *Router) number(q *Query) uint64 {
 // place returns the connection for a query, or nil, and how long its frame may wait.
 func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
 	l, hold := r.choose(q, now)
-	if l != nil && !l.clock.Vouches(q.dated()) {
+	if l != nil && !l.vouches(q.dated()) {
 		l = r.vouching(q)
 	}
 	if l == nil {
@@ -280,11 +284,11 @@ func (q *Query) dated() time.Duration {
 	return max(q.Due, q.Sent)
 }
 
-// vouching returns a dispatcher for a query from before the chosen one's restart, or nil. One without machines will
-// pass it on.
+// vouching returns a dispatcher for a query from before the chosen one restarted or was first heard from, or nil.
+// One without machines will pass it on.
 func (r *Router) vouching(q *Query) (best *link) {
 	for _, l := range r.links {
-		if (q.To == "" || q.To == Random) && l.usable() && !l.dormant && l.clock.Vouches(q.dated()) && (best == nil || l.share > best.share) {
+		if (q.To == "" || q.To == Random) && l.usable() && !l.dormant && l.vouches(q.dated()) && (best == nil || l.share > best.share) {
 			best = l
 		}
 	}
@@ -412,6 +416,10 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		if w.Outcome <= wire.DeadlineExceeded && r.opts.Stray != nil {
 			r.opts.Stray(&r.result)
 		}
+		return
+	}
+	if w.Outcome <= wire.DeadlineExceeded && p.heldUntil < l.resumed && l.conn.Peer().Speaks(1) {
+		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
 	r.versions.vet(&p.query, &r.result.Reply)

@@ -51,7 +51,7 @@ func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
 	spread := r.spreaderFor(q)
 	for i := 0; (side == nil || !side.live) && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
-		if ready := l.side(band); spread.outlet(l).share > 0 && l.clock.Vouches(q.dated()) && (side == nil || (ready != nil && ready.live)) {
+		if ready := l.side(band); spread.outlet(l).share > 0 && l.vouches(q.dated()) && (side == nil || (ready != nil && ready.live)) {
 			side = cmp.Or(l.sideFor(band, q.Deadline, now), side)
 		}
 	}
@@ -104,7 +104,7 @@ func (l *link) sendWaiting(now time.Duration) {
 	l.waitingBytes = 0
 	for _, p := range waiting {
 		switch {
-		case now-p.query.Due > oldestSent(p.query.Deadline) || !l.main.clock.Vouches(p.dated):
+		case now-p.query.Due > oldestSent(p.query.Deadline) || !l.vouches(p.dated):
 			p.lose(l)
 			r.lookAt(p, now)
 		case l.band.bulk && l.backedUp():
