@@ -19,7 +19,7 @@ type registrarCmd struct {
 	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers."`
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
 	Lease   string `hidden:"" help:"Ignored, so that command lines which name a lease file keep working."`
-	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at 18 bytes each. Default: 33554432."`
+	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at 18 bytes each, or 22 with tenants. Default: 33554432."`
 }
 
 func (c *registrarCmd) Run(ctx context.Context) error {

@@ -18,7 +18,7 @@ type idState struct {
 
 	// The rest is only for an ID that this dispatcher reserves.
 	needsGrant bool
-	key        uint64
+	key        registrar.Key
 	attempt    uint32
 	sentAfter  time.Duration
 	grant      registrar.Hold
@@ -28,9 +28,9 @@ type idState struct {
 func (q *query) reserve(now time.Duration, in *wire.Query) {
 	q.idState = idState{reserving: !in.Reserved && !in.Generated}
 	if q.reserving {
-		q.needsGrant, q.key, q.attempt, q.moved = true, in.Key, in.Attempt, in.Attempt&wire.SecondAttempt != 0
-		q.sentAfter = q.d.reserver.Arrived(in.Key, in.Attempt, q.client.sentAfter(now, in.Sent))
-		q.d.reserver.ReserveSentAfter(in.Key, in.Attempt, q.handle, q.reserveBy(now), q.sentAfter)
+		q.needsGrant, q.key, q.attempt, q.moved = true, registrar.KeyOf(in.Key, q.party.Tenant), in.Attempt, in.Attempt&wire.SecondAttempt != 0
+		q.sentAfter = q.d.reserver.Arrived(q.key, in.Attempt, q.client.sentAfter(now, in.Sent))
+		q.d.reserver.ReserveSentAfter(q.key, in.Attempt, q.handle, q.reserveBy(now), q.sentAfter)
 	}
 }
 
@@ -126,7 +126,7 @@ func (c *client) reserve(m wire.Reservation) {
 		return
 	}
 	// A client of revision 0 names no time of sending, and wants its verdict within Patience of that.
-	key, sentAfter := c.party.Key(m.Key), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
+	key, sentAfter := registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
 	c.d.reserver.ReserveForClient(key, m.Attempt, c.local(m.By)-c.hop, sentAfter, func(v registrar.Verdict) {
 		if v == registrar.Won && m.Coming != 0 {
 			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until) })

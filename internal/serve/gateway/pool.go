@@ -146,7 +146,7 @@ func (p *pool) Start(job *Job) {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
 		j.attempt = p.env.Rand().Uint32()
-		p.reserver.ReserveSentAfter(q.Key, j.attempt, q.Handle, q.Due+wait, q.Sent)
+		p.reserver.ReserveSentAfter(j.tenant.spaced(q.Key), j.attempt, q.Handle, q.Due+wait, q.Sent)
 	}
 	switch {
 	case j.Shed != nil:
@@ -160,7 +160,7 @@ func (p *pool) Start(job *Job) {
 }
 
 // check implements checker.
-func (p *pool) check(key uint64, sentAfter time.Duration, tell func(free bool)) {
+func (p *pool) check(key registrar.Key, sentAfter time.Duration, tell func(free bool)) {
 	if p.reserver == nil {
 		tell(false)
 		return
@@ -227,7 +227,7 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	p.repeats.Note(v)
 	switch v {
 	case registrar.Won:
-		if p.reserver.Hold(&j.hold, j.Query.Key, j.attempt, j.Query.Sent); j.vetting {
+		if p.reserver.Hold(&j.hold, j.tenant.spaced(j.Query.Key), j.attempt, j.Query.Sent); j.vetting {
 			p.send(j)
 		}
 		if j.won = true; !j.got {
@@ -287,4 +287,12 @@ func (p *pool) finish(j *pooled) {
 	}
 	delete(p.jobs, job.Query.Handle)
 	job.forwarder.finish(job)
+}
+
+// spaced returns the registrars' key for one of the tenant's salted hashes.
+func (t *tenant) spaced(hash uint64) registrar.Key {
+	if t == nil {
+		return registrar.Key{Hash: hash}
+	}
+	return registrar.KeyOf(hash, &t.Tenant)
 }

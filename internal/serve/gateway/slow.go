@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 )
 
 // A large body on a slow link takes longer to arrive than the registrars remember. So while it arrives, they are asked now
@@ -18,7 +19,7 @@ const checkEvery = 500 * time.Millisecond
 // checker is a Backend that reserves IDs itself.
 type checker interface {
 	// check tells whether no attempt that was sent within the ID window of sentAfter, or since, has the key.
-	check(key uint64, sentAfter time.Duration, tell func(free bool))
+	check(key registrar.Key, sentAfter time.Duration, tell func(free bool))
 }
 
 // checks are those of one job.
@@ -45,18 +46,18 @@ func (f *front) checkID(j *Job, encoding string) {
 		}
 	}
 	j.checks, c.asked = c, now
-	forwarder, sent := f.g.forwarder, j.began.Add(-j.unseen)
+	forwarder, key, sent := f.g.forwarder, j.tenant.spaced(c.key), j.began.Add(-j.unseen)
 	if backend, ok := forwarder.backend.(checker); ok && c.key != 0 {
-		f.g.env.Post(func() { c.ask(backend, forwarder.env.Now(), time.Since(sent)) })
+		f.g.env.Post(func() { c.ask(backend, key, forwarder.env.Now(), time.Since(sent)) })
 	}
 }
 
-func (c *checks) ask(backend checker, now, age time.Duration) {
+func (c *checks) ask(backend checker, key registrar.Key, now, age time.Duration) {
 	if c.asking {
 		return
 	}
 	c.asking = true
-	backend.check(c.key, max(now-age, c.freeAt), func(free bool) {
+	backend.check(key, max(now-age, c.freeAt), func(free bool) {
 		if c.asking = false; free {
 			c.freeAt = now
 		}

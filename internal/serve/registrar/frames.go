@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 )
 
@@ -50,6 +51,8 @@ const (
 	kindUptime
 	// kindUnused is empty. A reserver knows that the cluster had granted no key when this registrar started.
 	kindUnused
+	// kindSpaces, from a reserver, has the space (4 bytes) of each key in its next frame. It is left out if all are 0.
+	kindSpaces
 )
 
 const (
@@ -59,8 +62,18 @@ const (
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	keyBytes          = 8
+	spaceBytes        = 4
 	reservationBytes  = keyBytes + 4
 )
+
+// Key stands for one tenant's ID. A registrar of revision 0 goes by the hash alone, so that must not depend on the revision.
+type Key struct {
+	Hash  uint64
+	Space config.Space
+}
+
+// KeyOf returns the Key of a tenant's ID, given its salted hash. Without tenants, t may be nil.
+func KeyOf(hash uint64, t *config.Tenant) Key { return Key{hash, t.Space()} }
 
 // holder is the attempt that a key is reserved for or granted to, and two flags.
 type holder uint32

@@ -24,7 +24,7 @@ type Hold struct {
 
 	reserver *Reserver // nil unless it is among that one's holds
 	index    int
-	key      uint64
+	key      Key
 	holder   holder
 	until    time.Duration
 	renewAt  time.Duration
@@ -33,11 +33,11 @@ type Hold struct {
 }
 
 // Hold starts to hold a key that has just been won, for a query that was sent no earlier than sentAfter.
-func (c *Reserver) Hold(h *Hold, key uint64, attemptNumber uint32, sentAfter time.Duration) {
+func (c *Reserver) Hold(h *Hold, key Key, attemptNumber uint32, sentAfter time.Duration) {
 	c.hold(h, key, holder(attemptNumber)&attemptMask, sentAfter, sentAfter+longestHold)
 }
 
-func (c *Reserver) hold(h *Hold, key uint64, by holder, sentAfter, end time.Duration) {
+func (c *Reserver) hold(h *Hold, key Key, by holder, sentAfter, end time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
 	h.key, h.holder, h.end = key, by, end
@@ -127,13 +127,13 @@ func (c *Reserver) sendRenewals(b *batch) {
 
 // attempt names one attempt of one ID.
 type attempt struct {
-	key    uint64
+	key    Key
 	holder holder
 }
 
 // Await holds a key that ReserveForClient has just won, for a query that is still on its way here, until end at the latest.
 // It calls renewed with each new Hold.Until.
-func (c *Reserver) Await(key uint64, attemptNumber uint32, sentAfter, end time.Duration, renewed func(until time.Duration)) {
+func (c *Reserver) Await(key Key, attemptNumber uint32, sentAfter, end time.Duration, renewed func(until time.Duration)) {
 	a := attempt{key, holder(attemptNumber) & attemptMask}
 	if c.awaited[a] == nil {
 		h := new(Hold)
@@ -144,7 +144,7 @@ func (c *Reserver) Await(key uint64, attemptNumber uint32, sentAfter, end time.D
 
 // Arrived ends an Await, if there is one, and returns the sentAfter with which to reserve and hold the key. A query whose ID
 // has been held all along counts as sent at the last renewal.
-func (c *Reserver) Arrived(key uint64, attemptNumber uint32, sentAfter time.Duration) time.Duration {
+func (c *Reserver) Arrived(key Key, attemptNumber uint32, sentAfter time.Duration) time.Duration {
 	a := attempt{key, holder(attemptNumber) & attemptMask}
 	h := c.awaited[a]
 	if h == nil {

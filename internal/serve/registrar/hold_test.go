@@ -12,7 +12,7 @@ import (
 func (c *cluster) held() *Hold {
 	h, sent := new(Hold), c.nodes[0].Now()
 	c.expect(0, 7, Won, ms)
-	c.reservers[0].Hold(h, 7, uint32(len(c.reservations)-1), sent)
+	c.reservers[0].Hold(h, Key{Hash: 7}, uint32(len(c.reservations)-1), sent)
 	return h
 }
 
@@ -113,7 +113,7 @@ func TestACheckLeavesTheKeyFree(t *testing.T) {
 	check := func() Verdict {
 		a, n := new(asked), c.nodes[0]
 		c.reservations = append(c.reservations, a)
-		c.reservers[0].Check(7, uint64(len(c.reservations)-1), n.Now()+100*ms, n.Now())
+		c.reservers[0].Check(Key{Hash: 7}, uint64(len(c.reservations)-1), n.Now()+100*ms, n.Now())
 		c.RunFor(10 * ms)
 		return a.verdicts[0]
 	}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node/prefetch"
 )
 
@@ -46,7 +47,10 @@ type chain struct {
 // filter is a set of 96 bits. Each key stands for six of them.
 type filter struct{ a, b, c uint32 }
 
-type chunk [chunkGrants]entry
+type chunk struct {
+	spaces  *[chunkGrants]config.Space // nil until one isn't 0. It is first, so that the collector scans no more
+	entries [chunkGrants]entry
+}
 
 type entry struct {
 	key    uint64
@@ -81,21 +85,37 @@ func (k *keySet) chunkAt(place uint32) **chunk {
 	return &k.chunks[int(place/chunkGrants)&(len(k.chunks)-1)]
 }
 
-func (k *keySet) at(place uint32) *entry { return &(*k.chunkAt(place))[place%chunkGrants] }
+func (k *keySet) at(place uint32) *entry { return &(*k.chunkAt(place)).entries[place%chunkGrants] }
+
+func (k *keySet) spaceAt(place uint32) config.Space {
+	if spaces := (*k.chunkAt(place)).spaces; spaces != nil {
+		return spaces[place%chunkGrants]
+	}
+	return 0
+}
+
+func (c *chunk) put(i uint32, e entry, space config.Space) {
+	if c.entries[i] = e; c.spaces == nil && space != 0 {
+		c.spaces = new([chunkGrants]config.Space)
+	}
+	if c.spaces != nil {
+		c.spaces[i] = space
+	}
+}
 
 // heldBefore reports whether a place is held, and older than another.
 func (k *keySet) heldBefore(place, other uint32) bool { return place-k.oldest < other-k.oldest }
 
 // find returns the link that leads to the key's grant, or nil.
-func (k *keySet) find(key uint64) *uint32 {
-	c := k.chainOf(key)
-	if !c.filter.has(k.filterBits(key)) {
+func (k *keySet) find(key Key) *uint32 {
+	c := k.chainOf(key.Hash)
+	if !c.filter.has(k.filterBits(key.Hash)) {
 		return nil
 	}
 	var exact filter
 	for link, from := &c.newest, k.next; k.heldBefore(*link, from); {
 		e := k.at(*link)
-		if e.key == key {
+		if e.key == key.Hash && key.Space.Meets(k.spaceAt(*link)) {
 			return link
 		}
 		exact = exact.with(k.filterBits(e.key))
@@ -131,11 +151,11 @@ func (k *keySet) warm(records []byte, stride int) {
 
 // add grants the key unless it is held for another attempt, which it then returns. Ticks never go back.
 func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
-	return k.grant(key, h, tick, false)
+	return k.grant(Key{Hash: key}, h, tick, false)
 }
 
 // grant is add. With renew, a grant to the same attempt is made again, as of this tick.
-func (k *keySet) grant(key uint64, h holder, tick uint32, renew bool) (v vote, rival holder) {
+func (k *keySet) grant(key Key, h holder, tick uint32, renew bool) (v vote, rival holder) {
 	if n := len(k.ticks); n == 0 || k.ticks[n-1].tick != tick {
 		k.begin(tick)
 	}
@@ -158,12 +178,12 @@ func (k *keySet) grant(key uint64, h holder, tick uint32, renew bool) (v vote, r
 	if c := k.chunkAt(k.next); *c == nil {
 		*c = k.newChunk()
 	}
-	c := k.chainOf(key)
+	c := k.chainOf(key.Hash)
 	if !k.heldBefore(c.newest, k.next) {
 		*c = chain{newest: k.oldest - 1} // a leftover could be this grant's own place, and keep it in its chain once given back
 	}
-	*k.at(k.next) = entry{key, h, c.newest}
-	*c = chain{k.next, c.filter.with(k.filterBits(key))}
+	(*k.chunkAt(k.next)).put(k.next%chunkGrants, entry{key.Hash, h, c.newest}, key.Space)
+	*c = chain{k.next, c.filter.with(k.filterBits(key.Hash))}
 	k.next++
 	return granted, 0
 }
@@ -192,7 +212,7 @@ func (k *keySet) begin(tick uint32) {
 
 // giveBack frees the key if it is still held by the grant made in that tick, and by that alone. The tick matters:
 // a reserver that was paused may give back a key that has since expired and been granted to another.
-func (k *keySet) giveBack(key uint64, tick uint32) {
+func (k *keySet) giveBack(key Key, tick uint32) {
 	if link := k.find(key); link != nil && k.tickOf(*link) == tick && k.at(*link).holder&shared == 0 {
 		*link = k.at(*link).older
 	}

@@ -30,7 +30,7 @@ func TestKeySetMatchesAMap(t *testing.T) {
 				old, known := model[key]
 				if rnd.IntN(8) == 0 {
 					off := rnd.Uint32N(2)
-					if set.giveBack(key, old.tick+off); off == 0 && !old.shared {
+					if set.giveBack(Key{Hash: key}, old.tick+off); off == 0 && !old.shared {
 						delete(model, key)
 					}
 					continue

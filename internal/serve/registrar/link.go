@@ -28,7 +28,7 @@ type link struct {
 	lastSent  time.Duration
 	survey    report
 	answers   answers
-	givenBack []byte // keys of one batch, not yet sent
+	givenBack []Key // of one batch, not yet sent
 	clock     *node.PeerClock
 }
 
@@ -50,20 +50,36 @@ func (l *link) send(b *batch) {
 	if b.renews {
 		kind = kindRenewal
 	}
+	l.sendSpaces(len(b.reservations), func(i int) Key { return b.reservations[i].key })
 	f := l.conn.Reserve(kind, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
 	for i := range b.reservations {
 		at := f[reservationHeader+reservationBytes*i:]
-		le.PutUint64(at, b.reservations[i].key)
+		le.PutUint64(at, b.reservations[i].key.Hash)
 		le.PutUint32(at[keyBytes:], uint32(b.reservations[i].holder))
+	}
+}
+
+// sendSpaces comes before a frame with that many keys.
+func (l *link) sendSpaces(keys int, key func(i int) Key) {
+	first := 0
+	for first < keys && key(first).Space == 0 {
+		first++
+	}
+	if first == keys || !l.conn.Peer().Speaks(1) {
+		return
+	}
+	f := l.conn.Reserve(kindSpaces, spaceBytes*keys, 0)
+	for i := range keys {
+		le.PutUint32(f[spaceBytes*i:], uint32(key(i).Space))
 	}
 }
 
 // giveBack returns a lost reservation's grant, if this registrar made one, so that the client's retry can win.
 func (l *link) giveBack(b *batch, cl *reservation) {
 	if b.answered&^cl.refused&l.bit != 0 {
-		l.givenBack = le.AppendUint64(l.givenBack, cl.key)
+		l.givenBack = append(l.givenBack, cl.key)
 	}
 }
 
@@ -71,9 +87,12 @@ func (l *link) giveBack(b *batch, cl *reservation) {
 // and could never catch up if each came in a frame of its own.
 func (l *link) sendGivenBack(b *batch) {
 	if len(l.givenBack) > 0 && l.conn != nil {
-		f := l.conn.Reserve(kindGiveBack, giveBackHeader+len(l.givenBack), 0)
+		l.sendSpaces(len(l.givenBack), func(i int) Key { return l.givenBack[i] })
+		f := l.conn.Reserve(kindGiveBack, giveBackHeader+keyBytes*len(l.givenBack), 0)
 		le.PutUint32(f, b.ticks[l.index])
-		copy(f[giveBackHeader:], l.givenBack)
+		for i, key := range l.givenBack {
+			le.PutUint64(f[giveBackHeader+keyBytes*i:], key.Hash)
+		}
 	}
 	l.givenBack = l.givenBack[:0]
 }

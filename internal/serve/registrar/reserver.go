@@ -41,7 +41,8 @@ type voters uint16
 func (v voters) count() int { return bits.OnesCount16(uint16(v)) }
 
 type reservation struct {
-	key, handle uint64
+	key         Key
+	handle      uint64
 	by          time.Duration
 	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier; Never if LookBack covers it
 	contestEnds time.Duration // Never until the votes have split
@@ -148,17 +149,17 @@ func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Ver
 // The verdict comes at by at the latest, and is Unknown if it is read any later.
 // For Window to hold, by must be at most Patience after the client sent the query.
 func (c *Reserver) Reserve(key uint64, attemptNumber uint32, handle uint64, by time.Duration) {
-	c.ReserveSentAfter(key, attemptNumber, handle, by, node.Never)
+	c.ReserveSentAfter(Key{Hash: key}, attemptNumber, handle, by, node.Never)
 }
 
 // ReserveSentAfter is Reserve for a query that may be older than Patience, and was sent no earlier than sentAfter. It
 // counts only the registrars that remember a whole Window before then. None remembers more than Keep.
-func (c *Reserver) ReserveSentAfter(key uint64, attemptNumber uint32, handle uint64, by, sentAfter time.Duration) {
+func (c *Reserver) ReserveSentAfter(key Key, attemptNumber uint32, handle uint64, by, sentAfter time.Duration) {
 	c.way().add(key, holder(attemptNumber)&attemptMask, handle, by, sentAfter)
 }
 
 // Check is ReserveSentAfter, but gives its grants back even if it wins. Won then says only that no other attempt had the key.
-func (c *Reserver) Check(key, handle uint64, by, sentAfter time.Duration) {
+func (c *Reserver) Check(key Key, handle uint64, by, sentAfter time.Duration) {
 	c = c.way()
 	c.add(key, holder(c.env.Rand().Uint32())&attemptMask, handle, by, sentAfter)
 	c.filling.reservations[len(c.filling.reservations)-1].checks = true
@@ -166,7 +167,7 @@ func (c *Reserver) Check(key, handle uint64, by, sentAfter time.Duration) {
 
 // ReserveForClient is ReserveSentAfter on behalf of a query that was sent to some dispatcher before. It wins whether or not
 // that dispatcher has reserved the key for this attempt, and the verdict goes to tell.
-func (c *Reserver) ReserveForClient(key uint64, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
+func (c *Reserver) ReserveForClient(key Key, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
 	c.lastHandle++
 	c.forClients[c.lastHandle] = tell
 	c.way().add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, sentAfter)
@@ -231,7 +232,7 @@ func (c *Reserver) Close() {
 	}
 }
 
-func (c *Reserver) add(key uint64, h holder, handle uint64, by, sentAfter time.Duration) {
+func (c *Reserver) add(key Key, h holder, handle uint64, by, sentAfter time.Duration) {
 	b, now := c.filling, c.env.Now()
 	by = min(by, now+Patience)
 	b.add(reservation{key: key, holder: h, handle: handle, by: by, sentAfter: sentAfter, contestEnds: node.Never})

@@ -151,7 +151,7 @@ func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 		t.Helper()
 		got, n := Unknown, c.nodes[1]
 		tell := func(v Verdict) { got = v }
-		n.Post(func() { c.reservers[1].ReserveForClient(key, attemptNumber, n.Now()+100*ms, n.Now(), tell) })
+		n.Post(func() { c.reservers[1].ReserveForClient(Key{Hash: key}, attemptNumber, n.Now()+100*ms, n.Now(), tell) })
 		if c.RunFor(10 * ms); got != want {
 			t.Fatalf("key %d for attempt %d: got %v, want %v", key, attemptNumber, got, want)
 		}

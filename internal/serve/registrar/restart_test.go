@@ -38,7 +38,7 @@ func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
 		for key := uint64(0); ; key++ {
 			a, n := &asked{}, c.nodes[0]
 			c.reservations = append(c.reservations, a)
-			n.Post(func() { c.reservers[0].ReserveSentAfter(key, 0, key, n.Now()+20*ms, n.Now()-age) })
+			n.Post(func() { c.reservers[0].ReserveSentAfter(Key{Hash: key}, 0, key, n.Now()+20*ms, n.Now()-age) })
 			if c.RunFor(25 * ms); a.verdicts[0] == Won || c.Now() > want+Keep {
 				break
 			}

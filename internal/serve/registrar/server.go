@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 )
 
@@ -33,7 +34,7 @@ type Options struct {
 	Fresh bool
 	// MayBeFresh has it vote as soon as a dispatcher shows that. It is safe at any start.
 	MayBeFresh bool
-	// MaxKeys bounds memory, at 18 bytes a key. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
+	// MaxKeys bounds memory, at 18 bytes a key, or 22 with tenants. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// Prepare, if set, is slow work that must come before the keys' memory is taken. It runs once the registrar listens,
 	// since the sooner it does that, the likelier it is to be shown fresh.
@@ -125,6 +126,16 @@ type session struct {
 	skew   node.Skew
 	heard  time.Duration
 	report report
+	spaces []byte // of the next frame's keys
+}
+
+// key returns the frame's key with that index, whose hash starts b.
+func (n *session) key(i int, b []byte) Key {
+	k := Key{Hash: le.Uint64(b)}
+	if (i+1)*spaceBytes <= len(n.spaces) {
+		k.Space = config.Space(le.Uint32(n.spaces[i*spaceBytes:]))
+	}
+	return k
 }
 
 func (n *session) Opened(node.Conn) {}
@@ -135,20 +146,24 @@ func (n *session) Closed(node.Conn, error) {
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
+	case kind == kindSpaces:
+		n.spaces = append(n.spaces[:0], b...)
+		return
 	case (kind == kindReservation || kind == kindRenewal) && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
 		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:], kind == kindRenewal)
 	case kind == kindUnused && len(b) == 0:
 		n.server.unused()
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		n.server.keys.warm(b[giveBackHeader:], keyBytes)
-		for keys := b[giveBackHeader:]; len(keys) > 0; keys = keys[keyBytes:] {
-			n.server.keys.giveBack(le.Uint64(keys), le.Uint32(b))
+		for i := range len(b) / keyBytes {
+			n.server.keys.giveBack(n.key(i, b[giveBackHeader+i*keyBytes:]), le.Uint32(b))
 		}
 	default:
 		n.server.env.Log().Warn("malformed frame", "peer", c.Peer(), "kind", kind)
 		c.Close()
 		n.Closed(c, nil)
 	}
+	n.spaces = n.spaces[:0]
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
@@ -172,7 +187,7 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	for i := range len(reservations) / reservationBytes {
 		v, rival := passed, holder(0)
 		if at := reservations[i*reservationBytes:]; grants {
-			v, rival = s.keys.grant(le.Uint64(at), holder(le.Uint32(at[keyBytes:])), tick, renew)
+			v, rival = s.keys.grant(n.key(i, at), holder(le.Uint32(at[keyBytes:])), tick, renew)
 		}
 		if v != granted {
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))

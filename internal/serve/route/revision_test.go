@@ -29,7 +29,7 @@ func TestADispatcherOfRevision0IsToldAnAgeThatKeepsTheIDSafe(t *testing.T) {
 		"a query that waited in its client":           {4 * time.Second, 4 * time.Second, 4 * time.Second, 4 * time.Second},
 	} {
 		conn := new(oldConn)
-		(&link{router: new(Router), conn: conn}).write(&wire.Query{Due: now, Sent: now - c.sent}, now-c.dated, 0)
+		(&link{router: &Router{sleep: new(node.Sleep)}, conn: conn}).write(&wire.Query{Due: now, Sent: now - c.sent}, now-c.dated, 0)
 		var got wire.Query
 		if err := got.Parse(conn.body); err != nil || got.Sent != got.Due || now-got.Due < c.least || now-got.Due > c.most {
 			t.Errorf("%s: it is told %v and %v (%v)", name, now-got.Due, now-got.Sent, err)
