@@ -60,3 +60,42 @@ func TestShortSleepsAgeOnlyWhatCameBeforeThem(t *testing.T) {
 		}
 	}
 }
+
+// TCP doubles its wait after each try, and a host that hardly wakes may miss them all.
+func TestShortSleepsInQuickSuccessionCountAsALongOne(t *testing.T) {
+	const length = 900 * time.Millisecond
+	for gap, long := range map[time.Duration]bool{length / 10: true, length / 2: true, length + length/10: false} {
+		var s Sleep
+		now, uptime := time.Hour, time.Minute
+		clock := s.Connected("peer", now)
+		s.Observe(clock, now, uptime, now)
+		for range 10 {
+			now, uptime = now+gap, uptime+gap+length
+			s.Observe(clock, s.Stamp(now), uptime, now)
+		}
+		if s.LongSince(0) != long {
+			t.Errorf("with %v between them, long is %v", gap, !long)
+		}
+	}
+}
+
+func TestANewPeerVouchesForThePastOnlyOnceAnOldOneHasAnsweredSince(t *testing.T) {
+	var s Sleep
+	now := time.Hour
+	ask := func(p *PeerClock) {
+		now += time.Second
+		s.Observe(p, now, now, now)
+	}
+	old := s.Connected("old", now)
+	ask(old)
+	then := now
+	ask(old)
+	fresh := s.Connected("new", now)
+	ask(fresh)
+	if ask(fresh); s.Vouches(fresh, then) || !s.Vouches(fresh, now) {
+		t.Error("it doesn't vouch for just the time since its first answer")
+	}
+	if ask(old); !s.Vouches(fresh, then) || s.Vouches(fresh, then-time.Second) {
+		t.Error("it doesn't vouch for just the time since the old one's first answer")
+	}
+}

@@ -20,6 +20,9 @@ const (
 	KindFirstDispatcher
 	// KindTunnel goes between two dispatchers, and carries the frames of a connection to a registrar. See registrar.Tunnel.
 	KindTunnel
+	// KindRenewal holds a Renewal. It goes from a client to a dispatcher, which sends a Clock and then the same frame back if
+	// a majority of the registrars has made it.
+	KindRenewal
 )
 
 // ReceivingEvery is the least time between two frames of KindReceiving.

@@ -73,6 +73,30 @@ func (m *Renewed) Parse(b []byte) error {
 	return nil
 }
 
+// Renewal is a client's request that an ID which it has won stay held, while the response waits for the client's own caller.
+type Renewal struct {
+	Key     uint64
+	Attempt uint32
+	Asked   time.Duration // on the client's clock
+}
+
+// Send writes the renewal.
+func (m *Renewal) Send(c node.Conn) {
+	b := c.Reserve(KindRenewal, 20, 0)
+	le.PutUint64(b, m.Key)
+	le.PutUint32(b[8:], m.Attempt)
+	putTime(b[12:], m.Asked)
+}
+
+// Parse reads a renewal.
+func (m *Renewal) Parse(b []byte) error {
+	if len(b) != 20 {
+		return ErrMalformed
+	}
+	*m = Renewal{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:])}
+	return nil
+}
+
 // Reservation is a client's request that a dispatcher reserve an ID at the registrars, for a query whose own dispatcher
 // may be lost. Once the ID is won, the client may end the query itself, and no second response can follow.
 type Reservation struct {

@@ -15,6 +15,18 @@ import (
 	"larkspur/lab/cut"
 )
 
+// kill ends a dispatcher or a registrar, and returns what starts it again.
+func (r *rig) kill(name string) (restart func()) {
+	if r.nodes[name].Self().Role == node.Dispatcher {
+		return r.lose(name, "kill")
+	}
+	r.nodes[name].Kill()
+	return func() {
+		_, err := registrar.New(r.start(node.Registrar, name), registrar.Options{Listen: "127.0.0.1:720" + name[1:], MayBeFresh: true, MaxKeys: 1 << 12})
+		must(r.t, err)
+	}
+}
+
 // harm plays one fault on a node for a while. Faults of different nodes overlap.
 func (r *rig) harm(p *rapid.T, name string, length time.Duration) {
 	n, how := r.nodes[name], rapid.SampledFrom([]string{"pause", "suspend", "cut", "restart"}).Draw(p, "fault")
@@ -24,14 +36,8 @@ func (r *rig) harm(p *rapid.T, name string, length time.Duration) {
 		roles := rapid.SliceOfN(rapid.SampledFrom([]node.Role{node.Client, node.Dispatcher, node.Registrar}), 1, 2).Draw(p, "from")
 		n.Cut(cut.Rule{ID: 1, Roles: roles})
 		undo = func() { n.Heal(1) }
-	case how == "restart" && role == node.Dispatcher:
-		undo = r.lose(name, "kill")
-	case how == "restart" && role == node.Registrar:
-		n.Kill()
-		undo = func() {
-			_, err := registrar.New(r.start(role, name), registrar.Options{Listen: "127.0.0.1:720" + name[1:], MayBeFresh: true, MaxKeys: 1 << 12})
-			must(r.t, err)
-		}
+	case how == "restart" && role != node.Client:
+		undo = r.kill(name)
 	case how == "suspend":
 		n.Pause()
 		undo = func() { n.Wake(length) }

@@ -105,15 +105,19 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 			}
 			c.seesRegistrars = p.Registrars
 			c.tellWon()
-			if c.assured = now; c.d.reserver != nil && c.conn.Peer().Speaks(1) {
-				(&wire.Clock{Echo: p.Now, Now: c.d.reserver.Uptime()}).Send(c.conn)
-			}
+			c.assured = now
+			c.tellTime(p.Now)
 			c.d.sendStatus(c, p.Now)
 		}
 	case wire.KindReservation:
 		var m wire.Reservation
 		if err = m.Parse(body); err == nil {
 			c.reserve(m)
+		}
+	case wire.KindRenewal:
+		var m wire.Renewal
+		if err = m.Parse(body); err == nil {
+			c.renew(m)
 		}
 	case wire.KindCrashes:
 		err = c.hearCrashes(now, body)

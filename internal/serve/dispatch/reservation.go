@@ -52,9 +52,14 @@ func (q *query) checkGrant(now time.Duration) {
 	}
 }
 
-// releaseID ends the query's hold, and any that its client asked for just as it arrived.
+// releaseID ends the query's hold, and any that its client asked for just as it arrived. A client that may wait for longer
+// than the hold stands has it kept while the reply is on its way, which on a slow link takes seconds.
 func (q *query) releaseID() {
-	if q.needsGrant {
+	if c := q.client; q.needsGrant {
+		if q.grant.OnRenewal != nil && c.unsent() > largeReply {
+			giveUp := q.Arrived + wire.GiveUpAfter(q.limit)
+			q.grant.Linger(func() bool { return !c.closed && c.unsent() > 0 && c.d.env.Now() < giveUp })
+		}
 		q.grant.Release()
 		q.d.reserver.Arrived(q.key, q.attempt, 0)
 	}
@@ -133,6 +138,26 @@ func (c *client) reserve(m wire.Reservation) {
 		}
 		tell(v)
 	})
+}
+
+// renew has the registrars go on holding an ID whose response waits in the client.
+func (c *client) renew(m wire.Renewal) {
+	if c.d.reserver == nil {
+		return
+	}
+	c.d.reserver.RenewForClient(registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), m.Attempt, func(v registrar.Verdict) {
+		if v == registrar.Won && !c.closed {
+			c.tellTime(m.Asked)
+			m.Send(c.conn)
+		}
+	})
+}
+
+// tellTime answers a frame that the client stamped at asked.
+func (c *client) tellTime(asked time.Duration) {
+	if c.d.reserver != nil && c.conn.Peer().Speaks(1) {
+		(&wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}).Send(c.conn)
+	}
 }
 
 // tunnel takes a frame from a dispatcher that reaches the registrars through this one.

@@ -69,7 +69,8 @@ type Job struct {
 	cut       bool          // it did wait, behind a partition
 	checks    *checks       // of its ID, if it was slow to arrive
 	standsFor time.Duration // for which its ID is still held as it leaves the backend's loop
-	holder    *pooled       // that holds its ID until its answer has left, if any
+	holder    Holder        // of its ID, if any
+	waitsAt   int           // its place in its front's outbound.unsent, if it has a holder
 	denied    bool          // its Token is no good
 	lag       time.Duration // its part of the scheduling lag, when it reached the loop
 	decoding  time.Duration // that it spent away from its front, if it was large
@@ -86,6 +87,17 @@ func (j *Job) Sent() {
 	j.Query.Rows.Data = nil
 	giveBack(&j.buffer)
 }
+
+// Holder keeps a job's ID from its result until its answer has reached the caller's host.
+type Holder interface {
+	// Until is when the hold lapses on the backend's clock, unless it is renewed. It may be called from any goroutine.
+	Until() time.Duration
+	// Release is called once, on the backend's loop.
+	Release()
+}
+
+// HeldBy may be called just before End.
+func (j *Job) HeldBy(h Holder) { j.holder, j.standsFor = h, h.Until()-j.forwarder.env.Now() }
 
 // End gives the job its outcome, which it copies.
 func (j *Job) End(r *route.Result) {

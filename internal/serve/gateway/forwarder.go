@@ -111,7 +111,7 @@ func (j *Job) turnAway(o wire.Outcome, cause []byte) {
 // finish hands an accepted job back to its front.
 func (f *forwarder) finish(j *Job) {
 	j.leave()
-	if j.conn.answered = f.env.Now(); j.standsFor == 0 { // a router has just made sure of it, and doesn't say for how long
+	if j.conn.answered = f.env.Now(); j.holder == nil { // its ID is of no concern, or nothing can renew it
 		j.standsFor = max(j.Query.Sent+registrar.Window-j.conn.answered, longestStall)
 	}
 	switch p := f.prioritiesOf(j); {

@@ -35,8 +35,8 @@ type front struct {
 	lodgers []*call // strangers' calls, oldest first
 	strange int     // those, and the ones that have made way and are yet to end
 
-	read []*Job    // in this turn, for the backend
-	left []*pooled // whose answers have left, for the backend too
+	read     []*Job // in this turn, for the backend
+	outbound outbound
 
 	// Only the backend's loop uses these.
 	ended   []*Job // in its turn, for this front
@@ -148,18 +148,18 @@ func (f *front) handOver() {
 	})
 }
 
-// release has the backend let go of the IDs whose answers have left.
+// release has the backend let go of the IDs whose answers have arrived.
 func (f *front) release() {
-	left := f.left
-	if len(left) == 0 {
+	if f.outbound.empty() {
 		return
 	}
-	f.left = make([]*pooled, 0, len(left))
-	f.g.env.Post(func() {
-		for _, j := range left {
-			j.release()
-		}
-	})
+	if done := f.outbound.review(f.g.env.Now()); len(done) > 0 {
+		f.g.env.Post(func() {
+			for _, h := range done {
+				h.Release()
+			}
+		})
+	}
 }
 
 // collect implements collector.
@@ -183,6 +183,7 @@ func (f *front) handBack() {
 		f.g.forwarder.shedder.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		for _, j := range jobs {
 			j.review(at, time.Now())
+			f.outbound.add(j)
 			j.request.caller.answer(j)
 		}
 	})

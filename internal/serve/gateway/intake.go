@@ -17,6 +17,8 @@ type caller interface {
 	firstID(start []byte) string
 	// answer is called once for each job that has been submitted. It must have the job's Left called in the end, once.
 	answer(j *Job)
+	// cancel gives up what has yet to be written of the answers, as far as it can without closing a shared connection.
+	cancel()
 }
 
 // request is what a job's front keeps of the request, for the answer. The backend's loop touches only its meter.
@@ -146,8 +148,8 @@ func (j *Job) Left() {
 		j.conn.used.Store(int64(time.Since(epoch)))
 		j.conn.open.Add(-1)
 	}
-	if f := j.conn.front; j.holder != nil {
-		f.left = append(f.left, j.holder)
+	if j.holder != nil {
+		j.conn.front.outbound.left(j)
 	}
 	j.request.meter.release()
 	giveBack(&j.buffer)

@@ -95,10 +95,19 @@ func (p *pool) State() State {
 	if s.Tenants = &snapshot.Tenants; s.Accepting {
 		p.awaitsRegistrars = 0
 	}
-	s.Sleep = *p.reserver.Sleep()
+	s.Sleep = *lastWoken(p.reserver.Sleep(), p.router.Sleep())
 	s.Ready = (s.Accepting || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
 	s.Deadline = snapshot.Defaults().Deadline
 	return s
+}
+
+// lastWoken returns the one that has noticed the later sleep. Without the registrars, only other dispatchers can show one.
+func lastWoken(a, b *node.Sleep) *node.Sleep {
+	first, _ := a.Last()
+	if second, _ := b.Last(); second > first {
+		return b
+	}
+	return a
 }
 
 // peers returns the addresses of the other dispatchers.
@@ -268,8 +277,11 @@ func (p *pool) settle(j *pooled) {
 	}
 }
 
-// release ends the hold on an ID, once the answer has left its front. A slow reader's can wait there for long.
-func (j *pooled) release() {
+// Until implements Holder.
+func (j *pooled) Until() time.Duration { return j.hold.Until() }
+
+// Release implements Holder.
+func (j *pooled) Release() {
 	j.hold.Release()
 	spareEntries.Put(j)
 }
@@ -277,10 +289,12 @@ func (j *pooled) release() {
 func (p *pool) finish(j *pooled) {
 	job, now := j.Job, p.env.Now()
 	if j.won && !job.Query.Generated {
-		if job.standsFor = j.hold.Until() - now; !j.hold.Stands(now) {
+		if j.hold.Stands(now) {
+			job.HeldBy(j)
+		} else {
+			j.hold.Release()
 			job.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}
-		job.holder = j
 	}
 	if j.Job = nil; !j.waiting && job.holder == nil {
 		spareEntries.Put(j)

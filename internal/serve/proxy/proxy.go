@@ -53,14 +53,17 @@ func (b *Backend) Start(j *gateway.Job) {
 	s.start(j)
 }
 
-func (b *Backend) ended(r *route.Result) {
-	j := b.jobs[r.Handle]
-	delete(b.jobs, r.Handle)
+func (s *session) ended(r *route.Result) {
+	j := s.backend.jobs[r.Handle]
+	delete(s.backend.jobs, r.Handle)
 	if r.Outcome == wire.Invalid && string(r.Body) == auth.ErrNoTenant.Error() {
 		j.Deny(r.Body)
-	} else {
-		j.End(r)
+		return
 	}
+	if hold := s.router.Hold(r); hold != nil {
+		j.HeldBy(hold)
+	}
+	j.End(r)
 }
 
 // State implements gateway.Backend.

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"sync/atomic"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -26,9 +27,10 @@ type Hold struct {
 	index    int
 	key      Key
 	holder   holder
-	until    time.Duration
+	until    atomic.Int64
 	renewAt  time.Duration
 	end      time.Duration // no renewal starts later
+	waits    func() bool   // set if it lingers
 	renewal  uint64        // the handle of the one under way, or 0
 }
 
@@ -48,14 +50,24 @@ func (c *Reserver) hold(h *Hold, key Key, by holder, sentAfter, end time.Duratio
 // dispatcher is lost and end the query.
 func (h *Hold) extend(until time.Duration) {
 	now := h.reserver.env.Now()
-	h.until, h.renewAt = until, now+(until-now)/3
+	h.until.Store(int64(until))
+	h.renewAt = now + (until-now)/3
 }
 
 // Stands reports whether the query may get its response now.
-func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now <= h.until }
+func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now <= h.Until() }
 
-// Until is when the hold lapses, unless it is renewed.
-func (h *Hold) Until() time.Duration { return h.until }
+// Until is when the hold lapses, unless it is renewed. It may be called from any goroutine.
+func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
+
+// Linger goes on holding the key, whether or not h is released, for as long as waits says that the response has yet to leave.
+func (h *Hold) Linger(waits func() bool) {
+	if c := h.reserver; c != nil {
+		rest := &Hold{waits: waits}
+		c.hold(rest, h.key, h.holder, 0, h.end)
+		rest.extend(h.Until())
+	}
+}
 
 // Release ends the hold, if it has begun. The key stays taken until its last grant expires.
 func (h *Hold) Release() {
@@ -73,35 +85,26 @@ func (h *Hold) Release() {
 // renew asks for the renewals that are due. One that has failed is tried again.
 func (c *Reserver) renew(now time.Duration) {
 	for a, h := range c.awaited {
-		if now > min(h.until, h.end) {
+		if now > min(h.Until(), h.end) {
 			h.Release()
 			delete(c.awaited, a)
 		}
 	}
-	var b *batch
-	for _, h := range c.holds {
-		if now < h.renewAt || h.renewal != 0 || now >= min(h.until, h.end) {
-			continue
-		}
-		if b == nil {
-			b = c.newBatch()
-			b.renews = true
-		}
-		if c.addRenewal(b, h, now); len(b.reservations) == maxBatch {
-			c.way().sendRenewals(b)
-			b = nil
+	for i := len(c.holds) - 1; i >= 0; i-- {
+		switch h := c.holds[i]; {
+		case h.waits != nil && (now >= min(h.Until(), h.end) || !h.waits()):
+			h.Release()
+		case now >= h.renewAt && h.renewal == 0 && now < min(h.Until(), h.end):
+			c.renewHold(h, now)
 		}
 	}
-	if b != nil {
-		c.way().sendRenewals(b)
-	}
+	c.flushRenewals()
 }
 
-func (c *Reserver) addRenewal(b *batch, h *Hold, now time.Duration) {
-	c.lastHandle++
-	handle, asked := c.lastHandle, c.sleep.Stamp(now)
-	h.renewal = handle
-	c.forClients[handle] = func(v Verdict) {
+func (c *Reserver) renewHold(h *Hold, now time.Duration) {
+	var handle uint64
+	asked := c.sleep.Stamp(now)
+	handle = c.addRenewal(h.key, h.holder, h.Until()-Window, min(h.Until(), now+Patience), func(v Verdict) {
 		if h.renewal != handle { // it has been released
 			return
 		}
@@ -110,9 +113,37 @@ func (c *Reserver) addRenewal(b *batch, h *Hold, now time.Duration) {
 				h.OnRenewal()
 			}
 		}
+	})
+	h.renewal = handle
+}
+
+// RenewForClient makes one renewal of a hold that a client keeps. That must see to it that the verdict reaches it while its hold
+// stands. Either of its attempts may have been the winner.
+func (c *Reserver) RenewForClient(key Key, attemptNumber uint32, tell func(Verdict)) {
+	now := c.env.Now()
+	c.addRenewal(key, holder(attemptNumber)&attemptMask, now-Window, now+Patience, tell)
+}
+
+// addRenewal asks for a renewal of a hold that was last renewed no earlier than since, and returns its handle.
+func (c *Reserver) addRenewal(key Key, h holder, since, by time.Duration, tell func(Verdict)) uint64 {
+	if c.renewing == nil {
+		c.renewing = c.newBatch()
+		c.renewing.renews = true
 	}
-	by := min(h.until, now+Patience)
-	b.add(reservation{key: h.key, holder: h.holder | shared, handle: handle, by: by, sentAfter: h.until - Window, contestEnds: node.Never})
+	c.lastHandle++
+	c.forClients[c.lastHandle] = tell
+	c.renewing.add(reservation{key: key, holder: h | shared, handle: c.lastHandle, by: by, sentAfter: since, contestEnds: node.Never})
+	if len(c.renewing.reservations) == maxBatch {
+		c.flushRenewals()
+	}
+	return c.lastHandle
+}
+
+func (c *Reserver) flushRenewals() {
+	if b := c.renewing; b != nil {
+		c.renewing = nil
+		c.way().sendRenewals(b)
+	}
 }
 
 func (c *Reserver) sendRenewals(b *batch) {
@@ -137,7 +168,7 @@ func (c *Reserver) Await(key Key, attemptNumber uint32, sentAfter, end time.Dura
 	a := attempt{key, holder(attemptNumber) & attemptMask}
 	if c.awaited[a] == nil {
 		h := new(Hold)
-		h.OnRenewal, c.awaited[a] = func() { renewed(h.until) }, h
+		h.OnRenewal, c.awaited[a] = func() { renewed(h.Until()) }, h
 		c.hold(h, key, a.holder|byClient, sentAfter, min(end, sentAfter+longestHold))
 	}
 }
@@ -152,5 +183,5 @@ func (c *Reserver) Arrived(key Key, attemptNumber uint32, sentAfter time.Duratio
 	}
 	h.Release()
 	delete(c.awaited, a)
-	return max(sentAfter, h.until-Window)
+	return max(sentAfter, h.Until()-Window)
 }

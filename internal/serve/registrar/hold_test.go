@@ -50,6 +50,7 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
 	const length = 2 * Keep
 	c := newCluster(t, 1, 3, 2)
+	c.RunFor(time.Minute) // or their new clocks would be ahead of the old
 	h := c.held()
 	c.nodes[0].Pause()
 	c.registrars[0].Pause()

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/base/wire"
 )
 
 const (
@@ -154,18 +155,18 @@ func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
 	return k.grant(Key{Hash: key}, h, tick, false)
 }
 
-// grant is add. With renew, a grant to the same attempt is made again, as of this tick.
+// grant is add. With renew, a grant to either attempt of the same query is made again, as of this tick.
 func (k *keySet) grant(key Key, h holder, tick uint32, renew bool) (v vote, rival holder) {
 	if n := len(k.ticks); n == 0 || k.ticks[n-1].tick != tick {
 		k.begin(tick)
 	}
 	link := k.find(key)
 	switch {
-	case renew && link != nil && (k.at(*link).holder^h)&attemptMask == 0:
+	case renew && link != nil && (k.at(*link).holder^h)&attemptMask&^wire.SecondAttempt == 0:
 		if k.next-k.oldest == k.limit {
 			return passed, 0
 		}
-		h, *link = h|k.at(*link).holder, k.at(*link).older
+		h, *link = h&^attemptMask|k.at(*link).holder, k.at(*link).older
 	case link != nil && !renew && k.at(*link).holder.sharesWith(h):
 		// Its place stands: the first grant came after this attempt was sent, which is when its Window began.
 		k.at(*link).holder |= byClient | shared

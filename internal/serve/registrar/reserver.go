@@ -107,6 +107,7 @@ type Reserver struct {
 	lastHandle     uint64
 
 	holds    []*Hold
+	renewing *batch            // nil unless renewals wait to be sent
 	awaited  map[attempt]*Hold // for queries that are on their way
 	sleep    *node.Sleep
 	started  time.Duration // as Uptime counts
@@ -195,7 +196,8 @@ func (c *Reserver) age(slept time.Duration) {
 		c.started, c.untold = c.started+node.ClockBreak, 0
 	}
 	for _, h := range c.holds {
-		h.until, h.renewAt = h.until-slept, h.renewAt-slept
+		h.until.Add(-int64(slept))
+		h.renewAt -= slept
 	}
 	for _, b := range c.sent {
 		for i := range b.reservations {

@@ -144,7 +144,7 @@ func (r *Router) housekeep() {
 		l.tick(round && !l.spare)
 		l.tickSides()
 	}
-	if len(r.held) > 0 {
+	if r.renewHolds(); len(r.held) > 0 {
 		r.wakeBy(r.env.Now())
 	}
 	if r.membership.Subsetted() {
@@ -386,6 +386,11 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		var m wire.Renewed
 		if err = m.Parse(body); err == nil {
 			l.router.renewed(m)
+		}
+	case wire.KindRenewal:
+		var m wire.Renewal
+		if err = m.Parse(body); err == nil {
+			l.renewal(m)
 		}
 	case wire.KindClock:
 		var m wire.Clock

@@ -82,6 +82,7 @@ type Result struct {
 	// Local says that the router gave this outcome, and no dispatcher did.
 	Local      bool
 	Dispatcher string // the name of the one that it was sent to, if any
+	grant      grant  // zero unless a dispatcher reserved its ID
 }
 
 // LocalResult is an outcome that no dispatcher gave.
@@ -115,8 +116,10 @@ type Router struct {
 	versions       versions
 	open           openSet
 	doubts         map[uint32]*pending // those that have been asked about, by attempt
-	lastAsked      int                 // among the links
-	moveCredit     int                 // queries sent, less what moves have cost
+	holds          []*Hold
+	renewing       map[uint32]*Hold // those that have been asked about, by attempt
+	lastAsked      int              // among the links
+	moveCredit     int              // queries sent, less what moves have cost
 	sleep          *node.Sleep
 	result         Result
 	timing         wire.Timing
@@ -136,7 +139,7 @@ type Router struct {
 
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
-	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
+	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}, renewing: map[uint32]*Hold{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
 	r.spread.rand, r.attempts = env.Rand(), env.Rand().Uint32()&^wire.SecondAttempt
 	r.subset.init(r.attempts, o.Seeds, env.Now())
 	r.wake = env.NewTimer(r.endDue)
@@ -403,6 +406,9 @@ func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
 func (r *Router) finish(p *pending) {
 	if p.asked {
 		delete(r.doubts, p.query.Attempt)
+	}
+	if r.result.grant = (grant{}); p.heldUntil != node.Never {
+		r.result.grant = grant{p.query.Key, p.query.Attempt, p.dated, p.heldUntil}
 	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)

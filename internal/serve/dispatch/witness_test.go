@@ -1,0 +1,136 @@
+package dispatch_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/cut"
+)
+
+func TestARepeatThatSleptAndReachesOnlyANewDispatcherGetsNoResponse(t *testing.T) {
+	const length = 9 * time.Second
+	r, table := newRig(t, few), outcomes{}
+	r.nodes["b"].Cut(cut.Rule{ID: 1, Peers: []node.Peer{{Role: node.Client, Name: "x"}}})
+	x := r.sender("x", table)
+	x.send(0, "same", time.Minute, "a")
+	r.world.RunFor(4 * time.Second)
+	called := x.Now()
+	x.Pause()
+	r.world.RunFor(length)
+	r.nodes["a"].Pause()
+	r.nodes["b"].Heal(1)
+	x.Wake(length)
+	r.world.RunFor(2 * time.Second)
+	x.post("same", time.Minute, "b", func(q *route.Query) { q.Due = called })
+	r.world.RunFor(5 * time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
+}
+
+// The dispatcher's sleeps are each too short to close a connection, and the client is cut off and sees none of them.
+func TestManyShortSleepsOfADispatcherDoNotHideItsClients(t *testing.T) {
+	const nap, naps = 900 * ms, 10
+	r, table := newRig(t, few), outcomes{}
+	x, y, b := r.sender("x", table), r.sender("y", table), r.nodes["b"]
+	r.world.RunFor(time.Second)
+	x.Cut(cut.Rule{ID: 1})
+	for range naps {
+		b.Pause()
+		r.world.RunFor(nap)
+		b.Wake(nap)
+		r.world.RunFor(150 * ms)
+	}
+	r.world.RunFor(3 * time.Second)
+	y.send(0, "same", time.Minute, "")
+	r.world.RunFor(4 * time.Second)
+	called := x.Now()
+	x.Pause()
+	r.world.RunFor(naps * nap)
+	r.nodes["a"].Pause()
+	x.Heal(1)
+	x.Wake(naps * nap)
+	r.world.RunFor(2 * time.Second)
+	x.post("same", time.Minute, "b", func(q *route.Query) { q.Due = called })
+	r.world.RunFor(5 * time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
+}
+
+// The other dispatcher's clock shows that the client has not slept since it took the query.
+func TestAQueryFromBeforeARestartGoesThereIfAnotherClockVouches(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	x := r.sender("x", table)
+	r.world.RunFor(time.Second)
+	called := x.Now()
+	r.lose("b", "kill")()
+	r.world.RunFor(time.Second)
+	x.post("old", time.Minute, "b", func(q *route.Query) { q.Due = called })
+	r.world.RunFor(5 * time.Second)
+	expectKinds(t, table["old"], wire.Predicted)
+}
+
+func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
+	for pause, want := range map[time.Duration][]wire.Outcome{
+		3 * time.Second: {wire.Duplicate, wire.Predicted},
+		9 * time.Second: {wire.Predicted, wire.Unavailable},
+	} {
+		r, table := newRig(t, few), outcomes{}
+		x, y := r.sender("x", table), r.sender("y", table)
+		x.send(0, "same", time.Minute, "a")
+		r.world.RunFor(ms)
+		x.Pause()
+		y.send(pause-300*ms, "same", deadline, "b")
+		r.world.RunFor(pause)
+		x.Resume()
+		r.world.RunFor(time.Second)
+		expectKinds(t, table["same"], want...)
+	}
+}
+
+// The registrars have forgotten the ID by the time that the client wakes, so they would renew it.
+func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
+	const length = 20 * time.Second
+	r := newRig(t, few)
+	x := r.start(node.Client, "x")
+	var router *route.Router
+	var hold *route.Hold
+	router = route.New(x, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) { hold = router.Hold(res) }})
+	r.world.RunFor(time.Second)
+	q, _ := route.Pack("same", 1, []uint64{1}, nil, deadline)
+	q.Due = x.Now()
+	x.Post(func() { router.Send(&q) })
+	if r.world.RunFor(length); x.Now() > hold.Until() {
+		t.Fatal("the hold has lapsed with no fault")
+	}
+	for until := hold.Until(); hold.Until() == until; {
+		r.world.RunFor(ms)
+	}
+	r.world.RunFor(hold.Until() - x.Now() - 3350*ms) // so that it asks as it wakes
+	x.Pause()
+	r.world.RunFor(length)
+	x.Wake(length)
+	for range 100 {
+		if r.world.RunFor(200 * ms); x.Now() <= hold.Until() {
+			t.Fatal("it stands")
+		}
+	}
+}
+
+func TestAnIDIsHeldWhileItsReplyWaitsInTheDispatcher(t *testing.T) {
+	r, table := newCells(t, 1, "a", "b"), outcomes{}
+	r.addSlowMachines(100*ms, wire.MaxProducts)
+	r.connect()
+	x, y := r.sender("x", table), r.sender("y", table)
+	for i := range 60 {
+		x.post(fmt.Sprint(i), time.Minute, "a", func(q *route.Query) {
+			q.Rows = wire.Rows{Count: wire.MaxProducts, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*wire.MaxProducts)}
+		})
+	}
+	r.world.RunFor(10 * ms)
+	x.Pause()
+	y.send(9800*ms, "59", deadline, "b")
+	r.world.RunFor(9900 * ms)
+	expectKinds(t, table["59"], wire.Duplicate)
+}

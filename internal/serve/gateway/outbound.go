@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/internal/base/wire"
+)
+
+// To its caller a query is open until the answer arrives. That can wait for seconds: here, for a slow reader's window, and in
+// the kernel, behind a partition. So its ID stays held until the caller's host has acknowledged the answer, and an answer whose
+// hold lapses first is dropped.
+
+// stuckAfter is how long answers may go unacknowledged before a close of their connection discards them. The kernel would
+// otherwise go on sending them, with no one to hold their IDs.
+const stuckAfter = time.Second
+
+// outbound is a front's answers that have holders, and have yet to arrive.
+type outbound struct {
+	unsent []*Job
+	sent   map[*conn]*unacknowledged
+	spare  []*unacknowledged
+	done   []Holder
+}
+
+// unacknowledged is the answers that one connection's socket has taken.
+type unacknowledged struct {
+	holders []Holder // oldest first
+	marked  int      // so many of them are within the socket's first mark bytes
+	mark    uint64
+	since   time.Duration // when they were marked
+	stuck   bool
+}
+
+func (o *outbound) empty() bool { return len(o.unsent)+len(o.sent)+len(o.done) == 0 }
+
+// add takes a job whose answer is about to be written.
+func (o *outbound) add(j *Job) {
+	switch {
+	case j.holder == nil:
+	case j.result.Outcome > wire.DeadlineExceeded: // it is no response
+		o.done, j.holder = append(o.done, j.holder), nil
+	default:
+		j.waitsAt, o.unsent = len(o.unsent), append(o.unsent, j)
+	}
+}
+
+// left takes a job whose answer the socket has taken, or never will.
+func (o *outbound) left(j *Job) {
+	last := len(o.unsent) - 1
+	o.unsent[j.waitsAt], o.unsent[last].waitsAt = o.unsent[last], j.waitsAt
+	o.unsent[last], o.unsent = nil, o.unsent[:last]
+	u := o.sent[j.conn]
+	if u == nil {
+		if n := len(o.spare); n > 0 {
+			u, o.spare = o.spare[n-1], o.spare[:n-1]
+		} else {
+			u = new(unacknowledged)
+		}
+		if o.sent == nil {
+			o.sent = map[*conn]*unacknowledged{}
+		}
+		o.sent[j.conn] = u
+	}
+	u.holders = append(u.holders, j.holder)
+}
+
+// review drops the answers whose holds have lapsed, and returns the holders that are no longer needed. It runs before a turn's
+// writes, so after a pause nothing leaves first.
+func (o *outbound) review(now time.Duration) (done []Holder) {
+	for i := len(o.unsent) - 1; i >= 0; i = min(i, len(o.unsent)) - 1 {
+		// Cancelling spares the connection's other calls, but doesn't reach what has been framed already.
+		if j := o.unsent[i]; now > j.holder.Until() {
+			j.conn.abort()
+		} else if now > j.holder.Until()-3*lookEvery {
+			j.request.caller.cancel()
+		}
+	}
+	done, o.done = o.done, nil
+	for c, u := range o.sent {
+		if done = u.review(c, now, done); len(u.holders) == 0 {
+			delete(o.sent, c)
+			o.spare = append(o.spare, u)
+		}
+	}
+	return done
+}
+
+// review moves to done the holders whose answers have arrived, or never will.
+func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
+	arrived := len(u.holders)
+	if info := tcpInfo(c.served.FD()); info != nil && (info.Unacked > 0 || info.Notsent_bytes > 0) {
+		if arrived = 0; info.Bytes_acked >= u.mark || u.marked == 0 {
+			arrived, u.marked = u.marked, len(u.holders)-u.marked
+			u.mark, u.since = info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), now
+		}
+	} else {
+		u.marked = 0
+	}
+	done = append(done, u.holders[:arrived]...)
+	u.holders = slices.Delete(u.holders, 0, arrived)
+	if stuck := len(u.holders) > 0 && now-u.since > stuckAfter; stuck != u.stuck {
+		u.stuck = stuck
+		c.discardOnClose(stuck)
+	}
+	if now-u.since > longestStall && slices.ContainsFunc(u.holders, func(h Holder) bool { return now > h.Until() }) {
+		c.abort()
+	}
+	return done
+}
+
+func (c *call) cancel() { c.exchange.Cancel() }
+
+// discardOnClose fails only once the socket is closed.
+func (c *conn) discardOnClose(on bool) {
+	var linger unix.Linger
+	if on {
+		linger.Onoff = 1
+	}
+	_ = unix.SetsockoptLinger(c.served.FD(), unix.SOL_SOCKET, unix.SO_LINGER, &linger)
+}
+
+// abort closes the connection, and sends none of what waits, here or in the kernel.
+func (c *conn) abort() {
+	c.discardOnClose(true)
+	_ = unix.Shutdown(c.served.FD(), unix.SHUT_WR) // or closing would write first
+	c.served.Close()
+}

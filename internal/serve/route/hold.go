@@ -1,0 +1,106 @@
+package route
+
+import (
+	"sync/atomic"
+	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
+)
+
+// A dispatcher holds an ID until its response has left. If that must then wait for the router's own caller, the router has the
+// grant renewed, through any dispatcher. As in registrar.Hold, a renewal counts only if it is back before the time is up.
+const (
+	// renewWithin of a hold's end, the router asks for a renewal, and again after each renewAgainAfter.
+	renewWithin, renewAgainAfter = registrar.Window * 2 / 3, 400 * time.Millisecond
+)
+
+// Hold keeps the ID of a query that has had its response, until it is released.
+type Hold struct {
+	router *Router
+	index  int
+	grant
+	asked time.Duration // as a stamp
+	local atomic.Int64  // until, on the Env's clock
+}
+
+// grant is an ID that a query has won.
+type grant struct {
+	key     uint64
+	attempt uint32
+	dated   time.Duration // as Query.dated
+	until   time.Duration // the stamp at which it lapses
+}
+
+// Hold holds the ID of a result that Done is delivering. It returns nil if that is no response, or its ID needs no hold, or has
+// none that stands, as from a dispatcher of revision 0.
+func (r *Router) Hold(result *Result) *Hold {
+	if result.Outcome > wire.DeadlineExceeded || result.grant == (grant{}) || result.grant.until < r.sleep.Stamp(r.env.Now()) {
+		return nil
+	}
+	h := &Hold{router: r, index: len(r.holds), grant: result.grant}
+	h.publish()
+	r.holds = append(r.holds, h)
+	return h
+}
+
+// Until is when the hold lapses on the Env's clock, unless it is renewed. It may be called from any goroutine.
+func (h *Hold) Until() time.Duration { return time.Duration(h.local.Load()) }
+
+func (h *Hold) publish() { h.local.Store(int64(h.router.sleep.Local(h.until))) }
+
+// Release must be called once.
+func (h *Hold) Release() {
+	r, last := h.router, len(h.router.holds)-1
+	r.holds[h.index], r.holds[last].index = r.holds[last], h.index
+	if r.holds[last], r.holds = nil, r.holds[:last]; h.asked != 0 {
+		delete(r.renewing, h.attempt)
+	}
+}
+
+// renewHolds asks for the renewals that are due.
+func (r *Router) renewHolds() {
+	now := r.sleep.Stamp(r.env.Now())
+	for _, h := range r.holds {
+		if h.until-now > renewWithin {
+			continue
+		}
+		if h.publish(); now > h.until || now-h.asked < renewAgainAfter {
+			continue
+		}
+		if l := r.renewer(h); l != nil {
+			h.asked, r.renewing[h.attempt] = now, h
+			(&wire.Renewal{Key: h.key, Attempt: h.attempt, Asked: now}).Send(l.conn)
+		}
+	}
+}
+
+// renewer returns the next dispatcher in turn that could renew the hold, or nil. One that lacks the registrars comes last, since
+// it may reach them through its peers.
+func (r *Router) renewer(h *Hold) (found *link) {
+	for range r.links {
+		r.lastAsked = (r.lastAsked + 1) % len(r.links)
+		if l := r.links[r.lastAsked]; l.live && !l.dormant && l.conn.Peer().Speaks(1) && l.vouches(h.since()) {
+			if found = l; !l.noRegistrars && !l.stalled {
+				break
+			}
+		}
+	}
+	return found
+}
+
+// since is the time from which a sleep would make the hold seem to stand for too long.
+func (h *Hold) since() time.Duration {
+	return max(h.dated, h.router.sleep.Local(h.until)-registrar.Window)
+}
+
+// renewal takes a renewal that has been made. The dispatcher's clock has come just before it.
+func (l *link) renewal(m wire.Renewal) {
+	r := l.router
+	if h := r.renewing[m.Attempt]; h != nil && h.key == m.Key {
+		if r.sleep.Stamp(r.env.Now()) <= h.until && l.vouches(h.since()) {
+			h.until = max(h.until, m.Asked+registrar.Window)
+		}
+		h.publish()
+	}
+}
