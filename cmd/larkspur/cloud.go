@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"time"
 
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -45,10 +46,10 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 		return err
 	}
 	return errors.Join(c.run(ctx, node.Cloud, 0, func(loop *netloop.Loop) (running, error) {
-		fleet := host.NewFleet(loop, s.Seed)
+		fleet, began := host.NewFleet(loop, s.Seed), time.Now()
 		provider, err := cloud.New(loop, cloud.Options{
-			Listen: c.Listen, Catalog: s.Actual, Store: ledger, Launcher: fleet, Accept: fleet.Accept, Clock: host.LedgerClock,
-			OnEntry: fleet.Note, Habits: s.Cloud,
+			Listen: c.Listen, Catalog: s.Actual, Store: ledger, Launcher: fleet, Accept: fleet.Accept, OnEntry: fleet.Note, Habits: s.Cloud,
+			Clock: cloud.Steady(host.LedgerClock, func() time.Duration { return time.Since(began) }),
 		})
 		if err != nil {
 			return running{}, err

@@ -34,6 +34,10 @@ func showStatus(t table, s telemetry.Status) {
 	}
 	t.row("version\t%d (%.12s), policy %s, led by %s in term %d", s.Version, s.Hash, s.Policy, s.Controller.Name, s.Controller.Term)
 	t.row("spend\t$%.2f an hour, of a budget of $%.2f; the cloud bills at most $%.2f", s.CommittedUSD, s.BudgetUSD, s.LedgerUSD)
+	if s.PredecessorsUSD > 0 {
+		t.row("other clusters\t$%.2f an hour of the budget goes to machines that cluster %s left under this one's tag. "+
+			"Restore its backup, or end them", s.PredecessorsUSD, strings.Join(s.Predecessors, ", "))
+	}
 	if s.CutPending {
 		t.row("budget cut\tpending: earlier machines or requests may still be billed, and nothing more is asked for until they fit")
 	}

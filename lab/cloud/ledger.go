@@ -67,7 +67,7 @@ func (e *Entry) MaxPrice() catalog.Money { return max(e.Cap, e.Price) }
 type Store interface {
 	Load() ([]Entry, error)
 	// Append returns once all the entries are durable. After a crash or an error, all are there or none. It asks
-	// confirm as late as it can, and adds nothing if that fails.
+	// confirm before and after its last write, and adds nothing if that fails.
 	Append(entries []Entry, confirm func() error) error
 }
 
@@ -82,7 +82,11 @@ func (m *Memory) Append(entries []Entry, confirm func() error) error {
 	if err := confirm(); err != nil {
 		return err
 	}
-	m.Entries = append(m.Entries, entries...)
+	longer := append(m.Entries, entries...) //nolint:gocritic // it counts only if confirmed
+	if err := confirm(); err != nil {
+		return err
+	}
+	m.Entries = longer
 	return nil
 }
 

@@ -151,7 +151,8 @@ func (f *File) Replace(content []byte) error {
 // Append adds to the content. After a crash or an error, all of it is there or none.
 func (f *File) Append(more []byte) error { return f.AppendIf(more, func() error { return nil }) }
 
-// AppendIf is Append, unless confirm fails. That is asked once the disk has taken the new bytes, just before they count.
+// AppendIf is Append, unless confirm fails. That is asked just before the new bytes count, and again once they do, since
+// the write that makes them count may stall too. They are then taken back.
 func (f *File) AppendIf(more []byte, confirm func() error) error {
 	if err := writeAt(f.f, more, headerSize+f.header.length); err != nil {
 		return err
@@ -160,7 +161,11 @@ func (f *File) AppendIf(more []byte, confirm func() error) error {
 		return err
 	}
 	h := f.header.plus(more)
-	if err := writeAt(f.f, h.encode(), 0); err != nil {
+	err := writeAt(f.f, h.encode(), 0)
+	if err == nil {
+		err = confirm()
+	}
+	if err != nil {
 		return errors.Join(err, writeAt(f.f, f.header.encode(), 0))
 	}
 	f.header = h

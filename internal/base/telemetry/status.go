@@ -16,7 +16,10 @@ type Status struct {
 	// CommittedUSD is the price of every machine in the saved pool. LedgerUSD is the most that the cloud can be billing.
 	CommittedUSD float64 `json:"usd_per_hour"`
 	LedgerUSD    float64 `json:"ledger_usd_per_hour"`
-	CloudAnswers bool    `json:"cloud_answers"`
+	// PredecessorsUSD is the part of that which is for machines that the clusters in Predecessors left under this one's tag.
+	PredecessorsUSD float64  `json:"predecessors_usd_per_hour,omitempty"`
+	Predecessors    []string `json:"predecessors,omitempty"`
+	CloudAnswers    bool     `json:"cloud_answers"`
 	// CutPending says that the budget was cut, and that machines or requests from before may still be billed above it.
 	CutPending bool `json:"cut_pending"`
 

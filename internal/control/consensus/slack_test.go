@@ -132,3 +132,21 @@ func TestVotesOfDifferentBallotsDoNotAddUp(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstChangeOnDisksThatHaveJustSlowedIsSavedSoon(t *testing.T) {
+	for _, shape := range []struct{ members, quick int }{{3, 0}, {3, 1}, {5, 0}, {5, 2}} {
+		for _, save := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second} {
+			var worst time.Duration
+			for seed := range uint64(20) {
+				c := bootOnCores(t, seed, shape.members)
+				for _, s := range c.seats[shape.quick:] {
+					s.saveTime = save
+				}
+				began := c.world.Now()
+				c.saveWithin(time.Hour)
+				worst = max(worst, c.world.Now()-began)
+			}
+			t.Log(shape, save, worst)
+		}
+	}
+}

@@ -41,12 +41,14 @@ type account struct {
 	news          map[string]struct{}
 	changed       bool                     // there is news for which no round has been started
 	cooldownUntil map[string]time.Duration // by type
-	sawForeign    bool                     // an instance of another cluster's, which has been logged
+	foreigners    foreigners
+	// countingSince is a time by which all was asked for that a founding or a restore may not know of.
+	countingSince time.Duration
 }
 
 // instance is what is known of one machine at the cloud.
 type instance struct {
-	launchedBy    time.Duration // no earlier than its launch
+	launchedBy    time.Duration // no earlier than the start of its bill; Never while that may be to come
 	ended, warned bool
 	endedBy       time.Duration // if ended
 	reclaimAt     time.Duration // if warned
@@ -57,6 +59,7 @@ func newAccount(l *leader) *account {
 	a := &account{
 		leader: l, calls: newCalls(l.env), instances: map[string]instance{}, news: map[string]struct{}{},
 		orphans: map[string]provider.Instance{}, cooldownUntil: map[string]time.Duration{},
+		foreigners: foreigners{predecessors: map[string]struct{}{}, prices: map[string]catalog.Money{}},
 	}
 	a.launches = launches{
 		pacer: newPacer(l.env), attempts: map[string]*attempt{}, inherited: l.state.Version.Number, last: l.env.Now(), faults: map[string]int{},
@@ -132,7 +135,9 @@ func (a *account) learn(got provider.Instance) {
 	if !known {
 		i.launchedBy = node.Never
 	}
-	i.launchedBy, i.listing = min(i.launchedBy, a.leader.env.Now()-got.Age), a.listings
+	if i.listing = a.listings; !got.Pending {
+		i.launchedBy = min(i.launchedBy, a.leader.env.Now()-got.Age)
+	}
 	if got.Ended && !i.ended {
 		i.ended, i.endedBy = true, a.leader.env.Now()
 		discard(&a.releases.waiting, got.ID)
@@ -166,10 +171,7 @@ func (a *account) readPage(page provider.Page) {
 	for _, got := range page.Instances {
 		// A cluster that went back to an earlier release comes out of its next upgrade with another name.
 		if _, ours := saved.withID(got.ID); !ours && saved.foreign(got.Token) && !a.leader.state.inherited(got.Token) {
-			if !got.Ended && !a.sawForeign {
-				a.sawForeign = true
-				a.leader.env.Log().Warn("another cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)
-			}
+			a.readForeign(got)
 			continue
 		}
 		if !a.leader.traced(max(saved.marked(got.Token), saved.marked(got.Mark))) {
@@ -204,7 +206,11 @@ func (a *account) readPage(page provider.Page) {
 		if !a.billed(id) {
 			discard(&a.orphans, id)
 		}
-		if i.listing < a.listings && len(saved.Requests) == 0 {
+		// A stale listing may lack an instance that is new, and otherwise only one that has long ended.
+		if i.listing < a.listings && (!a.billed(id) || a.listingFrom-a.terms.Lag > i.launchedBy) {
+			delete(a.foreigners.prices, id)
+		}
+		if _, counts := a.foreigners.prices[id]; !counts && i.listing < a.listings && len(saved.Requests) == 0 {
 			_, ours := saved.withID(id)
 			if _, orphan := a.orphans[id]; !ours && !orphan {
 				delete(a.instances, id)

@@ -28,7 +28,7 @@ type claim struct {
 
 // claimOf works out a version's claim.
 func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
-	s := d.settings()
+	s, budget := d.settings(), d.spendable()
 	c := claim{others: map[string]int{}, shifting: m.Rollout.active()}
 	spent := d.spendByTag(func(machineType string, n int) {
 		if tagOf(machineType) != v.Tag {
@@ -41,11 +41,11 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 	if !m.wantsMachines(v) {
 		return c
 	}
-	c.allowance = allowanceOf(v.Tag, l.stakes(d), s.Budget)
+	c.allowance = allowanceOf(v.Tag, l.stakes(d), budget)
 	c.budget = c.allowance
 	// A new budget makes the planner choose again, so a target that still fits keeps the one that it was chosen for.
-	if p := l.stewardOf(v.Tag).previous; c.allowance < s.Budget && p != nil && !p.target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
-		p.Settings.DemandQPS == s.planned(m, v) && max(p.target.Price, spent[v.Tag]) <= c.allowance && d.spend() <= s.Budget {
+	if p := l.stewardOf(v.Tag).previous; c.allowance < budget && p != nil && !p.target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
+		p.Settings.DemandQPS == s.planned(m, v) && max(p.target.Price, spent[v.Tag]) <= c.allowance && d.spend() <= budget {
 		c.budget = p.Settings.Budget
 	}
 	return c
@@ -90,7 +90,7 @@ type stake struct {
 
 // stakes returns every version's stake in a draft.
 func (l *leader) stakes(d *draft) (all []*stake) {
-	s, spent, now := d.settings(), d.spendByTag(nil), l.env.Now()
+	s, budget, spent, now := d.settings(), d.spendable(), d.spendByTag(nil), l.env.Now()
 	kept := map[string]tally{} // by type
 	d.eachGroup(func(m Machine, n int, price catalog.Money) {
 		if m.inPool() && !m.leaving() {
@@ -107,7 +107,7 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 			if k.kept += has.price; has.count > 0 {
 				k.each = least(k.each, (has.price+money(has.count-1))/money(has.count))
 			}
-			room := stock{Serving: has.count}.room(&t, s.Budget)
+			room := stock{Serving: has.count}.room(&t, budget)
 			if !l.rents(s, t.Name) || l.account.scarce(t.Name, now) || l.account.refusedLately(t.Name, now) || limit == 0 {
 				room = 0
 			} else if l.account.lastRefused(t.Name) {
@@ -142,15 +142,15 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		case k.unsure:
 			k.declared = k.kept
 		default:
-			k.declared = l.stewardOf(v.Tag).price(need, min(k.ceiling, s.Budget))
+			k.declared = l.stewardOf(v.Tag).price(need, min(k.ceiling, budget))
 		}
 		all, needs = append(all, k), append(needs, need)
 	})
 	for model, k := range going {
 		k.yields = min(k.kept, awaited[model])
 	}
-	keepDeclared(all, s.Budget)
-	entitle(all, s.Budget)
+	keepDeclared(all, budget)
+	entitle(all, budget)
 	for i, k := range all {
 		if wants := max(k.floor, l.stewardOf(k.tag).price(needs[i], k.entitled)); k.unit > 0 && wants > k.kept {
 			k.owed = (wants - k.kept) / k.unit * k.unit
@@ -269,11 +269,8 @@ func (d *draft) eachGroup(add func(like Machine, n int, price catalog.Money)) {
 // free returns the money that the draft's pool may still grow by. It is negative after a budget cut, until enough has
 // been evicted. A version that is only over its allowance shrinks without evictions.
 func (d *draft) free() catalog.Money {
-	if d.scope == nil {
-		return d.settings().Budget - d.spend()
-	}
-	spare := cmp.Or(d.scope.whole.Settings, &d.scope.whole.base.Settings).Budget - d.spend()
-	if d.scope.version == "" {
+	spare := d.spendable() - d.spend()
+	if d.scope == nil || d.scope.version == "" {
 		return spare
 	}
 	left := d.scope.allowance - d.spendByTag(nil)[d.scope.tags[0]]

@@ -52,7 +52,8 @@ func (a *account) call() {
 	if !a.listing && now >= a.listRetry.until {
 		a.list()
 	}
-	a.listed = a.listed || (a.terms != nil && now >= l.health.began+maxFirstListing)
+	firstPool := l.state.Predecessors.Sought && l.state.Version.Machines == 0 // which only a listing shows to have the budget to itself
+	a.listed = a.listed || (a.terms != nil && now >= l.health.began+maxFirstListing && !firstPool)
 	l.releaseEvicted(now)
 	a.callReleases(now)
 	a.callLaunches(now)

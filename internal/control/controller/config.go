@@ -123,7 +123,10 @@ type Config struct {
 	Retired []string `json:"retired,omitempty"`
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
 	// Uncounted is set by a restore, until the leader knows what the cloud already runs.
-	Uncounted bool `json:"uncounted,omitempty"`
+	Uncounted    bool         `json:"uncounted,omitempty"`
+	Predecessors Predecessors `json:"predecessors,omitzero"`
+	// Unproving says that some dispatcher may run an earlier release, which gives no proof of its version. See rollcall.go.
+	Unproving bool `json:"unproving,omitempty"`
 	// Requests are those whose outcome isn't saved yet, oldest first. See requests.go.
 	Requests []provider.Request `json:"requests,omitempty"`
 

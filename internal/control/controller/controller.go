@@ -68,6 +68,9 @@ type Controller struct {
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
 	absentSince   map[string]time.Duration // see absent.go
+	// waits is what a leader last said of its waits, at waitsAsOf.
+	waits     waits
+	waitsAsOf time.Duration
 	// onDisk has the hashes of the versions that the disk held at the start, and diskWritten is a time by which it did.
 	onDisk      map[string]bool
 	diskWritten time.Duration
@@ -98,7 +101,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
 	c.onDisk, c.diskWritten = map[string]bool{}, env.Now()-max(0, opts.DiskIdle)
 	c.takeoverWatch = newTakeoverWatch(c)
-	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted, onAbsence: c.timeAbsence}
+	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted, onAbsence: c.timeAbsence, onWaits: c.timeWaits}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
 	raft.Reads = latestFormat
@@ -150,7 +153,7 @@ func (c *Controller) Status() Status {
 	s := Status{Status: c.member.Status()}
 	s.Recovering = cmp.Or(s.Recovering, c.state.halted())
 	if l := c.leader; l != nil {
-		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.account.orphansPrice(), l.account.answers
+		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.account.orphansPrice()+l.account.predecessors().Bill, l.account.answers
 		s.Dispatchers = map[string]uint64{}
 		s.Ready = c.state.Ready()
 		for _, link := range l.links {

@@ -12,8 +12,7 @@ import (
 	"larkspur/lab/known"
 )
 
-func TestKnownIssueAMadeUpVersionHaltsNothingInARollCall(t *testing.T) {
-	known.Issue(t, "a roll call believes a version without a proof, since dispatchers of earlier releases have none")
+func TestAMadeUpVersionHaltsNothingInARollCall(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	r.killControllers()
 	r.startControllers()
@@ -37,8 +36,7 @@ func TestKnownIssueTheRatingFallsWhenEveryDispatcherFreezes(t *testing.T) {
 	r.await("a rating of 0", 10*time.Second, func() bool { return r.latest().RatedQPS == 0 })
 }
 
-func TestKnownIssueAClusterThatIsFoundedAnewShowsTheLostOnesBill(t *testing.T) {
-	known.Issue(t, "the lost cluster's machines bear another name, so they are neither counted nor ended")
+func TestAClusterThatIsFoundedAnewShowsTheLostOnesBill(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	r.killControllers()
 	r.restartDispatchers(r.dispatchers)

@@ -42,14 +42,15 @@ type leader struct {
 	edited, hurried bool
 	began           time.Duration // the latest round
 	// entered is when this leader first saw each passing machine in its present stage.
-	entered  map[string]*entry
-	gathered time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
-	retrials map[string]*retrial // by type
-	profiles catalog.Catalog     // as of the previous round
-	troubles troubles
-	stewards map[string]*steward // by tag
-	watchers map[string]*watcher // by listed model
-	baking   map[string]*baking  // the same
+	entered   map[string]*entry
+	gathered  time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
+	retrials  map[string]*retrial // by type
+	profiles  catalog.Catalog     // as of the previous round
+	troubles  troubles
+	nextWaits time.Duration       // see waits.go
+	stewards  map[string]*steward // by tag
+	watchers  map[string]*watcher // by listed model
+	baking    map[string]*baking  // the same
 	// plannerTimer runs the function late, when the work that a round waits for takes too long.
 	plannerTimer node.Timer
 	late         func()
@@ -59,6 +60,7 @@ func newLeader(c *Controller, term uint64) *leader {
 	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.account = newAccount(l)
+	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
 	l.plannerTimer = c.env.NewTimer(func() { l.late() })
@@ -94,6 +96,7 @@ func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
 	l.account.call()
+	l.shareWaits(now)
 	l.startDryRun(now)
 	if l.skipped = l.busy; l.busy {
 		return
@@ -107,7 +110,7 @@ func (l *leader) round() {
 	if l.upgrade(d) {
 		return
 	}
-	r := l.nextRequest(now)
+	r, squeezed := l.nextRequest(now), false
 	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
 	if l.edited, l.hurried, l.began = r != nil, false, now; r != nil {
 		var err error
@@ -117,9 +120,11 @@ func (l *leader) round() {
 		}
 	} else {
 		l.enrol(d)
+		l.noteUnproving(d)
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
 		l.settleRequests(d)
+		squeezed = l.countPredecessors(d)
 		l.recount(d, now)
 		l.advance(d, now)
 		l.keepToRealModel(d)
@@ -129,7 +134,7 @@ func (l *leader) round() {
 		l.noteCutoff(d, now)
 	}
 	l.busy = true
-	l.plan(d, r != nil || l.keepCut(d, now), func(p plan.Plan) { l.conclude(d, r, p) })
+	l.plan(d, r != nil || l.keepCut(d, now) || squeezed, func(p plan.Plan) { l.conclude(d, r, p) })
 }
 
 // plan gives a draft its moves and its rating, and calls next with the pool that it is on the way to.
@@ -149,6 +154,9 @@ func (l *leader) found(d *draft) {
 	}
 	*d.editSettings() = l.opts.Initial
 	l.name(d)
+	if l.opts.Provider != nil {
+		d.change.Predecessors = &Predecessors{Sought: true}
+	}
 	d.note("first settings")
 	l.busy = true
 	l.conclude(d, nil, plan.Plan{})

@@ -30,6 +30,9 @@ func (l *leader) name(d *draft) {
 	if d.base.Version.Number == 0 {
 		lineage = Lineage{Cluster: clusterName(l.opts.Secret, l.opts.Clock().UnixNano(), l.env.Now(), l.opts.Consensus.Peers)}
 	}
+	if lineage.Adopted {
+		d.change.Unproving = new(true)
+	}
 	lineage.Epoch = max(1, millis(l.opts.Clock()))
 	d.change.Format, d.change.Lineage, d.change.Key = latestFormat, lineage, l.newKey()
 }

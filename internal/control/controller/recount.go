@@ -16,19 +16,19 @@ import (
 // adoptWithin is how long a new leader waits to hear which machines serve. An orphan must be released within 10 s.
 const adoptWithin = 5 * time.Second
 
-// counted reports whether a whole listing must have shown every machine that was asked for before this term.
+// counted reports whether a whole listing must have shown every machine that was asked for before the founding or the restore.
 func (a *account) counted() bool {
-	return a.listed && a.listedFrom >= a.leader.health.began+a.terms.Lag
+	return a.listed && a.listedFrom >= max(0, a.countingSince+a.terms.Lag)
 }
 
 // mayLaunch reports whether enough is known to ask for machines. A backup's open request may have been settled since.
 func (a *account) mayLaunch() bool {
 	saved := &a.leader.state.Config
 	if !saved.Uncounted {
-		return a.listed
+		return a.listed && !a.awaitsPredecessors()
 	}
 	orphans := a.orphansPrice()
-	return a.counted() && (orphans == 0 || saved.Liability()+orphans <= saved.Settings.Budget)
+	return a.counted() && (orphans == 0 || saved.Liability()+orphans+saved.Predecessors.Bill <= saved.Settings.Budget)
 }
 
 // recount brings a restored version in line with what the cloud runs.

@@ -23,7 +23,7 @@ import (
 func (c *Config) Liability() catalog.Money { return c.liabilityAfter(&change{}) }
 
 // CutPending reports whether the budget was cut, and the cloud may still bill more than the new one.
-func (c *Config) CutPending() bool { return c.Liability() > c.Settings.Budget }
+func (c *Config) CutPending() bool { return c.Liability()+c.Predecessors.Bill > c.Settings.Budget }
 
 // queued reports whether a machine is in the pool, but in no request yet. It waits for money or for the rate limit.
 func (c *Config) queued(m Machine) bool { return m.Stage == Requested && !c.isAsked(m.Name) }
@@ -105,7 +105,7 @@ func (l *leader) addRequests(d *draft) {
 	}
 	ch := d.change
 	ch.Put, ch.Remove = d.machineChanges()
-	free, room := d.settings().Budget-d.base.liabilityAfter(&ch)-a.orphansPrice(), a.launches.size
+	free, room := d.spendable()-d.base.liabilityAfter(&ch)-a.orphansPrice(), a.launches.size
 	for _, r := range d.base.requestsAfter(&ch) {
 		room -= len(r.Machines) * count(underWay(r))
 	}

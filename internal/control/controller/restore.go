@@ -106,7 +106,8 @@ func (s *state) renumber(version, id uint64) error {
 			ch.Remove = append(ch.Remove, m.Name)
 		}
 	}
-	ch.Epoch = max(version, s.Epoch+1)
+	ch.Epoch, ch.Predecessors = max(version, s.Epoch+1), new(s.Predecessors)
+	ch.Predecessors.Sought, ch.Unproving = true, new(s.Unproving || !s.Upgraded())
 	ch.Restoration = &restoration{
 		Epoch: ch.Epoch, Version: version, From: s.Version.Number, Unheard: true,
 		Restores: append(slices.Clone(s.restoration.Restores), id), Inherits: s.restoration.Inherits,
@@ -200,8 +201,7 @@ func (s *state) hearFolders(logs []consensus.Identity) *draft {
 
 // inherited reports whether a token is of a cluster that a restore has put an end to.
 func (s *state) inherited(token string) bool {
-	cluster, _, _ := strings.Cut(token, ":")
-	return slices.Contains(s.restoration.Inherits, cluster)
+	return slices.Contains(s.restoration.Inherits, clusterOf(token))
 }
 
 // givenUp reports whether the latest restore was meant to lose a version that the history lacks.

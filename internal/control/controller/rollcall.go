@@ -61,14 +61,14 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 	news := newDraft(&s.Config)
 	s.hearWitness(news, used)
 	// Anyone with a dispatcher's credentials can name a version. One without a proof is believed only if it may well be lost.
-	believed := s.proven(used) || c.rollCall != nil || !s.Upgraded() ||
+	believed := s.proven(used) || (c.rollCall != nil && (s.Unproving || s.restoration.Unheard)) || !s.Upgraded() ||
 		(s.Adopted && used.Version < s.Version.Number && !s.inEra(0, used.Version))
 	switch {
 	case config.OtherCluster(used.Cluster, s.Cluster):
 		// After a majority has restarted, it may be the controllers who have another cluster's disks.
 		if c.rollCall != nil && !s.restoration.Unheard &&
 			slices.ContainsFunc(s.Membership.Dispatchers, func(d config.Dispatcher) bool { return d.Name == dispatcher }) {
-			c.halt(loss{dispatcher, *used})
+			c.rollCall.suspect(loss{dispatcher, *used})
 		}
 		return false
 	case s.tooOld(used.Epoch, used.Version) && !s.givenUp(used):
@@ -76,6 +76,9 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 			"dispatcher", dispatcher, "version", used.Version)
 		return false
 	case !believed:
+		if c.rollCall != nil && !s.givenUp(used) {
+			c.rollCall.suspect(loss{dispatcher, *used}) // the old disks may have another key
+		}
 		return s.givenUp(used) && used.Version < s.Version.Number
 	case !s.givenUp(used):
 		c.halt(loss{dispatcher, *used})
@@ -88,6 +91,25 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 		c.rollCall.witnesses[used.Hash] = used
 	}
 	return true
+}
+
+// noteUnproving keeps Config.Unproving true to the dispatchers.
+func (l *leader) noteUnproving(d *draft) {
+	proving := 0
+	for _, k := range l.links {
+		if !k.conn.Peer().Speaks(1) {
+			if !d.base.Unproving && d.base.Upgraded() {
+				d.change.Unproving = new(true)
+				d.note("dispatcher %s runs an earlier release", k.join.Name)
+			}
+			return
+		}
+		proving += count(k.version > 0 && l.listed(k))
+	}
+	if d.base.Unproving && proving > 0 && proving == len(d.membership().Dispatchers) {
+		d.change.Unproving = new(false)
+		d.note("every dispatcher runs this release")
+	}
 }
 
 // marked returns the version that a token or a release's mark names, or 0 if it isn't one of this cluster's.
@@ -125,6 +147,8 @@ type rollCall struct {
 	c        *Controller
 	answered map[string]bool
 	vouched  bool // a dispatcher that was running before has answered
+	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
+	unproven *loss
 	// witnesses has the versions that a restore gave up, by hash.
 	witnesses     map[string]*uplink.Used
 	timer         node.Timer
@@ -148,6 +172,12 @@ func (r *rollCall) hear(k *link) {
 	r.review()
 }
 
+// suspect takes the answer of a dispatcher that has been turned away.
+func (r *rollCall) suspect(claim loss) {
+	r.answered[claim.Dispatcher], r.unproven = true, &claim
+	r.review()
+}
+
 // review ends the roll call if it can.
 func (r *rollCall) review() {
 	c, silent, lasted := r.c, r.silent(), r.c.env.Now()-r.began
@@ -156,6 +186,8 @@ func (r *rollCall) review() {
 	case r.saving, lasted < minRollCall && !allOfNewCluster:
 	case len(silent) > 0 && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
+	case r.unproven != nil && !r.vouched:
+		c.halt(*r.unproven)
 	default:
 		r.conclude(silent)
 	}

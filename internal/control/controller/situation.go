@@ -89,7 +89,10 @@ func (l *leader) survey(d *draft) *situation {
 		Stock: make([]stock, len(settings.Catalog.Types)), MostWell: l.troubles.mostWell, Unsure: l.troubles.unsure,
 		MeetsDemand: d.base.Rating.machinesQPS() >= settings.DemandQPS,
 	}
-	s.Settings.Catalog = bounded(settings.Catalog, settings.Budget)
+	if d.scope == nil || d.scope.version == "" {
+		s.Settings.Budget = d.spendable()
+	}
+	s.Settings.Catalog = bounded(settings.Catalog, s.Settings.Budget)
 	s.Zones, s.Ration = dispatcherZones(d), l.account.ration(d, now)
 	of := func(machineType string) *stock {
 		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {

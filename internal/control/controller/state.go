@@ -34,7 +34,8 @@ type change struct {
 	Loss *loss `json:"loss,omitempty"`
 	// Learning makes no version either (scaling.go).
 	Learning *learning `json:"learning,omitempty"`
-	// Nor does Absence (absent.go).
+	// Nor do Absence (absent.go) and Waits (waits.go).
+	Waits      *waits             `json:"waits,omitempty"`
 	Absence    *absence           `json:"absence,omitempty"`
 	Reason     string             `json:"reason"`
 	Settings   *Settings          `json:"settings,omitempty"`
@@ -49,7 +50,10 @@ type change struct {
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
 	// Counted clears Config.Uncounted.
-	Counted bool `json:"counted,omitempty"`
+	Counted      bool          `json:"counted,omitempty"`
+	Predecessors *Predecessors `json:"predecessors,omitempty"`
+	// Unproving sets Config.Unproving.
+	Unproving *bool `json:"unproving,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 }
@@ -69,6 +73,7 @@ type state struct {
 	learnt            map[string]scale.Memory // by stream
 	onSaved, onHalted func()
 	onAbsence         func(*absence) // may be nil
+	onWaits           func(*waits)   // the same
 	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
 }
@@ -120,7 +125,7 @@ func (c *Config) after(ch *change) (Version, error) {
 		return v, fmt.Errorf("a pool of $%.2f an hour is over the budget of $%.2f", v.Spend.USD(), v.Budget.USD())
 	}
 	if len(ch.Requests) > 0 {
-		if owed := c.liabilityAfter(ch); owed > v.Budget {
+		if owed := c.liabilityAfter(ch) + cmp.Or(ch.Predecessors, &c.Predecessors).Bill; owed > v.Budget {
 			return v, fmt.Errorf("with these requests the cloud could bill $%.2f an hour, on a budget of $%.2f", owed.USD(), v.Budget.USD())
 		}
 	}
@@ -145,6 +150,12 @@ func (s *state) Apply(command []byte) any {
 		s.noteAbsence(ch.Absence)
 		return nil
 	}
+	if ch.Waits != nil {
+		if s.onWaits != nil {
+			s.onWaits(ch.Waits)
+		}
+		return nil
+	}
 	if ch.Learning != nil {
 		s.learn(ch.Learning)
 		return nil
@@ -167,6 +178,7 @@ func (s *state) Apply(command []byte) any {
 	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
 	s.noteEra(s.Epoch, v.Number)
 	s.Uncounted = s.Uncounted && !ch.Counted
+	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
 		s.noteOrigins(ch.Settings)

@@ -60,6 +60,7 @@ type Client struct {
 	mark    string
 	// heard is when the latest reply came, and cloudNow is the time on the cloud's clock that it carried.
 	heard, cloudNow time.Duration
+	timed           bool // that reply came on this connection, so the cloud hasn't restarted on another clock
 }
 
 type waiter struct {
@@ -77,8 +78,18 @@ func NewClient(env node.Env, addr string) *Client {
 
 // Launch implements Provider.
 func (c *Client) Launch(r Request, expires time.Duration, done func(Outcome, error)) {
+	if expires != node.Never && !c.timed {
+		c.Ping(func(err error) {
+			if err != nil {
+				done(Outcome{}, err)
+			} else {
+				c.Launch(r, expires, done)
+			}
+		})
+		return
+	}
 	call := Call{Request: r}
-	if expires != node.Never && c.cloudNow != 0 {
+	if expires != node.Never {
 		call.Expires = c.cloudNow + expires - c.heard
 	}
 	c.call(KindLaunch, call, func(r Reply, err error) { done(r.Outcome, err) })
@@ -153,7 +164,7 @@ func (c *Client) hangUp() {
 	c.conn.Close()
 	c.timer.Set(node.Never)
 	waiting := c.waiting
-	c.conn, c.waiting = nil, nil
+	c.conn, c.waiting, c.timed = nil, nil, false
 	for _, w := range waiting {
 		w.done(Reply{}, ErrNoReply)
 	}
@@ -177,7 +188,7 @@ func (c *Client) Frame(_ node.Conn, kind byte, body []byte) {
 			}
 		}
 	case kind == KindReply && checked.ReadJSON(kind, body, &r) == nil:
-		c.heard, c.cloudNow = c.env.Now(), r.Now
+		c.heard, c.cloudNow, c.timed = c.env.Now(), r.Now, true
 		switch i := slices.IndexFunc(c.waiting, func(w waiter) bool { return w.number == r.Number }); {
 		case i < 0: // it has timed out
 		case r.Error != "":

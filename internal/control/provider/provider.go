@@ -41,6 +41,14 @@ type Provider interface {
 	Watch(notice func(Notice))
 }
 
+// Doubter is a Provider that takes an instance for ended once its cloud has denied knowing it for long enough.
+type Doubter interface {
+	// Denied says for how long each instance has been denied, by ID.
+	Denied() map[string]time.Duration
+	// ResumeDenied replaces those times with another controller's.
+	ResumeDenied(map[string]time.Duration)
+}
+
 // Request asks for machines of one type. The controllers save it before they send it, and never change it. It holds all
 // that decides their bill, as one version of the catalog had it.
 type Request struct {
@@ -100,8 +108,10 @@ type Instance struct {
 	Runs    catalog.ModelID `json:"runs,omitzero"`
 	// Mark is that of the release that ended it, if any.
 	Mark string `json:"mark,omitempty"`
-	// Age is the time since its launch. Too low a figure is safe, and too high a one isn't.
+	// Age is the time since its bill began. Too low a figure is safe, and too high a one isn't.
 	Age time.Duration `json:"age,omitempty"`
+	// Pending says that its bill may not have begun yet, and so neither its minimum.
+	Pending bool `json:"-"`
 	// Ended says that it was released or reclaimed. False proves nothing, because the answer may be stale.
 	Ended bool `json:"ended,omitempty"`
 }
@@ -132,7 +142,7 @@ type Terms struct {
 	Doubt time.Duration `json:"-"`
 	// SoldOut is a hint that saves a refusal. A cloud that only tells by refusing leaves it empty.
 	SoldOut []string `json:"sold_out,omitempty"`
-	// MinimumBill is how long after its launch an instance is billed even if it has ended.
+	// MinimumBill is how long after its bill began an instance is billed even if it has ended.
 	MinimumBill time.Duration `json:"minimum_bill,omitempty"`
 	// Launches is the account's rate limit, if it is known. It is a hint for choosing types: others may share the account.
 	Launches Limit `json:"launches,omitzero"`

@@ -32,6 +32,8 @@ const (
 	pingTimeout = 1400 * time.Millisecond
 	// advisedLag is how long AWS advises waiting for a new instance to show. maxLag is how long EC2 may deny that it exists.
 	advisedLag, maxLag = 5 * time.Minute, 10 * time.Minute
+	// maxPending is how long after its launch an instance that has run is taken to have begun to. It usually takes seconds.
+	maxPending = 5 * time.Minute
 	// signatureLife is how long after it was signed EC2 may still accept a call.
 	signatureLife = 15 * time.Minute
 	// minimumBill is the least time that EC2 bills a Linux instance for.

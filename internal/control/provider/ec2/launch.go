@@ -127,7 +127,7 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	}
 	var out provider.Outcome
 	for _, id := range slices.Sorted(slices.Values(ids)) { // every repeat must pair the same instance with the same machine
-		out.Instances = append(out.Instances, provider.Instance{ID: id, Token: r.Token, Type: r.Type, MaxPrice: r.MaxPrice, Zone: r.Zone})
+		out.Instances = append(out.Instances, provider.Instance{ID: id, Token: r.Token, Type: r.Type, MaxPrice: r.MaxPrice, Zone: r.Zone, Pending: true})
 	}
 	switch {
 	case len(ids) < asked:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/middleware"
@@ -68,8 +67,9 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 			if i.Placement != nil {
 				got.Zone = aws.ToString(i.Placement.AvailabilityZone)
 			}
-			if dated && i.LaunchTime != nil {
-				got.Age = max(0, now.Sub(*i.LaunchTime)-time.Second) // the launch time is rounded down to a second
+			// The bill begins once an instance runs, and EC2 says only when it was launched.
+			if got.Pending = i.State == nil || i.State.Name == types.InstanceStateNamePending; dated && i.LaunchTime != nil {
+				got.Age = max(0, now.Sub(*i.LaunchTime)-maxPending)
 			}
 			instances = append(instances, got)
 		}

@@ -144,3 +144,24 @@ func (p *Provider) purged(missing []string) (ended []string) {
 	}
 	return ended
 }
+
+// Denied implements provider.Doubter.
+func (p *Provider) Denied() map[string]time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	denied := map[string]time.Duration{}
+	for id, since := range p.missingSince {
+		denied[id] = time.Since(since)
+	}
+	return denied
+}
+
+// ResumeDenied implements provider.Doubter.
+func (p *Provider) ResumeDenied(denied map[string]time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.missingSince)
+	for id, lasted := range denied {
+		p.missingSince[id] = time.Now().Add(-lasted)
+	}
+}

@@ -1,0 +1,95 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/provider"
+)
+
+// A cluster that is founded or restored may find another's machines under its tag. Those may be all that is left of the cluster
+// that it replaces, so they count against its budget. Or that cluster may live on, which looks the same, so they are never
+// ended. A cluster that first appears later has come by choice, and counts this one's.
+
+// Predecessors are the clusters whose machines count against this one's budget.
+type Predecessors struct {
+	// Sought is set by a founding or a restore, until the listings must have shown all that ran then.
+	Sought   bool     `json:"sought,omitempty"`
+	Clusters []string `json:"clusters,omitempty"`
+	// Bill is the most that their machines can be billed for an hour.
+	Bill catalog.Money `json:"bill,omitempty"`
+}
+
+// foreigners is what a leader's listings have shown of other clusters.
+type foreigners struct {
+	predecessors map[string]struct{}
+	prices       map[string]catalog.Money // of those clusters' instances, by ID
+	logged       bool
+}
+
+func clusterOf(token string) string {
+	cluster, _, _ := strings.Cut(token, ":")
+	return cluster
+}
+
+// readForeign learns from an instance of another cluster's.
+func (a *account) readForeign(got provider.Instance) {
+	f, saved, cluster := &a.foreigners, &a.leader.state.Predecessors, clusterOf(got.Token)
+	if _, known := f.predecessors[cluster]; known || slices.Contains(saved.Clusters, cluster) || (saved.Sought && !a.counted()) {
+		f.predecessors[cluster], f.prices[got.ID] = struct{}{}, got.MaxPrice
+		a.learn(got)
+	} else if !got.Ended && !f.logged {
+		f.logged = true
+		a.leader.env.Log().Warn("a later cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)
+	}
+}
+
+// predecessors returns what the next version should say of them.
+func (a *account) predecessors() Predecessors {
+	saved := a.leader.state.Predecessors
+	p := Predecessors{Sought: saved.Sought && !a.counted()}
+	p.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(saved.Clusters), maps.Keys(a.foreigners.predecessors)))))
+	for id, price := range a.foreigners.prices {
+		p.Bill += price * money(count(a.billed(id)))
+	}
+	if a.listedFrom < 0 {
+		p.Bill = max(p.Bill, saved.Bill)
+	}
+	return p
+}
+
+// awaitsPredecessors reports whether some have been seen, and a listing may yet show more of their machines.
+func (a *account) awaitsPredecessors() bool {
+	return a.leader.state.Predecessors.Sought && !a.counted() && len(a.predecessors().Clusters) > 0
+}
+
+// countPredecessors writes their bill into a draft, and reports whether it has risen, which is as urgent as a cut.
+func (l *leader) countPredecessors(d *draft) bool {
+	was, is := d.base.Predecessors, l.account.predecessors()
+	switch {
+	case is.Bill == was.Bill && is.Sought == was.Sought && slices.Equal(is.Clusters, was.Clusters):
+		return false
+	case is.Bill > 0 && is.Bill != was.Bill:
+		d.note("machines that cluster %s left under this one's tag take $%.2f an hour of the budget", strings.Join(is.Clusters, ", "), is.Bill.USD())
+	case is.Bill != was.Bill:
+		d.note("the machines of cluster %s have ended", strings.Join(is.Clusters, ", "))
+	}
+	d.change.Predecessors = &is // without a note, it waits for a version that is saved anyway
+	return is.Bill > was.Bill
+}
+
+// spendable returns the part of the whole budget that the predecessors leave.
+func (d *draft) spendable() catalog.Money {
+	settings, bill := d.settings(), d.base.Predecessors.Bill
+	if in := d.scope; in != nil {
+		if settings = in.whole.Settings; settings == nil {
+			settings = &in.whole.base.Settings
+		}
+	}
+	if p := d.change.Predecessors; p != nil {
+		bill = p.Bill
+	}
+	return max(0, settings.Budget-bill)
+}

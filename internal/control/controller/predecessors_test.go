@@ -1,0 +1,65 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/consensus"
+	"larkspur/lab/cloud"
+)
+
+// foundAnew loses every disk, and returns the machines that the lost cluster leaves behind.
+func (r *rig) foundAnew() []string {
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers)
+	r.disks, r.versions = [3]consensus.MemoryDisk{}, nil
+	r.startControllers()
+	return sortedKeys(r.live)
+}
+
+// The rig fails at any rent that takes the whole bill over the budget.
+func TestAClusterThatIsFoundedAnewRentsOnlyWhatTheLostOneLeaves(t *testing.T) {
+	for _, habits := range []*cloud.Habits{nil, {ListLag: 40 * time.Second, MinimumBill: time.Minute}} {
+		r := newRigOn(t, 1, settings(60, 2000), habits)
+		r.await("the first pool", 10*time.Second, r.steady)
+		r.RunFor(time.Minute)
+		r.change(Edit{DemandQPS: new(3500.0)})
+		r.RunFor(2 * time.Second) // so a lagging listing lacks the latest
+		lost, bill := r.foundAnew(), r.billed
+		r.RunFor(3 * time.Minute)
+		r.nodes[r.leading()].Kill()
+		r.RunFor(time.Minute)
+		c := r.leader()
+		r.expect(r.stillRented(lost) == len(lost), "another cluster's machines were ended")
+		r.expect(c.Config().Predecessors.Bill == bill && c.Status().LedgerRate == r.billed, "the operator isn't told of $%.0f", bill.USD())
+		r.expect(r.latest().RatedQPS > 0 && r.billed > 59*catalog.Dollar, "what is left isn't spent")
+
+		r.stranger().Release(lost, func([]string, error) {})
+		r.await("their money", 3*time.Minute, func() bool { return c.Config().Predecessors.Bill == 0 })
+		r.change(Edit{DemandQPS: new(0.0)})
+		r.await("its use", time.Minute, func() bool { return r.billed == 60*catalog.Dollar })
+	}
+}
+
+func TestACutLeavesRoomForTheLostClustersMachines(t *testing.T) {
+	r := ready(t, settings(100, 2000))
+	lost, bill := r.foundAnew(), r.billed
+	r.await("the second pool", 2*time.Minute, func() bool { return len(r.versions) > 0 && r.latest().RatedQPS >= 2000 })
+	r.change(Edit{Budget: new(bill + 5*catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	r.expect(r.billed <= bill+5*catalog.Dollar && r.stillRented(lost) == len(lost), "the cloud bills $%.0f", r.billed.USD())
+}
+
+func TestARestoredClusterCountsTheMachinesOfOneThatWasFoundedMeanwhile(t *testing.T) {
+	r := ready(t, settings(60, 2000))
+	backup, first := r.leader().Snapshot(), r.foundAnew()
+	r.RunFor(2 * time.Minute)
+	second := slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return slices.Contains(first, name) })
+	r.restartDispatchers(r.dispatchers)
+	r.restoreFrom(backup)
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.RunFor(2 * time.Minute)
+	r.expect(len(second) > 0 && r.stillRented(second) == len(second) && r.billed == 60*catalog.Dollar, "the cloud bills $%.0f", r.billed.USD())
+}

@@ -1,0 +1,63 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"time"
+
+	"larkspur/internal/control/provider"
+)
+
+// Some waits for the cloud take minutes, and neither a change of leader nor a rolling restart may start them again. So the
+// leader says how long each has lasted, in a command that makes no version, and each controller goes on timing it by its own clock.
+
+// waitsEvery is the time between two such commands, and so the most of a wait that a change of leader can lose.
+const waitsEvery = 5 * time.Second
+
+// waits says how long some waits have lasted.
+type waits struct {
+	// Count is the wait for listings to catch up with a founding or a restore, by countKey.
+	Count map[string]time.Duration `json:"count,omitempty"`
+	// Denied is as in provider.Doubter.
+	Denied map[string]time.Duration `json:"denied,omitempty"`
+}
+
+func (s *state) countKey() string { return fmt.Sprint(s.Cluster, "/", s.restoration.Epoch) }
+
+// timeWaits is called on every controller with each such command.
+func (c *Controller) timeWaits(w *waits) { c.waits, c.waitsAsOf = *w, c.env.Now() }
+
+// resumeWaits takes over the previous leaders' waits.
+func (l *leader) resumeWaits() {
+	now := l.env.Now()
+	l.account.countingSince = now
+	if lasted, ok := l.waits.Count[l.state.countKey()]; ok {
+		l.account.countingSince = l.waitsAsOf - lasted
+	}
+	if p, ok := l.opts.Provider.(provider.Doubter); ok {
+		denied := maps.Clone(l.waits.Denied)
+		for id := range denied {
+			denied[id] += now - l.waitsAsOf
+		}
+		p.ResumeDenied(denied)
+	}
+	l.nextWaits = now + waitsEvery
+}
+
+func (l *leader) shareWaits(now time.Duration) {
+	if now < l.nextWaits || !l.state.Upgraded() || l.opts.Provider == nil {
+		return
+	}
+	var w waits
+	if a := l.account; (l.state.Uncounted || l.state.Predecessors.Sought) && a.terms != nil && a.terms.Lag > 0 {
+		if w.Count = l.waits.Count; w.Count[l.state.countKey()] < a.terms.Lag {
+			w.Count = map[string]time.Duration{l.state.countKey(): now - a.countingSince}
+		}
+	}
+	if p, ok := l.opts.Provider.(provider.Doubter); ok {
+		w.Denied = p.Denied()
+	}
+	if l.nextWaits = now + waitsEvery; !maps.Equal(w.Count, l.waits.Count) || !maps.Equal(w.Denied, l.waits.Denied) {
+		l.member.Propose(encode(change{Format: latestFormat, Waits: &w}), func(any, error) {})
+	}
+}

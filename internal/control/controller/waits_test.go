@@ -1,0 +1,66 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/provider"
+	"larkspur/lab/cloud"
+)
+
+// restartLeaders restarts whichever controller leads, every 20 s for that long.
+func (r *rig) restartLeaders(span time.Duration) {
+	for end := r.Now() + span; r.Now() < end; {
+		r.RunFor(20 * time.Second)
+		r.leader()
+		i := r.leading()
+		r.nodes[i].Kill()
+		r.start(i)
+	}
+	r.leader()
+}
+
+func TestTheWaitAfterARestoreOutlastsItsLeaders(t *testing.T) {
+	const lag = 100 * time.Second
+	r := newRigOn(t, 1, settings(100, 2000), &cloud.Habits{ListLag: lag})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.restoreFrom(r.leader().Snapshot())
+	rented := r.count(cloud.Rented)
+	r.change(Edit{DemandQPS: new(4000.0)})
+	r.restartLeaders(lag - 30*time.Second)
+	r.expect(r.count(cloud.Rented) == rented, "it didn't wait")
+	r.restartLeaders(time.Minute)
+	r.expect(r.count(cloud.Rented) > rented, "it still waits")
+}
+
+// doubter is a provider whose cloud denies some instances.
+type doubter struct {
+	provider.Provider
+	env   node.Env
+	since map[string]time.Duration
+}
+
+func (p *doubter) flip(times map[string]time.Duration) map[string]time.Duration {
+	flipped := map[string]time.Duration{}
+	for id, t := range times {
+		flipped[id] = p.env.Now() - t
+	}
+	return flipped
+}
+
+func (p *doubter) Denied() map[string]time.Duration             { return p.flip(p.since) }
+func (p *doubter) ResumeDenied(denied map[string]time.Duration) { p.since = p.flip(denied) }
+
+func TestTheWaitForAForgottenInstanceOutlastsItsLeaders(t *testing.T) {
+	r := newRigOn(t, 1, settings(100, 2000), nil, func(r *rig) {
+		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return &doubter{Provider: p, env: env} }
+	})
+	r.await("the first pool", 10*time.Second, r.steady)
+	leaders := func() *doubter { return r.leader().opts.Provider.(*doubter) }
+	leaders().ResumeDenied(map[string]time.Duration{"i-1": 0})
+	began := r.Now()
+	r.restartLeaders(3 * time.Minute)
+	waited := leaders().Denied()["i-1"]
+	r.expect(waited <= r.Now()-began && waited > (r.Now()-began)*9/10, "it has waited for %v of %v", waited, r.Now()-began)
+}
