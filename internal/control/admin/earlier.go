@@ -8,11 +8,19 @@ import (
 // checkLeaderKnows refuses to pass on a change of which the leader might save only part. Earlier releases skip the fields of
 // a passed request that they don't know, and don't say which release they are. Only the saved format tells them apart.
 func (s *Service) checkLeaderKnows(c *Change) *Error {
-	if !c.needsModelsFormat() || s.Member().LeaderReads() > 0 || s.Config().HoldsModels() {
+	// The last release saved fields of its own while the one before still ran, so only listed models rule that one out.
+	saved := s.Config()
+	if !c.needsModelsFormat() || s.Member().LeaderReads() > 0 || len(saved.Settings.Models) > 0 || (saved.HoldsModels() && !c.hasFirstFields()) {
 		return nil
 	}
 	return errorf(http.StatusServiceUnavailable, "nothing was saved, as the leader may run a release that doesn't know this change. "+
 		"Send it again once every controller is running this release")
+}
+
+// hasFirstFields reports whether every release would find something to save in the change.
+func (c *Change) hasFirstFields() bool {
+	return c.BudgetUSD != nil || c.DemandQPS != nil || c.AutoDemand || c.Price != nil || c.Workload != nil ||
+		cmp.Or(c.Catalog, c.Drain, c.RemoveDispatcher) != ""
 }
 
 func (c *Change) needsModelsFormat() bool {

@@ -114,7 +114,9 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == slowestPath:
 			done(value(s.meter.Slowest(s.env.Now(), q.Slowest)))
 		case q.Path == backupPath:
-			done(value(newBackup(s.members, s.Config().Version.Number, s.Snapshot())))
+			b := newBackup(s.members, s.Config().Version.Number, s.Snapshot())
+			b.DiffersFromFile = s.DiffersFromFile()
+			done(value(b))
 		default:
 			done(reply{Error: errorf(http.StatusNotFound, "the leader doesn't know %s", q.Path)})
 		}

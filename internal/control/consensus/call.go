@@ -21,8 +21,11 @@ type envelope struct {
 // itself. It fails with ErrNotLeader if the request wasn't sent, or with ErrNoAnswer once the leader has died or been
 // silent for a few seconds. A leader that is alive may take as long as it needs.
 func (m *Member) CallLeader(request json.RawMessage, done func(reply json.RawMessage, err error)) {
+	leader := m.status.Leader // the caller may have checked what this one understands
 	m.env.Post(func() {
-		switch leader := m.status.Leader; {
+		switch {
+		case leader != m.status.Leader:
+			done(nil, ErrNotLeader)
 		case leader == m.opts.Index:
 			m.opts.Serve(request, func(reply json.RawMessage) { done(reply, nil) })
 		case leader == NoLeader || m.mesh.conn(leader) == nil:

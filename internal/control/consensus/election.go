@@ -30,10 +30,16 @@ func (m *Member) onPulse() {
 	now, slack := m.env.Now(), m.Slack()
 	switch due := max(m.timeout, m.savedAt) + slack; {
 	case m.raft.BasicStatus().RaftState == raft.StateLeader:
-		m.pulse.Set(now + heartbeat + slack/(quorumCheck/heartbeat)) // so the check of the quorum gets the whole slack
-		m.raft.Tick()
+		// The check of the quorum gets the whole slack. The followers' first slow save may be under way, so the leader's own counts.
+		slack = max(slack, min(savesPerWait*m.slowSave.at(now), maxSlack))
+		m.pulse.Set(now + heartbeat + slack/(quorumCheck/heartbeat))
+		if m.raft.Tick(); m.raft.BasicStatus().RaftState != raft.StateLeader {
+			m.electSoon() // its followers may only be in a slow save, and would then wait for it
+		}
 	case slack > 0 && now < due:
 		m.pulse.Set(due + m.jitter())
+	case m.suspectsDisks && m.slowSave.at(now) == 0:
+		m.tryDisk()
 	default:
 		m.electAfter(electionTimeout)
 		_ = m.raft.Campaign() // fails only on messages that Campaign doesn't send
@@ -54,7 +60,7 @@ func (m *Member) electAfter(wait time.Duration) {
 func (m *Member) electSoon() {
 	m.electAfter(0)
 	m.heard = m.env.Now() - leaderLease - maxSlack
-	m.timeout, m.savedAt = m.heard, m.heard
+	m.timeout, m.savedAt, m.suspectsDisks = m.heard, m.heard, false
 }
 
 // peerLost is told when a peer's connection closes, which is how a crash shows long before any timeout.
@@ -73,7 +79,7 @@ func (m *Member) step(msg *pb.Message) {
 	switch msg.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		m.asked = msg.GetCommit()
-		if now-m.heard >= leaderLease+m.Slack() {
+		if now-m.heard >= leaderLease+m.Slack() || peerIndex(msg.GetFrom()) == m.status.Leader { // which has stepped down
 			_ = m.raft.ForgetLeader() // as for Campaign
 		}
 	case pb.MsgVoteResp:
@@ -84,7 +90,7 @@ func (m *Member) step(msg *pb.Message) {
 		}
 	case pb.MsgHeartbeat, pb.MsgApp, pb.MsgSnap:
 		if msg.GetTerm() >= m.stored.Term {
-			m.heard = now
+			m.heard, m.suspectsDisks = now, true
 			m.electAfter(electionTimeout)
 		}
 	default:

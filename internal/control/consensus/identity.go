@@ -12,6 +12,8 @@ import (
 // Identity says whose a log is. The state machine keeps it. It is zero until a command has named the cluster.
 type Identity struct {
 	Cluster string `json:"cluster,omitempty"`
+	// Becomes is the name that a log without one would be given, if that is settled.
+	Becomes string `json:"becomes,omitempty"`
 	// Epoch starts at the time of the founding, and rises with each restore.
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Restores identifies the restores that the log has been through or has overruled, the latest last.
@@ -94,14 +96,18 @@ func (s survey) strangers(cluster string) func(*answer) bool {
 	return func(a *answer) bool { return a != nil && a.name() != "" && a.name() != cluster && !s.replaced(a) }
 }
 
-// within returns the answers as one cluster takes them. A log without its name holds nothing that the named ones lack.
+// within returns the answers as one cluster takes them. A log without its name holds nothing that the named ones lack,
+// but its disk isn't lost if it may merely have missed the naming.
 func (s survey) within(cluster string) survey {
+	all := s
 	s = slices.Clone(s)
 	for i, a := range s {
 		if a == nil || a.Cluster == cluster || (cluster == "" && a.Unsure) {
 			continue
 		}
-		s[i] = &answer{Settled: a.Settled, Recovering: true, Empty: true, Damaged: a.Damaged}
+		behind := !a.Empty && a.Cluster == "" && !otherCluster(a.Becomes, cluster) &&
+			all.count(func(named *answer) bool { return named.Cluster == cluster && named.End.after(a.End) }) > 0
+		s[i] = &answer{Settled: a.Settled, Recovering: true, Empty: !behind, Damaged: a.Damaged}
 		if a.name() == "" { // it may be ours, and have voted
 			s[i].Term = a.Term
 		}

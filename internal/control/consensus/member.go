@@ -34,10 +34,12 @@ type Member struct {
 	timeout  time.Duration // when a follower campaigns, before any slack for slow disks (slack.go) is added
 	savedAt  time.Duration
 	slowSave slowSave
-	ballot   ballot     // this member's latest, as a candidate
-	asked    uint64     // the number of the ballot that it is answering
-	pulse    node.Timer // a leader's heartbeat, or a follower's election timeout
-	work     node.Timer // runs advance soon
+	// suspectsDisks says that a leader has been heard since the last tryDisk.
+	suspectsDisks bool
+	ballot        ballot     // this member's latest, as a candidate
+	asked         uint64     // the number of the ballot that it is answering
+	pulse         node.Timer // a leader's heartbeat, or a follower's election timeout
+	work          node.Timer // runs advance soon
 
 	unsent    []*request // not yet handed to Raft
 	proposals []*request // in log order

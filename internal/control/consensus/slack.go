@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 )
@@ -44,6 +45,20 @@ func (m *Member) save(change State) error {
 		m.mesh.pingAll()
 	}
 	return err
+}
+
+// tryDisk times a save before a follower campaigns. Its leader may be silent only because it is the first to find that the
+// disks have slowed, and an election would then take several times as long as waiting does.
+func (m *Member) tryDisk() {
+	m.suspectsDisks = false
+	switch err := m.save(m.stored); {
+	case err != nil:
+		m.fail(fmt.Errorf("writing the log: %w", err))
+	case m.slowSave.at(m.env.Now()) > 0:
+		m.electAfter(electionTimeout) // to hear how the others' disks are
+	default:
+		m.pulse.Set(m.env.Now())
+	}
 }
 
 // saveTimeReport is the body of a ping or a welcome: the member's slow save in nanoseconds, or nothing.

@@ -133,20 +133,18 @@ func TestVotesOfDifferentBallotsDoNotAddUp(t *testing.T) {
 	}
 }
 
-func TestTheFirstChangeOnDisksThatHaveJustSlowedIsSavedSoon(t *testing.T) {
-	for _, shape := range []struct{ members, quick int }{{3, 0}, {3, 1}, {5, 0}, {5, 2}} {
-		for _, save := range []time.Duration{time.Second, 2 * time.Second, 4 * time.Second, 8 * time.Second} {
-			var worst time.Duration
+func TestDisksThatAllSlowDownAtOnceCostNoElection(t *testing.T) {
+	for _, members := range []int{3, 5} {
+		for _, save := range []time.Duration{time.Second, 2 * time.Second, 8 * time.Second} {
 			for seed := range uint64(20) {
-				c := bootOnCores(t, seed, shape.members)
-				for _, s := range c.seats[shape.quick:] {
+				c := bootOnCores(t, seed, members)
+				for _, s := range c.seats {
 					s.saveTime = save
 				}
-				began := c.world.Now()
-				c.saveWithin(time.Hour)
-				worst = max(worst, c.world.Now()-began)
+				if c.saveWithin(2*save + 1500*time.Millisecond); len(c.leaders) > 1 {
+					t.Fatalf("seed %d, %d members, %v a save: the leaders were %v", seed, members, save, c.leaders)
+				}
 			}
-			t.Log(shape, save, worst)
 		}
 	}
 }

@@ -169,7 +169,6 @@ func (a *account) readPage(page provider.Page) {
 	saved := &a.leader.state.Config
 	a.setTerms(&page.Terms)
 	for _, got := range page.Instances {
-		// A cluster that went back to an earlier release comes out of its next upgrade with another name.
 		if _, ours := saved.withID(got.ID); !ours && saved.foreign(got.Token) && !a.leader.state.inherited(got.Token) {
 			a.readForeign(got)
 			continue

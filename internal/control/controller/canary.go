@@ -146,7 +146,7 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 	if cause := b.failure(d.base.rented(v.Tag)); cause != "" {
 		m = d.editModel(m.Name)
 		m.rollBack()
-		m.Rollout.Cause = cause
+		m.Rollout.Cause, m.Rollout.Now = cause, true // its rating is worth nothing, so its shoppers don't wait for the others' to rise
 		d.note("%s is being rolled back: %s", m.ID(v), cause)
 		return
 	}

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -162,5 +163,47 @@ func TestTimeBakedOutlastsLeadersAndSilences(t *testing.T) {
 		r.RunFor(10 * time.Second)
 		r.expect(r.model("").Rollout.Phase == Canary, "after %s, it passed early", name)
 		r.awaitPhase(Shifting, 20*time.Second)
+	}
+}
+
+func TestAFailedCanaryLosesItsShoppersEvenIfTheOthersAreShort(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(50, 3000))
+	r.change(canaryOf("ranker/2", whole/5, time.Hour))
+	r.awaitWeight("2", whole/5)
+	r.change(Edit{Budget: new(20 * catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	r.canaryGets(config.VersionUsage{Queries: 50})
+	r.awaitPhase(RolledBack, 3*time.Second)
+	r.expect(r.weight("2") == 0, "%+v", r.model(""))
+}
+
+func TestACanaryWhoseMachinesKeepCrashingAndComingBackIsRolledBack(t *testing.T) {
+	t.Parallel()
+	r := ready(t, quick(40, 3000))
+	r.change(canaryOf("ranker/2", whole/20, time.Hour))
+	r.awaitWeight("2", whole/20)
+	r.await("a rollback", 4*time.Minute, func() bool {
+		for name, m := range r.running {
+			r.frozen[name] = m.Runs != nil && r.Now()%(4*time.Second) > time.Second
+		}
+		return r.model("").Rollout.Phase == RolledBack
+	})
+}
+
+func TestRetiringAVersionLeavesTheOthersUnearnedWeights(t *testing.T) {
+	for retired, want := range map[string][]int{"idle": {0, 0, -300, 300}, "drained": {0, 0, -200, 200}} {
+		c := newConfig()
+		c.Settings.Models = []Model{{Name: "ranker", Versions: []ModelVersion{
+			{Version: "idle"}, {Version: "drained"}, {Version: "1", Weight: whole / 2, Ahead: -300}, {Version: "2", Weight: whole / 2, Ahead: 300},
+		}}}
+		if v := c.Settings.Models[0].Versions; retired == "drained" {
+			v[1].Ahead, v[2].Ahead = -100, -200
+		}
+		d := newDraft(&c)
+		err := retireModel(d, catalog.ModelID{Model: "ranker", Version: retired})
+		if got := d.settings().Model("").each(func(v *ModelVersion) int { return v.Ahead }); err != nil || !slices.Equal(got, want) {
+			t.Errorf("retiring %s left %v, %v", retired, got, err)
+		}
 	}
 }

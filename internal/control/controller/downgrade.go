@@ -25,6 +25,9 @@ func Downgrade(data []byte, to int) (earlier []byte, dropped []string, err error
 		return nil, nil, fmt.Errorf("format %d has no tenants, so the revoked client token would work again. "+
 			"Replace it with 'larkspur certs', and then add the tenant default", to)
 	}
+	if c := &whole.Config; c.Cluster != "" && !slices.Contains(c.Retired, formerName+c.Cluster) {
+		c.Retired = append(c.Retired, formerName+c.Cluster)
+	}
 	part, dropped := within(&whole, to)
 	part.Format = to
 	return encode(part), dropped, nil

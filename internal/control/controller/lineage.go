@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -44,12 +45,22 @@ func (c *Controller) newKey() string {
 
 // adopt returns the lineage, with a name if an earlier release left it without. That name comes from the registrars, which
 // those releases never change, so that a backup from before the upgrade is restored under the name that the upgrade gave.
+// One that has gone back to such a release gets its former name.
 func (c *Config) adopt() Lineage {
 	if c.Cluster != "" {
 		return c.Lineage
 	}
+	for _, name := range c.Retired {
+		if former, ok := strings.CutPrefix(name, formerName); ok {
+			return Lineage{Cluster: former, Adopted: true}
+		}
+	}
 	return Lineage{Cluster: clusterName(c.Settings.Registrars), Adopted: true}
 }
+
+// formerName begins the entry of Config.Retired in which a cluster that goes back to an earlier release keeps its name. Those
+// releases have no field for it, and leave that list alone.
+const formerName = "the cluster was "
 
 func clusterName(from ...any) string { return fmt.Sprintf("%012x", xxhash.Sum64(encode(from))>>16) }
 

@@ -203,7 +203,8 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 		profiles, profiled := s.Catalog.Only(like.Tag), like.Profiled
 		profiles.Types = slices.DeleteFunc(profiles.Types, func(t catalog.Type) bool { return slices.Contains(s.Retiring, t.Name) })
 		if e.Catalog != nil {
-			profiles, profiled = withProfiles(retagged(s.Catalog, ""), e.Catalog), true
+			known := catalog.Catalog{Types: slices.Concat(profiles.Types, s.Catalog.Types)} // the model's own offers come first
+			profiles, profiled = withProfiles(retagged(known, ""), e.Catalog), true
 		}
 		if v == nil {
 			m.Versions = append(m.Versions, ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
@@ -244,7 +245,7 @@ func (d *draft) giveSlot(of *Model, version string) {
 }
 
 // withProfiles returns the types that a version's catalog names. Those that the cluster knows take only their profile from
-// it, and any boot time. Their price, quota and zones are the cloud's, and the same for every version.
+// it, and any boot time. They keep their offer, unless it names other instance types or another market for them.
 func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Catalog) {
 	for _, p := range given.Types {
 		found := false
@@ -254,6 +255,9 @@ func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Cata
 			}
 			if found = true; c.Type(t.Name) == nil {
 				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole, cmp.Or(p.Boot, t.Boot)
+				if len(p.InstanceTypes) > 0 && !sameOffer(&t, &p) {
+					t.Price, t.Preemptible, t.InstanceTypes = p.Price, p.Preemptible, p.InstanceTypes
+				}
 				c.Types = append(c.Types, t)
 			}
 		}
@@ -323,11 +327,16 @@ func retireModel(d *draft, id catalog.ModelID) error {
 		return fmt.Errorf("%v has a share of the queries, or may get one back: roll another version out first, or this one back", id)
 	}
 	m = d.editModel(m.Name)
+	waived := 0
 	for i := range m.Versions {
-		old := &m.Versions[i]
-		if old.Ahead = 0; v == nil || old.Version == v.Version {
+		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
+			waived -= old.Ahead
 			*old = ModelVersion{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Retired: true}
 		}
+	}
+	for i := range m.Versions { // what the retired one might have got back is now the others' for good
+		earned := max(0, min(waived, m.Versions[i].Ahead))
+		m.Versions[i].Ahead, waived = m.Versions[i].Ahead-earned, waived-earned
 	}
 	if v == nil || v.Version == m.Rollout.Version {
 		m.Rollout = Rollout{}

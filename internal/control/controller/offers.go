@@ -10,6 +10,11 @@ import (
 // A type's offer is the cloud's side of it: its price, market, instance types and quota. Each model version has a copy of
 // each type, with a profile of its own. The budget holds only while a price goes with its market and instance types.
 
+// sameOffer reports whether two copies of a type rent the same thing, so that one price holds for both.
+func sameOffer(a, b *catalog.Type) bool {
+	return slices.Equal(a.InstanceTypes, b.InstanceTypes) && (len(a.InstanceTypes) == 0 || a.Preemptible == b.Preemptible)
+}
+
 // withOffers returns an edit's catalog, in which a type that names no instance types has those, and the market, that it now
 // has in the version that the edit is for. A file of profiles names none.
 func (s *Settings) withOffers(e *Edit) *catalog.Catalog {
@@ -27,17 +32,22 @@ func (s *Settings) withOffers(e *Edit) *catalog.Catalog {
 	return &c
 }
 
-// shareOffers gives every model version the offers of the cluster's new catalog. One model's catalog gives the others only
-// its prices, where they rent the same thing.
-func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool) {
+// shareOffers gives the offers of the cluster's new catalog to every model version but those with instance types of their own.
+// Those, and the others beside one model's catalog, get only its prices, where they rent the same thing.
+func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool, before *Settings) {
+	tag := ""
+	if m := before.Model(""); m != nil {
+		tag = m.heaviest().Tag
+	}
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
+		was := before.Catalog.Type(catalog.Tagged(plainType(t.Name), tag))
 		switch offer := c.Type(plainType(t.Name)); {
 		case offer == nil || (len(offer.InstanceTypes) == 0 && len(t.InstanceTypes) > 0):
-		case !ofOneModel:
+		case !ofOneModel && (len(t.InstanceTypes) == 0 || (was != nil && sameOffer(t, was))):
 			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = offer.Price, offer.Preemptible, offer.InstanceTypes, offer.MaxCount
-		case slices.Equal(t.InstanceTypes, offer.InstanceTypes) && (len(t.InstanceTypes) == 0 || t.Preemptible == offer.Preemptible):
+		case sameOffer(t, offer):
 			t.Price = offer.Price
 		}
 	}
@@ -47,7 +57,7 @@ func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool) {
 // catalog doesn't vouch for other instance types. That release took them from the file, and only the price from the catalog.
 func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
 	filed := l.opts.Initial.Catalog.Type(plainType(t.Name))
-	if l.state.Upgraded() || filed == nil || len(filed.InstanceTypes) == 0 || slices.Equal(filed.InstanceTypes, t.InstanceTypes) {
+	if (l.state.Upgraded() && !l.state.Unfiled) || filed == nil || len(filed.InstanceTypes) == 0 || slices.Equal(filed.InstanceTypes, t.InstanceTypes) {
 		return nil
 	}
 	if set := l.state.SetIn; len(t.InstanceTypes) > 0 && set[catalogSetting] > max(set[priceSetting+t.Name], set[priceSetting+filed.Name], l.state.restored) {
@@ -56,8 +66,10 @@ func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
 	return filed
 }
 
-// saveFiledOffers is part of the upgrade from that release. The higher of the two prices is safe for either.
+// saveFiledOffers is part of the upgrade from that release, or of a restore of its state. The higher of the two prices is safe
+// for either.
 func (l *leader) saveFiledOffers(d *draft) {
+	d.change.Filed = d.base.Unfiled && l.opts.NoInitial == nil
 	for i, t := range d.base.Settings.Catalog.Types {
 		if filed := l.filedOffer(&t); filed != nil {
 			s := d.editSettings()
@@ -66,4 +78,14 @@ func (l *leader) saveFiledOffers(d *draft) {
 			d.note("%s has the instance types of the settings file, at $%.4f an hour", t.Name, max(t.Price, filed.Price).USD())
 		}
 	}
+}
+
+// DiffersFromFile names the types that the last release would rent as something else, since it goes by the start-up file.
+func (c *Controller) DiffersFromFile() (names []string) {
+	for _, t := range c.state.Settings.Catalog.Types {
+		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); filed != nil && len(t.InstanceTypes) > 0 && !sameOffer(&t, filed) {
+			names = append(names, t.Name)
+		}
+	}
+	return names
 }

@@ -125,3 +125,45 @@ func TestAPriceHoldsOnlyForTheInstanceTypesThatItWasGivenFor(t *testing.T) {
 	c := &r.leader().Config().Settings.Catalog
 	r.expect(c.Type("ads/1:cheap").Price == catalog.Dollar/5 && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
 }
+
+// withOwnOffer returns a rig with a second model, ads, whose cheap type has been changed.
+func withOwnOffer(t *testing.T, change func(*catalog.Type)) (r *ec2Rig, file func(func(*catalog.Type)) *catalog.Catalog) {
+	s := quick(100, 500)
+	s.Catalog.Type("cheap").Preemptible = false
+	r, ads := onEC2(t, s), rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	file = func(change func(*catalog.Type)) *catalog.Catalog {
+		c := &catalog.Catalog{Name: "file", Types: slices.Clone(r.initial.Catalog.Types)}
+		change(c.Type("cheap"))
+		return c
+	}
+	r.change(Edit{Model: "ads", Catalog: file(change)})
+	return r, file
+}
+
+func TestASpotCapIsNoPriceForTheSameInstanceTypesOnDemand(t *testing.T) {
+	r, _ := withOwnOffer(t, func(t *catalog.Type) { t.Preemptible = true })
+	r.change(Edit{Prices: map[string]catalog.Money{"ads/1:cheap": catalog.Dollar / 5}})
+	c := &r.saved().Catalog
+	r.expect(c.Type("ads/1:cheap").Price == catalog.Dollar/5 && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
+}
+
+func TestAModelKeepsItsOwnInstanceTypesUntilItIsGivenOthers(t *testing.T) {
+	r, file := withOwnOffer(t, func(t *catalog.Type) { t.InstanceTypes, t.Price = []string{"own.large"}, 2*catalog.Dollar })
+	expect := func(name, instanceType string, price catalog.Money) {
+		got := r.saved().Catalog.Type(name)
+		r.expect(slices.Equal(got.InstanceTypes, []string{instanceType}) && got.Price == price, "%s is %+v", name, got)
+	}
+	profiles := file(func(t *catalog.Type) { t.InstanceTypes = nil })
+	r.change(Edit{Catalog: profiles})
+	expect("ads/1:cheap", "own.large", 2*catalog.Dollar)
+	next := canaryOf("ads/2", 0, 0)
+	next.Rollout.Catalog = profiles
+	r.change(next)
+	expect("ads/2:cheap", "own.large", 2*catalog.Dollar)
+	next = canaryOf("ranker/2", 0, 0)
+	next.Rollout.Catalog = file(func(t *catalog.Type) { t.InstanceTypes, t.Price = []string{"given.large"}, 3*catalog.Dollar })
+	r.change(next)
+	expect("ranker/2:cheap", "given.large", 3*catalog.Dollar)
+}

@@ -126,7 +126,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 		}
 	}
 	if e.Catalog != nil && e.Rollout == nil {
-		s.shareOffers(e.Catalog, e.Model != "")
+		s.shareOffers(e.Catalog, e.Model != "", &d.base.Settings)
 	}
 	if err := editPrices(d, s, e); err != nil {
 		return err
@@ -197,11 +197,11 @@ func editPrices(d *draft, s *Settings, e Edit) error {
 			if plainType(t.Name) != plainType(name) {
 				continue
 			}
-			// The cloud has one price for all model versions that rent the same instance types.
-			if offer = cmp.Or(offer, t); slices.Equal(t.InstanceTypes, offer.InstanceTypes) {
+			// The cloud has one price for all model versions that rent the same thing.
+			if offer = cmp.Or(offer, t); sameOffer(t, offer) {
 				t.Price = e.Prices[name]
 			} else if named == nil {
-				return fmt.Errorf("%s and %s have different instance types, so name one of them", offer.Name, t.Name)
+				return fmt.Errorf("%s and %s have different instance types or markets, so name one of them", offer.Name, t.Name)
 			}
 		}
 		if offer == nil {

@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 )
 
@@ -18,6 +19,13 @@ type origins struct {
 	// Void has the start of the hash of each token that was revoked or replaced after version Since.
 	Void  []string `json:"void,omitempty"`
 	Since uint64   `json:"since,omitempty"`
+	// Lapsed has the budgets that restores gave up for a lower one, until the next is set. A later restore may be cut to them.
+	Lapsed []lapsed `json:"lapsed,omitempty"`
+}
+
+type lapsed struct {
+	Budget catalog.Money `json:"budget"`
+	Origin origin        `json:"origin"`
 }
 
 type origin struct {
@@ -28,6 +36,7 @@ type origin struct {
 const (
 	maxVoid    = 512
 	voidDigits = 12
+	maxLapsed  = 32
 )
 
 func voided(tokenHash string) string { return tokenHash[:min(len(tokenHash), voidDigits)] }
@@ -42,18 +51,23 @@ func honours(list config.Tenants, tokenHash string) bool {
 func (s *state) noteOrigins(next *Settings) {
 	o, here := &s.origins, origin{s.Epoch, s.Version.Number}
 	if next.Budget != s.Settings.Budget {
-		o.Budget = here
+		o.Budget, o.Lapsed = here, nil
 	}
 	if defaultRevoked(next.Tenants) && !defaultRevoked(s.Settings.Tenants) {
 		o.Revoked = here
 	}
 	for _, t := range s.Settings.Tenants {
 		if t.TokenHash != "" && !honours(next.Tenants, t.TokenHash) {
-			o.Void = append(o.Void, voided(t.TokenHash))
+			o.add(&origins{Void: []string{voided(t.TokenHash)}}, here.Version)
 		}
 	}
-	if len(o.Void) > maxVoid {
-		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], here.Version
+}
+
+// add remembers more void tokens and lapsed budgets, as of a version.
+func (o *origins) add(more *origins, version uint64) {
+	o.Void, o.Lapsed = slices.Concat(o.Void, more.Void), slices.Concat(o.Lapsed, more.Lapsed)
+	if o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]; len(o.Void) > maxVoid {
+		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], version
 	}
 }
 

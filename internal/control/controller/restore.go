@@ -88,7 +88,8 @@ func open(snapshot []byte) (*state, error) {
 	return s, s.Restore(snapshot)
 }
 
-// renumber saves the version of a restore. Machines that were still queued are dropped, and a halt ends.
+// renumber saves the version of a restore. A halt ends. Machines that weren't rented yet are dropped, with their requests:
+// those have probably been settled since, and to send one again could launch it after a cut. The listings show what they launched.
 func (s *state) renumber(version, id uint64) error {
 	if version <= s.Version.Number {
 		return fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
@@ -102,9 +103,12 @@ func (s *state) renumber(version, id uint64) error {
 		ch.Set = append(ch.Set, modelSetting+m.Name, demandSetting+forModel+m.Name, catalogSetting+forModel+m.Name, workloadSetting+forModel+m.Name)
 	}
 	for _, m := range s.all() {
-		if s.queued(m) {
+		if s.queued(m) || s.isAsked(m.Name) {
 			ch.Remove = append(ch.Remove, m.Name)
 		}
+	}
+	for _, r := range s.Requests {
+		ch.Settled = append(ch.Settled, r.Token)
 	}
 	ch.Epoch, ch.Predecessors = max(version, s.Epoch+1), new(s.Predecessors)
 	ch.Predecessors.Sought, ch.Unproving = true, new(s.Unproving || !s.Upgraded())
@@ -120,7 +124,7 @@ func (s *state) renumber(version, id uint64) error {
 			ch.Restoration.Tokens = append(ch.Restoration.Tokens, t.TokenHash)
 		}
 	}
-	s.restored, s.loss, s.Uncounted = version, nil, true
+	s.restored, s.loss, s.Uncounted, s.Unfiled = version, nil, true, s.Unfiled || !s.Upgraded()
 	err, _ := s.Apply(encode(ch)).(error)
 	return err
 }
@@ -137,16 +141,18 @@ func (s *state) apply(d *draft) error {
 // identity tells the other controllers whose the state is, and what it knows as a witness.
 func (s *state) identity() consensus.Identity {
 	var known []uplink.Used
+	becomes := ""
 	if s.Version.Number > 0 {
+		becomes = s.adopt().Cluster
 		used := uplink.UsedOf(s.published())
-		used.Cluster = s.adopt().Cluster
+		used.Cluster = becomes
 		known = append(known, used)
 	}
 	if s.loss != nil {
 		known = append(known, s.loss.Used)
 	}
 	return consensus.Identity{
-		Cluster: s.Cluster, Epoch: s.Epoch, Restores: s.restoration.Restores, Replaces: s.restoration.Replaces, Notes: encode(known),
+		Cluster: s.Cluster, Becomes: becomes, Epoch: s.Epoch, Restores: s.restoration.Restores, Replaces: s.restoration.Replaces, Notes: encode(known),
 	}
 }
 
@@ -229,14 +235,39 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		o = origins{}
 		_ = json.Unmarshal(used.Limits.Origins, &o) // without them nothing is kept
 	}
-	kept := cmp.Or(d.change.Restoration, &s.restoration).Budget
-	if b := used.Limits.Budget; b != nil && *b >= 0 && *b < *cmp.Or(kept, &s.Settings.Budget) &&
-		s.offHistory(o.Budget) && !s.setSinceRestore(budgetSetting) {
-		r := s.editRestoration(d)
-		r.Budget, r.Cut = b, o.Budget
-		d.note("the budget stays cut to $%.2f an hour, as in version %d", b.USD(), used.Version)
+	if b := used.Limits.Budget; b != nil {
+		o.Lapsed = append(o.Lapsed, lapsed{*b, o.Budget})
+	}
+	o.Lapsed = slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
+		return b.Budget < 0 || !s.offHistory(b.Origin) || s.setSinceRestore(budgetSetting)
+	})
+	for _, b := range o.Lapsed {
+		if b.Budget < *cmp.Or(cmp.Or(d.change.Restoration, &s.restoration).Budget, &s.Settings.Budget) {
+			r := s.editRestoration(d)
+			r.Budget, r.Cut = &b.Budget, b.Origin
+			d.note("the budget stays cut to $%.2f an hour, as in version %d", b.Budget.USD(), used.Version)
+		}
 	}
 	s.keepRevocations(d, used.Limits.Tenants, &o)
+	s.remember(d, &o)
+}
+
+// remember writes into a draft what a witness knows that doesn't bear on this restore's source, but may on the next one's.
+func (s *state) remember(d *draft, o *origins) {
+	more := cmp.Or(d.change.Witnessed, &origins{})
+	void := slices.DeleteFunc(o.Void, func(h string) bool {
+		return slices.Contains(s.origins.Void, h) || slices.Contains(more.Void, h) || len(s.origins.Void) >= maxVoid
+	})
+	budgets := slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
+		return b.Budget <= s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
+	})
+	if len(void)+len(budgets) == 0 {
+		return
+	}
+	more.Void, more.Lapsed = append(more.Void, void...), append(more.Lapsed, budgets...)
+	if d.change.Witnessed = more; d.empty() {
+		d.note("the limits that the restore gave up are remembered, in case a later backup is restored")
+	}
 }
 
 // goAbove makes a draft's number and epoch higher than those of a version that was given up.

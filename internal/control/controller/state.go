@@ -49,8 +49,11 @@ type change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
-	// Counted clears Config.Uncounted.
-	Counted      bool          `json:"counted,omitempty"`
+	// Counted clears Config.Uncounted, and Filed Config.Unfiled.
+	Counted bool `json:"counted,omitempty"`
+	Filed   bool `json:"filed,omitempty"`
+	// Witnessed adds to the origins what a version that a restore gave up knew.
+	Witnessed    *origins      `json:"witnessed,omitempty"`
 	Predecessors *Predecessors `json:"predecessors,omitempty"`
 	// Unproving sets Config.Unproving.
 	Unproving *bool `json:"unproving,omitempty"`
@@ -177,7 +180,10 @@ func (s *state) Apply(command []byte) any {
 	s.Lineage, s.key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.key, ch.Key)
 	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
 	s.noteEra(s.Epoch, v.Number)
-	s.Uncounted = s.Uncounted && !ch.Counted
+	s.Uncounted, s.Unfiled = s.Uncounted && !ch.Counted, s.Unfiled && !ch.Filed
+	if ch.Witnessed != nil {
+		s.origins.add(ch.Witnessed, v.Number)
+	}
 	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {

@@ -1,0 +1,97 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/provider"
+	"larkspur/lab/cloud"
+)
+
+// restoreAll restores a backup in the first folder, and leaves the other folders and the dispatchers as they are.
+func (r *rig) restoreAll(backup []byte) {
+	r.killControllers()
+	r.restore(0, backup, time.UnixMilli(1<<40).Add(r.Now()))
+	r.startControllers()
+	r.RunFor(10 * time.Second)
+}
+
+func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
+	r := ready(t, settings(10, 0))
+	monday := r.leader().Snapshot()
+	r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
+	tuesday := r.leader().Snapshot()
+	r.change(Edit{Budget: new(15 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Revoke: true}})
+	r.RunFor(10 * time.Second)
+	r.cloudNode.Kill()
+	r.restoreAll(monday)
+	r.restoreAll(monday)
+	r.expect(r.saved().Budget == 10*catalog.Dollar, "the first backup has another budget")
+	r.restoreAll(tuesday)
+	s := r.saved()
+	r.expect(s.Budget == 15*catalog.Dollar && !honours(s.Tenants, tokenHash(1)) && honours(s.Tenants, tokenHash(2)), "the tenants are %+v", s.Tenants)
+}
+
+func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
+	r := newRigOn(t, 1, settings(100, 500), &cloud.Habits{ListLag: 5 * time.Second})
+	r.await("the first pool", 10*time.Second, r.steady)
+	var backup []byte
+	r.around = func(i int, _ rentCall, done rentDone) {
+		backup = r.controllers[i].Snapshot()
+		r.nodes[i].Post(func() { done(provider.Outcome{}, provider.ErrRejected) })
+	}
+	r.change(Edit{DemandQPS: new(4000.0)})
+	r.RunFor(time.Second)
+	r.change(Edit{Budget: new(r.billed)})
+	r.RunFor(10 * time.Second)
+	r.around = nil
+	rented := r.count(cloud.Rented)
+	r.expect(backup != nil && !r.cutPending, "the cut isn't met")
+	r.restoreAll(backup)
+	r.RunFor(time.Minute)
+	r.expect(r.count(cloud.Rented) == rented && !r.cutPending, "%d machines were launched", r.count(cloud.Rented)-rented)
+}
+
+func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	backup, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
+	r.must(err)
+	r.initial.Catalog.Types = slices.Clone(r.initial.Catalog.Types)
+	r.initial.Catalog.Type("cheap").InstanceTypes = []string{"filed.large"}
+	r.expect(len(r.leader().DiffersFromFile()) == 0, "the types differ at first")
+	r.restoreAll(backup)
+	r.expect(slices.Equal(r.saved().Catalog.Type("cheap").InstanceTypes, []string{"filed.large"}), "the types are %+v", r.saved().Catalog.Types)
+
+	r.change(r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"given.large"} }))
+	r.RunFor(time.Second)
+	r.expect(slices.Equal(r.leader().DiffersFromFile(), []string{"cheap"}), "going back would rent other instance types, unnoticed")
+}
+
+func TestAClusterThatGoesBackAndUpgradesAgainKeepsItsName(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	earlier, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
+	r.must(err)
+	s, err := open(earlier)
+	r.must(err)
+	r.expect(s.Cluster == "" && s.adopt().Cluster == r.leader().Config().Cluster, "it would be named %s", s.adopt().Cluster)
+}
+
+func TestAControllerThatMissedTheNamingHasNotLostItsDisk(t *testing.T) {
+	r := upgrading(t, modelsFormat)
+	r.change(Edit{Budget: new(90 * catalog.Dollar)})
+	behind := r.disks[2].Copy()
+	r.start(2)
+	r.await("the latest format", 5*time.Second, func() bool { return r.leader().Config().Upgraded() })
+	r.change(Edit{Budget: new(80 * catalog.Dollar)})
+	r.killControllers()
+	log, err := behind.Load()
+	r.must(err)
+	r.expect(r.controllers[0].identify(&log).Cluster == "", "it hasn't missed the naming")
+	r.disks[1], r.disks[2] = consensus.MemoryDisk{}, *behind
+	r.startControllers()
+	r.expect(r.saved().Budget == 80*catalog.Dollar, "the cut was lost")
+}
