@@ -194,9 +194,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
 		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(), Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
 	}
-	if v.Tenants = c.Settings.Tenants; len(v.Tenants) > 0 {
-		v.RatedPart = c.ratedPart()
-	}
+	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart()
 	for name := range c.passing {
 		if c.machines[name].leaving() {
 			v.Draining = append(v.Draining, name)

@@ -17,7 +17,7 @@ func (l *leader) dispatchersRating(d *draft) float64 {
 		reporting += count(!l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter)
 	}
 	s := d.settings()
-	return l.gauges.dispatchers.Speed(s.Protocol) * plan.DispatchersRating(s.Protocol, &s.Workload, max(1, reporting))
+	return l.gauges.dispatchers.Speed(s.Protocol) * plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}.Rating(s.Protocol, &s.Catalog, &s.Workload)
 }
 
 // limitToDispatchers makes a draft's rating the lesser of its machines' and its dispatchers'.
