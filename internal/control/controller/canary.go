@@ -49,6 +49,7 @@ type baking struct {
 	// It has lost that many machines, on that many occasions, of which the last began at lostAt.
 	lost, losses int
 	lostAt       time.Duration
+	missing      map[string]bool // those that are counted, and aren't back
 	// waitsFor says why it hasn't passed, once its time is up.
 	waitsFor string
 }
@@ -103,16 +104,35 @@ func (l *leader) hearVersions(s *config.Summary) {
 	}
 }
 
-// lostMachines counts the machines with a tag that a draft gives up because they ended unwarned, died or never came up.
-func (l *leader) lostMachines(d *draft, tag string) (n int) {
+// lostMachines counts the machines with a tag that have just gone missing, though they may be back, and those that a draft gives up
+// because they ended unwarned or never came up.
+func (l *leader) lostMachines(d *draft, tag string, b *baking) (n int) {
+	was := b.missing
+	b.missing = map[string]bool{}
+	for name := range l.health.lost {
+		if m := d.base.machines[name]; m.Stage == Serving && tagOf(m.Type) == tag && l.health.unseen(name) >= missingAfter {
+			b.missing[name] = true
+			n += count(!was[name] && !l.othersUnwell(tag))
+		}
+	}
 	for name, m := range d.moved {
 		old, e := d.base.machines[name], l.entered[name]
-		if tagOf(old.Type) == tag && old.lasting() && !m.lasting() && m.Stage != Warned {
+		if tagOf(old.Type) == tag && old.lasting() && !m.lasting() && m.Stage != Warned && !b.missing[name] {
 			t := d.settings().Catalog.Type(old.Type)
-			n += count(l.account.ended(old) || l.health.unseen(name) > deadAfter || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
+			n += count(l.account.ended(old) || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
 		}
 	}
 	return n
+}
+
+// othersUnwell reports whether most machines are unwell, those of other versions among them, as in a fault of the network's.
+func (l *leader) othersUnwell(tag string) bool {
+	for name := range l.troubles.machines {
+		if l.troubles.shared && tagOf(l.state.machines[name].Type) != tag {
+			return true
+		}
+	}
+	return false
 }
 
 // failure says how a canary with that many machines has failed, or returns "".
@@ -138,7 +158,7 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 		b = &baking{baked: m.Rollout.Baked}
 		l.baking[m.Name] = b
 	}
-	if n := l.lostMachines(d, v.Tag); n > 0 {
+	if n := l.lostMachines(d, v.Tag, b); n > 0 {
 		if b.lost += n; b.losses == 0 || now-b.lostAt > lossSpan {
 			b.losses, b.lostAt = b.losses+1, now
 		}

@@ -108,8 +108,8 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	case try.firstDoubt == node.Never || (!wanted && a.accountedFor(r, try)):
 		try.outcome = &provider.Outcome{Refusal: provider.ErrWithdrawn}
 		l.wake()
-	case outdated || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
-		try.givenUp = true // and not sent again, since another copy may renew the doubt
+	case outdated || (r.Version < l.state.restored && l.state.CutPending()) || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
+		try.givenUp = true // and not sent again: a copy may renew the doubt, or after a restore undo a cut that had been met
 	default:
 		try.calling, a.launches.last = true, now
 		a.begin().Withdraw(r, func(outcome provider.Outcome, err error) { a.launched(r, try, outcome, err) })
@@ -122,6 +122,9 @@ func (a *account) accountedFor(r provider.Request, try *attempt) bool {
 		if a.billed(id) {
 			return false
 		}
+	}
+	if a.terms.Doubt == 0 && r.Version < a.leader.state.restored && a.leader.state.CutPending() {
+		return a.listedFrom > try.lastDoubt+a.terms.Lag // as for the requests that the backup lacks
 	}
 	return len(try.listed) >= len(r.Machines) || (a.terms.Doubt > 0 && a.listedFrom > try.lastDoubt+a.terms.Doubt)
 }

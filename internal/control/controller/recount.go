@@ -21,7 +21,7 @@ func (a *account) counted() bool {
 	return a.listed && a.listedFrom >= max(0, a.countingSince+a.terms.Lag)
 }
 
-// mayLaunch reports whether enough is known to ask for machines.
+// mayLaunch reports whether enough is known to ask for machines. A backup's open request may have been settled since.
 func (a *account) mayLaunch() bool {
 	saved := &a.leader.state.Config
 	if !saved.Uncounted {

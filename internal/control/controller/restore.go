@@ -88,8 +88,7 @@ func open(snapshot []byte) (*state, error) {
 	return s, s.Restore(snapshot)
 }
 
-// renumber saves the version of a restore. A halt ends. Machines that weren't rented yet are dropped, with their requests:
-// those have probably been settled since, and to send one again could launch it after a cut. The listings show what they launched.
+// renumber saves the version of a restore. Machines that were still queued are dropped, and a halt ends.
 func (s *state) renumber(version, id uint64) error {
 	if version <= s.Version.Number {
 		return fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
@@ -103,12 +102,9 @@ func (s *state) renumber(version, id uint64) error {
 		ch.Set = append(ch.Set, modelSetting+m.Name, demandSetting+forModel+m.Name, catalogSetting+forModel+m.Name, workloadSetting+forModel+m.Name)
 	}
 	for _, m := range s.all() {
-		if s.queued(m) || s.isAsked(m.Name) {
+		if s.queued(m) {
 			ch.Remove = append(ch.Remove, m.Name)
 		}
-	}
-	for _, r := range s.Requests {
-		ch.Settled = append(ch.Settled, r.Token)
 	}
 	ch.Epoch, ch.Predecessors = max(version, s.Epoch+1), new(s.Predecessors)
 	ch.Predecessors.Sought, ch.Unproving = true, new(s.Unproving || !s.Upgraded())

@@ -20,7 +20,7 @@ func (r *rig) restoreAll(backup []byte) {
 }
 
 func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
-	r := ready(t, settings(10, 0))
+	r := ready(t, settings(10, 500))
 	monday := r.leader().Snapshot()
 	r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
