@@ -7,6 +7,7 @@ package consensus
 import (
 	"encoding/json"
 	"errors"
+	"time"
 
 	"larkspur/internal/base/node"
 )
@@ -39,6 +40,10 @@ type Options struct {
 	// Audit replays a log on a machine of its own, and returns that machine's snapshot. Its error wraps ErrDamaged if
 	// the log can't be what was saved. It may be nil.
 	Audit func(*State) ([]byte, error)
+	// DiskIdle is how long ago the disk was last written, if that is known. OnIdleLog, if set, is told when the log that the member
+	// joins with has lain on some member's disk for that long.
+	DiskIdle  time.Duration
+	OnIdleLog func(log *State, idle time.Duration)
 	// CheckAlone is given a log of format 1 that no other member's could be compared with. Its error stops the member.
 	CheckAlone func(*State) error
 	// Identify returns the identity of a log, or with nil that of Machine.

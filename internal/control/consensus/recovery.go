@@ -108,6 +108,9 @@ func (m *Member) answer(q ask) answer {
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
 		Restoring: s.Restoring, End: s.end(), Identity: id,
 	}
+	if m.recovery != nil {
+		a.Idle = m.env.Now() - m.recovery.started + m.opts.DiskIdle
+	}
 	if q.Compare || !s.Unverified && !s.Restoring && s.end().after(q.Have) {
 		a.Log = &s
 	}
@@ -209,6 +212,11 @@ func (r *recovery) tryToJoin() error {
 	s.Restoring = false
 	if ours.count(func(a *answer) bool { return a.Log != nil && a.End == s.end() && a.name() != "" }) > 0 {
 		m.named = cluster
+	}
+	for _, a := range ours {
+		if a != nil && a.End == s.end() && a.Idle > 0 && m.opts.OnIdleLog != nil {
+			m.opts.OnIdleLog(&s, a.Idle)
+		}
 	}
 	if err := m.save(s); err != nil {
 		return err

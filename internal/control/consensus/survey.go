@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // answer is what a member tells a recovering one.
 type answer struct {
 	Round      uint64   `json:"round"`   // the question's
@@ -14,6 +16,8 @@ type answer struct {
 	LossTerm   uint64   `json:"doubt"`
 	Restoring  bool     `json:"restoring,omitempty"`
 	End        position `json:"end"`
+	// Idle is how long a recovering member's log has been as it is, at the least.
+	Idle time.Duration `json:"idle,omitempty"`
 	Identity
 	Log *State `json:"log,omitempty"` // only if the asker has a use for it
 }

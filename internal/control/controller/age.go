@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// EditAge says how long ago this controller applied a version that holds an operator's settings, or last wrote to a disk that
+// EditAge says how long ago this controller applied a version that holds an operator's settings, or any last wrote to a disk that
 // held it before a restart. That is never longer than the version has existed.
 type EditAge struct {
 	Version uint64        `json:"version"`
@@ -23,6 +23,15 @@ func (c *Controller) EditAges() []EditAge {
 	return ages
 }
 
+// dateVersions notes that a disk has held a state's versions for some time.
+func (c *Controller) dateVersions(s *state, idle time.Duration) {
+	for _, v := range s.history {
+		if at, held := c.onDisk[v.Hash]; !held || c.env.Now()-idle < at {
+			c.onDisk[v.Hash] = c.env.Now() - idle
+		}
+	}
+}
+
 // timeEdits brings editedAt up to date with the latest version.
 func (c *Controller) timeEdits() {
 	versions := slices.Collect(maps.Values(c.state.SetIn))
@@ -30,8 +39,10 @@ func (c *Controller) timeEdits() {
 	for _, version := range versions {
 		if _, timed := c.editedAt[version]; !timed {
 			c.editedAt[version] = c.env.Now()
-			if slices.ContainsFunc(c.state.history, func(v Version) bool { return v.Number >= version && c.onDisk[v.Hash] }) {
-				c.editedAt[version] = c.diskWritten
+			for _, v := range c.state.history {
+				if at, held := c.onDisk[v.Hash]; held && v.Number >= version {
+					c.editedAt[version] = min(c.editedAt[version], at)
+				}
 			}
 		}
 	}

@@ -71,9 +71,8 @@ type Controller struct {
 	// waits is what a leader last said of its waits, at waitsAsOf.
 	waits     waits
 	waitsAsOf time.Duration
-	// onDisk has the hashes of the versions that the disk held at the start, and diskWritten is a time by which it did.
-	onDisk      map[string]bool
-	diskWritten time.Duration
+	// onDisk has the hashes of the versions that the controller started with, each with a time by which some disk held it.
+	onDisk map[string]time.Duration
 }
 
 // Status is what one controller knows beyond the saved configuration.
@@ -99,18 +98,20 @@ func New(env node.Env, opts Options) (*Controller, error) {
 		opts.Clock = time.Now
 	}
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
-	c.onDisk, c.diskWritten = map[string]bool{}, env.Now()-max(0, opts.DiskIdle)
+	c.onDisk = map[string]time.Duration{}
 	c.takeoverWatch = newTakeoverWatch(c)
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted, onAbsence: c.timeAbsence, onWaits: c.timeWaits}
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
 	raft.Reads = latestFormat
+	raft.DiskIdle, raft.OnIdleLog = max(0, opts.DiskIdle), func(log *consensus.State, idle time.Duration) {
+		s, _ := replay(log) // which has been audited
+		c.dateVersions(s, idle)
+	}
 	raft.Audit = func(log *consensus.State) ([]byte, error) {
 		s, err := replay(log)
 		if c.member == nil && err == nil { // the log is this controller's own
-			for _, v := range s.history {
-				c.onDisk[v.Hash] = true
-			}
+			c.dateVersions(s, raft.DiskIdle)
 		}
 		return s.Snapshot(), err
 	}

@@ -16,7 +16,7 @@ import (
 // adoptWithin is how long a new leader waits to hear which machines serve. An orphan must be released within 10 s.
 const adoptWithin = 5 * time.Second
 
-// counted reports whether a whole listing must have shown every machine that was asked for before the founding or the restore.
+// counted reports whether a whole listing must have shown every machine that was asked for before the founding, the restore or the doubt.
 func (a *account) counted() bool {
 	return a.listed && a.listedFrom >= max(0, a.countingSince+a.terms.Lag)
 }
@@ -25,7 +25,7 @@ func (a *account) counted() bool {
 func (a *account) mayLaunch() bool {
 	saved := &a.leader.state.Config
 	if !saved.Uncounted {
-		return a.listed && !a.awaitsPredecessors()
+		return a.listed && !a.awaitsPredecessors() && (saved.Doubted == 0 || a.counted())
 	}
 	orphans := a.orphansPrice()
 	return a.counted() && (orphans == 0 || saved.Liability()+orphans+saved.Predecessors.Bill <= saved.Settings.Budget)
@@ -34,6 +34,9 @@ func (a *account) mayLaunch() bool {
 // recount brings a restored version in line with what the cloud runs.
 func (l *leader) recount(d *draft, now time.Duration) {
 	a, h := l.account, l.health
+	if d.base.Doubted != 0 && a.counted() {
+		d.change.Doubted = new(uint64) // with the next version that is saved anyway
+	}
 	if !d.base.Uncounted || !a.listed || (now < h.began+adoptWithin && (!h.informed(now) || len(h.inherited) > 0)) {
 		return
 	}

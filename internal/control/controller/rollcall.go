@@ -147,6 +147,7 @@ type rollCall struct {
 	c        *Controller
 	answered map[string]bool
 	vouched  bool // a dispatcher that was running before has answered
+	current  bool // one of those has the latest version
 	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
 	unproven *loss
 	// witnesses has the versions that a restore gave up, by hash.
@@ -168,6 +169,7 @@ func newRollCall(c *Controller) *rollCall {
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
 	r.answered[k.join.Name], r.vouched = true, r.vouched || k.join.Used.Version > 0
+	r.current = r.current || k.join.Used.Version == r.c.state.Version.Number
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
 }
@@ -228,22 +230,22 @@ func (r *rollCall) conclude(silent []string) {
 	})
 }
 
-// beginEpoch also skips the numbers that lost versions may have, unless the dispatchers have shown that there are none. If a
-// silent one has used a lost version, the controllers halt when it joins.
+// beginEpoch also skips the numbers that lost versions may have. No dispatcher can show that there are none, since it may have
+// been cut off. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	skip := len(silent) > 0 || !r.vouched && !s.restoration.Unheard
+	doubted := !s.restoration.Unheard && (!r.vouched || len(silent) > 0 && !r.current)
 	switch {
 	case len(silent) > 0:
 		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))
-	case skip:
+	case doubted:
 		d.note("numbers skipped: a majority of controllers restarted, and no dispatcher knows which version was in use")
-	case s.Upgraded():
-		d.note("a majority of controllers restarted")
+	default:
+		d.note("numbers skipped: a majority of controllers restarted")
 	}
 	// The clock keeps one old disk from leading to the same numbers twice.
 	switch {
-	case !skip:
+	case s.restoration.Unheard && len(silent) == 0 && now <= ch.Base: // the restore has just numbered it
 	case s.restored > 0 && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
 	case s.Upgraded() && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
@@ -254,6 +256,9 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	if s.Upgraded() {
 		ch.Lineage = s.Lineage
 		ch.Epoch = max(now, s.Epoch+1)
+		if doubted && r.c.opts.Provider != nil {
+			ch.Doubted = &ch.Epoch
+		}
 		if s.key == "" {
 			ch.Key = r.c.newKey()
 		}

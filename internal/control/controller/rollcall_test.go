@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 )
 
@@ -109,7 +110,45 @@ func TestAFullRestartThatLosesNothingGoesOn(t *testing.T) {
 		}
 		r.startControllers()
 		saved := r.change(Edit{DemandQPS: new(2000.0)}).Version.Number
-		r.expect((saved > before+skippedVersions) == (dead > 0), "with %d dead dispatchers, version %d followed %d", dead, saved, before)
+		r.expect(saved > before+skippedVersions, "with %d dead dispatchers, version %d followed %d", dead, saved, before)
 		r.await("its use", 5*time.Second, func() bool { return r.dispatchers[2].snapshot.Version >= saved })
 	}
+}
+
+func TestACutThatNoDispatcherHeardOfIsNotLostUnnoticed(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	var old [3]consensus.MemoryDisk
+	for i := range old {
+		old[i] = *r.disks[i].Copy()
+	}
+	for _, d := range r.dispatchers {
+		d.node.Cut(fromControllers)
+	}
+	r.change(Edit{Budget: new(10 * catalog.Dollar)})
+	r.RunFor(10 * time.Second)
+	r.killControllers()
+	r.disks = old
+	for _, d := range r.dispatchers {
+		d.node.Heal(0)
+	}
+	r.startControllers()
+	r.await("the halt", 10*time.Second, r.halted) // the rig fails at a second content
+}
+
+func TestOldDisksRentNothingUntilTheListingsHaveCaughtUp(t *testing.T) {
+	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Minute})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.RunFor(2 * time.Minute)
+	var old [3]consensus.MemoryDisk
+	for i := range old {
+		old[i] = *r.disks[i].Copy()
+	}
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.RunFor(time.Second / 10)
+	r.killControllers()
+	r.disks = old
+	r.restartDispatchers(r.dispatchers)
+	r.startControllers()
+	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // the halt may come first
+	r.await("the halt", 2*time.Minute, r.halted)   // the rig fails at a rent over the budget
 }

@@ -16,13 +16,15 @@ const waitsEvery = 5 * time.Second
 
 // waits says how long some waits have lasted.
 type waits struct {
-	// Count is the wait for listings to catch up with a founding or a restore, by countKey.
+	// Count is the wait for listings to catch up with a founding, a restore or a doubtful restart, by countKey.
 	Count map[string]time.Duration `json:"count,omitempty"`
 	// Denied is as in provider.Doubter.
 	Denied map[string]time.Duration `json:"denied,omitempty"`
 }
 
-func (s *state) countKey() string { return fmt.Sprint(s.Cluster, "/", s.restoration.Epoch) }
+func (s *state) countKey() string {
+	return fmt.Sprint(s.Cluster, "/", s.restoration.Epoch, "/", s.Doubted)
+}
 
 // timeWaits is called on every controller with each such command.
 func (c *Controller) timeWaits(w *waits) { c.waits, c.waitsAsOf = *w, c.env.Now() }
@@ -49,7 +51,7 @@ func (l *leader) shareWaits(now time.Duration) {
 		return
 	}
 	var w waits
-	if a := l.account; (l.state.Uncounted || l.state.Predecessors.Sought) && a.terms != nil && a.terms.Lag > 0 {
+	if a := l.account; (l.state.Uncounted || l.state.Predecessors.Sought || l.state.Doubted != 0) && a.terms != nil && a.terms.Lag > 0 {
 		if w.Count = l.waits.Count; w.Count[l.state.countKey()] < a.terms.Lag {
 			w.Count = map[string]time.Duration{l.state.countKey(): now - a.countingSince}
 		}

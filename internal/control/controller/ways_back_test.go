@@ -95,3 +95,17 @@ func TestAControllerThatMissedTheNamingHasNotLostItsDisk(t *testing.T) {
 	r.startControllers()
 	r.expect(r.saved().Budget == 80*catalog.Dollar, "the cut was lost")
 }
+
+func TestAControllerThatCopiesALogKnowsHowOldItsEditsAre(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	r.change(Edit{Budget: new(90 * catalog.Dollar)})
+	r.killControllers()
+	r.disks[2] = consensus.MemoryDisk{}
+	r.start(0)
+	r.start(1)
+	r.RunFor(time.Minute) // they wait for the third
+	r.start(2)
+	r.RunFor(5 * time.Second)
+	ages := r.controllers[2].EditAges()
+	r.expect(len(ages) == 1 && ages[0].Age > time.Minute && ages[0].Age <= 65*time.Second, "the ages are %v", ages)
+}
