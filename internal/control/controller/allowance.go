@@ -45,7 +45,7 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 	c.budget = c.allowance
 	// A new budget makes the planner choose again, so a target that still fits keeps the one that it was chosen for.
 	if p := l.stewardOf(v.Tag).previous; c.allowance < budget && p != nil && !p.target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
-		p.Settings.DemandQPS == s.planned(m, v) && max(p.target.Price, spent[v.Tag]) <= c.allowance && d.spend() <= budget {
+		p.Settings.DemandQPS == s.planned(m, v) && max(p.target.Price, spent[v.Tag]) <= min(c.allowance, p.Settings.Budget) && d.spend() <= budget {
 		c.budget = p.Settings.Budget
 	}
 	return c

@@ -38,6 +38,8 @@ type Machine struct {
 	Own bool `json:"own,omitempty"`
 	// ID is the cloud's name for a machine that it has launched, if that differs from Name.
 	ID string `json:"id,omitempty"`
+	// Stray marks one that a restore found running a version that it gave up. It serves until it is replaced.
+	Stray bool `json:"stray,omitempty"`
 }
 
 func (m Machine) id() string { return cmp.Or(m.ID, m.Name) }
@@ -142,6 +144,7 @@ type Config struct {
 	// the leader's routine work skips the machines that simply serve.
 	passing map[string]struct{}
 	tallies map[group]tally
+	strays  map[string]struct{}
 }
 
 type group struct {
@@ -157,7 +160,7 @@ type tally struct {
 func newConfig() Config {
 	return Config{
 		machines: map[string]Machine{}, names: map[string]string{}, asked: map[string]struct{}{},
-		passing: map[string]struct{}{}, tallies: map[group]tally{},
+		passing: map[string]struct{}{}, tallies: map[group]tally{}, strays: map[string]struct{}{},
 	}
 }
 
@@ -228,6 +231,8 @@ func (c *Config) put(m Machine) {
 	}
 	if m.Stage != Serving {
 		c.passing[m.Name] = struct{}{}
+	} else if m.Stray {
+		c.strays[m.Name] = struct{}{}
 	}
 	c.count(m, 1)
 }
@@ -237,6 +242,7 @@ func (c *Config) remove(name string) {
 		delete(c.machines, name)
 		delete(c.names, m.ID)
 		discard(&c.passing, name)
+		discard(&c.strays, name)
 		c.count(m, -1)
 	}
 }

@@ -123,6 +123,7 @@ func (l *leader) round() {
 		l.noteUnproving(d)
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
+		l.replaceStrays(d)
 		l.settleRequests(d)
 		squeezed = l.countPredecessors(d)
 		l.recount(d, now)

@@ -167,3 +167,22 @@ func TestAModelKeepsItsOwnInstanceTypesUntilItIsGivenOthers(t *testing.T) {
 	r.change(next)
 	expect("ranker/2:cheap", "given.large", 3*catalog.Dollar)
 }
+
+func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
+	s := quick(0, 40)
+	s.Budget, s.Catalog.Types = 100*cent, s.Catalog.Types[1:]
+	s.Catalog.Types[0].Price, s.Catalog.Types[0].Preemptible, s.Catalog.Types[0].Boot = 17*cent, false, 15*time.Second
+	r, ads := onEC2(t, s), rolloutOf("ads/1")
+	ads.DemandQPS = new(40.0)
+	r.change(ads)
+	r.await("its machine", time.Minute, func() bool { return r.modelRating("ads") >= 40 })
+	spot := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
+	spot.Types[0].Price, spot.Types[0].Preemptible = 7*cent, true
+	r.change(Edit{Model: "ads", Catalog: &spot})
+	r.RunFor(2 * time.Second)
+	r.change(Edit{DemandQPS: new(1400.0)})
+	for range 80 {
+		r.RunFor(time.Second)
+		r.expect(r.modelRating("ads") > 0, "it has no machine")
+	}
+}

@@ -71,6 +71,10 @@ func (l *leader) adopt(d *draft, orphans []provider.Instance) {
 	slices.SortStableFunc(idle, func(x, y Machine) int { return unlisted(y) - unlisted(x) })
 	for _, got := range orphans {
 		m := Machine{Name: got.Machine.Name, Type: d.settings().typeOf(got), Seat: got.Machine.Seat, Price: got.MaxPrice}
+		if s := d.settings(); m.Type == "" && serves(got) > 0 && len(s.Models) == 0 && s.Catalog.Type(got.Type) != nil &&
+			got.Runs.Model == cmp.Or(s.SoleModel, s.Catalog.First().Model) {
+			m.Type, m.Stray = got.Type, true
+		}
 		_, taken := d.machine(m.Name)
 		usable := m.Name != "" && m.Type != "" && m.Price > 0 && !taken
 		for ; usable && free < m.Price && len(idle) > 0 && serves(got)+unlisted(idle[0]) > 0; idle = idle[1:] {
@@ -86,6 +90,16 @@ func (l *leader) adopt(d *draft, orphans []provider.Instance) {
 		}
 		d.move(m, Booting, "rented after the backup")
 		free -= m.Price
+	}
+}
+
+// replaceStrays has each stray replaced. Where the budget has no room for both, they go first in waves, once that buys anything.
+func (l *leader) replaceStrays(d *draft) {
+	t, strays := &l.troubles, sortedKeys(d.base.strays)
+	for i, name := range strays {
+		m := t.machines[name]
+		m.replace, m.inWave = true, i <= d.base.Version.Machines/dipWaves && l.account.mayLaunch() && len(d.base.passing) == 0
+		t.machines[name] = m
 	}
 }
 

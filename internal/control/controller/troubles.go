@@ -46,6 +46,7 @@ type trouble struct {
 	lasted time.Duration
 	// replace is set once the trouble has lasted, and stays set until net is back to 0.
 	replace bool
+	inWave  bool // see replaceStrays
 }
 
 // replacing reports whether a rented machine still serves, but is to be replaced.
@@ -96,7 +97,7 @@ func (l *leader) failed(name string) bool {
 // An outlier still does most of its work, so a demand can't spare it.
 func (l *leader) expendable(d *draft, name string) bool {
 	h := l.health
-	return l.failed(name) || (l.troubles.mostWell && l.account.answers &&
+	return l.failed(name) || l.troubles.machines[name].inWave || (l.troubles.mostWell && l.account.answers &&
 		(h.ailing[name].Degraded || !h.present(name, l.env.Now()) || (h.ailing[name].Outlier && d.settings().DemandQPS == 0)))
 }
 

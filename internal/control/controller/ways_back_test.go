@@ -109,3 +109,21 @@ func TestAControllerThatCopiesALogKnowsHowOldItsEditsAre(t *testing.T) {
 	ages := r.controllers[2].EditAges()
 	r.expect(len(ages) == 1 && ages[0].Age > time.Minute && ages[0].Age <= 65*time.Second, "the ages are %v", ages)
 }
+
+func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
+	for _, budget := range []catalog.Money{100, 34} {
+		r := newRigOn(t, 1, quick(100, 3000), &cloud.Habits{ListLag: 30 * time.Second})
+		r.await("the first pool", 10*time.Second, r.steady)
+		r.change(Edit{Budget: new(budget * catalog.Dollar)})
+		backup := r.leader().Snapshot()
+		r.change(Edit{Budget: new(100 * catalog.Dollar)})
+		r.change(canaryOf("ranker/2", 0, 0))
+		r.awaitPhase(Done, 2*time.Minute)
+		r.RunFor(time.Minute)
+		r.change(Edit{Budget: new(budget * catalog.Dollar)})
+		r.restoreAll(backup)
+		began := r.Now()
+		r.await("the backup's version", 5*time.Minute, func() bool { return r.runningAs("ranker/2") == 0 && r.steady() })
+		r.expect(r.lowestRating(began) > 2700 && r.latest().RatedQPS >= 3000, "on $%d the rating fell to %.0f", budget, r.lowestRating(began))
+	}
+}
