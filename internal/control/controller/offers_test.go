@@ -178,6 +178,7 @@ func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
 	r.await("its machine", time.Minute, func() bool { return r.modelRating("ads") >= 40 })
 	spot := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
 	spot.Types[0].Price, spot.Types[0].Preemptible = 7*cent, true
+	r.must(r.cloud.SetPrice("cheap", 7*cent))
 	r.change(Edit{Model: "ads", Catalog: &spot})
 	r.RunFor(2 * time.Second)
 	r.change(Edit{DemandQPS: new(1400.0)})
