@@ -228,7 +228,7 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 		w.isolate(now, b, r.Body)
 		return
 	}
-	if w.serverLost(now, b, r.Body) || w.failedAlone(now, b.parts, r.Body) {
+	if w.serverLost(now, b, r.Body) || w.failedAlone(now, b.parts, r.Body) || (r.End == wire.Failed && w.retryElsewhere(now, b.parts)) {
 		return
 	}
 	for _, p := range b.parts {

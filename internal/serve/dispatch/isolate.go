@@ -85,6 +85,36 @@ func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byt
 	return true
 }
 
+// retryElsewhere handles a batch that a real server has failed through no fault of its queries, and reports whether it could. The
+// policy would choose that machine again, since one that fails at once is the first to be free. However many of a query's
+// parts fail there, that counts as one failure.
+func (w *worker) retryElsewhere(now time.Duration, parts []match.Part) bool {
+	if !w.config.Model.Real {
+		return false
+	}
+	var again []match.Part
+	for _, p := range parts {
+		if q := owner(p); !q.Ended && !q.suspected() && !superseded(p) && (!q.retried || q.failedFirstOn == w) {
+			again = append(again, p)
+		}
+	}
+	if len(again) == 0 || !w.d.sendToEarliest(now, again, w.peers()) {
+		return false
+	}
+	for _, p := range parts {
+		switch q := owner(p); {
+		case slices.Contains(again, p):
+			q.retried, q.failedFirstOn = true, w
+		case q.suspected() && !q.retried:
+			q.retried = true
+			w.d.policy.Retry(now, p)
+		default:
+			giveUp(now, p, batchFailed)
+		}
+	}
+	return true
+}
+
 // vindicate notes that the machine has scored a query, so that one which failed on it was at fault after all.
 func (w *worker) vindicate(now time.Duration, q *query) {
 	w.d.batches.records.noteScored(now, w, q)

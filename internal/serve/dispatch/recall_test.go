@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -50,5 +51,39 @@ func TestAHedgesRejectedCopyDoesNotMakeAQueryInvalidThatIsBeingSentWhole(t *test
 	shopper = uint64(i)
 	if r.world.RunFor(2 * time.Second); batches != 2 || r.sent[i].result.Outcome != wire.Predicted {
 		t.Errorf("after %d rejections it ended as %v: %.60q", batches, r.sent[i].result.Outcome, r.sent[i].result.Body)
+	}
+}
+
+// draining is a real model that fails every batch at once while it is told to.
+type draining struct {
+	cutShy
+	drains *bool
+}
+
+func (d draining) Start(j *worker.Job) {
+	if *d.drains {
+		d.env.Post(func() { j.Finish(d.env.Now(), errors.New("status 503")) })
+	} else {
+		d.Backend.Start(j)
+	}
+}
+
+func TestNoQueryFailsWhileOneOfSeveralServersFailsEveryBatch(t *testing.T) {
+	r, drains := newRig(t, nil), make([]bool, 4)
+	r.snapshot.Membership.Cells, r.snapshot.RealModel = 1, true
+	r.publish()
+	seat := -1
+	r.addBackends(map[string]int{"mid": len(drains)}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+		seat++
+		return draining{cutShy{Backend: b, env: env}, &drains[seat]}
+	})
+	r.world.RunFor(2 * time.Second)
+	for i := range drains {
+		drains[i] = true
+		if share := r.offer(20, time.Second, 20, 3000); share < 1 {
+			t.Errorf("while server %d failed, %.3f were in time", i, share)
+		}
+		drains[i] = false
+		r.world.RunFor(20 * time.Second)
 	}
 }

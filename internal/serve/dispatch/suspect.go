@@ -34,6 +34,8 @@ type suspicion struct {
 	content uint64 // a hash of its rows, for a real model. See fatal.go.
 	// failedOn is a machine that failed on it alone, and seemed well.
 	failedOn *worker
+	// failedFirstOn is a machine that failed on it, and seemed unwell.
+	failedFirstOn *worker
 	// hedgedFrom is the machine whose batches of it were hedged.
 	hedgedFrom *worker
 	// wasted is the slot time of the failed batches that it was in, and risk what its sender's queries have lately wasted. See bill.go.

@@ -114,7 +114,7 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	case err == nil:
 		return scores, nil, nil
 	case errors.Is(err, errChanged):
-		return nil, err, err
+		return nil, lost(err, false), err
 	case errors.Is(err, worker.ErrRejected) || (merged && kind == refusal):
 		return nil, b.rejection(j, err), nil // the dispatcher splits it, which is quicker than anything that could be tried here
 	case kind == refusal:
