@@ -46,7 +46,7 @@ func laned(t *testing.T, listen string, server, client netloop.Options) (dispatc
 	if dispatcher.do(func() {
 		listen, err = dispatcher.Listen(listen, func(node.Conn) node.Handler { return dispatcher.probe })
 	}); err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	dispatcher.addr = listen
 	worker.conn, worker.probe = worker.dial(listen)
@@ -71,6 +71,11 @@ func TestCallsAndResultsGoByDatagram(t *testing.T) {
 		"encrypted": {"127.0.0.1:0", netloop.Options{Credentials: creds(node.Dispatcher), AlwaysTLS: true}, netloop.Options{Credentials: creds(node.Worker)}},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", mode.listen); err == nil {
+				_ = l.Close()
+			} else if name == "IPv6" {
+				t.Skip("this host has no IPv6:", err)
+			}
 			dispatcher, worker := laned(t, mode.listen, mode.server, mode.client)
 			source := rand.NewChaCha8([32]byte{})
 			random := rand.New(source)
@@ -137,7 +142,8 @@ func TestStrayDatagramsAreIgnored(t *testing.T) {
 }
 
 func TestWithItsUDPPortTakenAListenerUsesTCP(t *testing.T) {
-	taken, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", "127.0.0.1:0")
+	// No other test uses this address, so the same TCP port is free.
+	taken, err := new(net.ListenConfig).ListenPacket(t.Context(), "udp", "127.0.83.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}

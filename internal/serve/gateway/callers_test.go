@@ -170,3 +170,34 @@ func TestACompressedMessageThatIsRefusedKeepsItsID(t *testing.T) {
 		}
 	}
 }
+
+// Room runs out as a message arrives, as it is inflated, or as it is decoded.
+func TestCompressedMessagesKeepTheirIDsWhereverRoomRunsOut(t *testing.T) {
+	const queries, products = 20, 10_000
+	_, d := beforeAPadder(t, 12)
+	stream, _ := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context(), grpc.UseCompressor("gzip"))
+	for room := int64(1 << 10); room <= 512<<10; room += room / 2 {
+		release, open, refused := d.Gateway.FillBut(room), map[string]bool{}, 0
+		for i := range queries {
+			r := message(fmt.Sprint(room, "-", i))
+			r.Inputs[1].Datatype, r.Inputs[1].Shape, r.Inputs[1].Contents = "UINT64", []int64{products}, &pb.InferTensorContents{Uint64Contents: make([]uint64, products)}
+			for k := range products * (i % 2) { // every other message barely shrinks
+				r.Inputs[1].Contents.Uint64Contents[k] = wire.Key(fmt.Sprint(k))
+			}
+			open[r.GetId()] = true
+			_ = stream.Send(r)
+		}
+		for range queries {
+			got, err := stream.Recv()
+			if id := got.GetInferResponse().GetId(); err != nil || !open[id] {
+				t.Fatalf("with room for %d bytes: got %.200v, %v", room, got, err)
+			}
+			if delete(open, got.GetInferResponse().GetId()); strings.HasPrefix(got.GetErrorMessage(), "unavailable") {
+				refused++
+			}
+		}
+		if release(); refused == 0 && room < 8*products {
+			t.Errorf("with room for %d bytes, nothing was refused", room)
+		}
+	}
+}

@@ -198,12 +198,23 @@ func (m *model) codec(t rapid.TB, o Options) *Codec {
 	}
 	c, err := New(oip.Metadata{Inputs: m.Inputs, Outputs: m.Outputs}, o)
 	if err == nil {
-		c, err = c.Probe(20, wire.Rows{}, m.infer)
+		c, err = c.Probe(20, c.anyTrial(), m.infer)
 	}
 	if m.calls = calls; err != nil {
 		t.Fatal(err)
 	}
 	return c
+}
+
+// anyTrial returns a ranking query with as many features as the model takes, since a random one may look like a ranker.
+func (c *Codec) anyTrial() wire.Rows {
+	for features := range 10 {
+		trial := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: c.Precision(), Features: uint16(features)}}
+		if trial.Data = make([]byte, trial.Format.RowBytes()); c.Check([]wire.Rows{trial}) == nil {
+			return trial
+		}
+	}
+	return wire.Rows{}
 }
 
 // pack reads a request as a gateway does, by the signature that the worker declares.
@@ -231,19 +242,29 @@ func TestAnyMergeAndSplitGivesTheServersOwnAnswer(t *testing.T) {
 				parts, from = append(parts, part{i, from - again, count + again}), from+count
 			}
 		}
-		for batch := range slices.Chunk(rapid.Permutation(parts).Draw(t, "parts"), rapid.IntRange(1, 12).Draw(t, "batch")) {
+		refused := map[int]bool{}
+		for batches := slices.Collect(slices.Chunk(rapid.Permutation(parts).Draw(t, "parts"), rapid.IntRange(1, 12).Draw(t, "batch"))); len(batches) > 0; batches = batches[1:] {
 			var rows []wire.Rows
+			batch, overLimit := batches[0], (*oip.Request)(nil)
 			for _, p := range batch {
 				rows = append(rows, queries[p.query].Slice(p.from, p.count))
 			}
 			body, err := c.Run(rows, func(r *oip.Request) (*oip.Response, error) {
-				limit := m.maxRows
-				defer func() { m.maxRows = limit }()
-				if slices.ContainsFunc(rows, func(p wire.Rows) bool { return isWhole(p, r) }) {
-					m.maxRows = 0 // nothing may cut it to fit
+				response, err := m.infer(r)
+				if errors.Is(err, errTooMany) {
+					overLimit = r
 				}
-				return m.infer(r)
+				return response, err
 			})
+			// Only a query that goes whole may be over the server's limit. The dispatcher then tries each of its batch alone.
+			if overLimit != nil && slices.ContainsFunc(rows, func(p wire.Rows) bool { return isWhole(p, overLimit) }) && errors.Is(err, errTooMany) {
+				if len(batch) == 1 {
+					refused[batch[0].query] = true
+				} else {
+					batches = append(batches, slices.Collect(slices.Chunk(batch, 1))...)
+				}
+				continue
+			}
 			for _, p := range batch {
 				piece := wire.Piece{From: p.from, Count: p.count}
 				if err == nil {
@@ -257,8 +278,17 @@ func TestAnyMergeAndSplitGivesTheServersOwnAnswer(t *testing.T) {
 				t.Fatalf("%v, with %d bytes left", err, len(body))
 			}
 		}
+		for i, r := range requests {
+			_, err := m.infer(r)
+			if whole := !wire.Table(queries[i].Data).HasRows(queries[i].Count); refused[i] != (whole && errors.Is(err, errTooMany)) {
+				t.Fatalf("query %d goes whole: %v; was refused: %v; and by itself gets %v", i, whole, refused[i], err)
+			}
+		}
 		m.maxRows = 0
 		for i, r := range requests {
+			if refused[i] {
+				continue
+			}
 			want, _ := m.infer(r)
 			if got, err := tensor.Join(replies[i], queries[i].Count); err != nil || fmt.Sprint(got) != fmt.Sprint(want.Outputs) {
 				t.Fatalf("query %d got %v, %v; want %v", i, got, err, want.Outputs)

@@ -57,6 +57,39 @@ func TestAQueryOfWhichTheModelRejectsASliceIsSentWhole(t *testing.T) {
 	f.expect("a ranking query", s.model([]oip.Tensor{x}), got, err)
 }
 
+func TestQueriesWhoseSlicesAreRejectedAllGetTheirAnswersUnderLoad(t *testing.T) {
+	t.Parallel()
+	const queries, callers, apart = 120, 4, 1000
+	size := func(query int) int { return 30 + query*37%271 }
+	var rejected atomic.Int64
+	s := scaled(1)
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		rows := map[int]int{} // by query
+		for i := 0; r.Method == http.MethodPost && i < inputs[0].Len(); i += 2 {
+			rows[int(oip.FloatAt(&inputs[0], i))/apart]++
+		}
+		for query, n := range rows {
+			if query > 0 && n < size(query) {
+				rejected.Add(1)
+				http.Error(w, "too few rows", http.StatusBadRequest)
+				return true
+			}
+		}
+		return false
+	}
+	f := newFront(t, serve(t, s).url+"?per_row=*", serve(t, s).url+"?per_row=*").await(features(1, 1))
+	together(callers, func(first int) {
+		for query := 1 + first; query <= queries; query += callers {
+			x := features(float32(query*apart), size(query))
+			got, err := f.own(x)
+			f.expect(fmt.Sprint("query ", query), s.model([]oip.Tensor{x}), got, err)
+		}
+	})
+	if rejected.Load() == 0 {
+		t.Error("no query was split")
+	}
+}
+
 func TestAServerThatFailsAtRandomMakesNoQueryInvalid(t *testing.T) {
 	var turn atomic.Int64
 	var mu sync.Mutex

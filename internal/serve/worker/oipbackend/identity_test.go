@@ -221,3 +221,31 @@ func TestAWorkerJoinsAgainAfterItsConnectionsHaveGoneSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestAServerThatTurnsIntoAnotherModelUnderLoadAnswersNoQuery(t *testing.T) {
+	t.Parallel()
+	s, other := scaled(1), scaled(-1)
+	other.name = "returns"
+	swapped := serve(t, s)
+	f := newFront(t, serve(t, s).url+"?per_row=*", swapped.url+"?per_row=*").await(features(1, 1))
+	ask := func(i int) {
+		x := features(float32(i+1), 2)
+		got, err := f.own(x)
+		f.expect("a query", s.model([]oip.Tensor{x}), got, err)
+	}
+	var reached atomic.Int64 // the callers' queries, which a trial's zeros aren't
+	s.before = func(_ http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		if r.Method == http.MethodPost && firsts(inputs)[0] >= 1 && reached.Add(1) == 5 {
+			swapped.Store(&other)
+		}
+		return false
+	}
+	swapped.Store(new(s))
+	tiny.Eventually(t, "the second server has been swapped", func() bool {
+		together(40, ask)
+		return reached.Load() >= 5
+	})
+	for range 25 {
+		together(8, ask)
+	}
+}
