@@ -137,7 +137,8 @@ func (w *worker) ring(now time.Duration) {
 	}
 	silentAt := w.silentAt()
 	// A batch may take far longer than its profile says. While the worker answers, and a query waits for it, it is left to run.
-	awaited := func(q *query) bool { return !q.Ended }
+	// A real model's worker gives a batch up by itself, and only it can tell whether its server has gone down under that.
+	awaited := func(q *query) bool { return !q.Ended || (w.config.Model.Real && now-silentAt < 2*wire.MaxDeadline) }
 	if (now-dropAfter > silentAt && !w.runs(awaited)) || (w.unanswered && now-dropAfter > w.heartbeatAt) {
 		w.drop(errors.New("it has stopped answering"))
 		return

@@ -14,12 +14,16 @@ import (
 func (r *rig) resend(shopper uint64) wire.Outcome { return r.resendTo("", shopper) }
 
 func (r *rig) resendTo(dispatcher string, shopper uint64) wire.Outcome {
+	return r.resendWithin(dispatcher, shopper, serverDeadline, time.Second)
+}
+
+func (r *rig) resendWithin(dispatcher string, shopper uint64, deadline, wait time.Duration) wire.Outcome {
 	i := len(r.sent)
-	q, err := route.Pack(fmt.Sprint("again", i), shopper, []uint64{1, 2, 3}, nil, serverDeadline)
+	q, err := route.Pack(fmt.Sprint("again", i), shopper, []uint64{1, 2, 3}, nil, deadline)
 	must(r.t, err)
 	r.sent = append(r.sent, sent{at: r.world.Now(), want: twotower.Append(nil, &q.Rows)})
 	r.client.Post(func() { q.Handle, q.Due, q.To = uint64(i), r.client.Now(), dispatcher; r.router.Send(&q) })
-	r.world.RunFor(time.Second)
+	r.world.RunFor(wait)
 	return r.sent[i].result.Outcome
 }
 

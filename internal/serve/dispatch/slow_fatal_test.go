@@ -3,6 +3,9 @@ package dispatch_test
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/policy"
 )
 
 func TestAQueryThatKillsSlowlyCostsTwoServersAndNeverTheLast(t *testing.T) {
@@ -23,6 +26,23 @@ func TestAQueryThatKillsSlowlyCostsTwoServersAndNeverTheLast(t *testing.T) {
 					t.Errorf("%+v, workers too: %v: it crashed %d of %d servers, and %.3f were in time", c, killsWorker, f.crashes, servers, share)
 				}
 			}
+		}
+	}
+}
+
+func TestAQueryThatOnlyOverranItsDeadlineIsServedWhenItIsGivenMore(t *testing.T) {
+	const heavy = 1 << 41
+	r := newListwise(t, policy.Default, 4, func(shopper uint64) time.Duration {
+		if shopper == heavy {
+			return 3 * time.Second
+		}
+		return 0
+	})
+	r.offer(30, time.Second, 20)
+	for _, within := range []time.Duration{500 * ms, 30 * time.Second} {
+		got := r.resendWithin("", heavy, within, 10*time.Second)
+		if want := within > 3*time.Second; (got == wire.Predicted) != want {
+			t.Errorf("with a deadline of %v, it ended as %v", within, got)
 		}
 	}
 }

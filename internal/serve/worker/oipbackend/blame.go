@@ -108,7 +108,7 @@ func (r *record) spend(status int, took time.Duration) bool {
 // unfit for any job.
 func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell error) {
 	scores, err = b.runBatch(j, j.MayBeShared(), due)
-	kind, _ := classify(err)
+	kind, status := classify(err)
 	merged, trial := len(j.Parts) > 1, min(j.Products, b.profile.Curve.Max())
 	switch {
 	case err == nil:
@@ -122,6 +122,8 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	}
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
 	switch unwell = b.try(trial); {
+	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
+		return nil, lost(err, true), unwell
 	case unwell != nil && (kind != busy || b.model.weights != nil): // one that names no version may be loading other weights
 		return nil, lost(err, kind == crash || kind == unclear), unwell
 	case unwell != nil || kind == unsent:
@@ -133,6 +135,14 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	}
 	scores, err = b.repeat(j, due, err)
 	return scores, err, nil
+}
+
+// saysReady tells a server that is only too busy from one that has gone.
+func (b *backend) saysReady() bool {
+	ctx, cancel := context.WithTimeout(b.calls, pollWait)
+	defer cancel()
+	err := b.model.Ready(ctx)
+	return err == nil || errors.Is(err, context.DeadlineExceeded)
 }
 
 // repeat runs a job of one part again, after it has failed on a server that is well.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
@@ -158,4 +159,41 @@ func TestQueriesThatWereCutByRowSurviveAnUpgradeToAVersionThatNeedsThemWhole(t *
 	})
 	close(release)
 	wg.Wait()
+}
+
+func TestAFatalQueryBehindAProxyThatSays503CostsTwoServers(t *testing.T) {
+	t.Parallel()
+	var deaths, used atomic.Int64
+	var urls []string
+	for range 5 {
+		var dead, tried atomic.Bool
+		s := scaled(1)
+		s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+			if r.Method == http.MethodPost && firsts(inputs)[0] == 1 && !tried.Swap(true) {
+				used.Add(1)
+			}
+			if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && !dead.Swap(true) {
+				deaths.Add(1)
+			}
+			if dead.Load() {
+				http.Error(w, "no healthy upstream", http.StatusServiceUnavailable)
+			}
+			return dead.Load()
+		}
+		urls = append(urls, serve(t, s).url)
+	}
+	f := newFront(t, urls...)
+	tiny.Eventually(t, "every server serves", func() bool {
+		together(20, func(int) { _, _ = f.own(features(1, 1)) })
+		return used.Load() == int64(len(urls))
+	})
+	for range 4 {
+		if _, err := f.own(features(-7, 1)); err == nil {
+			t.Error("it was answered")
+		}
+		time.Sleep(700 * time.Millisecond) // for the dead ones to leave
+	}
+	if deaths.Load() > 2 {
+		t.Errorf("%d servers died", deaths.Load())
+	}
 }
