@@ -30,6 +30,7 @@ const (
 
 var (
 	causeNoRoomForAnswer = []byte("this server has no room for the answer, beside those that are still being read")
+	causeNoEncoder       = []byte("this server has no CPU to encode the answer in time; raw tensors take far less")
 	causeStale           = []byte("its answer was held up in this server")
 	causeLapsed          = []byte("its ID could not be held until its answer, so another attempt may have it")
 )
@@ -43,9 +44,24 @@ func (j *Job) review(ended, now time.Time) {
 	case r.Outcome != wire.Predicted && r.Outcome != wire.Overloaded && r.Outcome != wire.DeadlineExceeded: // it is no response
 	case !j.Query.Generated && now.Sub(ended) > j.standsFor:
 		*r = route.LocalResult(0, wire.Unavailable, causeLapsed)
-	case r.Outcome == wire.Predicted && now.Sub(j.arrived) > 2*j.Query.Deadline:
+	case r.Outcome == wire.Predicted && j.stale(now):
 		*r = route.LocalResult(0, wire.DeadlineExceeded, causeStale)
 	}
+}
+
+// stale reports whether it is too late for the job's prediction to begin to leave.
+func (j *Job) stale(now time.Time) bool { return now.Sub(j.arrived) > 2*j.Query.Deadline }
+
+// lastChance is when the encoding of an answer is given up, so that a refusal can still leave within two deadlines.
+func (j *Job) lastChance() time.Time { return j.arrived.Add(2*j.Query.Deadline - j.Query.Deadline/4) }
+
+// refuseAfterAll answers a job whose prediction couldn't be encoded.
+func (j *Job) refuseAfterAll(cause []byte) {
+	giveBack(&j.buffer)
+	if j.result = route.LocalResult(0, wire.Overloaded, cause); time.Since(j.arrived) > j.Query.Deadline {
+		j.result.Outcome = wire.DeadlineExceeded
+	}
+	j.request.caller.answer(j)
 }
 
 func (j *Job) large() bool { return len(j.result.Body) > largeAnswerBytes }
@@ -63,21 +79,25 @@ func detach(r oip.Response) *oip.Response {
 func (c *inferCall) sendLarge(j *Job, encode func([]byte) []byte, w interface{ Left() }, sent func()) {
 	g, size := c.conn.front.g, len(j.result.Body)
 	var message []byte
+	cause := causeNoEncoder
 	c.conn.front.loop.Go(func() {
-		g.encoders <- struct{}{}
-		defer func() { <-g.encoders }()
+		if !c.conn.front.encoders.take(newTurn(size, j.arrived), j.lastChance()) {
+			return
+		}
+		defer c.conn.front.encoders.give()
 		message = encode(make([]byte, prefixBytes, size+firstBufferBytes))
 		// Typed contents can be larger than the whole limit. Such a message may still leave while no other is as large.
 		if m := &j.request.meter; !m.cover(len(message)) && (len(message) < MaxHeldBytes/2 || g.held.Load() > MaxHeldBytes/2) {
-			message = nil
+			message, cause = nil, causeNoRoomForAnswer
 		}
 		j.request.meter.force(cap(message))
 	}, func() {
-		giveBack(&j.buffer)
-		if j.result = route.LocalResult(0, wire.Overloaded, causeNoRoomForAnswer); message == nil {
-			j.request.caller.answer(j)
+		if message == nil || j.stale(time.Now()) {
+			j.refuseAfterAll(cause)
 			return
 		}
+		giveBack(&j.buffer)
+		j.result.Body = nil
 		c.frame(message)
 		c.exchange.Lend(message, w)
 		sent()
@@ -90,6 +110,8 @@ type largeAnswer struct {
 	job   *Job
 	began time.Time
 	left  chan bool // whether the exchange is still open, after each piece
+	begun bool      // its headers have been written
+	stuck bool      // the rest of its text got no encoder
 }
 
 func (c *restCall) respondLarge(j *Job, r *oip.Response) {
@@ -97,9 +119,13 @@ func (c *restCall) respondLarge(j *Job, r *oip.Response) {
 	j.request.meter.force(len(j.result.Body) + 2*answerPieceBytes)
 	whole := false
 	c.conn.front.loop.Go(func() { whole = a.write(r) }, func() {
-		if whole {
+		switch {
+		case !a.begun:
+			j.refuseAfterAll(causeNoEncoder)
+			return
+		case whole:
 			c.exchange.Finish(nil)
-		} else {
+		default:
 			c.exchange.Cancel()
 		}
 		j.Left()
@@ -110,21 +136,27 @@ func (c *restCall) respondLarge(j *Job, r *oip.Response) {
 func (a *largeAnswer) write(r *oip.Response) bool {
 	c, header, binary := a.call, http.Header{}, a.job.request.binary
 	text, raw := r.Pieces(header, binary, answerPieceBytes)
-	text, length := a.measure(a.paced(text))
+	rawBytes := 0
+	for _, part := range raw {
+		rawBytes += len(part)
+	}
+	text, length := a.measure(text, max(0, len(a.job.result.Body)-rawBytes))
+	if text == nil {
+		return false
+	}
 	if binary {
 		header[oip.LengthHeader] = []string{strconv.Itoa(length)}
 	}
-	for _, part := range raw {
-		length += len(part)
+	if c.conn.front.loop.Post(func() { a.begin(header, length+rawBytes) }); !a.await() {
+		return false
 	}
-	c.conn.front.loop.Post(func() {
-		maps.Copy(c.Header(), header)
-		c.announce(http.StatusOK, length)
-	})
 	for piece := range text {
 		if !a.send(piece) {
 			return false
 		}
+	}
+	if a.stuck {
+		return false
 	}
 	for _, part := range raw {
 		for piece := range slices.Chunk(part, 2*answerPieceBytes) {
@@ -136,45 +168,73 @@ func (a *largeAnswer) write(r *oip.Response) bool {
 	return true
 }
 
-// paced has each piece encoded in an encoder's turn, so that the loops keep their cores.
+// paced has each piece encoded in an encoder's turn. The answer has begun, so those that haven't must wait.
 func (a *largeAnswer) paced(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
-	encoders := a.call.conn.front.g.encoders
+	encoders, t, until := a.call.conn.front.encoders, newTurn(0, a.began), a.began.Add(longestAnswer)
 	return func(yield func([]byte) bool) {
-		encoders <- struct{}{}
+		if a.stuck = !encoders.take(t, until); a.stuck {
+			return
+		}
 		for piece := range pieces {
-			if <-encoders; !yield(piece) {
+			if encoders.give(); !yield(piece) {
 				return
 			}
-			encoders <- struct{}{}
+			if a.stuck = !encoders.take(t, until); a.stuck {
+				return
+			}
 		}
-		<-encoders
+		encoders.give()
 	}
 }
 
-// measure returns the text's length, and what gives it again.
-func (a *largeAnswer) measure(text iter.Seq[[]byte]) (again iter.Seq[[]byte], length int) {
+// measure returns the text's length, and what gives it again. That is nil if the text can't be ready in time.
+func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again iter.Seq[[]byte], length int) {
+	j, encoders := a.job, a.call.conn.front.encoders
+	t := newTurn(tensorBytes, j.arrived)
+	if !encoders.take(t, j.arrived.Add(j.Query.Deadline-encoders.expect(tensorBytes))) {
+		return nil, 0
+	}
 	var kept [][]byte
-	keeps := true
+	keeps, resumed, took := true, time.Now(), time.Duration(0)
 	for piece := range text {
 		length += len(piece)
-		if keeps = keeps && length <= keptTextBytes && a.job.request.meter.spare(len(piece)); keeps {
+		if keeps = keeps && length <= keptTextBytes && j.request.meter.spare(len(piece)); keeps {
 			kept = append(kept, slices.Clone(piece))
 		}
+		if took += time.Since(resumed); !encoders.keep(t, j.lastChance()) {
+			return nil, 0
+		}
+		resumed = time.Now()
+	}
+	if encoders.give(); tensorBytes > largeAnswerBytes {
+		encoders.learn(tensorBytes, took)
 	}
 	if keeps {
 		return slices.Values(kept), length
 	}
-	return text, length
+	return a.paced(text), length
+}
+
+// begin runs on the front. It sends the headers, unless the answer has become too late.
+func (a *largeAnswer) begin(header http.Header, length int) {
+	if a.begun = !a.job.stale(time.Now()); a.begun {
+		maps.Copy(a.call.Header(), header)
+		a.call.announce(http.StatusOK, length)
+	}
+	a.left <- a.begun
 }
 
 // send returns once the piece has left, and reports whether more may follow.
 func (a *largeAnswer) send(piece []byte) bool {
-	loop := a.call.conn.front.loop
-	loop.Post(func() { a.call.exchange.Lend(piece, a) })
+	a.call.conn.front.loop.Post(func() { a.call.exchange.Lend(piece, a) })
+	return a.await()
+}
+
+func (a *largeAnswer) await() bool {
 	select {
 	case open := <-a.left:
 		return open && time.Since(a.began) < longestAnswer
-	case <-loop.Done():
+	case <-a.call.conn.front.loop.Done():
 		return false
 	}
 }

@@ -32,6 +32,8 @@ type front struct {
 	server  *httploop.Server
 	streams map[interface{ drain() }]struct{} // the calls that wouldn't end by themselves
 
+	encoders *encoders // those of all fronts
+
 	lodgers []*call // strangers' calls, oldest first
 	strange int     // those, and the ones that have made way and are yet to end
 
@@ -57,12 +59,13 @@ func (g *Gateway) newFronts() error {
 	if cores == 1 {
 		pace = 0 // it then takes turns with the backend's loop, and has that one's pace
 	}
+	shared := &encoders{free: min(max(cores-1, 1), maxEncoders)}
 	for range min(max(cores-spareCores, 1), maxFronts) {
 		loop, err := netloop.New(netloop.Options{Pace: pace, MaxPending: MaxHeldBytes + MaxCallBytes})
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
-		f := &front{g: g, loop: loop, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
+		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		loop.EachTurn(f.handOver)
 		node.Every(loop, lookEvery, f.release)
 		f.server = httploop.New(loop, httploop.Limits{
@@ -71,7 +74,7 @@ func (g *Gateway) newFronts() error {
 		})
 		g.fronts = append(g.fronts, f)
 	}
-	g.decoders, g.encoders = make(chan struct{}, len(g.fronts)), make(chan struct{}, min(len(g.fronts), maxEncoders))
+	g.decoders = make(chan struct{}, len(g.fronts))
 	return nil
 }
 

@@ -1,0 +1,48 @@
+package gateway_test
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused(t *testing.T) {
+	const queries = 60
+	_, d := beforeAPadder(t, 2<<20)
+	ask := func(deadline time.Duration) (status int, began time.Duration) {
+		conn, sent := dial(t, d.HTTP), time.Now()
+		_, _ = io.WriteString(conn, post(body("", deadline)))
+		r, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if began = time.Since(sent); err != nil {
+			t.Error(err)
+			return 0, began
+		}
+		_, _ = conn.Close(), r.Body.Close()
+		return r.StatusCode, began
+	}
+	alone := time.Hour
+	for range 5 {
+		status, began := ask(time.Minute)
+		if alone = min(alone, began); status != http.StatusOK {
+			t.Fatalf("alone, it got %d", status)
+		}
+	}
+	// Two encoders can finish about 15 in two such deadlines.
+	var all sync.WaitGroup
+	var predicted atomic.Int64
+	for range queries {
+		all.Go(func() {
+			if status, _ := ask(alone * 4); status == http.StatusOK {
+				predicted.Add(1)
+			}
+		})
+	}
+	if all.Wait(); predicted.Load() > queries*2/3 {
+		t.Errorf("one takes %v, and %d got predictions", alone, predicted.Load())
+	}
+	awaitIdle(t, d.Gateway)
+}
