@@ -75,6 +75,14 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	return slept
 }
 
+// AtLeast takes an uptime that a peer gave unasked, and returns how long this node must have slept without noticing.
+func (s *Sleep) AtLeast(p *PeerClock, uptime, now time.Duration) time.Duration {
+	if !p.known {
+		return 0
+	}
+	return max(uptime-s.Stamp(now)-p.most-p.drift(now), 0)
+}
+
 // watch notes that one peer's clock would have shown a sleep between those times.
 func (s *Sleep) watch(from, to time.Duration) {
 	switch w := &s.watched; {

@@ -42,7 +42,7 @@ func (j *Job) review(ended, now time.Time) {
 	case j.denied:
 		j.request.failure = unauthenticated.because(string(r.Body))
 	case r.Outcome != wire.Predicted && r.Outcome != wire.Overloaded && r.Outcome != wire.DeadlineExceeded: // it is no response
-	case !j.Query.Generated && now.Sub(ended) > j.standsFor:
+	case j.holder != nil && j.forwarder.env.Now() > j.holder.Until(), j.holder == nil && !j.Query.Generated && now.Sub(ended) > j.standsFor:
 		*r = route.LocalResult(0, wire.Unavailable, causeLapsed)
 	case r.Outcome == wire.Predicted && j.stale(now):
 		*r = route.LocalResult(0, wire.DeadlineExceeded, causeStale)

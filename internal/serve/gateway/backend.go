@@ -68,7 +68,7 @@ type Job struct {
 	unseen    time.Duration // that it may have waited before it began
 	cut       bool          // it did wait, behind a partition
 	checks    *checks       // of its ID, if it was slow to arrive
-	standsFor time.Duration // for which its ID is still held as it leaves the backend's loop
+	standsFor time.Duration // without a holder, how long its ID is still held as it leaves the backend's loop
 	holder    Holder        // of its ID, if any
 	waitsAt   int           // its place in its front's outbound.unsent, if it has a holder
 	denied    bool          // its Token is no good
@@ -97,7 +97,7 @@ type Holder interface {
 }
 
 // HeldBy may be called just before End.
-func (j *Job) HeldBy(h Holder) { j.holder, j.standsFor = h, h.Until()-j.forwarder.env.Now() }
+func (j *Job) HeldBy(h Holder) { j.holder = h }
 
 // End gives the job its outcome, which it copies.
 func (j *Job) End(r *route.Result) {

@@ -270,11 +270,26 @@ func (p *pool) settle(j *pooled) {
 	if j.result.Outcome == wire.Unavailable {
 		j.result.Outcome = wire.Overloaded
 	}
-	if j.won {
-		p.finish(j)
-	} else {
+	if !j.won {
 		p.reserver.Hurry()
+	} else if !p.confirm(j) {
+		p.finish(j)
 	}
+}
+
+// confirm reports whether the job's response waits for word from the registrars. It does if its caller may wait for longer than the
+// ID window. Were this host suspended meanwhile, nothing here would show that the ID has been free for another attempt.
+func (p *pool) confirm(j *pooled) bool {
+	q := &j.Query
+	if q.Generated || j.result.Outcome > wire.DeadlineExceeded || 2*q.Deadline <= registrar.Window {
+		return false
+	}
+	return j.hold.Confirm(q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
+		if !held {
+			j.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
+		}
+		p.finish(j)
+	})
 }
 
 // Until implements Holder.

@@ -53,6 +53,9 @@ const (
 	kindUnused
 	// kindSpaces, from a reserver, has the space (4 bytes) of each key in its next frame. It is left out if all are 0.
 	kindSpaces
+	// kindReminder is laid out as kindUptime, and goes unasked to a reserver that has fallen silent. If its host is suspended, it
+	// then finds the time in its socket, beside the results that it would otherwise send on.
+	kindReminder
 )
 
 const (

@@ -23,15 +23,17 @@ type Hold struct {
 	// OnRenewal, if set, is called when Until has moved on.
 	OnRenewal func()
 
-	reserver *Reserver // nil unless it is among that one's holds
-	index    int
-	key      Key
-	holder   holder
-	until    atomic.Int64
-	renewAt  time.Duration
-	end      time.Duration // no renewal starts later
-	waits    func() bool   // set if it lingers
-	renewal  uint64        // the handle of the one under way, or 0
+	reserver  *Reserver // nil unless it is among that one's holds
+	index     int
+	key       Key
+	holder    holder
+	until     atomic.Int64
+	renewAt   time.Duration
+	end       time.Duration // no renewal starts later
+	confirmBy time.Duration
+	confirmed func(bool)  // set while Confirm waits
+	waits     func() bool // set if it lingers
+	renewal   uint64      // the handle of the one under way, or 0
 }
 
 // Hold starts to hold a key that has just been won, for a query that was sent no earlier than sentAfter.
@@ -59,6 +61,33 @@ func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now 
 
 // Until is when the hold lapses, unless it is renewed. It may be called from any goroutine.
 func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
+
+// Confirm renews the hold now, and calls done, later, with whether it could by that time. Only that shows that this host's clock has
+// not stood still since the last renewal. It returns false, and does nothing, if registrars of revision 0 leave no majority that can.
+func (h *Hold) Confirm(by time.Duration, done func(bool)) bool {
+	c := h.reserver
+	old := 0
+	for _, l := range c.links {
+		if l.old {
+			old++
+		}
+	}
+	if old > 0 && (c.live&c.voting).count()-old < c.majority {
+		return false
+	}
+	now := c.env.Now()
+	h.confirmed, h.confirmBy, h.renewAt = done, by, now
+	c.renewHold(h, now)
+	c.flushConfirmations.Set(c.renewed + hurryEvery)
+	return true
+}
+
+func (h *Hold) confirm(ok bool) {
+	if done := h.confirmed; done != nil {
+		h.confirmed = nil
+		done(ok)
+	}
+}
 
 // Linger goes on holding the key, whether or not h is released, for as long as waits says that the response has yet to leave.
 func (h *Hold) Linger(waits func() bool) {
@@ -92,6 +121,8 @@ func (c *Reserver) renew(now time.Duration) {
 	}
 	for i := len(c.holds) - 1; i >= 0; i-- {
 		switch h := c.holds[i]; {
+		case h.confirmed != nil && now >= min(h.Until(), h.confirmBy):
+			h.confirm(false)
 		case h.waits != nil && (now >= min(h.Until(), h.end) || !h.waits()):
 			h.Release()
 		case now >= h.renewAt && h.renewal == 0 && now < min(h.Until(), h.end):
@@ -105,13 +136,14 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 	var handle uint64
 	asked := c.sleep.Stamp(now)
 	handle = c.addRenewal(h.key, h.holder, h.Until()-Window, min(h.Until(), now+Patience), func(v Verdict) {
-		if h.renewal != handle { // it has been released
+		if h.renewal != handle { // it has been released, or has asked again
 			return
 		}
 		if h.renewal = 0; v == Won {
 			if h.extend(c.sleep.Local(asked) + Window); h.OnRenewal != nil {
 				h.OnRenewal()
 			}
+			h.confirm(true)
 		}
 	})
 	h.renewal = handle
@@ -141,7 +173,7 @@ func (c *Reserver) addRenewal(key Key, h holder, since, by time.Duration, tell f
 
 func (c *Reserver) flushRenewals() {
 	if b := c.renewing; b != nil {
-		c.renewing = nil
+		c.renewing, c.renewed = nil, c.env.Now()
 		c.way().sendRenewals(b)
 	}
 }

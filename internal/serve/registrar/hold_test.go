@@ -157,3 +157,40 @@ func TestARegistrarSkipsItsWaitOnlyIfItIsOlderThanTheClustersFirstGrant(t *testi
 		t.Error("a restarted registrar says that it votes")
 	}
 }
+
+// The results of its queries wait in its sockets too, and would be sent on in its first turn.
+func TestAHoldHasLapsedInTheFirstTurnAfterASleep(t *testing.T) {
+	for length, want := range map[time.Duration]bool{2 * time.Second: true, Keep: false, time.Minute: false} {
+		c := newCluster(t, 1, 3, 1)
+		h, n := c.held(), c.nodes[0]
+		n.Pause()
+		c.RunFor(length)
+		var stands bool
+		n.Post(func() { stands = h.Stands(n.Now()) })
+		n.Wake(length)
+		if c.RunFor(Window); stands != want || h.Stands(n.Now()) != want {
+			t.Errorf("after %v it stands: %v at once, and %v later", length, stands, h.Stands(n.Now()))
+		}
+	}
+}
+
+// Nothing that the registrars sent meanwhile reaches it.
+func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
+	for length, want := range map[time.Duration]bool{0: true, 2 * time.Second: true, Keep: false, time.Minute: false} {
+		for _, cutFor := range []time.Duration{0, time.Second} {
+			c := newCluster(t, 1, 3, 1)
+			h, n := c.held(), c.nodes[0]
+			n.Cut(cut.Rule{ID: 1})
+			n.Pause()
+			c.RunFor(length)
+			var got []bool
+			n.Post(func() { h.Confirm(n.Now()+time.Minute, func(ok bool) { got = append(got, ok) }) })
+			n.Wake(length)
+			c.RunFor(cutFor)
+			n.Heal(1)
+			if c.RunFor(Keep); len(got) != 1 || got[0] != want {
+				t.Errorf("after a sleep of %v and a cut of %v more, it is confirmed: %v", length, cutFor, got)
+			}
+		}
+	}
+}

@@ -27,6 +27,7 @@ type link struct {
 	owed      []*batch  // sent and not answered, oldest first
 	lastSent  time.Duration
 	survey    report
+	old       bool // it was of revision 0 when it last answered a dial
 	answers   answers
 	givenBack []Key // of one batch, not yet sent
 	clock     *node.PeerClock
@@ -148,7 +149,7 @@ func (l *link) drop() {
 }
 
 func (l *link) Opened(c node.Conn) {
-	l.answers.name = c.Peer().Name
+	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
 }
 
@@ -158,6 +159,10 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.reserver
 	if kind == kindUptime && len(f) == 8 && len(l.owed) > 0 {
 		l.hearUptime(time.Duration(le.Uint64(f)))
+		return
+	}
+	if kind == kindReminder && len(f) == 8 {
+		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, time.Duration(le.Uint64(f)), c.env.Now()))
 		return
 	}
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
@@ -197,6 +202,8 @@ func (l *link) hearUptime(uptime time.Duration) {
 		if cmp.Or(c.direct, c).age(slept); slept > silentAfter {
 			c.env.Log().Warn("this host's clock has stood still", "for", slept)
 		}
+	} else if first := cmp.Or(c.direct, c); l.owed[0].sent > first.suspectedAt {
+		first.suspected = 0
 	}
 	if uptime < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) && c.voting&l.bit == 0 {
 		l.conn.Reserve(kindUnused, 0, 0)

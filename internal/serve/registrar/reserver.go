@@ -106,13 +106,16 @@ type Reserver struct {
 	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
 	lastHandle     uint64
 
-	holds    []*Hold
-	renewing *batch            // nil unless renewals wait to be sent
-	awaited  map[attempt]*Hold // for queries that are on their way
-	sleep    *node.Sleep
-	started  time.Duration // as Uptime counts
-	untold   time.Duration // of this host's sleeps, since Uptime last broke
-	unusedAt time.Duration // the cluster had granted no key by then
+	holds       []*Hold
+	renewed     time.Duration     // when renewals last went
+	renewing    *batch            // nil unless renewals wait to be sent
+	awaited     map[attempt]*Hold // for queries that are on their way
+	sleep       *node.Sleep
+	started     time.Duration // as Uptime counts
+	untold      time.Duration // of this host's sleeps, since Uptime last broke
+	suspected   time.Duration // that the holds allow for already, and sleep does not
+	suspectedAt time.Duration
+	unusedAt    time.Duration // the cluster had granted no key by then
 
 	firstReached time.Duration // a majority; Never until then
 
@@ -128,6 +131,7 @@ type Reserver struct {
 
 	flushAt, expireAt   time.Duration
 	flush, expire, beat node.Timer
+	flushConfirmations  node.Timer
 }
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
@@ -137,6 +141,7 @@ func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Ver
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
+	c.flushConfirmations = env.NewTimer(c.flushRenewals)
 	c.beat = node.Every(env, heartbeatEvery, c.checkLinks)
 	for i, addr := range addrs[:min(len(addrs), MaxRegistrars)] {
 		l := &link{reserver: c, addr: addr, index: i, bit: 1 << i}
@@ -187,6 +192,17 @@ func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 // over node.MaxSleepBacklog, the caller must doubt every query on the connections that it had before.
 func (c *Reserver) Sleep() *node.Sleep { return c.sleep }
 
+// suspect takes a sleep of at least that length, which has yet to be measured, off the time that every hold has left.
+func (c *Reserver) suspect(slept time.Duration) {
+	if more := slept - c.suspected; more > 0 {
+		c.suspected, c.suspectedAt = slept, c.env.Now()
+		for _, h := range c.holds {
+			h.until.Add(-int64(more))
+			h.renewAt -= more
+		}
+	}
+}
+
 // age takes a sleep off the time that every reservation and hold has left.
 func (c *Reserver) age(slept time.Duration) {
 	if c.indirect != nil {
@@ -195,10 +211,8 @@ func (c *Reserver) age(slept time.Duration) {
 	if c.untold += slept; c.untold > node.MaxHiddenSleep {
 		c.started, c.untold = c.started+node.ClockBreak, 0
 	}
-	for _, h := range c.holds {
-		h.until.Add(-int64(slept))
-		h.renewAt -= slept
-	}
+	c.suspect(slept)
+	c.suspected = 0
 	for _, b := range c.sent {
 		for i := range b.reservations {
 			b.reservations[i].by -= slept

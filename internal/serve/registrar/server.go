@@ -20,6 +20,8 @@ const (
 const (
 	// reportFor is how long a reserver's report stands.
 	reportFor = time.Second
+	// remindEvery is how often a silent reserver is told the time.
+	remindEvery = 500 * time.Millisecond
 	// maxUnread is the most votes, in bytes, that are kept for a reserver that has stopped reading.
 	maxUnread = 8 << 20
 	// forgetAfter is how long a silent reserver's connection is kept. One whose host lost power never closes it.
@@ -88,7 +90,18 @@ func New(env node.Env, o Options) (*Server, error) {
 		}
 	})
 	s.announce.Set(known)
+	node.Every(env, remindEvery, s.remind)
 	return s, nil
+}
+
+func (s *Server) remind() {
+	now := s.env.Now()
+	for _, n := range s.reservers {
+		// After a Keep its holds have all lapsed.
+		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.conn.Peer().Speaks(1) {
+			le.PutUint64(n.conn.Reserve(kindReminder, 8, 0), uint64(now-s.started))
+		}
+	}
 }
 
 // unused takes a reserver's word that no key was granted before this registrar started.
