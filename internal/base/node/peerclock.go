@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 )
 
@@ -20,6 +22,7 @@ type PeerClock struct {
 	known           bool
 	reconnected     bool          // since the last answer
 	since           time.Duration // it has run on with ours from then
+	vouchesFrom     time.Duration // that, or earlier if it has been corroborated
 }
 
 // Connected returns the clock of a peer to which a connection has just opened. All connections to one peer share it.
@@ -41,21 +44,21 @@ func (p *PeerClock) drift(now time.Duration) time.Duration { return (now - p.at)
 
 // Vouches reports whether this peer's clock would have shown a sleep since that time. One that gives no readings, as a peer of
 // revision 0, is believed.
-func (p *PeerClock) Vouches(t time.Duration) bool { return p == nil || !p.known || t >= p.since }
+func (p *PeerClock) Vouches(t time.Duration) bool { return p == nil || !p.known || t >= p.vouchesFrom }
 
-// Vouches is PeerClock.Vouches, but other peers' clocks may cover the time before this one's first reading.
-func (s *Sleep) Vouches(p *PeerClock, t time.Duration) bool {
-	return p.Vouches(t) || (s.watched.from <= t && p.since <= s.watched.to)
-}
+// Vouches is PeerClock.Vouches for a node that may have worked with only peers of revision 0. It then starts to watch with the
+// first reading of any.
+func (s *Sleep) Vouches(p *PeerClock, t time.Duration) bool { return p.Vouches(max(t, s.firstRead)) }
 
 // Observe takes the uptime that a peer gave in answer to a frame with the stamp asked. It returns how long this node has
 // slept at most, if that is news. A peer that has slept or restarted falls behind, and is measured afresh.
 func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept time.Duration) {
+	s.firstRead = cmp.Or(s.firstRead, now)
 	least, most, drift := uptime-s.Stamp(now), uptime-asked, p.drift(now)
 	p.least, p.most, p.at = p.least-drift, p.most+drift, now
 	behind, ahead, overtaken := most < p.least, least > p.most+UnnoticedSleep, s.Local(asked) < p.since
 	if !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2 || (p.reconnected && (behind || ahead)) {
-		p.since = now
+		p.since, p.vouchesFrom = now, now
 	}
 	switch p.reconnected = false; {
 	case !p.known || behind:
@@ -69,9 +72,6 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 		p.most = min(p.most, most)
 		p.least = min(max(p.least, least), p.most)
 	}
-	if most-least <= MaxHiddenSleep {
-		s.watch(p.since, s.Local(asked))
-	}
 	return slept
 }
 
@@ -83,13 +83,39 @@ func (s *Sleep) AtLeast(p *PeerClock, uptime, now time.Duration) time.Duration {
 	return max(uptime-s.Stamp(now)-p.most-p.drift(now), 0)
 }
 
-// watch notes that one peer's clock would have shown a sleep between those times.
-func (s *Sleep) watch(from, to time.Duration) {
-	switch w := &s.watched; {
-	case to < from || to < w.from:
-	case from > w.to:
-		w.from, w.to = from, to
-	default:
-		w.from, w.to = min(w.from, from), max(w.to, to)
+// Uptime estimates the peer's present uptime. It is Never if that isn't known well enough for Corroborate.
+func (s *Sleep) Uptime(p *PeerClock, now time.Duration) time.Duration {
+	if p == nil || !p.known || p.most-p.least > MaxHiddenSleep/2 {
+		return Never
+	}
+	return s.Stamp(now) + (p.least+p.most)/2
+}
+
+// thirdClock is one that this node knows only by what its peers say.
+type thirdClock struct {
+	offset, at time.Duration // its uptime less this node's stamp, as last told
+	since      time.Duration // it has run on with ours from then; 0 until it is told
+}
+
+// Corroborate takes the uptimes of a fixed list of other nodes, which the peer gave with the answer that was just observed.
+// For as long as most of them have run on with this node, the peer vouches too, though it be new or have restarted.
+func (s *Sleep) Corroborate(p *PeerClock, asked time.Duration, uptimes []time.Duration, now time.Duration) {
+	if len(uptimes) == 0 || s.Stamp(now)-asked > MaxHiddenSleep {
+		return
+	}
+	if len(uptimes) != len(s.thirds) {
+		s.thirds = make([]thirdClock, len(uptimes))
+	}
+	var since []time.Duration
+	for i, uptime := range uptimes {
+		if c, offset := &s.thirds[i], uptime-s.Stamp(now); uptime != Never {
+			if c.since == 0 || (offset-c.offset).Abs()+(now-c.at)>>driftShift > MaxHiddenSleep {
+				c.since = now
+			}
+			c.offset, c.at, since = offset, now, append(since, c.since)
+		}
+	}
+	if slices.Sort(since); len(since) > len(uptimes)/2 {
+		p.vouchesFrom = min(p.vouchesFrom, since[len(uptimes)/2])
 	}
 }

@@ -25,8 +25,9 @@ type Sleep struct {
 	recent []oneSleep // oldest first
 	long   oneSleep   // the last with a backlog of over MaxSleepBacklog
 
-	peers   map[string]*PeerClock
-	watched struct{ from, to time.Duration } // peers' clocks would have shown a sleep between these times
+	peers     map[string]*PeerClock
+	firstRead time.Duration // of any of their clocks
+	thirds    []thirdClock
 }
 
 type oneSleep struct {

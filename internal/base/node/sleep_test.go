@@ -79,23 +79,27 @@ func TestShortSleepsInQuickSuccessionCountAsALongOne(t *testing.T) {
 	}
 }
 
-func TestANewPeerVouchesForThePastOnlyOnceAnOldOneHasAnsweredSince(t *testing.T) {
-	var s Sleep
-	now := time.Hour
-	ask := func(p *PeerClock) {
-		now += time.Second
-		s.Observe(p, now, now, now)
-	}
-	old := s.Connected("old", now)
-	ask(old)
-	then := now
-	ask(old)
-	fresh := s.Connected("new", now)
-	ask(fresh)
-	if ask(fresh); s.Vouches(fresh, then) || !s.Vouches(fresh, now) {
-		t.Error("it doesn't vouch for just the time since its first answer")
-	}
-	if ask(old); !s.Vouches(fresh, then) || s.Vouches(fresh, then-time.Second) {
-		t.Error("it doesn't vouch for just the time since the old one's first answer")
+func TestANewPeerVouchesForThePastOnlyIfMostOtherClocksRanOn(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		gained  [3]time.Duration // by the others, on this node
+		vouches bool
+	}{
+		{[3]time.Duration{0, 5 * ms, -5 * ms}, true},
+		{[3]time.Duration{0, 0, -time.Minute}, true},
+		{[3]time.Duration{0, -time.Minute, -time.Minute}, false},
+		{[3]time.Duration{0, time.Second, time.Second}, false},
+	} {
+		var s Sleep
+		then, now := time.Hour, time.Hour+time.Second
+		old, fresh := s.Connected("old", then), s.Connected("new", now)
+		s.Observe(old, then, 0, then)
+		s.Corroborate(old, then, []time.Duration{then, then, then}, then)
+		if s.Observe(fresh, now, 0, now); s.Vouches(fresh, then) || !s.Vouches(fresh, now) {
+			t.Error("by itself, it doesn't vouch for just the time since its first answer")
+		}
+		if s.Corroborate(fresh, now, []time.Duration{now + c.gained[0], now + c.gained[1], now + c.gained[2]}, now); s.Vouches(fresh, then) != c.vouches {
+			t.Errorf("%+v: it is otherwise", c)
+		}
 	}
 }

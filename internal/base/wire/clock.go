@@ -33,21 +33,30 @@ type Clock struct {
 	Echo time.Duration // the asker's clock, when it asked
 	// Now is the dispatcher's. For a client it is registrar.Reserver.Uptime, which never jumps ahead.
 	Now time.Duration
+	// Registrars, now and then, has each registrar's uptime, or node.Never. By those a client can tell that it hasn't slept since
+	// before it first heard from this dispatcher.
+	Registrars []time.Duration
 }
 
 // Send writes the clock.
 func (m *Clock) Send(c node.Conn) {
-	b := c.Reserve(KindClock, 16, 0)
+	b := c.Reserve(KindClock, 16+8*len(m.Registrars), 0)
 	putTime(b, m.Echo)
 	putTime(b[8:], m.Now)
+	for i, uptime := range m.Registrars {
+		putTime(b[16+8*i:], uptime)
+	}
 }
 
 // Parse reads a clock.
 func (m *Clock) Parse(b []byte) error {
-	if len(b) != 16 {
+	if len(b) < 16 || len(b)%8 != 0 {
 		return ErrMalformed
 	}
-	*m = Clock{getTime(b), getTime(b[8:])}
+	*m = Clock{Echo: getTime(b), Now: getTime(b[8:])}
+	for b = b[16:]; len(b) > 0; b = b[8:] {
+		m.Registrars = append(m.Registrars, getTime(b))
+	}
 	return nil
 }
 

@@ -43,6 +43,7 @@ type client struct {
 	opened    time.Duration
 	heard     time.Duration
 	assured   time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
+	uptimesAt time.Duration // when it is next told the registrars'
 	lastReply time.Duration
 	gap       time.Duration // the mean time between replies
 	open      int           // queries without a reply

@@ -10,6 +10,9 @@ import (
 	"larkspur/internal/serve/registrar"
 )
 
+// uptimesEvery is how often a client is told the registrars' uptimes. It is well within the time between two restarts in a row.
+const uptimesEvery = time.Second
+
 // idState is how far a query has got with winning its ID.
 type idState struct {
 	reserving bool // the registrars have yet to answer
@@ -155,9 +158,16 @@ func (c *client) renew(m wire.Renewal) {
 
 // tellTime answers a frame that the client stamped at asked.
 func (c *client) tellTime(asked time.Duration) {
-	if c.d.reserver != nil && c.conn.Peer().Speaks(1) {
-		(&wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}).Send(c.conn)
+	if c.d.reserver == nil || !c.conn.Peer().Speaks(1) {
+		return
 	}
+	m := wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}
+	if c.heard >= c.uptimesAt {
+		if m.Registrars = c.d.reserver.Uptimes(); m.Registrars != nil {
+			c.uptimesAt = c.heard + uptimesEvery
+		}
+	}
+	m.Send(c.conn)
 }
 
 // tunnel takes a frame from a dispatcher that reaches the registrars through this one.

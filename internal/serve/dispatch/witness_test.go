@@ -58,14 +58,15 @@ func TestManyShortSleepsOfADispatcherDoNotHideItsClients(t *testing.T) {
 	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
 }
 
-// The other dispatcher's clock shows that the client has not slept since it took the query.
-func TestAQueryFromBeforeARestartGoesThereIfAnotherClockVouches(t *testing.T) {
+// The registrars' clocks show that the client has not slept since it took the query.
+func TestAQueryFromBeforeARestartGoesThereThoughNoOtherDispatcherIsLeft(t *testing.T) {
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
 	r.world.RunFor(time.Second)
 	called := x.Now()
+	r.lose("a", "kill")
 	r.lose("b", "kill")()
-	r.world.RunFor(time.Second)
+	r.world.RunFor(2 * time.Second)
 	x.post("old", time.Minute, "b", func(q *route.Query) { q.Due = called })
 	r.world.RunFor(5 * time.Second)
 	expectKinds(t, table["old"], wire.Predicted)

@@ -188,6 +188,20 @@ func (c *Reserver) UnusedAt(t time.Duration) { c.unusedAt = t }
 // client that has slept too would otherwise see this clock run on with its own.
 func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
+// Uptimes returns each registrar's uptime, or node.Never. It is nil unless a majority is reached.
+func (c *Reserver) Uptimes() (uptimes []time.Duration) {
+	if c = c.way(); c.Reachable() {
+		for _, l := range c.links {
+			uptime := node.Never
+			if c.live&l.bit != 0 {
+				uptime = c.sleep.Uptime(l.clock, c.env.Now())
+			}
+			uptimes = append(uptimes, uptime)
+		}
+	}
+	return uptimes
+}
+
 // Sleep is what the registrars' clocks have shown of this host's. Reservations and holds allow for it. But after a sleep of
 // over node.MaxSleepBacklog, the caller must doubt every query on the connections that it had before.
 func (c *Reserver) Sleep() *node.Sleep { return c.sleep }

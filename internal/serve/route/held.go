@@ -26,7 +26,7 @@ func (r *Router) dialLost() {
 
 // hold keeps a query that has nowhere to go, and reports whether it has.
 func (r *Router) hold(q *Query, now time.Duration) bool {
-	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || (!r.awaitsMembers() && !r.awaitsLink(q, now) && !r.asksTheTime(q)) {
+	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || (!r.awaitsMembers() && !r.awaitsLink(q, now)) {
 		return false
 	}
 	r.heldBytes += len(q.Rows.Data)
@@ -52,23 +52,6 @@ func (r *Router) awaitsLink(q *Query, now time.Duration) bool {
 		return l.greeted && !l.leaving && !l.excepted() && (l.backedUp() || (!l.live && now-l.heard < q.Deadline/2))
 	}
 	return r.opts.Home == "" && !r.closed && r.heldBytes < maxHeldBytes && slices.ContainsFunc(r.links, maySoon)
-}
-
-// asksTheTime is for a query that is older than all that is known of the usable dispatchers' clocks. It pings those that were
-// heard from earlier, and reports whether there are any. Their answers will show whether this host has slept in between.
-func (r *Router) asksTheTime(q *Query) (asks bool) {
-	doubts := func(l *link) bool { return l.usable() && !l.vouches(q.dated()) }
-	if r.closed || r.heldBytes >= maxHeldBytes || !slices.ContainsFunc(r.links, doubts) {
-		return false
-	}
-	for _, l := range r.links {
-		if l.live && l.clock.Vouches(q.dated()) {
-			if asks, r.wantsClock = true, true; l.owesSince == 0 {
-				l.ping()
-			}
-		}
-	}
-	return asks
 }
 
 // joining reports whether the dispatcher is a new member or a last resort, whose first answer is yet to come and isn't overdue.

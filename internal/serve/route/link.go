@@ -433,10 +433,9 @@ func (l *link) status(s *wire.Status) error {
 // still.
 func (l *link) hearClock(m wire.Clock) {
 	r := l.router
-	if r.sleep.Observe(l.clock, m.Echo, m.Now, r.env.Now()); r.wantsClock {
-		r.wantsClock = false
-		r.wakeBy(r.env.Now())
-	}
+	now := r.env.Now()
+	r.sleep.Observe(l.clock, m.Echo, m.Now, now)
+	r.sleep.Corroborate(l.clock, m.Echo, m.Registrars, now)
 }
 
 // vouches reports whether a sleep since that time would be known, to this host or to the dispatcher.

@@ -131,7 +131,6 @@ type Router struct {
 	lastSent         time.Duration
 	held             []Query // see held.go
 	heldBytes        int
-	wantsClock       bool     // one of them waits for a reading of a dispatcher's clock
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
 	wake, housekeeps node.Timer
