@@ -44,13 +44,15 @@ func withoutIDs(r *rig, snapshot []byte) []byte {
 
 func TestNothingIsSavedThatSomeControllerWouldDrop(t *testing.T) {
 	withStart := settings(100, 3000).Catalog
-	withStart.Types[0].Start = []string{"serve"}
+	withStart.Types[0].Start, withStart.Types[0].InstanceTypes = []string{"serve"}, []string{"c5.large"}
 	floor := schedule.Floor{Name: "sale", QPS: 900, From: time.Unix(3600, 0), Until: time.Unix(7200, 0)}
 	edits := map[string]Edit{
-		"settings.in_time":             {InTime: new(0.9995)},
-		"settings.floors":              {Floor: &floor, Auto: true},
-		"settings.tenants":             {Tenant: &TenantEdit{Name: "web", Add: true}},
-		"settings.catalog.types.start": {Catalog: &withStart},
+		"settings.protocol":                     {Protocol: new(catalog.Protocol(1))},
+		"settings.catalog.types.instance_types": {Catalog: &withStart},
+		"settings.in_time":                      {InTime: new(0.9995)},
+		"settings.floors":                       {Floor: &floor, Auto: true},
+		"settings.tenants":                      {Tenant: &TenantEdit{Name: "web", Add: true}},
+		"settings.catalog.types.start":          {Catalog: &withStart},
 	}
 	r := upgrading(t, format)
 	for _, field := range sortedKeys(edits) {
@@ -77,6 +79,14 @@ func TestNothingIsSavedThatSomeControllerWouldDrop(t *testing.T) {
 	r.await("the latest format", 5*time.Second, func() bool { return r.leader().Config().Upgraded() })
 	for _, field := range sortedKeys(edits) {
 		r.change(edits[field])
+	}
+	old := r.leader()
+	old.member.Yield()
+	r.await("another leader", 10*time.Second, func() bool { return r.leader() != old })
+	r.change(Edit{Budget: new(80 * catalog.Dollar)})
+	_, kept := within(&change{Settings: r.saved()}, format)
+	for field := range edits {
+		r.expect(slices.Contains(kept, field), "%s is gone", field)
 	}
 }
 

@@ -22,11 +22,11 @@ func (r *rig) foundAnew() []string {
 // The rig fails at any rent that takes the whole bill over the budget.
 func TestAClusterThatIsFoundedAnewRentsOnlyWhatTheLostOneLeaves(t *testing.T) {
 	for _, habits := range []*cloud.Habits{nil, {ListLag: 40 * time.Second, MinimumBill: time.Minute}} {
-		r := newRigOn(t, 1, settings(60, 2000), habits)
+		r := newRigOn(t, 1, settings(50, 2000), habits)
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.RunFor(time.Minute)
 		r.change(Edit{DemandQPS: new(3500.0)})
-		r.RunFor(2 * time.Second) // so a lagging listing lacks the latest
+		r.RunFor(time.Second / 10) // so a lagging listing lacks the latest
 		lost, bill := r.foundAnew(), r.billed
 		r.RunFor(3 * time.Minute)
 		r.nodes[r.leading()].Kill()
@@ -34,12 +34,11 @@ func TestAClusterThatIsFoundedAnewRentsOnlyWhatTheLostOneLeaves(t *testing.T) {
 		c := r.leader()
 		r.expect(r.stillRented(lost) == len(lost), "another cluster's machines were ended")
 		r.expect(c.Config().Predecessors.Bill == bill && c.Status().LedgerRate == r.billed, "the operator isn't told of $%.0f", bill.USD())
-		r.expect(r.latest().RatedQPS > 0 && r.billed > 59*catalog.Dollar, "what is left isn't spent")
+		r.expect(r.latest().RatedQPS > 0 && r.billed == 50*catalog.Dollar, "what is left isn't spent")
 
 		r.stranger().Release(lost, func([]string, error) {})
 		r.await("their money", 3*time.Minute, func() bool { return c.Config().Predecessors.Bill == 0 })
-		r.change(Edit{DemandQPS: new(0.0)})
-		r.await("its use", time.Minute, func() bool { return r.billed == 60*catalog.Dollar })
+		r.await("the demand", time.Minute, func() bool { return r.latest().RatedQPS >= 2000 })
 	}
 }
 

@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,8 +98,11 @@ func TestDryRunsChangeNothing(t *testing.T) {
 	r := withAds(t, 24, 1700)
 	before, released := r.latest(), len(r.store.Entries)
 	for _, e := range []Edit{{Budget: new(catalog.Money(0))}, {Retire: "ads"}, {Model: "ads", DemandQPS: new(2000.0)}} {
+		l := r.leader().leader
+		chosen := []*moves{l.stewards[""].previous, l.stewards["ads/1"].previous}
 		_, err := r.try(e, true)
 		r.must(err)
+		r.expect(l.stewards[""].previous == chosen[0] && l.stewards["ads/1"].previous == chosen[1], "%s left its moves behind", encode(e))
 		r.RunFor(5 * time.Second)
 	}
 	r.expect(r.latest() == before && len(r.store.Entries) == released, "the pool changed")
@@ -131,6 +135,9 @@ func TestTheLeaderDoesItsOwnWorkUnderAStreamOfRequests(t *testing.T) {
 			r.frozen[name] = true
 		}
 		r.await("a rating of 0", 5*time.Second, func() bool { return r.latest().RatedQPS == 0 })
+		clear(r.frozen)
+		r.reclaim(0.5, 0, 0)
+		r.await("the reclaimed machines' end", 5*time.Second, func() bool { return strings.Contains(r.story(), "reclaimed") })
 	}
 }
 

@@ -64,3 +64,35 @@ func TestTheWaitForAForgottenInstanceOutlastsItsLeaders(t *testing.T) {
 	waited := leaders().Denied()["i-1"]
 	r.expect(waited <= r.Now()-began && waited > (r.Now()-began)*9/10, "it has waited for %v of %v", waited, r.Now()-began)
 }
+
+// slowToRun is a provider whose instances are pending until a time.
+type slowToRun struct {
+	provider.Provider
+	rig   *rig
+	until time.Duration
+}
+
+func (p slowToRun) mark(instances []provider.Instance) {
+	for i := range instances {
+		instances[i].Age, instances[i].Pending = 0, p.rig.Now() < p.until
+	}
+}
+
+func (p slowToRun) Launch(r provider.Request, expires time.Duration, done rentDone) {
+	p.Provider.Launch(r, expires, func(o provider.Outcome, err error) { p.mark(o.Instances); done(o, err) })
+}
+
+func (p slowToRun) List(page string, done func(provider.Page, error)) {
+	p.Provider.List(page, func(got provider.Page, err error) { p.mark(got.Instances); done(got, err) })
+}
+
+func TestTheMinimumBillRunsFromWhenAnInstanceRuns(t *testing.T) {
+	r := newRigOn(t, 1, settings(100, 2000), &cloud.Habits{MinimumBill: time.Minute}, func(r *rig) {
+		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return slowToRun{p, r, 40 * time.Second} }
+	})
+	r.RunFor(45 * time.Second)
+	r.change(Edit{Budget: new(money(0))})
+	r.RunFor(50 * time.Second)
+	r.expect(r.cutPending, "the money is free while the cloud still bills")
+	r.await("the cut", 10*time.Second, func() bool { return !r.cutPending })
+}

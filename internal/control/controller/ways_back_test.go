@@ -36,26 +36,6 @@ func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
 	r.expect(s.Budget == 15*catalog.Dollar && !honours(s.Tenants, tokenHash(1)) && honours(s.Tenants, tokenHash(2)), "the tenants are %+v", s.Tenants)
 }
 
-func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
-	r := newRigOn(t, 1, settings(100, 500), &cloud.Habits{ListLag: 5 * time.Second})
-	r.await("the first pool", 10*time.Second, r.steady)
-	var backup []byte
-	r.around = func(i int, _ rentCall, done rentDone) {
-		backup = r.controllers[i].Snapshot()
-		r.nodes[i].Post(func() { done(provider.Outcome{}, provider.ErrRejected) })
-	}
-	r.change(Edit{DemandQPS: new(4000.0)})
-	r.RunFor(time.Second)
-	r.change(Edit{Budget: new(r.billed)})
-	r.RunFor(10 * time.Second)
-	r.around = nil
-	rented := r.count(cloud.Rented)
-	r.expect(backup != nil && !r.cutPending, "the cut isn't met")
-	r.restoreAll(backup)
-	r.RunFor(time.Minute)
-	r.expect(r.count(cloud.Rented) == rented && !r.cutPending, "%d machines were launched", r.count(cloud.Rented)-rented)
-}
-
 func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
 	backup, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
@@ -125,5 +105,27 @@ func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 		began := r.Now()
 		r.await("the backup's version", 5*time.Minute, func() bool { return r.runningAs("ranker/2") == 0 && r.steady() })
 		r.expect(r.lowestRating(began) > 2700 && r.latest().RatedQPS >= 3000, "on $%d the rating fell to %.0f", budget, r.lowestRating(began))
+	}
+}
+
+func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
+	onHabits := newRigOn(t, 1, settings(100, 500), &cloud.Habits{ListLag: 5 * time.Second})
+	for _, r := range []*rig{onHabits, onEC2(t, settings(100, 500)).rig} {
+		r.await("the first pool", 10*time.Second, r.steady)
+		var backup []byte
+		r.around = func(i int, _ rentCall, done rentDone) {
+			backup = r.controllers[i].Snapshot()
+			r.nodes[i].Post(func() { done(provider.Outcome{}, provider.ErrRejected) })
+		}
+		r.change(Edit{DemandQPS: new(4000.0)})
+		r.RunFor(time.Second)
+		r.change(Edit{Budget: new(r.billed)})
+		r.RunFor(10 * time.Second)
+		r.around = nil
+		rented := r.count(cloud.Rented)
+		r.expect(backup != nil && !r.cutPending, "the cut isn't met")
+		r.restoreAll(backup)
+		r.RunFor(testDoubt + time.Minute)
+		r.expect(r.count(cloud.Rented) == rented && !r.cutPending, "%d machines were launched", r.count(cloud.Rented)-rented)
 	}
 }

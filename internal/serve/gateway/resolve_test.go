@@ -31,6 +31,7 @@ func TestARequestIsResolvedToOneModelOrRefused(t *testing.T) {
 		"the default name of two":  {state: State{Models: running(Model, "returns")}, model: Model, scorer: Model},
 		"the sole model":           {state: State{Models: running("clicks", Model), Routes: &config.Routes{Sole: "clicks"}}, model: Model, scorer: "clicks"},
 		"not the sole model":       {state: State{Models: running("clicks", "returns"), Routes: &config.Routes{Sole: "clicks"}}, model: "returns", fails: notFound},
+		"nor its version":          {state: State{Models: running(Model, "ads"), Routes: &config.Routes{Sole: Model}}, model: "ads", version: "1", fails: notFound},
 		"a retired model":          {state: State{Models: running(Model, "ads"), Routes: listed}, model: "ads", fails: notFound},
 		"nothing is known yet":     {model: "ads", fails: unavailable},
 		"a version has no machine": {state: State{Models: running(Model), Routes: listed}, model: Model, version: "2", fails: unavailable},

@@ -138,3 +138,28 @@ func TestReleasesWorkInAZonesOutageAndForAForgottenInstance(t *testing.T) {
 		t.Error("the forgotten instance is held for ever")
 	}
 }
+
+func TestAnInstancesBillBeginsNoSoonerThanItIsSeenToRun(t *testing.T) {
+	p := stubbed(t)
+	p.api.CreateFleet = launchesOne
+	p.api.CreateTags = func(context.Context, *ec2.CreateTagsInput, ...func(*ec2.Options)) (*ec2.CreateTagsOutput, error) {
+		return new(ec2.CreateTagsOutput), nil
+	}
+	if out := await(t, func(done func(provider.Outcome, error)) { p.Launch(request("a", 1), node.Never, done) }); !out.Instances[0].Pending {
+		t.Error("a launch alone begins the bill")
+	}
+	for state, pending := range map[types.InstanceStateName]bool{types.InstanceStateNamePending: true, types.InstanceStateNameRunning: false} {
+		i := types.Instance{InstanceId: new("i-1"), Tags: []types.Tag{tag(tagCluster, "shop")}, State: &types.InstanceState{Name: state}}
+		if got := p.read(&ec2.DescribeInstancesOutput{Reservations: []types.Reservation{{Instances: []types.Instance{i}}}}); got[0].Pending != pending {
+			t.Errorf("one that is %s is %+v", state, got)
+		}
+	}
+}
+
+func TestAnotherControllerCarriesOnTheWaitForAForgottenInstance(t *testing.T) {
+	p := stubbed(t)
+	p.ResumeDenied(map[string]time.Duration{"i-old": maxLag, "i-new": time.Minute})
+	if ended := p.purged([]string{"i-old", "i-new"}); !slices.Equal(ended, []string{"i-old"}) || p.Denied()["i-new"] < time.Minute {
+		t.Errorf("%v have ended, and %v wait", ended, p.Denied())
+	}
+}
