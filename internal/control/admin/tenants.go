@@ -34,7 +34,7 @@ func (t *TenantChange) edit(e *controller.Edit) error {
 	if t == nil {
 		return nil
 	}
-	if t.NewToken {
+	if t.NewToken && t.TokenHash != "" {
 		return errors.New("a tenant's change may have new_token or token_sha256, not both")
 	}
 	e.Tenant = &t.TenantEdit

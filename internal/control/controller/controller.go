@@ -78,11 +78,12 @@ type Controller struct {
 // Status is what one controller knows beyond the saved configuration.
 type Status struct {
 	consensus.Status
+	// LedgerRate is the most that the cloud can be billing for an hour, as far as it knows.
+	LedgerRate catalog.Money `json:"ledger_rate"`
 	// The rest is known only while it leads.
 
-	// LedgerRate is the most that the cloud can be billing for an hour. CloudAnswers says whether it can be reached.
-	LedgerRate   catalog.Money `json:"ledger_rate"`
-	CloudAnswers bool          `json:"cloud_answers"`
+	// CloudAnswers says whether the cloud can be reached.
+	CloudAnswers bool `json:"cloud_answers"`
 	// Dispatchers gives the version in use at each one that is reporting.
 	Dispatchers map[string]uint64 `json:"dispatchers,omitempty"`
 	// Ready says that the whole pool is up and rated, and that every dispatcher which reports uses this version.
@@ -153,6 +154,7 @@ func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
 func (c *Controller) Status() Status {
 	s := Status{Status: c.member.Status()}
 	s.Recovering = cmp.Or(s.Recovering, c.state.halted())
+	s.LedgerRate = c.state.Liability() + c.state.Predecessors.Bill
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.account.orphansPrice()+l.account.predecessors().Bill, l.account.answers
 		s.Dispatchers = map[string]uint64{}

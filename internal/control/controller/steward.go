@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -58,7 +59,14 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 	slices.SortStableFunc(jobs, func(a, b job) int { return count(a.v.Goal > a.v.Weight) - count(b.v.Goal > b.v.Weight) })
 	ratings, targets, rerated := map[string]Rating{}, map[string]plan.Plan{}, false
 	var tendFrom func(int)
+	passes := 0
 	tendFrom = func(i int) {
+		// Each allowance is worked out after the previous versions' evictions, so together they may not meet a cut.
+		if passes += count(i == len(jobs)); i == len(jobs) && d.free() < 0 && passes < 3 && edited {
+			if i = 0; passes == 2 {
+				l.evictAny(d)
+			}
+		}
 		if i == len(jobs) {
 			l.concludeVersions(d, ratings, rerated)
 			next(d.settings().combinePlans(targets))
@@ -73,6 +81,20 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 		})
 	}
 	tendFrom(0)
+}
+
+// evictAny brings the pool under the budget, from whichever version spends most.
+func (l *leader) evictAny(d *draft) {
+	spent, left := d.spendByTag(nil), map[string][]Machine{}
+	for _, m := range l.victims(d, Machine.inPool) {
+		left[tagOf(m.Type)] = append(left[tagOf(m.Type)], m)
+	}
+	for over := -d.free(); over > 0; {
+		tag := slices.MaxFunc(sortedKeys(left), func(a, b string) int { return cmp.Compare(spent[a], spent[b]) })
+		m := left[tag][0]
+		d.move(m, Evicted, "evicted")
+		over, spent[tag], left[tag] = over-m.Price, spent[tag]-m.Price, left[tag][1:]
+	}
 }
 
 // tendVersion steers and rates one version's pool. It gives next a rating only if there is a new one.
