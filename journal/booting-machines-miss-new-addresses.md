@@ -8,6 +8,6 @@
 
 **Fix.** The leader replaces it as soon as the membership has none of those addresses.
 
-**Tests.** `TestBootingMachinesThatKnowNoDispatchersAddressAreReplacedAtOnce`.
+**Tests.** `TestBootingMachinesThatKnowNoDispatchersAddressAreReplacedAtOnce`. `TestKnownIssueMachinesThatBootWhileEveryDispatcherMovesMeetTheDemandInTime` shows what is left.
 
-**What else was tried, and what is left.** That still costs the part of a boot that had passed. A leader that takes over after the move doesn't know the old addresses, and waits as before. Stable addresses avoid both.
+**What else was tried, and what is left.** That still costs the part of a boot that had passed. A leader that takes over after the move doesn't know the old addresses, and waits as before. Stable addresses avoid both. A full fix needs a way to reach a machine that has no connection yet: a new call to the simulated cloud, and on EC2 new tags that the worker reads again.

@@ -57,7 +57,4 @@ so it knows when the call is dead without hearing anything. The expiry is fixed 
 before any successor's term began. A successor that can't reach the cloud therefore waits 2.5 s from the start of its term, which
 closes the second gap, of a leader frozen between confirming and renting.
 
-## What is left
-
-- A provider whose clock is set back, or that stalls for over half a second between checking a call and billing it, can still
-  rent late. A real one would need an expiry of its own on requests.
+A provider whose clock was set back, or that stalled in its write, could still rent late. [That was fixed later](v11-stalled-write.md).

@@ -97,6 +97,7 @@ func TestAPoolThatACutLeftFarFromItsBestIsSwapped(t *testing.T) {
 	r.slowness = 10 * time.Second
 	r.change(Edit{Budget: new(20 * catalog.Dollar)})
 	r.expect(r.leader().Config().Counts()["dear"][Serving] == 2, "the cut kept no dear machines")
+	r.await("the cut", 10*time.Second, func() bool { return r.billed <= 20*catalog.Dollar })
 	r.slowness = 0
 	r.await("a better pool", 5*time.Minute, func() bool { return len(r.rented("cheap")) >= 12 })
 }

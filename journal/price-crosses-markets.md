@@ -1,0 +1,7 @@
+# A spot cap became the price of on-demand machines
+
+- **Found by:** an independent test of the operator's tools, on real processes.
+- **How it showed:** EC2 billed $1.75 on a budget of $1, after `larkspur price` for one model.
+- **Cause:** The command compared instance types, and not markets.
+- **Fix:** One function says whether two copies of a type rent the same thing.
+- **Tests:** `TestASpotCapIsNoPriceForTheSameInstanceTypesOnDemand`.
