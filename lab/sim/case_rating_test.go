@@ -51,3 +51,11 @@ func TestLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
 		t.Errorf("it is rated at %.0f, and answers %.0f in time", last.RatedQPS, last.InTimeQPS)
 	}
 }
+
+// Its largest query is just short of huge, so the pool is promised 80% of its limit.
+func TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt(t *testing.T) {
+	t.Parallel()
+	r, _ := playText(t, `{name: floor, catalog: larkspur, budget_usd_per_hour: 4, pool: {small: 42}, dispatchers: 2,
+  classes: [{name: all, share: 1, deadline: 250ms, sizes: [[100, 5], [1000, 4], [10000, 1]]}], load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]}`, 1)
+	wantNoViolation(t, r)
+}

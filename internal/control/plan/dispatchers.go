@@ -75,11 +75,6 @@ func (l Layout) Rating(p catalog.Protocol, c *catalog.Catalog, w *catalog.Worklo
 	return math.Floor(dispatcherRatedShare * capacity)
 }
 
-// DispatchersRating is Layout.Rating for a model without features.
-func DispatchersRating(p catalog.Protocol, w *catalog.Workload, dispatchers int) float64 {
-	return Layout{Dispatchers: dispatchers}.Rating(p, new(catalog.Catalog), w)
-}
-
 // gateways returns how many dispatchers it takes to read and answer a pool's queries. Any dispatcher can do that for
 // stock clients, with machines or without. Native queries go straight to a cell, and cost nothing more.
 func (r *Request) gateways(n counts) int {

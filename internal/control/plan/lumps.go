@@ -60,14 +60,14 @@ func lumpy(w *catalog.Workload) bool {
 	return meanSquare > lumpySpread*w.MeanSize()*w.MeanSize()
 }
 
-// minRating returns the promised floor under the rating of a pool that held a rate in rehearsal. It is 0 if there is
+// minRating returns the promised floor under the rating of a pool that has been rehearsed. It is 0 if there is
 // none, or if the pool can't hold it.
-func (r *Request) minRating(n counts, limit, held float64) float64 {
+func (r *Request) minRating(n counts, limit float64, f finding) float64 {
 	switch share := largestShare(r.Workload, limit); {
 	case r.isBaseline() || n.machines() < minMachines:
-	case held >= MinShare*limit:
+	case f.share >= MinShare, share <= hugeShare && f.keepsFloor():
 		return MinShare * limit
-	case share > hugeShare && share <= maxHugeShare && held >= hugeCaution*hugeMinShare*limit:
+	case share > hugeShare && share <= maxHugeShare && f.share >= hugeCaution*hugeMinShare:
 		return hugeMinShare * limit
 	}
 	return 0

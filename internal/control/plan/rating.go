@@ -28,6 +28,8 @@ const (
 	// A window is sparse if its 1% is under sparseQueries queries, or under the products of sparseLargest of the largest.
 	// One burst then breaks it.
 	sparseQueries, sparseLargest = 10, 3
+	// A cell that holds nearFloor of MinShare within a rehearsal's allowance may hold all of it within the promise's.
+	nearFloor = 0.85
 	// rounding keeps a rating that is lifted to MinShare from falling just short of it.
 	rounding = 1e-3
 	// As far as the pool held it, such a rating is lifted by speedError more, since the limit rests on measured speeds.
@@ -62,7 +64,7 @@ func (r *Request) rating(n counts) float64 {
 	if !r.isBaseline() && r.sparse(held) && (n.machines() < minMachines || largestShare(r.Workload, limit) <= hugeShare) {
 		rated = min(rated, held*found.lasting())
 	}
-	floor := r.minRating(n, limit, held) // caution alone must not under-rate a pool
+	floor := r.minRating(n, limit, found) // caution alone must not under-rate a pool
 	return max(rated, floor*(1+rounding), min(held, floor*(1+speedError)))
 }
 
@@ -78,9 +80,26 @@ type finding struct {
 	share float64 // of its limit that it holds
 	// lasting returns the share of that at which it holds for hours. The first call plays more trials.
 	lasting func() float64
+	// keepsFloor reports whether it keeps the promise at MinShare, although share is a little less. That plays more too.
+	keepsFloor func() bool
 }
 
-var holdsNothing = finding{lasting: func() float64 { return 1 }}
+// found returns the finding for a cell that holds a rate.
+func (r *Request) found(c rehearsal.Cell, qps, limit float64) finding {
+	f := holdsNothing
+	if qps == 0 {
+		return f
+	}
+	if f.share = min(1, qps/limit); r.sparse(qps) {
+		f.lasting = sync.OnceValue(func() float64 { return c.Lasting(qps) })
+	}
+	if f.share < MinShare && f.share >= nearFloor*MinShare {
+		f.keepsFloor = sync.OnceValue(func() bool { return c.Keeps(MinShare * (1 + rounding) * limit) })
+	}
+	return f
+}
+
+var holdsNothing = finding{lasting: func() float64 { return 1 }, keepsFloor: func() bool { return false }}
 
 // rehearse returns the finding for a pool's cells.
 func (r *Request) rehearse(n counts) finding {
@@ -164,14 +183,7 @@ func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 				c.Queries = r.trialLength(cell, effort)
 				qps = c.Capacity(limit)
 			}
-			if qps == 0 {
-				return holdsNothing
-			}
-			found := finding{min(1, qps/limit), holdsNothing.lasting}
-			if r.sparse(qps) {
-				found.lasting = sync.OnceValue(func() float64 { return c.Lasting(qps) })
-			}
-			return found
+			return r.found(c, qps, limit)
 		})
 		efficiencies.byCell[key] = rehearse
 	}

@@ -124,6 +124,7 @@ func (j *judge) result() Result {
 		served = all.products * (1 - r.Misses)
 	}
 	r.SustainedQPS = (served - j.onCredit()) / (j.to - j.from).Seconds() / w.MeanSize()
+	r.OfferedQPS = all.products / (j.to - j.from).Seconds() / w.MeanSize()
 	return r
 }
 

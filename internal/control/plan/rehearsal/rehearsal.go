@@ -47,7 +47,8 @@ type Result struct {
 	// Held says that the misses stayed within their allowance in every window, class and size quartile, or as ByQueries asks.
 	Held bool
 	// SustainedQPS is the in-time rate, in queries of the mean size, less what was paid for with starting credit.
-	SustainedQPS float64
+	// OfferedQPS is the rate that happened to arrive, in the same unit.
+	SustainedQPS, OfferedQPS float64
 	// Misses is the share of queries that were refused or late. ProductMisses counts by products.
 	Misses, ProductMisses float64
 	// WorstWindow and WorstGroup are the highest shares missed in any 10 s, and in any class or size quartile.
@@ -118,6 +119,21 @@ func (c Cell) Lasting(qps float64) float64 {
 		share *= step // or it would again be a rate that only just held
 	}
 	return share
+}
+
+// Keeps reports whether the cell keeps the promise itself at a rate, with nothing left for other luck, in all but one of
+// several trials.
+func (c Cell) Keeps(qps float64) bool {
+	const trials, promised = 4, 0.01
+	broken := 0
+	for c.Seed = range uint64(trials) {
+		if r := c.Run(qps); max(r.WorstWindow, r.WorstGroup) > promised || r.SustainedQPS < (1-promised)*r.OfferedQPS {
+			if broken++; broken > 1 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // ShortestTrial is how long a trial should last, for queues and credit to settle.
