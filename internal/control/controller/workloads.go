@@ -76,7 +76,11 @@ func (s *Settings) servable(w catalog.Workload, delay catalog.Delay) catalog.Wor
 // the mix is another, and its planned one only if the mix or the delay is.
 func (s *situation) forPlanning() *situation {
 	p, planned, declared := *s, s.Settings.PlannedWorkload(), s.Settings.DeclaredWorkload()
-	p.Settings.Workload, p.Settings.Planned, p.Settings.Declared = s.Settings.servable(*planned, planned.Delay), nil, nil
+	delay := planned.Delay
+	if s.Shifting { // a weight leaves its version nothing to spare, so no machine may go that the rated delay needs
+		delay = delay.AtLeast(s.Settings.Workload.Delay)
+	}
+	p.Settings.Workload, p.Settings.Planned, p.Settings.Declared = s.Settings.servable(*planned, delay), nil, nil
 	if w := &p.Settings.Workload; !s.Settings.feasible(w.ShortestDeadline(), w.Delay) {
 		w.Delay = declared.Delay // no pool helps while this lasts, so keep the one that will serve when it ends
 	}
