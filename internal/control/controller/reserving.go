@@ -23,6 +23,8 @@ const (
 	// A pool that lacks over the share maxShortfall of the load is overloaded. Its refusals then hide the misses that
 	// stalling hosts cause, so the reserve can't learn from them.
 	maxShortfall = 0.1
+	// overloadLate is half of the share of admitted queries that may be late in an overload.
+	overloadLate = 0.005
 	// inheritedReserve is the reserve, as a share of the rating, of settings that an older release saved on hosts with
 	// jitter. It is no less than their pool has, so that an upgrade releases nothing before it has measured.
 	inheritedReserve = 0.06
@@ -65,6 +67,7 @@ type reserving struct {
 	// Since the previous sample: whether a dispatcher lost its link or its registrars, and the misses that were curable.
 	fault   bool
 	curable float64
+	refused float64 // and the queries that were refused as overloaded
 	// As of the previous sample.
 	serving  plan.Pool
 	settings Settings
@@ -79,14 +82,15 @@ func (r *reserving) hear(s *config.Summary) {
 	for _, o := range s.Offered {
 		r.curable += float64(o.Missed)
 	}
+	r.refused += float64(s.Outcomes[wire.Overloaded])
 	r.curable -= float64(s.Misses[wire.MissImpossible] + s.Misses[wire.MissModelFailed] + s.Misses[wire.MissID] + s.Misses[wire.MissDispatcherFull])
 }
 
 // followMisses gives the law a sample, and writes its answer into a draft.
 func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	r, s, rating := &l.gauges.reserving, l.survey(d), d.base.Rating
-	settings, serving, fault, curable := &s.Settings, s.healthy(), r.fault, r.curable
-	r.fault, r.curable = false, 0
+	settings, serving, fault, curable, refused := &s.Settings, s.healthy(), r.fault, r.curable, r.refused
+	r.fault, r.curable, r.refused = false, 0, 0
 	if rating.UnreservedQPS > 0 {
 		r.efficiency = rating.UnreservedQPS / rating.LimitQPS
 	} else if r.efficiency == 0 {
@@ -113,6 +117,13 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 		Overloaded: load > (1+tolerance)*meant || spare < -maxShortfall || rating.MachinesQPS > 0 && load > rating.QPS*size,
 		Loaded:     settings.Auto || load > (1-tolerance)*meant,
 		Fault:      fault || l.health.blind || !sample.Heard || limit < (1-faultShare)*s.limit(r.serving) || r.workChanged(settings),
+	}
+	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
+	// to leave the cells any margin. Those queries then stand for a load at the rating.
+	admitted, late := misses.All-refused, curable-refused-misses.OtherMissed
+	if next.Overloaded && rating.MachinesQPS == 0 && late > overloadLate*admitted && admitted > 0 {
+		next.Queries, next.Missed, next.Spare = admitted, late, r.efficiency*limit/rating.QPS-1
+		next.Overloaded, next.Loaded = false, false
 	}
 	for _, k := range s.Stock {
 		next.Booting = next.Booting || k.Coming > 0

@@ -8,6 +8,8 @@ import (
 // Misses counts the queries that the pool is meant for, and those of them that were missed.
 type Misses struct {
 	Queries, Missed float64
+	// All counts the other queries too, and OtherMissed those of them that were missed.
+	All, OtherMissed float64
 	// Work is the share of the offered products that are load. The missed ones among the other queries aren't.
 	Work float64
 }
@@ -24,11 +26,13 @@ func CountMisses(offered []config.Offered, planned, declared *catalog.Workload) 
 	var products, hopeless float64
 	for _, o := range offered {
 		b := bin{o.Deadline, float64(o.Queries), float64(o.Products)}
+		m.All += b.queries
 		switch products += b.products; {
 		case o.Queries == 0:
 		case includes(meant, b.key()):
 			m.Queries, m.Missed = m.Queries+b.queries, m.Missed+float64(o.Missed)
 		default:
+			m.OtherMissed += float64(o.Missed)
 			hopeless += b.size() * float64(min(o.Missed, o.Queries))
 		}
 	}
