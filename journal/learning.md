@@ -63,7 +63,7 @@ spread can simply be allowed for. It pays when machines change. [Past runs](past
 
 **Problem.** `profile` took the first half second of slow batches for a knee. On a shared host that is often a neighbour: the LightGBM example failed when a later drive contradicted the first,
 and where none did, the catalog got a knee that the machine doesn't have. **Choice.** A knee must come three times after the same work, and a search that meets a contradiction starts again, three times at most.
-Of 300 simulated hosts without a knee, slow half of the time in spells of 2 s, 5 are now given one and none gives an error. The five real knees of the tests are found as before.
+That still gave one to 5 of 300 simulated hosts without a knee: see [Z3](z03-spell-taken-for-a-knee.md). The five real knees of the tests are found as before.
 Dispatchers still learn a missed knee, but only on a machine whose noise is 5% or less.
 
 ## No cooldown for a noisy machine without a knee

@@ -32,8 +32,8 @@ The planned workload follows the rated one by these rules. Each stops one kind o
 - A heavier mix from a flood or from an odd client is ordered after 11 to 13 s, and was after 5. A general change, in a tenth of the demand or more and within
   1.15 times its queries and twice its products, doesn't wait. The rating falls as early as before.
 - A real, lighter mix no longer makes the pool cheaper under a fixed demand, until the operator runs `larkspur workload --accept-mix`.
-- A change in under a tenth of the demand can't be told from one odd client. If the load then steps up to the demand, the pool is short
-  until more machines have booted.
+- A change in very few queries can't be told from one odd client. If the load then steps up to the demand, the pool is short
+  until more machines have booted. [T16](t16-mix-of-a-light-load.md) narrowed that to 1% of the demand.
 
 ## What I had wrong
 
