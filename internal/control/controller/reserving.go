@@ -67,7 +67,8 @@ type reserving struct {
 	// Since the previous sample: whether a dispatcher lost its link or its registrars, and the misses that were curable.
 	fault   bool
 	curable float64
-	refused float64 // and the queries that were refused as overloaded
+	// And the queries that were refused as overloaded, and those that were admitted and not in time.
+	refused, late float64
 	// As of the previous sample.
 	serving  plan.Pool
 	settings Settings
@@ -83,14 +84,15 @@ func (r *reserving) hear(s *config.Summary) {
 		r.curable += float64(o.Missed)
 	}
 	r.refused += float64(s.Outcomes[wire.Overloaded])
+	r.late += float64(s.Late + s.Outcomes[wire.DeadlineExceeded])
 	r.curable -= float64(s.Misses[wire.MissImpossible] + s.Misses[wire.MissModelFailed] + s.Misses[wire.MissID] + s.Misses[wire.MissDispatcherFull])
 }
 
 // followMisses gives the law a sample, and writes its answer into a draft.
 func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	r, s, rating := &l.gauges.reserving, l.survey(d), d.base.Rating
-	settings, serving, fault, curable, refused := &s.Settings, s.healthy(), r.fault, r.curable, r.refused
-	r.fault, r.curable, r.refused = false, 0, 0
+	settings, serving, fault, curable, refused, late := &s.Settings, s.healthy(), r.fault, r.curable, r.refused, r.late
+	r.fault, r.curable, r.refused, r.late = false, 0, 0, 0
 	if rating.UnreservedQPS > 0 {
 		r.efficiency = rating.UnreservedQPS / rating.LimitQPS
 	} else if r.efficiency == 0 {
@@ -120,7 +122,7 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
 	// to leave the cells any margin. Those queries then stand for a load at the rating.
-	admitted, late := misses.All-refused, curable-refused-misses.OtherMissed
+	admitted, late := misses.All-refused, min(late, curable-refused-misses.OtherMissed)
 	if next.Overloaded && rating.MachinesQPS == 0 && late > overloadLate*admitted && admitted > 0 {
 		next.Queries, next.Missed, next.Spare = admitted, late, r.efficiency*limit/rating.QPS-1
 		next.Overloaded, next.Loaded = false, false

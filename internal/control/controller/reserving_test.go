@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -104,6 +105,22 @@ func TestMissesThatAreNotTheHostsRentNothing(t *testing.T) {
 			first := r.latest()
 			play(r)
 			r.expect(r.reserve() == reserve.Initial() && r.latest().Spend == first.Spend, "it became %+v", r.reserve())
+		})
+	}
+}
+
+func TestOnlyLateAnswersLowerTheRatingInAnOverload(t *testing.T) {
+	for late, falls := range map[float64]bool{0.002: false, 0.03: true} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			const load, refused = 1.5 * reserveDemand, 0.33
+			r := withReserve(t, 100)
+			first := r.latest()
+			r.edit = func(s *config.Summary) {
+				n := load * s.Span.Seconds() / float64(len(r.dispatchers))
+				s.Outcomes[wire.Overloaded], s.Late = uint64(refused*n), uint64(late*n)
+			}
+			r.offer(9*time.Second, load, always(refused+late))
+			r.expect(r.latest().RatedQPS < 0.97*first.RatedQPS == falls, "the rating went from %.0f to %.0f", first.RatedQPS, r.latest().RatedQPS)
 		})
 	}
 }
