@@ -82,12 +82,12 @@ func (s *schedule) flood(products int, lasts time.Duration) string {
 		products*oneOf(s, 1, 4)/2/size, oneOf(s, 100*time.Millisecond, 2*time.Second), size, lasts)
 }
 
-// rollout starts one before the first fault, and may take it back later.
+// rollout starts one before the first fault, and may take it back later. To do that at once gives up capacity, so only storms do.
 func (s *schedule) rollout() {
 	s.events = append(s.events, fmt.Sprintf(`  - {at: 500ms, rollout: {version: "2", canary: %v, bake: %ds}}`, oneOf(s, 0.05, 0.3), oneOf(s, 2, 20)))
 	if s.IntN(2) == 0 {
 		s.over = time.Second + s.span(time.Minute)
-		s.events = append(s.events, fmt.Sprintf("  - {at: %v, rollback: {now: %v}}", s.over, s.IntN(2) == 0))
+		s.events = append(s.events, fmt.Sprintf("  - {at: %v, rollback: {now: %v}}", s.over, s.IntN(2) == 0 && s.storm))
 	}
 }
 

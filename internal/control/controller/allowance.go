@@ -83,18 +83,21 @@ type stake struct {
 	unsure bool
 	// yields is what it must give up, whatever it is entitled to, for the first machine of an immediate rollback.
 	yields catalog.Money
-	// auto says that its demand follows the load. If not, declared is the price of its demand.
-	auto     bool
-	declared catalog.Money
+	// auto says that its demand follows the load. Secure is the price of its demand, or of as much of an automatic one as it holds.
+	auto   bool
+	secure catalog.Money
 }
 
 // stakes returns every version's stake in a draft.
 func (l *leader) stakes(d *draft) (all []*stake) {
 	s, budget, spent, now := d.settings(), d.spendable(), d.spendByTag(nil), l.env.Now()
-	kept := map[string]tally{} // by type
+	kept, up := map[string]tally{}, map[string]tally{} // by type
 	d.eachGroup(func(m Machine, n int, price catalog.Money) {
 		if m.inPool() && !m.leaving() {
 			kept[m.Type] = tally{count: kept[m.Type].count + n, price: kept[m.Type].price + price}
+		}
+		if m.Stage == Serving {
+			up[m.Type] = tally{count: up[m.Type].count + n, price: up[m.Type].price + price}
 		}
 	})
 	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
@@ -105,7 +108,9 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		for _, t := range n.Catalog.Types {
 			has, limit := kept[t.Name], plan.Limit(&n.Catalog, n.PlannedWorkload(), plan.Pool{t.Name: 1})
 			if k.kept += has.price; has.count > 0 {
-				k.each = least(k.each, (has.price+money(has.count-1))/money(has.count))
+				// Those that are booting go first. If a cheaper one lowered the floor, renting it would be a reason to release it.
+				last := cmp.Or(up[t.Name], has)
+				k.each = least(k.each, (last.price+money(last.count-1))/money(last.count))
 			}
 			room := stock{Serving: has.count}.room(&t, budget)
 			if !l.rents(s, t.Name) || l.account.scarce(t.Name, now) || l.account.refusedLately(t.Name, now) || limit == 0 {
@@ -137,19 +142,18 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		if m.Rollout.Now && v.Version == m.Rollout.Version {
 			going[m.Name] = k
 		}
-		switch k.auto = s.TrafficOf(m).Auto; {
-		case k.auto:
-		case k.unsure:
-			k.declared = k.kept
-		default:
-			k.declared = l.stewardOf(v.Tag).price(need, min(k.ceiling, budget))
+		if k.auto, k.secure = s.TrafficOf(m).Auto, k.kept; k.auto {
+			k.secure = l.stewardOf(v.Tag).price(need, k.kept)
+		} else if !k.unsure {
+			k.secure = l.stewardOf(v.Tag).price(need, min(k.ceiling, budget))
 		}
 		all, needs = append(all, k), append(needs, need)
 	})
 	for model, k := range going {
 		k.yields = min(k.kept, awaited[model])
 	}
-	keepDeclared(all, budget)
+	protect(all, budget, func(k *stake) bool { return k.auto })
+	protect(all, budget, func(k *stake) bool { return k.auto && k.work > surge*float64(k.kept) })
 	entitle(all, budget)
 	for i, k := range all {
 		if wants := max(k.floor, l.stewardOf(k.tag).price(needs[i], k.entitled)); k.unit > 0 && wants > k.kept {
@@ -159,22 +163,28 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 	return all
 }
 
-// keepDeclared raises the floors of fixed demands to their price, if the budget has that beside most of what the automatic
-// ones hold. So a load that any client can raise takes nothing from a demand that the operator has set.
-func keepDeclared(all []*stake, budget catalog.Money) {
+// surge is how many times what it holds an automatic demand must ask for, to be taken for a flood.
+const surge = 2
+
+// protect raises the floors of the stakes that aren't suspect, if the budget has that beside most of what the suspect ones
+// hold. So a load that any client can raise takes nothing from a demand that the operator has set, and a flood nothing
+// from any other.
+func protect(all []*stake, budget catalog.Money, suspect func(*stake) bool) {
 	const most = 0.9
 	for _, k := range all {
-		if k.auto {
+		if suspect(k) {
 			budget -= max(k.floor, min(k.kept-k.each, catalog.Money(most*float64(k.kept))))
 		} else {
-			budget -= max(k.floor, k.declared)
+			budget -= max(k.floor, k.secure)
 		}
 	}
-	if budget < 0 || !slices.ContainsFunc(all, func(k *stake) bool { return k.auto }) {
+	if budget < 0 || !slices.ContainsFunc(all, suspect) {
 		return
 	}
 	for _, k := range all {
-		k.floor = max(k.floor, k.declared)
+		if !suspect(k) {
+			k.floor = max(k.floor, k.secure)
+		}
 	}
 }
 

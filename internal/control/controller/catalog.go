@@ -49,7 +49,7 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 	}
 	d.note("catalog set to %q", c.Name)
 	if len(s.Retiring) > 0 {
-		d.note("%s to be replaced", strings.Join(s.Retiring, ", "))
+		d.note("%s to be replaced, as the budget has room", strings.Join(s.Retiring, ", "))
 	}
 	return nil
 }
@@ -120,7 +120,7 @@ func (l *leader) dropRetired(d *draft) {
 }
 
 // successor returns the target, without the retiring types. They stay in it while the cloud is short of what would
-// replace them.
+// replace them, or while a fixed demand that they meet can't be met without them.
 func (s *situation) successor() plan.Plan {
 	if len(s.Settings.Retiring) == 0 {
 		return s.target()
@@ -133,7 +133,8 @@ func (s *situation) successor() plan.Plan {
 		}
 	}
 	p := without.target()
-	if (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k stock) bool { return k.Scarce }) {
+	if (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k stock) bool { return k.Scarce }) ||
+		p.Short && s.Settings.keepsDeclared() && s.MeetsDemand {
 		return s.target()
 	}
 	return p

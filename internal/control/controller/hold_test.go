@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/lab/cloud"
 	"larkspur/lab/known"
 )
 
@@ -79,4 +81,25 @@ func TestAnImmediateRollbackIsPaidForByTheVersionThatGoes(t *testing.T) {
 		r.expect(r.runningAs("ranker/1") == others && r.runningAs("ads/1")+r.runningAs("ads/2") > 0, "the wrong machines went")
 		return r.model("ads").Version("1").Weight == whole
 	})
+}
+
+func TestAShortBudgetRentsAndReleasesNothingInTurn(t *testing.T) {
+	s := quick(0, 60)
+	s.Budget, s.Catalog.Types = 100*cent, s.Catalog.Types[1:]
+	s.Catalog.Types[0].Price, s.Catalog.Types[0].Preemptible, s.Catalog.Types[0].Boot = 17*cent, false, 15*time.Second
+	r, ads := onEC2(t, s), rolloutOf("ads/1")
+	ads.DemandQPS = new(60.0)
+	r.change(ads)
+	r.await("its machine", time.Minute, func() bool { return r.modelRating("ads") >= 60 })
+	spot := catalog.Catalog{Name: "ads", Types: slices.Clone(r.initial.Catalog.Types)}
+	spot.Types[0].Price, spot.Types[0].Preemptible = 7*cent, true
+	r.must(r.cloud.SetPrice("cheap", 7*cent))
+	r.change(Edit{Model: "ads", Catalog: &spot})
+	r.RunFor(2 * time.Second)
+	r.change(Edit{DemandQPS: new(1400.0)})
+	for range 80 {
+		r.RunFor(time.Second)
+		r.expect(r.modelRating("ads") > 0, "it has no machine")
+	}
+	r.expect(r.count(cloud.Released) <= 3, "machines are rented and released in turn")
 }

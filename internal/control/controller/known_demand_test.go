@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
 )
@@ -33,8 +34,8 @@ func TestNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
 	r.expect(r.lowestRating(began) >= 3000, "%d machines were released for a type that is sold out, and the rating fell to %.0f", r.count(cloud.Released)-released, r.lowestRating(began))
 }
 
-func TestKnownIssueAFloodTakesNoMachineFromAnotherAutomaticDemand(t *testing.T) {
-	known.Issue(t, "automatic demands share a short budget in proportion, whichever of them rose")
+func TestAFloodTakesNoMachineFromAnotherAutomaticDemand(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(30, 1000))
 	r.addModel("ads", 1000)
 	offer := func(model string, each uint64) config.Offered {
@@ -59,15 +60,41 @@ func TestKnownIssueParkedMachinesLeaveAFixedDemandMet(t *testing.T) {
 	r.expect(r.latest().RatedQPS >= 3000, "the rating is %.0f", r.latest().RatedQPS)
 }
 
-func TestKnownIssueANewCatalogOnAFullBudgetLeavesAFixedDemandMet(t *testing.T) {
-	known.Issue(t, "the leader lowers the rating to free the money for the first wave")
-	r := ready(t, quick(100, 3000))
-	r.change(Edit{Budget: new(r.latest().Spend)})
-	next := quick(0, 0).Catalog
-	next.Types[1].Name = "newer"
-	began := r.Now()
-	if _, err := r.try(Edit{Catalog: &next}, false); err == nil { // a refusal keeps the promise too
+func TestANewCatalogOnAFullBudgetLeavesAFixedDemandMet(t *testing.T) {
+	t.Parallel()
+	types := quick(0, 0).Catalog.Types
+	for name, swap := range map[string][2]int{"for a dearer type": {1, 0}, "for a cheaper one": {0, 1}} {
+		s := quick(100, 3000)
+		r, old, next := ready(t, s), s.Catalog, s.Catalog
+		old.Types, next.Types = types[swap[0]:][:1], types[swap[1]:][:1]
+		replaced := func() bool { return len(r.leader().Config().Settings.Retiring) == 0 && r.steady() }
+		r.change(Edit{Catalog: &old})
+		r.await("the first type", time.Minute, replaced)
+		r.change(Edit{Budget: new(r.latest().Spend)})
+		began := r.Now()
+		r.change(Edit{Catalog: &next})
 		r.RunFor(time.Minute)
+		r.change(Edit{Budget: &s.Budget})
+		r.await("the swap, once there is room", time.Minute, replaced)
+		r.expect(r.lowestRating(began) >= 3000, "%s: the rating fell to %.0f", name, r.lowestRating(began))
 	}
-	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
+}
+
+func TestARolloutInLightTrafficKeepsTheMachinesOfTheDeclaredWorkload(t *testing.T) {
+	t.Parallel()
+	s := quick(36, 3000)
+	r := loaded(t, s, 2000)
+	r.size /= 4
+	r.await("a rating for the lighter traffic", 3*time.Minute, func() bool { return r.latest().RatedQPS > 6000 })
+	r.change(canaryOf("ranker/2", 0, 0))
+	r.await("the rollout", 10*time.Minute, func() bool {
+		serving := plan.Pool{}
+		for _, m := range r.leader().Config().machines {
+			serving[plainType(m.Type)] += count(m.Stage == Serving)
+		}
+		if limit := plan.Limit(&s.Catalog, &s.Workload, serving); limit < 3000 {
+			t.Fatalf("the machines that serve have a limit of %.0f for the declared workload", limit)
+		}
+		return r.model("").Rollout.Phase == Done && r.steady()
+	})
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 	"sort"
@@ -27,6 +28,8 @@ type moves struct {
 	// floor is the result of baseline when the target was chosen, or after the latest release towards it. Whatever
 	// capacity has come up since then may be released in turn, so that each wave of new machines pays for the next.
 	floor float64
+	// declaredQPS is what the machines that serve are rated for in the declared workload, if a version's weight must wait for that too.
+	declaredQPS *float64
 
 	rent []int
 	// What to give up: lasting machines that aren't serving, those that are, and warned ones.
@@ -37,7 +40,7 @@ type moves struct {
 
 func newMoves(s *situation, target plan.Plan) *moves {
 	none := func() []int { return make([]int, len(s.Stock)) }
-	return &moves{s, target, 0, none(), none(), none(), none(), none(), none()}
+	return &moves{s, target, 0, nil, none(), none(), none(), none(), none(), none()}
 }
 
 // choose works out the moves. It rents new machines before it releases old ones, unless money or a quota leaves no room
@@ -50,6 +53,9 @@ func choose(s *situation, previous *moves) *moves {
 	} else {
 		m.target = s.withoutLateComers().successor()
 		m.floor = m.baseline()
+	}
+	if s.Shifting && s.Settings.keepsDeclared() {
+		m.declaredQPS = new(cmp.Or(s.alsoDeclared(), s).rating(s.pool(func(_ int, k stock) int { return k.Serving + k.Warned + k.Own })))
 	}
 	if s.Free < 0 {
 		return m // evict comes first
@@ -224,7 +230,7 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 		}
 	case m.Shifting: // the next wave of the rollout brings money without a dip
-	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.keepsDeclared() && len(m.Settings.Retiring) == 0):
+	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.keepsDeclared()):
 	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && (!m.keepsAll() || m.farFrom(goal)) && !m.wantsRefused()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		if !m.wouldBuy(spare, paid) {

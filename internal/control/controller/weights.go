@@ -47,7 +47,11 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		s.ratings, s.away = append(s.ratings, ratings[m.ID(v)]), append(s.away, l.away(d, v, ratings[m.ID(v)]))
+		r := ratings[m.ID(v)]
+		if p := l.stewardOf(v.Tag).previous; p != nil && p.declaredQPS != nil && d.settings().TrafficOf(m).Declared != nil {
+			r.QPS = min(r.QPS, *p.declaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
+		}
+		s.ratings, s.away = append(s.ratings, r), append(s.away, l.away(d, v, r))
 	}
 	earned := m.each(func(v *ModelVersion) int { return v.Weight - v.Ahead })
 	if !m.Rollout.active() && !m.ahead() {
