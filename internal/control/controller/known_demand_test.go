@@ -11,8 +11,8 @@ import (
 	"larkspur/lab/known"
 )
 
-func TestKnownIssueAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
-	known.Issue(t, "a version that shrinks just after the delay has risen, while the planner is slow, is rated too low until it is rehearsed")
+func TestAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
+	t.Parallel()
 	r := ready(t, quick(36, 3000))
 	began := r.Now()
 	r.slowness, r.delay = time.Second, everywhere(time.Millisecond, 6*time.Millisecond)
