@@ -56,6 +56,8 @@ const (
 	// kindReminder is laid out as kindUptime, and goes unasked to a reserver that has fallen silent. If its host is suspended, it
 	// then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
+	// kindExcess comes before a kindVotes, unless it would be 0: the share of reservations that the registrar has no CPU for (2 bytes).
+	kindExcess
 )
 
 const (

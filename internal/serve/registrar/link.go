@@ -19,18 +19,19 @@ const (
 
 // link is a reserver's connection to one registrar.
 type link struct {
-	reserver  *Reserver
-	addr      string
-	index     int
-	bit       voters
-	conn      node.Conn // nil between attempts
-	owed      []*batch  // sent and not answered, oldest first
-	lastSent  time.Duration
-	survey    report
-	old       bool // it was of revision 0 when it last answered a dial
-	answers   answers
-	givenBack []Key // of one batch, not yet sent
-	clock     *node.PeerClock
+	reserver           *Reserver
+	addr               string
+	index              int
+	bit                voters
+	conn               node.Conn // nil between attempts
+	owed               []*batch  // sent and not answered, oldest first
+	lastSent           time.Duration
+	survey             report
+	old                bool   // it was of revision 0 when it last answered a dial
+	excess, nextExcess uint16 // as of its last votes, and of those that are about to come
+	answers            answers
+	givenBack          []Key // of one batch, not yet sent
+	clock              *node.PeerClock
 }
 
 func (l *link) dial() {
@@ -161,6 +162,10 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 		l.hearUptime(time.Duration(le.Uint64(f)))
 		return
 	}
+	if kind == kindExcess && len(f) == 2 {
+		l.nextExcess = le.Uint16(f)
+		return
+	}
 	if kind == kindReminder && len(f) == 8 {
 		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, time.Duration(le.Uint64(f)), c.env.Now()))
 		return
@@ -175,6 +180,9 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	l.owed = slices.Delete(l.owed, 0, 1)
 	if len(l.owed) == 0 {
 		c.live |= l.bit
+	}
+	if l.excess, l.nextExcess = l.nextExcess, 0; l.excess > 0 || c.excess > 0 {
+		c.reviewExcess()
 	}
 	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reachable() {
 		first.firstReached = c.env.Now()

@@ -123,6 +123,10 @@ type Reserver struct {
 	direct, indirect *Reserver
 	reachedAt        time.Duration
 
+	excess   uint16 // of wholeShare; see excess.go
+	refused  *batch // nil unless some wait for their verdicts
+	refusals node.Timer
+
 	filling  *batch
 	sent     []*batch // those with open reservations, oldest first
 	spare    []*batch
@@ -141,7 +145,7 @@ func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Ver
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
-	c.flushConfirmations = env.NewTimer(c.flushRenewals)
+	c.flushConfirmations, c.refusals = env.NewTimer(c.flushRenewals), env.NewTimer(c.endRefused)
 	c.beat = node.Every(env, heartbeatEvery, c.checkLinks)
 	for i, addr := range addrs[:min(len(addrs), MaxRegistrars)] {
 		l := &link{reserver: c, addr: addr, index: i, bit: 1 << i}
@@ -161,14 +165,12 @@ func (c *Reserver) Reserve(key uint64, attemptNumber uint32, handle uint64, by t
 // ReserveSentAfter is Reserve for a query that may be older than Patience, and was sent no earlier than sentAfter. It
 // counts only the registrars that remember a whole Window before then. None remembers more than Keep.
 func (c *Reserver) ReserveSentAfter(key Key, attemptNumber uint32, handle uint64, by, sentAfter time.Duration) {
-	c.way().add(key, holder(attemptNumber)&attemptMask, handle, by, sentAfter)
+	c.way().add(reservation{key: key, holder: holder(attemptNumber) & attemptMask, handle: handle, by: by, sentAfter: sentAfter})
 }
 
 // Check is ReserveSentAfter, but gives its grants back even if it wins. Won then says only that no other attempt had the key.
 func (c *Reserver) Check(key Key, handle uint64, by, sentAfter time.Duration) {
-	c = c.way()
-	c.add(key, holder(c.env.Rand().Uint32())&attemptMask, handle, by, sentAfter)
-	c.filling.reservations[len(c.filling.reservations)-1].checks = true
+	c.way().add(reservation{key: key, holder: holder(c.env.Rand().Uint32()) & attemptMask, handle: handle, by: by, sentAfter: sentAfter, checks: true})
 }
 
 // ReserveForClient is ReserveSentAfter on behalf of a query that was sent to some dispatcher before. It wins whether or not
@@ -176,7 +178,7 @@ func (c *Reserver) Check(key Key, handle uint64, by, sentAfter time.Duration) {
 func (c *Reserver) ReserveForClient(key Key, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
 	c.lastHandle++
 	c.forClients[c.lastHandle] = tell
-	c.way().add(key, holder(attemptNumber)&attemptMask|byClient, c.lastHandle, by, sentAfter)
+	c.way().add(reservation{key: key, holder: holder(attemptNumber)&attemptMask | byClient, handle: c.lastHandle, by: by, sentAfter: sentAfter})
 	c.Hurry()
 }
 
@@ -240,9 +242,9 @@ func (c *Reserver) stamp(b *batch) {
 	b.stamp = c.sleep.Stamp(b.sent)
 }
 
-// Hurry says that a verdict is now being waited for.
+// Hurry says that a verdict is now being waited for. Registrars that are short of CPU are spared the small batches.
 func (c *Reserver) Hurry() {
-	if c = c.way(); len(c.filling.reservations) > 0 {
+	if c = c.way(); len(c.filling.reservations) > 0 && c.excess == 0 {
 		now := c.env.Now()
 		c.sendBy(max(now, min(c.lastSent+hurryEvery, now+(c.filling.soonest-now)/hurryDivisor)))
 	}
@@ -262,15 +264,17 @@ func (c *Reserver) Close() {
 	}
 }
 
-func (c *Reserver) add(key Key, h holder, handle uint64, by, sentAfter time.Duration) {
+func (c *Reserver) add(cl reservation) {
 	b, now := c.filling, c.env.Now()
-	by = min(by, now+Patience)
-	b.add(reservation{key: key, holder: h, handle: handle, by: by, sentAfter: sentAfter, contestEnds: node.Never})
-	at := min(c.lastSent+batchEvery, now+(by-now)/batchDivisor)
+	if cl.by, cl.contestEnds = min(cl.by, now+Patience), node.Never; c.refuse(cl, now) {
+		return
+	}
+	b.add(cl)
+	at := min(c.lastSent+batchEvery, now+(cl.by-now)/batchDivisor)
 	// A caller that sends one query after another would otherwise wait for company that never comes.
 	alone := c.lastSize <= 1 && len(c.sent) == 0
 	c.gap, c.lastAdded = c.gap+(min(now-c.lastAdded, batchEvery)-c.gap)/32, now
-	if alone || c.gap > sparseGap || len(b.reservations) >= maxBatch || !c.Reachable() {
+	if (c.excess == 0 && (alone || c.gap > sparseGap)) || len(b.reservations) >= maxBatch || !c.Reachable() {
 		at = now
 	}
 	c.sendBy(max(at, now))

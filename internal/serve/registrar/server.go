@@ -58,6 +58,8 @@ type Server struct {
 	mayBeFresh    bool
 	reservers     []*session
 	refusals      []byte
+	strain        strain
+	warnAt        time.Duration
 
 	overall  report
 	stalls   []uint32 // scratch
@@ -184,6 +186,7 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
+	s.noteLag(now, min(now-n.skew.Local(sent), Patience))
 	// A survey reads every reserver's report, so a change brings one forward only if the highest count may have fallen.
 	fell := r.clients < n.report.clients && n.report.clients == s.overall.clients
 	n.report, s.overall.clients = r, max(s.overall.clients, r.clients)
@@ -208,6 +211,9 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	}
 	if n.conn.Peer().Speaks(1) {
 		le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
+		if s.strain.excess > 0 {
+			le.PutUint16(n.conn.Reserve(kindExcess, 2, 0), uint16(s.strain.excess*wholeShare))
+		}
 	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)

@@ -1,0 +1,100 @@
+package registrar
+
+import (
+	"slices"
+	"time"
+)
+
+// Every registrar sees every key, so a flood fills them all together. Left to queue, every vote would come too late, and giving
+// the grants back would double the work. So a registrar that is short of CPU names a share of the reservations as excess, and
+// reservers end those Unknown at once, without sending them.
+//
+// It takes both a standing lag and a full loop. A stall or a long path causes lag too, which refusing would not cure.
+const (
+	reviewEvery = 20 * time.Millisecond
+	// A mean lag of targetLag leaves the slowest vote in time for a deadline of 60 ms.
+	targetLag = batchEvery
+	fullShare = 0.9
+	// A cut waits for minLaggingReviews in a row, so the backlog of a stall is served.
+	minLaggingReviews = 3
+	// A cut of the share that is taken stops the lag's growth, and drains it in drainIn. The next waits until the effect shows.
+	drainIn, deepestCut, leastTaken = 250 * time.Millisecond, 0.2, 0.02
+	// Without lag the share grows at each review: by regainBy, and by 1/regainDivisor of the CPU that is spare.
+	regainBy, regainDivisor = 0.002, 4
+	// wholeShare is 1 in a frame.
+	wholeShare = 1<<16 - 1
+)
+
+// strain is a registrar's measure of its load.
+type strain struct {
+	excess float64
+
+	lag               time.Duration // the sum since the last review
+	frames, lagging   int
+	reviewed, inTurns time.Duration
+	cutAt             time.Duration
+	from, fromLag     time.Duration // the review from which the lag's growth is measured
+}
+
+// noteLag takes the time for which a frame has waited.
+func (s *Server) noteLag(now, lag time.Duration) {
+	t := &s.strain
+	t.lag, t.frames = t.lag+lag, t.frames+1
+	loop, metered := s.env.(interface{ InTurns() time.Duration })
+	if !metered || now-t.reviewed < reviewEvery {
+		return
+	}
+	lag, inTurns, taken := t.lag/time.Duration(t.frames), loop.InTurns(), 1-t.excess
+	busy := float64(inTurns-t.inTurns) / float64(now-t.reviewed)
+	if t.lagging++; lag < targetLag || busy < fullShare {
+		t.lagging, t.from, t.fromLag = 0, now, lag
+		taken = min(taken*(1+regainBy+max(1-busy, 0)/regainDivisor), 1)
+	} else if now-lag < t.cutAt+batchEvery { // these frames were sent before the last cut was known
+		t.lagging, t.from, t.fromLag = 0, now, lag
+	} else if t.lagging >= minLaggingReviews {
+		growth := float64(lag-t.fromLag) / float64(now-t.from)
+		taken = max(taken*min(max(1-growth-float64(lag)/float64(drainIn), deepestCut), 1), leastTaken)
+		t.cutAt = now
+	}
+	if t.excess == 0 && taken < 1 && now > s.warnAt {
+		s.warnAt = now + forgetAfter
+		s.env.Log().Warn("this registrar is short of CPU, so some queries with IDs are unavailable")
+	}
+	t.excess, t.lag, t.frames, t.reviewed, t.inTurns = 1-taken, 0, 0, now, inTurns
+}
+
+// reviewExcess finds the least share that must be refused for a majority to take the rest.
+func (c *Reserver) reviewExcess() {
+	var all [MaxRegistrars]uint16
+	shares := all[:0]
+	for _, l := range c.links {
+		if c.live&c.voting&l.bit != 0 {
+			shares = append(shares, l.excess)
+		}
+	}
+	if c.excess = 0; len(shares) >= c.majority {
+		slices.Sort(shares)
+		c.excess = shares[c.majority-1]
+	}
+}
+
+// refuse ends a reservation in this turn, and reports whether it has. One for a client is spared: its query was accepted.
+func (c *Reserver) refuse(cl reservation, now time.Duration) bool {
+	if c.excess == 0 || cl.holder&byClient != 0 || cl.checks || c.env.Rand().IntN(wholeShare) >= int(c.excess) {
+		return false
+	}
+	if c.refused == nil {
+		c.refused = c.newBatch()
+		c.refusals.Set(now)
+	}
+	c.refused.add(cl)
+	return true
+}
+
+func (c *Reserver) endRefused() {
+	b := c.refused
+	c.refused = nil
+	c.sent = append(c.sent, b)
+	c.settle(b)
+	c.recycle(b)
+}
