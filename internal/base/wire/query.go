@@ -128,11 +128,22 @@ type Ping struct {
 	RoundTrip time.Duration // the quickest that the client has seen lately; 0 at first
 	// Registrars says that some dispatcher which the client hears from reaches a majority of the registrars.
 	Registrars bool
+	// Read is the latest Echo of a Clock that the client has read on this connection, or 0. It has read all that came before.
+	Read time.Duration
 }
+
+const shortPing = 17
 
 // Send writes the ping.
 func (p *Ping) Send(c node.Conn) {
-	b := c.Reserve(KindPing, 17, 0)
+	size := shortPing
+	if p.Read != 0 {
+		size += 8
+	}
+	b := c.Reserve(KindPing, size, 0)
+	if p.Read != 0 {
+		putTime(b[shortPing:], p.Read)
+	}
 	putTime(b, p.Now)
 	putTime(b[8:], p.RoundTrip)
 	b[16] = flag(p.Registrars)
@@ -140,10 +151,13 @@ func (p *Ping) Send(c node.Conn) {
 
 // Parse reads a ping.
 func (p *Ping) Parse(b []byte) error {
-	if len(b) != 17 {
+	long := len(b) == shortPing+8 && getTime(b[shortPing:]) != 0
+	if len(b) != shortPing && !long {
 		return ErrMalformed
 	}
-	*p = Ping{getTime(b), getTime(b[8:]), b[16] != 0}
+	if *p = (Ping{Now: getTime(b), RoundTrip: getTime(b[8:]), Registrars: b[16] != 0}); long {
+		p.Read = getTime(b[shortPing:])
+	}
 	return nil
 }
 

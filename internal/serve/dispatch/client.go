@@ -29,27 +29,28 @@ const (
 
 // client is one connection that brings queries: from the client library, or from a dispatcher's gateway.
 type client struct {
-	d         *Dispatcher
-	conn      node.Conn
-	gateway   bool   // it is another dispatcher's router, or this one's own
-	relay     bool   // it is the router of a relay, so its queries have been passed on
-	tokenHash string // of its tenant's token, if it showed one
-	party     *share.Party
-	skew      node.Skew
-	skewHop   node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
-	hop       time.Duration // one way
-	pings     delay.Path    // how much later than the quickest they came
-	pinged    time.Duration
-	opened    time.Duration
-	heard     time.Duration
-	assured   time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
-	uptimesAt time.Duration // when it is next told the registrars'
-	lastReply time.Duration
-	gap       time.Duration // the mean time between replies
-	open      int           // queries without a reply
-	replies   []*query      // held until replyBy, to share one write
-	replyBy   time.Duration
-	closed    bool
+	d            *Dispatcher
+	conn         node.Conn
+	gateway      bool   // it is another dispatcher's router, or this one's own
+	relay        bool   // it is the router of a relay, so its queries have been passed on
+	tokenHash    string // of its tenant's token, if it showed one
+	party        *share.Party
+	skew         node.Skew
+	skewHop      node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
+	hop          time.Duration // one way
+	pings        delay.Path    // how much later than the quickest they came
+	pinged       time.Duration
+	opened       time.Duration
+	heard        time.Duration
+	assured      time.Duration // when it was last sent a sign of life, for a ping or for part of a frame
+	echoed, read time.Duration // on its clock: the latest Echo that it has been sent, and that it has read
+	uptimesAt    time.Duration // when it is next told the registrars'
+	lastReply    time.Duration
+	gap          time.Duration // the mean time between replies
+	open         int           // queries without a reply
+	replies      []*query      // held until replyBy, to share one write
+	replyBy      time.Duration
+	closed       bool
 
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
@@ -104,7 +105,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 			if c.hop = max(p.RoundTrip, 0) / 2; c.hop > 0 {
 				c.skewHop.Observe(now-c.hop, now)
 			}
-			c.seesRegistrars = p.Registrars
+			c.seesRegistrars, c.read = p.Registrars, p.Read
 			c.tellWon()
 			c.assured = now
 			c.tellTime(p.Now)

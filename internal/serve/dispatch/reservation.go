@@ -56,16 +56,24 @@ func (q *query) checkGrant(now time.Duration) {
 }
 
 // releaseID ends the query's hold, and any that its client asked for just as it arrived. A client that may wait for longer
-// than the hold stands has it kept while the reply is on its way, which on a slow link takes seconds.
+// than the hold stands has it kept until it has read the reply, which on a slow link takes seconds.
 func (q *query) releaseID() {
 	if c := q.client; q.needsGrant {
-		if q.grant.OnRenewal != nil && c.unsent() > largeReply {
-			giveUp := q.Arrived + wire.GiveUpAfter(q.limit)
-			q.grant.Linger(func() bool { return !c.closed && c.unsent() > 0 && c.d.env.Now() < giveUp })
+		if q.grant.OnRenewal != nil && !c.closed {
+			giveUp, echoed := q.Arrived+wire.GiveUpAfter(q.limit), c.echoed
+			q.grant.Linger(func() bool { return !c.closed && c.d.env.Now() < giveUp && c.mayNotHaveRead(echoed) })
 		}
 		q.grant.Release()
 		q.d.reserver.Arrived(q.key, q.attempt, 0)
 	}
+}
+
+// mayNotHaveRead reports whether the client may lack a frame that was written when its latest Echo was that.
+func (c *client) mayNotHaveRead(echoed time.Duration) bool {
+	if !c.conn.Peer().Speaks(1) {
+		return c.unsent() > 0
+	}
+	return c.read <= echoed
 }
 
 // tellRenewed tells the client how long it may end a query itself.
@@ -161,6 +169,7 @@ func (c *client) tellTime(asked time.Duration) {
 	if c.d.reserver == nil || !c.conn.Peer().Speaks(1) {
 		return
 	}
+	c.echoed = max(c.echoed, asked)
 	m := wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}
 	if c.heard >= c.uptimesAt {
 		if m.Registrars = c.d.reserver.Uptimes(); m.Registrars != nil {

@@ -74,8 +74,9 @@ func TestAQueryFromBeforeARestartGoesThereThoughNoOtherDispatcherIsLeft(t *testi
 
 func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
 	for pause, want := range map[time.Duration][]wire.Outcome{
-		3 * time.Second: {wire.Duplicate, wire.Predicted},
-		9 * time.Second: {wire.Predicted, wire.Unavailable},
+		3 * time.Second:  {wire.Duplicate, wire.Predicted},
+		9 * time.Second:  {wire.Duplicate, wire.Unavailable},
+		20 * time.Second: {wire.Predicted, wire.Unavailable},
 	} {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
@@ -119,19 +120,31 @@ func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
 	}
 }
 
-func TestAnIDIsHeldWhileItsReplyWaitsInTheDispatcher(t *testing.T) {
-	r, table := newCells(t, 1, "a", "b"), outcomes{}
-	r.addSlowMachines(100*ms, wire.MaxProducts)
-	r.connect()
-	x, y := r.sender("x", table), r.sender("y", table)
-	for i := range 60 {
-		x.post(fmt.Sprint(i), time.Minute, "a", func(q *route.Query) {
-			q.Rows = wire.Rows{Count: wire.MaxProducts, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*wire.MaxProducts)}
-		})
+func TestAnIDIsNotHeldOnceItsClientHasReadTheReply(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	x := r.sender("x", table)
+	x.send(0, "same", time.Minute, "a")
+	x.send(8800*ms, "same", deadline, "b")
+	r.world.RunFor(10 * time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Predicted)
+}
+
+// Until the registrars can tell a new query from one that waited out the sleep, load is better left with the other.
+func TestADispatcherThatWakesTakesNoLoadWhileItWouldRefuseIt(t *testing.T) {
+	const length = 12 * time.Second
+	r := newRig(t, few)
+	r.nodes["a"].Cut(cut.Rule{ID: 1})
+	r.nodes["a"].Pause()
+	r.world.RunFor(length)
+	for i := range 400 {
+		r.send(time.Duration(i)*10*ms, fmt.Sprint("q", i), 20, deadline, "")
 	}
-	r.world.RunFor(10 * ms)
-	x.Pause()
-	y.send(9800*ms, "59", deadline, "b")
-	r.world.RunFor(9900 * ms)
-	expectKinds(t, table["59"], wire.Duplicate)
+	r.nodes["a"].Heal(1)
+	r.nodes["a"].Wake(length)
+	r.world.RunFor(5 * time.Second)
+	for i, s := range r.sent {
+		if s.result.Outcome != wire.Predicted {
+			t.Fatalf("query %d ended as %v: %s", i, s.result.Outcome, s.result.Body)
+		}
+	}
 }

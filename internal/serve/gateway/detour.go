@@ -21,7 +21,7 @@ func (p *pool) reviewDetour() {
 	d, now := &p.detour, p.env.Now()
 	switch {
 	case p.dispatcher.Detour == nil:
-	case p.reserver.Reachable() || !p.router.SeesRegistrars():
+	case p.reserver.Reached() || !p.router.SeesRegistrars():
 		if d.unneeded = now; now-d.needed > keepDetour {
 			d.close()
 		}

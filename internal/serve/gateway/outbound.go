@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 // otherwise go on sending them, with no one to hold their IDs.
 const stuckAfter = time.Second
 
+// A system call asks what a connection has had acknowledged: after askEvery, or sooner if askForMany answers share it.
+const askEvery, askForMany = 400 * time.Millisecond, 16
+
 // outbound is a front's answers that have holders, and have yet to arrive.
 type outbound struct {
 	unsent []*Job
@@ -31,6 +35,7 @@ type unacknowledged struct {
 	marked  int      // so many of them are within the socket's first mark bytes
 	mark    uint64
 	since   time.Duration // when they were marked
+	askAt   time.Duration // 0 until its first review
 	stuck   bool
 }
 
@@ -80,8 +85,12 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 	}
 	done, o.done = o.done, nil
 	for c, u := range o.sent {
-		if done = u.review(c, now, done); len(u.holders) == 0 {
+		if u.askAt = cmp.Or(u.askAt, now+askEvery); now < u.askAt && len(u.holders) < askForMany {
+			continue
+		}
+		if done, u.askAt = u.review(c, now, done), now+askEvery; len(u.holders) == 0 {
 			delete(o.sent, c)
+			u.askAt = 0
 			o.spare = append(o.spare, u)
 		}
 	}
@@ -105,7 +114,8 @@ func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Hol
 		u.stuck = stuck
 		c.discardOnClose(stuck)
 	}
-	if now-u.since > longestStall && slices.ContainsFunc(u.holders, func(h Holder) bool { return now > h.Until() }) {
+	// Those that have only just been marked may be waiting for no more than a delayed acknowledgement.
+	if now-u.since >= askEvery && slices.ContainsFunc(u.holders, func(h Holder) bool { return now > h.Until() }) {
 		c.abort()
 	}
 	return done

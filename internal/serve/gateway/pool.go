@@ -96,7 +96,7 @@ func (p *pool) State() State {
 		p.awaitsRegistrars = 0
 	}
 	s.Sleep = *lastWoken(p.reserver.Sleep(), p.router.Sleep())
-	s.Ready = (s.Accepting || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
+	s.Ready = ((s.Accepting && p.reserver.Reachable()) || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
 	s.Deadline = snapshot.Defaults().Deadline
 	return s
 }
@@ -129,7 +129,7 @@ func (p *pool) registrarsOut() bool {
 // obstacle says why no query with an ID can be accepted now, or is nil.
 func (p *pool) obstacle() []byte {
 	switch {
-	case p.reserver == nil || !p.reserver.Reachable():
+	case p.reserver == nil || !p.reserver.Reached():
 		return causeNoRegistrars
 	case p.router.Live() == 0:
 		return causeNoDispatcher

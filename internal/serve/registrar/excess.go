@@ -14,6 +14,8 @@ const (
 	reviewEvery = 20 * time.Millisecond
 	// A mean lag of targetLag leaves the slowest vote in time for a deadline of 60 ms.
 	targetLag = batchEvery
+	// Refusals spare a registrar keys and not frames, so they help only where a frame would have minKeys of them.
+	minKeys   = 16
 	fullShare = 0.9
 	// A cut waits for minLaggingReviews in a row, so the backlog of a stall is served.
 	minLaggingReviews = 3
@@ -29,24 +31,24 @@ const (
 type strain struct {
 	excess float64
 
-	lag               time.Duration // the sum since the last review
-	frames, lagging   int
-	reviewed, inTurns time.Duration
-	cutAt             time.Duration
-	from, fromLag     time.Duration // the review from which the lag's growth is measured
+	lag                   time.Duration // the sum since the last review
+	frames, keys, lagging int
+	reviewed, inTurns     time.Duration
+	cutAt                 time.Duration
+	from, fromLag         time.Duration // the review from which the lag's growth is measured
 }
 
-// noteLag takes the time for which a frame has waited.
-func (s *Server) noteLag(now, lag time.Duration) {
+// noteLag takes the time for which a frame with so many keys has waited.
+func (s *Server) noteLag(now, lag time.Duration, keys int) {
 	t := &s.strain
-	t.lag, t.frames = t.lag+lag, t.frames+1
+	t.lag, t.frames, t.keys = t.lag+lag, t.frames+1, t.keys+keys
 	loop, metered := s.env.(interface{ InTurns() time.Duration })
 	if !metered || now-t.reviewed < reviewEvery {
 		return
 	}
 	lag, inTurns, taken := t.lag/time.Duration(t.frames), loop.InTurns(), 1-t.excess
 	busy := float64(inTurns-t.inTurns) / float64(now-t.reviewed)
-	if t.lagging++; lag < targetLag || busy < fullShare {
+	if t.lagging++; lag < targetLag || busy < fullShare || float64(t.keys) < minKeys*taken*float64(t.frames) {
 		t.lagging, t.from, t.fromLag = 0, now, lag
 		taken = min(taken*(1+regainBy+max(1-busy, 0)/regainDivisor), 1)
 	} else if now-lag < t.cutAt+batchEvery { // these frames were sent before the last cut was known
@@ -60,7 +62,7 @@ func (s *Server) noteLag(now, lag time.Duration) {
 		s.warnAt = now + forgetAfter
 		s.env.Log().Warn("this registrar is short of CPU, so some queries with IDs are unavailable")
 	}
-	t.excess, t.lag, t.frames, t.reviewed, t.inTurns = 1-taken, 0, 0, now, inTurns
+	t.excess, t.lag, t.frames, t.keys, t.reviewed, t.inTurns = 1-taken, 0, 0, 0, now, inTurns
 }
 
 // reviewExcess finds the least share that must be refused for a majority to take the rest.

@@ -184,7 +184,7 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	if l.excess, l.nextExcess = l.nextExcess, 0; l.excess > 0 || c.excess > 0 {
 		c.reviewExcess()
 	}
-	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reachable() {
+	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reached() {
 		first.firstReached = c.env.Now()
 	}
 	for i := 0; b.lost > 0 && i < len(b.reservations); i++ {

@@ -30,7 +30,9 @@ const (
 	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
 	batchDivisor, hurryDivisor = 4, 32
 	// Reservations that come further apart than sparseGap go at once. They cost little, and an attempt sent later can't overtake them.
-	sparseGap      = 500 * time.Microsecond
+	sparseGap = 500 * time.Microsecond
+	// usualAge is about the most that a query seems to have, if nothing has held it up.
+	usualAge       = 1700 * time.Millisecond
 	maxBatch       = 8192
 	heartbeatEvery = 100 * time.Millisecond
 )
@@ -192,7 +194,7 @@ func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
 // Uptimes returns each registrar's uptime, or node.Never. It is nil unless a majority is reached.
 func (c *Reserver) Uptimes() (uptimes []time.Duration) {
-	if c = c.way(); c.Reachable() {
+	if c = c.way(); c.Reached() {
 		for _, l := range c.links {
 			uptime := node.Never
 			if c.live&l.bit != 0 {
@@ -250,8 +252,15 @@ func (c *Reserver) Hurry() {
 	}
 }
 
-// Reachable reports whether a majority of registrars is answering and voting.
-func (c *Reserver) Reachable() bool { return (c.live & c.voting).count() >= c.majority }
+// Reachable reports whether queries that are sent now can win their IDs, without the help of peers. Just after a sleep they can't,
+// since they may be from before it. That lasts longest for stock requests, which may have waited unseen.
+func (c *Reserver) Reachable() bool {
+	now := c.env.Now()
+	return c.Reached() && now-c.sleep.Earliest(now-usualAge) <= MaxAge
+}
+
+// Reached reports whether a majority of registrars is answering and voting.
+func (c *Reserver) Reached() bool { return (c.live & c.voting).count() >= c.majority }
 
 // Close disconnects. Open and later reservations end Unknown.
 func (c *Reserver) Close() {
@@ -274,7 +283,7 @@ func (c *Reserver) add(cl reservation) {
 	// A caller that sends one query after another would otherwise wait for company that never comes.
 	alone := c.lastSize <= 1 && len(c.sent) == 0
 	c.gap, c.lastAdded = c.gap+(min(now-c.lastAdded, batchEvery)-c.gap)/32, now
-	if (c.excess == 0 && (alone || c.gap > sparseGap)) || len(b.reservations) >= maxBatch || !c.Reachable() {
+	if (c.excess == 0 && (alone || c.gap > sparseGap)) || len(b.reservations) >= maxBatch || !c.Reached() {
 		at = now
 	}
 	c.sendBy(max(at, now))
@@ -309,7 +318,7 @@ func (c *Reserver) send() {
 	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
 	c.lastSize = len(b.reservations)
 	c.stamp(b)
-	if c.Reachable() {
+	if c.Reached() {
 		for _, l := range c.links {
 			if c.live&l.bit != 0 {
 				if l.send(b); c.WritesAtOnce {

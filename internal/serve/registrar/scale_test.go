@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"runtime"
@@ -218,7 +219,7 @@ func (p *process) stop() {
 
 func newLoop(dir string, role node.Role) *netloop.Loop {
 	return must(netloop.New(netloop.Options{
-		Self: node.Peer{Role: role, Name: string(role)}, Credentials: must(auth.Load(dir, role)), AlwaysTLS: true,
+		Self: node.Peer{Role: role, Name: fmt.Sprint(role, "-", rand.Uint32())}, Credentials: must(auth.Load(dir, role)), AlwaysTLS: true,
 	}))
 }
 

@@ -186,7 +186,7 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	s, now := n.server, n.server.env.Now()
 	n.heard = now
 	n.skew.Observe(sent, now)
-	s.noteLag(now, min(now-n.skew.Local(sent), Patience))
+	s.noteLag(now, min(now-n.skew.Local(sent), Patience), len(reservations)/reservationBytes)
 	// A survey reads every reserver's report, so a change brings one forward only if the highest count may have fallen.
 	fell := r.clients < n.report.clients && n.report.clients == s.overall.clients
 	n.report, s.overall.clients = r, max(s.overall.clients, r.clients)

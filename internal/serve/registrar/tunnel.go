@@ -29,7 +29,7 @@ type farEnd struct {
 // reviewTunnels opens and closes the reserver that goes through peers.
 func (c *Reserver) reviewTunnels(now time.Duration) {
 	switch {
-	case c.Peers == nil || c.Reachable():
+	case c.Peers == nil || c.Reached():
 		if c.reachedAt = now; c.indirect != nil && len(c.indirect.sent)+len(c.indirect.filling.reservations) == 0 {
 			c.indirect.Close()
 			c.indirect = nil
@@ -46,7 +46,7 @@ func (c *Reserver) reviewTunnels(now time.Duration) {
 
 // way returns the reserver that should carry a reservation.
 func (c *Reserver) way() *Reserver {
-	if c.indirect != nil && !c.Reachable() && c.indirect.Reachable() {
+	if c.indirect != nil && !c.Reached() && c.indirect.Reached() {
 		return c.indirect
 	}
 	return c

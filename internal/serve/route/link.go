@@ -71,6 +71,7 @@ type link struct {
 	samples    int           // that trips has had
 	measured   time.Duration // when trips last got a sample
 	heard      time.Duration
+	read       time.Duration // as wire.Ping.Read
 	resumed    time.Duration // as a stamp: when a frame last ended a long silence
 	pinged     time.Duration
 	owesSince  time.Duration // the first ping since the last frame, or 0
@@ -273,7 +274,7 @@ func leeway(q *wire.Query, dated time.Duration) time.Duration {
 func (l *link) ping() {
 	l.pinged = l.router.env.Now()
 	l.awaitAnswer()
-	p := wire.Ping{Now: l.router.sleep.Stamp(l.pinged), Registrars: l.router.spread.registrars}
+	p := wire.Ping{Now: l.router.sleep.Stamp(l.pinged), Registrars: l.router.spread.registrars, Read: l.read}
 	if l.main.samples >= minSamples {
 		p.RoundTrip = l.main.trips.Quickest()
 	}
@@ -307,7 +308,7 @@ func (l *link) drop(err error) {
 	r := l.router
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.greeted, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, false, 0, 0
-	l.level, l.traces, l.lastResort, l.waitingBytes = level{}, false, false, 0
+	l.level, l.traces, l.lastResort, l.waitingBytes, l.read = level{}, false, false, 0, 0
 	l.dials.Eject(r.env.Now(), redialRule, r.env.Rand())
 	r.reselect()
 	// A bulk query can't be moved, so one that is unwritten waits for the next connection while its dispatcher answers.
@@ -434,6 +435,7 @@ func (l *link) status(s *wire.Status) error {
 func (l *link) hearClock(m wire.Clock) {
 	r := l.router
 	now := r.env.Now()
+	l.read = max(l.read, m.Echo)
 	r.sleep.Observe(l.clock, m.Echo, m.Now, now)
 	r.sleep.Corroborate(l.clock, m.Echo, m.Registrars, now)
 }
