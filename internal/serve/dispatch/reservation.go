@@ -203,9 +203,13 @@ func (d *Dispatcher) peerAddrs() (addrs []string) {
 }
 
 // othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't
-// reach them has no other way to tell its own partition from their outage.
+// reach them has no other way to tell its own partition from their outage. Other dispatchers don't count, since they pass
+// their queries on to this cell. Those of revision 0 do not.
 func (d *Dispatcher) othersReachRegistrars(now time.Duration) bool {
 	return slices.ContainsFunc(d.clients, func(c *client) bool {
-		return c.seesRegistrars && now-c.heard < cutOffAfter && !c.gateway
+		if c.gateway {
+			return c.seesRegistrars && now-c.heard < peerSilence && !c.conn.Peer().Speaks(1)
+		}
+		return c.seesRegistrars && now-c.heard < cutOffAfter
 	})
 }
