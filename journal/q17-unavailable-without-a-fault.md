@@ -10,3 +10,5 @@
 | A full dispatcher | `overloaded` needs the ID, which it didn't reserve | It reserves the ID without keeping the rows, and refuses | `TestAFullDispatcherSaysOverloaded` |
 
 **Not fixable.** A deadline too short for a round trip to the dispatcher and one on to the registrars. The outcome is due before anyone can know whether the ID has had its response, so only `unavailable` keeps promise 1.
+
+On a busy host, at 4,000 queries a second, that took 0.1% at 8 ms, 0.6% at 5 ms, 3 to 6% at 2 and 3 ms, and 90% at 1 ms. At 200 a second it took none from 5 ms up. A wait for a core is then half a deadline or more.

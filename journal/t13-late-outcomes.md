@@ -8,6 +8,10 @@
 
 **Why it wasn't moved.** A dispatcher may refuse as late as 1.125 deadlines, and that refusal must survive a stall of half a deadline, or the client ends queries with no allowed cause. That leaves 0.375 deadlines at the very most, so an earlier give-up trades one broken clause for the other. Refusing sooner at short deadlines would make room, at a cost in answers. That is untried.
 
+No choice removes it. A query can't be given up before its deadline, so a stall of one deadline, at that moment, makes any client late.
+
+**A proxy that wakes from a pause** was seen to end new requests late for a second. Its stale requests are already refused unread, but new connections wait behind theirs to be accepted. That was not measured on an idle host, and is not fixed.
+
 Two causes of outcomes from the client with no allowed cause are gone: see `q11-short-ends-long.md` and `side-connection-stays-down.md`.
 
 **Test.** `TestKnownIssueAShortStallOfAClientMakesItsOwnOutcomeLate`, which is expected to fail.

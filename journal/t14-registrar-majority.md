@@ -6,4 +6,7 @@ An ID may have been granted by just the two registrars that then died, and answe
 
 A disk would end the wait only with a sync before every vote, and an old copy of it would look like the newest (`registrar-restarts.md`). Dispatchers that replay their recent wins can't speak for one that died.
 
-Queries without an ID are served meanwhile, and those that hold their IDs keep them (`TestAHoldOutlastsARestartOfEveryRegistrar`).
+A second reading tried the graceful case, in which a registrar could hand its keys to its next run in a file. The file can name the run that wrote it, but not that no other run has read it since, and granted more.
+A rolling restart needs none of that: each registrar says when it votes, and no query is lost (`TestRollingRestartLosesNoReservation`).
+
+Queries without an ID are served meanwhile.

@@ -13,7 +13,8 @@
 **Choices.**
 - Asking for a long hold in the reservation needs no renewal, but a restarted registrar would then have to abstain for two minutes.
 - Winning the key again after a lapse proves nothing: another attempt may have won, answered and been forgotten in the gap.
-- A registrar that has just restarted may vouch for a renewal. No other attempt can win at it until 5 s after its start, which is after the hold would have lapsed. So a hold outlasts a restart of all three.
+- A registrar that had just restarted was at first let vouch for a renewal. That is safe only if the dispatcher's clock has run, which such a registrar can't show ([h02-suspended-host.md](h02-suspended-host.md)).
+- The hold at first ended when the response was written. See [answers-on-their-way.md](answers-on-their-way.md).
 - Registrars of `c2b517d` can't renew. While most are of that release, a query that is open for over 5 s ends `unavailable`.
 
 **Cost.** One renewal every 1.6 s for each query that is open that long. A long query ends `unavailable` if its dispatcher reaches no majority of registrars, even through its peers, for 3 to 5 s.
