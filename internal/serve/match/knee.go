@@ -19,9 +19,15 @@ const (
 	// kneeMargin is how far a machine's duty is kept under the duty at which it was throttled, as a share of that. It
 	// allows for the error in that measurement.
 	kneeMargin = 0.01
-	// steadyNoise is the most noise on a machine that is tested for a knee which its profile doesn't list. A noisier one
-	// shares its host, and slows down for its neighbours every few seconds (journal/learning.md).
-	steadyNoise = 0.05
+	// steadyNoise is the most noise on a machine that is tested at once for a knee which its profile doesn't list. A noisier
+	// one shares its host, and slows down for its neighbours every few seconds (journal/learning.md). Their spells end by
+	// themselves, and throttling doesn't while the machine is busy. So it is tested once a slowdown has lasted longestSpell.
+	steadyNoise, longestSpell = 0.05, 5 * time.Second
+	// It is slow while its recent pace, a running average with recentGain, is slowStep times what it was.
+	recentGain, slowStep = 0.2, 1.5
+	// A machine that is driven past a real knee meets it again within kneeAgain. Two slowdowns that are further apart say
+	// nothing of its share, unless it worked at nearShare of that or more in between.
+	kneeAgain, nearShare = 5 * time.Second, 0.9
 )
 
 // knee learns where a machine really starts to throttle, when its profile has that wrong.
@@ -42,6 +48,11 @@ type knee struct {
 	cooldowns     int           // in the present test, or 0 if there is none
 	cooldownUntil time.Duration // no batch may start before this
 	latest, cured slowdown      // the latest slowdown, and the latest that a cooldown cured
+
+	// These are for watchNoisy: its pace in the last few batches, and before any slowdown, and when it was last not slow.
+	recent, settled float64
+	quickAt         time.Duration
+	quickNoise      float64
 
 	lowered            float64       // credit.share as it was last corrected
 	loweredAt, lapseAt time.Duration // when that was, and when it will be back at the profile's
@@ -81,6 +92,27 @@ func (m *Machine) suspectKnee(now time.Duration, before float64) {
 	}
 }
 
+// watchNoisy starts the test on a noisy machine with no listed knee, once it has been slow and busy for longestSpell, or at
+// once if it has shown a knee. In much noise no two batches stand out, so it goes by the mean of the last few.
+func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
+	k, c := &m.knee, &m.credit
+	if m.Type.Burst != nil || k.cooldowns > 0 {
+		return
+	}
+	k.recent += recentGain * (min(multiple, maxStep*k.recent) - k.recent)
+	if k.recent < slowStep*k.settled || k.recent > maxStep*k.settled || k.duty <= c.share/2 {
+		k.settled += (k.recent - k.settled) * min(1, float64(took)/c.slots/float64(longestSpell))
+		k.quickAt, k.quickNoise = now, m.pace.noise
+		return
+	}
+	if shown := now < k.lapseAt && (c.share < 1 || now < k.loweredAt+kneeAgain); shown || now >= k.quickAt+longestSpell {
+		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty}
+		m.pace.mean, m.pace.noise = k.recent, k.quickNoise // it has taken some of the change for noise
+		m.pace.refresh()
+		m.coolDown(now)
+	}
+}
+
 // coolDown starts the next cooldown. Cooldowns double in length. All of them together take a machine from its lowest
 // balance to the half at which throttling ends, even at half the listed income. They start short because most machines
 // need far less, and because a whole pool meets a wrongly listed knee at once.
@@ -96,19 +128,25 @@ func (m *Machine) testKnee(now time.Duration, multiple float64) {
 	switch k := &m.knee; {
 	case multiple*multiple < k.latest.pace*m.pace.mean: // nearer the old pace than the new
 		m.pace.mean, k.cooldowns = k.latest.pace, 0
+		k.settle(now, m.pace.mean)
 		m.pace.refresh()
 		m.lowerKnee(now)
 	case k.cooldowns < maxCooldowns:
 		m.coolDown(now)
 	default:
 		k.cooldowns = 0
+		k.settle(now, m.pace.mean)
 	}
+}
+
+func (k *knee) settle(now time.Duration, pace float64) {
+	k.recent, k.settled, k.quickAt = pace, pace, now
 }
 
 // lowerKnee corrects the credit after a cooldown has cured a slowdown.
 //
 // A single slowdown may have passed by itself, so it lowers only the credit's limit, which costs no throughput. A second
-// one also lowers the sustainable share. The balance was zero at both, so the machine earned exactly what it worked in
+// one, soon after, also lowers the sustainable share. The balance was zero at both, so the machine earned exactly what it worked in
 // between. If it idled on a full balance it could have earned more, so its recent duty sets a floor.
 func (m *Machine) lowerKnee(now time.Duration) {
 	k, c := &m.knee, &m.credit
@@ -118,7 +156,9 @@ func (m *Machine) lowerKnee(now time.Duration) {
 		earned := float64(s.worked-k.cured.worked) / c.slots / gap
 		// Knees that are far apart mean that the share was nearly right.
 		nearlyRight := min(share, s.duty) * (1 - kneeMargin*float64(kneeMemory)/gap)
-		share = max(share/2, nearlyRight, (1-kneeMargin)*min(share, earned))
+		if gap <= float64(kneeAgain) || earned >= nearShare*share {
+			share = max(share/2, nearlyRight, (1-kneeMargin)*min(share, earned))
+		}
 	}
 	k.cured = s
 	m.correct(now, share, s.spent)

@@ -65,7 +65,7 @@ type booking struct {
 func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
 	listed := newCredit(t, now)
 	return &Machine{
-		Type: t, Link: link, pace: newPace(t), credit: listed, knee: knee{listed: listed, seen: now, cooldownUntil: now},
+		Type: t, Link: link, pace: newPace(t), credit: listed, knee: knee{listed: listed, recent: 1, settled: 1, seen: now, cooldownUntil: now},
 		free: now, inherited: now,
 	}
 }
@@ -226,6 +226,7 @@ func (m *Machine) learn(multiple float64, started, finished time.Duration) {
 		if m.pace.observe(multiple) {
 			m.suspectKnee(finished, before)
 		}
+		m.watchNoisy(finished, finished-started, multiple)
 	case started >= m.knee.cooldownUntil:
 		m.testKnee(finished, multiple)
 	}

@@ -159,6 +159,45 @@ func TestAPassingSlowdownIsNotTakenForALastingKnee(t *testing.T) {
 	}
 }
 
+func TestPassingSlowdownsOfAHalfBusyMachineAreNotTakenForAKnee(t *testing.T) {
+	for _, apart := range []time.Duration{11 * time.Second, 30 * time.Second, time.Minute} {
+		kind := box(0.8, 200*time.Millisecond)
+		d := newDriver(kind, kind, 1)
+		halfBusy := func(span time.Duration, speed float64) {
+			d.speed = speed
+			for end := d.now + span; d.now < end; d.now += 25 * time.Millisecond {
+				d.run(time.Millisecond, 400)
+			}
+		}
+		for range 3 {
+			halfBusy(apart, 1)
+			halfBusy(500*time.Millisecond, 3)
+		}
+		if halfBusy(5*time.Second, 1); d.Strength() < 0.99 {
+			t.Errorf("strength %.3f after slowdowns that were %v apart", d.Strength(), apart)
+		}
+	}
+}
+
+func TestANoisyMachineLearnsAKneeThatItsProfileLacks(t *testing.T) {
+	for seed := range uint64(60) {
+		profile, random := box(1, 0), rand.New(rand.NewPCG(seed, 1))
+		profile.NoiseCV = []float64{0.06, 0.1, 0.15}[seed%3]
+		share := []float64{0.7, 0.6, 0.85, 0.55}[seed/3%4]
+		d, throttled := newDriver(profile, box(share, 200*time.Millisecond), 1), 0
+		const learning, judged = 1000, 2000
+		for batch := range learning + judged {
+			d.speed = 1 + profile.NoiseCV*random.NormFloat64()
+			if d.run(time.Millisecond, 400); batch >= learning {
+				throttled += d.throttled
+			}
+		}
+		if throttled > judged/20 || d.Strength() < 0.8*share {
+			t.Errorf("seed %d: %d of %d batches were throttled, and its strength is %.2f for a share of %v", seed, throttled, judged, d.Strength(), share)
+		}
+	}
+}
+
 func TestAMachineWithNoisyNeighborsIsNeverPaused(t *testing.T) {
 	kind, random := box(1, 0), rand.New(rand.NewPCG(1, 1))
 	kind.NoiseCV = 0.1
