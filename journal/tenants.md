@@ -50,6 +50,8 @@ It costs 7 ns a query, and allocates nothing (`go test ./internal/serve/share -b
 
 On quiet hosts `Slack` gains nothing. The price has a cost too: during such a flood fewer products are scored, 87% of the rating against 91%.
 
+[Mild floods](t05-mild-floods.md) has the later changes to the rule, which replace what this entry says of bursts.
+
 ## What failed
 
 - **One depth for all times.** A backlog of 80 bursts, drained more slowly whenever the real queue was over half full, refused 0.6% of a load at exactly the rating on 37 machines, where the policy alone refused none.

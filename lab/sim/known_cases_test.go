@@ -35,11 +35,6 @@ func TestKnownIssueASmallPoolRefusesNothingOnceAnOverloadHasEnded(t *testing.T) 
 	keepsEveryPromiseOnSeeds(t, "testdata/known/after-an-overload.yaml", 40, sim.Hosts{})
 }
 
-func TestKnownIssueEveryWindowHoldsAtTensOfQueriesASecond(t *testing.T) {
-	known.Issue(t, "two misses are over 1% of such a window")
-	keepsEveryPromiseOnSeeds(t, "testdata/known/trickle.yaml", 15, sim.Hosts{})
-}
-
 func TestKnownIssueEveryWindowHoldsWithRareHugeQueries(t *testing.T) {
 	known.Issue(t, "such a pool is rated by its mean share of misses, and one huge miss is over 1% of a window's products")
 	keepsEveryPromiseOnSeeds(t, "testdata/known/rare-huge.yaml", 4, sim.Hosts{})
@@ -50,27 +45,17 @@ func TestKnownIssueALargeQueryWithAShortDeadlineLeavesThePoolWellRated(t *testin
 	keepsEveryPromiseOnSeeds(t, "testdata/known/short-deadline.yaml", 1, sim.Hosts{})
 }
 
-func TestKnownIssueAFixedDemandIsRentedForInTheMixOfALightLoad(t *testing.T) {
-	known.Issue(t, "a new mix in under a tenth of the demand is rented for only at its own rate")
-	keepsEveryPromiseOnSeeds(t, "testdata/known/new-mix-steps-up.yaml", 1, sim.Hosts{})
-}
-
-func TestKnownIssueAFloodOfQueriesThatFillTheCellCostsNoOtherTenant(t *testing.T) {
-	known.Issue(t, "each one that is admitted takes every machine for most of a deadline")
+func TestKnownIssueAFloodOfQueriesThatFillTheCellGetsTheRatedGoodput(t *testing.T) {
+	known.Issue(t, "each one takes every machine for most of a deadline, so few can be admitted without harm to the other tenant")
 	keepsEveryPromiseOnSeeds(t, "testdata/known/tight-cell-flood.yaml", 3, sim.Hosts{})
 }
 
-func TestKnownIssueAFloodWithAVeryShortDeadlineIsAnsweredOrRefusedAtOnce(t *testing.T) {
-	known.Issue(t, "many of its queries are admitted and then missed")
+func TestKnownIssueAFloodWithAVeryShortDeadlineGetsTheRatedGoodput(t *testing.T) {
+	known.Issue(t, "its batches score under half as many products a second, and the spare time can't make up the rating")
 	keepsEveryPromiseOnSeeds(t, "testdata/known/urgent-flood.yaml", 1, sim.Hosts{})
 }
 
 func TestKnownIssueAGoClientsFloodBreaksNoPromiseOnSlowCores(t *testing.T) {
 	known.Issue(t, "a refusal costs CPU too, so refusals come late")
 	keepsEveryPromiseOnSeeds(t, "testdata/known/cpu-flood.yaml", 1, sim.Hosts{Count: 1, Cores: 16, Speed: 0.2})
-}
-
-func TestKnownIssueARareUrgentClassIsInTimeAtTheRating(t *testing.T) {
-	known.Issue(t, "the rating doesn't fall to what a new class with a very short deadline needs")
-	keepsEveryPromiseOnSeeds(t, "testdata/known/rare-urgent-class.yaml", 1, sim.Hosts{})
 }

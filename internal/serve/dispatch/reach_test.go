@@ -10,7 +10,6 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
-	"larkspur/lab/known"
 )
 
 // stockLoad gives each dispatcher a router as its gateway has, and sends through those that callers reach. It returns a
@@ -155,18 +154,13 @@ func missesAtMost(t *testing.T, share float64, harm func(*rig)) {
 func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
 	t.Parallel()
 	t.Run("most clients reach only one", func(t *testing.T) { missesAtMost(t, 0.005, (*rig).crowd) })
-	t.Run("and there are tenants", func(t *testing.T) { missesAtMost(t, 0.2, (*rig).crowdAmongTenants) }) // its excess is over a third
+	t.Run("and there are tenants", func(t *testing.T) { missesAtMost(t, 0.01, (*rig).crowdAmongTenants) })
 	t.Run("a machine is alone at a standby", func(t *testing.T) {
 		missesAtMost(t, 0.005, func(r *rig) {
 			r.oneCell()
 			r.nodes["small-0"].Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["a"].Self()}})
 		})
 	})
-}
-
-func TestKnownIssueTenantsLoseQueriesWhileMostClientsReachOnlyOneCell(t *testing.T) {
-	known.Issue(t, "a crowded cell holds tenants to their shares in bursts, which the other cell refuses in part")
-	missesAtMost(t, 0.01, (*rig).crowdAmongTenants)
 }
 
 func TestMachinesLeaveACutOffDispatcherOnlyIfItsGoClientsCanFollow(t *testing.T) {

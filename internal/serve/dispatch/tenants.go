@@ -178,11 +178,12 @@ func (d *Dispatcher) hasMemory(p *share.Party) bool {
 func (q *query) withinShare(now time.Duration) bool {
 	d, t := q.d, &q.d.tenants
 	part, track := q.divided()
-	if t.charging = nil; !part.sharing {
+	if t.charging, q.Standing = nil, match.Ordinary; !part.sharing {
 		return true
 	}
 	if part.pool.Due(now) {
 		part.pool.Rate = d.readiness.capacity * share.RatedPart(d.snapshot)
+		part.pool.Senders = !t.declared()
 		part.pool.New = t.declared() && now < d.readiness.openedAt+newCellFor
 		if track != nil {
 			part.pool.New = t.declared() && now < track.openedAt+newCellFor
@@ -197,8 +198,14 @@ func (q *query) withinShare(now time.Duration) bool {
 		}
 		account = part.account(q.party)
 	}
-	if part.pool.Admits(account, q.work(), now-q.Arrived, q.Slack > 0) {
-		t.charging = account
+	if part.pool.Admits(account, q.work(), now-q.Arrived) {
+		switch t.charging = account; {
+		case !t.declared():
+		case part.pool.Borrows(account):
+			q.Standing = match.Borrowing
+		case part.pool.Favors(account):
+			q.Standing = match.Favored
+		}
 		return true
 	}
 	// Senders are held back only in a flood. Otherwise these refusals would themselves keep the cell refusing.

@@ -166,6 +166,13 @@ func (m *Machine) CooldownKeeping(share float64) time.Duration {
 	return max(m.knee.cooldownUntil, m.credit.refilledAt(m.pace.noise, share))
 }
 
+// CanSpare reports whether a batch of that length may start now, though the machine may be in its cooldown. It must fit
+// in the guard that its credit keeps, of which the machine must have half by now.
+func (m *Machine) CanSpare(now, takes time.Duration) bool {
+	rest, half := m.CooldownUntil()-now, m.credit.limit/20
+	return rest <= 0 || (m.knee.cooldowns == 0 && takes <= half && Scale(rest, m.credit.income()) <= half)
+}
+
 // Credit is the share of its credit that is left, with every booked batch paid for. It is 1 without a knee.
 func (m *Machine) Credit() float64 { return m.credit.level() }
 

@@ -19,10 +19,23 @@ type Query struct {
 	// Slack is the part of its time in which it may only wait. Its batches are as short as if it lacked that time.
 	Slack time.Duration
 	Size  int
+	// Standing says who should bear the refusals of an overload.
+	Standing Standing
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool
 	Owner any
 }
+
+// Standing is a query's claim to a place in the queue.
+type Standing uint8
+
+// In an overload a policy keeps its queue short. A Favored query may wait as if there were none, and a Borrowing one
+// only as if there were.
+const (
+	Ordinary Standing = iota
+	Favored
+	Borrowing
+)
 
 // Part is a slice of one query's products: Count of them, starting at index From.
 type Part struct {

@@ -3,18 +3,14 @@
 //
 // The policy has one queue for all, so work that is let in can't be held back later. A Pool therefore plays an ideal fair
 // server beside the real one (generalized processor sharing). Admitted work joins its account's backlog there, and the
-// backlogs drain in proportion to their weights, at a rate that the machines can keep up with in time:
-//
-//	drain = rate × headroom
-//	admit while backlog ≤ headroom × depth,   where depth = rate × deadline × depthShare × share
-//
-// An account within its share drains as fast as it sends. One that sends more gets what the others leave. No work waits
-// here: a backlog is only a number.
+// backlogs drain in proportion to their weights, at a rate that the machines can keep up with in time. An account within
+// its share drains as fast as it sends. One that sends more gets what the others leave. No work waits here: a backlog is
+// only a number.
 //
 // The pool is short while the policy's real queue is full, or more work is offered than the rate, by more than chance
-// explains. Headroom then falls from 1 to minHeadroom as the second half of that queue fills. An account may also be ahead
-// by a burst, so that chance refuses nothing at the rating, unless it is over its share while the pool is short.
-// journal/tenants.md compares this with other rules.
+// explains. An account that is over its share then borrows. Only such an account is ever refused, and it is admitted as
+// fast as its backlog drains. Chance hides a mild flood for a while, so the pool also tells the policy whom to favor if it
+// must refuse: all but the account that is furthest ahead. journal/tenants.md compares this with other rules.
 package share
 
 import "time"
@@ -22,16 +18,17 @@ import "time"
 const (
 	// tick is how often backlogs drain. It is short beside a deadline, and long beside the time between queries.
 	tick = time.Millisecond
-	// depthShare is how much of a deadline's work, at its own share of the rate, an account may be ahead. More lets the
-	// start of a flood fill the real queue. An account with a share under minShare may be as far ahead as one with that.
+	// depthShare is how much of a deadline's work, at its own share of the rate, an account may borrow at once. More lets the
+	// start of a flood fill the real queue. An account with a share under minShare may borrow as much as one with that.
 	depthShare, minShare = 0.6, 0.125
-	// minHeadroom keeps a real queue that is full for a moment, as after a stall, from refusing accounts within their share.
+	// A deadline counts for at most maxSpan. The depth is at least minDepth queries, or chance gaps would idle the machines.
+	maxSpan, minDepth = 250 * time.Millisecond, 10
+	// A backlog beyond the depth is remembered up to maxLent times the Supply's Variance, which chance seldom reaches.
+	maxLent = 320
+	// For senders, the rate and the depth fall to minHeadroom as the second half of the real queue fills.
 	minHeadroom = 0.5
-	// A burst is burstDepth times the Supply's Variance. Chance then refuses under 0.01% of load at exactly the rating.
-	burstDepth = 320
-	// Work exceeds a rate if, over about the last excessSpan, it has done so by excessSigmas standard deviations. In a cell
-	// of 200 machines that takes a tenth more load than the rate, or 5 ms of three times the rate.
-	excessSpan, excessSigmas = 100 * time.Millisecond, 5
+	// A query has been held up if it took over heldShare of a deadline to arrive.
+	heldShare = 0.1
 	// spareWeight stands for weight 0. It is so far under any real weight that it gets only what those leave.
 	spareWeight = 1e-12
 )
@@ -42,7 +39,11 @@ type Account struct {
 	// Share is the part of the rate that it can count on, from 0 to 1.
 	Share   float64
 	backlog float64
-	excess  excess // over its share
+	// lent is the part of the backlog that came before it was seen to borrow, or while its depth was greater.
+	// To take that back at once would refuse all
+	// its queries for a while, and idle the machines.
+	lent, depth float64
+	excess      excess // over its share
 }
 
 // Supply is what a cell has to share. Work is in any one unit.
@@ -53,19 +54,11 @@ type Supply struct {
 	Variance float64
 	// New says that the machines have just come from another cell, so the pool has yet to see a flood that is under way.
 	New bool
+	// Senders says that the accounts are senders. Their rate is all that the machines can do, and the policy can't tell them apart.
+	Senders bool
 }
 
-// excess is the work that has lately been offered beyond some rate.
-type excess struct {
-	work float64
-	at   time.Duration
-	over bool // it is more than chance explains
-}
-
-func (e *excess) advance(now time.Duration, rate, variance float64) {
-	e.work = max(0, e.work-(rate+e.work/excessSpan.Seconds())*(now-e.at).Seconds())
-	e.at, e.over = now, e.work*e.work > excessSigmas*excessSigmas*variance*rate*excessSpan.Seconds()/2
-}
+func (s *Supply) span() time.Duration { return min(s.Deadline, maxSpan) }
 
 // Pool is the ideal server. Its zero value is ready, once it has a Supply.
 type Pool struct {
@@ -74,6 +67,7 @@ type Pool struct {
 	excess   excess
 	short    bool
 	headroom float64
+	leader   *Account   // is furthest ahead of its share
 	behind   []*Account // those with a backlog
 }
 
@@ -83,8 +77,10 @@ func (p *Pool) Due(now time.Duration) bool { return now-p.drained >= tick || p.h
 // Drain serves the backlogs for the time since the last call. Pressure runs from 0, while the policy's queue is empty,
 // to 1, when the policy refuses queries.
 func (p *Pool) Drain(now time.Duration, pressure float64) {
-	p.excess.advance(now, p.Rate, p.Variance)
-	if p.short, p.headroom = p.excess.over || pressure >= 1, 1; p.short {
+	if p.excess.advance(now, &p.Supply, 1); p.leader != nil {
+		p.advance(p.leader, now)
+	}
+	if p.short, p.headroom = p.excess.over() || pressure >= 1, 1; p.short && p.Senders {
 		p.headroom = min(1, max(minHeadroom, 2*(1-pressure)))
 	}
 	work := p.Rate * p.headroom * (now - p.drained).Seconds()
@@ -108,29 +104,41 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 	}
 }
 
-// Admits reports whether the account may have another query. Its work plays no part in that, or large queries would
-// bear all the refusals. Age is how long the query has been on its way: those that a stall held up come together.
-// A patient query has more time than the workload gives, so the policy would let it stand in the queue and not refuse it.
-func (p *Pool) Admits(a *Account, work float64, age time.Duration, patient bool) bool {
-	if a.excess.at != p.drained {
-		a.excess.advance(p.drained, p.Rate*a.Share, p.Variance)
+func (p *Pool) advance(a *Account, now time.Duration) {
+	if a.excess.advance(now, &p.Supply, a.Share); p.leader == nil || a.excess.lead > p.leader.excess.lead {
+		p.leader = a
 	}
-	p.excess.work, a.excess.work = p.excess.work+work, a.excess.work+work
-	const perNanosecond = 1e-9
-	rate := p.Rate * perNanosecond
-	depth := rate * float64(p.Deadline) * depthShare * max(a.Share, minShare)
-	if !a.excess.over || (!p.short && !p.New) {
-		burst := burstDepth * p.Variance
-		if a.excess.over && patient { // a whole burst would stand in the real queue, so it gets the depth of a whole share
-			burst = min(burst, rate*float64(p.Deadline)*depthShare)
-		}
-		depth = max(depth, burst)
-	}
-	return a.backlog <= p.headroom*depth+rate*a.Share*float64(min(age, p.Deadline))
 }
 
-// Flooded reports whether more work is being offered than the rate, by more than chance explains.
-func (p *Pool) Flooded() bool { return p.excess.over }
+// Admits reports whether the account may have another query. Its work counts only as far as it is unusually large, so
+// that it can't shut out the account's next ones. Age is how long the query has been on its way: those that a stall held up come together.
+func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
+	if a.excess.at != p.drained || p.leader == nil {
+		p.advance(a, p.drained)
+	}
+	heldUp := age.Seconds() > heldShare*p.span().Seconds()
+	p.excess.add(work, &p.Supply, heldUp)
+	a.excess.add(work, &p.Supply, heldUp)
+	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+a.excess.lump))
+	if !p.Borrows(a) {
+		a.backlog = min(a.backlog, depth+maxLent*p.Variance)
+		a.lent, a.depth = max(0, a.backlog-depth), depth
+		return true
+	}
+	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
+	return a.backlog+max(0, work-p.Variance) <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+}
+
+// Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.
+func (p *Pool) Borrows(a *Account) bool { return a.excess.over() && (p.short || p.New) }
+
+// Favors reports whether the account seems to be within its share, and another is further ahead of its own.
+func (p *Pool) Favors(a *Account) bool {
+	return a.Share > 0 && !a.excess.over() && a.excess.lead < p.leader.excess.lead
+}
+
+// Flooded reports whether much more work is being offered than the rate.
+func (p *Pool) Flooded() bool { return p.excess.sudden }
 
 // Charge adds an admitted query's work, which must be above 0, to its account.
 func (p *Pool) Charge(a *Account, work float64) {

@@ -28,7 +28,7 @@ func play(r *rand.Rand, weights, loads, sizes []float64) []float64 {
 		}
 		for i := range accounts {
 			for ; next[i] < now.Seconds(); next[i] += r.ExpFloat64() * sizes[i] / (loads[i] * rate) {
-				if pool.Admits(&accounts[i], sizes[i], 0, false) {
+				if pool.Admits(&accounts[i], sizes[i], 0) {
 					pool.Charge(&accounts[i], sizes[i])
 					got[i] += sizes[i] / rate / span.Seconds()
 				}
@@ -103,7 +103,7 @@ func BenchmarkQuery(b *testing.B) {
 		if now := time.Duration(i) * 10 * time.Microsecond; pool.Due(now) {
 			pool.Drain(now, 0.2)
 		}
-		if a := &accounts[i&3]; pool.Admits(a, 244, 0, false) {
+		if a := &accounts[i&3]; pool.Admits(a, 244, 0) {
 			pool.Charge(a, 244)
 		}
 	}

@@ -1,6 +1,7 @@
 package share
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ const (
 	// overRating is how far above its rating a cell lends. Load at exactly the rating, or at exactly a tenant's share of
 	// it, then drains faster than it comes. The rating leaves more than this spare.
 	overRating = 1.01
-	// Prices are kept for priceSteps deadlines, evenly spaced up to the workload's shortest. None is over maxPrice.
+	// Prices are kept for priceSteps deadlines in each octave. None is over maxPrice.
 	priceSteps, maxPrice = 16, 16
 )
 
@@ -42,7 +43,7 @@ func Variance(w *catalog.Workload) float64 {
 type Prices struct {
 	shortest, transit time.Duration
 	stock             []stock
-	known             [priceSteps]float64 // 0 until it is asked for
+	known             map[time.Duration]float64 // by the deadline's step
 }
 
 type stock struct {
@@ -51,7 +52,12 @@ type stock struct {
 }
 
 // Reset forgets the machines, and takes the workload's shortest deadline.
-func (p *Prices) Reset(shortest time.Duration) { *p = Prices{shortest: shortest, stock: p.stock[:0]} }
+func (p *Prices) Reset(shortest time.Duration) {
+	if clear(p.known); p.known == nil {
+		p.known = map[time.Duration]float64{}
+	}
+	p.shortest, p.transit, p.stock = shortest, 0, p.stock[:0]
+}
 
 // Add counts one machine. Transit is the time that a batch spends on its way there and back.
 func (p *Prices) Add(t *catalog.Type, transit time.Duration) {
@@ -74,11 +80,13 @@ func (p *Prices) Of(deadline time.Duration) float64 {
 	if !p.Urgent(deadline) {
 		return 1
 	}
-	step := deadline * priceSteps / p.shortest
-	if p.known[step] == 0 {
-		p.known[step] = min(maxPrice, max(1, p.capacity(p.shortest)/max(1, p.capacity(p.shortest*step/priceSteps))))
+	step := deadline.Truncate(1 << bits.Len64(uint64(deadline)/(2*priceSteps)))
+	price, known := p.known[step]
+	if !known {
+		price = min(maxPrice, max(1, p.capacity(p.shortest)/max(1, p.capacity(deadline))))
+		p.known[step] = price
 	}
-	return p.known[step]
+	return price
 }
 
 func (p *Prices) capacity(deadline time.Duration) (products float64) {

@@ -7,6 +7,9 @@ import (
 	"larkspur/internal/serve/match"
 )
 
+// A query takes many slots at once if fewer than unevenQueries like it fill a deadline. For the next two, they free unevenly.
+const unevenQueries = 8
+
 // Admit implements match.Policy. It goes by what it observes: the work that waits ahead of the query, and the slots
 // that are free. A query's own size plays no part, or large ones would bear all the refusals, unless it would be late.
 func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
@@ -17,35 +20,54 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.mix.note(&e)
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
-	admitted := p.hasRoom(now, &e, index, ahead)
+	admitted := p.hasRoom(now, &e, index, ahead) || (index == 0 && p.express(now, &e) != nil)
+	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
+		p.expressUntil = now + expressMemory
+	}
+	p.noteFavored(q, !admitted)
 	if p.plan.noteQuery(q.Size, admitted); admitted {
 		p.queue.insert(index, e)
+		p.pressure.largest = max(p.pressure.largest, q.Size)
+		if float64(q.Size)*unevenQueries > p.capacity*e.allowed.Seconds() {
+			p.unevenUntil = now + 2*min(e.allowed, p.mix.usual)
+		}
 	}
 	return admitted
 }
 
 func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 	usable := e.deadline - now - p.transit()
-	switch room := p.room(usable); {
+	wait, patience, borrows := p.maxWait(usable), p.pressure.patience, e.Query.Standing == match.Borrowing
+	if e.Query.Standing == match.Favored {
+		wait, patience = match.Scale(usable, p.waitShare), 1
+	}
+	switch room := p.capacity * wait.Seconds(); {
 	case len(p.groups) == 0:
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
-		return true // the deadline is at fault and not the load, so it will end as past its deadline
-	case p.pressure.patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
+		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
+	case patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
 		return false // in an overload, a query that a stall has held up would take the place of a fresh one
-	case p.pressure.patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
+	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
 		return false // in an overload all classes have one limit, or each could shut the others out
+	case borrows && p.slots > fewSlots && !p.lends(now, e):
+		return false
 	case p.slots <= fewSlots || float64(e.Count) > room:
-		return p.plan.holds(p, now, e, index, ahead, p.maxWait(usable)) || p.worthTrying(e, usable)
-	case len(p.mix.tiers) > 0 && match.Scale(usable, float64(p.slots)) <= fewSlots*p.mix.usual/2:
+		return p.plan.holds(p, now, e, index, ahead, wait) || p.worthTrying(e, usable)
+	case float64(usable-p.quickest)*float64(p.slots) <= fewSlots/2*float64(p.held()):
 		// Long batches hold most of the slots, so few will free in time for this query.
 		return p.plan.holds(p, now, e, index, ahead, usable)
 	default:
 		// Among many slots one is always about to free, so they drain the queue at an even rate.
+		even := !p.large(e) && now >= p.unevenUntil
 		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
-			(!p.large(e) || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
+			(even || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
 	}
 }
+
+// held returns how long a slot may be held by the other queries' batches. A flood of urgent ones makes the usual
+// deadline short, but not those batches.
+func (p *Policy) held() time.Duration { return max(p.mix.usual, min(p.mix.longest, 2*p.slowest)) }
 
 // large reports whether a query is so much of what the cell scores in its deadline that it matters when each slot frees.
 func (p *Policy) large(e *entry) bool {

@@ -49,7 +49,10 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 	}
 	index = p.oldest(now, s, index, best, backlog)
 	e := &p.queue.entries[index]
-	size = p.leaveRoom(now, s, e, p.batchFor(s, e, backlog)).size
+	if p.keepsIdle(now, s.member, e) {
+		return 0, 0
+	}
+	size = p.yield(now, s, index, p.leaveRoom(now, s, e, p.batchFor(s, e, backlog)).size)
 	if size > 0 && (s.group.table.dips || s.PrefersSizes()) {
 		// On such a machine, a batch that the queue can't fill may take longer than the full one.
 		size = s.Fit(max(1, p.queue.count(index, size)))
@@ -182,11 +185,12 @@ func (p *Policy) largeEnough(f, usual fit) bool {
 
 // fillUntil returns how long a batch may wait to fill, if reserved products are left to types that choose earlier.
 // It waits no longer than the fixed cost that a fuller batch saves, and hardly at all in a cell with little to do.
+// A query that has time for little more than the quickest batch doesn't wait.
 func (p *Policy) fillUntil(g *group, index, size, reserved int) time.Duration {
 	if size == 0 || float64(p.queue.products-reserved) >= fullShare*float64(min(size, g.full.size)+g.appetite()-g.full.size) {
 		return -node.Never
 	}
 	e := &p.queue.entries[index]
 	saved := max(retryEvery, p.groups[0].fixedCost, g.fixedCost)
-	return e.queued + min(saved, match.Scale(e.deadline-e.queued, fillShare*p.pressure.load()))
+	return min(e.deadline-p.transit()-2*g.table.quickest, e.queued+min(saved, match.Scale(e.deadline-e.queued, fillShare*p.pressure.load())))
 }

@@ -40,10 +40,15 @@ type Policy struct {
 	reviewAt  time.Duration
 	link      match.Link    // a typical machine's
 	quickest  time.Duration // the shortest batch of any type
+	slowest   time.Duration // the longest
 	capacity  float64       // products a second, at the present batch length
 	slots     int
 	tie       float64 // the share of its best rate that a batch may give up to be larger
 	waitShare float64 // the share of its time that a query may wait before an overload shortens that
+
+	spare        float64       // see minSpare
+	expressUntil time.Duration // see expressMemory
+	unevenUntil  time.Duration // see unevenQueries
 
 	hostLoad float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
 	idle     int     // products that the ready machines would take, or -1 if not counted since the last Match
@@ -55,7 +60,7 @@ type Policy struct {
 func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 	return &Policy{
 		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		idle: -1, reviewAt: -node.Never,
+		idle: -1, spare: minSpare, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
 
@@ -111,7 +116,11 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	}
 	p.idle = -1
 	lastChance := 2*p.link.Hop + p.quickest/2 // even a machine at twice its profile's speed needs this long
+	for i := 0; i < len(p.queue.entries) && p.queue.entries[i].deadline < now+lastChance; i++ {
+		p.noteFavored(p.queue.entries[i].Query, true)
+	}
 	p.queue.dropBefore(now+lastChance, out)
+	p.sendExpress(now, out)
 	next, reserved := node.Never, 0
 	for _, g := range p.groups {
 		retry, wanted := p.serve(now, g, reserved, out)
@@ -134,6 +143,9 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 		}
 		if m.ready > now {
 			return m.ready, max(0, g.appetite()-int(p.throughput()*(m.ready-now).Seconds()))
+		}
+		if passed { // the next in turn may be as slow, or as far from free
+			m = g.soonest(now, p.queue.entries[len(p.queue.entries)-1].deadline, m)
 		}
 		s := m.slot(now)
 		index, size := p.choose(now, &s)
@@ -194,10 +206,10 @@ func (p *Policy) review(now time.Duration) {
 	if p.slots <= fewSlots {
 		loss = rescueLoss // chance empties a small cell's queue as often as it fills it
 	}
-	p.capacity, p.quickest, p.waitShare = 0, 0, 0
+	p.capacity, p.quickest, p.slowest, p.waitShare = 0, 0, 0, 0
 	for i, g := range p.groups {
 		g.resize(p.length(g, usable, 0), usable, p.tie)
-		p.capacity += g.rate
+		p.capacity, p.slowest = p.capacity+g.rate, max(p.slowest, g.table.step*tableSteps)
 		p.waitShare += g.rate * g.waitShare(usable, loss)
 		if quickest := g.table.quickest; i == 0 || quickest < p.quickest {
 			p.quickest = quickest

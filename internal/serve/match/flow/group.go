@@ -115,6 +115,18 @@ func (g *group) next(now time.Duration) *member {
 	}
 }
 
+// soonest returns the ready machine that has most time for a batch by a deadline. It starts from one of them.
+func (g *group) soonest(now, deadline time.Duration, best *member) *member {
+	s := best.slot(now)
+	most := s.left(deadline)
+	for m := range g.readyBy(now) {
+		if s = m.slot(now); m.ready != -node.Never && s.left(deadline) > most && !m.overdue(now) {
+			best, most = m, s.left(deadline)
+		}
+	}
+	return best
+}
+
 func (g *group) peek(now time.Duration) *member {
 	if len(g.cold) == 0 || (len(g.warm) > 0 && g.warm[0].ready <= max(now, g.cold[0].ready)) {
 		return g.warm[0].member

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
 )
 
@@ -13,13 +14,16 @@ type mix struct {
 	burst float64 // the variance of the products that arrive in some time, over their mean
 	tiers []tier
 
+	longest  time.Duration // of the deadlines that are listed
+	listedAt time.Duration // when the last query came that wasn't patient
+
 	usual            time.Duration // the time that the mean product has on arrival
 	products, times  float64       // that arrived since the last review, and the sum of their times
 	urgent, previous time.Duration // the least time of a query since the last review, and in the one before
 }
 
 func newMix(w *catalog.Workload) mix {
-	m := mix{}
+	m := mix{listedAt: -node.Never}
 	m.expect(w)
 	for i := range w.Classes {
 		c := &w.Classes[i]
@@ -30,9 +34,10 @@ func newMix(w *catalog.Workload) mix {
 }
 
 func (m *mix) expect(w *catalog.Workload) {
-	m.size, m.tiers = w.MeanSize(), newTiers(w)
+	m.size, m.tiers, m.longest = w.MeanSize(), newTiers(w), 0
 	m.burst = (w.GapCV*w.GapCV - 1) * m.size
 	for i := range w.Classes {
+		m.longest = max(m.longest, w.Classes[i].Deadline)
 		for _, s := range w.Classes[i].Sizes {
 			m.burst += w.Classes[i].Share * s.Weight * float64(s.Products) * float64(s.Products) / m.size
 		}
@@ -43,8 +48,13 @@ func (m *mix) expect(w *catalog.Workload) {
 func (m *mix) note(e *entry) {
 	m.products += float64(e.Count)
 	m.times += float64(e.Count) * float64(max(0, min(e.allowed, 4*m.usual)))
-	m.urgent = min(m.urgent, e.allowed)
+	if m.urgent = min(m.urgent, e.allowed); e.deadline <= m.patientAfter(e.queued) {
+		m.listedAt = e.queued
+	}
 }
+
+// patientAfter returns the deadline beyond which a query is patient.
+func (m *mix) patientAfter(now time.Duration) time.Duration { return now + 2*m.longest }
 
 // update weighs the latest arrivals against two deadlines of earlier ones.
 func (m *mix) update(throughput float64) {

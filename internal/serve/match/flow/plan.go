@@ -61,23 +61,26 @@ func (pl *plan) noteQuery(products int, admitted bool) {
 // would those behind it.
 func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration) bool {
 	pl.slots = pl.slots[:0]
-	owed := float64(p.queue.products) // and what the machines would score in the time that their batches still take
+	running := 0.0 // what the machines would score in the time that their batches still take
 	for _, g := range p.groups {
 		for m := range g.all {
 			pl.frees = m.AppendFrees(pl.frees[:0], now)
 			for _, at := range pl.frees {
-				pl.slots = append(pl.slots, m.slotAt(now, at))
 				if at > now && p.slots <= fewSlots {
-					owed += (at - now).Seconds() * g.full.rate * m.strength * g.SustainedShare()
+					running += (at - now).Seconds() * g.full.rate * m.strength * g.SustainedShare()
 				}
+				if at > m.FreeAt(now) && at == m.CooldownUntil() {
+					at += m.Link.Out + turnSlack(m.Link) // a batch isn't sent ahead to a machine that cools down
+				}
+				pl.slots = append(pl.slots, m.slotAt(now, at))
 			}
 		}
 	}
-	// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.
-	work := p.capacity * (p.mix.usual - p.transit()).Seconds()
-	if p.slots <= fewSlots && owed > owedShare*work+min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull {
+	if p.slots <= fewSlots && pl.owesTooMuch(p, now, e, running) {
 		return false
 	}
+	padded := p.padded(*e)
+	e = &padded
 	queued := p.queue.entries
 	if index > maxPlayed || len(queued) > index+maxPlayed {
 		if !p.scoresBy(now, p.queue.products+e.Count, max(e.deadline, queued[len(queued)-1].deadline)) {
@@ -124,6 +127,21 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 		pl.order.sink(0)
 	}
 	return true
+}
+
+// owesTooMuch reports whether a small cell must refuse an entry to keep its queue short in an overload.
+func (pl *plan) owesTooMuch(p *Policy, now time.Duration, e *entry, running float64) bool {
+	work := p.capacity * (p.mix.usual - p.transit()).Seconds()
+	switch e.Query.Standing {
+	case match.Favored:
+		return false
+	case match.Borrowing:
+		return running+float64(p.queue.products) > (borrowedShare-p.spare)*work+p.aside(e)
+	default:
+		_, waiting := p.queue.place(max(e.deadline, p.mix.patientAfter(now)))
+		// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.
+		return running+float64(waiting) > owedShare*work+p.aside(e)+min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull
+	}
 }
 
 // scoresBy reports whether the cell's rate gets through that many products by a deadline, after the batches that run now.

@@ -69,6 +69,8 @@ type pressure struct {
 	heldUntil time.Duration // when the hosts should have caught up with a step, or with the work that a long stall held up
 	kept      float64       // seconds of backlog that refusals may not cut yet
 
+	largest int // query that was admitted since the last Match
+
 	since             time.Duration // the last review
 	sent              int           // products since then
 	rush              float64       // the share of the capacity that they were, which shows a sudden load at once
@@ -90,7 +92,8 @@ func (p *Policy) noteRush(now time.Duration) {
 	if p.slots > fewSlots && s.level < quietLevel && min(1, s.rush) > max(0.5, 3*s.use) {
 		s.level, s.heldUntil, p.reviewAt = 1, now+stepDeadlines*p.mix.usual, now
 	}
-	if float64(p.queue.products) > p.capacity*p.mix.usual.Seconds()/2 && p.queue.products > 2*s.backlog {
+	waiting := p.queue.products - s.largest // one query is no sign of a stall
+	if s.largest = 0; float64(waiting) > p.capacity*p.mix.usual.Seconds()/2 && waiting > 2*s.backlog {
 		s.heldUntil, p.reviewAt = now+p.mix.usual, now
 	}
 	if p.hostLoad = p.hosts.Load; now < s.heldUntil {

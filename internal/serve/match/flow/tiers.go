@@ -76,11 +76,14 @@ func (p *Policy) leaveRoom(now time.Duration, s *slot, e *entry, f fit) fit {
 func (p *Policy) withinReach(now time.Duration, s *slot, usable time.Duration, products float64) (slots int, enough bool) {
 	for _, g := range p.groups {
 		for m := range g.all {
-			n := m.FreeBy(now + usable/2)
+			frees, n := max(m.frees, m.CooldownUntil()), m.FreeBy(now+usable/2)
+			if frees > now+usable/2 {
+				continue
+			}
 			if m == s.member {
 				n = max(0, n-1)
 			}
-			size := g.table.within(match.Scale(usable-max(0, m.frees-now), 1/m.Caution()), p.tie).size
+			size := g.table.within(match.Scale(usable-max(0, frees-now), 1/m.Caution()), p.tie).size
 			if slots, products = slots+n, products-float64(n*size); products <= 0 {
 				return slots, true
 			}

@@ -21,6 +21,8 @@ const (
 	// Every query may wait for as long as the largest could, or large ones would bear all the refusals. That is at least
 	// minWait of its time, and at most maxWait, since the wait is only predicted.
 	minWait, maxWait = 0.3, 0.75
+	// A query that borrows may wait for borrowedWait of that, which leaves the rest of the queue to the others.
+	borrowedWait = 0.5
 )
 
 // policy implements match.Policy.
@@ -108,6 +110,9 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 	usable := q.Deadline - now
 	wait := min(max(usable-longest, match.Scale(usable, minWait)), match.Scale(usable, maxWait))
 	p.room = max(1, wait.Seconds()*rate)
+	if q.Standing == match.Borrowing {
+		wait = match.Scale(wait, borrowedWait)
+	}
 	if ahead == 0 {
 		return choose(now, next, q) != nil
 	}

@@ -1,0 +1,78 @@
+package flow
+
+import (
+	"time"
+
+	"larkspur/internal/serve/match"
+)
+
+// Some queries must not be in the way of others: those that borrow another tenant's time (see match.Standing), and
+// patient ones, which have over twice the time of any listed class.
+const (
+	// Borrowed work leaves a share of the cell's work in a deadline spare, from minSpare to maxSpare. That share rises by
+	// spareGain for each second of work that favored queries lose, and falls back while they lose under lossTarget.
+	minSpare, maxSpare, spareGain, lossTarget = 0.2, 0.6, 15, 0.004
+	// A small cell takes borrowed work while it owes under borrowedShare of a deadline, less the spare share.
+	borrowedShare = 0.73
+	// Up to asideQueries of a tenant's queries may also wait in their Slack, if they take under asideShare of it.
+	asideQueries, asideShare = 10, 0.1
+	// A plan that is in doubt must hold for up to doubtShare of a deadline's work more.
+	doubtShare = 0.1
+	// Where one query can take every slot, patient products make a batch no longer than yieldShare of a listed query's time.
+	yieldShare = 0.4
+)
+
+// noteFavored adjusts the spare share to the fate of a favored query.
+func (p *Policy) noteFavored(q *match.Query, lost bool) {
+	if q.Standing != match.Favored {
+		return
+	}
+	step := -lossTarget
+	if lost {
+		step = 1
+	}
+	p.spare = max(minSpare, min(maxSpare, p.spare+spareGain*step*float64(q.Size)/max(1, p.capacity)))
+}
+
+// aside returns how many products a borrowing query may wait behind, out of the way of those with less time.
+func (p *Policy) aside(e *entry) float64 {
+	return min(asideQueries*float64(e.Count), asideShare*p.capacity*e.Query.Slack.Seconds())
+}
+
+// lends reports whether a large cell's queue is short enough for borrowed work.
+func (p *Policy) lends(now time.Duration, e *entry) bool {
+	limit := min(p.room(p.mix.usual-p.transit()), owedShare*p.capacity*p.mix.usual.Seconds()) + p.aside(e)
+	return float64(p.queue.products) <= limit || float64(p.queue.products-p.idleProducts(now)) <= limit
+}
+
+// padded returns the entry that a plan must hold for a query to be admitted. A plan that only just holds is lost to any
+// late timer, and leaves nothing for the next query. That risk is worth taking only for one that can't be spared.
+func (p *Policy) padded(e entry) entry {
+	work, count := p.capacity*e.allowed.Seconds(), float64(e.Count)
+	switch borrows := e.Query.Standing == match.Borrowing; {
+	case borrows && p.large(&e):
+		e.Count += int(p.spare * min(work, count/minSpare))
+	case borrows || (e.Query.Standing == match.Ordinary && p.slots > fewSlots && p.plan.refused > standingShare):
+		e.Count, e.deadline = e.Count+int(min(count, doubtShare*work)), e.deadline-turnSlack(&p.link)
+	}
+	return e
+}
+
+// yield returns a smaller size for a batch that patient products would make long, while listed queries keep coming.
+func (p *Policy) yield(now time.Duration, s *slot, index, size int) int {
+	entries, patient := p.queue.entries, p.mix.patientAfter(now)
+	last := &entries[len(entries)-1]
+	if size == 0 || last.deadline <= patient || now > p.mix.listedAt+max(time.Second, p.mix.longest) {
+		return size
+	}
+	usable := p.mix.longest - p.transit()
+	length := p.length(s.group, usable, 0)
+	if p.slots <= fewSlots || p.large(&entry{Part: last.Part, allowed: usable}) {
+		length = min(length, match.Scale(usable, yieldShare))
+	}
+	pressing := 0
+	for i := index; pressing < size && entries[i].deadline <= patient; i++ {
+		pressing += entries[i].Count
+	}
+	return min(size, max(1, pressing, s.group.fit(match.Scale(length, 1/s.caution), s.left(last.deadline), p.tie).size))
+}
