@@ -92,6 +92,16 @@ func TestAShortDeadlineCostsMore(t *testing.T) {
 	}
 }
 
+func TestADeadlineFarUnderTheWorkloadsCostsOnlyWhatItsBatchesLose(t *testing.T) {
+	const ms = time.Millisecond
+	var p Prices
+	p.Reset(5 * time.Second)
+	p.Add(&catalog.Type{Slots: 1, Curve: catalog.Curve{{Products: 100, Time: 16 * ms}, {Products: 1600, Time: 64 * ms}}}, 0)
+	if got := p.Of(100 * ms); got != 1 {
+		t.Errorf("a product with time for the best batch costs %v", got)
+	}
+}
+
 // BenchmarkQuery is what sharing adds to each of 100,000 queries a second, from four accounts.
 func BenchmarkQuery(b *testing.B) {
 	pool, accounts := Pool{Supply: Supply{Rate: 2e7, Deadline: 60 * time.Millisecond, Variance: 400}}, make([]Account, 4)

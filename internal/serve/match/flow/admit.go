@@ -24,6 +24,9 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
 	}
+	if q.Standing == match.Borrowing {
+		p.lendsUntil = now + lendingMemory
+	}
 	p.noteFavored(q, !admitted)
 	if p.plan.noteQuery(q.Size, admitted); admitted {
 		p.queue.insert(index, e)

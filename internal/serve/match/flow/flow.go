@@ -47,6 +47,7 @@ type Policy struct {
 	waitShare float64 // the share of its time that a query may wait before an overload shortens that
 
 	spare        float64       // see minSpare
+	lendsUntil   time.Duration // see lendingMemory
 	expressUntil time.Duration // see expressMemory
 	unevenUntil  time.Duration // see unevenQueries
 
@@ -60,7 +61,7 @@ type Policy struct {
 func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 	return &Policy{
 		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		idle: -1, spare: minSpare, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
+		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
 

@@ -147,7 +147,7 @@ func (p *Policy) throughput() float64 { return p.pressure.use * p.capacity }
 // margin is the time that a batch should leave its queries, where the hosts stall. Hosts that are short of CPU get little:
 // their stalls are of the cell's own making, and shorter batches would add to them.
 func (p *Policy) margin(usable time.Duration) time.Duration {
-	return max(match.Scale(usable, minMargin), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
+	return max(match.Scale(usable, p.leastMargin()), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
 }
 
 // length returns a group's batch length for queries with that much usable time, while that many products wait.

@@ -16,6 +16,8 @@ const (
 	borrowedShare = 0.73
 	// Up to asideQueries of a tenant's queries may also wait in their Slack, if they take under asideShare of it.
 	asideQueries, asideShare = 10, 0.1
+	// A small cell keeps lendingMargin for lendingMemory after a query has borrowed.
+	lendingMargin, lendingMemory = 0.2, time.Second
 	// A plan that is in doubt must hold for up to doubtShare of a deadline's work more.
 	doubtShare = 0.1
 	// Where one query can take every slot, patient products make a batch no longer than yieldShare of a listed query's time.
@@ -32,6 +34,15 @@ func (p *Policy) noteFavored(q *match.Query, lost bool) {
 		step = 1
 	}
 	p.spare = max(minSpare, min(maxSpare, p.spare+spareGain*step*float64(q.Size)/max(1, p.capacity)))
+}
+
+// leastMargin is a share of the usable time. A flood would have a small cell pack its batches right up to their deadlines,
+// where any stall loses the other tenants' queries too. Its rating leaves it the time for lendingMargin.
+func (p *Policy) leastMargin() float64 {
+	if p.slots <= fewSlots && p.pressure.since < p.lendsUntil {
+		return lendingMargin
+	}
+	return minMargin
 }
 
 // aside returns how many products a borrowing query may wait behind, out of the way of those with less time.
