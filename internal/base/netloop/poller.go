@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -20,6 +21,7 @@ type poller struct {
 	epoll, timer, wake int
 	events             []unix.EpollEvent
 	armed, yielded     time.Duration
+	blocked            bool // since it yielded
 	stats              *Stats
 
 	one       *oneCore // nil with several Ps
@@ -31,6 +33,7 @@ type poller struct {
 
 func newPoller(stats *Stats) (_ *poller, err error) {
 	p := &poller{epoll: -1, timer: -1, wake: -1, events: make([]unix.EpollEvent, 16), stats: stats}
+	pollers.Add(1)
 	defer func() {
 		if err != nil {
 			p.close()
@@ -56,7 +59,7 @@ func newPoller(stats *Stats) (_ *poller, err error) {
 }
 
 func (p *poller) close() {
-	if p.one != nil {
+	if pollers.Add(-1); p.one != nil {
 		p.one.close()
 	}
 	_ = unix.Close(p.epoll)
@@ -117,6 +120,7 @@ func (p *poller) wait(now, until time.Duration) ([]unix.EpollEvent, error) {
 		if p.poll(); p.ready == 0 && until > now {
 			p.arm(now, until)
 			p.stats.Sleeps++
+			p.blocked = true
 			p.block(-1)
 		}
 	case p.busyTurns > 100:
@@ -148,11 +152,20 @@ func (p *poller) add(events []unix.EpollEvent) ([]unix.EpollEvent, error) {
 // stuck: it takes the P away at each nap, and goes on checking every 20 µs, which cost a dispatcher 5% of its time.
 func (p *poller) yield(now time.Duration) {
 	const every = 8 * time.Millisecond
-	if now-p.yielded >= every {
-		p.yielded = now
+	if now-p.yielded < every {
+		return
+	}
+	// goyield reaches the goroutines that the network has woken only once in 61 times. If loops hold every P, nothing else would.
+	if !p.blocked && int(pollers.Load()) >= runtime.GOMAXPROCS(0) {
+		runtime.Gosched()
+	} else {
 		goyield()
 	}
+	p.yielded, p.blocked = now, false
 }
+
+// pollers counts those that are open in this process.
+var pollers atomic.Int32
 
 // goyield is runtime.Gosched without waking another thread to look for work, which saves a dispatcher a tenth of its CPU
 // (journal/runtime-tricks.md). The runtime keeps it for outside use.
