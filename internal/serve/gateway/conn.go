@@ -23,12 +23,13 @@ const acceptAgainAfter = 100 * time.Millisecond
 const tcpLongestRetry = 44
 
 // tcpShortestRetry is TCP_RTO_MIN_US. By default a lost packet of an answer is sent again only after slowestRetry, which is past
-// two usual deadlines. So that is lowered to 1/retryDivisor of the deadline. TCP still allows for the round trips that it sees.
-const tcpShortestRetry, retryDivisor, slowestRetry = 45, 4, 200 * time.Millisecond
+// two usual deadlines. So that is lowered to three quarters of the deadline. Much less would resend to every client that delays
+// its acknowledgement, which Linux does for 40 ms.
+const tcpShortestRetry, slowestRetry = 45, 200 * time.Millisecond
 
 // retrySoon does nothing before Linux 6.15. The kernel refuses less than two of its ticks.
 func retrySoon(fd int, deadline time.Duration) {
-	for least := deadline / retryDivisor; least > 0 && least < slowestRetry; least *= 2 {
+	for least := deadline * 3 / 4; least > 0 && least < slowestRetry; least *= 2 {
 		if err := unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpShortestRetry, int(least.Microseconds())); !errors.Is(err, unix.EINVAL) {
 			return
 		}
@@ -49,6 +50,7 @@ type conn struct {
 	retiring       atomic.Bool
 	open           atomic.Int32 // queries that have all arrived, and whose answers haven't left
 	used           atomic.Int64 // nanoseconds from epoch to when its last answer left, or to when it was accepted
+	firstUsed      int64        // that, as it was accepted
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
@@ -108,6 +110,7 @@ func (f *front) adopt(c *conn) {
 		c.http1.Store(!isGRPC && alpn != "h2")
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
+		c.listener.door.served(time.Since(c.born))
 		if c.late = f.g.draining.Load(); !c.late {
 			f.g.served.Add(1)
 		}
@@ -122,6 +125,7 @@ func (f *front) adopt(c *conn) {
 		_, _ = io.WriteString(socket, "HTTP/1.0 400 Bad Request\r\n\r\nThis server speaks only HTTPS.\n")
 	}
 	if err != nil {
+		c.listener.door.unanswered(time.Since(c.born))
 		c.close()
 	}
 }
@@ -147,6 +151,9 @@ func (c *conn) hangUp(end func(*httploop.Conn)) {
 
 // Closed implements httploop.Handler.
 func (c *conn) Closed() {
+	if c.used.Load() == c.firstUsed {
+		c.listener.door.unanswered(time.Since(c.born))
+	}
 	c.listener.remove(c)
 	c.front.g.senders.leave(c.sender)
 	if !c.late {

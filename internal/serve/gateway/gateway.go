@@ -83,7 +83,6 @@ type Gateway struct {
 	rest, grpc *listener // nil if turned off
 	fronts     []*front
 	decoders   chan struct{} // holds one for each large body that is being decoded
-	encoders   chan struct{} // and for each large answer that is being encoded
 	running    sync.Once     // the fronts are started, or never will be
 
 	env       node.Env
@@ -143,6 +142,9 @@ func (g *Gateway) ServeBackend(env node.Env, b Backend, h Hooks) {
 	g.env, g.hooks = env, h
 	g.forwarder = newForwarder(env, b, g.publish, g.conns)
 	g.forwarder.shedder.spread = g.tenants.spread
+	for _, l := range g.listeners() {
+		g.forwarder.shedder.doors, l.turnedAway = append(g.forwarder.shedder.doors, &l.door), &g.refusals[wire.Unavailable]
+	}
 	g.routes, g.services = g.newRoutes(), g.newServices()
 	node.Every(env, reportEvery, g.reportRefusals)
 	g.running.Do(func() {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -25,9 +26,12 @@ var epoch = time.Now()
 // backlog, it would make its client wait. While strangers have over 1/strangerDivisor of the places, one of them makes way.
 type listener struct {
 	net.Listener
-	creds *auth.Credentials
-	tls   *tls.Config // nil on loopback
-	limit int
+	creds      *auth.Credentials
+	tls        *tls.Config // nil on loopback
+	limit      int
+	door       door
+	plainREST  bool
+	turnedAway *atomic.Uint64 // the gateway's count of unavailable
 
 	mu    sync.Mutex
 	conns map[*conn]struct{}
@@ -54,7 +58,7 @@ func listen(creds *auth.Credentials, addr string, limit int, protocols ...string
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) // see screen.go
 	})
-	return &listener{Listener: l, creds: creds, tls: config, limit: limit, conns: map[*conn]struct{}{}}, nil
+	return &listener{Listener: l, creds: creds, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1"), conns: map[*conn]struct{}{}}, nil
 }
 
 func (l *listener) addr() string {
@@ -82,11 +86,14 @@ func (l *listener) next() (*conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		// After a pause, the backlog is mostly clients that have given up, and new ones wait behind them.
 		now := time.Now()
-		if waited, ended := backlogged(socket); !ended || waited <= longestStall {
+		if waited, ended := backlogged(socket); l.door.admits(hostGroup(socket), waited, ended) {
 			if c := (&conn{socket: socket, listener: l, accepted: now, born: now.Add(-waited)}); l.add(c) {
 				return c, nil
+			}
+		} else if !ended {
+			if l.turnedAway.Add(1); l.plainREST {
+				turnAway(socket.(*net.TCPConn))
 			}
 		}
 		_ = socket.Close()
@@ -111,7 +118,8 @@ func (l *listener) add(c *conn) bool {
 		c.known.Store(true)
 		l.known++
 	}
-	c.used.Store(int64(time.Since(epoch)))
+	c.firstUsed = int64(time.Since(epoch))
+	c.used.Store(c.firstUsed)
 	l.conns[c] = struct{}{}
 	return true
 }

@@ -51,7 +51,7 @@ func (c *conn) screen(info *unix.TCPInfo) time.Duration {
 		c.unscreen()
 	}
 	idle := time.Duration(info.Last_data_recv) * time.Millisecond
-	if c.screened || !c.numbered {
+	if c.screened || !c.numbered || info.State != unix.BPF_TCP_ESTABLISHED {
 		return screenAfter
 	} else if idle < screenAfter {
 		return max(screenAfter-idle, reviewEvery)

@@ -74,6 +74,7 @@ type shedder struct {
 	backlog       backlog
 
 	spread        func(share float64) // if set, it is told the share after each review
+	doors         []*door
 	loops         []watchedLoop
 	decoders      chan struct{}
 	deadline      time.Duration
@@ -167,6 +168,9 @@ func (s *shedder) review(now time.Duration) {
 	s.reviewed, s.cpu = now, cpu
 	s.backlog.review(s.deadline, queries)
 	lag := waited / time.Duration(max(queries, 1))
+	for _, d := range s.doors {
+		d.review(now, s.deadline, lag)
+	}
 	s.adjust(lag, span, max(s.busiest(span), busy/float64(runtime.GOMAXPROCS(0))))
 }
 
