@@ -108,7 +108,9 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 		}
 	}
 	ca, cert, key, name := query.Get("ca_file"), query.Get("cert_file"), query.Get("key_file"), query.Get("server_name")
-	if useTLS {
+	if useTLS && cmp.Or(name, hostname) == "" {
+		err = errors.New("TLS needs a host in the URL, or server_name")
+	} else if useTLS {
 		t.tls, err = tlsConfig(ca, cert, key, cmp.Or(name, hostname))
 	} else if ca+cert+key+name != "" {
 		err = errors.New("ca_file, cert_file, key_file and server_name need https or grpcs")
@@ -121,16 +123,41 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 	return cmp.Or(err, t.readToken())
 }
 
+func readRoots(caFile string) (*x509.CertPool, error) {
+	pem, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, fmt.Errorf("ca_file: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("ca_file: %s holds no PEM certificate", caFile)
+	}
+	return roots, nil
+}
+
+// verify checks a server's chain, which TLS 1.2 and 1.3 never leave empty.
+func verify(chain []*x509.Certificate, caFile, serverName string) (err error) {
+	options := x509.VerifyOptions{DNSName: serverName, Intermediates: x509.NewCertPool()}
+	if options.Roots, err = readRoots(caFile); err != nil {
+		return err
+	}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	if _, err := chain[0].Verify(options); err != nil {
+		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
+	}
+	return nil
+}
+
 func tlsConfig(caFile, certFile, keyFile, serverName string) (*tls.Config, error) {
 	config := &tls.Config{ServerName: serverName}
 	if caFile != "" {
-		pem, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, fmt.Errorf("ca_file: %w", err)
+		if _, err := readRoots(caFile); err != nil {
+			return nil, err
 		}
-		if config.RootCAs = x509.NewCertPool(); !config.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("ca_file: %s holds no PEM certificate", caFile)
-		}
+		config.InsecureSkipVerify = true // VerifyConnection does it, by the file as it is then
+		config.VerifyConnection = func(s tls.ConnectionState) error { return verify(s.PeerCertificates, caFile, serverName) }
 	}
 	if certFile+keyFile == "" {
 		return config, nil
