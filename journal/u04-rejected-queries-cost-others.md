@@ -11,3 +11,9 @@
 | **that, and batches of its own once the waste is over a batch's fixed time** | 99% or more |
 
 **Test.** `TestATenantsRejectedQueriesDontTakeAnothersShare`.
+
+## A trickle
+
+A second independent test had a tenant at 59% of the rating down to 49% in time, beside five queries a second that the model answered with 500. Each took three rounds of splits to find, and the bill rose by a sixteenth only then. In the backlog, bad queries expired uncharged.
+
+A failed batch is now divided by sender first, so the others run once more, together. Failures in a row raise the bill at once. After a merged batch's 500, the trial batch has one row. That tenant then had 99.4% or more in three runs. `TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset`.

@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"maps"
+	"slices"
 	"time"
 
+	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
 )
 
@@ -17,7 +19,10 @@ const wasteMemory, wasteLasts = 16, 10 * time.Second
 // a bill that came afterwards would come too late for the others.
 type wastes map[*share.Party]*waste
 
-type waste struct{ each, until time.Duration }
+type waste struct {
+	each, until time.Duration
+	streak      int // failures since one of its queries was scored
+}
 
 func (all wastes) of(now time.Duration, p *share.Party) time.Duration {
 	if w := all[p]; w != nil && now < w.until {
@@ -36,14 +41,36 @@ func (all *wastes) charge(now time.Duration, q *query) {
 		w = new(waste)
 		(*all)[q.party] = w
 	}
-	w.each, w.until, q.wasted = w.each+(q.wasted-w.each)/wasteMemory, now+wasteLasts, 0
+	memory := time.Duration(wasteMemory)
+	if w.streak++; q.wasted > w.each { // failures in a row are no chance
+		memory = max(1, memory>>min(2*(w.streak-1), wasteMemory))
+	}
+	w.each, w.until, q.wasted = w.each+(q.wasted-w.each)/memory, now+wasteLasts, 0
 }
 
 // credit notes that a sender's query has been scored.
 func (all wastes) credit(p *share.Party) {
 	if w := all[p]; w != nil {
-		w.each -= w.each / wasteMemory
+		w.each, w.streak = w.each-w.each/wasteMemory, 0
 	}
+}
+
+// bySender divides a failed batch's parts, so that one sender's query has no other's run again and again. If all are one
+// sender's, or there are too many, they are only cut into splitWays.
+func bySender(parts []match.Part) (groups [][]match.Part) {
+	for _, p := range parts {
+		i := slices.IndexFunc(groups, func(g []match.Part) bool { return owner(g[0]).party == owner(p).party })
+		if i < 0 {
+			if i, groups = len(groups), append(groups, nil); len(groups) > splitWays {
+				break
+			}
+		}
+		groups[i] = append(groups[i], p)
+	}
+	if len(groups) < 2 || len(groups) > splitWays {
+		return slices.Collect(slices.Chunk(parts, max(1, (len(parts)+splitWays-1)/splitWays)))
+	}
+	return groups
 }
 
 // noteWaste counts the time of a batch that has failed against each of its queries, any of which may be the cause.

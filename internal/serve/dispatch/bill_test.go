@@ -64,6 +64,23 @@ func TestATenantsRejectedQueriesDontTakeAnothersShare(t *testing.T) {
 	}
 }
 
+func TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset(t *testing.T) {
+	const machines = 4
+	for seed := range uint64(3) {
+		r := newServers(t, seed, policy.Default, 0, &habits{fatal: new(fatality)})
+		r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return realPicky{picky{b, env, 60 * ms, func(shopper uint64) bool { return shopper == noisyShopper }}}
+		})
+		r.world.RunFor(2 * time.Second)
+		c, w := &r.snapshot.Catalog, &r.snapshot.Workload
+		rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
+		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 25, serverDeadline, 12*time.Second)
+		if share := r.offer(0.4*rating, 10*time.Second, 20); share < 0.99 {
+			t.Errorf("seed %d: a tenant within its share has %.3f in time", seed, share)
+		}
+	}
+}
+
 func TestATenantsSmallWholeQueriesDontTakeAnothersShare(t *testing.T) {
 	const machines = 12
 	r := newListwise(t, policy.Default, machines, onTime)

@@ -48,7 +48,7 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 		}
 		return over
 	})
-	for group := range slices.Chunk(parts, max(1, (len(parts)+splitWays-1)/splitWays)) {
+	for _, group := range bySender(parts) {
 		if !w.d.sendToEarliest(now, group, append(w.peers(), w)) {
 			for _, p := range group {
 				w.d.policy.Retry(now, p)

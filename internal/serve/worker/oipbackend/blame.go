@@ -117,7 +117,7 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 		return nil, lost(err, false), err
 	case errors.Is(err, worker.ErrRejected) || (merged && kind == refusal):
 		return nil, b.rejection(j, err), nil // the dispatcher splits it, which is quicker than anything that could be tried here
-	case kind == refusal:
+	case kind == refusal || (merged && status == http.StatusInternalServerError): // its splits will show whether the size was at fault
 		trial = 1
 	}
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
