@@ -14,7 +14,8 @@
 
 **Cost.** In a pool of two real servers, the queries on one that stalls wait for it. So do those that were hedged together with a slow query.
 
-## Two more from the same test
+## Related faults
 
 - **A query that only overran its deadline was refused as fatal for a minute.** Once it had ended, both of its workers were dropped as silent, though they answered heartbeats, and each loss counted as a crash. A real model's worker that answers is now left to give its own verdict. `TestAQueryThatOnlyOverranItsDeadlineIsServedWhenItIsGivenMore`.
 - **A fatal query behind a proxy that says 503 was never suspected,** and three copies took down all of 6. A 503 now counts as a crash if a trial batch fails and the server isn't ready either. A server that drains looks the same, so in a pool of two that costs the batch that it turns away. `TestAFatalQueryBehindAProxyThatSays503CostsTwoServers`.
+- **Suspects stayed with a version that had lost its last machine,** until their deadline. A reading of the code found that. They now start again on another. `TestTheSuspectsOfAVersionsLastServerGoToAnotherVersion`.

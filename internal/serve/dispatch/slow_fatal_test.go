@@ -1,11 +1,15 @@
 package dispatch_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
+	"larkspur/internal/serve/worker"
+	"larkspur/lab/machine"
 )
 
 func TestAQueryThatKillsSlowlyCostsTwoServersAndNeverTheLast(t *testing.T) {
@@ -44,5 +48,35 @@ func TestAQueryThatOnlyOverranItsDeadlineIsServedWhenItIsGivenMore(t *testing.T)
 		if want := within > 3*time.Second; (got == wire.Predicted) != want {
 			t.Errorf("with a deadline of %v, it ended as %v", within, got)
 		}
+	}
+}
+
+// lastOfItsVersion is a real model whose server goes down, for reasons of its own, under its first query.
+type lastOfItsVersion struct{ cutShy }
+
+func (l lastOfItsVersion) Model() wire.Model {
+	m := l.cutShy.Model()
+	m.Version = "0"
+	return m
+}
+
+func (l lastOfItsVersion) Start(j *worker.Job) {
+	*l.batches++
+	l.env.Post(func() { j.Finish(l.env.Now(), errors.New(wire.LostDuring)) })
+}
+
+func TestTheSuspectsOfAVersionsLastServerGoToAnotherVersion(t *testing.T) {
+	r, crashes, drains := newRig(t, nil), 0, false
+	r.snapshot.Membership.Cells, r.snapshot.RealModel = 1, true
+	r.publish()
+	r.addBackends(map[string]int{"mid": 3}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+		return draining{cutShy{Backend: b, env: env}, &drains}
+	})
+	r.addBackends(map[string]int{"mid": 1}, 3, func(env node.Env, b *machine.Backend) worker.Backend {
+		return lastOfItsVersion{cutShy{Backend: b, env: env, batches: &crashes}}
+	})
+	r.world.RunFor(2 * time.Second)
+	if share := r.offer(100, time.Second, 20); share < 1 || crashes == 0 {
+		t.Errorf("%.3f were in time, with %d crashes", share, crashes)
 	}
 }

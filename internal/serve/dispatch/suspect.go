@@ -126,6 +126,10 @@ func (vs *versions) trySuspects(now time.Duration) time.Duration {
 			q.release(p.Count)
 		case q.cleared:
 			vs.Retry(now, p)
+		case len(q.version.machines) == 0: // it starts again on another version, or in another cell
+			if q.version.stranded = append(q.version.stranded, p); !slices.Contains(vs.list, q.version) {
+				vs.list = append(vs.list, q.version)
+			}
 		default:
 			waiting = append(waiting, p)
 		}
@@ -146,9 +150,6 @@ func (vs *versions) trySuspects(now time.Duration) time.Duration {
 // deadline. Those that share one with the culprit are lost with it, which costs less than running out of time.
 func groupSize(now time.Duration, waiting []match.Part, queued int) int {
 	q := owner(waiting[0])
-	if len(q.version.machines) == 0 {
-		return 1
-	}
 	m := q.version.machines[0].machine
 	rounds := max(1, int((q.Deadline-now)/(m.Predict(waiting[0].Count)+m.Link.Transit()+1))-spareRounds)
 	turns, products := rounds*max(1, len(q.version.machines)-1), 0
