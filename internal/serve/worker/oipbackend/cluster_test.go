@@ -171,6 +171,7 @@ func (p *pool) mixed(bad client.Query, reason string) {
 		if i%10 == 5 {
 			q = bad
 		}
+		q.Deadline = 30 * time.Second // finding ten bad queries takes hundreds of calls, and a second of CPU under the race detector
 		wg.Add(1)
 		p.must(p.client.Go(p.Context(), q, func(r client.Result, err error) {
 			defer wg.Done()
