@@ -28,6 +28,9 @@ func (o Outcome) String() string {
 	return [...]string{"predicted", "overloaded", "deadline_exceeded", "duplicate", "unavailable", "invalid"}[o]
 }
 
+// NoSuchModel begins the cause of a query that is Invalid for its ModelVersion.
+const NoSuchModel = "the cluster serves no such model or version"
+
 // Reply ends a query.
 type Reply struct {
 	Tag     uint64

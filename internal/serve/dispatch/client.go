@@ -230,7 +230,7 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 	a, features := assignment{}, 0
 	if c.d.listing.table != nil {
 		if a = c.d.assign(q); a.track == nil {
-			return a, fmt.Errorf("the cluster serves no such model or version; it has %q", c.d.listing.routes.IDs())
+			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
 		}
 		features = a.track.model.Features
 	} else if c.d.snapshot != nil {

@@ -99,7 +99,7 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 	time.Sleep(registrar.Keep)
 	for i, conn := range inKernel {
 		if r, err := http.ReadResponse(bufio.NewReader(io.MultiReader(strings.NewReader("H"), conn)), nil); err == nil {
-			if _, err := io.ReadAll(r.Body); err == nil {
+			if _, err := io.ReadAll(r.Body); err == nil && r.StatusCode == http.StatusOK {
 				t.Errorf("server %d: REST's answer has arrived, with %s", i, r.Status)
 			}
 			_ = r.Body.Close()

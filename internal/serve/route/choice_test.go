@@ -75,7 +75,7 @@ func TestAReplyIsJudgedByTheNewestRoutes(t *testing.T) {
 		{wire.Target("ads", ""), wire.Reply{Outcome: wire.Invalid, Version: 4}, wire.Unavailable},
 		{wire.Target("none", ""), wire.Reply{Outcome: wire.Invalid, Version: 5}, wire.Invalid},
 	} {
-		if v.vet(&wire.Query{ModelVersion: c.target}, &c.reply); c.reply.Outcome != c.want {
+		if v.vet(&pending{query: wire.Query{ModelVersion: c.target}}, &c.reply); c.reply.Outcome != c.want {
 			t.Errorf("case %d ends %v, not %v", i, c.reply.Outcome, c.want)
 		}
 	}
@@ -100,7 +100,8 @@ func TestAQueryThatWasPackedForOneVersionKeepsItsTarget(t *testing.T) {
 	}
 	r.versions.spreaders[1].weighted = true
 	part := tensor.Part{Rows: 1}
-	if q := (&Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack(nil)}); r.versions.targetOf(q) != q.ModelVersion {
+	q := &Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack(nil)}
+	if target, _ := r.versions.targetOf(q); target != q.ModelVersion {
 		t.Error("it goes as a query of the version that stands in")
 	}
 }

@@ -9,18 +9,19 @@ import (
 
 // pending is a query that has been sent and has not ended.
 type pending struct {
-	link    *link // nil in a free slot
-	second  *link // where another attempt is open, if one is
-	handle  uint64
-	slot    int32
-	holder  wire.Holder // of its ID
-	movable bool
-	waiting bool          // it hasn't been written, since its side connection isn't ready
-	asked   bool          // about its ID
-	lost    bool          // the connection that link had has closed
-	query   wire.Query    // as it was sent; it has its rows only if it is movable or waiting
-	sent    time.Duration // when Send had it
-	dated   time.Duration // as Query.dated
+	link      *link // nil in a free slot
+	second    *link // where another attempt is open, if one is
+	handle    uint64
+	slot      int32
+	holder    wire.Holder // of its ID
+	movable   bool
+	preferred bool          // its version was chosen for it
+	waiting   bool          // it hasn't been written, since its side connection isn't ready
+	asked     bool          // about its ID
+	lost      bool          // the connection that link had has closed
+	query     wire.Query    // as it was sent; it has its rows only if it is movable or waiting
+	sent      time.Duration // when Send had it
+	dated     time.Duration // as Query.dated
 	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
 	heldUntil time.Duration
 	counted   *link // whose longBytes has its bytes, if any

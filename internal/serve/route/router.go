@@ -232,7 +232,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
 	if r.versions.split && q.To == "" {
-		w.ModelVersion = r.versions.targetOf(q)
+		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}
 	if p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp())); p.waiting {
 		l.waitingBytes += len(q.Rows.Data)
@@ -427,7 +427,7 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
-	r.versions.vet(&p.query, &r.result.Reply)
+	r.versions.vet(p, &r.result.Reply)
 	if r.result.Handle = p.handle; r.result.Outcome <= wire.DeadlineExceeded {
 		r.finish(p)
 	} else {

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"slices"
@@ -33,6 +34,7 @@ const maxVetted = 1024
 
 var (
 	causeOtherModel = []byte("the cell that it reached has only another model")
+	causeGone       = []byte("the version that was chosen for it has just been withdrawn")
 	causeBehind     = []byte("the dispatcher that it reached has yet to hear of the latest models")
 )
 
@@ -83,14 +85,20 @@ func (r *Router) readRoutes(body []byte) error {
 }
 
 // vet checks a dispatcher's reply against the newest routes, which the dispatcher may lack. No prediction of another model
-// gets through, nor a verdict of "invalid" that was reached by older routes.
-func (v *versions) vet(q *wire.Query, r *wire.Reply) {
-	switch {
-	case v.routes == nil:
-	case r.Outcome == wire.Invalid && r.Model.Name == "" && r.Version < v.routes.Version && len(v.routes.Models) > 0:
-		if r.Outcome, r.Body = wire.Unavailable, causeBehind; q.Generated {
+// gets through, nor a verdict of "invalid" that was reached by older routes, or on a version that the caller didn't name.
+func (v *versions) vet(p *pending, r *wire.Reply) {
+	q, turnedAway := &p.query, r.Outcome == wire.Invalid && r.Model.Name == ""
+	tryAgain := func(cause []byte) {
+		if r.Outcome, r.Body = wire.Unavailable, cause; q.Generated {
 			r.Outcome = wire.Overloaded // there is no ID to try again
 		}
+	}
+	switch {
+	case v.routes == nil:
+	case turnedAway && r.Version < v.routes.Version && len(v.routes.Models) > 0:
+		tryAgain(causeBehind)
+	case turnedAway && p.preferred && bytes.HasPrefix(r.Body, []byte(wire.NoSuchModel)):
+		tryAgain(causeGone)
 	case r.Model.Name != "" && !v.answers(scoring{q.ModelVersion, r.Model}):
 		r.Outcome, r.Body, r.Model = wire.Overloaded, causeOtherModel, wire.Model{}
 	}
@@ -219,14 +227,17 @@ func (r *Router) spreaderFor(q *Query) *spreader {
 	return &r.spread
 }
 
-// targetOf returns what the query's ModelVersion is on the wire. One that was packed for a certain version keeps it, so
-// that the dispatcher knows any other for a stand-in.
-func (v *versions) targetOf(q *Query) uint64 {
+// targetOf returns what the query's ModelVersion is on the wire, and whether that is a wire.Preferred. One that was packed for a
+// certain version keeps it, so that the dispatcher knows any other for a stand-in.
+func (v *versions) targetOf(q *Query) (target uint64, preferred bool) {
 	packedFor := func(t *track) bool { return t.preferred == q.ModelVersion }
-	if t, named := v.trackFor(q); t != nil && !named && (!q.Rows.Format.IsColumnar() || !slices.ContainsFunc(*t.siblings, packedFor)) {
-		return t.preferred
+	t, named := v.trackFor(q)
+	if t == nil || named {
+		return q.ModelVersion, false
+	} else if q.Rows.Format.IsColumnar() && slices.ContainsFunc(*t.siblings, packedFor) {
+		return q.ModelVersion, true
 	}
-	return q.ModelVersion
+	return t.preferred, true
 }
 
 // Serves reports whether some cell has machines for a version, given as a wire.Target that names its model too.
