@@ -186,6 +186,7 @@ func (a *account) readPage(page provider.Page) {
 			discard(&a.orphans, got.ID)
 			continue
 		}
+		a.foreigners.nameless = a.foreigners.nameless || clusterOf(got.Token) == got.Token
 		if r, open := saved.request(got.Token); open {
 			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
 				continue

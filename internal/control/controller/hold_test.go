@@ -7,7 +7,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 )
 
 func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
@@ -54,8 +53,8 @@ func TestARolloutOnAShortBudgetKeepsTheMachineOfTheVersionThatItRaises(t *testin
 	r.expect(r.runningAs("ranker/2") > 0, "it has no machine")
 }
 
-func TestKnownIssueTwoShortModelsSpendTheWholeBudget(t *testing.T) {
-	known.Issue(t, "two models that are both short leave money for a cheap machine unspent")
+func TestTwoShortModelsSpendTheWholeBudget(t *testing.T) {
+	t.Parallel()
 	r, ads := ready(t, twoSizes(90, 1400)), shareOf("ads/1", 100)
 	ads.DemandQPS = new(1400.0)
 	r.change(ads)

@@ -74,7 +74,28 @@ func choose(s *situation, previous *moves) *moves {
 	if slices.Max(m.dropServing)+slices.Max(m.dropIdle) > 0 {
 		m.floor = m.baseline()
 	}
+	if blocked > 0 && m.stalled() {
+		m.fillUp()
+	}
 	return m
+}
+
+// stalled reports whether a pool that is short of a fixed demand waits for a swap which won't be made, and for nothing else.
+func (m *moves) stalled() bool {
+	return m.keepsAll() && m.none() && m.Free > 0 && !m.Shifting && !m.Unsure && len(m.Settings.Retiring) == 0 &&
+		!m.any(func(k stock) bool {
+			return k.Coming+k.Missing+k.Warned+k.Leaving+k.Unwell > 0 || k.Scarce || k.Refused || k.OnTrial
+		})
+}
+
+// fillUp spends what is left on the best pool that keeps every machine, if that is any larger.
+func (m *moves) fillUp() {
+	keeping := *m.situation
+	keeping.KeepsHeld = true
+	more := newMoves(m.situation, keeping.target())
+	if paid, _ := more.rentWhatFits(); paid > 0 && m.onlyAdds(more.target.Pool) {
+		m.target, m.rent = more.target, more.rent
+	}
 }
 
 // settles reports whether the target of the moves, which may be nil, still holds in a later situation.

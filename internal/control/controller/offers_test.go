@@ -188,3 +188,14 @@ func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
 		r.expect(r.modelRating("ads") > 0, "it has no machine")
 	}
 }
+
+func TestAPlainNameIsPricedInTheVersionThatServes(t *testing.T) {
+	r, next := onEC2(t, quick(100, 500)), canaryOf("ranker/2", 0, 0)
+	next.Rollout.Catalog = &catalog.Catalog{Types: slices.Clone(r.initial.Catalog.Types)}
+	next.Rollout.Catalog.Type("cheap").InstanceTypes = []string{"newer.large"}
+	r.change(next)
+	r.awaitPhase(Done, time.Minute)
+	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
+	c := &r.saved().Catalog
+	r.expect(c.Type("ranker/2:cheap").Price == 2*catalog.Dollar && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
+}

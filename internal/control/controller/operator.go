@@ -191,6 +191,9 @@ func editPrices(d *draft, s *Settings, e Edit) error {
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for _, name := range sortedKeys(e.Prices) {
 		named := s.Catalog.Type(name)
+		if m := s.Model(""); m != nil && name == plainType(name) { // the first version, whose types have no tag, may serve no more
+			named = cmp.Or(s.Catalog.Type(catalog.Tagged(name, m.heaviest().Tag)), named)
+		}
 		offer := named
 		for i := range s.Catalog.Types {
 			t := &s.Catalog.Types[i]

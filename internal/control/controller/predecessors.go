@@ -27,6 +27,7 @@ type foreigners struct {
 	predecessors map[string]struct{}
 	prices       map[string]catalog.Money // of those clusters' instances, by ID
 	logged       bool
+	nameless     bool // an earlier release left instances, which are released as orphans
 }
 
 func clusterOf(token string) string {
@@ -62,7 +63,7 @@ func (a *account) predecessors() Predecessors {
 
 // awaitsPredecessors reports whether some have been seen, and a listing may yet show more of their machines.
 func (a *account) awaitsPredecessors() bool {
-	return a.leader.state.Predecessors.Sought && !a.counted() && len(a.predecessors().Clusters) > 0
+	return a.leader.state.Predecessors.Sought && !a.counted() && (a.foreigners.nameless || len(a.predecessors().Clusters) > 0)
 }
 
 // countPredecessors writes their bill into a draft, and reports whether it has risen, which is as urgent as a cut.

@@ -1,12 +1,15 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 )
 
@@ -61,4 +64,22 @@ func TestARestoredClusterCountsTheMachinesOfOneThatWasFoundedMeanwhile(t *testin
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(2 * time.Minute)
 	r.expect(len(second) > 0 && r.stillRented(second) == len(second) && r.billed == 60*catalog.Dollar, "the cloud bills $%.0f", r.billed.USD())
+}
+
+func TestAClusterThatIsFoundedAnewWaitsForAllThatAnEarlierReleaseLeft(t *testing.T) {
+	r := newRigOn(t, 1, settings(40, 0), &cloud.Habits{ListLag: 40 * time.Second})
+	r.killControllers()
+	r.ceiling, r.pool = r.initial.Budget, map[string]Machine{}
+	for batch := range 2 {
+		left := provider.Request{Token: fmt.Sprint("v", batch), Type: "cheap", MaxPrice: catalog.Dollar}
+		for i := range 20 {
+			left.Machines = append(left.Machines, provider.Machine{Name: fmt.Sprint("left", batch, "-", i)})
+			r.asked[left.Machines[i].Name] = true
+		}
+		r.RunFor(time.Minute) // so only the first batch is listed
+		r.stranger().Launch(left, node.Never, func(provider.Outcome, error) {})
+	}
+	r.RunFor(time.Second / 10)
+	r.startControllers()
+	r.await("its own pool", 2*time.Minute, r.steady)
 }

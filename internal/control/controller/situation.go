@@ -42,6 +42,8 @@ type situation struct {
 	// doesn't have yet, Growing is set, and CarriesQPS is the rating that it needs meanwhile.
 	Shifting, Growing bool
 	CarriesQPS        float64
+	// KeepsHeld asks for a target that gives no machine up.
+	KeepsHeld bool
 }
 
 // stock counts one type's machines.

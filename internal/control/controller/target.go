@@ -191,7 +191,7 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 			r.MaxMarkup = 0 // prices then say nothing of the work
 		}
 	}
-	if held := s.held(); s.Growing && held.Price <= s.Settings.Budget {
+	if held := s.held(); (s.Growing || s.KeepsHeld) && held.Price <= s.Settings.Budget {
 		r.AtLeast = held.Pool // its weight rests on them. A better mix can wait for the end of the rollout.
 	}
 	p, err := plan.Solve(r)
