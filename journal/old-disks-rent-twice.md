@@ -3,6 +3,6 @@
 - **Found by:** an independent test of the operator's tools, on real processes.
 - **How it showed:** With listings 60 s late, the bill was $3.70 on a budget of $2 when the halt came.
 - **Cause:** Only a restore waited for the listings.
-- **Fix:** So does a roll call in which no dispatcher vouches, or one is silent and none has the latest version.
-- **Tests:** `TestOldDisksRentNothingUntilTheListingsHaveCaughtUp`.
-- **What failed, or was guessed wrong, and what is left:** On EC2 nothing is rented for 5 minutes after a restart of the whole cluster. To wait after every roll call would also cover dispatchers that had all been cut off, at that price for each restart of a lone controller.
+- **Fix:** So does a roll call, unless some dispatcher has met no silence from a controller since its last version. That one can have missed no leader.
+- **Tests:** `TestOldDisksRentNothingUntilTheListingsHaveCaughtUp`, `TestAFullRestartThatTheDispatchersSawRentsAtOnce`.
+- **What failed, or was guessed wrong, and what is left:** At first any running dispatcher spared the wait, and an independent test got past that by cutting them off. A partition that refuses connections still looks like controllers that are down. To wait after every roll call would cover that too, at 5 minutes on EC2 for each restart of a lone controller.

@@ -90,7 +90,7 @@ func (a *account) warned(m Machine) bool { return a.instances[m.id()].warned }
 // billed reports whether the cloud may still be billing for an instance.
 func (a *account) billed(id string) bool {
 	i := a.instances[id]
-	return !i.ended || !a.listed || a.leader.env.Now()-a.terms.MinimumBill < i.launchedBy
+	return !i.ended || a.terms == nil || a.leader.env.Now()-a.terms.MinimumBill < i.launchedBy
 }
 
 func (a *account) orphansPrice() (sum catalog.Money) {
@@ -186,11 +186,14 @@ func (a *account) readPage(page provider.Page) {
 			discard(&a.orphans, got.ID)
 			continue
 		}
-		a.foreigners.nameless = a.foreigners.nameless || clusterOf(got.Token) == got.Token
+		nameless := clusterOf(got.Token) == got.Token
+		a.foreigners.nameless = a.foreigners.nameless || (nameless && !got.Ended)
 		if r, open := saved.request(got.Token); open {
 			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
 				continue
 			}
+		} else if got.Ended && !nameless && !saved.Uncounted && saved.Doubted == 0 && a.orphans[got.ID].ID == "" {
+			continue // an earlier leader held its money for as long as it was billed
 		} else if a.billed(got.ID) {
 			if a.orphans[got.ID] = got; saved.Uncounted {
 				continue // a round adopts it or releases it

@@ -32,3 +32,15 @@ func TestTheBillIsKnownDuringARollCall(t *testing.T) {
 		r.expect(c.leader == nil && c.Status().LedgerRate == r.billed, "the cloud is said to bill %d", c.Status().LedgerRate)
 	}
 }
+
+func TestARolloutEndsOnWorkersThatHoldOnlyTheLighterTraffic(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 1, quick(0, 3000))
+	r.startWorkers("1", 0, 4)
+	r.size, r.qps = 10, func(time.Duration) float64 { return 2000 }
+	r.RunFor(20 * time.Second)
+	r.expect(r.latest().RatedQPS >= 3000, "the lighter mix isn't rated")
+	r.change(canaryOf("ranker/2", 0, 0))
+	r.startWorkers("2", 0, 4)
+	r.awaitPhase(Done, time.Minute)
+}

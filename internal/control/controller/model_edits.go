@@ -64,6 +64,8 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		return errors.New("a share of the queries is from 0 to 100%, and the time to bake can't be negative")
 	case len(d.settings().Pool) > 0:
 		return errors.New("a fixed pool can't be shared among versions: set a demand first")
+	case len(d.find(func(m Machine) bool { return m.Stray })) > 0:
+		return errors.New("the machines of a version that the restore gave up are still being replaced: try again once they have gone")
 	case len(d.settings().Models) == 0:
 		if err := l.listFirst(d, e.ModelID); err != nil {
 			return err

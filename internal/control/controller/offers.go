@@ -80,10 +80,13 @@ func (l *leader) saveFiledOffers(d *draft) {
 	}
 }
 
-// DiffersFromFile names the types that the last release would rent as something else, since it goes by the start-up file.
+// DiffersFromFile names the types that the last release would rent as something else, or not at all, since it goes by the start-up file.
 func (c *Controller) DiffersFromFile() (names []string) {
+	if p := c.opts.Provider; p == nil || p.Terms() == nil || !p.Terms().ByInstanceType {
+		return nil
+	}
 	for _, t := range c.state.Settings.Catalog.Types {
-		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); filed != nil && len(t.InstanceTypes) > 0 && !sameOffer(&t, filed) {
+		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); len(t.InstanceTypes) > 0 && (filed == nil || !sameOffer(&t, filed)) {
 			names = append(names, t.Name)
 		}
 	}

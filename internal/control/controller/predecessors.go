@@ -52,8 +52,12 @@ func (a *account) predecessors() Predecessors {
 	saved := a.leader.state.Predecessors
 	p := Predecessors{Sought: saved.Sought && !a.counted()}
 	p.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(saved.Clusters), maps.Keys(a.foreigners.predecessors)))))
+	live := a.predecessorsRun()
 	for id, price := range a.foreigners.prices {
 		p.Bill += price * money(count(a.billed(id)))
+	}
+	if a.leader.state.Version.Machines > 0 { // a new leader may take a minimum bill that is over for one that runs
+		p.Bill = min(p.Bill, max(live, saved.Bill))
 	}
 	if a.listedFrom < 0 {
 		p.Bill = max(p.Bill, saved.Bill)
@@ -61,9 +65,18 @@ func (a *account) predecessors() Predecessors {
 	return p
 }
 
-// awaitsPredecessors reports whether some have been seen, and a listing may yet show more of their machines.
+// predecessorsRun returns the price of their machines that haven't ended.
+func (a *account) predecessorsRun() (sum catalog.Money) {
+	for id, price := range a.foreigners.prices {
+		sum += price * money(count(!a.instances[id].ended))
+	}
+	return sum
+}
+
+// awaitsPredecessors reports whether some of their machines run, and a listing may yet show more.
 func (a *account) awaitsPredecessors() bool {
-	return a.leader.state.Predecessors.Sought && !a.counted() && (a.foreigners.nameless || len(a.predecessors().Clusters) > 0)
+	saved := &a.leader.state.Predecessors
+	return saved.Sought && !a.counted() && (a.foreigners.nameless || a.predecessorsRun() > 0 || (a.listedFrom < 0 && saved.Bill > 0))
 }
 
 // countPredecessors writes their bill into a draft, and reports whether it has risen, which is as urgent as a cut.

@@ -83,3 +83,39 @@ func TestAClusterThatIsFoundedAnewWaitsForAllThatAnEarlierReleaseLeft(t *testing
 	r.startControllers()
 	r.await("its own pool", 2*time.Minute, r.steady)
 }
+
+// ageless is a provider whose listings are slow, and show no instance's age.
+type ageless struct {
+	provider.Provider
+	env node.Env
+}
+
+func (p ageless) List(page string, done func(provider.Page, error)) {
+	p.Provider.List(page, func(got provider.Page, err error) {
+		for i := range got.Instances {
+			got.Instances[i].Age = 0
+		}
+		p.env.NewTimer(func() { done(got, err) }).Set(p.env.Now() + 300*time.Millisecond)
+	})
+}
+
+func TestMachinesThatHaveEndedCostALaterClusterOrLeaderNothing(t *testing.T) {
+	s := quick(150, 0)
+	s.Catalog.Types = s.Catalog.Types[1:]
+	s.Catalog.Types[0].MaxCount = 0
+	r := newRigOn(t, 1, s, &cloud.Habits{ListLag: 2 * time.Second, LateBy: 5 * time.Minute, MinimumBill: 10 * time.Second}, func(r *rig) {
+		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return ageless{p, env} }
+	})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.change(Edit{Budget: new(money(0))})
+	r.RunFor(15 * time.Second)
+	r.initial.DemandQPS = 1000
+	r.foundAnew()
+	r.await("the second pool", 20*time.Second, func() bool { return len(r.versions) > 0 && r.latest().RatedQPS >= 1000 })
+	r.change(Edit{DemandQPS: new(500.0)})
+	r.RunFor(15 * time.Second)
+	released := r.count(cloud.Released)
+	r.nodes[r.leading()].Kill()
+	r.RunFor(5 * time.Second)
+	r.expect(r.count(cloud.Released) == released && r.leader().Status().LedgerRate == r.billed, "the bill is said to be %d", r.leader().Status().LedgerRate)
+}

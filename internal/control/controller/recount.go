@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/provider"
 )
 
@@ -48,11 +49,59 @@ func (l *leader) recount(d *draft, now time.Duration) {
 		}
 	}
 	if len(found) > 0 {
+		for _, m := range d.settings().Models {
+			l.standIn(d, m.Name, found)
+		}
 		l.adopt(d, found)
 	} else if len(a.orphans) == 0 && a.counted() {
 		d.change.Counted = true
 		d.note("all that the cloud ran before the restore is known")
 	}
+}
+
+// standIn gives a share of a model's queries to the version that most of its orphans run, if the backup gave it none, and
+// rolls that version back. So they serve until the backup's versions have machines.
+func (l *leader) standIn(d *draft, model string, orphans []provider.Instance) {
+	s, running := d.settings(), map[string]int{}
+	m := s.Model(model)
+	for _, got := range orphans {
+		if listed := s.typeOf(got); listed != "" {
+			for _, v := range m.Versions {
+				running[v.Version] += count(v.Tag == tagOf(listed))
+			}
+		} else if got.Runs.Model == model && got.Runs.Check() == nil && s.Catalog.Type(catalog.Tagged(got.Type, m.heaviest().Tag)) != nil {
+			running[got.Runs.Version]++
+		}
+	}
+	others := len(d.find(func(x Machine) bool { return slices.Contains(m.tags(), tagOf(x.Type)) && l.health.attached(x.Name) }))
+	version := ""
+	for _, name := range sortedKeys(running) {
+		if v := m.Version(name); v != nil && (v.Weight > 0 || v.Retired) {
+			others += running[name]
+		} else if running[name] > running[version] {
+			version = name
+		}
+	}
+	if version == "" || m.Rollout.active() {
+		return
+	}
+	before := *s
+	m = d.editModel(model)
+	for i := range m.Versions {
+		m.Versions[i].Before = m.Versions[i].Weight
+	}
+	if err := l.addVersion(d, model, &RolloutEdit{ModelID: catalog.ModelID{Model: model, Version: version}}); err != nil {
+		*d.editSettings() = before
+		return
+	}
+	m = d.editModel(model)
+	m.Rollout = Rollout{Version: version}
+	m.aim(config.WholeWeight * running[version] / (running[version] + others))
+	for i := range m.Versions {
+		m.Versions[i].Weight = m.Versions[i].Goal
+	}
+	m.rollBack()
+	d.note("%s/%s, which the restore gave up, serves until it is rolled back", model, version)
 }
 
 // adopt puts orphans in the pool, and releases those that have no place. Each takes that of machines

@@ -147,7 +147,7 @@ type rollCall struct {
 	c        *Controller
 	answered map[string]bool
 	vouched  bool // a dispatcher that was running before has answered
-	current  bool // one of those has the latest version
+	inTouch  bool // one of those can have missed no version
 	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
 	unproven *loss
 	// witnesses has the versions that a restore gave up, by hash.
@@ -169,7 +169,7 @@ func newRollCall(c *Controller) *rollCall {
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
 	r.answered[k.join.Name], r.vouched = true, r.vouched || k.join.Used.Version > 0
-	r.current = r.current || k.join.Used.Version == r.c.state.Version.Number
+	r.inTouch = r.inTouch || k.join.InTouch
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
 }
@@ -230,11 +230,11 @@ func (r *rollCall) conclude(silent []string) {
 	})
 }
 
-// beginEpoch also skips the numbers that lost versions may have. No dispatcher can show that there are none, since it may have
-// been cut off. If a silent one has used a lost version, the controllers halt when it joins.
+// beginEpoch also skips the numbers that lost versions may have. Even a dispatcher that was in touch may lack the last
+// one. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	doubted := !s.restoration.Unheard && (!r.vouched || len(silent) > 0 && !r.current)
+	doubted := !s.restoration.Unheard && !r.inTouch
 	switch {
 	case len(silent) > 0:
 		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))

@@ -136,6 +136,13 @@ func TestACutThatNoDispatcherHeardOfIsNotLostUnnoticed(t *testing.T) {
 }
 
 func TestOldDisksRentNothingUntilTheListingsHaveCaughtUp(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		rentOnOldDisks(t, cutOff)
+	}
+}
+
+// rentOnOldDisks has the dispatchers miss the lost versions, by being cut off or else by restarting.
+func rentOnOldDisks(t *testing.T, cutOff bool) {
 	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Minute})
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.RunFor(2 * time.Minute)
@@ -143,12 +150,29 @@ func TestOldDisksRentNothingUntilTheListingsHaveCaughtUp(t *testing.T) {
 	for i := range old {
 		old[i] = *r.disks[i].Copy()
 	}
+	for _, d := range r.dispatchers[:len(r.dispatchers)*count(cutOff)] {
+		d.node.Cut(fromControllers)
+	}
+	r.RunFor(2 * time.Second)
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(time.Second / 10)
 	r.killControllers()
 	r.disks = old
-	r.restartDispatchers(r.dispatchers)
+	for _, d := range r.dispatchers {
+		d.node.Heal(0)
+	}
+	r.restartDispatchers(r.dispatchers[len(r.dispatchers)*count(cutOff):])
 	r.startControllers()
 	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // the halt may come first
 	r.await("the halt", 2*time.Minute, r.halted)   // the rig fails at a rent over the budget
+}
+
+func TestAFullRestartThatTheDispatchersSawRentsAtOnce(t *testing.T) {
+	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Minute})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.killControllers()
+	r.RunFor(10 * time.Second)
+	r.startControllers()
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.await("the machines", 5*time.Second, func() bool { return r.billed == r.initial.Budget })
 }

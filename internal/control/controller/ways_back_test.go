@@ -49,6 +49,8 @@ func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *test
 	r.change(r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"given.large"} }))
 	r.RunFor(time.Second)
 	r.expect(slices.Equal(r.leader().DiffersFromFile(), []string{"cheap"}), "going back would rent other instance types, unnoticed")
+	r.change(r.edited(func(c *catalog.Catalog) { c.Type("dear").Name = "newer" }))
+	r.expect(slices.Contains(r.leader().DiffersFromFile(), "newer"), "going back would rent none of a new type, unnoticed")
 }
 
 func TestAClusterThatGoesBackAndUpgradesAgainKeepsItsName(t *testing.T) {
@@ -103,6 +105,7 @@ func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 		r.change(Edit{Budget: new(budget * catalog.Dollar)})
 		r.restoreAll(backup)
 		began := r.Now()
+		r.expectRefusal(canaryOf("ranker/3", 0, 0), "still being replaced")
 		r.await("the backup's version", 5*time.Minute, func() bool { return r.runningAs("ranker/2") == 0 && r.steady() })
 		r.expect(r.lowestRating(began) > 2700 && r.latest().RatedQPS >= 3000, "on $%d the rating fell to %.0f", budget, r.lowestRating(began))
 	}
@@ -127,5 +130,21 @@ func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
 		r.restoreAll(backup)
 		r.RunFor(testDoubt + time.Minute)
 		r.expect(r.count(cloud.Rented) == rented && !r.cutPending, "%d machines were launched", r.count(cloud.Rented)-rented)
+	}
+}
+
+func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
+	for _, later := range []Edit{canaryOf("ranker/3", 0, 0), {Rollback: &RollbackEdit{}}} {
+		r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
+		r.await("the first pool", 10*time.Second, r.steady)
+		r.change(canaryOf("ranker/2", 0, 0))
+		r.RunFor(30 * time.Second)
+		backup := r.leader().Snapshot()
+		r.change(later)
+		r.RunFor(90 * time.Second)
+		r.restoreAll(backup)
+		began := r.Now()
+		r.await("the backup's version", 3*time.Minute, func() bool { return r.weight("2") == whole && r.runningAs("ranker/2") == len(r.live) })
+		r.expect(r.lowestRating(began) >= 1500, "the rating fell to %.0f", r.lowestRating(began))
 	}
 }

@@ -48,7 +48,7 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		r := ratings[m.ID(v)]
-		if p := l.stewardOf(v.Tag).previous; p != nil && p.declaredQPS != nil && d.settings().TrafficOf(m).Declared != nil {
+		if p := l.stewardOf(v.Tag).previous; p != nil && p.declaredQPS != nil && d.settings().TrafficOf(m).Declared != nil && d.base.rentsFor(m) {
 			r.QPS = min(r.QPS, *p.declaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
 		}
 		s.ratings, s.away = append(s.ratings, r), append(s.away, l.away(d, v, r))
@@ -88,6 +88,11 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 	} else {
 		d.note("%s's weights have been checked against the ratings", m.Name)
 	}
+}
+
+// rentsFor reports whether any of a model's machines are rented. The operator's own don't go with their version's weight.
+func (c *Config) rentsFor(m *Model) bool {
+	return slices.ContainsFunc(m.tags(), func(tag string) bool { return c.rented(tag) > 0 })
 }
 
 // away reports whether a version is out of touch with machines that haven't been given up.

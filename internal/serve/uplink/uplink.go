@@ -32,6 +32,8 @@ type Join struct {
 	// peer, if any. Both are given, since that one doesn't show that the controllers still have the first.
 	Used   Used `json:"used,omitzero"`
 	Passed Used `json:"passed,omitzero"`
+	// InTouch says that no controller has been silent to it since a leader sent Used, so it can have missed no other leader.
+	InTouch bool `json:"in_touch,omitempty"`
 }
 
 // Used names the latest version that a dispatcher has acted on, which the controllers must not have lost.
@@ -84,11 +86,12 @@ type Options struct {
 
 // Link keeps one connection, to whichever controller leads.
 type Link struct {
-	env    node.Env
-	opts   Options
-	conn   node.Conn
-	next   int // index of the controller to dial next
-	joined bool
+	env     node.Env
+	opts    Options
+	conn    node.Conn
+	next    int // index of the controller to dial next
+	joined  bool
+	inTouch bool // see Join
 	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
 	used, fromLeader Used
 	snapshotJSON     []byte
@@ -133,10 +136,11 @@ func (l *Link) hangUp() {
 }
 
 func (l *Link) dial() {
+	l.inTouch = l.inTouch && l.conn == nil
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
 	l.next, l.dialed = (l.next+1)%len(l.opts.Controllers), l.env.Now()
-	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed()})
+	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed(), l.inTouch})
 	l.silence.Set(l.env.Now() + patience)
 }
 
@@ -187,7 +191,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	if l.fromLeader = offered; !l.joined && l.conn != nil { // OnSnapshot may have closed the link
+	if l.fromLeader, l.inTouch = offered, true; !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
 	}
