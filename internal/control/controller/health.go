@@ -147,7 +147,9 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	if delete(c.drained, m.Name); m.Own && m.State == config.Drained {
 		c.drained[m.Name] = struct{}{}
 	}
-	h.declared[m.Name] = m.Model
+	if m.State != config.Gone { // which need not say, and may come after another dispatcher's report
+		h.declared[m.Name] = m.Model
+	}
 	h.sawReal = h.sawReal || m.Model.Real
 	if m.Notice > 0 {
 		h.notices[m.Name] = now + m.Notice

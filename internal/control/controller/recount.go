@@ -36,7 +36,9 @@ func (a *account) mayLaunch() bool {
 func (l *leader) recount(d *draft, now time.Duration) {
 	a, h := l.account, l.health
 	if d.base.Doubted != 0 && a.counted() {
-		d.change.Doubted = new(uint64) // with the next version that is saved anyway
+		if d.change.Doubted = new(uint64); a.terms.Lag > 0 { // or else with the next version that is saved anyway
+			d.note("the listings show no machine of a lost version, so renting may go on")
+		}
 	}
 	if !d.base.Uncounted || !a.listed || (now < h.began+adoptWithin && (!h.informed(now) || len(h.inherited) > 0)) {
 		return
