@@ -54,7 +54,7 @@ func TestASilentNodeLosesItsNameAndItsConnections(t *testing.T) {
 		defer close(thaw)
 		next(t, second.opened)
 	}()
-	next(t, its.closed)
+	_ = next(t, its.closed)
 	_, back := first.dial(addr)
-	next(t, back.closed)
+	_ = next(t, back.closed)
 }

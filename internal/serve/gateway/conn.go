@@ -110,7 +110,7 @@ func (f *front) adopt(c *conn) {
 		c.http1.Store(!isGRPC && alpn != "h2")
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
-		c.listener.door.served(time.Since(c.born))
+		c.listener.door.served(c.waitedHere())
 		if c.late = f.g.draining.Load(); !c.late {
 			f.g.served.Add(1)
 		}
@@ -128,6 +128,14 @@ func (f *front) adopt(c *conn) {
 		c.listener.door.unanswered(time.Since(c.born))
 		c.close()
 	}
+}
+
+// waitedHere is how long a new connection has waited for this process. A TLS handshake takes as long as its client likes.
+func (c *conn) waitedHere() time.Duration {
+	if c.listener.tls != nil {
+		return c.accepted.Sub(c.born)
+	}
+	return time.Since(c.born)
 }
 
 // close may be called from any goroutine.

@@ -76,11 +76,11 @@ func hostGroup(socket net.Conn) uint64 {
 	return 0
 }
 
-// served notes a connection that its front has taken, at that age.
-func (d *door) served(age time.Duration) {
+// served notes a connection that its front has taken, after such a wait.
+func (d *door) served(wait time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.noteWait(age)
+	d.noteWait(wait)
 }
 
 func (d *door) noteWait(wait time.Duration) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/tls"
 	"testing"
 	"time"
 )
@@ -68,5 +69,12 @@ func TestABurstOfPatientClientsIsNoStorm(t *testing.T) {
 	}
 	if w.run(5*time.Second, 0, time.Minute); w.refused > 0 || len(w.backlog) > 0 {
 		t.Errorf("%d were turned away, and %d still wait", w.refused, len(w.backlog))
+	}
+}
+
+func TestSlowHandshakesAreNoSignOfAStorm(t *testing.T) {
+	born := time.Now().Add(-time.Second)
+	if c := (&conn{listener: &listener{tls: new(tls.Config)}, born: born, accepted: born}); c.waitedHere() > 0 {
+		t.Errorf("a peer without a token can make the gateway seem %v behind", c.waitedHere())
 	}
 }
