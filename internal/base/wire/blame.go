@@ -15,3 +15,11 @@ func Trial(products int) Rows { return Rows{Shopper: 1<<64 - 1, Count: products}
 
 // Unsplit is set in the ID of a real model's batch in which every part is a whole query. Older workers only echo it.
 const Unsplit uint64 = 1 << 63
+
+// These may follow LostDuring, where the server may well not have crashed.
+const (
+	// LostBusy is a server that has stopped answering, and may only be busy with the batch.
+	LostBusy = LostDuring + ", or is busy with it"
+	// LostRefusing is one that says 503. It may be draining, or a proxy may be saying that for it.
+	LostRefusing = LostDuring + ", or turned it away"
+)
