@@ -27,7 +27,7 @@ const (
 	meanMisses = 0
 	// A window is sparse if its 1% is under sparseQueries queries, or under the products of sparseLargest of the largest.
 	// One burst then breaks it.
-	sparseQueries, sparseLargest = 10, 3
+	sparseQueries, sparseLargest = 50, 12
 	// A cell that holds nearFloor of MinShare within a rehearsal's allowance may hold all of it within the promise's.
 	nearFloor = 0.85
 	// rounding keeps a rating that is lifted to MinShare from falling just short of it.
@@ -62,7 +62,7 @@ func (r *Request) rating(n counts) float64 {
 	rated := held * (1 - allowance) * r.usableShare(n)
 	// A large pool with huge queries is promised 90% of what it holds for 30 s, which leaves no room for this.
 	if !r.isBaseline() && r.sparse(held) && (n.machines() < minMachines || largestShare(r.Workload, limit) <= hugeShare) {
-		rated = min(rated, held*found.lasting())
+		rated = min(rated, held*(1-allowance)*found.lasting())
 	}
 	floor := r.minRating(n, limit, found) // caution alone must not under-rate a pool
 	return max(rated, floor*(1+rounding), min(held, floor*(1+speedError)))

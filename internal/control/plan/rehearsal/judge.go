@@ -12,10 +12,6 @@ const Allowance = 0.006
 // paperAllowance takes its place for a Cell that is judged ByQueries.
 const paperAllowance = 0.01
 
-// A trial of manyWindows or more has met its bad luck, so its worst window may miss up to worstAllowance. Holding that
-// one to Allowance would count luck twice. It needs largeWindow queries, or what is left of the 1% is just one burst.
-const manyWindows, largeWindow, worstAllowance = 4, 5000, 0.008
-
 // A window is the promise's 10 s. It slides by a tenth of itself.
 const (
 	windowSteps = 10
@@ -24,10 +20,9 @@ const (
 
 // judge measures the part of a trial between its warm-up and the last queries, whose deadlines outlast it.
 type judge struct {
-	trial     *trial
-	from, to  time.Duration
-	types     []Usage
-	allowance float64 // for one window
+	trial    *trial
+	from, to time.Duration
+	types    []Usage
 
 	// lost is set once one window has more misses than it may have, however the rest of it goes.
 	lost           bool
@@ -50,12 +45,8 @@ func newJudge(t *trial, qps float64) *judge {
 	end, deadline := t.queries[len(t.queries)-1].Arrived, longestDeadline(t.cell.Workload)
 	j := &judge{trial: t, types: make([]Usage, len(t.cell.Counts))}
 	j.from, j.to = min(end/3, max(1500*time.Millisecond, 5*deadline)), max(end-deadline, 2*end/3)
-	j.allowance = Allowance
-	if window := windowSteps * windowStep; j.to-j.from >= manyWindows*window && qps*window.Seconds() >= largeWindow {
-		j.allowance = worstAllowance
-	}
 	// The fifth more covers a window that happens to be offered more than the mean.
-	j.mayMiss = 1.2 * j.allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*windowStep).Seconds()
+	j.mayMiss = 1.2 * Allowance * qps * t.cell.Workload.MeanSize() * min(j.to-j.from, windowSteps*windowStep).Seconds()
 	return j
 }
 
@@ -118,7 +109,7 @@ func (j *judge) result() Result {
 		r.Median = waits[len(waits)/2]
 	}
 	served := all.products - all.missedProducts
-	r.Held = all.queries > 0 && r.WorstWindow <= j.allowance && r.WorstGroup <= Allowance
+	r.Held = all.queries > 0 && r.WorstWindow <= Allowance && r.WorstGroup <= Allowance
 	if j.trial.cell.ByQueries {
 		r.Held = all.queries > 0 && r.Misses <= paperAllowance
 		served = all.products * (1 - r.Misses)

@@ -103,7 +103,7 @@ func (c Cell) Capacity(limitQPS float64) float64 {
 // The search of Capacity ends where one trial only just holds, so about every other trial would fail there. That matters
 // where a window can spare only a few misses. The share is 1 if a lower rate doesn't help.
 func (c Cell) Lasting(qps float64) float64 {
-	const trials, step, lowest = 8, 0.9, 0.4
+	const trials, step, lowest = 8, 0.95, 0.4
 	share := 1.0
 	for range trials {
 		c.Seed++
@@ -115,10 +115,8 @@ func (c Cell) Lasting(qps float64) float64 {
 			}
 		}
 	}
-	if share < 1 {
-		share *= step // or it would again be a rate that only just held
-	}
-	return share
+	// That rate may again only just hold. How far it lies under the first shows how slowly the misses fall.
+	return share * math.Sqrt(share)
 }
 
 // Keeps reports whether the cell keeps the promise itself at a rate, with nothing left for other luck, in all but one of
