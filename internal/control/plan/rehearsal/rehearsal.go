@@ -40,6 +40,19 @@ type Cell struct {
 	ByQueries bool
 	// SparesOne says that no query may run on every machine at once, as with a real model and no other cell.
 	SparesOne bool
+
+	bare bool // no more is kept back from a deadline than a quiet network takes
+}
+
+// usable returns the part of a deadline that the policy has.
+func (c *Cell) usable(deadline time.Duration) time.Duration {
+	// A client holds a query for company for at most these, and a reply leaves early by the least allowance.
+	const longestHold, holdDivisor = time.Millisecond, 50
+	usable := deadline - clientLegs(c.Workload.Delay)
+	if c.bare {
+		usable += clientSpare - min(longestHold, deadline/holdDivisor) - match.UsualJitter
+	}
+	return usable
 }
 
 // Result describes one trial, after its warm-up.
@@ -124,8 +137,9 @@ func (c Cell) Lasting(qps float64) float64 {
 func (c Cell) Keeps(qps float64) bool {
 	const trials, promised = 4, 0.01
 	broken := 0
+	c.bare = true
 	for c.Seed = range uint64(trials) {
-		if r := c.Run(qps); max(r.WorstWindow, r.WorstGroup) > promised || r.SustainedQPS < (1-promised)*r.OfferedQPS {
+		if r := c.Run(qps); r.WorstWindow > promised || r.WorstGroup > Allowance || r.SustainedQPS < (1-promised)*r.OfferedQPS {
 			if broken++; broken > 1 {
 				return false
 			}

@@ -74,7 +74,7 @@ func newTrial(c Cell, stream []arrival, room []query, qps float64, stopEarly boo
 	for i := range t.queries {
 		q, at := &t.queries[i], seconds(stream[i].at/qps)
 		q.kind, q.left, q.took = stream[i].kind, stream[i].size, 0
-		q.Query = match.Query{Arrived: at, Deadline: at + c.Workload.Classes[q.class].Deadline - clientLegs(c.Workload.Delay), Size: q.size, Owner: q}
+		q.Query = match.Query{Arrived: at, Deadline: at + c.usable(c.Workload.Classes[q.class].Deadline), Size: q.size, Owner: q}
 	}
 	t.judge = newJudge(t, qps)
 	return t
