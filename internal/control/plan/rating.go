@@ -90,6 +90,7 @@ func (r *Request) found(c rehearsal.Cell, qps, limit float64) finding {
 	if qps == 0 {
 		return f
 	}
+	c.Queries = min(c.Queries, r.cheapQueries(c.Counts)) // these trials are many, so each is short
 	if f.share = min(1, qps/limit); r.sparse(qps) {
 		f.lasting = sync.OnceValue(func() float64 { return c.Lasting(qps) })
 	}
