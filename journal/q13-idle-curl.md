@@ -23,4 +23,6 @@ One that answers the first and then stops is judged by TCP alone, as by HTTP/1.1
 
 **Tests.** `TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime`, `TestAClientThatWritesBeforeItReadsIsServedAfterIdling`, `TestARESTClientThatReadsWhileIdleIsNotExcusedAPartition`. httpx itself then had 13 of 13.
 
+A second test found it still refused once a call had taken over half a second: pings that it answered during the call counted as idle ones. `TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient`.
+
 **Cost.** Such a client's request, if a proxy holds it up, counts as sent when it reaches the host. A REST client by HTTP/2 gets one more ping with each answer, until it has shown that it reads.

@@ -160,8 +160,8 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 		}
 	case *http2.PingFrame:
 		if f.IsAck() && f.Data == silencePing {
-			if h.unjudged, h.idleAnswers = 0, h.idleAnswers+1; h.server.now-h.pingedAt > sweepEvery {
-				h.idleAnswers = 0 // libcurl also reads when it uses another connection
+			if h.unjudged, h.idleAnswers = 0, h.idleAnswers+1; h.server.now-h.pingedAt > sweepEvery || !h.wasIdle {
+				h.idleAnswers = 0 // any client reads during a call, and libcurl also when it uses another connection
 			}
 			if h.prompt = h.prompt || h.idleAnswers > 1; !h.requested { // nothing was queued
 				h.wasQueued = 0

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/lab/tiny"
 )
@@ -35,8 +36,13 @@ func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 }
 
 // restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what reads for a while.
-func restByHTTP2(t *testing.T, through *partition) (predicted func(id string) bool, read func(time.Duration) bool) {
-	c, creds, web, _ := withTokens(t)
+func restByHTTP2(t *testing.T, through *partition, batchTime time.Duration) (predicted func(id string) bool, read func(time.Duration) bool) {
+	dir := t.TempDir()
+	if err := auth.Generate(dir); err != nil {
+		t.Fatal(err)
+	}
+	creds, _ := auth.Load(dir, node.Client)
+	c := tiny.Start(t, tiny.Options{Credentials: dir, BatchTime: batchTime, Deadline: 10 * time.Second})
 	config := creds.ClientTLS(node.Dispatcher)
 	config.NextProtos = []string{"h2"}
 	conn := tls.Client(dial(t, through.before(t, c.Dispatchers[0].HTTP)), config)
@@ -62,7 +68,7 @@ func restByHTTP2(t *testing.T, through *partition) (predicted func(id string) bo
 	return func(id string) bool {
 		var block bytes.Buffer
 		fields := hpack.NewEncoder(&block)
-		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + web}} {
+		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + creds.Token()}} {
 			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
 		}
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
@@ -74,8 +80,18 @@ func restByHTTP2(t *testing.T, through *partition) (predicted func(id string) bo
 
 func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
 	t.Parallel()
-	predicted, _ := restByHTTP2(t, new(partition))
+	predicted, _ := restByHTTP2(t, new(partition), 0)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
+		if time.Sleep(idle); !predicted(fmt.Sprint(i)) {
+			t.Fatalf("query %d got no prediction after %v", i, idle)
+		}
+	}
+}
+
+func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
+	t.Parallel()
+	predicted, _ := restByHTTP2(t, new(partition), 1200*time.Millisecond)
+	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
 		if time.Sleep(idle); !predicted(fmt.Sprint(i)) {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
@@ -85,7 +101,7 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 func TestARESTClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
 	t.Parallel()
 	p := new(partition)
-	predicted, read := restByHTTP2(t, p)
+	predicted, read := restByHTTP2(t, p, 0)
 	if !predicted("first") {
 		t.Fatal("no prediction before the partition")
 	}
