@@ -12,10 +12,26 @@
 
 **Test.** `TestAQueryThatKillsSlowlyCostsTwoServersAndNeverTheLast`.
 
-**Cost.** In a pool of two real servers, the queries on one that stalls wait for it. So do those that were hedged together with a slow query.
+**Cost.** In a pool of two real servers, the queries on one that stalls wait for it. So does a query that already runs on two.
 
 ## Related faults
 
 - **A query that only overran its deadline was refused as fatal for a minute.** Once it had ended, both of its workers were dropped as silent, though they answered heartbeats, and each loss counted as a crash. A real model's worker that answers is now left to give its own verdict. `TestAQueryThatOnlyOverranItsDeadlineIsServedWhenItIsGivenMore`.
-- **A fatal query behind a proxy that says 503 was never suspected,** and three copies took down all of 6. A 503 now counts as a crash if a trial batch fails and the server isn't ready either. A server that drains looks the same, so in a pool of two that costs the batch that it turns away. `TestAFatalQueryBehindAProxyThatSays503CostsTwoServers`.
+- **A fatal query behind a proxy that says 503 was never suspected,** and three copies took down all of 6. A 503 now counts as a crash if a trial batch fails and the server isn't ready either. `TestAFatalQueryBehindAProxyThatSays503CostsTwoServers`.
 - **Suspects stayed with a version that had lost its last machine,** until their deadline. A reading of the code found that. They now start again on another. `TestTheSuspectsOfAVersionsLastServerGoToAnotherVersion`.
+
+## What a second test found in those fixes
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| a query of one batch still killed 4 or 5 of 6 | the policy cut it in two, and cut its hedge again | such a query runs on two machines at most until some of it is scored, hedges included. Copies go straight to one machine |
+| 17 good queries were lost with it, and then refused | its batch was hedged as one | the queries of a hedge go apart, as far as there is time |
+| three died if the hedge's server died first | a suspect waited only for copies on machines that still served | it waits for any |
+| a drain lost queries in a pool of two, which the 503 fix had caused | a draining server says just what a dead one's proxy does | a query's first such 503 is only retried |
+| a good query that met two drains, or overran its deadline by seconds, was refused for a minute | both counted as crashes | after losses that may be no crashes, it is refused only while both machines are away |
+
+The tests are in `dispatch/slow_fatal_test.go`.
+
+**What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. Their hedges still go through the policy, and so may be cut or merged.
+
+**Left.** In a pool of two, a fatal query behind a proxy that says 503 takes both servers. Nothing tells its first 503 from a drain's.

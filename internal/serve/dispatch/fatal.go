@@ -21,6 +21,8 @@ const (
 	// Machines are lost by themselves far more often than servers crash. So one loss counts only for lostFor, which is within
 	// the 10 s that a fault excuses. Content counts as scored lately for as long.
 	lostFor = 8 * time.Second
+	// After mostDoubted servers have gone under one content, that is no coincidence, however they went.
+	mostDoubted = 4
 	// These bound the memory: the contents that servers went down under, and those that were scored.
 	maxCrashes, maxScored = 1 << 12, 1 << 16
 	// The other dispatchers are told of crashes at most every tellEvery, on connections that last for tellWait.
@@ -40,6 +42,9 @@ type crashRecord struct {
 	at    time.Duration // of the latest
 	on    *worker
 	lost  bool // all that is known is that one worker went
+	// doubted names the last two machines, if either may only have been draining or busy. The content is then refused only
+	// while both are away.
+	doubted []string
 }
 
 type scoredMark struct {
@@ -72,13 +77,14 @@ func (q *query) recognise(now time.Duration, rows *wire.Rows) {
 		return
 	}
 	// A cell that passes a query on knows best whether it is still a suspect: it may have found the culprit since it told us.
-	if q.culprit = r.holds(now) && r.count > 1; q.culprit || (!q.client.relay && (r.holds(now) || r.count > 1)) {
+	isBack := func(w *worker) bool { return w.serving && slices.Contains(r.doubted, w.config.Name) }
+	if q.culprit = r.holds(now) && r.count > 1 && (r.doubted == nil || !slices.ContainsFunc(q.d.workers, isBack)); q.culprit || (!q.client.relay && (r.holds(now) || r.count > 1)) {
 		q.crashed = r.on
 	}
 }
 
-// noteCrash remembers that a server has gone down under a query.
-func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker, serverCrashed bool) {
+// noteCrash remembers that a server has gone down under a query, which may have been on an earlier one that did.
+func (d *Dispatcher) noteCrash(now time.Duration, q *query, w, earlier *worker, how loss) {
 	c := &d.batches.records
 	r, count := c.crashes[q.content], 1
 	if now-r.at < rememberFor {
@@ -96,10 +102,20 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w *worker, serverCra
 	if q.content == 0 || count < 1 {
 		return
 	}
-	r = crashRecord{count, now, w, count == 1 && !serverCrashed}
+	var doubted []string
+	if (how == perhapsCrashed || r.doubted != nil) && count <= mostDoubted {
+		if doubted = []string{w.config.Name}; earlier != nil && earlier != inAnotherCell {
+			doubted = append(doubted, earlier.config.Name)
+		} else if r.on != nil {
+			doubted = append(doubted, r.on.config.Name)
+		}
+	}
+	r = crashRecord{count, now, w, count == 1 && how == workerLost, doubted}
 	c.keep(q.content, r)
 	if r.lost {
 		count = 0
+	} else if doubted != nil {
+		count = 1
 	}
 	d.tellSoon(now, q.content, uint8(min(count, wire.Cleared-1)))
 }
@@ -157,7 +173,7 @@ func (c *client) hearCrashes(now time.Duration, body []byte) error {
 		if r, count := records.crashes[content], int(told[content]); count == wire.Cleared {
 			delete(records.crashes, content)
 		} else if count > r.count || (r.count < 2 && !r.holds(now)) || now-r.at >= rememberFor {
-			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0})
+			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0, nil})
 		}
 	}
 	return err

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -17,12 +18,14 @@ import (
 
 // fatality makes servers real ones, which go down for good on any row of one shopper.
 type fatality struct {
-	shopper uint64
-	crashes int
-	sound   int           // how many of the batches with that shopper are scored first, as if only later rows were fatal
-	worker  bool          // the worker dies with its server
-	once    bool          // after a crash, the rest are sound
-	after   time.Duration // that a server takes to die
+	shopper    uint64
+	crashes    int
+	sound      int           // how many of the batches with that shopper are scored first, as if only later rows were fatal
+	worker     bool          // the worker dies with its server
+	once       bool          // after a crash, the rest are sound
+	after      time.Duration // that a server takes to die
+	laterAfter time.Duration // if set, that any but the first takes
+	cause      string        // if it isn't wire.LostDuring
 }
 
 func (s *habitualServer) Model() wire.Model {
@@ -41,12 +44,12 @@ func (s *habitualServer) dies(j *worker.Job) bool {
 		if s.fatal.sound--; s.fatal.sound >= 0 {
 			return false
 		}
-		s.down, cause = true, wire.LostDuring
+		s.down, cause = true, cmp.Or(s.fatal.cause, wire.LostDuring)
 		if s.fatal.crashes++; s.fatal.once {
 			s.fatal.sound = math.MaxInt
 		}
 	}
-	end := s.env.Now() + 2*time.Millisecond + s.fatal.after
+	end := s.env.Now() + 2*time.Millisecond + cmp.Or(s.fatal.laterAfter*time.Duration(min(s.fatal.crashes-1, 1)), s.fatal.after)
 	if s.fatal.worker {
 		s.env.NewTimer(s.env.(*virtual.Node).Exit).Set(end)
 		return true

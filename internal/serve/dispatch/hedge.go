@@ -49,6 +49,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			continue
 		}
 		b.hedged, b.uncopied = true, b.uncopied[:0]
+		var copies []match.Part
 		for _, p := range b.parts {
 			if q := owner(p); !w.mayCopy(q) {
 				b.uncopied = append(b.uncopied, q)
@@ -56,9 +57,14 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 				q.hedged, q.hedgedFrom, q.held = true, w, q.held+p.Count
 				d.hedgeBudget.spent += float64(p.Count)
 				d.tally.hedged += uint64(p.Count)
-				d.policy.Retry(now, p)
-				d.rematch = true
+				copies, d.rematch = append(copies, p), true
 			}
+		}
+		if w.config.Model.Real {
+			copies = w.sendCopies(now, copies)
+		}
+		for _, p := range copies {
+			d.policy.Retry(now, p)
 		}
 	}
 }

@@ -107,7 +107,7 @@ func (s *screen) Send(m *match.Machine, parts []match.Part) {
 // overLimit reports whether a part must wait for one of its query's others to be scored, and if so notes until when.
 func (s *screen) overLimit(m *match.Machine, p match.Part) bool {
 	q, v := owner(p), s.version
-	if q.unlimited || q.unscored < q.Size || q.latest == m || q.machines < maxExposed(len(v.machines)) {
+	if q.unlimited || q.unscored < q.Size || q.latest == m || q.machines < q.mostExposed(m.Owner.(*worker), len(v.machines)) {
 		return false
 	}
 	needed := max(m.Predict(p.Count), match.Scale(time.Second, float64(q.Size)/v.capacity)) + m.Link.Transit()
@@ -115,9 +115,14 @@ func (s *screen) overLimit(m *match.Machine, p match.Part) bool {
 	return q.firstEnd < q.holdUntil
 }
 
-// maxExposed is how many of that many machines a query may run on before any of it is scored. Any small query may be cut in
-// two where a batch fills, so two are allowed wherever a third is left.
-func maxExposed(machines int) int { return max(1, min(2, machines-1), machines/2) }
+// mostExposed is how many of that many machines like w the query may run on before any of it is scored. Any small query may be
+// cut in two where a batch fills, so two are allowed wherever a third is left. One that is larger than a batch may have half.
+func (q *query) mostExposed(w *worker, machines int) int {
+	if most := max(1, min(2, machines-1)); q.Size <= w.machine.Type.Curve.Max() || most > machines/2 {
+		return most
+	}
+	return machines / 2
+}
 
 // waitUntil returns when a query's held parts are due for release, if no result comes first. That may have passed.
 func (q *query) waitUntil(now time.Duration) time.Duration {

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,5 +79,65 @@ func TestTheSuspectsOfAVersionsLastServerGoToAnotherVersion(t *testing.T) {
 	r.world.RunFor(2 * time.Second)
 	if share := r.offer(100, time.Second, 20); share < 1 || crashes == 0 {
 		t.Errorf("%.3f were in time, with %d crashes", share, crashes)
+	}
+}
+
+func TestASlowlyFatalQueryThatFitsInABatchCostsTwoServersHoweverItIsCutOrHedged(t *testing.T) {
+	for _, later := range []time.Duration{0, 500 * ms} {
+		for _, size := range []int{1, 500, 1000} {
+			for _, within := range []time.Duration{60 * ms, 400 * ms, 10 * time.Second} {
+				r, f := newMortalServers(t, 6)
+				f.after, f.laterAfter = 3*time.Second, later
+				f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
+				if r.offer(300, 12*time.Second, 20, 300); f.crashes > 2 {
+					t.Errorf("%d products due in %v crashed %d servers, the later ones after %v", size, within, f.crashes, later)
+				}
+			}
+		}
+	}
+}
+
+func TestTheNeighboursOfASlowlyFatalQueryAreAnswered(t *testing.T) {
+	r, f := newMortalServers(t, 6)
+	first := len(r.sent)
+	for i := range 16 {
+		r.send(0, fmt.Sprint("burst", i), 20, 5*time.Second, "")
+	}
+	f.shopper, f.after = uint64(first+5), 1500*ms
+	r.world.RunFor(10 * time.Second)
+	for i, s := range r.sent[first:] {
+		if i != 5 && s.result.Outcome != wire.Predicted {
+			t.Errorf("query %d ended as %v", i, s.result.Outcome)
+		}
+	}
+}
+
+func TestOneOfTwoServersThatDrainsCostsNoQuery(t *testing.T) {
+	r, f := newMortalServers(t, 2)
+	f.cause, f.once = wire.LostRefusing, true
+	if outcome := r.resend(f.shopper); outcome != wire.Predicted || f.crashes != 1 {
+		t.Errorf("after %d drains, it ended as %v", f.crashes, outcome)
+	}
+}
+
+func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *testing.T) {
+	for _, cause := range []string{wire.LostRefusing, wire.LostBusy} {
+		r, f := newMortalServers(t, 5)
+		f.cause = cause
+		for range 3 {
+			r.resend(f.shopper)
+		}
+		if f.sound = 1; f.crashes != 2 {
+			t.Errorf("%s: %d servers went", cause, f.crashes)
+		}
+		for seat := range 5 {
+			r.nodes[fmt.Sprint("cpu-", seat)].Kill()
+		}
+		r.addBackends(map[string]int{"cpu": 5}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return draining{cutShy{Backend: b, env: env}, new(bool)}
+		})
+		if r.world.RunFor(2 * time.Second); r.resend(f.shopper) != wire.Predicted {
+			t.Errorf("%s: it is still refused once they are back", cause)
+		}
 	}
 }

@@ -36,13 +36,24 @@ type suspicion struct {
 	failedOn *worker
 	// failedFirstOn is a machine that failed on it, and seemed unwell.
 	failedFirstOn *worker
-	// hedgedFrom is the machine whose batches of it were hedged.
-	hedgedFrom *worker
+	// refusedBy is the first machine whose server went away with a status of 503 for it.
+	refusedBy *worker
+	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
+	hedgedFrom, hedgedTo *worker
 	// wasted is the slot time of the failed batches that it was in, and risk what its sender's queries have lately wasted. See bill.go.
 	wasted, risk time.Duration
 	exposure
 	form
 }
+
+// loss is what is known of a machine that has gone under a query.
+type loss int
+
+const (
+	workerLost loss = iota
+	serverCrashed
+	perhapsCrashed // or it is only draining, or busy
+)
 
 // inAnotherCell stands for the machine that crashed under a suspect which another cell has passed on.
 var inAnotherCell = new(worker)
@@ -55,12 +66,21 @@ func (w *worker) serverLost(now time.Duration, b *batch, reason []byte) bool {
 	if !during && !bytes.HasPrefix(reason, []byte(wire.LostBefore)) {
 		return false
 	}
+	refusing, busy := bytes.HasPrefix(reason, []byte(wire.LostRefusing)), bytes.HasPrefix(reason, []byte(wire.LostBusy))
 	w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
 	w.reconsider()
 	for _, p := range b.parts {
 		q := owner(p)
-		if during {
-			q.suspect(w, true)
+		switch {
+		case refusing && !q.suspected() && (q.refusedBy == nil || q.refusedBy == w): // a drain must cost no query
+			q.refusedBy = w
+		case refusing && !q.suspected():
+			q.crashed = q.refusedBy
+			fallthrough
+		case refusing || busy:
+			q.suspect(w, perhapsCrashed)
+		case during:
+			q.suspect(w, serverCrashed)
 		}
 		if b.copied(q) && q.held-p.Count >= q.unscored { // its hedge is its second try
 			q.release(p.Count)
@@ -72,16 +92,16 @@ func (w *worker) serverLost(now time.Duration, b *batch, reason []byte) bool {
 }
 
 // lostWith notes that a worker has gone with an open batch of the query.
-func (q *query) lostWith(w *worker) { q.suspect(w, false) }
+func (q *query) lostWith(w *worker) { q.suspect(w, workerLost) }
 
 // suspect notes that a server, or its worker, has gone down with an open batch of the query.
-func (q *query) suspect(w *worker, serverCrashed bool) {
+func (q *query) suspect(w *worker, how loss) {
 	if !w.config.Model.Real || q.crashed == w {
 		return
 	}
 	d, first := q.d, q.crashed
 	q.crashed, q.cleared, q.culprit = w, false, first != nil
-	d.noteCrash(d.env.Now(), q, w, serverCrashed)
+	d.noteCrash(d.env.Now(), q, w, first, how)
 	if q.culprit {
 		q.end(d.env.Now(), batchFailed)
 		d.clearSuspects(first, w)
@@ -166,13 +186,14 @@ func groupSize(now time.Duration, waiting []match.Part, queued int) int {
 func (d *Dispatcher) sendSuspects(now time.Duration, parts []match.Part) bool {
 	q, atRisk := owner(parts[0]), 1 // the machine that gets them
 	var free []*worker
+	// One query's parts go one by one, so that it can't take two servers down at once. One that is dying has stopped serving.
+	if slices.ContainsFunc(parts, func(p match.Part) bool { return d.machinesRunning(owner(p)) > 0 }) {
+		return false
+	}
 	for _, w := range q.version.machines {
-		switch {
-		case w.runsQuery(q):
-			return false // one query's parts go one by one, so that it can't take two servers down at once
-		case w.runs((*query).suspected):
+		if w.runs((*query).suspected) {
 			atRisk++
-		default:
+		} else {
 			free = append(free, w)
 		}
 	}
@@ -205,6 +226,16 @@ func (w *worker) runsQuery(q *query) bool {
 	return w.runs(func(other *query) bool { return other == q })
 }
 
+// machinesRunning counts those that have an open batch of the query, whether or not they still serve.
+func (d *Dispatcher) machinesRunning(q *query) (n int) {
+	for _, w := range d.workers {
+		if !w.left && w.runsQuery(q) {
+			n++
+		}
+	}
+	return n
+}
+
 // mayHedge reports whether hedging an overdue batch is safe. A real server may be overdue because the batch is bringing it
 // down. So its batch is hedged only once, and only if a third machine would survive both.
 func (w *worker) mayHedge(b *batch) bool {
@@ -215,5 +246,39 @@ func (w *worker) mayHedge(b *batch) bool {
 // mayCopy reports whether the query may be in the hedge of one of the machine's batches. A real model that is silent on a hedge
 // too may be dying of that query, or just need that long, and it would take up one machine after another.
 func (w *worker) mayCopy(q *query) bool {
-	return !w.config.Model.Real || (!q.suspected() && (!q.hedged || q.hedgedFrom == w))
+	switch {
+	case !w.config.Model.Real:
+		return true
+	case q.suspected():
+		return false
+	case q.hedged:
+		return q.hedgedFrom == w
+	}
+	// Until some of it has been scored, every part may be fatal.
+	return q.unscored < q.Size || w.d.machinesRunning(q) < q.mostExposed(w, len(w.version.machines)+1)
+}
+
+// sendCopies sends a real model's hedge, and returns the parts that no machine can take. The policy would split them, and
+// merge them with others. A query's copies all go to one machine, and queries go apart as far as there is time, since one of them may be fatal.
+func (w *worker) sendCopies(now time.Duration, parts []match.Part) (unsent []match.Part) {
+	if len(w.version.machines) == 0 || w.machine.PrefersSizes() { // only the policy knows the sizes that such servers don't stall on
+		return parts
+	}
+	for queued := len(parts); len(parts) > 0; {
+		size, to := 1, w.peers()
+		if earlier := owner(parts[0]).hedgedTo; earlier != nil {
+			to = []*worker{earlier}
+		} else {
+			size = groupSize(now, parts, queued)
+		}
+		group := parts[:size]
+		if parts = parts[size:]; !w.d.sendToEarliest(now, group, to) {
+			unsent = append(unsent, group...)
+			continue
+		}
+		for _, p := range group {
+			owner(p).hedgedTo, _ = owner(p).latest.Owner.(*worker)
+		}
+	}
+	return unsent
 }

@@ -38,11 +38,13 @@ type backend struct {
 	running  []*worker.Job
 }
 
-// busyFor is how much longer the open batches should take by the profile, with a quarter to spare. A server with no free
-// instance scores a trial batch only after them.
+// busyFor is how much longer the open batches may take: until their queries' deadline, or by the profile with a quarter to
+// spare. A server with no free instance scores a trial batch only after them. If it has hung, the dispatcher finds it silent.
 func (b *backend) busyFor() (left time.Duration) {
 	for _, j := range b.running {
-		left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now())
+		if left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now()); j.Due() != node.Never {
+			left = max(left, min(j.Due()-b.env.Now(), wire.MaxDeadline))
+		}
 	}
 	return left
 }

@@ -123,7 +123,9 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
 	switch unwell = b.try(trial); {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
-		return nil, lost(err, true), unwell
+		return nil, fmt.Errorf("%s: %w", wire.LostRefusing, err), unwell
+	case errors.Is(unwell, context.DeadlineExceeded) && errors.Is(err, context.DeadlineExceeded):
+		return nil, fmt.Errorf("%s: %w", wire.LostBusy, err), unwell
 	case unwell != nil && (kind != busy || b.model.weights != nil): // one that names no version may be loading other weights
 		return nil, lost(err, kind == crash || kind == unclear), unwell
 	case unwell != nil || kind == unsent:

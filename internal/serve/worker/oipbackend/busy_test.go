@@ -13,9 +13,18 @@ import (
 	"larkspur/lab/tiny"
 )
 
+const takes = 7 * time.Second
+
 func TestABatchThatTakesAsLongAsItsProfileSaysKeepsItsMachineInThePool(t *testing.T) {
+	keepsItsMachine(t, takes)
+}
+
+func TestABatchThatIsSlowerButWithinItsDeadlineKeepsItsMachineInThePool(t *testing.T) {
+	keepsItsMachine(t, 6*time.Millisecond)
+}
+
+func keepsItsMachine(t *testing.T, profile time.Duration) {
 	t.Parallel()
-	const takes = 7 * time.Second
 	var instance sync.Mutex
 	var joins atomic.Int64
 	s := scaled(1)
@@ -31,7 +40,7 @@ func TestABatchThatTakesAsLongAsItsProfileSaysKeepsItsMachineInThePool(t *testin
 		}
 		return false
 	}
-	curve := catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 200, Time: takes}}
+	curve := catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 200, Time: profile}}
 	f := newFrontOf(t, tiny.Options{ServerCurve: curve, Deadline: time.Minute}, serve(t, s).url).await(features(1, 1))
 	x, before := features(77, 200), joins.Load()
 	r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{x}, Deadline: time.Minute})
