@@ -10,7 +10,7 @@
 
 No choice removes it. A query can't be given up before its deadline, so a stall of one deadline, at that moment, makes any client late.
 
-**A proxy that wakes from a pause** was seen to end new requests late for a second. Its stale requests are already refused unread, but new connections wait behind theirs to be accepted. That was not measured on an idle host, and is not fixed.
+**A proxy that wakes from a pause** ends new requests late: for 0.7 s after a pause of 3 s at 3,000 queries a second, on a busy host. Its stale requests are already refused undecoded, but new ones wait behind them, to be accepted or read. That is not fixed.
 
 Two causes of outcomes from the client with no allowed cause are gone: see `q11-short-ends-long.md` and `side-connection-stays-down.md`.
 

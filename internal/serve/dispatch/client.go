@@ -51,6 +51,7 @@ type client struct {
 	replies      []*query      // held until replyBy, to share one write
 	replyBy      time.Duration
 	closed       bool
+	hungUp       bool // the connection has ended at its end too, so nothing more can reach it
 
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
@@ -70,14 +71,14 @@ func (c *client) Opened(node.Conn) {
 	c.d.sendMembership(c.conn)
 }
 
-func (c *client) Closed(node.Conn, error) {
+func (c *client) Closed(_ node.Conn, err error) {
 	if c.party != nil && !c.closed {
 		c.party.Conns--
 	}
 	if c.toRegistrar != nil {
 		c.toRegistrar.Close()
 	}
-	c.closed = true
+	c.closed, c.hungUp = true, c.hungUp || err != nil
 	c.d.clients = remove(c.d.clients, c)
 }
 

@@ -29,6 +29,9 @@ type outbox struct {
 
 // answer queues the reply to a query that has ended, and whose ID is won or lost.
 func (q *query) answer(now time.Duration) {
+	if q.pinID(now) {
+		return
+	}
 	c, box := q.client, &q.d.outbox
 	q.held++ // until it is written
 	c.open--

@@ -21,6 +21,7 @@ type idState struct {
 
 	// The rest is only for an ID that this dispatcher reserves.
 	needsGrant bool
+	pinning    bool // that has been asked for
 	key        registrar.Key
 	attempt    uint32
 	sentAfter  time.Duration
@@ -55,13 +56,33 @@ func (q *query) checkGrant(now time.Duration) {
 	}
 }
 
-// releaseID ends the query's hold, and any that its client asked for just as it arrived. A client that may wait for longer
-// than the hold stands has it kept until it has read the reply, which on a slow link takes seconds.
+// pinID reports whether the query's prediction waits for its ID to be pinned. It does if the client may wait for longer than a hold
+// stands, since the reply can take as long: on a slow link, or if the client is paused. Without a pin it goes all the same, and the
+// client takes it only while the hold stands.
+func (q *query) pinID(now time.Duration) bool {
+	if q.grant.OnRenewal == nil || q.pinning || q.cause != scored || !q.d.reserver.Reached() {
+		return false
+	}
+	till := q.Arrived + 2*q.limit
+	q.pinning = q.grant.Confirm(till, now+wire.ReserveWithin(q.limit), func(pinned bool) {
+		if q.held--; pinned {
+			q.client.tellRenewed(q.tag, till)
+		}
+		q.answer(q.d.env.Now())
+	})
+	if q.pinning {
+		q.held++
+	}
+	return q.pinning
+}
+
+// releaseID ends the query's hold, and any that its client asked for just as it arrived. A pin stays until the client has read the
+// reply, or has closed the connection.
 func (q *query) releaseID() {
 	if c := q.client; q.needsGrant {
-		if q.grant.OnRenewal != nil && !c.closed {
-			giveUp, echoed := q.Arrived+wire.GiveUpAfter(q.limit), c.echoed
-			q.grant.Linger(func() bool { return !c.closed && c.d.env.Now() < giveUp && c.mayNotHaveRead(echoed) })
+		if q.pinning && !c.closed {
+			echoed := c.echoed
+			q.grant.Linger(func() bool { return !c.hungUp && c.mayNotHaveRead(echoed) })
 		}
 		q.grant.Release()
 		q.d.reserver.Arrived(q.key, q.attempt, 0)

@@ -73,21 +73,26 @@ func TestAQueryFromBeforeARestartGoesThereThoughNoOtherDispatcherIsLeft(t *testi
 }
 
 func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
-	for pause, want := range map[time.Duration][]wire.Outcome{
-		3 * time.Second:  {wire.Duplicate, wire.Predicted},
-		9 * time.Second:  {wire.Duplicate, wire.Unavailable},
-		20 * time.Second: {wire.Predicted, wire.Unavailable},
+	for _, c := range []struct {
+		within, pause time.Duration
+		want          []wire.Outcome
+	}{
+		{deadline, 3 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
+		{deadline, 9 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
+		{time.Minute, 9 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
+		{time.Minute, 50 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
+		{5 * time.Second, 50 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 	} {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
-		x.send(0, "same", time.Minute, "a")
+		x.send(0, "same", c.within, "a")
 		r.world.RunFor(ms)
 		x.Pause()
-		y.send(pause-300*ms, "same", deadline, "b")
-		r.world.RunFor(pause)
+		y.send(c.pause-300*ms, "same", deadline, "b")
+		r.world.RunFor(c.pause)
 		x.Resume()
 		r.world.RunFor(time.Second)
-		expectKinds(t, table["same"], want...)
+		expectKinds(t, table["same"], c.want...)
 	}
 }
 

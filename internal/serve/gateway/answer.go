@@ -42,11 +42,21 @@ func (j *Job) review(ended, now time.Time) {
 	case j.denied:
 		j.request.failure = unauthenticated.because(string(r.Body))
 	case r.Outcome != wire.Predicted && r.Outcome != wire.Overloaded && r.Outcome != wire.DeadlineExceeded: // it is no response
-	case j.holder != nil && j.forwarder.env.Now() > j.holder.Until(), j.holder == nil && !j.Query.Generated && now.Sub(ended) > j.standsFor:
+	case !j.Query.Generated && j.lapsed(ended, now):
 		*r = route.LocalResult(0, wire.Unavailable, causeLapsed)
 	case r.Outcome == wire.Predicted && j.stale(now):
 		*r = route.LocalResult(0, wire.DeadlineExceeded, causeStale)
 	}
+}
+
+// lapsed reports whether the job's ID is no longer held. Where the wall clock runs on through a suspension of the host, it
+// shows one before any peer can. A step of that clock looks the same, and costs the answers that are due just then.
+func (j *Job) lapsed(ended, now time.Time) bool {
+	slept := max(now.Round(0).Sub(j.arrived)-now.Sub(j.arrived), 0)
+	if j.holder != nil {
+		return j.forwarder.env.Now()+slept > j.holder.Until()
+	}
+	return now.Sub(ended)+slept > j.standsFor
 }
 
 // stale reports whether it is too late for the job's prediction to begin to leave.

@@ -53,7 +53,7 @@ func askAndLeaveInTheKernel(t *testing.T, addr, id string) net.Conn {
 	t.Cleanup(func() { _ = conn.Close() })
 	const count = wire.MaxProducts / 10
 	many := fmt.Sprintf(`{"name":"products","datatype":"UINT64","shape":[%d],"data":[%s1]}`, count, strings.Repeat("1,", count-1))
-	_, _ = io.WriteString(conn, post(body(id, 0, shopper, many)))
+	_, _ = io.WriteString(conn, post(body(id, 20*time.Second, shopper, many)))
 	return conn
 }
 
@@ -112,4 +112,13 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
+	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a")
+	_ = conn.(*net.TCPConn).CloseWrite()
+	time.Sleep(9500 * time.Millisecond)
+	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
 }

@@ -278,13 +278,14 @@ func (p *pool) settle(j *pooled) {
 }
 
 // confirm reports whether the job's response waits for word from the registrars. It does if its caller may wait for longer than the
-// ID window. Were this host suspended meanwhile, nothing here would show that the ID has been free for another attempt.
+// ID window. Were this host suspended meanwhile, nothing here would show that the ID has been free for another attempt. And the
+// answer may outlive this process, in its kernel.
 func (p *pool) confirm(j *pooled) bool {
 	q := &j.Query
-	if q.Generated || j.result.Outcome > wire.DeadlineExceeded || 2*q.Deadline <= registrar.Window {
+	if q.Generated || j.result.Outcome > wire.DeadlineExceeded || !j.outlastsWindow() {
 		return false
 	}
-	return j.hold.Confirm(q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
+	return j.hold.Confirm(q.Due+2*q.Deadline, q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
 		if !held {
 			j.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}
@@ -294,6 +295,9 @@ func (p *pool) confirm(j *pooled) bool {
 
 // Until implements Holder.
 func (j *pooled) Until() time.Duration { return j.hold.Until() }
+
+// Outlast keeps the ID for as long as its caller may wait.
+func (j *pooled) Outlast() { j.hold.Linger(func() bool { return true }) }
 
 // Release implements Holder.
 func (j *pooled) Release() {

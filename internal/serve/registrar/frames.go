@@ -58,6 +58,8 @@ const (
 	kindReminder
 	// kindExcess comes before a kindVotes, unless it would be 0: the share of reservations that the registrar has no CPU for (2 bytes).
 	kindExcess
+	// kindPins, from a reserver, has a pin (2 bytes) for each key of its next kindRenewal. It is left out if all are 0.
+	kindPins
 )
 
 const (

@@ -23,17 +23,18 @@ type Hold struct {
 	// OnRenewal, if set, is called when Until has moved on.
 	OnRenewal func()
 
-	reserver  *Reserver // nil unless it is among that one's holds
-	index     int
-	key       Key
-	holder    holder
-	until     atomic.Int64
-	renewAt   time.Duration
-	end       time.Duration // no renewal starts later
-	confirmBy time.Duration
-	confirmed func(bool)  // set while Confirm waits
-	waits     func() bool // set if it lingers
-	renewal   uint64      // the handle of the one under way, or 0
+	reserver   *Reserver // nil unless it is among that one's holds
+	index      int
+	key        Key
+	holder     holder
+	until      atomic.Int64
+	renewAt    time.Duration
+	end        time.Duration // no renewal starts later
+	pinnedTill time.Duration // 0 unless its renewals pin the key
+	confirmBy  time.Duration
+	confirmed  func(bool)  // set while Confirm waits
+	waits      func() bool // set if it lingers
+	renewal    uint64      // the handle of the one under way, or 0
 }
 
 // Hold starts to hold a key that has just been won, for a query that was sent no earlier than sentAfter.
@@ -62,9 +63,10 @@ func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now 
 // Until is when the hold lapses, unless it is renewed. It may be called from any goroutine.
 func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
 
-// Confirm renews the hold now, and calls done, later, with whether it could by that time. Only that shows that this host's clock has
-// not stood still since the last renewal. It returns false, and does nothing, if registrars of revision 0 leave no majority that can.
-func (h *Hold) Confirm(by time.Duration, done func(bool)) bool {
+// Confirm is for a response that is about to be written, and may be waited for until pinnedTill. It renews the hold now, which alone
+// shows that this host's clock has not stood still since the last renewal, and pins the key. It calls done, later, with whether it
+// could by that time. It returns false, and does nothing, if registrars of revision 0 leave no majority that can.
+func (h *Hold) Confirm(pinnedTill, by time.Duration, done func(bool)) bool {
 	c := h.reserver
 	old := 0
 	for _, l := range c.links {
@@ -76,7 +78,7 @@ func (h *Hold) Confirm(by time.Duration, done func(bool)) bool {
 		return false
 	}
 	now := c.env.Now()
-	h.confirmed, h.confirmBy, h.renewAt = done, by, now
+	h.confirmed, h.confirmBy, h.pinnedTill, h.renewAt = done, by, pinnedTill, now
 	c.renewHold(h, now)
 	c.flushConfirmations.Set(c.renewed + hurryEvery)
 	return true
@@ -89,12 +91,14 @@ func (h *Hold) confirm(ok bool) {
 	}
 }
 
-// Linger goes on holding the key, whether or not h is released, for as long as waits says that the response has yet to leave.
+// Linger keeps the pin, if there is one, though h is released: until its end, or until waits says that the response has arrived.
+// The pin is made again at registrars that restart meanwhile, which is in time since they abstain for longer.
 func (h *Hold) Linger(waits func() bool) {
-	if c := h.reserver; c != nil {
+	if c := h.reserver; c != nil && h.pinnedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, h.key, h.holder, 0, h.end)
+		c.hold(rest, h.key, h.holder, 0, h.pinnedTill)
 		rest.extend(h.Until())
+		rest.pinnedTill, h.pinnedTill = h.pinnedTill, 0
 	}
 }
 
@@ -104,11 +108,14 @@ func (h *Hold) Release() {
 	if c == nil {
 		return
 	}
+	if h.pinnedTill != 0 && h.pinnedTill > c.env.Now() {
+		c.addRenewal(reservation{key: h.key, holder: h.holder, pin: unpin, sentAfter: node.Never, by: c.env.Now() + Patience}, func(Verdict) {})
+	}
 	last := len(c.holds) - 1
 	moved := c.holds[last]
 	c.holds[h.index], moved.index = moved, h.index
 	c.holds[last], c.holds = nil, c.holds[:last]
-	h.reserver, h.renewal = nil, 0
+	h.reserver, h.renewal, h.pinnedTill = nil, 0, 0
 }
 
 // renew asks for the renewals that are due. One that has failed is tried again.
@@ -123,9 +130,9 @@ func (c *Reserver) renew(now time.Duration) {
 		switch h := c.holds[i]; {
 		case h.confirmed != nil && now >= min(h.Until(), h.confirmBy):
 			h.confirm(false)
-		case h.waits != nil && (now >= min(h.Until(), h.end) || !h.waits()):
+		case h.waits != nil && (now >= h.end || !h.waits()):
 			h.Release()
-		case now >= h.renewAt && h.renewal == 0 && now < min(h.Until(), h.end):
+		case now >= h.renewAt && h.renewal == 0 && (h.waits != nil || now < min(h.Until(), h.end)):
 			c.renewHold(h, now)
 		}
 	}
@@ -135,7 +142,14 @@ func (c *Reserver) renew(now time.Duration) {
 func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 	var handle uint64
 	asked := c.sleep.Stamp(now)
-	handle = c.addRenewal(h.key, h.holder, h.Until()-Window, min(h.Until(), now+Patience), func(v Verdict) {
+	cl := reservation{key: h.key, holder: h.holder, sentAfter: h.Until() - Window, by: min(h.Until(), now+Patience)}
+	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
+		cl.sentAfter, cl.by = node.Never, now+Patience
+	}
+	if h.pinnedTill != 0 {
+		cl.pin = pinFor(h.pinnedTill - now)
+	}
+	handle = c.addRenewal(cl, func(v Verdict) {
 		if h.renewal != handle { // it has been released, or has asked again
 			return
 		}
@@ -153,18 +167,19 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 // stands. Either of its attempts may have been the winner.
 func (c *Reserver) RenewForClient(key Key, attemptNumber uint32, tell func(Verdict)) {
 	now := c.env.Now()
-	c.addRenewal(key, holder(attemptNumber)&attemptMask, now-Window, now+Patience, tell)
+	c.addRenewal(reservation{key: key, holder: holder(attemptNumber) & attemptMask, sentAfter: now - Window, by: now + Patience}, tell)
 }
 
-// addRenewal asks for a renewal of a hold that was last renewed no earlier than since, and returns its handle.
-func (c *Reserver) addRenewal(key Key, h holder, since, by time.Duration, tell func(Verdict)) uint64 {
+// addRenewal returns the handle that it gives the renewal.
+func (c *Reserver) addRenewal(cl reservation, tell func(Verdict)) uint64 {
 	if c.renewing == nil {
 		c.renewing = c.newBatch()
 		c.renewing.renews = true
 	}
 	c.lastHandle++
 	c.forClients[c.lastHandle] = tell
-	c.renewing.add(reservation{key: key, holder: h | shared, handle: c.lastHandle, by: by, sentAfter: since, contestEnds: node.Never})
+	cl.holder, cl.handle, cl.contestEnds = cl.holder|shared, c.lastHandle, node.Never
+	c.renewing.add(cl)
 	if len(c.renewing.reservations) == maxBatch {
 		c.flushRenewals()
 	}

@@ -184,7 +184,7 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 			n.Pause()
 			c.RunFor(length)
 			var got []bool
-			n.Post(func() { h.Confirm(n.Now()+time.Minute, func(ok bool) { got = append(got, ok) }) })
+			n.Post(func() { h.Confirm(n.Now()+time.Minute, n.Now()+time.Minute, func(ok bool) { got = append(got, ok) }) })
 			n.Wake(length)
 			c.RunFor(cutFor)
 			n.Heal(1)
@@ -193,4 +193,53 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// pinned is held, with the key pinned for half a minute.
+func (c *cluster) pinned() *Hold {
+	h, n, confirmed := c.held(), c.nodes[0], false
+	n.Post(func() { h.Confirm(n.Now()+30*time.Second, n.Now()+time.Second, func(ok bool) { confirmed = ok }) })
+	if c.RunFor(10 * ms); !confirmed {
+		c.t.Fatalf("it isn't confirmed")
+	}
+	return h
+}
+
+func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
+	for _, pause := range []time.Duration{0, 2 * Keep} {
+		c := newCluster(t, 1, 3, 2)
+		c.pinned()
+		c.nodes[0].Kill()
+		for _, r := range c.registrars {
+			r.Pause()
+			c.At(c.Now()+pause, r.Resume)
+		}
+		c.RunFor(30*time.Second + MaxAge - 200*ms)
+		c.expect(1, 7, Duplicate, ms)
+		c.RunFor(Keep)
+		c.expect(1, 7, Won, ms)
+	}
+}
+
+func TestAPinEndsWithItsHold(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.pinned().Release()
+	c.RunFor(Keep + 2*tickLength)
+	c.expect(1, 7, Won, ms)
+}
+
+func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	h := c.pinned()
+	h.Linger(func() bool { return true })
+	h.Release()
+	for _, r := range c.registrars {
+		r.Kill()
+	}
+	c.RunFor(Keep)
+	for i := range c.registrars {
+		c.start(i, false)
+	}
+	c.RunFor(2 * Keep)
+	c.expect(1, 7, Duplicate, ms)
 }

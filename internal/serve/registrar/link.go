@@ -51,6 +51,7 @@ func (l *link) send(b *batch) {
 	kind := kindReservation
 	if b.renews {
 		kind = kindRenewal
+		l.sendPins(b)
 	}
 	l.sendSpaces(len(b.reservations), func(i int) Key { return b.reservations[i].key })
 	f := l.conn.Reserve(kind, reservationHeader+reservationBytes*len(b.reservations), 0)
@@ -60,6 +61,15 @@ func (l *link) send(b *batch) {
 		at := f[reservationHeader+reservationBytes*i:]
 		le.PutUint64(at, b.reservations[i].key.Hash)
 		le.PutUint32(at[keyBytes:], uint32(b.reservations[i].holder))
+	}
+}
+
+func (l *link) sendPins(b *batch) {
+	if slices.ContainsFunc(b.reservations, func(cl reservation) bool { return cl.pin != 0 }) {
+		f := l.conn.Reserve(kindPins, pinBytes*len(b.reservations), 0)
+		for i := range b.reservations {
+			le.PutUint16(f[pinBytes*i:], uint16(b.reservations[i].pin))
+		}
 	}
 }
 

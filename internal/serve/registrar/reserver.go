@@ -54,6 +54,7 @@ type reservation struct {
 	rivalled    voters // where that is rival's
 	refused     voters // where it wasn't granted, for any reason
 	forgetful   voters // that may have forgotten an attempt sent within Window of this one
+	pin         pin    // of a renewal
 	ended       bool
 	checks      bool // it is only a Check
 	lost        bool // it didn't win, or only checks, so its grants go back

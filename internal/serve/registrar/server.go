@@ -51,6 +51,7 @@ type Server struct {
 	env           node.Env
 	addr          string
 	keys          *keySet
+	pins          pins
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
 	voting        bool          // and reservers have had time to hear of it
@@ -142,6 +143,7 @@ type session struct {
 	heard  time.Duration
 	report report
 	spaces []byte // of the next frame's keys
+	pins   []byte // likewise
 }
 
 // key returns the frame's key with that index, whose hash starts b.
@@ -161,6 +163,9 @@ func (n *session) Closed(node.Conn, error) {
 
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	switch {
+	case kind == kindPins:
+		n.pins = append(n.pins[:0], b...)
+		return
 	case kind == kindSpaces:
 		n.spaces = append(n.spaces[:0], b...)
 		return
@@ -178,7 +183,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		c.Close()
 		n.Closed(c, nil)
 	}
-	n.spaces = n.spaces[:0]
+	n.spaces, n.pins = n.spaces[:0], n.pins[:0]
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
@@ -196,14 +201,19 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 	grants := len(reservations) > 0 && now-n.skew.Local(sent) <= Patience
 	tick := uint32((now - s.started) / tickLength)
-	if grants {
+	if s.pins.renew(s.keys, tick, now); grants {
 		s.keys.warm(reservations, reservationBytes)
 	}
 	s.refusals = s.refusals[:0]
 	for i := range len(reservations) / reservationBytes {
 		v, rival := passed, holder(0)
 		if at := reservations[i*reservationBytes:]; grants {
-			v, rival = s.keys.grant(n.key(i, at), holder(le.Uint32(at[keyBytes:])), tick, renew)
+			key, h := n.key(i, at), holder(le.Uint32(at[keyBytes:]))
+			if v, rival = s.keys.grant(key, h, tick, renew); v == granted && (i+1)*pinBytes <= len(n.pins) {
+				if how := pin(le.Uint16(n.pins[i*pinBytes:])); how != 0 && !s.pins.set(key, h, how, now) {
+					v = passed
+				}
+			}
 		}
 		if v != granted {
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))

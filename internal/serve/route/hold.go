@@ -35,10 +35,12 @@ type grant struct {
 // Hold holds the ID of a result that Done is delivering. It returns nil if that is no response, or its ID needs no hold, or has
 // none that stands, as from a dispatcher of revision 0.
 func (r *Router) Hold(result *Result) *Hold {
-	if result.Outcome > wire.DeadlineExceeded || result.grant == (grant{}) || result.grant.until < r.sleep.Stamp(r.env.Now()) {
+	now := r.sleep.Stamp(r.env.Now())
+	if result.Outcome > wire.DeadlineExceeded || result.grant == (grant{}) || result.grant.until < now {
 		return nil
 	}
 	h := &Hold{router: r, index: len(r.holds), grant: result.grant}
+	h.until = min(h.until, now+registrar.Window) // a pin ends with a renewal, once the reply has been read
 	h.publish()
 	r.holds = append(r.holds, h)
 	return h

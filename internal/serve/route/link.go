@@ -72,7 +72,6 @@ type link struct {
 	measured   time.Duration // when trips last got a sample
 	heard      time.Duration
 	read       time.Duration // as wire.Ping.Read
-	resumed    time.Duration // as a stamp: when a frame last ended a long silence
 	pinged     time.Duration
 	owesSince  time.Duration // the first ping since the last frame, or 0
 	overdue    node.Timer    // for that ping

@@ -98,7 +98,7 @@ var (
 	causeSilent       = []byte("the dispatcher didn't answer")
 	causeUnsure       = []byte("its dispatcher was lost, and no other could tell who has the ID")
 	causeLapsed       = []byte("its dispatcher was lost, and its ID is no longer held for it")
-	causeUnread       = []byte("its answer waited for this client until its ID was no longer held for it")
+	causeUnread       = []byte("its answer was on its way until its ID was no longer held for it")
 	causeTaken        = []byte("its dispatcher was lost, and another attempt has the ID")
 )
 
@@ -423,7 +423,7 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		}
 		return
 	}
-	if w.Outcome <= wire.DeadlineExceeded && p.heldUntil < l.resumed && l.conn.Peer().Speaks(1) {
+	if w.Outcome <= wire.DeadlineExceeded && p.heldUntil < r.sleep.Stamp(l.heard) && l.conn.Peer().Speaks(1) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}

@@ -20,9 +20,6 @@ const (
 	// An extra ping goes after queriesPerProbe queries and probeShare of the deadline without a frame. So a stall is noticed
 	// before many queries are behind it. The share is just over the time for which replies wait for company.
 	queriesPerProbe, probeShare = 8, 1.0 / 9
-	// After longSilence, the frames that come may have waited for all of it. It is well within what the registrars remember
-	// beyond a hold.
-	longSilence = time.Second
 )
 
 // probe notes a query that is about to be sent, and may wait that long for company. A ping leaves at once, so the probe
@@ -92,11 +89,7 @@ func (l *link) wake() {
 			s.retryDial()
 		}
 	}
-	now := l.router.env.Now()
-	if now-l.heard > longSilence {
-		l.resumed = l.router.sleep.Stamp(now)
-	}
-	l.quiet, l.heard, l.owesSince, l.unheard = 0, now, 0, 0
+	l.quiet, l.heard, l.owesSince, l.unheard = 0, l.router.env.Now(), 0, 0
 	if awake := l.dormant && !l.spare; l.stalled || awake {
 		l.stalled, l.dormant = false, l.dormant && !awake
 		l.router.reselect()
