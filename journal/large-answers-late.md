@@ -6,8 +6,8 @@
 
 **Cause.** Answers shared the encoders piece by piece, so all were late together. Nothing bounded that queue in time, and the time was checked only before it.
 
-**Fix.** The smallest answer goes first, and then the oldest. One that can't be encoded by its deadline is refused, one that has begun is given up before two, and the time is checked again as the headers go. A gateway with three cores has two encoders, not one.
+**Fix.** Answers go whole, by fair queueing among tenants and sizes. At first the smallest went first, and a second test found that a tenant of weight 0 could then starve another. One that can't be encoded by its deadline is refused, one that has begun is given up before two, and the time is checked again as the headers go. A gateway with three cores has two encoders, not one.
 
-**Test.** `TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused`.
+**Test.** `TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused`, `TestAnAnswerIsEncodedAheadOfAFloodOfSmallerOnesAndOfItsOwnTenantsLargerOnes`.
 
 **Left.** The dispatcher has by then counted the query as in time, so the rating doesn't learn of it.

@@ -67,7 +67,9 @@ func (j *Job) lastChance() time.Time { return j.arrived.Add(2*j.Query.Deadline -
 
 // refuseAfterAll answers a job whose prediction couldn't be encoded.
 func (j *Job) refuseAfterAll(cause []byte) {
-	giveBack(&j.buffer)
+	if giveBack(&j.buffer); j.tenant != nil {
+		j.tenant.refused.Add(1)
+	}
 	if j.result = route.LocalResult(0, wire.Overloaded, cause); time.Since(j.arrived) > j.Query.Deadline {
 		j.result.Outcome = wire.DeadlineExceeded
 	}
@@ -91,7 +93,9 @@ func (c *inferCall) sendLarge(j *Job, encode func([]byte) []byte, w interface{ L
 	var message []byte
 	cause := causeNoEncoder
 	c.conn.front.loop.Go(func() {
-		if !c.conn.front.encoders.take(newTurn(size, j.arrived), j.lastChance()) {
+		t := c.conn.front.encoders.join(j.tenant, size)
+		defer c.conn.front.encoders.leave(t)
+		if !c.conn.front.encoders.take(t, j.lastChance()) {
 			return
 		}
 		defer c.conn.front.encoders.give()
@@ -180,7 +184,7 @@ func (a *largeAnswer) write(r *oip.Response) bool {
 
 // paced has each piece encoded in an encoder's turn. The answer has begun, so those that haven't must wait.
 func (a *largeAnswer) paced(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
-	encoders, t, until := a.call.conn.front.encoders, newTurn(0, a.began), a.began.Add(longestAnswer)
+	encoders, t, until := a.call.conn.front.encoders, &turn{granted: make(chan struct{}, 1)}, a.began.Add(longestAnswer)
 	return func(yield func([]byte) bool) {
 		if a.stuck = !encoders.take(t, until); a.stuck {
 			return
@@ -200,7 +204,8 @@ func (a *largeAnswer) paced(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 // measure returns the text's length, and what gives it again. That is nil if the text can't be ready in time.
 func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again iter.Seq[[]byte], length int) {
 	j, encoders := a.job, a.call.conn.front.encoders
-	t := newTurn(tensorBytes, j.arrived)
+	t := encoders.join(j.tenant, tensorBytes)
+	defer encoders.leave(t)
 	if !encoders.take(t, j.arrived.Add(j.Query.Deadline-encoders.expect(tensorBytes))) {
 		return nil, 0
 	}

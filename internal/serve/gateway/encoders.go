@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -8,36 +9,75 @@ import (
 	"time"
 )
 
-// encoders lets a few large answers be encoded at once, so that the loops keep their cores. The smallest goes first, and among
-// those of about one size the oldest. Taking turns would make them all late together.
+// leastPart stands in for a share of 0.
+const leastPart = 1e-6
+
+// encoders lets a few large answers be encoded at once, so that the loops keep their cores. Taking turns piece by piece would
+// make them all late together. So each goes whole, in the order of fair queueing: by when it would end if each tenant's answers
+// of about one size had their tenant's share of the time. A small one then needn't wait for a large one, nor any for a flood.
 type encoders struct {
 	mu      sync.Mutex
 	free    int
 	waiting []*turn // in the order in which they will go
 
+	// These are in bytes over shares, and start again whenever no answer is left.
+	clock float64
+	ends  map[flow]float64
+	open  int // turns that haven't left
+
 	perKiB atomic.Int64 // the nanoseconds that a KiB of tensors has lately taken as JSON
 }
 
-// turn is one answer's claim on an encoder.
+type flow struct {
+	tenant *tenant
+	class  int // of size
+}
+
+// turn is one answer's claim on an encoder. One that has only granted goes ahead of all.
 type turn struct {
-	class   int // of its size
-	arrived time.Time
-	granted chan struct{}
+	flow
+	start, end float64
+	begun      bool
+	granted    chan struct{}
 }
 
-func newTurn(bytes int, arrived time.Time) *turn {
-	return &turn{bits.Len(uint(bytes)), arrived, make(chan struct{}, 1)}
+// join places an answer with that many bytes to encode. leave must follow.
+func (e *encoders) join(owner *tenant, bytes int) *turn {
+	t, part := &turn{flow: flow{owner, bits.Len(uint(bytes))}, granted: make(chan struct{}, 1)}, 1.0
+	if owner != nil && owner.Name != "" {
+		part = max(math.Float64frombits(owner.part.Load()), leastPart)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.open++; e.open == 1 {
+		e.clock, e.ends = 0, map[flow]float64{}
+	}
+	t.start = max(e.clock, e.ends[t.flow])
+	t.end = t.start + float64(bytes)/part
+	e.ends[t.flow] = t.end
+	return t
 }
 
-func (t *turn) before(other *turn) bool {
-	return t.class < other.class || (t.class == other.class && t.arrived.Before(other.arrived))
+// leave gives a turn's place back to its flow, if it never began.
+func (e *encoders) leave(t *turn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.open--; !t.begun {
+		e.ends[t.flow] -= t.end - t.start
+	}
 }
+
+func (t *turn) before(other *turn) bool { return t.end < other.end }
+
+// begin needs the lock.
+func (e *encoders) begin(t *turn) { t.begun, e.clock = true, max(e.clock, t.start) }
 
 // take reports whether the turn has got an encoder, which give must then follow. It waits no later than until.
 func (e *encoders) take(t *turn, until time.Time) bool {
 	e.mu.Lock()
 	if e.free > 0 {
 		e.free--
+		e.begin(t)
 		e.mu.Unlock()
 		return true
 	}
@@ -69,6 +109,7 @@ func (e *encoders) give() {
 		e.free++
 		return
 	}
+	e.begin(e.waiting[0])
 	e.waiting[0].granted <- struct{}{}
 	e.waiting = slices.Delete(e.waiting, 0, 1)
 }
