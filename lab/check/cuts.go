@@ -65,7 +65,8 @@ func (j *judge) pendingCuts() (cuts []pendingCut) {
 }
 
 // allowance returns by when the ledger must have followed something that was saved at t. The 10 s don't run while the cloud
-// is silent. On a cloud with habits they grow by its lags, and by the wait for the tokens of the releases so far and one more.
+// is silent. On a cloud with habits they grow by its lags, and by the wait for the tokens of the releases so far and one more,
+// but only for as long as the bucket really was about empty.
 func (j *judge) allowance() func(t time.Duration) time.Duration {
 	stopped, length, h := j.reach.cloudSilent(), Window+j.run.ClockError, j.run.Scenario.Cloud
 	if h != nil {
@@ -77,6 +78,7 @@ func (j *judge) allowance() func(t time.Duration) time.Duration {
 	released := j.ledgerTimes(func(r *record.Rental) (time.Duration, bool) {
 		return r.Ended, r.Ended != node.Never && !j.ranOutOfNotice(r)
 	})
+	waiting := stopped.or(j.outOfTokens(h.Releases, released))
 	return memo(func(t time.Duration) time.Duration {
 		from, bucket := min(stopped.after(t, 1), j.run.End()), cloud.Bucket{Limit: h.Releases}
 		next, _ := slices.BinarySearch(released, from)
@@ -86,7 +88,7 @@ func (j *judge) allowance() func(t time.Duration) time.Duration {
 		for short := 1 - bucket.Tokens(from); ; short, next = short+1, next+1 {
 			by := stopped.after(t, length+j.refill(h.Releases, short))
 			if next == len(released) || released[next] > by {
-				return by
+				return min(by, waiting.after(t, length))
 			}
 		}
 	})
@@ -105,16 +107,21 @@ func (j *judge) ranOutOfNotice(r *record.Rental) bool {
 	return slices.ContainsFunc(j.fleet.hit[r.Machine], func(f *record.Fault) bool { return f.Kind == record.Reclaim && r.Ended >= f.Until })
 }
 
-// outOfRentTokens replays the bucket of launches, and returns when it was about empty. The first pool, rented before time 0, is exempt.
-func (j *judge) outOfRentTokens() (empty spans) {
+// outOfRentTokens returns when the cloud's rate limit held launches back. The first pool, rented before time 0, is exempt.
+func (j *judge) outOfRentTokens() spans {
 	h := j.run.Scenario.Cloud
 	if h == nil {
 		return nil
 	}
-	bucket, enough := cloud.Bucket{Limit: h.Rents}, min(float64(h.Rents.Burst), 1+refillSlack*h.Rents.PerSecond)
-	for _, at := range j.ledgerTimes(func(r *record.Rental) (time.Duration, bool) { return r.Rented, r.Rented >= 0 }) {
+	return j.outOfTokens(h.Rents, j.ledgerTimes(func(r *record.Rental) (time.Duration, bool) { return r.Rented, r.Rented >= 0 }))
+}
+
+// outOfTokens replays a bucket that lost a token at each of those times, and returns when it was about empty.
+func (j *judge) outOfTokens(limit cloud.Limit, spent []time.Duration) (empty spans) {
+	bucket, enough := cloud.Bucket{Limit: limit}, min(float64(limit.Burst), 1+refillSlack*limit.PerSecond)
+	for _, at := range spent {
 		bucket.Spend(at)
-		empty = empty.extend(Span{at, at + j.refill(h.Rents, enough-bucket.Tokens(at))})
+		empty = empty.extend(Span{at, at + j.refill(limit, enough-bucket.Tokens(at))})
 	}
 	return empty
 }

@@ -88,14 +88,14 @@ func (j *judge) releases() {
 	}
 }
 
-// troubledSpans says when a fault was in force on a machine, or noise that named it.
+// troubledSpans says when a fault was in force on a machine, or noise that named it or may have delayed its path.
 func (fl *fleet) troubledSpans(machine string) spans {
 	var list []Span
 	for _, f := range fl.hit[machine] {
 		list = append(list, Span{f.At, f.Until})
 	}
 	for _, n := range fl.noise {
-		if n.victims[machine] {
+		if n.victims[machine] || n.someDispatcher && n.Delay > 0 {
 			list = append(list, Span{n.At, n.Until})
 		}
 	}

@@ -31,6 +31,11 @@ func TestAFixedPoolGivesBackOnlyWhatItHasToSpare(t *testing.T) {
 		{"it is still slow", pool(38, slow(node.Never)), breaks(Released)},
 		{"it is, and one stand-in stays", pool(39, slow(node.Never)), nil},
 		{"it is on a noisy host", pool(38, record.Fault{Kind: record.Noise, Delay: ms, Until: node.Never}), breaks(Released)},
+		{"every path is delayed", func(r *run) {
+			pool(38, record.Fault{Kind: record.Noise, Delay: ms, Until: node.Never})(r)
+			f := &r.Facts.Faults[len(r.Facts.Faults)-1]
+			f.Role, f.Nodes = node.Dispatcher, []string{"d0", "d1"}
+		}, breaks(Released)},
 		{"it is warned", pool(38, record.Fault{Kind: record.Reclaim, Until: 135 * s}), breaks(Released)},
 	})
 }

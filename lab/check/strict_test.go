@@ -128,6 +128,25 @@ func TestACutWaitsOnlyForTheTokensThatItNeeds(t *testing.T) {
 	})
 }
 
+func TestACutGetsNoTimeForTokensThatLayUnused(t *testing.T) {
+	// A cut at 20 s takes eight releases. The bucket holds five tokens, and gains one a second.
+	releases := func(seconds ...time.Duration) func(*run) {
+		return func(r *run) {
+			r.Run.Scenario.Cloud = &cloud.Habits{Releases: cloud.Limit{Burst: 5, PerSecond: 1}}
+			fault(r, record.Budget, "", 20*s, 20*s).Amount = 32 * catalog.Dollar
+			v := r.Save(20*s, 800, 32)
+			v.Budget, v.CutPending = 32*catalog.Dollar, true
+			for i, at := range seconds {
+				r.Facts.Ledger[32+i].Ended = at * s
+			}
+		}
+	}
+	tryPlants(t, []plant{
+		{"they empty it, and end after 12 s", releases(29, 29, 29, 29, 29, 30, 31, 32), nil},
+		{"they end as late, and never wait", releases(25, 26, 27, 28, 29, 30, 31, 32), breaks(BudgetCut, Orphan)},
+	})
+}
+
 func TestAFloodIsAboveTheRatingFromItsFirstQueryToItsLast(t *testing.T) {
 	// The flood's queries are all refused. It is scheduled from just before its first, at 10 s, or to just after its last.
 	scheduled := func(early, longer time.Duration) func(*run) {

@@ -371,6 +371,7 @@ var plants = []struct {
 		e.holdUp(Predicted)
 		e.Faults[0].Until, e.Attempts[500].Ended, e.Attempts[500].Deadline = 3*time.Second, 3*time.Second, 200*time.Millisecond
 	}},
+	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[500].Deadline = 10 * time.Second }},
 	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
 	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},
 	{"1.unavailable", func(e *Evidence) {
