@@ -52,6 +52,8 @@ func TestEachMissIsChargedToWhatCausedIt(t *testing.T) {
 		{"stalled workers", "{at: 0s, noise: {role: worker, share: 0.8, stalls: [{every: 500ms, for: 60ms}]}}", 2200, "trip", true},
 		{"stalled registrars", "{at: 0s, noise: {role: registrar, share: 1, stalls: [{every: 200ms, for: 90ms}]}}", 1500, "id", false},
 		{"lost workers", "{at: 2s, pause: {role: worker, share: 0.8, for: 5s}}", 2200, "machine_lost", true},
+		{"a few stalled workers", "{at: 0s, noise: {role: worker, share: 0.3, stalls: [{every: 500ms, for: 40ms}]}}", 1500, "trip", true},
+		{"a few lost workers", "{at: 2s, pause: {role: worker, share: 0.3, for: 5s}}", 1500, "machine_lost", true},
 		{"a lost dispatcher", "{at: 2s, kill: {role: dispatcher, count: 1}}", 1500, "client_ended", false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -62,9 +64,9 @@ func TestEachMissIsChargedToWhatCausedIt(t *testing.T) {
 				t.Errorf("causes are given for %d of %d misses, and from 2 s on for %d of %d",
 					m.Total, r.Offered-r.InTime, r.From.Misses.Total, r.From.Offered-r.From.InTime)
 			}
-			// A fault that takes capacity away also makes the other queries wait, or be refused.
+			// A fault that leaves too little capacity also makes the other queries wait, or be refused.
 			direct := maps.Clone(m.Causes)
-			if c.event != "" {
+			if c.event != "" && c.qps > 1500 {
 				maps.DeleteFunc(direct, func(cause string, _ uint64) bool { return cause == "backlog" || cause == "queue" })
 			}
 			if t.Log(m.Causes); 2*direct[c.cause] <= direct.Total() {

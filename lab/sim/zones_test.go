@@ -10,11 +10,11 @@ import (
 	"larkspur/lab/sim"
 )
 
-// It plays the first two of the twelve pools that run dry, on a pool that is just large enough for a cell in each zone.
+// It plays the first three of the twelve pools that run dry, on a pool that is just large enough for a cell in each zone.
 func TestOnePoolAfterAnotherRunsDry(t *testing.T) {
 	t.Parallel()
 	s := readScaled(t, "../../scenarios/extra/dry-pools.yaml", 0.03)
-	s.Events, s.Load[1].At = s.Events[:2], 160*time.Second
+	s.Events, s.Load[1].At = s.Events[:3], 260*time.Second
 	result, err := sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: play.Options{Scenario: s, Policy: "pack", Dispatchers: 3}, ScoreEvery: 50, Threads: 1})
 	if err != nil {
 		t.Fatal(err)

@@ -281,9 +281,9 @@ func TestBadChangesOfModelsSayWhy(t *testing.T) {
 // The rig checks the budget at every version and ledger entry.
 func TestRandomChangesOfModelsKeepTheWeightsWholeAndSettle(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(2) {
+	for seed := range uint64(3) {
 		r, random := ready(t, quick(40, 1500)), rand.New(rand.NewPCG(seed, 0))
-		for range 20 {
+		for range 25 {
 			model := []string{"ranker", "ads"}[random.IntN(2)]
 			id := fmt.Sprint(model, "/", 1+random.IntN(4))
 			rollout := rolloutOf(id)

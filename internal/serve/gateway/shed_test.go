@@ -61,7 +61,7 @@ func TestSheddingKeepsTheCPUBusyWithAnswersAndEndsWithItsCause(t *testing.T) {
 		if got := play(s, &backlog, load, 3*time.Second); got < 0.95*best {
 			t.Errorf("at a load of %v, goodput is %.2f, and could be %.2f", load, got, best)
 		}
-		if play(s, &backlog, 0.6, 1000*time.Millisecond); s.share() > 0 {
+		if play(s, &backlog, 0.6, 700*time.Millisecond); s.share() > 0 {
 			t.Errorf("after a load of %v, %.2f is still shed", load, s.share())
 		}
 	}
