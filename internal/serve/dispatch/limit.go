@@ -44,6 +44,8 @@ type congestion struct {
 	own    float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
 	queued bool            // at the last review, trips queued for longer than is tolerated
 	excess []time.Duration // of each trip since the last review, over its path's baseline
+
+	wariness wariness
 }
 
 // sheds reports whether to refuse a query that has already queued for so long. While a queue stands, such a query would
@@ -105,7 +107,7 @@ func (d *Dispatcher) reviewCongestion() {
 	default:
 		c.busy = max(c.busy-slowGain, 0)
 	}
-	c.hosts = match.Hosts{Load: c.busy, Jitter: d.jitter.Quantile(0.99), Stall: d.stalls.Quantile(0.995)}
+	c.hosts = match.Hosts{Load: c.busy, Jitter: d.jitter.Quantile(0.99), Stall: d.stalls.Quantile(0.995), Wariness: c.wariness.level}
 	if c.queued = sample.Delay > 1; c.queued {
 		c.hosts.Load = 1 // for one review, since a stall can look the same
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 // A machine is an outlier if its trips are long much more often than is usual in the pool, as on a starved host. It is
-// reported, so that the leader can replace it. Meanwhile it is ejected, but only while the pool can spare it: a machine
-// that is sometimes late beats a refusal. Heartbeats keep timing an ejected machine's trips.
+// reported, so that the leader can replace it. Meanwhile it is ejected, as far as the pool can spare it: a machine
+// that is seldom late beats a refusal. Heartbeats keep timing an ejected machine's trips.
 //
 // Clients spread their load by the cells' weights, so every cell is as full as the pool. A cell therefore needs no news
 // of the others to know what is spare. If most of it is on a bad host, it ejects what it can spare, its weight falls,
@@ -21,6 +21,9 @@ const (
 	longTrip = 1.0 / 6
 	// maxLoad is the utilization up to which ejections may load the other machines. A quiet pool is rated for about that.
 	maxLoad = 0.95
+	// Outliers whose long trips carry over maxSpoiled of the cell's capacity would break any rating, so they are ejected even if
+	// the load needs them, and the rating falls. That takes at most maxUnspared of the capacity, or the pool would be under-rated.
+	maxSpoiled, maxUnspared = 0.005, 0.15
 )
 
 // reviewOutliers ejects the worst outliers, as far as the cell's load allows, and lets the others work. It returns the
@@ -29,12 +32,12 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 	var outliers []*worker
 	var shares []float64
 	s := &d.readiness
-	spare, saved := s.capacity-s.load/maxLoad, 0.0 // products a second
+	whole, spare, saved := s.capacity, s.capacity-s.load/maxLoad, 0.0 // products a second
 	for _, w := range d.workers {
 		// An outlier that has fallen silent counts too, as a starved one often does. Otherwise the other outliers on its
 		// host would be let back meanwhile.
 		if w.ejectedOutlier || (w.path.long.Outlier() && !w.parked && !w.left && (w.serving || w.config.TooSlow || w.config.State == config.Silent)) {
-			spare += w.capacity() - w.weight
+			whole, spare = whole+w.capacity()-w.weight, spare+w.capacity()-w.weight
 			outliers, saved = append(outliers, w), saved+w.capacity()*w.path.long.Share()
 		}
 		if w.ejectedOutlier || w.serving {
@@ -47,10 +50,14 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 		spare = 0
 	}
 	slices.SortStableFunc(outliers, func(a, b *worker) int { return cmp.Compare(b.path.long.Share(), a.path.long.Share()) })
+	needed := 0.0 // the capacity that goes even if the load needs it
+	if saved > maxSpoiled*whole {
+		needed = maxUnspared * whole
+	}
 	for _, w := range outliers {
-		eject := w.path.long.Outlier() && w.capacity() < spare
-		if eject {
-			spare -= w.capacity()
+		eject := w.path.long.Outlier() && w.capacity() < max(spare, needed)
+		if w.path.unspared = eject && w.capacity() >= spare; eject {
+			spare, needed = spare-w.capacity(), needed-w.capacity()
 		}
 		if eject != w.ejectedOutlier {
 			if w.ejectedOutlier = eject; eject {

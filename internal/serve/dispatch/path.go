@@ -35,6 +35,7 @@ type path struct {
 	offset    time.Duration
 	sampledAt time.Duration // when long last got a sample
 	timedAt   time.Duration // when the last result came
+	unspared  bool          // it is ejected as an outlier, although the load needs it
 	parkedFor int           // samples since it was parked
 }
 

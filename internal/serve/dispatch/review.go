@@ -29,6 +29,7 @@ type recent struct {
 	stock             int           // of the queries, those from gateways and relays
 	unplaced          int           // refused for want of any machine
 	answered, missed  int           // of the others
+	served            int           // the products of those that weren't missed
 }
 
 func (r *recent) arrive(deadline time.Duration, size int) {
@@ -65,6 +66,7 @@ func (d *Dispatcher) review() {
 	d.reviewWaiting(now)
 	d.placeAgain(now)
 	d.policy.tellServed()
+	d.reviewWariness(span)
 	d.reviewCongestion()
 	d.reviewSpill(now)
 	d.reviewTenants(now)

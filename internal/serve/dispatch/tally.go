@@ -171,7 +171,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		if w.serving {
 			w.weigh()
 			w.count(now)
-		} else if w.config.State == config.Serving && w.parked {
+		} else if w.config.State == config.Serving && (w.parked || w.ejectedOutlier && w.path.unspared) {
 			w.usage.Parked++
 		}
 	}

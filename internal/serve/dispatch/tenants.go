@@ -240,6 +240,9 @@ func (q *query) charge() {
 // countOffered counts a query that has ended, for its tenant and for the plan.
 func (q *query) countOffered(now time.Duration, missed bool) {
 	d, p := q.d, q.party
+	if q.cause == scored && !missed {
+		d.recent.served += q.Size
+	}
 	p.Count(now, q.cause == scored && !missed, causes[q.cause].outcome == wire.Overloaded)
 	// A measured workload has only the mean size of each octave, so the largest query may be twice its largest size.
 	part, _ := q.divided()

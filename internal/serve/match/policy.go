@@ -91,4 +91,6 @@ type Hosts struct {
 	// Stall is the 99.5th, outliers aside. A stall that meets one trip in 200 loses 1% of the products, since a machine
 	// holds two batches.
 	Stall time.Duration
+	// Wariness rises from 0 to 1 while the cell scores more than it is rated for, and its answers are late.
+	Wariness float64
 }

@@ -49,8 +49,10 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
 		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
-	case patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
-		return false // in an overload, a query that a stall has held up would take the place of a fresh one
+	case p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
+		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
+		// since only a fresh one can still be refused at once.
+		return false
 	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
 		return false // in an overload all classes have one limit, or each could shut the others out
 	case borrows && p.slots > fewSlots && !p.lends(now, e):

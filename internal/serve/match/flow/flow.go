@@ -42,6 +42,7 @@ type Policy struct {
 	quickest  time.Duration // the shortest batch of any type
 	slowest   time.Duration // the longest
 	capacity  float64       // products a second, at the present batch length
+	utmost    float64       // the same at the longest, which is what an overload must exceed
 	slots     int
 	tie       float64 // the share of its best rate that a batch may give up to be larger
 	waitShare float64 // the share of its time that a query may wait before an overload shortens that
@@ -207,8 +208,10 @@ func (p *Policy) review(now time.Duration) {
 	if p.slots <= fewSlots {
 		loss = rescueLoss // chance empties a small cell's queue as often as it fills it
 	}
-	p.capacity, p.quickest, p.slowest, p.waitShare = 0, 0, 0, 0
+	p.capacity, p.utmost, p.quickest, p.slowest, p.waitShare = 0, 0, 0, 0, 0
 	for i, g := range p.groups {
+		g.resize(p.lengthAt(1, g, usable, 0), usable, p.tie)
+		p.utmost += g.rate
 		g.resize(p.length(g, usable, 0), usable, p.tie)
 		p.capacity, p.slowest = p.capacity+g.rate, max(p.slowest, g.table.step*tableSteps)
 		p.waitShare += g.rate * g.waitShare(usable, loss)

@@ -41,7 +41,7 @@ type plan struct {
 
 // noteGap counts the time before an arrival toward the lull.
 func (pl *plan) noteGap(p *Policy, arrived time.Duration) {
-	passed := p.capacity * max(0, arrived-pl.arrived).Seconds()
+	passed := p.utmost * max(0, arrived-pl.arrived).Seconds()
 	pl.possible = p.capacity * (arrived - pl.previous).Abs().Seconds()
 	pl.arrived, pl.previous = max(pl.arrived, arrived), arrived
 	// Arrivals come at 1 ÷ (1 − refused) of the cell's rate, and the test is halfway to that, as a ratio.

@@ -55,6 +55,8 @@ const (
 	// minMargin of the usable time, for late timers. It is at most maxMargin: past that, shorter
 	// batches lose more answers than they save. On hosts that are short of CPU it is at most loadedMargin.
 	jitterGain, minMargin, maxMargin, loadedMargin = 3.0, 0.03, 1.0 / 3, 0.1
+	// As the cell turns wary, the margin rises to waryMargin of the usable time, whatever the jitter.
+	waryMargin = 0.7
 	// A type that loses under marginLoss by it also leaves stallGain times the rarer stalls, up to wideMargin of the usable
 	// time, which is enough to run the batch again (journal/lasting-stalls.md).
 	stallGain, wideMargin = 1.5, 0.5
@@ -147,11 +149,16 @@ func (p *Policy) throughput() float64 { return p.pressure.use * p.capacity }
 // margin is the time that a batch should leave its queries, where the hosts stall. Hosts that are short of CPU get little:
 // their stalls are of the cell's own making, and shorter batches would add to them.
 func (p *Policy) margin(usable time.Duration) time.Duration {
-	return max(match.Scale(usable, p.leastMargin()), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
+	usual := max(match.Scale(usable, p.leastMargin()), min(match.Scale(p.hosts.Jitter, jitterGain), match.Scale(usable, maxMargin+(loadedMargin-maxMargin)*p.hostLoad)))
+	return usual + match.Scale(match.Scale(usable, waryMargin)-usual, p.hosts.Wariness*(1-p.hostLoad))
 }
 
 // length returns a group's batch length for queries with that much usable time, while that many products wait.
 func (p *Policy) length(g *group, usable time.Duration, backlog int) time.Duration {
+	return p.lengthAt(p.pressure.level, g, usable, backlog)
+}
+
+func (p *Policy) lengthAt(level float64, g *group, usable time.Duration, backlog int) time.Duration {
 	wide := min(match.Scale(p.hosts.Stall, stallGain), match.Scale(usable, wideMargin*(1-p.hostLoad)), usable-match.Scale(g.efficient, g.slowness))
 	long, short := usable-max(p.margin(usable), wide), match.Scale(usable, shortShare)
 	if p.slots > fewSlots {
@@ -159,7 +166,7 @@ func (p *Policy) length(g *group, usable time.Duration, backlog int) time.Durati
 		short += match.Scale(long-short, max(p.hostLoad, savingShare*p.pressure.load()))
 	}
 	// It leaves time for the standing queue.
-	length := short + match.Scale(long-match.Scale(usable, standingShare)-short, p.pressure.level)
+	length := short + match.Scale(long-match.Scale(usable, standingShare)-short, level)
 	return min(long, length+match.Scale(time.Second, min(usable.Seconds(), backlogGain*float64(backlog)/max(1, p.capacity))))
 }
 
