@@ -18,10 +18,14 @@ const (
 	retryEvery = time.Millisecond
 	// A free slot looks at the first scanDepth queries, which bounds the work of one Match.
 	scanDepth = 16
+	// A query may pass one with over passingRatio times its time only if that leaves it spareShare of its time. The first
+	// maxChecked of the queue are checked.
+	passingRatio, spareShare, maxChecked = 1.5, 0.2, 256
 	// Every query may wait for as long as the largest could, or large ones would bear all the refusals. That is at least
 	// minWait of its time, and at most maxWait, since the wait is only predicted.
 	minWait, maxWait = 0.3, 0.75
-	// A query that borrows may wait for borrowedWait of that, which leaves the rest of the queue to the others.
+	// A query that borrows, or whose like has lately kept a more urgent one out, may wait for borrowedWait of that. That leaves
+	// the rest of the queue to the others.
 	borrowedWait = 0.5
 )
 
@@ -33,6 +37,8 @@ type policy struct {
 
 	queue queue
 	room  float64 // the queries that may wait, as of the latest admission
+	// blocked is the time of the latest query that was refused for the sake of a more patient one, and blockedAt is when.
+	blocked, blockedAt time.Duration
 	seats
 	part  [1]match.Part
 	other otherSink
@@ -110,13 +116,46 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 	usable := q.Deadline - now
 	wait := min(max(usable-longest, match.Scale(usable, minWait)), match.Scale(usable, maxWait))
 	p.room = max(1, wait.Seconds()*rate)
-	if q.Standing == match.Borrowing {
+	switch {
+	case q.Standing == match.Favored:
+		wait = match.Scale(usable, maxWait)
+	case p.displaces(now, next, q, ahead):
+		p.blocked, p.blockedAt = q.Deadline-q.Arrived, now
+		return false
+	case q.Standing == match.Borrowing || (p.blocked > 0 && now < p.blockedAt+usable && usable > match.Scale(p.blocked, passingRatio)):
 		wait = match.Scale(wait, borrowedWait)
 	}
 	if ahead == 0 {
 		return choose(now, next, q) != nil
 	}
 	return opens-now+queued <= wait && ends+queued <= q.Deadline
+}
+
+// displaces reports whether a query at that place would leave too little time to one that came with far more than it has.
+// Each such query has counted only on those that were ahead of it when it came.
+func (p *policy) displaces(now time.Duration, next []*seat, q *match.Query, place int) bool {
+	parts := p.queue.parts()
+	patient := func(part match.Part) bool {
+		return !part.Query.Ended && part.Query.Deadline-part.Query.Arrived > match.Scale(q.Deadline-q.Arrived, passingRatio)
+	}
+	if parts = parts[:min(len(parts), maxChecked)]; !slices.ContainsFunc(parts[min(place, len(parts)):], patient) {
+		return false
+	}
+	queued := 1 / p.rate(q.Size) // seconds
+	for i, part := range parts {
+		if i >= place && patient(part) {
+			ends := node.Never
+			for _, s := range next {
+				ends = min(ends, s.safeEnd(now, part.Count))
+			}
+			spare := match.Scale(part.Query.Deadline-part.Query.Arrived, spareShare)
+			if ends+match.Scale(time.Second, queued)+spare > part.Query.Deadline {
+				return true
+			}
+		}
+		queued += 1 / p.rate(part.Count)
+	}
+	return false
 }
 
 // hopeless reports whether even an idle machine that matches its profile would be late with a query.
