@@ -91,3 +91,21 @@ func TestAnOccasionalHugePatientQueryCostsTheOthersNothing(t *testing.T) {
 		})
 	}
 }
+
+func keepsEveryPromiseBesideAFlood(t *testing.T, text string) {
+	t.Helper()
+	r, _ := playText(t, "name: flood\ncatalog: larkspur\nbudget_usd_per_hour: 30\ndispatchers: 2\n"+text, 1)
+	wantNoViolation(t, r)
+}
+
+func TestTheStartOfALargeTenantsMildFloodCostsNoOtherTenant(t *testing.T) {
+	t.Parallel()
+	keepsEveryPromiseBesideAFlood(t, `seed: 1041
+pool: {mid: 6}
+classes: [{name: r, share: 1, deadline: 60ms, sizes: [[30,3],[150,4],[400,2],[1000,1]]}]
+tenants: [{name: web, weight: 1, traffic: 1.0}, {name: bulk, weight: 3, traffic: 0.0}]
+load: [{at: 0s, rated: 0.125}, {at: 22s, rated: 0.125}]
+events:
+  - {at: 3s, flood: {tenant: bulk, qps: 3525.0, deadline: 60ms, sizes: [[100,1]], for: 18s}}
+`)
+}

@@ -27,6 +27,8 @@ const (
 	maxLent = 320
 	// For senders, the rate and the depth fall to minHeadroom as the second half of the real queue fills.
 	minHeadroom = 0.5
+	// The real queue is nearly full from that pressure on.
+	nearlyFull = 0.7
 	// A query has been held up if it took over heldShare of a deadline to arrive.
 	heldShare = 0.1
 	// spareWeight stands for weight 0. It is so far under any real weight that it gets only what those leave.
@@ -66,6 +68,7 @@ type Pool struct {
 	drained  time.Duration
 	excess   excess
 	short    bool
+	crowded  bool // the real queue is nearly full
 	headroom float64
 	leader   *Account   // is furthest ahead of its share
 	behind   []*Account // those with a backlog
@@ -80,6 +83,7 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 	if p.excess.advance(now, &p.Supply, 1); p.leader != nil {
 		p.advance(p.leader, now)
 	}
+	p.crowded = pressure >= nearlyFull && !p.Senders
 	if p.short, p.headroom = p.excess.over() || pressure >= 1, 1; p.short && p.Senders {
 		p.headroom = min(1, max(minHeadroom, 2*(1-pressure)))
 	}
@@ -122,7 +126,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+a.excess.lump))
 	if !p.Borrows(a) {
 		a.backlog = min(a.backlog, depth+maxLent*p.Variance)
-		a.lent, a.depth = max(0, a.backlog-depth), depth
+		a.lent, a.depth = max(0, a.backlog-depth/2), depth
 		return true
 	}
 	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
@@ -130,7 +134,10 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 }
 
 // Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.
-func (p *Pool) Borrows(a *Account) bool { return a.excess.over() && (p.short || p.New) }
+// Where the real queue is nearly full, someone will be refused, and less evidence will do.
+func (p *Pool) Borrows(a *Account) bool {
+	return (a.excess.over() && (p.short || p.New)) || (p.crowded && a == p.leader && a.excess.lead >= overLead/2.0)
+}
 
 // Favors reports whether the account seems to be within its share, and another is further ahead of its own.
 func (p *Pool) Favors(a *Account) bool {
