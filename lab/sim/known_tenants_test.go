@@ -19,7 +19,7 @@ events:
 }
 
 func TestKnownIssueAnUrgentFloodOnASmallPoolIsAnsweredOrRefusedAtOnce(t *testing.T) {
-	known.Issue(t, "admission plans its queries on slots that long batches then take")
+	known.Issue(t, "its batches have only a few milliseconds beyond their fixed cost, so a small error in the plan loses a query")
 	keepsEveryPromiseBesideAFlood(t, `seed: 1103
 pool: {accel: 8}
 classes: [{name: r, share: 1, deadline: 1000ms, sizes: `+mixedSizes+`}]

@@ -72,7 +72,11 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 				if at > m.FreeAt(now) && at == m.CooldownUntil() {
 					at += m.Link.Out + turnSlack(m.Link) // a batch isn't sent ahead to a machine that cools down
 				}
-				pl.slots = append(pl.slots, m.slotAt(now, at))
+				s := m.slotAt(now, at)
+				if at == m.FreeAt(now) {
+					s = m.slot(now) // as Match will see it, with the error of the batch that runs
+				}
+				pl.slots = append(pl.slots, s)
 			}
 		}
 	}
