@@ -13,7 +13,7 @@ const (
 	lastingSpan, overLead = 2 * time.Second, 3
 	// So that neither outlasts its flood for long, the first is kept to twice its bar, and the lead to maxLead. A flood of
 	// large queries has gaps, so it is remembered for gapLumps of them more.
-	maxLead, gapLumps = 3.3, 5
+	maxLead, gapLumps = 3.3, 10
 	// lumpFade is how much is left of a large query's mark after each other query.
 	lumpFade = 0.97
 )

@@ -80,9 +80,11 @@ func (p *Pool) Due(now time.Duration) bool { return now-p.drained >= tick || p.h
 // Drain serves the backlogs for the time since the last call. Pressure runs from 0, while the policy's queue is empty,
 // to 1, when the policy refuses queries.
 func (p *Pool) Drain(now time.Duration, pressure float64) {
-	if p.excess.advance(now, &p.Supply, 1); p.leader != nil {
+	if p.leader != nil {
 		p.advance(p.leader, now)
+		p.excess.lump = p.leader.excess.lump // or the others' queries would wipe it out
 	}
+	p.excess.advance(now, &p.Supply, 1)
 	p.crowded = pressure >= nearlyFull && !p.Senders
 	if p.short, p.headroom = p.excess.over() || pressure >= 1, 1; p.short && p.Senders {
 		p.headroom = min(1, max(minHeadroom, 2*(1-pressure)))
@@ -123,14 +125,18 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	heldUp := age.Seconds() > heldShare*p.span().Seconds()
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
-	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+a.excess.lump))
+	lump := a.excess.lump
+	if p.Senders { // the policy wouldn't keep so much out of the others' way
+		lump = 0
+	}
+	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+lump))
 	if !p.Borrows(a) {
 		a.backlog = min(a.backlog, depth+maxLent*p.Variance)
 		a.lent, a.depth = max(0, a.backlog-depth/2), depth
 		return true
 	}
 	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
-	return a.backlog+max(0, work-p.Variance) <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+	return a.backlog+min(lump, max(0, work-p.Variance)) <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
 }
 
 // Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.

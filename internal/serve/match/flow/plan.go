@@ -140,7 +140,7 @@ func (pl *plan) owesTooMuch(p *Policy, now time.Duration, e *entry, running floa
 	case match.Favored:
 		return false
 	case match.Borrowing:
-		return running+float64(p.queue.products) > (borrowedShare-p.spare)*work+p.aside(e)
+		return running+float64(p.queue.products) > borrowedShare*work+p.aside(e)
 	default:
 		_, waiting := p.queue.place(max(e.deadline, p.mix.patientAfter(now)))
 		// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.

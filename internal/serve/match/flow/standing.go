@@ -9,11 +9,11 @@ import (
 // Some queries must not be in the way of others: those that borrow another tenant's time (see match.Standing), and
 // patient ones, which have over twice the time of any listed class.
 const (
-	// Borrowed work leaves a share of the cell's work in a deadline spare, from minSpare to maxSpare. That share rises by
+	// A large query that borrows leaves a share of the cell's work in a deadline spare, from minSpare to maxSpare. That share rises by
 	// spareGain for each second of work that favored queries lose, and falls back while they lose under lossTarget.
 	minSpare, maxSpare, spareGain, lossTarget = 0.2, 0.6, 15, 0.004
-	// A small cell takes borrowed work while it owes under borrowedShare of a deadline, less the spare share.
-	borrowedShare = 0.73
+	// A small cell takes borrowed work while it owes under borrowedShare of a deadline.
+	borrowedShare = 0.5
 	// Up to asideQueries of a tenant's queries may also wait in their Slack, if they take under asideShare of it.
 	asideQueries, asideShare = 10, 0.1
 	// A small cell keeps lendingMargin for lendingMemory after a query has borrowed.

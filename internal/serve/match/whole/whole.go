@@ -40,6 +40,7 @@ type policy struct {
 	// blocked is the time of the latest query that was refused for the sake of a more patient one, and blockedAt is when.
 	blocked, blockedAt time.Duration
 	seats
+	longs longs
 	part  [1]match.Part
 	other otherSink
 }
@@ -93,6 +94,9 @@ func (p *policy) Admit(now time.Duration, q *match.Query) bool {
 	ahead := p.queue.place(q.Deadline)
 	admitted := p.hasRoom(now, q, ahead)
 	if admitted {
+		if !p.isLong(q) {
+			p.longs.noteLoad(now, p.takes(q))
+		}
 		p.queue.insert(ahead, match.Part{Query: q, Count: q.Size})
 	}
 	return admitted
@@ -106,7 +110,15 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 	} else if p.hopeless(now, q) {
 		return true // the deadline is at fault and not the load, so it will end as past its deadline
 	}
-	rate := p.rate((p.queue.products + q.Size) / (len(p.queue.parts()) + 1))
+	products, queries := q.Size, 1
+	if len(p.longs.ends) == 0 {
+		products, queries = products+p.queue.products, queries+len(p.queue.parts())
+	} else { // those that wait behind are far larger
+		for _, part := range p.queue.parts()[:min(ahead, maxChecked)] {
+			products, queries = products+part.Count, queries+1
+		}
+	}
+	rate := p.rate(products/queries) * p.unheld(now)
 	queued := match.Scale(time.Second, float64(ahead)/rate)
 	opens, ends, longest := node.Never, node.Never, node.Never
 	for _, s := range next {
@@ -125,7 +137,9 @@ func (p *policy) hasRoom(now time.Duration, q *match.Query, ahead int) bool {
 	case q.Standing == match.Borrowing || (p.blocked > 0 && now < p.blockedAt+usable && usable > match.Scale(p.blocked, passingRatio)):
 		wait = match.Scale(wait, borrowedWait)
 	}
-	if ahead == 0 {
+	if p.isLong(q) {
+		return p.holdsLong(now, q, wait) && ends <= q.Deadline
+	} else if ahead == 0 {
 		return choose(now, next, q) != nil
 	}
 	return opens-now+queued <= wait && ends+queued <= q.Deadline
@@ -220,7 +234,11 @@ func (p *policy) sendOne(now time.Duration, out match.Sink) bool {
 		} else if !anyReady {
 			break
 		}
-		if s := choose(now, next, part.Query); s != nil && s.ready <= now {
+		long := p.isLong(part.Query)
+		if s := choose(now, next, part.Query); s != nil && s.ready <= now && (!long || p.mayStartLong(now)) {
+			if long {
+				p.longs.ends = append(p.longs.ends, s.opens(now)+s.Predict(part.Count))
+			}
 			p.queue.remove(i)
 			p.part[0], s.lent = part, false
 			out.Send(s.Machine, p.part[:])
