@@ -53,8 +53,9 @@ const (
 	kindUnused
 	// kindSpaces, from a reserver, has the space (4 bytes) of each key in its next frame. It is left out if all are 0.
 	kindSpaces
-	// kindReminder is laid out as kindUptime, and goes unasked to a reserver that has fallen silent. If its host is suspended, it
-	// then finds the time in its socket, beside the results that it would otherwise send on.
+	// kindReminder is laid out as kindUptime, and goes to a reserver that has fallen silent. If its host is suspended, it then
+	// finds the time in its socket, beside the results that it would otherwise send on. A reserver asks for these with an empty
+	// one, and only of one registrar: if they are lost, TCP holds up that connection's next votes for seconds.
 	kindReminder
 	// kindExcess comes before a kindVotes, unless it would be 0: the share of reservations that the registrar has no CPU for (2 bytes).
 	kindExcess

@@ -243,3 +243,26 @@ func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
 	c.RunFor(2 * Keep)
 	c.expect(1, 7, Duplicate, ms)
 }
+
+// What is written to a host that is suspended may be lost, and TCP then holds up all that follows.
+func TestAMajorityWritesNothingToAReserverThatIsAsleep(t *testing.T) {
+	for _, registrars := range []int{1, 3, 5} {
+		c := newCluster(t, 1, registrars, 1)
+		c.nodes[0].Pause()
+		c.RunFor(10 * ms)
+		var before []uint64
+		for _, r := range c.registrars {
+			before = append(before, r.Writes())
+		}
+		c.RunFor(Keep)
+		quiet := 0
+		for i, r := range c.registrars {
+			if r.Writes() == before[i] {
+				quiet++
+			}
+		}
+		if quiet <= registrars/2 {
+			t.Errorf("%d of %d wrote nothing", quiet, registrars)
+		}
+	}
+}

@@ -162,6 +162,9 @@ func (l *link) drop() {
 func (l *link) Opened(c node.Conn) {
 	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
+	if l.index == 0 && l.reserver.majority < len(l.reserver.links) && !l.old {
+		c.Reserve(kindReminder, 0, 0)
+	}
 }
 
 func (l *link) Closed(node.Conn, error) { l.drop() }

@@ -101,7 +101,7 @@ func (s *Server) remind() {
 	now := s.env.Now()
 	for _, n := range s.reservers {
 		// After a Keep its holds have all lapsed.
-		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.conn.Peer().Speaks(1) {
+		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.reminds {
 			le.PutUint64(n.conn.Reserve(kindReminder, 8, 0), uint64(now-s.started))
 		}
 	}
@@ -137,13 +137,14 @@ func (s *Server) accept(c node.Conn) node.Handler {
 
 // session is one reserver's connection.
 type session struct {
-	server *Server
-	conn   node.Conn
-	skew   node.Skew
-	heard  time.Duration
-	report report
-	spaces []byte // of the next frame's keys
-	pins   []byte // likewise
+	server  *Server
+	conn    node.Conn
+	skew    node.Skew
+	heard   time.Duration
+	reminds bool
+	report  report
+	spaces  []byte // of the next frame's keys
+	pins    []byte // likewise
 }
 
 // key returns the frame's key with that index, whose hash starts b.
@@ -171,6 +172,8 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		return
 	case (kind == kindReservation || kind == kindRenewal) && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
 		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:], kind == kindRenewal)
+	case kind == kindReminder && len(b) == 0:
+		n.reminds = true
 	case kind == kindUnused && len(b) == 0:
 		n.server.unused()
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:

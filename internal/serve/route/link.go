@@ -92,6 +92,7 @@ type link struct {
 	neededUntil  time.Duration // of a side or a spare
 
 	shortest, longest time.Duration   // of the deadlines on a main link, since it last had no query open
+	receiving         time.Duration   // when part of a frame last came on a main link or its sides
 	longBytes         int             // in the rows of the queries open on a main link whose deadlines are bulkDeadline or more
 	clock             *node.PeerClock // nil until it first opens
 
@@ -226,7 +227,7 @@ func (l *link) tick(round bool) {
 		if l.router.env.Now() >= l.dials.ProbeAt() {
 			l.dial()
 		}
-	case l.quiet > redialPings:
+	case l.quiet > redialPings && !l.crowdedOut():
 		l.hangUp()
 	case l.opened:
 		if l.live && l.quiet >= silentPings {
@@ -339,7 +340,16 @@ func (l *link) Closed(_ node.Conn, err error) {
 }
 
 // Receiving implements node.Receiver.
-func (l *link) Receiving(node.Conn) { l.wake() }
+func (l *link) Receiving(node.Conn) {
+	l.wake()
+	l.main.receiving = l.heard
+}
+
+// crowdedOut reports whether the connection has open queries, and may be silent only because its frames wait behind a large one
+// from the same dispatcher, on another connection.
+func (l *link) crowdedOut() bool {
+	return l.greeted && l.open > 0 && l.router.env.Now()-l.main.receiving < redialPings*wire.PingEvery/2
+}
 
 func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.wake()

@@ -138,3 +138,23 @@ func TestASideWhoseDialWasLostIsDialledAgainSoon(t *testing.T) {
 	r.RunFor(150 * ms)
 	r.expect(t, r.send(Query{}), wire.Predicted, false)
 }
+
+// On a slow downlink with a deep queue, one connection's frames can wait for seconds behind another's.
+func TestAConnectionIsKeptWhileBytesComeOnAnotherToItsDispatcher(t *testing.T) {
+	for _, bytesCome := range []bool{true, false} {
+		r := newRig(Options{}, 1)
+		r.stubs[0].tellsWon, r.stubs[0].delay = true, func() time.Duration { return time.Second }
+		h := r.send(Query{Deadline: 30 * time.Second})
+		r.RunFor(10 * ms)
+		r.stubs[0].Pause()
+		for range 40 {
+			if r.RunFor(100 * ms); bytesCome {
+				(&link{router: r.Router, main: r.linkTo("addr0")}).Receiving(nil)
+			}
+		}
+		r.stubs[0].Resume()
+		if r.RunFor(time.Second); len(r.done[h]) != 1 || (r.done[h][0].Outcome == wire.Predicted) != bytesCome {
+			t.Errorf("bytes come: %v; it ended as %+v", bytesCome, r.done[h])
+		}
+	}
+}
