@@ -40,7 +40,7 @@ func (w *worker) hedgeAt(b *batch, end time.Duration) time.Duration {
 // the budget. Otherwise nothing is added to a cell that is at its concurrency limit.
 func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 	d := w.d
-	for _, b := range w.batches {
+	for i, b := range w.batches {
 		if b.hedged || (!silent && now < b.hedgeAt) {
 			continue
 		}
@@ -61,7 +61,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			}
 		}
 		if w.config.Model.Real {
-			copies = w.sendCopies(now, copies)
+			copies = w.sendCopies(now, copies, i < w.machine.Type.Slots)
 		}
 		for _, p := range copies {
 			d.policy.Retry(now, p)

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -259,13 +260,20 @@ func (w *worker) mayCopy(q *query) bool {
 }
 
 // sendCopies sends a real model's hedge, and returns the parts that no machine can take. The policy would split them, and
-// merge them with others. A query's copies all go to one machine, and queries go apart as far as there is time, since one of them may be fatal.
-func (w *worker) sendCopies(now time.Duration, parts []match.Part) (unsent []match.Part) {
+// merge them with others. A query's copies all go to one machine, and if the batch is running, one of its queries may be
+// fatal. So they go apart, as far as there is time. That takes a batch's fixed time for each, so most machines must be idle.
+func (w *worker) sendCopies(now time.Duration, parts []match.Part, running bool) (unsent []match.Part) {
 	if len(w.version.machines) == 0 || w.machine.PrefersSizes() { // only the policy knows the sizes that such servers don't stall on
 		return parts
 	}
-	for queued := len(parts); len(parts) > 0; {
-		size, to := 1, w.peers()
+	peers := w.peers()
+	idle := len(slices.DeleteFunc(slices.Clone(peers), func(p *worker) bool { return p.machine.FreeAt(now) > now }))
+	queued := len(parts)
+	if !running || 2*idle <= len(peers) {
+		queued = math.MaxInt // so that groups are as large as they can be
+	}
+	for len(parts) > 0 {
+		size, to := 1, peers
 		if earlier := owner(parts[0]).hedgedTo; earlier != nil {
 			to = []*worker{earlier}
 		} else {
