@@ -15,13 +15,17 @@ import (
 // A sender's waste is the mean of about its last wasteMemory queries. It lapses after wasteLasts without any.
 const wasteMemory, wasteLasts = 16, 10 * time.Second
 
+// Waste counts wasteFactor times, since no one foresees it: the batches that wait for that slot lose as long again.
+const wasteFactor = 2
+
 // wastes has the slot time that some senders' queries have lately cost by failing. Each new query pays that in advance, since
 // a bill that came afterwards would come too late for the others.
 type wastes map[*share.Party]*waste
 
 type waste struct {
 	each, until time.Duration
-	streak      int // failures since one of its queries was scored
+	streak      int  // failures since one of its queries was scored
+	presumed    bool // it has yet to be found at fault
 }
 
 func (all wastes) of(now time.Duration, p *share.Party) time.Duration {
@@ -31,16 +35,38 @@ func (all wastes) of(now time.Duration, p *share.Party) time.Duration {
 	return 0
 }
 
-// charge notes that a query is the cause of its failed batches.
-func (all *wastes) charge(now time.Duration, q *query) {
-	w := (*all)[q.party]
+func (all *wastes) open(now time.Duration, p *share.Party) *waste {
+	w := (*all)[p]
 	if w == nil || now >= w.until {
 		if maps.DeleteFunc(*all, func(_ *share.Party, w *waste) bool { return now >= w.until }); *all == nil {
 			*all = wastes{}
 		}
 		w = new(waste)
-		(*all)[q.party] = w
+		(*all)[p] = w
 	}
+	return w
+}
+
+// presume bills the senders in a failed batch before the cause is found, which takes as long as a burst does to get in. Each is
+// the likelier to be at fault the fewer of its queries have been scored since its last failure.
+func (all *wastes) presume(now time.Duration, parts []match.Part) {
+	odds := func(p match.Part) float64 { return 1 / float64(owner(p).party.Sound+1) }
+	sum := 0.0
+	for _, p := range parts {
+		sum += odds(p)
+	}
+	for _, p := range parts {
+		if q := owner(p); odds(p) > sum/2 && q.party.Sound < wasteMemory {
+			w := all.open(now, q.party)
+			w.each, w.until, w.presumed = max(w.each, q.wasted), now+wasteLasts, w.presumed || w.each == 0
+		}
+	}
+}
+
+// charge notes that a query is the cause of its failed batches.
+func (all *wastes) charge(now time.Duration, q *query) {
+	w := all.open(now, q.party)
+	q.party.Sound, w.presumed = 0, false
 	memory := time.Duration(wasteMemory)
 	if w.streak++; q.wasted > w.each { // failures in a row are no chance
 		memory = max(1, memory>>min(2*(w.streak-1), wasteMemory))
@@ -50,7 +76,10 @@ func (all *wastes) charge(now time.Duration, q *query) {
 
 // credit notes that a sender's query has been scored.
 func (all wastes) credit(p *share.Party) {
-	if w := all[p]; w != nil {
+	p.Sound++
+	if w := all[p]; w != nil && w.presumed {
+		delete(all, p)
+	} else if w != nil {
 		w.each, w.streak = w.each-w.each/wasteMemory, 0
 	}
 }
@@ -102,7 +131,7 @@ func (q *query) weight() float64 {
 			mean := v.workload.MeanSize()
 			products = mean * float64(t.Curve.Time(q.Size)) / float64(t.Curve.Time(int(mean)))
 		}
-		return products + q.risk.Seconds()*w.weight/float64(w.machine.Type.Slots)*share.RatedPart(q.d.snapshot)
+		return products + wasteFactor*q.risk.Seconds()*w.weight/float64(w.machine.Type.Slots)*share.RatedPart(q.d.snapshot)
 	}
 	return float64(q.Size)
 }

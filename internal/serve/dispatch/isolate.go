@@ -41,6 +41,9 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 			q.reject(now, &w.version.model, reason)
 		}
 	}
+	if len(parts) > 1 {
+		w.d.batches.wastes.presume(now, parts)
+	}
 	parts = slices.DeleteFunc(parts, func(p match.Part) bool {
 		over := p.Query.Ended || superseded(p)
 		if over {

@@ -267,7 +267,7 @@ func (w *worker) sendCopies(now time.Duration, parts []match.Part, running bool)
 		return parts
 	}
 	peers := w.peers()
-	idle := len(slices.DeleteFunc(slices.Clone(peers), func(p *worker) bool { return p.machine.FreeAt(now) > now }))
+	idle := len(slices.DeleteFunc(slices.Clone(peers), func(p *worker) bool { return len(p.batches) >= p.machine.Type.Slots }))
 	queued := len(parts)
 	if !running || 2*idle <= len(peers) {
 		queued = math.MaxInt // so that groups are as large as they can be

@@ -20,6 +20,8 @@ type Party struct {
 	Tenant             *config.Tenant // nil for a sender
 	Open, Bytes, Conns int64          // its open queries, their rows, and its connections
 	Usage              config.TenantUsage
+	// Sound counts its queries that a real model has scored since it last failed on one.
+	Sound int
 
 	activeUntil time.Duration
 	credit      int
