@@ -8,3 +8,4 @@
 - **Test:** `TestATenantsLongWholeQueriesLeaveAnotherItsSlots`.
 - **What failed:** Without the last slot, a pool of four had 87.5%.
 - **Left:** Long queries may always hold one slot, which a pool of one or two can't spare.
+- **Real processes:** the other tenant had 100%, with goodput at 99% of the rating.

@@ -29,3 +29,10 @@ events:
   - {at: 3s, flood: {tenant: bulk, qps: 6110.0, deadline: 20ms, sizes: [[100,1]], for: 18s}}
 `)
 }
+
+func TestKnownIssueManyQueriesWithAVeryShortDeadlineAreInTimeAtTheRating(t *testing.T) {
+	known.Issue(t, "in a busy cell many have too little of 8 ms left when they arrive, and the rating leaves their class out")
+	s := readScaled(t, "testdata/known/urgent-under-the-rating.yaml", 0.1)
+	s.Dispatchers = 6
+	wantNoViolation(t, playFrom(t, s, 0))
+}
