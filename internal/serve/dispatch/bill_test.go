@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -65,11 +66,21 @@ func TestATenantsRejectedQueriesDontTakeAnothersShare(t *testing.T) {
 }
 
 func TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset(t *testing.T) {
+	trickle(t, 60*ms)
+}
+
+func TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing(t *testing.T) {
+	known.Issue(t, "the backlog that they leave at first stands, and the policy serves it in tiny batches")
+	trickle(t, serverDeadline/2)
+}
+
+// trickle has the model take so long to reject each of the second tenant's queries.
+func trickle(t *testing.T, takes time.Duration) {
 	const machines = 4
 	for seed := range uint64(3) {
 		r := newServers(t, seed, policy.Default, 0, &habits{fatal: new(fatality)})
 		r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
-			return realPicky{picky{b, env, 60 * ms, func(shopper uint64) bool { return shopper == noisyShopper }}}
+			return realPicky{picky{b, env, takes, func(shopper uint64) bool { return shopper == noisyShopper }}}
 		})
 		r.world.RunFor(2 * time.Second)
 		c, w := &r.snapshot.Catalog, &r.snapshot.Workload
