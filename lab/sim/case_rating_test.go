@@ -10,7 +10,7 @@ import (
 // The dispatchers are the planner's, unless the scenario fixes them.
 func TestTheRatingHoldsOnNoisyHosts(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"shaky", "rough"} {
+	for _, name := range []string{"shaky", "rough", "bad-hosts"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := readScaled(t, name, 0.1)
@@ -58,4 +58,8 @@ func TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt(t *testing.T) {
 	r, _ := playText(t, `{name: floor, catalog: larkspur, budget_usd_per_hour: 4, pool: {small: 42}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 250ms, sizes: [[100, 5], [1000, 4], [10000, 1]]}], load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]}`, 1)
 	wantNoViolation(t, r)
+}
+
+func TestASmallCellOfAcceleratorsRefusesNothingUnderItsRating(t *testing.T) {
+	keepsEveryPromiseOnSeeds(t, "testdata/cases/few-accelerators.yaml", 2, sim.Hosts{})
 }

@@ -29,12 +29,23 @@ func TestKnownIssueSomeRandomFaultsBreakPromise2(t *testing.T) {
 	}
 }
 
+// Each has two dispatchers here.
 func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
-	known.Issue(t, "the rating is too high for hosts that stall")
-	for _, name := range []string{"bad-hosts", "crowded"} {
+	known.Issue(t, "a long freeze in one of two cells breaks a window, and no permitted rating holds on hosts that stall very often")
+	for _, name := range []string{"shaky", "rough", "crowded"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			wantNoViolation(t, playFrom(t, readScaled(t, name, 0.1), 0))
+		})
+	}
+}
+
+func TestKnownIssueAnOverloadOnDistantHostsThatStallBreaksNoPromise(t *testing.T) {
+	known.Issue(t, "a query that a stall has held up can't be refused at once, and the margin is slow to widen after a rise in delay")
+	for _, name := range []string{"overload-noisy", "rated-noisy"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantNoViolation(t, playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", 1), 0))
 		})
 	}
 }

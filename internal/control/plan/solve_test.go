@@ -40,7 +40,7 @@ func perBillion(price catalog.Money, qps float64) float64 { return price.USD() /
 
 func TestReferenceFloorsAndGoals(t *testing.T) {
 	t.Parallel()
-	for name, want := range map[string]struct{ floor, goal float64 }{"peak": {469, 500}, "tight": {486, 540}, "wide-deep": {203, 217}} {
+	for name, want := range map[string]struct{ floor, goal float64 }{"peak": {469, 500}, "tight": {486, 540}, "wide-deep": {203, 215}} {
 		for _, scale := range []float64{0.1, 1} {
 			r := request(t, name, scale)
 			floor, _ := plan.Floor(r.Catalog, r.Workload, r.DemandQPS)

@@ -127,7 +127,7 @@ func TestIncurableMissesKeepNoMachines(t *testing.T) {
 	forSeeds(t, func(c *cluster) bool {
 		c.incurable = c.between(0.003, 0.05)
 		spare, _ := c.run(t, 3600)
-		return c.seen[Futile] && spare < plan.StartingReserve+0.01
+		return c.seen[Futile] && spare < 0.03
 	})
 }
 
