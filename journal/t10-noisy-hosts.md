@@ -13,7 +13,7 @@ There were five causes. Figures are from `sim` at scale 0.1.
 | Starved machines were put back to work when the load needed them | They stay out if their long trips carry over 0.5% of the cell, up to 15% of it, and the rating counts them as parked | more refusals until their replacements serve |
 | Above the rating a cell still went for the most answers | While its answers are late, it turns what it scores beyond its part of the rating into margin. It also stops picking the queries that a stall held up to refuse, since those refusals aren't at once | `overload-noisy.yaml` answers 5% fewer |
 
-- **Tests:** `TestTheRatingHoldsOnNoisyHosts`, `TestTheReserveAnswersStallsInAClustersFirstSeconds` and `TestOnlyLateAnswersLowerTheRatingInAnOverload`.
+- **Tests:** `TestTheRatingHoldsOnNoisyHosts`, `TestASmallPoolsAdmittedQueriesAreInTimeWhileSomeHostsStall`, `TestTheReserveAnswersStallsInAClustersFirstSeconds` and `TestOnlyLateAnswersLowerTheRatingInAnOverload`.
 
 ## What failed
 

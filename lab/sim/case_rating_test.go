@@ -63,3 +63,11 @@ func TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt(t *testing.T) {
 func TestASmallCellOfAcceleratorsRefusesNothingUnderItsRating(t *testing.T) {
 	keepsEveryPromiseOnSeeds(t, "testdata/cases/few-accelerators.yaml", 2, sim.Hosts{})
 }
+
+// A fifth of its machines stall while a change of classes has it overloaded.
+func TestASmallPoolsAdmittedQueriesAreInTimeWhileSomeHostsStall(t *testing.T) {
+	t.Parallel()
+	text, _ := randomScenario(960353, false, false)
+	r, _ := playText(t, text, 1)
+	wantNoViolation(t, r)
+}

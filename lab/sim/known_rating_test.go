@@ -18,8 +18,8 @@ func wantNoViolation(t *testing.T, r *report.Result) {
 }
 
 func TestKnownIssueSomeRandomFaultsBreakPromise2(t *testing.T) {
-	known.Issue(t, "an overloaded small pool falls a little short after a change of classes")
-	for _, seed := range []uint64{960353, 960786} {
+	known.Issue(t, "with a third of its deadline lost on the way, a pool with large queries holds under 80% of its limit")
+	for _, seed := range []uint64{970073} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			text, _ := randomScenario(seed, false, false)
