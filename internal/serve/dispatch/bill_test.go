@@ -70,7 +70,7 @@ func TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset(t *testing
 }
 
 func TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing(t *testing.T) {
-	known.Issue(t, "the backlog that they leave at first stands, and the policy serves it in tiny batches")
+	known.Issue(t, "the first of them leave a backlog before they are billed")
 	trickle(t, serverDeadline/2)
 }
 
