@@ -113,12 +113,15 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	misses := observe.CountMisses(sample.Offered, settings.PlannedWorkload(), settings.DeclaredWorkload())
 	load := misses.Work * sample.Products
 	spare := r.efficiency*limit*size/max(1, load) - 1
+	// To release machines that a demand doesn't need is no fault, and must not hide the hosts' turning bad meanwhile.
+	enough := settings.DemandQPS > 0 && len(settings.Pool) == 0 && r.efficiency*limit*size >= (1+settings.ReserveState().Share-loadTolerance)*meant
+	lost := !enough && limit < (1-faultShare)*s.limit(r.serving)
 	next := reserve.Sample{
 		Queries: misses.Queries, Missed: max(0, min(misses.Missed, curable)),
 		Target: target, Spare: spare, Jitter: settings.Workload.Delay.Jitter,
 		Overloaded: load > (1+tolerance)*meant || spare < -maxShortfall || rating.MachinesQPS > 0 && load > rating.QPS*size,
 		Loaded:     settings.Auto || load > (1-tolerance)*meant,
-		Fault:      fault || l.health.blind || !sample.Heard || limit < (1-faultShare)*s.limit(r.serving) || r.workChanged(settings),
+		Fault:      fault || l.health.blind || !sample.Heard || lost || r.workChanged(settings),
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
 	// to leave the cells any margin. Those queries then stand for a load at the rating.

@@ -124,3 +124,12 @@ func TestOnlyLateAnswersLowerTheRatingInAnOverload(t *testing.T) {
 		})
 	}
 }
+
+func TestAReleaseOfSpareMachinesHidesNoMisses(t *testing.T) {
+	r := withReserve(t, 100)
+	const demand = 0.9 * reserveDemand
+	r.offer(5*time.Second, demand, always(0))
+	r.change(Edit{DemandQPS: new(demand)})
+	r.offer(9*time.Second, demand, always(0.02))
+	r.expect(r.reserve().Share > plan.StartingReserve, "9 s into the misses, it is %+v", r.reserve())
+}
