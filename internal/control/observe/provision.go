@@ -22,8 +22,8 @@ const (
 	// widespread is the share of the demand, in queries a second, that must be unlike the declared mix before the measured
 	// mix is taken to hold at the whole demand.
 	widespread = 0.1
-	// A fixed demand is owed at any moment, however light the load was before. So there it is enough that such a share of
-	// the load is unlike the declared mix, unless those queries are under oddShare of the demand, as one odd client's are.
+	// A fixed demand is owed at any moment, however light the load was before. So there oddShare of the demand is enough,
+	// if those queries have taken the declared ones' place. An odd client's come on top of them.
 	oddShare = 0.01
 	// sameSize is how far the mean sizes of two bins may differ, as a share, for their queries to count as alike.
 	sameSize = 0.1
@@ -95,8 +95,8 @@ func (e *Evidence) wantedMix(load float64) catalog.Workload {
 	// The share is rounded up to a quarter of an octave, so that it doesn't move with every sample.
 	share := math.Exp2(math.Ceil(4*math.Log2(load/e.Demand)) / 4)
 	enough := widespread * e.Demand
-	if e.Floor {
-		enough = min(enough, max(widespread*load, oddShare*e.Demand))
+	if e.Floor && Holds(e.Rated, e.Declared) < widespread {
+		enough = min(enough, max(load/2, oddShare*e.Demand))
 	}
 	if share < 1 && load*rated.unlike(declared) < enough {
 		var blend histogram
