@@ -170,6 +170,12 @@ func (p *Policy) cover(others []slot, deadline time.Duration, products int) bool
 // behind it, so with a backlog, saving one would lose several. A short deadline alone doesn't count against it.
 func (p *Policy) worthSaving(s *slot, e *entry, f fit) bool {
 	usable := e.allowed - p.transit()
+	// No limit for an overload holds favored queries back. So if batches at that rate couldn't clear the queue in a deadline,
+	// all that waits would come to need saving too, for good.
+	if rate := f.rate * float64(p.slots); e.Query.Standing == match.Favored && !p.large(e) &&
+		float64(p.queue.products) > rate*usable.Seconds() && 2*rate < p.capacity {
+		return false
+	}
 	if p.slots <= fewSlots || p.large(e) || (p.hostLoad == 0 && p.hosts.Jitter < match.Scale(usable, fillShare)) {
 		return true // no stall held it up, and it was admitted for the wait that it has had
 	}
