@@ -18,7 +18,7 @@ type schedule struct {
 	budget   float64
 	lostDisk bool
 	events   []string
-	over     time.Duration // when the last event that is no fault has ended
+	over     time.Duration // when the last rollback or notice has ended
 }
 
 const (
@@ -27,6 +27,8 @@ const (
 	abstention = 6 * time.Second
 	// calm is the time without faults at the end of a storm: enough to boot machines, and to judge a window after that.
 	calm = 90 * time.Second
+	// spotNotice is how long after a rise in price the cloud takes the machines, which is a fault of its own.
+	spotNotice = 2 * time.Minute
 	// lagsEnd is added to a run with habits, so that a cut at its last event falls due within it.
 	lagsEnd = 30 * time.Second
 )
@@ -72,6 +74,9 @@ func (s *schedule) play(fault func() (events []string, lasts time.Duration)) (en
 		events, lasts := fault()
 		for _, event := range events {
 			s.events = append(s.events, fmt.Sprintf("  - {at: %v, %s}", at, event))
+			if strings.HasPrefix(event, "spot_price") {
+				s.over = max(s.over, at+spotNotice)
+			}
 		}
 		if over = max(over, at+lasts); !s.storm {
 			at = over + 11*time.Second // the next begins outside this one's excuse
