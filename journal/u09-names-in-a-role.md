@@ -13,6 +13,6 @@ If it answers within a second, the newcomer is refused. If not, the holder loses
 
 **Choices.** TCP's keep-alive would do without a question, but a frozen process would then keep its name from its replacement for good.
 
-**Left.** The name of a node that is down, silent, of `c2b517d`, or not connected to that listener can be taken. A process with a node's files and flags is all that a restart is, so only a certificate for each node could tell them apart.
+**Left.** The name of a node that is down, silent, of `c2b517d`, or not connected to that listener can be taken. A process with a node's files and flags is all that a restart is, so only a certificate for each node could tell them apart. `TestKnownIssueANodeCannotTakeTheNameOfOneThatIsDown`.
 
 **Cost.** A node whose host went without closing its connections waits up to 1 s more to rejoin. A handshake has one more signature.

@@ -45,6 +45,8 @@ type Options struct {
 	// NotReadyFor is as in gateway.Options.
 	NotReadyFor time.Duration
 	Tenants     config.Tenants
+	// Summarized, if set, gets each dispatcher's summaries, on the leader's loop.
+	Summarized func(*config.Summary)
 }
 
 // Node is one role on its own loop.
@@ -120,7 +122,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	// The leader runs only once the membership is complete.
 	c.start(node.Controller, 0, func(loop *netloop.Loop) {
-		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return leader{&c.snapshot} })
+		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return leader{&c.snapshot, o.Summarized} })
 		c.check(err)
 		for i := range 2 {
 			c.startDispatcher(i, addr)
@@ -189,7 +191,7 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, Ejected: role.Ejected,
 			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}) },
-			Hooks:  gateway.Hooks{Explain: role.Explain},
+			Hooks:  gateway.Hooks{Explain: role.Explain, Refused: role.CountRefused},
 		})
 		rest, grpc := g.Addrs()
 		d.Role = role
@@ -201,11 +203,17 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 func loopback(bound string) string { return "127.0.0.1" + bound[strings.LastIndex(bound, ":"):] }
 
 // leader gives every dispatcher the one config snapshot.
-type leader struct{ snapshot *config.Snapshot }
+type leader struct {
+	snapshot   *config.Snapshot
+	summarized func(*config.Summary)
+}
 
 func (leader) Opened(node.Conn)        {}
 func (leader) Closed(node.Conn, error) {}
-func (l leader) Frame(c node.Conn, kind byte, _ []byte) {
+func (l leader) Frame(c node.Conn, kind byte, body []byte) {
+	if s := new(config.Summary); kind == uplink.KindSummary && l.summarized != nil && uplink.ReadSummary(body, s) == nil {
+		l.summarized(s)
+	}
 	if kind == uplink.KindJoin {
 		uplink.SendSnapshot(c, l.snapshot)
 	} else {
