@@ -32,6 +32,6 @@
 
 The tests are in `dispatch/slow_fatal_test.go`.
 
-**What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. Their hedges still go through the policy, and so may be cut or merged, and take a third server. `TestKnownIssueASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`.
+**What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. Their hedges still go through the policy, and so may be cut or merged, and the query can take up to five of six. `TestKnownIssueASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`. Sending such a hedge to one machine, in groups as large as can be, still left up to four crashes, and was dropped.
 
 **Left.** In a pool of two, a fatal query behind a proxy that says 503 takes both servers. Nothing tells its first 503 from a drain's. `TestKnownIssueAFatalQueryBehindAProxyLeavesOneOfTwoServers`.

@@ -18,4 +18,24 @@ A second independent test had a tenant at 59% of the rating down to 49% in time,
 
 A failed batch is now divided by sender first, so the others run once more, together. Failures in a row raise the bill at once. After a merged batch's 500, the trial batch has one row. Three runs then passed, but more showed that to be luck. So waste now counts twice, and a sender with no record of sound queries is billed as soon as it is in a failed batch, until one of its queries is scored. Of 18 runs, 17 then had 100%. In one, the first two seconds took the window to 89%. `TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset`.
 
-**Still open.** Where a rejection takes half a deadline, the first ones leave a backlog that never clears: the policy then sends batches of a few products, and nine queries in ten run out of time. `TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing`.
+## Among good queries
+
+A third independent test had one in four of a tenant's queries rejected. The steps above had already ended the lasting loss, but the first two or three seconds still took the other tenant's window down to 85%.
+
+**Cause.** One scored query cleared a sender that was presumed at fault, and ended its run of failures. Nobody was presumed at fault if a failed batch held two of the sender's queries, since the odds went by query.
+
+| tried, in virtual time | seeds of 12 under 99%, with one in 4, 2 and 1 rejected |
+| --- | --- |
+| as it was | 8, 7, 6 |
+| the bill is at least the mean since the sender's last failure | 1, 6, 7 |
+| a presumed bill fades, and isn't cleared at once | 3, 4, 6 |
+| the senders with the fewest scored queries are presumed at fault | 0, 3 or 4 (one is at 99.0%), 7 |
+| **all three** | 0, 1, 6 |
+
+**Test.** `TestRejectedQueriesAmongGoodOnesCostABusyTenantNothingFromTheirOnset`.
+
+**Cost.** A new sender that shares a failed batch may pay for it over its next few queries.
+
+**Still open.** On real processes the gain is small, and within the noise of so few runs. With five rejections a second, three runs of three had 99.9% or more, against three of four before. With eight or ten, five of six had 92 to 95%, against 85 to 94% in three of three. Those misses all come in the first three seconds. `TestKnownIssueTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing`.
+
+Where a rejection takes half a deadline, the first ones leave a backlog before they are billed, and the other tenant has about 95% in time. `TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing`.

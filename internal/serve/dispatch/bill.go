@@ -15,6 +15,9 @@ import (
 // A sender's waste is the mean of about its last wasteMemory queries. It lapses after wasteLasts without any.
 const wasteMemory, wasteLasts = 16, 10 * time.Second
 
+// Waste that is only presumed fades over presumedMemory scored queries.
+const presumedMemory = 4
+
 // Waste counts wasteFactor times, since no one foresees it: the batches that wait for that slot lose as long again.
 const wasteFactor = 2
 
@@ -24,7 +27,6 @@ type wastes map[*share.Party]*waste
 
 type waste struct {
 	each, until time.Duration
-	streak      int  // failures since one of its queries was scored
 	presumed    bool // it has yet to be found at fault
 }
 
@@ -47,40 +49,40 @@ func (all *wastes) open(now time.Duration, p *share.Party) *waste {
 	return w
 }
 
-// presume bills the senders in a failed batch before the cause is found, which takes as long as a burst does to get in. Each is
-// the likelier to be at fault the fewer of its queries have been scored since its last failure.
+// presume bills the likeliest senders in a failed batch before the cause is found, which takes as long as a burst does to get
+// in. Those are the ones that have had the fewest queries scored since their last failure.
 func (all *wastes) presume(now time.Duration, parts []match.Part) {
-	odds := func(p match.Part) float64 { return 1 / float64(owner(p).party.Sound+1) }
-	sum := 0.0
+	fewest := owner(parts[0]).party.Sound
 	for _, p := range parts {
-		sum += odds(p)
+		fewest = min(fewest, owner(p).party.Sound)
 	}
 	for _, p := range parts {
-		if q := owner(p); odds(p) > sum/2 && q.party.Sound < wasteMemory {
+		if q := owner(p); q.party.Sound == fewest && fewest < wasteMemory {
 			w := all.open(now, q.party)
 			w.each, w.until, w.presumed = max(w.each, q.wasted), now+wasteLasts, w.presumed || w.each == 0
 		}
 	}
 }
 
-// charge notes that a query is the cause of its failed batches.
+// charge notes that a query is the cause of its failed batches. The mean would take many failures to rise, so it is at least
+// that of the sender's queries since its last one.
 func (all *wastes) charge(now time.Duration, q *query) {
 	w := all.open(now, q.party)
-	q.party.Sound, w.presumed = 0, false
-	memory := time.Duration(wasteMemory)
-	if w.streak++; q.wasted > w.each { // failures in a row are no chance
-		memory = max(1, memory>>min(2*(w.streak-1), wasteMemory))
-	}
-	w.each, w.until, q.wasted = w.each+(q.wasted-w.each)/memory, now+wasteLasts, 0
+	w.each = max(w.each+(q.wasted-w.each)/wasteMemory, q.wasted/time.Duration(q.party.Sound+1))
+	w.until, w.presumed, q.party.Sound, q.wasted = now+wasteLasts, false, 0, 0
 }
 
-// credit notes that a sender's query has been scored.
+// credit notes that a sender's query has been scored. One such query doesn't clear it, since most of a sender's may be sound.
 func (all wastes) credit(p *share.Party) {
 	p.Sound++
-	if w := all[p]; w != nil && w.presumed {
+	switch w := all[p]; {
+	case w == nil:
+	case !w.presumed:
+		w.each -= w.each / wasteMemory
+	case p.Sound < wasteMemory:
+		w.each -= w.each / presumedMemory
+	default:
 		delete(all, p)
-	} else if w != nil {
-		w.each, w.streak = w.each-w.each/wasteMemory, 0
 	}
 }
 
