@@ -10,7 +10,7 @@ There were six causes. Figures are from `sim` at scale 0.1.
 | One of two dispatchers that freezes for 200 ms loses over 1% of a window, whatever is spare | The planner gives a pool six cells, if it is large enough. Four were too few for `shaky` | `peak` at 0.1 costs 0.8% more, and has four more dispatchers |
 | A dispatcher that starts has yet to reach the registrars. The reserve took that for a fault, and ignored the next 10 s | It counts only with queries offered | |
 | It took the leader's own release of spare machines for a fault too | A loss counts only if the demand then lacks its reserve | |
-| The reserve ignored every overloaded second | It takes the admitted queries of one in which over 0.5% of them are late | |
+| The reserve ignored every overloaded second | It takes the admitted queries of one in which over 0.5% of them are late, unless a dispatcher is 40% busy. No reserve cures a shortage of CPU | |
 | Starved machines were put back to work when the load needed them | They stay out if their long trips carry over 0.5% of the cell, up to 15% of it, and the rating counts them as parked | more refusals until their replacements serve |
 | Above the rating a cell still went for the most answers | While its answers are late, it turns what it scores beyond its part of the rating into margin. It also stops picking the queries that a stall held up to refuse, since those refusals aren't at once | `overload-noisy.yaml` answers 5% fewer |
 

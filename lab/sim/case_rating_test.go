@@ -71,3 +71,11 @@ func TestASmallPoolsAdmittedQueriesAreInTimeWhileSomeHostsStall(t *testing.T) {
 	r, _ := playText(t, text, 1)
 	wantNoViolation(t, r)
 }
+
+// The one machine that is left of a type happens to be quick, and then the pool goes back to that type.
+func TestOneQuickMachineSpeaksForNoOthers(t *testing.T) {
+	t.Parallel()
+	text, _ := randomScenario(990950, false, false)
+	r, _ := playText(t, text, 1)
+	wantNoViolation(t, r)
+}

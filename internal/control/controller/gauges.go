@@ -80,6 +80,7 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	}
 	was := *d.settings()
 	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, plan.DispatcherCapacity(was.Protocol, &was.Catalog, &was.Workload))
+	observe.DiscountLuck(sample.Speeds, &was.Catalog, d.base.Rating.Healthy)
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds
 		for _, name := range sortedKeys(sample.Speeds) {

@@ -25,6 +25,8 @@ const (
 	maxShortfall = 0.1
 	// overloadLate is half of the share of admitted queries that may be late in an overload.
 	overloadLate = 0.005
+	// shortOfCPU is how busy a dispatcher must be for that to explain late answers. It is what the planner allows one at most.
+	shortOfCPU = 0.4
 	// inheritedReserve is the reserve, as a share of the rating, of settings that an older release saved on hosts with
 	// jitter. It is no less than their pool has, so that an upgrade releases nothing before it has measured.
 	inheritedReserve = 0.06
@@ -124,9 +126,10 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 		Fault:      fault || l.health.blind || !sample.Heard || lost || r.workChanged(settings),
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
-	// to leave the cells any margin. Those queries then stand for a load at the rating.
+	// to leave the cells any margin. Those queries then stand for a load at the rating. That is unless the overload itself
+	// has the hosts short of CPU, which no reserve cures.
 	admitted, late := misses.All-refused, min(late, curable-refused-misses.OtherMissed)
-	if next.Overloaded && rating.MachinesQPS == 0 && late > overloadLate*admitted && admitted > 0 {
+	if next.Overloaded && rating.MachinesQPS == 0 && sample.Dispatchers.MaxBusy < shortOfCPU && late > overloadLate*admitted && admitted > 0 {
 		next.Queries, next.Missed, next.Spare = admitted, late, r.efficiency*limit/rating.QPS-1
 		next.Overloaded, next.Loaded = false, false
 	}

@@ -110,14 +110,15 @@ func TestMissesThatAreNotTheHostsRentNothing(t *testing.T) {
 }
 
 func TestOnlyLateAnswersLowerTheRatingInAnOverload(t *testing.T) {
-	for late, falls := range map[float64]bool{0.002: false, 0.03: true} {
-		t.Run(fmt.Sprint(late), func(t *testing.T) {
+	for c, falls := range map[struct{ late, busy float64 }]bool{{0.002, 0.1}: false, {0.03, 0.1}: true, {0.03, 0.7}: false} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			const load, refused = 1.5 * reserveDemand, 0.33
+			late := c.late
 			r := withReserve(t, 100)
 			first := r.latest()
 			r.edit = func(s *config.Summary) {
 				n := load * s.Span.Seconds() / float64(len(r.dispatchers))
-				s.Outcomes[wire.Overloaded], s.Late = uint64(refused*n), uint64(late*n)
+				s.Outcomes[wire.Overloaded], s.Late, s.Busy = uint64(refused*n), uint64(late*n), c.busy
 			}
 			r.offer(9*time.Second, load, always(refused+late))
 			r.expect(r.latest().RatedQPS < 0.97*first.RatedQPS == falls, "the rating went from %.0f to %.0f", first.RatedQPS, r.latest().RatedQPS)

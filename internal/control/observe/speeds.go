@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/stats"
 )
 
@@ -22,6 +23,18 @@ const (
 
 // Speeds finds lasting drift in each type's speed. Its zero value is ready.
 type Speeds struct{ recent map[string][]float64 }
+
+// DiscountLuck sets a type's measured speed to 1 where so few of its machines could beat their profile by that much through
+// their spread alone. The next ones to be rented would not.
+func DiscountLuck(measured map[string]float64, c *catalog.Catalog, machines map[string]int) {
+	for i := range c.Types {
+		t := &c.Types[i]
+		luck := t.SpeedSpread / math.Sqrt(float64(max(1, machines[t.Name])))
+		if speed := measured[t.Name]; speed > 1 && speed*(1-luck) < 1+minDrift {
+			measured[t.Name] = 1
+		}
+	}
+}
 
 // Observe takes one sample, and returns the speeds to save if they differ from the saved. A speed of 1 is left out.
 func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]float64, changed bool) {
