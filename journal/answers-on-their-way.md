@@ -16,7 +16,8 @@ A client's renewal needs no agreement between clocks: it counts from when the cl
 
 **Pins.** A second independent test broke the first fix in four ways: a dispatcher that is killed or paused while its kernel still sends, a caller that closes its half, a suspended proxy, and a restart of the registrars.
 In each, no one was left to renew. So where two deadlines outlast the ID window, the answer first waits for a renewal that pins the key: the registrars renew it by themselves until two deadlines are up,
-or until the answer has arrived. A Go client is told so before the reply, and keeps the answer however long it took.
+or until the answer has arrived. A Go client is told so before the reply, and keeps the answer however long it took, unless it heard nothing for 5 s meanwhile.
+A connection that its caller has half closed is kept until the answer is acknowledged.
 The tests are `TestAPinnedKeyOutlastsItsHolderUntilThePinEnds`, `TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart` and `TestAnIDIsHeldForACallerThatHasClosedItsHalf`.
 
 **Two double predictions in one run of 52,000 attempts** were never traced, and the record is gone. Two ways were played on real processes, with dropped packets, and each gave two predictions. One is the fourth row.
@@ -25,12 +26,15 @@ In the other, a repeat waits 7 s for its connection to open. It leaves no trace,
 **What failed.**
 - The dispatcher first held on only while its own buffer had bytes. A slow link's backlog is all in the kernel.
 - The client first doubted a reply only after a silence of 1 s. That lost good answers on a slow link, and missed a lapse on one.
+- A third independent test paused a proxy while every dispatcher and registrar was restarted in turn. It woke, and believed a pin that was gone (`TestAPinThatWasLostWhileItsClientWasPausedAllowsNoSecondResponse`).
+- Only predictions were pinned at first, and only if that took under 0.4 s. On a slow link the other responses became `unavailable` (`TestEveryResponseOutlastsASlowDownlink`).
 - Pinning at the reservation would save a round trip, but a dispatcher's death would then block the retries of queries that it never answered.
 - Asking TCP every 50 ms took a system call for each query by HTTP/1.1, and halved goodput in a flood. It is now every 400 ms.
 - `TCP_USER_TIMEOUT` of under 3 s would need no bookkeeping, but would end every slow reader's connection. It wasn't built.
 
-**Cost.** A query with a deadline of over 2.5 s takes a second round trip to the registrars, and three of their entries for one. If its writer dies, its ID stays a duplicate for two deadlines and 8 s.
-A slow reader loses its connection if the registrars are out for 3 to 5 s.
+**Cost.** A query with a deadline of over 2.5 s takes a second round trip to the registrars, and three of their entries for one. In one run each at 20,000 and 50,000 a second, that took a registrar 4 to 7 times the CPU, and a dispatcher 25 to 30% more. If its writer dies, its ID stays a duplicate for two deadlines and 8 s.
+A Go client or proxy that is paused for over 5 s loses the answers that waited for it. A slow reader loses its connection if the registrars are out for 3 to 5 s.
 
-**Left.** An answer that a kernel has been given can't be recalled. It can be a second response if it arrives after both the ID window and two deadlines, or if its writer and a majority of registrars are lost together.
-A proxy has no pin once it has read the reply, so that goes for an answer in a dead proxy's kernel too.
+**Left.** An answer that a kernel has been given can't be recalled. It can be a second response if it arrives after both the ID window and two deadlines (`TestKnownIssueAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped`; pinning every query would cost the registrars 4 to 7 times the CPU), or if its writer and a majority of registrars are lost together.
+A proxy has no pin once it has read the reply, so that goes for an answer in a dead or paused proxy's kernel too (`TestKnownIssueAnAnswerInADeadProxysKernelKeepsItsID`).
+It could hold back its word that it has read the reply, but that word covers a whole connection, so one slow caller would keep every ID pinned. A frame for each query is untried.

@@ -10,7 +10,7 @@
 
 No choice removes it. A query can't be given up before its deadline, so a stall of one deadline, at that moment, makes any client late.
 
-**A proxy that wakes from a pause** ends new requests late: for 0.7 s after a pause of 3 s at 3,000 queries a second, on a busy host. Its stale requests are already refused undecoded, but new ones wait behind them, to be accepted or read. That is not fixed.
+**A proxy that wakes from a pause** ends new requests late: for 0.7 s after a pause of 3 s at 3,000 queries a second, on a busy host. Its stale requests are already refused undecoded, but new ones wait behind them, to be accepted or read. That is not fixed (`TestKnownIssueAProxyThatWakesEndsNewQueriesInTime`).
 
 Two causes of outcomes from the client with no allowed cause are gone: see `q11-short-ends-long.md` and `side-connection-stays-down.md`.
 

@@ -62,6 +62,8 @@ type Conn struct {
 	ended                       bool // the client will send no more
 	draining, lingering, closed bool
 	weight
+
+	awaitsDelivery bool
 }
 
 // mark is a place in the outgoing stream that someone waits for.
@@ -135,6 +137,8 @@ func (c *Conn) flush() {
 	}
 	switch c.listed = c.taken < c.written; {
 	case c.listed || c.lingering || c.closed || (!c.draining && !c.ended) || !c.protocol.idle():
+	case c.ended && c.awaitsDelivery && (c.delivering() || c.delivered < c.written):
+		c.lingering, c.due = true, c.server.now // ending this half too would have epoll report it as broken
 	case c.ended:
 		c.listed = true // so that closing doesn't list it again
 		c.Close()
@@ -183,7 +187,7 @@ func (c *Conn) sweep() {
 		if c.due = max(c.due, now+linger); h != nil && c.moved == now {
 			c.due = now + limits.Transfer
 		}
-	case c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
+	case c.lingering && c.ended, c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
 		c.Close()
 	case c.ended && now-c.heard > 2*slowFactor*limits.Transfer: // nothing else would tell that the client has gone
 		c.Close()
@@ -214,6 +218,10 @@ func (c *Conn) End() {
 		c.list()
 	}
 }
+
+// AwaitDelivery keeps the connection open, once the client has closed its half, until its host has all that was written. Otherwise
+// the kernel is left to send that, and no one can tell when it has.
+func (c *Conn) AwaitDelivery() { c.awaitsDelivery = true }
 
 // Close drops the connection.
 func (c *Conn) Close() {

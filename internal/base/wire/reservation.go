@@ -55,21 +55,24 @@ func (w *Won) Flush(c node.Conn) {
 type Renewed struct {
 	Tag   uint64
 	Until time.Duration // on the client's clock
+	// Pinned says that the registrars keep it that long by themselves, unless they restart and no one pins it again.
+	Pinned bool
 }
 
 // Send writes the renewal.
 func (m *Renewed) Send(c node.Conn) {
-	b := c.Reserve(KindRenewed, 16, 0)
+	b := c.Reserve(KindRenewed, 17, 0)
 	le.PutUint64(b, m.Tag)
 	putTime(b[8:], m.Until)
+	b[16] = flag(m.Pinned)
 }
 
 // Parse reads a renewal.
 func (m *Renewed) Parse(b []byte) error {
-	if len(b) != 16 {
+	if len(b) != 17 || b[16] > 1 {
 		return ErrMalformed
 	}
-	*m = Renewed{le.Uint64(b), getTime(b[8:])}
+	*m = Renewed{le.Uint64(b), getTime(b[8:]), b[16] != 0}
 	return nil
 }
 

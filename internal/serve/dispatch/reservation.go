@@ -13,6 +13,9 @@ import (
 // uptimesEvery is how often a client is told the registrars' uptimes. It is well within the time between two restarts in a row.
 const uptimesEvery = time.Second
 
+// pinMargin is left of a response's deadline and of its hold, when it stops waiting for a pin.
+const pinMargin = time.Second
+
 // idState is how far a query has got with winning its ID.
 type idState struct {
 	reserving bool // the registrars have yet to answer
@@ -56,17 +59,17 @@ func (q *query) checkGrant(now time.Duration) {
 	}
 }
 
-// pinID reports whether the query's prediction waits for its ID to be pinned. It does if the client may wait for longer than a hold
+// pinID reports whether the query's response waits for its ID to be pinned. It does if the client may wait for longer than a hold
 // stands, since the reply can take as long: on a slow link, or if the client is paused. Without a pin it goes all the same, and the
 // client takes it only while the hold stands.
 func (q *query) pinID(now time.Duration) bool {
-	if q.grant.OnRenewal == nil || q.pinning || q.cause != scored || !q.d.reserver.Reached() {
+	if q.grant.OnRenewal == nil || q.pinning || causes[q.cause].outcome > wire.DeadlineExceeded {
 		return false
 	}
-	till := q.Arrived + 2*q.limit
-	q.pinning = q.grant.Confirm(till, now+wire.ReserveWithin(q.limit), func(pinned bool) {
+	till, by := q.Arrived+2*q.limit, min(q.Deadline, q.grant.Until())-pinMargin
+	q.pinning = q.grant.Confirm(till, by, func(pinned bool) {
 		if q.held--; pinned {
-			q.client.tellRenewed(q.tag, till)
+			q.client.tellRenewed(q.tag, till, true)
 		}
 		q.answer(q.d.env.Now())
 	})
@@ -98,9 +101,9 @@ func (c *client) mayNotHaveRead(echoed time.Duration) bool {
 }
 
 // tellRenewed tells the client how long it may end a query itself.
-func (c *client) tellRenewed(tag uint64, until time.Duration) {
+func (c *client) tellRenewed(tag uint64, until time.Duration, pinned bool) {
 	if !c.closed {
-		(&wire.Renewed{Tag: tag, Until: until - c.skew.Local(0)}).Send(c.conn)
+		(&wire.Renewed{Tag: tag, Until: until - c.skew.Local(0), Pinned: pinned}).Send(c.conn)
 	}
 }
 
@@ -146,7 +149,7 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 func (q *query) holdID() {
 	q.d.reserver.Hold(&q.grant, q.key, q.attempt, q.sentAfter)
 	if q.Arrived+wire.GiveUpAfter(q.limit) > q.grant.Until() {
-		q.grant.OnRenewal = func() { q.client.tellRenewed(q.tag, q.grant.Until()) }
+		q.grant.OnRenewal = func() { q.client.tellRenewed(q.tag, q.grant.Until(), false) }
 	}
 }
 
@@ -166,7 +169,7 @@ func (c *client) reserve(m wire.Reservation) {
 	key, sentAfter := registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
 	c.d.reserver.ReserveForClient(key, m.Attempt, c.local(m.By)-c.hop, sentAfter, func(v registrar.Verdict) {
 		if v == registrar.Won && m.Coming != 0 {
-			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until) })
+			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until, false) })
 		}
 		tell(v)
 	})

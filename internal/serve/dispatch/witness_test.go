@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/virtual"
 )
 
 func TestARepeatThatSleptAndReachesOnlyANewDispatcherGetsNoResponse(t *testing.T) {
@@ -79,8 +81,8 @@ func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
 	}{
 		{deadline, 3 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
 		{deadline, 9 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
-		{time.Minute, 9 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
-		{time.Minute, 50 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
+		{time.Minute, 4900 * ms, []wire.Outcome{wire.Duplicate, wire.Predicted}},
+		{time.Minute, 50 * time.Second, []wire.Outcome{wire.Duplicate, wire.Unavailable}},
 		{5 * time.Second, 50 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 	} {
 		r, table := newRig(t, few), outcomes{}
@@ -176,4 +178,69 @@ func (r *rig) machinesOf(dispatcher string) (n int) {
 		n += u.Machines
 	}
 	return n
+}
+
+func TestAPinThatWasLostWhileItsClientWasPausedAllowsNoSecondResponse(t *testing.T) {
+	r, table := newRig(t, few), outcomes{}
+	x, y := r.sender("x", table), r.sender("y", table)
+	x.send(0, "same", time.Minute, "a")
+	r.world.RunFor(ms)
+	x.Pause()
+	for _, name := range []string{"a", "r0", "r1", "r2"} {
+		r.world.RunFor(time.Second)
+		r.kill(name)()
+		r.world.RunFor(8 * time.Second)
+	}
+	y.send(0, "same", deadline, "b")
+	r.world.RunFor(time.Second)
+	x.Resume()
+	r.world.RunFor(time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Unavailable)
+}
+
+// Every frame to the client waits for longer than a hold stands, as behind a backlog on a slow link, but they keep coming.
+func TestEveryResponseOutlastsASlowDownlink(t *testing.T) {
+	for fault, want := range map[string]wire.Outcome{"": wire.Predicted, "registrars stall": wire.Predicted, "no machines": wire.Overloaded} {
+		r := newCells(t, 1, "a", "b")
+		if fault != "no machines" {
+			r.addSlowMachines(100*ms, 1000)
+		}
+		table, link := outcomes{}, new(backlog)
+		x := &sender{Node: r.start(node.Client, "x")}
+		link.Node = x.Node
+		x.router = route.New(link, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) { table["q"] = append(table["q"], *res) }})
+		r.world.RunFor(2 * time.Second)
+		link.delay = 9 * time.Second
+		x.post("q", time.Minute, "a", nil)
+		if r.world.RunFor(50 * ms); fault == "registrars stall" {
+			for _, name := range episodeRegistrars {
+				r.nodes[name].Pause()
+				r.world.At(r.world.Now()+1200*ms, r.nodes[name].Resume)
+			}
+		}
+		r.world.RunFor(15 * time.Second)
+		t.Run(fault, func(t *testing.T) { expectKinds(t, table["q"], want) })
+	}
+}
+
+// backlog is a client's Env on which each frame comes late, and bytes of it at once.
+type backlog struct {
+	*virtual.Node
+	delay, last time.Duration
+}
+
+func (e *backlog) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	return e.Node.Dial(addr, role, delayed{h, e})
+}
+
+type delayed struct {
+	node.Handler
+	env *backlog
+}
+
+func (h delayed) Frame(c node.Conn, kind byte, body []byte) {
+	e, body := h.env, bytes.Clone(body)
+	h.Handler.(node.Receiver).Receiving(c)
+	e.last = max(e.last+1, e.Now()+e.delay)
+	e.NewTimer(func() { h.Handler.Frame(c, kind, body) }).Set(e.last)
 }

@@ -40,20 +40,6 @@ type unacknowledged struct {
 	stuck   bool
 }
 
-// outlasting is a Holder that can keep the ID, after its release, for as long as the caller may wait.
-type outlasting interface {
-	Holder
-	Outlast()
-}
-
-// unwatched is the holder of an answer that may arrive at any time.
-type unwatched struct{ outlasting }
-
-func (h unwatched) Release() {
-	h.Outlast()
-	h.outlasting.Release()
-}
-
 // outlastsWindow reports whether the job's caller may wait for longer than the ID window.
 func (j *Job) outlastsWindow() bool { return 2*j.Query.Deadline > registrar.Window }
 
@@ -75,12 +61,8 @@ func (o *outbound) left(j *Job) {
 	last := len(o.unsent) - 1
 	o.unsent[j.waitsAt], o.unsent[last].waitsAt = o.unsent[last], j.waitsAt
 	o.unsent[last], o.unsent = nil, o.unsent[:last]
-	// A caller that has closed its half has the connection closed now, and no acknowledgement will be seen.
-	if h, ok := j.holder.(outlasting); ok && j.outlastsWindow() {
-		if info := tcpInfo(j.conn.served.FD()); info != nil && info.State == unix.BPF_TCP_CLOSE_WAIT {
-			o.done = append(o.done, unwatched{h})
-			return
-		}
+	if j.outlastsWindow() {
+		j.conn.served.AwaitDelivery()
 	}
 	u := o.sent[j.conn]
 	if u == nil {

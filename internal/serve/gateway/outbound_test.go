@@ -117,8 +117,19 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
-	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a")
-	_ = conn.(*net.TCPConn).CloseWrite()
-	time.Sleep(9500 * time.Millisecond)
-	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+	proxy, _ := readyProxy(t, c)
+	conns := map[string]net.Conn{}
+	for name, addr := range map[string]string{"gateway": c.Dispatchers[0].HTTP, "proxy": proxy} {
+		for _, when := range []string{"before", "after"} { // its answer is written
+			id := name + " " + when
+			if conns[id] = askAndLeaveInTheKernel(t, addr, id); when == "after" {
+				_, _ = conns[id].Read(make([]byte, 1))
+			}
+			_ = conns[id].(*net.TCPConn).CloseWrite()
+		}
+	}
+	time.Sleep(9 * time.Second)
+	for id := range conns {
+		expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
+	}
 }

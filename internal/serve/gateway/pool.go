@@ -296,9 +296,6 @@ func (p *pool) confirm(j *pooled) bool {
 // Until implements Holder.
 func (j *pooled) Until() time.Duration { return j.hold.Until() }
 
-// Outlast keeps the ID for as long as its caller may wait.
-func (j *pooled) Outlast() { j.hold.Linger(func() bool { return true }) }
-
 // Release implements Holder.
 func (j *pooled) Release() {
 	j.hold.Release()

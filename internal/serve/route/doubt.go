@@ -129,8 +129,22 @@ func (l *link) won(tags wire.Won) {
 
 func (r *Router) renewed(m wire.Renewed) {
 	if p := r.open.at(int(m.Tag & (MaxOpen - 1))); p != nil && p.link != nil && p.query.Tag == m.Tag {
-		p.heldUntil = max(p.heldUntil, m.Until)
+		if m.Pinned {
+			p.pinnedUntil = m.Until
+		} else {
+			p.heldUntil = max(p.heldUntil, m.Until)
+		}
 	}
+}
+
+// holds reports whether a response that has just come on the link is still the only one that its ID can have. A pin doesn't show
+// that after a long silence, in which the dispatcher and the registrars may all have restarted.
+func (l *link) holds(p *pending) bool {
+	now := l.router.sleep.Stamp(l.heard)
+	if now <= p.pinnedUntil && l.resumed <= p.heldUntil {
+		p.heldUntil = p.pinnedUntil
+	}
+	return now <= p.heldUntil || !l.conn.Peer().Speaks(1)
 }
 
 // endLost ends a query whose reply can no longer reach the caller.

@@ -71,6 +71,7 @@ type link struct {
 	samples    int           // that trips has had
 	measured   time.Duration // when trips last got a sample
 	heard      time.Duration
+	resumed    time.Duration // as a stamp: when a frame last ended a silence of a whole ID window
 	read       time.Duration // as wire.Ping.Read
 	pinged     time.Duration
 	owesSince  time.Duration // the first ping since the last frame, or 0

@@ -23,10 +23,11 @@ type pending struct {
 	sent      time.Duration // when Send had it
 	dated     time.Duration // as Query.dated
 	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
-	heldUntil time.Duration
-	counted   *link // whose longBytes has its bytes, if any
-	bytes     int
-	failure   *Result // how an attempt ended, while the other went on
+	heldUntil   time.Duration
+	pinnedUntil time.Duration // likewise, if the dispatcher has said that it is pinned
+	counted     *link         // whose longBytes has its bytes, if any
+	bytes       int
+	failure     *Result // how an attempt ended, while the other went on
 }
 
 // giveUp is when the router ends the query itself.

@@ -423,7 +423,7 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		}
 		return
 	}
-	if w.Outcome <= wire.DeadlineExceeded && p.heldUntil < r.sleep.Stamp(l.heard) && l.conn.Peer().Speaks(1) {
+	if w.Outcome <= wire.DeadlineExceeded && !l.holds(p) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}

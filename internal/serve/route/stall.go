@@ -5,6 +5,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/outlier"
+	"larkspur/internal/serve/registrar"
 )
 
 // A dispatcher whose answer to a ping is overdue has stalled. It is ejected: it gets no queries until its next frame.
@@ -89,7 +90,11 @@ func (l *link) wake() {
 			s.retryDial()
 		}
 	}
-	l.quiet, l.heard, l.owesSince, l.unheard = 0, l.router.env.Now(), 0, 0
+	now := l.router.env.Now()
+	if now-l.heard > registrar.Window {
+		l.resumed = l.router.sleep.Stamp(now)
+	}
+	l.quiet, l.heard, l.owesSince, l.unheard = 0, now, 0, 0
 	if awake := l.dormant && !l.spare; l.stalled || awake {
 		l.stalled, l.dormant = false, l.dormant && !awake
 		l.router.reselect()
