@@ -42,7 +42,7 @@ func readyProxy(t *testing.T, c *tiny.Cluster) (rest, grpc string) {
 
 // askAndLeaveInTheKernel sends a query whose answer fits in the server's socket, and not in the caller's. As in a partition, the
 // server has then written all of it, and the caller's host has yet to take it.
-func askAndLeaveInTheKernel(t *testing.T, addr, id string) net.Conn {
+func askAndLeaveInTheKernel(t *testing.T, addr, id string, deadline time.Duration) net.Conn {
 	dialer := net.Dialer{ControlContext: func(_ context.Context, _, _ string, c syscall.RawConn) error {
 		return c.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1) })
 	}}
@@ -53,14 +53,14 @@ func askAndLeaveInTheKernel(t *testing.T, addr, id string) net.Conn {
 	t.Cleanup(func() { _ = conn.Close() })
 	const count = wire.MaxProducts / 10
 	many := fmt.Sprintf(`{"name":"products","datatype":"UINT64","shape":[%d],"data":[%s1]}`, count, strings.Repeat("1,", count-1))
-	_, _ = io.WriteString(conn, post(body(id, 20*time.Second, shopper, many)))
+	_, _ = io.WriteString(conn, post(body(id, deadline, shopper, many)))
 	return conn
 }
 
 func TestAnIDIsHeldUntilTheCallersHostHasItsAnswer(t *testing.T) {
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
-	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a")
+	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a", 0)
 	time.Sleep(8700 * time.Millisecond)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
 	if code, text := readAnswer(t, conn); code != http.StatusOK {
@@ -87,7 +87,7 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 			}
 			_, begun = frame.(*http2.HeadersFrame)
 		}
-		small := askAndLeaveInTheKernel(t, addrs[0], fmt.Sprint("rest", i))
+		small := askAndLeaveInTheKernel(t, addrs[0], fmt.Sprint("rest", i), 0)
 		if _, err := small.Read(make([]byte, 1)); err != nil {
 			t.Fatal(err)
 		}
@@ -122,7 +122,7 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 	for name, addr := range map[string]string{"gateway": c.Dispatchers[0].HTTP, "proxy": proxy} {
 		for _, when := range []string{"before", "after"} { // its answer is written
 			id := name + " " + when
-			if conns[id] = askAndLeaveInTheKernel(t, addr, id); when == "after" {
+			if conns[id] = askAndLeaveInTheKernel(t, addr, id, 20*time.Second); when == "after" {
 				_, _ = conns[id].Read(make([]byte, 1))
 			}
 			_ = conns[id].(*net.TCPConn).CloseWrite()

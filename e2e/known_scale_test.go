@@ -1,0 +1,29 @@
+package e2e
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"larkspur/lab/known"
+)
+
+// benchAtFullScale plays a built-in scenario alone, and only when asked, since it takes a whole host of 32 cores.
+func benchAtFullScale(t *testing.T, args ...string) {
+	if os.Getenv("LARKSPUR_FULL_SCALE") == "" {
+		t.Skip("set LARKSPUR_FULL_SCALE on 32 idle cores")
+	}
+	c := user{T: t, home: t.TempDir()}.start(append([]string{"bench", "--json"}, args...)...)
+	time.Sleep(time.Minute) // beside the usual patience
+	c.passed()
+}
+
+func TestKnownIssueTheFullOverloadBreaksNoPromise(t *testing.T) {
+	known.Issue(t, "at the step to three times the rating, too many queries are neither refused at once nor in time")
+	benchAtFullScale(t, "overload")
+}
+
+func TestKnownIssueTheFullRunOfFaultsBreaksNoPromise(t *testing.T) {
+	known.Issue(t, "the library ends a dispatcher's queries just as its cut from the workers heals")
+	benchAtFullScale(t, "faults", "--duration", "90s")
+}
