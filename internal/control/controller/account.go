@@ -44,6 +44,7 @@ type account struct {
 	foreigners    foreigners
 	// countingSince is a time by which all was asked for that a founding or a restore may not know of.
 	countingSince time.Duration
+	adopted       bool // machines have joined a restored pool in this term
 }
 
 // instance is what is known of one machine at the cloud.

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,8 @@ import (
 
 // A restored version lacks the machines that were rented since its backup, and lists some that have long gone. So nothing is
 // rented until the listings must have shown all that runs. Meanwhile those machines are all that can serve, so they are
-// adopted into the pool as far as the budget allows. That adds nothing to the bill.
+// adopted into the pool as far as the budget allows. That adds nothing to the bill. None is released as spare until all are
+// counted, and the weights go where the machines are.
 
 // adoptWithin is how long a new leader waits to hear which machines serve. An orphan must be released within 10 s.
 const adoptWithin = 5 * time.Second
@@ -40,6 +42,8 @@ func (l *leader) recount(d *draft, now time.Duration) {
 			d.note("the listings show no machine of a lost version, so renting may go on")
 		}
 	}
+	settling := d.base.Uncounted && l.settling(d)
+	a.adopted = a.adopted || settling
 	if !d.base.Uncounted || !a.listed || (now < h.began+adoptWithin && (!h.informed(now) || len(h.inherited) > 0)) {
 		return
 	}
@@ -51,59 +55,87 @@ func (l *leader) recount(d *draft, now time.Duration) {
 		}
 	}
 	if len(found) > 0 {
-		for _, m := range d.settings().Models {
-			l.standIn(d, m.Name, found)
-		}
-		l.adopt(d, found)
-	} else if len(a.orphans) == 0 && a.counted() {
+		l.adopt(d, l.wakeVersions(d, found))
+	} else if len(a.orphans) == 0 && a.counted() && !settling {
 		d.change.Counted = true
 		d.note("all that the cloud ran before the restore is known")
 	}
 }
 
-// standIn gives a share of a model's queries to the version that most of its orphans run, if the backup gave it none, and
-// rolls that version back. So they serve until the backup's versions have machines.
-func (l *leader) standIn(d *draft, model string, orphans []provider.Instance) {
-	s, running := d.settings(), map[string]int{}
-	m := s.Model(model)
+// settling reports whether a machine has joined, and is yet to be rated.
+func (l *leader) settling(d *draft) bool {
+	return slices.ContainsFunc(sortedKeys(d.base.passing), func(name string) bool {
+		return d.base.machines[name].Stage == Booting && l.health.attached(name)
+	})
+}
+
+// wakeVersions lists or wakes a version that orphans run, and returns those that needn't wait for another round. It takes one
+// version a round, since a version keeps its slot and its place in the list only once its machines have been saved.
+func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) (ready []provider.Instance) {
+	s, asleep := d.settings(), map[string][]provider.Instance{}
+	listed := ""
 	for _, got := range orphans {
-		if listed := s.typeOf(got); listed != "" {
-			for _, v := range m.Versions {
-				running[v.Version] += count(v.Tag == tagOf(listed))
+		m, id := s.Model(got.Runs.Model), ""
+		if name := s.typeOf(got); name != "" {
+			if m, v := s.versionOf(name); m != nil && d.base.dormant(m, v) {
+				id, listed = m.ID(v), max(listed, m.ID(v))
 			}
-		} else if got.Runs.Model == model && got.Runs.Check() == nil && s.Catalog.Type(catalog.Tagged(got.Type, m.heaviest().Tag)) != nil {
-			running[got.Runs.Version]++
+		} else if m != nil && m.Name == got.Runs.Model && got.Runs.Check() == nil && s.Catalog.Type(catalog.Tagged(got.Type, m.heaviest().Tag)) != nil {
+			id = got.Runs.String()
 		}
+		asleep[id] = append(asleep[id], got)
 	}
-	others := len(d.find(func(x Machine) bool { return slices.Contains(m.tags(), tagOf(x.Type)) && l.health.attached(x.Name) }))
-	version := ""
-	for _, name := range sortedKeys(running) {
-		if v := m.Version(name); v != nil && (v.Weight > 0 || v.Retired) {
-			others += running[name]
-		} else if running[name] > running[version] {
-			version = name
-		}
+	ids := sortedKeys(asleep)
+	next := cmp.Or(listed, ids[len(ids)-1]) // a new one would unlist those that sleep
+	if next == "" {
+		return orphans
 	}
-	if version == "" || m.Rollout.active() {
-		return
-	}
-	before := *s
-	m = d.editModel(model)
-	for i := range m.Versions {
-		m.Versions[i].Before = m.Versions[i].Weight
-	}
-	if err := l.addVersion(d, model, &RolloutEdit{ModelID: catalog.ModelID{Model: model, Version: version}}); err != nil {
+	before, id := *s, catalog.ParseModelID(next)
+	if err := l.addVersion(d, id.Model, &RolloutEdit{ModelID: id}); err != nil {
 		*d.editSettings() = before
+	} else {
+		d.note("%s has machines that the backup lacks", next)
+	}
+	return append(asleep[""], asleep[next]...)
+}
+
+// followMachines shares a model's queries by its versions' ratings, if the restored weights leave it short and that holds more.
+// The goals stay the backup's, so the weights return as in any rollout, once machines can be rented.
+func (l *leader) followMachines(d *draft, m *Model, ratings map[string]Rating) {
+	s, total := l.scalesOf(d, m, ratings), 0.0
+	var upTo []float64
+	for i, v := range m.Versions {
+		total += max(0, s.ratings[i].QPS-v.DemandQPS) * float64(count(!v.Retired && (v.Goal > 0 || !m.Rollout.Now)))
+		upTo = append(upTo, total)
+	}
+	has, demand := s.carries(m.weights()), d.settings().TrafficOf(m).DemandQPS
+	enough := cmp.Or(demand, math.Inf(1))
+	if total == 0 || has >= enough || (has > 0 && !l.account.adopted) {
 		return
 	}
-	m = d.editModel(model)
-	m.Rollout = Rollout{Version: version}
-	m.aim(config.WholeWeight * running[version] / (running[version] + others))
-	for i := range m.Versions {
-		m.Versions[i].Weight = m.Versions[i].Goal
+	weights, given := make([]int, len(upTo)), 0
+	for i := range upTo {
+		weights[i] = int(math.Round(config.WholeWeight*upTo[i]/total)) - given
+		given += weights[i]
 	}
-	m.rollBack()
-	d.note("%s/%s, which the restore gave up, serves until it is rolled back", model, version)
+	could := s.carries(weights)
+	if could <= minReturnGain*has && could < enough {
+		return
+	}
+	m = d.editModel(m.Name)
+	if m.HoldQPS = 0; could < enough {
+		m.HoldQPS = could
+	}
+	for i := range m.Versions {
+		v := &m.Versions[i]
+		if v.Weight, v.Ahead = weights[i], 0; v.Weight > 0 && v.Goal == 0 && !m.Rollout.active() {
+			for j := range m.Versions {
+				m.Versions[j].Before = m.Versions[j].Goal
+			}
+			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack}
+		}
+	}
+	d.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
 }
 
 // adopt puts orphans in the pool, and releases those that have no place. Each takes that of machines
@@ -140,7 +172,7 @@ func (l *leader) adopt(d *draft, orphans []provider.Instance) {
 			m.ID = got.ID
 		}
 		d.move(m, Booting, "rented after the backup")
-		free -= m.Price
+		free, l.account.adopted = free-m.Price, true
 	}
 }
 

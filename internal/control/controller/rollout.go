@@ -22,6 +22,10 @@ func (l *leader) advanceRollout(d *draft, name string, ratings map[string]Rating
 	if m.Rollout.Phase != Canary {
 		delete(l.baking, name)
 	}
+	if d.base.Uncounted && d.base.rentsFor(m) {
+		l.followMachines(d, m, ratings)
+		m = d.settings().Model(name)
+	}
 	if l.watcherOf(m).places.samples >= minSpreadSamples || !d.base.shared(m) || m.Rollout.Phase == RollingBack {
 		l.moveWeights(d, m, ratings)
 		m = d.settings().Model(name)

@@ -102,9 +102,13 @@ func (l *steward) carryOut(d *draft, m *moves) {
 	}
 	for i := range m.Stock {
 		t := &m.Settings.Catalog.Types[i]
-		drain(m.dropIdle[i]+m.dropServing[i], "not needed", func(x Machine) bool { return x.Type == t.Name && l.stays(x) })
+		// After a restore, what looks spare may be all that can serve, and nothing could be rented in its place.
+		drain(m.dropIdle[i]+m.dropServing[i], "not needed", func(x Machine) bool {
+			return x.Type == t.Name && l.stays(x) && (!l.state.Uncounted || x.Stage == Requested)
+		})
 		drain(m.dropExpendable[i], "unwell, and making room for their replacements", func(x Machine) bool {
-			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name)
+			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) &&
+				(!l.state.Uncounted || l.account.mayLaunch() || l.failed(x.Name))
 		})
 		drain(m.dropReplaced[i], "unwell, and replaced", func(x Machine) bool { return x.Type == t.Name && l.troubles.replacing(x) })
 		drain(m.dropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })

@@ -36,11 +36,7 @@ func (m *Model) ahead() bool {
 	return slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.Ahead != 0 })
 }
 
-// moveWeights gives a model the weights that are furthest on the way to its goals.
-//
-// Weights go back only to raise a rating that falls short, and then only those of a canary, beside which the old versions
-// keep their machines, and those that are ahead of what their versions are rated for.
-func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
+func (l *leader) scalesOf(d *draft, m *Model, ratings map[string]Rating) scales {
 	s := scales{Model: m, hold: d.settings().demandOf(m)}
 	if m.HoldQPS > 0 {
 		s.hold = min(s.hold, max(m.HoldQPS, d.base.ModelRating(m))) // it may have reached more since that was noted
@@ -53,6 +49,15 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 		}
 		s.ratings, s.away = append(s.ratings, r), append(s.away, l.away(d, v, r))
 	}
+	return s
+}
+
+// moveWeights gives a model the weights that are furthest on the way to its goals.
+//
+// Weights go back only to raise a rating that falls short, and then only those of a canary, beside which the old versions
+// keep their machines, and those that are ahead of what their versions are rated for.
+func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
+	s := l.scalesOf(d, m, ratings)
 	earned := m.each(func(v *ModelVersion) int { return v.Weight - v.Ahead })
 	if !m.Rollout.active() && !m.ahead() {
 		return

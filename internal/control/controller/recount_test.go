@@ -1,0 +1,55 @@
+package controller
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/lab/cloud"
+)
+
+func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
+	to := func(id string, weight int) Edit {
+		return Edit{Rollout: &RolloutEdit{ModelID: catalog.ParseModelID(id), Weight: weight}}
+	}
+	canary, second, third := canaryOf("ranker/2", whole/10, time.Hour), to("ranker/2", whole), to("ranker/3", whole)
+	for name, c := range map[string]struct {
+		budget        catalog.Money
+		before, after []Edit
+	}{
+		"a share that grew":      {40, []Edit{to("ranker/2", whole/10)}, []Edit{second}},
+		"a share and a third":    {40, []Edit{to("ranker/2", whole/10)}, []Edit{third}},
+		"a canary that passed":   {40, []Edit{canary}, []Edit{second}},
+		"a canary and a third":   {40, []Edit{canary}, []Edit{second, third}},
+		"two later versions":     {40, []Edit{second}, []Edit{third, to("ranker/4", whole/2)}},
+		"a tight budget":         {22, []Edit{second}, []Edit{third, to("ranker/4", whole/2)}},
+		"all that a budget buys": {40, []Edit{second, {DemandQPS: new(0.0)}}, []Edit{{DemandQPS: new(1500.0)}, third}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRigOn(t, 1, quick(c.budget, 1500), &cloud.Habits{ListLag: 40 * time.Second})
+			r.await("the first pool", 10*time.Second, r.steady)
+			apply := func(edits []Edit) {
+				for _, e := range edits {
+					r.change(e)
+					r.RunFor(time.Minute)
+				}
+			}
+			apply(c.before)
+			backup, saved := r.leader().Snapshot(), *r.model("")
+			apply(c.after)
+			ran, rated := sortedKeys(r.live), min(r.latest().RatedQPS, 1500)
+			r.restoreAll(backup)
+			began := r.Now()
+			r.RunFor(25 * time.Second)
+			r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
+			r.expect(r.lowestRating(began) >= 0.98*rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
+			r.await("the backup's weights", 5*time.Minute, func() bool {
+				return r.steady() && r.runningAs("ranker/3")+r.runningAs("ranker/4") == 0 &&
+					!slices.ContainsFunc(saved.Versions, func(v ModelVersion) bool { return v.Weight > 0 && r.weight(v.Version) != v.Weight })
+			})
+			r.expect(r.lowestRating(began) >= 0.85*rated, "on the way back, the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
+		})
+	}
+}
