@@ -18,6 +18,8 @@ type Predecessors struct {
 	// Sought is set by a founding or a restore, until the listings must have shown all that ran then.
 	Sought   bool     `json:"sought,omitempty"`
 	Clusters []string `json:"clusters,omitempty"`
+	// Later are the clusters that first appeared while this one ran, so a restore doesn't take them for predecessors.
+	Later []string `json:"later,omitempty"`
 	// Bill is the most that their machines can be billed for an hour.
 	Bill catalog.Money `json:"bill,omitempty"`
 }
@@ -26,7 +28,7 @@ type Predecessors struct {
 type foreigners struct {
 	predecessors map[string]struct{}
 	prices       map[string]catalog.Money // of those clusters' instances, by ID
-	logged       bool
+	later        []string
 	nameless     bool // an earlier release left instances, which are released as orphans
 }
 
@@ -38,11 +40,12 @@ func clusterOf(token string) string {
 // readForeign learns from an instance of another cluster's.
 func (a *account) readForeign(got provider.Instance) {
 	f, saved, cluster := &a.foreigners, &a.leader.state.Predecessors, clusterOf(got.Token)
-	if _, known := f.predecessors[cluster]; known || slices.Contains(saved.Clusters, cluster) || (saved.Sought && !a.counted()) {
+	if _, known := f.predecessors[cluster]; known || slices.Contains(saved.Clusters, cluster) ||
+		(saved.Sought && !a.counted() && !slices.Contains(saved.Later, cluster)) {
 		f.predecessors[cluster], f.prices[got.ID] = struct{}{}, got.MaxPrice
 		a.learn(got)
-	} else if !got.Ended && !f.logged {
-		f.logged = true
+	} else if !got.Ended && !slices.Contains(f.later, cluster) {
+		f.later = append(f.later, cluster)
 		a.leader.env.Log().Warn("a later cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)
 	}
 }
@@ -52,6 +55,9 @@ func (a *account) predecessors() Predecessors {
 	saved := a.leader.state.Predecessors
 	p := Predecessors{Sought: saved.Sought && !a.counted()}
 	p.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(saved.Clusters), maps.Keys(a.foreigners.predecessors)))))
+	if a.leader.state.Upgraded() {
+		p.Later = slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Later, a.foreigners.later))))
+	}
 	live := a.predecessorsRun()
 	for id, price := range a.foreigners.prices {
 		p.Bill += price * money(count(a.billed(id)))
@@ -83,6 +89,8 @@ func (a *account) awaitsPredecessors() bool {
 func (l *leader) countPredecessors(d *draft) bool {
 	was, is := d.base.Predecessors, l.account.predecessors()
 	switch {
+	case !slices.Equal(is.Later, was.Later):
+		d.note("cluster %s came later under this one's tag, and isn't counted", strings.Join(is.Later, ", "))
 	case is.Bill == was.Bill && is.Sought == was.Sought && slices.Equal(is.Clusters, was.Clusters):
 		return false
 	case is.Bill > 0 && is.Bill != was.Bill:

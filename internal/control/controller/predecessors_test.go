@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
+	"larkspur/lab/known"
 )
 
 // foundAnew loses every disk, and returns the machines that the lost cluster leaves behind.
@@ -118,4 +119,47 @@ func TestMachinesThatHaveEndedCostALaterClusterOrLeaderNothing(t *testing.T) {
 	r.nodes[r.leading()].Kill()
 	r.RunFor(5 * time.Second)
 	r.expect(r.count(cloud.Released) == released && r.leader().Status().LedgerRate == r.billed, "the bill is said to be %d", r.leader().Status().LedgerRate)
+}
+
+// crowded is a provider whose listings show another cluster's instances too.
+type crowded struct {
+	provider.Provider
+	theirs *[]provider.Instance
+}
+
+func (p crowded) List(page string, done func(provider.Page, error)) {
+	p.Provider.List(page, func(got provider.Page, err error) {
+		got.Instances = slices.Concat(got.Instances, *p.theirs)
+		done(got, err)
+	})
+}
+
+// restoreBesideALaterCluster has another cluster rent most of a budget under the same tag, before or after the backup.
+func restoreBesideALaterCluster(t *testing.T, beforeBackup bool) {
+	var theirs []provider.Instance
+	r := newRigOn(t, 1, settings(40, 2000), &cloud.Habits{ListLag: 10 * time.Second}, func(r *rig) {
+		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return crowded{p, &theirs} }
+	})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.RunFor(time.Minute)
+	backup, own := r.leader().Snapshot(), sortedKeys(r.live)
+	for i := range 30 {
+		theirs = append(theirs, provider.Instance{ID: fmt.Sprint("theirs", i), Token: "later:v1", Type: "cheap", MaxPrice: catalog.Dollar})
+	}
+	if r.RunFor(time.Minute); beforeBackup {
+		backup = r.leader().Snapshot()
+	}
+	r.expect(r.stillRented(own) == len(own), "a later cluster cost it machines")
+	r.restoreAll(backup)
+	r.RunFor(time.Minute)
+	r.expect(r.stillRented(own) == len(own), "%d of its %d machines are left", r.stillRented(own), len(own))
+}
+
+func TestARestoreKeepsItsPoolBesideAClusterThatTheBackupKnew(t *testing.T) {
+	restoreBesideALaterCluster(t, true)
+}
+
+func TestKnownIssueARestoreKeepsItsPoolBesideALiveClusterThatCameAfterTheBackup(t *testing.T) {
+	known.Issue(t, "it looks just like a lost cluster that had replaced this one, whose machines count against the budget")
+	restoreBesideALaterCluster(t, false)
 }
