@@ -109,3 +109,16 @@ events:
   - {at: 3s, flood: {tenant: bulk, qps: 3525.0, deadline: 60ms, sizes: [[100,1]], for: 18s}}
 `)
 }
+
+func TestATenantsSmallUrgentQueriesDontStarveAnothers(t *testing.T) {
+	t.Parallel()
+	r, _ := playText(t, `{name: starve, catalog: larkspur, budget_usd_per_hour: 30, dispatchers: 2, pool: {accel: 1, small: 8},
+  classes: [{name: a, share: 4, deadline: 60ms, sizes: [[100, 1], [400, 1]]}, {name: b, share: 1, deadline: 300ms, sizes: [[500, 1], [2000, 1]]}],
+  tenants: [{name: web, weight: 9, traffic: 1}, {name: bulk, weight: 1, traffic: 0}], load: [{at: 0s, qps: 120}, {at: 17s, qps: 120}],
+  events: [{at: 3s, flood: {tenant: bulk, qps: 3000, deadline: 15ms, sizes: [[20, 1]], for: 14s}}]}`, 1)
+	for _, v := range r.Violations {
+		if v.Clause != check.Goodput && v.Clause != check.Shedding { // what the flood itself gets is a known issue
+			t.Error(v)
+		}
+	}
+}

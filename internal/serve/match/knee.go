@@ -50,9 +50,9 @@ type knee struct {
 	latest, cured slowdown      // the latest slowdown, and the latest that a cooldown cured
 
 	// These are for watchNoisy: its pace in the last few batches, and before any slowdown, and when it was last not slow.
-	recent, settled float64
-	quickAt         time.Duration
-	quickNoise      float64
+	recent, settled      float64
+	quickAt, quickWorked time.Duration
+	quickNoise           float64
 
 	lowered            float64       // credit.share as it was last corrected
 	loweredAt, lapseAt time.Duration // when that was, and when it will be back at the profile's
@@ -63,6 +63,8 @@ type slowdown struct {
 	at, worked time.Duration
 	spent      time.Duration // of its credit
 	pace, duty float64
+	// waited is how long it had been slow by then, and waitedWork the time of its batches in that.
+	waited, waitedWork time.Duration
 }
 
 // noteWork corrects the credit for a finished batch, which was charged as lasting booked. It also lets old corrections
@@ -87,13 +89,13 @@ func (m *Machine) noteWork(booked, started, finished time.Duration) {
 func (m *Machine) suspectKnee(now time.Duration, before float64) {
 	k, c := &m.knee, &m.credit
 	if m.pace.mean < maxStep*before && k.duty > c.share/2 && (m.Type.Burst != nil || m.pace.noise <= steadyNoise) {
-		k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty}
+		k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0}
 		m.coolDown(now)
 	}
 }
 
 // watchNoisy starts the test on a noisy machine with no listed knee, once it has been slow and busy for longestSpell, or at
-// once if it has shown a knee. In much noise no two batches stand out, so it goes by the mean of the last few.
+// once if two such tests have shown a knee. In much noise no two batches stand out, so it goes by the mean of the last few.
 func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 	k, c := &m.knee, &m.credit
 	if m.Type.Burst != nil || k.cooldowns > 0 {
@@ -102,11 +104,11 @@ func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 	k.recent += recentGain * (min(multiple, maxStep*k.recent) - k.recent)
 	if k.recent < slowStep*k.settled || k.recent > maxStep*k.settled || k.duty <= c.share/2 {
 		k.settled += (k.recent - k.settled) * min(1, float64(took)/c.slots/float64(longestSpell))
-		k.quickAt, k.quickNoise = now, m.pace.noise
+		k.quickAt, k.quickWorked, k.quickNoise = now, k.worked, m.pace.noise
 		return
 	}
-	if shown := now < k.lapseAt && (c.share < 1 || now < k.loweredAt+kneeAgain); shown || now >= k.quickAt+longestSpell {
-		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty}
+	if shown := now < k.lapseAt && c.share < 1; shown || now >= k.quickAt+longestSpell {
+		k.latest = slowdown{now, k.worked, c.limit - c.balance, k.settled, k.duty, now - k.quickAt, k.worked - k.quickWorked}
 		m.pace.mean, m.pace.noise = k.recent, k.quickNoise // it has taken some of the change for noise
 		m.pace.refresh()
 		m.coolDown(now)
@@ -140,7 +142,7 @@ func (m *Machine) testKnee(now time.Duration, multiple float64) {
 }
 
 func (k *knee) settle(now time.Duration, pace float64) {
-	k.recent, k.settled, k.quickAt = pace, pace, now
+	k.recent, k.settled, k.quickAt, k.quickWorked = pace, pace, now, k.worked
 }
 
 // lowerKnee corrects the credit after a cooldown has cured a slowdown.
@@ -152,8 +154,8 @@ func (m *Machine) lowerKnee(now time.Duration) {
 	k, c := &m.knee, &m.credit
 	s, share := k.latest, c.share
 	if s.at < k.lapseAt {
-		gap := float64(max(1, s.at-k.cured.at))
-		earned := float64(s.worked-k.cured.worked) / c.slots / gap
+		gap := float64(max(1, s.at-s.waited-k.cured.at))
+		earned := float64(s.worked-s.waitedWork-k.cured.worked) / c.slots / gap
 		// Knees that are far apart mean that the share was nearly right.
 		nearlyRight := min(share, s.duty) * (1 - kneeMargin*float64(kneeMemory)/gap)
 		if gap <= float64(kneeAgain) || earned >= nearShare*share {

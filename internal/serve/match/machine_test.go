@@ -198,6 +198,27 @@ func TestANoisyMachineLearnsAKneeThatItsProfileLacks(t *testing.T) {
 	}
 }
 
+func TestASpellThatEndsInACooldownAndAShortOneAfterItTeachNoKnee(t *testing.T) {
+	for seed := range uint64(90) {
+		kind, random := box(1, 0), rand.New(rand.NewPCG(seed, 1))
+		kind.NoiseCV = 0.12
+		d := newDriver(kind, kind, 1)
+		spell := func(span time.Duration, speed float64) {
+			for end := d.now + span; max(d.now, d.CooldownUntil()) < end; {
+				d.speed = speed * (1 + kind.NoiseCV*random.NormFloat64())
+				d.run(time.Millisecond, 400)
+			}
+		}
+		spell(10*time.Second, 1)
+		spell(5*time.Second+time.Duration(seed%10)*150*time.Millisecond, 2)
+		spell(1500*time.Millisecond, 1)
+		spell(time.Duration(1+seed/10)*300*time.Millisecond, 2)
+		if spell(10*time.Second, 1); d.Strength() < 0.9 {
+			t.Errorf("seed %d: strength %.2f ten seconds later", seed, d.Strength())
+		}
+	}
+}
+
 func TestAMachineWithNoisyNeighborsIsNeverPaused(t *testing.T) {
 	kind, random := box(1, 0), rand.New(rand.NewPCG(1, 1))
 	kind.NoiseCV = 0.1

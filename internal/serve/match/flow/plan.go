@@ -96,6 +96,7 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 		queued = queued[:index+maxPlayed]
 	}
 	pl.entries = append(append(append(pl.entries[:0], queued[:index]...), *e), queued[index:]...)
+	p.guard(e, pl.entries[index+1:])
 	pl.order = pl.order[:0]
 	for i := range pl.slots {
 		pl.order = append(pl.order, opening{pl.slots[i].opens, i})

@@ -69,6 +69,19 @@ func (p *Policy) padded(e entry) entry {
 	return e
 }
 
+// guard takes twice the least spare share of their time, or more, from the plan's favored entries, if another tenant's goes ahead of them.
+// A run of urgent ones would otherwise push each right up to its deadline.
+func (p *Policy) guard(e *entry, behind []entry) {
+	if e.Query.Standing == match.Favored {
+		return
+	}
+	for i := range behind {
+		if b := &behind[i]; b.Query.Standing == match.Favored && b.allowed > e.allowed+e.allowed/2 {
+			b.deadline -= match.Scale(b.allowed, p.spare+minSpare)
+		}
+	}
+}
+
 // yield returns a smaller size for a batch that patient products would make long, while listed queries keep coming.
 func (p *Policy) yield(now time.Duration, s *slot, index, size int) int {
 	entries, patient := p.queue.entries, p.mix.patientAfter(now)
