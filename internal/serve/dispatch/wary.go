@@ -44,5 +44,8 @@ func (d *Dispatcher) reviewWariness(span time.Duration) {
 	if !w.alarmed || w.late <= tolerableLate {
 		step = min(step, -slowGain/2)
 	}
+	if d.congestion.busy > 0.5 { // shorter batches would take CPU that is already short
+		step = -fastGain
+	}
 	w.level = max(0, min(1, w.level+step))
 }
