@@ -50,7 +50,7 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 		spare = 0
 	}
 	slices.SortStableFunc(outliers, func(a, b *worker) int { return cmp.Compare(b.path.long.Share(), a.path.long.Share()) })
-	needed := 0.0 // the capacity that goes even if the load needs it
+	needed := 0.0                                             // the capacity that goes even if the load needs it
 	if saved > maxSpoiled*whole && d.congestion.busy <= 0.5 { // or the long trips may be of its own making
 		needed = maxUnspared * whole
 	}

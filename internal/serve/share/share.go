@@ -82,7 +82,9 @@ func (p *Pool) Due(now time.Duration) bool { return now-p.drained >= tick || p.h
 func (p *Pool) Drain(now time.Duration, pressure float64) {
 	if p.leader != nil {
 		p.advance(p.leader, now)
-		p.excess.lump = p.leader.excess.lump // or the others' queries would wipe it out
+		if !p.Senders {
+			p.excess.lump = p.leader.excess.lump // or the others' queries would wipe it out
+		}
 	}
 	p.excess.advance(now, &p.Supply, 1)
 	p.crowded = pressure >= nearlyFull && !p.Senders
@@ -125,9 +127,11 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	heldUp := age.Seconds() > heldShare*p.span().Seconds()
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
-	lump := a.excess.lump
+	lump, unusual := a.excess.lump, max(0, work-p.Variance)
 	if p.Senders { // the policy wouldn't keep so much out of the others' way
 		lump = 0
+	} else {
+		unusual = min(unusual, lump)
 	}
 	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+lump))
 	if !p.Borrows(a) {
@@ -136,7 +140,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 		return true
 	}
 	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
-	return a.backlog+min(lump, max(0, work-p.Variance)) <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+	return a.backlog+unusual <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
 }
 
 // Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.
