@@ -34,3 +34,16 @@ Without `per_row`, each query pays a call's fixed time. `plan` on the reference 
 
 - The CPU that `net/http` adds to a worker that calls its model server by REST.
 - Availability: nothing is rented for 5 minutes after a restore on EC2, and a graceful stop can take over 2 minutes.
+
+## After the fixes to held answers, tenants and the rating
+
+On a quiet host of 32 cores, three runs each, in turn with `c2b517d`. The fixes were measured together.
+
+| run | commit | result | `c2b517d` |
+| --- | --- | --- | --- |
+| `peak --duration 20s` | `13aec04` | 99.919, 99.980 and 99.998%, for $499.78, $498.07 and $498.77 | 99.986, 99.999 and 99.999%, for $498.93, $497.98 and $497.93 |
+| `overload` | `9d4ae32` | Each broke `2.shedding` in one window, with 96.7, 98.3 and 98.6%, on 5.6 to 5.8 dispatcher cores | Two kept every promise, on 4.5 and 4.6 cores. One was invalid, with 2.1 cores withheld |
+| `overload`, not in turn | `13aec04` | One kept every promise. Two, with 0.1 and 0.6 cores withheld, fell to about 66% in one clause | |
+| `faults`, not in turn | `13aec04` | Each broke only `1.local-outcome`, for 114 to 420 queries, as the cut from the workers healed | One run, on a starved host, which shows nothing |
+
+Neither failure has been traced. In every `overload` that failed, the rating had fallen by 5 s into the run, before any overload. The reserve was suspected, but it needs six samples.
