@@ -21,6 +21,7 @@
 | audit | A rating that left out warned machines for a whole notice | They count until its last 10 s |
 | audit | A fixed demand excused for the slowest boot of the whole run | Only for the machines that followed the setback |
 | audit | A new request while a cut was pending | A violation |
+| `lab/check` | An acknowledged rollout or rollback that was undone. The record had neither | `3.latest-change` judges them as it does a budget |
 | storms | No recovery was asked of a cloud with habits | It is |
 
 One verdict was wrong the other way. A flood that began in the second half of a 10 ms bucket had its first queries judged as at the rating, so its class failed on a handful of rightful refusals.
@@ -61,7 +62,7 @@ A second reading planted three violations that the earlier checkers caught, and 
 - A fixed demand is excused for 20 s and a boot after a spell that ruled it out, where the promises say only "while". The rent bucket counts as empty with 3 s of refill.
 - A machine counts as replaced if the pool is no smaller than at some time in the last 30 s. A fixed pool has no second clause that would catch it staying short.
 - A release for a cut passes if any version in the next 20 s and a boot is full, so releasing too many and renting them again isn't caught.
-- Only budgets and prices are checked for being undone. Scenarios also roll out and roll back, which only the controller's tests check.
+- `lab/check` takes a version's rollout from the controllers' own report, and the audit's judge checks only budgets and prices for being undone.
 - Storms are held to promise 2 only at their end. Of seeds 1 to 20 on a plain cloud, 4 and 7 break it earlier.
 - The audit passes a stock request that a frozen or cut-off gateway didn't answer, or that a restarting one refused to connect. After a partition it allows for TCP's backoff, up to the partition's length and 250 ms. Its probes aren't held to two deadlines.
 - The audit allows `unavailable` whenever no other dispatcher is clear, and counts a restarted registrar as away for 8 s. It samples the ledger every 100 ms and the rating every 0.5 s, and judges affordability at the first pool's rated share, with no floor.

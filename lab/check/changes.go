@@ -1,27 +1,90 @@
 package check
 
 import (
-	"larkspur/internal/base/catalog"
+	"fmt"
+	"math"
+
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
 )
 
-// operatorChanges checks that once a change of the budget or of a price has been acknowledged, every later version
-// holds it, or a change that was sent after it.
+// change is an operator's command, from when it was sent until it was acknowledged.
+type change struct {
+	Span
+	setting, asked string
+	// has says what a version has for the setting, and whether that is what was asked. It is empty if the record lacks it.
+	has func(*record.Version) (value string, holds bool)
+}
+
+func (c *change) heldBy(v *record.Version) bool {
+	_, holds := c.has(v)
+	return holds
+}
+
+// changes lists the operator's commands. Those for one setting are in the order in which they were sent.
+func (j *judge) changes() (list []change) {
+	for _, f := range j.facts.Faults {
+		if f.Kind == record.Budget || f.Kind == record.Price {
+			list = append(list, amountChange(f))
+		}
+	}
+	for _, m := range j.facts.Moves {
+		list = append(list, moveChange(m))
+	}
+	return list
+}
+
+func amountChange(f record.Fault) change {
+	const format = "$%v an hour"
+	setting := "budget"
+	if f.Kind == record.Price {
+		setting = "price of " + f.Type
+	}
+	return change{Span{f.At, f.Until}, setting, fmt.Sprintf(format, f.Amount.USD()), func(v *record.Version) (string, bool) {
+		value, known := v.Budget, true
+		if f.Kind == record.Price {
+			value, known = v.Prices[f.Type]
+		}
+		if !known {
+			return "", false
+		}
+		return fmt.Sprintf(format, value.USD()), value == f.Amount
+	}}
+}
+
+// moveChange holds a rollout to its share, unless it is a canary still, or the leader has rolled it back for a cause.
+func moveChange(m record.Move) change {
+	asked := "a rollback"
+	if m.Version != "" {
+		asked = fmt.Sprintf("version %s to %g", m.Version, m.To)
+	}
+	return change{Span{m.At, m.Until}, "rollout", asked, func(v *record.Version) (string, bool) {
+		r := v.Rollout
+		value, back := fmt.Sprintf("%+v", r), (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
+		if m.Version == "" {
+			return value, back
+		}
+		forward := r.Phase == "canary" || (r.Phase == "shifting" || r.Phase == "done") && r.Goal == r.To
+		return value, r.Version == m.Version && math.Abs(r.To-m.To) < 1.0/config.WholeWeight && (forward || back && r.Cause != "")
+	}}
+}
+
+// operatorChanges checks that once a change has been acknowledged, every later version holds it, or a change that was sent after it.
 func (j *judge) operatorChanges() {
 	if len(j.Versions) == 0 {
 		return
 	}
-	for i := range j.facts.Faults {
-		change := &j.facts.Faults[i]
-		if change.Kind != record.Budget && change.Kind != record.Price || change.Until == node.Never {
+	list := j.changes()
+	for i, c := range list {
+		if c.To == node.Never {
 			continue
 		}
-		for k := j.firstBound(change); k < len(j.Versions); k++ {
+		for k := j.firstBound(list, i); k < len(j.Versions); k++ {
 			v := &j.Versions[k]
-			if value, known := setting(v, change); known && !j.askedSince(i, v, value) {
-				j.violate(LatestChange, max(v.At, change.Until), "version %d has a %s of $%v an hour, after a change to $%v was acknowledged at %.3f s",
-					v.Version, change.Kind, value.USD(), change.Amount.USD(), change.Until.Seconds())
+			if value, _ := c.has(v); value != "" && !j.askedSince(list, i, v) {
+				j.violate(LatestChange, max(v.At, c.To), "version %d has a %s of %s, after a change to %s was acknowledged at %.3f s",
+					v.Version, c.setting, value, c.asked, c.To.Seconds())
 				break
 			}
 		}
@@ -30,37 +93,28 @@ func (j *judge) operatorChanges() {
 
 // firstBound returns the index of the first version that an acknowledged change binds. The time of a version is known
 // only roughly, so where the version that saved the change can be told by its value, their order decides instead.
-func (j *judge) firstBound(change *record.Fault) int {
-	byTime := j.Versions.index(change.Until + j.newsSlack(change.Until))
-	for i := range j.facts.Faults {
-		if f := &j.facts.Faults[i]; f != change && f.Kind == change.Kind && f.Type == change.Type && f.Amount == change.Amount && f.At <= j.Versions[byTime].At+j.run.ClockError {
+func (j *judge) firstBound(list []change, i int) int {
+	c := &list[i]
+	byTime := j.Versions.index(c.To + j.newsSlack(c.To))
+	for k, other := range list {
+		if k != i && other.setting == c.setting && other.asked == c.asked && other.From <= j.Versions[byTime].At+j.run.ClockError {
 			return byTime
 		}
 	}
-	for k := j.Versions.index(change.At-j.run.ClockError-1) + 1; k < byTime; k++ {
-		before, known := setting(&j.Versions[k-1], change)
-		if value, _ := setting(&j.Versions[k], change); known && value == change.Amount && before != value {
+	for k := j.Versions.index(c.From-j.run.ClockError-1) + 1; k < byTime; k++ {
+		if before, held := c.has(&j.Versions[k-1]); before != "" && !held && c.heldBy(&j.Versions[k]) {
 			return k
 		}
 	}
 	return byTime
 }
 
-// setting returns a version's value of what a change set, if the record has it.
-func setting(v *record.Version, change *record.Fault) (value catalog.Money, known bool) {
-	if change.Kind == record.Budget {
-		return v.Budget, true
-	}
-	value, known = v.Prices[change.Type]
-	return value, known
-}
-
-// askedSince reports whether a version's value is that of fault number i, or of a change sent between it and the version.
-func (j *judge) askedSince(i int, v *record.Version, value catalog.Money) bool {
-	change := &j.facts.Faults[i]
-	for k, f := range j.facts.Faults {
-		since := (f.At > change.At || f.At == change.At && k > i) && f.At <= v.At+j.run.ClockError
-		if f.Kind == change.Kind && f.Type == change.Type && f.Amount == value && (k == i || since) {
+// askedSince reports whether a version holds change number i, or one that was sent between it and the version.
+func (j *judge) askedSince(list []change, i int, v *record.Version) bool {
+	c := &list[i]
+	for k, other := range list {
+		since := (other.From > c.From || other.From == c.From && k > i) && other.From <= v.At+j.run.ClockError
+		if other.setting == c.setting && (k == i || since) && other.heldBy(v) {
 			return true
 		}
 	}

@@ -33,3 +33,38 @@ func TestAChangeThatIsUndoneForAMomentIsNoticed(t *testing.T) {
 		}, nil},
 	})
 }
+
+func TestARolloutOrRollbackThatIsUndoneIsNoticed(t *testing.T) {
+	var (
+		none     record.Rollout
+		canary   = record.Rollout{Version: "2", Phase: "canary", Goal: 0.05, To: 1}
+		shifting = record.Rollout{Version: "2", Phase: "shifting", Goal: 1, To: 1}
+		short    = record.Rollout{Version: "2", Phase: "done", Goal: 0.5, To: 1}
+		other    = record.Rollout{Version: "3", Phase: "shifting", Goal: 1, To: 1}
+		back     = record.Rollout{Version: "2", Phase: "rolling back", To: 1}
+		failed   = record.Rollout{Version: "2", Phase: "rolled back", To: 1, Cause: "its queries were late"}
+		out      = record.Move{At: 10 * s, Until: 10 * s, Version: "2", To: 1}
+		undo     = record.Move{At: 14 * s, Until: 14 * s}
+		unheard  = record.Move{At: 14 * s, Until: node.Never}
+	)
+	// Versions are seen 2 s apart, from 10 s on.
+	versions := func(moves []record.Move, states ...record.Rollout) func(*run) {
+		return func(r *run) {
+			r.Facts.Moves = moves
+			for i, state := range states {
+				r.Save(10*s+time.Duration(i)*2*s, 1000, 40).Rollout = state
+			}
+		}
+	}
+	tryPlants(t, []plant{
+		{"out and back", versions([]record.Move{out, undo}, canary, shifting, back), nil},
+		{"a rollback that is saved and never acknowledged", versions([]record.Move{out, unheard}, canary, shifting, back), nil},
+		{"the leader gives a canary up", versions([]record.Move{out}, canary, failed), nil},
+		{"the rollout is never saved", versions([]record.Move{out}, none), breaks(LatestChange)},
+		{"the rollout is forgotten", versions([]record.Move{out}, canary, none, shifting), breaks(LatestChange)},
+		{"the rollout stops short", versions([]record.Move{out}, canary, short), breaks(LatestChange)},
+		{"another version takes its place", versions([]record.Move{out}, canary, other), breaks(LatestChange)},
+		{"it is rolled back unasked", versions([]record.Move{out}, canary, back), breaks(LatestChange)},
+		{"the rollback is undone", versions([]record.Move{out, undo}, canary, shifting, back, shifting), breaks(LatestChange)},
+	})
+}

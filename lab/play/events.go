@@ -1,6 +1,7 @@
 package play
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -47,16 +48,27 @@ func (p *Player) perform(i int) {
 		f := p.note(record.Fault{Kind: record.Budget, Amount: e.Budget.Budget}, nil)
 		p.insistOn(f, "budget", admin.Change{BudgetUSD: new(e.Budget.Budget.USD())})
 	case e.Rollout != nil:
-		// These are no faults, and excuse nothing. The saved versions show what came of them.
 		p.Say("rollout: %s/%s", e.Rollout.Model, e.Rollout.Version)
-		p.insistOn(&record.Fault{Kind: "rollout"}, "weights", admin.Change{Rollout: e.Rollout})
+		p.move("rollout", record.Move{Version: e.Rollout.Version, To: *cmp.Or(e.Rollout.To, new(1.0))}, admin.Change{Rollout: e.Rollout})
 	case e.Rollback != nil:
 		p.Say("rollback")
-		p.insistOn(&record.Fault{Kind: "rollback"}, "weights", admin.Change{Rollback: e.Rollback})
+		p.move("rollback", record.Move{}, admin.Change{Rollback: e.Rollback})
 	case e.Price != nil:
 		f := p.note(record.Fault{Kind: record.Price, Amount: e.Price.Price, Type: e.Price.Type}, nil)
 		p.insist(f, "price of "+e.Price.Type, func(base uint64, done func(error)) { p.stage.SetPrice(e.Price.Type, e.Price.Price, base, done) })
 	}
+}
+
+// move is a rollout or a rollback, whose times are in its command.
+type move struct {
+	record.Move
+	command *record.Fault
+}
+
+func (p *Player) move(kind record.Kind, m record.Move, c admin.Change) {
+	command := &record.Fault{Kind: kind, At: p.env.Now(), Until: node.Never}
+	p.moves = append(p.moves, move{m, command})
+	p.insistOn(command, "weights", c)
 }
 
 func (p *Player) insistOn(f *record.Fault, setting string, c admin.Change) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/controller"
 	"larkspur/lab/cloud"
@@ -61,6 +62,12 @@ func Describe(c *controller.Config) Saving {
 		v.Requests = append(v.Requests, request)
 	}
 	v.CutPending = c.CutPending()
+	if m := c.Settings.Model(""); m != nil {
+		if rolled, r := m.Version(m.Rollout.Version), m.Rollout; rolled != nil {
+			share := func(weight int) float64 { return float64(weight) / config.WholeWeight }
+			v.Rollout = record.Rollout{Version: r.Version, Phase: string(r.Phase), Before: share(rolled.Before), Goal: share(rolled.Goal), To: share(r.Weight), Cause: r.Cause}
+		}
+	}
 	return Saving{v, c.Ready()}
 }
 
@@ -143,13 +150,22 @@ func (p *Player) conclude(o *Outcome) {
 			if f.Restarted != 0 {
 				f.Restarted -= o.Zero
 			}
-			if f.At -= o.Zero; f.Until != node.Never {
-				f.Until -= o.Zero
-			}
+			f.At, f.Until = spanSince(o.Zero, &f)
 			o.Facts.Faults = append(o.Facts.Faults, f)
+		}
+		for _, m := range p.moves {
+			m.At, m.Until = spanSince(o.Zero, m.command)
+			o.Facts.Moves = append(o.Facts.Moves, m.Move)
 		}
 		p.finish(o, nil)
 	})
+}
+
+func spanSince(zero time.Duration, f *record.Fault) (at, until time.Duration) {
+	if f.Until == node.Never {
+		return f.At - zero, node.Never
+	}
+	return f.At - zero, f.Until - zero
 }
 
 func since(zero time.Duration, sightings []record.Sighting) []record.Sighting {

@@ -65,6 +65,7 @@ type Player struct {
 	term      uint64
 	clientsUp bool
 	faults    []*record.Fault
+	moves     []move
 	wanted    map[string]*record.Fault // the operator's latest command, by setting
 	harms     map[node.Peer]*harm
 	rules     noise.Rules // in force

@@ -109,6 +109,7 @@ type Facts struct {
 	Used   []Sighting `json:"used,omitempty"`
 	Ledger []Rental   `json:"ledger,omitempty"`
 	Faults []Fault    `json:"faults,omitempty"`
+	Moves  []Move     `json:"moves,omitempty"`
 	// Stalls has those that could make the client library end a query: see Notable.
 	Stalls []Stall `json:"stalls,omitempty"`
 	Hosts  []Host  `json:"hosts,omitempty"`
@@ -121,6 +122,7 @@ func (f *Facts) Append(more *Facts) {
 	f.Used = append(f.Used, more.Used...)
 	f.Ledger = append(f.Ledger, more.Ledger...)
 	f.Faults = append(f.Faults, more.Faults...)
+	f.Moves = append(f.Moves, more.Moves...)
 	f.Stalls = append(f.Stalls, more.Stalls...)
 	f.Hosts = append(f.Hosts, more.Hosts...)
 }
@@ -141,6 +143,30 @@ type Version struct {
 	Requests []Request `json:"requests,omitempty"`
 	// CutPending says that the operator is being told that the cloud may still bill more than Budget.
 	CutPending bool `json:"cut_pending,omitempty"`
+	// Rollout is the default model's latest, if it has had one.
+	Rollout Rollout `json:"rollout,omitzero"`
+}
+
+// Rollout is where a saved version is taking a model version. Its numbers are shares of the shoppers.
+type Rollout struct {
+	Version string `json:"version"`
+	Phase   string `json:"phase"`
+	// Before is its share before the rollout, Goal the one that it is moving to now, and To the one that it was to end with.
+	Before float64 `json:"before"`
+	Goal   float64 `json:"goal"`
+	To     float64 `json:"to"`
+	// Cause says why the leader rolled it back, unless an operator did.
+	Cause string `json:"cause,omitempty"`
+}
+
+// Move is an operator's rollout or rollback. It is no fault, and excuses nothing.
+type Move struct {
+	// At is just before the operator asked, and Until when they were told that it was saved. That may be node.Never.
+	At    time.Duration `json:"at"`
+	Until time.Duration `json:"until"`
+	// Version is to be rolled out to the share To. It is empty for a rollback.
+	Version string  `json:"version,omitempty"`
+	To      float64 `json:"to,omitempty"`
 }
 
 // Request is a saved request for machines.
