@@ -16,7 +16,7 @@ func (o *Options) server() catalog.Type {
 	if curve == nil {
 		curve = catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 200, Time: 6 * time.Millisecond}}
 	}
-	return catalog.Type{Name: "server", Price: catalog.Dollar, Slots: 1, Curve: curve}
+	return catalog.Type{Name: "server", Price: catalog.Dollar, Slots: max(1, o.ServerSlots), Curve: curve}
 }
 
 // AddServer starts a worker in front of a model server. It doesn't wait for the worker to join.

@@ -36,8 +36,9 @@ type Options struct {
 	Features  int           // that the model needs
 	// RealModel starts it without machines, for AddServer to bring them.
 	RealModel bool
-	// ServerCurve, if set, is the profile of those machines.
+	// ServerCurve and ServerSlots, if set, are the profile of those machines.
 	ServerCurve catalog.Curve
+	ServerSlots int
 	// Models lists three: ranker, whose versions 1 and 2 have equal weights; ads, which needs a feature; and idle, which has no machine.
 	Models bool
 	// Credentials is a folder from auth.Generate. With it, dispatchers listen on every interface, and so ask for TLS.

@@ -106,6 +106,9 @@ func bySender(parts []match.Part) (groups [][]match.Part) {
 
 // noteWaste counts the time of a batch that has failed against each of its queries, any of which may be the cause.
 func (w *worker) noteWaste(b *batch, took time.Duration) {
+	if len(b.parts) == 1 && w.config.Model.Real { // its worker has kept the other slots empty while it tried it again
+		took *= time.Duration(w.machine.Type.Slots)
+	}
 	// The others then run again in smaller batches, each with a fixed time of its own.
 	again := time.Duration(min(len(b.parts), splitWays)-1) * w.machine.Predict(1)
 	for _, p := range b.parts {

@@ -27,6 +27,7 @@ type backend struct {
 	profile *catalog.Type
 	trial   *Trial
 	record  *record
+	slots   slots
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 
@@ -82,12 +83,16 @@ func (b *backend) Start(j *worker.Job) {
 		due = due.Add(min(j.Due()-j.Started, wire.MaxDeadline))
 	}
 	b.env.Go(func() {
+		seat := seat{slots: b.slots}
+		defer seat.leave()
 		switch growStack(0); {
 		case err != nil:
+		case seat.one(b.calls) != nil:
+			err = errAbandoned
 		case isTrial(j):
 			err = b.try(min(j.Products, b.profile.Curve.Max()))
 		default:
-			j.Scores, err, unwell = b.run(j, due)
+			j.Scores, err, unwell = b.run(j, due, &seat)
 		}
 	}, func() {
 		b.running = slices.DeleteFunc(b.running, func(other *worker.Job) bool { return other == j })
@@ -137,6 +142,16 @@ func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, e
 		return nil, errAbandoned
 	}
 	return scores, err
+}
+
+// inSlot makes calls of the worker's own once a slot is free.
+func (b *backend) inSlot(ctx context.Context, call func() error) error {
+	seat := seat{slots: b.slots}
+	defer seat.leave()
+	if err := seat.one(ctx); err != nil {
+		return err
+	}
+	return call()
 }
 
 // try runs a trial batch. See Trial.

@@ -17,6 +17,7 @@ import (
 // A status alone doesn't tell whose fault a failure is: some servers answer 400 when their device is lost, many answer 500
 // to a bad input, and a proxy turns either into 502. So a trial batch shows whether the server is well. If it is, a batch of
 // several queries is split, whatever the status. A query is rejected only if it fails alone, again and again.
+// Alone means that the server runs nothing else: another batch can crash it, take its memory, or be merged with this one there.
 
 // failure is a kind of failed call.
 type failure int
@@ -106,7 +107,7 @@ func (r *record) spend(status int, took time.Duration) bool {
 
 // run scores a job that is of use until due, or finds out whose fault it is that it can't. unwell is set if the server is
 // unfit for any job.
-func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell error) {
+func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, err, unwell error) {
 	scores, err = b.runBatch(j, j.MayBeShared(), due)
 	kind, status := classify(err)
 	merged, trial := len(j.Parts) > 1, min(j.Products, b.profile.Curve.Max())
@@ -135,6 +136,11 @@ func (b *backend) run(j *worker.Job, due time.Time) (scores []byte, err, unwell 
 	case leastTries[kind] == 0:
 		return nil, failedAlone(err), nil
 	}
+	ctx, cancel := context.WithDeadline(b.calls, due)
+	defer cancel()
+	if seat.alone(ctx) != nil {
+		return nil, failedAlone(err), nil
+	}
 	scores, err = b.repeat(j, due, err)
 	return scores, err, nil
 }
@@ -151,11 +157,17 @@ func (b *backend) saysReady() bool {
 func (b *backend) repeat(j *worker.Job, due time.Time, err error) ([]byte, error) {
 	kind, status := classify(err)
 	until, took := time.Now().Add(time.Until(due)/4), time.Duration(0)
-	for tries := 1; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(status, took)); tries++ {
+	tries := 1 // its failures alone
+	if b.profile.Slots > 1 {
+		tries = 0
+	}
+	for ; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(status, took)); tries++ {
 		began := time.Now()
 		scores, again := b.runBatch(j, j.MayBeShared(), due)
 		if again == nil {
-			b.record.note(&b.record.erred, status)
+			if tries > 0 {
+				b.record.note(&b.record.erred, status)
+			}
 			return scores, nil
 		} else if now, _ := classify(again); now != kind {
 			return nil, again

@@ -172,15 +172,15 @@ func (m *Machine) watch(b *backend) {
 		if err = b.model.Ready(ctx); err == nil {
 			err = b.model.unchanged(ctx)
 		}
-		if err == nil && weigh {
-			reweighed = b.model.reweigh(ctx)
+		if err == nil && weigh && b.model.weights != nil {
+			reweighed = b.inSlot(ctx, func() error { return b.model.reweigh(ctx) })
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
 			err, trial = nil, max(trial, 1)
 		}
 		if err == nil && trial > 0 {
-			err = b.tryBehind(trial, busy)
+			err = b.inSlot(b.calls, func() error { return b.tryBehind(trial, busy) })
 		}
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)

@@ -1,0 +1,81 @@
+package oipbackend_test
+
+import (
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larkspur/client"
+	"larkspur/internal/serve/oip"
+	"larkspur/lab/tiny"
+)
+
+func TestAQueryThatFailsOnlyBesideAnotherIsNotInvalid(t *testing.T) {
+	for name, fail := range map[string]func(http.ResponseWriter){
+		"400":                 func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadRequest) },
+		"500":                 func(w http.ResponseWriter) { w.WriteHeader(http.StatusInternalServerError) },
+		"a closed connection": func(http.ResponseWriter) { panic(http.ErrAbortHandler) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var device atomic.Bool // it has room for one large query
+			var crowded atomic.Int64
+			s := scaled(1)
+			s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+				if r.Method != http.MethodPost || firsts(inputs)[0] != 77 {
+					return false
+				} else if device.Swap(true) {
+					crowded.Add(1)
+					fail(w)
+					return true
+				}
+				time.Sleep(300 * time.Millisecond)
+				device.Store(false)
+				return false
+			}
+			f := newFrontOf(t, tiny.Options{ServerSlots: 2}, serve(t, s).url).await(features(1, 1))
+			tiny.Eventually(t, "three queries have been crowded out", func() bool {
+				together(2, func(int) {
+					got, err := f.own(features(77, 1))
+					f.expect("a query", scoresOf([]float32{77}), got, err)
+				})
+				return crowded.Load() >= 3
+			})
+		})
+	}
+}
+
+func TestAServerGetsNoMoreBatchesAtOnceThanItHasSlots(t *testing.T) {
+	t.Parallel()
+	const slots = 2
+	var running, most atomic.Int64
+	s := scaled(1).failOn(func(w http.ResponseWriter) { w.WriteHeader(http.StatusBadRequest) })
+	judge := s.before
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		if r.Method == http.MethodPost {
+			if n := running.Add(1); n > slots {
+				most.Store(n)
+			}
+			time.Sleep(10 * time.Millisecond)
+			running.Add(-1)
+		}
+		return judge(w, r, inputs)
+	}
+	f := newFrontOf(t, tiny.Options{ServerSlots: slots}, serve(t, s).url).await(features(1, 1))
+	until := time.Now().Add(3 * time.Second)
+	together(3*slots, func(i int) {
+		for time.Now().Before(until) {
+			if i > 0 {
+				got, err := f.own(features(1, 1))
+				f.expect("a good query", scoresOf([]float32{1}), got, err)
+			} else if _, err := f.own(features(-7, 2)); !errors.Is(err, client.ErrInvalid) { // which brings a trial batch at the next poll
+				t.Errorf("a bad query got %v", err)
+			}
+		}
+	})
+	if n := most.Load(); n > 0 {
+		t.Errorf("%d batches ran at once", n)
+	}
+}
