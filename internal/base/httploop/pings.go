@@ -24,6 +24,8 @@ var silencePing, timingPing = [8]byte{}, [8]byte{1}
 // A client may read two of them with the answer, so it must answer partingPings.
 const partingPing, partingPings = 2, 3
 
+const longestTrip = 800 * time.Millisecond
+
 // strangerPatience times Limits.PingAfter passes before a stranger is pinged.
 const strangerPatience = 5
 
@@ -81,7 +83,13 @@ func (h *http2Conn) timeTrip() {
 	}
 }
 
-// part comes before a whole answer. gRPC's libraries all read while they are idle, and get no parting pings.
+// Part comes before the end of an HTTP/2 answer, if its client may not read while it is idle.
+func (x *Exchange) Part() {
+	if !x.answered {
+		x.http2().part()
+	}
+}
+
 func (h *http2Conn) part() {
 	if len(h.streams)-len(h.blocked) <= 1 && !h.prompt && !h.readsIdle && !h.stranger {
 		_ = h.framer.WritePing(false, h.parting())
@@ -136,8 +144,9 @@ func (h *http2Conn) breakSilence() {
 
 // heardFrame comes before a frame is acted on.
 func (h *http2Conn) heardFrame(frame http2.Frame) {
+	var wait time.Duration
 	if h.pinged {
-		wait := max(h.began-h.pingedAt, 0)
+		wait = max(h.began-h.pingedAt, 0)
 		h.pinged, h.unjudged = false, max(h.unjudged, wait)
 		cut := min(h.unreached, wait)
 		if cut > 0 {
@@ -170,7 +179,8 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 			h.timing, h.wasQueued, h.queued = false, h.queued, 0
 			h.handler.RoundTrip(h.server.now - h.timedAt)
 		} else if f.IsAck() && f.Data == h.parting() && !h.readsIdle {
-			if h.partings++; len(h.streams) == 0 {
+			// One that answers far later than any round trip reads now and then, and would in time answer them all.
+			if h.partings++; len(h.streams) == 0 && wait < longestTrip {
 				h.readsIdle = h.partings >= partingPings
 				h.part()
 			}

@@ -37,6 +37,9 @@ var (
 type grpcCall struct {
 	*call
 	encoding string // of the messages that are flagged as compressed
+	// mayNotRead marks a call from gRPC's C core, which Python and C++ use. Before 1.68 it reads an idle channel only every 5 s.
+	// Asking whether a client reads leaves a moment in which a partition looks the same, so the other libraries aren't asked.
+	mayNotRead bool
 
 	prefix   [prefixBytes]byte
 	prefixed int           // bytes of the prefix that have come
@@ -95,6 +98,8 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 			r.timeout = f.Value
 		case "grpc-encoding":
 			c.encoding = f.Value
+		case "user-agent":
+			c.mayNotRead = strings.Contains(f.Value, "grpc-c/")
 		case tracing.Header:
 			r.traceparent = append(r.traceparent, f.Value)
 		}
@@ -232,6 +237,9 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 	if fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))}); text != "" {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(text), Sensitive: true})
+	}
+	if c.mayNotRead {
+		c.exchange.Part()
 	}
 	c.exchange.Finish(fields)
 }

@@ -1,0 +1,89 @@
+package gateway_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/tiny"
+)
+
+// cCore returns what calls as gRPC's C core does before 1.68: it writes, and then reads until the call has ended. It also
+// returns what reads for a while, as that library does every 5 s.
+func cCore(t *testing.T, through *partition) (predicted func(id string) bool, read func(frames int, within time.Duration) bool) {
+	conn := dial(t, through.before(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer, stream := http2.NewFramer(conn, conn), uint32(1)
+	_ = framer.WriteSettings()
+	read = func(frames int, within time.Duration) (scored bool) {
+		_ = conn.SetReadDeadline(time.Now().Add(within))
+		for range frames {
+			frame, err := framer.ReadFrame()
+			if err != nil {
+				break
+			}
+			switch f := frame.(type) {
+			case *http2.PingFrame:
+				_ = framer.WritePing(true, f.Data)
+			case *http2.SettingsFrame:
+				_ = framer.WriteSettingsAck()
+			case *http2.DataFrame:
+				scored = true
+			case *http2.HeadersFrame:
+				if f.StreamEnded() {
+					return scored
+				}
+			}
+		}
+		return false
+	}
+	return func(id string) bool {
+		var block bytes.Buffer
+		fields := hpack.NewEncoder(&block)
+		for _, f := range [][2]string{
+			{":method", "POST"}, {":scheme", "http"}, {":path", pb.GRPCInferenceService_ModelInfer_FullMethodName},
+			{"content-type", "application/grpc"}, {"user-agent", "grpc-python/1.67.1 grpc-c/44.0.0 (linux; chttp2)"},
+		} {
+			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+		}
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+		_ = framer.WriteData(stream, true, framed(0, message(id)))
+		stream += 2
+		return read(1000, 10*time.Second)
+	}, read
+}
+
+func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
+	t.Parallel()
+	predicted, read := cCore(t, new(partition))
+	for i, polls := range []int{0, 0, 3} {
+		for range polls {
+			time.Sleep(1500 * time.Millisecond)
+			read(2, 50*time.Millisecond) // the pings that have waited
+		}
+		if time.Sleep(2500 * time.Millisecond); !predicted(fmt.Sprint(i)) {
+			t.Fatalf("query %d got no prediction", i)
+		}
+	}
+}
+
+func TestAGRPCClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
+	t.Parallel()
+	p := new(partition)
+	predicted, read := cCore(t, p)
+	if !predicted("first") {
+		t.Fatal("no prediction before the partition")
+	}
+	read(1000, 2*time.Second)
+	p.Lock()
+	time.AfterFunc(2500*time.Millisecond, p.Unlock)
+	if predicted("held") {
+		t.Error("the request was accepted after the partition")
+	}
+}
