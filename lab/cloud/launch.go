@@ -22,7 +22,9 @@ func (c *Cloud) launch(call *provider.Call, withdraw bool) (provider.Outcome, er
 			expires = call.Expires
 		}
 		entries := []Entry{{Event: Answered, Cluster: call.Cluster, Request: r, Refusal: provider.ErrWithdrawn}}
-		if !withdraw || !plain {
+		if r.First && c.claimed[call.Cluster] {
+			entries[0].Refusal = provider.ErrTokenReused
+		} else if !withdraw || !plain {
 			entries = c.fill(call.Cluster, r, now)
 		}
 		if err := c.writeBy(expires, entries); err != nil {

@@ -188,7 +188,7 @@ func (a *account) readPage(page provider.Page) {
 			continue
 		}
 		nameless := clusterOf(got.Token) == got.Token
-		a.foreigners.nameless = a.foreigners.nameless || (nameless && !got.Ended)
+		a.foreigners.nameless = a.foreigners.nameless || nameless
 		if r, open := saved.request(got.Token); open {
 			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
 				continue

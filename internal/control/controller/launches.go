@@ -38,9 +38,11 @@ type launches struct {
 
 // attempt is this leader's progress with one saved request.
 type attempt struct {
+	since   time.Duration // when this leader first saw the request
 	calling bool
 	backoff
-	outcome *provider.Outcome
+	outcome  *provider.Outcome
+	answered bool // the outcome is what the cloud keeps under the token
 	// firstDoubt and lastDoubt are when the first and the last copy ended that may have had an effect. firstDoubt is Never
 	// if there is none.
 	firstDoubt, lastDoubt time.Duration
@@ -54,7 +56,7 @@ type attempt struct {
 func (a *account) attempt(r provider.Request) *attempt {
 	try := a.launches.attempts[r.Token]
 	if try == nil {
-		try = &attempt{firstDoubt: node.Never, failingSince: node.Never, listed: map[string]struct{}{}}
+		try = &attempt{since: a.leader.env.Now(), firstDoubt: node.Never, failingSince: node.Never, listed: map[string]struct{}{}}
 		if a.launches.attempts[r.Token] = try; r.Version <= a.launches.inherited {
 			try.doubt(a.leader.env.Now())
 		}
@@ -84,7 +86,7 @@ func (a *account) callLaunches(now time.Duration) {
 	l := a.leader
 	maps.DeleteFunc(a.launches.attempts, func(token string, _ *attempt) bool { _, open := l.state.request(token); return !open })
 	for _, r := range l.state.Requests {
-		if try := a.attempt(r); a.mayLaunch() && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
+		if try := a.attempt(r); !a.heldForClaim(r, try) && a.mayLaunch() && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
 			a.pursue(r, try, now)
 		}
 	}
@@ -103,14 +105,15 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	}
 	wanted := l.state.wants(r)
 	switch withdraw := !wanted || outdated || l.state.CutPending(); {
-	case !withdraw:
+	case !withdraw && l.witnessed(r, try):
 		a.launch(r, try)
+	case !withdraw:
 	case try.firstDoubt == node.Never || (!wanted && a.accountedFor(r, try)):
 		try.outcome = &provider.Outcome{Refusal: provider.ErrWithdrawn}
 		l.wake()
 	case outdated || (r.Version < l.state.restored && l.state.CutPending()) || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
 		try.givenUp = true // and not sent again: a copy may renew the doubt, or after a restore undo a cut that had been met
-	default:
+	case l.witnessed(r, try) || l.state.CutPending(): // a withdrawal may launch
 		try.calling, a.launches.last = true, now
 		a.begin().Withdraw(r, func(outcome provider.Outcome, err error) { a.launched(r, try, outcome, err) })
 	}
@@ -150,8 +153,11 @@ func (a *account) launched(r provider.Request, try *attempt, outcome provider.Ou
 	try.calling = false
 	switch {
 	case a.end("launch", err):
+		try.answered = true
 	case !errors.Is(err, provider.ErrRejected):
 		try.doubt(now)
+	case try.firstDoubt == node.Never && r.First && errors.Is(err, provider.ErrTokenReused):
+		outcome, err, try.answered = provider.Outcome{Refusal: provider.ErrTokenReused}, nil, true
 	case try.firstDoubt == node.Never && throttled:
 		outcome, err = provider.Outcome{Refusal: provider.ErrThrottled}, nil
 	case try.firstDoubt == node.Never:

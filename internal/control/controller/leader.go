@@ -156,7 +156,7 @@ func (l *leader) found(d *draft) {
 	*d.editSettings() = l.opts.Initial
 	l.name(d)
 	if l.opts.Provider != nil {
-		d.change.Predecessors = &Predecessors{Sought: true}
+		d.change.Predecessors, d.change.Unclaimed = &Predecessors{Sought: true}, new(true)
 	}
 	d.note("first settings")
 	l.busy = true

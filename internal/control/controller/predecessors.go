@@ -79,10 +79,10 @@ func (a *account) predecessorsRun() (sum catalog.Money) {
 	return sum
 }
 
-// awaitsPredecessors reports whether some of their machines run, and a listing may yet show more.
+// awaitsPredecessors reports whether a listing has shown some of their machines, and may yet show more.
 func (a *account) awaitsPredecessors() bool {
 	saved := &a.leader.state.Predecessors
-	return saved.Sought && !a.counted() && (a.foreigners.nameless || a.predecessorsRun() > 0 || (a.listedFrom < 0 && saved.Bill > 0))
+	return saved.Sought && !a.counted() && (a.foreigners.nameless || len(a.foreigners.predecessors)+len(saved.Clusters) > 0)
 }
 
 // countPredecessors writes their bill into a draft, and reports whether it has risen, which is as urgent as a cut.

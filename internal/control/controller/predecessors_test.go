@@ -23,14 +23,20 @@ func (r *rig) foundAnew() []string {
 	return sortedKeys(r.live)
 }
 
+// launchFor changes the demand, and returns as soon as the cloud has launched the machines for it.
+func (r *rig) launchFor(qps float64, within time.Duration) {
+	before := r.billed
+	r.change(Edit{DemandQPS: &qps})
+	r.await("the launches", within, func() bool { return r.billed > before && r.billed == r.latest().Spend })
+}
+
 // The rig fails at any rent that takes the whole bill over the budget.
 func TestAClusterThatIsFoundedAnewRentsOnlyWhatTheLostOneLeaves(t *testing.T) {
 	for _, habits := range []*cloud.Habits{nil, {ListLag: 40 * time.Second, MinimumBill: time.Minute}} {
 		r := newRigOn(t, 1, settings(50, 2000), habits)
 		r.await("the first pool", 10*time.Second, r.steady)
 		r.RunFor(time.Minute)
-		r.change(Edit{DemandQPS: new(3500.0)})
-		r.RunFor(time.Second / 10) // so a lagging listing lacks the latest
+		r.launchFor(3500, time.Second) // so a lagging listing lacks the latest
 		lost, bill := r.foundAnew(), r.billed
 		r.RunFor(3 * time.Minute)
 		r.nodes[r.leading()].Kill()
@@ -104,7 +110,7 @@ func TestMachinesThatHaveEndedCostALaterClusterOrLeaderNothing(t *testing.T) {
 	s := quick(150, 0)
 	s.Catalog.Types = s.Catalog.Types[1:]
 	s.Catalog.Types[0].MaxCount = 0
-	r := newRigOn(t, 1, s, &cloud.Habits{ListLag: 2 * time.Second, LateBy: 5 * time.Minute, MinimumBill: 10 * time.Second}, func(r *rig) {
+	r := newRigOn(t, 1, s, &cloud.Habits{ListLag: 2 * time.Second, LateBy: 10 * time.Second, MinimumBill: 10 * time.Second}, func(r *rig) {
 		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return ageless{p, env} }
 	})
 	r.await("the first pool", 10*time.Second, r.steady)

@@ -39,7 +39,7 @@ func (l *leader) recount(d *draft, now time.Duration) {
 	a, h := l.account, l.health
 	if d.base.Doubted != 0 && a.counted() {
 		if d.change.Doubted = new(uint64); a.terms.Lag > 0 { // or else with the next version that is saved anyway
-			d.note("the listings show no machine of a lost version, so renting may go on")
+			d.note("the listings have caught up, so renting may go on")
 		}
 	}
 	settling := d.base.Uncounted && l.settling(d)

@@ -124,7 +124,7 @@ func (l *leader) addRequests(d *draft) {
 		r := l.requestFor(d, m)
 		r.Machines = append(r.Machines, provider.Machine{Name: m.Name, Seat: m.Seat})
 	}
-	if asked > 0 && d.empty() {
+	if l.claim(d); asked > 0 && d.empty() {
 		d.note("%d queued machines asked for", asked)
 	}
 }
@@ -215,6 +215,9 @@ func (l *leader) settleRequests(d *draft) {
 			continue
 		}
 		d.change.Settled = append(d.change.Settled, r.Token)
+		if r.First && try.answered {
+			d.settleClaim(outcome)
+		}
 		requeued := 0
 		for i, asked := range r.Machines {
 			switch m, ok := d.machine(asked.Name); {
@@ -268,5 +271,5 @@ func (d *draft) dropQueued(r provider.Request, cause string) {
 
 // worthRequeuing reports whether a refusal says nothing against asking for the same machines under a new token.
 func worthRequeuing(refusal provider.Error) bool {
-	return refusal == provider.ErrThrottled || refusal == provider.ErrWithdrawn || refusal == provider.ErrFault
+	return slices.Contains([]provider.Error{provider.ErrThrottled, provider.ErrWithdrawn, provider.ErrFault, provider.ErrTokenReused}, refusal)
 }

@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/provider"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -27,6 +28,9 @@ const (
 	// minRollCall is how long dispatchers that the membership lacks have, as an old or empty log knows nothing of them. It
 	// lets a running one try each of five controllers three times.
 	minRollCall = 500 * time.Millisecond
+	// outOfTouchAfter is how long after a version was saved no dispatcher that lacks it says that it is in touch. It adds the time for
+	// which a deposed leader may go on answering them.
+	outOfTouchAfter = uplink.InTouchFor * 3 / 2
 	// skippedVersions is how many numbers are left out where the next ones may have been used, at the least.
 	// That is three days of versions at the leader's top rate, and months of them at the usual one.
 	skippedVersions = 1_000_000
@@ -142,12 +146,20 @@ func (l *leader) traced(version uint64) bool {
 	return false
 }
 
+// witnessed reports whether a request may be sent. Where listings lag, only a dispatcher can tell a roll call in time that the
+// request's version was lost. So one must have that version first, or all must have stopped saying that they are in touch.
+func (l *leader) witnessed(r provider.Request, try *attempt) bool {
+	return l.account.terms.Lag == 0 || len(l.state.Membership.Dispatchers) == 0 || l.env.Now() >= try.since+outOfTouchAfter ||
+		slices.ContainsFunc(l.links, func(k *link) bool { return k.version >= r.Version })
+}
+
 // rollCall is the start of a term in which the log may have gone back.
 type rollCall struct {
 	c        *Controller
 	answered map[string]bool
-	vouched  bool // a dispatcher that was running before has answered
-	inTouch  bool // one of those can have missed no version
+	// vouching names the dispatchers that were running before, and have a version of this history.
+	vouching map[string]bool
+	inTouch  bool // see uplink.Join
 	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
 	unproven *loss
 	// witnesses has the versions that a restore gave up, by hash.
@@ -160,7 +172,7 @@ type rollCall struct {
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
+	r := &rollCall{c: c, answered: map[string]bool{}, vouching: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
 	return r
@@ -168,7 +180,9 @@ func newRollCall(c *Controller) *rollCall {
 
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
-	r.answered[k.join.Name], r.vouched = true, r.vouched || k.join.Used.Version > 0
+	if r.answered[k.join.Name] = true; k.join.Used.Version > 0 {
+		r.vouching[k.join.Name] = true
+	}
 	r.inTouch = r.inTouch || k.join.InTouch
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
@@ -188,7 +202,7 @@ func (r *rollCall) review() {
 	case r.saving, lasted < minRollCall && !allOfNewCluster:
 	case len(silent) > 0 && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
-	case r.unproven != nil && !r.vouched:
+	case r.unproven != nil && len(r.vouching) == 0:
 		c.halt(*r.unproven)
 	default:
 		r.conclude(silent)
@@ -234,12 +248,13 @@ func (r *rollCall) conclude(silent []string) {
 // one. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	doubted := !s.restoration.Unheard && !r.inTouch
+	unknown := func(x config.Dispatcher) bool { return !r.vouching[x.Name] } // it may have been a launch's only witness
+	doubted := !s.restoration.Unheard && (!r.inTouch || slices.ContainsFunc(s.Membership.Dispatchers, unknown))
 	switch {
 	case len(silent) > 0:
 		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))
 	case doubted:
-		d.note("numbers skipped: a majority of controllers restarted, and no dispatcher knows which version was in use")
+		d.note("numbers skipped: a majority of controllers restarted, and not every dispatcher knows which version was in use")
 	default:
 		d.note("numbers skipped: a majority of controllers restarted")
 	}

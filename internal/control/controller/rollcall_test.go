@@ -154,8 +154,7 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 		d.node.Cut(fromControllers)
 	}
 	r.RunFor(2 * time.Second)
-	r.change(Edit{DemandQPS: new(0.0)})
-	r.RunFor(time.Second / 10)
+	r.launchFor(0, outOfTouchAfter+time.Second)
 	r.killControllers()
 	r.disks = old
 	for _, d := range r.dispatchers {

@@ -55,8 +55,9 @@ type change struct {
 	// Witnessed adds to the origins what a version that a restore gave up knew.
 	Witnessed    *origins      `json:"witnessed,omitempty"`
 	Predecessors *Predecessors `json:"predecessors,omitempty"`
-	// These set Config.Doubted and Config.Unproving.
+	// These set the Config's fields of the same names.
 	Doubted   *uint64 `json:"doubted,omitempty"`
+	Unclaimed *bool   `json:"unclaimed,omitempty"`
 	Unproving *bool   `json:"unproving,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
@@ -186,7 +187,7 @@ func (s *state) Apply(command []byte) any {
 		s.origins.add(ch.Witnessed, v.Number)
 	}
 	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
-	s.Doubted = *cmp.Or(ch.Doubted, &s.Doubted)
+	s.Doubted, s.Unclaimed = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Unclaimed, &s.Unclaimed)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
 		s.noteOrigins(ch.Settings)

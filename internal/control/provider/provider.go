@@ -56,7 +56,10 @@ type Request struct {
 	Token string `json:"token"`
 	// Version is the version of the configuration that saved it.
 	Version uint64 `json:"version"`
-	Type    string `json:"type"`
+	// First has the cloud file the outcome under a token that all clusters with this tag share. If another request has taken
+	// it, this one launches nothing, and ErrTokenReused is its refusal or its error.
+	First bool   `json:"first,omitempty"`
+	Type  string `json:"type"`
 	// InstanceTypes and Zone are the type's, for a cloud that has no catalog of its own. See Terms.ByInstanceType.
 	InstanceTypes []string `json:"instance_types,omitempty"`
 	Zone          string   `json:"zone,omitempty"`

@@ -32,7 +32,7 @@ type Join struct {
 	// peer, if any. Both are given, since that one doesn't show that the controllers still have the first.
 	Used   Used `json:"used,omitzero"`
 	Passed Used `json:"passed,omitzero"`
-	// InTouch says that no controller has been silent to it since a leader sent Used, so it can have missed no other leader.
+	// InTouch says that no controller has been silent to it since a leader sent Used, and that a leader has spoken within InTouchFor.
 	InTouch bool `json:"in_touch,omitempty"`
 }
 
@@ -69,6 +69,9 @@ func ReadSummary(body []byte, s *config.Summary) error { return checked.ReadJSON
 // SummaryEvery is the time between summaries.
 const SummaryEvery = 250 * time.Millisecond
 
+// InTouchFor is how long a dispatcher takes refused connections for controllers that are down. They may be a partition.
+const InTouchFor = time.Minute
+
 const (
 	patience = 1500 * time.Millisecond // with a controller that says nothing
 	redial   = 30 * time.Millisecond
@@ -91,7 +94,8 @@ type Link struct {
 	conn    node.Conn
 	next    int // index of the controller to dial next
 	joined  bool
-	inTouch bool // see Join
+	inTouch bool          // see Join
+	heard   time.Duration // when a leader last spoke
 	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
 	used, fromLeader Used
 	snapshotJSON     []byte
@@ -136,7 +140,7 @@ func (l *Link) hangUp() {
 }
 
 func (l *Link) dial() {
-	l.inTouch = l.inTouch && l.conn == nil
+	l.inTouch = l.inTouch && l.conn == nil && l.env.Now() < l.heard+InTouchFor
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
 	l.next, l.dialed = (l.next+1)%len(l.opts.Controllers), l.env.Now()
@@ -170,7 +174,7 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
 	switch {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
-		l.relay.led = l.env.Now()
+		l.relay.led, l.heard = l.env.Now(), l.env.Now()
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
@@ -191,7 +195,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	if l.fromLeader, l.inTouch = offered, true; !l.joined && l.conn != nil { // OnSnapshot may have closed the link
+	if l.fromLeader, l.inTouch, l.heard = offered, true, l.env.Now(); !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
 	}

@@ -104,6 +104,8 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	switch {
 	case len(r.InstanceTypes) == 0:
 		return provider.Outcome{}, fmt.Errorf("%w: type %s has no instance_types at the saved price", provider.ErrRejected, r.Type)
+	case r.Spot && r.MaxPrice <= minSpotCap && r.First: // an outcome would say that the shared token has been taken
+		return provider.Outcome{}, fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrPrice)
 	case r.Spot && r.MaxPrice <= minSpotCap:
 		return provider.Outcome{Refusal: provider.ErrPrice}, nil
 	}
@@ -171,10 +173,14 @@ func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 		tag(tagCluster, p.opts.Cluster), tag(tagToken, r.Token), tag(tagType, machineType),
 		tag(tagMaxPrice, strconv.FormatInt(int64(r.MaxPrice), 10)), tag(tagDispatchers, addresses(r.Membership)),
 	}
+	token := r.Token
+	if r.First {
+		token = "first"
+	}
 	in := &ec2.CreateFleetInput{
 		Type: types.FleetTypeInstant,
 		// The hash has the 64 characters that a client token may have.
-		ClientToken: new(fmt.Sprintf("%x", sha256.Sum256([]byte(p.opts.Cluster+" "+r.Token)))),
+		ClientToken: new(fmt.Sprintf("%x", sha256.Sum256([]byte(p.opts.Cluster+" "+token)))),
 		TargetCapacitySpecification: &types.TargetCapacitySpecificationRequest{
 			TotalTargetCapacity: new(int32(min(len(r.Machines), maxFleet))), DefaultTargetCapacityType: types.DefaultTargetCapacityTypeOnDemand,
 		},

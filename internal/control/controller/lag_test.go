@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/provider"
+	"larkspur/internal/serve/uplink"
+	"larkspur/lab/cloud"
+	"larkspur/lab/known"
+)
+
+// In all of these tests, the rig fails at a rent over the budget.
+
+func TestAClusterThatIsFoundedAnewCountsMachinesThatNoListingShowsYet(t *testing.T) {
+	r := newRigOn(t, 1, settings(40, 0), &cloud.Habits{ListLag: time.Hour})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.foundAnew()
+	r.RunFor(time.Minute)
+}
+
+func TestAClusterThatIsFoundedAnewRentsNothingWhateverBefallsItsClaim(t *testing.T) {
+	mismatch := fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrTokenReused)
+	for name, fault := range map[string]func(*ec2Rig){
+		"nothing":                 func(*ec2Rig) {},
+		"a type that is rejected": func(r *ec2Rig) { r.failType("cheap", errRejected) },
+		"a type that fails":       func(r *ec2Rig) { r.failType("cheap", errServer) },
+		"lost replies, and new leaders": func(r *ec2Rig) {
+			r.failType("cheap", provider.ErrNoReply)
+			r.RunFor(5 * time.Second)
+			r.newLeader()
+			r.heal()
+			r.RunFor(5 * time.Second)
+			r.newLeader()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := onEC2(t, settings(100, 0)) // which takes both types
+			lost := r.foundAnew()
+			r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+				return unlisting{ec2Like{p, env, r}, r.Now() + 50*time.Second}
+			}
+			r.killControllers()
+			r.startControllers()
+			r.outcome = func(_ provider.Request, o provider.Outcome) (provider.Outcome, error) {
+				if o.Refusal == provider.ErrTokenReused && name == "nothing" {
+					return provider.Outcome{}, mismatch // as EC2 puts it
+				}
+				return o, nil
+			}
+			fault(r)
+			r.RunFor(2 * time.Minute)
+			r.heal()
+			r.stranger().Release(lost, func([]string, error) {})
+			r.await("its own pool", 10*time.Minute, func() bool { return r.steady() && r.billed > 90*catalog.Dollar })
+		})
+	}
+}
+
+// unlisting is a provider whose listings are empty until a time.
+type unlisting struct {
+	ec2Like
+	until time.Duration
+}
+
+func (p unlisting) List(page string, done func(provider.Page, error)) {
+	p.ec2Like.List(page, func(got provider.Page, err error) {
+		if p.rig.Now() < p.until {
+			got.Instances = nil
+		}
+		done(got, err)
+	})
+}
+
+func TestAFirstStartDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testing.T) {
+	for _, refusal := range []error{errRejected, errServer, nil} {
+		e, s := new(ec2Rig), settings(100, 1000)
+		for i := range s.Catalog.Types {
+			s.Catalog.Types[i].InstanceTypes = []string{"large"}
+		}
+		e.heal()
+		e.failType("cheap", refusal)
+		newRigOn(t, 1, s, &cloud.Habits{}, func(r *rig) {
+			e.rig, r.wrap = r, func(env node.Env, p provider.Provider) provider.Provider { return ec2Like{p, env, e} }
+		})
+		if refusal == nil {
+			e.reclaim(0, 0, time.Hour)
+		}
+		e.await("stand-ins", giveUpAfter+5*time.Second, func() bool { return len(e.rented("dear")) > 0 })
+	}
+}
+
+// refused is a node's view of a partition that refuses its connections while it lasts.
+type refused struct {
+	node.Env
+	lasts *bool
+}
+
+func (e refused) Dial(addr string, role node.Role, h node.Handler) node.Conn {
+	if *e.lasts {
+		addr = "nobody"
+	}
+	return e.Env.Dial(addr, role, h)
+}
+
+// loseVersionsInAPartition has old disks return after a partition that refused the connections of some of the three dispatchers.
+func loseVersionsInAPartition(t *testing.T, cutOff, newcomers int, lasting time.Duration) {
+	r, partitioned := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour}), false
+	for _, d := range r.dispatchers[:cutOff] {
+		d.uplink.Close()
+		d.uplink = uplink.New(refused{d.node, &partitioned}, uplink.Options{
+			Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name},
+			OnSnapshot: func(v *config.Snapshot) { d.snapshot = v }, Summarize: d.summarize,
+		})
+	}
+	r.await("the first pool", 10*time.Second, r.steady)
+	var old [3]consensus.MemoryDisk
+	for i := range old {
+		old[i] = *r.disks[i].Copy()
+	}
+	partitioned = true
+	r.leader().member.Yield()
+	for range newcomers {
+		r.addDispatcher()
+	}
+	r.RunFor(5 * time.Second)
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.RunFor(lasting)
+	r.expect(r.billed == r.initial.Budget || lasting < outOfTouchAfter && cutOff == 3, "nothing was rented")
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers[cutOff:])
+	r.disks, partitioned = old, false
+	r.startControllers()
+	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // the halt may come first
+	r.RunFor(time.Minute)
+}
+
+func TestOldDisksRentNothingAfterAPartitionThatRefusedConnections(t *testing.T) {
+	loseVersionsInAPartition(t, 3, 0, time.Second)
+}
+
+func TestOldDisksRentNothingAfterALongPartitionThatRefusedConnections(t *testing.T) {
+	loseVersionsInAPartition(t, 3, 0, outOfTouchAfter+time.Second)
+}
+
+func TestOldDisksRentNothingIfTheOnlyWitnessHasRestarted(t *testing.T) {
+	loseVersionsInAPartition(t, 2, 0, time.Second)
+}
+
+func TestKnownIssueOldDisksRentNothingIfTheOnlyWitnessIsOneThatTheyDoNotKnow(t *testing.T) {
+	known.Issue(t, "a roll call can't miss a dispatcher that its membership lacks, and the others are in touch for a minute")
+	loseVersionsInAPartition(t, 3, 1, time.Second)
+}
