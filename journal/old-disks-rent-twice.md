@@ -5,4 +5,4 @@
 - **Cause:** Only a restore waited for the listings.
 - **Fix:** So does a roll call, unless some dispatcher has met no silence from a controller since its last version. That one can have missed no leader.
 - **Tests:** `TestOldDisksRentNothingUntilTheListingsHaveCaughtUp`, `TestAFullRestartThatTheDispatchersSawRentsAtOnce`.
-- **What failed, or was guessed wrong, and what is left:** At first any running dispatcher spared the wait, and an independent test got past that by cutting them off. A partition that refuses connections still looks like controllers that are down: `TestKnownIssueOldDisksRentNothingAfterAPartitionThatRefusedConnections`. To wait after every roll call would cover that too, at 5 minutes on EC2 for each restart of a lone controller.
+- **What failed, or was guessed wrong, and what is left:** At first any running dispatcher spared the wait, and an independent test got past that by cutting them off. A partition that refuses connections looks like controllers that are down, and [was dealt with later](launches-without-a-witness.md).
