@@ -22,6 +22,7 @@
 | audit | A fixed demand excused for the slowest boot of the whole run | Only for the machines that followed the setback |
 | audit | A new request while a cut was pending | A violation |
 | `lab/check` | An acknowledged rollout or rollback that was undone. The record had neither | `3.latest-change` judges them as it does a budget |
+| `lab/check` | A cut that released too many machines, and rented the same type again | A violation, if nothing else happened |
 | storms | No recovery was asked of a cloud with habits | It is |
 
 One verdict was wrong the other way. A flood that began in the second half of a 10 ms bucket had its first queries judged as at the rating, so its class failed on a handful of rightful refusals.
@@ -61,7 +62,7 @@ A second reading planted three violations that the earlier checkers caught, and 
 - A kill's victims are all able from their restart, even one that never serves again. With a fixed demand that also loosens `2.released`.
 - A fixed demand is excused for 20 s and a boot after a spell that ruled it out, where the promises say only "while". The rent bucket counts as empty with 3 s of refill.
 - A machine counts as replaced if the pool is no smaller than at some time in the last 30 s. A fixed pool has no second clause that would catch it staying short.
-- A release for a cut passes if any version in the next 20 s and a boot is full, so releasing too many and renting them again isn't caught.
+- Releasing too many for a cut and renting them again isn't caught beside another fault, a rollout or a change of classes.
 - `lab/check` takes a version's rollout from the controllers' own report, and the audit's judge checks only budgets and prices for being undone.
 - Storms are held to promise 2 only at their end. Of seeds 1 to 20 on a plain cloud, 4 and 7 break it earlier.
 - The audit passes a stock request that a frozen or cut-off gateway didn't answer, or that a restarting one refused to connect. After a partition it allows for TCP's backoff, up to the partition's length and 250 ms. Its probes aren't held to two deadlines.

@@ -117,8 +117,21 @@ func (j *judge) budgetCuts() spans {
 // cutFromBudget reports whether a machine left at t for a cut, and the pool that the cut led to had no room for it.
 func (j *judge) cutFromBudget(r *record.Rental, t time.Duration, cuts spans) bool {
 	k := slices.IndexFunc(cuts, func(s Span) bool { return s.From <= t && t < s.To })
-	return k >= 0 && slices.ContainsFunc(j.Versions[j.Versions.index(t):j.Versions.index(cuts[k].To)+1], func(v record.Version) bool {
+	return k >= 0 && !j.rentedAgain(r, t, cuts[k]) && slices.ContainsFunc(j.Versions[j.Versions.index(t):j.Versions.index(cuts[k].To)+1], func(v record.Version) bool {
 		return v.Price()+r.MaxPrice() > v.Budget
+	})
+}
+
+// rentedAgain reports whether a machine of the type that left at t for a cut was rented soon after, with only the cut to explain it.
+func (j *judge) rentedAgain(r *record.Rental, t time.Duration, cut Span) bool {
+	return len(j.facts.Moves) == 0 && slices.ContainsFunc(j.facts.Ledger, func(other record.Rental) bool {
+		events := 0
+		for _, f := range j.facts.Faults {
+			if f.At <= other.Rented && cut.From <= later(f.Until, reaction) {
+				events++
+			}
+		}
+		return other.Type == r.Type && t < other.Rented && other.Rented <= cut.To && events == 1 && len(j.run.Phases()) == 1
 	})
 }
 

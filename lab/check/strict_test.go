@@ -105,6 +105,13 @@ func TestOnlyWhatACutHasNoRoomForIsReleased(t *testing.T) {
 	tryPlants(t, []plant{
 		{"the pool fills the new budget", keep(30, 30, 21*s), nil},
 		{"one more would have fitted", keep(29, 30, 21*s), breaks(Released)},
+		{"it is rented again", func(r *run) {
+			keep(29, 30, 21*s)(r)
+			v := r.Save(25*s, 29*2500, 29)
+			v.Budget, v.Workload = 30*catalog.Dollar, r.Facts.Versions[1].Workload
+			v.Add(recordtest.Machine(40), "box", catalog.Dollar, "serving")
+			r.Rent(40, 25*s)
+		}, breaks(Released)},
 		{"with no cut, a machine drains for the rest of the run", keep(35, 50, node.Never), breaks(Released)},
 	})
 }
