@@ -35,6 +35,4 @@ In the other, a repeat waits 7 s for its connection to open. It leaves no trace,
 **Cost.** A query with a deadline of over 2.5 s takes a second round trip to the registrars, and three of their entries for one. In one run each at 20,000 and 50,000 a second, that took a registrar 4 to 7 times the CPU, and a dispatcher 25 to 30% more. If its writer dies, its ID stays a duplicate for two deadlines and 8 s.
 A Go client or proxy that is paused for over 5 s loses the answers that waited for it. A slow reader loses its connection if the registrars are out for 3 to 5 s.
 
-**Left.** An answer that a kernel has been given can't be recalled. It can be a second response if it arrives after both the ID window and two deadlines (`TestKnownIssueAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped`; pinning every query would cost the registrars 4 to 7 times the CPU), or if its writer and a majority of registrars are lost together.
-A proxy has no pin once it has read the reply, so that goes for an answer in a dead or paused proxy's kernel too (`TestKnownIssueAnAnswerInADeadProxysKernelKeepsItsID`).
-It could hold back its word that it has read the reply, but that word covers a whole connection, so one slow caller would keep every ID pinned. A frame for each query is untried.
+**Left.** A short query had no pin, and nor had a proxy once it had read the reply. [stopped-servers-answers.md](stopped-servers-answers.md) covers both.

@@ -84,8 +84,11 @@ func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 	}
 	switch {
 	case end == nil, c.closed, c.ended && errors.Is(end, io.EOF): // TLS and TCP each have an end
-	case !errors.Is(end, io.EOF), c.lingering, c.parser != nil:
+	case !errors.Is(end, io.EOF), c.parser != nil, c.lingering && !c.undelivered():
 		c.Close()
+	case c.lingering:
+		c.ended = true
+		c.raw.StopReading()
 	default: // a client may close its half, and wait for its answers
 		c.ended = true
 		c.raw.StopReading()
@@ -137,8 +140,9 @@ func (c *Conn) flush() {
 	}
 	switch c.listed = c.taken < c.written; {
 	case c.listed || c.lingering || c.closed || (!c.draining && !c.ended) || !c.protocol.idle():
-	case c.ended && c.awaitsDelivery && (c.delivering() || c.delivered < c.written):
-		c.lingering, c.due = true, c.server.now // ending this half too would have epoll report it as broken
+	case c.ended && c.undelivered():
+		c.lingering, c.due = true, c.server.now
+		c.raw.CloseWrite()
 	case c.ended:
 		c.listed = true // so that closing doesn't list it again
 		c.Close()
@@ -219,14 +223,33 @@ func (c *Conn) End() {
 	}
 }
 
-// AwaitDelivery keeps the connection open, once the client has closed its half, until its host has all that was written. Otherwise
-// the kernel is left to send that, and no one can tell when it has.
-func (c *Conn) AwaitDelivery() { c.awaitsDelivery = true }
+// AwaitDelivery has nothing reach the client after the connection is closed, even by this process's death: no one could tell when
+// it had. So a connection whose client has closed its half is kept until its host has all that was written.
+func (c *Conn) AwaitDelivery() {
+	if !c.awaitsDelivery {
+		c.awaitsDelivery = true
+		c.raw.ResetOnClose(true)
+	}
+}
+
+func (c *Conn) undelivered() bool {
+	return c.awaitsDelivery && (c.delivering() || c.delivered < c.written)
+}
+
+// Abort closes the connection, and sends none of what waits, here or in the kernel.
+func (c *Conn) Abort() {
+	c.awaitsDelivery = false
+	c.raw.Abort()
+	c.Close()
+}
 
 // Close drops the connection.
 func (c *Conn) Close() {
 	if c.closed {
 		return
+	}
+	if c.awaitsDelivery && !c.undelivered() {
+		c.raw.ResetOnClose(false)
 	}
 	c.closed = true
 	c.raw.Close()

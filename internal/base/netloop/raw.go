@@ -63,6 +63,7 @@ type rawTap struct {
 	RawHandler
 	loop  *Loop
 	ended bool // it is no longer read
+	shut  bool // it is no longer written
 
 	// The kernel's stamps say when the last of some bytes came, and by the wall clock. For when the first can have come, there
 	// is only the last time at which the socket is known to have had none.
@@ -82,8 +83,10 @@ const recordHeaderBytes = 5
 
 // reads is called when epoll has reported the socket, and reports whether to read it.
 func (t *rawTap) reads(c *conn) bool {
-	if t.ended { // so it has been reset
-		c.arrive(nil, unix.EPIPE)
+	if t.ended { // so it has been reset, unless both halves are closed, which epoll reports alike
+		if failure, _ := unix.GetsockoptInt(c.link.fd, unix.SOL_SOCKET, unix.SO_ERROR); failure != 0 || !t.shut {
+			c.arrive(nil, unix.EPIPE)
+		}
 		return false
 	}
 	switch {
@@ -170,7 +173,24 @@ func (r Raw) CloseWrite() {
 		c.queue, k.stream.out = k.stream.out, nil
 		c.flush()
 	}
+	c.raw.shut = true
 	_ = unix.Shutdown(c.link.fd, unix.SHUT_WR) // it fails only if the connection has ended
+}
+
+// ResetOnClose says whether closing the socket discards what the peer's host has yet to take.
+func (r Raw) ResetOnClose(on bool) {
+	var linger unix.Linger
+	if on {
+		linger.Onoff = 1
+	}
+	_ = unix.SetsockoptLinger(r.FD(), unix.SOL_SOCKET, unix.SO_LINGER, &linger) // it fails only once the socket is closed
+}
+
+// Abort closes, and sends none of what waits, here or in the kernel.
+func (r Raw) Abort() {
+	r.ResetOnClose(true)
+	_ = unix.Shutdown(r.FD(), unix.SHUT_WR) // or closing would write first
+	r.Close()
 }
 
 // Close writes what can be written without waiting, and closes.

@@ -84,11 +84,36 @@ func (q *query) pinID(now time.Duration) bool {
 func (q *query) releaseID() {
 	if c := q.client; q.needsGrant {
 		if q.pinning && !c.closed {
-			echoed := c.echoed
-			q.grant.Linger(func() bool { return !c.hungUp && c.mayNotHaveRead(echoed) })
+			echoed, key, attempt := c.echoed, q.key, q.attempt
+			q.grant.Linger(func() bool {
+				waits := !c.hungUp && c.mayNotHaveRead(echoed)
+				if !waits {
+					c.lend(key, attempt, c.d.env.Now()+registrar.Window)
+				}
+				return waits
+			})
+		}
+		if causes[q.cause].outcome <= wire.DeadlineExceeded {
+			c.lend(q.key, q.attempt, q.grant.Until())
 		}
 		q.grant.Release()
 		q.d.reserver.Arrived(q.key, q.attempt, 0)
+	}
+}
+
+// hearProxy notes a sign of life from a client that may be a proxy.
+func (c *client) hearProxy(now time.Duration) {
+	if c.borrower != nil {
+		c.borrower.Heard(now)
+	} else if c.proxy != 0 && c.d.reserver != nil && !c.closed {
+		c.borrower = c.d.reserver.Borrower(uint64(c.proxy))
+	}
+}
+
+// lend has an ID kept if the client is a proxy that stops, with the answer in its kernel, before its hold ends.
+func (c *client) lend(key registrar.Key, attempt uint32, until time.Duration) {
+	if c.borrower != nil {
+		c.d.reserver.Lend(c.borrower, key, attempt, until)
 	}
 }
 
@@ -180,8 +205,10 @@ func (c *client) renew(m wire.Renewal) {
 	if c.d.reserver == nil {
 		return
 	}
-	c.d.reserver.RenewForClient(registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), m.Attempt, func(v registrar.Verdict) {
+	key, until := registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), c.d.env.Now()+registrar.Window
+	c.d.reserver.RenewForClient(key, m.Attempt, func(v registrar.Verdict) {
 		if v == registrar.Won && !c.closed {
+			c.lend(key, m.Attempt, until)
 			c.tellTime(m.Asked)
 			m.Send(c.conn)
 		}

@@ -5,19 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 )
 
 // To its caller a query is open until the answer arrives. That can wait for seconds: here, for a slow reader's window, and in
 // the kernel, behind a partition. So its ID stays held until the caller's host has acknowledged the answer, and an answer whose
-// hold lapses first is dropped.
-
-// stuckAfter is how long answers may go unacknowledged before a close of their connection discards them. The kernel would
-// otherwise go on sending them, with no one to hold their IDs.
-const stuckAfter = time.Second
+// hold lapses first is dropped. If this process dies, its kernel drops them all. If it stops, the registrars keep their IDs.
 
 // A system call asks what a connection has had acknowledged: after askEvery, or sooner if askForMany answers share it.
 const askEvery, askForMany = 400 * time.Millisecond, 16
@@ -37,7 +31,6 @@ type unacknowledged struct {
 	mark    uint64
 	since   time.Duration // when they were marked
 	askAt   time.Duration // 0 until its first review
-	stuck   bool
 }
 
 // outlastsWindow reports whether the job's caller may wait for longer than the ID window.
@@ -52,6 +45,7 @@ func (o *outbound) add(j *Job) {
 	case j.result.Outcome > wire.DeadlineExceeded: // it is no response
 		o.done, j.holder = append(o.done, j.holder), nil
 	default:
+		j.conn.served.AwaitDelivery()
 		j.waitsAt, o.unsent = len(o.unsent), append(o.unsent, j)
 	}
 }
@@ -61,9 +55,6 @@ func (o *outbound) left(j *Job) {
 	last := len(o.unsent) - 1
 	o.unsent[j.waitsAt], o.unsent[last].waitsAt = o.unsent[last], j.waitsAt
 	o.unsent[last], o.unsent = nil, o.unsent[:last]
-	if j.outlastsWindow() {
-		j.conn.served.AwaitDelivery()
-	}
 	u := o.sent[j.conn]
 	if u == nil {
 		if n := len(o.spare); n > 0 {
@@ -85,7 +76,7 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 	for i := len(o.unsent) - 1; i >= 0; i = min(i, len(o.unsent)) - 1 {
 		// Cancelling spares the connection's other calls, but doesn't reach what has been framed already.
 		if j := o.unsent[i]; now > j.holder.Until() {
-			j.conn.abort()
+			j.conn.served.Abort()
 		} else if now > j.holder.Until()-3*lookEvery {
 			j.request.caller.cancel()
 		}
@@ -117,31 +108,11 @@ func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Hol
 	}
 	done = append(done, u.holders[:arrived]...)
 	u.holders = slices.Delete(u.holders, 0, arrived)
-	if stuck := len(u.holders) > 0 && now-u.since > stuckAfter; stuck != u.stuck {
-		u.stuck = stuck
-		c.discardOnClose(stuck)
-	}
 	// Those that have only just been marked may be waiting for no more than a delayed acknowledgement.
 	if now-u.since >= askEvery && slices.ContainsFunc(u.holders, func(h Holder) bool { return now > h.Until() }) {
-		c.abort()
+		c.served.Abort()
 	}
 	return done
 }
 
 func (c *call) cancel() { c.exchange.Cancel() }
-
-// discardOnClose fails only once the socket is closed.
-func (c *conn) discardOnClose(on bool) {
-	var linger unix.Linger
-	if on {
-		linger.Onoff = 1
-	}
-	_ = unix.SetsockoptLinger(c.served.FD(), unix.SOL_SOCKET, unix.SO_LINGER, &linger)
-}
-
-// abort closes the connection, and sends none of what waits, here or in the kernel.
-func (c *conn) abort() {
-	c.discardOnClose(true)
-	_ = unix.Shutdown(c.served.FD(), unix.SHUT_WR) // or closing would write first
-	c.served.Close()
-}

@@ -121,11 +121,13 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 	conns := map[string]net.Conn{}
 	for name, addr := range map[string]string{"gateway": c.Dispatchers[0].HTTP, "proxy": proxy} {
 		for _, when := range []string{"before", "after"} { // its answer is written
-			id := name + " " + when
-			if conns[id] = askAndLeaveInTheKernel(t, addr, id, 20*time.Second); when == "after" {
-				_, _ = conns[id].Read(make([]byte, 1))
+			for _, deadline := range []time.Duration{20 * time.Second, 2 * time.Second} {
+				id := fmt.Sprint(name, " ", when, " ", deadline)
+				if conns[id] = askAndLeaveInTheKernel(t, addr, id, deadline); when == "after" {
+					_, _ = conns[id].Read(make([]byte, 1))
+				}
+				_ = conns[id].(*net.TCPConn).CloseWrite()
 			}
-			_ = conns[id].(*net.TCPConn).CloseWrite()
 		}
 	}
 	time.Sleep(9 * time.Second)

@@ -87,6 +87,7 @@ func (p *pool) State() State {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
 		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+2*registrar.Keep
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
+		p.reserver.Guard()
 	}
 	if p.reviewDetour(); d.SetIntake != nil {
 		d.SetIntake(p.router.Intake())

@@ -9,7 +9,7 @@ import (
 	"larkspur/internal/base/wire"
 )
 
-// overhearing is a session's Env. It dials with the session's token. It takes wire.KindDefaults, which no other client needs,
+// overhearing is a session's Env. It dials with the session's token, and makes each connection known as a proxy's. It takes wire.KindDefaults, which no other client needs,
 // off the router's connections, and notes when the token is refused.
 type overhearing struct {
 	node.Env
@@ -38,7 +38,9 @@ type overheard struct {
 
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
-	h.Handler.Opened(c)
+	if h.Handler.Opened(c); c.Peer().Speaks(1) {
+		h.session.backend.number.Send(c)
+	}
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {

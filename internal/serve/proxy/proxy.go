@@ -17,6 +17,7 @@ type Backend struct {
 	env             node.Env
 	seeds           []string
 	sleep           *node.Sleep
+	number          wire.Proxy
 	own             *session
 	others          map[string]*session // by the tenants' tokens that callers have shown
 	opening         []*session          // those of them that haven't settled
@@ -30,6 +31,7 @@ type Backend struct {
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
 func New(env node.Env, seeds []string) *Backend {
 	b := &Backend{env: env, seeds: seeds, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
+	b.number = wire.Proxy(env.Rand().Uint64())
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	return b
 }

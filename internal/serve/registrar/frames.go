@@ -61,6 +61,8 @@ const (
 	kindExcess
 	// kindPins, from a reserver, has a pin (2 bytes) for each key of its next kindRenewal. It is left out if all are 0.
 	kindPins
+	// kindGuard, from a reserver, is empty. Its keys are kept while it is silent: see silence.go.
+	kindGuard
 )
 
 const (
@@ -100,12 +102,13 @@ const (
 // (see wire.SecondAttempt), and its own reservation rests on a grant to either. A dispatcher's rests only on a client's grant
 // for that very attempt, so that two attempts never both win.
 func (h holder) sharesWith(reservation holder) bool {
-	differs := (h ^ reservation) & attemptMask
 	if reservation&byClient != 0 {
-		return differs&^wire.SecondAttempt == 0
+		return h.sameQuery(reservation)
 	}
-	return differs == 0 && h&byClient != 0
+	return (h^reservation)&attemptMask == 0 && h&byClient != 0
 }
+
+func (h holder) sameQuery(other holder) bool { return (h^other)&attemptMask&^wire.SecondAttempt == 0 }
 
 // vote is one registrar's answer for one key.
 type vote uint8

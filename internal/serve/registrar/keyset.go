@@ -6,7 +6,6 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node/prefetch"
-	"larkspur/internal/base/wire"
 )
 
 const (
@@ -150,6 +149,13 @@ func (k *keySet) warm(records []byte, stride int) {
 	}
 }
 
+// grantAt returns the grant that was made at a place which is held, and whether that attempt still has the key.
+func (k *keySet) grantAt(place uint32) (key Key, h holder, held bool) {
+	key, h = Key{k.at(place).key, k.spaceAt(place)}, k.at(place).holder
+	link := k.find(key)
+	return key, h, link != nil && h.sameQuery(k.at(*link).holder)
+}
+
 // add grants the key unless it is held for another attempt, which it then returns. Ticks never go back.
 func (k *keySet) add(key uint64, h holder, tick uint32) (v vote, rival holder) {
 	return k.grant(Key{Hash: key}, h, tick, false)
@@ -162,7 +168,7 @@ func (k *keySet) grant(key Key, h holder, tick uint32, renew bool) (v vote, riva
 	}
 	link := k.find(key)
 	switch {
-	case renew && link != nil && (k.at(*link).holder^h)&attemptMask&^wire.SecondAttempt == 0:
+	case renew && link != nil && h.sameQuery(k.at(*link).holder):
 		if k.next-k.oldest == k.limit {
 			return passed, 0
 		}

@@ -27,6 +27,7 @@ type link struct {
 	owed               []*batch  // sent and not answered, oldest first
 	lastSent           time.Duration
 	survey             report
+	opened             bool
 	old                bool   // it was of revision 0 when it last answered a dial
 	excess, nextExcess uint16 // as of its last votes, and of those that are about to come
 	answers            answers
@@ -113,6 +114,7 @@ func (l *link) sendGivenBack(b *batch) {
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
 	c.reviewTunnels(now)
+	c.reviewLoans(now)
 	c.renew(now)
 	for _, l := range c.links {
 		switch {
@@ -146,7 +148,7 @@ func (l *link) drop() {
 	}
 	c := l.reserver
 	l.conn.Close()
-	l.conn = nil
+	l.conn, l.opened = nil, false
 	l.lose()
 	// The next connection may reach a restarted registrar, whose ticks start again: nothing may be given back there.
 	for _, b := range c.sent {
@@ -160,7 +162,8 @@ func (l *link) drop() {
 }
 
 func (l *link) Opened(c node.Conn) {
-	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
+	l.answers.name, l.opened, l.old = c.Peer().Name, true, !c.Peer().Speaks(1)
+	l.askForGuard()
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
 	if l.index == 0 && l.reserver.majority < len(l.reserver.links) && !l.old {
 		c.Reserve(kindReminder, 0, 0)

@@ -109,6 +109,8 @@ type Reserver struct {
 	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
 	lastHandle     uint64
 
+	guarded     bool // see Guard
+	loans       loans
 	holds       []*Hold
 	renewed     time.Duration     // when renewals last went
 	renewing    *batch            // nil unless renewals wait to be sent

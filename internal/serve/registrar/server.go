@@ -52,6 +52,7 @@ type Server struct {
 	addr          string
 	keys          *keySet
 	pins          pins
+	spans         []span // oldest first
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
 	voting        bool          // and reservers have had time to hear of it
@@ -99,6 +100,7 @@ func New(env node.Env, o Options) (*Server, error) {
 
 func (s *Server) remind() {
 	now := s.env.Now()
+	s.advance(now)
 	for _, n := range s.reservers {
 		// After a Keep its holds have all lapsed.
 		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.reminds {
@@ -145,6 +147,9 @@ type session struct {
 	report  report
 	spaces  []byte // of the next frame's keys
 	pins    []byte // likewise
+
+	guarded, ended bool          // it has sent kindGuard, and its connection has closed
+	wakingUntil    time.Duration // after a long silence
 }
 
 // key returns the frame's key with that index, whose hash starts b.
@@ -159,6 +164,8 @@ func (n *session) key(i int, b []byte) Key {
 func (n *session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
+	n.hear(n.server.env.Now())
+	n.ended, n.spaces, n.pins = true, nil, nil
 	n.server.reservers = slices.DeleteFunc(n.server.reservers, func(o *session) bool { return o == n })
 }
 
@@ -174,6 +181,8 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:], kind == kindRenewal)
 	case kind == kindReminder && len(b) == 0:
 		n.reminds = true
+	case kind == kindGuard && len(b) == 0:
+		n.guarded = true
 	case kind == kindUnused && len(b) == 0:
 		n.server.unused()
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
@@ -192,7 +201,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
 func (n *session) reserve(sent time.Duration, r report, reservations []byte, renew bool) {
 	s, now := n.server, n.server.env.Now()
-	n.heard = now
+	n.hear(now)
 	n.skew.Observe(sent, now)
 	s.noteLag(now, min(now-n.skew.Local(sent), Patience), len(reservations)/reservationBytes)
 	// A survey reads every reserver's report, so a change brings one forward only if the highest count may have fallen.
@@ -203,8 +212,9 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	}
 	// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 	grants := len(reservations) > 0 && now-n.skew.Local(sent) <= Patience
-	tick := uint32((now - s.started) / tickLength)
-	if s.pins.renew(s.keys, tick, now); grants {
+	tick := s.advance(now)
+	from := s.keys.next
+	if grants {
 		s.keys.warm(reservations, reservationBytes)
 	}
 	s.refusals = s.refusals[:0]
@@ -222,7 +232,7 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 	}
-	if n.conn.Peer().Speaks(1) {
+	if s.note(n, tick, from); n.conn.Peer().Speaks(1) {
 		le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
 		if s.strain.excess > 0 {
 			le.PutUint16(n.conn.Reserve(kindExcess, 2, 0), uint16(s.strain.excess*wholeShare))

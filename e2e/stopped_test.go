@@ -1,0 +1,112 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// startProxy returns a proxy that is ready, and its REST address.
+func (c cluster) startProxy() (*command, string) {
+	free, err := new(net.ListenConfig).Listen(c.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		c.Fatal(err)
+	}
+	addr := free.Addr().String()
+	_ = free.Close()
+	proxy := c.start("proxy", "--http", addr, "--grpc", "")
+	c.await("the proxy", func() bool {
+		code, _ := statusAndText(http.Get("http://" + addr + "/v2/health/ready")) //nolint:bodyclose // statusAndText closes it
+		return code == http.StatusOK
+	})
+	return proxy, addr
+}
+
+func namedQuery(id string, deadline time.Duration, products int) string {
+	return fmt.Sprintf(`{"id":%q,"parameters":{"timeout":%d},"inputs":[{"name":"shopper","datatype":"UINT64","shape":[1],"data":[7]},`+
+		`{"name":"products","datatype":"UINT64","shape":[%d],"data":[%s1]}]}`, id, deadline.Microseconds(), products, strings.Repeat("1,", products-1))
+}
+
+// sendUnread sends a query on a connection of its own, whose socket has next to no room for the answer.
+func (c cluster) sendUnread(addr, body string) net.Conn {
+	dialer := net.Dialer{ControlContext: func(_ context.Context, _, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1) })
+	}}
+	conn, err := dialer.DialContext(c.Context(), "tcp", addr)
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.Cleanup(func() { _ = conn.Close() })
+	_, _ = fmt.Fprintf(conn, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	return conn
+}
+
+// signalDispatcher sends a signal to the second dispatcher.
+func (c cluster) signalDispatcher(s syscall.Signal) {
+	for pid, line := range c.family() {
+		if words := strings.Fields(line); len(words) > 1 && words[1] == "dispatcher" && strings.Contains(line, c.Dispatchers[1].Name) {
+			_ = syscall.Kill(pid, s)
+		}
+	}
+}
+
+func TestAnAnswerInADeadProxysKernelKeepsItsID(t *testing.T) {
+	for _, deadline := range []time.Duration{20 * time.Second, time.Second} {
+		t.Run(deadline.String(), func(t *testing.T) {
+			c := newUser(t).startCluster()
+			proxy, addr := c.startProxy()
+			c.expectOnePrediction(addr, deadline, func() { proxy.signal(syscall.SIGSTOP) })
+		})
+	}
+}
+
+func TestAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped(t *testing.T) {
+	c := newUser(t).startCluster()
+	c.expectOnePrediction(c.Dispatchers[1].HTTP, 2500*time.Millisecond, func() { c.signalDispatcher(syscall.SIGSTOP) })
+}
+
+// No one holds the ID of such an answer, and a slow reader could take any time over it.
+func TestAnAnswerInAKilledServersKernelIsDropped(t *testing.T) {
+	c := newUser(t).startCluster()
+	proxy, addr := c.startProxy()
+	atProxy, atGateway := c.leaveInTheKernel(addr, "a", 2*time.Second), c.leaveInTheKernel(c.Dispatchers[1].HTTP, "b", 2*time.Second)
+	proxy.signal(syscall.SIGKILL)
+	c.signalDispatcher(syscall.SIGKILL)
+	time.Sleep(time.Second)
+	if fromProxy, fromGateway := arrivesWhole(atProxy), arrivesWhole(atGateway); fromProxy || fromGateway {
+		t.Errorf("the proxy's answer arrived: %v; the gateway's: %v", fromProxy, fromGateway)
+	}
+}
+
+// leaveInTheKernel returns a connection on which only the start of a prediction has arrived.
+func (c cluster) leaveInTheKernel(addr, id string, deadline time.Duration) net.Conn {
+	conn := c.sendUnread(addr, namedQuery(id, deadline, 200))
+	status := make([]byte, len("HTTP/1.1 200"))
+	if _, _ = io.ReadFull(conn, status); string(status) != "HTTP/1.1 200" {
+		c.Fatalf("the first attempt got %q", status)
+	}
+	return conn
+}
+
+func arrivesWhole(conn net.Conn) bool {
+	_ = conn.SetReadDeadline(time.Now().Add(3 * time.Second))
+	rest, _ := io.ReadAll(conn)
+	return strings.HasSuffix(strings.TrimSpace(string(rest)), "]}]}")
+}
+
+// expectOnePrediction stops a server whose kernel has an answer, repeats the ID at the first dispatcher, and then reads the answer.
+func (c cluster) expectOnePrediction(addr string, deadline time.Duration, stop func()) {
+	first := c.leaveInTheKernel(addr, "a", deadline)
+	time.Sleep(500 * time.Millisecond)
+	stop()
+	time.Sleep(9 * time.Second)
+	if again := c.infer(namedQuery("a", deadline, 1)); arrivesWhole(first) && again == http.StatusOK {
+		c.Error("both attempts got predictions")
+	}
+}
