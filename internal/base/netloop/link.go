@@ -33,15 +33,21 @@ type link struct {
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
 func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, datagrams bool) (_ *link, err error) {
+	p := &pass{loop: l, done: ctx.Done()}
+	p.take()
+	defer p.give()
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
 	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token()), Datagrams: datagrams}
 	if l.interceptor != nil {
-		end.Admit = l.interceptor.Admit
+		end.Admit = func(ctx context.Context, peer node.Peer) (err error) {
+			p.without(func() { err = l.interceptor.Admit(ctx, peer) })
+			return err
+		}
 	}
-	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxNodeHandshakeBytes))}}
+	k := &link{stream: &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(passReader{p, socket}, maxNodeHandshakeBytes))}}
 	end.Process, end.Claim = l.names.process, func(ctx context.Context, peer node.Peer, process string) (err error) {
-		k.tenure, err = l.claimName(ctx, peer, process)
+		p.without(func() { k.tenure, err = l.claimName(ctx, peer, process) })
 		return err
 	}
 	defer func() {

@@ -110,6 +110,7 @@ type Loop struct {
 	accepted  atomic.Int64
 	strangers strangers
 	names     names
+	turnstile turnstile
 
 	mu       sync.Mutex
 	posted   []func()
@@ -126,10 +127,11 @@ func New(opts Options) (*Loop, error) {
 	opts.HandshakeTimeout = cmp.Or(opts.HandshakeTimeout, DefaultHandshakeTimeout)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
 	l := &Loop{
-		opts:     opts,
-		start:    time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past
-		rand:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		arrivals: map[*link]struct{}{},
+		opts:      opts,
+		start:     time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past
+		rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		arrivals:  map[*link]struct{}{},
+		turnstile: newTurnstile(),
 	}
 	l.warm()
 	l.names.init(&opts)
