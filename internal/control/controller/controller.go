@@ -68,9 +68,7 @@ type Controller struct {
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
 	absentSince   map[string]time.Duration // see absent.go
-	// waits is what a leader last said of its waits, at waitsAsOf.
-	waits     waits
-	waitsAsOf time.Duration
+	waitsAsOf     time.Duration            // when it learned state.waits
 	// onDisk has the hashes of the versions that the controller started with, each with a time by which some disk held it.
 	onDisk map[string]time.Duration
 }

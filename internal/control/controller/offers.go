@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -15,11 +16,45 @@ func sameOffer(a, b *catalog.Type) bool {
 	return slices.Equal(a.InstanceTypes, b.InstanceTypes) && (len(a.InstanceTypes) == 0 || a.Preemptible == b.Preemptible)
 }
 
+// offerNamed returns the copy of a type that a price is for, or nil if that is no model's in particular. A plain name means the
+// default model's, and so needs its versions to agree.
+func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
+	plain, id := catalog.Untagged(name)
+	switch m, v, _ := s.find(catalog.ParseModelID(id)); {
+	case v != nil: // the first version's types have no tag
+		return s.Catalog.Type(catalog.Tagged(plain, v.Tag)), nil
+	case m != nil && id == "":
+		offer, err := s.soleOffer(m, plain, func(*ModelVersion) bool { return true })
+		if err != nil {
+			return nil, fmt.Errorf("%w: name one of them", err)
+		}
+		return cmp.Or(offer, s.Catalog.Type(name)), nil
+	}
+	return s.Catalog.Type(name), nil
+}
+
+// soleOffer returns a copy of a type that some of a model's versions have, or an error if they rent different things.
+func (s *Settings) soleOffer(m *Model, plain string, among func(*ModelVersion) bool) (offer *catalog.Type, err error) {
+	first := ""
+	for i := range m.Versions {
+		v := &m.Versions[i]
+		switch t, name := s.Catalog.Type(catalog.Tagged(plain, v.Tag)), catalog.Tagged(plain, m.ID(v)); {
+		case t == nil || !among(v):
+		case offer == nil:
+			offer, first = t, name
+		case !sameOffer(offer, t):
+			return nil, fmt.Errorf("%s could mean %s or %s, which have different instance types or markets", plain, first, name)
+		}
+	}
+	return offer, nil
+}
+
 // withOffers returns an edit's catalog, in which a type that names no instance types has those, and the market, that it now
 // has in the version that the edit is for. A file of profiles names none.
-func (s *Settings) withOffers(e *Edit) *catalog.Catalog {
+func (s *Settings) withOffers(e *Edit) (*catalog.Catalog, error) {
 	c, tag := *e.Catalog, ""
-	if m, v, _ := s.find(catalog.ParseModelID(e.For())); m != nil {
+	m, v, _ := s.find(catalog.ParseModelID(e.For()))
+	if m != nil {
 		tag = cmp.Or(v, m.heaviest()).Tag
 	}
 	c.Types = slices.Clone(c.Types)
@@ -27,9 +62,14 @@ func (s *Settings) withOffers(e *Edit) *catalog.Catalog {
 		t := &c.Types[i]
 		if old := s.Catalog.Type(catalog.Tagged(t.Name, tag)); old != nil && len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 {
 			t.InstanceTypes, t.Preemptible = old.InstanceTypes, t.Preemptible || old.Preemptible
+			if m != nil && v == nil && e.Rollout == nil && t.Price != old.Price {
+				if _, err := s.soleOffer(m, t.Name, m.wantsMachines); err != nil {
+					return nil, fmt.Errorf("in the file, %w: give its instance_types, or name the version with --model", err)
+				}
+			}
 		}
 	}
-	return &c
+	return &c, nil
 }
 
 // shareOffers gives the offers of the cluster's new catalog to every model version but those with instance types of their own.

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -189,13 +190,45 @@ func TestAModelKeepsItsLastMachineWhileACheaperOneBoots(t *testing.T) {
 	}
 }
 
-func TestAPlainNameIsPricedInTheVersionThatServes(t *testing.T) {
+// onOtherInstanceTypes rolls ranker/2 out to a weight, with instance types of its own for the cheap type.
+func onOtherInstanceTypes(t *testing.T, weight int) (r *ec2Rig, before uint64) {
 	r, next := onEC2(t, quick(100, 500)), canaryOf("ranker/2", 0, 0)
-	next.Rollout.Catalog = &catalog.Catalog{Types: slices.Clone(r.initial.Catalog.Types)}
+	next.Rollout.Catalog, next.Rollout.Weight = &catalog.Catalog{Types: slices.Clone(r.initial.Catalog.Types)}, weight
 	next.Rollout.Catalog.Type("cheap").InstanceTypes = []string{"newer.large"}
+	before = r.latest().Number
 	r.change(next)
 	r.awaitPhase(Done, time.Minute)
-	r.change(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}})
+	r.RunFor(5 * time.Second)
+	return r, before
+}
+
+func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
+	for _, weight := range []int{whole, whole * 6 / 10} {
+		r, _ := onOtherInstanceTypes(t, weight)
+		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")
+		r.change(Edit{Prices: map[string]catalog.Money{"ranker/2:cheap": 2 * catalog.Dollar, "dear": 9 * catalog.Dollar}})
+		r.change(Edit{Prices: map[string]catalog.Money{"ranker/1:cheap": 3 * catalog.Dollar}})
+		c := &r.saved().Catalog
+		r.expect(c.Type("ranker/2:cheap").Price == 2*catalog.Dollar && c.Type("cheap").Price == 3*catalog.Dollar &&
+			c.Type("ranker/2:dear").Price == 9*catalog.Dollar, "the types are %+v", c.Types)
+	}
+}
+
+func TestAFileOfProfilesMustNameItsVersionWhereThoseThatServeRentDifferentThings(t *testing.T) {
+	r, _ := onOtherInstanceTypes(t, whole*6/10)
+	file := &catalog.Catalog{Types: slices.Clone(r.initial.Catalog.Types)}
+	file.Type("cheap").InstanceTypes, file.Type("cheap").Price = nil, catalog.Dollar/2
+	r.expectRefusal(Edit{Catalog: file}, "--model")
+	r.change(Edit{Model: "ranker/1", Catalog: file})
 	c := &r.saved().Catalog
-	r.expect(c.Type("ranker/2:cheap").Price == 2*catalog.Dollar && c.Type("cheap").Price == catalog.Dollar, "the types are %+v", c.Types)
+	r.expect(c.Type("ranker/2:cheap").Price == catalog.Dollar && c.Type("cheap").Price == catalog.Dollar/2, "the types are %+v", c.Types)
+}
+
+func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
+	r, before := onOtherInstanceTypes(t, whole)
+	r.change(Edit{Retire: "ranker/1"})
+	r.await("the retirement", time.Minute, func() bool { return r.saved().Catalog.Type("cheap") == nil })
+	_, err := r.try(Edit{Base: &before, Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, false)
+	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	r.change(Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}})
 }

@@ -96,7 +96,10 @@ func (l *leader) edit(d *draft, e Edit) error {
 	}
 	s := d.editSettings()
 	if e.Catalog != nil {
-		e.Catalog = s.withOffers(&e)
+		var err error
+		if e.Catalog, err = s.withOffers(&e); err != nil {
+			return err
+		}
 	}
 	if e.Budget != nil {
 		s.Budget = *e.Budget
@@ -190,9 +193,9 @@ func (l *leader) editTraffic(d *draft, e *Edit) error {
 func editPrices(d *draft, s *Settings, e Edit) error {
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for _, name := range sortedKeys(e.Prices) {
-		named := s.Catalog.Type(name)
-		if m := s.Model(""); m != nil && name == plainType(name) { // the first version, whose types have no tag, may serve no more
-			named = cmp.Or(s.Catalog.Type(catalog.Tagged(name, m.heaviest().Tag)), named)
+		named, err := s.offerNamed(name)
+		if err != nil {
+			return err
 		}
 		offer := named
 		for i := range s.Catalog.Types {

@@ -100,6 +100,22 @@ func (e *Edit) settings(s *Settings) (names []string) {
 	return append(names, e.modelSettings(s)...)
 }
 
+// premises names the settings that decide what an edit means, though it doesn't set them. A price is for the instance types
+// that its type had when it was sent, and a version's catalog may have brought others.
+func (e *Edit) premises(s *Settings) (names []string) {
+	for name := range e.Prices {
+		plain, id := catalog.Untagged(name)
+		m, named, _ := s.find(catalog.ParseModelID(id))
+		s.eachVersion(func(of *Model, v *ModelVersion) {
+			t := s.Catalog.Type(catalog.Tagged(plain, v.Tag))
+			if of == m && cmp.Or(named, v) == v && t != nil && len(t.InstanceTypes) > 0 {
+				names = append(names, profilesSetting+forModel+m.ID(v))
+			}
+		})
+	}
+	return names
+}
+
 // suffix returns what follows the name of a setting of the model, which may be nil.
 func (m *Model) suffix() string {
 	if m == nil || m.Traffic == nil {
@@ -155,11 +171,12 @@ func (s *state) setSince(e *Edit, base uint64) error {
 	if s.restored > base {
 		return conflict{anySetting, s.restored, base}
 	}
+	names := slices.Concat(e.settings(&s.Settings), e.premises(&s.Settings))
 	for _, set := range sortedKeys(s.SetIn) {
 		if s.SetIn[set] <= base {
 			continue
 		}
-		if slices.ContainsFunc(e.settings(&s.Settings), func(name string) bool { return replaces(name, set) || replaces(set, name) }) {
+		if slices.ContainsFunc(names, func(name string) bool { return replaces(name, set) || replaces(set, name) }) {
 			return conflict{set, s.SetIn[set], base}
 		}
 	}

@@ -19,7 +19,7 @@ type origins struct {
 	// Void has the start of the hash of each token that was revoked or replaced after version Since.
 	Void  []string `json:"void,omitempty"`
 	Since uint64   `json:"since,omitempty"`
-	// Lapsed has the budgets that restores gave up for a lower one, until the next is set. A later restore may be cut to them.
+	// Lapsed has the budgets that restores gave up for one that is no higher, until the next is set. A later restore may be cut to them.
 	Lapsed []lapsed `json:"lapsed,omitempty"`
 }
 
@@ -58,16 +58,19 @@ func (s *state) noteOrigins(next *Settings) {
 	}
 	for _, t := range s.Settings.Tenants {
 		if t.TokenHash != "" && !honours(next.Tenants, t.TokenHash) {
-			o.add(&origins{Void: []string{voided(t.TokenHash)}}, here.Version)
+			o.add(&origins{Void: []string{voided(t.TokenHash)}}, here)
 		}
 	}
 }
 
-// add remembers more void tokens and lapsed budgets, as of a version.
-func (o *origins) add(more *origins, version uint64) {
+// add remembers more revocations and lapsed budgets, as of a version.
+func (o *origins) add(more *origins, here origin) {
+	if more.Revoked != (origin{}) {
+		o.Revoked = here
+	}
 	o.Void, o.Lapsed = slices.Concat(o.Void, more.Void), slices.Concat(o.Lapsed, more.Lapsed)
 	if o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]; len(o.Void) > maxVoid {
-		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], version
+		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], here.Version
 	}
 }
 

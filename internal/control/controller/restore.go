@@ -120,6 +120,7 @@ func (s *state) renumber(version, id uint64) error {
 			ch.Restoration.Tokens = append(ch.Restoration.Tokens, t.TokenHash)
 		}
 	}
+	s.waits = waits{}
 	s.restored, s.loss, s.Uncounted, s.Unfiled = version, nil, true, s.Unfiled || !s.Upgraded()
 	err, _ := s.Apply(encode(ch)).(error)
 	return err
@@ -245,20 +246,25 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		}
 	}
 	s.keepRevocations(d, used.Limits.Tenants, &o)
-	s.remember(d, &o)
+	s.remember(d, &o, defaultRevoked(used.Limits.Tenants))
 }
 
 // remember writes into a draft what a witness knows that doesn't bear on this restore's source, but may on the next one's.
-func (s *state) remember(d *draft, o *origins) {
+func (s *state) remember(d *draft, o *origins, revoked bool) {
 	more := cmp.Or(d.change.Witnessed, &origins{})
 	void := slices.DeleteFunc(o.Void, func(h string) bool {
 		return slices.Contains(s.origins.Void, h) || slices.Contains(more.Void, h) || len(s.origins.Void) >= maxVoid
 	})
 	budgets := slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
-		return b.Budget <= s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
+		return b.Budget < s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
 	})
-	if len(void)+len(budgets) == 0 {
+	// The source may have revoked the default tenant too, but before the next one's let it back in.
+	revoked = revoked && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) && s.origins.Revoked.Version <= s.restored
+	if len(void)+len(budgets) == 0 && !revoked {
 		return
+	}
+	if revoked {
+		more.Revoked = o.Revoked
 	}
 	more.Void, more.Lapsed = append(more.Void, void...), append(more.Lapsed, budgets...)
 	if d.change.Witnessed = more; d.empty() {

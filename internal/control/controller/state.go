@@ -76,9 +76,10 @@ type state struct {
 	key               string // of the proofs of versions
 	loss              *loss
 	learnt            map[string]scale.Memory // by stream
+	waits             waits                   // as a leader last gave them
 	onSaved, onHalted func()
 	onAbsence         func(*absence) // may be nil
-	onWaits           func(*waits)   // the same
+	onWaits           func()         // the same
 	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
 }
@@ -96,6 +97,7 @@ type snapshot struct {
 	Origins     *origins                `json:"origins,omitempty"`
 	Key         string                  `json:"key,omitempty"`
 	Restoration restoration             `json:"restoration,omitzero"`
+	Waits       waits                   `json:"waits,omitzero"`
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -156,9 +158,7 @@ func (s *state) Apply(command []byte) any {
 		return nil
 	}
 	if ch.Waits != nil {
-		if s.onWaits != nil {
-			s.onWaits(ch.Waits)
-		}
+		s.noteWaits(*ch.Waits)
 		return nil
 	}
 	if ch.Learning != nil {
@@ -184,7 +184,7 @@ func (s *state) Apply(command []byte) any {
 	s.noteEra(s.Epoch, v.Number)
 	s.Uncounted, s.Unfiled = s.Uncounted && !ch.Counted, s.Unfiled && !ch.Filed
 	if ch.Witnessed != nil {
-		s.origins.add(ch.Witnessed, v.Number)
+		s.origins.add(ch.Witnessed, origin{s.Epoch, v.Number})
 	}
 	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
 	s.Doubted, s.Unclaimed = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Unclaimed, &s.Unclaimed)
@@ -222,7 +222,7 @@ func (s *state) Apply(command []byte) any {
 func (s *state) Snapshot() []byte {
 	snap := snapshot{
 		Format: max(format, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
-		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration,
+		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration, Waits: s.waits,
 	}
 	if s.Upgraded() {
 		snap.Eras, snap.Origins = s.eras, &s.origins
@@ -249,6 +249,7 @@ func (s *state) Restore(data []byte) error {
 	} else {
 		s.guessOrigins()
 	}
+	s.noteWaits(snap.Waits)
 	s.noteAbsence(&absence{}) // it may have missed the end of one
 	for _, m := range snap.Machines {
 		s.put(m)

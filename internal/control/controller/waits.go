@@ -26,18 +26,24 @@ func (s *state) countKey() string {
 	return fmt.Sprint(s.Cluster, "/", s.restoration.Epoch, "/", s.Doubted)
 }
 
-// timeWaits is called on every controller with each such command.
-func (c *Controller) timeWaits(w *waits) { c.waits, c.waitsAsOf = *w, c.env.Now() }
+// noteWaits is called on every controller with each such command, and with a snapshot that has replaced the last.
+func (s *state) noteWaits(w waits) {
+	if s.waits = w; s.onWaits != nil {
+		s.onWaits()
+	}
+}
+
+func (c *Controller) timeWaits() { c.waitsAsOf = c.env.Now() }
 
 // resumeWaits takes over the previous leaders' waits.
 func (l *leader) resumeWaits() {
 	now := l.env.Now()
 	l.account.countingSince = now
-	if lasted, ok := l.waits.Count[l.state.countKey()]; ok {
+	if lasted, ok := l.state.waits.Count[l.state.countKey()]; ok {
 		l.account.countingSince = l.waitsAsOf - lasted
 	}
 	if p, ok := l.opts.Provider.(provider.Doubter); ok {
-		denied := maps.Clone(l.waits.Denied)
+		denied := maps.Clone(l.state.waits.Denied)
 		for id := range denied {
 			denied[id] += now - l.waitsAsOf
 		}
@@ -52,14 +58,14 @@ func (l *leader) shareWaits(now time.Duration) {
 	}
 	var w waits
 	if a := l.account; (l.state.Uncounted || l.state.Predecessors.Sought || l.state.Doubted != 0) && a.terms != nil && a.terms.Lag > 0 {
-		if w.Count = l.waits.Count; w.Count[l.state.countKey()] < a.terms.Lag {
+		if w.Count = l.state.waits.Count; w.Count[l.state.countKey()] < a.terms.Lag {
 			w.Count = map[string]time.Duration{l.state.countKey(): now - a.countingSince}
 		}
 	}
 	if p, ok := l.opts.Provider.(provider.Doubter); ok {
 		w.Denied = p.Denied()
 	}
-	if l.nextWaits = now + waitsEvery; !maps.Equal(w.Count, l.waits.Count) || !maps.Equal(w.Denied, l.waits.Denied) {
+	if l.nextWaits = now + waitsEvery; !maps.Equal(w.Count, l.state.waits.Count) || !maps.Equal(w.Denied, l.state.waits.Denied) {
 		l.member.Propose(encode(change{Format: latestFormat, Waits: &w}), func(any, error) {})
 	}
 }

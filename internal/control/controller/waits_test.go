@@ -34,6 +34,29 @@ func TestTheWaitAfterARestoreOutlastsItsLeaders(t *testing.T) {
 	r.expect(r.count(cloud.Rented) > rented, "it still waits")
 }
 
+func TestTheWaitAfterARestoreOutlastsACompactionOfTheLog(t *testing.T) {
+	const lag = 100 * time.Second
+	r := newRigOn(t, 1, settings(100, 2000), &cloud.Habits{ListLag: lag})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.restoreFrom(r.leader().Snapshot())
+	rented := r.count(cloud.Rented)
+	r.change(Edit{DemandQPS: new(4000.0)})
+	r.RunFor(time.Second)
+	r.cloudNode.Pause() // so the leader's last word on the wait is that it is over
+	r.RunFor(lag + waitsEvery)
+	for range 600 {
+		r.leader().member.Propose(encode(change{Format: latestFormat, Absence: &absence{}}), func(any, error) {})
+		r.RunFor(time.Millisecond)
+	}
+	for i := range r.nodes {
+		r.nodes[i].Kill()
+		r.start(i)
+		r.RunFor(3 * time.Second)
+	}
+	r.cloudNode.Resume()
+	r.await("the machines", 10*time.Second, func() bool { return r.count(cloud.Rented) > rented })
+}
+
 // doubter is a provider whose cloud denies some instances.
 type doubter struct {
 	provider.Provider

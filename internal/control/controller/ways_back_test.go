@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
@@ -34,6 +35,23 @@ func TestCutsAndRevocationsOutliveARestoreOfAnEarlierBackup(t *testing.T) {
 	r.restoreAll(tuesday)
 	s := r.saved()
 	r.expect(s.Budget == 15*catalog.Dollar && !honours(s.Tenants, tokenHash(1)) && honours(s.Tenants, tokenHash(2)), "the tenants are %+v", s.Tenants)
+}
+
+func TestACutOrRevocationBackToAnEarlierBackupsOutlivesItsRestore(t *testing.T) {
+	r := ready(t, settings(10, 500))
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	tight := Edit{Budget: new(10 * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}
+	r.change(tight)
+	before := r.leader().Snapshot()
+	r.change(Edit{Budget: new(30 * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}})
+	during := r.leader().Snapshot()
+	r.change(tight)
+	for _, backup := range [][]byte{before, before, during} {
+		r.restoreAll(backup)
+		s := r.saved()
+		r.expect(s.Budget == 10*catalog.Dollar, "the budget is %d", s.Budget)
+		r.expect(defaultRevoked(s.Tenants), "the tenants are %+v", s.Tenants)
+	}
 }
 
 func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *testing.T) {
