@@ -73,6 +73,17 @@ func (s survey) replaced(a *answer) bool {
 	}) > 0
 }
 
+// forgetNames takes the name off each log from before its cluster went back to an earlier release, which dropped that name.
+// One log that is further on may be another cluster's, so it takes a majority.
+func (s survey) forgetNames() {
+	for _, a := range s {
+		if a != nil && a.Cluster != "" && !a.Restoring &&
+			s.majority(func(b *answer) bool { return b.Cluster == "" && b.Becomes == a.Cluster && b.End.after(a.End) }) {
+			a.Cluster, a.Becomes = "", a.Cluster
+		}
+	}
+}
+
 // cluster returns the name of the cluster to join: that of the leader, or else of the most logs.
 func (s survey) cluster(self int) (name string) {
 	most := 0

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"larkspur/lab/known"
 )
 
 // slowDisk blocks its member in each save, for the seat's saveTime.
@@ -145,6 +147,24 @@ func TestDisksThatAllSlowDownAtOnceCostNoElection(t *testing.T) {
 					t.Fatalf("seed %d, %d members, %v a save: the leaders were %v", seed, members, save, c.leaders)
 				}
 			}
+		}
+	}
+}
+
+func TestKnownIssueAChangeIsSavedWithin10sOfTheFollowersDisksSlowingDown(t *testing.T) {
+	known.Issue(t, "the leader takes their silence for a partition, and each step of the election takes a slow save")
+	for _, freezes := range []bool{false, true} {
+		for seed := range uint64(20) {
+			c := bootOnCores(t, seed, 3)
+			first := c.leader()
+			for i, s := range c.seats {
+				if i != first {
+					s.saveTime = 2 * time.Second
+				} else if freezes {
+					s.saveTime = time.Minute
+				}
+			}
+			c.saveWithin(10 * time.Second)
 		}
 	}
 }

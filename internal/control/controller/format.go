@@ -124,11 +124,20 @@ func (l *leader) upgrade(d *draft) bool {
 	return true
 }
 
-// checkFormat refuses an operator's edit whose settings some controller would drop.
+// checkFormat refuses an operator's edit whose settings some controller would drop, or not rent by.
 func (l *leader) checkFormat(d *draft) error {
 	if _, dropped := within(&change{Settings: d.change.Settings}, d.change.Format); len(dropped) > 0 {
 		return fmt.Errorf("an earlier release would lose %s. Send it again once every controller is running this release",
 			strings.Join(dropped, ", "))
+	}
+	if d.base.Upgraded() {
+		return nil
+	}
+	next, was := &d.settings().Catalog, &d.base.Settings.Catalog
+	for _, name := range l.differsFromFile(next) {
+		if old := cmp.Or(was.Type(name), was.Type(plainType(name))); old == nil || !sameOffer(old, next.Type(name)) {
+			return fmt.Errorf("an earlier release would rent %s as its settings file says. Send it again once every controller is running this release", name)
+		}
 	}
 	return nil
 }

@@ -16,6 +16,11 @@ import (
 // upgrading returns a rig whose state is in an earlier format, and whose third controller is down, so that its release is unknown.
 func upgrading(t *testing.T, earlier int) *rig {
 	r := ready(t, settings(100, 3000))
+	r.upgradeFrom(earlier)
+	return r
+}
+
+func (r *rig) upgradeFrom(earlier int) {
 	r.killControllers()
 	snapshot, _, err := Downgrade(withoutIDs(r, r.controllers[0].Snapshot()), earlier)
 	r.must(err)
@@ -29,7 +34,6 @@ func upgrading(t *testing.T, earlier int) *rig {
 		return !slices.ContainsFunc(r.controllers[:], func(c *Controller) bool { return c.Status().Recovering != "" })
 	})
 	r.nodes[2].Kill()
-	return r
 }
 
 func withoutIDs(r *rig, snapshot []byte) []byte {

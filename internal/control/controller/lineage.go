@@ -112,6 +112,7 @@ func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
 	v.Budget = new(s.Settings.Budget)
 	o := s.origins
+	o.Later = s.Predecessors.Later
 	if cut, pending := s.keptCut(); pending {
 		v.Budget, o.Budget = &cut, s.restoration.Cut
 	}

@@ -100,7 +100,7 @@ func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
 	if (l.state.Upgraded() && !l.state.Unfiled) || filed == nil || len(filed.InstanceTypes) == 0 || slices.Equal(filed.InstanceTypes, t.InstanceTypes) {
 		return nil
 	}
-	if set := l.state.SetIn; len(t.InstanceTypes) > 0 && set[catalogSetting] > max(set[priceSetting+t.Name], set[priceSetting+filed.Name], l.state.restored) {
+	if set := l.state.SetIn; len(t.InstanceTypes) > 0 && set[catalogSetting] >= max(set[priceSetting+t.Name], set[priceSetting+filed.Name], l.state.restored+1) {
 		return nil // an operator gave these together with the price
 	}
 	return filed
@@ -121,11 +121,13 @@ func (l *leader) saveFiledOffers(d *draft) {
 }
 
 // DiffersFromFile names the types that the last release would rent as something else, or not at all, since it goes by the start-up file.
-func (c *Controller) DiffersFromFile() (names []string) {
+func (c *Controller) DiffersFromFile() []string { return c.differsFromFile(&c.state.Settings.Catalog) }
+
+func (c *Controller) differsFromFile(saved *catalog.Catalog) (names []string) {
 	if p := c.opts.Provider; p == nil || p.Terms() == nil || !p.Terms().ByInstanceType {
 		return nil
 	}
-	for _, t := range c.state.Settings.Catalog.Types {
+	for _, t := range saved.Types {
 		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); len(t.InstanceTypes) > 0 && (filed == nil || !sameOffer(&t, filed)) {
 			names = append(names, t.Name)
 		}

@@ -35,6 +35,7 @@ func TestTheUpgradeSavesTheInstanceTypesThatTheLastReleaseRented(t *testing.T) {
 		"only the file was edited":            {nil, "filed", 3},
 		"a price was set after the catalog":   {map[string]uint64{catalogSetting: 3, priceSetting + "cpu": 4}, "filed", 3},
 		"a catalog gave both price and types": {map[string]uint64{catalogSetting: 3}, "saved", 2},
+		"this release saved that catalog":     {map[string]uint64{catalogSetting: 3, priceSetting + "cpu": 3}, "saved", 2},
 	} {
 		l := &leader{Controller: &Controller{state: state{Config: newConfig(), SetIn: c.setIn}}}
 		l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 2, InstanceTypes: []string{"saved"}}}
@@ -231,4 +232,18 @@ func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
 	_, err := r.try(Edit{Base: &before, Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, false)
 	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
 	r.change(Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}})
+}
+
+func TestInstanceTypesThatTheLastReleaseWouldIgnoreWaitForTheUpgrade(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	r.upgradeFrom(modelsFormat)
+	r.RunFor(5 * time.Second)
+	other := r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"other.large"} })
+	r.expectRefusal(other, "once every controller")
+	r.change(r.edited(func(c *catalog.Catalog) { c.Type("cheap").MaxCount = 50 }))
+	r.start(2)
+	r.await("the latest format", 5*time.Second, func() bool { return r.leader().Config().Upgraded() })
+	r.change(other)
+	r.RunFor(time.Second)
+	r.expect(slices.Equal(r.saved().Catalog.Type("cheap").InstanceTypes, []string{"other.large"}), "the types are %+v", r.saved().Catalog.Types)
 }

@@ -16,9 +16,15 @@ type origins struct {
 	// Budget is the version that last changed the budget, and Revoked the one that last revoked the default tenant.
 	Budget  origin `json:"budget,omitzero"`
 	Revoked origin `json:"revoked,omitzero"`
+	// Given is the version in which an operator last set the budget before the latest restore.
+	Given uint64 `json:"given,omitempty"`
 	// Void has the start of the hash of each token that was revoked or replaced after version Since.
 	Void  []string `json:"void,omitempty"`
 	Since uint64   `json:"since,omitempty"`
+	// Valid has the start of each token's hash that a restore gave up and that wasn't revoked by then, if it raised Since.
+	Valid []string `json:"valid,omitempty"`
+	// Later is Predecessors.Later. Only a witness has it here.
+	Later []string `json:"later,omitempty"`
 	// Lapsed has the budgets that restores gave up for one that is no higher, until the next is set. A later restore may be cut to them.
 	Lapsed []lapsed `json:"lapsed,omitempty"`
 }
@@ -68,9 +74,12 @@ func (o *origins) add(more *origins, here origin) {
 	if more.Revoked != (origin{}) {
 		o.Revoked = here
 	}
+	if more.Since > o.Since {
+		o.Since, o.Valid = more.Since, more.Valid
+	}
 	o.Void, o.Lapsed = slices.Concat(o.Void, more.Void), slices.Concat(o.Lapsed, more.Lapsed)
 	if o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]; len(o.Void) > maxVoid {
-		o.Void, o.Since = o.Void[len(o.Void)-maxVoid:], here.Version
+		o.Void, o.Since, o.Valid = o.Void[len(o.Void)-maxVoid:], here.Version, nil
 	}
 }
 
@@ -88,6 +97,15 @@ func (s *state) guessOrigins() {
 // tooOld reports whether a version is from before all the eras, which only an earlier release can have left out.
 func (s *state) tooOld(epoch, version uint64) bool {
 	return epoch == 0 && len(s.eras) > 0 && version < s.eras[0].First
+}
+
+// binds reports whether a witness's cut or revocation still holds: the history lacks it, and no operator has given that setting since.
+func (s *state) binds(o origin, setting string) bool {
+	given := s.SetIn[setting]
+	if setting == budgetSetting && given <= s.restored { // which the restore has set too
+		given = s.origins.Given
+	}
+	return s.offHistory(o) && given <= min(s.restored, o.Version)
 }
 
 func (s *state) offHistory(o origin) bool {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -47,6 +48,18 @@ func (a *account) readForeign(got provider.Instance) {
 	} else if !got.Ended && !slices.Contains(f.later, cluster) {
 		f.later = append(f.later, cluster)
 		a.leader.env.Log().Warn("a later cluster has instances under this one's tag; they are neither counted nor ended", "instance", got.ID)
+	}
+}
+
+// hearOfLater writes into a draft the later clusters that a restore's witness knows, and its source doesn't.
+func (d *draft) hearOfLater(clusters []string) {
+	for _, cluster := range clusters {
+		if p := *cmp.Or(d.change.Predecessors, &d.base.Predecessors); !slices.Contains(p.Later, cluster) {
+			p.Later = slices.Sorted(slices.Values(append(slices.Clone(p.Later), cluster)))
+			p.Clusters = slices.DeleteFunc(slices.Clone(p.Clusters), func(other string) bool { return other == cluster })
+			d.change.Predecessors = &p
+			d.note("cluster %s came later under this one's tag, and isn't counted", cluster)
+		}
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 )
 
 // foundAnew loses every disk, and returns the machines that the lost cluster leaves behind.
@@ -141,7 +140,7 @@ func (p crowded) List(page string, done func(provider.Page, error)) {
 }
 
 // restoreBesideALaterCluster has another cluster rent most of a budget under the same tag, before or after the backup.
-func restoreBesideALaterCluster(t *testing.T, beforeBackup bool) {
+func restoreBesideALaterCluster(t *testing.T, beforeBackup bool, loseWitnesses func(*rig)) {
 	var theirs []provider.Instance
 	r := newRigOn(t, 1, settings(40, 2000), &cloud.Habits{ListLag: 10 * time.Second}, func(r *rig) {
 		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return crowded{p, &theirs} }
@@ -156,16 +155,22 @@ func restoreBesideALaterCluster(t *testing.T, beforeBackup bool) {
 		backup = r.leader().Snapshot()
 	}
 	r.expect(r.stillRented(own) == len(own), "a later cluster cost it machines")
+	r.killControllers()
+	loseWitnesses(r)
 	r.restoreAll(backup)
 	r.RunFor(time.Minute)
 	r.expect(r.stillRented(own) == len(own), "%d of its %d machines are left", r.stillRented(own), len(own))
 }
 
 func TestARestoreKeepsItsPoolBesideAClusterThatTheBackupKnew(t *testing.T) {
-	restoreBesideALaterCluster(t, true)
+	restoreBesideALaterCluster(t, true, func(r *rig) {
+		r.restartDispatchers(r.dispatchers)
+		r.disks = [3]consensus.MemoryDisk{}
+	})
 }
 
-func TestKnownIssueARestoreKeepsItsPoolBesideALiveClusterThatCameAfterTheBackup(t *testing.T) {
-	known.Issue(t, "it looks just like a lost cluster that had replaced this one, whose machines count against the budget")
-	restoreBesideALaterCluster(t, false)
+func TestARestoreKeepsItsPoolBesideALiveClusterThatCameAfterTheBackup(t *testing.T) {
+	restoreBesideALaterCluster(t, false, func(*rig) {})
+	restoreBesideALaterCluster(t, false, func(r *rig) { r.restartDispatchers(r.dispatchers) })
+	restoreBesideALaterCluster(t, false, func(r *rig) { r.disks = [3]consensus.MemoryDisk{} })
 }

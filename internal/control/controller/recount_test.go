@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/lab/cloud"
+	"larkspur/lab/known"
 )
 
 func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
@@ -52,4 +53,31 @@ func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
 			r.expect(r.lowestRating(began) >= 0.85*rated, "on the way back, the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 		})
 	}
+}
+
+func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
+	known.Issue(t, "the backup has no profile to rate them by, so they are released, though nothing can be rented yet")
+	r := onEC2(t, quick(100, 1500))
+	only := func(i int) {
+		r.change(r.edited(func(c *catalog.Catalog) { c.Types = r.initial.Catalog.Types[i:][:1] }))
+		r.RunFor(time.Minute)
+	}
+	only(0)
+	backup := r.leader().Snapshot()
+	only(1)
+	ran := sortedKeys(r.live)
+	r.restoreAll(backup)
+	r.RunFor(20 * time.Second)
+	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
+
+func TestKnownIssueARestoreFreesTheMoneyOfMachinesThatTheCloudHasForgotten(t *testing.T) {
+	known.Issue(t, "the backup's machines count until the cloud confirms their end, or has denied them for 10 minutes")
+	r := onEC2(t, settings(20, 0))
+	backup, old := r.leader().Snapshot(), r.reclaim(1, 0, 0)
+	r.RunFor(3 * time.Minute)
+	r.protect(old...)
+	r.restoreAll(backup)
+	r.RunFor(2 * time.Minute)
+	r.expect(!r.cutPending && r.leader().Status().LedgerRate == r.billed, "$%.0f runs, and the bill is said to be $%.0f", r.billed.USD(), r.leader().Status().LedgerRate.USD())
 }

@@ -120,7 +120,9 @@ func (s *state) renumber(version, id uint64) error {
 			ch.Restoration.Tokens = append(ch.Restoration.Tokens, t.TokenHash)
 		}
 	}
-	s.waits = waits{}
+	if s.waits = (waits{}); s.setSinceRestore(budgetSetting) {
+		s.origins.Given = s.SetIn[budgetSetting]
+	}
 	s.restored, s.loss, s.Uncounted, s.Unfiled = version, nil, true, s.Unfiled || !s.Upgraded()
 	err, _ := s.Apply(encode(ch)).(error)
 	return err
@@ -236,7 +238,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		o.Lapsed = append(o.Lapsed, lapsed{*b, o.Budget})
 	}
 	o.Lapsed = slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
-		return b.Budget < 0 || !s.offHistory(b.Origin) || s.setSinceRestore(budgetSetting)
+		return b.Budget < 0 || !s.binds(b.Origin, budgetSetting)
 	})
 	for _, b := range o.Lapsed {
 		if b.Budget < *cmp.Or(cmp.Or(d.change.Restoration, &s.restoration).Budget, &s.Settings.Budget) {
@@ -246,11 +248,12 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		}
 	}
 	s.keepRevocations(d, used.Limits.Tenants, &o)
-	s.remember(d, &o, defaultRevoked(used.Limits.Tenants))
+	s.remember(d, &o, used.Limits.Tenants)
+	d.hearOfLater(o.Later)
 }
 
 // remember writes into a draft what a witness knows that doesn't bear on this restore's source, but may on the next one's.
-func (s *state) remember(d *draft, o *origins, revoked bool) {
+func (s *state) remember(d *draft, o *origins, known config.Tenants) {
 	more := cmp.Or(d.change.Witnessed, &origins{})
 	void := slices.DeleteFunc(o.Void, func(h string) bool {
 		return slices.Contains(s.origins.Void, h) || slices.Contains(more.Void, h) || len(s.origins.Void) >= maxVoid
@@ -259,9 +262,19 @@ func (s *state) remember(d *draft, o *origins, revoked bool) {
 		return b.Budget < s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
 	})
 	// The source may have revoked the default tenant too, but before the next one's let it back in.
-	revoked = revoked && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) && s.origins.Revoked.Version <= s.restored
-	if len(void)+len(budgets) == 0 && !revoked {
+	revoked := defaultRevoked(known) && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) && s.origins.Revoked.Version <= s.restored
+	// The witness's record of void tokens may not go back to the next source either.
+	shorter := o.Since > max(s.origins.Since, more.Since)
+	if len(void)+len(budgets) == 0 && !revoked && !shorter {
 		return
+	}
+	if shorter {
+		more.Since, more.Valid = o.Since, o.Valid
+		for _, t := range known {
+			if h := voided(t.TokenHash); h != "" && !slices.Contains(more.Valid, h) {
+				more.Valid = append(more.Valid, h)
+			}
+		}
 	}
 	if revoked {
 		more.Revoked = o.Revoked
@@ -299,7 +312,7 @@ func (s *state) editRestoration(d *draft) *restoration {
 // source, every token that its list of tenants lacks counts as revoked.
 func (s *state) keepRevocations(d *draft, known config.Tenants, o *origins) {
 	list, notes := slices.Clone(d.settings().Tenants), len(d.notes)
-	if defaultRevoked(known) && !defaultRevoked(list) && s.offHistory(o.Revoked) && !s.setSinceRestore(tenantSetting+config.DefaultTenant) {
+	if defaultRevoked(known) && !defaultRevoked(list) && s.binds(o.Revoked, tenantSetting+config.DefaultTenant) {
 		if len(list) == 0 {
 			list = config.Tenants{{Name: config.DefaultTenant, Weight: 1}}
 		}
@@ -309,7 +322,7 @@ func (s *state) keepRevocations(d *draft, known config.Tenants, o *origins) {
 	for i, t := range slices.Backward(list) {
 		switch {
 		case !slices.Contains(s.restoration.Tokens, t.TokenHash):
-		case honours(known, t.TokenHash), o.Since <= s.restoration.From && !slices.Contains(o.Void, voided(t.TokenHash)):
+		case honours(known, t.TokenHash), (o.Since <= s.restoration.From || slices.Contains(o.Valid, voided(t.TokenHash))) && !slices.Contains(o.Void, voided(t.TokenHash)):
 		case known.Index(t.Name) >= 0:
 			list[i].TokenHash = ""
 			d.note("the replaced token of tenant %s stays void, so it needs a new one", t.Name)

@@ -54,6 +54,66 @@ func TestACutOrRevocationBackToAnEarlierBackupsOutlivesItsRestore(t *testing.T) 
 	}
 }
 
+func TestATokenThatTheLastReleaseRevokedStaysVoidThroughTwoRestores(t *testing.T) {
+	r := ready(t, settings(10, 500))
+	save := func() []byte {
+		earlier, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
+		r.must(err)
+		return earlier
+	}
+	monday := save()
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
+	tuesday := save()
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Revoke: true}})
+	folder := save()
+	for i, backup := range [][]byte{monday, monday, tuesday} {
+		start, err := Restore(backup, folder, time.UnixMilli(1<<(40+i)))
+		r.must(err)
+		folder = start.Snapshot
+	}
+	s, err := open(folder)
+	r.must(err)
+	r.expect(!honours(s.Settings.Tenants, tokenHash(1)) && honours(s.Settings.Tenants, tokenHash(2)), "the tenants are %+v", s.Settings.Tenants)
+}
+
+func TestAnOldFolderBringsBackNoCutOrRevocationThatAnOperatorHasSinceLifted(t *testing.T) {
+	for name, edits := range map[string][2]Edit{
+		"budget": {{Budget: new(10 * catalog.Dollar)}, {Budget: new(30 * catalog.Dollar)}},
+		"tenant": {{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}, {Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := ready(t, settings(30, 500))
+			r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+			first := r.leader().Snapshot()
+			r.change(edits[0])
+			r.RunFor(time.Second)
+			old := r.disks[2].Copy()
+			r.restoreAll(first)
+			r.change(edits[1])
+			for range 2 {
+				latest := r.leader().Snapshot()
+				r.killControllers()
+				r.disks[2] = *old.Copy()
+				r.restoreAll(latest)
+				r.expect(r.saved().Budget == 30*catalog.Dollar && !defaultRevoked(r.saved().Tenants), "the settings are %+v", r.saved())
+			}
+		})
+	}
+}
+
+func TestADiskFromBeforeTheWayBackIsMerelyOld(t *testing.T) {
+	r := ready(t, settings(100, 3000))
+	old := r.disks[2].Copy()
+	r.change(Edit{Budget: new(80 * catalog.Dollar)})
+	r.upgradeFrom(modelsFormat)
+	r.killControllers()
+	r.disks[2] = *old
+	r.startControllers()
+	r.await("the latest format", 10*time.Second, func() bool { return r.leader().Config().Upgraded() })
+	r.expect(r.saved().Budget == 80*catalog.Dollar, "the cut was lost")
+}
+
 func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
 	backup, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
