@@ -77,8 +77,11 @@ func (s survey) replaced(a *answer) bool {
 // One log that is further on may be another cluster's, so it takes a majority.
 func (s survey) forgetNames() {
 	for _, a := range s {
-		if a != nil && a.Cluster != "" && !a.Restoring &&
-			s.majority(func(b *answer) bool { return b.Cluster == "" && b.Becomes == a.Cluster && b.End.after(a.End) }) {
+		wentBack := func(b *answer) bool {
+			further := b.End.after(a.End) || (b.Log != nil && b.Log.end().after(a.End)) // an earlier release gives only its log
+			return b.Cluster == "" && b.Becomes == a.Cluster && further
+		}
+		if a != nil && a.Cluster != "" && !a.Restoring && s.majority(wentBack) {
 			a.Cluster, a.Becomes = "", a.Cluster
 		}
 	}
