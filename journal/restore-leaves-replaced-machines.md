@@ -11,3 +11,5 @@
 **Tests.** `TestARestoreTakesOverTheMachinesOfAClusterThatItEnds`.
 
 **What else was tried, and what is left.** One folder isn't enough, as that cluster may live on elsewhere. Until the restore, the new cluster still leaves the lost one's machines alone, and only logs that.
+
+**A second restore disowned them again.** An independent test found that not even a budget of 0 ended them then. Only the restored state knew of the takeover, and the backup didn't. Folders and dispatchers now say it, as they do of cuts. The same test covers it.

@@ -112,7 +112,7 @@ func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
 	v.Budget = new(s.Settings.Budget)
 	o := s.origins
-	o.Later = s.Predecessors.Later
+	o.Later, o.Inherits = s.Predecessors.Later, s.restoration.Inherits
 	if cut, pending := s.keptCut(); pending {
 		v.Budget, o.Budget = &cut, s.restoration.Cut
 	}

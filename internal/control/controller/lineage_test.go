@@ -188,3 +188,15 @@ func TestSkipsDifferEachTimeAndStaySmall(t *testing.T) {
 	first, second := skip(time.Hour), skip(2*time.Hour)
 	r.expect(first > skippedVersions && second > first+skippedVersions && second < 1<<31, "it skips %d, and then %d", first, second)
 }
+
+// A restore by a release of format 1 leaves no mark but the number, and its next one goes by the clock alone.
+func TestNumbersThatFollowTheClockStayBehindIt(t *testing.T) {
+	const restoredAt, now = 1 << 40, 1<<40 + 5000
+	c := &Controller{state: state{Config: newConfig()}, opts: Options{Clock: func() time.Time { return time.UnixMilli(now) }}}
+	c.state.Version.Number = restoredAt
+	d := newDraft(&c.state.Config)
+	(&rollCall{c: c}).beginEpoch(d, nil)
+	if next := restoredAt + d.change.Skip; next != now {
+		t.Errorf("the numbers go on from %d, at %d", next, now)
+	}
+}

@@ -23,8 +23,9 @@ type origins struct {
 	Since uint64   `json:"since,omitempty"`
 	// Valid has the start of each token's hash that a restore gave up and that wasn't revoked by then, if it raised Since.
 	Valid []string `json:"valid,omitempty"`
-	// Later is Predecessors.Later. Only a witness has it here.
-	Later []string `json:"later,omitempty"`
+	// Later and Inherits are those of Predecessors and of the restoration. Only a witness has them here.
+	Later    []string `json:"later,omitempty"`
+	Inherits []string `json:"inherits,omitempty"`
 	// Lapsed has the budgets that restores gave up for one that is no higher, until the next is set. A later restore may be cut to them.
 	Lapsed []lapsed `json:"lapsed,omitempty"`
 }

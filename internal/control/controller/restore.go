@@ -250,6 +250,12 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 	s.keepRevocations(d, used.Limits.Tenants, &o)
 	s.remember(d, &o, used.Limits.Tenants)
 	d.hearOfLater(o.Later)
+	for _, cluster := range o.Inherits {
+		if known := cmp.Or(d.change.Restoration, &s.restoration).Inherits; !slices.Contains(known, cluster) {
+			s.editRestoration(d).Inherits = append(slices.Clone(known), cluster)
+			d.note("the machines of cluster %s stay this one's", cluster)
+		}
+	}
 }
 
 // remember writes into a draft what a witness knows that doesn't bear on this restore's source, but may on the next one's.

@@ -237,5 +237,17 @@ func TestARestoreTakesOverTheMachinesOfAClusterThatItEnds(t *testing.T) {
 		r.RunFor(2 * time.Minute)
 		_, pooled := r.leader().Config().machines["theirs"]
 		r.expect((pooled || !r.cloud.Running("theirs")) == want, "with %d of its folders, its machine is pooled: %v", folders, pooled)
+
+		r.pool["more"], r.asked["more"] = Machine{}, true
+		r.killControllers()
+		r.stranger().Launch(provider.Request{
+			Token: other.mark(9) + "-1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "more"}},
+		}, node.Never, func(provider.Outcome, error) {})
+		r.RunFor(time.Second)
+		r.restore(0, backup, time.UnixMilli(1<<41))
+		r.startControllers()
+		r.change(Edit{Budget: new(money(0))})
+		r.RunFor(10 * time.Second)
+		r.expect((r.billed == 0) == want, "with %d of its folders, $%.0f is billed after a second restore and a cut", folders, r.billed.USD())
 	}
 }

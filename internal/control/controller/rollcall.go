@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -261,7 +262,7 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	// The clock keeps one old disk from leading to the same numbers twice.
 	switch {
 	case s.restoration.Unheard && len(silent) == 0 && now <= ch.Base: // the restore has just numbered it
-	case s.restored > 0 && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
+	case (s.restored > 0 || ch.Base > math.MaxUint32) && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
 	case s.Upgraded() && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
 		ch.Skip = skippedVersions + now - s.Epoch
