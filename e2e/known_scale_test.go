@@ -18,8 +18,7 @@ func benchAtFullScale(t *testing.T, args ...string) {
 	c.passed()
 }
 
-func TestKnownIssueTheFullOverloadBreaksNoPromise(t *testing.T) {
-	known.Issue(t, "at the step to three times the rating, too many queries are neither refused at once nor in time")
+func TestTheFullOverloadBreaksNoPromise(t *testing.T) {
 	benchAtFullScale(t, "overload")
 }
 

@@ -1,7 +1,7 @@
 # What the fixes since `c2b517d` cost
 
 Each comparison ran the two commits in turn, on a 32-core virtual machine with no other work. The fixes were measured together, so nothing here says which one costs what.
-[Performance](../docs/performance.md#on-one-host) has the latest runs. The pool's price and the share in time are unchanged, and the dispatchers take 17% more CPU at the peak.
+[Performance](../docs/performance.md#on-one-host) has the latest runs. The pool's price and the share in time are unchanged, and the dispatchers took 17% more CPU at the peak, until [that was traced](idle-fronts.md).
 
 ## An earlier set at the peak
 
@@ -46,4 +46,4 @@ On a quiet host of 32 cores, three runs each, in turn with `c2b517d`. The fixes 
 | `overload`, not in turn | `13aec04` | One kept every promise. Two, with 0.1 and 0.6 cores withheld, fell to about 66% in one clause | |
 | `faults`, not in turn | `13aec04` | Each broke only `1.local-outcome`, for 114 to 420 queries, as the cut from the workers healed | One run, on a starved host, which shows nothing |
 
-Neither failure has been traced. In every `overload` that failed, the rating had fallen by 5 s into the run, before any overload. The reserve was suspected, but it needs six samples.
+The dispatchers' extra CPU came from [idle fronts](idle-fronts.md), and `overload` failed by [slow refusals](slow-refusals.md).

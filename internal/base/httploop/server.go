@@ -56,6 +56,7 @@ type Server struct {
 	parsers []*parser
 	heavy   []*Conn       // see weigh
 	now     time.Duration // the time of the last sweep, or of the last read since
+	sweeps  node.Timer
 
 	block block
 
@@ -67,15 +68,16 @@ type Server struct {
 // New returns a server with no connections. Its EachTurn hook writes, so add those that answer first.
 func New(loop *netloop.Loop, limits Limits) *Server {
 	s := &Server{loop: loop, limits: limits, conns: map[*Conn]struct{}{}}
-	s.sweep()
-	node.Every(loop, sweepEvery, s.sweep)
+	s.sweeps = loop.NewTimer(s.sweep)
 	loop.EachTurn(s.flush)
 	return s
 }
 
 // Serve starts to serve a connection. The result must be given the connection's bytes.
 func (s *Server) Serve(raw netloop.Raw, http2 bool, h Handler) *Conn {
-	s.now = s.loop.Now()
+	if s.now = s.loop.Now(); len(s.conns) == 0 {
+		s.prepareSweep()
+	}
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
 	if s.conns[c] = struct{}{}; http2 {
 		c.protocol = newHTTP2(c)
@@ -104,10 +106,17 @@ func (s *Server) Close() {
 }
 
 func (s *Server) sweep() {
-	s.now, s.date = s.loop.Now(), time.Now().UTC().Format(http.TimeFormat)
+	if s.now = s.loop.Now(); len(s.conns) > 0 { // or else the loop is left asleep
+		s.prepareSweep()
+	}
 	for c := range s.conns {
 		c.sweep()
 	}
+}
+
+func (s *Server) prepareSweep() {
+	s.date = time.Now().UTC().Format(http.TimeFormat)
+	s.sweeps.Set(s.now + sweepEvery)
 }
 
 func (s *Server) flush() {

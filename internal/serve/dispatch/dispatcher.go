@@ -176,6 +176,9 @@ func (d *Dispatcher) turn() {
 	if d.readiness.reweigh {
 		d.announce()
 	}
+	if d.outbox.refusals {
+		d.writeReplies()
+	}
 	if d.rematch {
 		d.rematch = false
 		if next := d.policy.Match(now, (*sink)(d)); next != d.matchAt {
@@ -199,7 +202,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
-		d.reserver.Peers = d.peerAddrs
+		d.reserver.Peers, d.reserver.WritesAtOnce = d.peerAddrs, true
 		if at, first := d.uplink.UnusedAt(); first {
 			d.reserver.UnusedAt(at)
 		}

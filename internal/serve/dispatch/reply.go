@@ -25,6 +25,8 @@ type outbox struct {
 	clients []*client // those with replies waiting
 	next    time.Duration
 	timer   node.Timer
+	// refusals says that some are among them. Those are due at once, so they leave before the turn's batches.
+	refusals bool
 }
 
 // answer queues the reply to a query that has ended, and whose ID is won or lost.
@@ -44,6 +46,7 @@ func (q *query) answer(now time.Duration) {
 		}
 		spare = min(left, now-q.Arrived) / holdDivisor
 	}
+	box.refusals = box.refusals || causes[q.cause].outcome == wire.Overloaded
 	by := now + c.hold(now, spare)
 	if len(c.replies) == 0 {
 		box.clients, c.replyBy = append(box.clients, c), by
@@ -96,7 +99,7 @@ func (d *Dispatcher) writeReplies() {
 		return
 	}
 	waiting := box.clients[:0]
-	box.next = node.Never
+	box.next, box.refusals = node.Never, false
 	for _, c := range box.clients {
 		// If some other frame is about to cause a write, the replies go with it.
 		if c.replyBy > now && c.conn.Pending() == 0 {

@@ -75,7 +75,7 @@ func (d *Dispatcher) review() {
 	d.spreadMembership()
 	if pacer, ok := d.env.(node.Pacer); ok {
 		qps := max(float64(r.queries)/span.Seconds(), s.capacity/d.snapshot.Workload.MeanSize())
-		d.turnGap = turnGap(qps, cmp.Or(r.shortest, d.shortest), d.congestion.hosts.Load) // the policy hears of it through each path
+		d.turnGap = turnGap(qps, cmp.Or(r.shortest, d.shortest), d.pacingLoad()) // the policy hears of it through each path
 		pacer.Pace(d.turnGap)
 	}
 	*r = recent{}

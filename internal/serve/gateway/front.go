@@ -40,6 +40,11 @@ type front struct {
 	read     []*Job // in this turn, for the backend
 	outbound outbound
 
+	// releases is set only while outbound has something. Each time that an idle front wakes, the runtime's monitor
+	// thread goes back to its quickest pace (journal/idle-fronts.md).
+	releases  node.Timer
+	releasing bool
+
 	// Only the backend's loop uses these.
 	ended   []*Job // in its turn, for this front
 	hurry   node.Timer
@@ -67,7 +72,7 @@ func (g *Gateway) newFronts() error {
 		}
 		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		loop.EachTurn(f.handOver)
-		node.Every(loop, lookEvery, f.release)
+		f.releases = loop.NewTimer(f.release)
 		f.server = httploop.New(loop, httploop.Limits{
 			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout, Idle: idleTimeout,
 			TimeEvery: timeEvery, PingAfter: pingAfter, PingTimeout: pingTimeout, Pipelined: longestStall,
@@ -153,15 +158,21 @@ func (f *front) handOver() {
 
 // release has the backend let go of the IDs whose answers have arrived.
 func (f *front) release() {
-	if f.outbound.empty() {
-		return
-	}
 	if done := f.outbound.review(f.g.env.Now()); len(done) > 0 {
 		f.g.env.Post(func() {
 			for _, h := range done {
 				h.Release()
 			}
 		})
+	}
+	f.releasing = false
+	f.releaseLater()
+}
+
+func (f *front) releaseLater() {
+	if !f.releasing && !f.outbound.empty() {
+		f.releasing = true
+		f.releases.Set(f.loop.Now() + lookEvery)
 	}
 }
 
@@ -187,6 +198,7 @@ func (f *front) handBack() {
 		for _, j := range jobs {
 			j.review(at, time.Now())
 			f.outbound.add(j)
+			f.releaseLater()
 			j.request.caller.answer(j)
 		}
 	})

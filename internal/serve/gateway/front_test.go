@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAFrontWithoutConnectionsSleeps(t *testing.T) {
+	g, err := Listen(Options{HTTP: "127.0.0.1:0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	f, turns := g.fronts[0], make(chan uint64)
+	g.running.Do(func() { go f.run() })
+	time.Sleep(time.Second)
+	f.loop.Post(func() { turns <- f.loop.Stats().Turns })
+	if n := <-turns; n > 3 {
+		t.Errorf("it took %d turns in a second", n)
+	}
+}
