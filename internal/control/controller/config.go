@@ -131,6 +131,8 @@ type Config struct {
 	Doubted uint64 `json:"doubted,omitempty"`
 	// Unclaimed is set by a founding, until the cloud has said whether another cluster came before. See claim.go.
 	Unclaimed bool `json:"unclaimed,omitempty"`
+	// Newcomers names the dispatchers that may not witness a launch yet. See witness.go.
+	Newcomers []string `json:"newcomers,omitempty"`
 	// Unfiled is set by a restore of the last release's state, until saveFiledOffers has seen it.
 	Unfiled bool `json:"unfiled,omitempty"`
 	// Unproving says that some dispatcher may run an earlier release, which gives no proof of its version. See rollcall.go.

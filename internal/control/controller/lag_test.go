@@ -12,7 +12,6 @@ import (
 	"larkspur/internal/control/provider"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 )
 
 // In all of these tests, the rig fails at a rent over the budget.
@@ -153,7 +152,23 @@ func TestOldDisksRentNothingIfTheOnlyWitnessHasRestarted(t *testing.T) {
 	loseVersionsInAPartition(t, 2, 0, time.Second)
 }
 
-func TestKnownIssueOldDisksRentNothingIfTheOnlyWitnessIsOneThatTheyDoNotKnow(t *testing.T) {
-	known.Issue(t, "a roll call can't miss a dispatcher that its membership lacks, and the others are in touch for a minute")
+func TestOldDisksRentNothingIfTheOnlyWitnessIsOneThatTheyDoNotKnow(t *testing.T) {
 	loseVersionsInAPartition(t, 3, 1, time.Second)
+}
+
+func TestDispatchersThatHaveReplacedTheOthersWitnessLaunches(t *testing.T) {
+	for _, overlap := range []time.Duration{0, 2 * time.Second} {
+		r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
+		r.await("the first pool", 10*time.Second, r.steady)
+		r.addDispatcher()
+		r.RunFor(overlap)
+		for _, d := range r.dispatchers[:3] {
+			d.node.Kill()
+		}
+		if overlap == 0 {
+			r.RunFor(outOfTouchAfter)
+		}
+		r.RunFor(5 * time.Second)
+		r.launchFor(0, time.Second)
+	}
 }

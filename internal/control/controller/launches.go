@@ -105,7 +105,7 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	}
 	wanted := l.state.wants(r)
 	switch withdraw := !wanted || outdated || l.state.CutPending(); {
-	case !withdraw && l.witnessed(r, try):
+	case !withdraw && l.maySend(r, try):
 		a.launch(r, try)
 	case !withdraw:
 	case try.firstDoubt == node.Never || (!wanted && a.accountedFor(r, try)):
@@ -113,7 +113,7 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 		l.wake()
 	case outdated || (r.Version < l.state.restored && l.state.CutPending()) || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
 		try.givenUp = true // and not sent again: a copy may renew the doubt, or after a restore undo a cut that had been met
-	case l.witnessed(r, try) || l.state.CutPending(): // a withdrawal may launch
+	case l.maySend(r, try) || l.state.CutPending(): // a withdrawal may launch
 		try.calling, a.launches.last = true, now
 		a.begin().Withdraw(r, func(outcome provider.Outcome, err error) { a.launched(r, try, outcome, err) })
 	}

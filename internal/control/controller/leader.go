@@ -51,6 +51,9 @@ type leader struct {
 	stewards  map[string]*steward // by tag
 	watchers  map[string]*watcher // by listed model
 	baking    map[string]*baking  // the same
+	// introduced says that state.Newcomers, of which it has known since newcomersSince, are witnesses. See witness.go.
+	introduced     bool
+	newcomersSince time.Duration
 	// plannerTimer runs the function late, when the work that a round waits for takes too long.
 	plannerTimer node.Timer
 	late         func()
@@ -60,6 +63,7 @@ func newLeader(c *Controller, term uint64) *leader {
 	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.account = newAccount(l)
+	l.newcomersSince = c.env.Now()
 	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
@@ -119,6 +123,7 @@ func (l *leader) round() {
 			return
 		}
 	} else {
+		l.introduce(d)
 		l.enrol(d)
 		l.noteUnproving(d)
 		l.health.judge(&l.state.Membership, now)

@@ -107,7 +107,7 @@ func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
 }
 
 // saveFiledOffers is part of the upgrade from that release, or of a restore of its state. The higher of the two prices is safe
-// for either.
+// for either, unless the file's is a cap for spot.
 func (l *leader) saveFiledOffers(d *draft) {
 	d.change.Filed = d.base.Unfiled && l.opts.NoInitial == nil
 	for i, t := range d.base.Settings.Catalog.Types {
@@ -115,6 +115,7 @@ func (l *leader) saveFiledOffers(d *draft) {
 			s := d.editSettings()
 			s.Catalog.Types = slices.Clone(s.Catalog.Types)
 			s.Catalog.Types[i].InstanceTypes, s.Catalog.Types[i].Price = filed.InstanceTypes, max(t.Price, filed.Price)
+			s.Catalog.Types[i].Preemptible = t.Preemptible || filed.Preemptible
 			d.note("%s has the instance types of the settings file, at $%.4f an hour", t.Name, max(t.Price, filed.Price).USD())
 		}
 	}

@@ -48,6 +48,16 @@ func TestTheUpgradeSavesTheInstanceTypesThatTheLastReleaseRented(t *testing.T) {
 	}
 }
 
+func TestTheUpgradeTakesNoSpotCapForAnOnDemandPrice(t *testing.T) {
+	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
+	l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 10, InstanceTypes: []string{"small"}}}
+	l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 9, Preemptible: true, InstanceTypes: []string{"big"}}}
+	d := newDraft(&l.state.Config)
+	if l.saveFiledOffers(d); !d.settings().Catalog.Types[0].Preemptible {
+		t.Errorf("the type is %+v", d.settings().Catalog.Types[0])
+	}
+}
+
 func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
 	s := settings(30, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]

@@ -10,7 +10,6 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/provider"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -29,9 +28,6 @@ const (
 	// minRollCall is how long dispatchers that the membership lacks have, as an old or empty log knows nothing of them. It
 	// lets a running one try each of five controllers three times.
 	minRollCall = 500 * time.Millisecond
-	// outOfTouchAfter is how long after a version was saved no dispatcher that lacks it says that it is in touch. It adds the time for
-	// which a deposed leader may go on answering them.
-	outOfTouchAfter = uplink.InTouchFor * 3 / 2
 	// skippedVersions is how many numbers are left out where the next ones may have been used, at the least.
 	// That is three days of versions at the leader's top rate, and months of them at the usual one.
 	skippedVersions = 1_000_000
@@ -147,13 +143,6 @@ func (l *leader) traced(version uint64) bool {
 	return false
 }
 
-// witnessed reports whether a request may be sent. Where listings lag, only a dispatcher can tell a roll call in time that the
-// request's version was lost. So one must have that version first, or all must have stopped saying that they are in touch.
-func (l *leader) witnessed(r provider.Request, try *attempt) bool {
-	return l.account.terms.Lag == 0 || len(l.state.Membership.Dispatchers) == 0 || l.env.Now() >= try.since+outOfTouchAfter ||
-		slices.ContainsFunc(l.links, func(k *link) bool { return k.version >= r.Version })
-}
-
 // rollCall is the start of a term in which the log may have gone back.
 type rollCall struct {
 	c        *Controller
@@ -249,7 +238,7 @@ func (r *rollCall) conclude(silent []string) {
 // one. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	unknown := func(x config.Dispatcher) bool { return !r.vouching[x.Name] } // it may have been a launch's only witness
+	unknown := func(x config.Dispatcher) bool { return !r.vouching[x.Name] } // it may have been a launch's only witness (witness.go)
 	doubted := !s.restoration.Unheard && (!r.inTouch || slices.ContainsFunc(s.Membership.Dispatchers, unknown))
 	switch {
 	case len(silent) > 0:

@@ -56,9 +56,10 @@ type change struct {
 	Witnessed    *origins      `json:"witnessed,omitempty"`
 	Predecessors *Predecessors `json:"predecessors,omitempty"`
 	// These set the Config's fields of the same names.
-	Doubted   *uint64 `json:"doubted,omitempty"`
-	Unclaimed *bool   `json:"unclaimed,omitempty"`
-	Unproving *bool   `json:"unproving,omitempty"`
+	Doubted   *uint64   `json:"doubted,omitempty"`
+	Newcomers *[]string `json:"newcomers,omitempty"`
+	Unclaimed *bool     `json:"unclaimed,omitempty"`
+	Unproving *bool     `json:"unproving,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 }
@@ -188,6 +189,7 @@ func (s *state) Apply(command []byte) any {
 	}
 	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
 	s.Doubted, s.Unclaimed = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Unclaimed, &s.Unclaimed)
+	s.Newcomers = *cmp.Or(ch.Newcomers, &s.Newcomers)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
 		s.noteOrigins(ch.Settings)
