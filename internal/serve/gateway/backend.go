@@ -18,6 +18,12 @@ type Backend interface {
 	Close()
 }
 
+// learner is a Backend that can be Uninformed.
+type learner interface {
+	// Learn connects with a caller's token.
+	Learn(token string)
+}
+
 // State is what a backend can serve. Request handlers read it without asking the loop.
 type State struct {
 	Accepting bool                    // it takes queries, if only to refuse them
@@ -30,6 +36,8 @@ type State struct {
 	Tenants *config.Tenants
 	// Sleep is what other nodes' clocks have shown of this host's.
 	Sleep node.Sleep
+	// Refused says that the dispatchers refuse a proxy's own token, and Uninformed that it has no other with which to hear them.
+	Refused, Uninformed bool
 
 	known []wire.Model // see remember
 	// byName has each listed model's part of the state. Such a part has listed set, and key too unless it is the default model.

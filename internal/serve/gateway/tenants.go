@@ -110,8 +110,14 @@ func (g *Gateway) identify(c *conn, header string) identity {
 	if token := auth.Bearer(header); auth.IsTenantToken(token) {
 		who.token = token
 	}
+	s := g.state.Load()
+	if token := who.token; token != "" && s.Uninformed {
+		g.env.Post(func() { g.forwarder.backend.(learner).Learn(token) })
+	}
 	switch {
-	case who.token != "" && g.state.Load().Deadline == 0:
+	case who.token == "" && s.Refused:
+		who.denied = unauthenticated.because("this proxy's own token is wrong, or has been revoked")
+	case who.token != "" && s.Deadline == 0:
 		who.denied = unavailable.because("this server has no configuration yet")
 	case who.token != "" && who.table != nil:
 		if t = byHash[auth.Hash(who.token)]; t == nil {

@@ -19,6 +19,7 @@ type Backend struct {
 	sleep           *node.Sleep
 	number          wire.Proxy
 	own             *session
+	informed        *session            // whose news of the models the callers go by
 	others          map[string]*session // by the tenants' tokens that callers have shown
 	opening         []*session          // those of them that haven't settled
 	refused         map[string]bool     // tokens, since the last sweep
@@ -33,6 +34,7 @@ func New(env node.Env, seeds []string) *Backend {
 	b := &Backend{env: env, seeds: seeds, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
 	b.number = wire.Proxy(env.Rand().Uint64())
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
+	b.informed = b.own
 	return b
 }
 
@@ -71,10 +73,37 @@ func (s *session) ended(r *route.Result) {
 // State implements gateway.Backend.
 func (b *Backend) State() gateway.State {
 	d := b.defaults
-	s := gateway.State{Accepting: d.Deadline > 0 && b.own.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: b.own.router.Models()}
-	s.Ready, s.Routes = s.Accepting && b.own.router.Ready(), b.own.router.Routes()
-	s.Sleep = *b.sleep
+	s := gateway.State{Accepting: d.Deadline > 0 && b.own.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Refused: b.own.denied()}
+	if b.informed.router.Live() == 0 || b.own.router.Live() > 0 {
+		b.informed = b.liveSession()
+	}
+	r := b.informed.router
+	s.Ready, s.Models, s.Routes = s.Accepting && b.own.router.Ready(), r.Models(), r.Routes()
+	s.Sleep, s.Uninformed = *b.sleep, s.Refused && r.Live() == 0
 	return s
+}
+
+// liveSession returns one that hears a dispatcher, and its own if that does. Failing any, it returns the last that did.
+func (b *Backend) liveSession() *session {
+	if b.own.router.Live() > 0 {
+		return b.own
+	}
+	for _, s := range b.others {
+		if s.router.Live() > 0 {
+			return s
+		}
+	}
+	return b.informed
+}
+
+// Learn opens a caller's session, for what the dispatchers say on it.
+func (b *Backend) Learn(token string) {
+	if b.refused[token] {
+		return
+	}
+	if s := b.sessionOf(token); s != nil {
+		s.used = b.env.Now()
+	}
 }
 
 // Err says why no dispatcher can be reached, or is nil if one can.
