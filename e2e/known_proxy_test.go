@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -10,13 +11,18 @@ import (
 )
 
 func TestKnownIssueAProxyThatWakesEndsNewQueriesInTime(t *testing.T) {
-	known.Issue(t, "a new request waits behind those that came while the proxy was paused")
+	known.Issue(t, "a new request waits behind those that came on open connections while the proxy was paused")
 	const deadline, backlog = 20 * time.Millisecond, 3000
 	c := newUser(t).startCluster()
 	proxy, addr := c.startProxy()
+	var open []net.Conn
+	for range backlog {
+		open = append(open, c.dialUnread(addr))
+	}
+	time.Sleep(time.Second)
 	proxy.signal(syscall.SIGSTOP)
-	for i := range backlog {
-		c.sendUnread(addr, namedQuery(fmt.Sprint(i), deadline, 10))
+	for i, conn := range open {
+		postOn(conn, namedQuery(fmt.Sprint(i), deadline, 10))
 	}
 	time.Sleep(time.Second)
 	proxy.signal(syscall.SIGCONT)

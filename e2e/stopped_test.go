@@ -35,6 +35,12 @@ func namedQuery(id string, deadline time.Duration, products int) string {
 
 // sendUnread sends a query on a connection of its own, whose socket has next to no room for the answer.
 func (c cluster) sendUnread(addr, body string) net.Conn {
+	conn := c.dialUnread(addr)
+	postOn(conn, body)
+	return conn
+}
+
+func (c cluster) dialUnread(addr string) net.Conn {
 	dialer := net.Dialer{ControlContext: func(_ context.Context, _, _ string, raw syscall.RawConn) error {
 		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1) })
 	}}
@@ -43,8 +49,11 @@ func (c cluster) sendUnread(addr, body string) net.Conn {
 		c.Fatal(err)
 	}
 	c.Cleanup(func() { _ = conn.Close() })
-	_, _ = fmt.Fprintf(conn, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	return conn
+}
+
+func postOn(conn net.Conn, body string) {
+	_, _ = fmt.Fprintf(conn, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }
 
 // signalDispatcher sends a signal to the second dispatcher.

@@ -30,6 +30,7 @@ type listener struct {
 	tls        *tls.Config // nil on loopback
 	limit      int
 	door       door
+	arrears    arrears
 	plainREST  bool
 	turnedAway *atomic.Uint64 // the gateway's count of unavailable
 
@@ -58,7 +59,9 @@ func listen(creds *auth.Credentials, addr string, limit int, protocols ...string
 		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) // see screen.go
 	})
-	return &listener{Listener: l, creds: creds, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1"), conns: map[*conn]struct{}{}}, nil
+	made := &listener{Listener: l, creds: creds, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1"), conns: map[*conn]struct{}{}}
+	made.makeRoom()
+	return made, nil
 }
 
 func (l *listener) addr() string {
