@@ -65,6 +65,7 @@ func TestAnOpenStreamFollowsTheDefaultTenant(t *testing.T) {
 	for before, first := range lists {
 		for after, second := range lists {
 			g := new(Gateway)
+			g.state.Store(new(State))
 			g.tenants.adopt(first)
 			c := &call{conn: &conn{front: &front{g: g}, listener: &listener{}, sender: new(sender)}}
 			if c.identity = g.identify(c.conn, ""); c.denied != nil {
