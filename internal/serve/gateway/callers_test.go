@@ -207,11 +207,12 @@ func TestAProxyWhoseOwnTokenIsRefusedSaysSoAndServesOtherTenants(t *testing.T) {
 	rest, _ := c.AddProxyAs(creds.WithToken(auth.NewTenantToken()))
 	proxy := "http://" + rest
 	tiny.Eventually(t, "a caller without a token is told why", func() bool { return askAs(t, http.DefaultClient, proxy, "", "") == 401 })
+	if code, _ := fetch(t, http.DefaultClient, proxy+"/v2/health/ready", ""); code != 503 {
+		t.Errorf("with no good token, its probe got %d", code)
+	}
 	tiny.Eventually(t, "a caller with a good token is served", func() bool { return askAs(t, http.DefaultClient, proxy, "", web) == 200 })
 	if code, text := fetch(t, http.DefaultClient, proxy+"/v2/models/two-tower/versions/1/infer", body("", 0), "Authorization", "Bearer "+web); code != 200 {
 		t.Errorf("a query that names its model got %d %s", code, text)
 	}
-	if code, _ := fetch(t, http.DefaultClient, proxy+"/v2/health/ready", ""); code != 503 {
-		t.Errorf("its probe got %d", code)
-	}
+	tiny.Eventually(t, "it is ready", func() bool { code, _ := fetch(t, http.DefaultClient, proxy+"/v2/health/ready", ""); return code == 200 })
 }

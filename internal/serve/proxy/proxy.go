@@ -19,7 +19,7 @@ type Backend struct {
 	sleep           *node.Sleep
 	number          wire.Proxy
 	own             *session
-	informed        *session            // whose news of the models the callers go by
+	informed        *session            // whose news of the cluster the callers go by
 	others          map[string]*session // by the tenants' tokens that callers have shown
 	opening         []*session          // those of them that haven't settled
 	refused         map[string]bool     // tokens, since the last sweep
@@ -72,13 +72,12 @@ func (s *session) ended(r *route.Result) {
 
 // State implements gateway.Backend.
 func (b *Backend) State() gateway.State {
-	d := b.defaults
-	s := gateway.State{Accepting: d.Deadline > 0 && b.own.router.Live() > 0, Features: d.Features, Deadline: d.Deadline, Refused: b.own.denied()}
 	if b.informed.router.Live() == 0 || b.own.router.Live() > 0 {
 		b.informed = b.liveSession()
 	}
-	r := b.informed.router
-	s.Ready, s.Models, s.Routes = s.Accepting && b.own.router.Ready(), r.Models(), r.Routes()
+	d, r := b.defaults, b.informed.router
+	s := gateway.State{Accepting: d.Deadline > 0 && r.Live() > 0, Features: d.Features, Deadline: d.Deadline, Models: r.Models(), Refused: b.own.denied()}
+	s.Ready, s.Routes = s.Accepting && r.Ready(), r.Routes()
 	s.Sleep, s.Uninformed = *b.sleep, s.Refused && r.Live() == 0
 	return s
 }
