@@ -32,6 +32,8 @@
 
 The tests are in `dispatch/slow_fatal_test.go`.
 
-**What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. Their hedges still go through the policy, and so may be cut or merged, and the query can take up to five of six. `TestKnownIssueASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`. Sending such a hedge to one machine, in groups as large as can be, still left up to four crashes, and was dropped.
+**What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. So their hedges go through the policy, which may cut or merge them, and the query took up to five of six. Sending such a hedge to one machine, in groups as large as can be, still left up to four crashes.
+
+**What worked** is a limit where every batch leaves the policy. A query that fits in one batch goes to no third machine until some of it is scored, and nothing waives that. Two servers that stall on new sizes keep 93.6% in time, and three 97.4%, against 96.2% and 97.9% for simulated ones. `TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`.
 
 **Left.** In a pool of two, a fatal query behind a proxy that says 503 takes both servers. Nothing tells its first 503 from a drain's. `TestKnownIssueAFatalQueryBehindAProxyLeavesOneOfTwoServers`.

@@ -63,6 +63,13 @@ func (w *worker) isLastSpared(now time.Duration, q *query) bool {
 	return w.config.Model.Real && q.sparesOnlyOne(now) && !w.runsQuery(q)
 }
 
+// exposedEnough reports whether a query that fits in one batch, and may be fatal, is on as many machines as it may bring down.
+// That holds for its hedge too, which the policy cuts as it likes.
+func (q *query) exposedEnough(w *worker) bool {
+	const most = 2
+	return q.machines >= most && q.unscored == q.Size && q.Size <= w.machine.Type.Curve.Max() && q.d.machinesRunning(q) >= most
+}
+
 // screen is the sink of a policy whose machines run a real model. It takes out of each batch the parts that mustn't go now:
 // those over the limits above, and those of a query that has become a suspect while they were queued.
 type screen struct {
@@ -86,7 +93,7 @@ func (s *screen) Send(m *match.Machine, parts []match.Part) {
 	w, _ := m.Owner.(*worker)
 	now := w.d.env.Now()
 	for _, p := range parts {
-		if q := owner(p); q.suspected() || w.isLastSpared(now, q) || (mayShrink && s.overLimit(m, p)) {
+		if q := owner(p); q.suspected() || w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q)) || (mayShrink && s.overLimit(m, p)) {
 			s.held = append(s.held, p)
 		} else {
 			s.passed = append(s.passed, p)
@@ -129,6 +136,8 @@ func (q *query) waitUntil(now time.Duration) time.Duration {
 	switch {
 	case q.Ended || q.suspected() || q.passedOn:
 	case q.sparesOnlyOne(now) && (q.d.servingLike(q.version) > 1 || q.silencesAllButOne()):
+		return q.Deadline
+	case len(q.version.machines) > 0 && q.exposedEnough(q.version.machines[0]):
 		return q.Deadline
 	case !q.unlimited && q.unscored == q.Size:
 		return q.holdUntil

@@ -141,3 +141,19 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 		}
 	}
 }
+
+func TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes(t *testing.T) {
+	for seed := range uint64(4) {
+		for _, size := range []int{20, 300, 500, 1000} {
+			for _, within := range []time.Duration{serverDeadline, 400 * ms, 10 * time.Second} {
+				f := &fatality{shopper: 1 << 40, after: 3 * time.Second}
+				r := newServers(t, seed, policy.Default, 6, &habits{newShape: 300 * ms, fatal: f})
+				r.offer(300, 10*time.Second, 20, 50, 100)
+				f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
+				if r.offer(300, 12*time.Second, 20, 50, 100); f.crashes > 2 {
+					t.Errorf("seed %d: %d products due in %v crashed %d servers", seed, size, within, f.crashes)
+				}
+			}
+		}
+	}
+}
