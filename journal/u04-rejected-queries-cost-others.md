@@ -36,6 +36,25 @@ A third independent test had one in four of a tenant's queries rejected. The ste
 
 **Cost.** A new sender that shares a failed batch may pay for it over its next few queries.
 
-**Still open.** On real processes the gain is small, and within the noise of so few runs. With five rejections a second, three runs of three had 99.9% or more, against three of four before. With eight or ten, five of six had 92 to 95%, against 85 to 94% in three of three. Those misses all come in the first three seconds. `TestKnownIssueTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing`.
+On real processes the gain is small, and within the noise of so few runs. With five rejections a second, three runs of three had 99.9% or more, against three of four before. With eight or ten, five of six had 92 to 95%, against 85 to 94% in three of three. Those misses all come in the first three seconds.
 
-Where a rejection takes half a deadline, the first ones leave a backlog before they are billed, and the other tenant has about 95% in time. `TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing`.
+Where a rejection takes half a deadline, the first ones left a backlog before they were billed, and the other tenant had about 95% in time.
+
+## Before the bill
+
+**Cause.** A bill acts on admission, and the harm was done by queries that were already in. Each shared a batch, ran again alone, and was hedged for being slow, on any number of slots.
+
+**Fix.** A doubted tenant's queries go alone, aren't hedged, and hold at most its share of the slots (`dispatch/doubted.go`). Doubt is judged as each batch leaves, so it reaches queries that were let in earlier.
+
+**A wrong guess.** At first only a bill, or having had nothing scored, made a tenant doubted. One with a good record whose queries all turned bad then left the other 78%: its queries expired before any was alone, so none was billed. Two rejected batches of its own in a row now suffice.
+
+| in virtual time, the other tenant's worst of four seeds | 2 machines | 4 | 16 |
+| --- | --- | --- | --- |
+| 15% of the rating turns bad: before, after | 96.5%, 99.9% | 97.6%, 100% | 99.2%, 100% |
+| 45% | 95.9%, 97.4% | 97.8%, 98.6% | 98.6%, 100% |
+
+**Tests.** `TestTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing`, `TestSlowlyRejectedQueriesCostABusyTenantNothing`, `TestATenantWhoseQueriesTurnBadCostsAnotherNothing`.
+
+**Cost.** A tenant's first queries at each dispatcher wait for one batch. A busy tenant that sends two bad queries in a row, once in 1,000, had 87 to 98% of its own answered in pools of two and four, against 93 to 99%.
+
+**Still open.** `TestKnownIssueATenantWhoseWholeShareTurnsBadCostsAnotherNothingInASmallPool`.

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/share"
 )
 
 // maxBatchBytes leaves a batch's rows room for their headers in one frame. A larger frame would cost the worker its connection.
@@ -30,6 +31,7 @@ type batch struct {
 	hedged    bool
 	uncopied  []*query // that its hedge left out
 	spans     []batchSpan
+	apart     *share.Party // the doubted tenant that it counts for, if any
 }
 
 type batchPool struct {
@@ -42,6 +44,7 @@ type batchPool struct {
 	// These are what failed batches have shown of contents and of senders.
 	records crashRecords
 	wastes  wastes
+	apart   map[*share.Party]int // open batches
 }
 
 func (p *batchPool) get() *batch {
@@ -58,6 +61,9 @@ func (p *batchPool) get() *batch {
 func (p *batchPool) put(b *batch) {
 	if len(b.parts) > 0 {
 		p.open--
+	}
+	if b.apart != nil {
+		p.uncountApart(b)
 	}
 	b.abandonSpans()
 	b.machine, b.parts = nil, b.parts[:0]
@@ -98,6 +104,7 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 		b.id |= wire.Unsplit
 	}
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
+	s.batches.countApart(b)
 	w.startSpans(now, b)
 	w.send(now, b, frame)
 	b.predicted = m.LastEnd()

@@ -74,7 +74,7 @@ func (all *wastes) charge(now time.Duration, q *query) {
 
 // credit notes that a sender's query has been scored. One such query doesn't clear it, since most of a sender's may be sound.
 func (all wastes) credit(p *share.Party) {
-	p.Sound++
+	p.Sound, p.Failing = p.Sound+1, 0
 	switch w := all[p]; {
 	case w == nil:
 	case !w.presumed:
@@ -117,12 +117,14 @@ func (w *worker) noteWaste(b *batch, took time.Duration) {
 }
 
 // keepsApart reports whether a query is so likely to fail that a batch of its own costs less than sharing one.
-func (v *version) keepsApart(q *query) bool {
-	if q.risk == 0 || len(v.machines) == 0 {
+func (v *version) keepsApart(q *query) bool { return q.apart || v.isRisky(q, q.risk) }
+
+func (v *version) isRisky(q *query, risk time.Duration) bool {
+	if risk == 0 || len(v.machines) == 0 {
 		return false
 	}
 	m := v.machines[0].machine
-	return q.risk > m.Predict(1) && q.Size <= m.Within(q.limit/2)
+	return risk > m.Predict(1) && q.Size <= m.Within(q.limit/2)
 }
 
 // weight returns the products that a query counts for. One that goes whole pays for a batch's fixed time, as the mean query does.

@@ -14,7 +14,6 @@ import (
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -60,8 +59,7 @@ func TestRejectedQueriesAmongGoodOnesCostABusyTenantNothingFromTheirOnset(t *tes
 	costsNothingWithOneRejectedIn(t, 4)
 }
 
-func TestKnownIssueTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing(t *testing.T) {
-	known.Issue(t, "those that are let in before the first has failed share the other tenant's batches")
+func TestTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing(t *testing.T) {
 	costsNothingWithOneRejectedIn(t, 2)
 	costsNothingWithOneRejectedIn(t, 1)
 }

@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -69,8 +68,7 @@ func TestATrickleOfRejectedQueriesCostsABusyTenantNothingFromItsOnset(t *testing
 	trickle(t, 60*ms)
 }
 
-func TestKnownIssueSlowlyRejectedQueriesCostABusyTenantNothing(t *testing.T) {
-	known.Issue(t, "the first of them leave a backlog before they are billed")
+func TestSlowlyRejectedQueriesCostABusyTenantNothing(t *testing.T) {
 	trickle(t, serverDeadline/2)
 }
 

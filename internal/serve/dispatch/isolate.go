@@ -42,6 +42,9 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 		}
 	}
 	if len(parts) > 1 {
+		if sender := owner(parts[0]).party; !slices.ContainsFunc(parts, func(p match.Part) bool { return owner(p).party != sender }) {
+			sender.Failing++
+		}
 		w.d.batches.wastes.presume(now, parts)
 	}
 	parts = slices.DeleteFunc(parts, func(p match.Part) bool {
@@ -52,7 +55,8 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 		return over
 	})
 	for _, group := range bySender(parts) {
-		if !w.d.sendToEarliest(now, group, append(w.peers(), w)) {
+		trusted := slices.ContainsFunc(group, func(p match.Part) bool { return !owner(p).doubted(now) })
+		if !trusted || !w.d.sendToEarliest(now, group, append(w.peers(), w)) {
 			for _, p := range group {
 				w.d.policy.Retry(now, p)
 			}

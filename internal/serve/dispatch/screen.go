@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/share"
 )
 
 // A query that is split could crash every server before it is suspected (suspect.go). So it never runs on all of them at
@@ -93,7 +94,9 @@ func (s *screen) Send(m *match.Machine, parts []match.Part) {
 	w, _ := m.Owner.(*worker)
 	now := w.d.env.Now()
 	for _, p := range parts {
-		if q := owner(p); q.suspected() || w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q)) || (mayShrink && s.overLimit(m, p)) {
+		q := owner(p)
+		q.apart = q.doubted(now)
+		if q.suspected() || (q.apart && (len(parts) > 1 || q.freeSlots() <= 0)) || w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q)) || (mayShrink && s.overLimit(m, p)) {
 			s.held = append(s.held, p)
 		} else {
 			s.passed = append(s.passed, p)
@@ -135,6 +138,8 @@ func (q *query) mostExposed(w *worker, machines int) int {
 func (q *query) waitUntil(now time.Duration) time.Duration {
 	switch {
 	case q.Ended || q.suspected() || q.passedOn:
+	case q.doubted(now) && q.freeSlots() <= 0:
+		return q.Deadline
 	case q.sparesOnlyOne(now) && (q.d.servingLike(q.version) > 1 || q.silencesAllButOne()):
 		return q.Deadline
 	case len(q.version.machines) > 0 && q.exposedEnough(q.version.machines[0]):
@@ -148,14 +153,19 @@ func (q *query) waitUntil(now time.Duration) time.Duration {
 // releaseHeld retries the parts that need wait no longer.
 func (vs *versions) releaseHeld(now time.Duration) {
 	held := vs.screen.held
+	if len(held) == 0 {
+		return
+	}
 	vs.screen.held = held[:0]
+	released := map[*share.Party]int{} // the rest of a doubted tenant's would only come back
 	for _, p := range held {
 		switch q := owner(p); {
-		case now < q.waitUntil(now):
+		case now < q.waitUntil(now) || (!q.Ended && !q.passedOn && q.doubted(now) && released[q.party] >= max(1, q.freeSlots())):
 			vs.screen.held = append(vs.screen.held, p)
 		case q.Ended || q.passedOn:
 			q.release(p.Count)
 		default:
+			released[q.party]++
 			vs.Retry(now, p)
 		}
 	}

@@ -43,6 +43,7 @@ type suspicion struct {
 	hedgedFrom, hedgedTo *worker
 	// wasted is the slot time of the failed batches that it was in, and risk what its sender's queries have lately wasted. See bill.go.
 	wasted, risk time.Duration
+	apart        bool // its tenant was doubted when it was last to be sent. See doubted.go.
 	exposure
 	form
 }
@@ -250,7 +251,7 @@ func (w *worker) mayCopy(q *query) bool {
 	switch {
 	case !w.config.Model.Real:
 		return true
-	case q.suspected():
+	case q.suspected() || q.doubted(w.d.env.Now()):
 		return false
 	case q.hedged:
 		return q.hedgedFrom == w

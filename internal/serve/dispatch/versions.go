@@ -25,6 +25,7 @@ type version struct {
 	deadlines deadlines         // in that
 	weight    float64           // what its machines add to the cell's capacity
 	machines  []*worker         // those that serve
+	slots     int               // that those have
 	capacity  float64           // products a second, by their profiles
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
@@ -60,6 +61,7 @@ func (vs *versions) Add(m *match.Machine) {
 	v := vs.list[i]
 	w.version, w.profiled = v, max(m.Type.Limit(v.deadlines.longest), 1)
 	v.machines, v.capacity = append(v.machines, w), v.capacity+w.profiled
+	v.slots += m.Type.Slots
 	v.Add(m)
 	if len(v.machines) == 1 {
 		if v.track != nil {
@@ -146,6 +148,7 @@ func (vs *versions) Remove(m *match.Machine) {
 	w, _ := m.Owner.(*worker)
 	v := w.version
 	v.machines, v.capacity = remove(v.machines, w), v.capacity-w.profiled
+	v.slots -= m.Type.Slots
 	v.Remove(m)
 	if len(v.machines) == 0 {
 		vs.changed()

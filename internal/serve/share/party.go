@@ -22,6 +22,8 @@ type Party struct {
 	Usage              config.TenantUsage
 	// Sound counts its queries that a real model has scored since it last failed on one.
 	Sound int
+	// Failing counts the rejected batches of its queries alone since one was scored.
+	Failing int
 
 	activeUntil time.Duration
 	credit      int
