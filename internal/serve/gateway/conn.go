@@ -67,7 +67,8 @@ type conn struct {
 	handshake                    time.Duration // that TLS took, if that was long
 	opening                      time.Duration // that TCP's own handshake may have taken, if it lost a packet and no TLS follows
 	screening
-	vouched time.Duration // the longest that a partition can last without TCP's noticing
+	quickest time.Duration // of TCP's round trips
+	vouched  time.Duration // the longest that a partition can last without TCP's noticing
 }
 
 // accept gives each new connection to the next front, until the listener is closed.

@@ -32,7 +32,7 @@ const (
 	pingAfter, pingWithin = 200 * time.Millisecond, 300 * time.Millisecond
 	// pingTimeout is how long a client may leave a ping, or any other bytes, unacknowledged. It is grpc-go's default.
 	pingTimeout = 20 * time.Second
-	// shortestCut is the least wait of a ping that counts as a partition. TCP takes 200 ms to make good one lost packet.
+	// shortestCut is the least wait of a ping, beyond the round trip, that counts as a partition. TCP takes 200 ms to make good one lost packet.
 	shortestCut = 300 * time.Millisecond
 	// readWithin is ample time for the requests that were held up together to arrive.
 	readWithin = time.Second
@@ -50,9 +50,9 @@ func (c *conn) watchSilence() {
 		if info == nil {
 			return
 		}
-		trip := time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
-		if c.vouched = min(keepAliveWithin+trip, maxSilence); c.http1.Load() {
-			c.RoundTrip(trip)
+		c.quickest = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		if c.vouched = min(keepAliveWithin+c.quickest, maxSilence); c.http1.Load() {
+			c.RoundTrip(c.quickest)
 		}
 		nextScreen := c.screen(info)
 		silence := time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
@@ -118,10 +118,15 @@ func (c *conn) date(j *Job, oldest time.Duration) {
 	if age < c.opening+readWithin {
 		j.unseen = max(j.unseen, c.opening)
 	}
-	j.cut = c.held(now) || (pings.Cut >= shortestCut && c.front.loop.Now()-pings.CutEnded < afterStall)
+	j.cut = c.held(now) || c.justCut(pings, c.front.loop.Now())
 	if pings.Longest+pingWithin > maxSilence {
 		c.silent.Store(true)
 	}
+}
+
+// justCut reports whether a short partition has only now ended.
+func (c *conn) justCut(pings httploop.Silence, now time.Duration) bool {
+	return pings.Cut-c.quickest >= shortestCut && now-pings.CutEnded < afterStall
 }
 
 // stalls notices when the loop has stood still, and closes spoiled connections.
