@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"time"
 
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
@@ -92,6 +94,16 @@ type served struct {
 	until  time.Duration
 }
 
+// lacks reports whether the cluster is known to have no model of that name.
+func lacks(routes *config.Routes, model string) bool {
+	if routes == nil || model == "" {
+		return false
+	} else if len(routes.Models) > 0 {
+		return routes.Model(model) == nil
+	}
+	return routes.Sole != "" && model != routes.Sole && model != catalog.FirstModel.Model
+}
+
 // sendTensors sends a query whose rows are still to be packed.
 func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version string, done func(Result, error)) {
 	if now := c.env.Now(); now >= c.served.until {
@@ -105,6 +117,9 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 		choice.Listed = routes.Model(cmp.Or(model, routes.Models[0].Name))
 	}
 	packed, err := choice.Pack(nil, own)
+	if errors.Is(err, route.ErrNotServing) && lacks(routes, model) {
+		err = fmt.Errorf("there is no model %.64q", model)
+	}
 	if err != nil {
 		kind := ErrInvalid
 		if errors.Is(err, route.ErrNotServing) {
