@@ -122,7 +122,12 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 		trial = 1
 	}
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
-	switch unwell = b.try(trial); {
+	ctx, cancel := context.WithDeadline(b.calls, due)
+	defer cancel()
+	if unwell = b.try(trial); unwell != nil && !errors.Is(unwell, context.DeadlineExceeded) && b.profile.Slots > 1 && seat.alone(ctx) == nil {
+		unwell = b.try(trial) // another batch may have failed it
+	}
+	switch {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
 		return nil, fmt.Errorf("%s: %w", wire.LostRefusing, err), unwell
 	case errors.Is(unwell, context.DeadlineExceeded) && errors.Is(err, context.DeadlineExceeded):
@@ -136,8 +141,6 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	case leastTries[kind] == 0:
 		return nil, failedAlone(err), nil
 	}
-	ctx, cancel := context.WithDeadline(b.calls, due)
-	defer cancel()
 	if seat.alone(ctx) != nil {
 		return nil, failedAlone(err), nil
 	}
