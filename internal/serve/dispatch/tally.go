@@ -28,6 +28,7 @@ type tally struct {
 	since                   time.Duration
 	outcomes                [wire.Outcomes]uint64
 	late, hedged, ejections uint64
+	withdrawn               withdrawn
 	latency                 []uint32
 	offered                 offers // while no models are listed
 	lent                    config.Lent
@@ -145,6 +146,7 @@ func (t *tally) usageOf(machineType string) *config.Usage {
 
 func (d *Dispatcher) summarize(full bool) config.Summary {
 	t, now := &d.tally, d.env.Now()
+	t.outcomes[wire.Predicted] -= t.withdrawn.take(now, t.outcomes[wire.Predicted]-t.late)
 	s := config.Summary{
 		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Latency: t.latency,
 		Lent: t.lent, Tenants: d.tenants.usage(),
@@ -189,7 +191,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	clear(t.byMachine)
 	*t = tally{
 		since: now, usage: t.usage, offered: t.offered, latency: make([]uint32, 0, len(t.latency)),
-		byMachine: t.byMachine, machineName: t.machineName, nextDescribed: t.nextDescribed,
+		byMachine: t.byMachine, machineName: t.machineName, nextDescribed: t.nextDescribed, withdrawn: t.withdrawn,
 	}
 	for hop, h := range s.Hops {
 		t.hops[hop] = make(config.Histogram, 0, len(h))

@@ -22,7 +22,7 @@ const (
 	answerPieceBytes = 256 << 10
 	// keptTextBytes of JSON are kept from measuring an answer to writing it, if there is room. More are encoded twice.
 	keptTextBytes = 8 << 20
-	// maxEncoders run at once. A gRPC message counts only once it has been encoded.
+	// maxEncoders run at once.
 	maxEncoders = 2
 	// longestAnswer is the most time that an answer may take to leave, however steadily it does.
 	longestAnswer = 2 * wire.MaxDeadline
@@ -45,6 +45,7 @@ func (j *Job) review(ended, now time.Time) {
 	case !j.Query.Generated && j.lapsed(ended, now):
 		*r = route.LocalResult(0, wire.Unavailable, causeLapsed)
 	case r.Outcome == wire.Predicted && j.stale(now):
+		j.withdraw()
 		*r = route.LocalResult(0, wire.DeadlineExceeded, causeStale)
 	}
 }
@@ -70,11 +71,15 @@ func (j *Job) refuseAfterAll(cause []byte) {
 	if giveBack(&j.buffer); j.tenant != nil {
 		j.tenant.refused.Add(1)
 	}
+	j.withdraw()
 	if j.result = route.LocalResult(0, wire.Overloaded, cause); time.Since(j.arrived) > j.Query.Deadline {
 		j.result.Outcome = wire.DeadlineExceeded
 	}
 	j.request.caller.answer(j)
 }
+
+// withdraw tells the dispatcher that a prediction, which a cell has counted, won't be given.
+func (j *Job) withdraw() { j.conn.front.g.refusals[wire.Predicted].Add(1) }
 
 func (j *Job) large() bool { return len(j.result.Body) > largeAnswerBytes }
 
@@ -88,8 +93,8 @@ func detach(r oip.Response) *oip.Response {
 }
 
 // sendLarge sends a large answer as the message that encode appends, and then calls sent. The waiter is the job's.
-func (c *inferCall) sendLarge(j *Job, encode func([]byte) []byte, w interface{ Left() }, sent func()) {
-	g, size := c.conn.front.g, len(j.result.Body)
+func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byte, w interface{ Left() }, sent func()) {
+	size := len(j.result.Body)
 	var message []byte
 	cause := causeNoEncoder
 	c.conn.front.loop.Go(func() {
@@ -99,12 +104,12 @@ func (c *inferCall) sendLarge(j *Job, encode func([]byte) []byte, w interface{ L
 			return
 		}
 		defer c.conn.front.encoders.give()
-		message = encode(make([]byte, prefixBytes, size+firstBufferBytes))
-		// Typed contents can be larger than the whole limit. Such a message may still leave while no other is as large.
-		if m := &j.request.meter; !m.cover(len(message)) && (len(message) < MaxHeldBytes/2 || g.held.Load() > MaxHeldBytes/2) {
-			message, cause = nil, causeNoRoomForAnswer
+		room := prefixBytes + r.ProtoSize(j.request.binary)
+		if !c.conn.front.encoders.findRoom(&j.request.meter, room) {
+			cause = causeNoRoomForAnswer
+			return
 		}
-		j.request.meter.force(cap(message))
+		message = encode(make([]byte, prefixBytes, room))
 	}, func() {
 		if message == nil || j.stale(time.Now()) {
 			j.refuseAfterAll(cause)
@@ -116,6 +121,18 @@ func (c *inferCall) sendLarge(j *Job, encode func([]byte) []byte, w interface{ L
 		c.exchange.Lend(message, w)
 		sent()
 	})
+}
+
+// findRoom counts a message that is about to be encoded, if it may be. Typed contents can be larger than the whole limit.
+// Such a message may still leave while no other is as large.
+func (e *encoders) findRoom(m *meter, bytes int) bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if !m.cover(bytes) && (bytes < MaxHeldBytes/2 || m.gateway.held.Load() > MaxHeldBytes/2) {
+		return false
+	}
+	m.force(bytes)
+	return true
 }
 
 // largeAnswer is a REST answer that a goroutine writes, a piece at a time.

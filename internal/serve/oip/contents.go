@@ -80,44 +80,63 @@ func narrow[T int32 | uint32](values []T, d Datatype) ([]byte, error) {
 	return raw, nil
 }
 
-// typedContents is an encoded InferTensorContents: a packed run in one field, or if field is 0, the whole message.
+// typedContents is a tensor as an InferTensorContents. Small negative integers take ten bytes each there, so it is measured
+// first, and then written in place.
 type typedContents struct {
-	field protowire.Number
-	bytes []byte
+	*Tensor
+	length int // of its packed run, or of all its strings' fields
 }
 
-func contentsOf(t *Tensor) (c typedContents) {
-	field := contentsField(t.Datatype)
+func contentsOf(t *Tensor) typedContents {
+	c := typedContents{Tensor: t}
 	switch {
 	case t.Datatype.Float(): // a packed run of floating-point numbers is their raw bytes
-		return typedContents{field, t.Raw}
+		c.length = len(t.Raw)
 	case t.Datatype == tensor.Bytes:
 		for s := range t.Strings() {
-			c.bytes = appendField(c.bytes, field, s)
+			c.length += fieldSize(len(s))
 		}
-		return c
+	default:
+		for v := range c.integers {
+			c.length += protowire.SizeVarint(v)
+		}
 	}
-	size, signed := t.Datatype.Size(), t.Datatype.Signed()
-	for i := range t.Len() {
-		bits, spare := t.Bits(i, size), 64-8*size
+	return c
+}
+
+func (c typedContents) integers(yield func(uint64) bool) {
+	size, signed := c.Datatype.Size(), c.Datatype.Signed()
+	for i := range c.Len() {
+		bits, spare := c.Bits(i, size), 64-8*size
 		if signed {
 			bits = uint64(int64(bits<<spare) >> spare)
 		}
-		c.bytes = protowire.AppendVarint(c.bytes, bits)
+		if !yield(bits) {
+			return
+		}
 	}
-	return typedContents{field, c.bytes}
 }
 
 func (c typedContents) size() int {
-	if c.field == 0 {
-		return len(c.bytes)
+	if c.Datatype == tensor.Bytes {
+		return c.length
 	}
-	return fieldSize(len(c.bytes))
+	return fieldSize(c.length)
 }
 
 func (c typedContents) append(b []byte) []byte {
-	if c.field == 0 {
-		return append(b, c.bytes...)
+	switch field := contentsField(c.Datatype); {
+	case c.Datatype.Float():
+		b = appendField(b, field, c.Raw)
+	case c.Datatype == tensor.Bytes:
+		for s := range c.Strings() {
+			b = appendField(b, field, s)
+		}
+	default:
+		b = openField(b, field, c.length)
+		for v := range c.integers {
+			b = protowire.AppendVarint(b, v)
+		}
 	}
-	return appendField(b, c.field, c.bytes)
+	return b
 }

@@ -252,9 +252,30 @@ func (r *Response) AppendStreamed(b []byte, raw bool, failure string) []byte {
 	return slices.Insert(b, start, openField(head[:0], fieldStreamResponse, len(b)-start)...)
 }
 
+// ProtoSize returns a little more than the bytes that AppendProto or AppendStreamed would append, with no failure.
+func (r *Response) ProtoSize(raw bool) int {
+	const aroundTensor = 64 + tensor.MaxRank*binary.MaxVarintLen64 // which also covers a stream's head
+	bare, raw := *r, raw || needRaw(r.Outputs)
+	bare.Outputs = nil
+	size := len(bare.AppendProto(nil, raw)) + aroundTensor
+	for i := range r.Outputs {
+		t := &r.Outputs[i]
+		if size += len(t.Name) + aroundTensor; raw {
+			size += len(t.Raw)
+		} else {
+			size += contentsOf(t).size()
+		}
+	}
+	return size
+}
+
+// needRaw is for 16-bit floats, which have no typed contents. The protocol doesn't allow a mix.
+func needRaw(tensors []Tensor) bool {
+	return slices.ContainsFunc(tensors, func(t Tensor) bool { return contentsField(t.Datatype) == 0 })
+}
+
 func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
-	// 16-bit floats have no typed contents, and the protocol doesn't allow a mix.
-	raw = raw || slices.ContainsFunc(tensors, func(t Tensor) bool { return contentsField(t.Datatype) == 0 })
+	raw = raw || needRaw(tensors)
 	for i := range tensors {
 		t, shape := &tensors[i], make([]byte, 0, tensor.MaxRank*binary.MaxVarintLen64)
 		for _, d := range t.Shape {
