@@ -20,3 +20,11 @@ CI then found that telling the other cells cost good queries in a pool of three.
 
 With one server left, the culprit's neighbours are lost with it, and no dispatcher can both save them and keep that server. A crash says only that one of the batch's queries was fatal. Whichever is tried first may be that one, and then the last server goes, with every query until one restarts.
 Never merging in a pool of two would avoid the choice only for servers with one slot, and would cost up to all that merging gains, at all times. So the neighbours are refused, unless the crashed server is back within their deadline. `TestKnownIssueAFatalQuerysNeighboursAreLostInAPoolOfTwo`.
+
+**Tried.** Two servers of one slot merged nothing while their open queries could go one by one in a third of the deadline. That passes the test, whose pool is idle, and was dropped. The backlog that it allows makes the next merged batch larger:
+
+| queries a second, in virtual time | good queries lost with four fatal ones: as it is, with that | median latency |
+| --- | --- | --- |
+| 100 | 2, 0 | 16 ms, 17 ms |
+| 300 | 9, 17 | 20 ms, 29 ms |
+| 1,000 | 29, 59 | 26 ms, 27 ms |

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/worker"
@@ -129,6 +132,9 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	}
 	switch {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
+		if inOtherWords(err, unwell) {
+			return nil, lost(err, true), unwell
+		}
 		return nil, fmt.Errorf("%s: %w", wire.LostRefusing, err), unwell
 	case errors.Is(unwell, context.DeadlineExceeded) && errors.Is(err, context.DeadlineExceeded):
 		return nil, fmt.Errorf("%s: %w", wire.LostBusy, err), unwell
@@ -146,6 +152,15 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	}
 	scores, err = b.repeat(j, due, err)
 	return scores, err, nil
+}
+
+// inOtherWords reports whether two calls got one status with different texts, numbers aside. A server that drains turns every
+// call away alike. A proxy has one text for the call that its server died under, and another for those that find none.
+func inOtherWords(first, second error) bool {
+	a, _ := errors.AsType[*modelclient.AnswerError](first)
+	b, _ := errors.AsType[*modelclient.AnswerError](second)
+	words := func(text string) []string { return strings.FieldsFunc(text, unicode.IsDigit) }
+	return a != nil && b != nil && a.Status == b.Status && !slices.Equal(words(a.Text), words(b.Text))
 }
 
 // saysReady tells a server that is only too busy from one that has gone.

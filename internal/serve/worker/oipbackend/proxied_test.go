@@ -1,0 +1,57 @@
+package oipbackend_test
+
+import (
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"larkspur/internal/serve/oip"
+	"larkspur/lab/tiny"
+)
+
+// twoThatSay503 returns a pool of two, in which up to most servers go away under a first feature of -7. That call gets
+// one text, and later ones another.
+func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, gone *atomic.Int64) {
+	t.Parallel()
+	var used, calls atomic.Int64
+	var urls []string
+	gone = new(atomic.Int64)
+	for range 2 {
+		var away, tried atomic.Bool
+		s := scaled(1)
+		s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+			text := after
+			if r.Method == http.MethodPost && firsts(inputs)[0] == 1 && !tried.Swap(true) {
+				used.Add(1)
+			} else if r.Method == http.MethodPost && firsts(inputs)[0] == -7 && gone.Load() < most && !away.Swap(true) {
+				gone.Add(1)
+				text = during
+			}
+			if away.Load() {
+				http.Error(w, fmt.Sprint(text, ", call ", calls.Add(1)), http.StatusServiceUnavailable)
+			}
+			return away.Load()
+		}
+		urls = append(urls, serve(t, s).url)
+	}
+	f := newFront(t, urls...)
+	tiny.Eventually(t, "both serve", func() bool {
+		together(20, func(int) { _, _ = f.own(features(1, 1)) })
+		return used.Load() == 2
+	})
+	return f, gone
+}
+
+func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *testing.T) {
+	f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
+	if _, err := f.own(features(-7, 1)); err == nil || gone.Load() != 1 {
+		t.Errorf("it got %v, and %d servers died", err, gone.Load())
+	}
+}
+
+func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {
+	f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
+	got, err := f.own(features(-7, 1))
+	f.expect("the query", scoresOf([]float32{-7}), got, err)
+}
