@@ -2,15 +2,15 @@
 
 **Found by** an independent test.
 
-**How it showed.** On a server with two slots, a query that the model scores when it is sent alone got `invalid`. Once the other slot's batch had taken the device's memory. Once the other query killed a server that a supervisor restarted at once, and the two were repeated in step.
+**How it showed.** On a server with two slots, a query that the model scores when it is sent alone got `invalid`. Once the other slot's batch had taken the device's memory. Once the other query killed a server that a supervisor restarted at once, and the two were repeated in step. And behind a server with dynamic batching, one bad row failed every call that was gathered with it.
 
 **Cause.** "Alone" meant alone in its batch. A trial batch is small and harmless, so it passed.
 
-**Fix.** The repeats that convict a query hold all of the server's slots (`oipbackend/slots.go`), and on such a server its first failure is no evidence. A trial batch that fails there is tried again alone too, or the good query would become a suspect. If the other batches don't end by its deadline, it is refused.
+**Fix.** The repeats that convict a query hold all of the server's slots (`oipbackend/slots.go`), and on such a server its first failure is no evidence. A trial batch that fails there is tried again alone too, or the good query would become a suspect, and the machine would leave. If the other batches don't end by its deadline, it is refused.
 
 **A twin.** The worker's own trial batches and checks of the weights ran beyond the slots, which a server with a limit on calls refuses. The independent test saw one rejected query take such a server out of the pool. They now wait for one.
 
-**Tests.** `TestAQueryThatFailsOnlyBesideAnotherIsNotInvalid`, `TestAServerGetsNoMoreBatchesAtOnceThanItHasSlots`.
+**Tests.** `TestAQueryThatFailsOnlyBesideAnotherIsNotInvalid`, `TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool`, `TestAServerGetsNoMoreBatchesAtOnceThanItHasSlots`.
 
 **A wrong guess.** The first design ran the repeats alone only if a neighbour had failed too. A neighbour that takes the memory succeeds.
 

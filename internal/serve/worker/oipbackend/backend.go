@@ -90,7 +90,7 @@ func (b *backend) Start(j *worker.Job) {
 		case seat.one(b.calls) != nil:
 			err = errAbandoned
 		case isTrial(j):
-			err = b.try(min(j.Products, b.profile.Curve.Max()))
+			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
 		default:
 			j.Scores, err, unwell = b.run(j, due, &seat)
 		}
@@ -145,20 +145,26 @@ func (b *backend) runBatch(j *worker.Job, shared bool, due time.Time) ([]byte, e
 }
 
 // inSlot makes calls of the worker's own once a slot is free.
-func (b *backend) inSlot(ctx context.Context, call func() error) error {
+func (b *backend) inSlot(ctx context.Context, call func(*seat) error) error {
 	seat := seat{slots: b.slots}
 	defer seat.leave()
 	if err := seat.one(ctx); err != nil {
 		return err
 	}
-	return call()
+	return call(&seat)
 }
 
-// try runs a trial batch. See Trial.
-func (b *backend) try(products int) error { return b.tryBehind(products, 0) }
+// try runs a trial batch (see Trial) on a server that may be busy for so long first. Another slot's batch may be why it fails,
+// so it is then run alone, if that is possible before ctx ends.
+func (b *backend) try(ctx context.Context, seat *seat, products int, busy time.Duration) error {
+	err := b.tryOnce(products, busy)
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) && b.profile.Slots > 1 && seat.alone(ctx) == nil {
+		return b.tryOnce(products, 0)
+	}
+	return err
+}
 
-// tryBehind is try on a server that may be busy for so long first.
-func (b *backend) tryBehind(products int, busy time.Duration) error {
+func (b *backend) tryOnce(products int, busy time.Duration) error {
 	due := time.Now().Add(busy + batchDeadline(b.profile, products))
 	if _, err := b.runBatch(&worker.Job{Parts: b.trial.rows(products, b.model), Products: products}, false, due); err != nil {
 		return fmt.Errorf("a trial batch of %d products: %w", products, err)

@@ -127,10 +127,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
 	ctx, cancel := context.WithDeadline(b.calls, due)
 	defer cancel()
-	if unwell = b.try(trial); unwell != nil && !errors.Is(unwell, context.DeadlineExceeded) && b.profile.Slots > 1 && seat.alone(ctx) == nil {
-		unwell = b.try(trial) // another batch may have failed it
-	}
-	switch {
+	switch unwell = b.try(ctx, seat, trial, 0); {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
 		if inOtherWords(err, unwell) {
 			return nil, lost(err, true), unwell

@@ -173,14 +173,14 @@ func (m *Machine) watch(b *backend) {
 			err = b.model.unchanged(ctx)
 		}
 		if err == nil && weigh && b.model.weights != nil {
-			reweighed = b.inSlot(ctx, func() error { return b.model.reweigh(ctx) })
+			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.reweigh(ctx) })
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
 			err, trial = nil, max(trial, 1)
 		}
 		if err == nil && trial > 0 {
-			err = b.inSlot(b.calls, func() error { return b.tryBehind(trial, busy) })
+			err = b.inSlot(b.calls, func(s *seat) error { return b.try(b.calls, s, trial, busy) })
 		}
 	}, func() {
 		m.poll.Set(m.env.Now() + pollEvery)

@@ -79,3 +79,34 @@ func TestAServerGetsNoMoreBatchesAtOnceThanItHasSlots(t *testing.T) {
 		t.Errorf("%d batches ran at once", n)
 	}
 }
+
+func TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool(t *testing.T) {
+	t.Parallel()
+	var long, joins, crowded atomic.Int64
+	s := scaled(1)
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		switch {
+		case r.URL.Path == "/v2":
+			joins.Add(1)
+		case r.Method != http.MethodPost:
+		case firsts(inputs)[0] == 77:
+			long.Add(1)
+			time.Sleep(1500 * time.Millisecond)
+			long.Add(-1)
+		case firsts(inputs)[0] == -7 || long.Load() > 0 && crowded.Add(1) > 0:
+			w.WriteHeader(http.StatusBadRequest)
+			return true
+		}
+		return false
+	}
+	f := newFrontOf(t, tiny.Options{ServerSlots: 2}, serve(t, s).url).await(features(1, 1))
+	before := joins.Load()
+	tiny.Eventually(t, "a trial batch has been crowded out", func() bool {
+		_, _ = f.own(features(-7, 2)) // which brings one at the next poll
+		_, _ = f.own(features(77, 1))
+		return crowded.Load() > 0
+	})
+	if time.Sleep(time.Second); joins.Load() > before {
+		t.Error("the worker left the pool")
+	}
+}
