@@ -53,6 +53,8 @@ Where a rejection takes half a deadline, the first ones left a backlog before th
 | 15% of the rating turns bad: before, after | 96.5%, 99.9% | 97.6%, 100% | 99.2%, 100% |
 | 45% | 95.9%, 97.4% | 97.8%, 98.6% | 98.6%, 100% |
 
+With a [second server's word](one-sick-machine.md) for each rejection, the last row's worst is 96.7% and 98.9% in the two small pools.
+
 **Tests.** `TestTheOnsetOfManyRejectedQueriesCostsABusyTenantNothing`, `TestSlowlyRejectedQueriesCostABusyTenantNothing`, `TestATenantWhoseQueriesTurnBadCostsAnotherNothing`.
 
 **Cost.** A tenant's first queries at each dispatcher wait for one batch. A busy tenant that sends two bad queries in a row, once in 1,000, had 87 to 98% of its own answered in pools of two and four, against 93 to 99%.

@@ -163,6 +163,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
 		b.machine.Cancel(b.ticket, now)
+		w.batches = slices.Delete(w.batches, i, i+1) // first, or its queries would seem to be running here still
 		w.unscored(now, b, &r)
 	case probe:
 		b.machine.FinishProbe(b.ticket, started, finished)
@@ -172,8 +173,11 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		}
 		b.machine.Finish(b.ticket, started, finished)
 	}
-	w.batches = slices.Delete(w.batches, i, i+1)
-	if r.End != wire.Failed || !bytes.HasPrefix(r.Body, []byte(wire.FailedAlone)) {
+	if r.End == wire.Scored {
+		w.batches = slices.Delete(w.batches, i, i+1)
+	}
+	// Whether these are the machine's fault shows only if another scores the query.
+	if open := (r.End == wire.Rejected && w.config.Model.Real) || (r.End == wire.Failed && bytes.HasPrefix(r.Body, []byte(wire.FailedAlone))); !open {
 		w.noteOutcome(now, probe, r.End == wire.Failed)
 	}
 	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {

@@ -20,20 +20,25 @@ const (
 )
 
 // isolate handles a batch that the model has rejected. If it held one query, all of it and as it was sent, that query is
-// invalid. If it held less, the query is tried whole. Otherwise nobody knows which is at fault, so its parts go out again
+// invalid, once a second server agrees. If it held less, the query is tried whole. Otherwise nobody knows which is at fault, so its parts go out again
 // in smaller batches, side by side, until the bad one is alone. These batches bypass the policy, which would merge them
 // with other queries again.
 func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 	parts := b.parts
 	if len(parts) == 1 && !parts[0].Query.Ended && !superseded(parts[0]) {
 		q := owner(parts[0])
-		w.d.batches.wastes.charge(now, q)
 		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
-		if divided && q.recalled && b.id&^wire.Unsplit <= q.recalledAfter { // a hedge's copy, from before it was sent whole
+		asSent := q.undivided || (!divided && parts[0].Count == q.Size)
+		stale := divided && q.recalled && b.id&^wire.Unsplit <= q.recalledAfter // a hedge's copy, from before it was sent whole
+		if asSent && !stale && w.askAnother(now, parts) {
+			return
+		}
+		w.d.batches.wastes.charge(now, q)
+		if stale {
 			q.release(parts[0].Count)
 			return
 		}
-		if w.config.Model.Real && !q.undivided && (divided || parts[0].Count < q.Size) {
+		if w.config.Model.Real && !asSent {
 			parts[0] = q.recall(parts[0], reason)
 		} else if q.recalled && !bytes.Equal(q.reason, reason) {
 			q.reject(now, &w.version.model, fmt.Appendf(nil, "%s; and %s, %s", reason, wire.NotAsSent, q.reason))
@@ -62,6 +67,26 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 			}
 		}
 	}
+}
+
+// askAnother sends a query that one real server has rejected to a second, and reports whether it has. A server that has lost a
+// store or a device may reject good queries, and still score its trial batch.
+func (w *worker) askAnother(now time.Duration, parts []match.Part) bool {
+	q := owner(parts[0])
+	if !w.config.Model.Real || (q.rejectedOn != nil && q.rejectedOn != w) || len(w.peers()) == 0 {
+		return false
+	}
+	q.rejectedOn, q.failedOn, q.party.Failing = w, w, failingEnough
+	if held := &w.d.policy.screen.held; q.doubted(now) {
+		*held = slices.Insert(*held, 0, parts[0]) // until its tenant has a slot
+		return true
+	}
+	return q.sendForSecondOpinion(now, parts[0])
+}
+
+func (q *query) sendForSecondOpinion(now time.Duration, p match.Part) bool {
+	q.apart = q.doubted(now)
+	return q.d.sendToEarliest(now, []match.Part{p}, q.rejectedOn.peers())
 }
 
 // recall returns the whole query in place of a part that the model has rejected. What its other parts bring is ignored.

@@ -164,6 +164,7 @@ func (vs *versions) releaseHeld(now time.Duration) {
 			vs.screen.held = append(vs.screen.held, p)
 		case q.Ended || q.passedOn:
 			q.release(p.Count)
+		case q.rejectedOn != nil && q.rejectedOn.version == q.version && !q.suspected() && q.sendForSecondOpinion(now, p):
 		default:
 			released[q.party]++
 			vs.Retry(now, p)

@@ -35,6 +35,8 @@ type suspicion struct {
 	content uint64 // a hash of its rows, for a real model. See fatal.go.
 	// failedOn is a machine that failed on it alone, and seemed well.
 	failedOn *worker
+	// rejectedOn is the first machine that rejected it alone, if another has been asked.
+	rejectedOn *worker
 	// failedFirstOn is a machine that failed on it, and seemed unwell.
 	failedFirstOn *worker
 	// refusedBy is the first machine whose server went away with a status of 503 for it.

@@ -1,0 +1,19 @@
+# One sick machine called good queries invalid
+
+**Found by** an independent test.
+
+**How it showed.** One of three servers lost its embedding store, and said 500 for any product outside its cache. The trial's product was cached. Up to 31% of good queries got `invalid` for as long as that lasted, and the machine kept serving.
+
+**Cause.** The dispatcher took one machine's word, and a rejection counted as a good outcome for that machine.
+
+**Fix.** A real model's query is invalid only once a second machine has rejected it too. If that one scores it, it counts against the first, which is soon ejected. A rejection by itself counts neither way. The same run then had 4,500 of 4,500.
+
+**A twin.** A failed batch still counted as running while its queries were sent on. So in a pool of two, the other machine was spared as the last server, and a retry never reached it.
+
+**What failed.** Sent at once, a doubted tenant's second tries took another tenant down to 97%. They now wait for that tenant's slots.
+
+**Test.** `TestOneMachineThatRejectsEveryQueryMakesNoneInvalid`.
+
+**Cost.** A rejected query takes twice the machine time, and its `invalid` comes that much later, or gives way to deadline-exceeded. A query that crashes a supervised server does so on two.
+
+**Left.** A machine that is alone in its cell for its version is believed, and so are two sick ones.
