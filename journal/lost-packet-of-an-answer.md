@@ -10,4 +10,4 @@
 
 **Cost.** A client that delays its acknowledgement for longer can get a packet twice. At a quarter of 60 ms, which was tried first, that was 5 to 10% of the answers of a busy pool of connections.
 
-**Left.** The option came with Linux 6.15. A request's lost packet is sent again by the client's own kernel.
+**Left.** The option came with Linux 6.15, and follows the default deadline, not a query's own. `TestKnownIssueALostPacketIsSentAgainInTimeWithTCPsOwnLeastWait`. Sending each answer as two packets was reasoned, not built: the second is still alone once the first is acknowledged. A request's lost packet is sent again by the client's own kernel.

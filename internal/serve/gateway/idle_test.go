@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -123,16 +125,30 @@ func dropped(fd uintptr) uint32 {
 
 func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
 	t.Parallel()
-	const deadline, shortestRetry = 60 * time.Millisecond, 45
-	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: deadline}).Dispatchers[0].HTTP)
+	const shortestRetry = 45
+	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP)
 	raw, _ := conn.SyscallConn()
 	var err error
 	if _ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) }); err != nil {
 		t.Skip("the kernel is older than Linux 6.15:", err)
 	}
+	resendsSoon(t, conn)
+}
+
+// A gateway whose usual deadline is long leaves TCP's least wait alone, as an older kernel makes every gateway do.
+func TestKnownIssueALostPacketIsSentAgainInTimeWithTCPsOwnLeastWait(t *testing.T) {
+	known.Issue(t, "TCP waits 0.2 s before it sends a lone packet again")
+	resendsSoon(t, dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP))
+}
+
+const shortDeadline = 60 * time.Millisecond
+
+// resendsSoon drops an answer's packet, and expects it again within two short deadlines.
+func resendsSoon(t *testing.T, conn *net.TCPConn) {
+	raw, _ := conn.SyscallConn()
 	// A busy host can only add to the time, so the quickest of several shows TCP's own.
 	quickest := time.Hour
-	for try := 0; try < 20 && quickest > 2*deadline; try++ {
+	for try := 0; try < 20 && quickest > 2*shortDeadline; try++ {
 		_, _ = io.WriteString(conn, post(body("", time.Minute)))
 		readAnswer(t, conn)
 		var sent time.Time
@@ -154,7 +170,7 @@ func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
 			quickest = min(quickest, time.Since(sent))
 		}
 	}
-	if quickest > 2*deadline {
+	if quickest > 2*shortDeadline {
 		t.Errorf("it took %v at least", quickest)
 	}
 }
