@@ -99,6 +99,16 @@ func (d *draft) find(match func(Machine) bool) []Machine {
 	return found
 }
 
+// keepsMoved reports whether a machine that has moved, and so may be new, stays listed and has a type that matches.
+func (d *draft) keepsMoved(match func(machineType string) bool) bool {
+	for _, m := range d.moved {
+		if m.Stage != "" && match(m.Type) {
+			return true
+		}
+	}
+	return false
+}
+
 // spend is the price of the draft's pool.
 func (d *draft) spend() catalog.Money {
 	sum := d.base.Version.Spend

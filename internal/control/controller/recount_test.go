@@ -55,6 +55,33 @@ func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
 	}
 }
 
+// The rig fails at a version with a machine whose type the catalog lacks.
+func TestARestoreDropsNoRetiredModelWhoseMachinesItAdopts(t *testing.T) {
+	r := ready(t, settings(100, 1000))
+	r.addModel("ads", 500)
+	r.change(Edit{Retire: "ads"})
+	backup := r.leader().Snapshot()
+	r.await("the retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil })
+	ads := rolloutOf("ads/1")
+	ads.DemandQPS = new(500.0)
+	r.change(ads)
+	r.RunFor(time.Second)
+	r.dispatchers[1].node.Kill()
+	r.restoreAll(backup)
+	r.await("the backup's retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil && len(r.live) == len(r.pool) })
+}
+
+func TestARetiringTypeStaysForAMachineThatTheSameVersionAdopts(t *testing.T) {
+	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
+	l.state.Settings, l.health = settings(100, 0), newHealth(&l.state.Config, 0)
+	l.state.Settings.Retiring = []string{"dear"}
+	d := newDraft(&l.state.Config)
+	d.move(Machine{Name: "found", Type: "dear"}, Booting, "rented after the backup")
+	if l.dropRetired(d); d.settings().Catalog.Type("dear") == nil {
+		t.Error("the type was dropped")
+	}
+}
+
 func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
 	known.Issue(t, "the backup has no profile to rate them by, so they are released, though nothing can be rented yet")
 	r := onEC2(t, quick(100, 1500))

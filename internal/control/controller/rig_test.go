@@ -165,6 +165,7 @@ func (r *rig) onSaved(c *Config) {
 	for _, m := range c.Pool() {
 		r.pool[m.Name] = m
 		sum += m.Price
+		r.expect(m.Own || c.Settings.Catalog.Type(m.Type) != nil, "the catalog lacks %s, which is the type of %s", m.Type, m.Name)
 	}
 	if sum != v.Spend || sum > c.Settings.Budget {
 		r.t.Fatalf("version %d: the pool costs %d, the version says %d, and the budget is %d", v.Number, sum, v.Spend, c.Settings.Budget)

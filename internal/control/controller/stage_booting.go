@@ -25,7 +25,7 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 		d.move(m, Draining, "warned while booting")
 	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
 		d.move(m, Draining, "booting with no address that a dispatcher still has")
-	case e.waited > t.Boot+bootGrace:
+	case t == nil || e.waited > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
 	}
 }
