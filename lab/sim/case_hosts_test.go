@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"maps"
 	"testing"
 	"time"
@@ -35,6 +36,23 @@ func inTimeBetween(t *testing.T, path string, hosts sim.Hosts, from, until time.
 func TestHostsThatAreShortOfCPURecoverFromABurst(t *testing.T) {
 	if _, share := inTimeBetween(t, "testdata/cases/after-a-burst.yaml", sim.Hosts{Count: 6, Cores: 1, Speed: 0.3}, 10*time.Second, 20*time.Second); share < 0.99 {
 		t.Errorf("%.2f%% in time", 100*share)
+	}
+}
+
+func TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			t.Parallel()
+			s := readScaled(t, "testdata/cases/after-a-burst.yaml", 1)
+			s.Seed, s.Load = seed+1, play.EndAt(s.Load, 20*time.Second)
+			options, hosts := play.Options{Scenario: s, Policy: policy.Default, Dispatchers: 2}, sim.Hosts{Count: 6, Cores: 1, Speed: 0.3}
+			result := must(sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: options, Hosts: hosts, ScoreEvery: 50, Threads: 1}))
+			for i, second := range report.New(result.Run, result.Tally, result.Facts).Series[10:] {
+				if share := second.InTimeQPS / second.OfferedQPS; share < 0.99 {
+					t.Errorf("second %d had %.2f%% in time", 10+i, 100*share)
+				}
+			}
+		})
 	}
 }
 

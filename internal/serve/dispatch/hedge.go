@@ -18,6 +18,9 @@ const (
 	// hedgeShare is the hedge budget: hedges may add that share to the products that a cell scores, which bounds the extra
 	// load on model servers. A burst may hedge as many products as the cell scores in hedgeWithin of a deadline.
 	hedgeShare = 0.03
+	// Hosts that are busier than hedgeBusy get no hedges. With so little time left, the copy of one long batch takes dozens of
+	// short ones, whose CPU would make the next batches overdue (journal/hedge-storms.md).
+	hedgeBusy = 0.5
 )
 
 // hedgeBudget counts the products that have been hedged, less what ordinary batches have earned back since.
@@ -37,7 +40,7 @@ func (w *worker) hedgeAt(b *batch, end time.Duration) time.Duration {
 }
 
 // hedgeOverdue hedges the machine's batches whose time has come. If the machine is silent, that is all of them, whatever
-// the budget. Otherwise nothing is added to a cell that is at its concurrency limit.
+// the budget. Otherwise nothing is added to a cell whose hosts are short of CPU.
 func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 	d := w.d
 	for i, b := range w.batches {
@@ -45,7 +48,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			continue
 		}
 		b.hedgeAt = node.Never
-		if !silent && (!w.mayHedge(b) || d.congestion.Engaged() || d.hedgeBudget.spent > d.share(hedgeWithin).Seconds()*d.readiness.capacity) {
+		if !silent && (!w.mayHedge(b) || d.congestion.busy > hedgeBusy || d.hedgeBudget.spent > d.share(hedgeWithin).Seconds()*d.readiness.capacity) {
 			continue
 		}
 		b.hedged, b.uncopied = true, b.uncopied[:0]
