@@ -6,7 +6,7 @@
 
 **Cause.** "Alone" meant alone in its batch. A trial batch is small and harmless, so it passed.
 
-**Fix.** The repeats that convict a query hold all of the server's slots (`oipbackend/slots.go`), and on such a server its first failure is no evidence. A trial batch that fails there is tried again alone too, or the good query would become a suspect, and the machine would leave. If the other batches don't end by its deadline, it is refused.
+**Fix.** The repeats that convict a query hold all of the server's slots (`oipbackend/slots.go`), and a first failure that they don't repeat isn't held against the server. A trial batch that fails there is tried again alone too, or the good query would become a suspect, and the machine would leave. If the other batches don't end by its deadline, it is refused.
 
 **A twin.** The worker's own trial batches and checks of the weights ran beyond the slots, which a server with a limit on calls refuses. The independent test saw one rejected query take such a server out of the pool. They now wait for one.
 
@@ -14,6 +14,8 @@
 
 **A wrong guess.** The first design ran the repeats alone only if a neighbour had failed too. A neighbour that takes the memory succeeds.
 
-**Cost.** With several slots, each rejected query idles the others while the running batches end, and for two or three calls. Its sender is billed for all of the slots.
+**Cost.** With several slots, each rejected query idles the others while the running batches end, and for one or two calls. Its sender is billed for all of the slots.
+
+**What the first build broke.** Two servers of 8 slots had 200 queries a second, of 40 ms each and due in 300. With one in 20 rejected after 40 ms, a tenth of the good ones were lost. With one in 100 rejected at once, up to 4% were. Batches that waited for a verdict were timed as slow ones, and both servers made the full proof. Now the wait counts as queueing, and the second server gets one call. No good query was lost in 14 runs, though in the first case 13 of 100 bad ones ran out of time before their `invalid`.
 
 **Left.** A server that is back before the trial batch looks like one that closes a connection on an exception. So a fatal query crashes it at each repeat, up to about 14 times. Fewer repeats would call more good queries invalid on a server that fails at random. An idle second connection would show the process's death, but it hangs a server that serves one connection at a time, and sees nothing of a prefork one. That was reasoned, not built. `TestKnownIssueAFatalQueryCrashesASupervisedServerTwiceAtMost`.

@@ -12,8 +12,8 @@
 
 **What failed.** Sent at once, a doubted tenant's second tries took another tenant down to 97%. They now wait for that tenant's slots.
 
-**Test.** `TestOneMachineThatRejectsEveryQueryMakesNoneInvalid`.
+**Test.** `TestOneMachineThatRejectsEveryQueryMakesNoneInvalid`, `TestASecondServersWordTakesOneCall`.
 
-**Cost.** A rejected query takes twice the machine time, and its `invalid` comes that much later, or gives way to deadline-exceeded. A query that crashes a supervised server does so on two.
+**Cost.** A rejected query takes one more call, and its `invalid` comes that much later, or gives way to deadline-exceeded. A query that crashes a supervised server crashes a second one too.
 
 **Left.** A machine that is alone in its cell for its version is believed, and so are two sick ones.

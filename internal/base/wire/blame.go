@@ -16,6 +16,9 @@ func Trial(products int) Rows { return Rows{Shopper: 1<<64 - 1, Count: products}
 // Unsplit is set in the ID of a real model's batch in which every part is a whole query. Older workers only echo it.
 const Unsplit uint64 = 1 << 63
 
+// SecondOpinion is set likewise in a batch of one query that another server has rejected, so one failure will do.
+const SecondOpinion uint64 = 1 << 62
+
 // These may follow LostDuring, where the server may well not have crashed.
 const (
 	// LostBusy is a server that has stopped answering, and may only be busy with the batch.

@@ -103,6 +103,9 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 	if w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return p.Count < p.Query.Size }) {
 		b.id |= wire.Unsplit
 	}
+	if first := owner(parts[0]).rejectedOn; first != nil && first != w && first.version == w.version && len(parts) == 1 {
+		b.id |= wire.SecondOpinion
+	}
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
 	s.batches.countApart(b)
 	w.startSpans(now, b)

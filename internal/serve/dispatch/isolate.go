@@ -29,7 +29,7 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 		q := owner(parts[0])
 		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
 		asSent := q.undivided || (!divided && parts[0].Count == q.Size)
-		stale := divided && q.recalled && b.id&^wire.Unsplit <= q.recalledAfter // a hedge's copy, from before it was sent whole
+		stale := divided && q.recalled && b.id&^(wire.Unsplit|wire.SecondOpinion) <= q.recalledAfter // a hedge's copy, from before it was sent whole
 		if asSent && !stale && w.askAnother(now, parts) {
 			return
 		}

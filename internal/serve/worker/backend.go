@@ -70,3 +70,6 @@ func (j *Job) Fits(t *catalog.Type) error {
 
 // Finish frees the job's slot as of a time no later than now, and answers the batch.
 func (j *Job) Finish(at time.Duration, err error) { j.Done(j, at, err) }
+
+// IsSecondOpinion reports whether another server has already rejected the job's one query.
+func (j *Job) IsSecondOpinion() bool { return j.id&wire.SecondOpinion != 0 }

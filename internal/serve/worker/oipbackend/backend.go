@@ -82,13 +82,18 @@ func (b *backend) Start(j *worker.Job) {
 	if j.Due() != node.Never {
 		due = due.Add(min(j.Due()-j.Started, wire.MaxDeadline))
 	}
+	var waited time.Duration
 	b.env.Go(func() {
 		seat := seat{slots: b.slots}
 		defer seat.leave()
+		if began := time.Now(); err == nil {
+			if seat.one(b.calls) != nil {
+				err = errAbandoned
+			}
+			waited = time.Since(began)
+		}
 		switch growStack(0); {
 		case err != nil:
-		case seat.one(b.calls) != nil:
-			err = errAbandoned
 		case isTrial(j):
 			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
 		default:
@@ -104,6 +109,7 @@ func (b *backend) Start(j *worker.Job) {
 		if unwell != nil {
 			b.end(unwell)
 		}
+		j.Started += waited // or the dispatcher would take the machine for a slow one
 		j.Finish(b.env.Now(), err)
 	})
 }

@@ -121,6 +121,8 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 		return nil, lost(err, false), err
 	case errors.Is(err, worker.ErrRejected) || (merged && kind == refusal):
 		return nil, b.rejection(j, err), nil // the dispatcher splits it, which is quicker than anything that could be tried here
+	case j.IsSecondOpinion() && kind == refusal:
+		return nil, b.rejection(j, err), nil
 	case kind == refusal || (merged && status == http.StatusInternalServerError): // its splits will show whether the size was at fault
 		trial = 1
 	}
@@ -139,7 +141,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 		return nil, lost(err, kind == crash || kind == unclear), unwell
 	case unwell != nil || kind == unsent:
 		return nil, err, nil // the next poll looks into it
-	case merged:
+	case merged || (j.IsSecondOpinion() && kind == crash):
 		return nil, b.rejection(j, err), nil
 	case leastTries[kind] == 0:
 		return nil, failedAlone(err), nil
@@ -172,15 +174,11 @@ func (b *backend) saysReady() bool {
 func (b *backend) repeat(j *worker.Job, due time.Time, err error) ([]byte, error) {
 	kind, status := classify(err)
 	until, took := time.Now().Add(time.Until(due)/4), time.Duration(0)
-	tries := 1 // its failures alone
-	if b.profile.Slots > 1 {
-		tries = 0
-	}
-	for ; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(status, took)); tries++ {
+	for tries := 1; tries < leastTries[kind] || (tries < mostTries && time.Until(until) > took && b.record.spend(status, took*time.Duration(b.profile.Slots))); tries++ {
 		began := time.Now()
 		scores, again := b.runBatch(j, j.MayBeShared(), due)
 		if again == nil {
-			if tries > 0 {
+			if tries > 1 || b.profile.Slots == 1 { // otherwise another batch may have been why it failed
 				b.record.note(&b.record.erred, status)
 			}
 			return scores, nil

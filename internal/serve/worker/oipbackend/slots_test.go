@@ -110,3 +110,25 @@ func TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool(t *testin
 		t.Error("the worker left the pool")
 	}
 }
+
+func TestASecondServersWordTakesOneCall(t *testing.T) {
+	t.Parallel()
+	var calls [2]atomic.Int64
+	var urls []string
+	for i := range calls {
+		urls = append(urls, serve(t, scaled(1).failOn(func(w http.ResponseWriter) {
+			calls[i].Add(1)
+			w.WriteHeader(http.StatusInternalServerError)
+		})).url)
+	}
+	f := newFront(t, urls...).await(features(1, 1))
+	tiny.Eventually(t, "both servers reject a query", func() bool {
+		calls[0].Store(0)
+		calls[1].Store(0)
+		_, err := f.own(features(-7, 1))
+		return errors.Is(err, client.ErrInvalid) && calls[0].Load() > 0 && calls[1].Load() > 0
+	})
+	if first, second := calls[0].Load(), calls[1].Load(); min(first, second) != 1 {
+		t.Errorf("they got it %d and %d times", first, second)
+	}
+}
