@@ -52,7 +52,7 @@ func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
 	}{
 		"lost-zone-noisy": {scale: 0.1, from: 20 * time.Second, share: 0.63},
 		"rated-noisy":     {scale: 1, from: 12 * time.Second, share: 0.85},
-		"overload-noisy":  {scale: 1, from: 10 * time.Second, qps: 13_300},
+		"overload-noisy":  {scale: 1, from: 10 * time.Second, qps: 14_000},
 		"capacity-zero":   {scale: 1, from: 4 * time.Second, share: 0.98},
 	} {
 		t.Run(name, func(t *testing.T) {

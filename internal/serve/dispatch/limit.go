@@ -44,6 +44,7 @@ type congestion struct {
 	own    float64         // how busy this dispatcher has been for the last half second or so; see node.BusyMeter
 	queued bool            // at the last review, trips queued for longer than is tolerated
 	excess []time.Duration // of each trip since the last review, over its path's baseline
+	path   time.Duration   // the machines' median baseline: follows a rise within two seconds, and a fall at once
 
 	wariness wariness
 }
@@ -63,6 +64,21 @@ func (d *Dispatcher) hostsBusy() bool {
 		}
 	}
 	return float64(busy) > busyShare*float64(d.readiness.serving)
+}
+
+// pathsLengthened reports whether most machines' paths have just turned out to be longer than they were. Until a path has
+// the samples to show that, its extra delay looks like a queue.
+func (d *Dispatcher) pathsLengthened() bool {
+	var baselines []weighted
+	for _, w := range d.workers {
+		if w.serving && w.path.trips.Known() {
+			baselines = append(baselines, weighted{w.path.trips.Baseline(), 1})
+		}
+	}
+	c, now := &d.congestion, median(baselines)
+	c.path = min(now, cmp.Or(c.path, now))
+	c.path += match.Scale(now-c.path, fastGain)
+	return now-c.path > d.share(busyQueueing)
 }
 
 // reviewCongestion measures the hosts, and sets the limit. It tolerates as much queueing as a path's allowance can cover.
@@ -94,6 +110,11 @@ func (d *Dispatcher) reviewCongestion() {
 		floor = min(1, was*minWorking/float64(max(1, d.readiness.serving)))
 	}
 	c.Review(sample, floor)
+	// What was taken for a shortage of CPU was then none, and long batches would only leave no margin on the longer path.
+	lengthened := d.pathsLengthened() && sample.Delay <= 1
+	if lengthened {
+		c.Limit, c.busy, d.host.share = limit.Limit{}, 0, 0
+	}
 	if meter, ok := d.env.(node.BusyMeter); ok {
 		own := meter.Busy()
 		c.own += 2 * fastGain * (own - c.own)
@@ -102,7 +123,7 @@ func (d *Dispatcher) reviewCongestion() {
 	switch {
 	case c.Engaged():
 		c.busy = 1
-	case d.hostsBusy():
+	case !lengthened && d.hostsBusy():
 		c.busy = min(c.busy+fastGain, 1)
 	default:
 		c.busy = max(c.busy-slowGain, 0)

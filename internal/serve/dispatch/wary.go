@@ -14,6 +14,9 @@ const (
 	maxReviewLate = 0.03
 	// The cell goes on scoring waryOver times its part of the rating, since the load is never spread quite evenly.
 	waryOver = 1.01
+	// Over clearOverload times that part, the load is above the rating however it is spread. Only 97% of the rating is
+	// promised then, and half of the difference goes to the margin too.
+	clearOverload, waryUnder = 1.1, 0.985
 )
 
 type wariness struct {
@@ -36,8 +39,12 @@ func (d *Dispatcher) reviewWariness(span time.Duration) {
 			capacity += m.capacity()
 		}
 	}
-	if rated := waryOver * d.snapshot.RatedPart * capacity; rated > 0 && len(d.snapshot.Models) < 2 { // or it is one model's
-		surplus = w.served/rated - 1
+	if rated := d.snapshot.RatedPart * capacity; rated > 0 && len(d.snapshot.Models) < 2 { // or it is one model's
+		least := waryOver
+		if d.readiness.load > clearOverload*rated {
+			least = waryUnder
+		}
+		surplus = w.served/(least*rated) - 1
 	}
 	step := max(-fastGain, min(surplus, fastGain/2))
 	w.alarmed = w.lasting > alarmingLate || (w.alarmed && (w.lasting > tolerableLate || w.level > 0))
