@@ -68,8 +68,11 @@ func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
 
 func TestAnOverloadOnHostsThatStallBreaksNoPromise(t *testing.T) {
 	t.Parallel()
-	if r := playFrom(t, readScaled(t, "testdata/cases/overload-stalls.yaml", 1), 0); len(r.Violations) > 0 {
-		t.Error(r.Violations)
+	for _, name := range []string{"overload-stalls", "overload-noisy"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantNoViolation(t, playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", 1), 0))
+		})
 	}
 }
 

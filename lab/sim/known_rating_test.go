@@ -41,8 +41,8 @@ func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
 }
 
 func TestKnownIssueAnOverloadOnDistantHostsThatStallBreaksNoPromise(t *testing.T) {
-	known.Issue(t, "a query that a stall has held up can't be refused at once, and the margin is slow to widen after a rise in delay")
-	for _, name := range []string{"overload-noisy", "rated-noisy"} {
+	known.Issue(t, "a query that a stall has held up can't be refused at once, and no permitted rating holds on hosts that stall very often")
+	for _, name := range []string{"rated-noisy"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			wantNoViolation(t, playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", 1), 0))

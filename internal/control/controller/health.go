@@ -18,6 +18,10 @@ const (
 	lostAfter = 3 * time.Second
 	// missingAfter is how long a machine may be at no dispatcher and still count. A move between two takes less.
 	missingAfter = 2 * time.Second
+	// A machine that has been at none for quietAfter, which spans two summaries, takes no other's place meanwhile.
+	quietAfter = 300 * time.Millisecond
+	// Nor do the machines of a dispatcher that has been silent for overdueAfter.
+	overdueAfter = 2 * quietAfter
 	// backAfter is how long a machine that was silent, and out of the rating, must serve before it counts again. It spans
 	// one summary, which shows whether its first batches went as badly as its last.
 	backAfter = 300 * time.Millisecond
@@ -227,6 +231,16 @@ func (h *health) judge(membership *config.Membership, now time.Duration) {
 	}
 	h.blind = h.blind || (len(h.inherited) > 0 && !h.complete)
 	maps.DeleteFunc(h.relapses, func(_ string, r relapse) bool { return !r.silent && r.workedOff <= now })
+}
+
+// overdue reports whether a dispatcher's summaries have stopped so lately that its machines still count.
+func (h *health) overdue(now time.Duration) bool {
+	for _, c := range h.cells {
+		if silence := now - c.heard; len(c.machines) > 0 && silence > overdueAfter && silence < lostAfter {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *health) heardWithin(dispatcher string, span, now time.Duration) bool {

@@ -147,12 +147,12 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 // dropSpare gives up the machines that the target has no place for, once the target itself is serving. Until then they
 // carry the load, and even one that is still booting stays: it may be up sooner than its cheaper successor.
 func (m *moves) dropSpare() {
-	if m.Unsure {
-		return // what looks spare may be the previous leader's replacements for unwell machines
+	if m.Unsure || m.Unheard {
+		return // what looks spare may be the previous leader's replacements for unwell machines, or be needed for lost ones
 	}
-	behind := 0 // types that have fewer machines serving than the target, or are on trial
+	behind := 0 // types that have fewer machines answering than the target, or are on trial
 	for i, k := range m.Stock {
-		if k.Serving < m.wanted(i) || (k.OnTrial && m.wanted(i) > 0) {
+		if k.answering() < m.wanted(i) || (k.OnTrial && m.wanted(i) > 0) {
 			behind++
 		}
 	}
@@ -183,7 +183,7 @@ func (m *moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
 			m.dropReplaced[i] = sort.Search(m.Stock[i].Unwell, func(n int) bool {
 				m.dropReplaced[i] = n + 1
 				return m.limit(m.pool(func(i int, k stock) int {
-					return k.Serving + k.Unwell - m.dropServing[i] - m.dropReplaced[i]
+					return k.answering() + k.Unwell - m.dropServing[i] - m.dropReplaced[i]
 				})) < needed
 			})
 		}

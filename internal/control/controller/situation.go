@@ -36,6 +36,8 @@ type situation struct {
 	Brief bool
 	// MostWell says that over half of the machines are well. Unsure says that this leader is too new to know which to replace.
 	MostWell, Unsure bool
+	// Unheard says that a dispatcher with machines has just stopped reporting, so that any of those may be gone.
+	Unheard bool
 	// MeetsDemand says that the saved rating, which is for the traffic that really arrives, reaches the demand.
 	MeetsDemand bool
 	// Shifting says that the pool is one model version's, in a rollout. If the demand is for a weight that the version
@@ -51,6 +53,7 @@ type stock struct {
 	Coming    int // requested or booting
 	Requested int // of those. It is counted only if launches have a limit.
 	Serving   int
+	Quiet     int           // of those: they have stopped answering, though not yet for long enough to leave the rating
 	Missing   int           // meant to be serving, but at no dispatcher
 	HeldPrice catalog.Money // of those three
 	Warned    int           // and still in the rating
@@ -71,6 +74,9 @@ type stock struct {
 
 func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
 
+// answering counts the machines that serve, and can be relied on to take the place of others.
+func (s stock) answering() int { return s.Serving - s.Quiet }
+
 // room is how many more machines the quota and an amount of money allow.
 func (s stock) room(t *catalog.Type, free catalog.Money) int {
 	n := catalog.MaxMachines
@@ -89,7 +95,7 @@ func (l *leader) survey(d *draft) *situation {
 	s := &situation{
 		Settings: *settings, Dispatchers: len(d.membership().Dispatchers), Free: d.free(),
 		Stock: make([]stock, len(settings.Catalog.Types)), MostWell: l.troubles.mostWell, Unsure: l.troubles.unsure,
-		MeetsDemand: d.base.Rating.machinesQPS() >= settings.DemandQPS,
+		MeetsDemand: d.base.Rating.machinesQPS() >= settings.DemandQPS, Unheard: l.health.overdue(now),
 	}
 	if d.scope == nil || d.scope.version == "" {
 		s.Settings.Budget = d.spendable()
@@ -141,6 +147,7 @@ func (l *leader) survey(d *draft) *situation {
 			k.UnwellRated += count(present)
 		case m.Stage == Serving && present:
 			k.Serving++
+			k.Quiet += count(l.health.absence(name, now) > quietAfter)
 		case m.Stage == Serving:
 			k.Missing++
 		case m.Stage == Warned && present && l.noticeLeft(name, now) > 0:

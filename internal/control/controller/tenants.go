@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/observe"
 )
 
 // tenantSetting, followed by a tenant's name, names the setting that an edit of that tenant sets.
@@ -100,6 +101,11 @@ func changeTenant(d *draft, e *TenantEdit, list config.Tenants, t *config.Tenant
 	return nil
 }
 
+// A few large queries can take a small pool's rating near 0, since two that meet are a miss however idle it is. Refusing the
+// other queries would do little for those. So while queries are larger than declared, tenants get at least leastPart of
+// the capacity, which is about what such a pool is rated for without them.
+const leastPart = 0.5
+
 // ratedPart returns the rating, in products, as a part of the capacity of the machines that it rests on. It counts
 // capacity as a dispatcher does, at the workload's longest deadline.
 func (c *Config) ratedPart() float64 {
@@ -118,5 +124,9 @@ func (c *Config) ratedPart() float64 {
 	if capacity == 0 {
 		return 0
 	}
-	return min(1, max(c.Rating.QPS, c.Rating.MachinesQPS)*s.Workload.MeanSize()/capacity)
+	part := min(1, max(c.Rating.QPS, c.Rating.MachinesQPS)*s.Workload.MeanSize()/capacity)
+	if part > 0 && observe.Larger(&s.Workload, s.DeclaredWorkload()) {
+		return max(part, leastPart)
+	}
+	return part
 }

@@ -121,6 +121,17 @@ func Widespread(mix, declared *catalog.Workload) bool {
 	return expect(mix).unlike(expect(declared)) >= widespread
 }
 
+// Larger reports whether a mix's queries are clearly larger than another's, on average or at the most.
+func Larger(mix, other *catalog.Workload) bool {
+	largest := func(w *catalog.Workload) (size float64) {
+		for _, b := range expect(w).bins {
+			size = max(size, b.size())
+		}
+		return size
+	}
+	return mix.MeanSize() > (1+sameSize)*other.MeanSize() || largest(mix) > (1+sameSize)*largest(other)
+}
+
 // covers reports whether a pool for one mix also suits another: by each deadline the other has no more products to
 // score, and its queries are no larger.
 func covers(mix, other *catalog.Workload) bool {

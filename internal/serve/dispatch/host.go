@@ -40,7 +40,7 @@ type host struct {
 	worse             bool
 	overloaded        bool // its pings were long too when its concurrency limit engaged
 	ejectedAt         time.Duration
-	notBefore         time.Duration // of the next ejection, after one that the others couldn't carry
+	notBefore         time.Duration // of the next ejection, after one that the others couldn't carry, or a change of path
 }
 
 type pingCount struct{ all, long int }

@@ -113,7 +113,8 @@ func (d *Dispatcher) reviewCongestion() {
 	// What was taken for a shortage of CPU was then none, and long batches would only leave no margin on the longer path.
 	lengthened := d.pathsLengthened() && sample.Delay <= 1
 	if lengthened {
-		c.Limit, c.busy, d.host.share = limit.Limit{}, 0, 0
+		c.Limit, c.busy = limit.Limit{}, 0
+		d.host.notBefore = max(d.host.notBefore, d.env.Now()+time.Second) // the limit has counted as this host's stalling
 	}
 	if meter, ok := d.env.(node.BusyMeter); ok {
 		own := meter.Busy()
