@@ -110,11 +110,12 @@ func (d *Dispatcher) reviewCongestion() {
 		floor = min(1, was*minWorking/float64(max(1, d.readiness.serving)))
 	}
 	c.Review(sample, floor)
-	// What was taken for a shortage of CPU was then none, and long batches would only leave no margin on the longer path.
-	lengthened := d.pathsLengthened() && sample.Delay <= 1
-	if lengthened {
-		c.Limit, c.busy = limit.Limit{}, 0
-		d.host.notBefore = max(d.host.notBefore, d.env.Now()+time.Second) // the limit has counted as this host's stalling
+	hostsBusy := c.Engaged() || d.hostsBusy()
+	if d.pathsLengthened() {
+		d.host.notBefore = max(d.host.notBefore, d.env.Now()+time.Second) // the limit may have counted as this host's stalling
+		if !hostsBusy && sample.Delay <= 1 {
+			c.busy = 0 // it was no shortage of CPU, and long batches would only leave no margin on the longer path
+		}
 	}
 	if meter, ok := d.env.(node.BusyMeter); ok {
 		own := meter.Busy()
@@ -124,7 +125,7 @@ func (d *Dispatcher) reviewCongestion() {
 	switch {
 	case c.Engaged():
 		c.busy = 1
-	case !lengthened && d.hostsBusy():
+	case hostsBusy:
 		c.busy = min(c.busy+fastGain, 1)
 	default:
 		c.busy = max(c.busy-slowGain, 0)
