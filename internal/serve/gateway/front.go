@@ -40,7 +40,7 @@ type front struct {
 	read     []*Job // in this turn, for the backend
 	outbound outbound
 
-	// releases is set only while outbound has something. Each time that an idle front wakes, the runtime's monitor
+	// releases is set only while there are answers to look after. Each time that an idle front wakes, the runtime's monitor
 	// thread goes back to its quickest pace (journal/idle-fronts.md).
 	releases  node.Timer
 	releasing bool
@@ -165,12 +165,13 @@ func (f *front) release() {
 			}
 		})
 	}
-	f.releasing = false
-	f.releaseLater()
+	if f.releasing = false; !f.outbound.empty() {
+		f.releaseLater()
+	}
 }
 
 func (f *front) releaseLater() {
-	if !f.releasing && !f.outbound.empty() {
+	if !f.releasing {
 		f.releasing = true
 		f.releases.Set(f.loop.Now() + lookEvery)
 	}
@@ -195,10 +196,10 @@ func (f *front) handBack() {
 	f.hurry.Set(node.Never)
 	f.loop.Post(func() {
 		f.g.forwarder.shedder.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
+		f.releaseLater() // first, so that it is due after any pause that their reviews miss
 		for _, j := range jobs {
 			j.review(at, time.Now())
 			f.outbound.add(j)
-			f.releaseLater()
 			j.request.caller.answer(j)
 		}
 	})
