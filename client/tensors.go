@@ -120,14 +120,11 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 	if errors.Is(err, route.ErrNotServing) && lacks(routes, model) {
 		err = fmt.Errorf("there is no model %.64q", model)
 	}
-	if err != nil {
-		kind := ErrInvalid
-		if errors.Is(err, route.ErrNotServing) {
-			if kind = ErrUnavailable; q.Generated {
-				kind = ErrOverloaded // there is no ID to try again
-			}
-		}
-		done(Result{}, &Error{Kind: kind, ID: own.ID, Cause: err.Error(), Local: true})
+	if errors.Is(err, route.ErrNotServing) { // a refusal is a response, which is a dispatcher's to give
+		packed = route.Identify(own.ID)
+		packed.Deadline, packed.ModelVersion, packed.Unpacked = own.Deadline, q.ModelVersion, true
+	} else if err != nil {
+		done(Result{}, &Error{Kind: ErrInvalid, ID: own.ID, Cause: err.Error(), Local: true})
 		return
 	}
 	packed.Due, packed.Generated, packed.Trace = q.Due, q.Generated, q.Trace

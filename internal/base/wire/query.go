@@ -21,7 +21,10 @@ type Query struct {
 	Reserved bool // the sender, which must be a dispatcher, reserves the ID itself
 	Suspect  bool // it is Reserved, and a model server in the sender's cell went down while it ran the query
 	// Generated says that the sender made the ID up. No other attempt can exist, so the ID needs no reservation.
-	Generated    bool
+	Generated bool
+	// Unpacked says that it has no rows, since no machine has told its sender what the model takes. It is only to be refused, by a
+	// dispatcher that speaks revision 1.
+	Unpacked     bool
 	ModelVersion uint64 // the Target of the model and the version that it names
 	// Sender says whose query it is, if it is Reserved: a tenant's, or where there are none, a stock client's.
 	// It has 31 bits, and is 0 for the default tenant. It travels in place of Attempt, which such a query doesn't need.
@@ -41,6 +44,7 @@ const queryHeader = 46
 const (
 	queryGenerated = 1 << iota
 	queryHasSent   // Sent follows the header
+	queryUnpacked
 )
 
 // Send writes the query, which may wait up to hold to share a write.
@@ -59,7 +63,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	if q.Reserved && q.Sender != 0 {
 		le.PutUint32(b[33:], q.Sender<<1|SecondAttempt) // a Reserved query has no second attempt, so the bit is free
 	}
-	b[37] = flag(q.Generated)
+	b[37] = flag(q.Generated) | flag(q.Unpacked)*queryUnpacked
 	le.PutUint64(b[38:], q.ModelVersion)
 	if hasSent {
 		b[37] |= queryHasSent
@@ -75,11 +79,11 @@ func (q *Query) Parse(b []byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader || b[37] > queryGenerated|queryHasSent {
+	if len(b) < queryHeader || b[37] > queryGenerated|queryHasSent|queryUnpacked {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
-	q.Suspect = b[32] == 2
+	q.Suspect, q.Unpacked = b[32] == 2, b[37]&queryUnpacked != 0
 	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37]&queryGenerated != 0, le.Uint64(b[38:])
 	if q.Sender = 0; q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
@@ -101,7 +105,7 @@ func (q *Query) Parse(b []byte) error {
 // Check names the limit that the query breaks, if any.
 func (q *Query) Check() error {
 	switch r := &q.Rows; {
-	case r.Count < 1 || r.Count > MaxProducts:
+	case (r.Count < 1 && !q.Unpacked) || r.Count > MaxProducts:
 		return fmt.Errorf("a query needs 1 to %d products, and this one has %d", MaxProducts, r.Count)
 	case r.Format.Features > MaxFeatures:
 		return fmt.Errorf("a product may have %d features, and these have %d", MaxFeatures, r.Format.Features)

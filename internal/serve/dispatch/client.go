@@ -245,7 +245,7 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 	} else if c.d.snapshot != nil {
 		features = c.d.snapshot.Catalog.Features
 	}
-	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil {
+	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
 		return a, err
 	}
 	return a, q.Check()

@@ -111,6 +111,9 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.timing = timing{queued: q.trace.received, ended: -1}
 	q.reserve(now, in)
 	switch {
+	case in.Unpacked:
+		q.passedOn = true // so that it counts in no summary, whose sizes it would falsify
+		q.end(now, noMachines)
 	case full:
 		q.end(now, noRoom)
 	case now >= q.Deadline:

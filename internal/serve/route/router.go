@@ -64,9 +64,9 @@ type Query struct {
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
 	Reserved bool
-	// Suspect and Sender are as in wire.Query.
-	Suspect bool
-	Sender  uint32
+	// Suspect, Unpacked and Sender are as in wire.Query.
+	Suspect, Unpacked bool
+	Sender            uint32
 	// Generated says that the ID came from FreshID for this query, and not from the caller.
 	Generated     bool
 	generatedForm bool   // Pack found that the ID looks as if it did
@@ -215,6 +215,10 @@ func (r *Router) send(q *Query, now time.Duration) {
 		}
 		return
 	}
+	if q.Unpacked && (l.main.conn == nil || !l.main.conn.Peer().Speaks(1)) {
+		r.refuse(q, wire.Unavailable, []byte(ErrNotServing.Error()))
+		return
+	}
 	due := q.Due
 	if !q.Reserved {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
@@ -229,7 +233,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	}
 	w := wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Suspect: q.Suspect,
-		Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
+		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
