@@ -75,6 +75,38 @@ func TestAnAnswerInADeadProxysKernelKeepsItsID(t *testing.T) {
 	}
 }
 
+// The proxy hangs up on the dispatchers, so they can't tell it from one that has died.
+func TestAnAnswerInAStoppedProxysKernelKeepsItsIDThoughItsDispatcherStopsToo(t *testing.T) {
+	c := newUser(t).startCluster()
+	proxy, addr := c.startProxy()
+	c.expectOnePrediction(addr, 20*time.Second, func() {
+		thaw := c.freeze("dispatcher")
+		time.Sleep(2 * time.Second)
+		proxy.signal(syscall.SIGSTOP)
+		thaw()
+		time.Sleep(9 * time.Second)
+	})
+}
+
+func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
+	c := newUser(t).startCluster()
+	_, runs := c.startProxy()
+	proxy, leaves := c.startProxy()
+	for _, addr := range []string{runs, leaves} {
+		if !arrivesWhole(c.leaveInTheKernel(addr, addr, 2*time.Second)) {
+			t.Fatal("there is no prediction")
+		}
+	}
+	proxy.signal(syscall.SIGTERM)
+	for _, id := range []string{runs, leaves} {
+		for began := time.Now(); c.infer(namedQuery(id, 2*time.Second, 1)) != http.StatusOK; time.Sleep(time.Second) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("%s is still held", id)
+			}
+		}
+	}
+}
+
 func TestAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped(t *testing.T) {
 	c := newUser(t).startCluster()
 	c.expectOnePrediction(c.Dispatchers[1].HTTP, 2500*time.Millisecond, func() { c.signalDispatcher(syscall.SIGSTOP) })

@@ -12,20 +12,20 @@
 | --- | --- | --- |
 | dies | A socket that has carried a response has `SO_LINGER` 0, so the kernel drops what it holds | `TestAnAnswerInAKilledServersKernelIsDropped` |
 | is a gateway, and falls silent | A registrar knows which places in its log are whose. A silent reserver's grants are made again as they expire, until 2 s after it is heard or its connection closes | `TestAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped`, `TestASilentServersKeysAreKeptUntilItIsHeardAgain` |
-| is a proxy, and falls silent | Each dispatcher remembers the keys that it has lent to it, and pins those whose holds end in the silence. A proxy has one number on all its connections, so a new one lifts the pins | `TestAnAnswerInADeadProxysKernelKeepsItsID`, `TestASilentProxysKeysAreKeptUntilItConnectsAgain` |
+| is a proxy, and falls silent | The same, by the [number](paused-proxy-and-its-dispatcher.md) that comes with its keys | `TestAnAnswerInADeadProxysKernelKeepsItsID`, `TestASilentProxysKeysAreKeptUntilAnyDispatcherHearsIt` |
 
 Silence counts for 2 minutes, which is two of the longest deadlines. This also covers a host that stops between its last check and its write.
 
 **Choices.**
 - `TCP_USER_TIMEOUT` as a dead man's switch does nothing for a suspended host, and each byte that a slow reader takes starts it again.
 - `TCP_NOTSENT_LOWAT` still leaves the kernel a whole segment of up to 64 KB.
-- A closed connection could count as silence, with no need for `SO_LINGER`. Every crash would then block the retries of its open queries for 2 minutes.
-- Go clients need none of this, since they drop an answer whose hold has lapsed. A dispatcher's own reserver is guarded only once it has a proxy.
+- A closed connection could count as silence, with no need for `SO_LINGER`. Every dispatcher's crash would then block the retries of its open queries for 2 minutes.
+- Go clients need none of this, since they drop an answer whose hold has lapsed.
 
 **Cost.** After a pause or partition of a gateway or proxy, the IDs of its last 8 s stay duplicates until about 10 s after it ends, or for 2 minutes and 8 s. A killed server resets its connections.
-A dispatcher keeps 40 bytes for 6.5 s for each of a proxy's queries. A silent proxy costs the registrars one pin and one unpin for each of its last 5 s of queries.
+A registrar keeps up to 24 bytes more for each such key, and goes on doing the work of a silent server's last 8 s.
 
 **What no design removes.** A stock client takes whatever reaches it, and a kernel that has been given an answer sends it without asking.
 To the registrars, a host that is suspended for a time T looks like one that has lost power. Either they keep the keys of every lost host for good, and memory has no bound, or some T frees an ID whose answer then leaves. So some limit must remain, and it is now 2 minutes.
 
-**Left, and needing a second fault.** A majority of registrars restarts during the silence. Or a proxy's dispatcher ends within 6.5 s of the answer, before it has pinned the key.
+**Left, and needing a second fault.** A majority of registrars restarts during the silence.

@@ -53,11 +53,10 @@ type client struct {
 	closed       bool
 	hungUp       bool // the connection has ended at its end too, so nothing more can reach it
 
-	proxy          wire.Proxy          // 0 unless it is one
-	borrower       *registrar.Borrower // a proxy's, once there is a reserver
-	toRegistrar    *registrar.Tunnel   // nil unless the connection is one
-	won            wire.Won            // its queries whose IDs are won, and which it hasn't been told of
-	seesRegistrars bool                // as its last ping said
+	proxy          wire.Proxy        // 0 unless it is one
+	toRegistrar    *registrar.Tunnel // nil unless the connection is one
+	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
+	seesRegistrars bool              // as its last ping said
 }
 
 func (c *client) Opened(node.Conn) {
@@ -76,9 +75,6 @@ func (c *client) Opened(node.Conn) {
 func (c *client) Closed(_ node.Conn, err error) {
 	if c.party != nil && !c.closed {
 		c.party.Conns--
-	}
-	if c.borrower != nil && !c.closed {
-		c.borrower.Closed(err != nil)
 	}
 	if c.toRegistrar != nil {
 		c.toRegistrar.Close()
@@ -104,7 +100,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindToken:
 		err = c.claim(body)
 	case wire.KindProxy:
-		err = c.proxy.Parse(body)
+		err = c.nameProxy(body)
 	case wire.KindPing:
 		var p wire.Ping
 		if err = cmp.Or(p.Parse(body), c.checkConns()); err == nil {
@@ -114,7 +110,9 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 				c.skewHop.Observe(now-c.hop, now)
 			}
 			c.seesRegistrars, c.read = p.Registrars, p.Read
-			c.hearProxy(now)
+			if c.proxy != 0 && c.d.reserver != nil {
+				c.d.reserver.HearProxy(c.proxy, c.local(p.Now))
+			}
 			c.tellWon()
 			c.assured = now
 			c.tellTime(p.Now)

@@ -2,12 +2,14 @@ package dispatch
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
+	"larkspur/internal/serve/share"
 )
 
 // uptimesEvery is how often a client is told the registrars' uptimes. It is well within the time between two restarts in a row.
@@ -35,10 +37,33 @@ type idState struct {
 func (q *query) reserve(now time.Duration, in *wire.Query) {
 	q.idState = idState{reserving: !in.Reserved && !in.Generated}
 	if q.reserving {
-		q.needsGrant, q.key, q.attempt, q.moved = true, registrar.KeyOf(in.Key, q.party.Tenant), in.Attempt, in.Attempt&wire.SecondAttempt != 0
+		q.needsGrant, q.key, q.attempt, q.moved = true, q.client.keyOf(in.Key, q.party), in.Attempt, in.Attempt&wire.SecondAttempt != 0
 		q.sentAfter = q.d.reserver.Arrived(q.key, in.Attempt, q.client.sentAfter(now, in.Sent))
 		q.d.reserver.ReserveSentAfter(q.key, in.Attempt, q.handle, q.reserveBy(now), q.sentAfter)
 	}
+}
+
+// keyOf returns the key of one of the client's queries, given its salted hash.
+func (c *client) keyOf(hash uint64, of *share.Party) registrar.Key {
+	key := registrar.KeyOf(hash, of.Tenant)
+	key.Proxy = c.proxy
+	return key
+}
+
+// nameProxy takes a wire.KindProxy.
+func (c *client) nameProxy(body []byte) error {
+	var p wire.Proxy
+	err := p.Parse(body)
+	switch {
+	case err != nil:
+	case c.proxy == 0:
+		c.proxy = p
+	case p != 0:
+		err = errors.New("a connection has one proxy")
+	case c.d.reserver != nil:
+		c.d.reserver.ProxyLeft(c.proxy)
+	}
+	return err
 }
 
 // sentAfter returns the earliest that a query may have been sent, given that time on the client's clock.
@@ -84,36 +109,11 @@ func (q *query) pinID(now time.Duration) bool {
 func (q *query) releaseID() {
 	if c := q.client; q.needsGrant {
 		if q.pinning && !c.closed {
-			echoed, key, attempt := c.echoed, q.key, q.attempt
-			q.grant.Linger(func() bool {
-				waits := !c.hungUp && c.mayNotHaveRead(echoed)
-				if !waits {
-					c.lend(key, attempt, c.d.env.Now()+registrar.Window)
-				}
-				return waits
-			})
-		}
-		if causes[q.cause].outcome <= wire.DeadlineExceeded {
-			c.lend(q.key, q.attempt, q.grant.Until())
+			echoed := c.echoed
+			q.grant.Linger(func() bool { return !c.hungUp && c.mayNotHaveRead(echoed) })
 		}
 		q.grant.Release()
 		q.d.reserver.Arrived(q.key, q.attempt, 0)
-	}
-}
-
-// hearProxy notes a sign of life from a client that may be a proxy.
-func (c *client) hearProxy(now time.Duration) {
-	if c.borrower != nil {
-		c.borrower.Heard(now)
-	} else if c.proxy != 0 && c.d.reserver != nil && !c.closed {
-		c.borrower = c.d.reserver.Borrower(uint64(c.proxy))
-	}
-}
-
-// lend has an ID kept if the client is a proxy that stops, with the answer in its kernel, before its hold ends.
-func (c *client) lend(key registrar.Key, attempt uint32, until time.Duration) {
-	if c.borrower != nil {
-		c.d.reserver.Lend(c.borrower, key, attempt, until)
 	}
 }
 
@@ -191,7 +191,7 @@ func (c *client) reserve(m wire.Reservation) {
 		return
 	}
 	// A client of revision 0 names no time of sending, and wants its verdict within Patience of that.
-	key, sentAfter := registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
+	key, sentAfter := c.keyOf(c.party.Key(m.Key), c.party), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
 	c.d.reserver.ReserveForClient(key, m.Attempt, c.local(m.By)-c.hop, sentAfter, func(v registrar.Verdict) {
 		if v == registrar.Won && m.Coming != 0 {
 			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until, false) })
@@ -205,10 +205,8 @@ func (c *client) renew(m wire.Renewal) {
 	if c.d.reserver == nil {
 		return
 	}
-	key, until := registrar.KeyOf(c.party.Key(m.Key), c.party.Tenant), c.d.env.Now()+registrar.Window
-	c.d.reserver.RenewForClient(key, m.Attempt, func(v registrar.Verdict) {
+	c.d.reserver.RenewForClient(c.keyOf(c.party.Key(m.Key), c.party), m.Attempt, func(v registrar.Verdict) {
 		if v == registrar.Won && !c.closed {
-			c.lend(key, m.Attempt, until)
 			c.tellTime(m.Asked)
 			m.Send(c.conn)
 		}

@@ -63,6 +63,11 @@ const (
 	kindPins
 	// kindGuard, from a reserver, is empty. Its keys are kept while it is silent: see silence.go.
 	kindGuard
+	// kindProxies is as kindSpaces, with each key's proxy.
+	kindProxies
+	// kindHearings, from a reserver, has for some proxies their number (4 bytes), and its clock when they last ran (8), or
+	// node.Never if they have left.
+	kindHearings
 )
 
 const (
@@ -80,10 +85,12 @@ const (
 type Key struct {
 	Hash  uint64
 	Space config.Space
+	// Proxy, unless it is 0, is the one that sent the query. Keys that differ only in this are the same to a registrar.
+	Proxy wire.Proxy
 }
 
 // KeyOf returns the Key of a tenant's ID, given its salted hash. Without tenants, t may be nil.
-func KeyOf(hash uint64, t *config.Tenant) Key { return Key{hash, t.Space()} }
+func KeyOf(hash uint64, t *config.Tenant) Key { return Key{Hash: hash, Space: t.Space()} }
 
 // holder is the attempt that a key is reserved for or granted to, and two flags.
 type holder uint32

@@ -151,7 +151,7 @@ func (k *keySet) warm(records []byte, stride int) {
 
 // grantAt returns the grant that was made at a place which is held, and whether that attempt still has the key.
 func (k *keySet) grantAt(place uint32) (key Key, h holder, held bool) {
-	key, h = Key{k.at(place).key, k.spaceAt(place)}, k.at(place).holder
+	key, h = Key{Hash: k.at(place).key, Space: k.spaceAt(place)}, k.at(place).holder
 	link := k.find(key)
 	return key, h, link != nil && h.sameQuery(k.at(*link).holder)
 }

@@ -27,7 +27,6 @@ type link struct {
 	owed               []*batch  // sent and not answered, oldest first
 	lastSent           time.Duration
 	survey             report
-	opened             bool
 	old                bool   // it was of revision 0 when it last answered a dial
 	excess, nextExcess uint16 // as of its last votes, and of those that are about to come
 	answers            answers
@@ -55,6 +54,7 @@ func (l *link) send(b *batch) {
 		l.sendPins(b)
 	}
 	l.sendSpaces(len(b.reservations), func(i int) Key { return b.reservations[i].key })
+	l.sendColumn(kindProxies, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Proxy) })
 	f := l.conn.Reserve(kind, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
@@ -76,16 +76,21 @@ func (l *link) sendPins(b *batch) {
 
 // sendSpaces comes before a frame with that many keys.
 func (l *link) sendSpaces(keys int, key func(i int) Key) {
+	l.sendColumn(kindSpaces, keys, func(i int) uint32 { return uint32(key(i).Space) })
+}
+
+// sendColumn sends a number for each key of the next frame, unless all are 0.
+func (l *link) sendColumn(kind byte, keys int, of func(i int) uint32) {
 	first := 0
-	for first < keys && key(first).Space == 0 {
+	for first < keys && of(first) == 0 {
 		first++
 	}
 	if first == keys || !l.conn.Peer().Speaks(1) {
 		return
 	}
-	f := l.conn.Reserve(kindSpaces, spaceBytes*keys, 0)
+	f := l.conn.Reserve(kind, 4*keys, 0)
 	for i := range keys {
-		le.PutUint32(f[spaceBytes*i:], uint32(key(i).Space))
+		le.PutUint32(f[4*i:], of(i))
 	}
 }
 
@@ -114,7 +119,7 @@ func (l *link) sendGivenBack(b *batch) {
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
 	c.reviewTunnels(now)
-	c.reviewLoans(now)
+	c.tellHearings(now)
 	c.renew(now)
 	for _, l := range c.links {
 		switch {
@@ -148,7 +153,7 @@ func (l *link) drop() {
 	}
 	c := l.reserver
 	l.conn.Close()
-	l.conn, l.opened = nil, false
+	l.conn = nil
 	l.lose()
 	// The next connection may reach a restarted registrar, whose ticks start again: nothing may be given back there.
 	for _, b := range c.sent {
@@ -162,8 +167,10 @@ func (l *link) drop() {
 }
 
 func (l *link) Opened(c node.Conn) {
-	l.answers.name, l.opened, l.old = c.Peer().Name, true, !c.Peer().Speaks(1)
-	l.askForGuard()
+	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
+	if l.reserver.guarded && !l.old {
+		c.Reserve(kindGuard, 0, 0)
+	}
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
 	if l.index == 0 && l.reserver.majority < len(l.reserver.links) && !l.old {
 		c.Reserve(kindReminder, 0, 0)

@@ -52,7 +52,7 @@ func (p *pins) set(key Key, h holder, how pin, now time.Duration) bool {
 	if p.byKey == nil {
 		p.byKey = map[Key]pinned{}
 	}
-	p.byKey[key] = pinned{h, max(old.until, now+time.Duration(how)*tickLength), old.repins}
+	p.byKey[key] = pinned{h, now + time.Duration(how)*tickLength, old.repins}
 	return true
 }
 

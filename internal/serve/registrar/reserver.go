@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 )
 
 // Verdict is how a reservation ended.
@@ -109,18 +110,19 @@ type Reserver struct {
 	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
 	lastHandle     uint64
 
-	guarded     bool // see Guard
-	loans       loans
-	holds       []*Hold
-	renewed     time.Duration     // when renewals last went
-	renewing    *batch            // nil unless renewals wait to be sent
-	awaited     map[attempt]*Hold // for queries that are on their way
-	sleep       *node.Sleep
-	started     time.Duration // as Uptime counts
-	untold      time.Duration // of this host's sleeps, since Uptime last broke
-	suspected   time.Duration // that the holds allow for already, and sleep does not
-	suspectedAt time.Duration
-	unusedAt    time.Duration // the cluster had granted no key by then
+	guarded      bool                         // see Guard
+	hearings     map[wire.Proxy]time.Duration // as stamps, since toldHearings
+	toldHearings time.Duration
+	holds        []*Hold
+	renewed      time.Duration     // when renewals last went
+	renewing     *batch            // nil unless renewals wait to be sent
+	awaited      map[attempt]*Hold // for queries that are on their way
+	sleep        *node.Sleep
+	started      time.Duration // as Uptime counts
+	untold       time.Duration // of this host's sleeps, since Uptime last broke
+	suspected    time.Duration // that the holds allow for already, and sleep does not
+	suspectedAt  time.Duration
+	unusedAt     time.Duration // the cluster had granted no key by then
 
 	firstReached time.Duration // a majority; Never until then
 

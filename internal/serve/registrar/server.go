@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 )
 
 const (
@@ -53,6 +54,7 @@ type Server struct {
 	keys          *keySet
 	pins          pins
 	spans         []span // oldest first
+	proxies       map[wire.Proxy]*owner
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
 	voting        bool          // and reservers have had time to hear of it
@@ -70,7 +72,7 @@ type Server struct {
 
 // New starts a registrar.
 func New(env node.Env, o Options) (*Server, error) {
-	s := &Server{env: env, voting: o.Fresh, mayBeFresh: o.MayBeFresh}
+	s := &Server{env: env, voting: o.Fresh, mayBeFresh: o.MayBeFresh, proxies: map[wire.Proxy]*owner{}}
 	addr, err := env.Listen(o.Listen, s.accept)
 	if err != nil {
 		return nil, fmt.Errorf("registrar: %w", err)
@@ -101,6 +103,7 @@ func New(env node.Env, o Options) (*Server, error) {
 func (s *Server) remind() {
 	now := s.env.Now()
 	s.advance(now)
+	s.forgetProxies(now)
 	for _, n := range s.reservers {
 		// After a Keep its holds have all lapsed.
 		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.reminds {
@@ -132,7 +135,7 @@ func (s *Server) accept(c node.Conn) node.Handler {
 		s.env.Log().Warn("turned away a peer that isn't a dispatcher", "peer", c.Peer())
 		return nil
 	}
-	n := &session{server: s, conn: c, heard: s.env.Now()}
+	n := &session{server: s, conn: c, owner: owner{heard: s.env.Now()}}
 	s.reservers = append(s.reservers, n)
 	return n
 }
@@ -142,14 +145,13 @@ type session struct {
 	server  *Server
 	conn    node.Conn
 	skew    node.Skew
-	heard   time.Duration
 	reminds bool
 	report  report
 	spaces  []byte // of the next frame's keys
 	pins    []byte // likewise
-
-	guarded, ended bool          // it has sent kindGuard, and its connection has closed
-	wakingUntil    time.Duration // after a long silence
+	proxies []byte // likewise
+	guarded bool   // it has sent kindGuard
+	owner
 }
 
 // key returns the frame's key with that index, whose hash starts b.
@@ -164,8 +166,9 @@ func (n *session) key(i int, b []byte) Key {
 func (n *session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
-	n.hear(n.server.env.Now())
-	n.ended, n.spaces, n.pins = true, nil, nil
+	now := n.server.env.Now()
+	n.hear(now, now)
+	n.ended, n.spaces, n.pins, n.proxies = true, nil, nil, nil
 	n.server.reservers = slices.DeleteFunc(n.server.reservers, func(o *session) bool { return o == n })
 }
 
@@ -174,6 +177,11 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	case kind == kindPins:
 		n.pins = append(n.pins[:0], b...)
 		return
+	case kind == kindProxies:
+		n.proxies = append(n.proxies[:0], b...)
+		return
+	case kind == kindHearings && len(b)%hearingBytes == 0:
+		n.hearOf(b)
 	case kind == kindSpaces:
 		n.spaces = append(n.spaces[:0], b...)
 		return
@@ -195,13 +203,13 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		c.Close()
 		n.Closed(c, nil)
 	}
-	n.spaces, n.pins = n.spaces[:0], n.pins[:0]
+	n.spaces, n.pins, n.proxies = n.spaces[:0], n.pins[:0], n.proxies[:0]
 }
 
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
 func (n *session) reserve(sent time.Duration, r report, reservations []byte, renew bool) {
 	s, now := n.server, n.server.env.Now()
-	n.hear(now)
+	n.hear(now, now)
 	n.skew.Observe(sent, now)
 	s.noteLag(now, min(now-n.skew.Local(sent), Patience), len(reservations)/reservationBytes)
 	// A survey reads every reserver's report, so a change brings one forward only if the highest count may have fallen.
@@ -213,7 +221,6 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 	grants := len(reservations) > 0 && now-n.skew.Local(sent) <= Patience
 	tick := s.advance(now)
-	from := s.keys.next
 	if grants {
 		s.keys.warm(reservations, reservationBytes)
 	}
@@ -221,18 +228,21 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 	for i := range len(reservations) / reservationBytes {
 		v, rival := passed, holder(0)
 		if at := reservations[i*reservationBytes:]; grants {
-			key, h := n.key(i, at), holder(le.Uint32(at[keyBytes:]))
+			key, h, from := n.key(i, at), holder(le.Uint32(at[keyBytes:])), s.keys.next
 			if v, rival = s.keys.grant(key, h, tick, renew); v == granted && (i+1)*pinBytes <= len(n.pins) {
 				if how := pin(le.Uint16(n.pins[i*pinBytes:])); how != 0 && !s.pins.set(key, h, how, now) {
 					v = passed
 				}
+			}
+			if (n.guarded || len(n.proxies) > 0) && s.keys.next != from {
+				s.note(n.ownerOf(i, now), tick, from)
 			}
 		}
 		if v != granted {
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 	}
-	if s.note(n, tick, from); n.conn.Peer().Speaks(1) {
+	if n.conn.Peer().Speaks(1) {
 		le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
 		if s.strain.excess > 0 {
 			le.PutUint16(n.conn.Reserve(kindExcess, 2, 0), uint16(s.strain.excess*wholeShare))

@@ -1,9 +1,23 @@
 package registrar
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"larkspur/internal/base/node"
 )
+
+// newGuarded returns a cluster whose first reserver is a gateway's.
+func newGuarded(t *testing.T, reservers int) *cluster {
+	c := newCluster(t, 1, 3, 0)
+	for i := range reservers {
+		c.join(node.Peer{Role: node.Dispatcher, Name: fmt.Sprint("dispatcher-", i)})
+	}
+	c.reservers[0].Guard()
+	c.RunFor(10 * ms)
+	return c
+}
 
 // expectKeptFor checks that no one else wins key 7 for that long.
 func (c *cluster) expectKeptFor(length time.Duration) {
@@ -16,8 +30,7 @@ func (c *cluster) expectKeptFor(length time.Duration) {
 func TestASilentServersKeysAreKeptUntilItIsHeardAgain(t *testing.T) {
 	for _, stopsAfter := range []time.Duration{0, Window} {
 		for _, silence := range []time.Duration{Keep - Window - 200*ms, Keep, 100 * time.Second} {
-			c := newCluster(t, 1, 3, 2)
-			c.reservers[0].Guard()
+			c := newGuarded(t, 2)
 			c.expect(0, 7, Won, ms)
 			c.RunFor(stopsAfter)
 			c.nodes[0].Pause()
@@ -31,8 +44,7 @@ func TestASilentServersKeysAreKeptUntilItIsHeardAgain(t *testing.T) {
 }
 
 func TestASilentServersKeysAreNotKeptForGood(t *testing.T) {
-	c := newCluster(t, 1, 3, 2)
-	c.reservers[0].Guard()
+	c := newGuarded(t, 2)
 	c.expect(0, 7, Won, ms)
 	c.nodes[0].Pause()
 	c.expectKeptFor(LongestSilence)
@@ -41,8 +53,7 @@ func TestASilentServersKeysAreNotKeptForGood(t *testing.T) {
 }
 
 func TestADeadServersKeysExpireAsUsual(t *testing.T) {
-	c := newCluster(t, 1, 3, 2)
-	c.reservers[0].Guard()
+	c := newGuarded(t, 2)
 	c.expect(0, 7, Won, ms)
 	c.nodes[0].Kill()
 	c.RunFor(Keep + tickLength)
@@ -50,8 +61,7 @@ func TestADeadServersKeysExpireAsUsual(t *testing.T) {
 }
 
 func TestASilentServerKeepsNoKeyOfAnothers(t *testing.T) {
-	c := newCluster(t, 1, 3, 3)
-	c.reservers[0].Guard()
+	c := newGuarded(t, 3)
 	c.expect(0, 6, Won, ms)
 	c.expect(2, 7, Won, ms)
 	c.expect(0, 8, Won, ms)
@@ -61,52 +71,62 @@ func TestASilentServerKeepsNoKeyOfAnothers(t *testing.T) {
 	c.expect(1, 8, Duplicate, ms)
 }
 
-// lent wins key 7 at the first reserver, and lends it to a proxy that is then silent.
-func (c *cluster) lent() *Borrower {
-	b, sent := c.reservers[0].Borrower(1), c.nodes[0].Now()
-	c.expect(0, 7, Won, ms)
-	c.reservers[0].Lend(b, Key{Hash: 7}, uint32(len(c.reservations)-1), sent+Window)
-	return b
-}
+const aProxy = 9
 
-// hearFor keeps a proxy alive for that long.
-func (c *cluster) hearFor(b *Borrower, length time.Duration) {
-	for end := c.Now() + length; c.Now() < end; c.RunFor(100 * ms) {
-		b.Heard(c.nodes[0].Now())
+// lent wins key 7 for a proxy, through the first reserver.
+func (c *cluster) lent() {
+	a := new(asked)
+	c.reservations = append(c.reservations, a)
+	handle, now := len(c.reservations)-1, c.nodes[0].Now()
+	c.reservers[0].ReserveSentAfter(Key{Hash: 7, Proxy: aProxy}, uint32(handle), uint64(handle), now+100*ms, now)
+	if c.RunFor(150 * ms); len(a.verdicts) != 1 || a.verdicts[0] != Won {
+		c.t.Fatalf("got %v", a.verdicts)
 	}
 }
 
-func TestASilentProxysKeysAreKeptUntilItConnectsAgain(t *testing.T) {
-	c := newCluster(t, 1, 3, 2)
-	b := c.lent()
-	c.hearFor(b, Window)
-	b.Closed(false)
+// hearFor has the third reserver hear the proxy for that long.
+func (c *cluster) hearFor(length time.Duration) {
+	for end := c.Now() + length; c.Now() < end; c.RunFor(100 * ms) {
+		c.reservers[2].HearProxy(aProxy, c.nodes[2].Now())
+	}
+}
+
+func TestASilentProxysKeysAreKeptUntilAnyDispatcherHearsIt(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.lent()
+	c.hearFor(Window)
 	c.expectKeptFor(time.Minute)
-	c.hearFor(c.reservers[0].Borrower(1), Keep+2*time.Second)
+	c.hearFor(Keep + stoppedAfter + time.Second)
 	c.expect(1, 7, Won, ms)
 }
 
-func TestASilentProxysKeysOutlastTheirLenderButAreNotKeptForGood(t *testing.T) {
+func TestASilentProxysKeysOutlastTheirDispatcherButAreNotKeptForGood(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	c.lent()
-	c.expectKeptFor(Keep)
 	c.nodes[0].Kill()
-	c.expectKeptFor(LongestSilence - Keep)
+	c.expectKeptFor(LongestSilence)
 	c.RunFor(Keep + time.Second)
 	c.expect(1, 7, Won, ms)
 }
 
-func TestTheKeysOfAProxyThatRunsOrHasDiedExpireAsUsual(t *testing.T) {
-	for _, dies := range []bool{false, true} {
-		c := newCluster(t, 1, 3, 2)
-		if b := c.lent(); dies {
-			b.Closed(true)
+func TestOldNewsOfAProxyFreesNoKey(t *testing.T) {
+	c := newCluster(t, 1, 3, 3)
+	c.lent()
+	ran := c.nodes[2].Now() + time.Second
+	c.RunFor(Keep - time.Second)
+	c.reservers[2].HearProxy(aProxy, ran)
+	c.expectKeptFor(3 * Keep)
+}
+
+func TestTheKeysOfAProxyThatRunsOrHasLeftExpireAsUsual(t *testing.T) {
+	for _, leaves := range []bool{false, true} {
+		c := newCluster(t, 1, 3, 3)
+		if c.lent(); leaves {
+			c.reservers[2].ProxyLeft(aProxy)
 			c.RunFor(Keep + tickLength)
 		} else {
-			c.hearFor(b, Keep+tickLength)
+			c.hearFor(Keep + tickLength)
 		}
-		if c.expect(1, 7, Won, ms); c.reservers[0].loans.count != 0 {
-			t.Error("the loan is still remembered")
-		}
+		c.expect(1, 7, Won, ms)
 	}
 }

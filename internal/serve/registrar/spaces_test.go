@@ -30,11 +30,11 @@ func TestEqualHashesMeetOnlyInOneSpaceOrWhereNoneIsNamed(t *testing.T) {
 			if first != second && first != 0 && second != 0 {
 				want = Won
 			}
-			c.ask(Key{hash, first}, false)
-			if got := c.ask(Key{hash, second}, false); got != want {
+			c.ask(Key{Hash: hash, Space: first}, false)
+			if got := c.ask(Key{Hash: hash, Space: second}, false); got != want {
 				t.Errorf("space %d after space %d: %v", second, first, got)
 			}
-			if got := c.ask(Key{hash, first}, false); got != Duplicate {
+			if got := c.ask(Key{Hash: hash, Space: first}, false); got != Duplicate {
 				t.Errorf("space %d again, after space %d: %v", first, second, got)
 			}
 		}
@@ -46,11 +46,11 @@ func TestAKeyIsGivenBackOnlyInItsOwnSpace(t *testing.T) {
 	c.reservations = append(c.reservations, new(asked), new(asked))
 	n := c.nodes[0]
 	n.Post(func() { // in one tick, and the grant that stays is the newer
-		c.reservers[0].Check(Key{7, 1}, 0, n.Now()+100*ms, node.Never)
-		c.reservers[0].ReserveSentAfter(Key{7, 2}, 1, 1, n.Now()+100*ms, node.Never)
+		c.reservers[0].Check(Key{Hash: 7, Space: 1}, 0, n.Now()+100*ms, node.Never)
+		c.reservers[0].ReserveSentAfter(Key{Hash: 7, Space: 2}, 1, 1, n.Now()+100*ms, node.Never)
 	})
 	c.RunFor(150 * ms)
-	if kept, freed := c.ask(Key{7, 2}, true), c.ask(Key{7, 1}, false); kept != Duplicate || freed != Won {
+	if kept, freed := c.ask(Key{Hash: 7, Space: 2}, true), c.ask(Key{Hash: 7, Space: 1}, false); kept != Duplicate || freed != Won {
 		t.Errorf("the key that was won is %v, and the one that was given back is %v", kept, freed)
 	}
 }

@@ -15,6 +15,16 @@ const (
 	renewWithin, renewAgainAfter = registrar.Window * 2 / 3, 400 * time.Millisecond
 )
 
+// Leave is Close for a proxy's router. None of its answers may still be on its way.
+func (r *Router) Leave() {
+	for _, l := range r.links {
+		if l.greeted && l.conn.Peer().Speaks(1) {
+			wire.Proxy(0).Send(l.conn)
+		}
+	}
+	r.Close()
+}
+
 // Hold keeps the ID of a query that has had its response, until it is released.
 type Hold struct {
 	router *Router
