@@ -84,7 +84,7 @@ func TestAnAnswerInAStoppedProxysKernelKeepsItsIDThoughItsDispatcherStopsToo(t *
 		time.Sleep(2 * time.Second)
 		proxy.signal(syscall.SIGSTOP)
 		thaw()
-		time.Sleep(9 * time.Second)
+		time.Sleep(4 * time.Second)
 	})
 }
 

@@ -8,6 +8,8 @@
 
 **Fix.** The registrars remember instead. Each reservation and renewal carries its proxy's number, and every dispatcher tells them when each proxy sent its latest ping. A silent proxy's keys are then kept as a silent gateway's are. Only its own word, at a graceful stop, shows that it has left.
 
+**A twin.** The same test cut a gateway from the registrars and then paused it. The peer that carried its tunnel closed that, which looked like the gateway's death. A gateway now has a number too, and only the end of its latest connection counts, if that is direct (`TestASilentServersKeysAreKeptThoughItsTunnelCloses`).
+
 **Tests.** `TestAnAnswerInAStoppedProxysKernelKeepsItsIDThoughItsDispatcherStopsToo`, `TestASilentProxysKeysOutlastTheirDispatcherButAreNotKeptForGood`, `TestOldNewsOfAProxyFreesNoKey`, `TestTheIDsOfAProxyThatRunsOrHasLeftComeFree`.
 
 **Cost.** The IDs of a killed proxy's last 6 s stay duplicates for 2 minutes. A batch with a proxy's key has 4 more bytes for each key.

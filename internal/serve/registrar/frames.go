@@ -61,7 +61,8 @@ const (
 	kindExcess
 	// kindPins, from a reserver, has a pin (2 bytes) for each key of its next kindRenewal. It is left out if all are 0.
 	kindPins
-	// kindGuard, from a reserver, is empty. Its keys are kept while it is silent: see silence.go.
+	// kindGuard, from a reserver whose keys must be kept while it is silent, has its number (4 bytes), and 1 if the connection is a
+	// tunnel (1). See silence.go.
 	kindGuard
 	// kindProxies is as kindSpaces, with each key's proxy.
 	kindProxies

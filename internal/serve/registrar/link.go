@@ -168,9 +168,7 @@ func (l *link) drop() {
 
 func (l *link) Opened(c node.Conn) {
 	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
-	if l.reserver.guarded && !l.old {
-		c.Reserve(kindGuard, 0, 0)
-	}
+	l.askForGuard()
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
 	if l.index == 0 && l.reserver.majority < len(l.reserver.links) && !l.old {
 		c.Reserve(kindReminder, 0, 0)

@@ -15,8 +15,8 @@ import (
 
 const (
 	// tellEvery is how often a reserver passes on what it has heard of proxies.
-	tellEvery                = 250 * time.Millisecond
-	proxyBytes, hearingBytes = 4, 12
+	tellEvery    = 250 * time.Millisecond
+	hearingBytes = numberBytes + 8
 )
 
 // HearProxy notes that a proxy still ran at that time.
@@ -56,7 +56,7 @@ func (c *Reserver) tellHearings(now time.Duration) {
 func (n *session) hearOf(b []byte) {
 	now := n.server.env.Now()
 	for record := range slices.Chunk(b, hearingBytes) {
-		switch o, at := n.server.proxies[wire.Proxy(le.Uint32(record))], time.Duration(le.Uint64(record[proxyBytes:])); {
+		switch o, at := n.server.owners[wire.Proxy(le.Uint32(record))], time.Duration(le.Uint64(record[numberBytes:])); {
 		case o == nil || !n.skew.Known():
 		case at == node.Never:
 			o.ended = true
@@ -67,22 +67,11 @@ func (n *session) hearOf(b []byte) {
 }
 
 // ownerOf returns whose silence keeps the frame's key with that index, or nil.
-func (n *session) ownerOf(i int, now time.Duration) *owner {
-	var p wire.Proxy
-	if (i+1)*proxyBytes <= len(n.proxies) {
-		p = wire.Proxy(le.Uint32(n.proxies[i*proxyBytes:]))
+func (n *session) ownerOf(i int) *owner {
+	if (i+1)*numberBytes <= len(n.proxies) {
+		if p := wire.Proxy(le.Uint32(n.proxies[i*numberBytes:])); p != 0 {
+			return n.server.owner(p)
+		}
 	}
-	switch s := n.server; {
-	case p == 0 && n.guarded:
-		return &n.owner
-	case p == 0:
-		return nil
-	case s.proxies[p] == nil:
-		s.proxies[p] = &owner{heard: now}
-	}
-	return n.server.proxies[p]
-}
-
-func (s *Server) forgetProxies(now time.Duration) {
-	maps.DeleteFunc(s.proxies, func(_ wire.Proxy, o *owner) bool { return now-o.heard > LongestSilence })
+	return n.guard
 }

@@ -110,7 +110,7 @@ type Reserver struct {
 	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
 	lastHandle     uint64
 
-	guarded      bool                         // see Guard
+	guard        wire.Proxy                   // its number, or 0: see Guard
 	hearings     map[wire.Proxy]time.Duration // as stamps, since toldHearings
 	toldHearings time.Duration
 	holds        []*Hold

@@ -37,7 +37,8 @@ type Options struct {
 	Fresh bool
 	// MayBeFresh has it vote as soon as a dispatcher shows that. It is safe at any start.
 	MayBeFresh bool
-	// MaxKeys bounds memory, at 18 bytes a key, or 22 with tenants. Past it, reservations end Unknown. 0 means DefaultMaxKeys.
+	// MaxKeys bounds memory, at 18 bytes a key, or 22 with tenants, and up to 24 more for a gateway's or proxy's.
+	// Past it, reservations end Unknown. 0 means DefaultMaxKeys.
 	MaxKeys int
 	// Prepare, if set, is slow work that must come before the keys' memory is taken. It runs once the registrar listens,
 	// since the sooner it does that, the likelier it is to be shown fresh.
@@ -54,7 +55,7 @@ type Server struct {
 	keys          *keySet
 	pins          pins
 	spans         []span // oldest first
-	proxies       map[wire.Proxy]*owner
+	owners        map[wire.Proxy]*owner
 	started       time.Duration
 	remembersFrom time.Duration // it has forgotten no grant that it made after this
 	voting        bool          // and reservers have had time to hear of it
@@ -72,7 +73,7 @@ type Server struct {
 
 // New starts a registrar.
 func New(env node.Env, o Options) (*Server, error) {
-	s := &Server{env: env, voting: o.Fresh, mayBeFresh: o.MayBeFresh, proxies: map[wire.Proxy]*owner{}}
+	s := &Server{env: env, voting: o.Fresh, mayBeFresh: o.MayBeFresh, owners: map[wire.Proxy]*owner{}}
 	addr, err := env.Listen(o.Listen, s.accept)
 	if err != nil {
 		return nil, fmt.Errorf("registrar: %w", err)
@@ -103,7 +104,7 @@ func New(env node.Env, o Options) (*Server, error) {
 func (s *Server) remind() {
 	now := s.env.Now()
 	s.advance(now)
-	s.forgetProxies(now)
+	s.forgetOwners(now)
 	for _, n := range s.reservers {
 		// After a Keep its holds have all lapsed.
 		if silence := now - n.heard; silence > remindEvery && silence < Keep && n.reminds {
@@ -135,7 +136,7 @@ func (s *Server) accept(c node.Conn) node.Handler {
 		s.env.Log().Warn("turned away a peer that isn't a dispatcher", "peer", c.Peer())
 		return nil
 	}
-	n := &session{server: s, conn: c, owner: owner{heard: s.env.Now()}}
+	n := &session{server: s, conn: c, heard: s.env.Now()}
 	s.reservers = append(s.reservers, n)
 	return n
 }
@@ -145,13 +146,13 @@ type session struct {
 	server  *Server
 	conn    node.Conn
 	skew    node.Skew
+	heard   time.Duration
 	reminds bool
 	report  report
 	spaces  []byte // of the next frame's keys
 	pins    []byte // likewise
 	proxies []byte // likewise
-	guarded bool   // it has sent kindGuard
-	owner
+	guard   *owner // nil unless it has sent kindGuard
 }
 
 // key returns the frame's key with that index, whose hash starts b.
@@ -166,9 +167,7 @@ func (n *session) key(i int, b []byte) Key {
 func (n *session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
-	now := n.server.env.Now()
-	n.hear(now, now)
-	n.ended, n.spaces, n.pins, n.proxies = true, nil, nil, nil
+	n.end(n.server.env.Now())
 	n.server.reservers = slices.DeleteFunc(n.server.reservers, func(o *session) bool { return o == n })
 }
 
@@ -189,8 +188,8 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		n.reserve(time.Duration(le.Uint64(b)), readReport(b[8:]), b[reservationHeader:], kind == kindRenewal)
 	case kind == kindReminder && len(b) == 0:
 		n.reminds = true
-	case kind == kindGuard && len(b) == 0:
-		n.guarded = true
+	case kind == kindGuard && len(b) == guardBytes:
+		n.takeGuard(b)
 	case kind == kindUnused && len(b) == 0:
 		n.server.unused()
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
@@ -209,7 +208,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
 func (n *session) reserve(sent time.Duration, r report, reservations []byte, renew bool) {
 	s, now := n.server, n.server.env.Now()
-	n.hear(now, now)
+	n.hear(now)
 	n.skew.Observe(sent, now)
 	s.noteLag(now, min(now-n.skew.Local(sent), Patience), len(reservations)/reservationBytes)
 	// A survey reads every reserver's report, so a change brings one forward only if the highest count may have fallen.
@@ -234,8 +233,8 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 					v = passed
 				}
 			}
-			if (n.guarded || len(n.proxies) > 0) && s.keys.next != from {
-				s.note(n.ownerOf(i, now), tick, from)
+			if (n.guard != nil || len(n.proxies) > 0) && s.keys.next != from {
+				s.note(n.ownerOf(i), tick, from)
 			}
 		}
 		if v != granted {

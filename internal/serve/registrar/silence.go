@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"maps"
 	"time"
 
 	"larkspur/internal/base/wire"
@@ -18,6 +19,8 @@ const (
 	// LongestSilence is for how long a silent server's keys are kept. No caller waits longer. A host that has lost power is silent
 	// for good.
 	LongestSilence = 2 * wire.MaxDeadline
+
+	numberBytes, guardBytes = 4, 5
 )
 
 // owner is a gateway's reserver, or a proxy.
@@ -25,6 +28,7 @@ type owner struct {
 	heard       time.Duration
 	wakingUntil time.Duration // after a long silence
 	ended       bool          // its kernel has nothing more to send
+	endsWith    *session      // if any
 }
 
 // span is places in the log that one owner took in a row.
@@ -41,7 +45,51 @@ type expiring struct {
 }
 
 // Guard has the registrars keep this reserver's keys while it is silent. Call it in the turn that makes the reserver.
-func (c *Reserver) Guard() { c.guarded = true }
+func (c *Reserver) Guard() { c.guard = wire.Proxy(max(c.env.Rand().Uint32(), 1)) }
+
+func (l *link) askForGuard() {
+	if c := l.reserver; c.guard != 0 && !l.old {
+		b := l.conn.Reserve(kindGuard, guardBytes, 0)
+		le.PutUint32(b, uint32(c.guard))
+		if b[numberBytes] = 0; c.direct != nil {
+			b[numberBytes] = 1
+		}
+	}
+}
+
+// takeGuard takes a kindGuard. A reserver also closes a connection to replace it, and a tunnel may be closed by the peer that it
+// goes through. So only the end of its latest one, if that is direct, shows that it has died.
+func (n *session) takeGuard(b []byte) {
+	n.guard = n.server.owner(wire.Proxy(le.Uint32(b)))
+	if n.guard.ended, n.guard.endsWith = false, n; b[numberBytes] != 0 {
+		n.guard.endsWith = nil
+	}
+}
+
+func (n *session) hear(now time.Duration) {
+	if n.heard = now; n.guard != nil {
+		n.guard.hear(now, now)
+	}
+}
+
+func (n *session) end(now time.Duration) {
+	if o := n.guard; o != nil && o.endsWith == n {
+		o.hear(now, now)
+		o.ended, o.endsWith = true, nil
+	}
+}
+
+// owner returns the one with that number. Gateways and proxies draw theirs alike.
+func (s *Server) owner(number wire.Proxy) *owner {
+	if s.owners[number] == nil {
+		s.owners[number] = &owner{heard: s.env.Now()}
+	}
+	return s.owners[number]
+}
+
+func (s *Server) forgetOwners(now time.Duration) {
+	maps.DeleteFunc(s.owners, func(_ wire.Proxy, o *owner) bool { return now-o.heard > LongestSilence })
+}
 
 // hear notes that the owner still ran at that time.
 func (o *owner) hear(at, now time.Duration) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/cut"
 )
 
 // newGuarded returns a cluster whose first reserver is a gateway's.
@@ -129,4 +130,37 @@ func TestTheKeysOfAProxyThatRunsOrHasLeftExpireAsUsual(t *testing.T) {
 		}
 		c.expect(1, 7, Won, ms)
 	}
+}
+
+// carrier is a peer's end of a tunnel.
+type carrier struct {
+	reserver *Reserver
+	tunnel   *Tunnel
+}
+
+func (*carrier) Opened(node.Conn)        {}
+func (*carrier) Closed(node.Conn, error) {}
+func (p *carrier) Frame(c node.Conn, _ byte, body []byte) {
+	if p.tunnel == nil {
+		p.tunnel, _ = p.reserver.Tunnel(c, body, c.Close)
+	} else {
+		_ = p.tunnel.Pass(body)
+	}
+}
+
+func TestASilentServersKeysAreKeptThoughItsTunnelCloses(t *testing.T) {
+	c := newGuarded(t, 3)
+	addr, err := c.nodes[2].Listen("peer", func(node.Conn) node.Handler { return &carrier{reserver: c.reservers[2]} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.reservers[0].Peers = func() []string { return []string{addr} }
+	c.nodes[0].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+	c.RunFor(3 * time.Second)
+	c.expect(0, 7, Won, 10*ms)
+	c.nodes[0].Pause()
+	c.nodes[2].Kill()
+	c.expectKeptFor(3 * Keep)
+	c.nodes[0].Heal(1)
+	c.expectKeptFor(3 * Keep)
 }

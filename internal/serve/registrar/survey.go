@@ -33,7 +33,7 @@ func (s *Server) survey(now time.Duration) {
 				s.stalls = append(s.stalls, n.report.stalls)
 			}
 		}
-		gone := (now-n.heard > forgetAfter && (!n.guarded || !n.mayBeSending(now))) || n.conn.Pending() > maxUnread
+		gone := (now-n.heard > forgetAfter && (n.guard == nil || n.guard.endsWith != n || !n.guard.mayBeSending(now))) || n.conn.Pending() > maxUnread
 		if gone {
 			n.conn.Close()
 		}
