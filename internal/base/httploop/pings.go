@@ -52,6 +52,9 @@ type pings struct {
 	hasRead   bool // it has acknowledged the settings
 	partings  int  // parting pings that it has answered since its latest request
 	readsIdle bool // it has once answered them all
+
+	mayNotRead bool          // a request has said so
+	wasLongest time.Duration // silence.Longest, but for the wait that the latest request ended
 }
 
 // Silence is what an HTTP/2 connection's pings have shown. A wait counts only until bytes reached this host.
@@ -83,6 +86,16 @@ func (h *http2Conn) timeTrip() {
 	}
 }
 
+// MayNotRead says, during Handler.Request, that the client is of a kind that may not read while it is idle. That excuses its
+// silences, this request's included, until it has shown that it reads.
+func (x *Exchange) MayNotRead() {
+	if h, ok := x.conn.protocol.(*http2Conn); ok {
+		if h.mayNotRead = true; h.notReading() {
+			h.silence.Longest = h.wasLongest
+		}
+	}
+}
+
 // Part comes before the end of an HTTP/2 answer, if its client may not read while it is idle.
 func (x *Exchange) Part() {
 	if !x.answered {
@@ -104,7 +117,7 @@ func (h *http2Conn) parting() (data [8]byte) {
 
 // notReading reports whether an idle client's silence is its own habit.
 func (h *http2Conn) notReading() bool {
-	return !h.prompt && !h.readsIdle && (h.partings > 0 || (!h.hasRead && h.lastID == 0))
+	return !h.prompt && !h.readsIdle && (h.mayNotRead || h.partings > 0 || (!h.hasRead && h.lastID == 0))
 }
 
 // awaitsPing reports whether a ping has been waiting for a sweep or more.
@@ -160,7 +173,7 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 	case *http2.SettingsFrame:
 		h.hasRead = h.hasRead || f.IsAck()
 	case *http2.HeadersFrame, *http2.DataFrame:
-		if !h.notReading() {
+		if h.wasLongest = h.silence.Longest; !h.notReading() {
 			h.silence.Longest = max(h.silence.Longest, h.unjudged)
 		}
 		h.unjudged, h.idleAnswers, h.partings = 0, 0, 0

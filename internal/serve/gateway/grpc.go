@@ -38,7 +38,7 @@ type grpcCall struct {
 	*call
 	encoding string // of the messages that are flagged as compressed
 	// mayNotRead marks a call from gRPC's C core, which Python and C++ use. Before 1.68 it reads an idle channel only every 5 s.
-	// Asking whether a client reads leaves a moment in which a partition looks the same, so the other libraries aren't asked.
+	// Until it has shown that it reads, a partition that a proxy hides looks the same, so other libraries aren't excused.
 	mayNotRead bool
 
 	prefix   [prefixBytes]byte
@@ -99,7 +99,9 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 		case "grpc-encoding":
 			c.encoding = f.Value
 		case "user-agent":
-			c.mayNotRead = strings.Contains(f.Value, "grpc-c/")
+			if c.mayNotRead = strings.Contains(f.Value, "grpc-c/"); c.mayNotRead {
+				c.exchange.MayNotRead()
+			}
 		case tracing.Header:
 			r.traceparent = append(r.traceparent, f.Value)
 		}

@@ -87,3 +87,12 @@ func TestAGRPCClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
 		t.Error("the request was accepted after the partition")
 	}
 }
+
+func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
+	t.Parallel()
+	predicted, read := cCore(t, new(partition))
+	read(1, 10*time.Second) // the settings
+	if time.Sleep(2500 * time.Millisecond); !predicted("first") {
+		t.Error("it got no prediction")
+	}
+}
