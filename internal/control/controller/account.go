@@ -183,13 +183,14 @@ func (a *account) readPage(page provider.Page) {
 			a.instances[got.ID] = i
 		}
 		a.learn(got)
-		if _, ours := saved.withID(got.ID); ours {
+		r, open := saved.request(got.Token)
+		if _, ours := saved.withID(got.ID); ours && !open { // where a name is an ID, a machine that is only requested has one too
 			discard(&a.orphans, got.ID)
 			continue
 		}
 		nameless := clusterOf(got.Token) == got.Token
 		a.foreigners.nameless = a.foreigners.nameless || nameless
-		if r, open := saved.request(got.Token); open {
+		if open {
 			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
 				continue
 			}

@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
 )
 
@@ -10,12 +11,21 @@ import (
 // tokens doesn't lag. So a new cluster claims its tag with a provider.Request that is First, and sends no other until that has
 // succeeded. If another cluster came before, it rents nothing until the listings have caught up.
 
+// Claim says how far a new cluster has got with that. It is empty once it needs no claim.
+type Claim string
+
+const (
+	unclaimed Claim = "open"
+	// contested says that a request found the token taken. One of this cluster's that was given up may yet turn out to have it.
+	contested Claim = "contested"
+)
+
 // claim marks the first of a draft's requests, unless the tag is claimed or one that is open may yet claim it.
 func (l *leader) claim(d *draft) {
 	switch {
-	case !d.base.Unclaimed || d.change.Unclaimed != nil || len(d.change.Requests) == 0:
+	case len(d.change.Requests) == 0 || d.base.Claim == "" || (d.change.Claim != nil && *d.change.Claim == ""):
 	case l.account.terms.Lag == 0:
-		d.change.Unclaimed = new(false)
+		d.change.Claim = new(Claim)
 	case !l.account.claiming(d.base.requestsAfter(&d.change)):
 		d.change.Requests[0].First = true
 	}
@@ -25,10 +35,16 @@ func (a *account) claiming(open []provider.Request) bool {
 	return slices.ContainsFunc(open, func(r provider.Request) bool { return r.First && !a.attempt(r).givenUp })
 }
 
+// contested reports whether another cluster may have come before, and have machines that aren't listed yet.
+func (a *account) contested() bool {
+	saved := &a.leader.state.Config
+	return saved.Claim == contested && saved.Predecessors.Sought && !a.counted()
+}
+
 // heldForClaim reports whether a request can't be sent yet, and so has never been. It is withdrawn if it has nothing to wait for.
 func (a *account) heldForClaim(r provider.Request, try *attempt) bool {
 	saved := &a.leader.state.Config
-	if !saved.Unclaimed || r.First {
+	if saved.Claim == "" || r.First {
 		return false
 	}
 	if try.outcome == nil && (!a.claiming(saved.Requests) || !saved.wants(r) || saved.CutPending()) {
@@ -38,14 +54,27 @@ func (a *account) heldForClaim(r provider.Request, try *attempt) bool {
 	return true
 }
 
-// settleClaim writes into a draft what the cloud's answer to a First request means.
-func (d *draft) settleClaim(outcome *provider.Outcome) {
+// lostClaim reports whether a First request that found its token taken can have launched nothing. A copy in doubt may have taken it
+// itself, if the controllers' options have changed since. So that takes another of the cluster's requests, or the listings.
+func (a *account) lostClaim(try *attempt) bool {
 	switch {
-	case !d.base.Unclaimed:
-	case outcome.Refusal == provider.ErrTokenReused && d.base.Predecessors.Sought:
-		d.change.Doubted = new(d.base.Epoch)
-		d.note("another cluster has rented under this one's tag, so nothing is rented until the listings must show its machines")
-	default:
-		d.change.Unclaimed = new(false)
+	case try.takenAt == node.Never:
+		return false
+	case try.firstDoubt == node.Never || a.launches.claimed:
+		return true
+	}
+	return a.listedFrom-a.terms.Lag > try.takenAt && !slices.ContainsFunc(sortedKeys(try.listed), a.billed)
+}
+
+// settleClaim writes into a draft what a First request's outcome means.
+func (l *leader) settleClaim(d *draft, try *attempt) {
+	took := len(try.listed) > 0 || (try.answered && try.outcome.Refusal != provider.ErrTokenReused)
+	switch l.account.launches.claimed = l.account.launches.claimed || took; {
+	case d.base.Claim == "" || (!took && !try.answered):
+	case took || !d.base.Predecessors.Sought:
+		d.change.Claim = new(Claim)
+	case d.change.Claim == nil && d.base.Claim != contested:
+		d.change.Claim = new(contested)
+		d.note("another cluster may have rented under this one's tag, so nothing is rented until the listings must show its machines")
 	}
 }

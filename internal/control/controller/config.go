@@ -127,10 +127,10 @@ type Config struct {
 	// Uncounted is set by a restore, until the leader knows what the cloud already runs.
 	Uncounted    bool         `json:"uncounted,omitempty"`
 	Predecessors Predecessors `json:"predecessors,omitzero"`
-	// Doubted is the epoch in which a roll call or a claim couldn't rule out unknown machines, until the listings must have shown them.
+	// Doubted is the epoch of a roll call that couldn't rule out lost versions, until the listings must have shown their machines.
 	Doubted uint64 `json:"doubted,omitempty"`
-	// Unclaimed is set by a founding, until the cloud has said whether another cluster came before. See claim.go.
-	Unclaimed bool `json:"unclaimed,omitempty"`
+	// Claim is set by a founding, until the cloud has said whether another cluster came before. See claim.go.
+	Claim Claim `json:"claim,omitempty"`
 	// Newcomers names the dispatchers that may not witness a launch yet. See witness.go.
 	Newcomers []string `json:"newcomers,omitempty"`
 	// Unfiled is set by a restore of the last release's state, until saveFiledOffers has seen it.

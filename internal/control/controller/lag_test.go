@@ -95,6 +95,51 @@ func TestAFirstStartDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testi
 	}
 }
 
+// asEC2 has the cloud refuse a taken token with an error, and fail the launches of the next 20 s before or after they take effect.
+func (r *ec2Rig) asEC2(takeEffect bool) {
+	healed := r.Now() + 20*time.Second
+	r.launch = func(provider.Request) error {
+		if r.Now() < healed && !takeEffect {
+			return errServer
+		}
+		return nil
+	}
+	r.outcome = func(_ provider.Request, o provider.Outcome) (provider.Outcome, error) {
+		if o.Refusal == provider.ErrTokenReused {
+			return provider.Outcome{}, fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrTokenReused)
+		} else if r.Now() < healed {
+			return provider.Outcome{}, errServer
+		}
+		return o, nil
+	}
+}
+
+func TestAFirstStartInAnOutageTakesItsOwnRequestsForNoOtherClusters(t *testing.T) {
+	for seed := range uint64(8) {
+		e, s := new(ec2Rig), settings(100, 1000)
+		for i := range s.Catalog.Types {
+			s.Catalog.Types[i].InstanceTypes = []string{"large"}
+		}
+		e.heal()
+		newRigOn(t, seed, s, &cloud.Habits{}, func(r *rig) {
+			e.rig, r.wrap = r, func(env node.Env, p provider.Provider) provider.Provider { return ec2Like{p, env, e} }
+		})
+		e.asEC2(seed%2 == 0)
+		e.RunFor(25 * time.Second)
+		c := e.leader()
+		e.expect(e.billed > 0 && len(c.Config().Requests) == 0 && c.Config().Claim == "", "the requests are %+v", c.Config().Requests)
+	}
+}
+
+func TestAFirstRequestInDoubtUnderAUsedTagWaitsOnlyForTheListings(t *testing.T) {
+	r := onEC2(t, settings(20, 0))
+	r.change(Edit{Budget: new(money(0))})
+	r.RunFor(2 * time.Minute)
+	r.foundAnew()
+	r.asEC2(false)
+	r.await("the pool", 20*time.Second+ec2Like{}.Terms().Lag+10*time.Second, func() bool { return r.billed >= 16*catalog.Dollar })
+}
+
 // refused is a node's view of a partition that refuses its connections while it lasts.
 type refused struct {
 	node.Env

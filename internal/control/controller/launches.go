@@ -32,8 +32,9 @@ type launches struct {
 	// inherited is the version that this term began on. Another leader may have sent the requests up to it.
 	inherited uint64
 	// last is when the latest launch was begun. A predecessor's were all begun before this term.
-	last   time.Duration
-	faults map[string]int // in a row, by type
+	last    time.Duration
+	faults  map[string]int // in a row, by type
+	claimed bool           // a request of this cluster's has the tag's first token
 }
 
 // attempt is this leader's progress with one saved request.
@@ -47,6 +48,7 @@ type attempt struct {
 	// if there is none.
 	firstDoubt, lastDoubt time.Duration
 	failingSince          time.Duration // or Never
+	takenAt               time.Duration // when a First request first found its token taken, or Never
 	failsUntil            time.Duration // a cooldown after the latest call that failed since it was given up
 	// givenUp says that its machines are to leave the pool. Their money is held until it is settled.
 	givenUp bool
@@ -56,7 +58,7 @@ type attempt struct {
 func (a *account) attempt(r provider.Request) *attempt {
 	try := a.launches.attempts[r.Token]
 	if try == nil {
-		try = &attempt{since: a.leader.env.Now(), firstDoubt: node.Never, failingSince: node.Never, listed: map[string]struct{}{}}
+		try = &attempt{since: a.leader.env.Now(), firstDoubt: node.Never, failingSince: node.Never, takenAt: node.Never, listed: map[string]struct{}{}}
 		if a.launches.attempts[r.Token] = try; r.Version <= a.launches.inherited {
 			try.doubt(a.leader.env.Now())
 		}
@@ -95,6 +97,11 @@ func (a *account) callLaunches(now time.Duration) {
 // pursue takes the next step towards a request's outcome. It withdraws one that is unwanted or doesn't fit a budget cut.
 func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	l, t := a.leader, a.leader.state.typeAsked(r)
+	if a.lostClaim(try) {
+		try.outcome, try.answered = &provider.Outcome{Refusal: provider.ErrTokenReused}, true
+		l.wake()
+		return
+	}
 	if t != nil && l.filedOffer(t) != nil {
 		return // until the next version has saved that
 	}
@@ -156,8 +163,8 @@ func (a *account) launched(r provider.Request, try *attempt, outcome provider.Ou
 		try.answered = true
 	case !errors.Is(err, provider.ErrRejected):
 		try.doubt(now)
-	case try.firstDoubt == node.Never && r.First && errors.Is(err, provider.ErrTokenReused):
-		outcome, err, try.answered = provider.Outcome{Refusal: provider.ErrTokenReused}, nil, true
+	case r.First && errors.Is(err, provider.ErrTokenReused):
+		try.takenAt = min(try.takenAt, now)
 	case try.firstDoubt == node.Never && throttled:
 		outcome, err = provider.Outcome{Refusal: provider.ErrThrottled}, nil
 	case try.firstDoubt == node.Never:

@@ -161,7 +161,7 @@ func (l *leader) found(d *draft) {
 	*d.editSettings() = l.opts.Initial
 	l.name(d)
 	if l.opts.Provider != nil {
-		d.change.Predecessors, d.change.Unclaimed = &Predecessors{Sought: true}, new(true)
+		d.change.Predecessors, d.change.Claim = &Predecessors{Sought: true}, new(unclaimed)
 	}
 	d.note("first settings")
 	l.busy = true

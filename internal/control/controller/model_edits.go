@@ -374,6 +374,9 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 	if m == nil {
 		return l.editTraffic(d, e)
 	}
+	if v == nil && e.Model != "" && m.heaviest().Retired {
+		return fmt.Errorf("%s is being retired: roll it out again once its machines have gone", m.Name)
+	}
 	own := *e
 	if v != nil && (e.DemandQPS != nil || e.Auto) {
 		if e.Auto || !(*e.DemandQPS >= 0 && *e.DemandQPS <= maxDemand) || v.Retired {

@@ -24,7 +24,7 @@ func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	case v != nil: // the first version's types have no tag
 		return s.Catalog.Type(catalog.Tagged(plain, v.Tag)), nil
 	case m != nil && id == "":
-		offer, err := s.soleOffer(m, plain, func(*ModelVersion) bool { return true })
+		offer, err := s.soleOffer(m, plain)
 		if err != nil {
 			return nil, fmt.Errorf("%w: name one of them", err)
 		}
@@ -33,13 +33,13 @@ func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	return s.Catalog.Type(name), nil
 }
 
-// soleOffer returns a copy of a type that some of a model's versions have, or an error if they rent different things.
-func (s *Settings) soleOffer(m *Model, plain string, among func(*ModelVersion) bool) (offer *catalog.Type, err error) {
+// soleOffer returns a copy of a type that a model's versions have, or an error if they rent different things.
+func (s *Settings) soleOffer(m *Model, plain string) (offer *catalog.Type, err error) {
 	first := ""
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		switch t, name := s.Catalog.Type(catalog.Tagged(plain, v.Tag)), catalog.Tagged(plain, m.ID(v)); {
-		case t == nil || !among(v):
+		case t == nil:
 		case offer == nil:
 			offer, first = t, name
 		case !sameOffer(offer, t):
@@ -63,7 +63,7 @@ func (s *Settings) withOffers(e *Edit) (*catalog.Catalog, error) {
 		if old := s.Catalog.Type(catalog.Tagged(t.Name, tag)); old != nil && len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 {
 			t.InstanceTypes, t.Preemptible = old.InstanceTypes, t.Preemptible || old.Preemptible
 			if m != nil && v == nil && e.Rollout == nil && t.Price != old.Price {
-				if _, err := s.soleOffer(m, t.Name, m.wantsMachines); err != nil {
+				if _, err := s.soleOffer(m, t.Name); err != nil {
 					return nil, fmt.Errorf("in the file, %w: give its instance_types, or name the version with --model", err)
 				}
 			}
@@ -115,7 +115,11 @@ func (l *leader) saveFiledOffers(d *draft) {
 			s := d.editSettings()
 			s.Catalog.Types = slices.Clone(s.Catalog.Types)
 			s.Catalog.Types[i].InstanceTypes, s.Catalog.Types[i].Price = filed.InstanceTypes, max(t.Price, filed.Price)
-			s.Catalog.Types[i].Preemptible = t.Preemptible || filed.Preemptible
+			// A type that names none was rented with the file's, in its saved market. But the file may have changed since a backup.
+			if filed.Preemptible && !t.Preemptible && (len(t.InstanceTypes) > 0 || d.base.Unfiled) {
+				s.Catalog.Types[i].Preemptible = true
+				d.note("%s is spot, as in the settings file", t.Name)
+			}
 			d.note("%s has the instance types of the settings file, at $%.4f an hour", t.Name, max(t.Price, filed.Price).USD())
 		}
 	}

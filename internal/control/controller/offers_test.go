@@ -56,6 +56,11 @@ func TestTheUpgradeTakesNoSpotCapForAnOnDemandPrice(t *testing.T) {
 	if l.saveFiledOffers(d); !d.settings().Catalog.Types[0].Preemptible {
 		t.Errorf("the type is %+v", d.settings().Catalog.Types[0])
 	}
+	l.state.Settings.Catalog.Types[0].InstanceTypes = nil // so its market and price were given for the file's
+	d = newDraft(&l.state.Config)
+	if l.saveFiledOffers(d); d.settings().Catalog.Types[0].Preemptible {
+		t.Errorf("the operator's market was undone: %+v", d.settings().Catalog.Types[0])
+	}
 }
 
 func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
@@ -225,14 +230,34 @@ func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
 	}
 }
 
-func TestAFileOfProfilesMustNameItsVersionWhereThoseThatServeRentDifferentThings(t *testing.T) {
-	r, _ := onOtherInstanceTypes(t, whole*6/10)
+func TestAFileOfProfilesMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
+	for _, weight := range []int{whole, whole * 6 / 10} {
+		r, _ := onOtherInstanceTypes(t, weight)
+		file := r.cheaperProfiles()
+		r.expectRefusal(Edit{Catalog: file}, "--model")
+		r.change(Edit{Model: "ranker/1", Catalog: file})
+		c := &r.saved().Catalog
+		r.expect(c.Type("ranker/2:cheap").Price == catalog.Dollar && c.Type("cheap").Price == catalog.Dollar/2, "the types are %+v", c.Types)
+	}
+}
+
+func (r *rig) cheaperProfiles() *catalog.Catalog {
 	file := &catalog.Catalog{Types: slices.Clone(r.initial.Catalog.Types)}
 	file.Type("cheap").InstanceTypes, file.Type("cheap").Price = nil, catalog.Dollar/2
-	r.expectRefusal(Edit{Catalog: file}, "--model")
-	r.change(Edit{Model: "ranker/1", Catalog: file})
-	c := &r.saved().Catalog
-	r.expect(c.Type("ranker/2:cheap").Price == catalog.Dollar && c.Type("cheap").Price == catalog.Dollar/2, "the types are %+v", c.Types)
+	return file
+}
+
+func TestALatePriceOrCatalogIsNoneForTheInstanceTypesThatAreLeft(t *testing.T) {
+	r, before := onOtherInstanceTypes(t, whole)
+	r.change(canaryOf("ranker/3", 0, 0))
+	r.RunFor(30 * time.Second)
+	r.change(Edit{Retire: "ranker/2"})
+	r.await("the retirement", time.Minute, func() bool { return len(r.model("").Versions) == 1 })
+	for _, late := range []Edit{{Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, {Catalog: r.cheaperProfiles()}} {
+		late.Base = &before
+		_, err := r.try(late, false)
+		r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	}
 }
 
 func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {

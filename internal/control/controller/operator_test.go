@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cut"
+	"larkspur/lab/known"
 )
 
 func TestDryRunSavesNothingAndForetellsTheEdit(t *testing.T) {
@@ -129,4 +130,26 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	r.expect(err != nil, "a backup was renumbered downwards")
 	err = restored.Restore([]byte(`{"format":6}`))
 	r.expect(err != nil && strings.Contains(err.Error(), "format 6"), "a later format gave %v", err)
+}
+
+func TestAModelThatIsBeingRetiredTakesNoDemand(t *testing.T) {
+	r := ready(t, quick(100, 1000))
+	r.addModel("ads", 500)
+	r.await("its machines", time.Minute, func() bool { return r.modelRating("ads") >= 500 })
+	r.cloudNode.Kill() // so they stay
+	r.change(Edit{Retire: "ads"})
+	r.RunFor(5 * time.Second)
+	r.expectRefusal(Edit{Model: "ads", DemandQPS: new(900.0)}, "is being retired")
+	r.change(Edit{Budget: new(90 * catalog.Dollar)})
+}
+
+func TestKnownIssueADrainLeavesAFixedDemandMet(t *testing.T) {
+	known.Issue(t, "a drained machine leaves at once, and its replacement has yet to boot")
+	r := ready(t, settings(100, 3000))
+	began := r.Now()
+	for _, name := range r.rented("cheap")[:3] {
+		r.change(Edit{Drain: name})
+	}
+	r.RunFor(time.Minute)
+	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 }

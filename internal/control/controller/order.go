@@ -100,18 +100,25 @@ func (e *Edit) settings(s *Settings) (names []string) {
 	return append(names, e.modelSettings(s)...)
 }
 
-// premises names the settings that decide what an edit means, though it doesn't set them. A price is for the instance types
-// that its type had when it was sent, and a version's catalog may have brought others.
-func (e *Edit) premises(s *Settings) (names []string) {
-	for name := range e.Prices {
+// pricedModels names the models whose instance types an edit's prices are for. Which those are depends on the model's versions.
+func (e *Edit) pricedModels(s *Settings) (names []string) {
+	add := func(id, plain string) {
+		m, _, _ := s.find(catalog.ParseModelID(id))
+		if m != nil && slices.ContainsFunc(m.tags(), func(tag string) bool {
+			t := s.Catalog.Type(catalog.Tagged(plain, tag))
+			return t != nil && len(t.InstanceTypes) > 0
+		}) {
+			names = append(names, m.Name)
+		}
+	}
+	for _, name := range sortedKeys(e.Prices) {
 		plain, id := catalog.Untagged(name)
-		m, named, _ := s.find(catalog.ParseModelID(id))
-		s.eachVersion(func(of *Model, v *ModelVersion) {
-			t := s.Catalog.Type(catalog.Tagged(plain, v.Tag))
-			if of == m && cmp.Or(named, v) == v && t != nil && len(t.InstanceTypes) > 0 {
-				names = append(names, profilesSetting+forModel+m.ID(v))
-			}
-		})
+		add(id, plain)
+	}
+	if e.Catalog != nil {
+		for _, t := range e.Catalog.Types {
+			add(e.For(), t.Name)
+		}
 	}
 	return names
 }
@@ -171,7 +178,7 @@ func (s *state) setSince(e *Edit, base uint64) error {
 	if s.restored > base {
 		return conflict{anySetting, s.restored, base}
 	}
-	names := slices.Concat(e.settings(&s.Settings), e.premises(&s.Settings))
+	names := e.settings(&s.Settings)
 	for _, set := range sortedKeys(s.SetIn) {
 		if s.SetIn[set] <= base {
 			continue
@@ -190,6 +197,11 @@ func (s *state) checkBase(e *Edit) error {
 	}
 	if *e.Base > s.Version.Number {
 		return fmt.Errorf("its base, version %d, is above the latest, %d", *e.Base, s.Version.Number)
+	}
+	for _, model := range e.pricedModels(&s.Settings) {
+		if setIn := s.SetIn[modelSetting+model]; setIn > max(*e.Base, s.restored) {
+			return conflict{modelSetting + model, setIn, *e.Base}
+		}
 	}
 	return s.setSince(e, *e.Base)
 }

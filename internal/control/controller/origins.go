@@ -65,22 +65,22 @@ func (s *state) noteOrigins(next *Settings) {
 	}
 	for _, t := range s.Settings.Tenants {
 		if t.TokenHash != "" && !honours(next.Tenants, t.TokenHash) {
-			o.add(&origins{Void: []string{voided(t.TokenHash)}}, here)
+			o.add(&origins{Void: []string{voided(t.TokenHash)}}, here.Version)
 		}
 	}
 }
 
 // add remembers more revocations and lapsed budgets, as of a version.
-func (o *origins) add(more *origins, here origin) {
-	if more.Revoked != (origin{}) {
-		o.Revoked = here
+func (o *origins) add(more *origins, version uint64) {
+	if more.Revoked.Version > o.Revoked.Version {
+		o.Revoked = more.Revoked
 	}
 	if more.Since > o.Since {
 		o.Since, o.Valid = more.Since, more.Valid
 	}
 	o.Void, o.Lapsed = slices.Concat(o.Void, more.Void), slices.Concat(o.Lapsed, more.Lapsed)
 	if o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]; len(o.Void) > maxVoid {
-		o.Void, o.Since, o.Valid = o.Void[len(o.Void)-maxVoid:], here.Version, nil
+		o.Void, o.Since, o.Valid = o.Void[len(o.Void)-maxVoid:], version, nil
 	}
 }
 

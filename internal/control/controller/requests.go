@@ -100,7 +100,7 @@ func (l *leader) addRequests(d *draft) {
 	if len(queued) == 0 && !slices.ContainsFunc(d.base.Requests, underWay) {
 		a.launches.reset()
 	}
-	if len(queued) == 0 || !a.mayLaunch() || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
+	if len(queued) == 0 || !a.mayLaunch() || a.contested() || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
 		return
 	}
 	ch := d.change
@@ -215,8 +215,8 @@ func (l *leader) settleRequests(d *draft) {
 			continue
 		}
 		d.change.Settled = append(d.change.Settled, r.Token)
-		if r.First && try.answered {
-			d.settleClaim(outcome)
+		if r.First {
+			l.settleClaim(d, try)
 		}
 		requeued := 0
 		for i, asked := range r.Machines {

@@ -268,7 +268,8 @@ func (s *state) remember(d *draft, o *origins, known config.Tenants) {
 		return b.Budget < s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
 	})
 	// The source may have revoked the default tenant too, but before the next one's let it back in.
-	revoked := defaultRevoked(known) && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) && s.origins.Revoked.Version <= s.restored
+	revoked := defaultRevoked(known) && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) &&
+		o.Revoked.Version > max(s.origins.Revoked.Version, more.Revoked.Version)
 	// The witness's record of void tokens may not go back to the next source either.
 	shorter := o.Since > max(s.origins.Since, more.Since)
 	if len(void)+len(budgets) == 0 && !revoked && !shorter {

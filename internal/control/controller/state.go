@@ -58,7 +58,7 @@ type change struct {
 	// These set the Config's fields of the same names.
 	Doubted   *uint64   `json:"doubted,omitempty"`
 	Newcomers *[]string `json:"newcomers,omitempty"`
-	Unclaimed *bool     `json:"unclaimed,omitempty"`
+	Claim     *Claim    `json:"claim,omitempty"`
 	Unproving *bool     `json:"unproving,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
@@ -185,10 +185,10 @@ func (s *state) Apply(command []byte) any {
 	s.noteEra(s.Epoch, v.Number)
 	s.Uncounted, s.Unfiled = s.Uncounted && !ch.Counted, s.Unfiled && !ch.Filed
 	if ch.Witnessed != nil {
-		s.origins.add(ch.Witnessed, origin{s.Epoch, v.Number})
+		s.origins.add(ch.Witnessed, v.Number)
 	}
 	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
-	s.Doubted, s.Unclaimed = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Unclaimed, &s.Unclaimed)
+	s.Doubted, s.Claim = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Claim, &s.Claim)
 	s.Newcomers = *cmp.Or(ch.Newcomers, &s.Newcomers)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {

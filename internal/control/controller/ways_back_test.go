@@ -102,6 +102,23 @@ func TestAnOldFolderBringsBackNoCutOrRevocationThatAnOperatorHasSinceLifted(t *t
 	}
 }
 
+func TestARevocationThatARestoreRemembersIsNoLaterThanItWas(t *testing.T) {
+	r := ready(t, settings(30, 500))
+	add, revoke := Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Add: true}}, Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}}
+	after := func(edits ...Edit) []byte {
+		for _, e := range edits {
+			r.change(e)
+		}
+		return r.leader().Snapshot()
+	}
+	first := after(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}}, revoke)
+	folder, last := after(add, revoke), after(add)
+	start, err := Restore(first, folder, time.UnixMilli(1<<40))
+	r.must(err)
+	start, err = Restore(last, start.Snapshot, time.UnixMilli(1<<41))
+	r.expect(err == nil && len(start.Kept) == 0, "it kept %q, and ended with %v", start.Kept, err)
+}
+
 func TestADiskFromBeforeTheWayBackIsMerelyOld(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	old := r.disks[2].Copy()
@@ -208,6 +225,25 @@ func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
 		r.restoreAll(backup)
 		r.RunFor(testDoubt + time.Minute)
 		r.expect(r.count(cloud.Rented) == rented && !r.cutPending, "%d machines were launched", r.count(cloud.Rented)-rented)
+	}
+}
+
+// The rig fails at a rent beside the request's machines.
+func TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun(t *testing.T) {
+	for _, habits := range []*cloud.Habits{nil, {ListLag: 5 * time.Second, Releases: cloud.Limit{Burst: 2, PerSecond: 1}}} {
+		r := newRigOn(t, 1, settings(100, 500), habits)
+		r.await("the first pool", 10*time.Second, r.steady)
+		var backup []byte
+		r.around = func(i int, rent rentCall, done rentDone) {
+			backup, r.around = r.controllers[i].Snapshot(), nil
+			rent(done)
+		}
+		r.change(Edit{DemandQPS: new(2000.0)})
+		r.RunFor(time.Minute)
+		r.change(Edit{Budget: new(14 * catalog.Dollar)})
+		r.RunFor(20 * time.Second)
+		r.restoreAll(backup)
+		r.await("a pool within the cut", 2*time.Minute, func() bool { return r.steady() && r.billed == 14*catalog.Dollar })
 	}
 }
 
