@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,8 +30,8 @@ const patience = 2 * time.Minute
 var binary string
 
 func TestMain(m *testing.M) {
-	// The tests wait on the clock, and need little CPU.
-	_ = flag.Set("test.parallel", "8")
+	// The tests mostly wait on the clock, but each cluster's first plans take half a minute of CPU.
+	_ = flag.Set("test.parallel", strconv.Itoa(min(8, runtime.NumCPU())))
 	if flag.Parse(); testing.Short() {
 		fmt.Println("-short skips every test on real processes")
 		return

@@ -34,7 +34,7 @@ type cluster struct {
 	members  map[string]*member
 	carries  map[*host.Remote]*host.Carry
 	carrying map[*host.Remote]bool
-	laid     time.Duration // when the roles were placed
+	laid     time.Duration // when the roles were placed, or the latest controller first listened
 	meter    meter
 	noise    noise.Rules // in force
 	notes    []string
@@ -179,6 +179,9 @@ func (c *cluster) startCloud() {
 }
 
 func (c *cluster) startRest() {
+	for _, m := range c.roles[node.Controller] {
+		m.onListen = func() { c.laid = c.env.Now() }
+	}
 	c.startAll(node.Controller, nil)
 	// Registrars skip their wait only if they listen before the first dispatcher joins.
 	serving := newGathering(2, func(error) { c.startAll(node.Client, c.player.ClientsReady) })

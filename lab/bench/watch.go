@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,10 @@ func (c *cluster) checkJoined() {
 		if c.carries[r] != nil && !c.carrying[r] {
 			c.player.Fail(fmt.Errorf("host %s has not reached the cloud at %s in %v: %s", r.Name, c.shared.Cloud, joinPatience, advice))
 		}
+	}
+	// A controller plans the first pool before it listens, which on a busy host takes long, and is no fault of an address.
+	if slices.ContainsFunc(c.roles[node.Controller], func(m *member) bool { return m.onListen != nil }) {
+		return
 	}
 	for _, m := range c.roles[node.Controller] {
 		if m.onReady != nil {
