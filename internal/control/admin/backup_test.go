@@ -49,6 +49,24 @@ func TestRestoreOnlyMovesVersionsUp(t *testing.T) {
 	}
 }
 
+func TestABackupWaitsForTheRollCall(t *testing.T) {
+	c := startCluster(t)
+	before := must(c.client().Backup(t.Context())).Version
+	for _, stop := range c.stops {
+		stop()
+	}
+	for i := range c.dirs {
+		c.start(i, false)
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if b, err := c.client().Backup(t.Context()); err == nil && b.Version > before+1000 {
+			return
+		} else if err == nil || time.Now().After(deadline) {
+			t.Fatalf("the backup has version %d, which the dispatchers haven't vouched for: %v", b.Version, err)
+		}
+	}
+}
+
 func TestRestoreRefusals(t *testing.T) {
 	c := startCluster(t)
 	folder := t.TempDir()

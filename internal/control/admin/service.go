@@ -87,6 +87,15 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		done(s.failure(err))
 		return
 	}
+	afterEdits := func(read func() any) {
+		s.AfterEdits(func(err error) {
+			if err != nil {
+				done(s.failure(err))
+			} else {
+				done(value(read()))
+			}
+		})
+	}
 	s.Member().Confirm(func(err error) {
 		switch {
 		case err != nil:
@@ -100,13 +109,7 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == statusPath:
 			done(value(s.status(q.History)))
 		case q.Path == versionsPath:
-			s.AfterEdits(func(err error) { // so that it settles whether a change that got no answer was saved
-				if err != nil {
-					done(s.failure(err))
-				} else {
-					done(value(s.versions()))
-				}
-			})
+			afterEdits(func() any { return s.versions() }) // so that it settles whether a change that got no answer was saved
 		case q.Path == machinesPath:
 			done(value(s.machines()))
 		case q.Path == workersPath:
@@ -114,9 +117,11 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 		case q.Path == slowestPath:
 			done(value(s.meter.Slowest(s.env.Now(), q.Slowest)))
 		case q.Path == backupPath:
-			b := newBackup(s.members, s.Config().Version.Number, s.Snapshot())
-			b.DiffersFromFile = s.DiffersFromFile()
-			done(value(b))
+			afterEdits(func() any { // and so after a roll call, which may find that this state is an old one
+				b := newBackup(s.members, s.Config().Version.Number, s.Snapshot())
+				b.DiffersFromFile = s.DiffersFromFile()
+				return b
+			})
 		default:
 			done(reply{Error: errorf(http.StatusNotFound, "the leader doesn't know %s", q.Path)})
 		}

@@ -31,8 +31,12 @@ func (l *leader) claim(d *draft) {
 	}
 }
 
+// claiming reports whether a First request is worth waiting for. One that takes long holds up no other type.
 func (a *account) claiming(open []provider.Request) bool {
-	return slices.ContainsFunc(open, func(r provider.Request) bool { return r.First && !a.attempt(r).givenUp })
+	return slices.ContainsFunc(open, func(r provider.Request) bool {
+		try := a.attempt(r)
+		return r.First && !try.givenUp && a.leader.env.Now() < try.since+giveUpAfter
+	})
 }
 
 // contested reports whether another cluster may have come before, and have machines that aren't listed yet.

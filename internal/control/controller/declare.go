@@ -3,8 +3,10 @@ package controller
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 )
 
@@ -42,5 +44,6 @@ func declare(d *draft, s *Settings, e *Declaration) error {
 		d.note("expected delay set to %g ms a query, with %g ms of jitter", path, jitter)
 	}
 	s.setPlanned(planned)
-	return plan.CheckDelay(&s.Catalog, declared)
+	lasting := slices.DeleteFunc(slices.Clone(s.Catalog.Types), func(t catalog.Type) bool { return slices.Contains(s.Retiring, t.Name) })
+	return plan.CheckDelay(&catalog.Catalog{Types: lasting}, declared)
 }

@@ -77,17 +77,31 @@ func (p unlisting) List(page string, done func(provider.Page, error)) {
 	})
 }
 
+// foundingOnEC2 returns a rig that has yet to make its first call.
+func foundingOnEC2(t *testing.T, seed uint64, demand float64) *ec2Rig {
+	e, s := new(ec2Rig), settings(100, demand)
+	for i := range s.Catalog.Types {
+		s.Catalog.Types[i].InstanceTypes = []string{"large"}
+	}
+	e.heal()
+	newRigOn(t, seed, s, &cloud.Habits{}, func(r *rig) {
+		e.rig, r.wrap = r, func(env node.Env, p provider.Provider) provider.Provider { return ec2Like{p, env, e} }
+	})
+	return e
+}
+
+func TestAFirstRequestWithoutAReplyHoldsUpNoOtherType(t *testing.T) {
+	e := foundingOnEC2(t, 1, 7000) // which takes both types
+	e.failType("dear", provider.ErrNoReply)
+	e.await("the other type", giveUpAfter+5*time.Second, func() bool { return len(e.rented("cheap")) > 0 })
+	e.heal()
+	e.awaitRating(7000, time.Minute)
+}
+
 func TestAFirstStartDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testing.T) {
 	for _, refusal := range []error{errRejected, errServer, nil} {
-		e, s := new(ec2Rig), settings(100, 1000)
-		for i := range s.Catalog.Types {
-			s.Catalog.Types[i].InstanceTypes = []string{"large"}
-		}
-		e.heal()
+		e := foundingOnEC2(t, 1, 1000)
 		e.failType("cheap", refusal)
-		newRigOn(t, 1, s, &cloud.Habits{}, func(r *rig) {
-			e.rig, r.wrap = r, func(env node.Env, p provider.Provider) provider.Provider { return ec2Like{p, env, e} }
-		})
 		if refusal == nil {
 			e.reclaim(0, 0, time.Hour)
 		}
@@ -116,14 +130,7 @@ func (r *ec2Rig) asEC2(takeEffect bool) {
 
 func TestAFirstStartInAnOutageTakesItsOwnRequestsForNoOtherClusters(t *testing.T) {
 	for seed := range uint64(8) {
-		e, s := new(ec2Rig), settings(100, 1000)
-		for i := range s.Catalog.Types {
-			s.Catalog.Types[i].InstanceTypes = []string{"large"}
-		}
-		e.heal()
-		newRigOn(t, seed, s, &cloud.Habits{}, func(r *rig) {
-			e.rig, r.wrap = r, func(env node.Env, p provider.Provider) provider.Provider { return ec2Like{p, env, e} }
-		})
+		e := foundingOnEC2(t, seed, 1000)
 		e.asEC2(seed%2 == 0)
 		e.RunFor(25 * time.Second)
 		c := e.leader()

@@ -20,7 +20,9 @@ func sameOffer(a, b *catalog.Type) bool {
 // default model's, and so needs its versions to agree.
 func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	plain, id := catalog.Untagged(name)
-	switch m, v, _ := s.find(catalog.ParseModelID(id)); {
+	switch m, v, err := s.find(catalog.ParseModelID(id)); {
+	case err != nil:
+		return nil, err
 	case v != nil: // the first version's types have no tag
 		return s.Catalog.Type(catalog.Tagged(plain, v.Tag)), nil
 	case m != nil && id == "":

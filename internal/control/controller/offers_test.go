@@ -222,6 +222,7 @@ func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
 	for _, weight := range []int{whole, whole * 6 / 10} {
 		r, _ := onOtherInstanceTypes(t, weight)
 		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")
+		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"ranker/9:dear": catalog.Dollar}}, "no version")
 		r.change(Edit{Prices: map[string]catalog.Money{"ranker/2:cheap": 2 * catalog.Dollar, "dear": 9 * catalog.Dollar}})
 		r.change(Edit{Prices: map[string]catalog.Money{"ranker/1:cheap": 3 * catalog.Dollar}})
 		c := &r.saved().Catalog

@@ -153,3 +153,18 @@ func TestKnownIssueADrainLeavesAFixedDemandMet(t *testing.T) {
 	r.RunFor(time.Minute)
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 }
+
+// Once that type had gone, every change would be invalid, a cut too.
+func TestNoMixIsDeclaredThatOnlyARetiringTypeServes(t *testing.T) {
+	c := newConfig()
+	c.Settings = settings(100, 1000)
+	d := newDraft(&c)
+	s := d.editSettings()
+	s.Catalog.Type("cheap").Curve = catalog.Curve{{Products: 1, Time: 50 * time.Millisecond}, {Products: 100, Time: 60 * time.Millisecond}}
+	urgent := settings(100, 1000).Workload
+	urgent.Classes[0].Deadline, s.Retiring = 20*time.Millisecond, []string{"dear"}
+	s.setRated(urgent)
+	if err := declare(d, s, &Declaration{AcceptMix: true}); err == nil {
+		t.Error("it was declared")
+	}
+}

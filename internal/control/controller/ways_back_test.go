@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
@@ -230,15 +231,15 @@ func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
 
 // The rig fails at a rent beside the request's machines.
 func TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun(t *testing.T) {
-	for _, habits := range []*cloud.Habits{nil, {ListLag: 5 * time.Second, Releases: cloud.Limit{Burst: 2, PerSecond: 1}}} {
-		r := newRigOn(t, 1, settings(100, 500), habits)
+	for _, habits := range []*cloud.Habits{nil, {ListLag: 5 * time.Second}} {
+		r := newRigOn(t, 1, settings(100, 500), habits, func(r *rig) {
+			r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return p.(tapped).Provider } // so names are IDs
+		})
 		r.await("the first pool", 10*time.Second, r.steady)
-		var backup []byte
-		r.around = func(i int, rent rentCall, done rentDone) {
-			backup, r.around = r.controllers[i].Snapshot(), nil
-			rent(done)
-		}
+		r.cloudNode.Pause()
 		r.change(Edit{DemandQPS: new(2000.0)})
+		backup := r.leader().Snapshot()
+		r.cloudNode.Resume()
 		r.RunFor(time.Minute)
 		r.change(Edit{Budget: new(14 * catalog.Dollar)})
 		r.RunFor(20 * time.Second)
