@@ -19,3 +19,5 @@
 **What the first build broke.** Two servers of 8 slots had 200 queries a second, of 40 ms each and due in 300. With one in 20 rejected after 40 ms, a tenth of the good ones were lost. With one in 100 rejected at once, up to 4% were. Batches that waited for a verdict were timed as slow ones, and both servers made the full proof. Now the wait counts as queueing, and the second server gets one call. No good query was lost in 14 runs, though in the first case 13 of 100 bad ones ran out of time before their `invalid`.
 
 **Left.** A server that is back before the trial batch looks like one that closes a connection on an exception. So a fatal query crashes it at each repeat, up to about 14 times. Fewer repeats would call more good queries invalid on a server that fails at random. An idle second connection would show the process's death, but it hangs a server that serves one connection at a time, and sees nothing of a prefork one. That was reasoned, not built. `TestKnownIssueAFatalQueryCrashesASupervisedServerTwiceAtMost`.
+
+**A second independent test** found that one bad query stopped every slot until a long batch had ended, and a third of the short queries were lost. A batch now waits for the server to empty for a third of its time, and then calls that off. The bad query gets one more try, and may end as deadline-exceeded, with the model's reason. `TestABadQueryDoesNotKeepOthersWaitingBehindALongOne`.

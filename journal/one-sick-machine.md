@@ -16,4 +16,15 @@
 
 **Cost.** A rejected query takes one more call, and its `invalid` comes that much later, or gives way to deadline-exceeded. A query that crashes a supervised server crashes a second one too.
 
-**Left.** A machine that is alone in its cell for its version is believed, and so are two sick ones.
+**Left.** A machine that is alone in its cell for its version is believed.
+
+## What a second independent test found
+
+| how it showed | fix |
+| --- | --- |
+| two sick machines of six confirmed each other, and 7 to 11% stayed `invalid` | a machine that has been overruled is no witness for a minute, while there is another |
+| near the rating, most bad queries ran out of time waiting for the second machine | the first one's word then stands, unless it has been overruled |
+
+**Tests.** `TestTwoSickMachinesAreNoWitnessesForEachOther`, `TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion`.
+
+**Still open.** A machine that takes longer than the deadline to reject good queries is never overruled, and so never ejected. `TestKnownIssueAMachineThatIsSlowToRejectGoodQueriesIsEjected`.

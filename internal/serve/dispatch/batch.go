@@ -11,7 +11,6 @@ import (
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/share"
 )
 
 // maxBatchBytes leaves a batch's rows room for their headers in one frame. A larger frame would cost the worker its connection.
@@ -31,7 +30,7 @@ type batch struct {
 	hedged    bool
 	uncopied  []*query // that its hedge left out
 	spans     []batchSpan
-	apart     *share.Party // the doubted tenant that it counts for, if any
+	apart     lane // that it counts for, if its tenant is doubted
 }
 
 type batchPool struct {
@@ -42,9 +41,10 @@ type batchPool struct {
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
 
 	// These are what failed batches have shown of contents and of senders.
-	records crashRecords
-	wastes  wastes
-	apart   map[*share.Party]int // open batches
+	records        crashRecords
+	wastes         wastes
+	apart          map[lane]int             // open batches
+	overruledUntil map[string]time.Duration // by machine. See isolate.go.
 }
 
 func (p *batchPool) get() *batch {
@@ -62,7 +62,7 @@ func (p *batchPool) put(b *batch) {
 	if len(b.parts) > 0 {
 		p.open--
 	}
-	if b.apart != nil {
+	if b.apart.party != nil {
 		p.uncountApart(b)
 	}
 	b.abandonSpans()
@@ -143,6 +143,7 @@ func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
 func giveUp(now time.Duration, p match.Part, why cause) {
 	q := owner(p)
 	if !superseded(p) && (!q.hedged || q.held-p.Count < q.unscored) {
+		q.convictUnopposed(now)
 		q.end(now, why)
 	}
 	q.release(p.Count)

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math/bits"
 	"time"
 
 	"larkspur/internal/serve/share"
@@ -27,21 +28,29 @@ func (q *query) doubted(now time.Duration) bool {
 	return v.isRisky(q, risk)
 }
 
+// lane is a tenant's queries with about one deadline. Each has slots of its own, or an urgent query would wait out a long one.
+type lane struct {
+	party  *share.Party
+	octave int
+}
+
+func (q *query) lane() lane { return lane{q.party, bits.Len64(uint64(q.limit))} }
+
 // freeSlots returns how many more batches the query's tenant may start while it is doubted. Any number may if no other has a query.
 func (q *query) freeSlots() int {
 	if int64(q.d.queries.open) <= q.party.Open {
 		return q.version.slots
 	}
-	return max(1, int(q.party.Share*float64(q.version.slots))) - q.d.batches.apart[q.party]
+	return max(1, int(q.party.Share*float64(q.version.slots))) - q.d.batches.apart[q.lane()]
 }
 
 // countApart notes a batch that has been sent, if it is a doubted tenant's.
 func (p *batchPool) countApart(b *batch) {
 	if q := owner(b.parts[0]); q.apart {
 		if p.apart == nil {
-			p.apart = map[*share.Party]int{}
+			p.apart = map[lane]int{}
 		}
-		b.apart = q.party
+		b.apart = q.lane()
 		p.apart[b.apart]++
 	}
 }
@@ -50,5 +59,5 @@ func (p *batchPool) uncountApart(b *batch) {
 	if p.apart[b.apart]--; p.apart[b.apart] == 0 {
 		delete(p.apart, b.apart)
 	}
-	b.apart = nil
+	b.apart = lane{}
 }

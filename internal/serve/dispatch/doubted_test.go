@@ -84,3 +84,35 @@ func TestNewTenantsAreServedFromTheirFirstQuery(t *testing.T) {
 		}
 	}
 }
+
+func TestANewTenantsShortQueryDoesNotWaitForItsLongOne(t *testing.T) {
+	const token, heavy = "new", 1 << 41
+	others := uint64(heavy)
+	r := newListwise(t, policy.Default, 4, func(shopper uint64) time.Duration {
+		if shopper == heavy || shopper == others {
+			return 2 * time.Second
+		}
+		return 0
+	})
+	r.snapshot.Tenants = config.Tenants{{Name: config.DefaultTenant, Weight: 3}, {Name: token, Weight: 1, TokenHash: auth.Hash(token), Salt: 1}}
+	r.publish()
+	r.world.RunFor(100 * ms)
+	client, first := r.start(node.Client, token), wire.Unavailable
+	router := route.New(client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Token: token, Done: func(got *route.Result) { first = got.Outcome }})
+	r.world.RunFor(time.Second)
+	for i, c := range []struct {
+		shopper uint64
+		within  time.Duration
+	}{{heavy, 10 * time.Second}, {1, serverDeadline}} {
+		client.NewTimer(func() {
+			q, err := route.Pack(fmt.Sprint(token, i), c.shopper, make([]uint64, 20), nil, c.within)
+			must(t, err)
+			q.Due = client.Now()
+			router.Send(&q)
+		}).Set(client.Now() + time.Duration(i+1)*10*ms)
+	}
+	others = uint64(r.send(0, "another tenant's", 20, 10*time.Second, ""))
+	if r.world.RunFor(time.Second); first != wire.Predicted {
+		t.Errorf("it ended as %v", first)
+	}
+}

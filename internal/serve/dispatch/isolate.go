@@ -3,6 +3,7 @@ package dispatch
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// maxCandidates is how many machines are compared for each of those batches. It bounds what a flood of bad queries
 	// costs a large cell's dispatcher.
 	maxCandidates = 64
+	// overruledFor is how long a machine is no witness after another has scored a query that it rejected.
+	overruledFor = time.Minute
 )
 
 // isolate handles a batch that the model has rejected. If it held one query, all of it and as it was sent, that query is
@@ -30,7 +33,7 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 		reason, divided := bytes.CutPrefix(reason, []byte(wire.NotAsSent+": "))
 		asSent := q.undivided || (!divided && parts[0].Count == q.Size)
 		stale := divided && q.recalled && b.id&^(wire.Unsplit|wire.SecondOpinion) <= q.recalledAfter // a hedge's copy, from before it was sent whole
-		if asSent && !stale && w.askAnother(now, parts) {
+		if asSent && !stale && w.askAnother(now, parts, reason) {
 			return
 		}
 		w.d.batches.wastes.charge(now, q)
@@ -71,11 +74,12 @@ func (w *worker) isolate(now time.Duration, b *batch, reason []byte) {
 
 // askAnother sends a query that one real server has rejected to a second, and reports whether it has. A server that has lost a
 // store or a device may reject good queries, and still score its trial batch.
-func (w *worker) askAnother(now time.Duration, parts []match.Part) bool {
+func (w *worker) askAnother(now time.Duration, parts []match.Part, reason []byte) bool {
 	q := owner(parts[0])
 	if !w.config.Model.Real || (q.rejectedOn != nil && q.rejectedOn != w) || len(w.peers()) == 0 {
 		return false
 	}
+	q.verdict = bytes.Clone(reason)
 	q.rejectedOn, q.failedOn, q.party.Failing = w, w, failingEnough
 	if held := &w.d.policy.screen.held; q.doubted(now) {
 		*held = slices.Insert(*held, 0, parts[0]) // until its tenant has a slot
@@ -86,7 +90,29 @@ func (w *worker) askAnother(now time.Duration, parts []match.Part) bool {
 
 func (q *query) sendForSecondOpinion(now time.Duration, p match.Part) bool {
 	q.apart = q.doubted(now)
-	return q.d.sendToEarliest(now, []match.Part{p}, q.rejectedOn.peers())
+	peers := q.rejectedOn.peers()
+	credible := slices.DeleteFunc(slices.Clone(peers), func(w *worker) bool { return !w.credible(now) })
+	return q.d.sendToEarliest(now, []match.Part{p}, credible) || q.d.sendToEarliest(now, []match.Part{p}, peers)
+}
+
+// credible reports whether no other machine has lately scored a query that this one rejected.
+func (w *worker) credible(now time.Duration) bool {
+	return now >= w.d.batches.overruledUntil[w.config.Name]
+}
+
+// convictUnopposed ends a query as invalid if there has been no time for a second opinion, and the first is credible.
+func (q *query) convictUnopposed(now time.Duration) {
+	if w := q.rejectedOn; w != nil && !q.Ended && w.version == q.version && w.credible(now) {
+		q.d.batches.wastes.charge(now, q)
+		q.reject(now, &w.version.model, q.verdict)
+	}
+}
+
+func (p *batchPool) overrule(now time.Duration, w *worker) {
+	if maps.DeleteFunc(p.overruledUntil, func(_ string, until time.Duration) bool { return now >= until }); p.overruledUntil == nil {
+		p.overruledUntil = map[string]time.Duration{}
+	}
+	p.overruledUntil[w.config.Name] = now + overruledFor
 }
 
 // recall returns the whole query in place of a part that the model has rejected. What its other parts bring is ignored.
@@ -151,6 +177,9 @@ func (w *worker) retryElsewhere(now time.Duration, parts []match.Part) bool {
 func (w *worker) vindicate(now time.Duration, q *query) {
 	w.d.batches.records.noteScored(now, w, q)
 	w.d.batches.wastes.credit(q.party)
+	if q.rejectedOn != nil && q.rejectedOn != w {
+		w.d.batches.overrule(now, q.rejectedOn)
+	}
 	if other := q.failedOn; other != nil && other != w && !other.left {
 		other.noteOutcome(now, false, true)
 		other.reconsider()

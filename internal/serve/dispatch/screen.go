@@ -7,7 +7,6 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/share"
 )
 
 // A query that is split could crash every server before it is suspected (suspect.go). So it never runs on all of them at
@@ -157,16 +156,17 @@ func (vs *versions) releaseHeld(now time.Duration) {
 		return
 	}
 	vs.screen.held = held[:0]
-	released := map[*share.Party]int{} // the rest of a doubted tenant's would only come back
+	released := map[lane]int{} // the rest of a doubted tenant's would only come back
 	for _, p := range held {
 		switch q := owner(p); {
-		case now < q.waitUntil(now) || (!q.Ended && !q.passedOn && q.doubted(now) && released[q.party] >= max(1, q.freeSlots())):
+		case now < q.waitUntil(now) || (!q.Ended && !q.passedOn && q.doubted(now) && released[q.lane()] >= max(1, q.freeSlots())):
 			vs.screen.held = append(vs.screen.held, p)
 		case q.Ended || q.passedOn:
 			q.release(p.Count)
 		case q.rejectedOn != nil && q.rejectedOn.version == q.version && !q.suspected() && q.sendForSecondOpinion(now, p):
 		default:
-			released[q.party]++
+			released[q.lane()]++
+			q.apart = q.doubted(now) // once the doubt is over, they merge again
 			vs.Retry(now, p)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -28,5 +29,42 @@ func TestOneMachineThatRejectsEveryQueryMakesNoneInvalid(t *testing.T) {
 		if r.world.RunFor(time.Second); r.sent[bad].result.Outcome != wire.Invalid {
 			t.Errorf("%d machines: a query that all reject ended as %v", machines, r.sent[bad].result.Outcome)
 		}
+	}
+}
+
+// newJudges returns a rig whose machines each take so long to reject the shoppers for which bad holds.
+func newJudges(t *testing.T, machines int, takes time.Duration, bad func(seat int, shopper uint64) bool) *rig {
+	r, made := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), 0
+	r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+		seat := made
+		made++
+		return realPicky{picky{b, env, takes, func(shopper uint64) bool { return shopper != wire.Trial(1).Shopper && bad(seat, shopper) }}}
+	})
+	r.world.RunFor(2 * time.Second)
+	return r
+}
+
+func TestTwoSickMachinesAreNoWitnessesForEachOther(t *testing.T) {
+	r := newJudges(t, 6, ms, func(seat int, _ uint64) bool { return seat < 2 })
+	r.offer(100, 5*time.Second, 20)
+	if share := r.offer(100, 10*time.Second, 20); share < 1 {
+		t.Errorf("%.3f are in time", share)
+	}
+}
+
+func TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion(t *testing.T) {
+	r := newJudges(t, 2, 200*ms, func(int, uint64) bool { return true })
+	i := r.send(0, "bad", 20, serverDeadline, "")
+	if r.world.RunFor(time.Second); r.sent[i].result.Outcome != wire.Invalid {
+		t.Errorf("it ended as %v", r.sent[i].result.Outcome)
+	}
+}
+
+func TestKnownIssueAMachineThatIsSlowToRejectGoodQueriesIsEjected(t *testing.T) {
+	known.Issue(t, "its verdict comes after the query has ended, so no other machine overrules it")
+	r := newJudges(t, 2, 300*ms, func(seat int, _ uint64) bool { return seat == 0 })
+	r.offer(40, 10*time.Second, 20)
+	if share := r.offer(40, 10*time.Second, 20); share < 0.99 {
+		t.Errorf("%.3f are in time", share)
 	}
 }

@@ -37,6 +37,7 @@ type suspicion struct {
 	failedOn *worker
 	// rejectedOn is the first machine that rejected it alone, if another has been asked.
 	rejectedOn *worker
+	verdict    []byte // its reason
 	// failedFirstOn is a machine that failed on it, and seemed unwell.
 	failedFirstOn *worker
 	// refusedBy is the first machine whose server went away with a status of 503 for it.

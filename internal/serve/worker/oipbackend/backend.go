@@ -27,7 +27,7 @@ type backend struct {
 	profile *catalog.Type
 	trial   *Trial
 	record  *record
-	slots   slots
+	slots   *slots
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
 
@@ -87,7 +87,7 @@ func (b *backend) Start(j *worker.Job) {
 		seat := seat{slots: b.slots}
 		defer seat.leave()
 		if began := time.Now(); err == nil {
-			if seat.one(b.calls) != nil {
+			if seat.oneBy(b.calls, due) != nil {
 				err = errAbandoned
 			}
 			waited = time.Since(began)
@@ -161,10 +161,10 @@ func (b *backend) inSlot(ctx context.Context, call func(*seat) error) error {
 }
 
 // try runs a trial batch (see Trial) on a server that may be busy for so long first. Another slot's batch may be why it fails,
-// so it is then run alone, if that is possible before ctx ends.
+// so it is then run again, alone if that is possible before ctx ends.
 func (b *backend) try(ctx context.Context, seat *seat, products int, busy time.Duration) error {
 	err := b.tryOnce(products, busy)
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) && b.profile.Slots > 1 && seat.alone(ctx) == nil {
+	if err != nil && !errors.Is(err, context.DeadlineExceeded) && b.profile.Slots > 1 && (seat.alone(ctx) == nil || seat.one(b.calls) == nil) {
 		return b.tryOnce(products, 0)
 	}
 	return err

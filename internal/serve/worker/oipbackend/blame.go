@@ -131,7 +131,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	defer cancel()
 	switch unwell = b.try(ctx, seat, trial, 0); {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
-		if inOtherWords(err, unwell) {
+		if inOtherWords(err, unwell) && b.repeatsItsWords(unwell) {
 			return nil, lost(err, true), unwell
 		}
 		return nil, fmt.Errorf("%s: %w", wire.LostRefusing, err), unwell
@@ -161,6 +161,9 @@ func inOtherWords(first, second error) bool {
 	words := func(text string) []string { return strings.FieldsFunc(text, unicode.IsDigit) }
 	return a != nil && b != nil && a.Status == b.Status && !slices.Equal(words(a.Text), words(b.Text))
 }
+
+// repeatsItsWords reports whether another trial is turned away as one was. It isn't if each text has an ID of its own.
+func (b *backend) repeatsItsWords(first error) bool { return !inOtherWords(first, b.tryOnce(1, 0)) }
 
 // saysReady tells a server that is only too busy from one that has gone.
 func (b *backend) saysReady() bool {

@@ -1,8 +1,10 @@
 package oipbackend_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -29,7 +31,7 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 				text = during
 			}
 			if away.Load() {
-				http.Error(w, fmt.Sprint(text, ", call ", calls.Add(1)), http.StatusServiceUnavailable)
+				http.Error(w, fmt.Sprint(strings.ReplaceAll(text, "$ID", rand.Text()), ", call ", calls.Add(1)), http.StatusServiceUnavailable)
 			}
 			return away.Load()
 		}
@@ -52,6 +54,12 @@ func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *test
 
 func TestAQueryThatADrainingServerTurnsAwayGoesToTheLastServer(t *testing.T) {
 	f, _ := twoThatSay503(t, 1, "shutting down", "shutting down")
+	got, err := f.own(features(-7, 1))
+	f.expect("the query", scoresOf([]float32{-7}), got, err)
+}
+
+func TestADrainIsNoCrashThoughEachTextHasAnIDOfItsOwn(t *testing.T) {
+	f, _ := twoThatSay503(t, 1, "shutting down ($ID)", "shutting down ($ID)")
 	got, err := f.own(features(-7, 1))
 	f.expect("the query", scoresOf([]float32{-7}), got, err)
 }

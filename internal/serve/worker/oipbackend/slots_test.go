@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/client"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/oip"
 	"larkspur/lab/tiny"
 )
@@ -131,4 +132,37 @@ func TestASecondServersWordTakesOneCall(t *testing.T) {
 	if first, second := calls[0].Load(), calls[1].Load(); min(first, second) != 1 {
 		t.Errorf("they got it %d and %d times", first, second)
 	}
+}
+
+func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) {
+	t.Parallel()
+	var long, bad atomic.Bool
+	release := make(chan struct{})
+	s := scaled(1)
+	s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+		switch {
+		case r.Method != http.MethodPost:
+		case firsts(inputs)[0] == 77:
+			long.Store(true)
+			<-release
+		case firsts(inputs)[0] == -7:
+			bad.Store(true)
+			w.WriteHeader(http.StatusBadRequest)
+			return true
+		}
+		return false
+	}
+	curve := catalog.Curve{{Products: 1, Time: 5 * time.Millisecond}, {Products: 100, Time: 6 * time.Millisecond}, {Products: 200, Time: 20 * time.Second}}
+	f := newFrontOf(t, tiny.Options{ServerSlots: 4, ServerCurve: curve, Deadline: time.Minute}, serve(t, s).url).await(features(1, 1))
+	defer close(release)
+	for _, c := range []struct {
+		x    oip.Tensor
+		seen *atomic.Bool
+	}{{features(77, 200), &long}, {features(-7, 1), &bad}} {
+		_ = f.client.Go(t.Context(), client.Query{Inputs: []oip.Tensor{c.x}, Deadline: time.Minute}, func(client.Result, error) {})
+		tiny.Eventually(t, "the server has it", c.seen.Load)
+	}
+	time.Sleep(200 * time.Millisecond) // for its trial batch
+	r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(1, 1)}, Deadline: 3 * time.Second})
+	f.expect("a short query", scoresOf([]float32{1}), r.Outputs, err)
 }
