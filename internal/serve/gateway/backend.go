@@ -114,7 +114,9 @@ func (j *Job) End(r *route.Result) {
 }
 
 func (j *Job) keep(r *route.Result) {
-	if r.Outcome == wire.Predicted && !j.request.meter.cover(len(r.Body)) {
+	if j.misread(r) {
+		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeUnknownModel))
+	} else if r.Outcome == wire.Predicted && !j.request.meter.cover(len(r.Body)) {
 		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeNoRoomForAnswer))
 	}
 	j.result = *r

@@ -64,6 +64,6 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline); f != nil {
 		return f
 	}
-	j.request.id, j.Query.Generated = r.ID, generated
+	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated
 	return nil
 }

@@ -33,6 +33,7 @@ type request struct {
 	rest    bool
 	open    bool     // it counts among its connection's open queries
 	model   string   // as it named it
+	guessed bool     // it was read with no signature to go by
 	failure *failure // if set, the job never goes to the loop
 }
 

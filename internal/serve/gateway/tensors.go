@@ -58,7 +58,7 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
 	}
 	if ranks {
-		mayBeOwn := errors.Is(err, route.ErrNotServing)
+		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
 		if q, err = toQuery(rows, r, s.Features, deadline); err != nil && mayBeOwn {
 			err = route.ErrNotServing
 		}
@@ -71,6 +71,14 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 		return q, &failure{kind: invalid, cause: err.Error(), id: r.ID}
 	}
 	return q, nil
+}
+
+var causeUnknownModel = []byte("no machine had said what the model takes when the request came")
+
+// misread reports whether a real model's result may be for other tensors than the caller meant. A request that is read before
+// any signature is known goes as a ranking query, so that it counts as demand, and a machine may have joined by then.
+func (j *Job) misread(r *route.Result) bool {
+	return j.request.guessed && r.Model.Real && (r.Outcome == wire.Predicted || r.Outcome == wire.Invalid)
 }
 
 // goesAsSent reports whether a request for "ranker" that has a ranking query's tensors is meant as the model's own: if it is

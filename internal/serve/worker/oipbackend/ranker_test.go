@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"testing"
+	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
@@ -86,4 +87,20 @@ func TestARankerThatDeclaresNothingGetsItsOwnRequestsIfItWouldLoseAnOutput(t *te
 	f.awaitGateway()
 	got, err := f.post("ranker", rankingForm(1, 2)...)
 	f.expect("the answer", s.model(rankingForm(1, 2)), got, err)
+}
+
+func TestRequestsThatComeWithARankersFirstMachineAreNotTakenForRankingQueries(t *testing.T) {
+	t.Parallel()
+	for range 3 { // the gateway may look at the machines just as this one joins
+		f := newFront(t)
+		f.cluster.AddServer(serve(t, named(true)).url)
+		for began := time.Now(); ; {
+			if got, err := f.post("ranker", rankingForm(1, 2)...); err == nil {
+				f.expect("the first answer", []oip.Tensor{client.NewTensor("output0", []float32{1, 2}, 2, 1)}, got, err)
+				break
+			} else if time.Since(began) > time.Minute {
+				t.Fatal(err)
+			}
+		}
+	}
 }
