@@ -34,7 +34,7 @@ The tests are in `dispatch/slow_fatal_test.go`.
 
 **What failed.** Sending a hedge's queries apart cost servers that stall on each new size 3 points. So their hedges go through the policy, which may cut or merge them, and the query took up to five of six. Sending such a hedge to one machine, in groups as large as can be, still left up to four crashes.
 
-**What worked** is a limit where every batch leaves the policy. A query that fits in one batch goes to no third machine until some of it is scored, and nothing waives that. Two servers that stall on new sizes keep 93.6% in time, and three 97.4%, against 96.2% and 97.9% for simulated ones. `TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`.
+**What worked** is a limit where every batch leaves the policy. A query that fits in one batch goes to no third machine until some of it is scored, unless [its deadline needs more](query-held-to-two-servers.md). Two servers that stall on new sizes keep 93.6% in time, and three 97.4%, against 96.2% and 97.9% for simulated ones. `TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes`.
 
 **A 503 in a pool of two.** A fatal query behind a proxy took both servers, since its first 503 passed for a drain's. A drain turns every call away in the same words, so the worker now compares the batch's text with its trial's, and other words mean a crash. An independent test found that a request ID made any two texts differ, so a second trial must repeat the first one's. `TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers`. The cost is that a drain whose words change just then loses a batch in a pool of two.
 

@@ -64,10 +64,16 @@ func (w *worker) isLastSpared(now time.Duration, q *query) bool {
 }
 
 // exposedEnough reports whether a query that fits in one batch, and may be fatal, is on as many machines as it may bring down.
-// That holds for its hedge too, which the policy cuts as it likes.
+// It covers what overLimit can't: a hedge, which the policy cuts as it likes, and the batches of machines that prefer some
+// sizes, unless the query's deadline needs more of those.
 func (q *query) exposedEnough(w *worker) bool {
 	const most = 2
-	return q.machines >= most && q.unscored == q.Size && q.Size <= w.machine.Type.Curve.Max() && q.d.machinesRunning(q) >= most
+	curve := w.machine.Type.Curve
+	if q.machines < most || q.unscored < q.Size || q.Size > curve.Max() {
+		return false
+	}
+	limited := q.hedged || (w.machine.PrefersSizes() && holdCaution*curve.Time((q.Size+1)/most) <= q.limit)
+	return limited && q.d.machinesRunning(q) >= most
 }
 
 // screen is the sink of a policy whose machines run a real model. It takes out of each batch the parts that mustn't go now:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
@@ -154,6 +155,23 @@ func TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes(t *testing.T) {
 					t.Errorf("seed %d: %d products due in %v crashed %d servers", seed, size, within, f.crashes)
 				}
 			}
+		}
+	}
+}
+
+func TestAQueryThatFitsInABatchGetsAsManyServersAsItsDeadlineNeeds(t *testing.T) {
+	for _, fixed := range []time.Duration{60 * ms, 75 * ms, 90 * ms} {
+		h := &habits{fatal: &fatality{shopper: 1 << 40}}
+		r := newServers(t, 1, policy.Default, 0, h)
+		curve := catalog.Curve{{Products: 1, Time: fixed}, {Products: 450, Time: 300 * ms}}
+		r.snapshot.Catalog.Types[0].Curve, r.snapshot.Workload.Classes[0].Sizes[0].Products = curve, 450
+		r.publish()
+		r.addBackends(map[string]int{"cpu": 16}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return &habitualServer{b, h, env, curve, 0, map[int]bool{}, false}
+		})
+		r.world.RunFor(2 * time.Second)
+		if share := r.offer(2, 30*time.Second, 450); share < 1 {
+			t.Errorf("with a fixed time of %v, %.3f are in time", fixed, share)
 		}
 	}
 }
