@@ -27,4 +27,6 @@
 
 **Tests.** `TestTwoSickMachinesAreNoWitnessesForEachOther`, `TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion`.
 
-**Still open.** A machine that takes longer than the deadline to reject good queries is never overruled, and so never ejected. `TestKnownIssueAMachineThatIsSlowToRejectGoodQueriesIsEjected`.
+The first machine's word also stands if the second is still running the query at its deadline.
+
+A machine that is slow to fail is in [slowly-sick-machine.md](slowly-sick-machine.md).

@@ -30,7 +30,8 @@ type batch struct {
 	hedged    bool
 	uncopied  []*query // that its hedge left out
 	spans     []batchSpan
-	apart     lane // that it counts for, if its tenant is doubted
+	failedOn  *worker // whose verdict a probe checks, if any
+	apart     lane    // that it counts for, if its tenant is doubted
 }
 
 type batchPool struct {
@@ -41,10 +42,10 @@ type batchPool struct {
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
 
 	// These are what failed batches have shown of contents and of senders.
-	records        crashRecords
-	wastes         wastes
-	apart          map[lane]int             // open batches
-	overruledUntil map[string]time.Duration // by machine. See isolate.go.
+	records crashRecords
+	wastes  wastes
+	apart   map[lane]int // open batches
+	verdicts
 }
 
 func (p *batchPool) get() *batch {
@@ -66,7 +67,7 @@ func (p *batchPool) put(b *batch) {
 		p.uncountApart(b)
 	}
 	b.abandonSpans()
-	b.machine, b.parts = nil, b.parts[:0]
+	b.machine, b.failedOn, b.parts = nil, nil, b.parts[:0]
 	p.free = append(p.free, b)
 }
 
@@ -123,9 +124,13 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 
 // probe sends a batch whose scores nobody waits for, to see how the machine and its path fare now.
 func (w *worker) probe(now time.Duration) {
-	b := w.d.batches.get()
-	b.products, b.hedgeAt = min(probeProducts, w.machine.Type.Curve.Max()), node.Never
-	w.send(now, b, &wire.Batch{StartBy: node.Never, Parts: []wire.Rows{wire.Trial(b.products)}})
+	products := min(probeProducts, w.machine.Type.Curve.Max())
+	w.sendProbe(now, w.d.batches.get(), products, wire.Trial(products))
+}
+
+func (w *worker) sendProbe(now time.Duration, b *batch, products int, rows wire.Rows) {
+	b.products, b.hedgeAt = products, node.Never
+	w.send(now, b, &wire.Batch{StartBy: node.Never, Parts: []wire.Rows{rows}})
 }
 
 // send books a batch on the machine, and writes it.
@@ -164,13 +169,20 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	excess := w.timeTrip(now, b.sent, &r)
 	w.timeResult(now, b, &r, excess)
 	w.endSpans(now, b, &r)
+	// Whether these are the machine's fault shows only if another scores the query.
+	open := (r.End == wire.Rejected && w.config.Model.Real) || (r.End == wire.Failed && bytes.HasPrefix(r.Body, []byte(wire.FailedAlone)))
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
 		b.machine.Cancel(b.ticket, now)
 		w.batches = slices.Delete(w.batches, i, i+1) // first, or its queries would seem to be running here still
+		if open {
+			w.checkLateVerdict(now, b, finished-started)
+		}
 		w.unscored(now, b, &r)
 	case probe:
-		b.machine.FinishProbe(b.ticket, started, finished)
+		if b.machine.FinishProbe(b.ticket, started, finished); b.failedOn != nil {
+			b.failedOn.overrule(now)
+		}
 	default:
 		if err := w.deliver(now, b, r.Body); err != nil {
 			return err
@@ -180,9 +192,8 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if r.End == wire.Scored {
 		w.batches = slices.Delete(w.batches, i, i+1)
 	}
-	// Whether these are the machine's fault shows only if another scores the query.
-	if open := (r.End == wire.Rejected && w.config.Model.Real) || (r.End == wire.Failed && bytes.HasPrefix(r.Body, []byte(wire.FailedAlone))); !open {
-		w.noteOutcome(now, probe, r.End == wire.Failed)
+	if ofItself := probe && b.failedOn == nil; !open || ofItself { // such a probe holds nothing that a sound machine fails
+		w.noteOutcome(now, ofItself, open || r.End == wire.Failed)
 	}
 	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
 		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
@@ -221,6 +232,9 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 				q.score(by, p.From*width, q.Size*width, scores[:p.Count*width])
 			}
 			scores = scores[p.Count*width:]
+		}
+		if len(w.d.batches.awaitingCopy) > 0 {
+			w.offerCopy(now, p)
 		}
 		if !superseded(p) {
 			if q.unscored -= q.countScored(p); q.unscored == 0 {

@@ -109,7 +109,7 @@ func TestANewTenantsShortQueryDoesNotWaitForItsLongOne(t *testing.T) {
 			must(t, err)
 			q.Due = client.Now()
 			router.Send(&q)
-		}).Set(client.Now() + time.Duration(i+1)*10*ms)
+		}).Set(client.Now() + 10*ms + time.Duration(i)*500*ms) // by then the long batches are seen to be overdue
 	}
 	others = uint64(r.send(0, "another tenant's", 20, 10*time.Second, ""))
 	if r.world.RunFor(time.Second); first != wire.Predicted {

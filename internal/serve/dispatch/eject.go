@@ -11,8 +11,8 @@ import (
 // costs little. Its cap has a machine back within seconds of being cured.
 var machineBackoff = outlier.Rule{Base: 50 * time.Millisecond, Max: 2 * time.Second}
 
-// A probe is a small batch that tests a machine, and whose scores nobody waits for. It is the worker's own trial batch,
-// so no caller's query can make it fail or take long. It has few products, so that it takes little of the machine's time.
+// A probe is a small batch that tests a machine, and whose scores nobody waits for. It is the worker's own trial batch
+// (but see overrule.go), so no caller's query can make it fail or take long. It has few products, so that it takes little of the machine's time.
 const probeProducts = 16
 
 // noteOutcome takes the outcome of a batch or a probe. It ejects a machine whose model keeps failing, and lets it back after a good probe.
@@ -39,7 +39,7 @@ func (w *worker) probeDue(now time.Duration) bool {
 	case len(w.batches) > 0 || w.machine.Throttled(now) || w.left:
 		return false
 	case w.ejection.Ejected():
-		return now >= w.ejection.ProbeAt()
+		return now >= w.trialAt()
 	case w.config.TooSlow:
 		return now-w.probedAt >= wire.HeartbeatEvery // in place of a heartbeat, so that it is back as soon as it is cured
 	}

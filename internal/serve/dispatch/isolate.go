@@ -3,7 +3,6 @@ package dispatch
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	// maxCandidates is how many machines are compared for each of those batches. It bounds what a flood of bad queries
 	// costs a large cell's dispatcher.
 	maxCandidates = 64
-	// overruledFor is how long a machine is no witness after another has scored a query that it rejected.
-	overruledFor = time.Minute
 )
 
 // isolate handles a batch that the model has rejected. If it held one query, all of it and as it was sent, that query is
@@ -95,24 +92,12 @@ func (q *query) sendForSecondOpinion(now time.Duration, p match.Part) bool {
 	return q.d.sendToEarliest(now, []match.Part{p}, credible) || q.d.sendToEarliest(now, []match.Part{p}, peers)
 }
 
-// credible reports whether no other machine has lately scored a query that this one rejected.
-func (w *worker) credible(now time.Duration) bool {
-	return now >= w.d.batches.overruledUntil[w.config.Name]
-}
-
 // convictUnopposed ends a query as invalid if there has been no time for a second opinion, and the first is credible.
 func (q *query) convictUnopposed(now time.Duration) {
 	if w := q.rejectedOn; w != nil && !q.Ended && w.version == q.version && w.credible(now) {
 		q.d.batches.wastes.charge(now, q)
 		q.reject(now, &w.version.model, q.verdict)
 	}
-}
-
-func (p *batchPool) overrule(now time.Duration, w *worker) {
-	if maps.DeleteFunc(p.overruledUntil, func(_ string, until time.Duration) bool { return now >= until }); p.overruledUntil == nil {
-		p.overruledUntil = map[string]time.Duration{}
-	}
-	p.overruledUntil[w.config.Name] = now + overruledFor
 }
 
 // recall returns the whole query in place of a part that the model has rejected. What its other parts bring is ignored.
@@ -177,13 +162,8 @@ func (w *worker) retryElsewhere(now time.Duration, parts []match.Part) bool {
 func (w *worker) vindicate(now time.Duration, q *query) {
 	w.d.batches.records.noteScored(now, w, q)
 	w.d.batches.wastes.credit(q.party)
-	if q.rejectedOn != nil && q.rejectedOn != w {
-		w.d.batches.overrule(now, q.rejectedOn)
-	}
-	if other := q.failedOn; other != nil && other != w && !other.left {
-		other.noteOutcome(now, false, true)
-		other.reconsider()
-		other.watch()
+	if other := q.failedOn; other != nil && other != w {
+		other.overrule(now)
 	}
 }
 
@@ -199,25 +179,31 @@ func (w *worker) peers() []*worker {
 	return peers
 }
 
-// sendToEarliest sends parts as one batch to the candidate that should finish it first, and reports whether any can take it.
-func (d *Dispatcher) sendToEarliest(now time.Duration, parts []match.Part, candidates []*worker) bool {
+// earliest returns the candidate that should finish parts first, as one batch, or nil if none can take them.
+func earliest(now time.Duration, parts []match.Part, candidates []*worker) (best *worker) {
 	products, q := 0, owner(parts[0])
 	whole := len(parts) == 1 && q.version.takesWhole(q)
 	for _, p := range parts {
 		products += p.Count
 	}
-	var best *match.Machine
 	var bestEnd time.Duration
 	for _, c := range candidates {
 		if m := c.machine; c.serving && (whole || products <= m.Type.Curve.Max()) && !slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
 			if end := max(m.FreeAt(now), m.CooldownUntil()) + m.Predict(products); best == nil || end < bestEnd {
-				best, bestEnd = m, end
+				best, bestEnd = c, end
 			}
 		}
 	}
-	if best == nil {
+	return best
+}
+
+// sendToEarliest sends parts as one batch to the earliest candidate, and reports whether there is one.
+func (d *Dispatcher) sendToEarliest(now time.Duration, parts []match.Part, candidates []*worker) bool {
+	w := earliest(now, parts, candidates)
+	if w == nil {
 		return false
 	}
+	best := w.machine
 	(*sink)(d).Send(best, parts)
 	for _, p := range parts {
 		owner(p).ranOn(best)

@@ -8,7 +8,6 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -60,11 +59,41 @@ func TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion(t *testing.T) {
 	}
 }
 
-func TestKnownIssueAMachineThatIsSlowToRejectGoodQueriesIsEjected(t *testing.T) {
-	known.Issue(t, "its verdict comes after the query has ended, so no other machine overrules it")
+func TestAMachineThatIsSlowToRejectGoodQueriesIsEjected(t *testing.T) {
 	r := newJudges(t, 2, 300*ms, func(seat int, _ uint64) bool { return seat == 0 })
 	r.offer(40, 10*time.Second, 20)
 	if share := r.offer(40, 10*time.Second, 20); share < 0.99 {
 		t.Errorf("%.3f are in time", share)
+	}
+}
+
+func TestASickMachineStaysOutUntilItIsCured(t *testing.T) {
+	for _, takes := range []time.Duration{ms, 230 * ms, time.Second} {
+		for _, idle := range []bool{false, true} {
+			sick := true
+			r := newJudges(t, 3, takes, func(seat int, _ uint64) bool { return sick && seat == 0 })
+			r.offer(60, 10*time.Second, 20)
+			for range 40 {
+				if share := r.offer(60, time.Second, 20); share < 1 || r.working("a") != 2 {
+					t.Fatalf("a rejection takes %v: %.3f are in time, on %d machines", takes, share, r.working("a"))
+				}
+			}
+			if sick = false; idle {
+				r.world.RunFor(10 * time.Second)
+			} else {
+				r.offer(60, 5*time.Second, 20)
+			}
+			if r.working("a") != 3 {
+				t.Errorf("a rejection took %v, idle: %v: it isn't back", takes, idle)
+			}
+		}
+	}
+}
+
+func TestQueriesThatEveryMachineIsSlowToRejectEjectNone(t *testing.T) {
+	r := newJudges(t, 3, 300*ms, func(int, uint64) bool { return true })
+	r.offer(5, 20*time.Second, 20)
+	if r.world.RunFor(time.Second); r.working("a") != 3 {
+		t.Errorf("%d machines work", r.working("a"))
 	}
 }

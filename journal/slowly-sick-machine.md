@@ -1,0 +1,17 @@
+# A machine that was slow to fail was never ejected
+
+**Found by** an independent test.
+
+**How it showed.** One of two servers lost its embedding store, and said 500 after 100 ms for all that wasn't cached. With a deadline of 250 ms, 11 to 15% of good queries were lost for as long as that lasted, and the machine stayed in the rating.
+
+**Cause.** A failure counts against a machine only once another has scored that query, and these verdicts came after the query had ended. Ejection alone would not have been enough: the trial batch was cached, so its first probe would have let it back.
+
+**Fix** (`dispatch/overrule.go`). A peer gets a copy of a query whose verdict came too late. That happens for a twentieth of a machine's verdicts at most, by their time, until it has been overruled. A machine that is ejected for being overruled is probed with copies of queries that others have just scored. The same run then lost 5 queries in its first seconds, and none after.
+
+**Not chosen.** Probing with the query that it had failed. One that is too large for one type of machine would keep a sound machine out.
+
+**Tests.** `TestAMachineThatIsSlowToRejectGoodQueriesIsEjected`, `TestASickMachineStaysOutUntilItIsCured`, `TestQueriesThatEveryMachineIsSlowToRejectEjectNone`.
+
+**Cost.** One more call for some late rejections. In an idle cell, such a machine comes back 5 s later.
+
+**Left.** One good probe lets a machine back, so one that fails only some queries returns now and then, until it has failed four more.
