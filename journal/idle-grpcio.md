@@ -1,17 +1,20 @@
-# An idle grpcio channel had every other query refused
+# An idle grpcio channel has its next query refused
 
-**Found by** an independent test. It is the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
+This bug is open. It is the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
 
-**How it showed.** With grpcio 1.62 to 1.67 and 2.5 s or more between queries, half got `unavailable`, with no fault.
+**Found by** three independent tests.
 
-**Cause.** The gateway took all gRPC libraries to read while they are idle. Before 1.68, the C core reads an idle channel every 5 s, and writes a request before it reads.
+**How it shows.** With grpcio 1.62 to 1.67 and 2 s or more between queries, about half get `unavailable`, with no fault. A channel whose queries have no ID is served.
 
-**Fix.** A call from the C core ends with a parting ping, as a REST answer does. Answers that come over a second late don't count as reading, or three of those polls would pass for it.
+**Cause.** Before 1.68, the C core reads an idle channel every 5 s, and writes a request before it reads. So a ping waits for up to 5 s, and then a request comes ahead of its answer. A proxy that has stood still for as long sends the same bytes at the same times.
 
-A second independent test found it still refused if it had only connected, or its last call had timed out, since no parting ping had gone. So the C core is now excused from its first request, until it shows that it reads.
+**Tests.** `TestKnownIssueAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime`, `TestKnownIssueAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected`, `TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs`.
 
-**Tests.** `TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected`, `TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime`, `TestAGRPCClientThatReadsWhileIdleIsNotExcusedAPartition`.
+**Tried, and undone.**
 
-**Choices.** Every library could be asked. But a partition that a proxy hides, and that begins between the first answer and the third, looks like a client that doesn't read. So the gateway goes by `user-agent`.
+1. A call from the C core ended with a parting ping, as a REST answer does. A channel that had only connected, or whose last call had timed out, was still refused.
+2. The C core was excused from its first request, until it showed that it reads. A process with two channels was still refused, since a call on one reads both. And a busy channel [got a second prediction](busy-grpcio-held.md).
 
-**Cost.** Such a client's request, if a proxy holds it up, counts as sent when it reaches the host. A later C core has that until it has once been idle for two round trips after a call, or for half a second.
+Any excuse gives a second response to some request that a proxy holds up, and promise 1 comes before availability.
+
+**Not tried.** Such a request is at most about 5.5 s old, so it could be dated and accepted if registrars kept an ID for 11 s, not 8. Pins and the wait after `--fresh` would have to grow too, on every node before any gateway relied on them.

@@ -125,7 +125,7 @@ func (x *Exchange) Announce(status int, header http.Header, length int) {
 		h.announce(x, status, header, strconv.Itoa(length))
 		return
 	}
-	x.Part()
+	x.http2().part()
 	fields := []Field{{Name: ":status", Value: strconv.Itoa(status)}, {Name: "content-length", Value: strconv.Itoa(length)}, {Name: "date", Value: x.conn.server.date}}
 	for name, values := range header {
 		for _, v := range values {

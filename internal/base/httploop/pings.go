@@ -16,6 +16,8 @@ import (
 // Others, such as httpx, write before they read. So the answer that leaves a connection idle has a parting ping ahead of it, and
 // each answer to that brings another. A client that reads while it is idle answers them all within a few round trips. One that
 // answers the first and then stops isn't reading, and only TCP can vouch for its path, as by HTTP/1.1.
+//
+// A proxy that stands still can look like either, so both excuses give up seeing past one. ExcuseNoSilence withdraws them.
 
 // Each kind of ping has its own data.
 var silencePing, timingPing = [8]byte{}, [8]byte{1}
@@ -23,8 +25,6 @@ var silencePing, timingPing = [8]byte{}, [8]byte{1}
 // partingPing is the first byte of such a ping's data, which ends with the latest stream's ID.
 // A client may read two of them with the answer, so it must answer partingPings.
 const partingPing, partingPings = 2, 3
-
-const longestTrip = 800 * time.Millisecond
 
 // strangerPatience times Limits.PingAfter passes before a stranger is pinged.
 const strangerPatience = 5
@@ -46,15 +46,13 @@ type pings struct {
 	unjudged  time.Duration // how long it had waited when bytes next came, until its answer or a request follows
 
 	idleAnswers int  // quick ones in a row, with no request between
-	prompt      bool // there have been two, so the client reads while it is idle
+	prompt      bool // there have been two, or the handler says so: the client reads while it is idle
 	silence     Silence
+	longestWait time.Duration // of any ping since the client first read, excused or not
 
 	hasRead   bool // it has acknowledged the settings
 	partings  int  // parting pings that it has answered since its latest request
 	readsIdle bool // it has once answered them all
-
-	mayNotRead bool          // a request has said so
-	wasLongest time.Duration // silence.Longest, but for the wait that the latest request ended
 }
 
 // Silence is what an HTTP/2 connection's pings have shown. A wait counts only until bytes reached this host.
@@ -86,23 +84,14 @@ func (h *http2Conn) timeTrip() {
 	}
 }
 
-// MayNotRead says, during Handler.Request, that the client is of a kind that may not read while it is idle. That excuses its
-// silences, this request's included, until it has shown that it reads.
-func (x *Exchange) MayNotRead() {
+// ExcuseNoSilence makes every ping's wait count on the request's connection, the earlier ones too.
+func (x *Exchange) ExcuseNoSilence() {
 	if h, ok := x.conn.protocol.(*http2Conn); ok {
-		if h.mayNotRead = true; h.notReading() {
-			h.silence.Longest = h.wasLongest
-		}
+		h.prompt, h.silence.Longest = true, max(h.silence.Longest, h.longestWait)
 	}
 }
 
-// Part comes before the end of an HTTP/2 answer, if its client may not read while it is idle.
-func (x *Exchange) Part() {
-	if !x.answered {
-		x.http2().part()
-	}
-}
-
+// part comes before a whole answer.
 func (h *http2Conn) part() {
 	if len(h.streams)-len(h.blocked) <= 1 && !h.prompt && !h.readsIdle && !h.stranger {
 		_ = h.framer.WritePing(false, h.parting())
@@ -117,7 +106,7 @@ func (h *http2Conn) parting() (data [8]byte) {
 
 // notReading reports whether an idle client's silence is its own habit.
 func (h *http2Conn) notReading() bool {
-	return !h.prompt && !h.readsIdle && (h.mayNotRead || h.partings > 0 || (!h.hasRead && h.lastID == 0))
+	return !h.prompt && !h.readsIdle && (h.partings > 0 || (!h.hasRead && h.lastID == 0))
 }
 
 // awaitsPing reports whether a ping has been waiting for a sweep or more.
@@ -157,10 +146,12 @@ func (h *http2Conn) breakSilence() {
 
 // heardFrame comes before a frame is acted on.
 func (h *http2Conn) heardFrame(frame http2.Frame) {
-	var wait time.Duration
 	if h.pinged {
-		wait = max(h.began-h.pingedAt, 0)
+		wait := max(h.began-h.pingedAt, 0)
 		h.pinged, h.unjudged = false, max(h.unjudged, wait)
+		if h.hasRead {
+			h.longestWait = max(h.longestWait, wait)
+		}
 		cut := min(h.unreached, wait)
 		if cut > 0 {
 			h.silence.Cut, h.silence.CutEnded = cut, h.server.now
@@ -173,7 +164,7 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 	case *http2.SettingsFrame:
 		h.hasRead = h.hasRead || f.IsAck()
 	case *http2.HeadersFrame, *http2.DataFrame:
-		if h.wasLongest = h.silence.Longest; !h.notReading() {
+		if !h.notReading() {
 			h.silence.Longest = max(h.silence.Longest, h.unjudged)
 		}
 		h.unjudged, h.idleAnswers, h.partings = 0, 0, 0
@@ -192,8 +183,7 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 			h.timing, h.wasQueued, h.queued = false, h.queued, 0
 			h.handler.RoundTrip(h.server.now - h.timedAt)
 		} else if f.IsAck() && f.Data == h.parting() && !h.readsIdle {
-			// One that answers far later than any round trip reads now and then, and would in time answer them all.
-			if h.partings++; len(h.streams) == 0 && wait < longestTrip {
+			if h.partings++; len(h.streams) == 0 {
 				h.readsIdle = h.partings >= partingPings
 				h.part()
 			}

@@ -37,9 +37,6 @@ var (
 type grpcCall struct {
 	*call
 	encoding string // of the messages that are flagged as compressed
-	// mayNotRead marks a call from gRPC's C core, which Python and C++ use. Before 1.68 it reads an idle channel only every 5 s.
-	// Until it has shown that it reads, a partition that a proxy hides looks the same, so other libraries aren't excused.
-	mayNotRead bool
 
 	prefix   [prefixBytes]byte
 	prefixed int           // bytes of the prefix that have come
@@ -99,8 +96,10 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 		case "grpc-encoding":
 			c.encoding = f.Value
 		case "user-agent":
-			if c.mayNotRead = strings.Contains(f.Value, "grpc-c/"); c.mayNotRead {
-				c.exchange.MayNotRead()
+			// gRPC's libraries read while they are idle. The C core before 1.68 does so only every 5 s, but a request that it
+			// writes in between is byte for byte one that a proxy has held up, whose ID may have been answered and forgotten.
+			if strings.Contains(f.Value, "grpc-") {
+				c.exchange.ExcuseNoSilence()
 			}
 		case tracing.Header:
 			r.traceparent = append(r.traceparent, f.Value)
@@ -239,9 +238,6 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 	if fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))}); text != "" {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(text), Sensitive: true})
-	}
-	if c.mayNotRead {
-		c.exchange.Part()
 	}
 	c.exchange.Finish(fields)
 }

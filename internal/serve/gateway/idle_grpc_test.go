@@ -2,8 +2,8 @@ package gateway_test
 
 import (
 	"bytes"
-	"fmt"
 	"io"
+	"strconv"
 	"testing"
 	"time"
 
@@ -11,6 +11,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -59,7 +60,18 @@ func cCore(t *testing.T, through *partition) (predicted func(id string) bool, re
 	}, read
 }
 
-func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
+const seldomReads = "its silence can't be told from a proxy that holds its request up"
+
+func TestKnownIssueAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
+	known.Issue(t, seldomReads)
+	servedAfterEachIdleTime(t, strconv.Itoa)
+}
+
+func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *testing.T) {
+	servedAfterEachIdleTime(t, func(int) string { return "" })
+}
+
+func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 	t.Parallel()
 	predicted, read := cCore(t, new(partition))
 	for i, polls := range []int{0, 0, 3} {
@@ -67,7 +79,7 @@ func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
 			time.Sleep(1500 * time.Millisecond)
 			read(2, 50*time.Millisecond) // the pings that have waited
 		}
-		if time.Sleep(2500 * time.Millisecond); !predicted(fmt.Sprint(i)) {
+		if time.Sleep(2500 * time.Millisecond); !predicted(id(i)) {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -88,7 +100,50 @@ func TestAGRPCClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
 	}
 }
 
-func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
+// A busy channel, like one that seldom reads, has never shown that it reads while it is idle.
+func TestAGRPCClientThatWasNeverIdleIsNotExcusedAPartition(t *testing.T) {
+	t.Parallel()
+	p := new(partition)
+	predicted, _ := cCore(t, p)
+	if !predicted("first") {
+		t.Fatal("no prediction before the partition")
+	}
+	p.Lock()
+	time.AfterFunc(3500*time.Millisecond, p.Unlock)
+	if predicted("held") {
+		t.Error("the request was accepted after the partition")
+	}
+}
+
+func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsNotAccepted(t *testing.T) {
+	t.Parallel()
+	for name, connect := range map[string]func(t *testing.T, predicted func(string) bool, read func(int, time.Duration) bool){
+		"after a call": func(t *testing.T, predicted func(string) bool, _ func(int, time.Duration) bool) {
+			if !predicted("first") {
+				t.Fatal("no prediction before the partition")
+			}
+		},
+		"as the first call": func(_ *testing.T, _ func(string) bool, read func(int, time.Duration) bool) {
+			read(1, 10*time.Second) // the settings
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := new(partition)
+			predicted, read := cCore(t, p)
+			connect(t, predicted, read)
+			time.Sleep(1500 * time.Millisecond) // a ping reaches the client's host
+			p.Lock()
+			time.AfterFunc(3500*time.Millisecond, p.Unlock)
+			if read(1000, 50*time.Millisecond); predicted("held") {
+				t.Error("the request was accepted after the partition")
+			}
+		})
+	}
+}
+
+func TestKnownIssueAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
+	known.Issue(t, seldomReads)
 	t.Parallel()
 	predicted, read := cCore(t, new(partition))
 	read(1, 10*time.Second) // the settings

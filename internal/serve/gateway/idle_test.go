@@ -115,6 +115,21 @@ func TestARESTClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
 	}
 }
 
+func TestKnownIssueARESTRequestThatAProxyHeldUpIsNotAcceptedByHTTP2(t *testing.T) {
+	known.Issue(t, "a client that reads only during its calls is excused its silence")
+	p := new(partition)
+	predicted, _ := restByHTTP2(t, p, 0)
+	if !predicted("first") {
+		t.Fatal("no prediction before the partition")
+	}
+	time.Sleep(100 * time.Millisecond) // its answer to the parting ping passes
+	p.Lock()
+	time.AfterFunc(3500*time.Millisecond, p.Unlock)
+	if predicted("held") {
+		t.Error("the request was accepted after the partition")
+	}
+}
+
 // dropped counts the packets that a socket's filter has dropped.
 func dropped(fd uintptr) uint32 {
 	var info [unix.SK_MEMINFO_VARS]uint32
