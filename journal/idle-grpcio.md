@@ -17,4 +17,4 @@ This bug is open. It is the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
 
 Any excuse gives a second response to some request that a proxy holds up, and promise 1 comes before availability.
 
-**Not tried.** Such a request is at most about 5.5 s old, so it could be dated and accepted if registrars kept an ID for 11 s, not 8. Pins and the wait after `--fresh` would have to grow too, on every node before any gateway relied on them.
+**Not tried.** Such a request is at most about 5.5 s old, so it could be dated and accepted if registrars kept an ID for 11 s, not 8. Pins and the wait after `--fresh` would have to grow too, on every node before any gateway relied on them. It would also accept a request that had waited out a proxy for that long.
