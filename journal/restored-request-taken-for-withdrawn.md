@@ -5,4 +5,3 @@
 - **Cause:** On the simulated cloud a machine's name is its ID. So the listing's instances passed for the pool's, and the request seemed to have none.
 - **Fix:** An instance with an open request's token counts for that request, as on EC2.
 - **Test:** `TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun`.
-- **What is left:** Those machines are released and rented again, and not kept.

@@ -147,6 +147,40 @@ func TestAFirstRequestInDoubtUnderAUsedTagWaitsOnlyForTheListings(t *testing.T) 
 	r.await("the pool", 20*time.Second+ec2Like{}.Terms().Lag+10*time.Second, func() bool { return r.billed >= 16*catalog.Dollar })
 }
 
+func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T) {
+	for name, restart := range map[string]func(*ec2Rig){
+		"a restart": func(r *ec2Rig) {
+			r.killControllers()
+			r.restartDispatchers(r.dispatchers[:1])
+			r.startControllers()
+			r.RunFor(10 * time.Second)
+		},
+		"a restore": func(r *ec2Rig) { r.restoreAll(r.leader().Snapshot()) },
+	} {
+		for _, cutFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", cut first: ", cutFirst), func(t *testing.T) {
+				t.Parallel()
+				r, cut := onEC2(t, quick(100, 500)), Edit{Budget: new(14 * catalog.Dollar)}
+				r.outcome = func(provider.Request, provider.Outcome) (provider.Outcome, error) {
+					return provider.Outcome{}, provider.ErrNoReply
+				}
+				r.launchFor(2000, time.Second)
+				if cutFirst {
+					r.change(cut)
+				}
+				r.heal()
+				rented := r.count(cloud.Rented)
+				if restart(r); !cutFirst {
+					r.awaitRating(2000, 5*time.Second)
+					r.change(cut)
+				}
+				r.await("the cut", 10*time.Second, func() bool { return r.billed == *cut.Budget && !r.cutPending })
+				r.expect(r.count(cloud.Rented) == rented, "more were rented")
+			})
+		}
+	}
+}
+
 // refused is a node's view of a partition that refuses its connections while it lasts.
 type refused struct {
 	node.Env

@@ -66,6 +66,9 @@ func (a *account) attempt(r provider.Request) *attempt {
 	return try
 }
 
+// spent reports whether the request has taken effect, so that a repeat launches nothing, and only fetches its outcome.
+func (try *attempt) spent() bool { return len(try.listed) > 0 }
+
 func (try *attempt) doubt(now time.Duration) {
 	try.firstDoubt, try.lastDoubt = min(try.firstDoubt, now), now
 }
@@ -88,7 +91,8 @@ func (a *account) callLaunches(now time.Duration) {
 	l := a.leader
 	maps.DeleteFunc(a.launches.attempts, func(token string, _ *attempt) bool { _, open := l.state.request(token); return !open })
 	for _, r := range l.state.Requests {
-		if try := a.attempt(r); !a.heldForClaim(r, try) && a.mayLaunch() && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
+		try := a.attempt(r)
+		if (try.spent() || (!a.heldForClaim(r, try) && a.mayLaunch())) && !try.calling && try.outcome == nil && now >= try.until && !l.cutting() {
 			a.pursue(r, try, now)
 		}
 	}
@@ -118,7 +122,7 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	case try.firstDoubt == node.Never || (!wanted && a.accountedFor(r, try)):
 		try.outcome = &provider.Outcome{Refusal: provider.ErrWithdrawn}
 		l.wake()
-	case outdated || (r.Version < l.state.restored && l.state.CutPending()) || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
+	case outdated || (r.Version < l.state.restored && l.state.CutPending() && !try.spent()) || (!wanted && a.terms.Doubt > 0 && now-a.terms.Doubt > try.firstDoubt):
 		try.givenUp = true // and not sent again: a copy may renew the doubt, or after a restore undo a cut that had been met
 	case l.maySend(r, try) || l.state.CutPending(): // a withdrawal may launch
 		try.calling, a.launches.last = true, now

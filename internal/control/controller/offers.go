@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/catalog"
 )
@@ -102,10 +103,31 @@ func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
 	if (l.state.Upgraded() && !l.state.Unfiled) || filed == nil || len(filed.InstanceTypes) == 0 || slices.Equal(filed.InstanceTypes, t.InstanceTypes) {
 		return nil
 	}
-	if set := l.state.SetIn; len(t.InstanceTypes) > 0 && set[catalogSetting] >= max(set[priceSetting+t.Name], set[priceSetting+filed.Name], l.state.restored+1) {
-		return nil // an operator gave these together with the price
+	models := l.state.Settings.Models
+	if len(models) == 0 {
+		models = []Model{{Versions: []ModelVersion{{}}}}
+	}
+	if len(t.InstanceTypes) > 0 && slices.ContainsFunc(models, func(m Model) bool { return l.state.catalogGave(&m, t) }) {
+		return nil
 	}
 	return filed
+}
+
+// catalogGave reports whether a model's latest catalog must have given a type's instance types together with its price. In the last
+// release a catalog went to one version, which isn't recorded, and a price to every copy of a type. The cluster's catalog hides
+// the prices that came before it.
+func (s *state) catalogGave(m *Model, t *catalog.Type) bool {
+	given, plain := s.SetIn[catalogSetting+m.suffix()], plainType(t.Name)
+	for setting, version := range s.SetIn {
+		priced, isPrice := strings.CutPrefix(setting, priceSetting)
+		if version > given && (setting == catalogSetting || setting == modelSetting+m.Name || (isPrice && plainType(priced) == plain)) {
+			return false
+		}
+	}
+	return given > s.restored && !slices.ContainsFunc(m.tags(), func(tag string) bool {
+		own := s.Settings.Catalog.Type(catalog.Tagged(plain, tag))
+		return own == nil || !sameOffer(own, t) || own.Price != t.Price || slices.Contains(s.Settings.Retiring, own.Name)
+	})
 }
 
 // saveFiledOffers is part of the upgrade from that release, or of a restore of its state. The higher of the two prices is safe

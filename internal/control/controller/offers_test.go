@@ -48,6 +48,43 @@ func TestTheUpgradeSavesTheInstanceTypesThatTheLastReleaseRented(t *testing.T) {
 	}
 }
 
+// That release's price went to every copy of a type, and its catalog to one version's, which it doesn't name.
+func TestTheUpgradeKeepsNoInstanceTypesThatACatalogMayNotHaveReached(t *testing.T) {
+	const ofAds, rolledOut = catalogSetting + forModel + "ads", modelSetting + "ranker"
+	for name, c := range map[string]struct {
+		setIn       map[string]uint64
+		saved, want string // a letter for the instance type of each of ranker/1, ranker/2 and ads/1
+	}{
+		"another model's":         {map[string]uint64{catalogSetting: 5}, "ffa", "fff"},
+		"another version's":       {map[string]uint64{catalogSetting: 5}, "aff", "fff"},
+		"a version that has gone": {map[string]uint64{catalogSetting: 5, rolledOut: 6}, "aaa", "fff"},
+		"a price under a tag":     {map[string]uint64{catalogSetting: 5, priceSetting + "ads/1:cpu": 6}, "aaa", "fff"},
+		"a price may be hidden":   {map[string]uint64{ofAds: 4, catalogSetting: 5}, "ffa", "fff"},
+		"the default model's":     {map[string]uint64{catalogSetting: 5, rolledOut: 4}, "aab", "aaf"},
+		"one that took after it":  {map[string]uint64{catalogSetting: 5, modelSetting + "ads": 6}, "aaa", "aaa"},
+		"a model's own":           {map[string]uint64{catalogSetting: 5, ofAds: 6}, "ffa", "ffa"},
+	} {
+		l := &leader{Controller: &Controller{state: state{Config: newConfig(), SetIn: c.setIn}}}
+		s := &l.state.Settings
+		s.Models = []Model{
+			{Name: "ranker", Versions: []ModelVersion{{Version: "1"}, {Version: "2", Tag: "ranker/2"}}},
+			{Name: "ads", Traffic: &Traffic{}, Versions: []ModelVersion{{Version: "1", Tag: "ads/1"}}},
+		}
+		for i, copied := range []string{"cpu", "ranker/2:cpu", "ads/1:cpu"} {
+			s.Catalog.Types = append(s.Catalog.Types, catalog.Type{Name: copied, Price: 1, InstanceTypes: []string{c.saved[i : i+1]}})
+		}
+		l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 1, InstanceTypes: []string{"f"}}}
+		d, got := newDraft(&l.state.Config), ""
+		l.saveFiledOffers(d)
+		for _, offer := range d.settings().Catalog.Types {
+			got += offer.InstanceTypes[0]
+		}
+		if got != c.want {
+			t.Errorf("%s: the instance types are %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 func TestTheUpgradeTakesNoSpotCapForAnOnDemandPrice(t *testing.T) {
 	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
 	l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 10, InstanceTypes: []string{"small"}}}

@@ -26,7 +26,7 @@ type origins struct {
 	// Later and Inherits are those of Predecessors and of the restoration. Only a witness has them here.
 	Later    []string `json:"later,omitempty"`
 	Inherits []string `json:"inherits,omitempty"`
-	// Lapsed has the budgets that restores gave up for one that is no higher, until the next is set. A later restore may be cut to them.
+	// Lapsed has the budgets that restores have heard of from witnesses, until an operator sets the next. A later restore may be cut to them.
 	Lapsed []lapsed `json:"lapsed,omitempty"`
 }
 
@@ -54,13 +54,15 @@ func honours(list config.Tenants, tokenHash string) bool {
 	return slices.ContainsFunc(list, func(t config.Tenant) bool { return t.TokenHash == tokenHash })
 }
 
-// noteOrigins is told of the latest version's settings, before they replace the previous ones.
-func (s *state) noteOrigins(next *Settings) {
-	o, here := &s.origins, origin{s.Epoch, s.Version.Number}
-	if next.Budget != s.Settings.Budget {
+// noteOrigins is told of the latest change, before its settings replace the previous ones. What a restore keeps has its witness's origin.
+func (s *state) noteOrigins(ch *change) {
+	o, here, next := &s.origins, origin{s.Epoch, s.Version.Number}, ch.Settings
+	if cut, pending := s.keptCut(); pending && cut == next.Budget && len(o.Lapsed) < maxLapsed { // or a later cut may have been forgotten
+		o.Budget = s.restoration.Cut
+	} else if next.Budget != s.Settings.Budget || slices.Contains(ch.Set, budgetSetting) {
 		o.Budget, o.Lapsed = here, nil
 	}
-	if defaultRevoked(next.Tenants) && !defaultRevoked(s.Settings.Tenants) {
+	if defaultRevoked(next.Tenants) && !defaultRevoked(s.Settings.Tenants) && (ch.Witnessed == nil || ch.Witnessed.Revoked.Version == 0) {
 		o.Revoked = here
 	}
 	for _, t := range s.Settings.Tenants {

@@ -234,7 +234,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		o = origins{}
 		_ = json.Unmarshal(used.Limits.Origins, &o) // without them nothing is kept
 	}
-	if b := used.Limits.Budget; b != nil {
+	if b := used.Limits.Budget; b != nil && !slices.Contains(o.Lapsed, lapsed{*b, o.Budget}) {
 		o.Lapsed = append(o.Lapsed, lapsed{*b, o.Budget})
 	}
 	o.Lapsed = slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
@@ -258,17 +258,17 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 	}
 }
 
-// remember writes into a draft what a witness knows that doesn't bear on this restore's source, but may on the next one's.
+// remember writes into a draft what a witness knows, since it may bear on the next restore's source in another way than on this one's.
 func (s *state) remember(d *draft, o *origins, known config.Tenants) {
 	more := cmp.Or(d.change.Witnessed, &origins{})
 	void := slices.DeleteFunc(o.Void, func(h string) bool {
 		return slices.Contains(s.origins.Void, h) || slices.Contains(more.Void, h) || len(s.origins.Void) >= maxVoid
 	})
 	budgets := slices.DeleteFunc(o.Lapsed, func(b lapsed) bool {
-		return b.Budget < s.Settings.Budget || slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
+		return slices.Contains(s.origins.Lapsed, b) || slices.Contains(more.Lapsed, b) || len(s.origins.Lapsed) >= maxLapsed
 	})
 	// The source may have revoked the default tenant too, but before the next one's let it back in.
-	revoked := defaultRevoked(known) && defaultRevoked(s.Settings.Tenants) && s.offHistory(o.Revoked) &&
+	revoked := defaultRevoked(known) && defaultRevoked(d.settings().Tenants) && s.offHistory(o.Revoked) &&
 		o.Revoked.Version > max(s.origins.Revoked.Version, more.Revoked.Version)
 	// The witness's record of void tokens may not go back to the next source either.
 	shorter := o.Since > max(s.origins.Since, more.Since)

@@ -192,7 +192,7 @@ func (s *state) Apply(command []byte) any {
 	s.Newcomers = *cmp.Or(ch.Newcomers, &s.Newcomers)
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
-		s.noteOrigins(ch.Settings)
+		s.noteOrigins(&ch)
 		s.Settings = *ch.Settings
 		maps.DeleteFunc(s.learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}

@@ -120,6 +120,45 @@ func TestARevocationThatARestoreRemembersIsNoLaterThanItWas(t *testing.T) {
 	r.expect(err == nil && len(start.Kept) == 0, "it kept %q, and ended with %v", start.Kept, err)
 }
 
+func TestWhatARestoreKeptFromAnOldFolderGivesWayToABackupThatLiftedIt(t *testing.T) {
+	limit := func(budget catalog.Money, revoke bool) Edit {
+		return Edit{Budget: new(budget * catalog.Dollar), Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: revoke, Add: !revoke}}
+	}
+	for name, c := range map[string]struct {
+		afterBackup, afterRestore []Edit
+		budget                    catalog.Money
+		revoked                   bool
+	}{
+		"nothing since":                {nil, nil, 30, false},
+		"a cut to under the first":     {[]Edit{limit(15, true)}, nil, 15, true},
+		"a cut to over the first":      {[]Edit{limit(25, true)}, nil, 25, true},
+		"an operator who gave it anew": {nil, []Edit{{Budget: new(10 * catalog.Dollar)}}, 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := ready(t, settings(20, 500))
+			after := func(edits ...Edit) []byte {
+				for _, e := range edits {
+					r.change(e)
+				}
+				r.RunFor(time.Second)
+				return r.leader().Snapshot()
+			}
+			first := after(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+			after(limit(10, true))
+			r.nodes[2].Kill()
+			second := after(limit(30, false))
+			after(c.afterBackup...)
+			r.restoreAll(first)
+			r.expect(r.saved().Budget == 10*catalog.Dollar && defaultRevoked(r.saved().Tenants), "the old folder wasn't heard")
+			after(c.afterRestore...)
+			r.restoreAll(second)
+			r.expect(r.saved().Budget == c.budget*catalog.Dollar, "the budget is $%.0f", r.saved().Budget.USD())
+			r.expect(defaultRevoked(r.saved().Tenants) == c.revoked, "the tenants are %+v", r.saved().Tenants)
+		})
+	}
+}
+
 func TestADiskFromBeforeTheWayBackIsMerelyOld(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	old := r.disks[2].Copy()
