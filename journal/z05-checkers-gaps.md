@@ -69,3 +69,5 @@ A second reading planted three violations that the earlier checkers caught, and 
 - The audit allows `unavailable` whenever no other dispatcher is clear, and counts a restarted registrar as away for 8 s. It samples the ledger every 100 ms and the rating every 0.5 s, and judges affordability at the first pool's rated share, with no floor.
 - `lab/check` counts a dispatcher as lost for 10 s after it is back, passes a save in the first second without a majority, and has no rule for generated IDs.
 - No record shows bytes on a closed connection, or a sync to disk. The simulator checks one query's scores in N, where `bench` and the audit check every one.
+
+An independent reading found two more. A budget cut that the controllers never saved passed, as only acknowledged changes were judged, and so did a rollback by the leader that was undone. `4.cut` and `3.latest-change` now catch them.

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -61,7 +62,7 @@ func moveChange(m record.Move) change {
 	}
 	return change{Span{m.At, m.Until}, "rollout", asked, func(v *record.Version) (string, bool) {
 		r := v.Rollout
-		value, back := fmt.Sprintf("%+v", r), (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
+		value, back := fmt.Sprintf("%+v", r), goesBack(r)
 		if m.Version == "" {
 			return value, back
 		}
@@ -70,11 +71,34 @@ func moveChange(m record.Move) change {
 	}}
 }
 
+func goesBack(r record.Rollout) bool {
+	return (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
+}
+
+// leadersRollbacks checks that a version which the leader has rolled back stays so, until the operator rolls one out again.
+func (j *judge) leadersRollbacks() {
+	for k := 1; k < len(j.Versions); k++ {
+		before, v := j.Versions[k-1].Rollout, &j.Versions[k]
+		if !goesBack(before) || before.Cause == "" || goesBack(v.Rollout) {
+			continue
+		}
+		began := k - 1
+		for began > 0 && goesBack(j.Versions[began-1].Rollout) {
+			began--
+		}
+		from := j.Versions[began].At - j.newsSlack(j.Versions[began].At)
+		if !slices.ContainsFunc(j.facts.Moves, func(m record.Move) bool { return m.Until >= from && m.At <= v.At+j.run.ClockError }) {
+			j.violate(LatestChange, v.At, "version %d has a rollout of %+v, after the leader had rolled version %s back", v.Version, v.Rollout, before.Version)
+		}
+	}
+}
+
 // operatorChanges checks that once a change has been acknowledged, every later version holds it, or a change that was sent after it.
 func (j *judge) operatorChanges() {
 	if len(j.Versions) == 0 {
 		return
 	}
+	j.leadersRollbacks()
 	list := j.changes()
 	for i, c := range list {
 		if c.To == node.Never {

@@ -65,6 +65,25 @@ func TestARolloutOrRollbackThatIsUndoneIsNoticed(t *testing.T) {
 		{"the rollout stops short", versions([]record.Move{out}, canary, short), breaks(LatestChange)},
 		{"another version takes its place", versions([]record.Move{out}, canary, other), breaks(LatestChange)},
 		{"it is rolled back unasked", versions([]record.Move{out}, canary, back), breaks(LatestChange)},
+		{"the leader's rollback is undone", versions([]record.Move{out}, canary, failed, shifting), breaks(LatestChange)},
+		{"it is tried again", versions([]record.Move{out, {At: 14 * s, Until: 14 * s, Version: "2", To: 1}}, canary, failed, shifting), nil},
 		{"the rollback is undone", versions([]record.Move{out, undo}, canary, shifting, back, shifting), breaks(LatestChange)},
+	})
+}
+
+func TestWhenACutNeedNotBeSaved(t *testing.T) {
+	unsaved := func(more func(*run)) func(*run) {
+		return func(r *run) {
+			fault(r, record.Budget, "", 15*s, node.Never).Amount = catalog.Dollar
+			more(r)
+		}
+	}
+	tryPlants(t, []plant{
+		{"the operator takes it back", unsaved(func(r *run) {
+			fault(r, record.Budget, "", 24*s, node.Never).Amount = r.Facts.Versions[0].Budget
+		}), nil},
+		{"no controller has a majority", unsaved(func(r *run) {
+			fault(r, record.Kill, node.Controller, 14*s, node.Never, "controller-0", "controller-1")
+		}), nil},
 	})
 }

@@ -28,6 +28,7 @@ func (j *judge) money() {
 		}
 	}
 	cuts, due := j.pendingCuts(), j.allowance()
+	j.savesCuts()
 	j.reservesCaps()
 	j.rents(cuts)
 	j.meetsCuts(cuts, due)
@@ -49,6 +50,29 @@ func (j *judge) obeys(v *record.Version, t time.Duration) {
 	}
 	if v.Budget > given {
 		j.violate(VersionBudget, t, "version %d has a budget of $%v an hour, and the operator gave $%v", v.Version, v.Budget.USD(), given.USD())
+	}
+}
+
+// savesCuts checks that a budget is saved within 10 s of being asked for, unless the operator asks for another first.
+// Those 10 s stand still without a majority of controllers, and for 10 s after that or any other fault of theirs.
+func (j *judge) savesCuts() {
+	stopped := j.leaderless().widen(newsDelay, Window)
+	for _, f := range j.facts.Faults {
+		if f.Role == node.Controller {
+			stopped = stopped.or(spans{{f.At, f.At + Window}})
+		}
+	}
+	for _, f := range j.facts.Faults {
+		if f.Kind != record.Budget {
+			continue
+		}
+		due := stopped.after(f.At, Window+j.run.ClockError)
+		overtaken := slices.ContainsFunc(j.facts.Faults, func(g record.Fault) bool {
+			return g.Kind == record.Budget && g.Amount != f.Amount && g.At >= f.At && g.At <= due
+		})
+		if v := j.Versions.At(due); due < min(j.run.End(), f.Until) && !overtaken && v.Budget > f.Amount {
+			j.violate(BudgetCut, due, "a cut to $%v an hour was asked for at %.3f s, and version %d still has $%v", f.Amount.USD(), f.At.Seconds(), v.Version, v.Budget.USD())
+		}
 	}
 }
 

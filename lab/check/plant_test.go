@@ -452,7 +452,7 @@ func TestBudget(t *testing.T) {
 		{"a version spends more", func(r *run) { r.Save(20*s, 1000, 51) }, breaks(VersionBudget)},
 		{"a version raises its own budget", func(r *run) { r.Save(20*s, 1000, 40).Budget++ }, breaks(VersionBudget)},
 		{"a cut is acknowledged and not saved", func(r *run) { fault(r, record.Budget, "", 20*s, 20*s).Amount = catalog.Dollar }, breaks(VersionBudget, LatestChange)},
-		{"a cut is never acknowledged", func(r *run) { fault(r, record.Budget, "", 20*s, node.Never).Amount = catalog.Dollar }, nil},
+		{"a cut is never acknowledged", func(r *run) { fault(r, record.Budget, "", 20*s, node.Never).Amount = catalog.Dollar }, breaks(BudgetCut)},
 		{"the ledger touches the budget", extra(10, s), nil},
 		{"the ledger is over for a nanosecond", extra(11, 1), breaks(LedgerBudget)},
 		{"a cut takes 10 s", cut(30 * s), nil},
