@@ -18,7 +18,7 @@ const (
 	// After one crash the content is a suspect for suspectFor. After a second it is refused for twice as long, and so on,
 	// and is then a suspect until it is scored, or until rememberFor has passed without a crash.
 	suspectFor, rememberFor = 30 * time.Second, time.Hour
-	// Machines are lost by themselves far more often than servers crash. So one loss counts only for lostFor, which is within
+	// Machines are lost by themselves far more often than servers crash. So one query's losses count only for lostFor, which is within
 	// the 10 s that a fault excuses. Content counts as scored lately for as long.
 	lostFor = 8 * time.Second
 	// After mostDoubted servers have gone under one content, that is no coincidence, however they went.
@@ -41,7 +41,10 @@ type crashRecord struct {
 	count int
 	at    time.Duration // of the latest
 	on    *worker
-	lost  bool // all that is known is that one worker went
+	// lost says that all that is known is that workers went under one query, as they do together in a partition or with their
+	// host. The last of them had last been heard that long before at.
+	lost   bool
+	silent time.Duration
 	// doubted names the last two machines, if either may only have been draining or busy. The content is then refused only
 	// while both are away.
 	doubted []string
@@ -55,7 +58,7 @@ type scoredMark struct {
 // holds reports whether the record is recent enough to make its content a suspect, or with two crashes the culprit.
 func (r crashRecord) holds(now time.Duration) bool {
 	if r.lost {
-		return now-r.at < lostFor
+		return now-r.at+r.silent < lostFor
 	}
 	return r.count > 0 && now-r.at < suspectFor<<min(r.count-1, 10)
 }
@@ -110,7 +113,8 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w, earlier *worker, 
 			doubted = append(doubted, r.on.config.Name)
 		}
 	}
-	r = crashRecord{count, now, w, count == 1 && how == workerLost, doubted}
+	lost, silent := how == workerLost && (count == 1 || !resent && (r.lost || r.count == 0)), now-w.heard
+	r = crashRecord{count, now, w, lost, silent, doubted}
 	c.keep(q.content, r)
 	if r.lost {
 		count = 0
@@ -173,7 +177,7 @@ func (c *client) hearCrashes(now time.Duration, body []byte) error {
 		if r, count := records.crashes[content], int(told[content]); count == wire.Cleared {
 			delete(records.crashes, content)
 		} else if count > r.count || (r.count < 2 && !r.holds(now)) || now-r.at >= rememberFor {
-			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0, nil})
+			records.keep(content, crashRecord{max(1, count), now, elsewhere, count == 0, 0, nil})
 		}
 	}
 	return err

@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/cut"
 	"larkspur/lab/known"
+	"larkspur/lab/twotower"
 )
 
 func TestAQueryThatWasOnALostMachineIsServedAgainWithinTenSeconds(t *testing.T) {
@@ -46,6 +50,38 @@ func TestKnownIssueAFatalQuerysNeighboursAreLostInAPoolOfTwo(t *testing.T) {
 	for i, s := range r.sent[first:] {
 		if i != 5 && s.result.Outcome != wire.Predicted {
 			t.Errorf("query %d ended as %v", i, s.result.Outcome)
+		}
+	}
+}
+
+func TestAFaultThatTakesSeveralWorkersBansNoContentForLong(t *testing.T) {
+	const shopper, servers = 1 << 41, 8
+	for name, fault := range map[string]func(*rig){
+		"a partition": func(r *rig) {
+			r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Worker}})
+			r.world.At(r.world.Now()+4*time.Second, func() { r.nodes["a"].Heal(1) })
+		},
+		"a lost host": func(r *rig) {
+			for seat := range servers - 2 {
+				r.world.At(r.world.Now()+time.Duration(seat)*ms, r.nodes[fmt.Sprint("cpu-", seat)].Kill)
+			}
+		},
+	} {
+		r, _ := newMortalServers(t, servers)
+		ask := func(wait time.Duration) *route.Result {
+			i := len(r.sent)
+			q, err := route.Pack(fmt.Sprint("again", i), shopper, make([]uint64, 4000), nil, time.Second)
+			must(t, err)
+			r.sent = append(r.sent, sent{at: r.world.Now(), want: twotower.Append(nil, &q.Rows)})
+			r.client.Post(func() { q.Handle, q.Due = uint64(i), r.client.Now(); r.router.Send(&q) })
+			r.world.RunFor(wait)
+			return r.sent[i].result
+		}
+		ask(5 * ms)
+		fault(r)
+		r.world.RunFor(10 * time.Second)
+		if got := ask(2 * time.Second); got.Outcome != wire.Predicted {
+			t.Errorf("10 s after %s, it ended as %v: %s", name, got.Outcome, got.Body)
 		}
 	}
 }
