@@ -53,8 +53,13 @@ type conn struct {
 	firstUsed      int64        // that, as it was accepted
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
+	// mayTurnAway says that its client is gRPC's, or has sent more since it began to retire. Some REST clients give up their
+	// open requests when they are told to go elsewhere.
+	mayTurnAway atomic.Bool
 
-	answered time.Duration // on the backend's clock; only its loop uses it
+	// Only the backend's loop uses these, on its clock.
+	answered   time.Duration
+	turnAwayAt time.Duration // if it is retiring; node.Never once that is done
 
 	// Only its front uses these.
 	front  *front
@@ -109,6 +114,7 @@ func (f *front) adopt(c *conn) {
 	defer cancel()
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1.Store(!isGRPC && alpn != "h2")
+		c.mayTurnAway.Store(isGRPC)
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())
@@ -149,10 +155,15 @@ func (c *conn) close() {
 func (c *conn) hangUp(end func(*httploop.Conn)) {
 	c.hungUp.Store(true)
 	_ = c.socket.Close() // it fails if the front has the socket by now
+	c.onFront(end)
+}
+
+// onFront has its front do something with it, if it has been taken over.
+func (c *conn) onFront(do func(*httploop.Conn)) {
 	if loop := c.loop.Load(); loop != nil {
 		loop.Post(func() {
 			if c.served != nil {
-				end(c.served)
+				do(c.served)
 			}
 		})
 	}

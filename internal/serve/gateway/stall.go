@@ -180,17 +180,22 @@ func (s *stalls) spoiled(c *conn) bool {
 		}
 	case beforeStall || held || c.silent.Load():
 		c.retiring.Store(true)
+		c.turnAwayAt = s.env.Now() + readWithin
 		c.answered, s.retiring = s.env.Now(), append(s.retiring, c)
 	}
 	return c.retiring.Load()
 }
 
-// sweep ends the retired connections whose answers have all left.
+// sweep ends the retired connections whose answers have all left. That may take a deadline, so once what was held up has
+// come, their clients are told to go elsewhere.
 func (s *stalls) sweep() {
 	s.retiring = slices.DeleteFunc(s.retiring, func(c *conn) bool {
 		done := c.open.Load() == 0 && !s.wary() && s.looked-c.answered >= afterStall
 		if done {
 			go c.hangUp((*httploop.Conn).End) // which may wait for a handshake
+		} else if s.looked >= c.turnAwayAt && !s.wary() && c.mayTurnAway.Load() {
+			c.turnAwayAt = node.Never
+			c.onFront((*httploop.Conn).TurnAway)
 		}
 		return done
 	})
