@@ -103,6 +103,8 @@ func (b *backend) Start(j *worker.Job) {
 		b.running = slices.DeleteFunc(b.running, func(other *worker.Job) bool { return other == j })
 		if _, answered := errors.AsType[*modelclient.AnswerError](err); err == nil {
 			b.scored(j.Products)
+		} else if len(j.Parts) == 1 && (answered && errors.Is(err, worker.ErrRejected) || errors.Is(err, errFailedAlone)) {
+			b.suspect = max(b.suspect, 1) // a trial of its size would take a slot for as long, at no cost to its sender
 		} else if answered || !errors.Is(err, worker.ErrRejected) {
 			b.suspect = max(b.suspect, min(j.Products, b.profile.Curve.Max()))
 		}

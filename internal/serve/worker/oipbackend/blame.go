@@ -212,7 +212,9 @@ func (b *backend) rejection(j *worker.Job, err error) error {
 	return err
 }
 
-func failedAlone(err error) error { return fmt.Errorf("%s: %w", wire.FailedAlone, err) }
+var errFailedAlone = errors.New(wire.FailedAlone)
+
+func failedAlone(err error) error { return fmt.Errorf("%w: %w", errFailedAlone, err) }
 
 // lost is the error of a job whose server is down. The dispatcher suspects a job that the server was running.
 func lost(err error, during bool) error {

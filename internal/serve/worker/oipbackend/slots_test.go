@@ -166,3 +166,28 @@ func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) {
 	r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(1, 1)}, Deadline: 3 * time.Second})
 	f.expect("a short query", scoresOf([]float32{1}), r.Outputs, err)
 }
+
+func TestALargeQueryThatFailsBringsNoLargeTrialBatchAfterItsVerdict(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusInternalServerError, http.StatusGatewayTimeout} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			t.Parallel()
+			var large atomic.Int64
+			s := scaled(1).failOn(func(w http.ResponseWriter) { w.WriteHeader(status) })
+			judge := s.before
+			s.before = func(w http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+				if r.Method == http.MethodPost && inputs[0].Rows() >= 150 {
+					large.Add(1)
+				}
+				return judge(w, r, inputs)
+			}
+			f := newFront(t, serve(t, s).url).await(features(1, 1))
+			if _, err := f.own(features(-7, 150)); err == nil {
+				t.Fatal("it was scored")
+			}
+			before := large.Load()
+			if time.Sleep(2 * time.Second); large.Load() > before {
+				t.Error("a large batch took the slot, unknown to the dispatcher")
+			}
+		})
+	}
+}
