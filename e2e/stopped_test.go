@@ -147,7 +147,7 @@ func (c cluster) expectOnePrediction(addr string, deadline time.Duration, stop f
 	time.Sleep(500 * time.Millisecond)
 	stop()
 	time.Sleep(9 * time.Second)
-	if again := c.infer(namedQuery("a", deadline, 1)); arrivesWhole(first) && again == http.StatusOK {
-		c.Error("both attempts got predictions")
+	if again := c.infer(namedQuery("a", deadline, 1)); arrivesWhole(first) && again != http.StatusConflict {
+		c.Errorf("the first attempt got its prediction, and the repeat got %d", again)
 	}
 }

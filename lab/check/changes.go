@@ -62,7 +62,7 @@ func moveChange(m record.Move) change {
 	}
 	return change{Span{m.At, m.Until}, "rollout", asked, func(v *record.Version) (string, bool) {
 		r := v.Rollout
-		value, back := fmt.Sprintf("%+v", r), goesBack(r)
+		value, back := fmt.Sprintf("%+v", r), (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
 		if m.Version == "" {
 			return value, back
 		}
@@ -71,25 +71,30 @@ func moveChange(m record.Move) change {
 	}}
 }
 
-func goesBack(r record.Rollout) bool {
-	return (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
+// phasesAfter lists where the leader may take a rollout by itself. One that has ended goes on if its weights leave their goals.
+var phasesAfter = map[string][]string{
+	"canary":       {"shifting", "done", "rolling back", "rolled back"},
+	"shifting":     {"done", "rolling back", "rolled back"},
+	"done":         {"shifting"},
+	"rolling back": {"rolled back"},
+	"rolled back":  {"rolling back"},
 }
 
-// leadersRollbacks checks that a version which the leader has rolled back stays so, until the operator rolls one out again.
-func (j *judge) leadersRollbacks() {
+// rolloutPhases checks that only a command reverses a rollback or a finished rollout, or brings a canary back.
+func (j *judge) rolloutPhases() {
+	began := j.Versions[0].At
 	for k := 1; k < len(j.Versions); k++ {
-		before, v := j.Versions[k-1].Rollout, &j.Versions[k]
-		if !goesBack(before) || before.Cause == "" || goesBack(v.Rollout) {
+		before, v := j.Versions[k-1].Rollout.Phase, &j.Versions[k]
+		if v.Rollout.Phase == before {
 			continue
 		}
-		began := k - 1
-		for began > 0 && goesBack(j.Versions[began-1].Rollout) {
-			began--
+		asked := slices.ContainsFunc(j.facts.Moves, func(m record.Move) bool {
+			return m.Until >= began-j.newsSlack(began) && m.At <= v.At+j.run.ClockError
+		})
+		if before != "" && !asked && !slices.Contains(phasesAfter[before], v.Rollout.Phase) {
+			j.violate(LatestChange, v.At, "version %d has a rollout of %+v, which was %s, and no command has asked for that", v.Version, v.Rollout, before)
 		}
-		from := j.Versions[began].At - j.newsSlack(j.Versions[began].At)
-		if !slices.ContainsFunc(j.facts.Moves, func(m record.Move) bool { return m.Until >= from && m.At <= v.At+j.run.ClockError }) {
-			j.violate(LatestChange, v.At, "version %d has a rollout of %+v, after the leader had rolled version %s back", v.Version, v.Rollout, before.Version)
-		}
+		began = v.At
 	}
 }
 
@@ -98,7 +103,7 @@ func (j *judge) operatorChanges() {
 	if len(j.Versions) == 0 {
 		return
 	}
-	j.leadersRollbacks()
+	j.rolloutPhases()
 	list := j.changes()
 	for i, c := range list {
 		if c.To == node.Never {

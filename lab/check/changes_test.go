@@ -39,6 +39,7 @@ func TestARolloutOrRollbackThatIsUndoneIsNoticed(t *testing.T) {
 		none     record.Rollout
 		canary   = record.Rollout{Version: "2", Phase: "canary", Goal: 0.05, To: 1}
 		shifting = record.Rollout{Version: "2", Phase: "shifting", Goal: 1, To: 1}
+		done     = record.Rollout{Version: "2", Phase: "done", Goal: 1, To: 1}
 		short    = record.Rollout{Version: "2", Phase: "done", Goal: 0.5, To: 1}
 		other    = record.Rollout{Version: "3", Phase: "shifting", Goal: 1, To: 1}
 		back     = record.Rollout{Version: "2", Phase: "rolling back", To: 1}
@@ -66,6 +67,8 @@ func TestARolloutOrRollbackThatIsUndoneIsNoticed(t *testing.T) {
 		{"another version takes its place", versions([]record.Move{out}, canary, other), breaks(LatestChange)},
 		{"it is rolled back unasked", versions([]record.Move{out}, canary, back), breaks(LatestChange)},
 		{"the leader's rollback is undone", versions([]record.Move{out}, canary, failed, shifting), breaks(LatestChange)},
+		{"it is a canary again", versions([]record.Move{out}, canary, done, canary), breaks(LatestChange)},
+		{"the leader takes it back once it is done", versions([]record.Move{out}, canary, done, failed), breaks(LatestChange)},
 		{"it is tried again", versions([]record.Move{out, {At: 14 * s, Until: 14 * s, Version: "2", To: 1}}, canary, failed, shifting), nil},
 		{"the rollback is undone", versions([]record.Move{out, undo}, canary, shifting, back, shifting), breaks(LatestChange)},
 	})

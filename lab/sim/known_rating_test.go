@@ -42,11 +42,15 @@ func TestKnownIssueTheRatingHoldsOnNoisyHosts(t *testing.T) {
 
 func TestKnownIssueAnOverloadOnDistantHostsThatStallBreaksNoPromise(t *testing.T) {
 	known.Issue(t, "a query that a stall has held up can't be refused at once, and no permitted rating holds on hosts that stall very often")
-	for _, name := range []string{"rated-noisy"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			wantNoViolation(t, playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", 1), 0))
-		})
+	for name, seeds := range map[string][]uint64{"rated-noisy": {1}, "overload-noisy": {5, 6}} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(name, "/seed", seed), func(t *testing.T) {
+				t.Parallel()
+				s := readScaled(t, "testdata/cases/"+name+".yaml", 1)
+				s.Seed = seed
+				wantNoViolation(t, playFrom(t, s, 0))
+			})
+		}
 	}
 }
 

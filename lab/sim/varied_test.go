@@ -82,12 +82,12 @@ func (s *schedule) flood(products int, lasts time.Duration) string {
 		products*oneOf(s, 1, 4)/2/size, oneOf(s, 100*time.Millisecond, 2*time.Second), size, lasts)
 }
 
-// rollout starts one before the first fault, and may take it back later. To do that at once gives up capacity, so only storms do.
+// rollout starts one before the first fault, and may take it back later.
 func (s *schedule) rollout() {
 	s.events = append(s.events, fmt.Sprintf(`  - {at: 500ms, rollout: {version: "2", canary: %v, bake: %ds}}`, oneOf(s, 0.05, 0.3), oneOf(s, 2, 20)))
 	if s.IntN(2) == 0 {
 		s.over = time.Second + s.span(time.Minute)
-		s.events = append(s.events, fmt.Sprintf("  - {at: %v, rollback: {now: %v}}", s.over, s.IntN(2) == 0 && s.storm))
+		s.events = append(s.events, fmt.Sprintf("  - {at: %v, rollback: {now: %v}}", s.over, s.IntN(2) == 0))
 	}
 }
 
@@ -101,8 +101,17 @@ func TestVariedTrafficIsSafeUnderOneFaultAtATime(t *testing.T) {
 }
 
 func TestKnownIssueVariedTrafficKeepsPromise2(t *testing.T) {
-	known.Issue(t, "tenants with long deadlines, and rollouts on small pools, break promise 2")
-	for _, seed := range []uint64{2, 31, 59, 71, 96, 102, 119} {
+	known.Issue(t, "rollouts on small pools break promise 2")
+	wantVariedTrafficKept(t, 31, 34, 71, 96)
+}
+
+func TestVariedTrafficThatOnceBrokePromise2(t *testing.T) {
+	t.Parallel()
+	wantVariedTrafficKept(t, 2, 59, 102, 119)
+}
+
+func wantVariedTrafficKept(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			text, _ := variedScenario(seed, false)

@@ -24,7 +24,7 @@ func TestAFavoredTenantsBacklogDoesNotStandForGood(t *testing.T) {
 		c, w := &r.snapshot.Catalog, &r.snapshot.Workload
 		rating := plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 1}, plan.Pool{"cpu": machines})
 		r.addNoisyTenant(rating, machines*c.Types[0].Limit(serverDeadline), 25, serverDeadline, 12*time.Second)
-		if share := r.offer(0.4*rating, 10*time.Second, 20); share < 0.9 {
+		if share := r.offer(0.4*rating, 10*time.Second, 20); share < 0.99 {
 			t.Errorf("seed %d: %.3f are in time", seed, share)
 		}
 	}
