@@ -19,6 +19,7 @@ import (
 type Weights struct {
 	request tensor.Part
 	answer  []oip.Tensor
+	fixed   bool // the model takes no other number of rows
 }
 
 // Weigh returns a probed model's weights, or nil if its answers show too little of them: if they are random, or all the same,
@@ -34,13 +35,13 @@ func (c *Codec) Weigh(largest int, infer Infer) *Weights {
 	if err != nil || !slices.ContainsFunc(response.Outputs, informative) {
 		return nil
 	}
-	w := &Weights{varied, response.Outputs}
+	w := &Weights{varied, response.Outputs, !c.OwnSample() && c.ranker.fixed > 0}
 	if same, _ := w.Hold(infer); !same {
 		return nil
 	}
 	for i := range varied.Inputs {
 		if t := &varied.Inputs[i]; varied.ByRow[i] && !t.Datatype.Float() && t.Datatype != tensor.Bool {
-			shifted := Weights{varied, w.answer}
+			shifted := *w
 			shifted.request.Inputs = slices.Clone(varied.Inputs)
 			shifted.request.Inputs[i] = pick(t, cycle(rows, 1, rows))
 			if same, _ := shifted.Hold(infer); same {
@@ -62,6 +63,18 @@ func informative(t oip.Tensor) bool {
 func (w *Weights) Hold(infer Infer) (bool, error) {
 	response, err := infer(request(w.request))
 	return err == nil && alike(w.answer, response.Outputs), err
+}
+
+// Row returns one row of the request and of its answer, or nil if they can't be cut. Past the last row they start again.
+func (w *Weights) Row(i int) *Weights {
+	row := &Weights{request: reorder(w.request, []int{i})}
+	for _, t := range w.answer {
+		if w.fixed || len(t.Shape) == 0 || t.Rows() != w.request.Rows {
+			return nil
+		}
+		row.answer = append(row.answer, pick(&t, []int{i}))
+	}
+	return row
 }
 
 // Differ reports whether two sets of weights are known not to be the same. Either may be nil.

@@ -173,7 +173,7 @@ func (m *Machine) watch(b *backend) {
 			err = b.model.unchanged(ctx)
 		}
 		if err == nil && weigh && b.model.weights != nil {
-			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.reweigh(ctx) })
+			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, int(began/idleAfter)) })
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {

@@ -207,6 +207,16 @@ func (m *Model) reweigh(ctx context.Context) error {
 	return err
 }
 
+// glance is reweigh for a slot that the dispatcher takes to be free. It asks for one row, and for all only if that seems changed.
+func (m *Model) glance(ctx context.Context, i int) error {
+	if row := m.weights.Row(i); row != nil {
+		if same, _ := row.Hold(func(r *oip.Request) (*oip.Response, error) { return m.infer(ctx, r, wire.Trace{}) }); same {
+			return nil
+		}
+	}
+	return m.reweigh(ctx)
+}
+
 // versionOf returns the version that gave a response. Most servers name it there.
 func (m *Model) versionOf(ctx context.Context, r *oip.Response) (string, error) {
 	inURL := m.client.Version

@@ -118,3 +118,35 @@ func TestWithNoNameForTheVersionAQueryKeepsToOneMachine(t *testing.T) {
 	answers := 0
 	f.neverMixes(func(w []float32) bool { answers += len(w); return answers > 50 })
 }
+
+func TestTheRoutineCheckOfWeightsTakesOneRowAndStillSeesAChange(t *testing.T) {
+	t.Parallel()
+	var small, large, joins atomic.Int64
+	counted := func(weight float32) script {
+		s := unnamed(weight)
+		s.before = func(_ http.ResponseWriter, r *http.Request, inputs []oip.Tensor) bool {
+			switch {
+			case r.URL.Path == "/v2":
+				joins.Add(1)
+			case r.Method != http.MethodPost:
+			case len(slices.Compact(firsts(inputs))) > 1: // the dispatcher's probes have equal rows
+				large.Add(1)
+			case inputs[0].Rows() == 1:
+				small.Add(1)
+			}
+			return false
+		}
+		return s
+	}
+	server := serve(t, counted(1))
+	newFront(t, server.url+"?per_row=*").await(features(1, 1))
+	small.Store(0)
+	large.Store(0)
+	tiny.Eventually(t, "the worker has called twice", func() bool { return small.Load()+large.Load() >= 2 })
+	if large.Load() > 0 {
+		t.Error("a call of many rows took the slot, unknown to the dispatcher")
+	}
+	before := joins.Load()
+	server.Store(new(counted(2)))
+	tiny.Eventually(t, "it has seen the change", func() bool { return joins.Load() > before })
+}
