@@ -50,6 +50,13 @@ func (*padder) State() gateway.State {
 func (*padder) Close() {}
 
 func beforeAPadder(t *testing.T, bytes int64) (*padder, tiny.Dispatcher) {
+	p := new(padder)
+	p.bytes.Store(bytes)
+	return p, before(t, func(loop *netloop.Loop) gateway.Backend { p.loop = loop; return p })
+}
+
+// before starts a gateway in front of a backend.
+func before(t *testing.T, backend func(*netloop.Loop) gateway.Backend) tiny.Dispatcher {
 	g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)
@@ -58,15 +65,14 @@ func beforeAPadder(t *testing.T, bytes int64) (*padder, tiny.Dispatcher) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, d := &padder{loop: loop}, tiny.Dispatcher{Node: tiny.Node{Loop: loop}, Gateway: g}
-	p.bytes.Store(bytes)
-	g.ServeBackend(loop, p, gateway.Hooks{})
+	d := tiny.Dispatcher{Node: tiny.Node{Loop: loop}, Gateway: g}
+	g.ServeBackend(loop, backend(loop), gateway.Hooks{})
 	go func() { _ = loop.Run(context.Background()) }()
 	t.Cleanup(d.Kill)
 	t.Cleanup(g.Close)
 	d.HTTP, d.GRPC = g.Addrs()
 	tiny.Eventually(t, "it is ready", g.Ready)
-	return p, d
+	return d
 }
 
 func dial(t *testing.T, addr string) *net.TCPConn {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
 )
@@ -50,8 +52,7 @@ func (c *conn) watchSilence() {
 		if info == nil {
 			return
 		}
-		c.quickest = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
-		if c.vouched = min(keepAliveWithin+c.quickest, maxSilence); c.http1.Load() {
+		if c.measure(info); c.http1.Load() {
 			c.RoundTrip(c.quickest)
 		}
 		nextScreen := c.screen(info)
@@ -70,6 +71,12 @@ func (c *conn) watchSilence() {
 		c.handshake = time.Since(c.born)
 	}
 	timer.Set(loop.Now())
+}
+
+// measure takes the round trip from TCP.
+func (c *conn) measure(info *unix.TCPInfo) {
+	c.quickest = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	c.vouched = min(keepAliveWithin+c.quickest, maxSilence)
 }
 
 // wasCut notes a partition that has lasted so long. TCP doubles its wait after each try, so a request may come as long
