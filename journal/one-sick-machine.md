@@ -23,10 +23,12 @@
 | how it showed | fix |
 | --- | --- |
 | two sick machines of six confirmed each other, and 7 to 11% stayed `invalid` | a machine that has been overruled is no witness for a minute, while there is another |
-| near the rating, most bad queries ran out of time waiting for the second machine | the first one's word then stands, unless it has been overruled |
+| near the rating, most bad queries ran out of time waiting for the second machine | a second opinion takes one call, and 95% or more are `invalid` again. The rest end as deadline-exceeded, with the first machine's reason |
 
-**Tests.** `TestTwoSickMachinesAreNoWitnessesForEachOther`, `TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion`.
+**Tests.** `TestTwoSickMachinesAreNoWitnessesForEachOther`, `TestAQueryWithNoTimeForASecondOpinionGetsTheFirstMachinesReason`, `TestOneSickMachineMakesNoQueryInvalidHoweverLateItsVerdict`.
 
-The first machine's word also stands if the second is still running the query at its deadline.
+**What failed.** For a while the first machine's word stood if there was no time for a second. A reading of the code found that one sick machine could then make a good query invalid, which is worse than a miss.
+
+**Still open.** Two machines that fall sick together can confirm each other until one has been overruled. A third opinion would cost every bad query another call, and only move the limit to three. `TestKnownIssueTwoMachinesThatFallSickTogetherMakeNoQueryInvalid`.
 
 A machine that is slow to fail is in [slowly-sick-machine.md](slowly-sick-machine.md).

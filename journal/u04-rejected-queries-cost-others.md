@@ -62,3 +62,5 @@ With a [second server's word](one-sick-machine.md) for each rejection, the last 
 **An independent test of that** found a new tenant's short queries lost while its first, long one held its only slot. Queries whose deadlines differ twofold now have slots of their own. And queries that had been held went on one by one after the doubt had ended, which cost a tenant with rare bad queries 1.6% of its good ones. They now merge again.
 
 **Still open.** `TestKnownIssueATenantWhoseWholeShareTurnsBadCostsAnotherNothingInASmallPool`.
+
+In a busy pool of two, one bad query in 200 still costs its own tenant 0.8 to 1.4% of its good ones on real processes, against 1.4 to 2% before the doubt was built. `TestKnownIssueATenantsRareBadQueriesCostItNoGoodOnesInAPoolOfTwo`.

@@ -148,7 +148,7 @@ func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
 func giveUp(now time.Duration, p match.Part, why cause) {
 	q := owner(p)
 	if !superseded(p) && (!q.hedged || q.held-p.Count < q.unscored) {
-		q.convictUnopposed(now)
+		q.endUnconfirmed(now)
 		q.end(now, why)
 	}
 	q.release(p.Count)

@@ -92,11 +92,13 @@ func (q *query) sendForSecondOpinion(now time.Duration, p match.Part) bool {
 	return q.d.sendToEarliest(now, []match.Part{p}, credible) || q.d.sendToEarliest(now, []match.Part{p}, peers)
 }
 
-// convictUnopposed ends a query as invalid if there has been no time for a second opinion, and the first is credible.
-func (q *query) convictUnopposed(now time.Duration) {
-	if w := q.rejectedOn; w != nil && !q.Ended && w.version == q.version && w.credible(now) {
+// endUnconfirmed ends a query that one machine has rejected, if any has, for want of a second opinion. One machine's word doesn't
+// make it invalid, but its caller is told the reason.
+func (q *query) endUnconfirmed(now time.Duration) {
+	if q.rejectedOn != nil && !q.Ended {
 		q.d.batches.wastes.charge(now, q)
-		q.reject(now, &w.version.model, q.verdict)
+		q.reason = fmt.Appendf(nil, "there was no time to ask a second machine after %s", q.verdict)
+		q.end(now, batchFailed)
 	}
 }
 

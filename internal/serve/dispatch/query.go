@@ -206,7 +206,7 @@ func (q *query) ring(now time.Duration) {
 	if q.unplaced {
 		q.refuseUnplaced(now)
 	} else {
-		q.convictUnopposed(now)
+		q.endUnconfirmed(now)
 		q.end(now, noResult)
 	}
 }

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -51,12 +53,36 @@ func TestTwoSickMachinesAreNoWitnessesForEachOther(t *testing.T) {
 	}
 }
 
-func TestAQueryIsInvalidThoughThereIsNoTimeForASecondOpinion(t *testing.T) {
+func TestAQueryWithNoTimeForASecondOpinionGetsTheFirstMachinesReason(t *testing.T) {
 	r := newJudges(t, 2, 200*ms, func(int, uint64) bool { return true })
 	i := r.send(0, "bad", 20, serverDeadline, "")
-	if r.world.RunFor(time.Second); r.sent[i].result.Outcome != wire.Invalid {
-		t.Errorf("it ended as %v", r.sent[i].result.Outcome)
+	r.world.RunFor(time.Second)
+	if got := r.sent[i].result; got.Outcome != wire.DeadlineExceeded || !strings.Contains(string(got.Body), errUnknown.Error()) {
+		t.Errorf("it ended as %v: %s", got.Outcome, got.Body)
 	}
+}
+
+// callsNoneInvalid has that many machines take so long to reject every query, from the first on.
+func callsNoneInvalid(t *testing.T, machines, sick int, takes time.Duration) {
+	r := newJudges(t, machines, takes, func(seat int, _ uint64) bool { return seat < sick })
+	r.offer(100, 10*time.Second, 20)
+	for i, s := range r.sent {
+		if s.result.Outcome == wire.Invalid {
+			t.Errorf("%d machines, %v: query %d is invalid", machines, takes, i)
+		}
+	}
+}
+
+func TestOneSickMachineMakesNoQueryInvalidHoweverLateItsVerdict(t *testing.T) {
+	for takes := 200 * ms; takes <= 280*ms; takes += 5 * ms {
+		callsNoneInvalid(t, 2, 1, takes)
+		callsNoneInvalid(t, 6, 1, takes)
+	}
+}
+
+func TestKnownIssueTwoMachinesThatFallSickTogetherMakeNoQueryInvalid(t *testing.T) {
+	known.Issue(t, "until either has been overruled, each confirms the other's verdict")
+	callsNoneInvalid(t, 6, 2, ms)
 }
 
 func TestAMachineThatIsSlowToRejectGoodQueriesIsEjected(t *testing.T) {
