@@ -16,7 +16,7 @@
 
 **Cost.** A rejected query takes one more call, and its `invalid` comes that much later, or gives way to deadline-exceeded. A query that crashes a supervised server crashes a second one too.
 
-**Left.** A machine that is alone in its cell for its version is believed.
+**Left.** A machine that is alone in its cell for its version is believed. `TestKnownIssueASickMachineThatIsAloneInItsCellMakesNoQueryInvalid`.
 
 ## What a second independent test found
 

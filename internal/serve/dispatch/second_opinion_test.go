@@ -123,3 +123,15 @@ func TestQueriesThatEveryMachineIsSlowToRejectEjectNone(t *testing.T) {
 		t.Errorf("%d machines work", r.working("a"))
 	}
 }
+
+func TestKnownIssueASickMachineThatIsAloneInItsCellMakesNoQueryInvalid(t *testing.T) {
+	known.Issue(t, "a second opinion is asked only within the cell")
+	r := newJudges(t, 2, ms, func(seat int, _ uint64) bool { return seat == 0 })
+	r.snapshot.Membership.Cells = 2
+	r.snapshot.Membership.Version++
+	r.publish()
+	r.world.RunFor(5 * time.Second)
+	if share := r.offer(20, 5*time.Second, 20); share < 1 {
+		t.Errorf("%.3f are in time, with %d and %d machines in the cells", share, r.working("a"), r.working("b"))
+	}
+}

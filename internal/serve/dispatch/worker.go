@@ -43,7 +43,8 @@ type worker struct {
 	parked         bool          // by the concurrency limit
 	ejectedOutlier bool          // it is an outlier, and gets no batches because the cell can do without it
 	retireAt       time.Duration
-	membership     uint64 // the version that it has
+	reclaimAt      time.Duration // if it has been warned
+	membership     uint64        // the version that it has
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -161,8 +162,24 @@ func (w *worker) newMachine(now time.Duration) {
 }
 
 func (w *worker) warn(now, left time.Duration) {
+	w.reclaimAt = now + left
+	w.planRetirement()
+}
+
+func (w *worker) planRetirement() {
 	curve := w.machine.Type.Curve
-	w.retireAt = now + left - retireMargin - min(w.d.longest, 2*curve.Time(curve.Max()))
+	w.retireAt = w.reclaimAt - retireMargin - min(w.d.longest, 2*curve.Time(max(curve.Max(), w.d.batches.largestWhole)))
+}
+
+// noteWhole notes a batch that is over its machine's largest, as a query that goes whole may be. Warned machines leave time for it.
+func (d *Dispatcher) noteWhole(products int) {
+	d.batches.largestWhole = products
+	for _, w := range d.workers {
+		if w.retireAt != node.Never {
+			w.planRetirement()
+			w.watch()
+		}
+	}
 }
 
 // reconsider puts the machine into the policy or takes it out, and notes its state for the controllers.
