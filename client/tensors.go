@@ -123,7 +123,9 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 	if errors.Is(err, route.ErrNotServing) { // a refusal is a response, which is a dispatcher's to give
 		packed = route.Identify(own.ID)
 		packed.Deadline, packed.ModelVersion, packed.Unpacked = own.Deadline, q.ModelVersion, true
-	} else if err != nil {
+		err = (&wire.Query{Deadline: own.Deadline, Unpacked: true}).Check()
+	}
+	if err != nil {
 		done(Result{}, &Error{Kind: ErrInvalid, ID: own.ID, Cause: err.Error(), Local: true})
 		return
 	}

@@ -23,4 +23,7 @@ func TestTensorsForAModelThatDoesNotExistAreInvalid(t *testing.T) {
 	if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}}); errors.Is(err, client.ErrInvalid) {
 		t.Errorf("a model with no machine got %v", err)
 	}
+	if _, err := c.Score(t.Context(), client.Query{Model: "idle", Inputs: []oip.Tensor{features(1, 1)}, Deadline: -1}); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("with a bad deadline, it got %v", err)
+	}
 }
