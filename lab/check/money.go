@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
+	"larkspur/lab/scenario"
 )
 
 // money judges promise 4. Each machine counts at the most that it can be billed.
@@ -55,11 +56,18 @@ func (j *judge) obeys(v *record.Version, t time.Duration) {
 
 // savesCuts checks that a budget is saved within 10 s of being asked for, unless the operator asks for another first.
 // Those 10 s stand still without a majority of controllers, and for 10 s after that or any other fault of theirs.
+// A majority that has lost its disks must save nothing until it is restored.
 func (j *judge) savesCuts() {
 	stopped := j.leaderless().widen(newsDelay, Window)
+	losesDisks := slices.ContainsFunc(j.run.Scenario.Events, func(e scenario.Event) bool {
+		return e.Kill != nil && e.Kill.Role == node.Controller && e.Kill.Disk != scenario.DiskKept
+	})
 	for _, f := range j.facts.Faults {
 		if f.Role == node.Controller {
 			stopped = stopped.or(spans{{f.At, f.At + Window}})
+		}
+		if f.Role == node.Controller && f.Kind == record.Kill && 2*len(f.Nodes) > j.run.Scenario.Controllers && losesDisks {
+			stopped = stopped.or(spans{{f.At, node.Never}})
 		}
 	}
 	for _, f := range j.facts.Faults {
