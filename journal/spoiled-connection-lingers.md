@@ -6,8 +6,10 @@
 
 **Cause.** A connection from before a pause takes no more queries, but its client learned that only when it was closed, after its last answer.
 
-**Fix.** After a second it gets a GOAWAY that names the highest possible stream. The client then opens another connection, and sends nothing again by itself. A GOAWAY with the true last stream would have it resend held requests, which would look new. A REST client gets it only if it has sent more, since some give up their open requests on any GOAWAY.
+**Fix.** After a second it gets a GOAWAY that names the highest possible stream. The client then opens another connection, and sends nothing again by itself. A GOAWAY with the true last stream would have it resend held requests, which would look new.
 
-**Test.** `TestClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt`.
+**What failed.** At first REST clients got it too, if they sent more. An independent test found that httpx then lost all of its open queries, which is worse than refusals. Only gRPC clients get it now.
 
-**Left.** Further queries on a gRPC stream that was open then are refused until the caller opens another, or its old queries end.
+**Test.** `TestAGRPCClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt`.
+
+**Left.** REST by HTTP/2: `TestKnownIssueARESTClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt`. Further queries on a gRPC stream that was open then are refused until the caller opens another, or its old queries end.

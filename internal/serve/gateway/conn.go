@@ -44,7 +44,7 @@ type conn struct {
 	tenant         atomic.Pointer[tenant] // that it counts for, if any
 	known          atomic.Bool            // its client may be served; see strangers.go
 	born, accepted time.Time
-	http1          atomic.Bool
+	http1, grpc    atomic.Bool
 	heldUntil      atomic.Int64 // the age until which a request may be one that a partition held up
 	silent         atomic.Bool  // a ping has waited for too long
 	retiring       atomic.Bool
@@ -53,9 +53,6 @@ type conn struct {
 	firstUsed      int64        // that, as it was accepted
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
-	// mayTurnAway says that its client is gRPC's, or has sent more since it began to retire. Some REST clients give up their
-	// open requests when they are told to go elsewhere.
-	mayTurnAway atomic.Bool
 
 	// Only the backend's loop uses these, on its clock.
 	answered   time.Duration
@@ -114,7 +111,7 @@ func (f *front) adopt(c *conn) {
 	defer cancel()
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1.Store(!isGRPC && alpn != "h2")
-		c.mayTurnAway.Store(isGRPC)
+		c.grpc.Store(isGRPC)
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())

@@ -51,7 +51,6 @@ func (c *call) newJob(by caller, oldest time.Duration) *Job {
 		j.request.failure = c.refusal.because(c.refusal.cause)
 	case c.conn.retiring.Load(): // the loop would turn it away, and a pause can leave thousands
 		j.request.failure = unavailable.because(string(causeSpoiled))
-		c.conn.mayTurnAway.Store(true)
 	default:
 		j.request.meter, j.request.failure = c.conn.front.g.newMeter(account{c.tenant, c.conn.sender})
 	}

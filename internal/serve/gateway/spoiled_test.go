@@ -12,10 +12,21 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
-func TestClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
+func TestAGRPCClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
+	leavesASpoiledConnection(t, "gRPC")
+}
+
+func TestKnownIssueARESTClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
+	known.Issue(t, "only a GOAWAY would tell it, and on that some REST clients give up their open requests")
+	leavesASpoiledConnection(t, "REST by HTTP/2")
+}
+
+func leavesASpoiledConnection(t *testing.T, protocol string) {
+	t.Parallel()
 	const long = time.Minute
 	dir := t.TempDir()
 	if err := auth.Generate(dir, "127.0.0.1"); err != nil {
@@ -23,7 +34,7 @@ func TestClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) 
 	}
 	creds, _ := auth.Load(dir, node.Client)
 	token := "Bearer " + creds.Token()
-	for name, dial := range map[string]func(*testing.T, tiny.Dispatcher) func(id string) error{
+	dial := map[string]func(*testing.T, tiny.Dispatcher) func(id string) error{
 		"gRPC": func(t *testing.T, d tiny.Dispatcher) func(string) error {
 			service := dialGRPC(t, d, credentials.NewTLS(creds.ClientTLS(node.Dispatcher)))
 			return func(id string) error {
@@ -43,28 +54,24 @@ func TestClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) 
 				return nil
 			}
 		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			d := tiny.Start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: long, Credentials: dir}).Dispatchers[0]
-			ask, first := dial(t, d), make(chan error, 1)
-			go func() { first <- ask("long") }()
-			tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
-			time.Sleep(500 * time.Millisecond)
-			thaw := d.Freeze(t)
-			time.Sleep(500 * time.Millisecond)
-			thaw()
-			for i := 0; ; i++ {
-				time.Sleep(300 * time.Millisecond)
-				if len(first) > 0 {
-					t.Fatalf("new queries were refused until the long one ended, with %v", <-first)
-				} else if ask(fmt.Sprint("new", i)) == nil {
-					break
-				}
-			}
-			if err := <-first; err != nil {
-				t.Errorf("the long query got %v", err)
-			}
-		})
+	}[protocol]
+	d := tiny.Start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: long, Credentials: dir}).Dispatchers[0]
+	ask, first := dial(t, d), make(chan error, 1)
+	go func() { first <- ask("long") }()
+	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
+	time.Sleep(500 * time.Millisecond)
+	thaw := d.Freeze(t)
+	time.Sleep(500 * time.Millisecond)
+	thaw()
+	for i := 0; ; i++ {
+		time.Sleep(300 * time.Millisecond)
+		if len(first) > 0 {
+			t.Fatalf("new queries were refused until the long one ended, with %v", <-first)
+		} else if ask(fmt.Sprint("new", i)) == nil {
+			break
+		}
+	}
+	if err := <-first; err != nil {
+		t.Errorf("the long query got %v", err)
 	}
 }

@@ -194,13 +194,13 @@ func (s *stalls) spoiled(c *conn) bool {
 }
 
 // sweep ends the retired connections whose answers have all left. That may take a deadline, so once what was held up has
-// come, their clients are told to go elsewhere.
+// come, gRPC clients are told to go elsewhere. A REST client isn't, since httpx would give up its open requests.
 func (s *stalls) sweep() {
 	s.retiring = slices.DeleteFunc(s.retiring, func(c *conn) bool {
 		done := c.open.Load() == 0 && !s.wary() && s.looked-c.answered >= afterStall
 		if done {
 			go c.hangUp((*httploop.Conn).End) // which may wait for a handshake
-		} else if s.looked >= c.turnAwayAt && !s.wary() && c.mayTurnAway.Load() {
+		} else if s.looked >= c.turnAwayAt && !s.wary() && c.grpc.Load() {
 			c.turnAwayAt = node.Never
 			c.onFront((*httploop.Conn).TurnAway)
 		}
