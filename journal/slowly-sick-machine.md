@@ -8,6 +8,8 @@
 
 **Fix** (`dispatch/overrule.go`). A peer gets a copy of a query whose verdict came too late. That happens for a twentieth of a machine's verdicts at most, by their time, until it has been overruled. A machine that is ejected for being overruled is probed with copies of queries that others have just scored. The same run then lost 5 queries in its first seconds, and none after.
 
+**What that broke.** An independent test found that the copy took a slowly fatal query, whose call had only been given up, to a third server. A twin: in a pool of two it took it to the last. A hedged query now gets no copy, since its hedge gives the answer. One that wasn't rejected gets one only if it has run on one server and another would be left. `TestTheCheckOfALateVerdictTakesAQueryToNoThirdServerNorTheLast`. So in a pool of two, a machine whose late failures are timeouts or 504s stays in: `TestKnownIssueOneOfTwoMachinesWhoseCallsTimeOutIsEjected`.
+
 **Not chosen.** Probing with the query that it had failed. One that is too large for one type of machine would keep a sound machine out.
 
 **Tests.** `TestAMachineThatIsSlowToRejectGoodQueriesIsEjected`, `TestASickMachineStaysOutUntilItIsCured`, `TestQueriesThatEveryMachineIsSlowToRejectEjectNone`.

@@ -181,7 +181,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		b.machine.Cancel(b.ticket, now)
 		w.batches = slices.Delete(w.batches, i, i+1) // first, or its queries would seem to be running here still
 		if open {
-			w.checkLateVerdict(now, b, finished-started)
+			w.checkLateVerdict(now, b, &r)
 		}
 		w.unscored(now, b, &r)
 	case probe:

@@ -54,19 +54,26 @@ func (w *worker) overrule(now time.Duration) {
 	w.watch()
 }
 
-// checkLateVerdict has a peer run a query that the machine has failed alone, if it is too late for a second try.
-func (w *worker) checkLateVerdict(now time.Duration, b *batch, took time.Duration) {
+// checkLateVerdict finds out whether a peer scores a query that the machine has failed alone, if it is too late for a second try.
+// Unless the server has rejected it, it may yet be dying of it, so the copy goes to no third server, nor to the last.
+func (w *worker) checkLateVerdict(now time.Duration, b *batch, r *wire.Result) {
 	if len(b.parts) != 1 || b.id&wire.SecondOpinion != 0 {
 		return
 	}
 	q, v := owner(b.parts[0]), &w.d.batches.verdicts
-	late := q.Ended || now >= q.Deadline-2*w.path.link.Hop
-	if !late || q.crashed != nil || q.cause == rejected || (w.credible(now) && now < v.checkAfter[w.config.Name]) {
-		return
-	}
-	if peer := earliest(now, b.parts, w.peers()); peer != nil {
-		setUntil(&v.checkAfter, w, now, now+lateVerdictEvery*took)
-		peer.probeWith(now, b.parts[0], w)
+	switch {
+	case (!q.Ended && now < q.Deadline-2*w.path.link.Hop) || q.crashed != nil || q.cause == rejected:
+	case q.unscored == 0: // by its hedge
+		w.overrule(now)
+	case q.hedged:
+		q.failedOn = w
+	case w.credible(now) && now < v.checkAfter[w.config.Name]:
+	default:
+		peers := w.peers()
+		if peer := earliest(now, b.parts, peers); peer != nil && (r.End == wire.Rejected || (q.machines == 1 && len(peers) > 1)) {
+			setUntil(&v.checkAfter, w, now, now+lateVerdictEvery*(r.Finished-r.Started))
+			peer.probeWith(now, b.parts[0], w)
+		}
 	}
 }
 

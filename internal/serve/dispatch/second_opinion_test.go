@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -133,5 +134,51 @@ func TestKnownIssueASickMachineThatIsAloneInItsCellMakesNoQueryInvalid(t *testin
 	r.world.RunFor(5 * time.Second)
 	if share := r.offer(20, 5*time.Second, 20); share < 1 {
 		t.Errorf("%.3f are in time, with %d and %d machines in the cells", share, r.working("a"), r.working("b"))
+	}
+}
+
+// givesUp is a worker that gives a bad query's call up, and finds its server well.
+type givesUp struct{ realPicky }
+
+func (g givesUp) Start(j *worker.Job) {
+	if !g.spoiled(j) {
+		g.Backend.Start(j)
+		return
+	}
+	g.env.NewTimer(func() { j.Finish(g.env.Now(), errors.New(wire.FailedAlone)) }).Set(g.env.Now() + g.after)
+}
+
+func TestTheCheckOfALateVerdictTakesAQueryToNoThirdServerNorTheLast(t *testing.T) {
+	for machines := 2; machines <= 6; machines++ {
+		r, reached := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), map[node.Env]bool{}
+		slow := uint64(1 << 40)
+		r.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return givesUp{realPicky{picky{b, env, 2 * time.Second, func(shopper uint64) bool {
+				if shopper == slow {
+					reached[env] = true
+				}
+				return shopper == slow
+			}}}}
+		})
+		r.world.RunFor(2 * time.Second)
+		slow = uint64(r.send(0, "slow", 1, serverDeadline, ""))
+		if r.world.RunFor(10 * time.Second); len(reached) > min(2, machines-1) {
+			t.Errorf("it reached %d of %d servers", len(reached), machines)
+		}
+	}
+}
+
+func TestKnownIssueOneOfTwoMachinesWhoseCallsTimeOutIsEjected(t *testing.T) {
+	known.Issue(t, "its queries may be fatal, so the last server isn't asked whether they are good")
+	r, made := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), 0
+	r.addBackends(map[string]int{"cpu": 2}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+		made++
+		sick := made == 1
+		return givesUp{realPicky{picky{b, env, 300 * ms, func(shopper uint64) bool { return sick && shopper != wire.Trial(1).Shopper }}}}
+	})
+	r.world.RunFor(2 * time.Second)
+	r.offer(40, 10*time.Second, 20)
+	if share := r.offer(40, 10*time.Second, 20); share < 0.99 {
+		t.Errorf("%.3f are in time", share)
 	}
 }
