@@ -20,6 +20,6 @@
 
 **Left.** A server that is back before the trial batch looks like one that closes a connection on an exception. So a fatal query crashes it at each repeat, up to about 14 times. Fewer repeats would call more good queries invalid on a server that fails at random. An idle second connection would show the process's death, but it hangs a server that serves one connection at a time, and sees nothing of a prefork one. That was reasoned, not built. `TestKnownIssueAFatalQueryCrashesASupervisedServerTwiceAtMost`.
 
-**A second independent test** found that one bad query stopped every slot until a long batch had ended, and a third of the short queries were lost. A batch now waits for the server to empty for a third of its time, and then calls that off. The bad query gets one more try, and may end as deadline-exceeded, with the model's reason. `TestABadQueryDoesNotKeepOthersWaitingBehindALongOne`.
+**A second independent test** found that one bad query stopped every slot until a long batch had ended, and a third of the short queries were lost. A batch now waits for the server to empty for a third of its time, and then calls that off. The bad query gets one more try, and may end as deadline-exceeded, with the model's reason. `TestABadQueryDoesNotKeepOthersWaitingBehindALongOne`. With mixed sizes on one server, a later test saw that for a third of the bad queries. `TestKnownIssueABadQueryIsInvalidThoughItsServerIsSlowToEmpty`.
 
 The same test saw two bad queries a second take a pool's rating to 0, on a build that still timed the wait as service. `TestABatchsWaitBehindAVerdictIsNoPartOfItsTime`.

@@ -4,12 +4,15 @@
 
 **How it showed.** A dispatcher was paused for 0.6 s while queries with deadlines of 60 s were open. Every new query on those channels got `unavailable` for 20 s, until the last old one was answered.
 
-**Cause.** A connection from before a pause takes no more queries, but its client learned that only when it was closed, after its last answer.
+**Cause.** A connection from before a pause takes no more queries, but its client learns that only when it is closed, after its last answer.
 
-**Fix.** After a second it gets a GOAWAY that names the highest possible stream. The client then opens another connection, and sends nothing again by itself. A GOAWAY with the true last stream would have it resend held requests, which would look new.
+**Tried, and undone.** After a second the connection got a GOAWAY that named the highest possible stream, so that nothing already sent would be sent again. That ended the refusals. But an independent test found two worse bugs:
 
-**What failed.** At first REST clients got it too, if they sent more. An independent test found that httpx then lost all of its open queries, which is worse than refusals. Only gRPC clients get it now.
+| client | on that GOAWAY |
+| --- | --- |
+| grpcio | it started the calls that had been waiting for a stream on a new connection. They were 12 s old and looked new, and 200 of 200 repeated IDs got two predictions. On a plain close it fails them |
+| httpx | it gave up all of its open queries |
 
-**Test.** `TestAGRPCClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt`.
+Waiting for the backlog to end first would not be safe, since nothing tells its tail from new requests.
 
-**Left.** REST by HTTP/2: `TestKnownIssueARESTClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt`. Further queries on a gRPC stream that was open then are refused until the caller opens another, or its old queries end.
+**Still open.** `TestKnownIssueClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt`.

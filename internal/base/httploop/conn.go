@@ -211,14 +211,6 @@ func (c *Conn) Drain() {
 	}
 }
 
-// TurnAway has an HTTP/2 client make its new requests on another connection. Those that it has sent are still taken, so unlike
-// Drain, it doesn't invite the client's library to send any again.
-func (c *Conn) TurnAway() {
-	if h, ok := c.protocol.(*http2Conn); ok && !c.draining && !c.closed {
-		h.turnAway()
-	}
-}
-
 // End gives up the open requests without a word, and closes the connection once the client can have read what has been
 // written. Unlike Drain, it doesn't invite the client's library to send them again.
 func (c *Conn) End() {

@@ -77,9 +77,6 @@ func (h *http2Conn) drain() {
 	}
 }
 
-// turnAway names the highest stream that there can be, as RFC 9113 has it for a graceful shutdown.
-func (h *http2Conn) turnAway() { _ = h.framer.WriteGoAway(1<<31-1, http2.ErrCodeNo, nil) }
-
 // lastByte cancels the streams that can never end.
 func (h *http2Conn) lastByte() {
 	for _, x := range h.streams {

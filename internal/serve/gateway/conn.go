@@ -44,7 +44,7 @@ type conn struct {
 	tenant         atomic.Pointer[tenant] // that it counts for, if any
 	known          atomic.Bool            // its client may be served; see strangers.go
 	born, accepted time.Time
-	http1, grpc    atomic.Bool
+	http1          atomic.Bool
 	heldUntil      atomic.Int64 // the age until which a request may be one that a partition held up
 	silent         atomic.Bool  // a ping has waited for too long
 	retiring       atomic.Bool
@@ -54,9 +54,7 @@ type conn struct {
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
-	// Only the backend's loop uses these, on its clock.
-	answered   time.Duration
-	turnAwayAt time.Duration // if it is retiring; node.Never once that is done
+	answered time.Duration // on the backend's clock; only its loop uses it
 
 	// Only its front uses these.
 	front  *front
@@ -111,7 +109,6 @@ func (f *front) adopt(c *conn) {
 	defer cancel()
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1.Store(!isGRPC && alpn != "h2")
-		c.grpc.Store(isGRPC)
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())
@@ -152,15 +149,10 @@ func (c *conn) close() {
 func (c *conn) hangUp(end func(*httploop.Conn)) {
 	c.hungUp.Store(true)
 	_ = c.socket.Close() // it fails if the front has the socket by now
-	c.onFront(end)
-}
-
-// onFront has its front do something with it, if it has been taken over.
-func (c *conn) onFront(do func(*httploop.Conn)) {
 	if loop := c.loop.Load(); loop != nil {
 		loop.Post(func() {
 			if c.served != nil {
-				do(c.served)
+				end(c.served)
 			}
 		})
 	}

@@ -16,13 +16,11 @@ import (
 	"larkspur/lab/tiny"
 )
 
-func TestAGRPCClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
-	leavesASpoiledConnection(t, "gRPC")
-}
-
-func TestKnownIssueARESTClientLeavesASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
-	known.Issue(t, "only a GOAWAY would tell it, and on that some REST clients give up their open requests")
-	leavesASpoiledConnection(t, "REST by HTTP/2")
+func TestKnownIssueClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
+	known.Issue(t, "only a GOAWAY would tell them, and on that grpcio moves held requests to a new connection, and httpx gives up its open ones")
+	for _, protocol := range []string{"gRPC", "REST by HTTP/2"} {
+		t.Run(protocol, func(t *testing.T) { leavesASpoiledConnection(t, protocol) })
+	}
 }
 
 func leavesASpoiledConnection(t *testing.T, protocol string) {

@@ -187,22 +187,17 @@ func (s *stalls) spoiled(c *conn) bool {
 		}
 	case beforeStall || held || c.silent.Load():
 		c.retiring.Store(true)
-		c.turnAwayAt = s.env.Now() + readWithin
 		c.answered, s.retiring = s.env.Now(), append(s.retiring, c)
 	}
 	return c.retiring.Load()
 }
 
-// sweep ends the retired connections whose answers have all left. That may take a deadline, so once what was held up has
-// come, gRPC clients are told to go elsewhere. A REST client isn't, since httpx would give up its open requests.
+// sweep ends the retired connections whose answers have all left.
 func (s *stalls) sweep() {
 	s.retiring = slices.DeleteFunc(s.retiring, func(c *conn) bool {
 		done := c.open.Load() == 0 && !s.wary() && s.looked-c.answered >= afterStall
 		if done {
 			go c.hangUp((*httploop.Conn).End) // which may wait for a handshake
-		} else if s.looked >= c.turnAwayAt && !s.wary() && c.grpc.Load() {
-			c.turnAwayAt = node.Never
-			c.onFront((*httploop.Conn).TurnAway)
 		}
 		return done
 	})

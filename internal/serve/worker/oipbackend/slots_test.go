@@ -10,6 +10,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -134,8 +135,19 @@ func TestASecondServersWordTakesOneCall(t *testing.T) {
 	}
 }
 
-func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) {
+func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) { badBehindALongOne(t, 1) }
+
+func TestKnownIssueABadQueryIsInvalidThoughItsServerIsSlowToEmpty(t *testing.T) {
+	known.Issue(t, "other queries call its wait for an empty server off, and it gets only one more try")
+	if err := <-badBehindALongOne(t, 4); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("it got %v", err)
+	}
+}
+
+// badBehindALongOne has that many short queries follow a bad one while a long one runs, and returns the bad one's error.
+func badBehindALongOne(t *testing.T, short int) <-chan error {
 	t.Parallel()
+	verdict := make(chan error, 1)
 	var long, bad atomic.Bool
 	release := make(chan struct{})
 	s := scaled(1)
@@ -159,12 +171,19 @@ func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) {
 		x    oip.Tensor
 		seen *atomic.Bool
 	}{{features(77, 200), &long}, {features(-7, 1), &bad}} {
-		_ = f.client.Go(t.Context(), client.Query{Inputs: []oip.Tensor{c.x}, Deadline: time.Minute}, func(client.Result, error) {})
+		_ = f.client.Go(t.Context(), client.Query{Inputs: []oip.Tensor{c.x}, Deadline: time.Minute}, func(_ client.Result, err error) {
+			if c.seen == &bad {
+				verdict <- err
+			}
+		})
 		tiny.Eventually(t, "the server has it", c.seen.Load)
 	}
 	time.Sleep(200 * time.Millisecond) // for its trial batch
-	r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(1, 1)}, Deadline: 3 * time.Second})
-	f.expect("a short query", scoresOf([]float32{1}), r.Outputs, err)
+	for range short {
+		r, err := f.client.Score(t.Context(), client.Query{Inputs: []oip.Tensor{features(1, 1)}, Deadline: 3 * time.Second})
+		f.expect("a short query", scoresOf([]float32{1}), r.Outputs, err)
+	}
+	return verdict
 }
 
 func TestALargeQueryThatFailsBringsNoLargeTrialBatchAfterItsVerdict(t *testing.T) {
