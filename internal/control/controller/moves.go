@@ -243,6 +243,17 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			break // or a lasting machine would go while the rating still counts a warned one
 		}
 	}
+	if m.Waves > 0 && m.keepsAll() && m.ratingLeft() < m.Settings.DemandQPS {
+		// The target is short, so the goal has passed machines as spare that the demand needs until their notice ends.
+		for i := range spare {
+			spare[i].count = *spare[i].drop
+		}
+		if !m.wouldBuy(slices.Concat(warned, spare), paid) {
+			clear(m.dropWarned)
+			clear(m.dropServing)
+			return
+		}
+	}
 	switch {
 	case waiting:
 		m.cancelBoots(goal, blocked-freed)

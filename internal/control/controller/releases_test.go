@@ -119,9 +119,12 @@ func TestADrainWaitsForTheLongestDeadlineOfAnyModel(t *testing.T) {
 }
 
 func TestWarnedMachinesServeOnIfTheirMoneyBuysNothing(t *testing.T) {
-	r := ready(t, settings(12, 800))
-	before, began := r.latest().RatedQPS, r.Now()
-	warned := r.reclaim(0.3, 2*time.Minute, 200*time.Second)
-	r.RunFor(110 * time.Second)
-	r.expect(len(warned) > 1 && r.count(cloud.Released) == 0 && r.lowestRating(began) == before, "the rating fell to %.0f", r.lowestRating(began))
+	// Under the smaller budgets, the best pool that is left falls well short of the demand.
+	for budget, demand := range map[catalog.Money]float64{12: 800, 10: 900, 9: 800, 8: 500} {
+		r := ready(t, settings(budget, demand))
+		before, began := r.latest().RatedQPS, r.Now()
+		warned := r.reclaim(0.3, 2*time.Minute, 200*time.Second)
+		r.RunFor(110 * time.Second)
+		r.expect(len(warned) > 1 && r.count(cloud.Released) == 0 && r.lowestRating(began) == before, "on $%d, the rating fell to %.0f", int(budget), r.lowestRating(began))
+	}
 }
