@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/known"
 )
 
 func TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn(t *testing.T) {
@@ -33,5 +34,17 @@ func TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn(t *testing.T) {
 	p := solve(t, plan.Request{Catalog: c, Workload: mixed, Budget: catalog.FromUSD(100), DemandQPS: 5000})
 	if t.Logf("%+v", p); p.RatedQPS < 5000 || p.Pool["quick"] < 10 || p.Pool["cheap"] == 0 || p.RatedQPS < 0.8*p.LimitQPS {
 		t.Errorf("the plan is %+v", p)
+	}
+}
+
+func TestKnownIssueWholeQueriesThatTakeMostOfTheirDeadlineAreRatedNearTheLimit(t *testing.T) {
+	known.Issue(t, "three cells of 20 are rehearsed at far less than real ones hold")
+	c := &catalog.Catalog{Types: []catalog.Type{
+		{Name: "small", Price: catalog.FromUSD(0.05), Slots: 1, NoiseCV: 0.03, Whole: true, Curve: catalog.Curve{{Products: 20, Time: 10 * milli}, {Products: 1000, Time: 207 * milli}}},
+	}}
+	w := &catalog.Workload{GapCV: 1, Classes: []catalog.Class{{Share: 1, Deadline: 290 * milli, Sizes: []catalog.Size{{Products: 1000, Weight: 1}}}}}
+	pool := plan.Pool{"small": 60}
+	if limit, rating := plan.Limit(c, w, pool), plan.Rating(plan.Request{Catalog: c, Workload: w, Dispatchers: 3}, pool); rating < 0.8*limit {
+		t.Errorf("the limit is %.0f, and the rating %.0f", limit, rating)
 	}
 }
