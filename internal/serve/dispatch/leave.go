@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 )
 
@@ -12,8 +14,9 @@ func (w *worker) leave(now time.Duration, moving bool) {
 	d := w.d
 	s, last := &d.readiness, false
 	if moving && w.serving {
-		s.lastLeft = now
-		d.relayReady(now) // so that it is connected by the time it is needed
+		if s.lastLeft = now; !w.leavesOneOfManyCells() {
+			d.relayReady(now) // so that it is connected by the time it is needed
+		}
 		w.bringOthers()
 	}
 	switch {
@@ -38,6 +41,15 @@ func (w *worker) leave(now time.Duration, moving bool) {
 	if w.releaseIfDue(now); !w.left {
 		d.env.NewTimer(w.release).Set(w.releaseAt)
 	}
+}
+
+// leavesOneOfManyCells reports whether the machine goes unasked from a cell of a large cluster that will keep others. When a
+// dispatcher returns, every cell gives it a few at the same instant. None needs a relay for that, and each would dial all the rest.
+func (w *worker) leavesOneOfManyCells() bool {
+	d := w.d
+	m := &d.snapshot.Membership
+	self := func(o config.Dispatcher) bool { return o.Name == d.env.Self().Name }
+	return m.Subsetted() && w.asked == 0 && d.readiness.serving > 1 && slices.ContainsFunc(m.Dispatchers[:m.CellCount()], self)
 }
 
 // releaseLast lets go of the machines that wait to leave, and are no longer needed.
