@@ -14,3 +14,5 @@ The listen queue of a dispatcher that wakes from a pause, and the workers of one
 **Choice.** A plain semaphore isn't enough. The runtime runs the goroutine that it wakes next, and polls the network only when none is ready, or every 10 ms.
 
 **Cost.** Handshakes get at most about half of a busy process's CPU, so a burst of them takes up to twice as long.
+
+**Not the whole cause.** `bench faults` still failed in one run of three, because [every other cell opened its relay](every-cell-dials-every-other.md) at the heal.

@@ -11,4 +11,4 @@ One whose token was revoked later turned not ready, and went on judging its othe
 
 **Test.** `TestAProxyWhoseOwnTokenIsRefusedSaysSoAndServesOtherTenants`.
 
-**Left.** The first request with a good token is `unavailable`, if such a proxy has never had a configuration.
+**Left.** The first request with a good token is `unavailable`, if such a proxy has never had a configuration (`TestKnownIssueAProxyWhoseOwnTokenIsRefusedServesTheFirstCallerWithAGoodOne`). A fix would have to hold the request until one comes, and none was tried.

@@ -4,8 +4,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"larkspur/lab/known"
 )
 
 // benchAtFullScale plays a built-in scenario alone, and only when asked, since it takes a whole host of 32 cores.
@@ -22,7 +20,6 @@ func TestTheFullOverloadBreaksNoPromise(t *testing.T) {
 	benchAtFullScale(t, "overload")
 }
 
-func TestKnownIssueTheFullRunOfFaultsBreaksNoPromise(t *testing.T) {
-	known.Issue(t, "the library ends a dispatcher's queries just as its cut from the workers heals")
+func TestTheFullRunOfFaultsBreaksNoPromise(t *testing.T) {
 	benchAtFullScale(t, "faults", "--duration", "90s")
 }
