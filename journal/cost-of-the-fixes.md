@@ -47,3 +47,17 @@ On a quiet host of 32 cores, three runs each, in turn with `c2b517d`. The fixes 
 | `faults`, not in turn | `13aec04` | Each broke only `1.local-outcome`, for 114 to 420 queries, as the cut from the workers healed | One run, on a starved host, which shows nothing |
 
 The dispatchers' extra CPU came from [idle fronts](idle-fronts.md), and `overload` failed by [slow refusals](slow-refusals.md).
+
+## After the fixes to refusals and heals
+
+On the same kind of host, three runs each. Cores that the hypervisor withheld are in brackets. `overload` offers more than the rating, so only its verdicts are given.
+
+| run | commit | result | `c2b517d`, in turn |
+| --- | --- | --- | --- |
+| `overload` | `e61a05b2` | Each kept every promise, on 4.18, 4.33 and 4.10 dispatcher cores | One broke `2.shedding`, with 96.6% (0.4). One gave no result, and its error wasn't kept. One broke promises 1 and 2 (0.3) |
+| `faults --duration 90s` | `e61a05b2` | 99.854, 99.889 and 99.845%. The first broke `1.local-outcome` for 709 queries, and promise 2, at the heal | 99.927, 99.746 (0.3) and 99.949%. The second broke promises 1 and 2, before the cut |
+| the same, not in turn | with the [fix to heals](every-cell-dials-every-other.md) | 99.828 (0.2), 99.918 (0.3) and 99.931%. Each kept every promise | |
+| `overload`, not in turn | the same | Each kept every promise, on 4.22, 4.05 and 4.41 dispatcher cores | |
+| `reclaim --duration 160s` | the same | 99.974, 99.989 and 99.992%, for $529.68, $529.05 and $532.98. Each kept every promise | 99.924, 99.955 and 99.954%, for $541.48, $528.09 and $528.11. The first broke `1.local-outcome`, for 699 queries |
+
+In the first two rows the CPUs waited 19 to 27 s for the host's during `c2b517d`'s runs, and 2 to 4 s during the others. So those rows don't show that either commit is the better.
