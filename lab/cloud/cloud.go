@@ -86,7 +86,7 @@ type Cloud struct {
 	rents, releases Bucket
 
 	answers map[requestKey]Entry
-	claimed map[string]bool // the clusters for which a request that is First has been answered
+	claimed map[string]bool // the clusters for which a request has been answered
 	// firstRequest is the first that launched anything. It is nil in a ledger that an earlier release began.
 	firstRequest *provider.Request
 	// request and membership are those of the latest answer, whose rents follow it in the ledger.
@@ -240,7 +240,7 @@ func (c *Cloud) apply(e Entry) {
 		c.spotPrices[e.Type] = e.Price
 	case Answered:
 		c.answers[requestKey{e.Cluster, e.Request.Token}] = e
-		c.claimed[e.Cluster] = c.claimed[e.Cluster] || e.Request.First
+		c.claimed[e.Cluster] = true
 		c.request, c.membership = e.Request, &e.Request.Membership
 	case Fenced:
 		c.membership = cmp.Or(e.Membership, c.membership)

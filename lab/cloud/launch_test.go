@@ -36,3 +36,14 @@ func TestALaunchThatTheDiskHoldsUpPastItsExpiryRentsNothing(t *testing.T) {
 	orFatal(t, err)
 	l.equal([]any{len(entries), entries[1].Name}, []any{2, "b"})
 }
+
+// The last release calls a ledger with a field that it doesn't know damaged.
+func TestAFirstRequestLeavesNoNewFieldInTheLedger(t *testing.T) {
+	l := newLabWith(t, &Habits{ListLag: time.Minute})
+	first, second := l.request("a"), l.request("b")
+	first.First, second.First = true, true
+	l.mustLaunch(first)
+	l.equal(l.store.Entries[0].Request.First, false)
+	l.restart()
+	l.equal([]any{len(l.mustLaunch(first).Instances), l.mustLaunch(second).Refusal}, []any{1, provider.ErrTokenReused})
+}

@@ -45,13 +45,15 @@ func (a *account) contested() bool {
 	return saved.Claim == contested && saved.Predecessors.Sought && !a.counted()
 }
 
-// heldForClaim reports whether a request can't be sent yet, and so has never been. It is withdrawn if it has nothing to wait for.
+// heldForClaim reports whether a request can't be sent yet. It is withdrawn if it has nothing to wait for, and has never been sent.
+// Where versions may have been lost, only the listings can tell that.
 func (a *account) heldForClaim(r provider.Request, try *attempt) bool {
 	saved := &a.leader.state.Config
 	if saved.Claim == "" || r.First {
 		return false
 	}
-	if try.outcome == nil && (!a.claiming(saved.Requests) || !saved.wants(r) || saved.CutPending()) {
+	unsent := (!saved.Uncounted && saved.Doubted == 0) || a.counted()
+	if try.outcome == nil && unsent && (!a.claiming(saved.Requests) || !saved.wants(r) || saved.CutPending()) {
 		try.outcome = &provider.Outcome{Refusal: provider.ErrWithdrawn}
 		a.leader.wake()
 	}

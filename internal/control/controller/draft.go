@@ -22,6 +22,8 @@ type draft struct {
 	// causes counts the moves, by cause and type.
 	causes map[[2]string]int
 	rented int
+	// requeued names the machines whose request the draft settles without them. They are queued from the next version on.
+	requeued map[string]bool
 }
 
 func newDraft(base *Config) *draft {
@@ -72,8 +74,8 @@ func (d *draft) move(m Machine, to Stage, cause string) {
 	if d.moved == nil {
 		d.moved, d.causes = map[string]Machine{}, map[[2]string]int{}
 	}
-	if d.base.queued(m) && (to == Draining || to == Evicted) {
-		to = "" // the cloud was never asked for it, so there is nothing to wait for
+	if (d.base.queued(m) || d.requeued[m.Name]) && (to == Draining || to == Evicted) {
+		to = "" // the cloud will never launch it, so there is nothing to wait for
 	}
 	m.Stage = to
 	d.moved[m.Name] = m

@@ -10,7 +10,7 @@ import (
 	"larkspur/lab/known"
 )
 
-// unclaiming is a provider that leaves the tag's first token free, as an earlier release did, or a cloud that has forgotten it.
+// unclaiming is a cloud on which the tag's first token is free, as EC2 is after an earlier release, or once it has forgotten the token.
 type unclaiming struct{ provider.Provider }
 
 func (p unclaiming) Launch(r provider.Request, expires time.Duration, done rentDone) {
@@ -25,7 +25,6 @@ func TestKnownIssueAClusterThatIsFoundedAnewCountsUnlistedMachinesThatLeftNoToke
 		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return unclaiming{p} }
 	})
 	r.await("the first pool", 10*time.Second, r.steady)
-	r.wrap = nil
 	r.foundAnew()
 	r.RunFor(time.Minute)
 }

@@ -181,6 +181,20 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 	}
 }
 
+func TestARestoreTakesNoRequestThatWasHeldForTheClaimForUnsent(t *testing.T) {
+	e := foundingOnEC2(t, 1, 7000) // which takes both types
+	e.await("both requests", 5*time.Second, func() bool { return len(e.leader().Config().Requests) == 2 })
+	backup := e.leader().Snapshot()
+	e.awaitRating(7000, time.Minute)
+	ran, listedAt := sortedKeys(e.live), e.Now()+30*time.Second
+	e.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+		return unlisting{ec2Like{p, env, e}, listedAt}
+	}
+	e.restoreAll(backup)
+	e.RunFor(25 * time.Second)
+	e.expect(e.stillRented(ran) == len(ran) && e.latest().RatedQPS >= 7000, "%d of %d machines are left", e.stillRented(ran), len(ran))
+}
+
 // refused is a node's view of a partition that refuses its connections while it lasts.
 type refused struct {
 	node.Env

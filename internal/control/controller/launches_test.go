@@ -157,3 +157,18 @@ func TestAMachineThatNeverComesUpIsReplacedThoughTheCloudHasHiccups(t *testing.T
 	}
 	r.expect(r.live[dud] == "", "%s is still rented", dud)
 }
+
+func TestAMachineThatIsQueuedAgainAndDroppedInOneVersionIsGone(t *testing.T) {
+	for _, stage := range []Stage{Draining, Evicted} {
+		l, m := &leader{Controller: &Controller{state: state{Config: newConfig()}}}, Machine{Name: "m", Type: "cheap", Price: 1, Stage: Requested}
+		l.state.put(m)
+		l.state.setRequests([]provider.Request{{Token: "t", MaxPrice: 1, Machines: []provider.Machine{{Name: m.Name}}}})
+		l.account = &account{leader: l, launches: launches{attempts: map[string]*attempt{"t": {outcome: &provider.Outcome{Refusal: provider.ErrThrottled}}}}}
+		d := newDraft(&l.state.Config)
+		l.settleRequests(d)
+		d.move(m, stage, "not needed")
+		if owed := l.state.liabilityAfter(d.finish()); owed != 0 {
+			t.Errorf("a machine that was never launched is %s, and holds %d", stage, owed)
+		}
+	}
+}

@@ -233,7 +233,10 @@ func (l *leader) settleRequests(d *draft) {
 					d.move(m, m.Stage, "rented, and no longer wanted")
 				}
 			case m.Stage == Requested && worthRequeuing(outcome.Refusal):
-				requeued++
+				if requeued++; d.requeued == nil {
+					d.requeued = map[string]bool{}
+				}
+				d.requeued[m.Name] = true
 			default:
 				d.remove(m, "refused: "+string(outcome.Refusal))
 			}

@@ -163,3 +163,15 @@ func TestAnotherControllerCarriesOnTheWaitForAForgottenInstance(t *testing.T) {
 		t.Errorf("%v have ended, and %v wait", ended, p.Denied())
 	}
 }
+
+// The last release could save a machine that was never launched as draining, and such a one has only its name.
+func TestWhatIsNoInstancesIDHasEnded(t *testing.T) {
+	p := stubbed(t)
+	p.api.DescribeInstances = func(context.Context, *ec2.DescribeInstancesInput, ...func(*ec2.Options)) (*ec2.DescribeInstancesOutput, error) {
+		return nil, answer(400, "InvalidInstanceID.Malformed")
+	}
+	ended, _ := result(func(done func([]string, error)) { p.Release([]string{"i-1", "m7-0-c6f6"}, done) })
+	if !slices.Equal(ended, []string{"m7-0-c6f6"}) {
+		t.Errorf("%q have ended", ended)
+	}
+}

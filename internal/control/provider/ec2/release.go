@@ -18,12 +18,20 @@ import (
 
 // Release implements provider.Provider. It ends only instances that it has seen with the cluster's tag.
 func (p *Provider) Release(ids []string, done func([]string, error)) {
-	ids = slices.Clone(ids)
+	// A machine that was never launched has only its name, which EC2 would call malformed for ever.
+	var unlaunched []string
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id string) bool {
+		isName := !strings.HasPrefix(id, "i-")
+		if isName {
+			unlaunched = append(unlaunched, id)
+		}
+		return isName
+	})
 	call(p, callTimeout, func(ctx context.Context) ([]string, error) {
 		found, unsure := p.forEach(ctx, p.where(ids, false), p.lookUp)
 		p.leaveMark(p.where(ids, true))
 		ended, err := p.forEach(ctx, p.where(ids, true), p.terminate)
-		return append(found, ended...), cmp.Or(err, unsure)
+		return slices.Concat(unlaunched, found, ended), cmp.Or(err, unsure)
 	}, done)
 }
 
