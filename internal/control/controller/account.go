@@ -96,7 +96,7 @@ func (a *account) billed(id string) bool {
 
 func (a *account) orphansPrice() (sum catalog.Money) {
 	for id, orphan := range a.orphans {
-		if _, adopted := a.leader.state.withID(id); !adopted && a.billed(id) {
+		if !a.leader.state.owns(orphan) && a.billed(id) {
 			sum += orphan.MaxPrice
 		}
 	}
@@ -184,7 +184,7 @@ func (a *account) readPage(page provider.Page) {
 		}
 		a.learn(got)
 		r, open := saved.request(got.Token)
-		if _, ours := saved.withID(got.ID); ours && !open { // where a name is an ID, a machine that is only requested has one too
+		if saved.owns(got) && !open {
 			discard(&a.orphans, got.ID)
 			continue
 		}

@@ -49,8 +49,7 @@ func (l *leader) recount(d *draft, now time.Duration) {
 	}
 	var found []provider.Instance
 	for id, orphan := range a.orphans {
-		_, adopted := d.base.withID(id)
-		if _, going := a.releases.waiting[id]; !adopted && !going && !a.instances[id].ended {
+		if _, going := a.releases.waiting[id]; !d.base.owns(orphan) && !going && !a.instances[id].ended {
 			found = append(found, orphan)
 		}
 	}

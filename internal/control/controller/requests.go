@@ -34,6 +34,13 @@ func (c *Config) isAsked(name string) bool {
 	return asked
 }
 
+// owns reports whether an instance is a machine whose launch has been saved. Where a name is an ID, one that is only requested has
+// an ID too, and a version that a restore gave up may have launched it under another token. Only an earlier release used none.
+func (c *Config) owns(got provider.Instance) bool {
+	m, listed := c.withID(got.ID)
+	return listed && (got.Token == "" || (m.Stage != Requested && !c.isAsked(m.Name)))
+}
+
 // request returns the request with a token, unless it is settled.
 func (c *Config) request(token string) (r provider.Request, open bool) {
 	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })

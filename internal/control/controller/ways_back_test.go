@@ -287,6 +287,27 @@ func TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun(t *testing.T) {
 	}
 }
 
+// The rig fails at a rent beside those machines.
+func TestMachinesThatABackupsRequestWasRefusedCountThoughALaterOneLaunchedThem(t *testing.T) {
+	s := quick(16, 500)
+	r := newRigOn(t, 1, s, &cloud.Habits{ListLag: 5 * time.Second, Rents: cloud.Limit{Burst: 4, PerSecond: 1}}, func(r *rig) {
+		r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return p.(tapped).Provider } // so names are IDs
+	})
+	r.await("the first pool", 10*time.Second, r.steady)
+	r.cloudNode.Pause()
+	r.change(Edit{DemandQPS: new(1400.0)})
+	backup := r.leader().Snapshot()
+	r.cloudNode.Resume()
+	r.await("the throttled machines", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 1400 })
+	r.killControllers()
+	r.restore(0, backup, time.UnixMilli(1<<40))
+	r.startControllers()
+	r.change(Edit{DemandQPS: new(500.0)})
+	r.await("the request's outcome", time.Minute, func() bool { return len(r.leader().Config().Requests) == 0 })
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.await("the whole budget's pool", time.Minute, func() bool { return r.steady() && r.billed == s.Budget })
+}
+
 func TestARestoreFromBeforeALaterRolloutRollsItBack(t *testing.T) {
 	for _, later := range []Edit{canaryOf("ranker/3", 0, 0), {Rollback: &RollbackEdit{}}} {
 		r := newRigOn(t, 1, quick(40, 1500), &cloud.Habits{ListLag: 40 * time.Second})
