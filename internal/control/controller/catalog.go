@@ -54,6 +54,11 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 	return nil
 }
 
+// lasting returns the types that aren't retiring.
+func (s *Settings) lasting() *catalog.Catalog {
+	return &catalog.Catalog{Types: slices.DeleteFunc(slices.Clone(s.Catalog.Types), func(t catalog.Type) bool { return slices.Contains(s.Retiring, t.Name) })}
+}
+
 // checkSuccession fails unless a new catalog lets machines serve both now, and once the retiring ones have gone.
 func (l *leader) checkSuccession(s *Settings, inUse map[string]bool) error {
 	only := func(keep func(name string) bool) *catalog.Catalog {

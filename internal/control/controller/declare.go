@@ -3,10 +3,8 @@ package controller
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 )
 
@@ -44,6 +42,5 @@ func declare(d *draft, s *Settings, e *Declaration) error {
 		d.note("expected delay set to %g ms a query, with %g ms of jitter", path, jitter)
 	}
 	s.setPlanned(planned)
-	lasting := slices.DeleteFunc(slices.Clone(s.Catalog.Types), func(t catalog.Type) bool { return slices.Contains(s.Retiring, t.Name) })
-	return plan.CheckDelay(&catalog.Catalog{Types: lasting}, declared)
+	return plan.CheckDelay(s.lasting(), declared)
 }

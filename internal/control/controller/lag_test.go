@@ -195,6 +195,18 @@ func TestARestoreTakesNoRequestThatWasHeldForTheClaimForUnsent(t *testing.T) {
 	e.expect(e.stillRented(ran) == len(ran) && e.latest().RatedQPS >= 7000, "%d of %d machines are left", e.stillRented(ran), len(ran))
 }
 
+func TestNoMachineMakesRoomForAReplacementThatCannotBeRentedYet(t *testing.T) {
+	r := onEC2(t, quick(7, 0))
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers)
+	r.startControllers()
+	unwell := r.rented("cheap")[:1]
+	r.ailments = map[string]func(*config.Machine){unwell[0]: func(m *config.Machine) { m.Degraded = true }}
+	r.RunFor(ec2Like{}.Terms().Lag - 5*time.Second)
+	r.expect(r.stillRented(unwell) == 1, "it was released")
+	r.await("its replacement", 30*time.Second, func() bool { return r.stillRented(unwell) == 0 && r.steady() })
+}
+
 // refused is a node's view of a partition that refuses its connections while it lasts.
 type refused struct {
 	node.Env

@@ -157,7 +157,7 @@ func (c *Controller) differsFromFile(saved *catalog.Catalog) (names []string) {
 		return nil
 	}
 	for _, t := range saved.Types {
-		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); len(t.InstanceTypes) > 0 && (filed == nil || !sameOffer(&t, filed)) {
+		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); !sameOffer(&t, cmp.Or(filed, &catalog.Type{})) {
 			names = append(names, t.Name)
 		}
 	}

@@ -298,6 +298,31 @@ func TestALatePriceOrCatalogIsNoneForTheInstanceTypesThatAreLeft(t *testing.T) {
 	}
 }
 
+func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	rollOut := func(e Edit, instanceType string) {
+		own := r.initial.Catalog.Types[1]
+		own.Name, own.InstanceTypes = "other", []string{instanceType}
+		e.Rollout.Catalog = &catalog.Catalog{Types: []catalog.Type{own}}
+		r.change(e)
+	}
+	ads := rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	rollOut(ads, "small.large")
+	late := Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"other": catalog.Dollar / 2}}
+	r.change(Edit{Retire: "ads"})
+	r.await("the retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil })
+	rollOut(ads, "big.large")
+	_, err := r.try(late, false)
+	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+}
+
+func TestTheWayBackRentsNoTypeThatHasNoSavedInstanceTypes(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	saved := r.withType(func(cheap *catalog.Type) { cheap.InstanceTypes = nil })
+	r.expect(slices.Equal(r.leader().differsFromFile(saved), []string{"cheap"}), "going back would rent the file's at the saved price, unnoticed")
+}
+
 func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
 	r, before := onOtherInstanceTypes(t, whole)
 	r.change(Edit{Retire: "ranker/1"})

@@ -89,6 +89,17 @@ func (s *Settings) check() error {
 	return nil
 }
 
+// checkBudget rejects a budget or a catalog that leaves nothing to rent. A budget isn't to blame if no type could serve at any price.
+func (s *Settings) checkBudget(e *Edit) error {
+	switch w := s.DeclaredWorkload(); {
+	case e.Catalog != nil:
+		return plan.CheckBudget(s.lasting(), w, s.Budget)
+	case e.Budget != nil && plan.CheckDelay(&s.Catalog, w) == nil:
+		return plan.CheckBudget(&s.Catalog, w, s.Budget)
+	}
+	return nil
+}
+
 // edit writes an operator's change into a draft.
 func (l *leader) edit(d *draft, e Edit) error {
 	if err := l.state.checkBase(&e); err != nil {
@@ -137,8 +148,8 @@ func (l *leader) edit(d *draft, e Edit) error {
 	if err := s.check(); err != nil {
 		return err
 	}
-	if (e.Budget != nil || e.Catalog != nil) && s.Budget > 0 && len(l.health.own) == 0 {
-		if err := plan.CheckBudget(&s.Catalog, s.DeclaredWorkload(), s.Budget); err != nil {
+	if s.Budget > 0 && len(l.health.own) == 0 {
+		if err := s.checkBudget(&e); err != nil {
 			return err
 		}
 	}

@@ -168,3 +168,23 @@ func TestNoMixIsDeclaredThatOnlyARetiringTypeServes(t *testing.T) {
 		t.Error("it was declared")
 	}
 }
+
+func TestNoCatalogIsSavedWhoseLastingTypesCannotMeetTheDeclaredDelay(t *testing.T) {
+	s := quick(100, 0)
+	s.Pool = map[string]int{"cheap": 2, "dear": 1}
+	r := ready(t, s)
+	r.change(Edit{DemandQPS: new(0.0), Workload: &Declaration{Path: new(60 * time.Millisecond)}})
+	slow := r.initial.Catalog.Types[1]
+	slow.Curve = catalog.Curve{{Products: 1, Time: 50 * time.Millisecond}, {Products: 100, Time: 60 * time.Millisecond}}
+	r.expectRefusal(Edit{Catalog: &catalog.Catalog{Types: []catalog.Type{slow}}}, "no type can meet")
+}
+
+// An earlier release could save such settings.
+func TestABudgetIsCutThoughNoTypeMeetsTheDeclaredDelay(t *testing.T) {
+	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
+	l.state.Settings, l.health = settings(100, 1000), newHealth(&l.state.Config, 0)
+	l.state.Settings.Workload.Delay.Path = 200 * time.Millisecond
+	if err := l.edit(newDraft(&l.state.Config), Edit{Budget: new(50 * catalog.Dollar)}); err != nil {
+		t.Error(err)
+	}
+}

@@ -100,27 +100,16 @@ func (e *Edit) settings(s *Settings) (names []string) {
 	return append(names, e.modelSettings(s)...)
 }
 
-// pricedModels names the models whose instance types an edit's prices are for. Which those are depends on the model's versions.
-func (e *Edit) pricedModels(s *Settings) (names []string) {
-	add := func(id, plain string) {
-		m, _, _ := s.find(catalog.ParseModelID(id))
-		if m != nil && slices.ContainsFunc(m.tags(), func(tag string) bool {
-			t := s.Catalog.Type(catalog.Tagged(plain, tag))
-			return t != nil && len(t.InstanceTypes) > 0
-		}) {
-			names = append(names, m.Name)
-		}
-	}
-	for _, name := range sortedKeys(e.Prices) {
-		plain, id := catalog.Untagged(name)
-		add(id, plain)
-	}
+// pricesInstanceTypes reports whether an edit has a price for a type that has instance types. Which ones it is for depends on
+// every model's versions, since a model that lacks the type leaves the price to the others.
+func (e *Edit) pricesInstanceTypes(s *Settings) bool {
+	priced := sortedKeys(e.Prices)
 	if e.Catalog != nil {
-		for _, t := range e.Catalog.Types {
-			add(e.For(), t.Name)
-		}
+		priced = append(priced, e.Catalog.TypeNames()...)
 	}
-	return names
+	return slices.ContainsFunc(s.Catalog.Types, func(t catalog.Type) bool {
+		return len(t.InstanceTypes) > 0 && slices.ContainsFunc(priced, func(name string) bool { return plainType(name) == plainType(t.Name) })
+	})
 }
 
 // suffix returns what follows the name of a setting of the model, which may be nil.
@@ -198,9 +187,11 @@ func (s *state) checkBase(e *Edit) error {
 	if *e.Base > s.Version.Number {
 		return fmt.Errorf("its base, version %d, is above the latest, %d", *e.Base, s.Version.Number)
 	}
-	for _, model := range e.pricedModels(&s.Settings) {
-		if setIn := s.SetIn[modelSetting+model]; setIn > max(*e.Base, s.restored) {
-			return conflict{modelSetting + model, setIn, *e.Base}
+	if e.pricesInstanceTypes(&s.Settings) {
+		for _, set := range sortedKeys(s.SetIn) {
+			if strings.HasPrefix(set, modelSetting) && s.SetIn[set] > max(*e.Base, s.restored) {
+				return conflict{set, s.SetIn[set], *e.Base}
+			}
 		}
 	}
 	return s.setSince(e, *e.Base)

@@ -108,7 +108,7 @@ func (l *steward) carryOut(d *draft, m *moves) {
 		})
 		drain(m.dropExpendable[i], "unwell, and making room for their replacements", func(x Machine) bool {
 			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) &&
-				(!l.state.Uncounted || l.account.mayLaunch() || l.failed(x.Name))
+				((!l.state.Uncounted && l.state.Doubted == 0) || l.account.mayLaunch() || l.failed(x.Name))
 		})
 		drain(m.dropReplaced[i], "unwell, and replaced", func(x Machine) bool { return x.Type == t.Name && l.troubles.replacing(x) })
 		drain(m.dropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })
