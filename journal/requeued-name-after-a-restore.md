@@ -5,4 +5,3 @@
 - **Cause:** There a name is an ID, so those instances passed for the pool's. The old request's refusal then freed their money.
 - **Fix:** A machine that is only requested owns no instance of another request's. Such an instance is an orphan, as it is on EC2.
 - **Test:** `TestMachinesThatABackupsRequestWasRefusedCountThoughALaterOneLaunchedThem`.
-- **What is left:** An orphan whose name is taken is released, and not adopted.

@@ -115,7 +115,8 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 		r.InstanceTypes, r.Zone = t.InstanceTypes, t.Zone // it was saved in a format that has no place for them
 	}
 	wanted := l.state.wants(r)
-	switch withdraw := !wanted || outdated || l.state.CutPending(); {
+	// A launch waits until it has named every instance, and the cloud may have forgotten some of a backup's.
+	switch withdraw := !wanted || outdated || l.state.CutPending() || (r.Version < l.state.restored && try.spent()); {
 	case !withdraw && l.maySend(r, try):
 		a.launch(r, try)
 	case !withdraw:

@@ -21,19 +21,23 @@ func sameOffer(a, b *catalog.Type) bool {
 // default model's, and so needs its versions to agree.
 func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	plain, id := catalog.Untagged(name)
+	offer := s.Catalog.Type(name)
 	switch m, v, err := s.find(catalog.ParseModelID(id)); {
 	case err != nil:
 		return nil, err
 	case v != nil: // the first version's types have no tag
-		return s.Catalog.Type(catalog.Tagged(plain, v.Tag)), nil
-	case m != nil && id == "":
-		offer, err := s.soleOffer(m, plain)
+		offer = s.Catalog.Type(catalog.Tagged(plain, v.Tag))
+	case m != nil:
+		sole, err := s.soleOffer(m, plain)
 		if err != nil {
 			return nil, fmt.Errorf("%w: name one of them", err)
 		}
-		return cmp.Or(offer, s.Catalog.Type(name)), nil
+		offer = cmp.Or(sole, offer)
 	}
-	return s.Catalog.Type(name), nil
+	if offer == nil && id != "" {
+		return nil, fmt.Errorf("%s has no type %q", id, plain)
+	}
+	return offer, nil
 }
 
 // soleOffer returns a copy of a type that a model's versions have, or an error if they rent different things.

@@ -317,6 +317,29 @@ func TestALatePriceIsNoneForWhatAnotherModelHasRolledOutSince(t *testing.T) {
 	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
 }
 
+func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	for _, since := range []Edit{
+		{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}},
+		r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"other.large"} }),
+	} {
+		late := canaryOf("ranker/2", 0, 0)
+		late.Base, late.Rollout.Catalog = new(r.latest().Number), &r.initial.Catalog
+		r.change(since)
+		_, err := r.try(late, false)
+		r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	}
+}
+
+func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
+	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
+	ads.DemandQPS, ads.Rollout.Catalog = new(300.0), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}
+	r.change(ads)
+	for _, name := range []string{"ads/1:dear", "ads:dear"} {
+		r.expectRefusal(Edit{Prices: map[string]catalog.Money{name: catalog.Dollar}}, "no type")
+	}
+}
+
 func TestTheWayBackRentsNoTypeThatHasNoSavedInstanceTypes(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
 	saved := r.withType(func(cheap *catalog.Type) { cheap.InstanceTypes = nil })

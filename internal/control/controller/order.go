@@ -139,6 +139,11 @@ func (e *Edit) modelSettings(s *Settings) (names []string) {
 	}
 	if names = []string{modelSetting + id.Model}; e.Rollout != nil && e.Rollout.Catalog != nil {
 		names = append(names, profilesSetting+forModel+id.String())
+		for _, t := range e.Rollout.Catalog.Types {
+			if len(t.InstanceTypes) > 0 { // or else it takes the offer as it finds it
+				names = append(names, priceSetting+t.Name)
+			}
+		}
 	}
 	if m == nil || e.Retire == "" {
 		return names

@@ -54,10 +54,36 @@ func (l *leader) recount(d *draft, now time.Duration) {
 		}
 	}
 	if len(found) > 0 {
+		l.freeNames(d, found)
 		l.adopt(d, l.wakeVersions(d, found))
 	} else if len(a.orphans) == 0 && a.counted() && !settling {
 		d.change.Counted = true
 		d.note("all that the cloud ran before the restore is known")
+	}
+}
+
+// freeNames removes the machines that a draft only waits for, if orphans run under their names. A machine is asked for again only
+// once its request has been settled. So the lost versions settled such a request, and it is like any other that the backup lacks.
+func (l *leader) freeNames(d *draft, orphans []provider.Instance) {
+	const cause = "asked for again after the backup"
+	runs := map[string]bool{}
+	for _, got := range orphans {
+		runs[got.Machine.Name] = true
+		if m, listed := d.machine(got.Machine.Name); listed && (d.base.queued(m) || d.requeued[m.Name]) {
+			d.remove(m, cause)
+		}
+	}
+	for _, r := range d.base.requestsAfter(&d.change) {
+		try := l.account.attempt(r)
+		if l.account.counted() || try.spent() || !slices.ContainsFunc(r.Machines, func(m provider.Machine) bool { return runs[m.Name] }) {
+			continue // it may have been sent since the restore, or may still be open
+		}
+		d.change.Settled, try.outcome = append(d.change.Settled, r.Token), &provider.Outcome{Refusal: provider.ErrWithdrawn}
+		for _, asked := range r.Machines {
+			if m, listed := d.machine(asked.Name); listed {
+				d.remove(m, cause)
+			}
+		}
 	}
 }
 

@@ -1,11 +1,14 @@
 package controller
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
 )
@@ -80,6 +83,56 @@ func TestARetiringTypeStaysForAMachineThatTheSameVersionAdopts(t *testing.T) {
 	if l.dropRetired(d); d.settings().Catalog.Type("dear") == nil {
 		t.Error("the type was dropped")
 	}
+}
+
+// backUpALaunch returns a backup whose request is open, once the machines for that demand serve.
+func (r *ec2Rig) backUpALaunch(qps float64) []byte {
+	r.change(Edit{DemandQPS: &qps})
+	backup := r.leader().Snapshot()
+	r.RunFor(time.Second)
+	r.heal()
+	r.await("the machines", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= qps })
+	return backup
+}
+
+func TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups(t *testing.T) {
+	r := onEC2(t, quick(24, 500))
+	r.failType("cheap", fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrThrottled))
+	backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+	r.restoreAll(backup)
+	r.expect(r.latest().RatedQPS >= 2000, "the rating is %.0f", r.latest().RatedQPS)
+	r.RunFor(testDoubt)
+	r.expect(r.stillRented(ran) == len(ran) && len(r.live) == len(ran) && r.steady(), "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
+
+func TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	first := sortedKeys(r.live)
+	backup := r.backUpALaunch(2000)
+	later := slices.DeleteFunc(sortedKeys(r.live), func(name string) bool { return slices.Contains(first, name) })
+	slices.SortFunc(later, func(a, b string) int { return r.pool[a].Seat - r.pool[b].Seat })
+	r.stranger().Release(later[:len(later)/2], func([]string, error) {}) // a cut would keep these, by their seats
+	r.RunFor(time.Second)
+	r.change(Edit{Budget: new(r.billed)})
+	r.RunFor(10 * time.Second)
+	ran := sortedKeys(r.live)
+	r.restoreAll(backup)
+	r.expect(r.stillRented(ran) == len(ran) && len(ran) > len(first), "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
+
+// untagging is a cloud that has forgotten an instance of each launch, and so gives an outcome only if it needn't name them first.
+type untagging struct{ ec2Like }
+
+func (p untagging) Launch(_ provider.Request, _ time.Duration, done rentDone) {
+	p.failed(provider.ErrThrottled, func() { done(provider.Outcome{}, provider.ErrThrottled) })
+}
+
+func TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	backup := r.backUpALaunch(2000)
+	r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return untagging{ec2Like{p, env, r}} }
+	r.restoreAll(backup)
+	r.expect(r.latest().RatedQPS >= 2000, "the rating is %.0f", r.latest().RatedQPS)
 }
 
 func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {

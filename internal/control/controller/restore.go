@@ -357,10 +357,11 @@ func (s *state) keptCut() (budget catalog.Money, pending bool) {
 }
 
 // keepCut writes that cut into a draft, and reports whether it has. It first waits for the cloud's listing, since the cut
-// has probably released some of the restored pool already.
+// has probably released some of the restored pool already, and to hear which requested machines serve.
 func (l *leader) keepCut(d *draft, now time.Duration) bool {
 	budget, pending := l.state.keptCut()
-	if !pending || (l.opts.Provider != nil && !l.account.listed && now < l.health.began+cloudTimeout) {
+	known := l.account.listed && (len(l.state.Requests) == 0 || l.health.informed(now))
+	if !pending || (l.opts.Provider != nil && !known && now < l.health.began+cloudTimeout) {
 		return false
 	}
 	d.editSettings().Budget = budget

@@ -90,7 +90,7 @@ func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 	}
 	use := func(m Machine) int {
 		switch a := l.health.ailing[m.Name]; {
-		case m.Stage == Requested:
+		case m.Stage == Requested && !l.health.attached(m.Name):
 			return 0
 		case !l.health.attached(m.Name) && (m.coming() || !l.health.present(m.Name, l.env.Now())):
 			return 1

@@ -1,0 +1,9 @@
+# Restoring a backup from a launch ended or unrated machines that served
+
+An independent test of [an earlier fix](cut-waits-for-an-open-request.md) found three ways, on real processes. Each left the rating far under the demand while nothing could be rented.
+
+| cause | fix | test |
+| --- | --- | --- |
+| The request was throttled, and a later one launched its machines. It still held their names, so they were released | A name under another token shows that the request was settled. It is dropped, and they are adopted | `TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups` |
+| A kept cut evicted the request's machines by seat, and kept those that had ended | It waits to hear which serve, and takes those last | `TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes` |
+| EC2 had forgotten one instance, so naming failed and the outcome was held back for 10 minutes | A backup's listed request is withdrawn, which gives the same outcome at once, and names afterwards | `TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed` |
