@@ -360,8 +360,8 @@ func (s *state) keptCut() (budget catalog.Money, pending bool) {
 // has probably released some of the restored pool already, and to hear which requested machines serve.
 func (l *leader) keepCut(d *draft, now time.Duration) bool {
 	budget, pending := l.state.keptCut()
-	known := l.account.listed && (len(l.state.Requests) == 0 || l.health.informed(now))
-	if !pending || (l.opts.Provider != nil && !known && now < l.health.began+cloudTimeout) {
+	known := l.opts.Provider == nil || (l.account.listed && (len(l.state.Requests) == 0 || l.health.informed(now)))
+	if !pending || (!known && now < l.health.began+cloudTimeout) {
 		return false
 	}
 	d.editSettings().Budget = budget
