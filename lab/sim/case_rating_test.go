@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/policy"
-	"larkspur/lab/report"
 	"larkspur/lab/sim"
 )
 
@@ -82,17 +81,12 @@ func TestOneQuickMachineSpeaksForNoOthers(t *testing.T) {
 }
 
 // Two of those queries that meet are a miss, so the pool is rated for a twentieth of what it was.
-func playLargerQueries(t *testing.T) *report.Result {
+func TestOneTenantsLargerQueriesGetNoOtherTenantsRefused(t *testing.T) {
+	t.Parallel()
 	r, _ := playText(t, `{name: larger, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 7}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 60ms, sizes: `+mixedSizes+`}],
   tenants: [{name: web, weight: 3, traffic: 1}, {name: bulk, weight: 1, traffic: 0}], load: [{at: 0s, rated: 0.9}, {at: 40s, rated: 0.9}],
   events: [{at: 3s, flood: {tenant: bulk, qps: 4, deadline: 60ms, sizes: [[1990, 1]], for: 35s}}]}`, 1)
-	return r
-}
-
-func TestOneTenantsLargerQueriesGetNoOtherTenantsRefused(t *testing.T) {
-	t.Parallel()
-	r := playLargerQueries(t)
 	if wantNoViolation(t, r); r.InTimeShare < 0.99 {
 		t.Errorf("%.1f%% of the queries were in time", 100*r.InTimeShare)
 	}

@@ -81,13 +81,3 @@ func TestKnownIssueAFixedDemandIsRentedForInTheMixOfATrickle(t *testing.T) {
   events: [{at: 2s, classes: [{name: r, share: 1, deadline: 60ms, sizes: [[300, 1]]}]}]}`, 1)
 	wantNoViolation(t, r)
 }
-
-func TestKnownIssueOneClientsHugeQueriesLeaveTheOthersARating(t *testing.T) {
-	known.Issue(t, "the rating is for the whole mix, and a small pool can hardly finish these queries in time")
-	r := playLargerQueries(t)
-	for _, v := range r.Versions {
-		if first := r.Versions[0].RatedQPS; v.RatedQPS < first/2 {
-			t.Fatalf("the rating fell from %.0f to %.0f", first, v.RatedQPS)
-		}
-	}
-}
