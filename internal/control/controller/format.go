@@ -117,7 +117,9 @@ func (l *leader) upgrade(d *draft) bool {
 	if l.state.Upgraded() || l.member.AllRead() < latestFormat {
 		return false
 	}
-	l.name(d)
+	if l.name(d); l.doubts && !l.account.counted() {
+		d.change.Doubted = new(d.change.Epoch)
+	}
 	d.note("every controller reads format %d", latestFormat)
 	l.busy = true
 	l.save(d.finish(), nil, plan.Plan{})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
@@ -40,22 +39,4 @@ func TestKnownIssueADispatcherThatReplacesAllOthersUnderANewNameHoldsUpNoLaunch(
 	r.addDispatcher()
 	r.RunFor(time.Second)
 	r.launchFor(0, 20*time.Second)
-}
-
-// The rig fails at a rent over the budget.
-func TestKnownIssueDisksFromBeforeTheUpgradeRentNothingBesideUnlistedMachines(t *testing.T) {
-	known.Issue(t, "they look just like an upgrade with a full stop, which doesn't wait for the listings")
-	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
-	r.await("the first pool", 10*time.Second, r.steady)
-	old, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
-	r.launchFor(0, time.Second)
-	r.killControllers()
-	r.restartDispatchers(r.dispatchers)
-	for i := range r.disks {
-		r.must(r.disks[i].Save(consensus.Found(3, 1000, old)))
-	}
-	r.startControllers()
-	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // a halt may come first
-	r.RunFor(time.Minute)
 }

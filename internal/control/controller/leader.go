@@ -54,6 +54,8 @@ type leader struct {
 	// introduced says that state.Newcomers, of which it has known since newcomersSince, are witnesses. See witness.go.
 	introduced     bool
 	newcomersSince time.Duration
+	// doubts stands for Config.Doubted until the state is Upgraded, and so can hold it.
+	doubts bool
 	// plannerTimer runs the function late, when the work that a round waits for takes too long.
 	plannerTimer node.Timer
 	late         func()

@@ -157,6 +157,7 @@ type rollCall struct {
 	timer         node.Timer
 	began         time.Duration
 	saving, saved bool     // the roll call's version
+	doubts        bool     // see leader.doubts
 	joins         []*link  // to admit at the end
 	edits         []func() // to try again at the end
 }
@@ -267,6 +268,8 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 		if s.key == "" {
 			ch.Key = r.c.newKey()
 		}
+	} else { // an earlier release's dispatcher doesn't say whether it was in touch
+		r.doubts = r.c.opts.Provider != nil && slices.ContainsFunc(s.Membership.Dispatchers, unknown)
 	}
 	if s.restoration.Unheard {
 		s.editRestoration(d).Unheard = false
@@ -275,6 +278,7 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 
 func (r *rollCall) pass() {
 	r.c.leader = newLeader(r.c, r.c.term)
+	r.c.leader.doubts = r.doubts
 	r.close()
 }
 
