@@ -5,5 +5,10 @@ An independent test of [an earlier fix](cut-waits-for-an-open-request.md) found 
 | cause | fix | test |
 | --- | --- | --- |
 | The request was throttled, and a later one launched its machines. It still held their names, so they were released | A name under another token shows that the request was settled. It is dropped, and they are adopted | `TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups` |
-| A kept cut evicted the request's machines by seat, and kept those that had ended | It waits to hear which serve, and takes those last | `TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes` |
-| EC2 had forgotten one instance, so naming failed and the outcome was held back for 10 minutes | A backup's listed request is withdrawn, which gives the same outcome at once, and names afterwards | `TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed` |
+| A kept cut evicted the request's machines by seat, and kept those that had ended | It waits to hear which serve, and takes the others first | `TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes` |
+| EC2 had forgotten one instance, so naming failed and the outcome was held back for 10 minutes | A backup's request whose listed instances have names is withdrawn, which gives the same outcome at once | `TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed` |
+
+An independent test found two regressions in the first fixes, on real processes.
+
+- A requested machine that served ranked with the rated ones, so a lower demand drained those and kept it. It goes before them again: `TestALowerDemandDropsMachinesWithoutAnOutcomeBeforeRatedOnes`.
+- A request was withdrawn though its instances had no names yet, and a leader's restart then left them without. It stays open: `TestABackupsLaunchStaysOpenWhileItsInstancesHaveNoNames`.

@@ -191,7 +191,9 @@ func (a *account) readPage(page provider.Page) {
 		nameless := clusterOf(got.Token) == got.Token
 		a.foreigners.nameless = a.foreigners.nameless || nameless
 		if open {
-			if a.attempt(r).listed[got.ID] = struct{}{}; saved.wants(r) {
+			try := a.attempt(r)
+			try.listed[got.ID], try.unnamed = struct{}{}, try.unnamed || (got.Machine.Name == "" && !got.Ended)
+			if saved.wants(r) {
 				continue
 			}
 		} else if got.Ended && !nameless && !saved.Uncounted && saved.Doubted == 0 && a.orphans[got.ID].ID == "" {

@@ -53,6 +53,7 @@ type attempt struct {
 	// givenUp says that its machines are to leave the pool. Their money is held until it is settled.
 	givenUp bool
 	listed  map[string]struct{} // the IDs that listings have shown with its token
+	unnamed bool                // one of them ran without a name
 }
 
 func (a *account) attempt(r provider.Request) *attempt {
@@ -116,7 +117,7 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 	}
 	wanted := l.state.wants(r)
 	// A launch waits until it has named every instance, and the cloud may have forgotten some of a backup's.
-	switch withdraw := !wanted || outdated || l.state.CutPending() || (r.Version < l.state.restored && try.spent()); {
+	switch withdraw := !wanted || outdated || l.state.CutPending() || (r.Version < l.state.restored && try.spent() && !try.unnamed); {
 	case !withdraw && l.maySend(r, try):
 		a.launch(r, try)
 	case !withdraw:

@@ -135,6 +135,44 @@ func TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed(t *testing.T)
 	r.expect(r.latest().RatedQPS >= 2000, "the rating is %.0f", r.latest().RatedQPS)
 }
 
+// nameless is a cloud whose instances have yet to be named.
+type nameless struct{ untagging }
+
+func (p nameless) List(page string, done func(provider.Page, error)) {
+	p.untagging.List(page, func(got provider.Page, err error) {
+		for i := range got.Instances {
+			got.Instances[i].Machine = provider.Machine{}
+		}
+		done(got, err)
+	})
+}
+
+// Only an open request makes the next leader finish the naming.
+func TestABackupsLaunchStaysOpenWhileItsInstancesHaveNoNames(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	backup := r.backUpALaunch(2000)
+	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+		return nameless{untagging{ec2Like{p, env, r}}}
+	}
+	r.restoreAll(backup)
+	r.expect(len(r.leader().Config().Requests) == 1, "it was settled")
+}
+
+func TestALowerDemandDropsMachinesWithoutAnOutcomeBeforeRatedOnes(t *testing.T) {
+	r := onEC2(t, quick(100, 2000))
+	r.outcome = func(provider.Request, provider.Outcome) (provider.Outcome, error) {
+		return provider.Outcome{}, provider.ErrNoReply
+	}
+	lowest := r.rented("cheap")
+	slices.SortFunc(lowest, func(a, b string) int { return r.pool[a].Seat - r.pool[b].Seat })
+	r.stranger().Release(lowest[:10], func([]string, error) {})
+	r.RunFor(15 * time.Second)
+	began := r.Now()
+	r.change(Edit{DemandQPS: new(900.0)})
+	r.RunFor(20 * time.Second)
+	r.expect(r.lowestRating(began) >= 900, "the rating fell to %.0f", r.lowestRating(began))
+}
+
 func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
 	known.Issue(t, "the backup has no profile to rate them by, so they are released, though nothing can be rented yet")
 	r := onEC2(t, quick(100, 1500))

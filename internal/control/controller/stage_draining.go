@@ -90,8 +90,8 @@ func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 	}
 	use := func(m Machine) int {
 		switch a := l.health.ailing[m.Name]; {
-		case m.Stage == Requested && !l.health.attached(m.Name):
-			return 0
+		case m.Stage == Requested: // it is in no rating, even if it serves
+			return count(l.health.attached(m.Name))
 		case !l.health.attached(m.Name) && (m.coming() || !l.health.present(m.Name, l.env.Now())):
 			return 1
 		case !l.health.attached(m.Name) || a.Degraded: // one that has only just fallen silent may be slow, or moving
