@@ -331,6 +331,17 @@ func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
 	}
 }
 
+func TestALateRolloutBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
+	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
+	ads.DemandQPS = new(300.0)
+	r.change(ads)
+	late := canaryOf("ads/2", 0, 0)
+	late.Base, late.Rollout.Catalog = new(r.latest().Number), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}
+	r.change(Edit{Model: "ads", Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
+	_, err := r.try(late, false)
+	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+}
+
 func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
 	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
 	ads.DemandQPS, ads.Rollout.Catalog = new(300.0), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}

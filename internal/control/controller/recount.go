@@ -54,8 +54,9 @@ func (l *leader) recount(d *draft, now time.Duration) {
 		}
 	}
 	if len(found) > 0 {
-		l.freeNames(d, found)
-		l.adopt(d, l.wakeVersions(d, found))
+		if found = l.freeNames(d, found); len(found) > 0 {
+			l.adopt(d, l.wakeVersions(d, found))
+		}
 	} else if len(a.orphans) == 0 && a.counted() && !settling {
 		d.change.Counted = true
 		d.note("all that the cloud ran before the restore is known")
@@ -64,7 +65,8 @@ func (l *leader) recount(d *draft, now time.Duration) {
 
 // freeNames removes the machines that a draft only waits for, if orphans run under their names. A machine is asked for again only
 // once its request has been settled. So the lost versions settled such a request, and it is like any other that the backup lacks.
-func (l *leader) freeNames(d *draft, orphans []provider.Instance) {
+// It returns the orphans that needn't wait for the outcome of one that is being sent.
+func (l *leader) freeNames(d *draft, orphans []provider.Instance) []provider.Instance {
 	const cause = "asked for again after the backup"
 	runs := map[string]bool{}
 	for _, got := range orphans {
@@ -75,7 +77,13 @@ func (l *leader) freeNames(d *draft, orphans []provider.Instance) {
 	}
 	for _, r := range d.base.requestsAfter(&d.change) {
 		try := l.account.attempt(r)
-		if l.account.counted() || try.spent() || !slices.ContainsFunc(r.Machines, func(m provider.Machine) bool { return runs[m.Name] }) {
+		if try.calling && l.env.Now() < try.since+adoptWithin {
+			for _, asked := range r.Machines {
+				delete(runs, asked.Name)
+			}
+		}
+		sent := try.calling || try.lastDoubt > try.firstDoubt || (l.account.counted() && l.account.terms.Lag > 0)
+		if sent || try.spent() || !slices.ContainsFunc(r.Machines, func(m provider.Machine) bool { return runs[m.Name] }) {
 			continue // it may have been sent since the restore, or may still be open
 		}
 		d.change.Settled, try.outcome = append(d.change.Settled, r.Token), &provider.Outcome{Refusal: provider.ErrWithdrawn}
@@ -85,6 +93,7 @@ func (l *leader) freeNames(d *draft, orphans []provider.Instance) {
 			}
 		}
 	}
+	return slices.DeleteFunc(orphans, func(got provider.Instance) bool { return !runs[got.Machine.Name] })
 }
 
 // settling reports whether a machine has joined, and is yet to be rated.

@@ -105,6 +105,24 @@ func TestARestoreKeepsTheMachinesThatALaterRequestLaunchedForTheBackups(t *testi
 	r.expect(r.stillRented(ran) == len(ran) && len(r.live) == len(ran) && r.steady(), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }
 
+func TestARestoreKeepsAThrottledRequestsMachinesWhereListingsDoNotLag(t *testing.T) {
+	for _, budget := range []catalog.Money{16, 100} { // with the larger, the request is sent again
+		r := newRigOn(t, 1, quick(budget, 500), &cloud.Habits{Rents: cloud.Limit{Burst: 4, PerSecond: 1}})
+		r.await("the first pool", 10*time.Second, r.steady)
+		r.cloudNode.Pause()
+		r.change(Edit{DemandQPS: new(1400.0)})
+		backup := r.leader().Snapshot()
+		r.cloudNode.Resume()
+		r.await("the throttled machines", time.Minute, func() bool { return r.steady() && r.latest().RatedQPS >= 1400 })
+		ran := sortedKeys(r.live)
+		r.around = func(i int, rent rentCall, done rentDone) {
+			r.nodes[i].NewTimer(func() { rent(done) }).Set(r.nodes[i].Now() + 2*time.Second)
+		}
+		r.restoreAll(backup)
+		r.expect(r.stillRented(ran) == len(ran), "on $%d, %d of %d machines are left", budget, r.stillRented(ran), len(ran))
+	}
+}
+
 func TestACutThatARestoreKeepsEvictsNoRequestedMachineThatServes(t *testing.T) {
 	r := onEC2(t, quick(100, 500))
 	first := sortedKeys(r.live)
