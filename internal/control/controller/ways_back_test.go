@@ -270,7 +270,7 @@ func TestABackupsOpenRequestIsNeverLaunchedAfterACut(t *testing.T) {
 
 // The rig fails at a rent beside the request's machines.
 func TestABackupsOpenRequestKeepsItsMoneyWhileItsMachinesRun(t *testing.T) {
-	for _, habits := range []*cloud.Habits{nil, {ListLag: 5 * time.Second}} {
+	for _, habits := range []*cloud.Habits{nil, {ListLag: 5 * time.Second}, {ListLag: 5 * time.Second, Releases: cloud.Limit{Burst: 2, PerSecond: 1}}} {
 		r := newRigOn(t, 1, settings(100, 500), habits, func(r *rig) {
 			r.wrap = func(_ node.Env, p provider.Provider) provider.Provider { return p.(tapped).Provider } // so names are IDs
 		})
