@@ -5,4 +5,4 @@
 - **Cause:** A restore kept a witness's lower budget, and [remembered a higher one](second-restore-forgets.md). It forgot an equal one, and a revocation that its source had too.
 - **Fix:** It remembers those as well. At first it [dated such a revocation wrongly](remembered-revocation-too-late.md).
 - **Test:** `TestACutOrRevocationBackToAnEarlierBackupsOutlivesItsRestore`.
-- **A twin,** from the same tester's reading of the code: `c2b517d` keeps no list of void tokens, so two restores revived one that it had revoked. A restore now remembers how far back its witness's list goes, and which tokens were good then: `TestATokenThatTheLastReleaseRevokedStaysVoidThroughTwoRestores`.
+- **A twin,** from a reading of the code after the same test: `c2b517d` keeps no list of void tokens, so two restores revived one that it had revoked. A restore now remembers how far back its witness's list goes, and which tokens were good then: `TestATokenThatTheLastReleaseRevokedStaysVoidThroughTwoRestores`.

@@ -10,6 +10,8 @@
 
 **Test.** `TestAWarnedMachineStartsNoWholeQueryThatWouldOutlastIt`.
 
-**Cost.** After one such query, warned machines retire that much earlier until the dispatcher restarts.
+**Cost.** Within a minute of such a query, warned machines retire that much earlier, and the leader learns of it only then.
 
-**Left.** The first query of a new largest size can still go to a machine that ends under it. It is then tried again, if there is time.
+**What it broke.** At first the size was never forgotten. An independent test sent a few queries of 20 s, once, and warned machines stopped 40 s early much later. The size now lasts a minute (`TestALargeQueryLongAgoRetiresNoWarnedMachineEarly`).
+
+**Left.** The first such query for a minute can still go to a machine that ends under it. It is then tried again, if there is time.

@@ -5,4 +5,4 @@
 - **Cause:** During a rollout, only the heaviest version was entitled to its one machine.
 - **Fix:** So is every version that has weight and is to keep some.
 - **Tests:** `TestARolloutOnAShortBudgetKeepsTheMachineOfTheVersionThatItRaises`.
-- **Still open:** Two models that are both short can leave a cheap machine's price unspent, since each is planned within its own allowance. `TestKnownIssueTwoShortModelsSpendTheWholeBudget` shows it.
+- **Left then:** Two models that were both short could leave a cheap machine's price unspent. That [was fixed later](short-models-leave-money.md).

@@ -13,3 +13,5 @@
 **Test.** `TestTheRoutineCheckOfWeightsTakesOneRowAndStillSeesAChange`.
 
 **Cost.** Between split queries, a change that shows in only some rows may take 48 s to be seen. The dispatcher still doesn't know of the one row.
+
+**What it broke, and is open.** An independent test changed one ID's weights, and restarted the servers 8 s later. The change had gone unseen, so the workers took it for a new version and stayed out until they were restarted. That window was 3 s, and is now up to 48 s. `TestKnownIssueAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins` shows it. The fix stays, since its bug needed no trigger. Letting such a server in would risk new weights under an old name.

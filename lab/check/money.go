@@ -59,10 +59,10 @@ func (j *judge) obeys(v *record.Version, t time.Duration) {
 // A majority that has lost its disks must save nothing until it is restored.
 func (j *judge) savesCuts() {
 	stopped := j.leaderless().widen(newsDelay, Window)
-	losesDisks := slices.ContainsFunc(j.run.Scenario.Events, func(e scenario.Event) bool {
-		return e.Kill != nil && e.Kill.Role == node.Controller && e.Kill.Disk != scenario.DiskKept
-	})
 	for _, f := range j.facts.Faults {
+		losesDisks := slices.ContainsFunc(j.run.Scenario.Events, func(e scenario.Event) bool {
+			return e.Kill != nil && e.Kill.Role == node.Controller && e.Kill.Disk != scenario.DiskKept && (e.At-f.At).Abs() <= newsDelay
+		})
 		if f.Role == node.Controller {
 			stopped = stopped.or(spans{{f.At, f.At + Window}})
 		}

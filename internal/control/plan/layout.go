@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/policy"
 )
 
@@ -45,6 +46,9 @@ func (r *Request) arrange(n counts) Layout {
 	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
 	cells := int(math.Ceil(cores/maxBusy + limit*relayTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
+	if r.Protocol != catalog.Native {
+		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
+	}
 	if r.isBaseline() {
 		spare, spread = 0, 0
 		cells = max(cells, (r.slots(n)+largestBaselineCell-1)/largestBaselineCell)

@@ -237,3 +237,13 @@ func TestCautionAloneDoesNotUnderRateAPool(t *testing.T) {
 		t.Errorf("a pool that can't hold 80%% of its limit is rated at %.3f of it", got)
 	}
 }
+
+func TestAPoolForStockCallersGetsOnlyTheDispatchersThatItNeeds(t *testing.T) {
+	r, pool := request(t, "peak", 0.1), plan.Pool{"accel": 40, "mid": 38, "small": 295}
+	r.Dispatchers = 0
+	native := plan.Arrange(r, pool)
+	r.Protocol = catalog.GRPC
+	if stock := plan.Arrange(r, pool); native.Dispatchers != 6 || stock.Dispatchers != 2 {
+		t.Errorf("the Go client gets %+v, and gRPC %+v", native, stock)
+	}
+}

@@ -41,7 +41,8 @@ type batchPool struct {
 	frame  wire.Batch // scratch
 	unsent node.Conn  // the connection of the latest batch, which hasn't been flushed yet
 
-	largestWhole int // see noteWhole
+	largestWhole int           // see noteWhole
+	wholeUntil   time.Duration // when it is forgotten
 
 	// These are what failed batches have shown of contents and of senders.
 	records crashRecords
@@ -110,8 +111,8 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 		b.id |= wire.SecondOpinion
 	}
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
-	if b.products > s.batches.largestWhole && b.products > m.Type.Curve.Max() {
-		w.d.noteWhole(b.products)
+	if b.products > m.Type.Curve.Max() {
+		w.d.noteWhole(now, b.products)
 	}
 	s.batches.countApart(b)
 	w.startSpans(now, b)

@@ -44,3 +44,24 @@ func TestAWarnedMachineStartsNoWholeQueryThatWouldOutlastIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeQueryLongAgoRetiresNoWarnedMachineEarly(t *testing.T) {
+	const within, notice = time.Minute, 2 * time.Minute
+	r := newListwise(t, policy.Default, 0, onTime)
+	kind := &r.snapshot.Catalog.Types[0]
+	kind.Curve[1].Time, r.snapshot.Workload.Classes[0].Deadline = 1111*ms, within
+	r.publish()
+	env := r.start(node.Worker, "cpu-0")
+	backend := listwise{machine.NewBackend(env, *kind, 1), r, env, kind.Curve, onTime}
+	w := worker.New(env, worker.Options{Type: kind.Name, Membership: r.snapshot.Membership, Backend: backend})
+	env.NewTimer(func() { w.Warn(notice) }).Set(env.Now() + 22*time.Second)
+	r.world.RunFor(2 * time.Second)
+	r.send(0, "large", 10_000, within, "")
+	r.send(20*time.Second+notice-10*time.Second, "small", 10, within, "")
+	r.world.RunFor(2 * notice)
+	for i, s := range r.sent {
+		if s.result.Outcome != wire.Predicted {
+			t.Errorf("query %d ended as %v", i, s.result.Outcome)
+		}
+	}
+}

@@ -168,12 +168,27 @@ func (w *worker) warn(now, left time.Duration) {
 
 func (w *worker) planRetirement() {
 	curve := w.machine.Type.Curve
-	w.retireAt = w.reclaimAt - retireMargin - min(w.d.longest, 2*curve.Time(max(curve.Max(), w.d.batches.largestWhole)))
+	lastStart := func(products int) time.Duration {
+		return w.reclaimAt - retireMargin - min(w.d.longest, 2*curve.Time(max(curve.Max(), products)))
+	}
+	if w.retireAt = lastStart(w.d.batches.largestWhole); w.retireAt >= w.d.batches.wholeUntil {
+		w.retireAt = lastStart(0)
+	}
 }
 
+// wholeMemory is how long after a large whole query another like it is expected.
+const wholeMemory = time.Minute
+
 // noteWhole notes a batch that is over its machine's largest, as a query that goes whole may be. Warned machines leave time for it.
-func (d *Dispatcher) noteWhole(products int) {
-	d.batches.largestWhole = products
+func (d *Dispatcher) noteWhole(now time.Duration, products int) {
+	p := &d.batches
+	if now >= p.wholeUntil {
+		p.largestWhole = 0
+	}
+	if 2*products < p.largestWhole {
+		return
+	}
+	p.largestWhole, p.wholeUntil = max(p.largestWhole, products), now+wholeMemory
 	for _, w := range d.workers {
 		if w.retireAt != node.Never {
 			w.planRetirement()

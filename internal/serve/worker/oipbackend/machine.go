@@ -41,6 +41,7 @@ type Machine struct {
 	reclaimAt time.Duration // 0 until it is warned
 	leaving   bool
 	weighedAt time.Duration
+	glances   int           // checks of the weights so far
 	leftAt    time.Duration // when it last began to leave
 	complaint string        // the latest, which isn't logged again
 	stopped   func()
@@ -165,6 +166,7 @@ func (m *Machine) watch(b *backend) {
 	}
 	// Only a batch with part of a query checks the weights, and a drift would be taken for new ones at the next join.
 	weigh := (m.lineage.changedAt == 0 || b.model.Divides()) && m.env.Now()-m.weighedAt >= idleAfter
+	row := m.glances
 	var err, reweighed error
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
@@ -173,7 +175,7 @@ func (m *Machine) watch(b *backend) {
 			err = b.model.unchanged(ctx)
 		}
 		if err == nil && weigh && b.model.weights != nil {
-			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, int(began/idleAfter)) })
+			reweighed = b.inSlot(ctx, func(*seat) error { return b.model.glance(ctx, row) })
 		}
 		// A busy server may be slow to say how it is, and still score.
 		if errors.Is(err, context.DeadlineExceeded) {
@@ -188,7 +190,7 @@ func (m *Machine) watch(b *backend) {
 			err, trial = nil, 0
 		}
 		if weigh {
-			m.weighedAt = m.env.Now()
+			m.weighedAt, m.glances = m.env.Now(), row+1
 		}
 		if changed := errors.Is(reweighed, errReweighed); changed && b.model.Divides() {
 			err = cmp.Or(err, reweighed)

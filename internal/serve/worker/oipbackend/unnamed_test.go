@@ -1,17 +1,20 @@
 package oipbackend_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"larkspur/client"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -149,4 +152,37 @@ func TestTheRoutineCheckOfWeightsTakesOneRowAndStillSeesAChange(t *testing.T) {
 	before := joins.Load()
 	server.Store(new(counted(2)))
 	tiny.Eventually(t, "it has seen the change", func() bool { return joins.Load() > before })
+}
+
+func TestKnownIssueAServerThatRestartsSoonAfterAChangeOfSomeWeightsRejoins(t *testing.T) {
+	known.Issue(t, "the routine check sees one row of 16 every 3 s, so the change is taken for one made while the server was down")
+	var lastRow atomic.Uint32
+	var changed, down atomic.Bool
+	s := unnamed(1)
+	s.model = func(inputs []oip.Tensor) []oip.Tensor {
+		values := firsts(inputs)
+		if !changed.Load() && len(values) == 16 && values[0] != values[15] {
+			lastRow.Store(math.Float32bits(values[15]))
+		}
+		for i := range values {
+			if changed.Load() && math.Float32bits(values[i]) == lastRow.Load() {
+				values[i]++
+			}
+		}
+		return scoresOf(values)
+	}
+	s.before = func(w http.ResponseWriter, _ *http.Request, _ []oip.Tensor) bool {
+		refuses := down.Load()
+		if refuses {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return refuses
+	}
+	ready := newFront(t, serve(t, s).url+"?per_row=*").await(features(1, 1)).cluster.Dispatchers[0].Gateway.Ready
+	changed.Store(true)
+	time.Sleep(8 * time.Second)
+	down.Store(true)
+	tiny.Eventually(t, "it has left", func() bool { return !ready() })
+	down.Store(false)
+	tiny.Eventually(t, "it is back", ready)
 }
