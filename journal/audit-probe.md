@@ -56,3 +56,10 @@ The case is `bench-two-deadlines`, whose quick class has 25 ms. 29 queries ended
 Both come from one pause at 3.26 s, in which the load generator sent its queries up to 42 ms late, to both dispatchers. 127 of the 201 misses in promised time were due between 3.2 and 3.4 s.
 The witness saw no stall then, so nothing is excused. The host was busy, with up to 160 runnable threads, and the witness saw two stalls of that length later. So the host is the likely cause.
 The client library runs in the generator's process, and the record can't rule out a pause of its own.
+
+## The whole audit after the fixes
+
+| run | host | result |
+| --- | --- | --- |
+| `e61a05b2` | two clusters on 7 shared cores | Every case with a real model complained of a call that it couldn't read. That was the worker's question whether one shopper will do for all rows, so the audit now excuses just that call. Six cases broke promise 2, four of them on a host that stalled. Of those six, `rollout`, `cells-upgrade` and `model-all-slow` were run again on idle cores, and passed |
+| between `2d85edb6` and `b211ab1d`, without the last fixes to restores | six clusters on 24 idle cores | 92 cases and 3,863,190 attempts. One violation: in `model-all-slow`, one late query left a window with 98.88% of its products in time. The first run had three late ones there |

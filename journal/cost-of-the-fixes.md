@@ -61,3 +61,16 @@ On the same kind of host, three runs each. Cores that the hypervisor withheld ar
 | `reclaim --duration 160s` | the same | 99.974, 99.989 and 99.992%, for $529.68, $529.05 and $532.98. Each kept every promise | 99.924, 99.955 and 99.954%, for $541.48, $528.09 and $528.11. The first broke `1.local-outcome`, for 699 queries |
 
 In the first two rows the CPUs waited 19 to 27 s for the host's during `c2b517d`'s runs, and 2 to 4 s during the others. So those rows don't show that either commit is the better.
+
+## The peak, three more sets
+
+`bench peak --duration 20s`, in turn with `c2b517d`. Every run kept every promise. The last set, at `b211ab1d`, is in [Performance](../docs/performance.md#on-one-host).
+
+| commit | in time | $ a billion | dispatchers' cores |
+| --- | --- | --- | --- |
+| `3944927d` | 99.999, 99.991 and 99.996% | 498.61, 498.86 and 498.84 | 3.55, 3.60 and 3.65 |
+| `c2b517d` | 99.995, 99.999 and 99.999% | 497.95, 497.98 and 497.98 | 3.87, 3.85 and 3.98 |
+| `d699b106` | 99.974, 99.999 and 99.999% | 498.10, 498.78 and 498.72 | 3.45, 3.56 and 3.51 |
+| `c2b517d` | 99.997, 99.999 and 99.990% | 497.94, 497.93 and 497.97 | 3.83, 3.83 and 3.86 |
+
+By gRPC on 8 cores, those two commits broke promise 2 in five runs of six, with 84 to 98.6% in time, since they had [six dispatchers](six-cells-for-stock-callers.md).

@@ -332,14 +332,19 @@ func TestALateRolloutUndoesNoCatalogOrPrice(t *testing.T) {
 }
 
 func TestALateRolloutBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
-	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
-	ads.DemandQPS = new(300.0)
-	r.change(ads)
-	late := canaryOf("ads/2", 0, 0)
-	late.Base, late.Rollout.Catalog = new(r.latest().Number), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}
-	r.change(Edit{Model: "ads", Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
-	_, err := r.try(late, false)
-	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+	for _, onlyProfiles := range []bool{false, true} {
+		r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
+		ads.DemandQPS = new(300.0)
+		r.change(ads)
+		late, dropped := canaryOf("ads/2", 0, 0), r.initial.Catalog.Types[1]
+		if onlyProfiles {
+			dropped.InstanceTypes = nil
+		}
+		late.Base, late.Rollout.Catalog = new(r.latest().Number), &catalog.Catalog{Types: []catalog.Type{dropped}}
+		r.change(Edit{Model: "ads", Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
+		_, err := r.try(late, false)
+		r.expect(errors.Is(err, ErrConflict), "with only profiles (%v), it ended with %v", onlyProfiles, err)
+	}
 }
 
 func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {

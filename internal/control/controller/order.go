@@ -200,7 +200,7 @@ func (s *state) checkBase(e *Edit) error {
 		}
 	}
 	// A catalog names no price for a type that it drops, and a rollout's could bring that back.
-	if r := e.Rollout; r != nil && r.Catalog != nil && slices.ContainsFunc(r.Catalog.Types, func(t catalog.Type) bool { return len(t.InstanceTypes) > 0 }) {
+	if r := e.Rollout; r != nil && r.Catalog != nil {
 		if set := catalogSetting + s.Settings.Model(r.Model).suffix(); s.SetIn[set] > max(*e.Base, s.restored) {
 			return conflict{set, s.SetIn[set], *e.Base}
 		}
