@@ -1,0 +1,126 @@
+package controller
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/provider"
+	"larkspur/lab/known"
+)
+
+// forgetting is a cloud that no longer lists the instances that have ended, as EC2 after about an hour.
+type forgetting struct{ ec2Like }
+
+func (p forgetting) List(page string, done func(provider.Page, error)) {
+	p.ec2Like.List(page, func(got provider.Page, err error) {
+		got.Instances = slices.DeleteFunc(got.Instances, func(i provider.Instance) bool { return i.Ended })
+		done(got, err)
+	})
+}
+
+func TestKnownIssueACutThatARestoreKeepsEvictsForgottenMachinesFirst(t *testing.T) {
+	known.Issue(t, "a requested machine that serves is evicted before a silent one, though the cloud doesn't list that")
+	r := onEC2(t, quick(100, 1000))
+	first := sortedKeys(r.live)
+	backup := r.backUpALaunch(2000)
+	r.failType("cheap", errRejected)
+	r.stranger().Release(first[1:], func([]string, error) {})
+	r.RunFor(time.Second)
+	r.change(Edit{Budget: new(r.billed)})
+	r.RunFor(10 * time.Second)
+	r.heal()
+	ran := sortedKeys(r.live)
+	r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return forgetting{ec2Like{p, env, r}} } // the trigger
+	r.restoreAll(backup)
+	r.RunFor(10 * time.Second)
+	r.expect(r.stillRented(ran) == len(ran) && len(ran) > 1, "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
+
+// fillingPart is a cloud that launches four machines of the first request, and throttles the rest.
+type fillingPart struct {
+	provider.Provider
+	token *string
+}
+
+func (p fillingPart) Launch(r provider.Request, expires time.Duration, done rentDone) {
+	if *p.token = cmp.Or(*p.token, r.Token); r.Token != *p.token {
+		p.Provider.Launch(r, expires, done)
+		return
+	}
+	r.Machines = r.Machines[:4]
+	p.Provider.Launch(r, expires, func(o provider.Outcome, err error) {
+		o.Refusal = provider.ErrThrottled
+		done(o, err)
+	})
+}
+
+func TestKnownIssueARestoreKeepsTheRestOfAPartlyFilledRequestWhoseRepeatIsThrottled(t *testing.T) {
+	known.Issue(t, "between two tries of the request, the later machines' names are taken, so they are released")
+	r, token := onEC2(t, quick(100, 500)), ""
+	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+		return ec2Like{fillingPart{p, &token}, env, r}
+	}
+	r.killControllers()
+	r.startControllers()
+	r.RunFor(10 * time.Second)
+	backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+	var first time.Duration
+	r.launch = func(provider.Request) error {
+		if first == 0 {
+			first = r.Now()
+		}
+		if r.Now() < first+3*time.Second { // the trigger
+			return fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrThrottled)
+		}
+		return nil
+	}
+	r.restoreAll(backup)
+	r.RunFor(10 * time.Second)
+	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
+
+// The rig fails at a rent over the budget.
+func TestKnownIssueAnUpgradesWaitForListingsOutlastsAChangeOfLeader(t *testing.T) {
+	known.Issue(t, "until the latest format is saved, only the first leader knows of the wait")
+	r := onEC2(t, settings(40, 1000))
+	old, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
+	r.must(err)
+	r.launchFor(0, time.Second)
+	listedAt := r.Now() + 50*time.Second
+	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+		return unlisting{ec2Like{p, env, r}, listedAt}
+	}
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers)
+	for i := range r.disks {
+		r.must(r.disks[i].Save(consensus.Found(3, 1000, old)))
+	}
+	r.startControllers()
+	r.await("the recovery", time.Second, func() bool {
+		return !slices.ContainsFunc(r.controllers[:], func(c *Controller) bool { return c.Status().Recovering != "" })
+	})
+	r.nodes[2].Kill() // so the format stays
+	first := r.leader()
+	r.expect(!first.Config().Upgraded(), "the latest format is saved already")
+	first.member.Yield() // the trigger
+	r.RunFor(5 * time.Second)
+	r.change(Edit{DemandQPS: new(0.0)})
+	r.RunFor(time.Minute)
+}
+
+func TestKnownIssueATokenThatARestoreGaveUpStaysVoidOnceItsTenantHasAnother(t *testing.T) {
+	known.Issue(t, "the new token replaces none in the restored state, so nothing notes the old one as void")
+	r := ready(t, settings(10, 500))
+	monday := r.leader().Snapshot()
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	tuesday := r.leader().Snapshot()
+	r.restoreAll(monday) // the trigger
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: r.saved().Tenants.Index("web") < 0, TokenHash: tokenHash(2)}})
+	r.restoreAll(tuesday)
+	r.expect(!honours(r.saved().Tenants, tokenHash(1)), "the first token works again")
+}
