@@ -347,6 +347,16 @@ func TestALateRolloutBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
 	}
 }
 
+func TestALateRollbackBringsBackNoTypeThatItsModelHasDropped(t *testing.T) {
+	r := onEC2(t, quick(100, 500))
+	r.change(canaryOf("ranker/2", 0, 0))
+	late := Edit{Base: new(r.latest().Number), Rollback: &RollbackEdit{}}
+	r.RunFor(time.Minute)
+	r.change(Edit{Catalog: &catalog.Catalog{Types: r.initial.Catalog.Types[:1]}})
+	_, err := r.try(late, false)
+	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
+}
+
 func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
 	r, ads := onEC2(t, quick(100, 500)), rolloutOf("ads/1")
 	ads.DemandQPS, ads.Rollout.Catalog = new(300.0), &catalog.Catalog{Types: r.initial.Catalog.Types[1:]}

@@ -112,6 +112,17 @@ func (e *Edit) pricesInstanceTypes(s *Settings) bool {
 	})
 }
 
+// changesCatalogInUse reports whether an edit moves a model to another version, which may have a catalog of its own.
+func (e *Edit) changesCatalogInUse() (model string, changes bool) {
+	switch {
+	case e.Rollout != nil:
+		return e.Rollout.Model, true
+	case e.Rollback != nil:
+		return e.Rollback.Model, true
+	}
+	return "", false
+}
+
 // suffix returns what follows the name of a setting of the model, which may be nil.
 func (m *Model) suffix() string {
 	if m == nil || m.Traffic == nil {
@@ -199,9 +210,9 @@ func (s *state) checkBase(e *Edit) error {
 			}
 		}
 	}
-	// A catalog names no price for a type that it drops, and a rollout's could bring that back.
-	if r := e.Rollout; r != nil && r.Catalog != nil {
-		if set := catalogSetting + s.Settings.Model(r.Model).suffix(); s.SetIn[set] > max(*e.Base, s.restored) {
+	// A catalog names no price for a type that it drops, and another version's catalog could bring that back.
+	if model, changes := e.changesCatalogInUse(); changes {
+		if set := catalogSetting + s.Settings.Model(model).suffix(); s.SetIn[set] > max(*e.Base, s.restored) {
 			return conflict{set, s.SetIn[set], *e.Base}
 		}
 	}
