@@ -168,6 +168,9 @@ func (c *Cloud) writeBy(expires time.Duration, entries []Entry) error {
 		return nil
 	}
 	now := c.opts.Clock()
+	if now >= expires {
+		return ErrExpired
+	}
 	for i := range entries {
 		entries[i].At = now
 	}

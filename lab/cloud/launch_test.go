@@ -37,6 +37,30 @@ func TestALaunchThatTheDiskHoldsUpPastItsExpiryRentsNothing(t *testing.T) {
 	l.equal([]any{len(entries), entries[1].Name}, []any{2, "b"})
 }
 
+// countedStore counts the appends that are begun.
+type countedStore struct {
+	Memory
+	begun int
+}
+
+func (s *countedStore) Append(entries []Entry, confirm func() error) error {
+	s.begun++
+	return s.Memory.Append(entries, confirm)
+}
+
+// Whoever reads the file's lines would see the rent until it was taken out again.
+func TestALaunchThatHasExpiredIsNeverWritten(t *testing.T) {
+	l, store := &lab{T: t, world: virtual.NewWorld(1)}, &countedStore{}
+	c, err := New(l.world.Start(node.Peer{Role: node.Cloud, Name: "cloud"}), Options{
+		Listen: "cloud", Store: store, Launcher: l, Clock: func() time.Duration { return time.Minute },
+		Catalog: catalog.Catalog{Types: []catalog.Type{{Name: "box", Price: 5}}},
+	})
+	orFatal(t, err)
+	before := store.begun
+	_, err = c.launch(&provider.Call{Request: l.request("late"), Expires: time.Second}, false)
+	l.equal([]any{err, store.begun}, []any{ErrExpired, before})
+}
+
 // The last release calls a ledger with a field that it doesn't know damaged.
 func TestAFirstRequestLeavesNoNewFieldInTheLedger(t *testing.T) {
 	l := newLabWith(t, &Habits{ListLag: time.Minute})
