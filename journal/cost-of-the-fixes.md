@@ -74,3 +74,9 @@ In the first two rows the CPUs waited 19 to 27 s for the host's during `c2b517d`
 | `c2b517d` | 99.997, 99.999 and 99.990% | 497.94, 497.93 and 497.97 | 3.83, 3.83 and 3.86 |
 
 By gRPC on 8 cores, those two commits broke promise 2 in five runs of six, with 84 to 98.6% in time, since they had [six dispatchers](six-cells-for-stock-callers.md).
+
+## Faults at full scale
+
+`faults`, `reclaim --duration 160s` and `overload` had three runs each at `b211ab1d`, not in turn with another commit. [Performance](../docs/performance.md#on-one-host) has the valid ones.
+
+In the first round the CPUs waited 199 s for the host's, against 20 and 3 s in the others. The load generator fell behind in `faults` (94.1% in time) and `reclaim` (99.4%), so both were invalid. Both also reported `4.orphan` for the first pool before time 0, for 17 and 33 s. That wasn't traced. A guess is that the starved benchmark saw the version late.

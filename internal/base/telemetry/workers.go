@@ -66,6 +66,10 @@ func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, 
 		if w := m.workers[changed.Name]; w != nil && changed.State == config.Gone && w.Dispatcher == dispatcher {
 			w.lose("it has left its dispatcher, or was dropped for not answering")
 		}
+		if w := m.workers[changed.Name]; w != nil && changed.State == config.Serving && w.Dispatcher != dispatcher {
+			m.discount(w)
+			w.Dispatcher = dispatcher
+		}
 		// Until a dispatcher has described its workers, as one of an earlier release never does, their states are all that is known.
 		if state, attached := workerStates[changed.State]; attached && src.round == 0 && len(s.Workers) == 0 {
 			report := config.WorkerReport{Name: changed.Name, Type: changed.Type, Own: changed.Own, State: state}
@@ -82,6 +86,17 @@ func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, 
 	}
 	if s.LastWorkers {
 		src.round++
+	}
+}
+
+// discount takes a worker that has moved out of its old dispatcher's latest report, which may stand for some time yet.
+func (m *Meter) discount(w *sighting) {
+	old := m.sources[w.Dispatcher]
+	if old == nil || w.State == config.WorkerGone || w.State == config.WorkerSilent {
+		return
+	}
+	if i := slices.IndexFunc(old.usage, func(u config.Usage) bool { return u.Type == w.Type && u.Machines > 0 }); i >= 0 {
+		old.usage[i].Machines--
 	}
 }
 
