@@ -109,7 +109,8 @@ func resultOf(c call, r *route.Result) (Result, error) {
 	result := Result{ID: id, Model: r.Model.Name, ModelVersion: r.Model.Version, Dispatcher: r.Dispatcher, Version: r.Version}
 	if c.tensorRows > 0 {
 		var err error
-		if result.Outputs, err = tensor.Join(slices.Clone(r.Body), c.tensorRows); err != nil {
+		result.Outputs, err = tensor.Join(slices.Clone(r.Body), c.tensorRows)
+		if err != nil {
 			return Result{}, &Error{Kind: ErrInvalid, ID: id, Cause: err.Error(), Dispatcher: r.Dispatcher}
 		}
 		return result, nil
@@ -164,7 +165,8 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	var err error
 	if config.CA != nil || config.Token != "" {
 		end.AlwaysTLS = true
-		if end.Credentials, err = auth.ForClient(config.CA, strings.TrimSpace(config.Token)); err != nil {
+		end.Credentials, err = auth.ForClient(config.CA, strings.TrimSpace(config.Token))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -270,7 +272,8 @@ func (c *Client) enter(id string) error {
 func (c *Client) leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.count--; c.count == 0 {
+	c.count--
+	if c.count == 0 {
 		c.idle.Broadcast()
 	}
 }

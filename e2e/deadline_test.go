@@ -89,7 +89,8 @@ func (c *command) passedButForStalls(recordPath string) (whole, judged *report.R
 	if share := float64(filter.dropped) / float64(whole.Offered); share > maxDroppedShare {
 		c.Fatalf("the host stalled under %.1f%% of the queries, which is too many to leave out: %+v", 100*share, whole.Violations)
 	}
-	if judged = report.New(run, filter.tally, facts); judged.Err() != nil {
+	judged = report.New(run, filter.tally, facts)
+	if judged.Err() != nil {
 		c.Fatalf("%v: %+v", judged.Err(), judged.Violations)
 	}
 	return whole, judged
@@ -148,7 +149,8 @@ type stallFilter struct {
 func (f *stallFilter) Add(q *record.Query) {
 	if q.Flags&(record.Again|record.Stray) == 0 {
 		hit := func(s record.Stall) bool { return q.Due < s.Until+catchUp && q.Due+q.Took > s.At }
-		if f.dropping = (!q.InTime() || q.Sent > q.Deadline/4) && slices.ContainsFunc(f.stalls, hit); f.dropping {
+		f.dropping = (!q.InTime() || q.Sent > q.Deadline/4) && slices.ContainsFunc(f.stalls, hit)
+		if f.dropping {
 			f.dropped++
 		}
 	}

@@ -27,7 +27,8 @@ func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
 	}
 	dispatcher := startDispatcher("d")
 	hadWaitLeft := time.Since(began) < registrar.Window
-	if first.awaitText("msg=voting"); hadWaitLeft && !strings.Contains(first.stderr.String(), "the cluster is new") {
+	first.awaitText("msg=voting")
+	if hadWaitLeft && !strings.Contains(first.stderr.String(), "the cluster is new") {
 		t.Error("a new cluster's registrar waited")
 	}
 
@@ -40,7 +41,8 @@ func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
 	second.addr("addr")
 	startDispatcher("d")
 	startDispatcher("another")
-	if second.awaitText(`{"voting":true}`); time.Since(began) < registrar.Keep {
+	second.awaitText(`{"voting":true}`)
+	if time.Since(began) < registrar.Keep {
 		t.Errorf("after a restart it voted within %v", time.Since(began))
 	}
 }

@@ -32,7 +32,8 @@ var binary string
 func TestMain(m *testing.M) {
 	// The tests mostly wait on the clock, but each cluster's first plans take half a minute of CPU.
 	_ = flag.Set("test.parallel", strconv.Itoa(min(8, runtime.NumCPU())))
-	if flag.Parse(); testing.Short() {
+	flag.Parse()
+	if testing.Short() {
 		fmt.Println("-short skips every test on real processes")
 		return
 	}
@@ -109,7 +110,8 @@ func (u user) start(args ...string) *command {
 	u.Cleanup(func() {
 		c.signal(syscall.SIGKILL)
 		<-c.done
-		if c.expectNothingLeft(); u.Failed() {
+		c.expectNothingLeft()
+		if u.Failed() {
 			u.Logf("larkspur %s\n%s", strings.Join(args, " "), &c.stderr)
 		}
 	})
@@ -140,7 +142,8 @@ func (c *command) ended() bool {
 func (c *command) awaitText(text string) {
 	c.Helper()
 	said := func() bool { return strings.Contains(c.stdout.String()+c.stderr.String(), text) }
-	if c.await(strconv.Quote(text), func() bool { return said() || c.ended() }); !said() {
+	c.await(strconv.Quote(text), func() bool { return said() || c.ended() })
+	if !said() {
 		c.Fatalf("it ended without saying %q", text)
 	}
 }
@@ -152,7 +155,8 @@ func (c *command) exit() int {
 }
 
 func (c *command) succeed() string {
-	if c.Helper(); c.exit() != 0 {
+	c.Helper()
+	if c.exit() != 0 {
 		c.Fatalf("exit status %d\n%s", c.exit(), &c.stdout)
 	}
 	return c.stdout.String()

@@ -42,7 +42,8 @@ func TestARealModelTakesOverFromSimulatedMachines(t *testing.T) {
 		if query.exit() != 0 {
 			return ""
 		}
-		if decode(query.stdout.String(), &answer); answer.Model == "m" && !slices.Equal(answer.Scores, []float64{0.1, 1e-300}) {
+		decode(query.stdout.String(), &answer)
+		if answer.Model == "m" && !slices.Equal(answer.Scores, []float64{0.1, 1e-300}) {
 			t.Fatalf("the real model's scores came as %v", answer.Scores)
 		}
 		return answer.Model + "/" + answer.Version

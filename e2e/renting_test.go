@@ -93,7 +93,8 @@ func (r renter) scale(low, high float64, running func() int, checkAnswers func()
 	r.operate("demand", fmt.Sprint(low)).succeed()
 	r.await("machines to be released", func() bool { return running() < many })
 	r.Logf("the pool went from %d machines to %d, and back to %d", few, many, r.awaitPool(low, running))
-	if checkAnswers(); many <= few {
+	checkAnswers()
+	if many <= few {
 		r.Error("it didn't grow")
 	}
 }

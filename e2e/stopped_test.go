@@ -129,7 +129,8 @@ func TestAnAnswerInAKilledServersKernelIsDropped(t *testing.T) {
 func (c cluster) leaveInTheKernel(addr, id string, deadline time.Duration) net.Conn {
 	conn := c.sendUnread(addr, namedQuery(id, deadline, 200))
 	status := make([]byte, len("HTTP/1.1 200"))
-	if _, _ = io.ReadFull(conn, status); string(status) != "HTTP/1.1 200" {
+	_, _ = io.ReadFull(conn, status)
+	if string(status) != "HTTP/1.1 200" {
 		c.Fatalf("the first attempt got %q", status)
 	}
 	return conn

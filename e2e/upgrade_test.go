@@ -38,7 +38,8 @@ func (m *member) stop() {
 func TestTheLastReleaseIsUpgradedUnderLoadAndGoneBackTo(t *testing.T) {
 	u := newUser(t)
 	old := u
-	if old.release = os.Getenv(releaseEnv); old.release == "" {
+	old.release = os.Getenv(releaseEnv)
+	if old.release == "" {
 		t.Skipf("set %s to a binary of the last release", releaseEnv)
 	}
 	old.start("certs").succeed()
@@ -182,7 +183,8 @@ func (l *doubleLoad) send(gateways []string, token string, n int) {
 			r, _ := http.NewRequest(http.MethodPost, "http://"+gateways[(n/3+i)%len(gateways)]+"/v2/models/ranker/infer", strings.NewReader(body))
 			r.Header.Set("Authorization", "Bearer "+token)
 			code, text := statusAndText(http.DefaultClient.Do(r)) //nolint:bodyclose // statusAndText closes it
-			switch slowest[i] = time.Since(began); code {
+			slowest[i] = time.Since(began)
+			switch code {
 			case http.StatusOK:
 				l.predictions.Add(1)
 				responses.Add(1)
@@ -195,7 +197,8 @@ func (l *doubleLoad) send(gateways []string, token string, n int) {
 		})
 	}
 	// A host that stalled may have sent the second attempt after the ID could be used again.
-	if attempts.Wait(); responses.Load() > 1 && slices.Max(slowest) <= check.IDWindow {
+	attempts.Wait()
+	if responses.Load() > 1 && slices.Max(slowest) <= check.IDWindow {
 		l.Errorf("ID q%d got %d responses", n, responses.Load())
 	}
 }

@@ -103,7 +103,8 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if c.Cloud != "" {
 			opts.Provider = provider.NewClient(loop, c.Cloud)
 		} else if c.EC2Cluster != "" {
-			if opts.Provider, err = ec2.New(calls, loop, c.ec2Options()); err != nil {
+			opts.Provider, err = ec2.New(calls, loop, c.ec2Options())
+			if err != nil {
 				return running{}, err
 			}
 		}
@@ -154,7 +155,8 @@ func (c *controllerCommand) readSettings() (*settings.Cluster, error) {
 		return readJSON[settings.Cluster](c.SettingsJSON)
 	}
 	s, err := settings.Read(c.Settings)
-	if err = cmp.Or(settings.CheckScale(c.Scale), err); err != nil {
+	err = cmp.Or(settings.CheckScale(c.Scale), err)
+	if err != nil {
 		return nil, err
 	}
 	return s.Scale(c.Scale), nil

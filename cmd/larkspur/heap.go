@@ -55,7 +55,8 @@ func collectOnOtherCores(done <-chan struct{}, garbage uint64) {
 			return
 		case <-ticks:
 		}
-		if metrics.Read(allocated); allocated[0].Value.Uint64() >= next {
+		metrics.Read(allocated)
+		if allocated[0].Value.Uint64() >= next {
 			runtime.GOMAXPROCS(cores)
 			runtime.GC()
 			runtime.GOMAXPROCS(1)

@@ -88,7 +88,8 @@ func (c *hostCmd) options() (host.Options, error) {
 		hostname = "127.0.0.1"
 	}
 	if c.Dir == "" {
-		if c.Dir, err = os.UserCacheDir(); err != nil {
+		c.Dir, err = os.UserCacheDir()
+		if err != nil {
 			return opts, fmt.Errorf("--dir is needed: %w", err)
 		}
 		c.Dir = filepath.Join(c.Dir, "larkspur", "hosts")

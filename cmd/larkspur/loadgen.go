@@ -44,7 +44,8 @@ func (c *loadgenCmd) Run(ctx context.Context) error {
 	}
 	var answers *reference.Set
 	if reference.Command(s) != nil {
-		if answers, err = reference.Load(ctx, s, roleLog); err != nil {
+		answers, err = reference.Load(ctx, s, roleLog)
+		if err != nil {
 			return err
 		}
 	}
@@ -58,7 +59,8 @@ func (c *loadgenCmd) Run(ctx context.Context) error {
 }
 
 func (c *loadgenCmd) generator(loop *netloop.Loop, o load.Options) (*load.Generator, error) {
-	if o.Secret = loop.Credentials().Token(); o.Scenario.Protocol == catalog.Native {
+	o.Secret = loop.Credentials().Token()
+	if o.Scenario.Protocol == catalog.Native {
 		return load.New(loop, o), nil
 	}
 	runtime.GOMAXPROCS(1)

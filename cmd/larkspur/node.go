@@ -73,7 +73,8 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		f.Name = fmt.Sprintf("%s-%d", hostname, os.Getpid())
 	}
 	if f.WriteCounter != "" {
-		if f.writes, err = host.OpenWriteCounter(f.WriteCounter); err != nil {
+		f.writes, err = host.OpenWriteCounter(f.WriteCounter)
+		if err != nil {
 			return err
 		}
 	}

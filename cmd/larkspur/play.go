@@ -94,7 +94,8 @@ func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, f
 		if path == "" {
 			continue
 		}
-		if opts.Folder, err = os.MkdirTemp(filepath.Dir(path), ".larkspur-"); err != nil {
+		opts.Folder, err = os.MkdirTemp(filepath.Dir(path), ".larkspur-")
+		if err != nil {
 			return fmt.Errorf("can't write %s: %w", path, errors.Unwrap(err))
 		}
 		defer os.RemoveAll(opts.Folder)
@@ -136,7 +137,8 @@ func (f *playFlags) options() (play.Options, plan.Plan, error) {
 	}
 	s.Load = play.EndAt(s.Load, end)
 	s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.At > end })
-	if opts.FindCapacity = f.FindCapacity; f.FindCapacity {
+	opts.FindCapacity = f.FindCapacity
+	if f.FindCapacity {
 		s.Pool, s.DemandQPS, s.AutoDemand, s.Dispatchers, s.Events = first.Pool, 0, false, first.Dispatchers, nil
 	}
 	return opts, first, (&record.Run{Scenario: s}).Check()

@@ -70,7 +70,8 @@ func (c *profileCmd) Run(ctx context.Context) error {
 		return errors.New("the model doesn't say what it takes: pass --features, or name a sample_file in its URL")
 	}
 	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, features)}
-	if model, err = model.Probe(ctx, c.Largest, &trial); err != nil {
+	model, err = model.Probe(ctx, c.Largest, &trial)
+	if err != nil {
 		return err
 	} else if doubt := model.Doubt(); doubt != nil {
 		fmt.Fprintln(os.Stderr, "queries go whole, so each takes a call of its own:", doubt)

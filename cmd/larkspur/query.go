@@ -60,7 +60,8 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		conn.Close()
 	}
 	for i, score := range out.Scores {
-		if out.Exact = append(out.Exact, exactScore(score)); out.Scores64 != nil {
+		out.Exact = append(out.Exact, exactScore(score))
+		if out.Scores64 != nil {
 			out.Exact[i] = exactScore(out.Scores64[i])
 		}
 	}

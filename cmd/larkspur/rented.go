@@ -54,13 +54,15 @@ type reclaimNotice struct {
 }
 
 func (n *reclaimNotice) listen(loop *netloop.Loop, warn func(left time.Duration)) {
-	if n.warn = warn; n.at != 0 {
+	n.warn = warn
+	if n.at != 0 {
 		warn(max(0, n.at-loop.Now()))
 	}
 }
 
 func (n *reclaimNotice) hear(loop *netloop.Loop, left time.Duration) {
-	if n.at = loop.Now() + left; n.warn != nil {
+	n.at = loop.Now() + left
+	if n.warn != nil {
 		n.warn(left)
 	}
 }

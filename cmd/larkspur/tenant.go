@@ -54,7 +54,8 @@ func (f *tenantFlags) change(ctx context.Context, edit controller.TenantEdit, ne
 	edit.Name = f.Name
 	change := admin.Change{Tenant: &admin.TenantChange{TenantEdit: edit, NewToken: newToken}, DryRun: f.DryRun, BaseVersion: f.BaseVersion}
 	return call(&f.operatorFlags, func(a *admin.Client) (admin.Result, error) { return a.ChangeTenant(ctx, change) }, func(t table, r admin.Result) {
-		if showSaved(t, r); r.Token != "" {
+		showSaved(t, r)
+		if r.Token != "" {
 			t.row("\nIts token follows. The cluster keeps only a hash, so it can't be shown again.\n\n%s", r.Token)
 		}
 	})

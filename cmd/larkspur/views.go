@@ -79,7 +79,8 @@ func (c *viewsCommand) rows(setup views.Setup) (rows []*viewsRow, err error) {
 		designs = make([]views.Design, len(c.Designs))
 	}
 	for i, name := range c.Designs {
-		if designs[i], err = views.Lookup(name); err != nil {
+		designs[i], err = views.Lookup(name)
+		if err != nil {
 			return nil, err
 		}
 	}

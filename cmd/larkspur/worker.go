@@ -146,7 +146,8 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 	}
 	var runs catalog.ModelID
 	if c.Runs != "" {
-		if runs = catalog.ParseModelID(c.Runs); runs.Check() != nil {
+		runs = catalog.ParseModelID(c.Runs)
+		if runs.Check() != nil {
 			return running{}, fmt.Errorf("--runs: %w", runs.Check())
 		}
 		c.ModelVersion = runs.Version

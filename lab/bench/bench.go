@@ -84,7 +84,8 @@ func Play(ctx context.Context, opts Options) (*Run, error) {
 		return nil, err
 	}
 	defer func() { _ = os.RemoveAll(scratch) }()
-	if opts.Dir = cmp.Or(opts.Dir, scratch); opts.Credentials == "" {
+	opts.Dir = cmp.Or(opts.Dir, scratch)
+	if opts.Credentials == "" {
 		opts.Credentials = filepath.Join(scratch, "credentials")
 		if err := auth.Generate(opts.Credentials); err != nil {
 			return nil, err
@@ -132,7 +133,8 @@ func (c *cluster) run(loop *netloop.Loop, end func()) (run *Run, err error) {
 			err = failure
 			end()
 		case c.opts.Play.Idle:
-			if run, err = (&Run{Outcome: o}), c.opts.Up(c.target()); err != nil {
+			run, err = (&Run{Outcome: o}), c.opts.Up(c.target())
+			if err != nil {
 				end()
 			}
 		default:

@@ -111,7 +111,8 @@ func (c *cluster) lay() error {
 				for _, addr := range r.Addrs {
 					host.HoldPort(c.ctx, addr)
 				}
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					c.startWitnesses(c.startCloud)
 				}
 			}))
@@ -275,7 +276,8 @@ func (c *cluster) event(r *host.Remote, e *host.Event) {
 	case e.Node.Role == witness.Role:
 		c.witnessed(r, e)
 	case e.Carrying && !c.carrying[r]:
-		if c.carrying[r] = true; len(c.carrying) == len(c.carries) {
+		c.carrying[r] = true
+		if len(c.carrying) == len(c.carries) {
 			c.startRest()
 		}
 	case e.Started && m == nil:
@@ -321,7 +323,8 @@ func (c *cluster) heard(m *member, at time.Duration, line *report) {
 		c.player.Progress(name, *line.Totals)
 	case line.Answer != nil && len(m.waiting) > 0:
 		done := m.waiting[0]
-		if m.waiting = slices.Delete(m.waiting, 0, 1); line.Answer.Error != "" {
+		m.waiting = slices.Delete(m.waiting, 0, 1)
+		if line.Answer.Error != "" {
 			done(nil, fmt.Errorf("%s: %s", name, line.Answer.Error))
 		} else {
 			done(line.Answer, nil)

@@ -58,7 +58,8 @@ func (m *meter) follow(o play.Offer) {
 			for _, remote := range m.crew.Remotes {
 				r.open++
 				remote.Ask(host.Request{Measure: true}, func(reply *host.Reply, err error) {
-					if r.open--; err == nil {
+					r.open--
+					if err == nil {
 						m.add(r, sum, remote, reply, i == 0)
 					}
 				})

@@ -29,7 +29,8 @@ func TestTheMeterWaitsForASlowHostAndListsASilentOne(t *testing.T) {
 			t.Errorf("the hosts are %+v", hosts)
 		}
 	})
-	if world.RunFor(samplePatience + slowBy); summaries != 1 {
+	world.RunFor(samplePatience + slowBy)
+	if summaries != 1 {
 		t.Errorf("%d summaries", summaries)
 	}
 }

@@ -52,8 +52,11 @@ func parseFault(words []string, zero time.Time) (f outsideFault, err error) {
 			return f, fmt.Errorf("%q is not a number of seconds since 1970", unix)
 		}
 		f.at = time.UnixMicro(int64(seconds * 1e6)).Sub(zero)
-	} else if f.at, err = time.ParseDuration(words[2]); err != nil {
-		return f, err
+	} else {
+		f.at, err = time.ParseDuration(words[2])
+		if err != nil {
+			return f, err
+		}
 	}
 	if len(words) == 4 {
 		length, err := time.ParseDuration(words[3])

@@ -225,7 +225,8 @@ type gathering struct {
 func newGathering(n int, done func(error)) *gathering { return &gathering{n, done} }
 
 func (g *gathering) add(err error) {
-	if g.left--; g.left == 0 || err != nil && g.left > 0 {
+	g.left--
+	if g.left == 0 || err != nil && g.left > 0 {
 		g.left = -1
 		g.done(err)
 	}

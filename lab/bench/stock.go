@@ -19,7 +19,8 @@ func (c *cluster) gateways() map[string]string {
 	}
 	addrs := map[string]string{}
 	for _, d := range c.target().Dispatchers {
-		if addrs[d.Name] = d.GRPC; c.opts.Play.Scenario.Protocol.IsREST() {
+		addrs[d.Name] = d.GRPC
+		if c.opts.Play.Scenario.Protocol.IsREST() {
 			addrs[d.Name] = d.HTTP
 		}
 	}

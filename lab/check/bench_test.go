@@ -26,7 +26,8 @@ func BenchmarkJudgeALargeNoisyRun(b *testing.B) {
 	noisyFrom(r, 5*s, ms, machines(0, pool/2)...).Role = node.Worker
 	for i := range r.Rows {
 		q := &r.Rows[i]
-		if q.Dispatcher = fmt.Sprint("d", i%100); i%1000 < 100 {
+		q.Dispatcher = fmt.Sprint("d", i%100)
+		if i%1000 < 100 {
 			r.Facts.Stalls = append(r.Facts.Stalls, record.Stall{At: q.Due, Until: q.Due + 150*ms, Node: q.Dispatcher})
 			endLocally(q)
 		}

@@ -163,7 +163,8 @@ func (j *judge) violate(clause Clause, at time.Duration, format string, args ...
 // violateOver lists a violation. Past listedPerClause, it widens the clause's last one instead.
 func (j *judge) violateOver(clause Clause, at time.Duration, e extent, format string, args ...any) {
 	from, lastStart, until := e.from.Seconds(), e.lastStart.Seconds(), e.until.Seconds()
-	if j.found[clause]++; j.found[clause] <= listedPerClause {
+	j.found[clause]++
+	if j.found[clause] <= listedPerClause {
 		j.Violations = append(j.Violations, Violation{int(clause[0] - '0'), clause, at.Seconds(), from, lastStart, until, fmt.Sprintf(format, args...)})
 		return
 	}

@@ -162,7 +162,8 @@ func TestWindowsAgainstANaiveReading(t *testing.T) {
 		}
 		missedBefore := make([]int, len(r.Rows)+1)
 		for i := range r.Rows {
-			if missedBefore[i+1] = missedBefore[i]; !r.Rows[i].InTime() {
+			missedBefore[i+1] = missedBefore[i]
+			if !r.Rows[i].InTime() {
 				missedBefore[i+1]++
 			}
 		}

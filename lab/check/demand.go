@@ -82,7 +82,8 @@ func (j *judge) ruledOut(demand float64) (out spans) {
 		m, v, classes := j.marketAt(t), j.Versions.At(t), j.run.ClassesAt(t)
 		share := min(1, firstShare)
 		if limit := j.fleet.limit(m.working, v.Workload.Classes); limit > 0 {
-			if share = min(share, v.RatedQPS/limit); share < usualMinRating {
+			share = min(share, v.RatedQPS/limit)
+			if share < usualMinRating {
 				share = min(firstShare, max(share, minRating(m.best(0, classes), classes)))
 			}
 		}
@@ -135,7 +136,8 @@ func (j *judge) marketAt(t time.Duration) *market {
 		m.delay = max(m.delay, k.delay)
 		switch f := fl.faultAt(r.Machine, t); {
 		case f == nil:
-			if kept[r.Type]++; r.Booted <= t && fl.wanted[r.Machine].has(t) {
+			kept[r.Type]++
+			if r.Booted <= t && fl.wanted[r.Machine].has(t) {
 				m.working[k]++
 			}
 			paid[r.Type] = max(paid[r.Type], r.MaxPrice())
@@ -150,7 +152,8 @@ func (j *judge) marketAt(t time.Duration) *market {
 		price, soldOut := j.offer(&machineType, t)
 		machineType.Price = max(price, paid[machineType.Name])
 		limited := soldOut || machineType.MaxCount > 0
-		if machineType.MaxCount = max(0, machineType.MaxCount-tied[machineType.Name]); soldOut {
+		machineType.MaxCount = max(0, machineType.MaxCount-tied[machineType.Name])
+		if soldOut {
 			machineType.MaxCount = kept[machineType.Name]
 		}
 		if !limited || machineType.MaxCount > 0 {

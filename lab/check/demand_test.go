@@ -93,7 +93,8 @@ func TestNeededMachinesAreNotReleased(t *testing.T) {
 	ailing := func(tight bool, f record.Fault) func(*run) {
 		return func(r *run) {
 			f.Role, f.At = node.Worker, 15*s
-			if r.Facts.Faults = append(r.Facts.Faults, f); tight {
+			r.Facts.Faults = append(r.Facts.Faults, f)
+			if tight {
 				r.Facts.Versions[0].Budget, r.Facts.Versions[1].Budget = 40*catalog.Dollar, 40*catalog.Dollar
 			}
 		}

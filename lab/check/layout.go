@@ -68,7 +68,8 @@ func newLayout(run *record.Run) layout {
 		columns := make([]int, len(p.Classes))
 		for i, c := range p.Classes {
 			name := "class " + c.Name
-			if columns[i] = slices.Index(l.groups, name); columns[i] < 0 {
+			columns[i] = slices.Index(l.groups, name)
+			if columns[i] < 0 {
 				columns[i], l.groups = len(l.groups), append(l.groups, name)
 			}
 		}

@@ -93,7 +93,8 @@ func (j *judge) libraryOutcomes() {
 			if !cohort.Unavailable {
 				continue
 			}
-			if j.Library.Unavailable += e.Count; !openDuring(storeLost(path{client: cohort.Client, deadline: cohort.Deadline})) {
+			j.Library.Unavailable += e.Count
+			if !openDuring(storeLost(path{client: cohort.Client, deadline: cohort.Deadline})) {
 				unavailable.add(sent, e)
 			}
 		}

@@ -156,7 +156,8 @@ func TestInTime(t *testing.T) {
 			n := 0
 			r.Each(1, 0, recordtest.Length, func(q *record.Query) {
 				if belongs(q) {
-					if n++; n%every == 0 {
+					n++
+					if n%every == 0 {
 						late(q)
 					}
 				}
@@ -403,7 +404,8 @@ func TestNoChangeUndoesALaterOne(t *testing.T) {
 				amount    catalog.Money
 			}{{10 * s, node.Never, first}, {15 * s, 15 * s, second}} {
 				f := fault(r, kind, "", step.at, step.until)
-				if f.Amount = step.amount * catalog.Dollar; kind == record.Price {
+				f.Amount = step.amount * catalog.Dollar
+				if kind == record.Price {
 					f.Type = "box"
 				}
 			}

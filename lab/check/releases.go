@@ -192,7 +192,8 @@ func (j *judge) majorityIsWell(trouble *record.Fault, t time.Duration) bool {
 		noisy := trouble.Kind == record.Noise && slices.ContainsFunc(fl.noise, func(n noise) bool {
 			return n.victims[r.Machine] && n.At <= t && t <= n.Until && n.Delay >= trouble.Delay && n.Frozen >= trouble.Frozen
 		})
-		if all++; !noisy && !slices.ContainsFunc(fl.hit[r.Machine], harms) {
+		all++
+		if !noisy && !slices.ContainsFunc(fl.hit[r.Machine], harms) {
 			well++
 		}
 	}

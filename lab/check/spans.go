@@ -79,7 +79,8 @@ func atLeast(n int, sets []spans) (out spans) {
 	}
 	times, depth := slices.Sorted(maps.Keys(steps)), 0
 	for i, at := range times {
-		if depth += steps[at]; depth >= n {
+		depth += steps[at]
+		if depth >= n {
 			out = out.extend(Span{at, times[i+1]})
 		}
 	}

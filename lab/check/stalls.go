@@ -29,7 +29,8 @@ func newStalls(facts *record.Facts) *stalls {
 			s.nodeHosts[name] = []string{h.Name}
 		}
 		for _, client := range h.Clients {
-			if client = min(client, busyClients); !slices.Contains(s.clientHosts[client], h.Name) {
+			client = min(client, busyClients)
+			if !slices.Contains(s.clientHosts[client], h.Name) {
 				s.clientHosts[client] = append(s.clientHosts[client], h.Name)
 			}
 		}

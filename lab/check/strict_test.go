@@ -96,7 +96,8 @@ func TestOnlyWhatACutHasNoRoomForIsReleased(t *testing.T) {
 			v.Budget = budget * catalog.Dollar
 			fault(r, record.Budget, "", 20*s, 20*s).Amount = v.Budget
 			for i := n; i < 40; i++ {
-				if r.Facts.Ledger[i].Ended = ended; ended == node.Never {
+				r.Facts.Ledger[i].Ended = ended
+				if ended == node.Never {
 					v.Add(recordtest.Machine(i), "box", catalog.Dollar, record.Draining)
 				}
 			}

@@ -139,7 +139,8 @@ func (t *Tally) first(q *record.Query) {
 		count(flood)
 	} else {
 		for _, column := range [...]int{p.quartile(int(q.Size)), p.classes[q.Class]} {
-			if count(column); int(q.Client) < len(t.senders) {
+			count(column)
+			if int(q.Client) < len(t.senders) {
 				count(t.ownColumn(t.senders[q.Client].tenant, column))
 			}
 		}

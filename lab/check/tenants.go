@@ -35,7 +35,8 @@ type sender struct {
 // placeTenants lays out the tenants' counts, and a group for each flood. A run with neither counts nothing more.
 func (l *layout) placeTenants(s *scenario.Scenario) {
 	floods := s.Floods()
-	if l.shared = len(l.groups); len(s.Tenants)+len(floods) == 0 {
+	l.shared = len(l.groups)
+	if len(s.Tenants)+len(floods) == 0 {
 		return
 	}
 	first := len(l.groups)
@@ -153,7 +154,8 @@ func (j *judge) tenants(judged []int, loads *tenantLoads) {
 					j.holdGroup(TenantShare, column, g, "queries in time while tenant "+name+" was within its share")
 				}
 			}
-			if result.SecondsWithinShare = t.start(len(within)).Seconds(); tenant.Weight == 0 && all.Offered > 0 {
+			result.SecondsWithinShare = t.start(len(within)).Seconds()
+			if tenant.Weight == 0 && all.Offered > 0 {
 				if spare := j.spareFor(own.Buckets); spare > 0 {
 					result.SpareUsed = new(float64(all.InTimeProducts) / spare)
 				}

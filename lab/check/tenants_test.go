@@ -36,7 +36,8 @@ func floodedAmong(webWeight float64, n int, pick func(*record.Query) bool) func(
 			extra.ID, extra.Client, extra.Class, extra.Size = q.ID+1<<32, uint16(sc.Clients.Count), record.FloodClass, 90
 			refused := &extra
 			if clients[q.Client].Tenant == "web" && pick(q) {
-				if seen++; seen%n == 0 {
+				seen++
+				if seen%n == 0 {
 					refused = q
 				}
 			}

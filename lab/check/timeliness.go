@@ -148,7 +148,8 @@ func (j *judge) groups(atRating []int) {
 		}
 	}
 	for column, g := range groups {
-		if g.Name = t.groups[column]; g.Offered > 0 {
+		g.Name = t.groups[column]
+		if g.Offered > 0 {
 			j.Groups = append(j.Groups, g)
 		}
 		j.holdGroup(InTimeGroup, column, g, "queries at or below the rating in time")

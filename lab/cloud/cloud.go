@@ -133,7 +133,8 @@ func New(env node.Env, opts Options) (*Cloud, error) {
 			return nil, fmt.Errorf("the ledger has a machine of type %q, which the catalog lacks", l.rent.Type)
 		}
 	}
-	if c.addr, err = env.Listen(opts.Listen, c.accept); err != nil {
+	c.addr, err = env.Listen(opts.Listen, c.accept)
+	if err != nil {
 		return nil, err
 	}
 	c.timer = env.NewTimer(c.advance)
@@ -221,7 +222,8 @@ func (c *Cloud) apply(e Entry) {
 		c.leases[e.Name], c.live[e.Name], c.timed[e.Name] = l, l, l
 		c.counts[e.Type]++
 	case Booted:
-		if l.booted = true; l.reclaimAt == node.Never {
+		l.booted = true
+		if l.reclaimAt == node.Never {
 			delete(c.timed, e.Name)
 		}
 	case Warned:

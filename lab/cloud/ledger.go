@@ -163,7 +163,8 @@ type oldFile struct {
 
 // readLedger returns a ledger's entries, and the lines that hold them. If the file has an older format, it returns that too.
 func readLedger(path string) (entries []Entry, lines []byte, old oldFile, err error) {
-	if lines, err = durable.ReadFile(path); err != nil {
+	lines, err = durable.ReadFile(path)
+	if err != nil {
 		return nil, nil, old, err
 	}
 	if bytes.HasPrefix(lines, []byte(format2Start)) {
@@ -172,8 +173,11 @@ func readLedger(path string) (entries []Entry, lines []byte, old oldFile, err er
 	if bytes.HasPrefix(lines, []byte(format1Start)) {
 		// A last line without its newline was cut short by a crash, so its call was never answered.
 		old, lines = oldFile{1, lines}, lines[:bytes.LastIndexByte(lines, '\n')+1]
-	} else if lines, err = durable.Content(lines, cmp.Or(old.format, ledgerFormat)); err != nil {
-		return nil, nil, old, fmt.Errorf("%s: %w", path, err)
+	} else {
+		lines, err = durable.Content(lines, cmp.Or(old.format, ledgerFormat))
+		if err != nil {
+			return nil, nil, old, fmt.Errorf("%s: %w", path, err)
+		}
 	}
 	n := 0
 	for line := range bytes.Lines(lines) {

@@ -89,7 +89,8 @@ func (c *Cloud) release(call *provider.Call) (ended []string, err error) {
 		if l != nil && l.rent.Cluster != call.Cluster {
 			continue
 		}
-		if ended = append(ended, name); l != nil {
+		ended = append(ended, name)
+		if l != nil {
 			e := l.entry(Released, 0)
 			e.Token = call.Mark
 			entries = append(entries, e)

@@ -66,7 +66,8 @@ func TestASteadyClockIsNeverSetBack(t *testing.T) {
 		{time.Minute, time.Second, time.Hour + time.Second}, // it was set back
 		{2 * time.Hour, 2 * time.Second, 2 * time.Hour},     // the host was suspended
 	} {
-		if wall, elapsed = step.wall, step.elapsed; clock() != step.want {
+		wall, elapsed = step.wall, step.elapsed
+		if clock() != step.want {
 			t.Errorf("%+v gave %v", step, clock())
 		}
 	}

@@ -103,7 +103,8 @@ func (p *Proxy) createFleet(call url.Values) reply {
 		return reply{http.StatusOK, bare}
 	case !repeated:
 		f.call = call.Encode()
-		if f.reply = p.fill(call); f.reply.status == http.StatusOK {
+		f.reply = p.fill(call)
+		if f.reply.status == http.StatusOK {
 			f.reply.body.child("fleetId").Text = "fleet-" + token
 			p.fleets[token] = f
 		}
@@ -141,7 +142,8 @@ func (p *Proxy) fill(call url.Values) reply {
 	r := reply{http.StatusOK, newBody("CreateFleetResponse")}
 	if granted > 0 {
 		call.Set(size, strconv.Itoa(granted))
-		if r = p.forward(call); r.status != http.StatusOK {
+		r = p.forward(call)
+		if r.status != http.StatusOK {
 			return r
 		}
 	}
@@ -152,7 +154,8 @@ func (p *Proxy) fill(call url.Values) reply {
 		for _, id := range group.child("instanceIds").Children {
 			i := &instance{launched: time.Now(), tags: map[string]string{}, kill: func() {}}
 			i.addTags(call, "TagSpecification.1.Tag")
-			if p.instances[id.Text] = i; p.opts.Boot != nil {
+			p.instances[id.Text] = i
+			if p.opts.Boot != nil {
 				i.kill = p.opts.Boot(p.metadataURL(id.Text))
 			}
 		}

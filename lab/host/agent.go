@@ -158,7 +158,8 @@ func (a *Agent) spawn(n node.Peer, spec proc.Spec) *child {
 	spec.Exited = func(cpu time.Duration, err error) {
 		a.env.Post(func() {
 			delete(s.running, c)
-			if s.spent[n.Role] += cpu; s == a.shift {
+			s.spent[n.Role] += cpu
+			if s == a.shift {
 				a.exited(c, spec.Log, err)
 			}
 		})

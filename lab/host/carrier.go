@@ -60,7 +60,8 @@ func newCarrier(a *Agent, carry Carry) *carrier {
 
 // leave asks the cloud to have the machines replaced. It calls done when they are, or can't be.
 func (c *carrier) leave(done func()) {
-	if c.left = done; !c.tether.open {
+	c.left = done
+	if !c.tether.open {
 		c.mayGo(nil)
 		return
 	}

@@ -136,11 +136,13 @@ func (c *Crew) deliver(r *Remote, body []byte) error {
 	r.skew.Observe(b.Sent, c.env.Now())
 	for i := range b.Items {
 		e := &b.Items[i]
-		if e.At = r.skew.Local(e.At); e.Reply == nil {
+		e.At = r.skew.Local(e.At)
+		if e.Reply == nil {
 			c.opts.Event(r, e)
 		} else if done := r.waiting[e.Reply.ID]; done != nil {
 			delete(r.waiting, e.Reply.ID)
-			if e.Reply.At = e.At; e.Reply.Error == "" {
+			e.Reply.At = e.At
+			if e.Reply.Error == "" {
 				done(e.Reply, nil)
 			} else {
 				done(nil, fmt.Errorf("host %s: %s", r.Name, e.Reply.Error))
@@ -169,7 +171,8 @@ func (l *call) Frame(conn node.Conn, kind byte, body []byte) {
 	var err error
 	switch {
 	case kind == kindHello && l.remote == nil && json.Unmarshal(body, &h) == nil:
-		if l.remote, err = l.crew.greet(conn, &h); err != nil {
+		l.remote, err = l.crew.greet(conn, &h)
+		if err != nil {
 			node.SendJSON(conn, kindWelcome, welcome{Refusal: err.Error(), Later: errors.Is(err, errNameTaken)})
 		}
 	case kind == kindHeartbeat && l.remote != nil:

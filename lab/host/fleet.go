@@ -166,7 +166,8 @@ func (f *Fleet) join(c node.Conn, j joining) *member {
 
 	has := map[string]bool{}
 	for _, name := range j.Machines {
-		if has[name] = true; !f.Running(name) {
+		has[name] = true
+		if !f.Running(name) {
 			m.order(machine.Order{Machine: name, Kill: true})
 		} else if f.placed[name] == nil {
 			f.placed[name] = &placement{host: m}

@@ -157,7 +157,8 @@ func TestAMachineBootsWhereItsProcessWasStarted(t *testing.T) {
 	slices.Reverse(names)
 	y.boot(names...)
 	for _, h := range hosts {
-		if y.expect(h, slices.Sorted(maps.Keys(h.notices))...); len(h.machines) != 10 {
+		y.expect(h, slices.Sorted(maps.Keys(h.notices))...)
+		if len(h.machines) != 10 {
 			t.Errorf("%d machines", len(h.machines))
 		}
 	}

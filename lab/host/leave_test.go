@@ -30,7 +30,8 @@ func TestAHostThatStopsWaitsForItsMachinesReplacements(t *testing.T) {
 		for _, name := range []string{"a", "b", "c"} {
 			y.fleet.Start(cloud.Machine{Name: name})
 		}
-		if y.RunFor(5 * time.Second); stopped || !slices.Equal(warned, []string{"old"}) || len(other.machines) != 3 {
+		y.RunFor(5 * time.Second)
+		if stopped || !slices.Equal(warned, []string{"old"}) || len(other.machines) != 3 {
 			t.Fatalf("stopped: %v; %v were warned, and the other host has %v", stopped, warned, other.machines)
 		}
 		switch until {
@@ -41,7 +42,8 @@ func TestAHostThatStopsWaitsForItsMachinesReplacements(t *testing.T) {
 		case "the cloud has gone":
 			y.cloud.Kill()
 		}
-		if y.RunFor(3 * time.Second); !stopped {
+		y.RunFor(3 * time.Second)
+		if !stopped {
 			t.Errorf("it still waits after %s", until)
 		}
 	}

@@ -41,11 +41,13 @@ func findPort(r PortRange, listenHost string) (port int, lock net.Listener, err 
 	for i, first := 0, rand.IntN(size); i < size; i++ {
 		port = r.First + (first+i)%size
 		number := strconv.Itoa(port)
-		if lock, err = lockPort(number, "agent"); err != nil {
+		lock, err = lockPort(number, "agent")
+		if err != nil {
 			continue
 		}
 		var probe net.Listener
-		if probe, err = lockPort(number, "bench"); err == nil {
+		probe, err = lockPort(number, "bench")
+		if err == nil {
 			_ = probe.Close()
 			probe, err = net.Listen("tcp", net.JoinHostPort(listenHost, number))
 		}

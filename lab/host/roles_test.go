@@ -30,7 +30,8 @@ func TestAnAgentStartsOnlyItsOwnRolesInItsOwnFolder(t *testing.T) {
 
 func TestARoleComesBackOnTheDiskThatWasAskedFor(t *testing.T) {
 	must := func(err error) {
-		if t.Helper(); err != nil {
+		t.Helper()
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -62,7 +62,8 @@ func (t *tether) Opened(c node.Conn) {
 }
 
 func (t *tether) Frame(_ node.Conn, kind byte, body []byte) {
-	if t.heard = t.env.Now(); kind != kindHeartbeat {
+	t.heard = t.env.Now()
+	if kind != kindHeartbeat {
 		t.frame(kind, body)
 	}
 }

@@ -28,7 +28,8 @@ func (a *Agent) writeCounterOf(role node.Role) (writeCounter, error) {
 		return writeCounter{}, err
 	}
 	c := writeCounter{path: fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd)}
-	if err = unix.Ftruncate(fd, counterBytes); err == nil {
+	err = unix.Ftruncate(fd, counterBytes)
+	if err == nil {
 		c.count, err = OpenWriteCounter(c.path)
 	}
 	if err != nil {

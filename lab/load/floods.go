@@ -33,7 +33,8 @@ func newSchedules(run *record.Run, seats []seat) *schedules {
 
 // advance moves to the next query.
 func (s *schedules) advance() {
-	if s.schedule.advance(); len(s.all) > 1 {
+	s.schedule.advance()
+	if len(s.all) > 1 {
 		s.choose()
 	}
 }

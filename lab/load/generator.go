@@ -110,7 +110,8 @@ func seatsOf(clients []scenario.Client, first, generator, generators int) (own [
 	loads := make([]float64, generators)
 	for _, s := range all {
 		least := slices.Index(loads, slices.Min(loads))
-		if loads[least] += s.load(); least == generator {
+		loads[least] += s.load()
+		if least == generator {
 			own = append(own, s)
 		}
 	}

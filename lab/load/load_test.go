@@ -129,7 +129,8 @@ func (s *server) Frame(c node.Conn, kind byte, body []byte) {
 		if s.seen[q.Key] {
 			r.Outcome, r.Body = wire.Duplicate, nil
 		}
-		if s.seen[q.Key] = true; len(q.Rows.Data) > 0 {
+		s.seen[q.Key] = true
+		if len(q.Rows.Data) > 0 {
 			s.products[q.Rows.Product(q.Rows.Count-1)] = true
 		}
 		if s.spoil != nil && len(s.seen) == 100 {
@@ -153,7 +154,8 @@ func newRig(t *testing.T, o Options) *rig {
 		t.Fatal(err)
 	}
 	r.client, o.Dispatchers = r.Start(node.Peer{Role: node.Client, Name: "load"}), []string{"d0"}
-	if r.gen = New(r.client, o); !r.RunUntil(time.Second, r.gen.Ready) {
+	r.gen = New(r.client, o)
+	if !r.RunUntil(time.Second, r.gen.Ready) {
 		t.Fatal("the generator never became ready")
 	}
 	return r

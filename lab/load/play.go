@@ -193,12 +193,14 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		return
 	}
 	if g.reference != nil {
-		if row.Flags |= record.Checked; !g.reference.Right(row.ID, int(row.Size), &r.Reply) {
+		row.Flags |= record.Checked
+		if !g.reference.Right(row.ID, int(row.Size), &r.Reply) {
 			row.Flags |= record.Wrong
 		}
 		return
 	}
-	if g.scores = g.scores[:0]; len(g.run.rolledOut) > 0 {
+	g.scores = g.scores[:0]
+	if len(g.run.rolledOut) > 0 {
 		g.scoredBy[r.Model.String()]++
 	}
 	if !q.hollow {
@@ -223,7 +225,8 @@ func (p *playing) close(q *open) {
 }
 
 func (p *playing) closeAttempt(t *twin) {
-	if t.open--; t.open == 0 {
+	t.open--
+	if t.open == 0 {
 		p.sink.Add(&t.first)
 		p.sink.Add(&t.again.row)
 		delete(p.twins, t.again.number)

@@ -57,7 +57,8 @@ func (s *Search) Next() (*record.Run, bool) {
 
 // Report says whether the latest trial held.
 func (s *Search) Report(held bool) {
-	if s.trials++; held {
+	s.trials++
+	if held {
 		s.held = s.next
 	} else {
 		s.failed = s.next

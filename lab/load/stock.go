@@ -25,7 +25,8 @@ func NewStock(env node.Env, o Options, so stock.Options) (*Generator, error) {
 	so.Stray = func(r *route.Result) { g.stray(0, r) }
 	callers := map[string]sender{} // by token
 	for _, seat := range seatsFor(s, o.Share, max(1, o.Shares)) {
-		if so.Token = s.Token(o.Secret, seat.Tenant); callers[so.Token] == nil {
+		so.Token = s.Token(o.Secret, seat.Tenant)
+		if callers[so.Token] == nil {
 			caller, err := stock.New(env, so)
 			if err != nil {
 				return nil, err

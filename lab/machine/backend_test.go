@@ -55,7 +55,8 @@ func TestEachMachineDrawsOneSpeed(t *testing.T) {
 	times := make([]float64, 1000)
 	for i := range times {
 		b := boot(fmt.Sprint("m", i), catalog.Type{SpeedSpread: 0.1})
-		if times[i] = b.runBatch(new(worker.Job)); b.runBatch(new(worker.Job)) != times[i] {
+		times[i] = b.runBatch(new(worker.Job))
+		if b.runBatch(new(worker.Job)) != times[i] {
 			t.Fatal("its speed changed")
 		}
 	}
@@ -81,7 +82,8 @@ func TestBusyMachinePassesItsKneeAndRecovers(t *testing.T) {
 func TestSlowdownStartsAndEnds(t *testing.T) {
 	b := boot("m", catalog.Type{})
 	for _, factor := range []float64{3, 1} {
-		if b.Slow(factor); b.runBatch(new(worker.Job)) != 10*factor {
+		b.Slow(factor)
+		if b.runBatch(new(worker.Job)) != 10*factor {
 			t.Fatalf("factor %v had no effect", factor)
 		}
 	}

@@ -101,7 +101,8 @@ func (s *stopwatch) judge(network time.Duration) (worst float64) {
 	for n, times := range s.times {
 		got, want := time.Duration(stat.Mean(times, nil))-network, s.profile.Curve.Time(n)
 		off := float64((got - want).Abs()) / float64(max(want*3/100, time.Millisecond))
-		if worst = max(worst, off); off > 1 {
+		worst = max(worst, off)
+		if off > 1 {
 			s.t.Errorf("%d products took %v, want %v", n, got, want)
 		}
 	}

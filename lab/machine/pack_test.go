@@ -27,7 +27,8 @@ func TestPackedMachinesServeUnderTheirOwnNames(t *testing.T) {
 	watches, left := map[string]*stopwatch{}, 5
 	for i := range left {
 		s, spec := newStopwatch(t, loop, profile, 2, func() {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				loop.Stop()
 			}
 		})

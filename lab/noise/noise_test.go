@@ -44,7 +44,8 @@ func TestVictimsFreezeIndependentlyAtPoissonTimes(t *testing.T) {
 	for i := range time.Duration(looks) {
 		now := i * 2 * time.Second // longer than any freeze
 		if frozen, other := a.Thaw(now) > now, b.Thaw(now) > now; frozen {
-			if first++; other {
+			first++
+			if other {
 				both++
 			}
 		}

@@ -138,7 +138,8 @@ func (p *Player) kill(k *scenario.Kill, victims []node.Peer) {
 		f.Restarted = p.env.Now()
 		for _, v := range victims {
 			p.revive(v, k.Disk, func() {
-				if left--; left == 0 {
+				left--
+				if left == 0 {
 					f.Until = p.env.Now()
 				}
 			})
@@ -182,7 +183,8 @@ func (p *Player) setSpotPrice(e *scenario.Price) {
 			return
 		}
 		f := p.note(record.Fault{Kind: record.SpotPrice, Amount: e.Price, Type: e.Type}, nil)
-		if f.At, f.Until = asked, p.env.Now(); len(warned) > 0 {
+		f.At, f.Until = asked, p.env.Now()
+		if len(warned) > 0 {
 			p.noteReclaim(warned, asked, cloud.SpotNotice)
 		}
 	})

@@ -45,7 +45,8 @@ func (p *Player) pause(e *scenario.Pause, victims []node.Peer) {
 	p.after(e.For, func() {
 		for _, v := range victims {
 			h := p.harmOf(v)
-			if h.pauses = without(h.pauses, f); len(h.pauses) == 0 {
+			h.pauses = without(h.pauses, f)
+			if len(h.pauses) == 0 {
 				p.stage.Resume(v)
 			}
 		}

@@ -82,7 +82,8 @@ func (h *history) Saved(controller string, at time.Duration, s Saving) {
 		return
 	}
 	h.known[content] = len(h.facts.Versions)
-	if h.facts.Versions = append(h.facts.Versions, v); v.Version >= h.latest().Version {
+	h.facts.Versions = append(h.facts.Versions, v)
+	if v.Version >= h.latest().Version {
 		h.newest, h.ready = len(h.facts.Versions)-1, s.Ready
 	}
 }
@@ -111,7 +112,8 @@ func (p *Player) missing() string {
 	v := p.latest()
 	serving, all, current := 0, 0, 0
 	for _, g := range v.Pool {
-		if all += len(g.Machines); g.State == string(controller.Serving) {
+		all += len(g.Machines)
+		if g.State == string(controller.Serving) {
 			serving += len(g.Machines)
 		}
 	}
@@ -199,7 +201,8 @@ func rentals(entries []cloud.Entry, zero time.Duration, habits *cloud.Habits) []
 			out[line[e.Name]].Booted = e.At - zero
 		case cloud.Released, cloud.Reclaimed:
 			r := &out[line[e.Name]]
-			if r.Ended = e.At - zero; habits != nil {
+			r.Ended = e.At - zero
+			if habits != nil {
 				r.Overrun = max(0, r.Rented+habits.MinimumBill-r.Ended)
 			}
 		}

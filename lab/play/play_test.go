@@ -107,14 +107,16 @@ func perform(t *testing.T, world, seed uint64, events ...scenario.Event) ([]stri
 	d := &diary{env: w.Start(node.Peer{Role: node.Operator}), dead: map[string]bool{}}
 	var outcome *Outcome
 	Play(d.env, d, Options{Scenario: s}, func(o *Outcome, e error) { outcome, err = o, e })
-	if w.RunFor(time.Minute); outcome == nil {
+	w.RunFor(time.Minute)
+	if outcome == nil {
 		t.Fatalf("the play ended with %v", err)
 	}
 	return d.entries, outcome.Facts
 }
 
 func expect(t *testing.T, got []string, want ...string) {
-	if t.Helper(); !slices.Equal(got, want) {
+	t.Helper()
+	if !slices.Equal(got, want) {
 		t.Errorf("got  %q\nwant %q", got, want)
 	}
 }
@@ -124,7 +126,8 @@ func TestTheSeedAloneDrawsTheVictims(t *testing.T) {
 	first, _ := perform(t, 1, 7, kill)
 	again, _ := perform(t, 2, 7, kill)
 	other, _ := perform(t, 1, 8, kill)
-	if expect(t, again, first...); len(first) != 5 || slices.Equal(first, other) {
+	expect(t, again, first...)
+	if len(first) != 5 || slices.Equal(first, other) {
 		t.Errorf("seed 7 hit %q, and seed 8 %q", first, other)
 	}
 }
@@ -174,7 +177,8 @@ func TestAFaultThatHitsNoOneExcusesNothing(t *testing.T) {
 		events = append(events, scenario.Event{At: time.Duration(len(events)) * sec, Kill: &scenario.Kill{Victims: scenario.Victims{Role: role, Count: 1}}})
 	}
 	got, facts := perform(t, 1, 1, events...)
-	if expect(t, got, "0s kill controller-2", "2s kill cloud-1"); len(facts.Faults) != 2 {
+	expect(t, got, "0s kill controller-2", "2s kill cloud-1")
+	if len(facts.Faults) != 2 {
 		t.Errorf("noted %+v", facts.Faults)
 	}
 }

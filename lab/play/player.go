@@ -129,7 +129,8 @@ func (p *Player) awaitPool(limit time.Duration) {
 		limit = min(limit, p.env.Now()+startLimit)
 	}
 	missing := p.missing()
-	switch p.begun = missing == ""; {
+	p.begun = missing == ""
+	switch {
 	case p.begun && p.opts.Idle:
 		p.finish(&Outcome{Facts: &p.facts}, nil)
 	case p.begun:
@@ -197,7 +198,8 @@ func (p *Player) probe(search *load.Search, best *Outcome) {
 	}
 	p.offer(trial, func(o *Outcome) {
 		var err error
-		if o.held, err = check.Held(trial, o.Tally); err != nil {
+		o.held, err = check.Held(trial, o.Tally)
+		if err != nil {
 			p.Fail(err)
 			return
 		}

@@ -59,7 +59,8 @@ func (c *Child) fork(spec Spec) (err error) {
 			}
 		}
 	}()
-	if files[0], c.in, err = os.Pipe(); err != nil {
+	files[0], c.in, err = os.Pipe()
+	if err != nil {
 		return err
 	}
 	if spec.Line == nil {

@@ -44,7 +44,8 @@ func readFields(pid int, file string, first, second int) (values [2]int64, err e
 	if len(fields) <= second {
 		return values, fmt.Errorf("process %d: %s is too short", pid, file)
 	}
-	if values[0], err = strconv.ParseInt(string(fields[first]), 10, 64); err == nil {
+	values[0], err = strconv.ParseInt(string(fields[first]), 10, 64)
+	if err == nil {
 		values[1], err = strconv.ParseInt(string(fields[second]), 10, 64)
 	}
 	return values, err

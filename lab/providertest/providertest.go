@@ -265,7 +265,8 @@ func (c *caller) list(p provider.Provider) (all []provider.Instance) {
 	c.Helper()
 	for name := ""; ; {
 		page := must(c, func(done func(provider.Page, error)) { p.List(name, done) })
-		if all, name = append(all, page.Instances...), page.Next; name == "" {
+		all, name = append(all, page.Instances...), page.Next
+		if name == "" {
 			return all
 		}
 	}

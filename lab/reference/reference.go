@@ -75,7 +75,8 @@ func Load(ctx context.Context, s *scenario.Scenario, log io.Writer) (*Set, error
 	}
 	largest := slices.MinFunc(s.Catalog.Types, func(a, b catalog.Type) int { return a.Curve.Max() - b.Curve.Max() }).Curve.Max()
 	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, s.Catalog.Features)}
-	if model, err = model.Probe(ctx, largest, &trial); err != nil {
+	model, err = model.Probe(ctx, largest, &trial)
+	if err != nil {
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	set, err := Ask(ctx, model, s.Catalog.Features, sizes(s), s.Seed)
@@ -109,7 +110,8 @@ func Ask(ctx context.Context, model *oipbackend.Model, features int, sizes []int
 	for _, size := range sizes {
 		for range min(max(1, usualProducts/products), maxVariants) {
 			rows, err := draw(model, features, size, random)
-			if used += len(rows.Data); used > maxBytes {
+			used += len(rows.Data)
+			if used > maxBytes {
 				return nil, fmt.Errorf("a query of each of %d sizes takes over %d MB: give the scenario fewer sizes", len(sizes), maxBytes>>20)
 			}
 			if err == nil {
@@ -128,7 +130,8 @@ func (s *Set) add(ctx context.Context, model *oipbackend.Model, rows wire.Rows) 
 	if err := model.Check([]wire.Rows{rows}); err != nil {
 		return err
 	}
-	if q.scores, s.model, err = model.Score(ctx, []wire.Rows{rows}); err != nil {
+	q.scores, s.model, err = model.Score(ctx, []wire.Rows{rows})
+	if err != nil {
 		return err
 	}
 	if rows.Format.IsColumnar() {

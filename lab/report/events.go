@@ -104,7 +104,8 @@ func recovery(buckets []check.Counts, step, calm time.Duration, until int) (back
 		}
 		// A last stretch that is shorter than a spell can show that an outage goes on, but not that one has begun.
 		scrap := spell.Offered < spellQueries && from > 0
-		if recovered = spell.QueriesHold() || scrap && recovered; !recovered {
+		recovered = spell.QueriesHold() || scrap && recovered
+		if !recovered {
 			for back = to; buckets[back-1].QueriesHold(); {
 				back--
 			}

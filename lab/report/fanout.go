@@ -38,7 +38,8 @@ func fanOut(traffic check.Traffic) *FanOut {
 	meanCell, pairs := float64(total)/float64(len(traffic)), 0
 	f := &FanOut{Cells: len(traffic), BusiestCell: float64(busiest) / meanCell}
 	for client, n := range used {
-		if pairs, f.Max = pairs+n, max(f.Max, n); float64(sent[client]) < smallClient*meanCell {
+		pairs, f.Max = pairs+n, max(f.Max, n)
+		if float64(sent[client]) < smallClient*meanCell {
 			f.SmallClients, f.MaxOfSmall = f.SmallClients+1, max(f.MaxOfSmall, n)
 		}
 	}

@@ -15,7 +15,8 @@ func (b *Bench) CountStarved(loads map[string][]check.Totals) {
 		b.BusyCores += h.BusyCores
 		h.Starved = h.StolenCores > 0 && h.StolenCores >= minStarvedShare*(h.BusyCores+h.StolenCores)
 		for _, t := range loads[h.Name] {
-			if all.Offered += t.Offered; !h.Starved {
+			all.Offered += t.Offered
+			if !h.Starved {
 				unstarved.Offered, unstarved.InTime = unstarved.Offered+t.Offered, unstarved.InTime+t.InTime
 			}
 		}

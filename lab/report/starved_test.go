@@ -18,7 +18,8 @@ func TestClientsOnStarvedHostsAreLeftOut(t *testing.T) {
 		t.Errorf("got %v in time without %v of the load, on %v busy cores", *b.InTimeShareUnstarved, b.StarvedLoadShare, b.BusyCores)
 	}
 	all := Bench{Hosts: b.Hosts[1:2]}
-	if all.CountStarved(loads); all.InTimeShareUnstarved != nil || !strings.Contains(all.starvedText(), "every client") {
+	all.CountStarved(loads)
+	if all.InTimeShareUnstarved != nil || !strings.Contains(all.starvedText(), "every client") {
 		t.Errorf("with every client starved, got %q", all.starvedText())
 	}
 }

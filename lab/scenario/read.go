@@ -49,7 +49,8 @@ func read(path string, needLoad bool) (*Scenario, error) {
 }
 
 func (s *Scenario) read(v input.Value, needLoad bool) {
-	if s.ReadValue(v); v.Failed() {
+	s.ReadValue(v)
+	if v.Failed() {
 		return
 	}
 	s.Seed = v.Get("seed").Or("1").Uint64()
@@ -63,7 +64,8 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 		return
 	}
 	s.readTraffic(v.Get("tenants"))
-	if s.Load = readLoad(load); !v.Failed() && events.Given() {
+	s.Load = readLoad(load)
+	if !v.Failed() && events.Given() {
 		for _, item := range events.List(0, settings.MaxItems, "events") {
 			s.Events = append(s.Events, s.inEachZone(s.readEvent(item))...)
 		}
@@ -72,7 +74,8 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 }
 
 func (s *Scenario) readActual(actual input.Value) {
-	if s.Actual = s.Catalog; !actual.Given() {
+	s.Actual = s.Catalog
+	if !actual.Given() {
 		return
 	}
 	s.Actual.Types = slices.Clone(s.Catalog.Types)

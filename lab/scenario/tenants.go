@@ -86,7 +86,8 @@ func (s *Scenario) AllClients() []Client {
 	dealt, senders := map[string]float64{}, s.senders()
 	for k := range clients {
 		c := &clients[k]
-		if c.Share /= total; len(senders) == 0 {
+		c.Share /= total
+		if len(senders) == 0 {
 			continue
 		}
 		if left := len(clients) - k; left == len(s.Traffic)-len(dealt) { // each of the rest must be some tenant's first
@@ -127,7 +128,8 @@ func (s *Scenario) senders() (names []string) {
 func (s *Scenario) WithTokens(secret string) *Scenario {
 	out := *s
 	out.Tenants = slices.Clone(s.Tenants)
-	if out.ClientTenants = nil; len(s.Tenants) > 0 {
+	out.ClientTenants = nil
+	if len(s.Tenants) > 0 {
 		for _, c := range s.AllClients() {
 			out.ClientTenants = append(out.ClientTenants, c.Tenant)
 		}

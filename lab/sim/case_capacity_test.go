@@ -59,7 +59,8 @@ func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
 			t.Parallel()
 			r := playFrom(t, readScaled(t, "testdata/cases/"+name+".yaml", c.scale), c.from)
 			share, qps := r.From.InTimeShare, float64(r.From.InTime)/(r.Seconds-r.From.At)
-			if t.Logf("%.4f in time, %.0f a second", share, qps); share < c.share || qps < c.qps {
+			t.Logf("%.4f in time, %.0f a second", share, qps)
+			if share < c.share || qps < c.qps {
 				t.Errorf("it should be %v, and %v a second", c.share, c.qps)
 			}
 		})
@@ -88,7 +89,8 @@ func TestMoreLoadNeverGivesLessGoodput(t *testing.T) {
 				s.Load = scenario.Load{{Rated: load}, {At: end, Rated: load}}
 				r := playFrom(t, s, from)
 				goodput := r.From.InTimeProductShare * float64(r.From.Offered) / (end - from).Seconds() / r.RatedQPS
-				if t.Logf("at %v times the rating, %.3f of it is in time", load, goodput); goodput < 0.97*best {
+				t.Logf("at %v times the rating, %.3f of it is in time", load, goodput)
+				if goodput < 0.97*best {
 					t.Errorf("that is over 3%% less than %.3f", best)
 				}
 				best = max(best, goodput)

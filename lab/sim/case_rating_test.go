@@ -87,7 +87,8 @@ func TestOneTenantsLargerQueriesGetNoOtherTenantsRefused(t *testing.T) {
   classes: [{name: all, share: 1, deadline: 60ms, sizes: `+mixedSizes+`}],
   tenants: [{name: web, weight: 3, traffic: 1}, {name: bulk, weight: 1, traffic: 0}], load: [{at: 0s, rated: 0.9}, {at: 40s, rated: 0.9}],
   events: [{at: 3s, flood: {tenant: bulk, qps: 4, deadline: 60ms, sizes: [[1990, 1]], for: 35s}}]}`, 1)
-	if wantNoViolation(t, r); r.InTimeShare < 0.99 {
+	wantNoViolation(t, r)
+	if r.InTimeShare < 0.99 {
 		t.Errorf("%.1f%% of the queries were in time", 100*r.InTimeShare)
 	}
 }

@@ -36,7 +36,8 @@ func TestBusyDispatchersRefuseWithTimeToSpare(t *testing.T) {
 	}
 	var took refusals
 	must(must(record.NewReader(&file)).Read(&took))
-	if slices.Sort(took); took[len(took)*99/100] > 10*time.Millisecond {
+	slices.Sort(took)
+	if took[len(took)*99/100] > 10*time.Millisecond {
 		t.Errorf("1%% of the refusals took %v or more", took[len(took)*99/100])
 	}
 }

@@ -37,7 +37,8 @@ func (r *rented) warn() { r.Warn(r.reclaimAt - r.process.TrueTime()) }
 func (f *fleet) Start(m cloud.Machine) {
 	s := f.stage
 	r := &rented{spec: machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Membership: m.Membership, Seed: s.opts.Scenario.Seed}, reclaimAt: node.Never}
-	if f.machines[m.Name] = r; m.Runs != nil {
+	f.machines[m.Name] = r
+	if m.Runs != nil {
 		r.spec.Runs = m.Runs.ModelID
 	}
 	s.add(pick(s.lanes.workers, m.Seat), node.Peer{Role: node.Worker, Name: m.Name}, func(p *process, _ scenario.Disk) error {

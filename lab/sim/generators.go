@@ -32,7 +32,8 @@ func (s *stage) startGenerators(dispatchers []string) {
 		s.generators = append(s.generators, generator{g, env})
 		when(env, g.Ready, func() {
 			env.Report(func() {
-				if waiting--; waiting == 0 {
+				waiting--
+				if waiting == 0 {
 					s.player.ClientsReady()
 				}
 			})
@@ -59,7 +60,8 @@ func (s *stage) Offer(o play.Offer, done func([]play.Part, error)) {
 		}
 		ended := func() {
 			failure, parts[i].Misses, parts[i].ScoredBy = errors.Join(failure, finish()), g.Misses(), g.ScoredBy()
-			if playing--; playing == 0 {
+			playing--
+			if playing == 0 {
 				progress.Set(node.Never)
 				s.env.Post(func() { done(parts, failure) })
 			}

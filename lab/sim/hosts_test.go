@@ -19,7 +19,8 @@ func playOnHosts(t *testing.T, hosts sim.Hosts, threads int) (r *sim.Result, inT
 	}
 	s.Load = play.EndAt(s.Load, 3*time.Second)
 	played := play.Options{Scenario: s, Policy: "pack", Dispatchers: 2}
-	if r, err = sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: played, ScoreEvery: 50, Hosts: hosts, Threads: threads}); err != nil {
+	r, err = sim.Run(t.Context(), sim.Options{MaxKeys: fewKeys, Options: played, ScoreEvery: 50, Hosts: hosts, Threads: threads})
+	if err != nil {
 		t.Fatal(err)
 	}
 	for _, busy := range r.Cores {

@@ -69,7 +69,8 @@ func TestEachMissIsChargedToWhatCausedIt(t *testing.T) {
 			if c.event != "" && c.qps > 1500 {
 				maps.DeleteFunc(direct, func(cause string, _ uint64) bool { return cause == "backlog" || cause == "queue" })
 			}
-			if t.Log(m.Causes); 2*direct[c.cause] <= direct.Total() {
+			t.Log(m.Causes)
+			if 2*direct[c.cause] <= direct.Total() {
 				t.Errorf("want most misses charged to %v, got %v", c.cause, m.Causes)
 			}
 			if c.byMachine && (len(m.Machines) == 0 || !slices.Contains(result.Facts.Faults[0].Nodes, m.Machines[0].Name)) {

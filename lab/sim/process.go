@@ -106,7 +106,8 @@ func (s *stage) Revive(n node.Peer, disk scenario.Disk, done func()) {
 		done()
 		return
 	}
-	if p.onReady = append(p.onReady, done); !p.Alive() {
+	p.onReady = append(p.onReady, done)
+	if !p.Alive() {
 		s.launch(p, n, disk)
 	}
 }

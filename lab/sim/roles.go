@@ -108,7 +108,8 @@ func (c *controllerHost) boot(p *process, disk scenario.Disk) (err error) {
 		Consensus: consensus.Options{
 			Peers: c.peers, Index: c.index, Disk: c.disk, NewCluster: p.first(), OnFailure: s.player.Fail,
 			OnChange: func(status consensus.Status) {
-				if s.player.Leads(name, status.Term, status.Leading); status.Recovering == "" {
+				s.player.Leads(name, status.Term, status.Leading)
+				if status.Recovering == "" {
 					s.becomeReady(p)
 				}
 			},

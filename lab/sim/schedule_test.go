@@ -78,7 +78,8 @@ func (s *schedule) play(fault func() (events []string, lasts time.Duration)) (en
 				s.over = max(s.over, at+spotNotice)
 			}
 		}
-		if over = max(over, at+lasts); !s.storm {
+		over = max(over, at+lasts)
+		if !s.storm {
 			at = over + 11*time.Second // the next begins outside this one's excuse
 		}
 	}

@@ -42,7 +42,8 @@ func playText(t *testing.T, text string, threads int) (r *report.Result, turns u
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r = report.New(result.Run, result.Tally, result.Facts); !r.Valid {
+	r = report.New(result.Run, result.Tally, result.Facts)
+	if !r.Valid {
 		t.Fatal(r.Err())
 	}
 	return r, result.Turns

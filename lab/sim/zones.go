@@ -26,7 +26,8 @@ func (z *zoneMeter) watch(s *stage, r *rented) {
 	weight := int64(t.Limit(s.opts.Scenario.Workload.ShortestDeadline()))
 	node.Every(r.process.Node, time.Second, func() {
 		if name := r.Dispatcher(); name != "" {
-			if z.all.Add(weight); t.Zone != "" && s.zoneOf(name) != t.Zone {
+			z.all.Add(weight)
+			if t.Zone != "" && s.zoneOf(name) != t.Zone {
 				z.crossing.Add(weight)
 			}
 		}

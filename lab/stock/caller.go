@@ -116,7 +116,8 @@ func (c *Caller) pick(random bool) *endpoint {
 		return e
 	}
 	for range n + 1 {
-		if *turn = (*turn + 1) % n; c.endpoints[*turn].ready.Load() {
+		*turn = (*turn + 1) % n
+		if c.endpoints[*turn].ready.Load() {
 			break
 		}
 	}

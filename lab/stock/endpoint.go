@@ -77,7 +77,8 @@ func (e *endpoint) watch() {
 func (e *endpoint) finish(c *call, r *route.Result) { e.deliver(c, r, e.caller.opts.Done) }
 
 func (e *endpoint) deliver(c *call, r *route.Result, to func(*route.Result)) {
-	if r.Handle = c.handle; r.Dispatcher == "" {
+	r.Handle = c.handle
+	if r.Dispatcher == "" {
 		r.Dispatcher = e.name // only a prediction names the dispatcher that scored it
 	}
 	e.caller.env.Post(func() { to(r) })

@@ -128,7 +128,8 @@ func (p *pool) dialMore() {
 		grown := p.grow()
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if p.dialling--; !grown && len(p.waiting) > 0 {
+		p.dialling--
+		if !grown && len(p.waiting) > 0 {
 			pop(&p.waiting).given <- nil
 		}
 		p.dialMore()
@@ -186,7 +187,8 @@ func (p *pool) read(l *line) {
 func (p *pool) release(l *line, reuse bool) (ended *exchange) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	switch ended, l.exchange = l.exchange, nil; {
+	ended, l.exchange = l.exchange, nil
+	switch {
 	case !reuse || p.closed:
 		remove(&p.idle, l)
 		l.timeout.Reset(0)

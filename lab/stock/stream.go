@@ -76,7 +76,8 @@ func (t *streaming) run(s *stream) {
 	}
 	for err == nil {
 		var answer *pb.ModelStreamInferResponse
-		if answer, err = rpc.Recv(); err == nil {
+		answer, err = rpc.Recv()
+		if err == nil {
 			t.answered(s, answer)
 		}
 	}
@@ -113,7 +114,8 @@ func (t *streaming) next(s *stream) *streamed {
 	defer t.mu.Unlock()
 	for len(s.unsent) > 0 {
 		sc := s.unsent[0]
-		if s.unsent[0], s.unsent = nil, s.unsent[1:]; !sc.ended {
+		s.unsent[0], s.unsent = nil, s.unsent[1:]
+		if !sc.ended {
 			s.waiting[sc.request.ID] = append(s.waiting[sc.request.ID], sc)
 			return sc
 		}
@@ -142,7 +144,8 @@ func (t *streaming) answered(s *stream, answer *pb.ModelStreamInferResponse) {
 		i = len(calls) - 1
 	}
 	t.end(calls[i], r)
-	if s.waiting[id] = slices.Delete(calls, i, i+1); len(calls) == 1 {
+	s.waiting[id] = slices.Delete(calls, i, i+1)
+	if len(calls) == 1 {
 		delete(s.waiting, id)
 	}
 }

@@ -18,7 +18,8 @@ func TestSubsetsAreSmallAndLoadEveryGatewayAlike(t *testing.T) {
 				t.Errorf("%+v: caller %d uses %d gateways", c, i, len(own))
 			}
 			for g := range loads {
-				if loads[g] += own[g]; math.Abs(own[g]-s.share(g)) > 0.01 {
+				loads[g] += own[g]
+				if math.Abs(own[g]-s.share(g)) > 0.01 {
 					t.Errorf("%+v: caller %d gave gateway %d %.3f, and its share is %.3f", c, i, g, own[g], s.share(g))
 				}
 			}

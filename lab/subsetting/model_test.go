@@ -48,7 +48,8 @@ func TestOnlyLevelingEvensOutEveryPopulation(t *testing.T) {
 			slices.Sort(excess)
 			row, even = row+fmt.Sprintf(" | %.1f%% (%.0f)", excess[draws/2], width), even && excess[draws/2] < 1
 		}
-		if t.Log(row + " |"); even != c.even {
+		t.Log(row + " |")
+		if even != c.even {
 			t.Errorf("%s: within 1%% for every population is %v", c.name, even)
 		}
 	}

@@ -66,7 +66,8 @@ func (b *batcher) nextStart(now time.Duration) time.Duration {
 
 func (b *batcher) state(now time.Duration) state {
 	s := state{worker: b, at: now, start: b.nextStart(now), products: b.products, caution: b.predict.Caution(), usual: time.Duration(b.usual)}
-	if s.after = s.start; b.products > 0 {
+	s.after = s.start
+	if b.products > 0 {
 		t := b.box.profile
 		s.after += match.Scale(b.predict.Predict(b.products), 1/float64(t.Slots)/t.SustainedShare())
 	}
@@ -87,8 +88,11 @@ func (b *batcher) take(p match.Part) (taken int) {
 		start, deadline := b.nextStart(now), p.Query.Deadline
 		if b.products > 0 {
 			start, deadline = max(start, b.startAt), min(deadline, b.deadline)
-		} else if start = max(start, now+batchDelay); start-now > b.patience {
-			break
+		} else {
+			start = max(start, now+batchDelay)
+			if start-now > b.patience {
+				break
+			}
 		}
 		n := min(p.Count-taken, b.fit(start-now, deadline-now, b.predict.Caution())-b.products)
 		if n <= 0 {

@@ -56,7 +56,8 @@ func (r *reports) candidates() []*state {
 	for range reportChoices {
 		i := r.draw().index
 		from := &r.reporters[i]
-		if from.catchUp(); from.latest.at+hop <= r.now() {
+		from.catchUp()
+		if from.latest.at+hop <= r.now() {
 			r.heard(from.latest)
 		} else {
 			r.heard(from.last)

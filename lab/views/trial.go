@@ -128,7 +128,8 @@ func (t *trial) count(n int) {
 func (t *trial) runBatch(m *machine, at time.Duration, products int) (start, finish time.Duration) {
 	start, finish = m.actual.Batch(at, products)
 	if t.measures(start) {
-		if t.batches++; m.actual.Throttled() {
+		t.batches++
+		if m.actual.Throttled() {
 			t.throttled++
 		}
 	}
@@ -139,7 +140,8 @@ func (t *trial) runBatch(m *machine, at time.Duration, products int) (start, fin
 func (t *trial) deliver(parts []match.Part) {
 	for _, p := range parts {
 		q := p.Query.Owner.(*query)
-		if q.unscored -= p.Count; q.unscored == 0 {
+		q.unscored -= p.Count
+		if q.unscored == 0 {
 			t.end(p.Query, t.now() <= q.Deadline+replyMargin)
 		}
 	}

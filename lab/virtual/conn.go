@@ -183,7 +183,8 @@ func (c *conn) receive(p *packet) {
 		}
 		for rest := p.data; len(rest) > 0 && c.state == open; {
 			n.spend(n.costs.Frame)
-			if c.waited = 0; p.dozed {
+			c.waited = 0
+			if p.dozed {
 				c.waited = n.busyUntil - p.at
 			}
 			kind, body, after := frame.Cut(rest)
@@ -195,7 +196,8 @@ func (c *conn) receive(p *packet) {
 	case p.kind == packetDial:
 		c.state = open
 		c.send(packetAccept, nil)
-		if c.handler = c.accept(c); c.handler == nil {
+		c.handler = c.accept(c)
+		if c.handler == nil {
 			c.Close()
 		} else if c.state == open {
 			c.handler.Opened(c)

@@ -78,7 +78,8 @@ func (n *Node) write() {
 		return
 	}
 	n.written = 0
-	if n.endTurn(); n.called {
+	n.endTurn()
+	if n.called {
 		n.wake()
 	}
 	n.lane.host.idle++

@@ -88,7 +88,8 @@ func (l *Lane) arrive(p packet) {
 			c.join() // the host has the connection now, so it is reset if the process dies before accepting
 		}
 		p.at, p.dozed = l.now, c.dozing
-		if c.node.inbox = append(c.node.inbox, p); !p.dozed {
+		c.node.inbox = append(c.node.inbox, p)
+		if !p.dozed {
 			c.node.called = true
 			c.node.wake()
 		}

@@ -24,7 +24,8 @@ func (l *Lane) travel(p packet) {
 		c.delay, c.delayVersion = w.delay(c.node.self, c.peer), w.delayVersion
 	}
 	// A connection keeps its order when the delay falls.
-	if c.lastArrival = max(c.lastArrival, l.now+c.delay); c.lastArrival == l.now {
+	c.lastArrival = max(c.lastArrival, l.now+c.delay)
+	if c.lastArrival == l.now {
 		l.arrive(p)
 		return
 	}
@@ -67,7 +68,8 @@ func (n *Node) frozen() bool {
 		return false
 	}
 	thaw := n.freezes.Thaw(l.now)
-	if n.nextFreeze = n.freezes.Next(); thaw == l.now {
+	n.nextFreeze = n.freezes.Next()
+	if thaw == l.now {
 		return false
 	}
 	n.notBefore = thaw

@@ -55,7 +55,8 @@ func TestNodesOnAHostWaitForACore(t *testing.T) {
 			n.SetCosts(virtual.Costs{Turn: 2 * ms, Yield: time.Duration(i/2) * ms})
 			n.Post(func() { got[i] = n.Now() - n.Origin() })
 		}
-		if w.RunFor(time.Second); !slices.Equal(got, want) {
+		w.RunFor(time.Second)
+		if !slices.Equal(got, want) {
 			t.Errorf("on %d cores the turns ended at %v", cores, got)
 		}
 	}

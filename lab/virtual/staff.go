@@ -32,15 +32,19 @@ func (s *staffing) count(most int) int {
 
 // note takes in a stretch of wall time, and how long the threads ran or chose to sleep in it.
 func (s *staffing) note(wall, had time.Duration) {
-	if s.wall, s.had = s.wall+wall, s.had+had; s.wall < reviewEvery {
+	s.wall, s.had = s.wall+wall, s.had+had
+	if s.wall < reviewEvery {
 		return
 	}
 	cores := int(float64(s.had)/float64(s.wall)*1.04 + 0.25)
 	s.wall, s.had = 0, 0
 	if cores < s.threads {
 		s.threads, s.calm, s.backoff = max(1, cores), 0, min(2*s.backoff+2, maxBackoff)
-	} else if s.calm++; s.calm > s.backoff {
-		s.threads, s.calm, s.backoff = s.threads+1+s.threads/4, 0, s.backoff*3/4
+	} else {
+		s.calm++
+		if s.calm > s.backoff {
+			s.threads, s.calm, s.backoff = s.threads+1+s.threads/4, 0, s.backoff*3/4
+		}
 	}
 }
 

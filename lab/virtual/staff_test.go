@@ -11,7 +11,8 @@ func TestThreadsFollowTheCoresThatAreFree(t *testing.T) {
 		right := 0
 		for range 500 {
 			threads := s.count(8)
-			if s.note(reviewEvery, reviewEvery*time.Duration(min(threads, free))); threads == free {
+			s.note(reviewEvery, reviewEvery*time.Duration(min(threads, free)))
+			if threads == free {
 				right++
 			}
 		}

@@ -49,7 +49,8 @@ func (p *pair) dial(role node.Role) node.Conn { return p.client.Dial("d:1", role
 // want runs for a second, and checks the log.
 func (p *pair) want(t *testing.T, lines ...string) {
 	t.Helper()
-	if p.RunFor(time.Second); !slices.Equal(p.log, lines) {
+	p.RunFor(time.Second)
+	if !slices.Equal(p.log, lines) {
 		t.Fatalf("got %q, want %q", p.log, lines)
 	}
 	p.log = nil
@@ -170,7 +171,8 @@ func (c *chatter) Opened(conn node.Conn) {
 }
 
 func (c *chatter) Frame(conn node.Conn, number byte, body []byte) {
-	if c.heard[conn]++; number != c.heard[conn] || !bytes.Equal(body, bytes.Repeat([]byte{number}, int(number))) {
+	c.heard[conn]++
+	if number != c.heard[conn] || !bytes.Equal(body, bytes.Repeat([]byte{number}, int(number))) {
 		c.t.Errorf("frame %d came as %d, with %v", c.heard[conn], number, body)
 	}
 	c.log = append(c.log, fmt.Sprint(c.TrueTime(), c.Self(), conn.Peer(), number))

@@ -112,7 +112,8 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 	addrs := make([]*net.UDPAddr, len(o.Peers))
 	for i, p := range o.Peers {
 		var err error
-		if addrs[i], err = net.ResolveUDPAddr("udp", p.Addr); err != nil {
+		addrs[i], err = net.ResolveUDPAddr("udp", p.Addr)
+		if err != nil {
 			return fmt.Errorf("the witness of host %s: %w", p.Host, err)
 		}
 	}
@@ -129,7 +130,8 @@ func Run(conn *net.UDPConn, o Order, clock func() time.Duration, report func(Rep
 	pinger := newPinger(o, clock(), func(to int, number uint64) { send(to, packet{Token: o.Token, Number: number, Origin: uint32(o.Self)}) })
 	for {
 		now := clock()
-		if pinger.advance(now); now-pinger.report.From >= ReportEvery {
+		pinger.advance(now)
+		if now-pinger.report.From >= ReportEvery {
 			report(pinger.take(now))
 		}
 		n, err := receive(socket, in, pinger.due-clock())

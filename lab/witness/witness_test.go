@@ -34,7 +34,8 @@ func pingFor(o Order, frozen func(now time.Duration) bool, trip func(to int, now
 	})
 	var arrived []uint64
 	for ; now < 2*time.Second; now += ms {
-		if arrived = append(arrived, echoes[now]...); frozen != nil && frozen(now) {
+		arrived = append(arrived, echoes[now]...)
+		if frozen != nil && frozen(now) {
 			continue
 		}
 		for _, number := range arrived {
@@ -119,7 +120,8 @@ func TestWitnessesEchoOnlyEachOther(t *testing.T) {
 	began, reports, ended := time.Now(), make(chan Report, 100), make(chan error)
 	for i, conn := range conns {
 		own := o
-		if own.Self = i; i == 2 {
+		own.Self = i
+		if i == 2 {
 			own.Token++ // of another run
 		}
 		go func() {

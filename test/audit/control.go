@@ -174,7 +174,8 @@ func reclaimUnheard(c *rig.Cluster) {
 func retriedChange(c *rig.Cluster) {
 	for i, mishap := range []rig.Mishap{rig.Delayed, rig.ReplyLost, rig.Repeated, rig.Delayed} {
 		c.DelayBudget(6+float64(i), mishap, func() {
-			if c.SetBudget(2.5 + float64(i)/10); i == 3 {
+			c.SetBudget(2.5 + float64(i)/10)
+			if i == 3 {
 				c.Leader().Restart()
 				c.Leader()
 			}

@@ -155,7 +155,8 @@ func expectInTime(c *rig.Cluster, when string, from time.Duration) {
 		if x.Purpose != judge.Load {
 			continue
 		}
-		if all++; x.Outcome != judge.Predicted || x.Ended-x.Due > x.Deadline {
+		all++
+		if x.Outcome != judge.Predicted || x.Ended-x.Due > x.Deadline {
 			missed++
 		}
 	}

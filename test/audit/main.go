@@ -56,7 +56,8 @@ var totals = struct {
 
 func main() {
 	rig.ServeAsWitness()
-	if flag.Parse(); *child != "" {
+	flag.Parse()
+	if *child != "" {
 		if err := playChild(); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
@@ -87,7 +88,8 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	if err = playCases(dir); errors.Is(err, errViolated) || *keep != "" {
+	err = playCases(dir)
+	if errors.Is(err, errViolated) || *keep != "" {
 		fmt.Println("Logs are in", dir)
 		return err
 	}
@@ -225,7 +227,8 @@ func show(name string, r *judge.Report) error {
 		totals.count[f.Grade] += f.Count
 		text += fmt.Sprintf("  %s %s, %d times\n      %s\n", f.Grade, f.Clause, f.Count, strings.Join(f.Examples, "\n      "))
 	}
-	if fmt.Print(text); r.Failed() {
+	fmt.Print(text)
+	if r.Failed() {
 		return errViolated
 	}
 	return nil

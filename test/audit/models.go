@@ -140,7 +140,8 @@ func hedges(c *rig.Cluster) {
 	}
 	c.Sleep(2)
 	hedged := c.Metric("hedged_products_total")
-	if c.Logf("%.0f products were hedged", hedged); hedged == 0 {
+	c.Logf("%.0f products were hedged", hedged)
+	if hedged == 0 {
 		c.Void("no batch was hedged")
 	}
 	c.Sleep(settle - 2)

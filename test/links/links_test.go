@@ -29,7 +29,8 @@ func anchors(page []byte) []string {
 	seen := map[string]int{}
 	for _, m := range heading.FindAllSubmatch(fencedCode.ReplaceAll(page, nil), -1) {
 		name := strings.ReplaceAll(notInAnchor.ReplaceAllString(strings.ToLower(string(m[1])), ""), " ", "-")
-		if seen[name]++; seen[name] > 1 {
+		seen[name]++
+		if seen[name] > 1 {
 			name = fmt.Sprint(name, "-", seen[name]-1)
 		}
 		all = append(all, name)

@@ -121,7 +121,8 @@ func (o *options) randomMatch(ctx context.Context, seed int, reference *contende
 			return match{}, err
 		}
 		var limit float64
-		if limit, refused = limitQPS(file); refused != nil || limit*min(load, 1) < minQPS || limit*load > maxQPS {
+		limit, refused = limitQPS(file)
+		if refused != nil || limit*min(load, 1) < minQPS || limit*load > maxQPS {
 			continue
 		}
 		var planned struct {
@@ -129,7 +130,8 @@ func (o *options) randomMatch(ctx context.Context, seed int, reference *contende
 		}
 		unit, rating := "rated", 1.0
 		if !o.OwnRating {
-			if refused = reference.ask(ctx, &planned, "plan", []string{file}); refused != nil || planned.RatedQPS < 1 {
+			refused = reference.ask(ctx, &planned, "plan", []string{file})
+			if refused != nil || planned.RatedQPS < 1 {
 				continue
 			}
 			unit, rating = "qps", planned.RatedQPS

@@ -54,7 +54,8 @@ func (h *haproxy) start(products int) (modelURL string, expected float64, err er
 	}
 	var server *url.URL
 	for i, m := range h.machines {
-		if server, err = url.Parse(m.url); err != nil {
+		server, err = url.Parse(m.url)
+		if err != nil {
 			return "", 0, err
 		}
 		config += fmt.Sprintf("  server m%d %s weight %.0f maxconn %d\n", i, server.Host, 100*rates[i]/slices.Max(rates), h.maxconn)
@@ -103,13 +104,15 @@ func (l *larkspur) start(products int) (modelURL string, rated float64, err erro
 		RatedQPS float64 `json:"rated_qps"`
 	}
 	text, err := l.rig.start("plan", l.Bin, "plan", path, "--json").output()
-	if err = cmp.Or(err, json.Unmarshal([]byte(text), &plan)); err != nil {
+	err = cmp.Or(err, json.Unmarshal([]byte(text), &plan))
+	if err != nil {
 		return "", 0, err
 	}
 	l.up = l.rig.start("up", append(on(l.balancerCores...), l.Bin, "up", path, "--no-cloud", "--json", "--dir", l.path("up"))...)
 	var cluster admin.Target
 	text, err = l.up.firstLine()
-	if err = cmp.Or(err, json.Unmarshal([]byte(text), &cluster)); err != nil {
+	err = cmp.Or(err, json.Unmarshal([]byte(text), &cluster))
+	if err != nil {
 		return "", 0, err
 	}
 	l.admin = admin.NewClient(cluster)

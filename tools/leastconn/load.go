@@ -90,10 +90,12 @@ func newLoad(modelURL string, queries []query, deadline time.Duration, seed uint
 	}
 	l := &load{client, queries, deadline, rand.New(rand.NewPCG(seed, 1))}
 	for giveUp := time.Now().Add(startPatience); time.Now().Before(giveUp); time.Sleep(settle / 20) {
-		if _, err = client.Negotiate(context.Background()); err != nil {
+		_, err = client.Negotiate(context.Background())
+		if err != nil {
 			continue
 		}
-		if _, err = l.ask(&queries[0]); err == nil {
+		_, err = l.ask(&queries[0])
+		if err == nil {
 			time.Sleep(settle)
 			return l, nil
 		}

@@ -61,7 +61,8 @@ func (o *options) Validate() error {
 
 func (o *options) run() (err error) {
 	if o.Dir == "" {
-		if o.Dir, err = os.MkdirTemp("", "leastconn-"); err != nil {
+		o.Dir, err = os.MkdirTemp("", "leastconn-")
+		if err != nil {
 			return err
 		}
 		defer os.RemoveAll(o.Dir)

@@ -47,7 +47,8 @@ func newRig(o *options) (*rig, error) {
 		return nil, fmt.Errorf("%d machines need %d cores, and this process has %d", n, n+2, len(cores))
 	}
 	self, err := os.Executable()
-	if err = cmp.Or(err, os.MkdirAll(o.Dir, 0o755)); err != nil {
+	err = cmp.Or(err, os.MkdirAll(o.Dir, 0o755))
+	if err != nil {
 		return nil, err
 	}
 	loadFrom := (n + len(cores)) / 2
@@ -62,7 +63,8 @@ func newRig(o *options) (*rig, error) {
 		r.machines = append(r.machines, m)
 	}
 	for _, m := range r.machines {
-		if m.url, err = m.server.firstLine(); err != nil {
+		m.url, err = m.server.firstLine()
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -76,11 +76,13 @@ func load(dir string, role node.Role) (*Credentials, error) {
 		return nil, err
 	}
 	for _, r := range tokenRoles {
-		if c.hashes[r], err = readLine(dir, hashFile(r)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.hashes[r], err = readLine(dir, hashFile(r))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		if r == role {
-			if c.token, err = readLine(dir, TokenFile(r)); err != nil {
+			c.token, err = readLine(dir, TokenFile(r))
+			if err != nil {
 				return nil, err
 			}
 		}

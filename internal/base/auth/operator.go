@@ -24,7 +24,8 @@ type Operator struct {
 // NewOperator loads the operator's credentials from a folder, for calling servers of one role.
 func NewOperator(dir string, server node.Role) *Operator {
 	o := &Operator{transport: http.Transport{DisableKeepAlives: true}}
-	if o.credentials, o.Err = Load(dir, node.Operator); o.Err == nil {
+	o.credentials, o.Err = Load(dir, node.Operator)
+	if o.Err == nil {
 		o.transport.TLSClientConfig = o.credentials.ClientTLS(server)
 	}
 	return o
@@ -59,7 +60,8 @@ func loopbackOf(r *http.Request) (addr string, ok bool) {
 	// Listen binds a name's IPv4 address if it has one.
 	var chosen netip.Addr
 	for _, ip := range ips {
-		if ip = ip.Unmap(); !chosen.IsValid() || (ip.Is4() && !chosen.Is4()) {
+		ip = ip.Unmap()
+		if !chosen.IsValid() || (ip.Is4() && !chosen.Is4()) {
 			chosen = ip
 		}
 	}
@@ -70,7 +72,8 @@ func (o *Operator) send(r *http.Request, scheme, host string) (_ *http.Response,
 	r = r.Clone(r.Context())
 	r.URL.Scheme, r.URL.Host = scheme, host
 	if r.GetBody != nil {
-		if r.Body, err = r.GetBody(); err != nil {
+		r.Body, err = r.GetBody()
+		if err != nil {
 			return nil, err
 		}
 	}

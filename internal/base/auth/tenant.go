@@ -45,7 +45,8 @@ func (c *Credentials) CheckTenant(token string) (hash string, err error) {
 	if c == nil || c.tenants.Load() == nil {
 		return "", errors.New("this server knows no tenants yet")
 	}
-	if hash = Hash(token); !(*c.tenants.Load())(hash) {
+	hash = Hash(token)
+	if !(*c.tenants.Load())(hash) {
 		return "", ErrUnknownTenant
 	}
 	return hash, nil

@@ -155,7 +155,8 @@ func readType(v input.Value) Type {
 		v.Get("name").Failf("can't start with %q, which is how a cluster names a model version's types", tag+tagMark)
 	}
 	if quota := v.Get("max_count"); quota.Given() {
-		if t.MaxCount = quota.Int(0, MaxMachines); t.MaxCount == 0 {
+		t.MaxCount = quota.Int(0, MaxMachines)
+		if t.MaxCount == 0 {
 			quota.Failf("must be 1 or more; leave it out for no limit, or leave the type out to rent none")
 		}
 	}

@@ -22,7 +22,8 @@ func TestCellsAreEvenAndALostOneSpreadsOverTheRest(t *testing.T) {
 		kind, homes, heirs := rapid.String().Draw(t, "type"), map[string]int{}, map[string]int{}
 		for seat := range rapid.IntRange(cells*cells, 1000).Draw(t, "machines") {
 			order := r.Preference(kind, seat)
-			if homes[order[0].Name]++; order[0].Name == "0" {
+			homes[order[0].Name]++
+			if order[0].Name == "0" {
 				heirs[order[1].Name]++
 			}
 		}
@@ -52,7 +53,8 @@ func TestHomesSetTheFirstChoiceAndALostOneStillSpreads(t *testing.T) {
 	choices := map[string]int{}
 	for seat := range 12 {
 		order := r.Preference("box", seat)
-		if choices[order[0].Name+order[1].Name]++; len(order) != 5 || r.Preference("stale", seat)[0].Name == "4" {
+		choices[order[0].Name+order[1].Name]++
+		if len(order) != 5 || r.Preference("stale", seat)[0].Name == "4" {
 			t.Fatalf("seat %d has %v", seat, order)
 		}
 	}

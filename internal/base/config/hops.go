@@ -59,7 +59,8 @@ func QuantileBucket(buckets []uint64, q float64) int {
 		total += n
 	}
 	for bucket, n := range buckets {
-		if seen += n; n > 0 && float64(seen) >= q*float64(total) {
+		seen += n
+		if n > 0 && float64(seen) >= q*float64(total) {
 			return bucket
 		}
 	}

@@ -37,7 +37,8 @@ type Tenant struct {
 // Issue gives the tenant the token with that hash, in place of any that it had. Its salt stays, so an ID that is sent
 // with the old token and again with the new one gets one response.
 func (t *Tenant) Issue(tokenHash string) {
-	if t.TokenHash = tokenHash; t.Salt == 0 {
+	t.TokenHash = tokenHash
+	if t.Salt == 0 {
 		t.Salt = xxhash.Sum64String(tokenHash) | 1<<63 // the bit keeps its Sender from being DefaultTenant's, 0
 	}
 }

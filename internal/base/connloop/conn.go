@@ -114,7 +114,8 @@ func (c *conn) read(stream io.Reader) {
 		c.mu.Lock()
 		c.inbox, c.end = append(c.inbox, buffer[:n]...), err
 		c.mu.Unlock()
-		if signal(c.loop.wake); err != nil {
+		signal(c.loop.wake)
+		if err != nil {
 			return
 		}
 	}

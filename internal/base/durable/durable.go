@@ -84,7 +84,8 @@ func Open(dir, name string, format int) (*File, error) {
 		return nil, err
 	}
 	f := &File{path: filepath.Join(dir, name), header: header{format: format}}
-	if f.dir, err = lock(dir); err != nil {
+	f.dir, err = lock(dir)
+	if err != nil {
 		return nil, err
 	}
 	// Programs that write format 1 lock the file itself, and one may still be running during an upgrade.
@@ -138,7 +139,8 @@ func (f *File) Replace(content []byte) error {
 		return err
 	}
 	h := header{format: f.header.format}.plus(content)
-	if err = writeAt(next, append(h.encode(), content...), 0); err == nil {
+	err = writeAt(next, append(h.encode(), content...), 0)
+	if err == nil {
 		err = os.Rename(next.Name(), f.path)
 	}
 	if err != nil {

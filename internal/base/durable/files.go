@@ -50,7 +50,8 @@ func WriteFile(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(writeAt(f, data, 0), f.Close()); err == nil {
+	err = errors.Join(writeAt(f, data, 0), f.Close())
+	if err == nil {
 		err = os.Rename(f.Name(), path)
 	}
 	if err != nil {
@@ -80,7 +81,8 @@ func replaceable(path string) (string, error) {
 			target = dir + target // not cleaned, since ".." may follow a link
 		}
 		dir, name := filepath.Split(target)
-		if dir, err = filepath.EvalSymlinks(dir + "."); err != nil {
+		dir, err = filepath.EvalSymlinks(dir + ".")
+		if err != nil {
 			return "", err
 		}
 		path = filepath.Join(dir, name)

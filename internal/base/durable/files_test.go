@@ -26,7 +26,8 @@ func TestAPassingReadErrorIsOutlasted(t *testing.T) {
 	path, failures := filepath.Join(t.TempDir(), "file"), 2
 	check(t, WriteFile(path, []byte("whole")))
 	data, err := readFile(path, func(path string) ([]byte, error) {
-		if failures--; failures >= 0 {
+		failures--
+		if failures >= 0 {
 			return nil, &os.PathError{Op: "read", Path: path, Err: syscall.EIO}
 		}
 		return os.ReadFile(path)

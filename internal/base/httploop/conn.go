@@ -123,13 +123,15 @@ func (c *Conn) await(w Waiter) {
 func (c *Conn) flush() {
 	for again := true; again; {
 		written, before, left := c.written, c.taken, 0
-		if c.taken = written; !c.closed {
+		c.taken = written
+		if !c.closed {
 			c.taken -= int64(c.raw.Flush())
 		}
 		for ; left < len(c.leaving) && c.leaving[left].offset <= c.taken; left++ {
 			c.leaving[left].waiter.Left()
 		}
-		if c.leaving = slices.Delete(c.leaving, 0, left); c.taken > before && !c.closed {
+		c.leaving = slices.Delete(c.leaving, 0, left)
+		if c.taken > before && !c.closed {
 			c.moved = c.server.now
 			c.protocol.refill()
 		}
@@ -138,7 +140,8 @@ func (c *Conn) flush() {
 		}
 		again = c.written > written || (c.closed && len(c.leaving) > 0)
 	}
-	switch c.listed = c.taken < c.written; {
+	c.listed = c.taken < c.written
+	switch {
 	case c.listed || c.lingering || c.closed || (!c.draining && !c.ended) || !c.protocol.idle():
 	case c.ended && c.undelivered():
 		c.lingering, c.due = true, c.server.now
@@ -182,13 +185,15 @@ func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
 	h, _ := c.protocol.(*http2Conn)
 	if (c.listed || c.lingering || (h != nil && h.awaitsPing())) && c.delivering() {
-		if c.moved = now; h != nil {
+		c.moved = now
+		if h != nil {
 			h.excusePings()
 		}
 	}
 	switch {
 	case c.lingering && c.delivered < c.written && !c.stranger && !c.server.overdue(c.used, c.moved):
-		if c.due = max(c.due, now+linger); h != nil && c.moved == now {
+		c.due = max(c.due, now+linger)
+		if h != nil && c.moved == now {
 			c.due = now + limits.Transfer
 		}
 	case c.lingering && c.ended, c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
@@ -214,7 +219,8 @@ func (c *Conn) Drain() {
 // End gives up the open requests without a word, and closes the connection once the client can have read what has been
 // written. Unlike Drain, it doesn't invite the client's library to send them again.
 func (c *Conn) End() {
-	if c.delivering(); c.stranger || (c.delivered >= c.written && !c.mayYetRead()) {
+	c.delivering()
+	if c.stranger || (c.delivered >= c.written && !c.mayYetRead()) {
 		c.Close()
 	} else if !c.closed {
 		c.draining = true

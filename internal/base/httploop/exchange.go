@@ -48,7 +48,8 @@ func (x *ending) Left() {
 	if h, ok := x.conn.protocol.(*http1); ok {
 		h.next()
 	}
-	if x.conn.used = x.conn.server.now; x.receiver != nil {
+	x.conn.used = x.conn.server.now
+	if x.receiver != nil {
 		x.receiver.Done()
 	}
 }
@@ -102,7 +103,8 @@ func (x *Exchange) Request() (*http.Request, error) {
 		}
 	}
 	var err error
-	if r.URL, err = url.ParseRequestURI(r.RequestURI); err != nil {
+	r.URL, err = url.ParseRequestURI(r.RequestURI)
+	if err != nil {
 		return nil, err
 	}
 	x.request = r
@@ -158,7 +160,8 @@ func (x *Exchange) Finish(trailers []Field) {
 	if x.answered {
 		return
 	}
-	switch x.answered = true; {
+	x.answered = true
+	switch {
 	case x.id == 0:
 		x.conn.await((*ending)(x))
 	case len(x.queue) > 0:

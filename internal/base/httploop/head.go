@@ -33,10 +33,12 @@ func (b *block) scanHead(in []byte) (size int, length int64) {
 	for rest != "" {
 		line, rest, _ = strings.Cut(rest, "\r\n")
 		name, value, ok := strings.Cut(line, ":")
-		if value = strings.Trim(value, " \t"); !ok || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+		value = strings.Trim(value, " \t")
+		if !ok || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
 			return 0, 0
 		}
-		switch name = lower(name); name {
+		name = lower(name)
+		switch name {
 		case "host":
 			name, ok, hosts = ":authority", value != "" && httpguts.ValidHostHeader(value), hosts+1
 		case "content-length":

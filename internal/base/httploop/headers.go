@@ -22,7 +22,8 @@ type block struct {
 }
 
 func (b *block) add(f Field) {
-	if b.room -= int(f.Size()); b.room >= 0 {
+	b.room -= int(f.Size())
+	if b.room >= 0 {
 		b.fields = append(b.fields, f)
 	}
 }
@@ -42,7 +43,8 @@ func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
 		if err != nil || !ok {
 			return nil, errProtocol
 		}
-		if taken += frameHeaderBytes + int(next.Length); taken > maxBlockFactor*limit {
+		taken += frameHeaderBytes + int(next.Length)
+		if taken > maxBlockFactor*limit {
 			return nil, errProtocol
 		}
 		encoded, ended = append(encoded, next.HeaderBlockFragment()...), next.HeadersEnded()
@@ -72,12 +74,14 @@ func (b *block) check() (length int64, ok bool) {
 			if regular || i < 0 || seen&(1<<i) != 0 {
 				return 0, false
 			}
-			if seen |= 1 << i; f.Value != "" {
+			seen |= 1 << i
+			if f.Value != "" {
 				given |= 1 << i
 			}
 			continue
 		}
-		switch regular = true; f.Name {
+		regular = true
+		switch f.Name {
 		case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
 			return 0, false
 		case "te":

@@ -64,7 +64,8 @@ func (h *http1) parsed(rest []byte) {
 	case len(h.waiting)+len(rest) > maxPipelinedBytes:
 		h.dropWaiting()
 	default:
-		if h.waiting = append(h.waiting, rest...); h.waitedAt == 0 {
+		h.waiting = append(h.waiting, rest...)
+		if h.waitedAt == 0 {
 			h.waitedAt, h.waitingArrived, h.waitingEarliest = h.server.now, h.arrived, h.earliest
 		}
 	}
@@ -75,7 +76,8 @@ func (h *http1) parsed(rest []byte) {
 
 // next lets the following request begin. One that is waiting does so in the next turn, as this one has already written.
 func (h *http1) next() {
-	if h.current = nil; h.waiting == nil {
+	h.current = nil
+	if h.waiting == nil {
 		return
 	}
 	h.server.loop.Post(func() {
@@ -83,7 +85,8 @@ func (h *http1) next() {
 		h.sweep()
 		data := h.waiting
 		h.waiting, h.arrived, h.earliest = nil, h.waitingArrived, h.waitingEarliest
-		if h.feed(data); h.ended && h.parser != nil {
+		h.feed(data)
+		if h.ended && h.parser != nil {
 			h.Close()
 		}
 		h.list()
@@ -117,11 +120,13 @@ func (h *http1) serveScanned(length int64) {
 	x.receiver = h.handler.Request(x)
 	for length > 0 && (!x.answered || !h.draining) && h.wait() {
 		piece := h.in[:min(int64(len(h.in)), length)]
-		if h.in, length = h.in[len(piece):], length-int64(len(piece)); x.open() {
+		h.in, length = h.in[len(piece):], length-int64(len(piece))
+		if x.open() {
 			x.receiver.Body(piece)
 		}
 	}
-	if x.received = length == 0; x.received && x.open() {
+	x.received = length == 0
+	if x.received && x.open() {
 		x.receiver.BodyEnd()
 	}
 	if !h.lingering {
@@ -146,14 +151,17 @@ func (h *http1) serveByLibrary(p *parser) {
 	body := r.Body
 	h.allowed, r.Body, x.length = math.MaxInt, http.NoBody, r.ContentLength
 	h.unasked = r.ProtoAtLeast(1, 1) && r.ContentLength != 0 && r.Header["Expect"] != nil
-	if x.received = r.ContentLength == 0; r.Close {
+	x.received = r.ContentLength == 0
+	if r.Close {
 		h.draining = true
 	}
-	if x.receiver = h.handler.Request(x); h.unasked && !x.answered {
+	x.receiver = h.handler.Request(x)
+	if h.unasked && !x.answered {
 		h.unasked = false
 		_, _ = h.Write([]byte("HTTP/1.1 100 Continue\r\n\r\n"))
 	}
-	if h.readBody(x, body); !h.lingering {
+	h.readBody(x, body)
+	if !h.lingering {
 		h.due = 0
 	}
 	if rest, _ := p.buffer.Peek(p.buffer.Buffered()); len(rest) > 0 {
@@ -200,7 +208,8 @@ func (h *http1) readBody(x *Exchange, body io.Reader) {
 			x.receiver.Body(buffer[:n])
 		}
 		if errors.Is(err, io.EOF) {
-			if x.received = true; x.open() {
+			x.received = true
+			if x.open() {
 				x.receiver.BodyEnd()
 			}
 			return

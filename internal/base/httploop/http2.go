@@ -148,7 +148,8 @@ func streamError(id uint32, code http2.ErrCode) error {
 func (h *http2Conn) frame(frame http2.Frame) error {
 	settings, isSettings := frame.(*http2.SettingsFrame)
 	if !h.settled {
-		if h.settled, h.due = true, 0; !isSettings {
+		h.settled, h.due = true, 0
+		if !isSettings {
 			return errProtocol
 		}
 	}
@@ -202,7 +203,8 @@ func (h *http2Conn) replied() {
 	if h.taken >= h.repliedAt {
 		h.replies, h.repliedAt = 0, h.written
 	}
-	if h.replies++; h.replies > maxUnreadReplies {
+	h.replies++
+	if h.replies > maxUnreadReplies {
 		h.Close()
 	}
 }
@@ -221,15 +223,18 @@ func (h *http2Conn) set(s http2.Setting) error {
 }
 
 func (h *http2Conn) widen(f *http2.WindowUpdateFrame) error {
-	if h.widened = true; f.StreamID == 0 {
-		if h.sendWindow += int64(f.Increment); h.sendWindow > math.MaxInt32 {
+	h.widened = true
+	if f.StreamID == 0 {
+		h.sendWindow += int64(f.Increment)
+		if h.sendWindow > math.MaxInt32 {
 			return http2.ConnectionError(http2.ErrCodeFlowControl)
 		}
 		return nil
 	}
 	x, err := h.find(f.StreamID)
 	if x != nil {
-		if x.credit += int64(f.Increment); h.streamWindow+x.credit > math.MaxInt32 {
+		x.credit += int64(f.Increment)
+		if h.streamWindow+x.credit > math.MaxInt32 {
 			return streamError(x.id, http2.ErrCodeFlowControl)
 		}
 	}
@@ -265,14 +270,16 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id, sending: !last}}
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
 	x.Expect(true)
-	if x.receiver = h.handler.Request(x); last && !x.ended {
+	x.receiver = h.handler.Request(x)
+	if last && !x.ended {
 		return h.received(x)
 	}
 	return nil
 }
 
 func (h *http2Conn) data(f *http2.DataFrame) error {
-	if h.unacknowledged += int(f.Length); h.unacknowledged >= connWindow/4 {
+	h.unacknowledged += int(f.Length)
+	if h.unacknowledged >= connWindow/4 {
 		_ = h.framer.WriteWindowUpdate(0, uint32(h.unacknowledged))
 		h.unacknowledged = 0
 	}
@@ -289,10 +296,12 @@ func (h *http2Conn) data(f *http2.DataFrame) error {
 	case x.length >= 0 && x.read > x.length:
 		return streamError(x.id, http2.ErrCodeProtocol)
 	}
-	if x.sending = !f.StreamEnded(); len(f.Data()) > 0 && x.open() {
+	x.sending = !f.StreamEnded()
+	if len(f.Data()) > 0 && x.open() {
 		x.receiver.Body(f.Data())
 	}
-	if x.Hold(x.held); f.StreamEnded() && !x.ended {
+	x.Hold(x.held)
+	if f.StreamEnded() && !x.ended {
 		return h.received(x)
 	}
 	return nil
@@ -302,7 +311,8 @@ func (h *http2Conn) received(x *Exchange) error {
 	if x.length >= 0 && x.read != x.length {
 		return streamError(x.id, http2.ErrCodeProtocol)
 	}
-	if x.received, x.sending, x.due = true, false, 0; x.open() {
+	x.received, x.sending, x.due = true, false, 0
+	if x.open() {
 		x.receiver.BodyEnd()
 	}
 	return nil
@@ -310,7 +320,8 @@ func (h *http2Conn) received(x *Exchange) error {
 
 // parsed sends what the new windows have room for.
 func (h *http2Conn) parsed([]byte) {
-	if h.timeTrip(); h.widened {
+	h.timeTrip()
+	if h.widened {
 		h.sendBlocked()
 	}
 }

@@ -29,7 +29,8 @@ func (s *Server) takeParser() *parser {
 	p := &parser{buffer: bufio.NewReader(nil)}
 	p.next, p.stop = iter.Pull(func(yield func(bool) bool) {
 		for p.yield = yield; ; {
-			if p.conn.protocol.parse(p); !yield(true) {
+			p.conn.protocol.parse(p)
+			if !yield(true) {
 				return
 			}
 		}
@@ -47,7 +48,8 @@ func (c *Conn) feed(data []byte) {
 		c.resume()
 	}
 	rest := c.in
-	if c.in = nil; !c.closed {
+	c.in = nil
+	if !c.closed {
 		c.protocol.parsed(rest)
 	}
 }
@@ -57,10 +59,12 @@ func (c *Conn) resume() {
 	p, s := c.parser, c.server
 	c.parsing = true
 	finished, _ := p.next()
-	if c.parsing = false; !finished {
+	c.parsing = false
+	if !finished {
 		return
 	}
-	if c.parser, p.conn = nil, nil; len(s.parsers) < maxSpareParsers {
+	c.parser, p.conn = nil, nil
+	if len(s.parsers) < maxSpareParsers {
 		s.parsers = append(s.parsers, p)
 	} else {
 		p.stop()

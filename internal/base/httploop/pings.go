@@ -156,7 +156,8 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 		if cut > 0 {
 			h.silence.Cut, h.silence.CutEnded = cut, h.server.now
 		}
-		if h.silence.Longest = max(h.silence.Longest, cut); h.prompt || !h.wasIdle {
+		h.silence.Longest = max(h.silence.Longest, cut)
+		if h.prompt || !h.wasIdle {
 			h.silence.Longest = max(h.silence.Longest, wait)
 		}
 	}
@@ -168,22 +169,26 @@ func (h *http2Conn) heardFrame(frame http2.Frame) {
 			h.silence.Longest = max(h.silence.Longest, h.unjudged)
 		}
 		h.unjudged, h.idleAnswers, h.partings = 0, 0, 0
-		if h.requested = true; h.timing {
+		h.requested = true
+		if h.timing {
 			h.queued = max(h.queued, h.began-h.queuedFrom)
 		}
 	case *http2.PingFrame:
 		if f.IsAck() && f.Data == silencePing {
-			if h.unjudged, h.idleAnswers = 0, h.idleAnswers+1; h.server.now-h.pingedAt > sweepEvery || !h.wasIdle {
+			h.unjudged, h.idleAnswers = 0, h.idleAnswers+1
+			if h.server.now-h.pingedAt > sweepEvery || !h.wasIdle {
 				h.idleAnswers = 0 // any client reads during a call, and libcurl also when it uses another connection
 			}
-			if h.prompt = h.prompt || h.idleAnswers > 1; !h.requested { // nothing was queued
+			h.prompt = h.prompt || h.idleAnswers > 1
+			if !h.requested { // nothing was queued
 				h.wasQueued = 0
 			}
 		} else if f.IsAck() && h.timing && f.Data == timingPing {
 			h.timing, h.wasQueued, h.queued = false, h.queued, 0
 			h.handler.RoundTrip(h.server.now - h.timedAt)
 		} else if f.IsAck() && f.Data == h.parting() && !h.readsIdle {
-			if h.partings++; len(h.streams) == 0 {
+			h.partings++
+			if len(h.streams) == 0 {
 				h.readsIdle = h.partings >= partingPings
 				h.part()
 			}

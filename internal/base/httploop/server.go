@@ -75,11 +75,13 @@ func New(loop *netloop.Loop, limits Limits) *Server {
 
 // Serve starts to serve a connection. The result must be given the connection's bytes.
 func (s *Server) Serve(raw netloop.Raw, http2 bool, h Handler) *Conn {
-	if s.now = s.loop.Now(); len(s.conns) == 0 {
+	s.now = s.loop.Now()
+	if len(s.conns) == 0 {
 		s.prepareSweep()
 	}
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
-	if s.conns[c] = struct{}{}; http2 {
+	s.conns[c] = struct{}{}
+	if http2 {
 		c.protocol = newHTTP2(c)
 	} else {
 		c.protocol = &http1{Conn: c}
@@ -106,7 +108,8 @@ func (s *Server) Close() {
 }
 
 func (s *Server) sweep() {
-	if s.now = s.loop.Now(); len(s.conns) > 0 { // or else the loop is left asleep
+	s.now = s.loop.Now()
+	if len(s.conns) > 0 { // or else the loop is left asleep
 		s.prepareSweep()
 	}
 	for c := range s.conns {
@@ -123,7 +126,8 @@ func (s *Server) flush() {
 	kept := 0
 	for i := 0; i < len(s.unsent); i++ { // a flush may add to them
 		c := s.unsent[i]
-		if c.flush(); c.listed {
+		c.flush()
+		if c.listed {
 			s.unsent[kept] = c
 			kept++
 		}

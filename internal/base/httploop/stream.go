@@ -43,14 +43,16 @@ func (x *Exchange) http2() *http2Conn { return x.conn.protocol.(*http2Conn) }
 // Expect starts or stops the time within which the request must arrive. It runs from the headers until the body's end,
 // unless it is stopped.
 func (x *Exchange) Expect(on bool) {
-	if x.due = 0; on && !x.received {
+	x.due = 0
+	if on && !x.received {
 		x.due = x.conn.server.now + x.conn.server.limits.Transfer
 	}
 }
 
 // Hold stops or resumes renewing the client's window. At most Limits.Window more bytes come while it is held.
 func (x *Exchange) Hold(on bool) {
-	if x.held = on; !on && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
+	x.held = on
+	if !on && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
 		x.renew(x.unacknowledged)
 	}
 }
@@ -96,7 +98,8 @@ func (x *Exchange) enqueue(data []byte, w Waiter, copies bool) {
 	if copies {
 		data = bytes.Clone(data)
 	}
-	if x.queue = append(x.queue, piece{data, w, h.server.now, len(data) < size}); !x.blocked {
+	x.queue = append(x.queue, piece{data, w, h.server.now, len(data) < size})
+	if !x.blocked {
 		x.blocked, h.blocked = true, append(h.blocked, x)
 	}
 }
@@ -151,7 +154,8 @@ func (x *Exchange) sendQueued() {
 			return
 		}
 		x.conn.await(p.waiter)
-		if *p, x.queue = (piece{}), x.queue[1:]; len(x.queue) == 0 && x.answered {
+		*p, x.queue = (piece{}), x.queue[1:]
+		if len(x.queue) == 0 && x.answered {
 			x.end(x.trailers)
 		}
 	}
@@ -165,7 +169,8 @@ func (x *Exchange) deaf() bool {
 		return false
 	}
 	if h.streamWindow+x.credit > 0 {
-		if moved = h.sentAt; h.sendWindow > 0 {
+		moved = h.sentAt
+		if h.sendWindow > 0 {
 			moved = max(moved, h.moved)
 		}
 	}
@@ -175,7 +180,8 @@ func (x *Exchange) deaf() bool {
 // dropQueued keeps only the rest of a piece that has been started, without which the client couldn't read the trailers.
 func (x *Exchange) dropQueued() {
 	dropped := x.queue
-	if x.queue = nil; dropped[0].started {
+	x.queue = nil
+	if dropped[0].started {
 		x.queue, dropped = []piece{dropped[0]}, dropped[1:]
 		if p := &x.queue[0]; len(p.data) <= maxUnsent { // a large one must go on counting
 			x.conn.await(p.waiter)

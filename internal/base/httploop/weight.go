@@ -31,7 +31,8 @@ func (c *Conn) setHeavy(on bool) {
 	switch {
 	case on == c.heavy:
 	case on:
-		if c.heavy, s.heavy = true, append(s.heavy, c); len(s.heavy) > maxHeavy {
+		c.heavy, s.heavy = true, append(s.heavy, c)
+		if len(s.heavy) > maxHeavy {
 			s.heavy[0].Close()
 		}
 	default:

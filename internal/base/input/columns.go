@@ -23,7 +23,8 @@ func (c Column) isNamed(cell string) bool { return strings.EqualFold(cell, c.Nam
 // isDescribed reports whether a heading has a synonym, and no word that isn't known.
 func (c Column) isDescribed(cell string) (described bool) {
 	for _, w := range word.FindAllString(cell, -1) {
-		if w = strings.ToLower(w); slices.Contains(c.Synonyms, w) {
+		w = strings.ToLower(w)
+		if slices.Contains(c.Synonyms, w) {
 			described = true
 		} else if !slices.Contains(c.Qualifiers, w) {
 			return false

@@ -125,7 +125,8 @@ func (f File) Text() (string, error) {
 	if len(b) > limit {
 		return "", fmt.Errorf("%s: the file is larger than %d MiB", f, limit>>20)
 	}
-	if *f.total += max(len(b), openBytes); *f.total > maxTotalBytes {
+	*f.total += max(len(b), openBytes)
+	if *f.total > maxTotalBytes {
 		return "", fmt.Errorf("%s: a file and those that it names may have %d MiB in all, counted each time that they are named", f, maxTotalBytes>>20)
 	}
 	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(b)), nil

@@ -201,7 +201,8 @@ func (d *document) convertMapping(n *yaml.Node, depth int) *tree {
 			d.failf(n.Line, "<< needs a set of keys to merge")
 		}
 		// A merge takes time for every key that it looks at, even those that it leaves out.
-		if d.merged += len(m.keys); d.merged > maxMerged {
+		d.merged += len(m.keys)
+		if d.merged > maxMerged {
 			d.failf(n.Line, "<< merges too many keys in this file")
 			break
 		}

@@ -92,7 +92,8 @@ func sendWithLoop(opts netloop.Options) func(*testing.B, func(string)) {
 		}
 		left := b.N
 		call := func(c node.Conn) {
-			if left--; left == 0 {
+			left--
+			if left == 0 {
 				l.Stop()
 			}
 			c.Reserve(0, callBytes, 0)
@@ -143,7 +144,8 @@ func beWorker(design, addr string) {
 	if design == "goroutines" {
 		socket, err := new(net.Dialer).DialContext(context.Background(), "tcp", addr)
 		for call := make([]byte, callBytes); err == nil; {
-			if _, err = io.ReadFull(socket, call); err == nil {
+			_, err = io.ReadFull(socket, call)
+			if err == nil {
 				time.Sleep(work())
 				_, err = socket.Write(call)
 			}

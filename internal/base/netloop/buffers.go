@@ -79,7 +79,8 @@ func (p *buffers) keepLarge(b []byte) {
 	i, _ := slices.BinarySearchFunc(p.large, cap(b), func(kept []byte, size int) int { return cap(kept) - size })
 	p.large = slices.Insert(p.large, i, b)
 	for i, total := len(p.large)-1, 0; i >= 0; i-- {
-		if total += cap(p.large[i]); total > maxLargeBytes {
+		total += cap(p.large[i])
+		if total > maxLargeBytes {
 			p.large = slices.Delete(p.large, 0, i+1)
 			return
 		}

@@ -57,7 +57,8 @@ func TestAHandlerHearsOfAFrameThatIsStillArriving(t *testing.T) {
 	next(t, p.opened)
 	client.send(c, make([]byte, 1<<20), 0)
 	next(t, heard.frames)
-	if server.do(func() {}); heard.parts == 0 {
+	server.do(func() {})
+	if heard.parts == 0 {
 		t.Error("it heard only of the whole frame")
 	}
 }

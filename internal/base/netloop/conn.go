@@ -88,7 +88,8 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 	l := c.loop
 	l.stats.FramesOut++
 	c.out, body = frame.Append(l.roomy(c.out, frame.Header+size), kind, size)
-	if c.mixed = c.mixed || kind != l.opts.DatagramKind; hold <= 0 {
+	c.mixed = c.mixed || kind != l.opts.DatagramKind
+	if hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {
 		if now := l.Now(); hold < l.timers.When(&c.alarm)-now {
@@ -170,7 +171,8 @@ func (c *conn) unacknowledged() int {
 
 // flushAll is the last flush, after which nothing could make a lost datagram good.
 func (c *conn) flushAll() {
-	if c.mixed = true; c.route != nil {
+	c.mixed = true
+	if c.route != nil {
 		c.route.Resend()
 	}
 	c.flush()
@@ -183,7 +185,8 @@ func (c *conn) enqueue() {
 	case len(c.out) == 0:
 	case c.link.tls != nil:
 		var err error
-		if c.queue, err = c.link.seal(l.roomy(c.queue, len(c.out)), c.out); err != nil {
+		c.queue, err = c.link.seal(l.roomy(c.queue, len(c.out)), c.out)
+		if err != nil {
 			c.failSoon(err)
 		}
 		l.recycle(&c.out)
@@ -200,7 +203,8 @@ func (c *conn) write() {
 	l.stats.Writes++
 	l.stats.Syscalls++
 	n, errno := transfer(unix.SYS_SENDTO, c.link.fd, c.queue[c.sent:])
-	if c.sent += n; n > 0 {
+	c.sent += n
+	if n > 0 {
 		c.takenAt = l.Now()
 	}
 	switch {

@@ -51,7 +51,8 @@ func (l *Loop) admit(s *stranger, datagrams bool, accept func(node.Conn) node.Ha
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
 	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "", datagrams)
-	if l.strangers.remove(s); err != nil {
+	l.strangers.remove(s)
+	if err != nil {
 		l.accepted.Add(-1)
 		if refused := handshake.Refusal(""); errors.As(err, &refused) {
 			l.Log().Warn("refused a connection", "from", s.socket.RemoteAddr(), "reason", err)
@@ -62,7 +63,8 @@ func (l *Loop) admit(s *stranger, datagrams bool, accept func(node.Conn) node.Ha
 	l.handOver(k, func() {
 		c := l.newConn()
 		l.adopt(c, k)
-		if c.handler = accept(c); c.handler == nil {
+		c.handler = accept(c)
+		if c.handler == nil {
 			c.Close()
 		}
 		c.open()
@@ -123,7 +125,8 @@ func (l *Loop) adopt(c *conn, k *link) {
 	c.link = k
 	l.conns.add(k.fd, c)
 	l.poller.makeRoom(l.conns.count + len(l.lanes.ports))
-	if c.route = k.route; c.route != nil {
+	c.route = k.route
+	if c.route != nil {
 		l.addLane(c)
 	}
 	if l.interceptor != nil {

@@ -40,7 +40,8 @@ func TestFullLoopsOnEveryCoreLetOtherGoroutinesRun(t *testing.T) {
 		turns.Store(0)
 		written.Store(0)
 	}
-	if slices.Sort(waits); waits[7] > 150 {
+	slices.Sort(waits)
+	if waits[7] > 150 {
 		t.Errorf("a goroutine whose descriptor was ready waited for %v turns", waits)
 	}
 }

@@ -26,7 +26,8 @@ func (c *conn) Doze(on bool) {
 		}
 		c.dozer, c.loop.dozers = true, append(c.loop.dozers, c)
 	}
-	if c.dozing = on; c.tap != nil {
+	c.dozing = on
+	if c.tap != nil {
 		c.tap.DozeChanged()
 	}
 	c.rewatch()
@@ -39,7 +40,8 @@ func (c *conn) askForStamps() bool {
 
 // noteWait notes how long the frames that come next have waited for a turn.
 func (c *conn) noteWait(d time.Duration) {
-	if c.waited = 0; c.dozing {
+	c.waited = 0
+	if c.dozing {
 		c.waited = d
 	}
 }
@@ -52,7 +54,8 @@ func (l *Loop) readDozers() {
 	l.dozers = slices.DeleteFunc(l.dozers, func(c *conn) bool { return c.closed })
 	for _, c := range l.dozers {
 		if c.dozing && !c.suspended {
-			if c.ready(unix.EPOLLIN); c.tap != nil {
+			c.ready(unix.EPOLLIN)
+			if c.tap != nil {
 				c.tap.Poll()
 			}
 		}
@@ -61,7 +64,8 @@ func (l *Loop) readDozers() {
 
 // read takes what has arrived. On a dozing or tapped connection it also notes how long the last of it has waited.
 func (c *conn) read(b []byte) (int, unix.Errno) {
-	if c.waited, c.stampAge = 0, 0; !c.dozing && c.tap == nil {
+	c.waited, c.stampAge = 0, 0
+	if !c.dozing && c.tap == nil {
 		return transfer(unix.SYS_RECVFROM, c.link.fd, b)
 	}
 	r := &c.loop.stampedRead
@@ -73,7 +77,8 @@ func (c *conn) read(b []byte) (int, unix.Errno) {
 	if errno != 0 {
 		return 0, errno
 	}
-	if c.stampAge = r.control.waited(); c.raw != nil {
+	c.stampAge = r.control.waited()
+	if c.raw != nil {
 		c.stampAge = min(r.control.age(), c.loop.Now()-c.raw.empty)
 	}
 	c.noteWait(c.stampAge)

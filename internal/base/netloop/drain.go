@@ -18,7 +18,8 @@ func (c *conn) Drain(last bool) {
 		l.stats.Reads++
 		l.stats.Syscalls++
 		n, errno := c.read(scratch(&l.raw))
-		if more = n == readSize || (last && n > 0) || errno == unix.EINTR; n > 0 {
+		more = n == readSize || (last && n > 0) || errno == unix.EINTR
+		if n > 0 {
 			c.receive(l.raw[:n])
 		}
 	}

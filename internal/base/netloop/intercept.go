@@ -52,7 +52,8 @@ func (s Socket) Dozing() bool { return s.c.dozing }
 // Suspend stops or resumes all use of the socket: while suspended it is neither read, written nor closed.
 func (s Socket) Suspend(on bool) {
 	c := s.c
-	if c.suspended = on; !c.closed {
+	c.suspended = on
+	if !c.closed {
 		c.rewatch()
 		c.markDirty()
 	} else if !on {

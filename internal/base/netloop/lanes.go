@@ -70,7 +70,8 @@ func (l *Loop) addLane(c *conn) {
 }
 
 func (l *Loop) removeLane(r *route) {
-	if delete(l.lanes.byToken, r.token); r.own {
+	delete(l.lanes.byToken, r.token)
+	if r.own {
 		l.watchPort(r.port, false)
 		l.lanes.ports = slices.DeleteFunc(l.lanes.ports, func(p *port) bool { return p == r.port })
 	}
@@ -101,11 +102,13 @@ func (l *Loop) readPort(p *port) {
 		now := l.Now()
 		for i, c := range l.ready {
 			if c != nil && !c.closed && !c.suspended && c.route.follow(p, &in.slots[i].from, in.messages[i].Namelen) {
-				if c.waited, c.stampAge = 0, 0; c.route.dozing {
+				c.waited, c.stampAge = 0, 0
+				if c.route.dozing {
 					c.waited = in.slots[i].stamp.waited()
 					c.stampAge = c.waited
 				}
-				if c.route.FromDatagram(now, in.datagram(i), c.fromLane); c.route.Owes() {
+				c.route.FromDatagram(now, in.datagram(i), c.fromLane)
+				if c.route.Owes() {
 					l.lanes.owing = append(l.lanes.owing, c)
 				}
 			}
@@ -131,7 +134,8 @@ func (c *conn) enqueueByLane() {
 	l, r, data := c.loop, c.route, c.out
 	if c.link.tls != nil && len(data) > 0 {
 		var err error
-		if data, err = c.link.seal(l.orSpare(nil), data); err != nil {
+		data, err = c.link.seal(l.orSpare(nil), data)
+		if err != nil {
 			c.failSoon(err)
 			return
 		}
@@ -140,13 +144,15 @@ func (c *conn) enqueueByLane() {
 	}
 	now, box := l.Now(), &l.lanes.outbox
 	if len(data) > 0 && !c.mixed && c.queue == nil && r.port != nil && r.Takes(len(data)) {
-		if box.buffer, data = r.Datagrams(now, box.buffer[:0], data), nil; !c.sendDatagrams() {
+		box.buffer, data = r.Datagrams(now, box.buffer[:0], data), nil
+		if !c.sendDatagrams() {
 			r.Resend()
 		}
 	}
 	if len(data) > 0 || r.Owes() {
 		if r.port != nil {
-			if box.buffer = r.Probe(now, box.buffer[:0]); len(box.buffer) > 0 {
+			box.buffer = r.Probe(now, box.buffer[:0])
+			if len(box.buffer) > 0 {
 				c.sendDatagrams()
 			}
 		}

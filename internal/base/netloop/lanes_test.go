@@ -32,7 +32,8 @@ func (s *side) datagrams() (n uint64) {
 
 func (s *side) tell(t *testing.T, peer *side, frame []byte) {
 	t.Helper()
-	if s.send(s.conn, frame, 0); !bytes.Equal(next(t, peer.frames), frame) {
+	s.send(s.conn, frame, 0)
+	if !bytes.Equal(next(t, peer.frames), frame) {
 		t.Fatalf("a frame of %d bytes differs", len(frame))
 	}
 }
@@ -43,9 +44,10 @@ func laned(t *testing.T, listen string, server, client netloop.Options) (dispatc
 	server.DatagramKind, client.DatagramKind = callKind, resultKind
 	dispatcher, worker = &side{testLoop: start(t, node.Dispatcher, server), probe: newProbe()}, &side{testLoop: start(t, node.Worker, client)}
 	var err error
-	if dispatcher.do(func() {
+	dispatcher.do(func() {
 		listen, err = dispatcher.Listen(listen, func(node.Conn) node.Handler { return dispatcher.probe })
-	}); err != nil {
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
 	dispatcher.addr = listen
@@ -111,7 +113,8 @@ func TestALostDatagramIsMadeGood(t *testing.T) {
 			dispatcher.Heal(1)
 			dispatcher.wantSilence(t)
 
-			if then(worker); string(next(t, dispatcher.frames)) != "result that is lost" {
+			then(worker)
+			if string(next(t, dispatcher.frames)) != "result that is lost" {
 				t.Error("another frame came first")
 			}
 			if name == "by closing" {
@@ -150,7 +153,8 @@ func TestWithItsUDPPortTakenAListenerUsesTCP(t *testing.T) {
 	defer func() { _ = taken.Close() }()
 	dispatcher, worker := laned(t, taken.LocalAddr().String(), netloop.Options{}, netloop.Options{})
 	dispatcher.tell(t, worker, []byte("call"))
-	if worker.tell(t, dispatcher, []byte("result")); dispatcher.datagrams()+worker.datagrams() > 0 {
+	worker.tell(t, dispatcher, []byte("result"))
+	if dispatcher.datagrams()+worker.datagrams() > 0 {
 		t.Error("datagrams were sent")
 	}
 }

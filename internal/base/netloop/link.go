@@ -60,7 +60,8 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 		return nil, err
 	}
 	k.peer, k.tls, k.named = agreed.Peer, agreed.TLS, want != "" && end.Process != nil
-	if k.fd, k.early, err = k.stream.detach(); err == nil && agreed.Lane != 0 {
+	k.fd, k.early, err = k.stream.detach()
+	if err == nil && agreed.Lane != 0 {
 		k.route = newRoute(agreed.Lane, socket, k.fd, want != "")
 	}
 	return k, err
@@ -68,10 +69,12 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 
 func (k *link) close() {
 	_ = unix.Close(k.fd)
-	if k.fd = -1; k.route != nil && k.route.own {
+	k.fd = -1
+	if k.route != nil && k.route.own {
 		k.route.port.close()
 	}
-	if k.tenure.leave(); k.closed != nil {
+	k.tenure.leave()
+	if k.closed != nil {
 		k.closed()
 	}
 }

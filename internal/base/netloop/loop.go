@@ -136,7 +136,8 @@ func New(opts Options) (*Loop, error) {
 	l.warm()
 	l.names.init(&opts)
 	var err error
-	if l.poller, err = newPoller(&l.stats); err != nil {
+	l.poller, err = newPoller(&l.stats)
+	if err != nil {
 		return nil, err
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
@@ -190,7 +191,8 @@ func (l *Loop) Post(fn func()) {
 	if l.ended {
 		return
 	}
-	if l.posted = append(l.posted, fn); len(l.posted) == 1 {
+	l.posted = append(l.posted, fn)
+	if len(l.posted) == 1 {
 		l.poller.interrupt()
 	}
 }
@@ -255,7 +257,8 @@ func (l *Loop) finishTurn(began time.Duration) {
 	// A node that was frozen after it polled must poll again before its timers judge the peers silent.
 	// Skipping only every other turn keeps an overloaded node's timers alive.
 	now := l.Now()
-	if l.stalled = !l.stalled && now-began > stall; !l.stalled {
+	l.stalled = !l.stalled && now-began > stall
+	if !l.stalled {
 		l.timers.FireDue(now)
 	}
 	for _, hook := range l.hooks {

@@ -100,7 +100,8 @@ func (l testLoop) do(fn func()) {
 func (l testLoop) listen(t testing.TB, h node.Handler) (addr string) {
 	t.Helper()
 	var err error
-	if l.do(func() { addr, err = l.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return h }) }); err != nil {
+	l.do(func() { addr, err = l.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return h }) })
+	if err != nil {
 		t.Fatal(err)
 	}
 	return addr

@@ -105,7 +105,8 @@ func (l *Loop) askAfter(t *tenure, question chan struct{}) {
 		if silent {
 			t.end()
 		}
-		if t.names.mu.Unlock(); silent {
+		t.names.mu.Unlock()
+		if silent {
 			each(func(c *conn) { c.fail(errNameTaken) })
 		}
 	}).Set(l.Now() + answerWithin)
@@ -142,14 +143,16 @@ func (t *tenure) leave() {
 	}
 	t.names.mu.Lock()
 	defer t.names.mu.Unlock()
-	if t.links--; t.links == 0 {
+	t.links--
+	if t.links == 0 {
 		t.end()
 	}
 }
 
 // end needs the lock.
 func (t *tenure) end() {
-	if t.settle(); t.names.held[t.name] == t {
+	t.settle()
+	if t.names.held[t.name] == t {
 		delete(t.names.held, t.name)
 	}
 }

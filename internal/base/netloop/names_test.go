@@ -31,7 +31,8 @@ func TestANodeCannotTakeAnothersName(t *testing.T) {
 		}
 	}
 	_, again := first.dial(addr)
-	if next(t, again.opened); len(its.closed)+len(its.frames) > 0 {
+	next(t, again.opened)
+	if len(its.closed)+len(its.frames) > 0 {
 		t.Error("the first worker's role noticed")
 	}
 }

@@ -52,7 +52,8 @@ func newOneCore(epoll int) (*oneCore, error) {
 	o.park, _ = o.epoll.SyscallConn() // they fail only for a nil file
 	o.queue, _ = o.flag.SyscallConn()
 	o.raise = func(fd uintptr) bool {
-		if o.raised = !o.raised; o.raised {
+		o.raised = !o.raised
+		if o.raised {
 			signal(int(fd))
 		}
 		return !o.raised
@@ -70,7 +71,8 @@ func (o *oneCore) letOthersRun() { _ = o.queue.Read(o.raise) } // it fails only 
 func (o *oneCore) nap(d time.Duration) (slept bool) {
 	began := time.Now()
 	o.letOthersRun() // those that the turn has woken
-	if d -= time.Since(began); d <= 0 {
+	d -= time.Since(began)
+	if d <= 0 {
 		return false
 	}
 	ts := unix.NsecToTimespec(int64(d))

@@ -45,10 +45,12 @@ func (c *conn) extend(data []byte) {
 	l := c.loop
 	had := cap(c.in)
 	c.in = l.roomy(c.in, frame.Length(c.in)-len(c.in)) // a spare buffer for all of it, while there is little to move
-	if c.in = append(l.roomy(c.in, len(data)), data...); cap(c.in) == had {
+	c.in = append(l.roomy(c.in, len(data)), data...)
+	if cap(c.in) == had {
 		return
 	}
-	if l.partialGrowth += cap(c.in) - had; l.partialGrowth < partialStep {
+	l.partialGrowth += cap(c.in) - had
+	if l.partialGrowth < partialStep {
 		return
 	}
 	l.partialGrowth = 0

@@ -40,17 +40,21 @@ func newPoller(stats *Stats) (_ *poller, err error) {
 			err = os.NewSyscallError("setting up epoll", err)
 		}
 	}()
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return nil, err
 	}
-	if p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK); err != nil {
+	p.timer, err = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	if err != nil {
 		return nil, err
 	}
-	if p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+	p.wake, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
 		return nil, err
 	}
 	for _, fd := range []int{p.timer, p.wake} {
-		if err = p.watch(fd, 0, unix.EPOLLIN|unix.EPOLLET); err != nil { // on the edge, so that neither needs a read
+		err = p.watch(fd, 0, unix.EPOLLIN|unix.EPOLLET)
+		if err != nil { // on the edge, so that neither needs a read
 			return nil, err
 		}
 	}
@@ -59,7 +63,8 @@ func newPoller(stats *Stats) (_ *poller, err error) {
 }
 
 func (p *poller) close() {
-	if pollers.Add(-1); p.one != nil {
+	pollers.Add(-1)
+	if p.one != nil {
 		p.one.close()
 	}
 	_ = unix.Close(p.epoll)
@@ -98,7 +103,8 @@ func signal(eventfd int) {
 
 func (p *poller) nap(d time.Duration) {
 	if p.one != nil {
-		if p.busyTurns = 0; p.one.nap(d) {
+		p.busyTurns = 0
+		if p.one.nap(d) {
 			p.stats.Sleeps++
 		}
 	} else if d > 0 {
@@ -117,7 +123,8 @@ func (p *poller) wait(now, until time.Duration) ([]unix.EpollEvent, error) {
 	switch {
 	case p.one == nil:
 		p.yield(now)
-		if p.poll(); p.ready == 0 && until > now {
+		p.poll()
+		if p.ready == 0 && until > now {
 			p.arm(now, until)
 			p.stats.Sleeps++
 			p.blocked = true
@@ -174,7 +181,8 @@ var pollers atomic.Int32
 func goyield()
 
 func (p *poller) pollBeforeParking(uintptr) bool {
-	if p.poll(); p.ready > 0 || p.err != nil {
+	p.poll()
+	if p.ready > 0 || p.err != nil {
 		return true
 	}
 	p.stats.Sleeps++
@@ -185,7 +193,8 @@ func (p *poller) pollBeforeParking(uintptr) bool {
 func (p *poller) poll() {
 	p.stats.Syscalls++
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), uintptr(len(p.events)), 0, 0, 0)
-	if p.ready = int(n); errno != 0 {
+	p.ready = int(n)
+	if errno != 0 {
 		p.ready, p.err = 0, errno
 	}
 }

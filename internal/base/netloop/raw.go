@@ -37,7 +37,8 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 	} else {
 		k.stream = &stream{Conn: socket, reader: bufio.NewReader(io.LimitReader(socket, maxHandshakeBytes))}
 		k.tls = tls.Server(k.stream, config)
-		if err = k.tls.HandshakeContext(ctx); err == nil {
+		err = k.tls.HandshakeContext(ctx)
+		if err == nil {
 			alpn = k.tls.ConnectionState().NegotiatedProtocol
 			k.fd, k.early, err = k.stream.detach()
 		}
@@ -102,7 +103,8 @@ func (t *rawTap) reads(c *conn) bool {
 
 // noteRecords follows the TLS records in the stream's next bytes.
 func (t *rawTap) noteRecords(b []byte) {
-	if t.earliest = t.empty; t.headed > 0 {
+	t.earliest = t.empty
+	if t.headed > 0 {
 		t.earliest = t.recordBeganBy
 	}
 	for len(b) > 0 {
@@ -111,13 +113,15 @@ func (t *rawTap) noteRecords(b []byte) {
 		}
 		if t.headed < recordHeaderBytes {
 			n := copy(t.header[t.headed:], b)
-			if b, t.headed = b[n:], t.headed+n; t.headed < recordHeaderBytes {
+			b, t.headed = b[n:], t.headed+n
+			if t.headed < recordHeaderBytes {
 				return
 			}
 			t.left = int(t.header[3])<<8 | int(t.header[4])
 		}
 		n := min(len(b), t.left)
-		if b, t.left = b[n:], t.left-n; t.left == 0 {
+		b, t.left = b[n:], t.left-n
+		if t.left == 0 {
 			t.headed = 0
 		}
 	}

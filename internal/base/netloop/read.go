@@ -80,7 +80,8 @@ func (c *conn) ready(events uint32) {
 		more = n == len(raw) || (ending && n > 0) || errno == unix.EINTR
 		switch {
 		case n > 0:
-			if c.readAt = l.Now(); c.raw != nil {
+			c.readAt = l.Now()
+			if c.raw != nil {
 				c.raw.ahead -= n
 			}
 			c.receive(raw[:n])
@@ -114,7 +115,8 @@ func (c *conn) decrypt(raw []byte) {
 		c.arrive(raw, nil)
 		return
 	}
-	if k.stream.in = raw; c.raw != nil {
+	k.stream.in = raw
+	if c.raw != nil {
 		c.raw.noteRecords(raw)
 	}
 	for !c.closed {
@@ -140,7 +142,8 @@ func (c *conn) arrive(data []byte, end error) {
 }
 
 func (c *conn) deliverOrEnd(data []byte, end error) {
-	if c.deliver(data); end != nil {
+	c.deliver(data)
+	if end != nil {
 		c.fail(end)
 	}
 }
@@ -166,7 +169,8 @@ func (c *conn) deliver(data []byte) {
 			data = data[frame.Length(data):]
 		}
 		kind, body, _ := frame.Cut(whole)
-		if l.stats.FramesIn++; kind != kindPresence || len(body) > 0 || c.link == nil || !c.hearPresence() {
+		l.stats.FramesIn++
+		if kind != kindPresence || len(body) > 0 || c.link == nil || !c.hearPresence() {
 			c.handler.Frame(c, kind, body)
 		}
 		l.recycle(&c.in)

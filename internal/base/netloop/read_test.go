@@ -73,7 +73,8 @@ func TestFramesThatLandInPlaceAndAreKeptStayIntact(t *testing.T) {
 	for rest, raw := stream, make([]byte, readSize); len(rest) > 0; {
 		to := c.landing(raw)
 		n := copy(to[:1+random.IntN(len(to))], rest)
-		if rest = rest[n:]; &to[0] != &raw[0] {
+		rest = rest[n:]
+		if &to[0] != &raw[0] {
 			inPlace += n
 		}
 		c.deliver(to[:n])

@@ -45,7 +45,8 @@ func (p *pass) give() {
 		return
 	}
 	l, used := p.loop, p.loop.Now()-p.since
-	if p.held = false; used < passFor {
+	p.held = false
+	if used < passFor {
 		l.turnstile <- used
 	} else {
 		given := l.Now()

@@ -24,7 +24,8 @@ func TestHandshakesThatWakeTogetherLeaveTheLoopItsTurns(t *testing.T) {
 		var before, inOneTurn int
 		listener.EachTurn(func() {
 			if now := len(accepted.opened); now > before {
-				if inOneTurn, before = max(inOneTurn, now-before), now; now == count {
+				inOneTurn, before = max(inOneTurn, now-before), now
+				if now == count {
 					most <- inOneTurn
 				}
 			}

@@ -60,7 +60,8 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	if !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2 || (p.reconnected && (behind || ahead)) {
 		p.since, p.vouchesFrom = now, now
 	}
-	switch p.reconnected = false; {
+	p.reconnected = false
+	switch {
 	case !p.known || behind:
 		p.least, p.most, p.known = least, most, true
 	case ahead && overtaken: // it came by a slower connection, and may be from before the break
@@ -115,7 +116,8 @@ func (s *Sleep) Corroborate(p *PeerClock, asked time.Duration, uptimes []time.Du
 			c.offset, c.at, since = offset, now, append(since, c.since)
 		}
 	}
-	if slices.Sort(since); len(since) > len(uptimes)/2 {
+	slices.Sort(since)
+	if len(since) > len(uptimes)/2 {
 		p.vouchesFrom = min(p.vouchesFrom, since[len(uptimes)/2])
 	}
 }

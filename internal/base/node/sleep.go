@@ -72,7 +72,8 @@ func (s *Sleep) LongSince(t time.Duration) bool { return s.long.length > 0 && t 
 // note takes a sleep.
 func (s *Sleep) note(woke, length time.Duration) {
 	next := oneSleep{woke, length, length}
-	if s.total += length; len(s.recent) > 0 {
+	s.total += length
+	if len(s.recent) > 0 {
 		// A long sleep has had the connections closed, and its backlog has gone with them.
 		if last := s.recent[len(s.recent)-1]; last != s.long {
 			next.backlog += max(last.backlog-(woke-last.woke), 0)
@@ -80,7 +81,8 @@ func (s *Sleep) note(woke, length time.Duration) {
 	}
 	// The list is made anew, since a copy of s may be in another goroutine's hands.
 	kept := slices.DeleteFunc(slices.Clone(s.recent), func(old oneSleep) bool { return next.woke-old.woke > sleepsKeptFor })
-	if s.recent = append(kept, next); next.backlog > MaxSleepBacklog {
+	s.recent = append(kept, next)
+	if next.backlog > MaxSleepBacklog {
 		s.long = next
 	}
 }

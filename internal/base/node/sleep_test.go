@@ -34,7 +34,8 @@ func TestSleepIsNoticedExactlyWhenItHappens(t *testing.T) {
 			if slept := ask(0, 2) + ask(1, 2); slept < length || slept > length+20*ms || s.Earliest(before) > before-length {
 				t.Fatalf("a sleep of %v seemed %v, and made the past %v older", length, slept, before-s.Earliest(before))
 			}
-			if pass(MaxSleepBacklog + ms); s.Earliest(now) != now {
+			pass(MaxSleepBacklog + ms)
+			if s.Earliest(now) != now {
 				t.Fatal("the present is still in doubt")
 			}
 		}
@@ -95,10 +96,12 @@ func TestANewPeerVouchesForThePastOnlyIfMostOtherClocksRanOn(t *testing.T) {
 		old, fresh := s.Connected("old", then), s.Connected("new", now)
 		s.Observe(old, then, 0, then)
 		s.Corroborate(old, then, []time.Duration{then, then, then}, then)
-		if s.Observe(fresh, now, 0, now); s.Vouches(fresh, then) || !s.Vouches(fresh, now) {
+		s.Observe(fresh, now, 0, now)
+		if s.Vouches(fresh, then) || !s.Vouches(fresh, now) {
 			t.Error("by itself, it doesn't vouch for just the time since its first answer")
 		}
-		if s.Corroborate(fresh, now, []time.Duration{now + c.gained[0], now + c.gained[1], now + c.gained[2]}, now); s.Vouches(fresh, then) != c.vouches {
+		s.Corroborate(fresh, now, []time.Duration{now + c.gained[0], now + c.gained[1], now + c.gained[2]}, now)
+		if s.Vouches(fresh, then) != c.vouches {
 			t.Errorf("%+v: it is otherwise", c)
 		}
 	}

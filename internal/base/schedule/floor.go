@@ -107,7 +107,8 @@ func (fs Floors) With(f Floor, now time.Time) (Floors, error) {
 	if over(f) {
 		return nil, fmt.Errorf("floor %s ended at %s, and the time is %s", f.Name, f.Until.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
-	if fs = slices.DeleteFunc(fs.Without(f.Name), over); len(fs) >= MaxFloors {
+	fs = slices.DeleteFunc(fs.Without(f.Name), over)
+	if len(fs) >= MaxFloors {
 		return nil, fmt.Errorf("there are %d floors already, which is the most", MaxFloors)
 	}
 	f.From, f.Until = f.From.UTC(), f.Until.UTC()

@@ -14,7 +14,8 @@ func TestAMachineThatHasJustMovedIsCountedOnce(t *testing.T) {
 		Machines: []config.Machine{{Name: "w", Type: "cpu", State: config.Serving}},
 	}
 	for i, dispatcher := range []string{"a", "b", "a"} {
-		if m.Observe(time.Duration(i)*time.Millisecond, dispatcher, arrival); m.Work("cpu").Serving != 1 {
+		m.Observe(time.Duration(i)*time.Millisecond, dispatcher, arrival)
+		if m.Work("cpu").Serving != 1 {
 			t.Errorf("after %d moves, %d machines serve", i, m.Work("cpu").Serving)
 		}
 	}

@@ -31,7 +31,8 @@ func (t *Tensor) Column(byRow bool) wire.Column {
 		c.Layout, c.Lengths = wire.Ragged, make([]byte, 0, 4*t.Rows())
 		elements, length := 0, 0
 		for s := range t.Strings() {
-			if elements, length = elements+1, length+4+len(s); elements == perRow {
+			elements, length = elements+1, length+4+len(s)
+			if elements == perRow {
 				c.Lengths, elements, length = le.AppendUint32(c.Lengths, uint32(length)), 0, 0
 			}
 		}
@@ -153,7 +154,8 @@ func Join(body []byte, rows int) ([]Tensor, error) {
 	outputs := make([]Tensor, len(joined))
 	for i, c := range joined {
 		var err error
-		if outputs[i], err = fromColumn(c, rows); err != nil || outputs[i].Datatype == "" {
+		outputs[i], err = fromColumn(c, rows)
+		if err != nil || outputs[i].Datatype == "" {
 			return nil, cmp.Or(err, wire.ErrMalformed)
 		}
 	}

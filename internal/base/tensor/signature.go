@@ -36,7 +36,8 @@ func (s *Spec) UnmarshalJSON(text []byte) error {
 	*s = Spec{loose.Name, loose.Datatype, make([]int64, len(loose.Shape)), loose.Optional}
 	for i, dimension := range loose.Shape {
 		var err error
-		if s.Shape[i], err = dimension.Int64(); err != nil {
+		s.Shape[i], err = dimension.Int64()
+		if err != nil {
 			return err
 		}
 	}
@@ -250,7 +251,8 @@ func (s *Signature) Query(inputs []Tensor, outputs []string) (Part, error) {
 			continue
 		}
 		free = append(free, t.Rows())
-		if p.ByRow[i] = Listed(s.RowInputs, t.Name); p.ByRow[i] && t.Rows() != 1 {
+		p.ByRow[i] = Listed(s.RowInputs, t.Name)
+		if p.ByRow[i] && t.Rows() != 1 {
 			declared = append(declared, t.Rows())
 		}
 	}

@@ -70,7 +70,8 @@ func (t *Tensor) Check() error {
 	// A dimension of 0 mustn't hide the size of the others, so span leaves it out.
 	n, span := int64(1), int64(1)
 	for _, d := range t.Shape {
-		if n, span = n*d, span*max(d, 1); d < 0 || d > maxElements || span > maxElements {
+		n, span = n*d, span*max(d, 1)
+		if d < 0 || d > maxElements || span > maxElements {
 			return fmt.Errorf("tensor %.64q has the impossible shape %v", t.Name, t.Shape)
 		}
 	}
@@ -124,7 +125,8 @@ func (t *Tensor) AppendUint64s(values []uint64) ([]uint64, error) {
 		return nil, fmt.Errorf("tensor %q must hold integers, and its datatype is %s", t.Name, t.Datatype)
 	}
 	n, size, signed := t.Len(), t.Datatype.Size(), t.Datatype.Signed()
-	if values = slices.Grow(values, n); t.Datatype == Uint64 { // the usual case, in a third of the time
+	values = slices.Grow(values, n)
+	if t.Datatype == Uint64 { // the usual case, in a third of the time
 		for raw := t.Raw; len(raw) >= 8; raw = raw[8:] {
 			values = append(values, le.Uint64(raw))
 		}

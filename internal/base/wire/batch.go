@@ -95,7 +95,8 @@ func (c *Batch) Parse(b []byte) (err error) {
 	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:batchHeader]), c.Parts[:0]}
 	for b = b[batchHeader:]; len(b) > 0; {
 		var r Rows
-		if b, err = r.parse(b); err != nil {
+		b, err = r.parse(b)
+		if err != nil {
 			return err
 		}
 		c.Parts = append(c.Parts, r)

@@ -64,7 +64,8 @@ func (m *Clock) Parse(b []byte) error {
 func AnswerClock(c node.Conn, body []byte, now time.Duration) error {
 	var m Clock
 	err := m.Parse(body)
-	if m.Now = now; err == nil {
+	m.Now = now
+	if err == nil {
 		m.Send(c)
 	}
 	return err

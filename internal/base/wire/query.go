@@ -85,18 +85,21 @@ func (q *Query) Parse(b []byte) error {
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
 	q.Suspect, q.Unpacked = b[32] == 2, b[37]&queryUnpacked != 0
 	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37]&queryGenerated != 0, le.Uint64(b[38:])
-	if q.Sender = 0; q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
+	q.Sender = 0
+	if q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
 	}
 	rest := b[queryHeader:]
-	if q.Sent = q.Due; b[37]&queryHasSent != 0 {
+	q.Sent = q.Due
+	if b[37]&queryHasSent != 0 {
 		if len(rest) < 8 || getTime(rest) == 0 || getTime(rest) == q.Due {
 			return ErrMalformed
 		}
 		q.Sent, rest = getTime(rest), rest[8:]
 	}
 	rest, err := q.Rows.parse(rest)
-	if q.Trace = (Trace{}); len(rest) != 0 {
+	q.Trace = (Trace{})
+	if len(rest) != 0 {
 		return q.Trace.Parse(rest)
 	}
 	return err
@@ -159,7 +162,8 @@ func (p *Ping) Parse(b []byte) error {
 	if len(b) != shortPing && !long {
 		return ErrMalformed
 	}
-	if *p = (Ping{Now: getTime(b), RoundTrip: getTime(b[8:]), Registrars: b[16] != 0}); long {
+	*p = (Ping{Now: getTime(b), RoundTrip: getTime(b[8:]), Registrars: b[16] != 0})
+	if long {
 		p.Read = getTime(b[shortPing:])
 	}
 	return nil

@@ -60,7 +60,8 @@ func (s Shares) Send(c node.Conn) {
 
 // Parse reads shares, and reuses the slice.
 func (s *Shares) Parse(b []byte) error {
-	if *s = (*s)[:0]; len(b)%shareBytes != 0 {
+	*s = (*s)[:0]
+	if len(b)%shareBytes != 0 {
 		return ErrMalformed
 	}
 	for ; len(b) > 0; b = b[shareBytes:] {

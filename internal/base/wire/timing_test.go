@@ -29,7 +29,8 @@ func FuzzTiming(f *testing.F) {
 		if timing.Parse(body) != nil {
 			return
 		}
-		if timing.Send(&again, 0); !bytes.Equal(again.body, body) {
+		timing.Send(&again, 0)
+		if !bytes.Equal(again.body, body) {
 			t.Errorf("%x was read as %+v, and written as %x", body, timing, again.body)
 		}
 	})

@@ -100,7 +100,8 @@ func readBackup(path string) (Backup, error) {
 		return Backup{}, err
 	}
 	data, err := io.ReadAll(io.LimitReader(f, maxBackup+1))
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return Backup{}, err
 	}
 	b, err := parseBackup(data)
@@ -188,7 +189,8 @@ func Restore(opts RestoreOptions) (r Restored, err error) {
 		return r, fmt.Errorf("a cluster can't have %d controllers", r.Members)
 	}
 	if damaged {
-		if r.SetAside, err = disk.SetAside(); err != nil {
+		r.SetAside, err = disk.SetAside()
+		if err != nil {
 			return r, err
 		}
 	}

@@ -12,7 +12,8 @@ import (
 // restore kills every controller, wipes all folders but the first, and starts them again after a restore.
 func (c *cluster) restore(file string) Restored {
 	for i, stop := range c.stops {
-		if stop(); i > 0 {
+		stop()
+		if i > 0 {
 			c.dirs[i] = c.t.TempDir()
 		}
 	}

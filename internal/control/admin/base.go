@@ -36,7 +36,8 @@ func (c *Client) base(ctx context.Context) (base uint64, err error) {
 		if err := c.do(ctx, basePath, nil, &b); err != nil {
 			return 0, err
 		}
-		if base = max(base, b.asOf(time.Since(began))); base >= b.Version {
+		base = max(base, b.asOf(time.Since(began)))
+		if base >= b.Version {
 			break
 		}
 	}

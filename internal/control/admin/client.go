@@ -89,7 +89,8 @@ func (c *Client) Change(ctx context.Context, change Change) (r Result, err error
 	if err != nil {
 		return r, fmt.Errorf("every amount must be a finite number: %w", err)
 	}
-	if err = c.do(ctx, changesPath, body, &r); err == nil && r.Saved {
+	err = c.do(ctx, changesPath, body, &r)
+	if err == nil && r.Saved {
 		c.saved.Store(r.Version.Version)
 	}
 	return r, err

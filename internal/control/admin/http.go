@@ -64,7 +64,8 @@ func Listen(addr string, credentials *auth.Credentials, service *Service) (*Serv
 		Handler: s.routes(tlsConfig == nil), ReadTimeout: readTimeout, WriteTimeout: 2 * requestTimeout, MaxHeaderBytes: maxHeader,
 		ErrorLog: slog.NewLogLogger(service.env.Log().Handler(), slog.LevelDebug),
 	}
-	if l = netutil.LimitListener(l, maxConnections); tlsConfig != nil {
+	l = netutil.LimitListener(l, maxConnections)
+	if tlsConfig != nil {
 		l = tls.NewListener(l, tlsConfig)
 	}
 	go s.serve(l)
@@ -174,7 +175,8 @@ func readChange(w http.ResponseWriter, r *http.Request) (change Change, err erro
 	}
 	body := json.NewDecoder(bytes.NewReader(data))
 	body.DisallowUnknownFields() // a misspelt dry_run must not be a real change
-	if err = body.Decode(&change); err == nil && !errors.Is(body.Decode(new(any)), io.EOF) {
+	err = body.Decode(&change)
+	if err == nil && !errors.Is(body.Decode(new(any)), io.EOF) {
 		err = errors.New("something follows the first JSON value")
 	}
 	return change, err

@@ -41,7 +41,8 @@ func Publish(t Target) (remove func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	if t.Credentials, err = filepath.Abs(t.Credentials); err != nil {
+	t.Credentials, err = filepath.Abs(t.Credentials)
+	if err != nil {
 		return nil, err
 	}
 	if err := durable.MkdirAll(dir); err != nil {

@@ -29,7 +29,8 @@ func (s *Server) workers(w http.ResponseWriter, r *http.Request) {
 	f := telemetry.WorkerFilter{Match: query.Get("match"), Troubled: query.Get("troubled") == "true"}
 	if query.Has("limit") {
 		var err error
-		if f.Limit, err = strconv.Atoi(query.Get("limit")); err != nil || f.Limit < 0 {
+		f.Limit, err = strconv.Atoi(query.Get("limit"))
+		if err != nil || f.Limit < 0 {
 			write(w, reply{Error: errorf(http.StatusBadRequest, "limit must be a whole number, or 0 for all workers")})
 			return
 		}

@@ -49,7 +49,8 @@ func readBolt(file []byte) (map[string]map[string][]byte, error) {
 		if meta == nil || sum.Sum64() != host.Uint64(meta[metaSize-8:]) {
 			return nil, errors.New("a meta page is unreadable")
 		}
-		if f.pageSize = uint64(host.Uint32(meta[8:])); newest == nil || host.Uint64(meta[48:]) > host.Uint64(newest[48:]) {
+		f.pageSize = uint64(host.Uint32(meta[8:]))
+		if newest == nil || host.Uint64(meta[48:]) > host.Uint64(newest[48:]) {
 			newest = meta
 		}
 	}

@@ -140,7 +140,8 @@ func TestFileDiskRefusals(t *testing.T) {
 	later, err := durable.Open(dir, fileName, fileFormat+1)
 	check(t, err, later.Replace(nil), later.Close())
 	disk = mustOpen(t, dir)
-	if _, err = disk.Load(); errors.Is(err, ErrDamaged) {
+	_, err = disk.Load()
+	if errors.Is(err, ErrDamaged) {
 		t.Error("a later format would be set aside as damaged")
 	}
 	wantError(t, err, "it has format 3")

@@ -33,7 +33,8 @@ func (m *Member) onPulse() {
 		// The check of the quorum gets the whole slack. The followers' first slow save may be under way, so the leader's own counts.
 		slack = max(slack, min(savesPerWait*m.slowSave.at(now), maxSlack))
 		m.pulse.Set(now + heartbeat + slack/(quorumCheck/heartbeat))
-		if m.raft.Tick(); m.raft.BasicStatus().RaftState != raft.StateLeader {
+		m.raft.Tick()
+		if m.raft.BasicStatus().RaftState != raft.StateLeader {
 			m.electSoon() // its followers may only be in a slow save, and would then wait for it
 		}
 	case slack > 0 && now < due:

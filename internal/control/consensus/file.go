@@ -55,7 +55,8 @@ func (d *FileDisk) Load() (s State, err error) {
 	case err != nil:
 		return s, err
 	}
-	if s, err = decodeFile(data); err != nil {
+	s, err = decodeFile(data)
+	if err != nil {
 		return State{}, fmt.Errorf("%s: %w", d.file.Path(), err)
 	}
 	if isBolt(data) {
@@ -68,7 +69,8 @@ func decodeFile(data []byte) (State, error) {
 	read := readFormat1
 	if !isBolt(data) {
 		var err error
-		if data, err = durable.Content(data, fileFormat); err != nil {
+		data, err = durable.Content(data, fileFormat)
+		if err != nil {
 			return State{}, err
 		}
 		read = readChanges
@@ -103,7 +105,8 @@ func (d *FileDisk) Save(change State) error {
 	if err != nil {
 		return err
 	}
-	if line = append(line, '\n'); change.Snapshot != nil {
+	line = append(line, '\n')
+	if change.Snapshot != nil {
 		return d.file.Replace(line)
 	}
 	return d.file.Append(line)

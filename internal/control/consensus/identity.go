@@ -41,7 +41,8 @@ func (m *Member) identify(log *State) (id Identity) {
 	if m.opts.Identify == nil {
 		return id
 	}
-	if id = m.opts.Identify(log); log != nil && id.Cluster != "" {
+	id = m.opts.Identify(log)
+	if log != nil && id.Cluster != "" {
 		id.Unsure = m.opts.Identify(new(log.upTo(log.Commit))).Cluster == ""
 	}
 	return id
@@ -60,7 +61,8 @@ func (m *Member) noteName() error {
 	if m.named != "" {
 		return nil
 	}
-	if m.named = m.identify(nil).Cluster; m.named == "" {
+	m.named = m.identify(nil).Cluster
+	if m.named == "" {
 		return nil
 	}
 	return m.save(m.stored)

@@ -72,7 +72,8 @@ func New(env node.Env, opts Options) (*Member, error) {
 	if n := state.Members(); !state.Empty() && n != len(opts.Peers) {
 		return nil, fmt.Errorf("the disk belongs to a cluster of %d controllers, but %d are listed", n, len(opts.Peers))
 	}
-	if m.addr, err = env.Listen(opts.Listen, m.accept); err != nil {
+	m.addr, err = env.Listen(opts.Listen, m.accept)
+	if err != nil {
 		return nil, err
 	}
 	m.pulse, m.work = env.NewTimer(m.onPulse), env.NewTimer(m.advance)

@@ -171,7 +171,8 @@ func (l *link) frame(kind byte, body []byte) error {
 	switch {
 	case kind == kindReply:
 		var e envelope
-		if err = json.Unmarshal(body, &e); err == nil {
+		err = json.Unmarshal(body, &e)
+		if err == nil {
 			l.onReply(e)
 		}
 	case r != nil && first:
@@ -179,7 +180,8 @@ func (l *link) frame(kind byte, body []byte) error {
 	case r != nil && kind == kindAnswer:
 		var a answer
 		l.asking = false
-		if err = json.Unmarshal(body, &a); err == nil {
+		err = json.Unmarshal(body, &a)
+		if err == nil {
 			r.onAnswer(l.peer, a)
 		}
 	}

@@ -165,7 +165,8 @@ func (m model) raftSteps(w, n *world, i int, try attempt) {
 				s.role, s.log, n.knows[i] = following, log, [maxMembers]uint8{}
 				for j, l := range n.members {
 					if l.role == leading && l.term == term && n.saved&(1<<term) == 0 {
-						if n.knows[j][i] = supports; m.backed(n, j) {
+						n.knows[j][i] = supports
+						if m.backed(n, j) {
 							n.saved, n.knows[j] = n.saved|1<<term, [maxMembers]uint8{}
 						}
 					}
@@ -246,7 +247,8 @@ func (m model) recoverySteps(w, n *world, i int, try attempt) {
 		if j == i || w.knows[i][j] == answered {
 			// It doesn't matter which of those that take part is the leader.
 			room[j] = answer{Settled: true, Recovering: j == i || s.role == askingAll, Leading: s.led > 0, Term: uint64(s.led)}
-			if answers[j] = &room[j]; m.without == leadersWord {
+			answers[j] = &room[j]
+			if m.without == leadersWord {
 				room[j].Leading, room[j].Term = true, uint64(s.bestTerm)
 			}
 		}
@@ -357,7 +359,8 @@ func (m model) check() (states int, violation string) {
 		}
 		for later = nil; len(queue) > 0; queue = queue[1:] {
 			from := queue[0]
-			if violation = m.violation(&from.world); violation != "" {
+			violation = m.violation(&from.world)
+			if violation != "" {
 				trace := ""
 				for p := from.path; p != nil; p = p.before {
 					trace = fmt.Sprintf("\n\t%d %s %d", p.member, p.verb, p.peer) + trace
@@ -389,7 +392,8 @@ func TestModelOfRecovery(t *testing.T) {
 	}
 	for _, m := range models {
 		states, violation := m.check()
-		if t.Logf("%+v: %d states", m, states); violation != "" {
+		t.Logf("%+v: %d states", m, states)
+		if violation != "" {
 			t.Error(violation)
 		}
 	}
@@ -407,7 +411,8 @@ func TestModelFindsWhatEachSafeguardPrevents(t *testing.T) {
 	}
 	for _, m := range models {
 		states, violation := m.check()
-		if t.Logf("without %s, among %d states: %s", m.without, states, violation); violation == "" {
+		t.Logf("without %s, among %d states: %s", m.without, states, violation)
+		if violation == "" {
 			t.Errorf("the model is safe without %s", m.without)
 		}
 	}

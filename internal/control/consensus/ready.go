@@ -161,7 +161,8 @@ func (m *Member) apply(e *pb.Entry) {
 
 func (m *Member) restore(s *pb.Snapshot) error {
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
-	if m.logBytes = 0; len(s.GetData()) == 0 {
+	m.logBytes = 0
+	if len(s.GetData()) == 0 {
 		return nil
 	}
 	if err := m.opts.Machine.Restore(s.GetData()); err != nil {

@@ -54,7 +54,8 @@ type ask struct {
 
 func newRecovery(m *Member, disk State) *recovery {
 	r := &recovery{m: m, answers: make(survey, len(m.opts.Peers)), started: m.env.Now()}
-	if r.disk, r.identity = disk, m.identify(&disk); disk.Unverified {
+	r.disk, r.identity = disk, m.identify(&disk)
+	if disk.Unverified {
 		r.check = newCrossCheck(m, disk)
 	}
 	r.timer = m.env.NewTimer(func() {
@@ -190,7 +191,8 @@ func (r *recovery) tryToJoin() error {
 			return err
 		} else if disk != nil {
 			r.disk, r.check = *disk, nil
-			if r.disk.Unverified = false; disk.Damaged {
+			r.disk.Unverified = false
+			if disk.Damaged {
 				r.identity = Identity{}
 			}
 		}
@@ -201,7 +203,8 @@ func (r *recovery) tryToJoin() error {
 		return err
 	}
 	cluster, ours := r.survey()
-	if why = cmp.Or(why, r.strangerObstacle(cluster, ours), r.obstacle(ours)); why != "" {
+	why = cmp.Or(why, r.strangerObstacle(cluster, ours), r.obstacle(ours))
+	if why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
 	}

@@ -341,7 +341,8 @@ func TestOnlyARestartOfAMajorityCastsDoubt(t *testing.T) {
 		if l := c.leader(); !restart(l, (l+1)%5, (l+2)%5) || !restart(c.leader()) {
 			t.Errorf("seed %d: no doubt after a majority restarted", seed)
 		}
-		if c.mustSave(1); restart(c.leader()) {
+		c.mustSave(1)
+		if restart(c.leader()) {
 			t.Errorf("seed %d: the doubt outlasted a saved command", seed)
 		}
 	}

@@ -62,7 +62,8 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 	}
 	snapshot := r.disk.Snapshot.GetData()
 	if m.opts.FinishRestore != nil {
-		if snapshot, err = m.opts.FinishRestore(snapshot, others); err != nil {
+		snapshot, err = m.opts.FinishRestore(snapshot, others)
+		if err != nil {
 			return "", err
 		}
 	}

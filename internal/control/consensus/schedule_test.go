@@ -84,7 +84,8 @@ const longestFault = 4 * time.Second
 func (c *chaos) disturb(id int) {
 	lost := 0
 	for i, s := range c.seats {
-		if c.damaged[i] = c.damaged[i] && !s.joined(); c.damaged[i] {
+		c.damaged[i] = c.damaged[i] && !s.joined()
+		if c.damaged[i] {
 			lost++
 		}
 	}

@@ -143,7 +143,8 @@ func TestDisksThatAllSlowDownAtOnceCostNoElection(t *testing.T) {
 				for _, s := range c.seats {
 					s.saveTime = save
 				}
-				if c.saveWithin(2*save + 1500*time.Millisecond); len(c.leaders) > 1 {
+				c.saveWithin(2*save + 1500*time.Millisecond)
+				if len(c.leaders) > 1 {
 					t.Fatalf("seed %d, %d members, %v a save: the leaders were %v", seed, members, save, c.leaders)
 				}
 			}

@@ -58,7 +58,8 @@ func (l *leader) shareAbsence(d *draft, now time.Duration) {
 			missing = append(missing, name)
 		}
 	}
-	if slices.Sort(missing); d.base.Upgraded() && now >= h.nextShare && !slices.Equal(missing, sortedKeys(l.absentSince)) {
+	slices.Sort(missing)
+	if d.base.Upgraded() && now >= h.nextShare && !slices.Equal(missing, sortedKeys(l.absentSince)) {
 		h.nextShare = now + absenceEvery
 		l.member.Propose(encode(change{Format: latestFormat, Absence: &absence{missing}}), func(any, error) {})
 	}

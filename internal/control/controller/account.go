@@ -136,7 +136,8 @@ func (a *account) learn(got provider.Instance) {
 	if !known {
 		i.launchedBy = node.Never
 	}
-	if i.listing = a.listings; !got.Pending {
+	i.listing = a.listings
+	if !got.Pending {
 		i.launchedBy = min(i.launchedBy, a.leader.env.Now()-got.Age)
 	}
 	if got.Ended && !i.ended {
@@ -199,7 +200,8 @@ func (a *account) readPage(page provider.Page) {
 		} else if got.Ended && !nameless && !saved.Uncounted && saved.Doubted == 0 && a.orphans[got.ID].ID == "" {
 			continue // an earlier leader held its money for as long as it was billed
 		} else if a.billed(got.ID) {
-			if a.orphans[got.ID] = got; saved.Uncounted {
+			a.orphans[got.ID] = got
+			if saved.Uncounted {
 				continue // a round adopts it or releases it
 			}
 		}

@@ -35,7 +35,8 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 			c.others[plainType(machineType)] += n
 		}
 	})
-	if c.growing = v.Goal > v.Weight; c.growing {
+	c.growing = v.Goal > v.Weight
+	if c.growing {
 		c.carriesQPS = s.needs(m, v, present)
 	}
 	if !m.wantsMachines(v) {
@@ -107,7 +108,8 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		k, n, best := &stake{tag: v.Tag, spent: spent[v.Tag], unsure: l.stewardOf(v.Tag).previous == nil}, s.narrowed(m, v.Tag), 0.0
 		for _, t := range n.Catalog.Types {
 			has, limit := kept[t.Name], plan.Limit(&n.Catalog, n.PlannedWorkload(), plan.Pool{t.Name: 1})
-			if k.kept += has.price; has.count > 0 {
+			k.kept += has.price
+			if has.count > 0 {
 				// Those that are booting go first. If a cheaper one lowered the floor, renting it would be a reason to release it.
 				last := cmp.Or(up[t.Name], has)
 				k.each = least(k.each, (last.price+money(last.count-1))/money(last.count))
@@ -126,14 +128,16 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 			}
 		}
 		need := s.needs(m, v, present)
-		if k.ceiling += k.kept; best > 0 {
+		k.ceiling += k.kept
+		if best > 0 {
 			k.work = need / best
 		}
 		own := d.base.VersionRating(m, v).Healthy.Machines() > 0 && k.spent == 0
 		switch first := cmp.Or(k.each, k.unit); {
 		case own:
 		case m.Rollout.Now && v.Goal > v.Weight:
-			if k.floor = first; k.kept == 0 {
+			k.floor = first
+			if k.kept == 0 {
 				awaited[m.Name] += first
 			}
 		case v.DemandQPS > 0 || (v.Weight > 0 && (!m.Rollout.active() || v.Goal > 0 || v.Weight == slices.Max(m.weights()))):
@@ -142,7 +146,8 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 		if m.Rollout.Now && v.Version == m.Rollout.Version {
 			going[m.Name] = k
 		}
-		if k.auto, k.secure = s.TrafficOf(m).Auto, k.kept; k.auto {
+		k.auto, k.secure = s.TrafficOf(m).Auto, k.kept
+		if k.auto {
 			k.secure = l.stewardOf(v.Tag).price(need, k.kept)
 		} else if !k.unsure {
 			k.secure = l.stewardOf(v.Tag).price(need, min(k.ceiling, budget))
@@ -195,7 +200,8 @@ func entitle(all []*stake, budget catalog.Money) {
 		if k.floor > left {
 			k.floor = 0
 		}
-		if left -= k.floor; k.work > 0 {
+		left -= k.floor
+		if k.work > 0 {
 			most = max(most, float64(k.ceiling)/k.work)
 		}
 	}

@@ -18,7 +18,8 @@ func cloudShortage(machineType string) cloud.Reclaim {
 func (r *rig) addModel(name string, demand float64, types ...catalog.Type) {
 	r.t.Helper()
 	e := rolloutOf(name + "/1")
-	if e.DemandQPS = &demand; len(types) > 0 {
+	e.DemandQPS = &demand
+	if len(types) > 0 {
 		e.Rollout.Catalog = &catalog.Catalog{Name: name, Types: types}
 	}
 	r.change(e)
@@ -83,7 +84,8 @@ func TestEntitlementsStayWithinTheBudgetAndUseIt(t *testing.T) {
 		entitle(all, budget)
 		sum := money(0)
 		for _, k := range all {
-			if sum += k.entitled; k.entitled < k.floor || k.entitled > k.ceiling {
+			sum += k.entitled
+			if k.entitled < k.floor || k.entitled > k.ceiling {
 				t.Fatalf("%+v is out of its bounds", k)
 			}
 		}

@@ -108,11 +108,13 @@ func (a *account) ping() {
 
 func (a *account) list() {
 	l := a.leader
-	if a.listing = true; a.page == "" {
+	a.listing = true
+	if a.page == "" {
 		a.listings, a.listingFrom = a.listings+1, l.env.Now()
 	}
 	a.begin().List(a.page, func(page provider.Page, err error) {
-		if a.listing = false; !a.end("list", err) {
+		a.listing = false
+		if !a.end("list", err) {
 			if !errors.Is(err, provider.ErrNoReply) && !errors.Is(err, provider.ErrThrottled) {
 				a.page = "" // the page's name may be what is wrong
 			}
@@ -120,7 +122,8 @@ func (a *account) list() {
 			return
 		}
 		a.readPage(page)
-		if a.page, a.listRetry = page.Next, (backoff{}); a.page == "" {
+		a.page, a.listRetry = page.Next, (backoff{})
+		if a.page == "" {
 			a.listRetry.until = l.env.Now() + listEvery
 		}
 		a.carryOn()

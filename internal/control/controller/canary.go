@@ -159,7 +159,8 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 		l.baking[m.Name] = b
 	}
 	if n := l.lostMachines(d, v.Tag, b); n > 0 {
-		if b.lost += n; b.losses == 0 || now-b.lostAt > lossSpan {
+		b.lost += n
+		if b.losses == 0 || now-b.lostAt > lossSpan {
 			b.losses, b.lostAt = b.losses+1, now
 		}
 	}

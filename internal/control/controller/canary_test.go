@@ -98,7 +98,8 @@ func TestACanaryPassesOnlyIfItsShoppersAreAnswered(t *testing.T) {
 		r.RunFor(40 * time.Second)
 		detail := r.leader().RolloutDetail(r.model(""))
 		r.expect(r.model("").Rollout.Phase == c.want && strings.Contains(detail, c.says), "one that %s: %+v, %q", name, r.model("").Rollout, detail)
-		if r.edit = nil; c.want == Canary {
+		r.edit = nil
+		if c.want == Canary {
 			r.awaitPhase(Shifting, 25*time.Second)
 		}
 	}

@@ -75,7 +75,8 @@ func (a *account) lostClaim(try *attempt) bool {
 // settleClaim writes into a draft what a First request's outcome means.
 func (l *leader) settleClaim(d *draft, try *attempt) {
 	took := try.spent() || (try.answered && try.outcome.Refusal != provider.ErrTokenReused)
-	switch l.account.launches.claimed = l.account.launches.claimed || took; {
+	l.account.launches.claimed = l.account.launches.claimed || took
+	switch {
 	case d.base.Claim == "" || (!took && !try.answered):
 	case took || !d.base.Predecessors.Sought:
 		d.change.Claim = new(Claim)

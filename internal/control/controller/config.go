@@ -257,7 +257,8 @@ func (c *Config) count(m Machine, n int) {
 	}
 	g := group{m.Type, m.Stage}
 	t := tally{c.tallies[g].count + n, c.tallies[g].price + catalog.Money(n)*m.Price}
-	if c.tallies[g] = t; t.count == 0 {
+	c.tallies[g] = t
+	if t.count == 0 {
 		delete(c.tallies, g)
 	}
 }

@@ -119,7 +119,8 @@ func New(env node.Env, opts Options) (*Controller, error) {
 		raft.Serve = c.afterRestore(raft.Serve)
 	}
 	var err error
-	if c.member, err = consensus.New(env, raft); err != nil {
+	c.member, err = consensus.New(env, raft)
+	if err != nil {
 		return nil, err
 	}
 	return c, nil

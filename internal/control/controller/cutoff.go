@@ -89,7 +89,8 @@ func newTakeoverWatch(c *Controller) *takeoverWatch {
 	u := &takeoverWatch{c: c}
 	u.ping, u.takeover = c.env.NewTimer(u.pingCloud), c.env.NewTimer(u.takeOver)
 	u.relay = c.env.NewTimer(func() {
-		if u.relayTerm = 0; u.reachesMore() {
+		u.relayTerm = 0
+		if u.reachesMore() {
 			u.takeOver()
 		}
 	})
@@ -120,7 +121,8 @@ func (u *takeoverWatch) arm() {
 func (u *takeoverWatch) pingCloud() {
 	c := u.c
 	again := func() {
-		if u.pinging = false; c.state.Cutoff.Term >= c.member.Status().Term {
+		u.pinging = false
+		if c.state.Cutoff.Term >= c.member.Status().Term {
 			u.arm()
 		}
 	}

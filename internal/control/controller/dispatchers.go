@@ -26,7 +26,8 @@ func (l *leader) limitToDispatchers(d *draft, dispatchersQPS float64) {
 	if d.change.Rating == nil && !l.health.informed(l.env.Now()) {
 		return // the previous leader knew more
 	}
-	if r.QPS, r.MachinesQPS = r.machinesQPS(), 0; dispatchersQPS < r.QPS {
+	r.QPS, r.MachinesQPS = r.machinesQPS(), 0
+	if dispatchersQPS < r.QPS {
 		r.QPS, r.MachinesQPS = dispatchersQPS, r.QPS
 	}
 	switch {

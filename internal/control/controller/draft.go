@@ -161,7 +161,8 @@ func discard[V any](m *map[string]V, name string) {
 	if _, ok := (*m)[name]; !ok {
 		return
 	}
-	if delete(*m, name); len(*m) == 0 {
+	delete(*m, name)
+	if len(*m) == 0 {
 		*m = map[string]V{}
 	}
 }

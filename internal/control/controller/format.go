@@ -104,7 +104,8 @@ func drop(v reflect.Value, path string, limit int, dropped *[]string) {
 // raiseFormat notes the format of a change or a snapshot that has been read. One release marked most of its own fields
 // as format 2, so the fields count as well as the mark.
 func raiseFormat[T any](c *Config, read *T, marked int) {
-	if c.format = max(c.format, marked, format); c.format >= modelsFormat {
+	c.format = max(c.format, marked, format)
+	if c.format >= modelsFormat {
 		return
 	}
 	if _, later := within(read, format); c.format > format || len(later) > 0 {
@@ -117,7 +118,8 @@ func (l *leader) upgrade(d *draft) bool {
 	if l.state.Upgraded() || l.member.AllRead() < latestFormat {
 		return false
 	}
-	if l.name(d); l.doubts && !l.account.counted() {
+	l.name(d)
+	if l.doubts && !l.account.counted() {
 		d.change.Doubted = new(d.change.Epoch)
 	}
 	d.note("every controller reads format %d", latestFormat)

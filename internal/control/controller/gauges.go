@@ -66,7 +66,8 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	l.troubles.speeds = sample.Degraded
 	samples := map[*watcher]observe.Sample{}
 	l.eachModel(d, func(w *watcher) {
-		if samples[w] = sample; d.scope != nil {
+		samples[w] = sample
+		if d.scope != nil {
 			samples[w] = w.meter.Take()
 		}
 		w.followDelay(d, samples[w])

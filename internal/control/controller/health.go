@@ -107,7 +107,8 @@ func (h *health) detach(set map[string]struct{}, name string, at time.Duration) 
 		return
 	}
 	delete(set, name)
-	if h.attachments[name]--; h.attachments[name] == 0 {
+	h.attachments[name]--
+	if h.attachments[name] == 0 {
 		delete(h.attachments, name)
 		h.lost[name] = at
 	}
@@ -148,7 +149,8 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	if rented, ok := h.saved.machines[m.Name]; ok && !rented.Own && m.Type != rented.Type && tagOf(m.Type) != tagOf(rented.Type) {
 		return // it runs another version than it was rented for, so it never counts as up
 	}
-	if delete(c.drained, m.Name); m.Own && m.State == config.Drained {
+	delete(c.drained, m.Name)
+	if m.Own && m.State == config.Drained {
 		c.drained[m.Name] = struct{}{}
 	}
 	if m.State != config.Gone { // which need not say, and may come after another dispatcher's report
@@ -173,7 +175,8 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 			}
 			h.relapses[m.Name] = r
 		}
-		if h.attach(c.machines, m.Name); m.Own {
+		h.attach(c.machines, m.Name)
+		if m.Own {
 			h.own[m.Name] = m
 		}
 		h.detach(h.inherited, m.Name, now)

@@ -118,7 +118,8 @@ func TestALostZoneLeavesTheRatingAndIsReplaced(t *testing.T) {
 			t.Run(fmt.Sprint(name, ", leader too: ", withLeader), func(t *testing.T) {
 				r := ready(t, settings(100, 3000))
 				before, began, d := r.latest().RatedQPS, r.Now(), r.dispatchers[0]
-				if lose(d.node); withLeader {
+				lose(d.node)
+				if withLeader {
 					lose(r.nodes[r.leading()])
 				}
 				d.unreachable = true

@@ -52,7 +52,8 @@ func playHistory(t *testing.T, seed uint64) {
 		losses := draw.IntN(4)
 		r.restartDispatchers(r.dispatchers[1+draw.IntN(3):])
 		for n, i := range draw.Perm(3)[:max(losses, draw.IntN(4))] {
-			if r.nodes[i].Kill(); n < losses && draw.IntN(3) == 0 {
+			r.nodes[i].Kill()
+			if n < losses && draw.IntN(3) == 0 {
 				r.disks[i] = consensus.MemoryDisk{}
 			} else if n < losses {
 				r.disks[i] = *copies[i][draw.IntN(step+1)].Copy()

@@ -111,7 +111,8 @@ func stopgapFrom(s *situation, efficiency float64, order []int) *moves {
 // provisional rates a pool without a rehearsal. More capacity never lowers the rating.
 func provisional(s *situation, r, old Rating, efficiency float64) *Rating {
 	r.Provisional, r.LimitQPS = true, s.limit(r.Healthy)
-	if r.QPS = provisionalShare * efficiency * r.LimitQPS; r.LimitQPS >= old.LimitQPS {
+	r.QPS = provisionalShare * efficiency * r.LimitQPS
+	if r.LimitQPS >= old.LimitQPS {
 		r.QPS = max(r.QPS, old.QPS)
 	}
 	return &r

@@ -48,7 +48,8 @@ type fillingPart struct {
 }
 
 func (p fillingPart) Launch(r provider.Request, expires time.Duration, done rentDone) {
-	if *p.token = cmp.Or(*p.token, r.Token); r.Token != *p.token {
+	*p.token = cmp.Or(*p.token, r.Token)
+	if r.Token != *p.token {
 		p.Provider.Launch(r, expires, done)
 		return
 	}

@@ -170,7 +170,8 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 				}
 				r.heal()
 				rented := r.count(cloud.Rented)
-				if restart(r); !cutFirst {
+				restart(r)
+				if !cutFirst {
 					r.awaitRating(2000, 5*time.Second)
 					r.change(cut)
 				}

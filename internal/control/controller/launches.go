@@ -60,7 +60,8 @@ func (a *account) attempt(r provider.Request) *attempt {
 	try := a.launches.attempts[r.Token]
 	if try == nil {
 		try = &attempt{since: a.leader.env.Now(), firstDoubt: node.Never, failingSince: node.Never, takenAt: node.Never, listed: map[string]struct{}{}}
-		if a.launches.attempts[r.Token] = try; r.Version <= a.launches.inherited {
+		a.launches.attempts[r.Token] = try
+		if r.Version <= a.launches.inherited {
 			try.doubt(a.leader.env.Now())
 		}
 	}

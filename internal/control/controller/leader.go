@@ -104,7 +104,8 @@ func (l *leader) round() {
 	l.account.call()
 	l.shareWaits(now)
 	l.startDryRun(now)
-	if l.skipped = l.busy; l.busy {
+	l.skipped = l.busy
+	if l.busy {
 		return
 	}
 	d := newDraft(&l.state.Config)
@@ -118,9 +119,11 @@ func (l *leader) round() {
 	}
 	r, squeezed := l.nextRequest(now), false
 	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
-	if l.edited, l.hurried, l.began = r != nil, false, now; r != nil {
+	l.edited, l.hurried, l.began = r != nil, false, now
+	if r != nil {
 		var err error
-		if d, err = l.draftOf(r); err != nil {
+		d, err = l.draftOf(r)
+		if err != nil {
 			l.answer(Outcome{}, err)
 			return
 		}
@@ -213,7 +216,8 @@ func (l *leader) save(ch *change, r *request, p plan.Plan) {
 }
 
 func (l *leader) endRound() {
-	if l.busy = false; l.skipped {
+	l.busy = false
+	if l.skipped {
 		l.wake()
 	}
 }

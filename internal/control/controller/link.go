@@ -147,7 +147,8 @@ func (l *leader) publish() {
 			k.turnAway()
 			continue
 		}
-		if k.sent = l.state.Version.Number; l.published.version != k.sent {
+		k.sent = l.state.Version.Number
+		if l.published.version != k.sent {
 			l.published = published{k.sent, encode(l.state.published())}
 		}
 		checked.Send(k.conn, uplink.KindSnapshot, l.published.snapshot)

@@ -177,7 +177,8 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 	m.Traffic = &Traffic{Workload: *s.DeclaredWorkload(), Reserve: new(s.ReserveState())}
 	if w := &m.Traffic.Workload; e.Deadline != 0 || e.Products != 0 {
 		class := slices.MaxFunc(w.Classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) })
-		if class.Share, class.Deadline = 1, cmp.Or(e.Deadline, class.Deadline); e.Products != 0 {
+		class.Share, class.Deadline = 1, cmp.Or(e.Deadline, class.Deadline)
+		if e.Products != 0 {
 			class.Sizes = []catalog.Size{{Products: e.Products, Weight: 1}}
 		}
 		w.Classes = []catalog.Class{class}
@@ -255,7 +256,8 @@ func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Cata
 			if t.Name != p.Name && t.Family() != p.Name {
 				continue
 			}
-			if found = true; c.Type(t.Name) == nil {
+			found = true
+			if c.Type(t.Name) == nil {
 				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole, cmp.Or(p.Boot, t.Boot)
 				if len(p.InstanceTypes) > 0 && !sameOffer(&t, &p) {
 					t.Price, t.Preemptible, t.InstanceTypes = p.Price, p.Preemptible, p.InstanceTypes
@@ -358,7 +360,8 @@ func (s *Settings) find(id catalog.ModelID) (m *Model, v *ModelVersion, err erro
 	case m == nil:
 		err = fmt.Errorf("the cluster has no model %q", id.Model)
 	case id.Version != "":
-		if v = m.Version(id.Version); v == nil {
+		v = m.Version(id.Version)
+		if v == nil {
 			err = fmt.Errorf("%s has no version %q", m.Name, id.Version)
 		}
 	}
@@ -391,7 +394,8 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 		d.editModel(m.Name).Version(v.Version).DemandQPS, own.DemandQPS = *e.DemandQPS, nil
 		d.note("demand for %s by name set to %.0f queries a second", m.ID(v), *e.DemandQPS)
 	}
-	if v = cmp.Or(v, m.heaviest()); e.Catalog != nil {
+	v = cmp.Or(v, m.heaviest())
+	if e.Catalog != nil {
 		if e.Catalog.Features != m.Features && d.base.shared(m) {
 			return fmt.Errorf("the catalog has %d features, and the other versions of %s take %d", e.Catalog.Features, m.Name, m.Features)
 		}
@@ -400,7 +404,8 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 	d.withModel(m, []string{v.Tag}, func() { err = l.editTraffic(d, &own) })
 	if own.DemandQPS != nil || own.Auto {
 		hold := 0.0
-		if m = d.editModel(m.Name); d.settings().TrafficOf(m).DemandQPS == 0 && d.base.shared(m) {
+		m = d.editModel(m.Name)
+		if d.settings().TrafficOf(m).DemandQPS == 0 && d.base.shared(m) {
 			hold = d.base.ModelRating(m)
 		}
 		m.HoldQPS = hold
@@ -426,7 +431,8 @@ func (s *Settings) checkModels() (err error) {
 			err = fmt.Errorf("models share the budget by their demands, so %s needs a rate, or 'auto' with a rate to start from", m.Name)
 		}
 		if n := s.narrowed(m, v.Tag); err == nil && m.wantsMachines(v) {
-			if err = n.check(); err != nil {
+			err = n.check()
+			if err != nil {
 				err = fmt.Errorf("%s: %w", m.ID(v), err)
 			}
 		}

@@ -150,7 +150,8 @@ func (s *Settings) Of(name string) *Settings {
 		return s
 	}
 	n := s.narrowed(m, cmp.Or(v, m.heaviest()).Tag)
-	if n.Catalog = retagged(n.Catalog, ""); v != nil {
+	n.Catalog = retagged(n.Catalog, "")
+	if v != nil {
 		n.DemandQPS, n.Auto = v.DemandQPS, false
 	}
 	return &n

@@ -126,13 +126,15 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 	for _, i := range slices.Backward(m.dearFirst()) {
 		t, k := &m.Settings.Catalog.Types[i], m.Stock[i]
 		lack := m.wanted(i) - k.held()
-		if standIn = standIn || k.Scarce; lack <= 0 || k.SoldOut {
+		standIn = standIn || k.Scarce
+		if lack <= 0 || k.SoldOut {
 			continue
 		}
 		free := m.Free - paid
 		if standIn && m.keepsAll() && free >= t.Price {
 			// One machine's price stays unspent, so that the first of these can be replaced once the better type is back.
-			if free -= t.Price; paid == 0 && len(m.pool(func(_ int, k stock) int { return k.held() })) == 0 {
+			free -= t.Price
+			if paid == 0 && len(m.pool(func(_ int, k stock) int { return k.held() })) == 0 {
 				free = max(free, t.Price) // but not at the cost of having none
 			}
 		}
@@ -239,7 +241,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			*l.drop = n + 1
 			return m.ratingLeft() < goal && (!short || m.baseline() < m.floor)
 		})
-		if freed += l.price * money(*l.drop); l.warned && *l.drop < l.count {
+		freed += l.price * money(*l.drop)
+		if l.warned && *l.drop < l.count {
 			break // or a lasting machine would go while the rating still counts a warned one
 		}
 	}
@@ -269,7 +272,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			break
 		}
 		served := m.ratingLeft() > 0
-		if dip(spare, min(blocked, m.Settings.Budget/dipWaves), true); served && m.ratingLeft() == 0 {
+		dip(spare, min(blocked, m.Settings.Budget/dipWaves), true)
+		if served && m.ratingLeft() == 0 {
 			clear(m.dropServing) // no swap is worth an outage
 		}
 	}

@@ -73,7 +73,8 @@ func (d *draft) withModel(m *Model, tags []string, edit func()) {
 	}
 	m = d.editModel(m.Name)
 	s := d.editSettings()
-	if m.Features = after.Catalog.Features; m.Traffic != nil {
+	m.Features = after.Catalog.Features
+	if m.Traffic != nil {
 		m.Traffic = after.traffic()
 	} else {
 		s.setTraffic(after.traffic())
@@ -105,7 +106,8 @@ func (d *draft) narrowToVersion(m *Model, v *ModelVersion, c claim) {
 	membership := new(*d.membership().For(m.ID(v)))
 	membership.Homes = renameHomes(membership.Homes, func(plain string) string { return catalog.Tagged(plain, v.Tag) })
 	d.narrow(in, s, d.base.VersionRating(m, v))
-	if d.base.Membership = *membership; d.change.Membership != nil {
+	d.base.Membership = *membership
+	if d.change.Membership != nil {
 		d.change.Membership = new(*membership)
 	}
 }

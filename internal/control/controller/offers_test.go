@@ -90,12 +90,14 @@ func TestTheUpgradeTakesNoSpotCapForAnOnDemandPrice(t *testing.T) {
 	l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 10, InstanceTypes: []string{"small"}}}
 	l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 9, Preemptible: true, InstanceTypes: []string{"big"}}}
 	d := newDraft(&l.state.Config)
-	if l.saveFiledOffers(d); !d.settings().Catalog.Types[0].Preemptible {
+	l.saveFiledOffers(d)
+	if !d.settings().Catalog.Types[0].Preemptible {
 		t.Errorf("the type is %+v", d.settings().Catalog.Types[0])
 	}
 	l.state.Settings.Catalog.Types[0].InstanceTypes = nil // so its market and price were given for the file's
 	d = newDraft(&l.state.Config)
-	if l.saveFiledOffers(d); d.settings().Catalog.Types[0].Preemptible {
+	l.saveFiledOffers(d)
+	if d.settings().Catalog.Types[0].Preemptible {
 		t.Errorf("the operator's market was undone: %+v", d.settings().Catalog.Types[0])
 	}
 }

@@ -108,7 +108,8 @@ func (l *leader) edit(d *draft, e Edit) error {
 	s := d.editSettings()
 	if e.Catalog != nil {
 		var err error
-		if e.Catalog, err = s.withOffers(&e); err != nil {
+		e.Catalog, err = s.withOffers(&e)
+		if err != nil {
 			return err
 		}
 	}
@@ -131,7 +132,8 @@ func (l *leader) edit(d *draft, e Edit) error {
 	if err := l.editOneModel(d, &e); err != nil {
 		return err
 	}
-	if d.change.Set = e.settings(s); e.ID != "" {
+	d.change.Set = e.settings(s)
+	if e.ID != "" {
 		d.change.Set = append(d.change.Set, editID+e.ID)
 	}
 	if e.Tenant != nil {
@@ -215,7 +217,8 @@ func editPrices(d *draft, s *Settings, e Edit) error {
 				continue
 			}
 			// The cloud has one price for all model versions that rent the same thing.
-			if offer = cmp.Or(offer, t); sameOffer(t, offer) {
+			offer = cmp.Or(offer, t)
+			if sameOffer(t, offer) {
 				t.Price = e.Prices[name]
 			} else if named == nil {
 				return fmt.Errorf("%s and %s have different instance types or markets, so name one of them", offer.Name, t.Name)

@@ -87,7 +87,8 @@ func (e *Edit) settings(s *Settings) (names []string) {
 		names = append(names, tenantSetting+e.Tenant.Name)
 	}
 	if e.Catalog != nil {
-		if names = append(names, catalogSetting+of); m != nil {
+		names = append(names, catalogSetting+of)
+		if m != nil {
 			names = append(names, profilesSetting+forModel+m.ID(cmp.Or(v, m.heaviest())))
 		}
 		for _, t := range e.Catalog.Types {
@@ -148,7 +149,8 @@ func (e *Edit) modelSettings(s *Settings) (names []string) {
 	if m != nil {
 		id.Model = m.Name
 	}
-	if names = []string{modelSetting + id.Model}; e.Rollout != nil && e.Rollout.Catalog != nil {
+	names = []string{modelSetting + id.Model}
+	if e.Rollout != nil && e.Rollout.Catalog != nil {
 		names = append(names, profilesSetting+forModel+id.String())
 		for _, t := range e.Rollout.Catalog.Types {
 			if len(t.InstanceTypes) > 0 { // or else it takes the offer as it finds it
@@ -248,12 +250,16 @@ func (s *state) noteSet(names []string) {
 	ids, settings := 0, 0
 	for _, name := range slices.Backward(oldestFirst) {
 		if strings.HasPrefix(name, editID) {
-			if ids++; ids > maxEditIDs {
+			ids++
+			if ids > maxEditIDs {
 				delete(s.SetIn, name)
 			}
-		} else if settings++; settings > maxSettings && name != anySetting {
-			s.SetIn[anySetting] = max(s.SetIn[anySetting], s.SetIn[name])
-			delete(s.SetIn, name)
+		} else {
+			settings++
+			if settings > maxSettings && name != anySetting {
+				s.SetIn[anySetting] = max(s.SetIn[anySetting], s.SetIn[name])
+				delete(s.SetIn, name)
+			}
 		}
 	}
 }

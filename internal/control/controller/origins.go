@@ -81,7 +81,8 @@ func (o *origins) add(more *origins, version uint64) {
 		o.Since, o.Valid = more.Since, more.Valid
 	}
 	o.Void, o.Lapsed = slices.Concat(o.Void, more.Void), slices.Concat(o.Lapsed, more.Lapsed)
-	if o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]; len(o.Void) > maxVoid {
+	o.Lapsed = o.Lapsed[max(0, len(o.Lapsed)-maxLapsed):]
+	if len(o.Void) > maxVoid {
 		o.Void, o.Since, o.Valid = o.Void[len(o.Void)-maxVoid:], version, nil
 	}
 }

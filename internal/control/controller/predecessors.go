@@ -119,7 +119,8 @@ func (l *leader) countPredecessors(d *draft) bool {
 func (d *draft) spendable() catalog.Money {
 	settings, bill := d.settings(), d.base.Predecessors.Bill
 	if in := d.scope; in != nil {
-		if settings = in.whole.Settings; settings == nil {
+		settings = in.whole.Settings
+		if settings == nil {
 			settings = &in.whole.base.Settings
 		}
 	}

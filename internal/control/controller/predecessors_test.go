@@ -151,7 +151,8 @@ func restoreBesideALaterCluster(t *testing.T, beforeBackup bool, loseWitnesses f
 	for i := range 30 {
 		theirs = append(theirs, provider.Instance{ID: fmt.Sprint("theirs", i), Token: "later:v1", Type: "cheap", MaxPrice: catalog.Dollar})
 	}
-	if r.RunFor(time.Minute); beforeBackup {
+	r.RunFor(time.Minute)
+	if beforeBackup {
 		backup = r.leader().Snapshot()
 	}
 	r.expect(r.stillRented(own) == len(own), "a later cluster cost it machines")

@@ -53,7 +53,8 @@ func (l *steward) rate(d *draft, next func()) {
 		if s.Shifting && d.change.Settings == nil && d.change.Membership == nil && !old.Provisional && r.includes(&old) {
 			r.QPS = max(r.QPS, old.QPS)
 		}
-		if l.propped = r.Provisional || own < old.QPS; s.Growing {
+		l.propped = r.Provisional || own < old.QPS
+		if s.Growing {
 			l.idle = nil // its cells may have waited for this rating
 		}
 		l.setRating(d, r)
@@ -86,7 +87,8 @@ func (l *steward) rate(d *draft, next func()) {
 		l.promptly(timeout, rehearse, func() { adopt(r) },
 			func() { l.overdue++; guess() },
 			func() {
-				if l.overdue--; l.basis == basis {
+				l.overdue--
+				if l.basis == basis {
 					l.rehearsed = r
 				}
 			})

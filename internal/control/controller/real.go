@@ -43,7 +43,8 @@ func (l *leader) followWhole(d *draft) {
 		if n, known := lead[tagOf(t.Name)]; known && t.Whole != (n >= 0) {
 			s := d.editSettings()
 			s.Catalog.Types = slices.Clone(s.Catalog.Types)
-			if s.Catalog.Types[i].Whole = n >= 0; n >= 0 {
+			s.Catalog.Types[i].Whole = n >= 0
+			if n >= 0 {
 				d.note("%s takes its queries whole, and is rated for that", t.Name)
 			} else {
 				d.note("%s merges and splits its queries, and is rated for that", t.Name)

@@ -73,7 +73,8 @@ func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
 		before, began := r.latest().RatedQPS, r.Now()
 		r.reclaim(0.3, 25*time.Second, 0)
 		r.RunFor(2 * time.Second)
-		if r.nodes[r.leading()].Kill(); cloudDown {
+		r.nodes[r.leading()].Kill()
+		if cloudDown {
 			r.cloudNode.Kill()
 		}
 		r.Run(began + 25*time.Second - reclaimMargin - roundEvery)

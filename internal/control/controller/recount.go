@@ -38,7 +38,8 @@ func (a *account) mayLaunch() bool {
 func (l *leader) recount(d *draft, now time.Duration) {
 	a, h := l.account, l.health
 	if d.base.Doubted != 0 && a.counted() {
-		if d.change.Doubted = new(uint64); a.terms.Lag > 0 { // or else with the next version that is saved anyway
+		d.change.Doubted = new(uint64)
+		if a.terms.Lag > 0 { // or else with the next version that is saved anyway
 			d.note("the listings have caught up, so renting may go on")
 		}
 	}
@@ -54,7 +55,8 @@ func (l *leader) recount(d *draft, now time.Duration) {
 		}
 	}
 	if len(found) > 0 {
-		if found = l.freeNames(d, found); len(found) > 0 {
+		found = l.freeNames(d, found)
+		if len(found) > 0 {
 			l.adopt(d, l.wakeVersions(d, found))
 		}
 	} else if len(a.orphans) == 0 && a.counted() && !settling {
@@ -157,12 +159,14 @@ func (l *leader) followMachines(d *draft, m *Model, ratings map[string]Rating) {
 		return
 	}
 	m = d.editModel(m.Name)
-	if m.HoldQPS = 0; could < enough {
+	m.HoldQPS = 0
+	if could < enough {
 		m.HoldQPS = could
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		if v.Weight, v.Ahead = weights[i], 0; v.Weight > 0 && v.Goal == 0 && !m.Rollout.active() {
+		v.Weight, v.Ahead = weights[i], 0
+		if v.Weight > 0 && v.Goal == 0 && !m.Rollout.active() {
 			for j := range m.Versions {
 				m.Versions[j].Before = m.Versions[j].Goal
 			}

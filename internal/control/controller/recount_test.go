@@ -80,7 +80,8 @@ func TestARetiringTypeStaysForAMachineThatTheSameVersionAdopts(t *testing.T) {
 	l.state.Settings.Retiring = []string{"dear"}
 	d := newDraft(&l.state.Config)
 	d.move(Machine{Name: "found", Type: "dear"}, Booting, "rented after the backup")
-	if l.dropRetired(d); d.settings().Catalog.Type("dear") == nil {
+	l.dropRetired(d)
+	if d.settings().Catalog.Type("dear") == nil {
 		t.Error("the type was dropped")
 	}
 }

@@ -64,7 +64,8 @@ func (r *releases) update(ids []string, change func(*release)) {
 func (r *releases) nextCall() (ids []string) {
 	var ready []release
 	for _, w := range r.waiting {
-		if w.company = cmp.Or(w.company, maxRelease+1); !w.calling {
+		w.company = cmp.Or(w.company, maxRelease+1)
+		if !w.calling {
 			ready = append(ready, w)
 		}
 	}
@@ -125,7 +126,8 @@ func (a *account) callReleases(now time.Duration) {
 // called learns from a call that ended so many of its instances.
 func (r *releases) called(ids []string, ended int, err error) {
 	if errors.Is(err, provider.ErrThrottled) {
-		if r.throttled(len(ids), gentleGrowth); len(ids) > 1 {
+		r.throttled(len(ids), gentleGrowth)
+		if len(ids) > 1 {
 			r.backoff = backoff{} // the bucket may hold enough for the smaller call
 		} else {
 			r.gap = min(max(time.Duration(gentleGrowth*float64(r.gap)), minBackoff), maxReleaseGap)

@@ -29,7 +29,8 @@ func TestInstancesThatWillNotEndHoldUpNoOther(t *testing.T) {
 	r.protect(all[0], all[31])
 	refuse, throttles := r.release, 1
 	r.release = func(ids []string) error {
-		if throttles--; throttles == 0 {
+		throttles--
+		if throttles == 0 {
 			return provider.ErrThrottled
 		}
 		return refuse(ids)

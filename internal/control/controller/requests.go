@@ -131,7 +131,8 @@ func (l *leader) addRequests(d *draft) {
 		r := l.requestFor(d, m)
 		r.Machines = append(r.Machines, provider.Machine{Name: m.Name, Seat: m.Seat})
 	}
-	if l.claim(d); asked > 0 && d.empty() {
+	l.claim(d)
+	if asked > 0 && d.empty() {
 		d.note("%d queued machines asked for", asked)
 	}
 }
@@ -240,7 +241,8 @@ func (l *leader) settleRequests(d *draft) {
 					d.move(m, m.Stage, "rented, and no longer wanted")
 				}
 			case m.Stage == Requested && worthRequeuing(outcome.Refusal):
-				if requeued++; d.requeued == nil {
+				requeued++
+				if d.requeued == nil {
 					d.requeued = map[string]bool{}
 				}
 				d.requeued[m.Name] = true

@@ -120,7 +120,8 @@ func (s *state) renumber(version, id uint64) error {
 			ch.Restoration.Tokens = append(ch.Restoration.Tokens, t.TokenHash)
 		}
 	}
-	if s.waits = (waits{}); s.setSinceRestore(budgetSetting) {
+	s.waits = (waits{})
+	if s.setSinceRestore(budgetSetting) {
 		s.origins.Given = s.SetIn[budgetSetting]
 	}
 	s.restored, s.loss, s.Uncounted, s.Unfiled = version, nil, true, s.Unfiled || !s.Upgraded()
@@ -287,7 +288,8 @@ func (s *state) remember(d *draft, o *origins, known config.Tenants) {
 		more.Revoked = o.Revoked
 	}
 	more.Void, more.Lapsed = append(more.Void, void...), append(more.Lapsed, budgets...)
-	if d.change.Witnessed = more; d.empty() {
+	d.change.Witnessed = more
+	if d.empty() {
 		d.note("the limits that the restore gave up are remembered, in case a later backup is restored")
 	}
 }

@@ -95,7 +95,8 @@ func TestARestoreOnAClockThatIsBehindGoesAboveEveryWitness(t *testing.T) {
 		before := r.change(Edit{DemandQPS: new(1000.0)}).Version.Number
 		r.RunFor(10 * time.Second)
 		r.killControllers()
-		if r.disks[1] = (consensus.MemoryDisk{}); witness != "the other folders" {
+		r.disks[1] = (consensus.MemoryDisk{})
+		if witness != "the other folders" {
 			r.disks = [3]consensus.MemoryDisk{}
 		}
 		if witness != "the dispatchers" {

@@ -97,7 +97,8 @@ func TestAnyRestoresInARowKeepTheOperatorsLatestLimits(t *testing.T) {
 		s.state = &state{Config: newConfig(), onSaved: func() {}}
 		d, latest := newDraft(&s.state.Config), seed%2 == 0
 		*d.editSettings() = Settings{Budget: s.budget, Tenants: config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1, TokenHash: tokenHash(1)}}}
-		if d.change.Format = modelsFormat; latest {
+		d.change.Format = modelsFormat
+		if latest {
 			d.change.Format, d.change.Lineage = latestFormat, Lineage{Cluster: "shop", Epoch: 1}
 		}
 		d.note("first settings")

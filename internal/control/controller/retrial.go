@@ -51,7 +51,8 @@ func (l *leader) expireSpeeds(d *draft, now time.Duration) {
 			r.used, r.onTrial = now, r.onTrial && now-r.unused < trialFor
 			continue
 		}
-		if r.unused = now; d.settings().Speeds[name] != 0 && now-r.used >= r.life {
+		r.unused = now
+		if d.settings().Speeds[name] != 0 && now-r.used >= r.life {
 			s := d.editSettings()
 			s.Speeds = maps.Clone(s.Speeds)
 			delete(s.Speeds, name)

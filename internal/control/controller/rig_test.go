@@ -173,7 +173,8 @@ func (r *rig) onSaved(c *Config) {
 	for name := range c.asked {
 		r.asked[name] = true
 	}
-	if r.cutPending = c.CutPending(); !r.cutPending || r.habits == nil {
+	r.cutPending = c.CutPending()
+	if !r.cutPending || r.habits == nil {
 		r.ceiling = v.Budget
 	}
 	r.expect(r.cutPending || r.maxBill() <= v.Budget, "no cut is pending, and the cloud can bill %d", r.maxBill())

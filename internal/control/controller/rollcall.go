@@ -171,7 +171,8 @@ func newRollCall(c *Controller) *rollCall {
 
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
-	if r.answered[k.join.Name] = true; k.join.Used.Version > 0 {
+	r.answered[k.join.Name] = true
+	if k.join.Used.Version > 0 {
 		r.vouching[k.join.Name] = true
 	}
 	r.inTouch = r.inTouch || k.join.InTouch
@@ -226,7 +227,8 @@ func (r *rollCall) conclude(silent []string) {
 	r.saving = true
 	c.env.Log().Warn(d.finish().Reason)
 	c.member.Propose(encode(d.change), func(result any, err error) {
-		if r.saving = false; c.rollCall == r && err == nil && result == nil {
+		r.saving = false
+		if c.rollCall == r && err == nil && result == nil {
 			r.saved = true
 			r.review()
 		} else if c.rollCall == r {

@@ -93,7 +93,8 @@ func (m *Model) aim(weight int) {
 	rest, others := config.WholeWeight-weight, config.WholeWeight-rolled.Before
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		if v.Ahead = 0; v == rolled {
+		v.Ahead = 0
+		if v == rolled {
 			v.Goal = weight
 		} else {
 			v.Goal = rest * v.Before / max(1, others)

@@ -68,7 +68,8 @@ func (l *watcher) followLoad(d *draft, sample observe.Sample) {
 	if demand == 0 && was.DemandQPS == 0 {
 		return // with no demand to start from, the pool stays at its largest until there is a load to follow
 	}
-	if demand = max(1, demand); math.Abs(demand-was.DemandQPS) > 1e-6*demand {
+	demand = max(1, demand)
+	if math.Abs(demand-was.DemandQPS) > 1e-6*demand {
 		d.editSettings().DemandQPS = demand
 		d.note("%s calls for %.0f queries a second", describeBasis(g.scaler.Forecast(), demand, floor), demand)
 	}
@@ -114,7 +115,8 @@ func (l *leader) leadTime(d *draft, g *scaling) time.Duration {
 		if boots := slices.Sorted(slices.Values(g.boots[t.Name])); len(boots) > 0 {
 			boot = max(boot, boots[len(boots)/2])
 		}
-		if all = max(all, boot); serving > 0 || len(g.boots[t.Name]) > 0 {
+		all = max(all, boot)
+		if serving > 0 || len(g.boots[t.Name]) > 0 {
 			inUse = max(inUse, boot)
 			roomy = roomy || (t.MaxCount == 0 || 2*serving <= t.MaxCount) && !l.account.scarce(t.Name, l.env.Now())
 		}

@@ -241,7 +241,8 @@ func (s *state) Restore(data []byte) error {
 	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
 	s.learnt, snap.Learnt = snap.Learnt, nil // which every release may skip
 	raiseFormat(&s.Config, &snap, snap.Format)
-	if s.eras, s.key, s.restoration = snap.Eras, snap.Key, snap.Restoration; len(s.eras) == 0 {
+	s.eras, s.key, s.restoration = snap.Eras, snap.Key, snap.Restoration
+	if len(s.eras) == 0 {
 		for _, v := range s.history {
 			s.noteEra(0, v.Number)
 		}

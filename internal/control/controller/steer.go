@@ -27,7 +27,8 @@ func (l *steward) steer(d *draft, edited bool, next func(target plan.Plan)) {
 	l.chosen = nil
 	finish := func() {
 		l.evict(d, s, m.target.Pool)
-		if l.idle = nil; able {
+		l.idle = nil
+		if able {
 			l.carryOut(d, m)
 			l.previous = m
 			if m.none() && !edited {
@@ -37,7 +38,8 @@ func (l *steward) steer(d *draft, edited bool, next func(target plan.Plan)) {
 		next(m.target)
 	}
 	makeDo := func() {
-		if l.hurried = true; edited {
+		l.hurried = true
+		if edited {
 			l.evict(d, s, s.affordable(s.pool(func(_ int, k stock) int { return k.held() }))) // the mix that works, made smaller
 		}
 		if able {
@@ -120,7 +122,8 @@ func (l *steward) carryOut(d *draft, m *moves) {
 	settled := m.none() && !m.any(func(k stock) bool { return k.Coming+k.Warned+k.Leaving+k.Unwell > 0 })
 	cells, was := m.target.Cells, d.membership().Cells
 	if m.Shifting {
-		if cells, settled = m.cellsOnTheWay(was), true; cells > was && l.cellsMayDip(d, m) {
+		cells, settled = m.cellsOnTheWay(was), true
+		if cells > was && l.cellsMayDip(d, m) {
 			cells = was
 		}
 	}

@@ -62,8 +62,10 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 	passes := 0
 	tendFrom = func(i int) {
 		// Each allowance is worked out after the previous versions' evictions, so together they may not meet a cut.
-		if passes += count(i == len(jobs)); i == len(jobs) && d.free() < 0 && passes < 3 && edited {
-			if i = 0; passes == 2 {
+		passes += count(i == len(jobs))
+		if i == len(jobs) && d.free() < 0 && passes < 3 && edited {
+			i = 0
+			if passes == 2 {
 				l.evictAny(d)
 			}
 		}
@@ -74,7 +76,8 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 		}
 		m, v := jobs[i].m, jobs[i].v
 		l.tendVersion(d, m, v, edited, func(target plan.Plan, r *Rating) {
-			if targets[v.Tag], ratings[m.ID(v)] = target, d.base.VersionRating(m, v); r != nil {
+			targets[v.Tag], ratings[m.ID(v)] = target, d.base.VersionRating(m, v)
+			if r != nil {
 				ratings[m.ID(v)], rerated = *r, true
 			}
 			tendFrom(i + 1)
@@ -169,7 +172,8 @@ func (l *leader) tidyModels(d *draft, ratings map[string]Rating) {
 	if len(awake) == 1 {
 		id := awake[0]
 		layout := d.membership().Layouts[id.String()]
-		if cells = layout.Cells; layout.Slot != 0 {
+		cells = layout.Cells
+		if layout.Slot != 0 {
 			d.editMembership().Dispatchers, layout.Slot = d.membership().For(id.String()).Dispatchers, 0
 			d.setLayout(d.settings().Model(id.Model), id.Version, layout)
 		}

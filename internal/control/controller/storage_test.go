@@ -192,7 +192,8 @@ func TestOneDamagedDiskCountsAsALostOne(t *testing.T) {
 				s.run()
 				s.wantWhole(name)
 				for _, path := range s.setAside(victim) {
-					if noticed++; !bytes.Equal(s.read(path), file) {
+					noticed++
+					if !bytes.Equal(s.read(path), file) {
 						t.Errorf("%s doesn't hold the damaged file", path)
 					}
 					s.must(os.Remove(path))

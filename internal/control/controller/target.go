@@ -178,7 +178,8 @@ func (s *situation) solve(lim limits) (plan.Plan, error) {
 	for i, t := range s.Settings.Catalog.Types {
 		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
 		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: speed}
-		if supply.Leaving = k.Unwell - k.Failed + k.Others; lim.quota {
+		supply.Leaving = k.Unwell - k.Failed + k.Others
+		if lim.quota {
 			supply.Leaving += k.Warned
 		}
 		r.Supply[t.Name] = supply

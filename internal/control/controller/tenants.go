@@ -70,7 +70,8 @@ func editTenant(d *draft, e *TenantEdit) error {
 }
 
 func changeTenant(d *draft, e *TenantEdit, list config.Tenants, t *config.Tenant) error {
-	if t.Revoked = false; e.Weight != nil {
+	t.Revoked = false
+	if e.Weight != nil {
 		t.Weight = *e.Weight
 	}
 	if err := t.Check(); err != nil {

@@ -80,7 +80,8 @@ func (l *leader) meanSpeeds(d *draft, healthy plan.Pool) map[string]float64 {
 	for name, all := range healthy {
 		if share := min(1, float64(degraded[name])/float64(all)); share > 0 {
 			mean := max(least, share*t.speeds[name]+(1-share)*cmp.Or(d.settings().Speeds[name], 1))
-			if means[name] = mean; math.Abs(mean-saved[name]) < minChange*mean {
+			means[name] = mean
+			if math.Abs(mean-saved[name]) < minChange*mean {
 				means[name] = saved[name]
 			}
 		}

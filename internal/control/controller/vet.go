@@ -28,7 +28,8 @@ func (s *situation) unservable(w *catalog.Workload) (upTo time.Duration) {
 	products := 0.0
 	for i, c := range w.Classes[:settled] {
 		with, least := s.supposing(w, i), 0.0
-		if products += c.Share * c.MeanSize(); products < minorShare*w.MeanSize() {
+		products += c.Share * c.MeanSize()
+		if products < minorShare*w.MeanSize() {
 			without := s.supposing(w, min(settled, len(w.Classes)-1))
 			least = min(plan.MinShare, (1-minorCost)*without.efficiency())
 		}

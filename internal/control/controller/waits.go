@@ -28,7 +28,8 @@ func (s *state) countKey() string {
 
 // noteWaits is called on every controller with each such command, and with a snapshot that has replaced the last.
 func (s *state) noteWaits(w waits) {
-	if s.waits = w; s.onWaits != nil {
+	s.waits = w
+	if s.onWaits != nil {
 		s.onWaits()
 	}
 }
@@ -58,14 +59,16 @@ func (l *leader) shareWaits(now time.Duration) {
 	}
 	var w waits
 	if a := l.account; (l.state.Uncounted || l.state.Predecessors.Sought || l.state.Doubted != 0) && a.terms != nil && a.terms.Lag > 0 {
-		if w.Count = l.state.waits.Count; w.Count[l.state.countKey()] < a.terms.Lag {
+		w.Count = l.state.waits.Count
+		if w.Count[l.state.countKey()] < a.terms.Lag {
 			w.Count = map[string]time.Duration{l.state.countKey(): now - a.countingSince}
 		}
 	}
 	if p, ok := l.opts.Provider.(provider.Doubter); ok {
 		w.Denied = p.Denied()
 	}
-	if l.nextWaits = now + waitsEvery; !maps.Equal(w.Count, l.state.waits.Count) || !maps.Equal(w.Denied, l.state.waits.Denied) {
+	l.nextWaits = now + waitsEvery
+	if !maps.Equal(w.Count, l.state.waits.Count) || !maps.Equal(w.Denied, l.state.waits.Denied) {
 		l.member.Propose(encode(change{Format: latestFormat, Waits: &w}), func(any, error) {})
 	}
 }

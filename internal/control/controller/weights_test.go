@@ -48,7 +48,8 @@ func TestAnOutageOfTheVersionThatLosesLeavesTheWeightsAsTheyWere(t *testing.T) {
 	}{{false, 0, 6 * time.Second}, {false, 1, 6 * time.Second}, {false, 0, time.Minute}, {true, 0, 6 * time.Second}, {true, 0, time.Minute}} {
 		r, loser, gainer := ownWorkers(t), "1", "2"
 		r.change(canaryOf("ranker/2", 0, 0))
-		if r.startWorkers("2", 0, 2); c.back {
+		r.startWorkers("2", 0, 2)
+		if c.back {
 			r.startWorkers("2", 2, 8)
 			r.awaitWeight("2", whole)
 			for i := 2; i < 8; i++ {

@@ -46,7 +46,8 @@ func (l *leader) introduce(d *draft) {
 	if len(d.base.Newcomers) == 0 {
 		return
 	}
-	if l.introduced = l.introduced || l.witnessed(d.base.Membership.Version, l.newcomersSince); l.introduced {
+	l.introduced = l.introduced || l.witnessed(d.base.Membership.Version, l.newcomersSince)
+	if l.introduced {
 		d.change.Newcomers = &[]string{}
 	}
 }

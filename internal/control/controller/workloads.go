@@ -144,7 +144,8 @@ func (l *watcher) vet(d *draft, w catalog.Workload) {
 			l.env.Log().Warn("the rating leaves out queries whose deadlines no pool holds", "up_to", upTo)
 			w, changed = g.mix.Ignore(upTo, &rated)
 		}
-		if g.vetting = false; changed {
+		g.vetting = false
+		if changed {
 			g.vetted = &w
 			l.wake()
 		}

@@ -33,7 +33,8 @@ type Delays struct {
 // That is usually the workload's own. With nothing measured it returns to the one that the operator expects.
 func (d *Delays) Observe(measured catalog.Delay, rated *catalog.Workload, expected catalog.Delay) catalog.Delay {
 	if measured == (catalog.Delay{}) {
-		if d.unmeasured++; d.unmeasured < expirySamples {
+		d.unmeasured++
+		if d.unmeasured < expirySamples {
 			return rated.Delay
 		}
 		d.paths, d.jitters = nil, nil
@@ -47,13 +48,15 @@ func (d *Delays) Observe(measured catalog.Delay, rated *catalog.Workload, expect
 	was := max(delay.Path, catalog.QuietPath)
 	tolerance := max(part(deadline, pathShareOfDeadline), part(was, pathShareOfSaved))
 	if path, moved := lasting(d.paths, was, tolerance, pathRiseSamples, pathFallSamples); moved {
-		if delay.Path = path; path <= catalog.QuietPath+part(deadline, pathShareOfDeadline) {
+		delay.Path = path
+		if path <= catalog.QuietPath+part(deadline, pathShareOfDeadline) {
 			delay.Path = 0
 		}
 	}
 	tolerance = max(part(deadline, jitterShareOfDeadline), part(delay.Jitter, jitterShareOfSaved))
 	if jitter, moved := lasting(d.jitters, delay.Jitter, tolerance, jitterRiseSamples, jitterFallSamples); moved {
-		if delay.Jitter = jitter; jitter <= part(deadline, jitterShareOfDeadline) {
+		delay.Jitter = jitter
+		if jitter <= part(deadline, jitterShareOfDeadline) {
 			delay.Jitter = 0
 		}
 	}

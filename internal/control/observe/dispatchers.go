@@ -61,7 +61,8 @@ func (s *DispatcherSpeed) Observe(l DispatcherLoad, p catalog.Protocol, assumed 
 	if l.MaxBusy >= minBusy {
 		atLeast = l.InTime / l.MaxBusy / assumed
 	}
-	if s.sinceSaturated++; l.MeanBusy >= saturatedBusy && l.Missed > minMissedShare*(l.InTime+l.Missed) {
+	s.sinceSaturated++
+	if l.MeanBusy >= saturatedBusy && l.Missed > minMissedShare*(l.InTime+l.Missed) {
 		atMost, s.sinceSaturated = (l.InTime+maxMissCost*l.Missed)/l.MeanBusy/assumed, 0
 	}
 	s.atLeast, s.atMost = append(stats.Last(s.atLeast, fallSamples-1), atLeast), append(stats.Last(s.atMost, fallSamples-1), atMost)

@@ -27,7 +27,8 @@ func CountMisses(offered []config.Offered, planned, declared *catalog.Workload) 
 	for _, o := range offered {
 		b := bin{o.Deadline, float64(o.Queries), float64(o.Products)}
 		m.All += b.queries
-		switch products += b.products; {
+		products += b.products
+		switch {
 		case o.Queries == 0:
 		case includes(meant, b.key()):
 			m.Queries, m.Missed = m.Queries+b.queries, m.Missed+float64(o.Missed)

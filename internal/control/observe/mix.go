@@ -58,14 +58,16 @@ func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workl
 			m.window.add(b)
 		}
 	}
-	if m.idle++; len(offered) > 0 {
+	m.idle++
+	if len(offered) > 0 {
 		m.idle = 0
 	} else if m.idle >= expirySamples {
 		m.window, m.differed, m.stale, m.basis = histogram{}, false, false, 0
 		m.Forget()
 		return *declared, !reflect.DeepEqual(assumed.Classes, declared.Classes)
 	}
-	if m.samples++; m.samples < windowSamples || !m.enough(&m.window) {
+	m.samples++
+	if m.samples < windowSamples || !m.enough(&m.window) {
 		return catalog.Workload{}, false
 	}
 	window := m.window
@@ -74,7 +76,8 @@ func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workl
 	// The first window that differs may straddle the change, or be a blip. The second is all new traffic.
 	differed := m.differed
 	m.stale = window.differs(expect(assumed))
-	if m.differed = m.stale; m.differed || m.windows == longWindows {
+	m.differed = m.stale
+	if m.differed || m.windows == longWindows {
 		m.Forget()
 	}
 	if m.differed && !differed {
@@ -82,7 +85,8 @@ func (m *Mix) Observe(offered []config.Offered, assumed, declared *catalog.Workl
 	}
 	m.long.addScaled(&window, 1)
 	m.recent.addScaled(&window, 1)
-	if m.windows++; m.windows%recentWindows == 0 {
+	m.windows++
+	if m.windows%recentWindows == 0 {
 		if m.recent.differs(expect(assumed)) {
 			m.long, m.windows = m.recent, recentWindows
 		}

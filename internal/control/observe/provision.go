@@ -158,7 +158,8 @@ func (t *trend) lasts(more bool, release int) bool {
 	if more != t.more {
 		*t = trend{more: more}
 	}
-	if t.samples++; t.samples < release && (!more || t.samples < rentSamples) {
+	t.samples++
+	if t.samples < release && (!more || t.samples < rentSamples) {
 		return false
 	}
 	*t = trend{}

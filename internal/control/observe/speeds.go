@@ -58,7 +58,8 @@ func (s *Speeds) Observe(measured, saved map[string]float64) (speeds map[string]
 			speeds, changed = map[string]float64{}, true
 			maps.Copy(speeds, saved)
 		}
-		if speeds[name] = rounded; speed == 1 {
+		speeds[name] = rounded
+		if speed == 1 {
 			delete(speeds, name)
 		}
 	}

@@ -85,7 +85,8 @@ func (r *Request) homes(n counts, cells int) (homes map[string][]int, crossing f
 			}
 		}
 		if len(local) == 0 {
-			if everywhere[kinds[i]] += products; t.Zone != "" && !slices.Contains(zones, "") {
+			everywhere[kinds[i]] += products
+			if t.Zone != "" && !slices.Contains(zones, "") {
 				crossing += products
 			}
 			continue

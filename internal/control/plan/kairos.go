@@ -119,7 +119,8 @@ func (k kairos) model(base, furthest int, beyond []float64, busy float64) model 
 		qps, u := p.Real(0, unlimited), machines[base]
 		var a ilp.Sum
 		for t, rate := range qa {
-			if a = a.Plus(rate, machines[t]); rate == 0 && t != base {
+			a = a.Plus(rate, machines[t])
+			if rate == 0 && t != base {
 				p.AtMost(machines[t], 0)
 			}
 		}

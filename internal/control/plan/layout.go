@@ -61,7 +61,8 @@ func (r *Request) arrange(n counts) Layout {
 	dispatchers, zones := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(n)), max(1, r.zoneCount)
 	// Each zone gets as many cells as the next, if the pool is large enough.
 	dispatchers = cmp.Or(r.Dispatchers, max(dispatchers, min(most, (dispatchers+zones-1)/zones*zones)))
-	if most = min(most, dispatchers); most/zones*zones >= max(1, cells) {
+	most = min(most, dispatchers)
+	if most/zones*zones >= max(1, cells) {
 		most = most / zones * zones
 	}
 	return Layout{dispatchers, most}
@@ -97,7 +98,8 @@ func (r *Request) maxCuts(n counts) float64 {
 	for i, count := range n {
 		if t := &r.Catalog.Types[i]; count > 0 && float64(count)*t.Limit(deadline) > majorShare*products && !r.isBaseline() {
 			// A part that lacked the type would be rehearsed without it, however much of the pool it is.
-			if cuts = min(cuts, float64(count)); !r.Catalog.Whole() {
+			cuts = min(cuts, float64(count))
+			if !r.Catalog.Whole() {
 				cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(t.Curve.Best(deadline)))
 			}
 		}

@@ -91,7 +91,8 @@ func (r *Request) found(c rehearsal.Cell, qps, limit float64) finding {
 		return f
 	}
 	c.Queries = min(c.Queries, r.cheapQueries(c.Counts)) // these trials are many, so each is short
-	if f.share = min(1, qps/limit); r.sparse(qps) {
+	f.share = min(1, qps/limit)
+	if r.sparse(qps) {
 		f.lasting = sync.OnceValue(func() float64 { return c.Lasting(qps) })
 	}
 	if f.share < MinShare && f.share >= nearFloor*MinShare {

@@ -64,7 +64,8 @@ func (r *Request) solve() (Plan, error) {
 			spread, best, insurance = cheapest, other, covered
 		}
 	}
-	if r.dryOnly = !insurance.Covered && len(r.losses(spread.counts)) > 1; r.dryOnly {
+	r.dryOnly = !insurance.Covered && len(r.losses(spread.counts)) > 1
+	if r.dryOnly {
 		best, insurance = r.insure(spread)
 		insurance.Covered, insurance.OnlyPools = false, insurance.Covered
 	}
@@ -82,7 +83,8 @@ func (r *Request) choose() candidate {
 		paper := *r
 		paper.byQueries = true
 		if best := paper.choose(); best.rated > 0 {
-			if best.rated = r.rating(best.counts); best.rated > 0 {
+			best.rated = r.rating(best.counts)
+			if best.rated > 0 {
 				return best
 			}
 		}
@@ -184,13 +186,17 @@ func (r *Request) fit(m method, rival candidate) candidate {
 		if last.rated < burstBound*found.estimate && !r.isBaseline() {
 			correction, closeEnough = math.Sqrt(correction), burstCloseEnough
 		}
-		if target = found.estimate * correction; closeEnough == burstCloseEnough && best.rated > 0 && tooLow > 0 {
+		target = found.estimate * correction
+		if closeEnough == burstCloseEnough && best.rated > 0 && tooLow > 0 {
 			target = (tooLow + best.estimate) / 2
 		}
 		if best.rated == 0 {
 			target *= 1 + closeEnough*float64(round*round) // ever bolder, so that the rounds don't run out just short
-		} else if target = max(target, tooLow*(1+closeEnough)); target > best.estimate*(1-closeEnough) {
-			break
+		} else {
+			target = max(target, tooLow*(1+closeEnough))
+			if target > best.estimate*(1-closeEnough) {
+				break
+			}
 		}
 	}
 	if best.rated > 0 {

@@ -44,7 +44,8 @@ func (r *Request) wholeStreams(longest func(t int, deadline time.Duration) (shou
 				seconds, most = seconds+size.Weight*takes.Seconds(), max(most, takes)
 			}
 			if should, may := longest(t, k.deadline); most <= may && seconds > 0 {
-				if slow[t] = rate(t, s.products/seconds); most <= should {
+				slow[t] = rate(t, s.products/seconds)
+				if most <= should {
 					s.rates[t] = slow[t]
 				}
 			}

@@ -22,7 +22,8 @@ func TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn(t *testing.T) {
 	for machines, least := range map[int]float64{1: 0.3, 4: 0.7, 40: 0.9} {
 		pool := plan.Pool{"quick": machines}
 		limit, rating := plan.Limit(c, small, pool), plan.Rating(plan.Request{Catalog: c, Workload: small}, pool)
-		if t.Log(machines, limit, rating); math.Abs(limit-200*float64(machines)) > 1e-6 || rating > limit || rating < least*limit {
+		t.Log(machines, limit, rating)
+		if math.Abs(limit-200*float64(machines)) > 1e-6 || rating > limit || rating < least*limit {
 			t.Errorf("%d machines that take 5 ms a query have a limit of %.0f, and a rating of %.0f", machines, limit, rating)
 		}
 	}
@@ -32,7 +33,8 @@ func TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn(t *testing.T) {
 		t.Errorf("machines that can't finish a tenth of the queries are rated for %.0f", rating)
 	}
 	p := solve(t, plan.Request{Catalog: c, Workload: mixed, Budget: catalog.FromUSD(100), DemandQPS: 5000})
-	if t.Logf("%+v", p); p.RatedQPS < 5000 || p.Pool["quick"] < 10 || p.Pool["cheap"] == 0 || p.RatedQPS < 0.8*p.LimitQPS {
+	t.Logf("%+v", p)
+	if p.RatedQPS < 5000 || p.Pool["quick"] < 10 || p.Pool["cheap"] == 0 || p.RatedQPS < 0.8*p.LimitQPS {
 		t.Errorf("the plan is %+v", p)
 	}
 }

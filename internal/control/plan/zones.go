@@ -147,7 +147,8 @@ func (g *grouping) crossing(zone string, room float64) []float64 {
 			if r.offer(member).most() == 0 {
 				continue
 			}
-			if all += g.weight(member); r.Catalog.Types[member].Zone == zone {
+			all += g.weight(member)
+			if r.Catalog.Types[member].Zone == zone {
 				here += g.weight(member)
 			}
 		}
@@ -211,7 +212,8 @@ func (r *Request) diversify(plain candidate) candidate {
 	}
 	target, cost := r.favouredEstimate(m.models[0], plain.counts), r.cost(plain.counts).USD()
 	for pools := wantedPools; pools > 1 && products > 0; pools-- {
-		if r.caps = r.capsFor(plain.counts, spreadSlack*products/float64(pools)); plain.within(r.caps) {
+		r.caps = r.capsFor(plain.counts, spreadSlack*products/float64(pools))
+		if plain.within(r.caps) {
 			return plain
 		}
 		if found, ok := m.cheapest(r, target, nil); ok && r.cost(found.counts).USD() <= (1+spreadCost)*cost {

@@ -97,7 +97,8 @@ func TestZones(t *testing.T) {
 				t.Errorf("%+v", p)
 			}
 		}
-		if local.Catalog.ZoneTraffic = 0; solve(t, local).Pool["small-1/zone-a"] == 0 {
+		local.Catalog.ZoneTraffic = 0
+		if solve(t, local).Pool["small-1/zone-a"] == 0 {
 			t.Error("free traffic changed nothing")
 		}
 	})
@@ -127,7 +128,8 @@ func TestHomesKeepTheCellsAlike(t *testing.T) {
 			r.Zones, m.Dispatchers = append(r.Zones, zone), append(m.Dispatchers, config.Dispatcher{Name: fmt.Sprint(i), Zone: zone})
 		}
 		for _, machineType := range r.Catalog.Types {
-			if pool[machineType.Name] = 100; !even {
+			pool[machineType.Name] = 100
+			if !even {
 				pool[machineType.Name] = rapid.SampledFrom([]int{0, 0, 100, 1000}).Draw(t, "machines")
 			}
 		}
@@ -138,7 +140,8 @@ func TestHomesKeepTheCellsAlike(t *testing.T) {
 			for seat := range n {
 				home := m.Preference(name, seat)[0]
 				loads[accel][home.Name] += each
-				if totals[accel] += each; even && !strings.HasSuffix(name, home.Zone) {
+				totals[accel] += each
+				if even && !strings.HasSuffix(name, home.Zone) {
 					t.Fatalf("%s is sent to %s for nothing", name, home.Zone)
 				}
 			}

@@ -123,7 +123,8 @@ func (p *profiler) drive(ctx context.Context, t *catalog.Type, size int, cooldow
 	for {
 		elapsed := float64(p.server.Now() - begin)
 		if len(slow) == 0 {
-			if reached = (drive{busy: busy, elapsed: elapsed}); elapsed > float64(limit) {
+			reached = (drive{busy: busy, elapsed: elapsed})
+			if elapsed > float64(limit) {
 				return reached, nil
 			}
 		} else if len(slow) >= kneeBatches && elapsed-reached.elapsed >= float64(kneeLasts) {
@@ -135,7 +136,8 @@ func (p *profiler) drive(ctx context.Context, t *catalog.Type, size int, cooldow
 			return drive{}, err
 		}
 		took := stat.Mean(times, nil)
-		if busy += took; took > usual*(1+slowShare+t.NoiseCV) {
+		busy += took
+		if took > usual*(1+slowShare+t.NoiseCV) {
 			slow = append(slow, took)
 		} else {
 			slow = slow[:0]

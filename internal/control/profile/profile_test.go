@@ -108,7 +108,8 @@ func TestSlowSpellsBecomeASpreadOfSpeeds(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Its times are 9% either side of their mean, and a uniform spread of 16% varies as much.
-	if got.Name, got.Price = "a", catalog.Dollar; math.Abs(throughAFile(t, &got).SpeedSpread-0.16) > 0.04 {
+	got.Name, got.Price = "a", catalog.Dollar
+	if math.Abs(throughAFile(t, &got).SpeedSpread-0.16) > 0.04 {
 		t.Errorf("the spread is %.3f", got.SpeedSpread)
 	}
 }

@@ -149,7 +149,8 @@ func (f *feeder) Frame(c node.Conn, kind byte, body []byte) {
 		b := f.open[r.ID]
 		delete(f.open, r.ID)
 		// With several threads, the worker may have started before the write returned.
-		if b.took = max(f.env.Now()-b.sent, r.Finished-r.Arrived); r.End != wire.Scored {
+		b.took = max(f.env.Now()-b.sent, r.Finished-r.Arrived)
+		if r.End != wire.Scored {
 			b.done <- errors.New(string(r.Body))
 		}
 		close(b.done)

@@ -150,7 +150,8 @@ func (l *Law) Observe(s State, sample Sample) (next State, reason string) {
 	if !full {
 		return s, ""
 	}
-	if next, reason = l.decide(s, w); next == s {
+	next, reason = l.decide(s, w)
+	if next == s {
 		return s, ""
 	}
 	l.held, l.over = 0, 0
@@ -169,7 +170,8 @@ func (l *Law) decide(s State, w reading) (State, string) {
 		l.over = 0
 		return l.shrink(s, w)
 	}
-	if l.over, l.shrinking = l.over+1, false; l.over < patientWindows && w.missed < clearFactor*allowed {
+	l.over, l.shrinking = l.over+1, false
+	if l.over < patientWindows && w.missed < clearFactor*allowed {
 		return s, ""
 	}
 	s.Wary, l.gaveBack, l.earlier = l.gaveBack || w.missed > 1-MinInTime, false, Baseline{}
@@ -219,7 +221,8 @@ func (l *Law) judge(s State, w reading) (State, string) {
 	}
 	if cured := l.before - w.missed; w.missed > w.target && (cured < minCure*l.before || !w.repays(cured, added)) {
 		reason := fmt.Sprintf("%.1f%% more capacity didn't help, and is given back: %s, against %.3g%% without it", 100*added, w, 100*l.before)
-		if s.Share = s.Before.Share; l.earlier.Missed > 0 && min(l.before, w.missed) > (1-minCure)*l.earlier.Missed {
+		s.Share = s.Before.Share
+		if l.earlier.Missed > 0 && min(l.before, w.missed) > (1-minCure)*l.earlier.Missed {
 			s.Share = l.earlier.Share // what the step before seemed to cure was chance
 		}
 		return l.giveUp(s, max(w.target, min(l.before, w.missed))), reason
@@ -264,7 +267,8 @@ func (l *Law) shrink(s State, w reading) (State, string) {
 	} else if w.jitter <= s.Jitter/2 {
 		least = plan.StartingReserve
 	}
-	if l.shrinking = s.Share > least && due; !l.shrinking {
+	l.shrinking = s.Share > least && due
+	if !l.shrinking {
 		return s, w.String()
 	}
 	step := giveBackStep
@@ -272,7 +276,8 @@ func (l *Law) shrink(s State, w reading) (State, string) {
 		step = min(step, room/2) // a promise that is only just kept stays kept
 	}
 	l.gaveBack, s.Wary = true, false
-	if s.Share = max(least, s.Share-step); s.Phase == Starting {
+	s.Share = max(least, s.Share-step)
+	if s.Phase == Starting {
 		s.Phase = Holding
 	}
 	return s, fmt.Sprintf("%s, so some is given back", w)

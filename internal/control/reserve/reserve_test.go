@@ -60,14 +60,16 @@ func (c *cluster) run(t *testing.T, seconds int) (meanSpare, worst float64) {
 	t.Helper()
 	for range seconds {
 		wanted := min(c.state.Share, c.affordable)
-		if c.left--; wanted <= c.spare || c.left == 0 {
+		c.left--
+		if wanted <= c.spare || c.left == 0 {
 			c.spare, c.left = wanted, 0
 		} else if c.left < 0 {
 			c.left = c.boot
 		}
 		share := c.missed(c.spare)
 		meanSpare, worst = meanSpare+c.spare/float64(seconds), max(worst, share)
-		if share *= math.Exp(0.15 * c.rng.NormFloat64()); c.rng.IntN(20) == 0 {
+		share *= math.Exp(0.15 * c.rng.NormFloat64())
+		if c.rng.IntN(20) == 0 {
 			share += 0.05 // a long freeze
 		}
 		s := Sample{Queries: c.qps, Missed: math.Round(share * c.qps), Target: target, Spare: c.spare, Loaded: true, Booting: c.left > 0, Jitter: 10 * time.Millisecond}
@@ -81,7 +83,8 @@ func (c *cluster) run(t *testing.T, seconds int) (meanSpare, worst float64) {
 		c.state, c.seen[next.Phase] = next, true
 		if c.leaderSeconds > 0 && c.rng.IntN(c.leaderSeconds) == 0 {
 			saved, err := json.Marshal(c.state)
-			if c.law, c.state = (Law{}), (State{}); err != nil || json.Unmarshal(saved, &c.state) != nil || c.state != next {
+			c.law, c.state = (Law{}), (State{})
+			if err != nil || json.Unmarshal(saved, &c.state) != nil || c.state != next {
 				t.Fatalf("%+v was saved as %s: %v", next, saved, err)
 			}
 		}
@@ -168,7 +171,8 @@ func TestOverloadsAndFaultsRentNothing(t *testing.T) {
 		second, period := 0, 20+c.rng.IntN(60)
 		c.alter = func(s *Sample) {
 			second++
-			switch s.Missed = 0; {
+			s.Missed = 0
+			switch {
 			case second/period%2 == 0:
 			case second/period%4 == 1:
 				s.Missed, s.Overloaded = s.Queries/3, true
@@ -206,13 +210,15 @@ func TestTheBudgetLimitsItUntilItIsRaised(t *testing.T) {
 func TestFewQueriesAreCountedForLonger(t *testing.T) {
 	c, second := newCluster(1), 0
 	c.alter = func(s *Sample) {
-		if second++; second%5 == 0 {
+		second++
+		if second%5 == 0 {
 			s.Queries, s.Missed = 10, 1
 		} else {
 			s.Queries, s.Missed = 10, 0
 		}
 	}
-	if c.run(t, 120); !c.seen[Growing] {
+	c.run(t, 120)
+	if !c.seen[Growing] {
 		t.Errorf("with 2%% missed, and none in most seconds: %+v", c.state)
 	}
 }

@@ -67,7 +67,8 @@ func (w *window) add(s Sample) (r reading, ok bool) {
 		*w = window{skip: faultSeconds, recovering: true} // a fault is seen late, so the seconds before it go too
 	}
 	if s.Booting != w.booting { // a window is all with the new machines, or all without
-		if w.blocks, w.open, w.booting = nil, (block{}), s.Booting; !s.Booting {
+		w.blocks, w.open, w.booting = nil, (block{}), s.Booting
+		if !s.Booting {
 			w.latest = nil
 		}
 	}
@@ -75,7 +76,8 @@ func (w *window) add(s Sample) (r reading, ok bool) {
 		w.skip--
 		return r, false
 	}
-	if w.recovering = w.recovering && s.Booting && s.Spare < 0; w.recovering || s.Queries == 0 {
+	w.recovering = w.recovering && s.Booting && s.Spare < 0
+	if w.recovering || s.Queries == 0 {
 		return r, false
 	}
 	w.open = block{w.open.queries + s.Queries, w.open.missed + s.Missed, s.Spare, w.open.overloaded || s.Overloaded, s.Loaded}
@@ -87,12 +89,15 @@ func (w *window) add(s Sample) (r reading, ok bool) {
 	} else {
 		w.latest = append(w.latest[max(0, len(w.latest)+1-windowBlocks):], w.open)
 	}
-	if w.blocks, w.open = append(w.blocks, w.open), (block{}); len(w.blocks) < windowBlocks {
+	w.blocks, w.open = append(w.blocks, w.open), (block{})
+	if len(w.blocks) < windowBlocks {
 		return r, false
 	}
 	// Misses under too much load say nothing of the hosts, but their absence does.
-	if r = read(w.blocks, s); r.missed > s.Target {
-		if w.blocks = slices.DeleteFunc(w.blocks, func(b block) bool { return b.overloaded }); len(w.blocks) < windowBlocks {
+	r = read(w.blocks, s)
+	if r.missed > s.Target {
+		w.blocks = slices.DeleteFunc(w.blocks, func(b block) bool { return b.overloaded })
+		if len(w.blocks) < windowBlocks {
 			return r, false
 		}
 	}
@@ -115,7 +120,8 @@ func read(blocks []block, last Sample) reading {
 	var missed, spare []float64
 	loaded := 0
 	for _, b := range blocks {
-		if missed, spare = append(missed, min(1, b.missed/b.queries)), append(spare, b.spare); b.loaded {
+		missed, spare = append(missed, min(1, b.missed/b.queries)), append(spare, b.spare)
+		if b.loaded {
 			loaded++
 		}
 	}

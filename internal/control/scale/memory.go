@@ -135,7 +135,8 @@ type recorder struct {
 // add takes a sample, and reports whether that closed a bin.
 func (r *recorder) add(at time.Time, load float64, m *Memory) (closed bool) {
 	if start := at.Unix() / fine.seconds * fine.seconds; start != r.start {
-		if closed = r.samples > 0; closed {
+		closed = r.samples > 0
+		if closed {
 			b := Bin{r.start, narrow(r.sum / float64(r.samples))}
 			m.put(b)
 			r.unsaved.Bins = append(stats.Last(r.unsaved.Bins, fine.bins), b)

@@ -42,7 +42,8 @@ func findPeriod(s *Series, longest int) (period int, fit float64) {
 	for lag := range fits {
 		fits[lag] = fitOver(lag, span(lag))
 	}
-	if period = firstPeak(fits); period == 0 {
+	period = firstPeak(fits)
+	if period == 0 {
 		return 0, 0
 	}
 	// A multiple of the period looks further back, so it still fits for a while after the load has stopped repeating.
@@ -92,7 +93,8 @@ func significantChanges(loads []float32) (changes []float64, chance float64) {
 			energy += changes[i] * changes[i]
 		}
 	}
-	if chance = float64(changeBins) * threshold * threshold; energy <= chance {
+	chance = float64(changeBins) * threshold * threshold
+	if energy <= chance {
 		return nil, 0
 	}
 	return changes, chance

@@ -98,7 +98,8 @@ func (s *Scaler) Observe(in Sample) float64 {
 		return max(in.Demand, in.Floor, s.seasons.expect(&s.memory, in.At, in.Lead).peak)
 	}
 	need, foreseen := s.need(in)
-	if s.needs = append(stats.Last(s.needs, patientSamples-1), need); in.Partial {
+	s.needs = append(stats.Last(s.needs, patientSamples-1), need)
+	if in.Partial {
 		s.needs = nil
 	}
 	surge := s.memory.Lessons.heldSurge(in.At, in.Lead, func(u Surge) time.Duration { return s.seasons.recurrence(&s.memory, u, in.At) })
@@ -139,7 +140,8 @@ func (s *Scaler) need(in Sample) (need float64, foreseen bool) {
 
 func (s *Scaler) predict(t trend, o outlook, lead time.Duration) (prediction, Basis) {
 	p := prediction{level: t.level, change: t.change(lead)}
-	if p.ahead = min(t.level+p.change*s.accuracy.trust(), o.ceiling); o.peak > p.peak() {
+	p.ahead = min(t.level+p.change*s.accuracy.trust(), o.ceiling)
+	if o.peak > p.peak() {
 		p.ahead = o.peak
 		return p, Season
 	}

@@ -218,7 +218,8 @@ func TestADailyRushIsMet(t *testing.T) {
 	r.demands = slices.Repeat([]float64{1100}, 2*day)
 	r.failOver(t)
 	d := r.until(2*day+rush+900, load)[2*day:]
-	if ready(t, d, rush, rush+300, 3000); d[rush-300] > 1100 || d[rush+899] > 1100 {
+	ready(t, d, rush, rush+300, 3000)
+	if d[rush-300] > 1100 || d[rush+899] > 1100 {
 		t.Errorf("the demand is %.0f before the rush, and %.0f after", d[rush-300], d[rush+899])
 	}
 }
@@ -228,7 +229,8 @@ func TestAFloorIsReadyWhenItStartsAndGoesWhenItEnds(t *testing.T) {
 	r.floors = schedule.Floors{{Name: "sale", QPS: 5000, From: time.Unix(400, 0), Until: time.Unix(500, 0), EverySeconds: 600}}
 	d := r.until(1200, during(0, 0, 0))
 	for _, from := range []int{400, 1000} {
-		if ready(t, d, from, from+100, 5000); d[from-62] > 1100 || d[from+101] > 1100 {
+		ready(t, d, from, from+100, 5000)
+		if d[from-62] > 1100 || d[from+101] > 1100 {
 			t.Errorf("the demand is %.0f before the floor, and %.0f after", d[from-62], d[from+101])
 		}
 	}
@@ -240,14 +242,16 @@ func TestWildInputGivesASaneDemand(t *testing.T) {
 		random, s := rand.New(rand.NewPCG(seed, 1)), New(Memory{})
 		in := Sample{At: time.Unix(1e9, 0)}
 		for range 2000 {
-			if in.At = in.At.Add(time.Second); random.IntN(300) == 0 {
+			in.At = in.At.Add(time.Second)
+			if random.IntN(300) == 0 {
 				in.At = in.At.Add(time.Duration(random.NormFloat64() * math.Pow(10, 9+7*random.Float64())))
 			}
 			if random.IntN(30) == 0 {
 				in.Load, in.Lead = float64(random.IntN(2))*math.Pow(10, 9*random.Float64()), time.Duration(random.IntN(300))*time.Second
 			}
 			in.Partial = random.IntN(200) == 0
-			if in.Demand = s.Observe(in); !(in.Demand >= 0 && in.Demand < 1e10) {
+			in.Demand = s.Observe(in)
+			if !(in.Demand >= 0 && in.Demand < 1e10) {
 				t.Fatalf("seed %d: the demand is %v", seed, in.Demand)
 			}
 		}

@@ -104,7 +104,8 @@ func (c *season) align(s *Series) {
 				differences = append(differences, now-then)
 			}
 		}
-		if c.shifts[k] = 0; len(differences) > 0 {
+		c.shifts[k] = 0
+		if len(differences) > 0 {
 			c.shifts[k] = stats.Median(differences)
 		}
 	}
@@ -152,9 +153,11 @@ func (s *seasons) expect(m *Memory, now time.Time, lead time.Duration) outlook {
 		period := time.Duration(c.period*c.tier.seconds) * time.Second
 		high, _ := c.between(c.series(m), now, now.Add(lead))
 		present, low := c.between(c.series(m), now.Add(-levelLag), now)
-		if o.high = max(o.high, present); i == 0 {
+		o.high = max(o.high, present)
+		if i == 0 {
 			o.low = low
-			if o.period = period; c.fit >= exactFit && high != unknown {
+			o.period = period
+			if c.fit >= exactFit && high != unknown {
 				o.ceiling = high
 			}
 		}

@@ -57,7 +57,8 @@ func TestOneStallMovesNoEstimate(t *testing.T) {
 			if i < spoiled {
 				d += between(t, "stall", 0, time.Hour)
 			}
-			if p.Observe(d); p.Quickest() != usual || p.Median() != usual || p.Baseline() != usual || p.Spread() != 0 {
+			p.Observe(d)
+			if p.Quickest() != usual || p.Median() != usual || p.Baseline() != usual || p.Spread() != 0 {
 				t.Fatalf("after sample %d: %+v", i, p)
 			}
 		}
@@ -71,11 +72,13 @@ func TestARecurringDelayWidensTheSpreadAndDecays(t *testing.T) {
 		p.repeat(window, usual)
 		pattern := append(slices.Repeat([]time.Duration{usual}, rapid.IntRange(1, 3).Draw(t, "gap")), usual+extra)
 		for range 5 {
-			if p.repeat(len(pattern)*window, pattern...); p.Spread() != extra || p.Baseline() != usual {
+			p.repeat(len(pattern)*window, pattern...)
+			if p.Spread() != extra || p.Baseline() != usual {
 				t.Fatalf("the spread is %v and the baseline %v", p.Spread(), p.Baseline())
 			}
 		}
-		if p.repeat(window, usual); p.Spread() != 0 {
+		p.repeat(window, usual)
+		if p.Spread() != 0 {
 			t.Fatalf("calm left a spread of %v", p.Spread())
 		}
 	})
@@ -84,7 +87,8 @@ func TestARecurringDelayWidensTheSpreadAndDecays(t *testing.T) {
 func TestNoHistoryOutlastsAWindowOfEvenDelays(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		p, d := anyPath(t), between(t, "delay", time.Microsecond, time.Second)
-		if p.repeat(window, d); p.Quickest() != d || p.Median() != d || p.Baseline() != d || p.Spread()+p.Spike() != 0 {
+		p.repeat(window, d)
+		if p.Quickest() != d || p.Median() != d || p.Baseline() != d || p.Spread()+p.Spike() != 0 {
 			t.Fatalf("%+v", p)
 		}
 	})
@@ -94,15 +98,18 @@ func TestAQueueDoesNotRaiseTheBaseline(t *testing.T) {
 	var p Path
 	queued := []time.Duration{9 * ms, 14 * ms, 11 * ms, 20 * ms}
 	p.repeat(window, ms)
-	if p.repeat(10*window, queued...); p.Baseline() != ms {
+	p.repeat(10*window, queued...)
+	if p.Baseline() != ms {
 		t.Errorf("a queue moved the baseline to %v", p.Baseline())
 	}
 	p.Observe(90 * ms)
 	p.Observe(70 * ms)
-	if p.Keep(2); p.Quickest() != 70*ms || p.Baseline() != ms {
+	p.Keep(2)
+	if p.Quickest() != 70*ms || p.Baseline() != ms {
 		t.Errorf("with the latest two: %+v", p)
 	}
-	if p.Keep(0); p.Known() || p.Median() != 0 || p.Baseline() != ms {
+	p.Keep(0)
+	if p.Known() || p.Median() != 0 || p.Baseline() != ms {
 		t.Errorf("with none: %+v", p)
 	}
 }

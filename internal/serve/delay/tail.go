@@ -43,7 +43,8 @@ func (t *Tail) total() (total float32) {
 func (t *Tail) Quantile(share float64) time.Duration {
 	total, seen := t.total(), float32(0)
 	for bucket, n := range t.counts {
-		if seen += n; total >= minTailSamples && seen >= float32(share)*total {
+		seen += n
+		if total >= minTailSamples && seen >= float32(share)*total {
 			shift := max(0, bucket>>tailBits-1)
 			return time.Duration(bucket-shift<<tailBits) << shift * tailUnit
 		}

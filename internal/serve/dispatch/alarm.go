@@ -76,7 +76,8 @@ func (w *alarms) expectedLag(due, came int64) int64 {
 		return 0
 	}
 	lag, between := min(came-due, w.lateBy, wheelTicks), due-w.lateAt
-	if w.lateAt, w.lateBy = came, came-due; between >= lag {
+	w.lateAt, w.lateBy = came, came-due
+	if between >= lag {
 		return 0
 	}
 	return lag
@@ -92,7 +93,8 @@ func (w *alarms) sweep() {
 		for a := head.next; a != head; a = next {
 			// A query that would expire before the next sweep does so now, or its client would give up first.
 			_, expiry := a.owner.(*query)
-			if next = a.next; a.tick <= last || (expiry && a.tick <= horizon) {
+			next = a.next
+			if a.tick <= last || (expiry && a.tick <= horizon) {
 				a.clear()
 				a.insertBefore(&w.due)
 			}

@@ -49,7 +49,8 @@ func TestSmallMovesOfWeightAreAnnouncedTogetherAndLargeOnesAtOnce(t *testing.T) 
 	kill("accel", 0, 2)
 	r.world.RunFor(2 * ms)
 	kill("accel", 2, 16)
-	if r.world.RunFor(5 * ms); len(h.weights) != 2 || h.weights[1] > h.weights[0]/2 {
+	r.world.RunFor(5 * ms)
+	if len(h.weights) != 2 || h.weights[1] > h.weights[0]/2 {
 		t.Errorf("the cell lost a little and then over half, and the client heard of %v", h.weights)
 	}
 }

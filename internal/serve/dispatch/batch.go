@@ -186,7 +186,8 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		}
 		w.unscored(now, b, &r)
 	case probe:
-		if b.machine.FinishProbe(b.ticket, started, finished); b.failedOn != nil {
+		b.machine.FinishProbe(b.ticket, started, finished)
+		if b.failedOn != nil {
 			b.failedOn.overrule(now)
 		}
 	default:
@@ -243,7 +244,8 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 			w.offerCopy(now, p)
 		}
 		if !superseded(p) {
-			if q.unscored -= q.countScored(p); q.unscored == 0 {
+			q.unscored -= q.countScored(p)
+			if q.unscored == 0 {
 				w.vindicate(now, q)
 				q.end(now, scored)
 			}

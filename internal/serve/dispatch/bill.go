@@ -40,7 +40,8 @@ func (all wastes) of(now time.Duration, p *share.Party) time.Duration {
 func (all *wastes) open(now time.Duration, p *share.Party) *waste {
 	w := (*all)[p]
 	if w == nil || now >= w.until {
-		if maps.DeleteFunc(*all, func(_ *share.Party, w *waste) bool { return now >= w.until }); *all == nil {
+		maps.DeleteFunc(*all, func(_ *share.Party, w *waste) bool { return now >= w.until })
+		if *all == nil {
 			*all = wastes{}
 		}
 		w = new(waste)
@@ -92,7 +93,8 @@ func bySender(parts []match.Part) (groups [][]match.Part) {
 	for _, p := range parts {
 		i := slices.IndexFunc(groups, func(g []match.Part) bool { return owner(g[0]).party == owner(p).party })
 		if i < 0 {
-			if i, groups = len(groups), append(groups, nil); len(groups) > splitWays {
+			i, groups = len(groups), append(groups, nil)
+			if len(groups) > splitWays {
 				break
 			}
 		}

@@ -46,7 +46,8 @@ func (p *buffers) get(size int) []byte {
 // put takes back what get returned, and leaves nil in its place.
 func (p *buffers) put(b *[]byte) {
 	size := len(*b)
-	if p.bytes -= size; size > 0 && size <= 1<<largestShift && p.idle < maxSpareBytes {
+	p.bytes -= size
+	if size > 0 && size <= 1<<largestShift && p.idle < maxSpareBytes {
 		class := sizeClass(size)
 		p.spare[class], p.idle = append(p.spare[class], *b), p.idle+cap(*b)
 	}

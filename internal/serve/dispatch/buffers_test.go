@@ -27,7 +27,8 @@ func TestBuffersNeverOverlapAndAreAllCounted(t *testing.T) {
 		}
 		seen, sum := map[byte]bool{}, 0
 		for _, b := range open {
-			if sum += len(b); len(b) > 0 {
+			sum += len(b)
+			if len(b) > 0 {
 				if seen[b[0]] || bytes.Count(b, b[:1]) != len(b) {
 					t.Fatal("two open buffers share memory")
 				}

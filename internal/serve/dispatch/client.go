@@ -85,7 +85,8 @@ func (c *client) Closed(_ node.Conn, err error) {
 
 func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	now := c.d.env.Now()
-	if c.heard = now; c.fromBeforeSleep() {
+	c.heard = now
+	if c.fromBeforeSleep() {
 		c.close()
 		return
 	}
@@ -103,10 +104,12 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		err = c.nameProxy(body)
 	case wire.KindPing:
 		var p wire.Ping
-		if err = cmp.Or(p.Parse(body), c.checkConns()); err == nil {
+		err = cmp.Or(p.Parse(body), c.checkConns())
+		if err == nil {
 			c.skew.Observe(p.Now, now)
 			c.timePing(now, now-c.skew.Local(p.Now))
-			if c.hop = max(p.RoundTrip, 0) / 2; c.hop > 0 {
+			c.hop = max(p.RoundTrip, 0) / 2
+			if c.hop > 0 {
 				c.skewHop.Observe(now-c.hop, now)
 			}
 			c.seesRegistrars, c.read = p.Registrars, p.Read
@@ -120,12 +123,14 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		}
 	case wire.KindReservation:
 		var m wire.Reservation
-		if err = m.Parse(body); err == nil {
+		err = m.Parse(body)
+		if err == nil {
 			c.reserve(m)
 		}
 	case wire.KindRenewal:
 		var m wire.Renewal
-		if err = m.Parse(body); err == nil {
+		err = m.Parse(body)
+		if err == nil {
 			c.renew(m)
 		}
 	case wire.KindCrashes:
@@ -146,7 +151,8 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 
 // Receiving implements node.Receiver. The client's pings may be stuck behind the frame, so it is told that this end is alive.
 func (c *client) Receiving(node.Conn) {
-	if c.heard = c.d.env.Now(); c.heard-c.assured >= wire.ReceivingEvery {
+	c.heard = c.d.env.Now()
+	if c.heard-c.assured >= wire.ReceivingEvery {
 		c.assured = c.heard
 		c.conn.Reserve(wire.KindReceiving, 0, 0)
 	}
@@ -236,7 +242,8 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 	}
 	a, features := assignment{}, 0
 	if c.d.listing.table != nil {
-		if a = c.d.assign(q); a.track == nil {
+		a = c.d.assign(q)
+		if a.track == nil {
 			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
 		}
 		features = a.track.model.Features

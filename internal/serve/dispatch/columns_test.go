@@ -35,7 +35,8 @@ func (e echo) Start(j *worker.Job) {
 		}
 		size += len(p.Data)
 	}
-	if j.Parts = parts; size > node.MaxFrame {
+	j.Parts = parts
+	if size > node.MaxFrame {
 		e.t.Errorf("a batch of %d bytes doesn't fit in a frame", size)
 	}
 }
@@ -135,7 +136,8 @@ func TestBothCopiesOfAHedgedBatchAddItsRowsToTheAnswerOnce(t *testing.T) {
 	r.addBackends(map[string]int{"mid": 8}, 0, func(env node.Env, b *machine.Backend) worker.Backend { return lateEcho{echo{b, t}, env, &stalled} })
 	c, sum := newTensorClient(r), r.total()
 	c.ask(0, 5*time.Second, 10_000, nil)
-	if r.world.RunFor(6 * time.Second); c.outcomes["predicted"] != 1 || sum.hedged == 0 {
+	r.world.RunFor(6 * time.Second)
+	if c.outcomes["predicted"] != 1 || sum.hedged == 0 {
 		t.Errorf("the outcomes are %v, with %d products hedged", c.outcomes, sum.hedged)
 	}
 }
@@ -148,7 +150,8 @@ func TestLargeQueriesAreNotMergedPastOneFrame(t *testing.T) {
 	for range queries {
 		c.ask(0, time.Second, 1, large)
 	}
-	if r.world.RunFor(2 * time.Second); c.outcomes["predicted"] != queries {
+	r.world.RunFor(2 * time.Second)
+	if c.outcomes["predicted"] != queries {
 		t.Errorf("the outcomes are %v", c.outcomes)
 	}
 }
@@ -157,7 +160,8 @@ func TestSimulatedMachinesRejectOwnTensors(t *testing.T) {
 	r := newRig(t, map[string]int{"small": 2})
 	c := newTensorClient(r)
 	c.ask(0, deadline, 3, nil)
-	if r.world.RunFor(time.Second); !strings.Contains(fmt.Sprint(c.outcomes), "invalid: the model rejected it: simulated machines") {
+	r.world.RunFor(time.Second)
+	if !strings.Contains(fmt.Sprint(c.outcomes), "invalid: the model rejected it: simulated machines") {
 		t.Errorf("the outcomes are %v", c.outcomes)
 	}
 }

@@ -56,7 +56,8 @@ func TestTheWeakestMachinesAreParkedFirst(t *testing.T) {
 	t.Parallel()
 	summaries, none, strongest := parkedOnWeakHosts(t), 0, 0
 	for _, parked := range summaries {
-		if strongest += parked["accel"]; parked["small"] == 0 {
+		strongest += parked["accel"]
+		if parked["small"] == 0 {
 			none++
 		}
 	}

@@ -16,7 +16,8 @@ func TestADispatcherWithoutALeaderGetsVersionsFromItsPeers(t *testing.T) {
 			r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Controller}})
 			r.snapshot.Draining = []string{"small-0", "small-1", "small-2", "small-3"}
 			r.publish()
-			if r.world.RunFor(100 * ms); !leaderLasts {
+			r.world.RunFor(100 * ms)
+			if !leaderLasts {
 				r.nodes["controller"].Kill()
 			}
 			r.world.RunFor(2 * time.Second)

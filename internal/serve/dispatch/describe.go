@@ -21,7 +21,8 @@ func (d *Dispatcher) describeWorkers(now time.Duration, s *config.Summary) {
 			})
 		}
 	}
-	if s.LastWorkers = *next >= len(d.workers); s.LastWorkers {
+	s.LastWorkers = *next >= len(d.workers)
+	if s.LastWorkers {
 		*next = 0
 	}
 }

@@ -123,7 +123,8 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 	if err != nil {
 		return nil, fmt.Errorf("dispatcher: %w", err)
 	}
-	if d.addr = addr; opts.Advertise != nil {
+	d.addr = addr
+	if opts.Advertise != nil {
 		d.addr = opts.Advertise(addr)
 	}
 	d.readiness.closingUntil = env.Now()

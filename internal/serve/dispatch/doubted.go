@@ -56,7 +56,8 @@ func (p *batchPool) countApart(b *batch) {
 }
 
 func (p *batchPool) uncountApart(b *batch) {
-	if p.apart[b.apart]--; p.apart[b.apart] == 0 {
+	p.apart[b.apart]--
+	if p.apart[b.apart] == 0 {
 		delete(p.apart, b.apart)
 	}
 	b.apart = lane{}

@@ -112,7 +112,8 @@ func TestANewTenantsShortQueryDoesNotWaitForItsLongOne(t *testing.T) {
 		}).Set(client.Now() + 10*ms + time.Duration(i)*500*ms) // by then the long batches are seen to be overdue
 	}
 	others = uint64(r.send(0, "another tenant's", 20, 10*time.Second, ""))
-	if r.world.RunFor(time.Second); first != wire.Predicted {
+	r.world.RunFor(time.Second)
+	if first != wire.Predicted {
 		t.Errorf("it ended as %v", first)
 	}
 }

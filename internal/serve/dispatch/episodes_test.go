@@ -99,7 +99,8 @@ func (e *episode) ended(res *route.Result) {
 	}
 	if n, hold := e.nodes[a.client], e.routers[a.client].Hold(res); hold != nil {
 		n.NewTimer(func() {
-			if a.ended = e.world.Now(); n.Now() > hold.Until() {
+			a.ended = e.world.Now()
+			if n.Now() > hold.Until() {
 				a.outcome = wire.Unavailable
 			}
 			hold.Release()

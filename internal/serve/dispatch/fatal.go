@@ -69,7 +69,8 @@ func (w *worker) scoredKey(q *query) uint64 { return q.content ^ w.version.targe
 // recognise makes a new query a suspect, or the culprit, if servers have gone down under its content.
 func (q *query) recognise(now time.Duration, rows *wire.Rows) {
 	const odd = 0x9e3779b97f4a7c15
-	if q.content = xxhash.Sum64(rows.Data); q.ranking { // otherwise the model doesn't get the shopper
+	q.content = xxhash.Sum64(rows.Data)
+	if q.ranking { // otherwise the model doesn't get the shopper
 		q.content += odd * rows.Shopper
 	}
 	if q.track != nil {
@@ -81,7 +82,8 @@ func (q *query) recognise(now time.Duration, rows *wire.Rows) {
 	}
 	// A cell that passes a query on knows best whether it is still a suspect: it may have found the culprit since it told us.
 	isBack := func(w *worker) bool { return w.serving && slices.Contains(r.doubted, w.config.Name) }
-	if q.culprit = r.holds(now) && r.count > 1 && (r.doubted == nil || !slices.ContainsFunc(q.d.workers, isBack)); q.culprit || (!q.client.relay && (r.holds(now) || r.count > 1)) {
+	q.culprit = r.holds(now) && r.count > 1 && (r.doubted == nil || !slices.ContainsFunc(q.d.workers, isBack))
+	if q.culprit || (!q.client.relay && (r.holds(now) || r.count > 1)) {
 		q.crashed = r.on
 	}
 }
@@ -91,7 +93,8 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w, earlier *worker, 
 	c := &d.batches.records
 	r, count := c.crashes[q.content], 1
 	if now-r.at < rememberFor {
-		if count = r.count; r.on != w {
+		count = r.count
+		if r.on != w {
 			count++
 		}
 	}
@@ -107,7 +110,8 @@ func (d *Dispatcher) noteCrash(now time.Duration, q *query, w, earlier *worker, 
 	}
 	var doubted []string
 	if (how == perhapsCrashed || r.doubted != nil) && count <= mostDoubted {
-		if doubted = []string{w.config.Name}; earlier != nil && earlier != inAnotherCell {
+		doubted = []string{w.config.Name}
+		if earlier != nil && earlier != inAnotherCell {
 			doubted = append(doubted, earlier.config.Name)
 		} else if r.on != nil {
 			doubted = append(doubted, r.on.config.Name)

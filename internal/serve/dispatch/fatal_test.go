@@ -41,11 +41,13 @@ func (s *habitualServer) dies(j *worker.Job) bool {
 		if s.fatal == nil || !slices.ContainsFunc(j.Parts, func(r wire.Rows) bool { return r.Shopper == s.fatal.shopper }) {
 			return false
 		}
-		if s.fatal.sound--; s.fatal.sound >= 0 {
+		s.fatal.sound--
+		if s.fatal.sound >= 0 {
 			return false
 		}
 		s.down, cause = true, cmp.Or(s.fatal.cause, wire.LostDuring)
-		if s.fatal.crashes++; s.fatal.once {
+		s.fatal.crashes++
+		if s.fatal.once {
 			s.fatal.sound = math.MaxInt
 		}
 	}
@@ -95,7 +97,8 @@ func TestNoQueryTakesDownTheLastServer(t *testing.T) {
 		r := newServers(t, seed, policy.Default, servers, h)
 		r.offer(200, time.Second, 20, 50, 100)
 		f.shopper = uint64(r.send(100*time.Millisecond, "fatal", size, within, ""))
-		if r.offer(float64(1+random.IntN(400)), 300*time.Millisecond, 20, 250); f.crashes == servers {
+		r.offer(float64(1+random.IntN(400)), 300*time.Millisecond, 20, 250)
+		if f.crashes == servers {
 			t.Errorf("seed %d: %d products due in %v crashed all %d servers", seed, size, within, servers)
 		}
 	}
@@ -108,7 +111,8 @@ func TestSparingAServerCostsALargeQueryThatServerAlone(t *testing.T) {
 			for size := 500; size <= 10000; size += 500 {
 				name := fmt.Sprintf("%d products in %d ms", size, within)
 				i := r.send(0, name, size, within*time.Millisecond, "")
-				if r.world.RunFor(500 * time.Millisecond); r.sent[i].result.Outcome == wire.Predicted && r.sent[i].took <= within*time.Millisecond {
+				r.world.RunFor(500 * time.Millisecond)
+				if r.sent[i].result.Outcome == wire.Predicted && r.sent[i].took <= within*time.Millisecond {
 					queries = append(queries, name)
 				}
 			}
@@ -138,7 +142,8 @@ func TestThreeServersSaveNearlyAllOfAFatalQuerysBatch(t *testing.T) {
 				lost++
 			}
 		}
-		if t.Logf("place %d: %d lost", place, lost); lost > 4 || f.crashes > 2 {
+		t.Logf("place %d: %d lost", place, lost)
+		if lost > 4 || f.crashes > 2 {
 			t.Errorf("with the fatal query in place %d, %d queries were lost, and %d servers crashed", place, lost, f.crashes)
 		}
 	}
@@ -157,7 +162,8 @@ func TestRealServersThatStallOnEachNewSizeFareAsSimulatedOnesDo(t *testing.T) {
 			return share
 		}
 		simulated, real := inTime(nil), inTime(&fatality{shopper: 1 << 40})
-		if t.Logf("%d servers: %.3f in time, against %.3f", servers, real, simulated); real < simulated-0.03 {
+		t.Logf("%d servers: %.3f in time, against %.3f", servers, real, simulated)
+		if real < simulated-0.03 {
 			t.Error("real servers fare worse")
 		}
 	}

@@ -42,7 +42,8 @@ func (r *listedRig) drawModels(p *rapid.T, mid, small catalog.Type) {
 		if first < config.WholeWeight {
 			m.Versions = append(m.Versions, config.ModelVersion{Version: "2", Tag: tagged("ranker/2"), Weight: config.WholeWeight - first})
 		}
-		if s.Models = append(s.Models, m); rapid.Bool().Draw(p, "has ads") {
+		s.Models = append(s.Models, m)
+		if rapid.Bool().Draw(p, "has ads") {
 			versions := []config.ModelVersion{{Version: "1", Tag: tagged("ads/1"), Weight: config.WholeWeight}}
 			s.Models = append(s.Models, config.Model{Name: "ads", Workload: &s.Workload, Versions: versions})
 		}
@@ -208,7 +209,8 @@ func TestAClientThatReachesOnlyAStandbyLearnsWhatTheModelTakes(t *testing.T) {
 	late := r.start(node.Client, "late")
 	late.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["a"].Self()}})
 	router := route.New(late, route.Options{Seeds: []string{r.dispatchers["b"].Addr()}})
-	if r.world.RunFor(2 * time.Second); len(router.Models()["b"]) != 1 {
+	r.world.RunFor(2 * time.Second)
+	if len(router.Models()["b"]) != 1 {
 		t.Errorf("it knows of %v", router.Models())
 	}
 }
@@ -219,13 +221,15 @@ func TestAClientThatIsCutOffFromAModelsCellLearnsWhatItTakes(t *testing.T) {
 	route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["b"].Addr()}})
 	r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
 	knowsAds := func() bool { return len(route.Candidates(r.router.Models()["a"], r.router.Routes(), "ads", "")) > 0 }
-	if r.world.RunFor(2 * time.Second); !knowsAds() {
+	r.world.RunFor(2 * time.Second)
+	if !knowsAds() {
 		t.Errorf("it knows of %v", r.router.Models())
 	}
 	for seat := range 4 {
 		r.nodes[fmt.Sprint("ads/1-", seat)].Kill()
 	}
-	if r.world.RunFor(time.Second); knowsAds() {
+	r.world.RunFor(time.Second)
+	if knowsAds() {
 		t.Error("it is told of a model that no machine runs")
 	}
 }
@@ -296,7 +300,8 @@ func TestANewTenantIsServedByACellThatIsBehind(t *testing.T) {
 	gateway.Post(func() {
 		router.Send(&route.Query{Due: gateway.Now(), Deadline: deadline, Reserved: true, Sender: 7, Rows: wire.Rows{Count: 1}})
 	})
-	if r.world.RunFor(time.Second); !slices.Equal(got, []wire.Outcome{wire.Predicted}) {
+	r.world.RunFor(time.Second)
+	if !slices.Equal(got, []wire.Outcome{wire.Predicted}) {
 		t.Errorf("it ended %v", got)
 	}
 }

@@ -35,7 +35,8 @@ func TestAWakingDispatcherWritesNoResponseThatTheClientWillGive(t *testing.T) {
 	s.noteOutcome(nil)
 	for _, c := range s.attempts {
 		if res := c.results[0]; res.Local && res.Outcome == wire.DeadlineExceeded {
-			if local++; c.written > 0 {
+			local++
+			if c.written > 0 {
 				t.Fatalf("the dispatcher wrote a response, and the client gave another: %+v", c)
 			}
 		}

@@ -150,12 +150,14 @@ func (w *worker) ring(now time.Duration) {
 		w.probe(now)
 	case now >= w.heartbeatDue():
 		kind := wire.KindHeartbeat
-		if w.toldParked = w.parked; w.parked {
+		w.toldParked = w.parked
+		if w.parked {
 			kind = wire.KindPark
 		}
 		wire.SendHeartbeat(w.conn, kind, now)
 		w.heartbeats = append(w.heartbeats, now)
-		if w.spoke = now; !w.unanswered {
+		w.spoke = now
+		if !w.unanswered {
 			w.unanswered, w.heartbeatAt = true, now
 		}
 	}

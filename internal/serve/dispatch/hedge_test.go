@@ -110,7 +110,8 @@ func TestHedgesStayWithinTheirBudget(t *testing.T) {
 			r.world.RunFor(time.Second)
 			r.play(3400, func() { r.freeze(rand.New(rand.NewPCG(1, 1)), names, c.atOnce, 25*ms, 10*ms) }, 0)
 			share := float64(sum.hedged) / float64(sum.products)
-			if t.Logf("%.2f%% of the products were hedged", 100*share); share < c.min || share > c.max {
+			t.Logf("%.2f%% of the products were hedged", 100*share)
+			if share < c.min || share > c.max {
 				t.Fail()
 			}
 		})

@@ -50,7 +50,8 @@ func (h *host) notePing(fromGateway, long bool) {
 	if fromGateway {
 		count = &h.gateways
 	}
-	if count.all++; long {
+	count.all++
+	if long {
 		count.long++
 	}
 }
@@ -78,14 +79,16 @@ func (d *Dispatcher) reviewHost(now time.Duration, cellsUsual float64) {
 	latest := min(maxReviewShare, h.takePings(membership.Subsetted()))
 	// The concurrency limit hides the delay that it cures. But if the cell refuses queries meanwhile, its parked machines
 	// would do more good on another host, so that counts as stalling.
-	if h.overloaded = d.congestion.Engaged() && (h.overloaded || latest == maxReviewShare); h.overloaded && d.recent.refused > 0 {
+	h.overloaded = d.congestion.Engaged() && (h.overloaded || latest == maxReviewShare)
+	if h.overloaded && d.recent.refused > 0 {
 		latest = maxReviewShare
 	}
 	h.share += fastGain * (latest - h.share)
 	usual, inService := d.reserver.UsualStalls()
 	// Set the share that machines are judged against. It is at least this host's own, whose stalls are not the machines'
 	// fault. The registrars' figure is of no use if it is 1, or if it comes from idle standby dispatchers.
-	if d.usualLong = max(usual, h.share); usual == 1 || (membership.Cells > 0 && 2*membership.Cells <= inService) {
+	d.usualLong = max(usual, h.share)
+	if usual == 1 || (membership.Cells > 0 && 2*membership.Cells <= inService) {
 		d.usualLong = max(cellsUsual, h.share)
 	}
 	othersWell := inService > 0 && usual < outlierFactor*outlierShare

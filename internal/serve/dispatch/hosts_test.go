@@ -98,7 +98,8 @@ func (h *hosts) offer(env tunneled, qps float64) {
 		Done: func(res *route.Result) {
 			due := time.Duration(res.Handle)
 			c := h.at(due)
-			if c.queries++; res.Outcome != wire.Predicted || h.world.Now()-due > deadline {
+			c.queries++
+			if res.Outcome != wire.Predicted || h.world.Now()-due > deadline {
 				c.missed++
 			}
 			if res.Local {

@@ -122,7 +122,8 @@ func (w *worker) failedAlone(now time.Duration, parts []match.Part, reason []byt
 	if !q.recalled {
 		q.reason = bytes.Clone(reason)
 	}
-	if q.retried, q.failedOn = true, w; !again {
+	q.retried, q.failedOn = true, w
+	if !again {
 		giveUp(now, parts[0], batchFailed)
 	} else if !w.d.sendToEarliest(now, parts, w.peers()) && !w.d.sendToEarliest(now, parts, []*worker{w}) {
 		w.d.policy.Retry(now, parts[0])

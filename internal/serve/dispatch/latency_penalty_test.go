@@ -32,7 +32,8 @@ func TestAStarvedHostGetsFewerBatchesAndNotMore(t *testing.T) {
 			}
 			starved[0].perFrame, starved[1].perFrame = 0, 0
 			h.world.RunFor(3 * time.Second)
-			if batches = second(); batches[0] > usual[0]*11/10 || batches[0] < usual[0]*9/10 {
+			batches = second()
+			if batches[0] > usual[0]*11/10 || batches[0] < usual[0]*9/10 {
 				t.Errorf("after the cure, %v batches a second against %v", batches, usual)
 			}
 		})

@@ -14,7 +14,8 @@ func (w *worker) leave(now time.Duration, moving bool) {
 	d := w.d
 	s, last := &d.readiness, false
 	if moving && w.serving {
-		if s.lastLeft = now; !w.leavesOneOfManyCells() {
+		s.lastLeft = now
+		if !w.leavesOneOfManyCells() {
 			d.relayReady(now) // so that it is connected by the time it is needed
 		}
 		w.bringOthers()
@@ -38,7 +39,8 @@ func (w *worker) leave(now time.Duration, moving bool) {
 			t.closingUntil = w.releaseAt
 		}
 	}
-	if w.releaseIfDue(now); !w.left {
+	w.releaseIfDue(now)
+	if !w.left {
 		d.env.NewTimer(w.release).Set(w.releaseAt)
 	}
 }

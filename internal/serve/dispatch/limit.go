@@ -131,7 +131,8 @@ func (d *Dispatcher) reviewCongestion() {
 		c.busy = max(c.busy-slowGain, 0)
 	}
 	c.hosts = match.Hosts{Load: c.busy, Jitter: d.jitter.Quantile(0.99), Stall: d.stalls.Quantile(0.995), Wariness: c.wariness.level}
-	if c.queued = sample.Delay > 1; c.queued {
+	c.queued = sample.Delay > 1
+	if c.queued {
 		c.hosts.Load = 1 // for one review, since a stall can look the same
 	}
 	d.policy.adapt(func(p match.Adaptive) { p.Observe(c.hosts) })

@@ -62,8 +62,10 @@ func newListedRig(t *testing.T) *listedRig {
 
 func (r *listedRig) ended(res *route.Result) {
 	a := &r.asks[res.Handle]
-	if a.got = res.Outcome.String(); res.Outcome == wire.Predicted {
-		if a.got = res.Model.String(); !bytes.Equal(res.Body, twotower.AppendAs(res.Model, nil, &a.rows)) {
+	a.got = res.Outcome.String()
+	if res.Outcome == wire.Predicted {
+		a.got = res.Model.String()
+		if !bytes.Equal(res.Body, twotower.AppendAs(res.Model, nil, &a.rows)) {
 			r.t.Errorf("query %d has scores that %v didn't give", res.Handle, res.Model)
 		}
 	}

@@ -27,7 +27,8 @@ type offered struct {
 }
 
 func (o *offered) add(c *client, products int) {
-	if o.products += products; !c.gateway {
+	o.products += products
+	if !c.gateway {
 		o.direct += products
 	}
 }
@@ -38,7 +39,8 @@ func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
 	if weight > route.LastResort {
 		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
 	}
-	if o.products = 0; c.relay || (echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()) {
+	o.products = 0
+	if c.relay || (echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()) {
 		full := c.relay && (d.readiness.excess > refusingShare || d.congestion.strained())
 		(&wire.Load{Echo: echo, Work: o.work, Refusing: full || d.readiness.refused > refusingShare}).Send(c.conn)
 	}
@@ -49,7 +51,8 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
 	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
-	if s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0; s.spills {
+	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0
+	if s.spills {
 		d.relayReady(now)
 	}
 }
@@ -60,7 +63,8 @@ func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
 // spill passes a query that this cell has no room for to one that has, or else refuses it.
 func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 	d, to, target := q.d, "", uint64(0)
-	if d.recent.excess++; d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
+	d.recent.excess++
+	if d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
 		if d.listing.split && q.track != nil {
 			target = q.track.target
 		}
@@ -80,7 +84,8 @@ func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 func (d *Dispatcher) clientsToReport(heard int, span time.Duration) int {
 	s := &d.readiness
 	busy := float64(s.offered.direct) > busyCell*s.capacity*span.Seconds() && s.serving > 0
-	if s.offered.direct = 0; d.snapshot.Membership.Subsetted() && !busy {
+	s.offered.direct = 0
+	if d.snapshot.Membership.Subsetted() && !busy {
 		return 0
 	}
 	return heard

@@ -39,7 +39,8 @@ func TestListingALongDeadlineWeakensNoProtection(t *testing.T) {
 			defer cure()
 			h.world.RunFor(time.Second)
 			missed := 1 - h.inTime(2*time.Second)
-			if t.Logf("%.2f%% missed", 100*missed); missed > most {
+			t.Logf("%.2f%% missed", 100*missed)
+			if missed > most {
 				t.Fail()
 			}
 		})

@@ -9,7 +9,8 @@ const spreadBytes = 256 << 10
 func (d *Dispatcher) spreadMembership() {
 	sent := 0
 	for _, w := range d.workers {
-		if sent += w.updateMembership(); sent >= spreadBytes {
+		sent += w.updateMembership()
+		if sent >= spreadBytes {
 			return
 		}
 	}

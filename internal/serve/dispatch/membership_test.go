@@ -22,7 +22,8 @@ func TestALargeMembershipReachesTheCellGradually(t *testing.T) {
 	}
 	m.Version++
 	r.publish()
-	if r.world.RunFor(10 * time.Millisecond); informed() != machines {
+	r.world.RunFor(10 * time.Millisecond)
+	if informed() != machines {
 		t.Fatalf("a membership of two reached %d of %d machines at once", informed(), machines)
 	}
 
@@ -31,10 +32,12 @@ func TestALargeMembershipReachesTheCellGradually(t *testing.T) {
 		m.Dispatchers = append(m.Dispatchers, config.Dispatcher{Name: fmt.Sprint("standby-", i), Addr: fmt.Sprint("standby-", i, ".example:7100")})
 	}
 	r.publish()
-	if r.world.RunFor(10 * time.Millisecond); informed() == 0 || informed() > machines/3 {
+	r.world.RunFor(10 * time.Millisecond)
+	if informed() == 0 || informed() > machines/3 {
 		t.Errorf("a membership of 162 reached %d of %d machines at once", informed(), machines)
 	}
-	if r.world.RunFor(time.Second); informed() != machines {
+	r.world.RunFor(time.Second)
+	if informed() != machines {
 		t.Errorf("after a second it had reached %d of %d machines", informed(), machines)
 	}
 }

@@ -78,11 +78,13 @@ func TestOnlyTheQueriesThatTheModelRejectsFail(t *testing.T) {
 					case res.Outcome == wire.Invalid && (!bad(uint64(i)) || !strings.Contains(string(res.Body), errUnknown.Error()) || res.Model != twotower.Model):
 						t.Fatalf("query %d is invalid by %v: %s", i, res.Model, res.Body)
 					case bad(uint64(i)):
-						if poison++; res.Outcome != wire.Invalid {
+						poison++
+						if res.Outcome != wire.Invalid {
 							unnamed++
 						}
 					default:
-						if good++; res.Outcome != wire.Predicted || s.took > deadline {
+						good++
+						if res.Outcome != wire.Predicted || s.took > deadline {
 							lost++
 						}
 					}

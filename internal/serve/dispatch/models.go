@@ -58,7 +58,8 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 	unchanged, old, wasSplit := l.routes, l.tracks, l.split
 	unchanged.Version = routes.Version
 	changed := skipped || !reflect.DeepEqual(routes, unchanged)
-	if l.table, l.tracks = nil, nil; changed {
+	l.table, l.tracks = nil, nil
+	if changed {
 		l.routes, l.split = routes, routes.Split()
 	}
 	if len(routes.Models) > 0 {
@@ -72,7 +73,8 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 	d.policy.relabel()
 	if changed {
 		for _, c := range d.clients {
-			if d.sendRoutes(c.conn); wasSplit && !l.split {
+			d.sendRoutes(c.conn)
+			if wasSplit && !l.split {
 				wire.Shares(nil).Send(c.conn)
 			}
 			d.sendStatus(c, -1)
@@ -210,7 +212,8 @@ func (q *query) elsewhere(now time.Duration) bool {
 	if d.policy.machinesOf(q.track) > 0 {
 		return false
 	}
-	if d.relayReady(now); d.relayServes(q.track) {
+	d.relayReady(now)
+	if d.relayServes(q.track) {
 		return true
 	}
 	return !q.named && !d.policy.canScore(q) && slices.ContainsFunc(d.listing.tracks, func(t *track) bool {

@@ -105,7 +105,8 @@ func TestTwoClientsGetOneResponseWhenADispatcherIsLost(t *testing.T) {
 		answered := 0
 		for i := range ids {
 			got := table[fmt.Sprint("q", i)]
-			if answered += responses(got); len(got) != 2 || responses(got) > 1 {
+			answered += responses(got)
+			if len(got) != 2 || responses(got) > 1 {
 				p.Fatalf("q%d ended as %+v", i, got)
 			}
 		}

@@ -56,11 +56,13 @@ func (d *Dispatcher) reviewOutliers() (usual float64) {
 	}
 	for _, w := range outliers {
 		eject := w.path.long.Outlier() && w.capacity() < max(spare, needed)
-		if w.path.unspared = eject && w.capacity() >= spare; eject {
+		w.path.unspared = eject && w.capacity() >= spare
+		if eject {
 			spare, needed = spare-w.capacity(), needed-w.capacity()
 		}
 		if eject != w.ejectedOutlier {
-			if w.ejectedOutlier = eject; eject {
+			w.ejectedOutlier = eject
+			if eject {
 				d.tally.ejections++
 			}
 			w.reconsider()

@@ -31,7 +31,8 @@ func (h *hosts) partOfCell(dispatcher string, tenths int) (names []string) {
 		seen := 0
 		for seat := range len(h.dispatchers) * cellPool[kind.Name] {
 			if h.snapshot.Membership.Preference(kind.Name, seat)[0].Name == dispatcher {
-				if seen++; seen%10 < tenths {
+				seen++
+				if seen%10 < tenths {
 					names = append(names, fmt.Sprint(kind.Name, "-", seat))
 				}
 			}
@@ -53,7 +54,8 @@ func TestABadHostIsEjectedThoughItHoldsMostOfACell(t *testing.T) {
 				t.Errorf("%.2f%% in time, with %d machines working, of %d that are well", 100*share, working, all-len(bad))
 			}
 			cure()
-			if h.world.RunFor(5 * time.Second); h.working("d1") != all {
+			h.world.RunFor(5 * time.Second)
+			if h.working("d1") != all {
 				t.Errorf("after the cure %d of %d machines work", h.working("d1"), all)
 			}
 		})

@@ -30,7 +30,8 @@ type verdicts struct {
 }
 
 func setUntil(m *map[string]time.Duration, w *worker, now, until time.Duration) {
-	if maps.DeleteFunc(*m, func(_ string, until time.Duration) bool { return now >= until }); *m == nil {
+	maps.DeleteFunc(*m, func(_ string, until time.Duration) bool { return now >= until })
+	if *m == nil {
 		*m = map[string]time.Duration{}
 	}
 	(*m)[w.config.Name] = until
@@ -44,10 +45,12 @@ func (w *worker) credible(now time.Duration) bool {
 // overrule notes that another machine has scored a query that this one failed.
 func (w *worker) overrule(now time.Duration) {
 	v := &w.d.batches.verdicts
-	if setUntil(&v.overruledUntil, w, now, now+overruledFor); w.left {
+	setUntil(&v.overruledUntil, w, now, now+overruledFor)
+	if w.left {
 		return
 	}
-	if w.noteOutcome(now, false, true); w.ejection.Ejected() && !slices.Contains(v.awaitingCopy, w) {
+	w.noteOutcome(now, false, true)
+	if w.ejection.Ejected() && !slices.Contains(v.awaitingCopy, w) {
 		v.awaitingCopy = append(v.awaitingCopy, w)
 	}
 	w.reconsider()
@@ -99,7 +102,8 @@ func (w *worker) trialAt() time.Duration {
 // probeWith sends a copy of a part as a probe. Its scores overrule the machine that has failed on it, if any.
 func (w *worker) probeWith(now time.Duration, p match.Part, failedOn *worker) {
 	b := w.d.batches.get()
-	if b.id, b.failedOn = b.id|wire.SecondOpinion, failedOn; p.Count == p.Query.Size {
+	b.id, b.failedOn = b.id|wire.SecondOpinion, failedOn
+	if p.Count == p.Query.Size {
 		b.id |= wire.Unsplit
 	}
 	w.sendProbe(now, b, p.Count, w.rowsOf(p))

@@ -96,12 +96,14 @@ func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.
 	if now-p.timedAt > wakeUp/2 || !p.trips.Known() {
 		w.observeTrip(now, trip)
 	}
-	if p.timedAt = now; p.offset == 0 || trip <= p.trips.Quickest()+time.Microsecond {
+	p.timedAt = now
+	if p.offset == 0 || trip <= p.trips.Quickest()+time.Microsecond {
 		p.offset = sent + trip/2 - r.Arrived
 	}
 	p.offset = max(sent-r.Arrived, min(p.offset, now-left)) // no frame arrives before it is sent
 	spike := p.trips.Spike()
-	if w.d.jitter.Observe(spike); p.long.Typical(w.d.usualLong) {
+	w.d.jitter.Observe(spike)
+	if p.long.Typical(w.d.usualLong) {
 		w.d.stalls.Observe(spike)
 	}
 	excess = trip - p.trips.Baseline()
@@ -165,7 +167,8 @@ func median(all []weighted) time.Duration {
 		total += x.weight
 	}
 	for _, x := range all {
-		if seen += x.weight; x.weight > 0 && seen >= total/2 {
+		seen += x.weight
+		if x.weight > 0 && seen >= total/2 {
 			return x.delay
 		}
 	}

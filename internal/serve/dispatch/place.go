@@ -68,8 +68,10 @@ func (d *Dispatcher) placeAgain(now time.Duration) {
 	waiting := slices.Clone(d.unplaced)
 	d.unplaced = d.unplaced[:0]
 	for _, q := range waiting {
-		if q.unplaced = false; !q.Ended && !q.passedOn {
-			if q.place(now, &q.rows, q.client.relay); !q.Ended {
+		q.unplaced = false
+		if !q.Ended && !q.passedOn {
+			q.place(now, &q.rows, q.client.relay)
+			if !q.Ended {
 				q.setExpiry()
 			}
 		}

@@ -92,10 +92,12 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q := d.queries.get(d)
 	c.open++
 	party.Open++
-	if q.party, q.Slack = party, 0; d.tenants.declared() {
+	q.party, q.Slack = party, 0
+	if d.tenants.declared() {
 		q.Slack = max(0, in.Deadline-d.longest) // or one tenant's long batches would keep the others from the slots
 	}
-	if d.recent.arrive(in.Deadline, in.Rows.Count); c.gateway {
+	d.recent.arrive(in.Deadline, in.Rows.Count)
+	if c.gateway {
 		d.recent.stock++
 	}
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
@@ -230,7 +232,8 @@ func (q *query) end(now time.Duration, why cause) {
 
 // release notes that a policy or a batch has let go of some products, and frees the query if nothing else needs it.
 func (q *query) release(products int) {
-	if q.held -= products; q.held == 0 && q.Ended && !q.reserving {
+	q.held -= products
+	if q.held == 0 && q.Ended && !q.reserving {
 		if q.timing.owed {
 			q.account(-1, true)
 		}

@@ -121,7 +121,8 @@ func (d *Dispatcher) claim(now, span time.Duration, clients int) int {
 	if s.serving == 0 {
 		short = d.snapshot.RatedQPS > 0 && !d.relayServes(nil)
 	}
-	if s.wanting += reviewEvery; !short || s.leaving || d.peersHeard(now) >= d.peers() {
+	s.wanting += reviewEvery
+	if !short || s.leaving || d.peersHeard(now) >= d.peers() {
 		s.wanting = 0
 	}
 	if s.wanting < claimAfter {
@@ -148,7 +149,8 @@ func (d *Dispatcher) yields(now time.Duration, claim, clients int) bool {
 	if claim&maxFollowers >= min(clients, maxFollowers) && queries > 0 {
 		queries, load = s.stock, load*s.stock/queries
 	}
-	if s.idle += reviewEvery; !cutOff || s.serving == 0 || load > idleCell*s.capacity || 2*queries > refused+unnoticedQPS {
+	s.idle += reviewEvery
+	if !cutOff || s.serving == 0 || load > idleCell*s.capacity || 2*queries > refused+unnoticedQPS {
 		s.idle = 0
 	}
 	if s.idle < yieldAfter || (refused == 0 && s.idle < yieldUnaskedAfter) {

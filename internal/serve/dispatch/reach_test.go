@@ -19,7 +19,8 @@ func (r *rig) stockLoad(qps int, reached func(name string, ready bool) bool) (sh
 	for _, d := range r.snapshot.Membership.Dispatchers {
 		env := r.nodes[d.Name]
 		router := route.New(env, route.Options{Seeds: []string{d.Addr}, Home: d.Addr, Done: func(res *route.Result) {
-			if ended++; res.Outcome == wire.Predicted {
+			ended++
+			if res.Outcome == wire.Predicted {
 				predicted++
 			}
 		}})
@@ -73,12 +74,14 @@ func TestStockCallersAreServedWhateverOneDispatcherIsCutFrom(t *testing.T) {
 				}
 				r.world.RunFor(9 * time.Second)
 				share()
-				if r.world.RunFor(15 * time.Second); share() < 0.99 {
+				r.world.RunFor(15 * time.Second)
+				if share() < 0.99 {
 					t.Errorf("callers aren't served, and the dispatcher that is cut off has %d machines", r.working("a"))
 				}
 				r.nodes["a"].Heal(1)
 				r.nodes["a"].Heal(2)
-				if r.world.RunFor(10 * time.Second); r.working("a") != 10/c.cells {
+				r.world.RunFor(10 * time.Second)
+				if r.working("a") != 10/c.cells {
 					t.Errorf("after the partition it has %d machines", r.working("a"))
 				}
 			})
@@ -95,7 +98,8 @@ func TestDispatchersThatLoseTheLeaderTogetherSendTheirMachinesToOneThatHasIt(t *
 	}
 	r.world.RunFor(5 * time.Second)
 	for range 20 {
-		if r.world.RunFor(time.Second); r.working("c") != 10 {
+		r.world.RunFor(time.Second)
+		if r.working("c") != 10 {
 			t.Fatalf("at %v the leader hears of %d machines", r.world.Now(), r.working("c"))
 		}
 	}
@@ -183,12 +187,14 @@ func TestMachinesLeaveACutOffDispatcherOnlyIfItsGoClientsCanFollow(t *testing.T)
 				r.send(time.Duration(i)*20*ms, fmt.Sprint("q", i), 50, deadline, "")
 			}
 			r.world.RunFor(2 * time.Second)
-			if r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Dispatcher}}); c.pinned {
+			r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Dispatcher}})
+			if c.pinned {
 				r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self(), r.nodes["c"].Self()}})
 			}
 			r.world.RunFor(9 * time.Second)
 			for range 18 {
-				if r.world.RunFor(time.Second); r.working(c.ends) != 10 {
+				r.world.RunFor(time.Second)
+				if r.working(c.ends) != 10 {
 					t.Fatalf("at %v, %s has %d machines", r.world.Now(), c.ends, r.working(c.ends))
 				}
 			}

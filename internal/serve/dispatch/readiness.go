@@ -119,7 +119,8 @@ func (d *Dispatcher) announce() {
 		alsoWorth, alsoDue := worthAnnouncing(d.weightOf(t), t.announced, now-s.announcedAt)
 		worth, due = worth || alsoWorth, due || alsoDue
 	}
-	if s.reweigh = worth && !due; !due {
+	s.reweigh = worth && !due
+	if !due {
 		return
 	}
 	s.announced, s.announcedAt = weight, now

@@ -49,7 +49,8 @@ func TestAHedgesRejectedCopyDoesNotMakeAQueryInvalidThatIsBeingSentWhole(t *test
 	r.world.RunFor(2 * time.Second)
 	i := r.send(0, "q", 20, 500*time.Millisecond, "")
 	shopper = uint64(i)
-	if r.world.RunFor(2 * time.Second); batches != 2 || r.sent[i].result.Outcome != wire.Predicted {
+	r.world.RunFor(2 * time.Second)
+	if batches != 2 || r.sent[i].result.Outcome != wire.Predicted {
 		t.Errorf("after %d rejections it ended as %v: %.60q", batches, r.sent[i].result.Outcome, r.sent[i].result.Body)
 	}
 }

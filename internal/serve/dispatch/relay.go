@@ -26,7 +26,8 @@ type relayState struct {
 // relayReady opens the relay, and reports whether it knows of another cell with machines.
 func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
-	if r.used = now; r.router == nil {
+	r.used = now
+	if r.router == nil {
 		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
 		r.opened, r.seen = now, relayState{connecting: true}
 	}

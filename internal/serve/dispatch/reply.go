@@ -152,7 +152,8 @@ func (q *query) write(now time.Duration) {
 		}
 	}
 	d.traces.add(q, now)
-	if q.timing.owed = why.outcome == wire.DeadlineExceeded && q.held > 1 && q.timing.results < q.trace.batchCount; !q.timing.owed {
+	q.timing.owed = why.outcome == wire.DeadlineExceeded && q.held > 1 && q.timing.results < q.trace.batchCount
+	if !q.timing.owed {
 		q.account(q.trace.answered-q.timing.ready, missed)
 	}
 	if !c.closed {

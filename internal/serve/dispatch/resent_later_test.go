@@ -18,7 +18,8 @@ func TestAQueryThatWasOnALostMachineIsServedAgainWithinTenSeconds(t *testing.T) 
 	f.worker = true
 	r.resend(f.shopper) // its machine dies for reasons of its own
 	f.sound = 1
-	if r.world.RunFor(8 * time.Second); r.resend(f.shopper) != wire.Predicted {
+	r.world.RunFor(8 * time.Second)
+	if r.resend(f.shopper) != wire.Predicted {
 		t.Error("the last server doesn't get it")
 	}
 }

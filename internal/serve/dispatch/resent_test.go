@@ -61,7 +61,8 @@ func TestAFatalQueryThatIsSentToEveryCellCostsNoMore(t *testing.T) {
 		r.snapshot.Membership.Cells = 2
 		r.snapshot.Membership.Version++
 		r.publish()
-		if r.world.RunFor(5 * time.Second); r.working("a") == 0 || r.working("b") == 0 {
+		r.world.RunFor(5 * time.Second)
+		if r.working("a") == 0 || r.working("b") == 0 {
 			t.Fatalf("the cells have %d and %d machines", r.working("a"), r.working("b"))
 		}
 		for i := range 8 {
@@ -81,7 +82,8 @@ func TestCrashesThatOnlyCoincideWithAContentDoNotAddUpInOtherCells(t *testing.T)
 	f.worker, f.once = true, true
 	for i, cell := range []string{"a", "b", "a", "b"} {
 		r.world.RunFor(20 * time.Second)
-		if f.sound = 0; i >= 2 {
+		f.sound = 0
+		if i >= 2 {
 			f.sound = 1 << 10
 		}
 		if outcome := r.resendTo(cell, f.shopper); outcome != wire.Predicted || f.crashes != min(i+1, 2) {

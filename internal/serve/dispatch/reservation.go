@@ -93,7 +93,8 @@ func (q *query) pinID(now time.Duration) bool {
 	}
 	till, by := q.Arrived+2*q.limit, min(q.Deadline, q.grant.Until())-pinMargin
 	q.pinning = q.grant.Confirm(till, by, func(pinned bool) {
-		if q.held--; pinned {
+		q.held--
+		if pinned {
 			q.client.tellRenewed(q.tag, till, true)
 		}
 		q.answer(q.d.env.Now())
@@ -221,7 +222,8 @@ func (c *client) tellTime(asked time.Duration) {
 	c.echoed = max(c.echoed, asked)
 	m := wire.Clock{Echo: asked, Now: c.d.reserver.Uptime()}
 	if c.heard >= c.uptimesAt {
-		if m.Registrars = c.d.reserver.Uptimes(); m.Registrars != nil {
+		m.Registrars = c.d.reserver.Uptimes()
+		if m.Registrars != nil {
 			c.uptimesAt = c.heard + uptimesEvery
 		}
 	}

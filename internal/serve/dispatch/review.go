@@ -33,14 +33,16 @@ type recent struct {
 }
 
 func (r *recent) arrive(deadline time.Duration, size int) {
-	if r.queries++; r.queries == 1 || deadline < r.shortest {
+	r.queries++
+	if r.queries == 1 || deadline < r.shortest {
 		r.shortest = deadline
 	}
 	r.products += size
 }
 
 func (r *recent) answer(missed bool) {
-	if r.answered++; missed {
+	r.answered++
+	if missed {
 		r.missed++
 	}
 }
@@ -56,7 +58,8 @@ func (d *Dispatcher) review() {
 	s.load += fastGain * (float64(r.products)/span.Seconds() - s.load)
 	d.jitter.Fade(1-slowGain, jitterTrips)
 	d.stalls.Fade(1-slowGain, jitterTrips)
-	if s.idleReviews++; s.serving > 0 {
+	s.idleReviews++
+	if s.serving > 0 {
 		s.idleReviews = 0
 	}
 	if d.listing.split || (s.idleReviews > standbyAfter && len(d.snapshot.Membership.Dispatchers) > 1) {

@@ -28,7 +28,8 @@ func TestOneMachineThatRejectsEveryQueryMakesNoneInvalid(t *testing.T) {
 			t.Errorf("%d machines: %.3f are in time", machines, share)
 		}
 		bad = uint64(r.send(0, "bad", 20, serverDeadline, ""))
-		if r.world.RunFor(time.Second); r.sent[bad].result.Outcome != wire.Invalid {
+		r.world.RunFor(time.Second)
+		if r.sent[bad].result.Outcome != wire.Invalid {
 			t.Errorf("%d machines: a query that all reject ended as %v", machines, r.sent[bad].result.Outcome)
 		}
 	}
@@ -105,7 +106,8 @@ func TestASickMachineStaysOutUntilItIsCured(t *testing.T) {
 					t.Fatalf("a rejection takes %v: %.3f are in time, on %d machines", takes, share, r.working("a"))
 				}
 			}
-			if sick = false; idle {
+			sick = false
+			if idle {
 				r.world.RunFor(10 * time.Second)
 			} else {
 				r.offer(60, 5*time.Second, 20)
@@ -120,7 +122,8 @@ func TestASickMachineStaysOutUntilItIsCured(t *testing.T) {
 func TestQueriesThatEveryMachineIsSlowToRejectEjectNone(t *testing.T) {
 	r := newJudges(t, 3, 300*ms, func(int, uint64) bool { return true })
 	r.offer(5, 20*time.Second, 20)
-	if r.world.RunFor(time.Second); r.working("a") != 3 {
+	r.world.RunFor(time.Second)
+	if r.working("a") != 3 {
 		t.Errorf("%d machines work", r.working("a"))
 	}
 }
@@ -162,7 +165,8 @@ func TestTheCheckOfALateVerdictTakesAQueryToNoThirdServerNorTheLast(t *testing.T
 		})
 		r.world.RunFor(2 * time.Second)
 		slow = uint64(r.send(0, "slow", 1, serverDeadline, ""))
-		if r.world.RunFor(10 * time.Second); len(reached) > min(2, machines-1) {
+		r.world.RunFor(10 * time.Second)
+		if len(reached) > min(2, machines-1) {
 			t.Errorf("it reached %d of %d servers", len(reached), machines)
 		}
 	}

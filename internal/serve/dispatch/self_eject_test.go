@@ -25,7 +25,8 @@ func TestACellLeavesAHostThatStutters(t *testing.T) {
 	if got := h.sum(from, h.world.Now()-time.Second); got.missed > got.queries/1000 || got.local > 0 {
 		t.Errorf("%d of %d missed, and clients ended %d", got.missed, got.queries, got.local)
 	}
-	if h.world.RunFor(12 * time.Second); h.working("d1") < 200 {
+	h.world.RunFor(12 * time.Second)
+	if h.working("d1") < 200 {
 		t.Errorf("%d machines are back after the cure", h.working("d1"))
 	}
 }

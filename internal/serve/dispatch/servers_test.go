@@ -117,7 +117,8 @@ func noWorseThanABalancer(t *testing.T, play func(seed uint64, policyName string
 	for seed := range uint64(seeds) {
 		ours, balancer = ours+play(seed, policy.Default)/seeds, balancer+play(seed, "least-request")/seeds
 	}
-	if t.Logf("%.4f in time, against %.4f", ours, balancer); ours < balancer {
+	t.Logf("%.4f in time, against %.4f", ours, balancer)
+	if ours < balancer {
 		t.Error("least-request does better")
 	}
 }

@@ -90,7 +90,8 @@ func TestASlowlyFatalQueryThatFitsInABatchCostsTwoServersHoweverItIsCutOrHedged(
 				r, f := newMortalServers(t, 6)
 				f.after, f.laterAfter = 3*time.Second, later
 				f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
-				if r.offer(300, 12*time.Second, 20, 300); f.crashes > 2 {
+				r.offer(300, 12*time.Second, 20, 300)
+				if f.crashes > 2 {
 					t.Errorf("%d products due in %v crashed %d servers, the later ones after %v", size, within, f.crashes, later)
 				}
 			}
@@ -128,7 +129,8 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 		for range 3 {
 			r.resend(f.shopper)
 		}
-		if f.sound = 1; f.crashes != 2 {
+		f.sound = 1
+		if f.crashes != 2 {
 			t.Errorf("%s: %d servers went", cause, f.crashes)
 		}
 		for seat := range 5 {
@@ -137,7 +139,8 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 		r.addBackends(map[string]int{"cpu": 5}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
 			return draining{cutShy{Backend: b, env: env}, new(bool)}
 		})
-		if r.world.RunFor(2 * time.Second); r.resend(f.shopper) != wire.Predicted {
+		r.world.RunFor(2 * time.Second)
+		if r.resend(f.shopper) != wire.Predicted {
 			t.Errorf("%s: it is still refused once they are back", cause)
 		}
 	}
@@ -151,7 +154,8 @@ func TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes(t *testing.T) {
 				r := newServers(t, seed, policy.Default, 6, &habits{newShape: 300 * ms, fatal: f})
 				r.offer(300, 10*time.Second, 20, 50, 100)
 				f.shopper = uint64(r.send(100*ms, "fatal", size, within, ""))
-				if r.offer(300, 12*time.Second, 20, 50, 100); f.crashes > 2 {
+				r.offer(300, 12*time.Second, 20, 50, 100)
+				if f.crashes > 2 {
 					t.Errorf("seed %d: %d products due in %v crashed %d servers", seed, size, within, f.crashes)
 				}
 			}

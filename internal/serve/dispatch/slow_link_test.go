@@ -49,7 +49,8 @@ func throttle(env node.Env, conn node.Conn) node.Conn {
 	node.Every(env, 10*ms, func() {
 		for ; len(c.queue) > 0; c.queue = c.queue[1:] {
 			f := &c.queue[0]
-			if f.left -= bytesPerStep; f.left > 0 {
+			f.left -= bytesPerStep
+			if f.left > 0 {
 				conn.Reserve(kindPart, 0, 0)
 				return
 			}

@@ -113,7 +113,8 @@ func TestASummaryHasTheSlowestQueries(t *testing.T) {
 		all = append(all, r.dispatchers["a"].Explain(wire.Key(fmt.Sprint("q", i)))[0].Answered)
 	}
 	slices.Sort(all)
-	if slices.Sort(reported); len(reported) < 4 || !slices.Equal(reported[len(reported)-4:], all[8:]) {
+	slices.Sort(reported)
+	if len(reported) < 4 || !slices.Equal(reported[len(reported)-4:], all[8:]) {
 		t.Errorf("the queries took %v, and the summaries have %v", all, reported)
 	}
 }

@@ -44,12 +44,14 @@ func TestALoneCellLeavesAHostThatKeepsStalling(t *testing.T) {
 		t.Errorf("%.2f%% in time", 100*share)
 	}
 	for range 30 {
-		if r.world.RunFor(time.Second); r.working("a") > 0 {
+		r.world.RunFor(time.Second)
+		if r.working("a") > 0 {
 			t.Fatalf("at %v, %d machines are back on the host that stalls", r.world.Now(), r.working("a"))
 		}
 	}
 	cure()
-	if r.world.RunFor(30 * time.Second); r.working("b") > 0 {
+	r.world.RunFor(30 * time.Second)
+	if r.working("b") > 0 {
 		t.Errorf("after the cure the standby has %d machines", r.working("b"))
 	}
 }
@@ -101,7 +103,8 @@ func TestALoneCellStaysIfTheStandbyStarvesToo(t *testing.T) {
 	r.world.RunFor(50 * ms)
 	r.stutter(90*ms, 103*ms, "b")
 	for range 30 {
-		if r.world.RunFor(300 * ms); r.dispatchers["a"].Ejected() {
+		r.world.RunFor(300 * ms)
+		if r.dispatchers["a"].Ejected() {
 			t.Fatalf("at %v it has left its machines to the standby", r.world.Now())
 		}
 	}
@@ -113,7 +116,8 @@ func TestALoneCellStaysIfTheStandbyStallsToo(t *testing.T) {
 	r.oneCell()
 	r.keepStalling("a", "b")
 	for range 100 {
-		if r.world.RunFor(300 * ms); r.working("b") > 0 {
+		r.world.RunFor(300 * ms)
+		if r.working("b") > 0 {
 			t.Fatalf("at %v the standby has %d machines", r.world.Now(), r.working("b"))
 		}
 	}
@@ -146,7 +150,8 @@ func TestALoneCellBacksOffFromHostsThatStallInTurn(t *testing.T) {
 			for i := range int(lasts / turn) {
 				cure := r.keepStalling([]string{"a", "b"}[i%2])
 				for range turn / time.Second {
-					if r.world.RunFor(time.Second); watched.Dispatcher() != at {
+					r.world.RunFor(time.Second)
+					if watched.Dispatcher() != at {
 						at = watched.Dispatcher()
 						moves = append(moves, fmt.Sprintf("to %q at %v", at, r.world.Now()-began))
 					}
@@ -161,7 +166,8 @@ func TestALoneCellBacksOffFromHostsThatStallInTurn(t *testing.T) {
 			if dials > int(lasts/(2*time.Second)) {
 				t.Errorf("one machine dialed %d times", dials)
 			}
-			if r.world.RunFor(3 * time.Minute); r.working("a") != len(r.machines)+1 {
+			r.world.RunFor(3 * time.Minute)
+			if r.working("a") != len(r.machines)+1 {
 				t.Errorf("after the cure the first choice has %d machines", r.working("a"))
 			}
 		})
@@ -188,7 +194,8 @@ func TestAnEjectedDispatcherTakesMachinesThatHaveNowhereElse(t *testing.T) {
 			r.oneCell()
 			cure := r.keepStalling("a")
 			r.world.RunFor(12 * time.Second)
-			if cure(); !r.dispatchers["a"].Ejected() || r.dispatchers["b"].Ejected() {
+			cure()
+			if !r.dispatchers["a"].Ejected() || r.dispatchers["b"].Ejected() {
 				t.Fatal("the cell hasn't moved")
 			}
 			if share := r.play(2500, func() { c.fault(r) }, c.excused); share < 0.99 {

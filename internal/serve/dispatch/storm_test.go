@@ -127,7 +127,8 @@ func (s *storm) offer(ids int, span time.Duration) {
 		at, generated := s.world.Now()+time.Duration(s.random.Int64N(int64(span))), id%10 == 0
 		for n := range 1 + s.random.IntN(3) {
 			c := &stormAttempt{id: id, client: s.random.IntN(3), generated: generated, deadline: pick(s, deadlines...)}
-			if c.due = at; n > 0 {
+			c.due = at
+			if n > 0 {
 				c.due += pick(s, gaps...)
 			}
 			q, _ := route.Pack(fmt.Sprint("q", id), 1, []uint64{1}, nil, c.deadline)

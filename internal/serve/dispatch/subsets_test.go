@@ -66,11 +66,13 @@ func TestAmongBusyCellsOneThatNoClientReachesGivesUpItsMachines(t *testing.T) {
 	node.Every(env, 100*time.Microsecond, func() { // three quarters of the capacity
 		router.Send(&route.Query{Due: env.Now(), Deadline: deadline, Rows: wire.Rows{Count: 240}, Generated: true})
 	})
-	if r.world.RunFor(2 * time.Second); r.cellsWithMachines() != subsetCells {
+	r.world.RunFor(2 * time.Second)
+	if r.cellsWithMachines() != subsetCells {
 		t.Fatalf("before the cut, %d cells have machines", r.cellsWithMachines())
 	}
 	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Client}})
-	if r.world.RunFor(2 * time.Second); r.cellsWithMachines() != subsetCells-1 {
+	r.world.RunFor(2 * time.Second)
+	if r.cellsWithMachines() != subsetCells-1 {
 		t.Fatalf("after the cut, %d cells have machines", r.cellsWithMachines())
 	}
 }

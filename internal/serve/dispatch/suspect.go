@@ -152,7 +152,8 @@ func (vs *versions) trySuspects(now time.Duration) time.Duration {
 		case q.cleared:
 			vs.Retry(now, p)
 		case len(q.version.machines) == 0: // it starts again on another version, or in another cell
-			if q.version.stranded = append(q.version.stranded, p); !slices.Contains(vs.list, q.version) {
+			q.version.stranded = append(q.version.stranded, p)
+			if !slices.Contains(vs.list, q.version) {
 				vs.list = append(vs.list, q.version)
 			}
 		default:
@@ -161,7 +162,8 @@ func (vs *versions) trySuspects(now time.Duration) time.Duration {
 	}
 	for queued := len(waiting); len(waiting) > 0; {
 		group := waiting[:groupSize(now, waiting, queued)]
-		if waiting = waiting[len(group):]; !vs.d.sendSuspects(now, group) {
+		waiting = waiting[len(group):]
+		if !vs.d.sendSuspects(now, group) {
 			vs.suspects = append(vs.suspects, group...)
 		}
 	}
@@ -284,7 +286,8 @@ func (w *worker) sendCopies(now time.Duration, parts []match.Part, running bool)
 			size = groupSize(now, parts, queued)
 		}
 		group := parts[:size]
-		if parts = parts[size:]; !w.d.sendToEarliest(now, group, to) {
+		parts = parts[size:]
+		if !w.d.sendToEarliest(now, group, to) {
 			unsent = append(unsent, group...)
 			continue
 		}

@@ -202,7 +202,8 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 func (w *worker) count(now time.Duration) {
 	w.usage.Machines++
 	speed := w.speed()
-	if w.usage.Speed += speed; w.config.Degraded {
+	w.usage.Speed += speed
+	if w.config.Degraded {
 		w.usage.Degraded++
 		w.usage.DegradedSpeed += speed
 	}

@@ -69,7 +69,8 @@ func (t *division) account(p *share.Party) *share.Account {
 
 // noteRefused counts a query that was refused for want of machine time.
 func (q *query) noteRefused() {
-	if q.d.recent.refused++; q.track != nil {
+	q.d.recent.refused++
+	if q.track != nil {
 		q.track.refused++
 	}
 }
@@ -111,7 +112,8 @@ func (d *Dispatcher) adoptTenants(list config.Tenants) {
 func (c *client) identify(tokenHash string) error {
 	t := &c.d.tenants
 	p := t.byHash[tokenHash]
-	switch c.tokenHash = tokenHash; {
+	c.tokenHash = tokenHash
+	switch {
 	case p == nil && tokenHash != "" && c.d.snapshot != nil:
 		return auth.ErrUnknownTenant
 	case p == nil:
@@ -178,7 +180,8 @@ func (d *Dispatcher) hasMemory(p *share.Party) bool {
 func (q *query) withinShare(now time.Duration) bool {
 	d, t := q.d, &q.d.tenants
 	part, track := q.divided()
-	if t.charging, q.Standing = nil, match.Ordinary; !part.sharing {
+	t.charging, q.Standing = nil, match.Ordinary
+	if !part.sharing {
 		return true
 	}
 	if part.pool.Due(now) {
@@ -199,7 +202,8 @@ func (q *query) withinShare(now time.Duration) bool {
 		account = part.account(q.party)
 	}
 	if part.pool.Admits(account, q.work(), now-q.Arrived) {
-		switch t.charging = account; {
+		t.charging = account
+		switch {
 		case !t.declared():
 		case part.pool.Borrows(account):
 			q.Standing = match.Borrowing
@@ -254,7 +258,8 @@ func (q *query) countOffered(now time.Duration, missed bool) {
 	case d.tenants.calm && (unlike || !p.Calm(now)):
 		d.tally.lent.Queries++
 		if q.cause == scored || q.cause == overShare { // more machines may do nothing for the others
-			if d.tally.lent.Products += uint64(q.Size); q.track != nil {
+			d.tally.lent.Products += uint64(q.Size)
+			if q.track != nil {
 				q.track.usage.Lent += uint64(q.Size)
 			}
 		}
@@ -280,7 +285,8 @@ func (d *Dispatcher) reviewTenants(now time.Duration) {
 	for _, track := range d.listing.tracks {
 		track.refusing += fastGain * (float64(track.refused)/float64(max(track.queries, 1)) - track.refusing)
 		track.sharing, track.queries, track.refused = d.listing.split && (t.declared() || adaptive && track.refusing > refusingShare), 0, 0
-		if track.review(d, track.model.Workload, track); track.accounts == nil {
+		track.review(d, track.model.Workload, track)
+		if track.accounts == nil {
 			track.accounts = map[*share.Party]*share.Account{}
 		}
 		maps.DeleteFunc(track.accounts, func(p *share.Party, _ *share.Account) bool { return !p.Active(now) && p.Open == 0 })

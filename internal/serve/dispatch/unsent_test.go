@@ -20,13 +20,15 @@ func TestAClientThatReadsIsKeptAndItsLargeRepliesAreBounded(t *testing.T) {
 	d := &Dispatcher{env: virtual.NewWorld(1).Start(node.Peer{Role: node.Dispatcher})}
 	busy, idle := &readingConn{unreadConn{mib: 240}, d.env}, &readingConn{env: d.env}
 	d.clients = []*client{{d: d, conn: busy}, {d: d, conn: idle}}
-	if d.dropStuckClients(); busy.closed {
+	d.dropStuckClients()
+	if busy.closed {
 		t.Fatal("it was dropped")
 	}
 	if c := d.clients[0]; !c.hasRoomFor(10<<20) || c.hasRoomFor(30<<20) || !d.clients[1].hasRoomFor(30<<20) {
 		t.Error("only the client with the backlog should be refused, and only past the limit")
 	}
-	if busy.mib = 380; d.clients[1].hasRoomFor(30<<20) || !d.clients[0].hasRoomFor(1000) {
+	busy.mib = 380
+	if d.clients[1].hasRoomFor(30<<20) || !d.clients[0].hasRoomFor(1000) {
 		t.Error("far past the limit, only small replies should have room")
 	}
 }

@@ -159,7 +159,8 @@ func (vs *versions) Remove(m *match.Machine) {
 func (vs *versions) changed() {
 	vs.served, vs.d.readiness.regrouped = nil, true
 	for _, v := range vs.list {
-		if v.booked = 0; len(v.machines) > 0 {
+		v.booked = 0
+		if len(v.machines) > 0 {
 			vs.served = append(vs.served, v.model)
 		}
 	}

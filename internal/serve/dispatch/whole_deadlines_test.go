@@ -28,13 +28,15 @@ func TestAnOverloadOfWholeQueriesWithTwoDeadlinesMissesNoneThatItAdmits(t *testi
 			if s.result.Outcome == wire.Overloaded {
 				continue
 			}
-			if admitted++; s.result.Outcome != wire.Predicted || s.took > limits[i] {
+			admitted++
+			if s.result.Outcome != wire.Predicted || s.took > limits[i] {
 				late++
 			} else if limits[i] < time.Second {
 				urgent++
 			}
 		}
-		if t.Log(count, len(r.sent), admitted, late, urgent); late > admitted/200 || urgent < admitted/4 {
+		t.Log(count, len(r.sent), admitted, late, urgent)
+		if late > admitted/200 || urgent < admitted/4 {
 			t.Errorf("%d machines: of %d that were admitted, %d were missed, and %d were urgent ones in time", count, admitted, late, urgent)
 		}
 	}

@@ -39,7 +39,8 @@ func TestATenantsLongWholeQueriesLeaveAnotherItsSlots(t *testing.T) {
 			}).Set(client.Now() + 3*time.Second + time.Duration(i)*25*ms)
 		}
 		share := r.offer(0.4*rating, 14*time.Second, wholeSizes...)
-		if r.world.RunFor(5 * time.Second); share < 0.99 || scored < 2*machines || late > 0 {
+		r.world.RunFor(5 * time.Second)
+		if share < 0.99 || scored < 2*machines || late > 0 {
 			t.Errorf("%d machines: a tenant within its share has %.3f in time, and the other %d scored and %d missed", machines, share, scored, late)
 		}
 	}

@@ -85,7 +85,8 @@ func TestWholeQueriesHoldTheirRatingAndAnOverloadIsRefused(t *testing.T) {
 			}
 		}
 		kept := float64(products) / 10 / r.snapshot.Workload.MeanSize() / rating
-		if t.Logf("%d machines, rated for %.0f: %.3f in time, %.3f of the rating", count, rating, share, kept); kept < 0.97 || late > (len(r.sent)-first)/200 {
+		t.Logf("%d machines, rated for %.0f: %.3f in time, %.3f of the rating", count, rating, share, kept)
+		if kept < 0.97 || late > (len(r.sent)-first)/200 {
 			t.Errorf("%d machines: an overload leaves %.3f of the rating, and %d queries are neither in time nor refused at once", count, kept, late)
 		}
 	}

@@ -110,7 +110,8 @@ func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
 	q, _ := route.Pack("same", 1, []uint64{1}, nil, deadline)
 	q.Due = x.Now()
 	x.Post(func() { router.Send(&q) })
-	if r.world.RunFor(length); x.Now() > hold.Until() {
+	r.world.RunFor(length)
+	if x.Now() > hold.Until() {
 		t.Fatal("the hold has lapsed with no fault")
 	}
 	for until := hold.Until(); hold.Until() == until; {
@@ -121,7 +122,8 @@ func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
 	r.world.RunFor(length)
 	x.Wake(length)
 	for range 100 {
-		if r.world.RunFor(200 * ms); x.Now() <= hold.Until() {
+		r.world.RunFor(200 * ms)
+		if x.Now() <= hold.Until() {
 			t.Fatal("it stands")
 		}
 	}
@@ -166,7 +168,8 @@ func TestADispatcherWithoutRegistrarsGivesUpItsMachinesToPeersOfRevision0(t *tes
 		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
 		r.world.RunFor(3 * time.Second)
 		for range 20 {
-			if r.world.RunFor(500 * ms); had == 0 || (r.machinesOf("a") > 0) != keeps {
+			r.world.RunFor(500 * ms)
+			if had == 0 || (r.machinesOf("a") > 0) != keeps {
 				t.Fatalf("with a peer that is %d behind, it has %d machines of %d", behind, r.machinesOf("a"), had)
 			}
 		}
@@ -212,7 +215,8 @@ func TestEveryResponseOutlastsASlowDownlink(t *testing.T) {
 		r.world.RunFor(2 * time.Second)
 		link.delay = 9 * time.Second
 		x.post("q", time.Minute, "a", nil)
-		if r.world.RunFor(50 * ms); fault == "registrars stall" {
+		r.world.RunFor(50 * ms)
+		if fault == "registrars stall" {
 			for _, name := range episodeRegistrars {
 				r.nodes[name].Pause()
 				r.world.At(r.world.Now()+1200*ms, r.nodes[name].Resume)

@@ -121,7 +121,8 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	w.updateMembership()
 	why := d.unfit(now, &h)
 	machineType, err := d.typeOf(h.Type, h.Model)
-	if err = cmp.Or(h.Model.Check(), err); why == "" && err != nil {
+	err = cmp.Or(h.Model.Check(), err)
+	if why == "" && err != nil {
 		why = err.Error()
 	}
 	if why != "" {
@@ -171,7 +172,8 @@ func (w *worker) planRetirement() {
 	lastStart := func(products int) time.Duration {
 		return w.reclaimAt - retireMargin - min(w.d.longest, 2*curve.Time(max(curve.Max(), products)))
 	}
-	if w.retireAt = lastStart(w.d.batches.largestWhole); w.retireAt >= w.d.batches.wholeUntil {
+	w.retireAt = lastStart(w.d.batches.largestWhole)
+	if w.retireAt >= w.d.batches.wholeUntil {
 		w.retireAt = lastStart(0)
 	}
 }
@@ -204,7 +206,8 @@ func (w *worker) reconsider() {
 	}
 	d, now := w.d, w.d.env.Now()
 	if w.snapshot != d.snapshot {
-		if w.snapshot = d.snapshot; w.machine.Type != w.profile() {
+		w.snapshot = d.snapshot
+		if w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
 		}
@@ -232,7 +235,8 @@ func (w *worker) serve(on bool) {
 	if on {
 		d.policy.Add(w.machine)
 		d.readiness.regrouped = d.readiness.regrouped || len(d.unplaced) > 0
-		if d.readiness.serving++; d.readiness.serving == 1 {
+		d.readiness.serving++
+		if d.readiness.serving == 1 {
 			d.readiness.openedAt = d.env.Now()
 		}
 	} else {
@@ -270,7 +274,8 @@ func (w *worker) Closed(node.Conn, error) {
 	w.reconsider()
 	for _, c := range w.batches {
 		for _, p := range c.parts {
-			if owner(p).lostWith(w); c.copied(owner(p)) {
+			owner(p).lostWith(w)
+			if c.copied(owner(p)) {
 				giveUp(d.env.Now(), p, noResult)
 			} else {
 				d.policy.Retry(d.env.Now(), p)

@@ -50,7 +50,8 @@ func (ss *senders) join(id uint32) *sender {
 func (ss *senders) leave(s *sender) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if s.host.conns--; s.host.conns == 0 {
+	s.host.conns--
+	if s.host.conns == 0 {
 		delete(ss.byID, s.id)
 	}
 }

@@ -68,11 +68,13 @@ func (j *Job) lastChance() time.Time { return j.arrived.Add(2*j.Query.Deadline -
 
 // refuseAfterAll answers a job whose prediction couldn't be encoded.
 func (j *Job) refuseAfterAll(cause []byte) {
-	if giveBack(&j.buffer); j.tenant != nil {
+	giveBack(&j.buffer)
+	if j.tenant != nil {
 		j.tenant.refused.Add(1)
 	}
 	j.withdraw()
-	if j.result = route.LocalResult(0, wire.Overloaded, cause); time.Since(j.arrived) > j.Query.Deadline {
+	j.result = route.LocalResult(0, wire.Overloaded, cause)
+	if time.Since(j.arrived) > j.Query.Deadline {
 		j.result.Outcome = wire.DeadlineExceeded
 	}
 	j.request.caller.answer(j)
@@ -178,7 +180,8 @@ func (a *largeAnswer) write(r *oip.Response) bool {
 	if binary {
 		header[oip.LengthHeader] = []string{strconv.Itoa(length)}
 	}
-	if c.conn.front.loop.Post(func() { a.begin(header, length+rawBytes) }); !a.await() {
+	c.conn.front.loop.Post(func() { a.begin(header, length+rawBytes) })
+	if !a.await() {
 		return false
 	}
 	for piece := range text {
@@ -203,14 +206,17 @@ func (a *largeAnswer) write(r *oip.Response) bool {
 func (a *largeAnswer) paced(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 	encoders, t, until := a.call.conn.front.encoders, &turn{granted: make(chan struct{}, 1)}, a.began.Add(longestAnswer)
 	return func(yield func([]byte) bool) {
-		if a.stuck = !encoders.take(t, until); a.stuck {
+		a.stuck = !encoders.take(t, until)
+		if a.stuck {
 			return
 		}
 		for piece := range pieces {
-			if encoders.give(); !yield(piece) {
+			encoders.give()
+			if !yield(piece) {
 				return
 			}
-			if a.stuck = !encoders.take(t, until); a.stuck {
+			a.stuck = !encoders.take(t, until)
+			if a.stuck {
 				return
 			}
 		}
@@ -230,15 +236,18 @@ func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again ite
 	keeps, resumed, took := true, time.Now(), time.Duration(0)
 	for piece := range text {
 		length += len(piece)
-		if keeps = keeps && length <= keptTextBytes && j.request.meter.spare(len(piece)); keeps {
+		keeps = keeps && length <= keptTextBytes && j.request.meter.spare(len(piece))
+		if keeps {
 			kept = append(kept, slices.Clone(piece))
 		}
-		if took += time.Since(resumed); !encoders.keep(t, j.lastChance()) {
+		took += time.Since(resumed)
+		if !encoders.keep(t, j.lastChance()) {
 			return nil, 0
 		}
 		resumed = time.Now()
 	}
-	if encoders.give(); tensorBytes > largeAnswerBytes {
+	encoders.give()
+	if tensorBytes > largeAnswerBytes {
 		encoders.learn(tensorBytes, took)
 	}
 	if keeps {
@@ -249,7 +258,8 @@ func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again ite
 
 // begin runs on the front. It sends the headers, unless the answer has become too late.
 func (a *largeAnswer) begin(header http.Header, length int) {
-	if a.begun = !a.job.stale(time.Now()); a.begun {
+	a.begun = !a.job.stale(time.Now())
+	if a.begun {
 		maps.Copy(a.call.Header(), header)
 		a.call.announce(http.StatusOK, length)
 	}

@@ -172,7 +172,8 @@ func TestUnreadAnswersTakeBoundedMemoryAndLeaveRoomForSmallOnes(t *testing.T) {
 	for range clients {
 		ask()
 	}
-	if p.bytes.Store(12); ask() != http.StatusOK {
+	p.bytes.Store(12)
+	if ask() != http.StatusOK {
 		t.Error("there is no room for a small answer")
 	}
 	if grown := liveBytes() - before; grown > gateway.MaxHeldBytes*5/4 { // with the loops' own buffers
@@ -312,7 +313,8 @@ func TestEveryBackendIsToldOfTheSilenceBeforeARequest(t *testing.T) {
 	conn := dial(t, d.HTTP)
 	time.Sleep(silence)
 	_, _ = io.WriteString(conn, post(body("a", 0)))
-	if readAnswer(t, conn); time.Duration(p.age.Load()) < silence*9/10 {
+	readAnswer(t, conn)
+	if time.Duration(p.age.Load()) < silence*9/10 {
 		t.Errorf("it was sent %v before", time.Duration(p.age.Load()))
 	}
 }

@@ -36,12 +36,14 @@ func (l *listener) Accept() (net.Conn, error) {
 	a := &l.arrears
 	defer func() { a.accepted = time.Now() }()
 	for len(a.sockets) > 0 {
-		if a.newNext = !a.newNext; a.newNext && !l.takeQueued(len(a.sockets)+1) {
+		a.newNext = !a.newNext
+		if a.newNext && !l.takeQueued(len(a.sockets)+1) {
 			break
 		}
 		file := os.NewFile(uintptr(a.sockets[len(a.sockets)-1]), "")
 		socket, err := net.FileConn(file)
-		if _, a.sockets = file.Close(), a.sockets[:len(a.sockets)-1]; err == nil {
+		_, a.sockets = file.Close(), a.sockets[:len(a.sockets)-1]
+		if err == nil {
 			return socket, nil
 		}
 	}

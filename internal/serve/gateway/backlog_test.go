@@ -55,13 +55,15 @@ func TestAQueryLeavesTheBacklogHoweverItEnds(t *testing.T) {
 	for i := range 3000 {
 		q, _ := route.Pack(fmt.Sprint(i/2), 1, make([]uint64, 250), nil, usualDeadline) // every ID comes twice
 		j := newJob(q, &conn{})
-		if j.conn.retiring.Store(i%7 == 0); i%5 == 0 {
+		j.conn.retiring.Store(i%7 == 0)
+		if i%5 == 0 {
 			j.Shed = causeYielded
 		}
 		b.join(j.Job, usualDeadline)
 		n.Post(func() { f.start(j.Job, 0) })
 	}
-	if w.RunFor(time.Second); b.work.Load() != 0 {
+	w.RunFor(time.Second)
+	if b.work.Load() != 0 {
 		t.Errorf("%v is left", time.Duration(b.work.Load()))
 	}
 }

@@ -170,7 +170,8 @@ func (t target) overREST(b *testing.B, r *oip.Request) func() error {
 			return err
 		}
 		defer func() { _ = response.Body.Close() }()
-		if _, err = io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK {
+		_, err = io.Copy(io.Discard, response.Body)
+		if response.StatusCode != http.StatusOK {
 			return fmt.Errorf("got %s", response.Status)
 		}
 		return err

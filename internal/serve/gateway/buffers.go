@@ -27,10 +27,12 @@ func borrowFor(s **scratch, bytes int) []byte {
 		return **s
 	}
 	class := sizeClass(bytes)
-	if giveBack(s); class >= len(scratches) {
+	giveBack(s)
+	if class >= len(scratches) {
 		return nil
 	}
-	if *s, _ = scratches[class].Get().(*scratch); *s == nil {
+	*s, _ = scratches[class].Get().(*scratch)
+	if *s == nil {
 		*s = new(make(scratch, 0, scratchBytes<<class))
 	}
 	return **s

@@ -41,11 +41,13 @@ type call struct {
 func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 	g, base, authorization, bytes := c.front.g, &call{exchange: x, conn: c}, "", int64(callBytes)
 	for _, f := range x.Fields() {
-		if bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value)); f.Name == "authorization" && (authorization == "" || c.listener == g.grpc) {
+		bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value))
+		if f.Name == "authorization" && (authorization == "" || c.listener == g.grpc) {
 			authorization = strings.TrimPrefix(authorization+","+f.Value, ",")
 		}
 	}
-	if base.identity = g.identify(c, authorization); base.denied == nil {
+	base.identity = g.identify(c, authorization)
+	if base.denied == nil {
 		c.know(base.tenant)
 	}
 	if !c.http1.Load() { // which has one request at a time, so that MaxRESTConns bounds them
@@ -117,7 +119,8 @@ func (c *call) dropArriving() {
 func (c *call) Done() {
 	c.dropArriving()
 	c.count(-c.bytes)
-	if c.payer = nil; c.lodged {
+	c.payer = nil
+	if c.lodged {
 		c.conn.front.strange--
 		c.conn.front.forget(c)
 	}

@@ -97,7 +97,8 @@ func TestATenantCannotLearnItsSalt(t *testing.T) {
 	}
 	var one, other config.Tenant
 	one.IssueSecretly("hash")
-	if other.IssueSecretly("hash"); one.Salt == other.Salt {
+	other.IssueSecretly("hash")
+	if one.Salt == other.Salt {
 		t.Error("the salt follows from the token")
 	}
 }
@@ -143,7 +144,8 @@ func TestACallerThatNeverReadsLeavesRoomForOthers(t *testing.T) {
 	for range streams {
 		stream, _ := pb.NewGRPCInferenceServiceClient(conn).ModelStreamInfer(t.Context())
 		for i := range each {
-			if _ = stream.Send(message("")); i%20 == 0 {
+			_ = stream.Send(message(""))
+			if i%20 == 0 {
 				time.Sleep(time.Millisecond) // a burst of all would be a flood as well
 			}
 		}
@@ -192,11 +194,13 @@ func TestCompressedMessagesKeepTheirIDsWhereverRoomRunsOut(t *testing.T) {
 			if id := got.GetInferResponse().GetId(); err != nil || !open[id] {
 				t.Fatalf("with room for %d bytes: got %.200v, %v", room, got, err)
 			}
-			if delete(open, got.GetInferResponse().GetId()); strings.HasPrefix(got.GetErrorMessage(), "unavailable") {
+			delete(open, got.GetInferResponse().GetId())
+			if strings.HasPrefix(got.GetErrorMessage(), "unavailable") {
 				refused++
 			}
 		}
-		if release(); refused == 0 && room < 8*products {
+		release()
+		if refused == 0 && room < 8*products {
 			t.Errorf("with room for %d bytes, nothing was refused", room)
 		}
 	}

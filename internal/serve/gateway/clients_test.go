@@ -55,7 +55,8 @@ func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
 			expect(t, c.Dispatchers[1], inferPath, body(id+suffix, 0), 409, "duplicate")
 		}
 		for range 5 {
-			if d.Gateway.Shed(1); !strings.Contains(send("answered"), "duplicate ID") {
+			d.Gateway.Shed(1)
+			if !strings.Contains(send("answered"), "duplicate ID") {
 				t.Errorf("%s: an ID that has been answered got a second response", name)
 			}
 		}

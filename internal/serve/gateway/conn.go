@@ -112,10 +112,12 @@ func (f *front) adopt(c *conn) {
 		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())
-		if c.late = f.g.draining.Load(); !c.late {
+		c.late = f.g.draining.Load()
+		if !c.late {
 			f.g.served.Add(1)
 		}
-		if c.served.SetStranger(!c.known.Load()); c.hungUp.Load() || (c.late && isGRPC) {
+		c.served.SetStranger(!c.known.Load())
+		if c.hungUp.Load() || (c.late && isGRPC) {
 			c.served.Close()
 		} else {
 			c.watchSilence()

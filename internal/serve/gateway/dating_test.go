@@ -111,7 +111,8 @@ func lazyClient(conn net.Conn) (answered func(id string) bool) {
 		return data
 	}
 	return func(id string) bool {
-		if read(50 * time.Millisecond); id == "" {
+		read(50 * time.Millisecond)
+		if id == "" {
 			return true
 		}
 		writeCall(framer, stream, id)
@@ -124,12 +125,14 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	t.Parallel()
 	answered := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
-		if time.Sleep(idle); !answered(fmt.Sprint(i)) {
+		time.Sleep(idle)
+		if !answered(fmt.Sprint(i)) {
 			t.Errorf("no answer after %v", idle)
 		}
 	}
 	for _, id := range []string{"", "", "", "last"} {
-		if time.Sleep(900 * time.Millisecond); !answered(id) {
+		time.Sleep(900 * time.Millisecond)
+		if !answered(id) {
 			t.Error("no answer after it had read between its calls")
 		}
 	}
@@ -219,7 +222,8 @@ type lateFinish struct {
 }
 
 func (c *lateFinish) Write(b []byte) (int, error) {
-	if c.writes++; c.writes == 2 {
+	c.writes++
+	if c.writes == 2 {
 		time.Sleep(3200 * time.Millisecond)
 	}
 	return c.Conn.Write(b)

@@ -58,7 +58,8 @@ func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
 	for err == nil {
 		_, err = stream.Recv()
 	}
-	if sender.Wait(); status.Code(err) != codes.Unavailable {
+	sender.Wait()
+	if status.Code(err) != codes.Unavailable {
 		t.Errorf("the stream ended with %v", err)
 	}
 }

@@ -22,7 +22,8 @@ func (p *pool) reviewDetour() {
 	switch {
 	case p.dispatcher.Detour == nil:
 	case p.reserver.Reached() || !p.router.SeesRegistrars():
-		if d.unneeded = now; now-d.needed > keepDetour {
+		d.unneeded = now
+		if now-d.needed > keepDetour {
 			d.close()
 		}
 	case d.Backend == nil && now-d.unneeded > detourAfter:

@@ -52,7 +52,8 @@ func (d *door) admits(hosts uint64, waited time.Duration, ended bool) bool {
 	d.accepted, d.promptly = true, d.promptly || waited <= d.patience/4
 	// After a pause too, the backlog is mostly clients that have given up, and new ones wait behind them.
 	if late := waited > 2*d.patience; (ended && waited > longestStall) || (late && d.rate > 0) {
-		if d.noteWait(waited); ended {
+		d.noteWait(waited)
+		if ended {
 			d.givenUp++
 		}
 		d.refused++
@@ -62,7 +63,8 @@ func (d *door) admits(hosts uint64, waited time.Duration, ended bool) bool {
 		return true
 	}
 	asked := &d.asked[hosts]
-	if *asked++; *asked > d.allowed {
+	*asked++
+	if *asked > d.allowed {
 		d.refused++
 		return false
 	}
@@ -108,10 +110,12 @@ func (d *door) review(now, deadline, lag time.Duration) {
 	}
 	d.patience = max(deadline, minDeadline) / 2
 	lagging := lag > d.patience
-	if d.troubled++; float64(d.givenUp) < stormRate*span.Seconds() || (d.shortest <= d.patience && !lagging) {
+	d.troubled++
+	if float64(d.givenUp) < stormRate*span.Seconds() || (d.shortest <= d.patience && !lagging) {
 		d.troubled = 0
 	}
-	if d.settled++; d.refused > 0 || d.troubled > 0 {
+	d.settled++
+	if d.refused > 0 || d.troubled > 0 {
 		d.settled = 0
 	}
 	switch {

@@ -40,7 +40,8 @@ func (w *doorway) run(span time.Duration, opened int, patience time.Duration) {
 				continue
 			}
 			w.spare -= serveCost
-			if w.served(waited); waited > patience {
+			w.served(waited)
+			if waited > patience {
 				w.unanswered(waited)
 			} else if waited < doorDeadline/2 {
 				w.inTime[a.hosts]++
@@ -53,21 +54,25 @@ func (w *doorway) run(span time.Duration, opened int, patience time.Duration) {
 func TestAStormOfConnectionsLeavesGoodputAndProbesAndThenEnds(t *testing.T) {
 	w := new(doorway)
 	w.run(2*time.Second, 20, 2*doorDeadline) // three times what it can serve
-	if w.run(10*time.Second, 20, 2*doorDeadline); w.inTime[0] < 10_000 || w.inTime[1] < 40 {
+	w.run(10*time.Second, 20, 2*doorDeadline)
+	if w.inTime[0] < 10_000 || w.inTime[1] < 40 {
 		t.Errorf("in 10 s, %v were served in time", w.inTime)
 	}
 	w.run(2*time.Second, 5, 2*doorDeadline)
-	if w.run(time.Second, 5, 2*doorDeadline); w.refused > 0 || w.rate != 0 {
+	w.run(time.Second, 5, 2*doorDeadline)
+	if w.refused > 0 || w.rate != 0 {
 		t.Errorf("after the storm, %d were turned away", w.refused)
 	}
 }
 
 func TestABurstOfPatientClientsIsNoStorm(t *testing.T) {
 	w := new(doorway)
-	if w.run(500*time.Millisecond, 40, time.Minute); w.refused > 0 {
+	w.run(500*time.Millisecond, 40, time.Minute)
+	if w.refused > 0 {
 		t.Errorf("%d were turned away", w.refused)
 	}
-	if w.run(5*time.Second, 0, time.Minute); w.refused > 0 || len(w.backlog) > 0 {
+	w.run(5*time.Second, 0, time.Minute)
+	if w.refused > 0 || len(w.backlog) > 0 {
 		t.Errorf("%d were turned away, and %d still wait", w.refused, len(w.backlog))
 	}
 }

@@ -49,7 +49,8 @@ func (e *encoders) join(owner *tenant, bytes int) *turn {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.open++; e.open == 1 {
+	e.open++
+	if e.open == 1 {
 		e.clock, e.ends = 0, map[flow]float64{}
 	}
 	t.start = max(e.clock, e.ends[t.flow])
@@ -62,7 +63,8 @@ func (e *encoders) join(owner *tenant, bytes int) *turn {
 func (e *encoders) leave(t *turn) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.open--; !t.begun {
+	e.open--
+	if !t.begun {
 		e.ends[t.flow] -= t.end - t.start
 	}
 }
@@ -94,7 +96,8 @@ func (e *encoders) take(t *turn, until time.Time) bool {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if i = slices.Index(e.waiting, t); i < 0 {
+	i = slices.Index(e.waiting, t)
+	if i < 0 {
 		<-t.granted
 		return true
 	}

@@ -17,7 +17,8 @@ func TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused(t *testing.
 		conn, sent := dial(t, d.HTTP), time.Now()
 		_, _ = io.WriteString(conn, post(body("", deadline)))
 		r, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		if began = time.Since(sent); err != nil {
+		began = time.Since(sent)
+		if err != nil {
 			t.Error(err)
 			return 0, began
 		}
@@ -27,7 +28,8 @@ func TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused(t *testing.
 	alone := time.Hour
 	for range 5 {
 		status, began := ask(time.Minute)
-		if alone = min(alone, began); status != http.StatusOK {
+		alone = min(alone, began)
+		if status != http.StatusOK {
 			t.Fatalf("alone, it got %d", status)
 		}
 	}
@@ -41,7 +43,8 @@ func TestLargeJSONAnswersThatCannotBeginWithinTwoDeadlinesAreRefused(t *testing.
 			}
 		})
 	}
-	if all.Wait(); predicted.Load() > queries*2/3 {
+	all.Wait()
+	if predicted.Load() > queries*2/3 {
 		t.Errorf("one takes %v, and %d got predictions", alone, predicted.Load())
 	}
 	awaitIdle(t, d.Gateway)

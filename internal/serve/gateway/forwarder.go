@@ -45,7 +45,8 @@ func (f *forwarder) look() {
 	f.stalls.notice()
 	f.stalls.sweep()
 	s := f.backend.State()
-	if f.stalls.noticeSleep(s.Sleep.Last()); f.stalls.wary() {
+	f.stalls.noticeSleep(s.Sleep.Last())
+	if f.stalls.wary() {
 		s.Accepting, s.Ready = false, false
 	}
 	f.shedder.deadline = s.Deadline
@@ -111,7 +112,8 @@ func (j *Job) turnAway(o wire.Outcome, cause []byte) {
 // finish hands an accepted job back to its front.
 func (f *forwarder) finish(j *Job) {
 	j.leave()
-	if j.conn.answered = f.env.Now(); j.holder == nil { // its ID is of no concern, or nothing can renew it
+	j.conn.answered = f.env.Now()
+	if j.holder == nil { // its ID is of no concern, or nothing can renew it
 		j.standsFor = max(j.Query.Sent+registrar.Window-j.conn.answered, longestStall)
 	}
 	switch p := f.prioritiesOf(j); {

@@ -73,7 +73,8 @@ func TestAShunnedDispatchersGatewayIsNotReady(t *testing.T) {
 	ejected, ready := false, false
 	w, _, _ := beforeARefuser(t, func() bool { return ejected }, func(s State) { ready = s.Ready })
 	for _, ejected = range []bool{false, true, false} {
-		if w.RunFor(time.Second); ready == ejected {
+		w.RunFor(time.Second)
+		if ready == ejected {
 			t.Errorf("ejected %v, and ready %v", ejected, ready)
 		}
 	}
@@ -103,7 +104,8 @@ func TestRefusalsDoNotWaitWithACrowdOfReservations(t *testing.T) {
 			}
 		}
 	})
-	if w.RunFor(300 * time.Millisecond); sent < 5000 {
+	w.RunFor(300 * time.Millisecond)
+	if sent < 5000 {
 		t.Errorf("only %d were sent", sent)
 	}
 }
@@ -122,10 +124,12 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 		last = start(fmt.Sprint(i), time.Minute)
 	}
 	short := start("short", 60*time.Millisecond)
-	if w.RunFor(15 * time.Millisecond); len(short.answer) == 0 || len(last.answer) != 0 {
+	w.RunFor(15 * time.Millisecond)
+	if len(short.answer) == 0 || len(last.answer) != 0 {
 		t.Error("the short query should be answered while the burst is still being sent")
 	}
-	if w.RunFor(200 * time.Millisecond); len(f.backend.(*pool).jobs) != 0 {
+	w.RunFor(200 * time.Millisecond)
+	if len(f.backend.(*pool).jobs) != 0 {
 		t.Errorf("%d queries of the burst have no answer", len(f.backend.(*pool).jobs))
 	}
 }
@@ -147,7 +151,8 @@ func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
 			f.shedder.level = c.level
 			f.start(j.Job, c.waited)
 		})
-		if w.RunFor(time.Second); len(j.answer) == 0 || bytes.Equal(j.result.Body, causeNoCPU) != c.shed {
+		w.RunFor(time.Second)
+		if len(j.answer) == 0 || bytes.Equal(j.result.Body, causeNoCPU) != c.shed {
 			t.Errorf("%+v: it ended %v: %s", c, j.result.Outcome, j.result.Body)
 		}
 	}
@@ -163,7 +168,8 @@ func TestNewConnectionsAreRefusedJustAfterAPause(t *testing.T) {
 		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, time.Second)
 		j := newJob(q, &conn{born: time.Now().Add(time.Second)})
 		n.Post(func() { f.start(j.Job, 0) })
-		if w.RunFor(20 * time.Millisecond); len(j.answer) == 0 || (<-j.answer).result.Outcome != want {
+		w.RunFor(20 * time.Millisecond)
+		if len(j.answer) == 0 || (<-j.answer).result.Outcome != want {
 			t.Errorf("query %d did not end %v", i, want)
 		}
 	}
@@ -178,10 +184,12 @@ func TestAnUnansweredQueryLeavesTimeForTwoStalls(t *testing.T) {
 		q, _ := route.Pack("id", 1, []uint64{1}, nil, deadline)
 		j := newJob(q, &conn{})
 		n.Post(func() { f.start(j.Job, 0) })
-		if w.RunFor(deadline); len(j.answer) != 0 {
+		w.RunFor(deadline)
+		if len(j.answer) != 0 {
 			t.Errorf("with no %s, it ended before its deadline", silent)
 		}
-		if w.RunFor(deadline - 2*stall); len(j.answer) == 0 || (<-j.answer).result.Outcome != want {
+		w.RunFor(deadline - 2*stall)
+		if len(j.answer) == 0 || (<-j.answer).result.Outcome != want {
 			t.Errorf("with no %s, it has not ended %v", silent, want)
 		}
 	}
@@ -193,7 +201,8 @@ func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
 	q, _ := route.Pack("id", 1, []uint64{1}, nil, deadline)
 	j := newJob(q, &conn{})
 	n.Post(func() { f.start(j.Job, deadline*3/2) })
-	if w.RunFor(deadline / 4); len(j.answer) == 0 || (<-j.answer).result.Outcome != wire.DeadlineExceeded {
+	w.RunFor(deadline / 4)
+	if len(j.answer) == 0 || (<-j.answer).result.Outcome != wire.DeadlineExceeded {
 		t.Error("it was not refused at once")
 	}
 }
@@ -246,7 +255,8 @@ func TestAnIDIsJudgedByItsFirstByteAndByNoMargin(t *testing.T) {
 			f.shedder.level = c.shedding
 			f.start(j.Job, c.age)
 		})
-		if w.RunFor(time.Second); len(j.answer) == 0 || j.result.Outcome != c.want {
+		w.RunFor(time.Second)
+		if len(j.answer) == 0 || j.result.Outcome != c.want {
 			t.Errorf("%+v: it ended %v: %s", c, j.result.Outcome, j.result.Body)
 		}
 	}

@@ -92,7 +92,8 @@ func (g *Gateway) startFronts() {
 		shedder.watch(backend)
 	}
 	for _, f := range g.fronts {
-		if shedder.watch(f.loop); metered {
+		shedder.watch(f.loop)
+		if metered {
 			backend.ServedBy(f.loop)
 		}
 		f.hurry = g.env.NewTimer(f.handBack)
@@ -125,14 +126,16 @@ func (f *front) close() {
 
 // submit has a job answered, once the backend has ended it. One that has failed already is answered at once.
 func (f *front) submit(j *Job) {
-	if f.g.unread.Add(-1); j.request.failure != nil {
+	f.g.unread.Add(-1)
+	if j.request.failure != nil {
 		f.g.startSpan(j)
 		j.request.caller.answer(j)
 		return
 	}
 	s := f.g.state.Load()
 	j.modelKey = s.of(j.request.model).key
-	if j.sign(); j.Shed == nil {
+	j.sign()
+	if j.Shed == nil {
 		f.g.forwarder.shedder.backlog.join(j, s.Deadline)
 	}
 	f.g.startSpan(j)
@@ -165,7 +168,8 @@ func (f *front) release() {
 			}
 		})
 	}
-	if f.releasing = false; !f.outbound.empty() {
+	f.releasing = false
+	if !f.outbound.empty() {
 		f.releaseLater()
 	}
 }
@@ -180,7 +184,8 @@ func (f *front) releaseLater() {
 // collect implements collector.
 // A refusal is due at once, so it leaves among the turn's timers, ahead of the batches' writes.
 func (f *front) collect(j *Job) {
-	if f.ended = append(f.ended, j); j.result.Outcome == wire.Overloaded && !f.hurried {
+	f.ended = append(f.ended, j)
+	if j.result.Outcome == wire.Overloaded && !f.hurried {
 		f.hurried = true
 		f.hurry.Set(f.g.env.Now())
 	}

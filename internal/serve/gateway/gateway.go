@@ -113,12 +113,16 @@ func Listen(o Options) (_ *Gateway, err error) {
 	g.statistics.versions = map[string]*counts{}
 	g.senders.byID = map[uint32]*sender{}
 	g.publish(State{})
-	if g.rest, err = listen(o.Credentials, o.HTTP, MaxRESTConns, "h2", "http/1.1"); err != nil {
+	g.rest, err = listen(o.Credentials, o.HTTP, MaxRESTConns, "h2", "http/1.1")
+	if err != nil {
 		err = fmt.Errorf("REST gateway: %w", err)
-	} else if g.grpc, err = listen(o.Credentials, o.GRPC, MaxConns, "h2"); err != nil {
-		err = fmt.Errorf("gRPC gateway: %w", err)
-	} else if g.rest != nil || g.grpc != nil {
-		err = g.newFronts()
+	} else {
+		g.grpc, err = listen(o.Credentials, o.GRPC, MaxConns, "h2")
+		if err != nil {
+			err = fmt.Errorf("gRPC gateway: %w", err)
+		} else if g.rest != nil || g.grpc != nil {
+			err = g.newFronts()
+		}
 	}
 	if err != nil {
 		g.Close()

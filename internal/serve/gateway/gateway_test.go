@@ -162,7 +162,8 @@ func TestRacingCopiesGetOneResponse(t *testing.T) {
 				got[i], _ = fetch(t, http.DefaultClient, "http://"+c.Dispatchers[i%2].HTTP+inferPath, body(fmt.Sprint(id), 0))
 			})
 		}
-		if wg.Wait(); got[0]+got[1]+got[2]+got[3] != 200+3*409 {
+		wg.Wait()
+		if got[0]+got[1]+got[2]+got[3] != 200+3*409 {
 			t.Fatalf("four copies got %v", got)
 		}
 	}
@@ -207,7 +208,8 @@ func TestConnectionFromBeforeAPauseBringsNoQuery(t *testing.T) {
 	got := map[string]string{}
 	r, err := stream.Recv()
 	for ; err == nil; r, err = stream.Recv() {
-		if got[r.GetInferResponse().GetId()] = r.GetErrorMessage(); r.GetInferResponse().GetId() == "tail" && !strings.HasPrefix(got["tail"], "unavailable") {
+		got[r.GetInferResponse().GetId()] = r.GetErrorMessage()
+		if r.GetInferResponse().GetId() == "tail" && !strings.HasPrefix(got["tail"], "unavailable") {
 			t.Fatalf("the query behind the pause got %v", r)
 		}
 	}

@@ -126,7 +126,8 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 		g.refusals[wire.Unavailable].Add(1)
 		return errTurnedAway
 	}
-	if c.parent = tracing.FromHeader(r.traceparent); r.timeout != "" {
+	c.parent = tracing.FromHeader(r.traceparent)
+	if r.timeout != "" {
 		c.until = time.Now().Add(timeout - c.exchange.Age())
 	}
 	if m.stream != nil && m.stream.ClientStreams {
@@ -174,20 +175,24 @@ func (c *grpcCall) split(b []byte, to messages) {
 		}
 		if c.prefixed < prefixBytes {
 			n := copy(c.prefix[c.prefixed:], b)
-			if b, c.prefixed = b[n:], c.prefixed+n; c.prefixed < prefixBytes {
+			b, c.prefixed = b[n:], c.prefixed+n
+			if c.prefixed < prefixBytes {
 				break
 			}
-			if c.left = int64(binary.BigEndian.Uint32(c.prefix[1:])); c.prefix[0] > 1 || (c.prefix[0] == 1 && (c.encoding == "" || c.encoding == "identity")) {
+			c.left = int64(binary.BigEndian.Uint32(c.prefix[1:]))
+			if c.prefix[0] > 1 || (c.prefix[0] == 1 && (c.encoding == "" || c.encoding == "identity")) {
 				c.finish(status.Error(codes.Internal, "a message's flag for compression doesn't fit the call's grpc-encoding"))
 				break
 			}
-			if to.begin(c.left); c.exchange.Answered() || !to.takes() {
+			to.begin(c.left)
+			if c.exchange.Answered() || !to.takes() {
 				break
 			}
 		}
 		n := min(int64(len(b)), c.left)
 		to.piece(b[:n])
-		if b, c.left = b[n:], c.left-n; c.left == 0 {
+		b, c.left = b[n:], c.left-n
+		if c.left == 0 {
 			c.prefixed = 0
 			to.end()
 		}
@@ -235,7 +240,8 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 	if !c.begun {
 		fields = append(fields, grpcHeaders...)
 	}
-	if fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))}); text != "" {
+	fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))})
+	if text != "" {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(text), Sensitive: true})
 	}
@@ -245,7 +251,8 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 // percentEncode is gRPC's own, which leaves printable ASCII alone.
 func percentEncode(text string) string {
 	escaped := func(c rune) bool { return c < ' ' || c > '~' || c == '%' }
-	if text = strings.TrimSpace(text); !strings.ContainsFunc(text, escaped) {
+	text = strings.TrimSpace(text)
+	if !strings.ContainsFunc(text, escaped) {
 		return text
 	}
 	var b []byte

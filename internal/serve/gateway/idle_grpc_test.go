@@ -79,7 +79,8 @@ func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 			time.Sleep(1500 * time.Millisecond)
 			read(2, 50*time.Millisecond) // the pings that have waited
 		}
-		if time.Sleep(2500 * time.Millisecond); !predicted(id(i)) {
+		time.Sleep(2500 * time.Millisecond)
+		if !predicted(id(i)) {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -135,7 +136,8 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsNotAccepted(t *testing.
 			time.Sleep(1500 * time.Millisecond) // a ping reaches the client's host
 			p.Lock()
 			time.AfterFunc(3500*time.Millisecond, p.Unlock)
-			if read(1000, 50*time.Millisecond); predicted("held") {
+			read(1000, 50*time.Millisecond)
+			if predicted("held") {
 				t.Error("the request was accepted after the partition")
 			}
 		})
@@ -147,7 +149,8 @@ func TestKnownIssueAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *t
 	t.Parallel()
 	predicted, read := cCore(t, new(partition))
 	read(1, 10*time.Second) // the settings
-	if time.Sleep(2500 * time.Millisecond); !predicted("first") {
+	time.Sleep(2500 * time.Millisecond)
+	if !predicted("first") {
 		t.Error("it got no prediction")
 	}
 }

@@ -60,7 +60,8 @@ func restByHTTP2(t *testing.T, through *partition, batchTime time.Duration) (pre
 			case *http2.SettingsFrame:
 				_ = framer.WriteSettingsAck()
 			case *http2.DataFrame:
-				if scored = scored || bytes.Contains(f.Data(), []byte("outputs")); f.StreamEnded() {
+				scored = scored || bytes.Contains(f.Data(), []byte("outputs"))
+				if f.StreamEnded() {
 					return scored
 				}
 			}
@@ -84,7 +85,8 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 	t.Parallel()
 	predicted, _ := restByHTTP2(t, new(partition), 0)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
-		if time.Sleep(idle); !predicted(fmt.Sprint(i)) {
+		time.Sleep(idle)
+		if !predicted(fmt.Sprint(i)) {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}
@@ -94,7 +96,8 @@ func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
 	t.Parallel()
 	predicted, _ := restByHTTP2(t, new(partition), 1200*time.Millisecond)
 	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
-		if time.Sleep(idle); !predicted(fmt.Sprint(i)) {
+		time.Sleep(idle)
+		if !predicted(fmt.Sprint(i)) {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}
@@ -144,7 +147,8 @@ func TestALostPacketOfAnAnswerIsSentAgainWithinTwoDeadlines(t *testing.T) {
 	conn := dial(t, tiny.Start(t, tiny.Options{Deadline: shortDeadline}).Dispatchers[0].HTTP)
 	raw, _ := conn.SyscallConn()
 	var err error
-	if _ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) }); err != nil {
+	_ = raw.Control(func(fd uintptr) { _, err = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, shortestRetry) })
+	if err != nil {
 		t.Skip("the kernel is older than Linux 6.15:", err)
 	}
 	resendsSoon(t, conn)

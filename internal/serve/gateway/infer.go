@@ -18,7 +18,8 @@ func (g *Gateway) publish(s State) {
 	}
 	old := g.state.Load()
 	s.remember(old)
-	if s.divide(old); old != nil && reflect.DeepEqual(*old, s) {
+	s.divide(old)
+	if old != nil && reflect.DeepEqual(*old, s) {
 		return
 	}
 	g.state.Store(&s)
@@ -47,7 +48,8 @@ func (g *Gateway) shed(j *Job, id string) *failure {
 func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	s, f := g.state.Load().resolve(r.Model, r.Version) // again, since the models may have changed while the body came
 	j.request.id, j.request.binary, j.request.plain, j.request.model = r.ID, r.Binary, r.Plain, r.Model
-	if j.rank = rankOf(r.Priority); f != nil {
+	j.rank = rankOf(r.Priority)
+	if f != nil {
 		return f
 	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)
@@ -61,7 +63,8 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if generated {
 		r.ID = route.FreshID()
 	}
-	if j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline); f != nil {
+	j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline)
+	if f != nil {
 		return f
 	}
 	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated

@@ -46,7 +46,8 @@ func (c *call) newJob(by caller, oldest time.Duration) *Job {
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
 	j.Token = c.token
 	c.conn.front.g.unread.Add(1)
-	switch c.conn.date(j, oldest); {
+	c.conn.date(j, oldest)
+	switch {
 	case c.refusal != nil:
 		j.request.failure = c.refusal.because(c.refusal.cause)
 	case c.conn.retiring.Load(): // the loop would turn it away, and a pause can leave thousands
@@ -61,7 +62,8 @@ func (c *call) newJob(by caller, oldest time.Duration) *Job {
 func (f *front) take(j *Job, encoding string, age time.Duration) {
 	now, m := time.Now(), &j.request.meter
 	j.arrived, j.trip = now.Add(-age), j.conn.trip()
-	if j.request.open = j.request.failure == nil; j.request.open { // a refusal would keep a spoiled connection open
+	j.request.open = j.request.failure == nil
+	if j.request.open { // a refusal would keep a spoiled connection open
 		j.conn.open.Add(1)
 	}
 	if j.request.failure != nil {

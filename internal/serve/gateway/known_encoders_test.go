@@ -59,7 +59,8 @@ func TestKnownIssueAPredictionThatCannotBeEncodedIsNotCountedInTime(t *testing.T
 	if code, text := fetch(t, http.DefaultClient, "http://"+d.HTTP+"/v2/models/wide/infer", query); !strings.Contains(text, "no CPU to encode") {
 		t.Fatalf("got %d %.200s", code, text)
 	}
-	if tiny.Eventually(t, "the refusal is reported", func() bool { return refused.Load() > 0 }); inTime.Load() > 0 {
+	tiny.Eventually(t, "the refusal is reported", func() bool { return refused.Load() > 0 })
+	if inTime.Load() > 0 {
 		t.Errorf("the only query was refused, and the controllers were told of %d in time", inTime.Load())
 	}
 }

@@ -45,7 +45,8 @@ func TestConnectionsThatWereGivenUpDuringAPauseAreSkipped(t *testing.T) {
 	defer l.Close()
 	var clients [2]net.Conn
 	for i := range clients {
-		if clients[i], err = (&net.Dialer{}).DialContext(t.Context(), "tcp", l.addr()); err != nil {
+		clients[i], err = (&net.Dialer{}).DialContext(t.Context(), "tcp", l.addr())
+		if err != nil {
 			t.Fatal(err)
 		}
 		defer clients[i].Close()

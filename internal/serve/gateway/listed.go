@@ -19,10 +19,12 @@ func (s *State) divide(old *State) {
 	for i := range s.Routes.Models {
 		m := &s.Routes.Models[i]
 		part := s.part(m.Name)
-		if part.Features, part.Deadline, part.listed = m.Features, m.Deadline, m; i > 0 {
+		part.Features, part.Deadline, part.listed = m.Features, m.Deadline, m
+		if i > 0 {
 			part.key = m.Name
 		}
-		if part.remember(nil); len(part.known) == 0 && old != nil && old.byName[m.Name] != nil {
+		part.remember(nil)
+		if len(part.known) == 0 && old != nil && old.byName[m.Name] != nil {
 			part.known = old.byName[m.Name].known
 		}
 		for _, name := range append([]string{m.Name}, m.Aliases...) {

@@ -46,7 +46,8 @@ func TestEveryProtocolRoutesByModelAndVersion(t *testing.T) {
 	stub, versions := dialGRPC(t, c.Dispatchers[1], insecure.NewCredentials()), map[string]int{}
 	for id := range 20 {
 		want, err := native.Score(t.Context(), client.Query{Shopper: uint64(id), Products: []uint64{1}})
-		if versions[want.ModelVersion]++; err != nil {
+		versions[want.ModelVersion]++
+		if err != nil {
 			t.Fatal(err)
 		}
 		for _, d := range fronts {

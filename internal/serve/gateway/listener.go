@@ -95,7 +95,8 @@ func (l *listener) next() (*conn, error) {
 				return c, nil
 			}
 		} else if !ended {
-			if l.turnedAway.Add(1); l.plainREST {
+			l.turnedAway.Add(1)
+			if l.plainREST {
 				turnAway(socket.(*net.TCPConn))
 			}
 		}
@@ -161,7 +162,8 @@ func (l *listener) idlest() *conn {
 func (l *listener) remove(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.drop(c); len(l.conns) < l.limit/2 {
+	l.drop(c)
+	if len(l.conns) < l.limit/2 {
 		l.idle = nil // it would keep closed connections in memory
 	}
 }

@@ -58,7 +58,8 @@ func (g *Gateway) newMeter(a account) (meter, *failure) {
 
 // release does nothing to a meter that is zero, or released.
 func (m *meter) release() {
-	if m.dropBody(); m.gateway != nil {
+	m.dropBody()
+	if m.gateway != nil {
 		m.gateway.leave(m.bytes)
 		m.gateway = nil
 		m.account.add(openQueries, -1)
@@ -105,7 +106,8 @@ func (m *meter) force(bytes int) {
 
 // add gathers the body's next bytes.
 func (m *meter) add(b []byte) *failure {
-	if m.length += int64(len(b)); m.length > MaxBodyBytes {
+	m.length += int64(len(b))
+	if m.length > MaxBodyBytes {
 		return readFailure(errTooLarge)
 	}
 	for len(b) > 0 {
@@ -163,7 +165,8 @@ func (m *meter) assemble(encoding string) (body []byte, _ *failure) {
 		}
 		var n int
 		n, err = source.Read(body[len(body):min(cap(body), len(body)+pieceBytes)])
-		if body = body[:len(body)+n]; len(body) > MaxBodyBytes {
+		body = body[:len(body)+n]
+		if len(body) > MaxBodyBytes {
 			err = errTooLarge
 		}
 	}

@@ -83,10 +83,12 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 	}
 	done, o.done = o.done, nil
 	for c, u := range o.sent {
-		if u.askAt = cmp.Or(u.askAt, now+askEvery); now < u.askAt && len(u.holders) < askForMany {
+		u.askAt = cmp.Or(u.askAt, now+askEvery)
+		if now < u.askAt && len(u.holders) < askForMany {
 			continue
 		}
-		if done, u.askAt = u.review(c, now, done), now+askEvery; len(u.holders) == 0 {
+		done, u.askAt = u.review(c, now, done), now+askEvery
+		if len(u.holders) == 0 {
 			delete(o.sent, c)
 			u.askAt = 0
 			o.spare = append(o.spare, u)
@@ -99,7 +101,8 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
 	arrived := len(u.holders)
 	if info := tcpInfo(c.served.FD()); info != nil && (info.Unacked > 0 || info.Notsent_bytes > 0) {
-		if arrived = 0; info.Bytes_acked >= u.mark || u.marked == 0 {
+		arrived = 0
+		if info.Bytes_acked >= u.mark || u.marked == 0 {
 			arrived, u.marked = u.marked, len(u.holders)-u.marked
 			u.mark, u.since = info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), now
 		}

@@ -123,7 +123,8 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 		for _, when := range []string{"before", "after"} { // its answer is written
 			for _, deadline := range []time.Duration{20 * time.Second, 2 * time.Second} {
 				id := fmt.Sprint(name, " ", when, " ", deadline)
-				if conns[id] = askAndLeaveInTheKernel(t, addr, id, deadline); when == "after" {
+				conns[id] = askAndLeaveInTheKernel(t, addr, id, deadline)
+				if when == "after" {
 					_, _ = conns[id].Read(make([]byte, 1))
 				}
 				_ = conns[id].(*net.TCPConn).CloseWrite()

@@ -61,7 +61,8 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 	if f.id == "" && (f.kind != unavailable || !j.Query.Generated) {
 		f.id = j.request.id
 	}
-	if j.endSpan(f); gone {
+	j.endSpan(f)
+	if gone {
 		return oip.Response{}, f
 	}
 	return oip.Response{}, g.refused(f)

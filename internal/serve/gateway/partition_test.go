@@ -96,7 +96,8 @@ func TestAGRPCRequestThatWaitedOutAPartitionIsNotAccepted(t *testing.T) {
 				t.Errorf("%s: no response before the partition", name)
 			}
 			// Silence alone, for as long as the partition will last, spoils nothing.
-			if time.Sleep(2200 * time.Millisecond); !send(name + " idle") {
+			time.Sleep(2200 * time.Millisecond)
+			if !send(name + " idle") {
 				t.Errorf("%s: no response after an idle time", name)
 			}
 			p.Lock()

@@ -89,11 +89,13 @@ func (p *pool) State() State {
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
 		p.reserver.Guard()
 	}
-	if p.reviewDetour(); d.SetIntake != nil {
+	p.reviewDetour()
+	if d.SetIntake != nil {
 		d.SetIntake(p.router.Intake())
 	}
 	s := State{Accepting: p.obstacle() == nil, Features: snapshot.Catalog.Features, Models: p.router.Models(), Routes: p.router.Routes()}
-	if s.Tenants = &snapshot.Tenants; s.Accepting {
+	s.Tenants = &snapshot.Tenants
+	if s.Accepting {
 		p.awaitsRegistrars = 0
 	}
 	s.Sleep = *lastWoken(p.reserver.Sleep(), p.router.Sleep())
@@ -209,7 +211,8 @@ func (p *pool) sendSome() {
 				break
 			}
 			j.waiting = false
-			if shedder.queued(max(waited-shedder.target(), 0), j.Query.Deadline); stale {
+			shedder.queued(max(waited-shedder.target(), 0), j.Query.Deadline)
+			if stale {
 				j.tenant.refused.Add(1)
 				p.shed(j, causeNoCPU)
 			} else {
@@ -218,7 +221,8 @@ func (p *pool) sendSome() {
 		}
 		p.unsent[0] = nil
 	}
-	if p.turnWork = 0; len(p.unsent) > 0 {
+	p.turnWork = 0
+	if len(p.unsent) > 0 {
 		p.nextTurn.Set(p.env.Now())
 		if loop, paced := p.env.(interface{ Hurry() }); paced {
 			loop.Hurry()
@@ -237,10 +241,12 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	p.repeats.Note(v)
 	switch v {
 	case registrar.Won:
-		if p.reserver.Hold(&j.hold, j.tenant.spaced(j.Query.Key), j.attempt, j.Query.Sent); j.vetting {
+		p.reserver.Hold(&j.hold, j.tenant.spaced(j.Query.Key), j.attempt, j.Query.Sent)
+		if j.vetting {
 			p.send(j)
 		}
-		if j.won = true; !j.got {
+		j.won = true
+		if !j.got {
 			return
 		}
 	case registrar.Duplicate:
@@ -313,7 +319,8 @@ func (p *pool) finish(j *pooled) {
 			job.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}
 	}
-	if j.Job = nil; !j.waiting && job.holder == nil {
+	j.Job = nil
+	if !j.waiting && job.holder == nil {
 		spareEntries.Put(j)
 	}
 	delete(p.jobs, job.Query.Handle)

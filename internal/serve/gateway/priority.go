@@ -46,7 +46,8 @@ func (r *rankings) of(model string) *priorities {
 
 // yieldShare notes a query of that rank, and returns the share of such queries to shed.
 func (p *priorities) yieldShare(now time.Duration, rank int) float64 {
-	if p.inUse[rank] = now + yieldFor; now > p.until {
+	p.inUse[rank] = now + yieldFor
+	if now > p.until {
 		p.pressure = 0
 	}
 	return min(p.pressure-float64(lowestRank-rank), 1)

@@ -25,7 +25,8 @@ func offer(p *priorities, now *time.Duration, ranks ...int) (answered [lowestRan
 	for range queries {
 		rank := ranks[r.IntN(len(ranks))]
 		*now, backlog = *now+gap, max(backlog-room, 0)
-		switch sent[rank]++; {
+		sent[rank]++
+		switch {
 		case r.Float64() < p.yieldShare(*now, rank):
 		case backlog > queue:
 			p.refused(*now, rank)

@@ -42,7 +42,8 @@ func TestARequestIsResolvedToOneModelOrRefused(t *testing.T) {
 		if f == nil {
 			r := &oip.Request{Model: c.model, Version: c.version, Inputs: []oip.Tensor{{Name: Products, Datatype: tensor.Int8, Shape: []int64{1}, Raw: []byte{1}}}}
 			q, unread := part.readQuery(nil, r, time.Second)
-			if f = unread; f == nil && q.ModelVersion != wire.Target(c.scorer, "") {
+			f = unread
+			if f == nil && q.ModelVersion != wire.Target(c.scorer, "") {
 				t.Errorf("%s: the query isn't for %q", name, c.scorer)
 			}
 		}

@@ -109,10 +109,12 @@ func (c *restCall) infer(model, version string) *failure {
 		}
 	}
 	c.parent, c.model, c.version = tracing.FromHeader(traceparent), model, version
-	if c.encoding, c.jsonLength = x.Field("content-encoding"), x.Field(lengthField); c.encoding == "identity" {
+	c.encoding, c.jsonLength = x.Field("content-encoding"), x.Field(lengthField)
+	if c.encoding == "identity" {
 		c.encoding = ""
 	}
-	if c.arriving = c.newJob(c, x.Oldest()); c.arriving.request.failure != nil {
+	c.arriving = c.newJob(c, x.Oldest())
+	if c.arriving.request.failure != nil {
 		c.BodyEnd()
 	}
 	return nil
@@ -121,7 +123,8 @@ func (c *restCall) infer(model, version string) *failure {
 // Body implements httploop.Receiver. A body that there is no room for is refused without waiting for the rest.
 func (c *restCall) Body(b []byte) {
 	if j := c.arriving; j != nil {
-		if j.request.failure = j.request.meter.add(b); j.request.failure != nil {
+		j.request.failure = j.request.meter.add(b)
+		if j.request.failure != nil {
 			c.BodyEnd()
 		} else if j.request.meter.length != c.exchange.Length() || j.request.meter.rest != nil {
 			c.conn.front.checkID(j, c.encoding)
@@ -184,7 +187,8 @@ func (c *restCall) answer(j *Job) {
 func (c *restCall) Deaf() { c.exchange.Cancel() }
 
 func (c *restCall) Done() {
-	if c.call.Done(); c.answered != nil {
+	c.call.Done()
+	if c.answered != nil {
 		c.answered.Left()
 	}
 }

@@ -56,7 +56,8 @@ func (c *conn) screen(info *unix.TCPInfo) time.Duration {
 	} else if idle < screenAfter {
 		return max(screenAfter-idle, reviewEvery)
 	}
-	if c.vouchesFrom = time.Now(); idle >= keepAliveAfter {
+	c.vouchesFrom = time.Now()
+	if idle >= keepAliveAfter {
 		c.vouchesFrom = c.vouchesFrom.Add(c.vouched)
 	}
 	var program []unix.SockFilter

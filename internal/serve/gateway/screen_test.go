@@ -49,7 +49,8 @@ func TestOnlyAKeepAliveThatWasScreenedVouchesForAConnection(t *testing.T) {
 		{screening{numbered: true, screened: true}, keepAliveWithin},
 	} {
 		conn := &conn{screening: c.screening, vouched: keepAliveWithin}
-		if conn.hear(silence, conn.mostHidden()); conn.unseen(0) != c.want {
+		conn.hear(silence, conn.mostHidden())
+		if conn.unseen(0) != c.want {
 			t.Errorf("%+v: %v", c, conn.unseen(0))
 		}
 	}

@@ -90,7 +90,8 @@ func (*serviceCall) takes() bool      { return true }
 func (c *serviceCall) piece(b []byte) { c.message = append(c.message, b...) }
 
 func (c *serviceCall) begin(size int64) {
-	if c.exchange.Expect(true); size > maxOtherBytes {
+	c.exchange.Expect(true)
+	if size > maxOtherBytes {
 		c.finish(errOtherTooLarge)
 	}
 }
@@ -125,7 +126,8 @@ func (c *serviceCall) inflated() ([]byte, error) {
 }
 
 func (c *serviceCall) BodyEnd() {
-	switch close(c.inbox); {
+	close(c.inbox)
+	switch {
 	case c.prefixed > 0:
 		c.finish(errCutShort)
 	case c.method.stream != nil:

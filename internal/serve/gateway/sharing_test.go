@@ -68,7 +68,8 @@ func TestAnOpenStreamFollowsTheDefaultTenant(t *testing.T) {
 			g.state.Store(new(State))
 			g.tenants.adopt(first)
 			c := &call{conn: &conn{front: &front{g: g}, listener: &listener{}, sender: new(sender)}}
-			if c.identity = g.identify(c.conn, ""); c.denied != nil {
+			c.identity = g.identify(c.conn, "")
+			if c.denied != nil {
 				continue
 			}
 			c.chargeTo(c.tenant, callBytes)
@@ -78,7 +79,8 @@ func TestAnOpenStreamFollowsTheDefaultTenant(t *testing.T) {
 			if f := c.authorizeAgain(); (f == nil) != (fresh.denied == nil) || c.tenant != fresh.tenant {
 				t.Errorf("%s, and then %s: got %v, and a new stream %v", before, after, f, fresh.denied)
 			}
-			if c.Done(); g.calls.Load() != 0 {
+			c.Done()
+			if g.calls.Load() != 0 {
 				t.Errorf("%s, and then %s: %d bytes still count", before, after, g.calls.Load())
 			}
 		}

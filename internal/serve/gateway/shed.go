@@ -129,7 +129,8 @@ func (s *shedder) waited(d time.Duration) { s.waitNS.Add(int64(d)) }
 // took notes a query that has reached the loop after that wait, beside the time for which it was decoded off its front.
 func (s *shedder) took(wait, decoding, deadline time.Duration) {
 	s.queries.Add(1)
-	if s.waited(wait); decoding > 0 {
+	s.waited(wait)
+	if decoding > 0 {
 		s.queued(decoding, deadline)
 	}
 }
@@ -184,7 +185,8 @@ func (s *shedder) adjust(lag, span time.Duration, busy float64) {
 		busy = 1
 	}
 	excess := max(min(float64(lag)/float64(target)-1, busyGain*(busy-fullShare), maxError), -1)
-	if s.lagging++; excess <= 0 {
+	s.lagging++
+	if excess <= 0 {
 		s.lagging = 0
 	} else if s.lagging < minLaggingReviews { // it may be a stall or a garbage collection
 		excess, span = min(excess, stallError), reviewEvery

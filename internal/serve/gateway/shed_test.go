@@ -61,7 +61,8 @@ func TestSheddingKeepsTheCPUBusyWithAnswersAndEndsWithItsCause(t *testing.T) {
 		if got := play(s, &backlog, load, 3*time.Second); got < 0.95*best {
 			t.Errorf("at a load of %v, goodput is %.2f, and could be %.2f", load, got, best)
 		}
-		if play(s, &backlog, 0.6, 700*time.Millisecond); s.share() > 0 {
+		play(s, &backlog, 0.6, 700*time.Millisecond)
+		if s.share() > 0 {
 			t.Errorf("after a load of %v, %.2f is still shed", load, s.share())
 		}
 	}
@@ -70,7 +71,8 @@ func TestSheddingKeepsTheCPUBusyWithAnswersAndEndsWithItsCause(t *testing.T) {
 func TestTheBurstAfterAStallIsNotShed(t *testing.T) {
 	s, backlog := &shedder{deadline: 60 * time.Millisecond}, 20*time.Millisecond
 	for range 10 {
-		if play(s, &backlog, 0.5, reviewEvery); s.share() > 0 {
+		play(s, &backlog, 0.5, reviewEvery)
+		if s.share() > 0 {
 			t.Fatalf("%.2f is shed", s.share())
 		}
 	}
@@ -79,7 +81,8 @@ func TestTheBurstAfterAStallIsNotShed(t *testing.T) {
 func TestLagWithCPUToSpareIsNotShed(t *testing.T) {
 	s := &shedder{deadline: 60 * time.Millisecond}
 	for range 100 {
-		if s.adjust(3*s.target(), reviewEvery, 0.7); s.share() > 0 || s.dropsAfter(s.deadline/2, s.deadline) {
+		s.adjust(3*s.target(), reviewEvery, 0.7)
+		if s.share() > 0 || s.dropsAfter(s.deadline/2, s.deadline) {
 			t.Fatalf("%.2f is shed", s.share())
 		}
 	}

@@ -58,7 +58,8 @@ func (c *checks) ask(backend checker, key registrar.Key, now, age time.Duration)
 	}
 	c.asking = true
 	backend.check(key, max(now-age, c.freeAt), func(free bool) {
-		if c.asking = false; free {
+		c.asking = false
+		if free {
 			c.freeAt = now
 		}
 		if c.then != nil {

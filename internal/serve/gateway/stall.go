@@ -52,7 +52,8 @@ func (c *conn) watchSilence() {
 		if info == nil {
 			return
 		}
-		if c.measure(info); c.http1.Load() {
+		c.measure(info)
+		if c.http1.Load() {
 			c.RoundTrip(c.quickest)
 		}
 		nextScreen := c.screen(info)
@@ -61,13 +62,15 @@ func (c *conn) watchSilence() {
 		if next <= 0 {
 			// While the client's window is closed, TCP probes that instead, and on older kernels ever more seldom.
 			// Two probes may lack an answer: Linux gives one in half a second, and the latest may be on its way.
-			if next = readWithin / 4; info.Notsent_bytes == 0 || info.Unacked > 0 || info.Probes > 2 {
+			next = readWithin / 4
+			if info.Notsent_bytes == 0 || info.Unacked > 0 || info.Probes > 2 {
 				c.wasCut(silence)
 			}
 		}
 		timer.Set(loop.Now() + min(next, nextScreen))
 	})
-	if c.vouched = keepAliveWithin; c.listener.tls != nil && time.Since(c.born) > shortestCut {
+	c.vouched = keepAliveWithin
+	if c.listener.tls != nil && time.Since(c.born) > shortestCut {
 		c.handshake = time.Since(c.born)
 	}
 	timer.Set(loop.Now())

@@ -52,7 +52,8 @@ func (s *statistics) note(version string, arrived, ended time.Time) {
 		s.versions[s.latest] = c
 	}
 	took := uint64(max(ended.Sub(arrived), 0))
-	if c.last = ended; version == "" {
+	c.last = ended
+	if version == "" {
 		c.failed, c.failedNS = c.failed+1, c.failedNS+took
 	} else {
 		c.scored, c.scoredNS = c.scored+1, c.scoredNS+took

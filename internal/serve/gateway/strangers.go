@@ -14,7 +14,8 @@ const (
 
 // know notes that the connection has brought a request of that tenant's.
 func (c *conn) know(t *tenant) {
-	if c.owner = t; c.known.Load() {
+	c.owner = t
+	if c.known.Load() {
 		return
 	}
 	l := c.listener

@@ -64,7 +64,8 @@ func (s *streamCall) begin(size int64) {
 	}
 	if !s.stopped {
 		s.arriving = s.newJob(s, s.conn.front.loop.Now()-s.began)
-		if s.exchange.Expect(true); size > MaxBodyBytes {
+		s.exchange.Expect(true)
+		if size > MaxBodyBytes {
 			s.arriving.request.failure = readFailure(errTooLarge)
 		}
 	}
@@ -138,10 +139,14 @@ func (j *streamed) Left() {
 		s.resize(-failureBytes)
 	}
 	(*Job)(j).Left()
-	if s.open--; s.stopped {
+	s.open--
+	if s.stopped {
 		s.stop(nil)
-	} else if s.pace(); s.refusal != nil {
-		s.wind(nil, nil)
+	} else {
+		s.pace()
+		if s.refusal != nil {
+			s.wind(nil, nil)
+		}
 	}
 }
 

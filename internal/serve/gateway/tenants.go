@@ -120,7 +120,8 @@ func (g *Gateway) identify(c *conn, header string) identity {
 	case who.token != "" && s.Deadline == 0:
 		who.denied = unavailable.because("this server has no configuration yet")
 	case who.token != "" && who.table != nil:
-		if t = byHash[auth.Hash(who.token)]; t == nil {
+		t = byHash[auth.Hash(who.token)]
+		if t == nil {
 			who.denied = unauthenticated.because(auth.ErrUnknownTenant.Error())
 		}
 	case !declared:
@@ -144,7 +145,8 @@ func (c *call) authorizeAgain() *failure {
 	if c.table == g.tenants.byHash.Load() {
 		return c.denied
 	}
-	if c.identity = g.identify(c.conn, c.header); c.denied == nil && c.payer != nil {
+	c.identity = g.identify(c.conn, c.header)
+	if c.denied == nil && c.payer != nil {
 		c.count(-c.bytes)
 		c.payer = c.tenant
 		c.count(c.bytes)

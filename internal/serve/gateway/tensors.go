@@ -22,7 +22,8 @@ func (s *State) remember(old *State) {
 	slices.SortFunc(s.known, func(a, b wire.Model) int {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Version, b.Version), cmp.Compare(a.Signature, b.Signature))
 	})
-	if s.known = slices.Compact(s.known); len(s.known) == 0 && old != nil {
+	s.known = slices.Compact(s.known)
+	if len(s.known) == 0 && old != nil {
 		s.known = old.known
 	}
 }
@@ -59,7 +60,8 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 	}
 	if ranks {
 		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
-		if q, err = toQuery(rows, r, s.Features, deadline); err != nil && mayBeOwn {
+		q, err = toQuery(rows, r, s.Features, deadline)
+		if err != nil && mayBeOwn {
 			err = route.ErrNotServing
 		}
 		q.ModelVersion = wire.Target(s.model(), r.Version)

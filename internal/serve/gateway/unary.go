@@ -27,7 +27,8 @@ func (c *inferCall) piece(b []byte) {
 	r := &c.arriving.request
 	if r.failure == nil {
 		had := min(r.meter.length, firstBufferBytes)
-		if r.failure = r.meter.add(b); r.failure == nil {
+		r.failure = r.meter.add(b)
+		if r.failure == nil {
 			if c.left > int64(len(b)) || r.meter.rest != nil { // or else it is about to be reserved
 				c.conn.front.checkID(c.arriving, c.compression())
 			}

@@ -80,7 +80,8 @@ func (l *Limit) Review(s Sample, floor float64) {
 		l.bestShare, l.bestGoodput = share, s.Goodput
 	}
 	floor, harm, step := max(floor, MinShare), s.Delay*max(s.Missed, l.bestGoodput-s.Goodput), 1-l.stepCut
-	if l.futility = max(0, l.futility-forgetting); s.Missed <= minHarm {
+	l.futility = max(0, l.futility-forgetting)
+	if s.Missed <= minHarm {
 		l.futility /= 2 // what the limit couldn't cure seems to be over
 	}
 	l.reviews++
@@ -88,11 +89,15 @@ func (l *Limit) Review(s Sample, floor float64) {
 	if !l.Engaged() {
 		first := l.stepCut == 0 // the step has fully recovered, so this is a new overload and not a known ceiling
 		if floor == 1 || (first && (s.Delay <= 1 || s.Missed < firstMissed)) || l.goodput > 1-l.futility {
-			if harm = 0; s.Missed < firstMissed {
+			harm = 0
+			if s.Missed < firstMissed {
 				l.reviews = 0
 			}
-		} else if l.reviews = 0; first || l.goodput < l.before {
-			l.before = l.goodput
+		} else {
+			l.reviews = 0
+			if first || l.goodput < l.before {
+				l.before = l.goodput
+			}
 		}
 	}
 	switch {
@@ -105,7 +110,8 @@ func (l *Limit) Review(s Sample, floor float64) {
 	}
 	switch {
 	case l.uncured >= 2*trialReviews || (l.Engaged() && l.reviews >= trialReviews && l.goodput < l.before):
-		if l.cut, l.reviews, l.uncured = 0, 0, 0; s.Missed > minHarm { // otherwise it cured the misses, and was only too low
+		l.cut, l.reviews, l.uncured = 0, 0, 0
+		if s.Missed > minHarm { // otherwise it cured the misses, and was only too low
 			*l = Limit{futility: 1 - l.goodput}
 		}
 	case harm > minHarm:

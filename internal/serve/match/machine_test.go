@@ -46,7 +46,8 @@ func (d *driver) run(span time.Duration, size int) float64 {
 		ticket := d.Book(d.now, size)
 		start, finish := d.actual.Run(d.now, work)
 		d.Finish(ticket, start, finish)
-		if d.now = finish; d.actual.Throttled() {
+		d.now = finish
+		if d.actual.Throttled() {
 			d.throttled++
 		}
 	}
@@ -104,14 +105,17 @@ func TestASlowMachineIsFoundCooledDownAndTriedAgain(t *testing.T) {
 	d := newDriver(kind, kind, 1)
 	d.run(5*time.Second, 400)
 	d.speed = 1.4
-	if d.run(90*time.Millisecond, 400); !d.Throttled(d.now) {
+	d.run(90*time.Millisecond, 400)
+	if !d.Throttled(d.now) {
 		t.Error("it gets no cooldown after two slow batches")
 	}
-	if d.run(3*time.Second, 400); math.Abs(d.Strength()*1.4-1) > 0.02 || d.throttled > 0 {
+	d.run(3*time.Second, 400)
+	if math.Abs(d.Strength()*1.4-1) > 0.02 || d.throttled > 0 {
 		t.Errorf("strength %.3f while slow, with %d batches throttled", d.Strength(), d.throttled)
 	}
 	d.speed = 1
-	if d.run(time.Second, 400); math.Abs(d.Strength()-1) > 0.02 {
+	d.run(time.Second, 400)
+	if math.Abs(d.Strength()-1) > 0.02 {
 		t.Errorf("strength %.3f a second after it recovered", d.Strength())
 	}
 }
@@ -126,7 +130,8 @@ func TestNotesKeepTheNextDispatcherClearOfTheKnee(t *testing.T) {
 		t.Errorf("it predicts %v, and its last dispatcher %v", got, want)
 	}
 	d.Machine = next
-	if d.run(5*time.Second, 400); d.throttled > 0 {
+	d.run(5*time.Second, 400)
+	if d.throttled > 0 {
 		t.Errorf("%d batches throttled", d.throttled)
 	}
 }
@@ -154,7 +159,8 @@ func TestAPassingSlowdownIsNotTakenForALastingKnee(t *testing.T) {
 	d.speed = 1.3
 	d.run(300*time.Millisecond, 400)
 	d.speed = 1
-	if d.run(5*time.Second, 400); d.Strength() < 0.99 {
+	d.run(5*time.Second, 400)
+	if d.Strength() < 0.99 {
 		t.Errorf("strength %.3f five seconds later", d.Strength())
 	}
 }
@@ -173,7 +179,8 @@ func TestPassingSlowdownsOfAHalfBusyMachineAreNotTakenForAKnee(t *testing.T) {
 			halfBusy(apart, 1)
 			halfBusy(500*time.Millisecond, 3)
 		}
-		if halfBusy(5*time.Second, 1); d.Strength() < 0.99 {
+		halfBusy(5*time.Second, 1)
+		if d.Strength() < 0.99 {
 			t.Errorf("strength %.3f after slowdowns that were %v apart", d.Strength(), apart)
 		}
 	}
@@ -188,7 +195,8 @@ func TestANoisyMachineLearnsAKneeThatItsProfileLacks(t *testing.T) {
 		const learning, judged = 1000, 2000
 		for batch := range learning + judged {
 			d.speed = 1 + profile.NoiseCV*random.NormFloat64()
-			if d.run(time.Millisecond, 400); batch >= learning {
+			d.run(time.Millisecond, 400)
+			if batch >= learning {
 				throttled += d.throttled
 			}
 		}
@@ -213,7 +221,8 @@ func TestASpellThatEndsInACooldownAndAShortOneAfterItTeachNoKnee(t *testing.T) {
 		spell(5*time.Second+time.Duration(seed%10)*150*time.Millisecond, 2)
 		spell(1500*time.Millisecond, 1)
 		spell(time.Duration(1+seed/10)*300*time.Millisecond, 2)
-		if spell(10*time.Second, 1); d.Strength() < 0.9 {
+		spell(10*time.Second, 1)
+		if d.Strength() < 0.9 {
 			t.Errorf("seed %d: strength %.2f ten seconds later", seed, d.Strength())
 		}
 	}
@@ -225,7 +234,8 @@ func TestAMachineWithNoisyNeighborsIsNeverPaused(t *testing.T) {
 	d := newDriver(kind, kind, 1)
 	for batch := range 2000 {
 		d.speed = float64(1+batch/50%2) * (1 + 0.1*random.NormFloat64()) // at half speed in every other spell
-		if d.run(time.Millisecond, 400); d.CooldownUntil() > d.now {
+		d.run(time.Millisecond, 400)
+		if d.CooldownUntil() > d.now {
 			t.Fatalf("it is paused for %v after %v", d.CooldownUntil()-d.now, d.now)
 		}
 	}
@@ -244,7 +254,8 @@ func TestHiccupsOfAQuietMachineAreSoonForgiven(t *testing.T) {
 		quietly(50, 1)
 		quietly(2, 2)
 	}
-	if quietly(250, 1); d.Strength() < 0.99 {
+	quietly(250, 1)
+	if d.Strength() < 0.99 {
 		t.Errorf("strength %.3f at %v", d.Strength(), d.now)
 	}
 }

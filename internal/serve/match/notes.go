@@ -27,7 +27,8 @@ func (m *Machine) Inherit(now time.Duration, a *wire.Attach) {
 	if speed, sigma, share, balance := v[0], v[1], v[2], v[3]; speed > 0 && sigma > 0 && share > 0 && !math.IsNaN(balance) {
 		m.pace.mean, m.pace.noise, m.pace.variance = speed, sigma, sigma*sigma/4
 		m.pace.refresh()
-		if m.knee.settle(now, speed); share < 0.999*m.credit.share {
+		m.knee.settle(now, speed)
+		if share < 0.999*m.credit.share {
 			m.correct(now, share, 0)
 		}
 		m.credit.balance, m.credit.at = Scale(time.Second, balance), now-m.Link.Hop-a.NotesAge

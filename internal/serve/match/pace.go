@@ -63,7 +63,8 @@ func (p *pace) observe(multiple float64) (slowed bool) {
 	bound, previous := p.tail(outlierSigmas)+outlierShare, p.outlier
 	twice := min(p.latest, multiple)
 	p.latest = multiple
-	if p.outlier = 0; multiple > p.mean*bound || multiple < p.mean/bound {
+	p.outlier = 0
+	if multiple > p.mean*bound || multiple < p.mean/bound {
 		p.outlier = min(multiple, maxStep*p.mean)
 	}
 	if previous != 0 && p.outlier != 0 && (previous > p.mean) == (p.outlier > p.mean) {

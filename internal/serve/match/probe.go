@@ -28,7 +28,8 @@ func (m *Machine) FinishProbe(t Ticket, started, finished time.Duration) {
 	m.noteWork(b.takes, started, finished)
 	fresh := newPace(m.Type)
 	fresh.mean = max(float64(finished-started)/float64(b.profile), min(1, m.pace.mean))
-	if fresh.refresh(); fresh.caution < m.pace.caution {
+	fresh.refresh()
+	if fresh.caution < m.pace.caution {
 		m.pace = fresh
 	}
 	m.replan()

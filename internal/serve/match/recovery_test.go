@@ -30,10 +30,13 @@ func (p *patient) work(span time.Duration, multiple float64) float64 {
 		size, finish := p.Type.Curve.Largest(match.Scale(usable, 1/p.Caution())), p.Finish
 		if size > 0 {
 			p.now, products = max(p.now, p.CooldownUntil()), products+size
-		} else if p.now += wire.HeartbeatEvery; p.Suspect() && !p.Throttled(p.now) {
-			size, finish = probeSize, p.FinishProbe
 		} else {
-			continue
+			p.now += wire.HeartbeatEvery
+			if p.Suspect() && !p.Throttled(p.now) {
+				size, finish = probeSize, p.FinishProbe
+			} else {
+				continue
+			}
 		}
 		ticket, noise := p.Book(p.now, size), math.Exp(p.Type.NoiseCV*p.random.NormFloat64())
 		start, end := p.actual.Run(p.now, match.Scale(p.Type.Curve.Time(size), multiple*noise))
@@ -92,10 +95,12 @@ func TestACallThatHasRunFarTooLongIsHeldAgainstAMachineThatAttaches(t *testing.T
 	kind := box(0.8, 200*time.Millisecond)
 	p := &patient{Machine: match.NewMachine(kind, &match.Link{}, 0), actual: catalog.NewTimeline(kind, 0), random: rand.New(rand.NewPCG(1, 2))}
 	p.Inherit(0, &wire.Attach{Running: []wire.Running{{Products: 400, For: 2 * time.Second}}})
-	if p.move(); p.Strength() > 0.1 {
+	p.move()
+	if p.Strength() > 0.1 {
 		t.Errorf("its strength is %.2f", p.Strength())
 	}
-	if p.work(time.Second, 1); p.Strength() < 0.99 {
+	p.work(time.Second, 1)
+	if p.Strength() < 0.99 {
 		t.Errorf("its strength is %.2f a second after it was cured", p.Strength())
 	}
 }

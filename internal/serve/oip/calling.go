@@ -40,8 +40,11 @@ func ResponseFromProto(p *pb.ModelInferResponse) (*Response, error) {
 		var err error
 		if len(raws) > 0 {
 			t.Raw = raws[i]
-		} else if t.Raw, err = rawContents(o.GetContents(), t.Datatype); err != nil {
-			return nil, inTensor(t.Name, err)
+		} else {
+			t.Raw, err = rawContents(o.GetContents(), t.Datatype)
+			if err != nil {
+				return nil, inTensor(t.Name, err)
+			}
 		}
 		if err := t.Check(); err != nil {
 			return nil, err

@@ -46,7 +46,8 @@ func readDigits(text []byte, i int) (value uint64, end int) {
 		v <<= 64 - 8*uint(n)
 		v = (10*v + v>>8) & 0x00ff00ff00ff00ff
 		v = (100*v + v>>16) & 0x0000ffff0000ffff
-		if value = value*powersOfTen[n] + (10000*v+v>>32)&0xffffffff; n < 8 {
+		value = value*powersOfTen[n] + (10000*v+v>>32)&0xffffffff
+		if n < 8 {
 			return value, i + n
 		}
 		i += 8

@@ -94,7 +94,8 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 			r.ID, err = text(f.bytes)
 		case f.is(fieldParameters):
 			p := readParameter(f.bytes)
-			if err = r.adopt(p); p.name == "traceparent" && p.kind == stringValue {
+			err = r.adopt(p)
+			if p.name == "traceparent" && p.kind == stringValue {
 				r.Traceparent = p.text
 			}
 		case f.is(fieldInputs):
@@ -107,10 +108,12 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 			r.Outputs = append(r.Outputs, name)
 		}
 	}
-	if err = cmp.Or(err, checkCount(max(len(inputs), len(r.Outputs)))); err != nil {
+	err = cmp.Or(err, checkCount(max(len(inputs), len(r.Outputs))))
+	if err != nil {
 		return nil, err
 	}
-	if r.Binary = len(raws) > 0; r.Binary && len(raws) != len(inputs) {
+	r.Binary = len(raws) > 0
+	if r.Binary && len(raws) != len(inputs) {
 		return nil, fmt.Errorf("there are %d inputs and %d raw_input_contents", len(inputs), len(raws))
 	}
 	if r.Inputs == nil || cap(r.Inputs) < len(inputs) {
@@ -130,7 +133,8 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 func (r *Request) Reset() {
 	for i := range r.Inputs {
 		t := &r.Inputs[i]
-		if *t = (Tensor{Shape: t.Shape[:0]}); cap(t.Shape) > tensor.MaxRank {
+		*t = (Tensor{Shape: t.Shape[:0]})
+		if cap(t.Shape) > tensor.MaxRank {
 			t.Shape = nil
 		}
 	}
@@ -260,7 +264,8 @@ func (r *Response) ProtoSize(raw bool) int {
 	size := len(bare.AppendProto(nil, raw)) + aroundTensor
 	for i := range r.Outputs {
 		t := &r.Outputs[i]
-		if size += len(t.Name) + aroundTensor; raw {
+		size += len(t.Name) + aroundTensor
+		if raw {
 			size += len(t.Raw)
 		} else {
 			size += contentsOf(t).size()
@@ -288,7 +293,8 @@ func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
 			size += fieldSize(contents.size())
 		}
 		b = appendField(openField(b, fieldOutputs, size), fieldName, t.Name)
-		if b = appendField(appendField(b, fieldDatatype, t.Datatype), fieldShape, shape); raw {
+		b = appendField(appendField(b, fieldDatatype, t.Datatype), fieldShape, shape)
+		if raw {
 			b = appendField(b, fieldRawOutputs, t.Raw)
 		} else {
 			b = contents.append(openField(b, fieldContents, contents.size()))

@@ -44,7 +44,8 @@ func FloatAt(t *Tensor, i int) float64 {
 
 // parse rounds a JSON number to the nearest value. A finite one that is too large is an error.
 func (h half) parse(word string) (bits uint64, err error) {
-	if bits, err = parseFloat(word, 8); err != nil {
+	bits, err = parseFloat(word, 8)
+	if err != nil {
 		return 0, err
 	}
 	v, sign := math.Abs(math.Float64frombits(bits)), bits>>48&halfSign

@@ -95,7 +95,8 @@ func parseNumbers(data []byte, d Datatype) ([]byte, error) {
 		case d == tensor.Bool:
 			var v bool
 			v, err = strconv.ParseBool(word)
-			if bits = 0; v {
+			bits = 0
+			if v {
 				bits = 1
 			}
 		default:
@@ -128,7 +129,8 @@ func readDecimal(text []byte, i, size int) (bits uint64, end int, ok bool) {
 	}
 	all := whole*powersOfTen[places] + fraction
 	v := float64(int64(all)) / float64(int64(powersOfTen[places]))
-	if bits, ok = math.Float64bits(v), all <= 1<<53; size == 8 {
+	bits, ok = math.Float64bits(v), all <= 1<<53
+	if size == 8 {
 		return bits | uint64(negative)<<63, end, ok
 	}
 	const dropped = 52 - 23 // bits of the mantissa; rounding twice errs only if they are exactly a half
@@ -148,7 +150,8 @@ func parseFloat(word string, size int) (bits uint64, err error) {
 		v = math.Inf(-1)
 	default:
 		// An FP32 value that is written out in full parses several times as quickly as FP64, and then needs no rounding.
-		if v, err = strconv.ParseFloat(word, 64); size == 4 && float64(float32(v)) != v {
+		v, err = strconv.ParseFloat(word, 64)
+		if size == 4 && float64(float32(v)) != v {
 			v, err = strconv.ParseFloat(word, 32)
 		}
 	}

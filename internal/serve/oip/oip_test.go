@@ -209,7 +209,8 @@ func FuzzReadProto(f *testing.F) {
 		}
 		for i, in := range p.GetInputs() {
 			want := Tensor{Name: in.GetName(), Datatype: Datatype(in.GetDatatype()), Shape: in.GetShape()}
-			if want.Raw, _ = rawContents(in.GetContents(), want.Datatype); r.Binary {
+			want.Raw, _ = rawContents(in.GetContents(), want.Datatype)
+			if r.Binary {
 				want.Raw = p.GetRawInputContents()[i]
 			}
 			if fmt.Sprint(want) != fmt.Sprint(r.Inputs[i]) {
@@ -253,7 +254,8 @@ func TestTheGeneratedCodeReadsOurResponses(t *testing.T) {
 			ModelName: "m", ModelVersion: r.Version, Id: r.ID, Outputs: []*pb.ModelInferResponse_InferOutputTensor{out},
 			Parameters: map[string]*pb.InferParameter{"a": {ParameterChoice: &pb.InferParameter_StringParam{StringParam: r.Parameters[0].Value}}},
 		}
-		if out.Contents = typed(&output); raw || out.GetContents() == nil {
+		out.Contents = typed(&output)
+		if raw || out.GetContents() == nil {
 			out.Contents, want.RawOutputContents = nil, [][]byte{output.Raw}
 		} else if again, err := rawContents(out.GetContents(), output.Datatype); err != nil || !bytes.Equal(again, output.Raw) {
 			t.Fatalf("%v was read as %x, %v", out, again, err)

@@ -113,7 +113,8 @@ func (e jsonParameter) decode() parameter {
 		}
 	default:
 		p.number, _ = strconv.ParseFloat(string(e.value), 64) // infinite if it is too large
-		if p.kind = integerValue; bytes.ContainsAny(e.value, ".eE") || p.number == 0 {
+		p.kind = integerValue
+		if bytes.ContainsAny(e.value, ".eE") || p.number == 0 {
 			p.kind = floatValue // -0 too
 		}
 	}
@@ -138,7 +139,8 @@ func (r *Request) adopt(p parameter) (err error) {
 		}
 		r.Timeout, err = timeout(p.number)
 	case "priority":
-		if r.Priority = 0; isNumber {
+		r.Priority = 0
+		if isNumber {
 			r.Priority = priority(p.number)
 		}
 	case "shopper":

@@ -38,7 +38,8 @@ func PeekJSONID(length string, body []byte) (id string, sure bool) {
 		word, rest, _ := bytes.Cut(rest, []byte{'"'})
 		depth += bytes.Count(between, []byte{'{'}) - bytes.Count(between, []byte{'}'})
 		if isID {
-			if last = word; string(bytes.TrimSpace(between)) != ":" {
+			last = word
+			if string(bytes.TrimSpace(between)) != ":" {
 				return "", false
 			}
 		}

@@ -33,12 +33,14 @@ func (r *Response) Pieces(h http.Header, binary bool, size int) (text iter.Seq[[
 			for part := range runsOf(t, size/textPerByte) {
 				// The part's own bracket stands where the comma belongs.
 				start := len(b)
-				if b = appendData(b, &part); comma {
+				b = appendData(b, &part)
+				if comma {
 					b[start] = ','
 				} else {
 					b = slices.Delete(b, start, start+1)
 				}
-				if b, comma = b[:len(b)-1], true; len(b) >= size/2 {
+				b, comma = b[:len(b)-1], true
+				if len(b) >= size/2 {
 					if !yield(b) {
 						return
 					}
@@ -62,7 +64,8 @@ func runsOf(t *Tensor, size int) iter.Seq[Tensor] {
 			if t.Datatype == tensor.Bytes {
 				const lengthBytes = 4
 				for s := range part.Strings() {
-					if count, end = count+1, end+lengthBytes+len(s); end >= size {
+					count, end = count+1, end+lengthBytes+len(s)
+					if end >= size {
 						break
 					}
 				}
@@ -70,7 +73,8 @@ func runsOf(t *Tensor, size int) iter.Seq[Tensor] {
 				count = min(len(rest), max(size, t.Datatype.Size())) / t.Datatype.Size()
 				end = count * t.Datatype.Size()
 			}
-			if part.Shape, part.Raw, rest = []int64{int64(count)}, rest[:end], rest[end:]; count == 0 || !yield(part) {
+			part.Shape, part.Raw, rest = []int64{int64(count)}, rest[:end], rest[end:]
+			if count == 0 || !yield(part) {
 				return
 			}
 		}

@@ -39,7 +39,8 @@ func TestAResponseInPiecesIsTheSameAsWhole(t *testing.T) {
 			if binary && strconv.Itoa(len(got)) != whole[oip.LengthHeader][0] {
 				t.Fatalf("%d bytes of text, want %s", len(got), whole[oip.LengthHeader])
 			}
-			if got = append(got, slices.Concat(raw...)...); !bytes.Equal(got, want) || pieced.Get("Content-Type") != whole.Get("Content-Type") {
+			got = append(got, slices.Concat(raw...)...)
+			if !bytes.Equal(got, want) || pieced.Get("Content-Type") != whole.Get("Content-Type") {
 				t.Fatalf("got %q, want %q", got, want)
 			}
 		}

@@ -66,12 +66,14 @@ func ReadRequestBody(length string, body []byte) (*Request, error) {
 		if err := cmp.Or(o.Parameters.take("binary_data", &binary), o.Parameters.each(parameter.refuse)); err != nil {
 			return nil, inTensor(name, err)
 		}
-		if r.Outputs = append(r.Outputs, name); !binary {
+		r.Outputs = append(r.Outputs, name)
+		if !binary {
 			r.Plain = append(r.Plain, name)
 		}
 	}
 	if len(r.Outputs) > 0 {
-		if r.Binary = len(r.Plain) < len(r.Outputs); !r.Binary {
+		r.Binary = len(r.Plain) < len(r.Outputs)
+		if !r.Binary {
 			r.Plain = nil
 		}
 	}
@@ -90,7 +92,8 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
 	if r.Timeout > 0 || r.Binary {
-		if b = append(b, `"parameters":{`...); r.Binary {
+		b = append(b, `"parameters":{`...)
+		if r.Binary {
 			b = append(b, `"binary_data_output":true,`...)
 		}
 		if r.Timeout > 0 {
@@ -159,7 +162,8 @@ func (r *Response) Write(h http.Header, binary bool) []byte { return r.Append(ni
 func readJSON(length string, body []byte, v usual, isRequest bool) (tail []byte, err error) {
 	n := len(body)
 	if length != "" {
-		if n, err = strconv.Atoi(length); err != nil || n < 0 || n > len(body) {
+		n, err = strconv.Atoi(length)
+		if err != nil || n < 0 || n > len(body) {
 			return nil, fmt.Errorf("%s is %.32q, and the body has %d bytes", LengthHeader, length, len(body))
 		}
 	}

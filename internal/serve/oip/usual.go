@@ -33,7 +33,8 @@ func (j *requestJSON) scan(text []byte) bool {
 		}
 		return false
 	})
-	if ok = ok && s.ended(); !ok {
+	ok = ok && s.ended()
+	if !ok {
 		*j = requestJSON{}
 	}
 	return ok
@@ -129,7 +130,8 @@ func (s *scanner) wholeNumbers() {
 			s.text = t[start:]
 			return
 		}
-		if start = end + 1; t[start] == ' ' {
+		start = end + 1
+		if t[start] == ' ' {
 			start++
 		}
 	}
@@ -145,15 +147,18 @@ func (s *scanner) number() bool {
 		return false
 	}
 	if end < len(t) && t[end] == '.' {
-		if start, end = end+1, digits(t, end+1); end == start {
+		start, end = end+1, digits(t, end+1)
+		if end == start {
 			return false
 		}
 	}
 	if end < len(t) && (t[end] == 'e' || t[end] == 'E') {
-		if start = end + 1; start < len(t) && (t[start] == '+' || t[start] == '-') {
+		start = end + 1
+		if start < len(t) && (t[start] == '+' || t[start] == '-') {
 			start++
 		}
-		if end = digits(t, start); end == start {
+		end = digits(t, start)
+		if end == start {
 			return false
 		}
 	}
@@ -259,7 +264,8 @@ func (j *responseJSON) scan(text []byte) bool {
 		}
 		return false
 	})
-	if ok = ok && s.ended(); !ok {
+	ok = ok && s.ended()
+	if !ok {
 		*j = responseJSON{}
 	}
 	return ok

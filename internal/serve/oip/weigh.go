@@ -172,7 +172,8 @@ func WeighJSON(length string, body []byte) (int64, error) {
 				// A flat list of numbers is counted without a look at each byte.
 				if mayBeFlat {
 					flat, _, _ := bytes.Cut(body[i+1:], []byte("]"))
-					if mayBeFlat = !containsAny(flat, `"[{}`); mayBeFlat {
+					mayBeFlat = !containsAny(flat, `"[{}`)
+					if mayBeFlat {
 						p.numbers += bytes.Count(flat, []byte(","))
 						i += len(flat)
 					}
@@ -183,7 +184,8 @@ func WeighJSON(length string, body []byte) (int64, error) {
 			open[depth] = c
 			depth++
 		case ']', '}':
-			if depth = max(depth-1, 0); depth <= len(tensor) {
+			depth = max(depth-1, 0)
+			if depth <= len(tensor) {
 				count = &p.fields
 			}
 		}

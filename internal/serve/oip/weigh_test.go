@@ -99,7 +99,8 @@ func FuzzWeightCoversWhatIsDecoded(f *testing.F) {
 			var before, after runtime.MemStats
 			runtime.ReadMemStats(&before)
 			decode() // so that the tables are built
-			if runtime.ReadMemStats(&after); int64(after.TotalAlloc-before.TotalAlloc) <= weight+slack {
+			runtime.ReadMemStats(&after)
+			if int64(after.TotalAlloc-before.TotalAlloc) <= weight+slack {
 				return // it can't keep more than it allocates, and collections are slow
 			}
 			runtime.GC()
@@ -107,7 +108,8 @@ func FuzzWeightCoversWhatIsDecoded(f *testing.F) {
 			decoded := decode()
 			runtime.GC()
 			runtime.ReadMemStats(&after)
-			if runtime.KeepAlive(decoded); int64(after.HeapAlloc)-int64(before.HeapAlloc) > weight+slack {
+			runtime.KeepAlive(decoded)
+			if int64(after.HeapAlloc)-int64(before.HeapAlloc) > weight+slack {
 				t.Errorf("it weighs %d bytes, and takes %d", weight, after.HeapAlloc-before.HeapAlloc)
 			}
 		}

@@ -21,7 +21,8 @@ type History struct {
 // Note adds an outcome, given the share of bad ones that is usual. An outlier stays one until a whole Window of its
 // outcomes has been no worse than usual.
 func (h *History) Note(bad bool, usual float64) {
-	if h.bad <<= 1; bad {
+	h.bad <<= 1
+	if bad {
 		h.bad |= 1
 	}
 	if share := h.Share(); share <= max(0, 2*usual-1.0/Window) {

@@ -20,7 +20,8 @@ func outlierTime(rates map[float64]int) map[float64]float64 {
 		usual := Usual(shares)
 		for i, rate := range of {
 			peers[i].Note(random.Float64() < rate, usual)
-			if shares[i] = peers[i].Share(); peers[i].Outlier() {
+			shares[i] = peers[i].Share()
+			if peers[i].Outlier() {
 				got[rate] += 1.0 / rounds / float64(rates[rate])
 			}
 		}

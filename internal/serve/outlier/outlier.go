@@ -41,7 +41,8 @@ type State struct {
 
 // Note adds an outcome, and reports whether the peer is now an outlier.
 func (s *State) Note(bad bool) bool {
-	if s.history <<= 1; bad {
+	s.history <<= 1
+	if bad {
 		s.history |= 1
 	}
 	return bad && bits.OnesCount8(s.history) >= minBadOfEight

@@ -70,14 +70,16 @@ func TestNoEjectionIsFinal(t *testing.T) {
 			"eject": func(*rapid.T) { p.eject(p.rule.Base, p.rule.Max) },
 			"wait":  func(t *rapid.T) { p.now += time.Duration(rapid.Int64Range(0, int64(time.Hour)).Draw(t, "ns")) },
 			"readmit": func(t *rapid.T) {
-				if p.Readmit(p.now); p.Ejected() {
+				p.Readmit(p.now)
+				if p.Ejected() {
 					t.Fatalf("%+v", p.State)
 				}
 			},
 			"restart": func(t *rapid.T) {
 				from := p.now
 				p.eject(p.rule.Base, p.rule.Max)
-				if p.Restart(p.now); p.ProbeAt()-p.now != p.now-from {
+				p.Restart(p.now)
+				if p.ProbeAt()-p.now != p.now-from {
 					t.Fatalf("an ejection of %v began again for %v", p.now-from, p.ProbeAt()-p.now)
 				}
 			},
@@ -110,7 +112,8 @@ func TestAReadmittedPeerStartsWithACleanHistory(t *testing.T) {
 			p.Note(true)
 		}
 		p.eject(p.rule.Base, p.rule.Base)
-		if p.Readmit(p.now); p.Note(true) {
+		p.Readmit(p.now)
+		if p.Note(true) {
 			t.Fatal("one bad outcome made it an outlier again")
 		}
 	})

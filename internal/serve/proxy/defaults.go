@@ -38,7 +38,8 @@ type overheard struct {
 
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
-	if h.Handler.Opened(c); c.Peer().Speaks(1) {
+	h.Handler.Opened(c)
+	if c.Peer().Speaks(1) {
 		h.session.backend.number.Send(c)
 	}
 }

@@ -68,7 +68,8 @@ func (b *Backend) sessionOf(token string) *session {
 			}
 		}
 		b.others[token] = b.newSession(token, seeds)
-		if b.opening = append(b.opening, b.others[token]); len(b.opening) == 1 {
+		b.opening = append(b.opening, b.others[token])
+		if len(b.opening) == 1 {
 			b.reviews.Set(b.env.Now() + reviewEvery)
 		}
 	}
@@ -111,7 +112,8 @@ func (s *session) review(now time.Duration) {
 func (b *Backend) review() {
 	now := b.env.Now()
 	b.opening = slices.DeleteFunc(b.opening, func(s *session) bool {
-		if s.review(now); s.settled && s.denied() {
+		s.review(now)
+		if s.settled && s.denied() {
 			b.end(s)
 		}
 		return s.settled

@@ -48,7 +48,8 @@ func (s *Server) noteLag(now, lag time.Duration, keys int) {
 	}
 	lag, inTurns, taken := t.lag/time.Duration(t.frames), loop.InTurns(), 1-t.excess
 	busy := float64(inTurns-t.inTurns) / float64(now-t.reviewed)
-	if t.lagging++; lag < targetLag || busy < fullShare || float64(t.keys) < minKeys*taken*float64(t.frames) {
+	t.lagging++
+	if lag < targetLag || busy < fullShare || float64(t.keys) < minKeys*taken*float64(t.frames) {
 		t.lagging, t.from, t.fromLag = 0, now, lag
 		taken = min(taken*(1+regainBy+max(1-busy, 0)/regainDivisor), 1)
 	} else if now-lag < t.cutAt+batchEvery { // these frames were sent before the last cut was known
@@ -74,7 +75,8 @@ func (c *Reserver) reviewExcess() {
 			shares = append(shares, l.excess)
 		}
 	}
-	if c.excess = 0; len(shares) >= c.majority {
+	c.excess = 0
+	if len(shares) >= c.majority {
 		slices.Sort(shares)
 		c.excess = shares[c.majority-1]
 	}

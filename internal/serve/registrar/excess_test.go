@@ -95,7 +95,8 @@ func TestRegistrarsServeWhatTheyCanOfAFloodAndTheRestIsRefusedAtOnce(t *testing.
 		f := newFlood(t, uint64(i))
 		f.play(load, 4*time.Second)
 		won, refused, late := f.play(load, 5*time.Second)
-		if t.Logf("offered %.2f: won %.3f, refused %.3f, late %.3f", load, won, refused, late); won < 0.85 || late > 0.01*load {
+		t.Logf("offered %.2f: won %.3f, refused %.3f, late %.3f", load, won, refused, late)
+		if won < 0.85 || late > 0.01*load {
 			t.Fail()
 		}
 		f.play(0.8, 2*time.Second)

@@ -153,8 +153,10 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 		if h.renewal != handle { // it has been released, or has asked again
 			return
 		}
-		if h.renewal = 0; v == Won {
-			if h.extend(c.sleep.Local(asked) + Window); h.OnRenewal != nil {
+		h.renewal = 0
+		if v == Won {
+			h.extend(c.sleep.Local(asked) + Window)
+			if h.OnRenewal != nil {
 				h.OnRenewal()
 			}
 			h.confirm(true)

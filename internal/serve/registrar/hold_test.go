@@ -21,7 +21,8 @@ func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 	h := c.held()
 	for range 25 {
 		c.RunFor(4 * time.Second)
-		if c.expect(1, 7, Duplicate, ms); !h.Stands(c.nodes[0].Now()) {
+		c.expect(1, 7, Duplicate, ms)
+		if !h.Stands(c.nodes[0].Now()) {
 			t.Fatalf("the hold has lapsed at %v", c.Now())
 		}
 	}
@@ -41,7 +42,8 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 		c.RunFor(Window)
 	}
 	c.RunFor(3 * Keep)
-	if c.expect(1, 7, Duplicate, ms); !h.Stands(c.nodes[0].Now()) {
+	c.expect(1, 7, Duplicate, ms)
+	if !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed")
 	}
 }
@@ -64,7 +66,8 @@ func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
 	c.nodes[0].Wake(length)
 	c.registrars[0].Wake(length)
 	until := h.Until()
-	if c.RunFor(Keep); h.Until() > until {
+	c.RunFor(Keep)
+	if h.Until() > until {
 		t.Error("the hold has been renewed")
 	}
 }
@@ -86,7 +89,8 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 		c.Run(from + 20*time.Second) // so the other winner is forgotten too
 		back()
 		for range 100 {
-			if c.RunFor(2 * heartbeatEvery); h.Stands(c.nodes[0].Now()) {
+			c.RunFor(2 * heartbeatEvery)
+			if h.Stands(c.nodes[0].Now()) {
 				t.Fatalf("%s: it stands %v later", name, c.Now()-from)
 			}
 		}
@@ -104,7 +108,8 @@ func TestRegistrarsOfRevision0AreSentNoRenewal(t *testing.T) {
 	c.join(node.Peer{Role: node.Dispatcher, Name: "d"})
 	c.RunFor(10 * ms)
 	h := c.held()
-	if c.RunFor(Window); h.Stands(c.nodes[0].Now()) {
+	c.RunFor(Window)
+	if h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold stands, though only one registrar can renew it")
 	}
 }
@@ -146,14 +151,16 @@ func TestARegistrarSkipsItsWaitOnlyIfItIsOlderThanTheClustersFirstGrant(t *testi
 	c.join(node.Peer{Role: node.Dispatcher, Name: "first"})
 	c.reservers[0].UnusedAt(c.nodes[0].Now())
 	c.RunFor(400 * ms)
-	if c.expect(0, 7, Won, ms); !servers[0].Voting() {
+	c.expect(0, 7, Won, ms)
+	if !servers[0].Voting() {
 		t.Error("a new cluster's registrar doesn't say that it votes")
 	}
 	servers = restart()
 	c.join(node.Peer{Role: node.Dispatcher, Name: "second"})
 	c.RunFor(time.Second)
 	c.expect(0, 7, Unknown, ms)
-	if c.expect(1, 7, Unknown, ms); servers[0].Voting() {
+	c.expect(1, 7, Unknown, ms)
+	if servers[0].Voting() {
 		t.Error("a restarted registrar says that it votes")
 	}
 }
@@ -168,7 +175,8 @@ func TestAHoldHasLapsedInTheFirstTurnAfterASleep(t *testing.T) {
 		var stands bool
 		n.Post(func() { stands = h.Stands(n.Now()) })
 		n.Wake(length)
-		if c.RunFor(Window); stands != want || h.Stands(n.Now()) != want {
+		c.RunFor(Window)
+		if stands != want || h.Stands(n.Now()) != want {
 			t.Errorf("after %v it stands: %v at once, and %v later", length, stands, h.Stands(n.Now()))
 		}
 	}
@@ -188,7 +196,8 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 			n.Wake(length)
 			c.RunFor(cutFor)
 			n.Heal(1)
-			if c.RunFor(Keep); len(got) != 1 || got[0] != want {
+			c.RunFor(Keep)
+			if len(got) != 1 || got[0] != want {
 				t.Errorf("after a sleep of %v and a cut of %v more, it is confirmed: %v", length, cutFor, got)
 			}
 		}
@@ -199,7 +208,8 @@ func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
 func (c *cluster) pinned() *Hold {
 	h, n, confirmed := c.held(), c.nodes[0], false
 	n.Post(func() { h.Confirm(n.Now()+30*time.Second, n.Now()+time.Second, func(ok bool) { confirmed = ok }) })
-	if c.RunFor(10 * ms); !confirmed {
+	c.RunFor(10 * ms)
+	if !confirmed {
 		c.t.Fatalf("it isn't confirmed")
 	}
 	return h

@@ -95,7 +95,8 @@ func (k *keySet) spaceAt(place uint32) config.Space {
 }
 
 func (c *chunk) put(i uint32, e entry, space config.Space) {
-	if c.entries[i] = e; c.spaces == nil && space != 0 {
+	c.entries[i] = e
+	if c.spaces == nil && space != 0 {
 		c.spaces = new([chunkGrants]config.Space)
 	}
 	if c.spaces != nil {

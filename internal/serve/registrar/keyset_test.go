@@ -30,7 +30,8 @@ func TestKeySetMatchesAMap(t *testing.T) {
 				old, known := model[key]
 				if rnd.IntN(8) == 0 {
 					off := rnd.Uint32N(2)
-					if set.giveBack(Key{Hash: key}, old.tick+off); off == 0 && !old.shared {
+					set.giveBack(Key{Hash: key}, old.tick+off)
+					if off == 0 && !old.shared {
 						delete(model, key)
 					}
 					continue

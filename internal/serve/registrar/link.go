@@ -202,7 +202,8 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	if len(l.owed) == 0 {
 		c.live |= l.bit
 	}
-	if l.excess, l.nextExcess = l.nextExcess, 0; l.excess > 0 || c.excess > 0 {
+	l.excess, l.nextExcess = l.nextExcess, 0
+	if l.excess > 0 || c.excess > 0 {
 		c.reviewExcess()
 	}
 	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reached() {
@@ -228,7 +229,8 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 func (l *link) hearUptime(uptime time.Duration) {
 	c, now := l.reserver, l.reserver.env.Now()
 	if slept := c.sleep.Observe(l.clock, l.owed[0].stamp, uptime, now); slept > 0 {
-		if cmp.Or(c.direct, c).age(slept); slept > silentAfter {
+		cmp.Or(c.direct, c).age(slept)
+		if slept > silentAfter {
 			c.env.Log().Warn("this host's clock has stood still", "for", slept)
 		}
 	} else if first := cmp.Or(c.direct, c); l.owed[0].sent > first.suspectedAt {
@@ -250,7 +252,8 @@ func (l *link) record(b *batch, f []byte) bool {
 			return false
 		}
 		cl := &b.reservations[i]
-		if cl.refused |= l.bit; vote(r[4]) == held {
+		cl.refused |= l.bit
+		if vote(r[4]) == held {
 			cl.heldAt(l.bit, holder(le.Uint32(r[5:])))
 		}
 	}

@@ -199,7 +199,8 @@ func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
 // Uptimes returns each registrar's uptime, or node.Never. It is nil unless a majority is reached.
 func (c *Reserver) Uptimes() (uptimes []time.Duration) {
-	if c = c.way(); c.Reached() {
+	c = c.way()
+	if c.Reached() {
 		for _, l := range c.links {
 			uptime := node.Never
 			if c.live&l.bit != 0 {
@@ -231,7 +232,8 @@ func (c *Reserver) age(slept time.Duration) {
 	if c.indirect != nil {
 		c.indirect.age(slept)
 	}
-	if c.untold += slept; c.untold > node.MaxHiddenSleep {
+	c.untold += slept
+	if c.untold > node.MaxHiddenSleep {
 		c.started, c.untold = c.started+node.ClockBreak, 0
 	}
 	c.suspect(slept)
@@ -251,7 +253,8 @@ func (c *Reserver) stamp(b *batch) {
 
 // Hurry says that a verdict is now being waited for. Registrars that are short of CPU are spared the small batches.
 func (c *Reserver) Hurry() {
-	if c = c.way(); len(c.filling.reservations) > 0 && c.excess == 0 {
+	c = c.way()
+	if len(c.filling.reservations) > 0 && c.excess == 0 {
 		now := c.env.Now()
 		c.sendBy(max(now, min(c.lastSent+hurryEvery, now+(c.filling.soonest-now)/hurryDivisor)))
 	}
@@ -280,7 +283,8 @@ func (c *Reserver) Close() {
 
 func (c *Reserver) add(cl reservation) {
 	b, now := c.filling, c.env.Now()
-	if cl.by, cl.contestEnds = min(cl.by, now+Patience), node.Never; c.refuse(cl, now) {
+	cl.by, cl.contestEnds = min(cl.by, now+Patience), node.Never
+	if c.refuse(cl, now) {
 		return
 	}
 	b.add(cl)
@@ -326,7 +330,8 @@ func (c *Reserver) send() {
 	if c.Reached() {
 		for _, l := range c.links {
 			if c.live&l.bit != 0 {
-				if l.send(b); c.WritesAtOnce {
+				l.send(b)
+				if c.WritesAtOnce {
 					node.Flush(l.conn)
 				}
 			}
@@ -358,7 +363,8 @@ func (c *Reserver) settleDue() {
 	c.expireAt = node.Never
 	for i := 0; i < len(c.sent); {
 		b := c.sent[i]
-		if c.settle(b); b.open > 0 {
+		c.settle(b)
+		if b.open > 0 {
 			c.settleAt(b.soonest)
 			i++
 		} else {

@@ -79,7 +79,8 @@ func (c *cluster) reserve(who int, key uint64, within time.Duration) *asked {
 func (c *cluster) expect(who int, key uint64, want Verdict, within time.Duration) {
 	c.t.Helper()
 	a := c.reserve(who, key, 100*ms)
-	if c.RunFor(150 * ms); len(a.verdicts) != 1 || a.verdicts[0] != want || a.when-a.at > within {
+	c.RunFor(150 * ms)
+	if len(a.verdicts) != 1 || a.verdicts[0] != want || a.when-a.at > within {
 		c.t.Fatalf("key %d: got %v after %v, want %v within %v", key, a.verdicts, a.when-a.at, want, within)
 	}
 }
@@ -152,7 +153,8 @@ func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 		got, n := Unknown, c.nodes[1]
 		tell := func(v Verdict) { got = v }
 		n.Post(func() { c.reservers[1].ReserveForClient(Key{Hash: key}, attemptNumber, n.Now()+100*ms, n.Now(), tell) })
-		if c.RunFor(10 * ms); got != want {
+		c.RunFor(10 * ms)
+		if got != want {
 			t.Fatalf("key %d for attempt %d: got %v, want %v", key, attemptNumber, got, want)
 		}
 	}
@@ -232,7 +234,8 @@ func TestReservationsWaitForCompanyUnlessHurried(t *testing.T) {
 		c.RunFor(20 * ms)
 		longest, want := time.Duration(0), batchEvery+ms
 		for _, a := range c.reservations {
-			if longest = max(longest, a.when-a.at); !slices.Equal(a.verdicts, []Verdict{Won}) {
+			longest = max(longest, a.when-a.at)
+			if !slices.Equal(a.verdicts, []Verdict{Won}) {
 				t.Fatalf("key %d: %v", a.key, a.verdicts)
 			}
 		}
@@ -307,7 +310,8 @@ func TestGrantsReadAfterAPauseWinAndFreeNothing(t *testing.T) {
 	c.RunFor(Keep + time.Second)
 	c.expect(1, 7, Won, ms)
 	c.nodes[0].Resume()
-	if c.RunFor(10 * ms); first.verdicts[0] != Unknown {
+	c.RunFor(10 * ms)
+	if first.verdicts[0] != Unknown {
 		t.Fatalf("the paused reserver got %v", first.verdicts)
 	}
 	c.expect(1, 7, Duplicate, ms)
@@ -328,7 +332,8 @@ func TestMostClientsFollowsTheLiving(t *testing.T) {
 	c.RunFor(400 * ms)
 	before := c.reservers[1].MaxClients()
 	c.nodes[0].Pause()
-	if c.RunFor(reportFor + 300*ms); before != 8 || c.reservers[1].MaxClients() != 2 {
+	c.RunFor(reportFor + 300*ms)
+	if before != 8 || c.reservers[1].MaxClients() != 2 {
 		t.Fatalf("got %d and then %d, want 8 and then 2", before, c.reservers[1].MaxClients())
 	}
 }

@@ -20,7 +20,8 @@ func TestTheWaitCountsFromTheStartHoweverLongTheOutage(t *testing.T) {
 			c.start(i, false)
 		}
 		want := c.Now() + LookBack
-		if c.RunUntil(2*Keep, c.reservers[0].Reachable); c.Now() < want || c.Now() > want+2*heartbeatEvery {
+		c.RunUntil(2*Keep, c.reservers[0].Reachable)
+		if c.Now() < want || c.Now() > want+2*heartbeatEvery {
 			t.Errorf("after %v down, they vote at %v, want from %v", down, c.Now(), want)
 		}
 	}
@@ -39,7 +40,8 @@ func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
 			a, n := &asked{}, c.nodes[0]
 			c.reservations = append(c.reservations, a)
 			n.Post(func() { c.reservers[0].ReserveSentAfter(Key{Hash: key}, 0, key, n.Now()+20*ms, n.Now()-age) })
-			if c.RunFor(25 * ms); a.verdicts[0] == Won || c.Now() > want+Keep {
+			c.RunFor(25 * ms)
+			if a.verdicts[0] == Won || c.Now() > want+Keep {
 				break
 			}
 		}

@@ -158,7 +158,8 @@ func (s *sender) count(due uint64, v Verdict) {
 	case v != Won:
 		s.lost++
 	default:
-		if s.won++; int(s.won)%timeOneIn == 0 {
+		s.won++
+		if int(s.won)%timeOneIn == 0 {
 			s.waits = append(s.waits, s.loop.Now()-time.Duration(due))
 		}
 	}

@@ -228,7 +228,8 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 		v, rival := passed, holder(0)
 		if at := reservations[i*reservationBytes:]; grants {
 			key, h, from := n.key(i, at), holder(le.Uint32(at[keyBytes:])), s.keys.next
-			if v, rival = s.keys.grant(key, h, tick, renew); v == granted && (i+1)*pinBytes <= len(n.pins) {
+			v, rival = s.keys.grant(key, h, tick, renew)
+			if v == granted && (i+1)*pinBytes <= len(n.pins) {
 				if how := pin(le.Uint16(n.pins[i*pinBytes:])); how != 0 && !s.pins.set(key, h, how, now) {
 					v = passed
 				}

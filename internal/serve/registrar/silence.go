@@ -51,7 +51,8 @@ func (l *link) askForGuard() {
 	if c := l.reserver; c.guard != 0 && !l.old {
 		b := l.conn.Reserve(kindGuard, guardBytes, 0)
 		le.PutUint32(b, uint32(c.guard))
-		if b[numberBytes] = 0; c.direct != nil {
+		b[numberBytes] = 0
+		if c.direct != nil {
 			b[numberBytes] = 1
 		}
 	}
@@ -61,13 +62,15 @@ func (l *link) askForGuard() {
 // goes through. So only the end of its latest one, if that is direct, shows that it has died.
 func (n *session) takeGuard(b []byte) {
 	n.guard = n.server.owner(wire.Proxy(le.Uint32(b)))
-	if n.guard.ended, n.guard.endsWith = false, n; b[numberBytes] != 0 {
+	n.guard.ended, n.guard.endsWith = false, n
+	if b[numberBytes] != 0 {
 		n.guard.endsWith = nil
 	}
 }
 
 func (n *session) hear(now time.Duration) {
-	if n.heard = now; n.guard != nil {
+	n.heard = now
+	if n.guard != nil {
 		n.guard.hear(now, now)
 	}
 }

@@ -80,7 +80,8 @@ func (c *cluster) lent() {
 	c.reservations = append(c.reservations, a)
 	handle, now := len(c.reservations)-1, c.nodes[0].Now()
 	c.reservers[0].ReserveSentAfter(Key{Hash: 7, Proxy: aProxy}, uint32(handle), uint64(handle), now+100*ms, now)
-	if c.RunFor(150 * ms); len(a.verdicts) != 1 || a.verdicts[0] != Won {
+	c.RunFor(150 * ms)
+	if len(a.verdicts) != 1 || a.verdicts[0] != Won {
 		c.t.Fatalf("got %v", a.verdicts)
 	}
 }
@@ -122,7 +123,8 @@ func TestOldNewsOfAProxyFreesNoKey(t *testing.T) {
 func TestTheKeysOfAProxyThatRunsOrHasLeftExpireAsUsual(t *testing.T) {
 	for _, leaves := range []bool{false, true} {
 		c := newCluster(t, 1, 3, 3)
-		if c.lent(); leaves {
+		c.lent()
+		if leaves {
 			c.reservers[2].ProxyLeft(aProxy)
 			c.RunFor(Keep + tickLength)
 		} else {

@@ -39,7 +39,8 @@ func (s *Server) survey(now time.Duration) {
 		}
 		return gone
 	})
-	if slices.Sort(s.stalls); len(s.stalls) > 0 {
+	slices.Sort(s.stalls)
+	if len(s.stalls) > 0 {
 		s.overall.stalls, s.overall.inService = s.stalls[(len(s.stalls)-1)/2], uint32(len(s.stalls))
 	}
 }
@@ -59,7 +60,8 @@ func (c *Reserver) MaxClients() int { return int(c.survey().clients) }
 // SetStalls sets the share of recent moments in which this dispatcher stalled, and whether to report it. It goes out
 // with the next frame.
 func (c *Reserver) SetStalls(share float64, report bool) {
-	if c.report.stalls = 0; report {
+	c.report.stalls = 0
+	if report {
 		c.report.stalls = max(uint32(share*million), 1)
 	}
 }

@@ -30,7 +30,8 @@ type farEnd struct {
 func (c *Reserver) reviewTunnels(now time.Duration) {
 	switch {
 	case c.Peers == nil || c.Reached():
-		if c.reachedAt = now; c.indirect != nil && len(c.indirect.sent)+len(c.indirect.filling.reservations) == 0 {
+		c.reachedAt = now
+		if c.indirect != nil && len(c.indirect.sent)+len(c.indirect.filling.reservations) == 0 {
 			c.indirect.Close()
 			c.indirect = nil
 		}

@@ -75,7 +75,8 @@ func TestAReplyIsJudgedByTheNewestRoutes(t *testing.T) {
 		{wire.Target("ads", ""), wire.Reply{Outcome: wire.Invalid, Version: 4}, wire.Unavailable},
 		{wire.Target("none", ""), wire.Reply{Outcome: wire.Invalid, Version: 5}, wire.Invalid},
 	} {
-		if v.vet(&pending{query: wire.Query{ModelVersion: c.target}}, &c.reply); c.reply.Outcome != c.want {
+		v.vet(&pending{query: wire.Query{ModelVersion: c.target}}, &c.reply)
+		if c.reply.Outcome != c.want {
 			t.Errorf("case %d ends %v, not %v", i, c.reply.Outcome, c.want)
 		}
 	}

@@ -54,7 +54,8 @@ func (r *Router) look(p *pending) {
 // hangUpOn closes the connection of an attempt that has run out of time, unless its reply has arrived during this turn.
 func (r *Router) hangUpOn(p *pending, l *link) {
 	tag := p.query.Tag
-	if node.Drain(l.conn); r.tagged(l, tag) != nil {
+	node.Drain(l.conn)
+	if r.tagged(l, tag) != nil {
 		l.hangUp()
 		r.hungUp = true
 	}
@@ -91,7 +92,8 @@ func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 	}
 	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
 	if !l.conn.Peer().Speaks(1) { // it judges the ID by By alone
-		if m.By, m.Sent = min(m.By, m.Sent+leeway(q, p.dated)+registrar.Patience), 0; m.By <= r.sleep.Stamp(now) {
+		m.By, m.Sent = min(m.By, m.Sent+leeway(q, p.dated)+registrar.Patience), 0
+		if m.By <= r.sleep.Stamp(now) {
 			return false
 		}
 	} else if coming {
@@ -106,10 +108,12 @@ func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 
 func (l *link) verdict(v wire.Verdict) {
 	r, now := l.router, l.router.env.Now()
-	if l.verdictsOwed--; v.Holder == wire.UnknownHolder {
+	l.verdictsOwed--
+	if v.Holder == wire.UnknownHolder {
 		return
 	}
-	if l.owesVerdictSince = 0; l.verdictsOwed > 0 {
+	l.owesVerdictSince = 0
+	if l.verdictsOwed > 0 {
 		l.owesVerdictSince = now
 	}
 	if p := r.doubts[v.Attempt]; p != nil && p.holder != wire.ThisAttempt {

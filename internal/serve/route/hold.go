@@ -65,7 +65,8 @@ func (h *Hold) publish() { h.local.Store(int64(h.router.sleep.Local(h.until))) }
 func (h *Hold) Release() {
 	r, last := h.router, len(h.router.holds)-1
 	r.holds[h.index], r.holds[last].index = r.holds[last], h.index
-	if r.holds[last], r.holds = nil, r.holds[:last]; h.asked != 0 {
+	r.holds[last], r.holds = nil, r.holds[:last]
+	if h.asked != 0 {
 		delete(r.renewing, h.attempt)
 	}
 }
@@ -77,7 +78,8 @@ func (r *Router) renewHolds() {
 		if h.until-now > renewWithin {
 			continue
 		}
-		if h.publish(); now > h.until || now-h.asked < renewAgainAfter {
+		h.publish()
+		if now > h.until || now-h.asked < renewAgainAfter {
 			continue
 		}
 		if l := r.renewer(h); l != nil {
@@ -93,7 +95,8 @@ func (r *Router) renewer(h *Hold) (found *link) {
 	for range r.links {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
 		if l := r.links[r.lastAsked]; l.live && !l.dormant && l.conn.Peer().Speaks(1) && l.vouches(h.since()) {
-			if found = l; !l.noRegistrars && !l.stalled {
+			found = l
+			if !l.noRegistrars && !l.stalled {
 				break
 			}
 		}

@@ -146,7 +146,8 @@ func (r *Router) housekeep() {
 		l.tick(round && !l.spare)
 		l.tickSides()
 	}
-	if r.renewHolds(); len(r.held) > 0 {
+	r.renewHolds()
+	if len(r.held) > 0 {
 		r.wakeBy(r.env.Now())
 	}
 	if r.membership.Subsetted() {
@@ -218,7 +219,8 @@ func (r *Router) idleGateway() bool {
 
 // tick dials, pings or gives up on the dispatcher, as needed. In a round of leveling it pings in any case.
 func (l *link) tick(round bool) {
-	if l.redialed = false; !round && !l.needsPing() {
+	l.redialed = false
+	if !round && !l.needsPing() {
 		l.dormant = l.dormant || l.resting()
 		return
 	}
@@ -235,7 +237,8 @@ func (l *link) tick(round bool) {
 			l.live, l.err = false, errSilent
 			l.router.reselect()
 		}
-		if l.ping(); round {
+		l.ping()
+		if round {
 			l.roundPing = l.pinged
 		}
 	}
@@ -335,7 +338,8 @@ func (l *link) Opened(c node.Conn) {
 // Closed dials again at once if the connection was of use, since a dispatcher closes one on which it is too late to respond.
 func (l *link) Closed(_ node.Conn, err error) {
 	again := l.greeted && l.main.willing()
-	if l.drop(err); again {
+	l.drop(err)
+	if again {
 		l.redial()
 	}
 }
@@ -357,7 +361,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	var err error
 	switch kind {
 	case wire.KindReply:
-		if err = l.reply.Parse(body); err == nil {
+		err = l.reply.Parse(body)
+		if err == nil {
 			l.router.reply(l, &l.reply)
 		}
 	case wire.KindTiming:
@@ -369,12 +374,14 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		err = json.Unmarshal(body, &l.models)
 	case wire.KindStatus:
 		var s wire.Status
-		if err = s.Parse(body); err == nil {
+		err = s.Parse(body)
+		if err == nil {
 			err = l.status(&s)
 		}
 	case wire.KindLoad:
 		var report wire.Load
-		if err = report.Parse(body); err == nil && l.main == l {
+		err = report.Parse(body)
+		if err == nil && l.main == l {
 			report.Echo = l.router.sleep.Local(report.Echo)
 			l.load(report)
 		}
@@ -386,7 +393,8 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		err = l.intake.Parse(body)
 	case wire.KindVerdict:
 		var v wire.Verdict
-		if err = v.Parse(body); err == nil {
+		err = v.Parse(body)
+		if err == nil {
 			l.verdict(v)
 		}
 	case wire.KindTrace:
@@ -395,17 +403,20 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		l.won(body)
 	case wire.KindRenewed:
 		var m wire.Renewed
-		if err = m.Parse(body); err == nil {
+		err = m.Parse(body)
+		if err == nil {
 			l.router.renewed(m)
 		}
 	case wire.KindRenewal:
 		var m wire.Renewal
-		if err = m.Parse(body); err == nil {
+		err = m.Parse(body)
+		if err == nil {
 			l.renewal(m)
 		}
 	case wire.KindClock:
 		var m wire.Clock
-		if err = m.Parse(body); err == nil {
+		err = m.Parse(body)
+		if err == nil {
 			l.hearClock(m)
 		}
 	case wire.KindMembership:
@@ -492,7 +503,8 @@ func (r *Router) learn(membership config.Membership) {
 		r.subset.rank(&membership)
 		for _, l := range r.links {
 			i := slices.IndexFunc(r.subset.ranked, func(c candidate) bool { return c.addr == l.addr })
-			if l.listed = i >= 0; l.listed {
+			l.listed = i >= 0
+			if l.listed {
 				r.subset.ranked[i].link = l
 			}
 		}

@@ -238,7 +238,8 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}
-	if p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp())); p.waiting {
+	p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp()))
+	if p.waiting {
 		l.waitingBytes += len(q.Rows.Data)
 	} else {
 		l.write(&w, p.dated, hold)
@@ -319,7 +320,8 @@ func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duratio
 	if r.versions.split {
 		s = r.spreaderFor(q)
 	}
-	if s.serial++; r.open.count() > 0 {
+	s.serial++
+	if r.open.count() > 0 {
 		s.serial = 0
 	}
 	switch {
@@ -343,7 +345,8 @@ func (r *Router) randomLink() (chosen *link) {
 	n := 0
 	for _, l := range r.links {
 		if l.usable() && !l.dormant {
-			if n++; r.env.Rand().IntN(n) == 0 {
+			n++
+			if r.env.Rand().IntN(n) == 0 {
 				chosen = l
 			}
 		}
@@ -410,7 +413,8 @@ func (r *Router) finish(p *pending) {
 	if p.asked {
 		delete(r.doubts, p.query.Attempt)
 	}
-	if r.result.grant = (grant{}); p.heldUntil != node.Never {
+	r.result.grant = (grant{})
+	if p.heldUntil != node.Never {
 		r.result.grant = grant{p.query.Key, p.query.Attempt, p.dated, p.heldUntil}
 	}
 	r.open.remove(p)
@@ -432,7 +436,8 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		return
 	}
 	r.versions.vet(p, &r.result.Reply)
-	if r.result.Handle = p.handle; r.result.Outcome <= wire.DeadlineExceeded {
+	r.result.Handle = p.handle
+	if r.result.Outcome <= wire.DeadlineExceeded {
 		r.finish(p)
 	} else {
 		r.attemptFailed(p, l)

@@ -225,7 +225,8 @@ func TestASlowClientStaysOnlyWithALargeCell(t *testing.T) {
 
 func TestSparseTrafficIsNotHeld(t *testing.T) {
 	r := newRig(Options{}, 1)
-	if r.load(100, 3*ms); r.stubs[0].longestWait != 0 {
+	r.load(100, 3*ms)
+	if r.stubs[0].longestWait != 0 {
 		t.Errorf("a query was held for %v", r.stubs[0].longestWait)
 	}
 }
@@ -280,12 +281,14 @@ func TestDispatchersWithoutRegistrarsAreAvoidedUnlessAllAre(t *testing.T) {
 	r := newRig(Options{}, 1e6, 1e6, 0)
 	r.stubs[0].status.NoRegistrars = true
 	r.RunFor(100 * ms)
-	if r.load(200, ms); r.stubs[0].products != 0 {
+	r.load(200, ms)
+	if r.stubs[0].products != 0 {
 		t.Errorf("it got %d products", r.stubs[0].products)
 	}
 	r.stubs[1].status.NoRegistrars, r.stubs[2].status.NoRegistrars = true, true
 	r.RunFor(100 * ms)
-	if r.load(200, ms); r.stubs[0].products == 0 || r.stubs[2].products != 0 {
+	r.load(200, ms)
+	if r.stubs[0].products == 0 || r.stubs[2].products != 0 {
 		t.Errorf("in an outage, a cell got %d products and the standby %d", r.stubs[0].products, r.stubs[2].products)
 	}
 }
@@ -304,7 +307,8 @@ func TestShortDeadlineEndsAloneAndNoReplyFollows(t *testing.T) {
 			r.expect(t, after, wire.Predicted, false)
 			r.expect(t, r.send(Query{Deadline: short}), wire.Predicted, false)
 		}
-		if r.RunFor(2 * forgetAfter); len(r.strays) != 0 || len(r.links[0].sides) != 0 {
+		r.RunFor(2 * forgetAfter)
+		if len(r.strays) != 0 || len(r.links[0].sides) != 0 {
 			t.Errorf("%v: %d side connections are left, and these late replies arrived: %+v", short, len(r.links[0].sides), r.strays)
 		}
 	}
@@ -324,7 +328,8 @@ func TestLastResorts(t *testing.T) {
 	r := newRig(Options{}, 0, 0)
 	r.stubs[0].status.Leaving = true
 	r.RunFor(100 * ms)
-	if r.load(10, ms); r.Ready() || r.stubs[0].products != 0 || r.stubs[1].products == 0 {
+	r.load(10, ms)
+	if r.Ready() || r.stubs[0].products != 0 || r.stubs[1].products == 0 {
 		t.Errorf("Ready is %v, and the dispatchers got %d and %d products", r.Ready(), r.stubs[0].products, r.stubs[1].products)
 	}
 	r.stubs[1].Kill()

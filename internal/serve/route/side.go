@@ -122,7 +122,8 @@ func (l *link) tickSides() {
 			l.sides = slices.Delete(l.sides, i, i+1)
 			s.drop(nil)
 		} else {
-			if s.tick(false); s.greeted && s.waitingBytes > 0 {
+			s.tick(false)
+			if s.greeted && s.waitingBytes > 0 {
 				s.sendWaiting(l.router.env.Now())
 			}
 			if l.live && l.quiet <= 1 {

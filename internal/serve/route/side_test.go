@@ -56,7 +56,8 @@ func TestARouterFollowsAClusterThatIsFoundedAnew(t *testing.T) {
 		r.membership = m
 		r.stubs[0].Kill()
 		r.start(0, 1)
-		if r.RunFor(time.Second); r.Membership().Cluster != m.Cluster || len(r.Membership().Dispatchers) != len(m.Dispatchers) {
+		r.RunFor(time.Second)
+		if r.Membership().Cluster != m.Cluster || len(r.Membership().Dispatchers) != len(m.Dispatchers) {
 			t.Fatalf("it has %+v, want %+v", r.Membership(), m)
 		}
 	}
@@ -148,12 +149,14 @@ func TestAConnectionIsKeptWhileBytesComeOnAnotherToItsDispatcher(t *testing.T) {
 		r.RunFor(10 * ms)
 		r.stubs[0].Pause()
 		for range 40 {
-			if r.RunFor(100 * ms); bytesCome {
+			r.RunFor(100 * ms)
+			if bytesCome {
 				(&link{router: r.Router, main: r.linkTo("addr0")}).Receiving(nil)
 			}
 		}
 		r.stubs[0].Resume()
-		if r.RunFor(time.Second); len(r.done[h]) != 1 || (r.done[h][0].Outcome == wire.Predicted) != bytesCome {
+		r.RunFor(time.Second)
+		if len(r.done[h]) != 1 || (r.done[h][0].Outcome == wire.Predicted) != bytesCome {
 			t.Errorf("bytes come: %v; it ended as %+v", bytesCome, r.done[h])
 		}
 	}

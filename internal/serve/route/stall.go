@@ -27,7 +27,8 @@ const (
 // waits for the queries' write instead of cutting their run in two.
 func (l *link) probe(deadline, now, hold time.Duration) {
 	l.patience = time.Duration(float64(deadline) * min(max(l.share*patiencePerShare, minPatienceShare), maxPatienceShare))
-	if l.unheard++; l.owesSince != 0 || l.unheard < queriesPerProbe || float64(now-l.heard) <= float64(deadline)*probeShare {
+	l.unheard++
+	if l.owesSince != 0 || l.unheard < queriesPerProbe || float64(now-l.heard) <= float64(deadline)*probeShare {
 		return
 	}
 	if hold > 0 {
@@ -75,7 +76,8 @@ func (r *Router) mayEject(one *link) bool {
 	var total, ejected float64
 	for _, l := range r.links {
 		if l.willing() && !l.dormant {
-			if total += l.weight; l.stalled {
+			total += l.weight
+			if l.stalled {
 				ejected += l.weight
 			}
 		}

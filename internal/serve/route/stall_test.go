@@ -42,7 +42,8 @@ func TestAStalledDispatcherIsPassedOverWhileOtherCellsAreLeft(t *testing.T) {
 		}
 		r.expect(t, 1, wire.Predicted, false)
 		had := r.stubs[0].products
-		if r.load(200, ms/16); r.stubs[0].products == had {
+		r.load(200, ms/16)
+		if r.stubs[0].products == had {
 			t.Errorf("%s: the first dispatcher gets nothing after its stall", name)
 		}
 	}
@@ -63,7 +64,8 @@ func TestAnIdleGatewayPingsSeldomAndStillNoticesSilence(t *testing.T) {
 		t.Errorf("idle: %d pings a second, and %d dispatchers are live", pings, r.Live())
 	}
 	r.stubs[1].Pause()
-	if r.RunFor(idlePingGap + silentPings*wire.PingEvery); r.Live() != 1 {
+	r.RunFor(idlePingGap + silentPings*wire.PingEvery)
+	if r.Live() != 1 {
 		t.Errorf("%d dispatchers are live after one froze", r.Live())
 	}
 	r.send(Query{})
@@ -87,7 +89,8 @@ func TestAStallIsNoticedSoonOnAnyPath(t *testing.T) {
 			t.Errorf("with hops %v longer, it took %v", hop, took)
 		}
 		r.stubs[0].Resume()
-		if r.RunFor(ms + hop); first.stalled {
+		r.RunFor(ms + hop)
+		if first.stalled {
 			t.Errorf("with hops %v longer, it is still ejected after waking", hop)
 		}
 	}
@@ -100,7 +103,8 @@ func TestJitterEjectsNoOne(t *testing.T) {
 	r.RunFor(time.Second)
 	for range 20_000 {
 		r.send(Query{})
-		if r.RunFor(ms / 4); slices.ContainsFunc(r.links, func(l *link) bool { return l.stalled }) {
+		r.RunFor(ms / 4)
+		if slices.ContainsFunc(r.links, func(l *link) bool { return l.stalled }) {
 			t.Fatalf("a dispatcher was ejected at %v", r.Now())
 		}
 	}
@@ -137,7 +141,8 @@ func TestALongStallDoesNotHideTheNext(t *testing.T) {
 	r.stubs[0].Pause()
 	r.RunFor(time.Second)
 	r.stubs[0].Resume()
-	if r.RunFor(ms); r.linkTo("addr0").slowTrip() > 2*ms {
+	r.RunFor(ms)
+	if r.linkTo("addr0").slowTrip() > 2*ms {
 		t.Errorf("the path now seems to take %v", r.linkTo("addr0").slowTrip())
 	}
 }

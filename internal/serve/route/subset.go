@@ -81,7 +81,8 @@ func (s *subset) width() int { return max(config.MinSubset, s.needed, s.neededBe
 // note adds products that were sent, and reports whether the subset must be wider for them.
 func (s *subset) note(products int, now time.Duration) (wider bool) {
 	s.products = s.products/(1+float64(now-s.measured)/float64(loadWindow)) + float64(products)
-	if s.measured = now; s.cellWeight == 0 {
+	s.measured = now
+	if s.cellWeight == 0 {
 		return false
 	}
 	load := s.products / loadWindow.Seconds() / s.cellWeight
@@ -121,7 +122,8 @@ func (r *Router) chooseMembers() {
 		if l == nil {
 			continue
 		}
-		if l.spare = !member; member {
+		l.spare = !member
+		if member {
 			if l.dormant && l.live && l.owesSince == 0 {
 				l.ping()
 			}
@@ -164,7 +166,8 @@ func (r *Router) reselect() {
 		r.chooseMembers()
 	}
 	had := len(r.spread.members)
-	if r.reweigh(); had > 0 && len(r.spread.members) == 0 && !r.closed {
+	r.reweigh()
+	if had > 0 && len(r.spread.members) == 0 && !r.closed {
 		r.dialLost()
 	}
 	if len(r.held) > 0 {

@@ -40,7 +40,8 @@ func TestASubsetGrowsWithItsLoadAndShrinksAfterIt(t *testing.T) {
 	if len(small) != config.MinSubset || len(r.links) != config.MinSubset || !r.Settled() {
 		t.Fatalf("a small client uses %v, and has %d links", small, len(r.links))
 	}
-	if r.load(500, 50*time.Microsecond); r.Live() != 40 {
+	r.load(500, 50*time.Microsecond)
+	if r.Live() != 40 {
 		t.Fatalf("25 ms into a cell's worth of load, %d dispatchers are live", r.Live())
 	}
 	r.RunFor(3*keepFor + time.Second)
@@ -112,12 +113,14 @@ func TestAHeldQueryEndsInTimeIfNoDispatcherAnswers(t *testing.T) {
 		}
 		r.RunFor(5 * ms)
 		handle := r.send(Query{})
-		if r.RunFor(ms); r.Open() != 1 {
+		r.RunFor(ms)
+		if r.Open() != 1 {
 			t.Fatal("the query wasn't held")
 		}
 		if closes {
 			r.client.Post(r.Close)
-			if r.RunFor(ms); r.Open() != 0 {
+			r.RunFor(ms)
+			if r.Open() != 0 {
 				t.Fatal("Close left the query open")
 			}
 		}
@@ -132,7 +135,8 @@ func TestAnOutageOfTheRegistrarsIsNotHiddenByAFormerMember(t *testing.T) {
 	for _, s := range r.stubs {
 		s.status.NoRegistrars = true
 	}
-	if r.RunFor(150 * ms); r.spread.registrars || len(r.links) != 40 {
+	r.RunFor(150 * ms)
+	if r.spread.registrars || len(r.links) != 40 {
 		t.Fatalf("of %d links, one is taken to reach the registrars: %v", len(r.links), r.spread.registrars)
 	}
 	r.expect(t, r.send(Query{Generated: true}), wire.Predicted, false)
@@ -147,7 +151,8 @@ func TestTroubleEverywhereWidensASubsetOnlySoFar(t *testing.T) {
 		for _, s := range r.stubs {
 			harm(s)
 		}
-		if r.RunFor(time.Second); len(r.links) != want {
+		r.RunFor(time.Second)
+		if len(r.links) != want {
 			t.Errorf("%d links, want %d", len(r.links), want)
 		}
 	}

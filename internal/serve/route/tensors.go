@@ -87,7 +87,8 @@ func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
 		case len(served) == 0:
 			unknown = ErrNotServing // it may take the tensors
 		default:
-			if q, _, err = PackTensors(buffer, t, served); err == nil {
+			q, _, err = PackTensors(buffer, t, served)
+			if err == nil {
 				q.ModelVersion = wire.Preferred(c.Listed.Name, v.Version)
 				return q, nil
 			}

@@ -62,7 +62,8 @@ func (r *Router) readRoutes(body []byte) error {
 	if v.split {
 		v.table = config.NewTable(routes, func(m *config.Model, version *config.ModelVersion) *track {
 			s := r.spreaderOf(old, wire.Target(m.Name, version.Version))
-			if v.spreaders = append(v.spreaders, s); siblings[m.Name] == nil {
+			v.spreaders = append(v.spreaders, s)
+			if siblings[m.Name] == nil {
 				siblings[m.Name] = new([]*track)
 			}
 			t := &track{s, version.Weight, wire.Preferred(m.Name, version.Version), siblings[m.Name]}
@@ -76,7 +77,8 @@ func (r *Router) readRoutes(body []byte) error {
 		for _, s := range v.spreaders {
 			kept[s.target] = s.outlet(l)
 		}
-		if l.outlets = kept; v.split {
+		l.outlets = kept
+		if v.split {
 			l.bias = 0 // leveling compares whole cells
 		}
 	}
@@ -89,7 +91,8 @@ func (r *Router) readRoutes(body []byte) error {
 func (v *versions) vet(p *pending, r *wire.Reply) {
 	q, turnedAway := &p.query, r.Outcome == wire.Invalid && r.Model.Name == ""
 	tryAgain := func(cause []byte) {
-		if r.Outcome, r.Body = wire.Unavailable, cause; q.Generated {
+		r.Outcome, r.Body = wire.Unavailable, cause
+		if q.Generated {
 			r.Outcome = wire.Overloaded // there is no ID to try again
 		}
 	}
@@ -205,7 +208,8 @@ func (r *Router) rebalanceVersions() {
 // another version of its model. The result is nil if nothing can score the query, and any dispatcher will then say why.
 func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	t, place, ok := v.table.Find(q.ModelVersion, q.Rows.Shopper)
-	if named = place == config.Named; ok && t.own.weighted {
+	named = place == config.Named
+	if ok && t.own.weighted {
 		return t, named
 	}
 	if ok && !named {
@@ -317,7 +321,8 @@ func (r *Router) CellWithRoom(version, wanted uint64) (name string) {
 	}
 	for _, o := range s.members {
 		if o.weight > LastResort && !o.link.refusing && o.link.canScore(wanted) {
-			if sum += o.weight; s.rand.Float64()*sum < o.weight {
+			sum += o.weight
+			if s.rand.Float64()*sum < o.weight {
 				name = o.link.name
 			}
 		}

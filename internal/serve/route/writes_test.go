@@ -39,7 +39,8 @@ func TestManyDispatchersArePingedHalfAsOftenAndStillGivenUpInTime(t *testing.T) 
 		r := newRig(Options{}, slices.Repeat([]float64{1}, 8)...)
 		r.RunFor(time.Second)
 		r.stubs[1].pinged = 0
-		if r.RunFor(time.Second); r.stubs[1].pinged != 10 {
+		r.RunFor(time.Second)
+		if r.stubs[1].pinged != 10 {
 			t.Fatalf("%d pings in a second", r.stubs[1].pinged)
 		}
 		r.RunFor(phase)
@@ -48,7 +49,8 @@ func TestManyDispatchersArePingedHalfAsOftenAndStillGivenUpInTime(t *testing.T) 
 		for _, s := range r.stubs {
 			s.Pause()
 		}
-		if r.RunFor(230 * ms); r.Live() != 0 {
+		r.RunFor(230 * ms)
+		if r.Live() != 0 {
 			t.Errorf("%d silent dispatchers are still in use", r.Live())
 		}
 	}

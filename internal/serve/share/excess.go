@@ -43,7 +43,8 @@ func (e *excess) advance(now time.Duration, s *Supply, part float64) {
 
 // add counts a query. Those that a stall has held up come together, and are set against the gap that it left.
 func (e *excess) add(work float64, s *Supply, heldUp bool) {
-	if e.lump = max(work-s.Variance, e.lump*lumpFade); heldUp {
+	e.lump = max(work-s.Variance, e.lump*lumpFade)
+	if heldUp {
 		made := min(work, e.unused)
 		work, e.unused = work-made, e.unused-made
 	}

@@ -54,7 +54,8 @@ func (p *Party) Revoked() bool { return p.Tenant != nil && p.Tenant.Revoked }
 // Count notes a query that has ended.
 func (p *Party) Count(now time.Duration, inTime, refused bool) {
 	p.activeUntil = now + activeFor
-	if p.Usage.Queries++; inTime {
+	p.Usage.Queries++
+	if inTime {
 		p.Usage.InTime++
 	} else if refused {
 		p.Usage.Refused++

@@ -88,7 +88,8 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 	}
 	p.excess.advance(now, &p.Supply, 1)
 	p.crowded = pressure >= nearlyFull && !p.Senders
-	if p.short, p.headroom = p.excess.over() || pressure >= 1, 1; p.short && p.Senders {
+	p.short, p.headroom = p.excess.over() || pressure >= 1, 1
+	if p.short && p.Senders {
 		p.headroom = min(1, max(minHeadroom, 2*(1-pressure)))
 	}
 	work := p.Rate * p.headroom * (now - p.drained).Seconds()
@@ -102,7 +103,8 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 		each, still := work/weights, p.behind[:0]
 		work = 0
 		for _, a := range p.behind {
-			if a.backlog -= each * max(a.Weight, spareWeight); a.backlog > 0 {
+			a.backlog -= each * max(a.Weight, spareWeight)
+			if a.backlog > 0 {
 				still = append(still, a)
 			} else {
 				work, a.backlog = work-a.backlog, 0
@@ -113,7 +115,8 @@ func (p *Pool) Drain(now time.Duration, pressure float64) {
 }
 
 func (p *Pool) advance(a *Account, now time.Duration) {
-	if a.excess.advance(now, &p.Supply, a.Share); p.leader == nil || a.excess.lead > p.leader.excess.lead {
+	a.excess.advance(now, &p.Supply, a.Share)
+	if p.leader == nil || a.excess.lead > p.leader.excess.lead {
 		p.leader = a
 	}
 }

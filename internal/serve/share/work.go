@@ -53,7 +53,8 @@ type stock struct {
 
 // Reset forgets the machines, and takes the workload's shortest deadline.
 func (p *Prices) Reset(shortest time.Duration) {
-	if clear(p.known); p.known == nil {
+	clear(p.known)
+	if p.known == nil {
 		p.known = map[time.Duration]float64{}
 	}
 	p.shortest, p.transit, p.stock = shortest, 0, p.stock[:0]

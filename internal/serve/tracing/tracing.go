@@ -61,7 +61,8 @@ func (t *Tracer) Start(parent *wire.Trace, name string, age time.Duration) *Span
 		TraceID: parent.ID, SpanID: parent.Parent, TraceFlags: trace.FlagsSampled,
 	}))
 	s := &Span{tracer: t.tracer, origin: time.Now().Add(-age)}
-	if _, s.span = t.tracer.Start(ctx, name, trace.WithTimestamp(s.origin), trace.WithSpanKind(trace.SpanKindServer)); !s.span.IsRecording() {
+	_, s.span = t.tracer.Start(ctx, name, trace.WithTimestamp(s.origin), trace.WithSpanKind(trace.SpanKindServer))
+	if !s.span.IsRecording() {
 		parent.State = wire.Skipped // by the SDK's own sampler
 		return nil
 	}

@@ -120,7 +120,8 @@ func (r *relay) askPeers() {
 		r.ask(helper)
 	default:
 		for range min(peersAsked, len(r.membership)) {
-			if r.turn = (r.turn + 1) % len(r.membership); r.membership[r.turn].Name != l.opts.Self.Name {
+			r.turn = (r.turn + 1) % len(r.membership)
+			if r.membership[r.turn].Name != l.opts.Self.Name {
 				r.ask(r.membership[r.turn].Addr)
 			}
 		}
@@ -136,7 +137,8 @@ func (r *relay) ask(addr string) {
 		i, r.peers = len(r.peers), append(r.peers, p)
 	}
 	p := r.peers[i]
-	if p.asked = min(p.asked, env.Now()); env.Now()-p.asked < patience {
+	p.asked = min(p.asked, env.Now())
+	if env.Now()-p.asked < patience {
 		p.conn.Reserve(KindRelay, 0, 0)
 		return
 	}

@@ -195,7 +195,8 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	if l.fromLeader, l.inTouch, l.heard = offered, true, l.env.Now(); !l.joined && l.conn != nil { // OnSnapshot may have closed the link
+	l.fromLeader, l.inTouch, l.heard = offered, true, l.env.Now()
+	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
 	}

@@ -115,7 +115,8 @@ func (d *dispatcher) expect(id uint64, end wire.BatchEnd) wire.Result {
 func (d *dispatcher) Opened(node.Conn) { d.open++ }
 
 func (d *dispatcher) Closed(c node.Conn, _ error) {
-	if d.open--; c == d.attached {
+	d.open--
+	if c == d.attached {
 		d.attached = nil
 	}
 }

@@ -36,13 +36,16 @@ func TestAResultIsHeldNoLongerThanAllowedForAJobOfUnknownLength(t *testing.T) {
 	q.add(&second)
 	world.RunFor(10 * time.Millisecond)
 	first.Finish(env.Now(), nil)
-	if world.RunFor(first.FlushDelay - 1); out.frames != 0 {
+	world.RunFor(first.FlushDelay - 1)
+	if out.frames != 0 {
 		t.Fatal("the result didn't wait")
 	}
-	if world.RunFor(time.Microsecond); out.frames != 1 || first.result.FlushWait != first.FlushDelay || first.result.End != wire.Scored {
+	world.RunFor(time.Microsecond)
+	if out.frames != 1 || first.result.FlushWait != first.FlushDelay || first.result.End != wire.Scored {
 		t.Fatalf("%d results, the first %+v", out.frames, first.result)
 	}
-	if second.Finish(env.Now(), nil); out.frames != 2 {
+	second.Finish(env.Now(), nil)
+	if out.frames != 2 {
 		t.Fatal("the last result waited for nothing")
 	}
 }

@@ -123,7 +123,8 @@ func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connecti
 // the other is alive.
 func (l *link) Receiving(c node.Conn) {
 	now := l.w.env.Now()
-	if l.hear(now, wire.KindReceiving); now-l.assured >= wire.ReceivingEvery && c.Peer().Speaks(1) {
+	l.hear(now, wire.KindReceiving)
+	if now-l.assured >= wire.ReceivingEvery && c.Peer().Speaks(1) {
 		l.assured = now
 		c.Reserve(wire.KindReceiving, 0, 0)
 	}
@@ -148,7 +149,8 @@ func (l *link) hear(now time.Duration, kind byte) {
 	default:
 		l.heard = max(l.heard, now) // other frames don't bring a parked machine's next heartbeat forward
 	}
-	if l.extended = 0; l.silent {
+	l.extended = 0
+	if l.silent {
 		l.silent = false
 		l.wakeAt(now + wire.WorkerPatience)
 		l.w.stay()
@@ -161,7 +163,8 @@ func (l *link) hear(now time.Duration, kind byte) {
 
 // observe takes the time that the dispatcher stamped on a frame.
 func (l *link) observe(sent, now time.Duration) {
-	switch l.skew.Observe(sent, now); {
+	l.skew.Observe(sent, now)
+	switch {
 	case now-l.skew.Local(sent) <= lateFrame:
 		l.checked = now
 	case now-l.checked >= checkClockAfter && l.conn.Peer().Speaks(1):
@@ -194,7 +197,8 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		// it knew would leave within a second, and strand the queries that were queued for it.
 		w := l.w
 		isNew := r.Supersedes(&w.options.Membership) && len(r.Dispatchers) > 0
-		if w.SetMembership(r); isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
+		w.SetMembership(r)
+		if isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
 			w.drop(l, nil)
 		}
 	case wire.KindClock:
@@ -209,7 +213,8 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		return fmt.Errorf("%w: %s", errRejected, body)
 	case wire.KindMove:
 		if len(body) > 0 && wire.Move(body[0]) == wire.Stay {
-			if l.unwanted, l.evicted = false, false; l.state == attached {
+			l.unwanted, l.evicted = false, false
+			if l.state == attached {
 				l.w.stay()
 			}
 			return nil
@@ -259,7 +264,8 @@ func (l *link) answer(r *wire.Result) {
 		return
 	}
 	r.Send(l.conn)
-	if l.open--; l.open == 0 && l.state == draining {
+	l.open--
+	if l.open == 0 && l.state == draining {
 		l.enter(draining, flushEvery)
 	}
 }

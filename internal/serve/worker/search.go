@@ -81,7 +81,8 @@ func (s *search) step() {
 			return
 		}
 		d := s.left[0]
-		if s.left = s.left[1:]; w.linkTo(d.Name) != nil {
+		s.left = s.left[1:]
+		if w.linkTo(d.Name) != nil {
 			continue // it hasn't answered an earlier Hello, or its batches are still draining
 		}
 		wait := probeWait

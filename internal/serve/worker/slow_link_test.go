@@ -49,7 +49,8 @@ func TestABatchThatTakesSecondsToArriveIsSilenceToNeitherEnd(t *testing.T) {
 		}
 	})
 	c.RunFor(3 * time.Second)
-	if c.expectAt(t, 0); s.conn.frames[wire.KindReceiving] < 60 || s.conn.frames[wire.KindReceiving] > 120 {
+	c.expectAt(t, 0)
+	if s.conn.frames[wire.KindReceiving] < 60 || s.conn.frames[wire.KindReceiving] > 120 {
 		t.Errorf("it said %d times that it was receiving", s.conn.frames[wire.KindReceiving])
 	}
 }
@@ -59,7 +60,8 @@ func TestAWorkerFollowsAClusterThatIsFoundedAnew(t *testing.T) {
 	all := c.membership.Dispatchers
 	c.machine.SetMembership(config.Membership{Cluster: "old", Version: 9, Dispatchers: all[:1]})
 	c.machine.SetMembership(config.Membership{Cluster: "new", Version: 1, Dispatchers: all[1:]})
-	if c.RunFor(3 * time.Second); c.machine.Dispatcher() != all[1].Name {
+	c.RunFor(3 * time.Second)
+	if c.machine.Dispatcher() != all[1].Name {
 		t.Errorf("it serves %q", c.machine.Dispatcher())
 	}
 }

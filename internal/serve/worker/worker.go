@@ -250,7 +250,8 @@ func (w *Worker) released(l *link) {
 
 // moveOn attaches to the next dispatcher, or searches for one, once the worker has left its own.
 func (w *Worker) moveOn(lost string) {
-	if w.serving = nil; w.next != nil {
+	w.serving = nil
+	if w.next != nil {
 		w.attach(w.next)
 	} else {
 		w.search.restart(lost)

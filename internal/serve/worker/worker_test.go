@@ -269,7 +269,8 @@ func TestAWorkerThatIsTurnedAwayAsksNoFasterInALargeCluster(t *testing.T) {
 		c.d[0].attached.Reserve(wire.KindMove, 0, 0)
 		c.RunFor(time.Minute)
 		for _, d := range c.d[1:] {
-			if n += len(d.hellos); len(d.hellos) == 0 {
+			n += len(d.hellos)
+			if len(d.hellos) == 0 {
 				t.Fatalf("%s of %d was never asked", d.Name, dispatchers)
 			}
 		}

@@ -75,7 +75,8 @@ func TestOnlyGuardedDropsAQueryThatCannotBeInTime(t *testing.T) {
 	plain.offer(60*msec, 1000)
 	guarded.offer(60*msec, 1000)
 	plain.expectSent(t, "small[1000]")
-	if guarded.expectSent(t); guarded.departed != 1 {
+	guarded.expectSent(t)
+	if guarded.departed != 1 {
 		t.Fatal("the query still waits")
 	}
 }
@@ -154,7 +155,8 @@ func TestEveryQueryLeavesExactlyOnce(t *testing.T) {
 				r.RunFor(time.Duration(rapid.IntRange(0, 50).Draw(t, "wait")) * msec)
 			}
 			r.RunFor(time.Second)
-			if r.match(); r.departed != r.offered {
+			r.match()
+			if r.departed != r.offered {
 				t.Fatalf("%d queries came, and %d left", r.offered, r.departed)
 			}
 			for _, batch := range r.sent {

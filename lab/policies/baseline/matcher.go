@@ -89,7 +89,8 @@ func (m *matcher) keep(queries []waiting, slots int) {
 	for row := range min(slots+1, n) {
 		least := math.Inf(1)
 		for col, c := range m.square[row*n:][:n] {
-			if c -= m.ColPrice[col]; c < least {
+			c -= m.ColPrice[col]
+			if c < least {
 				least = c
 			}
 		}

@@ -62,7 +62,8 @@ func (p *Policy) outOfReach(now, deadline time.Duration, products int) bool {
 		for s := range g.all {
 			p.frees = s.AppendFrees(p.frees[:0], first)
 			for _, at := range p.frees {
-				if left -= p.reach(g, last-at, s.Caution()); left <= 0 {
+				left -= p.reach(g, last-at, s.Caution())
+				if left <= 0 {
 					return false
 				}
 			}

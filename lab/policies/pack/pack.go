@@ -78,7 +78,8 @@ func (p *Policy) Expect(w *catalog.Workload) {
 
 // Observe implements match.Adaptive.
 func (p *Policy) Observe(h match.Hosts) {
-	if p.aim = fewerBatches; h.Jitter > match.Scale(p.traffic.urgency.shortest(), jitteryShare) {
+	p.aim = fewerBatches
+	if h.Jitter > match.Scale(p.traffic.urgency.shortest(), jitteryShare) {
 		p.aim = wideMargin
 	}
 	p.aim += aim(h.Load) * (fewestBatches - p.aim)
@@ -142,7 +143,8 @@ func (p *Policy) surveyLinks() {
 			}
 		}
 	}
-	if slices.SortFunc(links, func(a, b *match.Link) int { return cmp.Compare(a.Transit(), b.Transit()) }); len(links) > 0 {
+	slices.SortFunc(links, func(a, b *match.Link) int { return cmp.Compare(a.Transit(), b.Transit()) })
+	if len(links) > 0 {
 		p.link = *links[(len(links)-1)/2]
 	}
 }
@@ -226,7 +228,8 @@ func (p *Policy) serve(now time.Duration, g *group, reserved int, out match.Sink
 }
 
 func (p *Policy) send(now time.Duration, s *seat, c choice, out match.Sink) {
-	if p.parts = p.queue.take(p.parts[:0], c.index, c.size, &p.options, out); len(p.parts) > 0 {
+	p.parts = p.queue.take(p.parts[:0], c.index, c.size, &p.options, out)
+	if len(p.parts) > 0 {
 		s.group.warm.prefetch()
 		p.rescues.note(now, p.parts[0].Query)
 		out.Send(s.Machine, p.parts)

@@ -117,7 +117,8 @@ func (t *traffic) fold(now time.Duration) {
 	// The slow average follows a smaller step only for as long as that lasts, as when another cell is frozen for a moment.
 	// At first it is the mean of all that it has seen, or it would be too low for seconds, and buy margin that isn't spare.
 	t.slow += (t.products/span.Seconds() - t.slow) * float64(span) / float64(span+min(t.watched, steadyDeadlines*t.horizon))
-	if t.watched += span; span > lastingDeadlines*t.horizon {
+	t.watched += span
+	if span > lastingDeadlines*t.horizon {
 		t.watched = 0 // a pause says nothing of the load that follows it
 	}
 	t.slow = max(t.inflow*(1-largeStep), min(t.slow, t.inflow*(1+largeStep)))

@@ -26,7 +26,8 @@ func (e *Evidence) configurations(r *Report) {
 		if _, ok := first[s.Version]; ok {
 			continue
 		}
-		if first[s.Version] = s.At; s.Version < highest {
+		first[s.Version] = s.At
+		if s.Version < highest {
 			r.Add(Violation, "3.versions-rise", "version %d was first saved at %v, after %d", s.Version, s.At, highest)
 		}
 		highest = max(highest, s.Version)

@@ -67,7 +67,8 @@ func (e *Evidence) affordable(at time.Duration) bool {
 		if m.Rented > at || m.Ended <= at {
 			continue
 		}
-		if rented[m.Type]++; states[m.Machine] == "warned" || e.harmed(m.Machine, at, at) {
+		rented[m.Type]++
+		if states[m.Machine] == "warned" || e.harmed(m.Machine, at, at) {
 			money -= m.Price
 		} else {
 			offers = append(offers, offer{m.Price, 1, e.declaredLimit(e.machineType(m.Type))})

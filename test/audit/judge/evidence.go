@@ -286,7 +286,8 @@ func (r *Report) Add(grade Grade, clause, format string, args ...any) {
 		i, r.Findings = len(r.Findings), append(r.Findings, &Finding{Clause: clause, Grade: grade})
 	}
 	f := r.Findings[i]
-	if f.Count++; f.Count <= 3 {
+	f.Count++
+	if f.Count <= 3 {
 		f.Examples = append(f.Examples, fmt.Sprintf(format, args...))
 	}
 }

@@ -80,7 +80,8 @@ func (e *Evidence) stranded(c *Attempt, orStalls bool) bool {
 	}
 	for _, s := range e.Used {
 		if _, ok := away[s.Node]; !ok {
-			if away[s.Node] = nil; s.At > e.Start {
+			away[s.Node] = nil
+			if s.At > e.Start {
 				add(s.Node, Span{e.Start, s.At}) // it was added during the run
 			}
 		}
@@ -171,7 +172,8 @@ func (e *Evidence) back(f *Fault, node string) time.Duration {
 	}
 	signs := e.Used
 	if f.Role == "registrar" {
-		if signs = e.Voting; signs == nil {
+		signs = e.Voting
+		if signs == nil {
 			return f.Until + 8*time.Second // a record doesn't say, so this is from the registrar's help
 		}
 	}

@@ -53,7 +53,8 @@ func (e *Evidence) money(r *Report) {
 		}
 		for _, m := range e.Ledger {
 			if m.Rented <= at && at < m.Ended && v.state(m.Machine) == "" {
-				if orphaned[m.Machine] += step; orphaned[m.Machine] == grace+2*step {
+				orphaned[m.Machine] += step
+				if orphaned[m.Machine] == grace+2*step {
 					r.Add(Violation, "4.orphan", "at %v %s has been out of the pool for %v", at, m.Machine, grace)
 				}
 			}

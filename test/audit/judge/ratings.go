@@ -82,7 +82,8 @@ func (e *Evidence) ratings(r *Report) {
 			r.Add(Violation, "2.over-rated", "at %v version %d is rated %.0f, on machines whose limit is %.0f", at, v.Version, v.RatedQPS, able)
 		}
 		least := minShare(v.Workload.Classes, healthy*size)
-		if healthy = min(healthy, e.dispatchersLimit(at)); count >= 30 && !e.MayUnderRate && v.RatedQPS < least*healthy {
+		healthy = min(healthy, e.dispatchersLimit(at))
+		if count >= 30 && !e.MayUnderRate && v.RatedQPS < least*healthy {
 			r.Add(Violation, "2.under-rated", "at %v version %d is rated %.0f, on healthy machines whose limit is %.0f", at, v.Version, v.RatedQPS, healthy)
 		}
 	}

@@ -30,7 +30,8 @@ func ReadRecord(data []byte) (*Evidence, error) {
 			return nil, errors.New("the record is damaged")
 		}
 		var err error
-		switch data = data[end+4:]; {
+		data = data[end+4:]
+		switch {
 		case kind == 'R':
 			err = e.readRun(body)
 		case e.Rate == nil:
@@ -92,7 +93,8 @@ func (e *Evidence) readRun(body []byte) error {
 	}
 	e.Types, e.Budget, e.Controllers, e.Slack, e.End = s.Actual.Types, s.Budget, s.Controllers, run.ClockError, s.Load[len(s.Load)-1].At
 	e.Declared, e.MayUnderRate = s.Workload.Classes, s.Workload.GapCV > 2 || slices.Contains([]string{"kairos", "kairos-guarded", "least-request"}, run.Policy)
-	if e.FixedPool = len(s.Pool) > 0; !s.Auto {
+	e.FixedPool = len(s.Pool) > 0
+	if !s.Auto {
 		e.Demand = s.Demand
 	}
 	for _, t := range s.Tenants {

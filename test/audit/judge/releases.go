@@ -99,7 +99,8 @@ func (e *Evidence) mostAreWell(v *Version, at time.Duration, trouble *Fault) boo
 		if !inService(state) {
 			continue
 		}
-		if all++; !e.harmed(machine, at, at) && (trouble.Kind != "noise" || !trouble.hits(machine)) {
+		all++
+		if !e.harmed(machine, at, at) && (trouble.Kind != "noise" || !trouble.hits(machine)) {
 			well++
 		}
 	}

@@ -123,7 +123,8 @@ func (e *Evidence) huge(products, share float64) {
 // lateLoss has the library end attempt i, which went to that dispatcher, after the victims were killed at 2 s. Two were running.
 func (e *Evidence) lateLoss(i int, dispatcher string, victims ...string) {
 	e.local(i, DeadlineExceeded)
-	if e.Attempts[i].Dispatcher = dispatcher; dispatcher == "" {
+	e.Attempts[i].Dispatcher = dispatcher
+	if dispatcher == "" {
 		e.Attempts[i].Outcome = Unavailable
 	}
 	e.Used, e.Faults = append(e.Used, Sighting{0, "d1", 1, "a"}), []Fault{kill("dispatcher", victims...)}
@@ -412,7 +413,8 @@ func SelfTest() (planted int, err error) {
 		if p.clause == "library" {
 			grade = Void
 		}
-		if planted++; !slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Clause == p.clause && f.Grade == grade }) {
+		planted++
+		if !slices.ContainsFunc(r.Findings, func(f *Finding) bool { return f.Clause == p.clause && f.Grade == grade }) {
 			err = errors.Join(err, fmt.Errorf("plant %d, of %s, wasn't found", i, p.clause))
 		}
 	}

@@ -37,8 +37,10 @@ func (e *Evidence) flooding(at time.Duration, tenant string) (qps, products floa
 func (e *Evidence) flood(m *moment, rating float64, demandOwed bool) {
 	qps, products, _ := e.flooding(m.at, "")
 	size, v := meanSize(e.Declared), e.latest(m.at)
-	if m.capacity = m.rated; len(e.Floods) > 0 { // the rating may be for a flood's sizes, and the demand is not
-		if m.capacity = v.RatedQPS * meanSize(v.Workload.Classes) * step.Seconds(); demandOwed {
+	m.capacity = m.rated
+	if len(e.Floods) > 0 { // the rating may be for a flood's sizes, and the demand is not
+		m.capacity = v.RatedQPS * meanSize(v.Workload.Classes) * step.Seconds()
+		if demandOwed {
 			m.capacity = max(m.capacity, e.Demand*size*step.Seconds())
 		}
 	}

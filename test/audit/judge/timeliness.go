@@ -20,7 +20,8 @@ const (
 type share struct{ part, whole float64 }
 
 func (s *share) add(weight float64, counts bool) {
-	if s.whole += weight; counts {
+	s.whole += weight
+	if counts {
 		s.part += weight
 	}
 }
@@ -90,7 +91,8 @@ func (e *Evidence) timeliness(r *Report) {
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]
 		m.count(c, c.shed(e.playedDelay(c.Sent)), inTime, !inTime && c.Outcome != Broken && e.stalled(c.Due-c.Deadline, c.Due+c.Deadline) > c.Deadline/10)
-		if all.add(1, inTime); m.excused || m.above {
+		all.add(1, inTime)
+		if m.excused || m.above {
 			return
 		}
 		judged.add(1, inTime)

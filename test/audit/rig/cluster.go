@@ -213,7 +213,8 @@ func (c *Cluster) boot(o Options) {
 		return v.RatedQPS > modelQPS*float64(o.Models) && !slices.ContainsFunc(v.Pool, func(g judge.Group) bool { return g.State != "serving" })
 	})
 	c.note(func(e *judge.Evidence) {
-		if e.Declared = e.Versions[0].Workload.Classes; o.Models == 0 {
+		e.Declared = e.Versions[0].Workload.Classes
+		if o.Models == 0 {
 			e.Demand = demand * float64(o.Scale)
 		}
 	})

@@ -32,7 +32,8 @@ func (c *Cluster) DelayBudget(usd float64, mishap Mishap, meanwhile func()) {
 	held, released := make(chan struct{}), make(chan struct{})
 	var met atomic.Bool
 	server := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Host = leader.http; r.Method != http.MethodPost || met.Swap(true) {
+		r.Host = leader.http
+		if r.Method != http.MethodPost || met.Swap(true) {
 			proxy.ServeHTTP(w, r)
 			return
 		}
@@ -46,7 +47,8 @@ func (c *Cluster) DelayBudget(usd float64, mishap Mishap, meanwhile func()) {
 			deliver(httptest.NewRecorder())
 		}
 		close(held)
-		if <-released; mishap == ReplyLost {
+		<-released
+		if mishap == ReplyLost {
 			panic(http.ErrAbortHandler)
 		}
 		deliver(w)

@@ -42,7 +42,8 @@ func (n *Node) prepare(disk Disk) {
 		return
 	}
 	if disk == Empty || disk == Old {
-		if check(os.RemoveAll(n.dir())); disk == Old {
+		check(os.RemoveAll(n.dir()))
+		if disk == Old {
 			check(os.CopyFS(n.dir(), os.DirFS(n.dir()+".old")))
 		}
 		return
@@ -77,7 +78,8 @@ func spoilBudget(log []byte) {
 		at := bytes.Index(decode(text), []byte(key))
 		for bit := 0; at >= 0 && bit < 32; bit++ {
 			place := &text[(at+len(key))*4/3+1+bit/8]
-			if *place ^= 1 << (bit % 8); json.Valid(decode(text)) {
+			*place ^= 1 << (bit % 8)
+			if json.Valid(decode(text)) {
 				return
 			}
 			*place ^= 1 << (bit % 8)

@@ -93,11 +93,13 @@ func floodNode(ctx context.Context, addr string, q query) (func() error, error) 
 		f.out = f.out[:0]
 		return err
 	}
-	if err = flush(); err == nil {
+	err = flush()
+	if err == nil {
 		_, err = io.ReadFull(socket, preface)
 	}
 	for i := 0; i < 2 && err == nil; i++ {
-		if _, err = io.ReadFull(socket, header); err == nil {
+		_, err = io.ReadFull(socket, header)
+		if err == nil {
 			_, err = io.CopyN(io.Discard, socket, int64(frame.Length(header)-frame.Header))
 		}
 	}
@@ -154,7 +156,8 @@ func (c *Cluster) Served(from, to time.Duration) string {
 			if q.Purpose != judge.Load || q.Due < from || q.Due >= to {
 				continue
 			}
-			if all++; q.Outcome == judge.Predicted && !q.Wrong && q.Ended-q.Due <= q.Deadline {
+			all++
+			if q.Outcome == judge.Predicted && !q.Wrong && q.Ended-q.Due <= q.Deadline {
 				inTime++
 			} else {
 				misses[fmt.Sprint(q.Outcome)]++

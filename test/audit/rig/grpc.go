@@ -34,7 +34,8 @@ func (q *query) proto() *pb.ModelInferRequest {
 	}}
 	for i, ids := range [][]uint64{q.shoppers(), q.products} {
 		input := &pb.ModelInferRequest_InferInputTensor{Name: [...]string{"shopper", "products"}[i], Datatype: "UINT64", Shape: []int64{int64(len(ids))}}
-		if r.Inputs = append(r.Inputs, input); q.shopper%2 == 0 {
+		r.Inputs = append(r.Inputs, input)
+		if q.shopper%2 == 0 {
 			input.Contents = &pb.InferTensorContents{Uint64Contents: ids}
 		} else {
 			r.RawInputContents = append(r.RawInputContents, rawIDs(ids...))
@@ -42,7 +43,8 @@ func (q *query) proto() *pb.ModelInferRequest {
 	}
 	if q.features != nil {
 		input := &pb.ModelInferRequest_InferInputTensor{Name: "features", Datatype: "FP64", Shape: []int64{int64(len(q.features)), 1}}
-		if r.Inputs = append(r.Inputs, input); q.shopper%2 == 0 {
+		r.Inputs = append(r.Inputs, input)
+		if q.shopper%2 == 0 {
 			input.Contents = &pb.InferTensorContents{Fp64Contents: q.features}
 		} else {
 			r.RawInputContents = append(r.RawInputContents, rawFloats(q.features))

@@ -118,7 +118,8 @@ func (m *Model) infer(w http.ResponseWriter, r *http.Request) {
 	if slices.Contains(features, fatal) {
 		m.crash()
 	}
-	if m.dropIfCrashed(); slices.Contains(features, poison) {
+	m.dropIfCrashed()
+	if slices.Contains(features, poison) {
 		http.Error(w, fmt.Sprintf(`{"error":%q}`, reason), int(m.status.Load()))
 		return
 	}

@@ -168,7 +168,8 @@ func (n *Node) Stutter(seconds float64, stopped, running time.Duration) {
 	defer n.fault("slow")()
 	c, stall := n.cluster, judge.Stall{Node: n.Name}
 	c.stutter(func(s syscall.Signal) {
-		if check(n.process.Signal(s)); s == syscall.SIGSTOP {
+		check(n.process.Signal(s))
+		if s == syscall.SIGSTOP {
 			stall.At = c.now()
 			return
 		}

@@ -63,7 +63,8 @@ func (g *gateway) post(ctx context.Context, q *query, body []byte, jsonLength in
 		return broken(ctx, err)
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err != nil {
+	body, err = io.ReadAll(response.Body)
+	if err != nil {
 		return broken(ctx, err)
 	}
 	var answer struct {

@@ -38,7 +38,8 @@ func ServeAsWitness() {
 		must(unix.Write(pair[0], message))
 		must(unix.Read(pair[1], message))
 		due, now := last.Add(witnessTick), time.Now()
-		if last = now; now.Sub(due) >= minStall {
+		last = now
+		if now.Sub(due) >= minStall {
 			check(out.Encode([2]time.Time{due, now}))
 		}
 	}

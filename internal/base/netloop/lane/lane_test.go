@@ -58,7 +58,8 @@ func (e *end) read(now time.Duration, from *end, passes func([]byte) bool) {
 		}
 	}
 	from.datagrams = nil
-	if e.readStream(now, from, len(from.stream)); e.Owes() {
+	e.readStream(now, from, len(from.stream))
+	if e.Owes() {
 		e.write(now, nil, false)
 	}
 }
@@ -81,7 +82,8 @@ func TestTheStreamArrivesWholeWhateverHappensToDatagrams(t *testing.T) {
 		a, b := newEnds(t)
 		loss, step := random.Float64()*random.Float64()/2, time.Millisecond<<random.IntN(12)
 		for range 1500 {
-			if now += time.Duration(random.Int64N(int64(step))); random.IntN(2) == 0 {
+			now += time.Duration(random.Int64N(int64(step)))
+			if random.IntN(2) == 0 {
 				a, b = b, a
 			}
 			switch n := len(a.datagrams); random.IntN(5) {
@@ -169,7 +171,8 @@ func TestAnIdleLaneFindsOutThatItsPathHasClosed(t *testing.T) {
 func TestAnotherLanesBytesAreNotTaken(t *testing.T) {
 	a, _ := newEnds(t)
 	stranger := lane.New(token+1, segment)
-	if a.FromDatagram(1, stranger.Datagrams(1, nil, []byte("call")), a.deliver); len(a.got) > 0 || a.Hearing(1) {
+	a.FromDatagram(1, stranger.Datagrams(1, nil, []byte("call")), a.deliver)
+	if len(a.got) > 0 || a.Hearing(1) {
 		t.Errorf("it took %q", a.got)
 	}
 	if err := a.FromStream(1, stranger.Stream(1, nil, nil), a.deliver); !errors.Is(err, lane.ErrBroken) {

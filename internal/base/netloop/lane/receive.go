@@ -15,7 +15,8 @@ func (l *Lane) FromDatagram(now time.Duration, b []byte, deliver func([]byte)) {
 		}
 		body := rest[:h.length]
 		b = rest[h.length:]
-		if l.note(&h); now >= l.backoffUntil {
+		l.note(&h)
+		if now >= l.backoffUntil {
 			l.trustedUntil = now + trustFor
 		}
 		switch {
@@ -41,14 +42,16 @@ func (l *Lane) FromStream(now time.Duration, b []byte, deliver func([]byte)) err
 			continue
 		}
 		n := min(len(b), headerSize-len(l.head))
-		if l.head, b = append(l.head, b[:n]...), b[n:]; len(l.head) < headerSize {
+		l.head, b = append(l.head, b[:n]...), b[n:]
+		if len(l.head) < headerSize {
 			break
 		}
 		*h, l.head = parseHeader(l.head), l.head[:0]
 		if h.token != l.token || h.ack > l.sent || h.offset > l.got {
 			return ErrBroken
 		}
-		if l.note(h); h.flags&again != 0 && h.offset+uint64(h.length) > l.got {
+		l.note(h)
+		if h.flags&again != 0 && h.offset+uint64(h.length) > l.got {
 			l.lost(now)
 		}
 	}
@@ -60,7 +63,8 @@ func (l *Lane) note(h *header) {
 	if open := int(min(l.sent-h.ack, MaxBytes)); open < len(l.kept) {
 		l.kept = l.kept[:copy(l.kept, l.kept[len(l.kept)-open:])]
 	}
-	if l.heard = h.flags&hearing != 0; h.flags&missing != 0 {
+	l.heard = h.flags&hearing != 0
+	if h.flags&missing != 0 {
 		l.Resend()
 	}
 }
@@ -77,7 +81,8 @@ func (l *Lane) take(offset uint64, data []byte, deliver func([]byte)) {
 			return
 		}
 		offset, data = l.early[i].offset, l.early[i].data
-		if l.early = slices.Delete(l.early, i, i+1); len(l.early) == 0 {
+		l.early = slices.Delete(l.early, i, i+1)
+		if len(l.early) == 0 {
 			l.earlyBytes, l.gap = 0, false
 		}
 	}
@@ -88,7 +93,8 @@ func (l *Lane) lost(now time.Duration) {
 	if now < l.backoffUntil {
 		return
 	}
-	if l.rest = min(2*l.rest, maxBackoff); now > l.backoffUntil+l.rest/2 {
+	l.rest = min(2*l.rest, maxBackoff)
+	if now > l.backoffUntil+l.rest/2 {
 		l.rest = 0
 	}
 	l.rest = max(l.rest, minBackoff)

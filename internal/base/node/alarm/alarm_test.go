@@ -35,7 +35,8 @@ func TestQueueMatchesASortedList(t *testing.T) {
 					want = append(want, list[0].id)
 				}
 				fired = nil
-				if q.FireDue(at); !slices.Equal(fired, want) {
+				q.FireDue(at)
+				if !slices.Equal(fired, want) {
 					t.Fatalf("fired %v, want %v", fired, want)
 				}
 				continue
@@ -59,7 +60,8 @@ func TestAlarmSetToThePastWaitsForTheNextPass(t *testing.T) {
 	fired := 0
 	a.Fire = func() { fired++; q.Set(&a, 0) }
 	q.Set(&a, 0)
-	if q.FireDue(5); fired != 1 {
+	q.FireDue(5)
+	if fired != 1 {
 		t.Errorf("fired %d times", fired)
 	}
 }

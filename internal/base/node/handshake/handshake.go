@@ -109,7 +109,8 @@ type handshake struct {
 func (e End) Shake(ctx context.Context, socket net.Conn, want node.Role) (a Agreement, err error) {
 	stop := context.AfterFunc(ctx, func() { _ = socket.Close() })
 	h := &handshake{End: e, stream: socket}
-	if err = h.secure(ctx, want); err == nil && want != "" {
+	err = h.secure(ctx, want)
+	if err == nil && want != "" {
 		a.Peer, err = h.asDialer(ctx, want)
 	} else if err == nil {
 		a.Peer, err = h.asListener(ctx)
@@ -117,7 +118,8 @@ func (e End) Shake(ctx context.Context, socket net.Conn, want node.Role) (a Agre
 	if !stop() || (err != nil && ctx.Err() != nil) {
 		return a, fmt.Errorf("no handshake: %w", ctx.Err())
 	}
-	if a.Lane = h.lane; h.level == encrypted {
+	a.Lane = h.lane
+	if h.level == encrypted {
 		a.TLS = h.tls
 	}
 	return a, err
@@ -208,7 +210,8 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 		return node.Peer{}, err
 	}
 	verdict, err := h.read()
-	if h.lane = verdict.Lane; err == nil && verdict.Refusal != "" {
+	h.lane = verdict.Lane
+	if err == nil && verdict.Refusal != "" {
 		err = fmt.Errorf("%w: %s", ErrRefused, verdict.Refusal)
 	}
 	return theirs.Peer, err
@@ -225,7 +228,8 @@ func (h *handshake) asListener(ctx context.Context) (node.Peer, error) {
 	if err := h.admit(ctx, theirs.Peer); err != nil {
 		return node.Peer{}, err
 	}
-	if err = h.judge(&theirs); err == nil {
+	err = h.judge(&theirs)
+	if err == nil {
 		err = h.claim(ctx, &theirs)
 	}
 	if err != nil {

@@ -48,7 +48,8 @@ func (p *Problem) Best(goal Sum, n int, first Rounding) []Solution {
 	s := search{Problem: p, goal: goal, first: first, want: n, open: []branch{{slices.Clone(p.ranges), math.Inf(1)}}}
 	for len(s.open) > 0 && !s.tired() {
 		b := s.open[len(s.open)-1]
-		if s.open = s.open[:len(s.open)-1]; s.promising(b.bound) {
+		s.open = s.open[:len(s.open)-1]
+		if s.promising(b.bound) {
 			s.dive(b.ranges)
 		}
 	}
@@ -70,7 +71,8 @@ func (s *search) promising(bound float64) bool {
 func (s *search) dive(ranges []span) {
 	for !s.tired() {
 		x := s.relax(s.goal, ranges)
-		if s.spent += stepEffort + len(s.scratch.cells)*s.scratch.pivots; x == nil || !s.promising(x.Of(s.goal)) {
+		s.spent += stepEffort + len(s.scratch.cells)*s.scratch.pivots
+		if x == nil || !s.promising(x.Of(s.goal)) {
 			return
 		}
 		i := slices.IndexFunc(s.whole, func(v Var) bool { return math.Abs(x[v]-math.Round(x[v])) > nearlyWhole })
@@ -95,7 +97,8 @@ func (s *search) keep(x Solution, ranges []span) {
 	}
 	s.found = append(s.found, x)
 	slices.SortStableFunc(s.found, func(a, b Solution) int { return cmp.Compare(b.Of(s.goal), a.Of(s.goal)) })
-	if s.found = s.found[:min(len(s.found), s.want)]; s.want == 1 {
+	s.found = s.found[:min(len(s.found), s.want)]
+	if s.want == 1 {
 		return
 	}
 	for _, v := range s.whole {

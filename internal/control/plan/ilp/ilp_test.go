@@ -116,7 +116,8 @@ func TestBestAgreesWithBruteForce(t *testing.T) {
 		for _, x := range p.Best(goal, n, Rounding(rapid.Bool().Draw(t, "up"))) {
 			got = append(got, x.Of(goal))
 		}
-		if want = want[:min(n, len(want))]; !slices.Equal(got, want) {
+		want = want[:min(n, len(want))]
+		if !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
 	})

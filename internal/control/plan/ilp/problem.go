@@ -87,11 +87,13 @@ func (p *Problem) relax(goal Sum, ranges []span) Solution {
 		if r.least > r.most {
 			return nil
 		}
-		if x[v], column[v] = r.least, -1; r.least == r.most {
+		x[v], column[v] = r.least, -1
+		if r.least == r.most {
 			continue
 		}
 		column[v] = columns
-		if columns++; !math.IsInf(r.most, 1) {
+		columns++
+		if !math.IsInf(r.most, 1) {
 			rows++
 		}
 	}

@@ -105,7 +105,8 @@ func (j *judge) result() Result {
 	for i := range groups {
 		r.WorstGroup = max(r.WorstGroup, groups[i].misses())
 	}
-	if slices.Sort(waits); len(waits) > 0 {
+	slices.Sort(waits)
+	if len(waits) > 0 {
 		r.Median = waits[len(waits)/2]
 	}
 	served := all.products - all.missedProducts

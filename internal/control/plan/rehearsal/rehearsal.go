@@ -123,7 +123,8 @@ func (c Cell) Lasting(qps float64) float64 {
 		stream := newStream(c)
 		room := make([]query, len(stream))
 		for !newTrial(c, stream, room, share*qps, true).run().Held {
-			if share *= step; share < lowest {
+			share *= step
+			if share < lowest {
 				return 1
 			}
 		}
@@ -140,7 +141,8 @@ func (c Cell) Keeps(qps float64) bool {
 	c.bare = true
 	for c.Seed = range uint64(trials) {
 		if r := c.Run(qps); r.WorstWindow > promised || r.WorstGroup > Allowance || r.SustainedQPS < (1-promised)*r.OfferedQPS {
-			if broken++; broken > 1 {
+			broken++
+			if broken > 1 {
 				return false
 			}
 		}

@@ -106,7 +106,8 @@ func (t *trial) run() Result {
 
 // Send implements match.Sink.
 func (t *trial) Send(m *match.Machine, parts []match.Part) {
-	if parts = t.spared.screen(m, parts, t.running); len(parts) == 0 {
+	parts = t.spared.screen(m, parts, t.running)
+	if len(parts) == 0 {
 		return
 	}
 	products := 0
@@ -137,8 +138,11 @@ func (t *trial) finish(c *batch) {
 		q := p.Query.Owner.(*query)
 		if t.now > q.Deadline {
 			t.miss(q)
-		} else if q.left -= p.Count; q.left == 0 && !q.Ended {
-			q.Ended, q.took = true, t.now-q.Arrived
+		} else {
+			q.left -= p.Count
+			if q.left == 0 && !q.Ended {
+				q.Ended, q.took = true, t.now-q.Arrived
+			}
 		}
 	}
 	t.policy.Freed(t.now, c.machine)

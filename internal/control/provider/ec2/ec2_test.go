@@ -165,7 +165,8 @@ func TestBeyondTheContract(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var left time.Duration
-		if WatchReclaim(ctx, proxy.Running()[protected], func(d time.Duration) { left = d }); left < time.Minute || left > spotNotice {
+		WatchReclaim(ctx, proxy.Running()[protected], func(d time.Duration) { left = d })
+		if left < time.Minute || left > spotNotice {
 			t.Errorf("%v is left", left)
 		}
 	})
@@ -210,7 +211,8 @@ func TestWhereAFleetMayLaunch(t *testing.T) {
 		r.Spot, r.InstanceTypes, r.Zone = true, []string{"x", "y"}, c.zone
 		var pools []string
 		for _, o := range p.fleetInput(r).LaunchTemplateConfigs[0].Overrides {
-			if pools = append(pools, fmt.Sprint(o.InstanceType, ":", aws.ToString(o.SubnetId), ":", aws.ToString(o.AvailabilityZone))); *o.MaxPrice != "0.1" {
+			pools = append(pools, fmt.Sprint(o.InstanceType, ":", aws.ToString(o.SubnetId), ":", aws.ToString(o.AvailabilityZone)))
+			if *o.MaxPrice != "0.1" {
 				t.Errorf("the cap is %s", *o.MaxPrice)
 			}
 		}

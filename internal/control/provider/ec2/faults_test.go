@@ -59,7 +59,8 @@ func TestOnlyALaunchThatEC2TurnedDownIsCalledRejected(t *testing.T) {
 		"naming that is throttled": {nil, answer(503, "RequestLimitExceeded"), false},
 	} {
 		p := stubbed(t)
-		if p.api.CreateFleet = launchesOne; c.fleet != nil {
+		p.api.CreateFleet = launchesOne
+		if c.fleet != nil {
 			p.api.CreateFleet = func(context.Context, *ec2.CreateFleetInput, ...func(*ec2.Options)) (*ec2.CreateFleetOutput, error) {
 				return nil, c.fleet
 			}

@@ -37,7 +37,8 @@ func ReadIdentity(ctx context.Context, url string) (Identity, error) {
 		if err == nil {
 			return id, nil
 		}
-		if pause(ctx, identityRetry); ctx.Err() != nil {
+		pause(ctx, identityRetry)
+		if ctx.Err() != nil {
 			return Identity{}, fmt.Errorf("this instance has no name; its launch template must allow tags in metadata: %w", err)
 		}
 	}
@@ -94,17 +95,20 @@ func (m *metadata) ask(ctx context.Context, method, path, header, value string) 
 		return ""
 	}
 	var request *http.Request
-	if request, m.err = http.NewRequestWithContext(ctx, method, m.url+path, nil); m.err != nil {
+	request, m.err = http.NewRequestWithContext(ctx, method, m.url+path, nil)
+	if m.err != nil {
 		return ""
 	}
 	request.Header.Set(header, value)
 	reply, err := metadataClient.Do(request)
-	if m.err = err; err != nil {
+	m.err = err
+	if err != nil {
 		return ""
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	if m.err = err; reply.StatusCode != http.StatusOK {
+	m.err = err
+	if reply.StatusCode != http.StatusOK {
 		m.err = fmt.Errorf("%s: %s", path, reply.Status)
 	}
 	return string(body)

@@ -48,7 +48,8 @@ func (p *Provider) Launch(r provider.Request, _ time.Duration, done func(provide
 		if err != nil {
 			return provider.Outcome{}, err
 		}
-		if err = p.name(ctx, r, &f); err == nil {
+		err = p.name(ctx, r, &f)
+		if err == nil {
 			return f.Outcome, nil
 		}
 		p.mu.Lock()
@@ -77,7 +78,8 @@ func (p *Provider) keepNaming(r provider.Request, f fleet) {
 	for p.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(p.ctx, launchTimeout)
 		err := p.name(ctx, r, &f)
-		if cancel(); err == nil {
+		cancel()
+		if err == nil {
 			return
 		}
 		pause(p.ctx, namingRetry)
@@ -123,7 +125,8 @@ func (p *Provider) createFleet(ctx context.Context, r provider.Request) (provide
 	}
 	failures, asked := reply.Errors, int(*in.TargetCapacitySpecification.TotalTargetCapacity)
 	if len(ids) < asked && len(failures) == 0 {
-		if ids, failures, err = p.describeFleet(ctx, aws.ToString(reply.FleetId), asked); err != nil {
+		ids, failures, err = p.describeFleet(ctx, aws.ToString(reply.FleetId), asked)
+		if err != nil {
 			return provider.Outcome{}, err
 		}
 	}
@@ -198,7 +201,8 @@ func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 	}
 	var pools []types.FleetLaunchTemplateOverridesRequest
 	for _, name := range r.InstanceTypes {
-		if pool.InstanceType = types.InstanceType(name); len(subnets) == 0 {
+		pool.InstanceType = types.InstanceType(name)
+		if len(subnets) == 0 {
 			pools = append(pools, pool)
 		}
 		for _, subnet := range subnets {

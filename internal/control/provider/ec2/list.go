@@ -39,7 +39,8 @@ func (p *Provider) Ping(done func(error), ids ...string) {
 		in = &ec2.DescribeInstancesInput{InstanceIds: slices.Clone(ids)}
 	}
 	call(p, pingTimeout, func(ctx context.Context) (_ any, err error) {
-		if _, err = p.api.DescribeInstances(ctx, in); notFound(err) {
+		_, err = p.api.DescribeInstances(ctx, in)
+		if notFound(err) {
 			err = nil
 		}
 		return nil, err
@@ -68,7 +69,8 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 				got.Zone = aws.ToString(i.Placement.AvailabilityZone)
 			}
 			// The bill begins once an instance runs, and EC2 says only when it was launched.
-			if got.Pending = i.State == nil || i.State.Name == types.InstanceStateNamePending; dated && i.LaunchTime != nil {
+			got.Pending = i.State == nil || i.State.Name == types.InstanceStateNamePending
+			if dated && i.LaunchTime != nil {
 				got.Age = max(0, now.Sub(*i.LaunchTime)-maxPending)
 			}
 			instances = append(instances, got)
@@ -89,7 +91,8 @@ func (p *Provider) remember(instances []provider.Instance) {
 	defer p.mu.Unlock()
 	for _, i := range instances {
 		delete(p.missingSince, i.ID)
-		if p.ours[i.ID] = true; i.Ended {
+		p.ours[i.ID] = true
+		if i.Ended {
 			delete(p.ours, i.ID)
 		}
 	}

@@ -27,7 +27,8 @@ const (
 // Watch implements provider.Provider. The queue has the notices of the whole account, and the controller ignores those
 // for instances that it doesn't hold.
 func (p *Provider) Watch(notice func(provider.Notice)) {
-	if p.stopWatching(); notice == nil || p.opts.Queue == "" {
+	p.stopWatching()
+	if notice == nil || p.opts.Queue == "" {
 		return
 	}
 	ctx, cancel := context.WithCancel(p.ctx)
@@ -45,7 +46,8 @@ func (p *Provider) Watch(notice func(provider.Notice)) {
 			if err != nil && !failing && ctx.Err() == nil {
 				p.env.Log().Warn("cannot read interruption notices", "queue", p.opts.Queue, "err", err)
 			}
-			if failing = err != nil; failing {
+			failing = err != nil
+			if failing {
 				pause(ctx, pollRetry)
 			}
 		}

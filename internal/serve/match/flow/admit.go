@@ -28,7 +28,8 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 		p.lendsUntil = now + lendingMemory
 	}
 	p.noteFavored(q, !admitted)
-	if p.plan.noteQuery(q.Size, admitted); admitted {
+	p.plan.noteQuery(q.Size, admitted)
+	if admitted {
 		p.queue.insert(index, e)
 		p.pressure.largest = max(p.pressure.largest, q.Size)
 		if float64(q.Size)*unevenQueries > p.capacity*e.allowed.Seconds() {

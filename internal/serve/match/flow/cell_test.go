@@ -42,10 +42,12 @@ func (s *sleepers) Send(m *match.Machine, parts []match.Part) {
 	for _, p := range parts {
 		size += p.Count
 	}
-	if s.batches++; start == s.now {
+	s.batches++
+	if start == s.now {
 		s.woken++
 	}
-	if s.products += size; s.wrote[m] != s.now {
+	s.products += size
+	if s.wrote[m] != s.now {
 		s.writes, s.wrote[m] = s.writes+1, s.now
 	}
 	took := time.Duration(box.speed * float64(m.Type.Curve.Time(size)))

@@ -32,13 +32,15 @@ func TestAShortDeadlineIsServedAmongLongOnesThatWouldCoalesce(t *testing.T) {
 	for _, oneIn := range []int{2, 500} {
 		c, n := newCell(t, []int{0, 200, 0}), 0
 		c.alter = func(q *match.Query) {
-			if n++; n%oneIn == 0 {
+			n++
+			if n%oneIn == 0 {
 				q.Deadline, q.Size = q.Arrived+25*ms, 30
 			} else {
 				q.Deadline = q.Arrived + time.Second
 			}
 		}
-		if c.play(0.6, 8*time.Second); c.dropped > n/oneIn/100 {
+		c.play(0.6, 8*time.Second)
+		if c.dropped > n/oneIn/100 {
 			t.Errorf("%d queries were lost, with %d of %d urgent", c.dropped, n/oneIn, n)
 		}
 	}

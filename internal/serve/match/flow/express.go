@@ -28,7 +28,8 @@ func (p *Policy) keepsIdle(now time.Duration, m *member, e *entry) bool {
 	idle := 0
 	for _, other := range m.group.cold {
 		if other.member != m && other.InFlight() < m.Type.Slots && other.CanSpare(now, m.group.table.quickest) {
-			if idle++; idle == expressIdle {
+			idle++
+			if idle == expressIdle {
 				return false
 			}
 		}

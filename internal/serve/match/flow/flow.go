@@ -113,7 +113,8 @@ func (p *Policy) Retry(now time.Duration, part match.Part) {
 
 // Match implements match.Policy.
 func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
-	if p.noteRush(now); now >= p.reviewAt {
+	p.noteRush(now)
+	if now >= p.reviewAt {
 		p.review(now)
 	}
 	p.idle = -1
@@ -184,7 +185,8 @@ func (p *Policy) send(now time.Duration, m *member, index, size int, out match.S
 				n = cut
 			}
 		}
-		if p.parts, n = p.queue.take(p.parts[:0], index, n, out); n == 0 {
+		p.parts, n = p.queue.take(p.parts[:0], index, n, out)
+		if n == 0 {
 			break
 		}
 		p.pressure.noteBatch(n, m.Type.Curve.Time(n).Seconds()*m.group.full.rate)
@@ -219,13 +221,15 @@ func (p *Policy) review(now time.Duration) {
 			p.quickest = quickest
 		}
 	}
-	if p.waitShare /= max(1, p.capacity); p.slots > fewSlots {
+	p.waitShare /= max(1, p.capacity)
+	if p.slots > fewSlots {
 		p.waitShare = min(p.waitShare, maxWaitShare)
 	}
 	for _, g := range p.groups {
 		g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
 		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.Curve.Time(g.full.size), g.slowness)
-		if g.lead = 0; p.slots > fewSlots {
+		g.lead = 0
+		if p.slots > fewSlots {
 			g.lead = match.Scale(p.mix.shortest(), leadShare*p.pressure.patience)
 		}
 	}

@@ -120,7 +120,8 @@ func (g *group) soonest(now, deadline time.Duration, best *member) *member {
 	s := best.slot(now)
 	most := s.left(deadline)
 	for m := range g.readyBy(now) {
-		if s = m.slot(now); m.ready != -node.Never && s.left(deadline) > most && !m.overdue(now) {
+		s = m.slot(now)
+		if m.ready != -node.Never && s.left(deadline) > most && !m.overdue(now) {
 			best, most = m, s.left(deadline)
 		}
 	}

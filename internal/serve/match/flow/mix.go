@@ -48,7 +48,8 @@ func (m *mix) expect(w *catalog.Workload) {
 func (m *mix) note(e *entry) {
 	m.products += float64(e.Count)
 	m.times += float64(e.Count) * float64(max(0, min(e.allowed, 4*m.usual)))
-	if m.urgent = min(m.urgent, e.allowed); e.deadline <= m.patientAfter(e.queued) {
+	m.urgent = min(m.urgent, e.allowed)
+	if e.deadline <= m.patientAfter(e.queued) {
 		m.listedAt = e.queued
 	}
 }

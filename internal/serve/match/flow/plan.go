@@ -163,14 +163,16 @@ func (p *Policy) scoresBy(now time.Duration, products int, deadline time.Duratio
 func (p *Policy) fill(s *slot, entries []entry, backlog int) (taken, from, to int) {
 	size := 0
 	for from = s.firstFitting(entries); from < len(entries); from++ {
-		if size = p.batchFor(s, &entries[from], backlog).size; size > 0 {
+		size = p.batchFor(s, &entries[from], backlog).size
+		if size > 0 {
 			break
 		}
 	}
 	for to = from; to < len(entries) && taken < size; to++ {
 		e := &entries[to]
 		n := min(size-taken, e.Count)
-		if taken, e.Count = taken+n, e.Count-n; e.Count > 0 {
+		taken, e.Count = taken+n, e.Count-n
+		if e.Count > 0 {
 			break
 		}
 	}

@@ -95,10 +95,12 @@ func (p *Policy) noteRush(now time.Duration) {
 		s.level, s.heldUntil, p.reviewAt = 1, now+stepDeadlines*p.mix.usual, now
 	}
 	waiting := p.queue.products - s.largest // one query is no sign of a stall
-	if s.largest = 0; float64(waiting) > p.capacity*p.mix.usual.Seconds()/2 && waiting > 2*s.backlog {
+	s.largest = 0
+	if float64(waiting) > p.capacity*p.mix.usual.Seconds()/2 && waiting > 2*s.backlog {
 		s.heldUntil, p.reviewAt = now+p.mix.usual, now
 	}
-	if p.hostLoad = p.hosts.Load; now < s.heldUntil {
+	p.hostLoad = p.hosts.Load
+	if now < s.heldUntil {
 		p.hostLoad = 1
 	}
 }

@@ -49,7 +49,8 @@ func (q *queue) insert(index int, e entry) {
 	if (inFront && cap(q.entries) == cap(q.backing)) || (!inFront && n == cap(q.entries)) {
 		q.recentre()
 	}
-	if q.products += e.Count; !inFront {
+	q.products += e.Count
+	if !inFront {
 		q.entries = slices.Insert(q.entries, index, e)
 		return
 	}

@@ -36,7 +36,8 @@ func TestASmallCellKeepsAMarginWhileItLends(t *testing.T) {
 	sink := &marginSink{sleepers: c.sleepers}
 	c.policy = marginPolicy{c.policy, sink}
 	c.alter = func(q *match.Query) { q.Standing = []match.Standing{match.Favored, match.Borrowing}[c.random.IntN(2)] }
-	if c.play(1.05, 10*time.Second); sink.tight > c.products/20 {
+	c.play(1.05, 10*time.Second)
+	if sink.tight > c.products/20 {
 		t.Errorf("%d of %d products had under a tenth of their time to spare", sink.tight, c.products)
 	}
 }

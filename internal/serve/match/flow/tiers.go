@@ -84,7 +84,8 @@ func (p *Policy) withinReach(now time.Duration, s *slot, usable time.Duration, p
 				n = max(0, n-1)
 			}
 			size := g.table.within(match.Scale(usable-max(0, frees-now), 1/m.Caution()), p.tie).size
-			if slots, products = slots+n, products-float64(n*size); products <= 0 {
+			slots, products = slots+n, products-float64(n*size)
+			if products <= 0 {
 				return slots, true
 			}
 		}

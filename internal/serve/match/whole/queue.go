@@ -25,7 +25,8 @@ func (q *queue) place(deadline time.Duration) int {
 }
 
 func (q *queue) insert(index int, p match.Part) {
-	if q.products += p.Count; q.head == 0 || 2*index >= len(q.parts()) {
+	q.products += p.Count
+	if q.head == 0 || 2*index >= len(q.parts()) {
 		q.list = slices.Insert(q.list, q.head+index, p)
 		return
 	}
@@ -39,7 +40,8 @@ func (q *queue) remove(index int) {
 	parts := q.parts()
 	q.products -= parts[index].Count
 	copy(parts[1:], parts[:index])
-	if q.head++; q.head > len(q.parts()) {
+	q.head++
+	if q.head > len(q.parts()) {
 		q.list, q.head = slices.Delete(q.list, 0, q.head), 0
 	}
 }

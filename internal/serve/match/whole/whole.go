@@ -152,7 +152,8 @@ func (p *policy) displaces(now time.Duration, next []*seat, q *match.Query, plac
 	patient := func(part match.Part) bool {
 		return !part.Query.Ended && part.Query.Deadline-part.Query.Arrived > match.Scale(q.Deadline-q.Arrived, passingRatio)
 	}
-	if parts = parts[:min(len(parts), maxChecked)]; !slices.ContainsFunc(parts[min(place, len(parts)):], patient) {
+	parts = parts[:min(len(parts), maxChecked)]
+	if !slices.ContainsFunc(parts[min(place, len(parts)):], patient) {
 		return false
 	}
 	queued := 1 / p.rate(q.Size) // seconds
@@ -205,7 +206,8 @@ func (p *policy) Match(now time.Duration, out match.Sink) time.Duration {
 	}
 	p.other = otherSink{out, p, now}
 	next := p.Policy.Match(now, &p.other)
-	if p.shared = next != node.Never; len(p.queue.parts()) == 0 {
+	p.shared = next != node.Never
+	if len(p.queue.parts()) == 0 {
 		return next
 	}
 	again := p.queue.parts()[0].Query.Deadline

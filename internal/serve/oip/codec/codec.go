@@ -166,7 +166,8 @@ func (c *Codec) Run(parts []wire.Rows, infer Infer) (body []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if body = slices.Concat(b.results...); len(body) > wire.MaxAnswerBytes {
+	body = slices.Concat(b.results...)
+	if len(body) > wire.MaxAnswerBytes {
 		return nil, InputError{fmt.Errorf("its outputs take %d bytes, and may take %d", len(body), wire.MaxAnswerBytes)}
 	}
 	return body, nil

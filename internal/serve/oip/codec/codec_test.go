@@ -52,7 +52,8 @@ func fill(spec tensor.Spec, shape []int64, seed uint64) (raw []byte) {
 		n *= d
 	}
 	for range n {
-		if seed = seed*6364136223846793005 + 1; spec.Datatype == tensor.Bytes {
+		seed = seed*6364136223846793005 + 1
+		if spec.Datatype == tensor.Bytes {
 			raw = tensor.AppendString(raw, fmt.Sprintf("%020d", seed)[:seed>>61])
 		} else {
 			raw = tensor.AppendBits(raw, seed>>8, spec.Datatype.Size())
@@ -102,7 +103,8 @@ func (m *model) infer(r *oip.Request) (*oip.Response, error) {
 		if !m.MayHaveRows(m.Outputs, name) {
 			t.Raw = fill(spec, t.Shape, hash(-1))
 		} else {
-			if t.Shape[0] = int64(rows); kind == topThree {
+			t.Shape[0] = int64(rows)
+			if kind == topThree {
 				t.Shape[0] = min(t.Shape[0], 3)
 			}
 			all := hash(-1)
@@ -123,7 +125,8 @@ func anyModel(t *rapid.T) (*model, Options) {
 	specs := func(prefix string, lowest int64) (list []tensor.Spec) {
 		for i := range rapid.IntRange(1, 4).Draw(t, "tensors") {
 			spec := tensor.Spec{Name: fmt.Sprint(prefix, i), Datatype: rapid.SampledFrom(tensor.Datatypes).Draw(t, "datatype")}
-			if spec.Shape = rapid.SliceOfN(rapid.Int64Range(lowest, 3), 0, 2).Draw(t, "dims"); rapid.IntRange(0, 4).Draw(t, "kind") < 4 {
+			spec.Shape = rapid.SliceOfN(rapid.Int64Range(lowest, 3), 0, 2).Draw(t, "dims")
+			if rapid.IntRange(0, 4).Draw(t, "kind") < 4 {
 				spec.Shape = append([]int64{tensor.Any}, spec.Shape...)
 			}
 			list = append(list, spec)
@@ -200,7 +203,8 @@ func (m *model) codec(t rapid.TB, o Options) *Codec {
 	if err == nil {
 		c, err = c.Probe(20, c.anyTrial(), m.infer)
 	}
-	if m.calls = calls; err != nil {
+	m.calls = calls
+	if err != nil {
 		t.Fatal(err)
 	}
 	return c
@@ -210,7 +214,8 @@ func (m *model) codec(t rapid.TB, o Options) *Codec {
 func (c *Codec) anyTrial() wire.Rows {
 	for features := range 10 {
 		trial := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: c.Precision(), Features: uint16(features)}}
-		if trial.Data = make([]byte, trial.Format.RowBytes()); c.Check([]wire.Rows{trial}) == nil {
+		trial.Data = make([]byte, trial.Format.RowBytes())
+		if c.Check([]wire.Rows{trial}) == nil {
 			return trial
 		}
 	}
@@ -405,7 +410,8 @@ func TestRankingQueriesKeepToPerQuery(t *testing.T) {
 		}
 		var shoppers []uint64
 		calls := 0
-		if err = c.Check(parts); err == nil {
+		err = c.Check(parts)
+		if err == nil {
 			_, err = c.Run(parts, func(r *oip.Request) (*oip.Response, error) {
 				calls++
 				shoppers, _ = r.Inputs[0].AppendUint64s(shoppers)
@@ -528,7 +534,8 @@ func FuzzRun(f *testing.F) {
 			c, _ := New(metadata, Options{PerRow: everyRow.RowInputs, Repeat: []string{"user"}, MaxRows: 3})
 			body, err := c.Run(parts, m.infer)
 			for i := 0; i < len(parts) && err == nil; i++ {
-				if _, body, err = wire.CutTable(body, parts[i].Count); err != nil {
+				_, body, err = wire.CutTable(body, parts[i].Count)
+				if err != nil {
 					t.Fatalf("part %d: %v", i, err)
 				}
 			}

@@ -31,7 +31,8 @@ func (b *batch) group(parts []wire.Rows) (groups [][]member, err error) {
 			continue
 		}
 		m := member{index: i}
-		if m.Part, err = tensor.ReadPart(&parts[i]); err != nil {
+		m.Part, err = tensor.ReadPart(&parts[i])
+		if err != nil {
 			return nil, err
 		} else if len(m.Inputs) == 0 { // another part holds all of its query
 			b.results[i] = wire.NewTable(nil)
@@ -58,7 +59,8 @@ func (c *Codec) prepare(m *member) error {
 	if err := s.Check(m.Inputs, m.Outputs); err != nil {
 		return err
 	}
-	if m.divisible = slices.Contains(m.ByRow, true); !m.divisible {
+	m.divisible = slices.Contains(m.ByRow, true)
+	if !m.divisible {
 		if c.options.MaxRows > 0 { // one that is over it can only be refused
 			if cut := c.cuttable(&m.Part); cut != nil && cut.Rows > c.options.MaxRows {
 				m.Part = *cut

@@ -82,8 +82,11 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		return one, nil
 	} else if err := c.Check([]wire.Rows{trial}); err != nil {
 		return one, err
-	} else if one, err = b.rankingInputs([]wire.Rows{trial}); err != nil {
-		return one, err
+	} else {
+		one, err = b.rankingInputs([]wire.Rows{trial})
+		if err != nil {
+			return one, err
+		}
 	}
 	rows := cmp.Or(r.fixed, min(2, cmp.Or(c.options.MaxRows, 2)))
 	// ask returns the precision of the scores. misfit says that the model has answered with something else.
@@ -140,7 +143,8 @@ func (c *Codec) takesAsSent(one tensor.Part, trial wire.Rows, rows int, infer In
 	ids := func(name string, id uint64, rows int) oip.Tensor {
 		return tile(&oip.Tensor{Name: name, Datatype: oip.Uint64, Shape: []int64{1}, Raw: tensor.AppendBits(nil, id, 8)}, rows)
 	}
-	if p.Inputs = slices.Clone(p.Inputs); declared {
+	p.Inputs = slices.Clone(p.Inputs)
+	if declared {
 		*tensor.Find(p.Inputs, "shopper") = *tensor.Find(one.Inputs, "shopper")
 	} else {
 		p.Inputs = append([]oip.Tensor{ids("shopper", trial.Shopper, 1), ids("products", trial.Product(0), rows)}, p.Inputs...)
@@ -149,7 +153,8 @@ func (c *Codec) takesAsSent(one tensor.Part, trial wire.Rows, rows int, infer In
 	if err == nil {
 		_, err = r.takeScores(response, rows)
 	}
-	if c.unsure = c.unsure || err != nil; err != nil || declared {
+	c.unsure = c.unsure || err != nil
+	if err != nil || declared {
 		return err == nil
 	}
 	plain, err := infer(request(one.Pad(rows)))

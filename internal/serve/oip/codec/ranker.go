@@ -303,7 +303,8 @@ func (in input) features(b *batch, parts []wire.Rows, rows int) (oip.Tensor, err
 	for _, p := range parts {
 		sent := p.Format.Precision
 		for row := range slices.Chunk(p.Data, p.Format.RowBytes()) {
-			if row = row[p.Format.IDBytes:]; sent == precision {
+			row = row[p.Format.IDBytes:]
+			if sent == precision {
 				t.Raw = append(t.Raw, row...)
 				continue
 			}

@@ -106,7 +106,8 @@ func (c *Codec) Sample(products, querySize int) (parts []wire.Rows) {
 		p = c.resized(min(products, querySize))
 	}
 	rows := p.Pack(nil)
-	if rows.Shopper = sampleShopper; c.Whole() {
+	rows.Shopper = sampleShopper
+	if c.Whole() {
 		return slices.Repeat([]wire.Rows{rows}, max(1, (products+rows.Count/2)/rows.Count))
 	}
 	for ; products > 0; products -= rows.Count {

@@ -38,12 +38,14 @@ func (e *experiment) run(accepted tensor.Part, largest int) error {
 	if rows == 0 {
 		return nil // no two rows ever meet
 	}
-	if e.try(e.varied(accepted, rows), largest); e.disproof != nil || e.failure == nil {
+	e.try(e.varied(accepted, rows), largest)
+	if e.disproof != nil || e.failure == nil {
 		return e.disproof
 	}
 	// It may not know those values. Copies of its own rows show less, but it can't refuse them if rows are independent.
 	e.unsure, e.failure = true, nil
-	if e.try(reorder(accepted, cycle(rows, 0, rows)), largest); e.disproof == nil && e.failure != nil {
+	e.try(reorder(accepted, cycle(rows, 0, rows)), largest)
+	if e.disproof == nil && e.failure != nil {
 		return fmt.Errorf("the model fails on copies of a row that it should accept: %w", e.failure)
 	}
 	return e.disproof
@@ -78,11 +80,13 @@ func (e *experiment) ask(p tensor.Part) []oip.Tensor {
 		return nil
 	}
 	response, err := e.infer(request(p.Pad(e.fixed)))
-	if e.failure = err; err != nil {
+	e.failure = err
+	if err != nil {
 		return nil
 	}
 	outputs, err := e.take(response, max(p.Rows, e.fixed))
-	if e.disproof = err; err != nil {
+	e.disproof = err
+	if err != nil {
 		return nil
 	}
 	for i := range outputs {

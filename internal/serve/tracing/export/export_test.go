@@ -71,7 +71,8 @@ func TestStoppingSendsTheLastSpansByGRPC(t *testing.T) {
 		t.Fatal(err)
 	}
 	record(tracer)
-	if stop(); got.requests.Load() != 1 {
+	stop()
+	if got.requests.Load() != 1 {
 		t.Errorf("%d requests came", got.requests.Load())
 	}
 }

@@ -73,7 +73,8 @@ func (c *Client) Reopen() (*Client, error) {
 
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
-	if c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"; t.grpc {
+	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
+	if t.grpc {
 		c.protocol, err = newGRPC(t)
 	} else {
 		c.protocol = newREST(t)
@@ -96,7 +97,8 @@ func (c *Client) Negotiate(ctx context.Context) (config Config, err error) {
 	}
 	if slices.Contains(server.Extensions, "model_configuration") {
 		// Triton can reserve the configuration for its administrators. Then only the URL can give the limit.
-		if config, err = c.protocol.config(ctx); err != nil && !isRefusal(err) {
+		config, err = c.protocol.config(ctx)
+		if err != nil && !isRefusal(err) {
 			return config, fmt.Errorf("reading the model's configuration: %w", err)
 		}
 	}

@@ -101,7 +101,8 @@ func TestATokenNeverLeavesTheHostInClear(t *testing.T) {
 	elsewhere := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} // nothing dials it
 	for scheme, want := range map[string]bool{"http": true, "grpc": true, "https": false, "grpcs": false} {
 		target, err := parseTarget(scheme + "://model.test/v2/models/m?token_file=" + file)
-		if must(t, err); target.exposesToken(elsewhere) != want {
+		must(t, err)
+		if target.exposesToken(elsewhere) != want {
 			t.Errorf("%s: exposed: %v", scheme, !want)
 		}
 	}
@@ -193,7 +194,8 @@ func TestMLServersHabits(t *testing.T) {
 	}
 	for range 2 {
 		r, err := infer(t.Context(), c, make([]byte, 8))
-		if must(t, err); len(r.Outputs[0].Raw) != 16 || wire.FP64.Value(r.Outputs[0].Raw) != 0.5 {
+		must(t, err)
+		if len(r.Outputs[0].Raw) != 16 || wire.FP64.Value(r.Outputs[0].Raw) != 0.5 {
 			t.Fatalf("got %+v", r)
 		}
 		server.CloseClientConnections() // as it does after 5 s without a request
@@ -212,7 +214,8 @@ func TestOpenVINOsHabits(t *testing.T) {
 		_, _ = io.WriteString(w, "{\n  \"outputs\": [{\n  \"name\": \"y\",\n  \"shape\": [1, 1],\n  \"datatype\": \"FP32\",\n  \"data\": [2.0]\n}]\n}")
 	})
 	m, err := c.Describe(t.Context())
-	if must(t, err); len(m.Inputs[0].Shape) != 2 || m.Inputs[0].Shape[1] != 16 {
+	must(t, err)
+	if len(m.Inputs[0].Shape) != 2 || m.Inputs[0].Shape[1] != 16 {
 		t.Errorf("described as %+v", m)
 	}
 	if err := c.Ready(t.Context()); !errors.Is(err, errNotReady) {
@@ -262,7 +265,8 @@ func TestAPasswordAndAPathPrefixAreSent(t *testing.T) {
 	u, _ := url.Parse(server.URL + "/team/v2/models/a%20b/")
 	u.User = url.UserPassword("me", "p@ss")
 	must(t, open(t, u).Ready(t.Context()))
-	if server.Close(); !reflect.DeepEqual(got, []string{"me", "p@ss", "/team/v2/models/a b/ready"}) {
+	server.Close()
+	if !reflect.DeepEqual(got, []string{"me", "p@ss", "/team/v2/models/a b/ready"}) {
 		t.Errorf("got %q", got)
 	}
 }

@@ -86,7 +86,8 @@ func (c *caller) call(ctx context.Context, m *message, use func(answer) error) e
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.idle = append(c.idle, t); err != nil || c.forgotten.Load() != forgotten {
+	c.idle = append(c.idle, t)
+	if err != nil || c.forgotten.Load() != forgotten {
 		t.CloseIdleConnections()
 	}
 	return err
@@ -105,7 +106,8 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 	// The transport would itself send again only a message that it has written whole, or not at all.
 	for again := true; again; again = err != nil && stale.Swap(false) && ctx.Err() == nil {
 		var request *http.Request
-		if request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, bytes.NewReader(m.body)); err != nil {
+		request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, bytes.NewReader(m.body))
+		if err != nil {
 			return a, unanswered(err, false)
 		}
 		if m.header != nil {

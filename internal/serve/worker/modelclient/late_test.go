@@ -94,7 +94,8 @@ func TestAnErrorOrAClosedConnectionCostsNoOtherCall(t *testing.T) {
 		}
 		answer := (&oip.Response{Outputs: []oip.Tensor{{Name: "y", Datatype: oip.Float32, Shape: []int64{1}, Raw: request.Inputs[0].Raw[:4]}}}).Write(w.Header(), false)
 		w.Header().Set("Content-Length", fmt.Sprint(len(answer)))
-		if _, _ = w.Write(answer); wire.FP32.Value(request.Inputs[0].Raw) == 2 { // as an idle timeout does, with no warning
+		_, _ = w.Write(answer)
+		if wire.FP32.Value(request.Inputs[0].Raw) == 2 { // as an idle timeout does, with no warning
 			_ = http.NewResponseController(w).Flush()
 			panic(http.ErrAbortHandler)
 		}

@@ -26,7 +26,8 @@ type rest struct {
 func newREST(t *target) *rest { return &rest{caller: newCaller(t), inferPath: t.path + "/infer"} }
 
 func (r *rest) greet(ctx context.Context) (server serverInfo, err error) {
-	if err = r.getJSON(ctx, r.root, &server); err == nil {
+	err = r.getJSON(ctx, r.root, &server)
+	if err == nil {
 		r.binary.Store(slices.Contains(server.Extensions, "binary_tensor_data") || server.Name == openVINO)
 	}
 	return server, err
@@ -77,7 +78,8 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 	m.body = request.Write(m.header)
 	var response *oip.Response
 	err := r.do(ctx, &m, func(a answer) (err error) {
-		if response, err = oip.ReadResponse(a.header, a.body); err != nil {
+		response, err = oip.ReadResponse(a.header, a.body)
+		if err != nil {
 			return unreadable(err)
 		} else if len(response.Outputs) == 0 {
 			return answered(http.StatusOK, cmp.Or(errorText(a.body), noOutputs))

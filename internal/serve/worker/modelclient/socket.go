@@ -67,7 +67,8 @@ func (s *socket) writeParts(parts [][]byte) (written int, err error) {
 				return true
 			}
 			var n uintptr
-			if n, _, errno = unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors))); errno != 0 {
+			n, _, errno = unix.RawSyscall(unix.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&vectors[0])), uintptr(len(vectors)))
+			if errno != 0 {
 				return errno != unix.EAGAIN
 			}
 			written += int(n)

@@ -70,7 +70,8 @@ func parseTarget(modelURL string) (*target, error) {
 	if scheme.tls {
 		port = "443"
 	}
-	switch t.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port)); {
+	t.address = net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), port))
+	switch {
 	case scheme.unix:
 		t.network, t.address, t.host, t.root, t.path = "unix", unescape(path[:at]), "localhost", "/v2", path[at:]
 	case scheme.grpc && at > 0:
@@ -103,7 +104,8 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 		}
 	}
 	if size := query.Get("max_batch_size"); query.Has("max_batch_size") {
-		if t.maxBatch, err = strconv.Atoi(size); err != nil || t.maxBatch < 1 {
+		t.maxBatch, err = strconv.Atoi(size)
+		if err != nil || t.maxBatch < 1 {
 			return fmt.Errorf("max_batch_size must be 1 or more, and is %q", size)
 		}
 	}
@@ -138,7 +140,8 @@ func readRoots(caFile string) (*x509.CertPool, error) {
 // verify checks a server's chain, which TLS 1.2 and 1.3 never leave empty.
 func verify(chain []*x509.Certificate, caFile, serverName string) (err error) {
 	options := x509.VerifyOptions{DNSName: serverName, Intermediates: x509.NewCertPool()}
-	if options.Roots, err = readRoots(caFile); err != nil {
+	options.Roots, err = readRoots(caFile)
+	if err != nil {
 		return err
 	}
 	for _, c := range chain[1:] {

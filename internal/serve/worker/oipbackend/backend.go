@@ -43,7 +43,8 @@ type backend struct {
 // spare. A server with no free instance scores a trial batch only after them. If it has hung, the dispatcher finds it silent.
 func (b *backend) busyFor() (left time.Duration) {
 	for _, j := range b.running {
-		if left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now()); j.Due() != node.Never {
+		left = max(left, j.Started+b.profile.Curve.Time(j.Products)*5/4-b.env.Now())
+		if j.Due() != node.Never {
 			left = max(left, min(j.Due()-b.env.Now(), wire.MaxDeadline))
 		}
 	}
@@ -92,7 +93,8 @@ func (b *backend) Start(j *worker.Job) {
 			}
 			waited = time.Since(began)
 		}
-		switch growStack(0); {
+		growStack(0)
+		switch {
 		case err != nil:
 		case isTrial(j):
 			err = b.try(b.calls, &seat, min(j.Products, b.profile.Curve.Max()), 0)
@@ -126,7 +128,8 @@ func growStack(i int) byte {
 }
 
 func (b *backend) scored(products int) {
-	if b.scoredAt = b.env.Now(); products >= b.suspect {
+	b.scoredAt = b.env.Now()
+	if products >= b.suspect {
 		b.suspect = 0
 	}
 }

@@ -129,7 +129,8 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	// A batch that has killed its server isn't split, or it would kill one more in each round.
 	ctx, cancel := context.WithDeadline(b.calls, due)
 	defer cancel()
-	switch unwell = b.try(ctx, seat, trial, 0); {
+	unwell = b.try(ctx, seat, trial, 0)
+	switch {
 	case unwell != nil && status == http.StatusServiceUnavailable && !b.saysReady(): // as a proxy says of a server that has died
 		if inOtherWords(err, unwell) && b.repeatsItsWords(unwell) {
 			return nil, lost(err, true), unwell
@@ -188,7 +189,8 @@ func (b *backend) repeat(j *worker.Job, due time.Time, err error) ([]byte, error
 		} else if now, _ := classify(again); now != kind {
 			return nil, again
 		}
-		if took, err = time.Since(began), again; tries == mostTries-1 {
+		took, err = time.Since(began), again
+		if tries == mostTries-1 {
 			b.record.note(&b.record.steady, status)
 		}
 	}

@@ -57,7 +57,8 @@ func newPool(t *testing.T, servers ...habits) *pool {
 }
 
 func (p *pool) must(err error) {
-	if p.Helper(); err != nil {
+	p.Helper()
+	if err != nil {
 		p.Fatal(err)
 	}
 }
@@ -116,7 +117,8 @@ func (p *pool) askREST(path string, binary bool, firsts ...float64) (*oip.Respon
 	p.must(err)
 	defer func() { _ = response.Body.Close() }()
 	body, err = io.ReadAll(response.Body)
-	if p.must(err); response.StatusCode != http.StatusOK {
+	p.must(err)
+	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Sprint(response.StatusCode, " ", string(body))
 	}
 	answer, err := oip.ReadResponse(response.Header, body)

@@ -44,7 +44,8 @@ func (p *pool) burst(queries, products, fatal int) (failed int) {
 		wg.Add(1)
 		p.must(p.client.Go(p.Context(), query(slices.Repeat([]float64{first}, products)...), func(r client.Result, err error) {
 			defer wg.Done()
-			if errs[i] = err; err == nil && (i == fatal || r.Scores[0] != float32(i)) {
+			errs[i] = err
+			if err == nil && (i == fatal || r.Scores[0] != float32(i)) {
 				p.Errorf("query %d got %v", i, r.Scores)
 			}
 		}))

@@ -67,14 +67,16 @@ func (m *Machine) Dispatcher() string {
 
 // Warn says that the machine will be reclaimed after left.
 func (m *Machine) Warn(left time.Duration) {
-	if m.reclaimAt = m.env.Now() + left; m.worker != nil {
+	m.reclaimAt = m.env.Now() + left
+	if m.worker != nil {
 		m.worker.Warn(left)
 	}
 }
 
 // Stop answers the batches already sent, and then calls done.
 func (m *Machine) Stop(done func()) {
-	if m.stopped = done; m.worker == nil {
+	m.stopped = done
+	if m.worker == nil {
 		done()
 		return
 	}
@@ -129,7 +131,8 @@ func (m *Machine) join() {
 				}
 			}
 			m.backend, m.options.Backend, m.complaint = b, b, ""
-			if m.worker = worker.New(m.env, m.options); m.reclaimAt != 0 {
+			m.worker = worker.New(m.env, m.options)
+			if m.reclaimAt != 0 {
 				m.worker.Warn(max(0, m.reclaimAt-m.env.Now()))
 			}
 		}
@@ -171,7 +174,8 @@ func (m *Machine) watch(b *backend) {
 	m.env.Go(func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pollWait)
 		defer cancel()
-		if err = b.model.Ready(ctx); err == nil {
+		err = b.model.Ready(ctx)
+		if err == nil {
 			err = b.model.unchanged(ctx)
 		}
 		if err == nil && weigh && b.model.weights != nil {

@@ -61,7 +61,8 @@ func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *
 		}
 	}()
 	m := &Model{client: client, names: names}
-	if m.metadata, err = m.client.Describe(ctx); err != nil {
+	m.metadata, err = m.client.Describe(ctx)
+	if err != nil {
 		return nil, err
 	}
 	n := m.names
@@ -74,10 +75,12 @@ func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *
 		return nil, err
 	}
 	options.MaxRows, options.Optional = config.MaxBatch, config.Optional
-	if options.Sample, err = readSample(m.client.SampleFile); err != nil {
+	options.Sample, err = readSample(m.client.SampleFile)
+	if err != nil {
 		return nil, fmt.Errorf("sample_file: %w", err)
 	}
-	if m.Codec, err = codec.New(m.metadata, options); err != nil {
+	m.Codec, err = codec.New(m.metadata, options)
+	if err != nil {
 		return nil, err
 	}
 	return m, nil
@@ -114,7 +117,8 @@ func (m *Model) probe(ctx context.Context, largest int, trial *Trial, drifts boo
 		named = named || (err == nil && response.Version != "")
 		return response, err
 	}
-	if probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer); err != nil || named || !probed.Divides() {
+	probed.Codec, err = m.Codec.Probe(largest, trial.ranking(1, m), infer)
+	if err != nil || named || !probed.Divides() {
 		return &probed, cmp.Or(ctx.Err(), err)
 	}
 	weights := probed.Weigh(largest, infer)
@@ -188,7 +192,8 @@ func (m *Model) infer(ctx context.Context, request *oip.Request, trace wire.Trac
 func (m *Model) persist(ctx context.Context, request *oip.Request) (response *oip.Response, err error) {
 	const tries = 3
 	for range tries {
-		if response, err = m.infer(ctx, request, wire.Trace{}); err == nil || ctx.Err() != nil {
+		response, err = m.infer(ctx, request, wire.Trace{})
+		if err == nil || ctx.Err() != nil {
 			break
 		}
 	}

@@ -210,7 +210,8 @@ func TestMachineIsInThePoolOnlyWhileItsModelIsReady(t *testing.T) {
 		}
 	}
 	m.Stop(env.Exit)
-	if w.RunFor(time.Second); env.Alive() || d.attached {
+	w.RunFor(time.Second)
+	if env.Alive() || d.attached {
 		t.Fatalf("after Stop, alive: %v; attached: %v", env.Alive(), d.attached)
 	}
 }

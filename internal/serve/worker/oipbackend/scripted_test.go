@@ -136,7 +136,8 @@ func newFrontOf(t *testing.T, o tiny.Options, urls ...string) *front {
 		f.cluster.AddServer(url)
 	}
 	var err error
-	if f.client, err = client.Dial(t.Context(), client.Config{Addrs: []string{f.cluster.Dispatchers[0].Addr}, Deadline: 5 * time.Second}); err != nil {
+	f.client, err = client.Dial(t.Context(), client.Config{Addrs: []string{f.cluster.Dispatchers[0].Addr}, Deadline: 5 * time.Second})
+	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(f.client.Close)
@@ -175,7 +176,8 @@ func together(n int, do func(i int)) {
 }
 
 func (f *front) expect(what string, want, got []oip.Tensor, err error) {
-	if f.Helper(); err != nil || !reflect.DeepEqual(got, want) {
+	f.Helper()
+	if err != nil || !reflect.DeepEqual(got, want) {
 		f.Errorf("%s: got %.100v, %v; want %.100v", what, brief(got), err, brief(want))
 	}
 }

@@ -29,7 +29,8 @@ func StartServer(ctx context.Context, command []string, names Names, log io.Writ
 	go func() {
 		runtime.LockOSThread() // the kernel sends Pdeathsig when the thread that started the process ends
 		err := runTethered(cmd)
-		if _ = w.Close(); ctx.Err() == nil {
+		_ = w.Close()
+		if ctx.Err() == nil {
 			if cmd.ProcessState != nil {
 				err = fmt.Errorf("%s", cmd.ProcessState)
 			}

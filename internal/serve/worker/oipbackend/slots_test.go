@@ -108,7 +108,8 @@ func TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool(t *testin
 		_, _ = f.own(features(77, 1))
 		return crowded.Load() > 0
 	})
-	if time.Sleep(time.Second); joins.Load() > before {
+	time.Sleep(time.Second)
+	if joins.Load() > before {
 		t.Error("the worker left the pool")
 	}
 }
@@ -204,7 +205,8 @@ func TestALargeQueryThatFailsBringsNoLargeTrialBatchAfterItsVerdict(t *testing.T
 				t.Fatal("it was scored")
 			}
 			before := large.Load()
-			if time.Sleep(2 * time.Second); large.Load() > before {
+			time.Sleep(2 * time.Second)
+			if large.Load() > before {
 				t.Error("a large batch took the slot, unknown to the dispatcher")
 			}
 		})

@@ -69,7 +69,8 @@ func (s *tagger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, `{"max_batch_size": 64, "input": [{"name": "ids", "optional": false}, {"name": "locale", "optional": true}]}`)
 	case r.Method == http.MethodGet:
 		m := taggerMetadata
-		if m.Inputs = slices.Clone(m.Inputs); s.locales {
+		m.Inputs = slices.Clone(m.Inputs)
+		if s.locales {
 			m.Inputs[2].Shape = []int64{-1}
 		}
 		_ = json.NewEncoder(w).Encode(m)
@@ -214,7 +215,8 @@ func TestOwnTensorsPassUnchangedByEveryProtocol(t *testing.T) {
 			wg.Wait()
 
 			r := titles(rand.New(rand.NewPCG(2, 2)), 1)
-			if r.Inputs = r.Inputs[:2]; textOnly { // only the configuration says that the locale is optional
+			r.Inputs = r.Inputs[:2]
+			if textOnly { // only the configuration says that the locale is optional
 				r.Inputs = append(r.Inputs, client.NewTensor("locale", []string{""}))
 			}
 			r.Inputs[0], r.Outputs = client.NewTensor("title", []string{"\xff\x00"}, 1), nil

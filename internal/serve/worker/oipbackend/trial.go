@@ -63,7 +63,8 @@ func qualify(ctx context.Context, model *Model, profile *catalog.Type, trial *Tr
 			described.Close()
 		}
 	}()
-	if model, err = described.probe(ctx, profile.Curve.Max(), trial, known.drifts); err != nil {
+	model, err = described.probe(ctx, profile.Curve.Max(), trial, known.drifts)
+	if err != nil {
 		return nil, err
 	}
 	var versions []wire.Model

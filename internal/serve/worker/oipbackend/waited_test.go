@@ -34,7 +34,8 @@ func TestABatchsWaitBehindAVerdictIsNoPartOfItsTime(t *testing.T) {
 	b.Start(&worker.Job{Parts: []wire.Rows{wire.Trial(1)}, Products: 1, Done: func(j *worker.Job, _ time.Duration, failure error) {
 		waited, err = j.Started-began, failure
 	}})
-	if w.RunFor(time.Second); err != nil || waited < time.Second/2 {
+	w.RunFor(time.Second)
+	if err != nil || waited < time.Second/2 {
 		t.Errorf("it counts as started after %v: %v", waited, err)
 	}
 }

@@ -47,7 +47,8 @@ func TestAModelWhoseRowsDependOnEachOtherGetsEachQueryWholeAndAlone(t *testing.T
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := scaled(1)
-			if s.model = c.model; c.bare {
+			s.model = c.model
+			if c.bare {
 				s.inputs, s.outputs = nil, nil
 			}
 			f := newFront(t, serve(t, s).url+c.settings, serve(t, s).url+c.settings).await(features(1, 1))
@@ -87,7 +88,8 @@ func (f *front) post(model string, inputs ...oip.Tensor) ([]oip.Tensor, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if body, _ = io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+	body, _ = io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%d %s", response.StatusCode, body)
 	}
 	answer, err := oip.ReadResponse(response.Header, body)
