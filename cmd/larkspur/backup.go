@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"larkspur/internal/control/admin"
@@ -15,31 +14,22 @@ func init() {
 
 type backupCommand struct {
 	operatorFlags
-	File   string `arg:"" help:"The file to write. An existing one is replaced only by a complete backup."`
-	Format int    `placeholder:"N" help:"Write the state in an earlier release's format, to go back to that release. The changelog gives N."`
+	File string `arg:"" help:"The file to write. An existing one is replaced only by a complete backup."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
 	type written struct {
-		File    string   `json:"file"`
-		Version uint64   `json:"version"`
-		LeftOut []string `json:"left_out,omitempty"`
+		File    string `json:"file"`
+		Version uint64 `json:"version"`
 	}
 	return call(&c.operatorFlags, func(a *admin.Client) (written, error) {
 		backup, err := a.Backup(ctx)
-		var leftOut []string
-		if err == nil && c.Format != 0 {
-			leftOut, err = backup.Downgrade(c.Format)
-		}
 		if err != nil {
 			return written{}, err
 		}
-		return written{c.File, backup.Version, leftOut}, backup.Write(c.File)
+		return written{c.File, backup.Version}, backup.Write(c.File)
 	}, func(t table, w written) {
 		t.row("Wrote version %d to %s.", w.Version, w.File)
-		if len(w.LeftOut) > 0 {
-			t.row("Left out: %s.", strings.Join(w.LeftOut, ", "))
-		}
 	})
 }
 

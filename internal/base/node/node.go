@@ -32,17 +32,7 @@ type Peer struct {
 	Name string `json:"name"`
 	// TokenHash is set by the listener, for a client that showed a tenant's token.
 	TokenHash string `json:"-"`
-	// Behind is set by the handshake: how many revisions of the protocol the peer lacks. See Speaks.
-	Behind int `json:"-"`
 }
-
-// Revision counts the additions to the protocol that nodes of one handshake version can do without, so that a cluster
-// can be upgraded node by node. A peer that names none has revision 0.
-const Revision = 1
-
-// Speaks reports whether the peer knows the frames and fields that came with a revision. Until the handshake is over, that
-// isn't known, and it is false.
-func (p Peer) Speaks(revision int) bool { return p.Role != "" && Revision-p.Behind >= revision }
 
 // Never is a time that no clock reaches.
 const Never = time.Duration(1<<63 - 1)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 	"time"
 
 	"larkspur/internal/base/durable"
@@ -30,8 +29,6 @@ type Backup struct {
 	Version uint64 `json:"version"`
 	SHA256  string `json:"sha256"` // of the other fields; in format 1, of State alone
 	State   []byte `json:"state"`
-	// DiffersFromFile is as in controller.Controller. It comes with the leader's answer, and isn't written to the file.
-	DiffersFromFile []string `json:"differs_from_file,omitempty"`
 }
 
 func newBackup(members int, version uint64, state []byte) Backup {
@@ -67,26 +64,11 @@ func (b *Backup) check() error {
 	return nil
 }
 
-// Downgrade puts the state in an earlier release's format, and names the fields that it left out.
-func (b *Backup) Downgrade(format int) (dropped []string, err error) {
-	if len(b.DiffersFromFile) > 0 {
-		return nil, fmt.Errorf("an earlier release takes instance types and markets from the settings file, which has others for %s, and would "+
-			"rent those at the saved prices. Make the two agree, by editing the file and restarting the controllers or with 'larkspur catalog'",
-			strings.Join(b.DiffersFromFile, ", "))
-	}
-	state, dropped, err := controller.Downgrade(b.State, format)
-	if err == nil {
-		*b = newBackup(b.Members, b.Version, state)
-	}
-	return dropped, err
-}
-
 // Write replaces a file with the backup, or leaves it as it was.
 func (b *Backup) Write(path string) error {
 	if err := b.check(); err != nil {
 		return fmt.Errorf("the backup %w", err)
 	}
-	b.DiffersFromFile = nil
 	data, err := json.Marshal(b)
 	if err != nil {
 		return err

@@ -61,10 +61,6 @@ func NewService(env node.Env, opts controller.Options) (*Service, error) {
 
 // pass has the leader answer a request.
 func (s *Service) pass(q request, done func(reply)) {
-	if err := s.checkLeaderKnows(&q.Change); err != nil && s.Member().Status().Leader != consensus.NoLeader {
-		done(reply{Error: err})
-		return
-	}
 	s.Member().CallLeader(value(q).Value, func(body json.RawMessage, err error) {
 		var r reply
 		if err == nil {
@@ -118,9 +114,7 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 			done(value(s.meter.Slowest(s.env.Now(), q.Slowest)))
 		case q.Path == backupPath:
 			afterEdits(func() any { // and so after a roll call, which may find that this state is an old one
-				b := newBackup(s.members, s.Config().Version.Number, s.Snapshot())
-				b.DiffersFromFile = s.DiffersFromFile()
-				return b
+				return newBackup(s.members, s.Config().Version.Number, s.Snapshot())
 			})
 		default:
 			done(reply{Error: errorf(http.StatusNotFound, "the leader doesn't know %s", q.Path)})

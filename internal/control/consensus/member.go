@@ -109,18 +109,6 @@ func (m *Member) AllRead() int {
 	return lowest
 }
 
-// LeaderReads returns the leader's Options.Reads, or 0 if that isn't known.
-func (m *Member) LeaderReads() int {
-	switch leader := m.status.Leader; leader {
-	case NoLeader:
-		return 0
-	case m.opts.Index:
-		return m.opts.Reads
-	default:
-		return m.mesh.reads[leader]
-	}
-}
-
 // Propose saves a command, which must not be empty. done gets Apply's result once a majority has the command on disk,
 // or else ErrNotLeader or ErrInDoubt. Commands are applied in the order proposed, and only by the term that took them.
 func (m *Member) Propose(command []byte, done func(result any, err error)) {

@@ -33,9 +33,6 @@ const (
 // leader saves, and no stored value may take a meaning that an earlier release doesn't give it.
 func (c *Config) Upgraded() bool { return c.format >= latestFormat }
 
-// HoldsModels reports whether every controller reads the format that added models, or a later one.
-func (c *Config) HoldsModels() bool { return c.format >= modelsFormat }
-
 //go:embed released.txt
 var released string
 

@@ -98,13 +98,6 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 func (l *leader) noteUnproving(d *draft) {
 	proving := 0
 	for _, k := range l.links {
-		if !k.conn.Peer().Speaks(1) {
-			if !d.base.Unproving && d.base.Upgraded() {
-				d.change.Unproving = new(true)
-				d.note("dispatcher %s runs an earlier release", k.join.Name)
-			}
-			return
-		}
 		proving += count(k.version > 0 && l.listed(k))
 	}
 	if d.base.Unproving && proving > 0 && proving == len(d.membership().Dispatchers) {

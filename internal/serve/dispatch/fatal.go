@@ -164,11 +164,7 @@ type teller wire.Crashes
 func (teller) Frame(node.Conn, byte, []byte) {}
 func (teller) Closed(node.Conn, error)       {}
 
-func (t teller) Opened(c node.Conn) {
-	if c.Peer().Speaks(1) {
-		wire.Crashes(t).Send(c)
-	}
-}
+func (t teller) Opened(c node.Conn) { wire.Crashes(t).Send(c) }
 
 // hearCrashes takes what another dispatcher tells.
 func (c *client) hearCrashes(now time.Duration, body []byte) error {

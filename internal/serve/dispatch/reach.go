@@ -105,7 +105,7 @@ func (d *Dispatcher) scout() {
 
 // askToStay withdraws a request to move that has come to nothing. The machine would otherwise go once it could.
 func (w *worker) askToStay(now time.Duration) {
-	if w.asked != 0 && !w.left && now >= w.askedAt+askFor && w.conn.Peer().Speaks(1) {
+	if w.asked != 0 && !w.left && now >= w.askedAt+askFor {
 		w.asked = 0
 		w.conn.Reserve(wire.KindMove, 1, 0)[0] = byte(wire.Stay)
 	}

@@ -128,9 +128,7 @@ func (e relayEnv) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 type relayHandler struct{ node.Handler }
 
 func (h relayHandler) Opened(c node.Conn) {
-	if c.Peer().Speaks(1) {
-		c.Reserve(kindRelaying, 0, 0)
-	}
+	c.Reserve(kindRelaying, 0, 0)
 	h.Handler.Opened(c)
 }
 

@@ -92,17 +92,16 @@ func (q *query) pinID(now time.Duration) bool {
 		return false
 	}
 	till, by := q.Arrived+2*q.limit, min(q.Deadline, q.grant.Until())-pinMargin
-	q.pinning = q.grant.Confirm(till, by, func(pinned bool) {
+	q.pinning = true
+	q.grant.Confirm(till, by, func(pinned bool) {
 		q.held--
 		if pinned {
 			q.client.tellRenewed(q.tag, till, true)
 		}
 		q.answer(q.d.env.Now())
 	})
-	if q.pinning {
-		q.held++
-	}
-	return q.pinning
+	q.held++
+	return true
 }
 
 // releaseID ends the query's hold, and any that its client asked for just as it arrived. A pin stays until the client has read the
@@ -120,9 +119,6 @@ func (q *query) releaseID() {
 
 // mayNotHaveRead reports whether the client may lack a frame that was written when its latest Echo was that.
 func (c *client) mayNotHaveRead(echoed time.Duration) bool {
-	if !c.conn.Peer().Speaks(1) {
-		return c.unsent() > 0
-	}
 	return c.read <= echoed
 }
 
@@ -216,7 +212,7 @@ func (c *client) renew(m wire.Renewal) {
 
 // tellTime answers a frame that the client stamped at asked.
 func (c *client) tellTime(asked time.Duration) {
-	if c.d.reserver == nil || !c.conn.Peer().Speaks(1) {
+	if c.d.reserver == nil {
 		return
 	}
 	c.echoed = max(c.echoed, asked)
@@ -255,12 +251,9 @@ func (d *Dispatcher) peerAddrs() (addrs []string) {
 
 // othersReachRegistrars reports whether some client knows of a dispatcher that reaches the registrars. One that can't
 // reach them has no other way to tell its own partition from their outage. Other dispatchers don't count, since they pass
-// their queries on to this cell. Those of revision 0 do not.
+// their queries on to this cell.
 func (d *Dispatcher) othersReachRegistrars(now time.Duration) bool {
 	return slices.ContainsFunc(d.clients, func(c *client) bool {
-		if c.gateway {
-			return c.seesRegistrars && now-c.heard < peerSilence && !c.conn.Peer().Speaks(1)
-		}
-		return c.seesRegistrars && now-c.heard < cutOffAfter
+		return !c.gateway && c.seesRegistrars && now-c.heard < cutOffAfter
 	})
 }

@@ -60,10 +60,5 @@ func (w *worker) rowsOf(p match.Part) wire.Rows {
 	if !q.rows.Format.IsColumnar() || !q.undivided || !w.config.Model.Real || p.Count < q.Size {
 		return q.rows.Slice(p.From, p.Count)
 	}
-	// Its count is now only a measure of its work, and a worker of the last release takes none over its largest batch.
-	rows := tensor.Undivided(q.rows)
-	if !w.conn.Peer().Speaks(1) && !wire.Table(rows.Data).HasRows(rows.Count) {
-		rows.Count = min(rows.Count, w.machine.Type.Curve.Max())
-	}
-	return rows
+	return tensor.Undivided(q.rows) // its count is now only a measure of its work
 }

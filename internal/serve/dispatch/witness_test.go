@@ -158,20 +158,18 @@ func TestADispatcherThatWakesTakesNoLoadWhileItWouldRefuseIt(t *testing.T) {
 	}
 }
 
-func TestADispatcherWithoutRegistrarsGivesUpItsMachinesToPeersOfRevision0(t *testing.T) {
-	for behind, keeps := range []bool{true, false} {
-		r := newCells(t, 1, "a", "b")
-		r.addSlowMachines(ms, 1000)
-		route.New(r.world.Start(node.Peer{Role: node.Dispatcher, Name: "peer", Behind: behind}), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
-		r.world.RunFor(3 * time.Second)
-		had := r.machinesOf("a")
-		r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
-		r.world.RunFor(3 * time.Second)
-		for range 20 {
-			r.world.RunFor(500 * ms)
-			if had == 0 || (r.machinesOf("a") > 0) != keeps {
-				t.Fatalf("with a peer that is %d behind, it has %d machines of %d", behind, r.machinesOf("a"), had)
-			}
+func TestADispatcherWithoutRegistrarsKeepsItsMachinesForItsPeers(t *testing.T) {
+	r := newCells(t, 1, "a", "b")
+	r.addSlowMachines(ms, 1000)
+	route.New(r.world.Start(node.Peer{Role: node.Dispatcher, Name: "peer"}), route.Options{Seeds: []string{r.dispatchers["a"].Addr()}})
+	r.world.RunFor(3 * time.Second)
+	had := r.machinesOf("a")
+	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar}})
+	r.world.RunFor(3 * time.Second)
+	for range 20 {
+		r.world.RunFor(500 * ms)
+		if had == 0 || r.machinesOf("a") == 0 {
+			t.Fatalf("it has %d machines of %d", r.machinesOf("a"), had)
 		}
 	}
 }

@@ -292,12 +292,13 @@ func (p *pool) confirm(j *pooled) bool {
 	if q.Generated || j.result.Outcome > wire.DeadlineExceeded || !j.outlastsWindow() {
 		return false
 	}
-	return j.hold.Confirm(q.Due+2*q.Deadline, q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
+	j.hold.Confirm(q.Due+2*q.Deadline, q.Due+wire.RespondWithin(q.Deadline), func(held bool) {
 		if !held {
 			j.result = route.LocalResult(0, wire.Unavailable, causeLapsed)
 		}
 		p.finish(j)
 	})
+	return true
 }
 
 // Until implements Holder.

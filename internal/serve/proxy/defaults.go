@@ -39,9 +39,7 @@ type overheard struct {
 func (h *overheard) Opened(c node.Conn) {
 	h.session.refusals = 0
 	h.Handler.Opened(c)
-	if c.Peer().Speaks(1) {
-		h.session.backend.number.Send(c)
-	}
+	h.session.backend.number.Send(c)
 }
 
 func (h *overheard) Closed(c node.Conn, err error) {

@@ -65,23 +65,13 @@ func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
 
 // Confirm is for a response that is about to be written, and may be waited for until pinnedTill. It renews the hold now, which alone
 // shows that this host's clock has not stood still since the last renewal, and pins the key. It calls done, later, with whether it
-// could by that time. It returns false, and does nothing, if registrars of revision 0 leave no majority that can.
-func (h *Hold) Confirm(pinnedTill, by time.Duration, done func(bool)) bool {
+// could by that time.
+func (h *Hold) Confirm(pinnedTill, by time.Duration, done func(bool)) {
 	c := h.reserver
-	old := 0
-	for _, l := range c.links {
-		if l.old {
-			old++
-		}
-	}
-	if old > 0 && (c.live&c.voting).count()-old < c.majority {
-		return false
-	}
 	now := c.env.Now()
 	h.confirmed, h.confirmBy, h.pinnedTill, h.renewAt = done, by, pinnedTill, now
 	c.renewHold(h, now)
 	c.flushConfirmations.Set(c.renewed + hurryEvery)
-	return true
 }
 
 func (h *Hold) confirm(ok bool) {
@@ -198,7 +188,7 @@ func (c *Reserver) flushRenewals() {
 func (c *Reserver) sendRenewals(b *batch) {
 	c.stamp(b)
 	for _, l := range c.links {
-		if c.live&l.bit != 0 && l.conn.Peer().Speaks(1) {
+		if c.live&l.bit != 0 {
 			l.send(b)
 		}
 	}

@@ -97,23 +97,6 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 	}
 }
 
-func TestRegistrarsOfRevision0AreSentNoRenewal(t *testing.T) {
-	c := newCluster(t, 1, 3, 0)
-	for i, r := range c.registrars[:2] {
-		r.Kill()
-		if _, err := New(c.Start(node.Peer{Role: node.Registrar, Name: c.addrs[i], Behind: 1}), Options{Listen: c.addrs[i], Fresh: true}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	c.join(node.Peer{Role: node.Dispatcher, Name: "d"})
-	c.RunFor(10 * ms)
-	h := c.held()
-	c.RunFor(Window)
-	if h.Stands(c.nodes[0].Now()) {
-		t.Error("the hold stands, though only one registrar can renew it")
-	}
-}
-
 func TestACheckLeavesTheKeyFree(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	check := func() Verdict {

@@ -27,7 +27,6 @@ type link struct {
 	owed               []*batch  // sent and not answered, oldest first
 	lastSent           time.Duration
 	survey             report
-	old                bool   // it was of revision 0 when it last answered a dial
 	excess, nextExcess uint16 // as of its last votes, and of those that are about to come
 	answers            answers
 	givenBack          []Key // of one batch, not yet sent
@@ -85,7 +84,7 @@ func (l *link) sendColumn(kind byte, keys int, of func(i int) uint32) {
 	for first < keys && of(first) == 0 {
 		first++
 	}
-	if first == keys || !l.conn.Peer().Speaks(1) {
+	if first == keys {
 		return
 	}
 	f := l.conn.Reserve(kind, 4*keys, 0)
@@ -167,10 +166,10 @@ func (l *link) drop() {
 }
 
 func (l *link) Opened(c node.Conn) {
-	l.answers.name, l.old = c.Peer().Name, !c.Peer().Speaks(1)
+	l.answers.name = c.Peer().Name
 	l.askForGuard()
 	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
-	if l.index == 0 && l.reserver.majority < len(l.reserver.links) && !l.old {
+	if l.index == 0 && l.reserver.majority < len(l.reserver.links) {
 		c.Reserve(kindReminder, 0, 0)
 	}
 }

@@ -46,7 +46,7 @@ func (c *Reserver) tellHearings(now time.Duration) {
 	}
 	clear(c.hearings)
 	for _, l := range c.way().links {
-		if l.reserver.live&l.bit != 0 && !l.old {
+		if l.reserver.live&l.bit != 0 {
 			copy(l.conn.Reserve(kindHearings, len(body), 0), body)
 		}
 	}

@@ -242,11 +242,9 @@ func (n *session) reserve(sent time.Duration, r report, reservations []byte, ren
 			s.refusals = le.AppendUint32(append(le.AppendUint32(s.refusals, uint32(i)), byte(v)), uint32(rival))
 		}
 	}
-	if n.conn.Peer().Speaks(1) {
-		le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
-		if s.strain.excess > 0 {
-			le.PutUint16(n.conn.Reserve(kindExcess, 2, 0), uint16(s.strain.excess*wholeShare))
-		}
+	le.PutUint64(n.conn.Reserve(kindUptime, 8, 0), uint64(now-s.started))
+	if s.strain.excess > 0 {
+		le.PutUint16(n.conn.Reserve(kindExcess, 2, 0), uint16(s.strain.excess*wholeShare))
 	}
 	b := n.conn.Reserve(kindVotes, votesHeader+len(s.refusals), 0)
 	le.PutUint32(b, tick)

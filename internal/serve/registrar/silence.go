@@ -48,7 +48,7 @@ type expiring struct {
 func (c *Reserver) Guard() { c.guard = wire.Proxy(max(c.env.Rand().Uint32(), 1)) }
 
 func (l *link) askForGuard() {
-	if c := l.reserver; c.guard != 0 && !l.old {
+	if c := l.reserver; c.guard != 0 {
 		b := l.conn.Reserve(kindGuard, guardBytes, 0)
 		le.PutUint32(b, uint32(c.guard))
 		b[numberBytes] = 0

@@ -22,8 +22,7 @@ const tunnelAfter = 500 * time.Millisecond
 
 // farEnd is who answered at a registrar's address.
 type farEnd struct {
-	Name   string `json:"name"`
-	Behind int    `json:"behind"`
+	Name string `json:"name"`
 }
 
 // reviewTunnels opens and closes the reserver that goes through peers.
@@ -106,7 +105,7 @@ func (t *nearEnd) Frame(_ node.Conn, kind byte, body []byte) {
 	case t.peer.Role != "":
 		t.handler.Frame(t, body[0], body[1:])
 	case json.Unmarshal(body, &far) == nil:
-		t.peer = node.Peer{Role: node.Registrar, Name: far.Name, Behind: far.Behind}
+		t.peer = node.Peer{Role: node.Registrar, Name: far.Name}
 		t.handler.Opened(t)
 	}
 }
@@ -142,7 +141,7 @@ func (t *Tunnel) Close() { t.to.Close() }
 
 // Opened implements node.Handler.
 func (t *Tunnel) Opened(c node.Conn) {
-	node.SendJSON(t.from, wire.KindTunnel, farEnd{c.Peer().Name, c.Peer().Behind})
+	node.SendJSON(t.from, wire.KindTunnel, farEnd{c.Peer().Name})
 }
 
 // Frame implements node.Handler.

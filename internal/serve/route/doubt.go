@@ -69,7 +69,7 @@ func (r *Router) hangUpOn(p *pending, l *link) {
 // It returns how long to wait for the verdict.
 func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 	// A bulk query may still be on its way, and only its own dispatcher can hold the ID for as long as that takes.
-	if own := p.link.main; p.link.band.bulk && !p.lost && (own.live || p.link.live) && own.greeted && own.conn.Peer().Speaks(1) {
+	if own := p.link.main; p.link.band.bulk && !p.lost && (own.live || p.link.live) && own.greeted {
 		own.ask(p, now, true)
 		return wire.ReserveWithin(p.query.Deadline)
 	}
@@ -91,12 +91,7 @@ func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
 		return false
 	}
 	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
-	if !l.conn.Peer().Speaks(1) { // it judges the ID by By alone
-		m.By, m.Sent = min(m.By, m.Sent+leeway(q, p.dated)+registrar.Patience), 0
-		if m.By <= r.sleep.Stamp(now) {
-			return false
-		}
-	} else if coming {
+	if coming {
 		m.Coming, m.Tag = r.sleep.Stamp(p.giveUp()), q.Tag
 	}
 	l.verdictsOwed++
@@ -148,7 +143,7 @@ func (l *link) holds(p *pending) bool {
 	if now <= p.pinnedUntil && l.resumed <= p.heldUntil {
 		p.heldUntil = p.pinnedUntil
 	}
-	return now <= p.heldUntil || !l.conn.Peer().Speaks(1)
+	return now <= p.heldUntil
 }
 
 // endLost ends a query whose reply can no longer reach the caller.

@@ -18,7 +18,7 @@ const (
 // Leave is Close for a proxy's router. None of its answers may still be on its way.
 func (r *Router) Leave() {
 	for _, l := range r.links {
-		if l.greeted && l.conn.Peer().Speaks(1) {
+		if l.greeted {
 			wire.Proxy(0).Send(l.conn)
 		}
 	}
@@ -94,7 +94,7 @@ func (r *Router) renewHolds() {
 func (r *Router) renewer(h *Hold) (found *link) {
 	for range r.links {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
-		if l := r.links[r.lastAsked]; l.live && !l.dormant && l.conn.Peer().Speaks(1) && l.vouches(h.since()) {
+		if l := r.links[r.lastAsked]; l.live && !l.dormant && l.vouches(h.since()) {
 			found = l
 			if !l.noRegistrars && !l.stalled {
 				break

@@ -13,7 +13,6 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
 	"larkspur/internal/serve/outlier"
-	"larkspur/internal/serve/registrar"
 )
 
 // Silence is counted in pings, not in time, so that a client which was itself paused blames no one.
@@ -253,26 +252,17 @@ func (l *link) dial() {
 }
 
 // write sends a query, without what the dispatcher can't read or doesn't need.
-func (l *link) write(q *wire.Query, dated, hold time.Duration) {
+func (l *link) write(q *wire.Query, hold time.Duration) {
 	w := *q
 	if !l.traces {
 		w.Trace = wire.Trace{}
 	}
 	sleep := l.router.sleep
 	w.Due, w.Sent = sleep.Stamp(w.Due), sleep.Stamp(sleep.Earliest(w.Sent))
-	switch {
-	case w.Reserved || w.Generated:
+	if w.Reserved || w.Generated {
 		w.Sent = 0
-	case w.Sent != w.Due && !l.conn.Peer().Speaks(1): // it judges the ID by Due
-		w.Due, w.Sent = min(w.Due, w.Sent+leeway(q, dated)), 0
 	}
 	w.Send(l.conn, hold)
-}
-
-// leeway is how long after Sent a dispatcher of revision 0 may be told that a query was sent. It covers the time for which a stock
-// request may have waited unseen, as far as the registrars' memory has room for that.
-func leeway(q *wire.Query, dated time.Duration) time.Duration {
-	return min(dated-q.Sent, registrar.MaxAge-registrar.Patience)
 }
 
 func (l *link) ping() {

@@ -41,7 +41,7 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	p.second, p.movable = to, false
 	to.open++
 	w.Attempt += wire.SecondAttempt
-	to.write(&w, p.dated, hold)
+	to.write(&w, hold)
 	return true
 }
 

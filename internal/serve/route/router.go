@@ -215,10 +215,6 @@ func (r *Router) send(q *Query, now time.Duration) {
 		}
 		return
 	}
-	if q.Unpacked && (l.main.conn == nil || !l.main.conn.Peer().Speaks(1)) {
-		r.refuse(q, wire.Unavailable, []byte(ErrNotServing.Error()))
-		return
-	}
 	due := q.Due
 	if !q.Reserved {
 		// A client that was stalled would otherwise hang up on a healthy dispatcher before it could refuse the query.
@@ -242,7 +238,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if p.waiting {
 		l.waitingBytes += len(q.Rows.Data)
 	} else {
-		l.write(&w, p.dated, hold)
+		l.write(&w, hold)
 	}
 	w.Rows.Data = p.query.Rows.Data
 	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(r.sleep.Earliest(w.Sent))+registrar.Window

@@ -111,7 +111,7 @@ func (l *link) sendWaiting(now time.Duration) {
 			l.waitingBytes += len(p.query.Rows.Data)
 		default:
 			p.waiting = false
-			l.write(&p.query, p.dated, 0)
+			l.write(&p.query, 0)
 		}
 	}
 }

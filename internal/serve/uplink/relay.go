@@ -32,12 +32,12 @@ const KindPassed byte = 90
 type Relayed struct {
 	Dispatcher string         `json:"dispatcher"`
 	Summary    config.Summary `json:"summary"`
-	// Used and Passed are as in the dispatcher's Join. An earlier release leaves them out.
+	// Used and Passed are as in the dispatcher's Join.
 	Used   Used `json:"used,omitzero"`
 	Passed Used `json:"passed,omitzero"`
 }
 
-// report is what a KindRelay frame holds. An earlier release reads and writes only the summary.
+// report is what a KindRelay frame holds.
 type report struct {
 	config.Summary
 	Used   Used `json:"used,omitzero"`
@@ -102,7 +102,7 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 		if l.joined && r.Full {
 			checked.SendJSON(l.conn, KindRelayed, Relayed{from.Peer().Name, r.Summary, r.Used, r.Passed})
 		}
-		if r.Version < l.used.Version && from.Peer().Speaks(1) && from.Pending() < len(l.snapshotJSON) {
+		if r.Version < l.used.Version && from.Pending() < len(l.snapshotJSON) {
 			checked.Send(from, KindPassed, l.snapshotJSON)
 		}
 	}
@@ -183,7 +183,7 @@ func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
 		s := l.opts.Summarize(true)
 		s.Full = true
 		checked.SendJSON(p.conn, KindRelay, report{s, l.fromLeader, l.passed()})
-	case p.conn.Peer().Speaks(1):
+	default:
 		checked.SendJSON(p.conn, KindRelay, config.Summary{Version: l.used.Version})
 	}
 }

@@ -57,9 +57,6 @@ func (j *Job) Due() time.Duration { return j.startBy }
 // MayBeShared reports whether other machines may score other rows of its queries.
 func (j *Job) MayBeShared() bool { return j.id&wire.Unsplit == 0 }
 
-// SplitsAnyway reports whether its dispatcher is of the last release, which splits ranking queries whatever a model declares.
-func (j *Job) SplitsAnyway() bool { return j.from != nil && !j.from.conn.Peer().Speaks(1) }
-
 // Fits says why the job is no batch for a machine of that type, if it isn't.
 func (j *Job) Fits(t *catalog.Type) error {
 	if most := t.Curve.Max(); j.Products < 1 || j.Products > most {

@@ -124,7 +124,7 @@ func (l *link) Closed(_ node.Conn, err error) { l.w.drop(l, fmt.Errorf("connecti
 func (l *link) Receiving(c node.Conn) {
 	now := l.w.env.Now()
 	l.hear(now, wire.KindReceiving)
-	if now-l.assured >= wire.ReceivingEvery && c.Peer().Speaks(1) {
+	if now-l.assured >= wire.ReceivingEvery {
 		l.assured = now
 		c.Reserve(wire.KindReceiving, 0, 0)
 	}
@@ -167,7 +167,7 @@ func (l *link) observe(sent, now time.Duration) {
 	switch {
 	case now-l.skew.Local(sent) <= lateFrame:
 		l.checked = now
-	case now-l.checked >= checkClockAfter && l.conn.Peer().Speaks(1):
+	case now-l.checked >= checkClockAfter:
 		l.checked = now
 		(&wire.Clock{Echo: now}).Send(l.conn)
 	}

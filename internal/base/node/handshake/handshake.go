@@ -22,8 +22,8 @@ import (
 // of the two applies. Three JSON frames follow: the listener's hello, the dialer's, and the listener's verdict.
 const (
 	magic = "larkspur"
-	// Version is that of the handshake and of every frame. Both ends must have the same. They may differ in node.Revision.
-	Version      = 4
+	// Version is that of the handshake and of every frame. Both ends must have the same.
+	Version      = 5
 	maxHelloSize = 1024
 )
 
@@ -42,9 +42,8 @@ const (
 
 type hello struct {
 	node.Peer
-	Revision int    `json:"revision,omitempty"` // node.Revision
-	Token    string `json:"token,omitempty"`
-	Refusal  string `json:"refusal,omitempty"`
+	Token   string `json:"token,omitempty"`
+	Refusal string `json:"refusal,omitempty"`
 	// A dialer asks for a lane of Datagrams, and the verdict grants one by giving its token.
 	Datagrams bool   `json:"datagrams,omitempty"`
 	Lane      uint64 `json:"lane,omitempty"`
@@ -180,7 +179,8 @@ func (h *handshake) swapPrefaces() (security, error) {
 	case string(b[:len(magic)]) != magic:
 		return 0, Refusal("the peer does not speak larkspur's node protocol")
 	case version != Version:
-		return 0, Refusal(fmt.Sprintf("the peer speaks protocol version %d, and this end version %d", version, Version))
+		return 0, Refusal(fmt.Sprintf("the peer speaks protocol version %d, and this end version %d: "+
+			"run the same release of larkspur on every node, and build Go clients with it", version, Version))
 	case level >= atCapacity:
 		return 0, errors.New("the peer is at its limit of connections")
 	default:
@@ -279,7 +279,6 @@ func (h *handshake) session() []byte {
 }
 
 func (h *handshake) write(m hello) error {
-	m.Revision = node.Revision
 	text, err := json.Marshal(m)
 	if err != nil {
 		return err
@@ -303,6 +302,5 @@ func (h *handshake) read() (m hello, err error) {
 		return m, err
 	}
 	err = json.Unmarshal(body, &m)
-	m.Behind = node.Revision - min(max(m.Revision, 0), node.Revision)
 	return m, err
 }

@@ -129,11 +129,6 @@ func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 	return d
 }
 
-// NeedsWhole reports whether a part is of a ranking query whose rows may depend on each other.
-func (c *Codec) NeedsWhole(part wire.Rows) bool {
-	return !part.Format.IsColumnar() && c.declared.Ranking.Whole
-}
-
 // Fit returns how many products a trial's ranking query should have, in place of that many.
 func (c *Codec) Fit(products int) int {
 	if c.ranker == nil || !c.declared.Ranking.Whole {

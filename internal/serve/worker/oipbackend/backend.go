@@ -15,8 +15,7 @@ import (
 )
 
 var (
-	errAbandoned     = errors.New("the server answers on new connections, and not on this call's")
-	errOldDispatcher = errors.New("this dispatcher may have split a query that must go whole: upgrade it, or declare per_row in the model's URL")
+	errAbandoned = errors.New("the server answers on new connections, and not on this call's")
 )
 
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
@@ -76,8 +75,6 @@ func (b *backend) Start(j *worker.Job) {
 	var err, unwell error
 	if b.cause != nil {
 		err = lost(b.cause, false)
-	} else if j.SplitsAnyway() && slices.ContainsFunc(j.Parts, b.model.NeedsWhole) {
-		err = errOldDispatcher
 	}
 	due := time.Now()
 	if j.Due() != node.Never {
