@@ -187,7 +187,7 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 	switch bake := m.Rollout.Bake; {
 	case !b.running:
 	case b.baked < bake:
-		if unanswered == 0 && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) && d.base.Upgraded() {
+		if unanswered == 0 && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) {
 			d.editModel(m.Name).Rollout.Baked = b.baked.Truncate(time.Second)
 			d.note("%s has been a canary for %v", m.ID(v), b.baked.Truncate(time.Second))
 		}

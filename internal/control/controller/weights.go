@@ -74,7 +74,7 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 	}
 	ahead, holds := make([]int, len(next)), s.holds(next)
 	for i := range next {
-		if next[i] > earned[i] && holds[i] < s.hold && m.Rollout.Phase != Canary && !m.Rollout.Now && d.base.Upgraded() {
+		if next[i] > earned[i] && holds[i] < s.hold && m.Rollout.Phase != Canary && !m.Rollout.Now {
 			for j := range next {
 				ahead[j] = next[j] - earned[j]
 			}
