@@ -18,6 +18,12 @@ func (r *Request) Proto() *pb.ModelInferRequest {
 	if r.Timeout > 0 {
 		p.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: r.Timeout.Microseconds()}}}
 	}
+	if !r.SentAt.IsZero() {
+		if p.Parameters == nil {
+			p.Parameters = map[string]*pb.InferParameter{}
+		}
+		p.Parameters["sent_at"] = &pb.InferParameter{ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: r.SentAt.UnixMicro()}}
+	}
 	for i, t := range r.Inputs {
 		p.Inputs[i] = &pb.ModelInferRequest_InferInputTensor{Name: t.Name, Datatype: string(t.Datatype), Shape: t.Shape}
 		p.RawInputContents[i] = t.Raw

@@ -48,6 +48,7 @@ type Request struct {
 	Model, Version string
 	Timeout        time.Duration // the "timeout" parameter; 0 if there is none
 	Priority       uint64        // the parameter of that name; 0 if there is none
+	SentAt         time.Time     // the "sent_at" parameter; zero if there is none
 	Inputs         []Tensor
 	Outputs        []string // the names asked for; none means all
 	// Binary says that the outputs are wanted as raw bytes.
@@ -86,6 +87,17 @@ func timeout(microseconds float64) (time.Duration, error) {
 		return 0, fmt.Errorf("the timeout parameter, in microseconds, is out of range: %v", microseconds)
 	}
 	return time.Duration(math.Ceil(microseconds * 1000)), nil
+}
+
+// sentAt converts the "sent_at" parameter, in which 0 stands for none.
+func sentAt(microseconds float64) (time.Time, error) {
+	if !(microseconds >= 0 && microseconds < 1<<62) {
+		return time.Time{}, fmt.Errorf("the sent_at parameter, in microseconds since 1970, is out of range: %v", microseconds)
+	}
+	if microseconds == 0 {
+		return time.Time{}, nil
+	}
+	return time.UnixMicro(int64(microseconds)), nil
 }
 
 // priority converts the "priority" parameter. One that isn't positive counts as none.

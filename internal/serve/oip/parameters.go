@@ -138,6 +138,11 @@ func (r *Request) adopt(p parameter) (err error) {
 			return p.wrong("a number of microseconds")
 		}
 		r.Timeout, err = timeout(p.number)
+	case "sent_at":
+		if !isNumber && p.kind != noValue {
+			return p.wrong("a number of microseconds since 1970")
+		}
+		r.SentAt, err = sentAt(p.number)
 	case "priority":
 		r.Priority = 0
 		if isNumber {

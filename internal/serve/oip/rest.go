@@ -91,13 +91,16 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 // WriteParts is Write, without copying the raw inputs: the body is these slices, one after another.
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
-	if r.Timeout > 0 || r.Binary {
+	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() {
 		b = append(b, `"parameters":{`...)
 		if r.Binary {
 			b = append(b, `"binary_data_output":true,`...)
 		}
 		if r.Timeout > 0 {
 			b = append(strconv.AppendInt(append(b, `"timeout":`...), r.Timeout.Microseconds(), 10), ',')
+		}
+		if !r.SentAt.IsZero() {
+			b = append(strconv.AppendInt(append(b, `"sent_at":`...), r.SentAt.UnixMicro(), 10), ',')
 		}
 		b = append(b[:len(b)-1], "},"...)
 	}
