@@ -24,6 +24,8 @@ type Catalog struct {
 	Version string `json:"version,omitempty"`
 	// Features is how many features the model needs for each product. With 0 it needs none, and ignores any.
 	Features int `json:"features,omitempty"`
+	// Bytes is how much its queries carry, which dispatchers must pass on.
+	Bytes Bytes `json:"bytes,omitzero"`
 	// Real says that it describes a real model, so no simulated machine may serve in its cluster.
 	Real  bool   `json:"real,omitempty"`
 	Types []Type `json:"types"`

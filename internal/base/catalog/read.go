@@ -78,10 +78,11 @@ func (c *Catalog) TypeNames() []string {
 }
 
 func (c *Catalog) read(v input.Value) {
-	v.Keys("name", "model", "version", "types", "features", "real", "usd_per_gb_between_zones")
+	v.Keys("name", "model", "version", "types", "features", "row_bytes", "request_bytes", "real", "usd_per_gb_between_zones")
 	c.Name = v.Get("name").Name()
 	c.readFirst(v)
 	c.Features = v.Get("features").Or("0").Int(0, wire.MaxFeatures)
+	c.Bytes = readBytes(v)
 	c.Real = v.Get("real").Or("false").Bool()
 	for _, item := range v.Get("types").List(1, MaxTypes, "types") {
 		for _, t := range inZones(readType(item), item.Get("zones")) {

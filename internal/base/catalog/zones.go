@@ -59,6 +59,16 @@ func (c *Catalog) Zones() (zones []string) {
 
 // CrossingUSD returns what it costs to send one product to a machine in another zone, and its score back.
 func (c *Catalog) CrossingUSD() float64 {
-	const idBytes, numberBytes, gigabyte = 8, 4, 1 << 30
-	return c.ZoneTraffic.USD() * float64(idBytes+numberBytes*(c.Features+1)) / gigabyte
+	const idBytes, scoreBytes = 8, 4
+	return c.trafficUSD(idBytes + c.RowBytes() + scoreBytes)
+}
+
+// QueryCrossingUSD returns what it costs to send a whole query to a machine in another zone, and its answer back.
+func (c *Catalog) QueryCrossingUSD(products float64) float64 {
+	return c.trafficUSD(c.Bytes.Request) + products*c.CrossingUSD()
+}
+
+func (c *Catalog) trafficUSD(bytes int) float64 {
+	const gigabyte = 1 << 30
+	return c.ZoneTraffic.USD() * float64(bytes) / gigabyte
 }

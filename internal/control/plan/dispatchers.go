@@ -20,8 +20,8 @@ const (
 	// dispatcherPlannedShare is how busy the planner's dispatchers are at the pool's limit. Once one is lost, the rest
 	// must still be within their rating.
 	dispatcherPlannedShare = 0.6
-	// featureTime is how long a dispatcher takes to pass on one feature, of four bytes. That is 0.5 GB a second.
-	featureTime = 8 * time.Nanosecond
+	// byteTime is how long a dispatcher takes to pass on one byte of a query or its answer. That is 0.5 GB a second.
+	byteTime = 2 * time.Nanosecond
 )
 
 // StockDelay returns the delay to plan for where none is declared. A stock request and its answer spend about 4 ms more
@@ -60,17 +60,17 @@ func DispatcherCapacity(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workl
 	return 1 / (t.query.Seconds() + t.product.Seconds()*w.MeanSize() + relayTime(c, w))
 }
 
-// relayTime returns the seconds that a dispatcher takes to pass on the mean query's features.
+// relayTime returns the seconds that a dispatcher takes to pass on the mean query's bytes.
 func relayTime(c *catalog.Catalog, w *catalog.Workload) float64 {
-	return featureTime.Seconds() * float64(c.Features) * w.MeanSize()
+	return byteTime.Seconds() * c.QueryBytes(w.MeanSize())
 }
 
 // Rating returns the queries a second that the dispatchers are rated for, at the assumed capacity. A cluster's rating is
 // the lesser of this and its machines' Rating.
 func (l Layout) Rating(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workload) float64 {
 	capacity := float64(l.Dispatchers) * DispatcherCapacity(p, c, w)
-	if l.Cells > 0 && c.Features > 0 { // whichever dispatcher reads a query, its features go through one that has machines
-		capacity = min(capacity, float64(l.Cells)/relayTime(c, w))
+	if relay := relayTime(c, w); l.Cells > 0 && relay > 0 { // whichever dispatcher reads a query, its bytes go through one that has machines
+		capacity = min(capacity, float64(l.Cells)/relay)
 	}
 	return math.Floor(dispatcherRatedShare * capacity)
 }

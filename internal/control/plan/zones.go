@@ -169,7 +169,10 @@ func (r *Request) products(typeIndex int) float64 {
 }
 
 // usdPerProductRate is what it costs an hour to send one product a second to another zone.
-func (r *Request) usdPerProductRate() float64 { return r.Catalog.CrossingUSD() * 3600 }
+func (r *Request) usdPerProductRate() float64 {
+	size := r.Workload.MeanSize()
+	return r.Catalog.QueryCrossingUSD(size) / size * 3600
+}
 
 // cost is what the planner minimises: a pool's price, and the model's estimate of its traffic between zones.
 func (r *Request) cost(n counts) catalog.Money {

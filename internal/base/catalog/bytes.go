@@ -1,0 +1,38 @@
+package catalog
+
+import (
+	"larkspur/internal/base/input"
+	"larkspur/internal/base/wire"
+)
+
+// featureBytes is the size of one feature, in FP32.
+const featureBytes = 4
+
+// Bytes says how much a model's queries and their answers carry. A ranking query's product IDs and scores aren't counted,
+// since every plan allows for those.
+type Bytes struct {
+	// Row is what each row carries. A catalog that leaves it out has rows of its features alone: see Catalog.RowBytes.
+	Row int `json:"row,omitempty"`
+	// Request is what each query carries once, beside its rows, such as the shopper's history.
+	Request int `json:"request,omitempty"`
+}
+
+// ReadRequestBytes reads the key request_bytes, of a catalog or a scenario.
+func ReadRequestBytes(v input.Value) int {
+	return v.Or("0").Int(0, wire.MaxRowBytes+wire.MaxAnswerBytes)
+}
+
+func readBytes(catalog input.Value) Bytes {
+	return Bytes{
+		Row:     catalog.Get("row_bytes").Or("0").Int(0, wire.MaxRowBytes+wire.MaxAnswerBytes),
+		Request: ReadRequestBytes(catalog.Get("request_bytes")),
+	}
+}
+
+// RowBytes returns what each row carries, which is no less than its features.
+func (c *Catalog) RowBytes() int { return max(c.Bytes.Row, featureBytes*c.Features) }
+
+// QueryBytes returns what a query with that many rows carries.
+func (c *Catalog) QueryBytes(rows float64) float64 {
+	return float64(c.Bytes.Request) + rows*float64(c.RowBytes())
+}
