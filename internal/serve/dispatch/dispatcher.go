@@ -167,6 +167,9 @@ func (d *Dispatcher) accept(c node.Conn) node.Handler {
 
 // turn lets the policy act once on everything that this turn brought.
 func (d *Dispatcher) turn() {
+	if d.snapshot == nil { // it has no policy yet, and so has taken no query and no machine
+		return
+	}
 	now := d.env.Now()
 	if s := &d.readiness; d.relay.changed(now) || s.regrouped {
 		s.regrouped, s.reweigh, d.rematch = false, true, true
