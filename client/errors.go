@@ -19,13 +19,16 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrInvalid means that the query breaks a limit, or doesn't suit the model.
 	ErrInvalid = errors.New("invalid")
+	// ErrModel means that the model failed on the query, on two machines if there are two, and didn't blame the request.
+	// The Error's Cause has the model server's status and reason. The ID is used up.
+	ErrModel = errors.New("model error")
 	// ErrClosed means that the client was closed before the query was sent.
 	ErrClosed = errors.New("client closed")
 )
 
 var kinds = [wire.Outcomes]error{
 	wire.Overloaded: ErrOverloaded, wire.DeadlineExceeded: ErrDeadlineExceeded, wire.Duplicate: ErrDuplicate,
-	wire.Unavailable: ErrUnavailable, wire.Invalid: ErrInvalid,
+	wire.Unavailable: ErrUnavailable, wire.Invalid: ErrInvalid, wire.ModelError: ErrModel,
 }
 
 // Error is a query's failure.
@@ -43,7 +46,7 @@ func (e *Error) Error() string {
 	if e.Cause != "" && e.Cause != e.Kind.Error() {
 		text += ": " + e.Cause
 	}
-	return text
+	return wire.ErrorText(text)
 }
 
 // Unwrap returns Kind.

@@ -47,6 +47,8 @@ func (d *Dispatcher) CountRefused(outcome wire.Outcome, queries uint64) {
 		d.tally.misses[wire.MissDispatcherFull] += queries
 	case outcome == wire.DeadlineExceeded:
 		d.tally.misses[wire.MissToDispatcher] += queries
+	case outcome == wire.ModelError:
+		d.tally.misses[wire.MissModelFailed] += queries
 	default: // the caller's own fault
 	}
 }

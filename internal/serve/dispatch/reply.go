@@ -129,7 +129,7 @@ func (d *Dispatcher) writeReplies() {
 // itself and closes the connection, and the ID would have two responses. Closing ends the connection's other queries too,
 // so none of them may get a response from here either (journal/hang-ups.md).
 func (q *query) tooLateToRespond(now time.Duration) bool {
-	return now+q.client.hop > q.Arrived+wire.RespondWithin(q.limit) && causes[q.cause].outcome <= wire.DeadlineExceeded
+	return now+q.client.hop > q.Arrived+wire.RespondWithin(q.limit) && causes[q.cause].outcome.IsResponse()
 }
 
 func (q *query) write(now time.Duration) {

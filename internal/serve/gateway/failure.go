@@ -24,13 +24,14 @@ var (
 	duplicate        = kind{"duplicate ID", http.StatusConflict, codes.AlreadyExists}
 	unavailable      = kind{"unavailable", http.StatusServiceUnavailable, codes.Unavailable}
 	invalid          = kind{"invalid", http.StatusBadRequest, codes.InvalidArgument}
+	modelError       = kind{"model error", http.StatusBadGateway, codes.Internal}
 	tooLarge         = kind{"too large", http.StatusRequestEntityTooLarge, codes.InvalidArgument}
 	notFound         = kind{"not found", http.StatusNotFound, codes.NotFound}
 	unauthenticated  = kind{"unauthenticated", http.StatusUnauthorized, codes.Unauthenticated}
 
 	kinds = [wire.Outcomes]kind{
 		wire.Overloaded: overloaded, wire.DeadlineExceeded: deadlineExceeded, wire.Duplicate: duplicate,
-		wire.Unavailable: unavailable, wire.Invalid: invalid,
+		wire.Unavailable: unavailable, wire.Invalid: invalid, wire.ModelError: modelError,
 	}
 )
 
@@ -53,7 +54,7 @@ func (f *failure) Error() string {
 	if f.cause != "" {
 		text = append(append(text, ": "...), f.cause...)
 	}
-	return string(text)
+	return wire.ErrorText(string(text))
 }
 
 // appendQuoted spares the usual ID the formatter, which was a tenth of a refusal's cost.
