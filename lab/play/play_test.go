@@ -148,7 +148,7 @@ func TestFaultsThatOverlapEndAlone(t *testing.T) {
 		scenario.Event{At: 5 * sec, Partition: &scenario.Partition{Victims: victim, From: []node.Role{scenario.Leader}, For: 5 * sec}},
 		scenario.Event{At: 6 * sec, Kill: &scenario.Kill{Victims: victim, RestartAfter: new(sec), Disk: scenario.DiskOld}},
 	)
-	const cutOff = " cut cloud-1 [] [{controller controller-2  0}]"
+	const cutOff = " cut cloud-1 [] [{controller controller-2 }]"
 	expect(t, got, "1s pause cloud-1", "2s pause cloud-1", "4s resume cloud-1",
 		"5s"+cutOff, "6s kill cloud-1", "7s revive cloud-1 old", "7s"+cutOff, "10s heal cloud-1")
 }

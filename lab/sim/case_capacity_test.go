@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/serve/policy"
 	"larkspur/lab/check"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
@@ -44,6 +45,7 @@ func readScaled(t *testing.T, path string, scale float64) *scenario.Scenario {
 }
 
 func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		scale      float64
@@ -68,6 +70,7 @@ func TestACellUnderPressureLeavesNoCapacityUnused(t *testing.T) {
 }
 
 func TestAnOverloadOnHostsThatStallBreaksNoPromise(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"overload-stalls", "overload-noisy"} {
 		t.Run(name, func(t *testing.T) {
@@ -78,6 +81,7 @@ func TestAnOverloadOnHostsThatStallBreaksNoPromise(t *testing.T) {
 }
 
 func TestMoreLoadNeverGivesLessGoodput(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const from, end = 3 * time.Second, 3*time.Second + check.Window
 	for _, name := range []string{"peak", "rough"} {
@@ -101,6 +105,7 @@ func TestMoreLoadNeverGivesLessGoodput(t *testing.T) {
 
 // Just past its capacity, a cell's queue can stand at its bound, where queries age until no batch has time for them.
 func TestASlightOverloadIsRefusedAndNotLeftToExpire(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := readScaled(t, "peak", 0.1)
 	s.Load = scenario.Load{{Rated: 1.07}, {At: 12 * time.Second, Rated: 1.07}}

@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"larkspur/lab/check"
+	"larkspur/lab/long"
 	"larkspur/lab/sim"
 )
 
 func TestSchedulesThatOnceBrokeAPromise(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, seed := range []uint64{960786, 970018, 970436, 970529, 970607, 970645, 970688, 970781, 990494, 990624, 990950, 5100129} {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
@@ -21,6 +23,7 @@ func TestSchedulesThatOnceBrokeAPromise(t *testing.T) {
 }
 
 func TestARareUrgentClassIsInTimeAtTheRating(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromiseOnSeeds(t, "testdata/cases/rare-urgent-class.yaml", 3, sim.Hosts{})
 }
 
@@ -56,6 +59,7 @@ func TestATenantKeepsItsShareBesideAnyFlood(t *testing.T) {
 
 // The machines can't score the rated products in such queries beside the other tenant's, so goodput has tests of its own.
 func TestAFloodThatWastesMachineTimeCostsOnlyGoodput(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"tight-cell-flood", "urgent-flood"} {
 		t.Run(name, func(t *testing.T) {
@@ -70,6 +74,7 @@ func TestAFloodThatWastesMachineTimeCostsOnlyGoodput(t *testing.T) {
 }
 
 func TestTenantsAreServedAfterTheirDeadlinesShrinkAHundredfold(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: shrink, catalog: larkspur, budget_usd_per_hour: 9, demand_qps: 310, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 5s, sizes: [[100, 5], [1000, 4], [10000, 1]]}],
@@ -80,6 +85,7 @@ func TestTenantsAreServedAfterTheirDeadlinesShrinkAHundredfold(t *testing.T) {
 }
 
 func TestAnOccasionalHugePatientQueryCostsTheOthersNothing(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, pool := range []string{"mid: 2", "small: 8"} {
 		t.Run(pool, func(t *testing.T) {
@@ -111,6 +117,7 @@ events:
 }
 
 func TestATenantsSmallUrgentQueriesDontStarveAnothers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: starve, catalog: larkspur, budget_usd_per_hour: 30, dispatchers: 2, pool: {accel: 1, small: 8},
   classes: [{name: a, share: 4, deadline: 60ms, sizes: [[100, 1], [400, 1]]}, {name: b, share: 1, deadline: 300ms, sizes: [[500, 1], [2000, 1]]}],

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"larkspur/lab/long"
 	"larkspur/lab/report"
 )
 
@@ -21,22 +22,27 @@ func TestAPoolIsBackWithinASecondOfOneSlowCall(t *testing.T) {
 }
 
 func TestAMachineThatWasSlowWorksAgain(t *testing.T) {
+	long.Test(t)
 	// Three machines couldn't carry this load, and a replacement would take 30 s.
 	inTimeFrom(t, keepsEveryPromise(t, "testdata/cases/slow-one-of-four.yaml", 1), 8)
 }
 
 func TestOneVeryLongTripDoesNotStopACell(t *testing.T) {
+	long.Test(t)
 	inTimeFrom(t, keepsEveryPromise(t, "testdata/cases/slow-and-frozen.yaml", 1), 15)
 }
 
 func TestARunningPolicyLearnsOfANewClass(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromise(t, "testdata/cases/new-class.yaml", 1)
 }
 
 func TestAGracefulRestartKeepsQueriesWithLongDeadlines(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromise(t, "testdata/cases/restart-long-class.yaml", 1)
 }
 
 func TestEverySecondIsInTimeWhileTheControllersReturn(t *testing.T) {
+	long.Test(t)
 	inTimeFrom(t, keepsEveryPromise(t, "testdata/cases/controllers-return.yaml", 0.1), 0)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
@@ -34,12 +35,14 @@ func inTimeBetween(t *testing.T, path string, hosts sim.Hosts, from, until time.
 }
 
 func TestHostsThatAreShortOfCPURecoverFromABurst(t *testing.T) {
+	long.Test(t)
 	if _, share := inTimeBetween(t, "testdata/cases/after-a-burst.yaml", sim.Hosts{Count: 6, Cores: 1, Speed: 0.3}, 10*time.Second, 20*time.Second); share < 0.99 {
 		t.Errorf("%.2f%% in time", 100*share)
 	}
 }
 
 func TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()
@@ -57,12 +60,14 @@ func TestNoSecondIsLostOnceHostsThatAreShortOfCPUHaveRecovered(t *testing.T) {
 }
 
 func TestStallsThatParkingCannotCureCostNoMoreForIt(t *testing.T) {
+	long.Test(t)
 	if _, share := inTimeBetween(t, "testdata/cases/futile-parking.yaml", sim.Hosts{}, 10*time.Second, 25*time.Second); share < 0.39 {
 		t.Errorf("%.2f%% in time", 100*share)
 	}
 }
 
 func TestMachinesOnABadHostAreEjectedAndThenReplaced(t *testing.T) {
+	long.Test(t)
 	r, share := inTimeBetween(t, "testdata/cases/bad-host.yaml", sim.Hosts{}, 3*time.Second, 75*time.Second)
 	if share < 0.999 {
 		t.Errorf("%.2f%% in time", 100*share)

@@ -3,12 +3,14 @@ package sim_test
 import (
 	"testing"
 
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/scenario"
 	"larkspur/lab/sim"
 )
 
 func TestABurstOfTinyQueriesReleasesNoMachine(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/tiny-burst.yaml", 0.01)
 	for _, s := range r.Series {
 		if s.USDPerHour != r.USDPerHour || (s.At >= 16 && s.InTimeShare < 0.99) {
@@ -18,6 +20,7 @@ func TestABurstOfTinyQueriesReleasesNoMachine(t *testing.T) {
 }
 
 func TestRareHugeQueriesGetAPoolThatHoldsThem(t *testing.T) {
+	long.Test(t)
 	const path = "testdata/cases/huge-rare.yaml"
 	r := keepsEveryPromise(t, path, 1)
 	if r.PeakUSDPerHour > 4.72 {
@@ -38,6 +41,7 @@ func TestRareHugeQueriesGetAPoolThatHoldsThem(t *testing.T) {
 }
 
 func TestAnIdlePoolShedsAndThenMeetsASuddenLoad(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/wake-from-idle.yaml", 1)
 	if last := r.Series[len(r.Series)-1]; last.RatedQPS < 1000 || last.InTimeShare < 0.99 {
 		t.Errorf("it ends with %+v", last)
@@ -45,6 +49,7 @@ func TestAnIdlePoolShedsAndThenMeetsASuddenLoad(t *testing.T) {
 }
 
 func TestThePoolFollowsADelayAndReturnsWhenItGoes(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/far-for-a-while.yaml", 1)
 	low := ratedAt(r, 15)
 	if low >= r.RatedQPS {
@@ -62,6 +67,7 @@ func TestThePoolFollowsADelayAndReturnsWhenItGoes(t *testing.T) {
 }
 
 func TestATrickleOfHugeQueriesLeavesAUsefulRating(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/huge-trickle.yaml", 1)
 	if low := ratedAt(r, 70); low < 0.2*r.RatedQPS || r.PeakUSDPerHour > 2*r.USDPerHour {
 		t.Errorf("the rating fell from %.0f to %.0f, and the spend rose from $%v to $%v", r.RatedQPS, low, r.USDPerHour, r.PeakUSDPerHour)

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
@@ -39,6 +40,7 @@ func ratedAt(r *report.Result, at float64) (qps float64) {
 }
 
 func TestALostZoneIsReratedAndReplaced(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "../../scenarios/lost-zone.yaml", 0.1)
 	for _, lost := range []float64{10, 160} {
 		if soon, later := ratedAt(r, lost+10), ratedAt(r, lost+80); soon > 0.7*r.RatedQPS || later < 30_000 {
@@ -48,6 +50,7 @@ func TestALostZoneIsReratedAndReplaced(t *testing.T) {
 }
 
 func TestAReclaimWhileTheCloudIsDown(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromise(t, "testdata/cases/cloud-down-reclaim.yaml", 1)
 }
 
@@ -59,6 +62,7 @@ func TestABudgetCutJustAfterAnOutageOfTheCloud(t *testing.T) {
 }
 
 func TestAShortNoticeRentsTheTypeThatBootsInTime(t *testing.T) {
+	long.Test(t)
 	if r := keepsEveryPromise(t, "testdata/cases/short-notice.yaml", 1); r.InTimeShare < 0.999 {
 		t.Errorf("%.2f%% of queries were in time", 100*r.InTimeShare)
 	}

@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 	"larkspur/lab/sim"
 )
 
 // The dispatchers are the planner's, unless the scenario fixes them.
 func TestTheRatingHoldsOnNoisyHosts(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"shaky", "rough", "bad-hosts"} {
 		t.Run(name, func(t *testing.T) {
@@ -21,6 +23,7 @@ func TestTheRatingHoldsOnNoisyHosts(t *testing.T) {
 }
 
 func TestTheReserveAnswersStallsInAClustersFirstSeconds(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: early, catalog: larkspur, seed: 970529, budget_usd_per_hour: 4.5, demand_qps: 1500, dispatchers: 4,
   clients: {count: 4, zipf: 1}, load: [{at: 0s, rated: 0.9}, {at: 30s, rated: 0.9}],
@@ -32,6 +35,7 @@ func TestTheReserveAnswersStallsInAClustersFirstSeconds(t *testing.T) {
 }
 
 func TestEveryWindowHoldsAtTensOfQueriesASecond(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, path := range []string{"testdata/cases/trickle.yaml", "paper-rm2-gpus"} {
 		t.Run(path, func(t *testing.T) { keepsEveryPromiseOnSeeds(t, path, 15, sim.Hosts{}) })
@@ -39,10 +43,12 @@ func TestEveryWindowHoldsAtTensOfQueriesASecond(t *testing.T) {
 }
 
 func TestAFixedDemandIsRentedForInTheMixOfALightLoad(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromiseOnSeeds(t, "testdata/cases/new-mix-steps-up.yaml", 1, sim.Hosts{})
 }
 
 func TestLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: lighter, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 30}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 60ms, sizes: [[400, 1]]}], load: [{at: 0s, rated: 8}, {at: 40s, rated: 8}],
@@ -54,6 +60,7 @@ func TestLighterTrafficIsRatedDuringAnOverload(t *testing.T) {
 
 // Its largest query is just short of huge, so the pool is promised 80% of its limit.
 func TestAPoolThatOnlyJustHoldsItsFloorIsRatedAtIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: floor, catalog: larkspur, budget_usd_per_hour: 4, pool: {small: 42}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 250ms, sizes: [[100, 5], [1000, 4], [10000, 1]]}], load: [{at: 0s, rated: 1}, {at: 30s, rated: 1}]}`, 1)
@@ -66,6 +73,7 @@ func TestASmallCellOfAcceleratorsRefusesNothingUnderItsRating(t *testing.T) {
 
 // A fifth of its machines stall while a change of classes has it overloaded.
 func TestASmallPoolsAdmittedQueriesAreInTimeWhileSomeHostsStall(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	text, _ := randomScenario(960353, false, false)
 	r, _ := playText(t, text, 1)
@@ -74,6 +82,7 @@ func TestASmallPoolsAdmittedQueriesAreInTimeWhileSomeHostsStall(t *testing.T) {
 
 // The one machine that is left of a type happens to be quick, and then the pool goes back to that type.
 func TestOneQuickMachineSpeaksForNoOthers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	text, _ := randomScenario(990950, false, false)
 	r, _ := playText(t, text, 1)
@@ -82,6 +91,7 @@ func TestOneQuickMachineSpeaksForNoOthers(t *testing.T) {
 
 // Two of those queries that meet are a miss, so the pool is rated for a twentieth of what it was.
 func TestOneTenantsLargerQueriesGetNoOtherTenantsRefused(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, `{name: larger, catalog: larkspur, budget_usd_per_hour: 5, pool: {small: 7}, dispatchers: 2,
   classes: [{name: all, share: 1, deadline: 60ms, sizes: `+mixedSizes+`}],

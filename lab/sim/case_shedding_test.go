@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/record"
 	"larkspur/lab/report"
@@ -25,6 +26,7 @@ func (r *refusals) Add(q *record.Query) {
 
 // A refusal has 15 ms here. Real hosts add stalls of a few milliseconds, which simulated cores don't, so a third must be left.
 func TestBusyDispatchersRefuseWithTimeToSpare(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	options := play.Options{Scenario: readScaled(t, "testdata/cases/threefold-step.yaml", 1), Policy: policy.Default, Dispatchers: 2, Folder: t.TempDir()}
 	hosts := sim.Hosts{Count: 1, Cores: 8, Speed: 0.65}

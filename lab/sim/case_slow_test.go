@@ -3,6 +3,7 @@ package sim_test
 import (
 	"testing"
 
+	"larkspur/lab/long"
 	"larkspur/lab/report"
 )
 
@@ -26,16 +27,19 @@ func TestAPoolThatIsAllSlowIsRatedAtItsSpeedAndKept(t *testing.T) {
 }
 
 func TestAPoolThatIsAllFarTooSlowRefusesWhatItCannotServe(t *testing.T) {
+	long.Test(t)
 	inTimeFrom(t, keepsEveryPromise(t, "testdata/cases/all-too-slow.yaml", 1), 20)
 }
 
 func TestADelayOnEveryPathReleasesNoMachine(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/worker-delay.yaml", 1) // a smaller pool parks no machine
 	keepsItsPool(t, r)
 	inTimeFrom(t, r, 41)
 }
 
 func TestAPoolThatStaysVerySlowIsReratedAndReplaced(t *testing.T) {
+	long.Test(t)
 	const demandQPS = 2000 // of both files. What the first pool has beyond that is the rounding to whole machines.
 	// With room for every replacement that takes one boot. Without, the first wave pays for a second, which takes 30 s more.
 	for file, within := range map[string]float64{"mostly-slow-with-room.yaml": 55, "mostly-slow.yaml": 85} {

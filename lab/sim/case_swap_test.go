@@ -1,8 +1,13 @@
 package sim_test
 
-import "testing"
+import (
+	"testing"
+
+	"larkspur/lab/long"
+)
 
 func TestHalfAPoolIsNotGivenUpForASlightlyBetterMix(t *testing.T) {
+	long.Test(t)
 	r := keepsEveryPromise(t, "testdata/cases/costly-swap.yaml", 1)
 	for _, s := range r.Series {
 		if s.RatedQPS < 0.85*r.RatedQPS {
@@ -12,5 +17,6 @@ func TestHalfAPoolIsNotGivenUpForASlightlyBetterMix(t *testing.T) {
 }
 
 func TestASwapUnderALightMixKeepsWhatTheDeclaredOneNeeds(t *testing.T) {
+	long.Test(t)
 	keepsEveryPromise(t, "testdata/cases/swap-on-a-light-mix.yaml", 1)
 }

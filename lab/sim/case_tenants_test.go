@@ -3,6 +3,8 @@ package sim_test
 import (
 	"strings"
 	"testing"
+
+	"larkspur/lab/long"
 )
 
 const floods = `
@@ -54,6 +56,7 @@ events:
 }
 
 func TestWithoutTenantsTheHeaviestSenderIsShedFirst(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r, _ := playText(t, floods, 1)
 	if others, flood := r.Tenants["default"], r.Tenants["partner"]; others.LowestShare < 0.97 || flood.InTimeShare > 0.5 {

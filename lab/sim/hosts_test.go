@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/scenario"
 	"larkspur/lab/sim"
@@ -42,6 +43,7 @@ func TestHostsWithCoresToSpareLoseNothingAndRepeat(t *testing.T) {
 }
 
 func TestAHostGivesNoMoreThanItsCores(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if _, inTime, cores := playOnHosts(t, sim.Hosts{Count: 1, Cores: 1, Speed: 0.1}, 1); inTime > 0.9 || cores > 1 {
 		t.Errorf("%.4f in time, on %.2f cores", inTime, cores)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/lab/check"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
@@ -69,6 +70,7 @@ func eachSeed(t *testing.T, test func(t *testing.T, seed uint64)) {
 }
 
 func TestOneFaultAtATimeBreaksNoPromise(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, _ := randomScenario(seed, false, false)
 		r, _ := playText(t, text, 1)
@@ -81,6 +83,7 @@ func TestOneFaultAtATimeBreaksNoPromise(t *testing.T) {
 // A storm may leave no dispatcher or no majority for longer than a fault excuses, so promise 2 is held only to the last
 // window, once everything is back. The other promises hold throughout.
 func TestStormsAreSafeAndEndInRecovery(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := randomScenario(seed, true, false)
 		r, _ := playText(t, text, 1)
@@ -91,6 +94,7 @@ func TestStormsAreSafeAndEndInRecovery(t *testing.T) {
 
 // The habits of a real cloud can keep the pool short for minutes, so at the end it need only serve what it is rated for.
 func TestStormsOnARealCloudAreSafe(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := randomScenario(seed, true, true)
 		r, _ := playText(t, text, 1)
@@ -123,6 +127,7 @@ func checkRecovered(t *testing.T, r *report.Result, from time.Duration) {
 }
 
 func TestOneSeedGivesOneRun(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	storm, _ := randomScenario(1, true, false)
 	for name, text := range map[string]string{"one lane": storm, "many lanes": busyScenario} {

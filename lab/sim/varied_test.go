@@ -9,6 +9,7 @@ import (
 
 	"larkspur/lab/check"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 )
 
 // variedScenario plays random faults on traffic that is unlike the main job's: long and mixed deadlines, large queries,
@@ -92,6 +93,7 @@ func (s *schedule) rollout() {
 }
 
 func TestVariedTrafficIsSafeUnderOneFaultAtATime(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := variedScenario(seed, false)
 		r, _ := playText(t, text, 1)
@@ -106,6 +108,7 @@ func TestKnownIssueVariedTrafficKeepsPromise2(t *testing.T) {
 }
 
 func TestVariedTrafficThatOnceBrokePromise2(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	wantVariedTrafficKept(t, 2, 59, 102, 119)
 }
@@ -124,6 +127,7 @@ func wantVariedTrafficKept(t *testing.T, seeds ...uint64) {
 }
 
 func TestStormsOnVariedTrafficAreSafeAndEndInRecovery(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := variedScenario(seed, true)
 		r, _ := playText(t, text, 1)

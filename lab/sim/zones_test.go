@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/sim"
@@ -12,6 +13,7 @@ import (
 
 // It plays the first three of the twelve pools that run dry, on a pool that is just large enough for a cell in each zone.
 func TestOnePoolAfterAnotherRunsDry(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := readScaled(t, "../../scenarios/extra/dry-pools.yaml", 0.03)
 	s.Events, s.Load[1].At = s.Events[:3], 260*time.Second
@@ -27,6 +29,7 @@ func TestOnePoolAfterAnotherRunsDry(t *testing.T) {
 
 // Two pools of small machines are more than the cloud's bucket of launches holds.
 func TestARateLimitIsMetWithLargerMachines(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := readScaled(t, "../../scenarios/extra/dry-pools.yaml", 0.01)
 	s.Events, s.Load[1].At = s.Events[:2], 250*time.Second

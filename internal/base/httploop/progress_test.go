@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"larkspur/lab/long"
 )
 
 func readEcho(t *testing.T, r *bufio.Reader) string {
@@ -93,6 +95,7 @@ func TestARequestIsAsOldAsItsFirstByte(t *testing.T) {
 }
 
 func TestAnAnswerThatIsReadSlowlyButSteadilyOutlastsTheTimeout(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const transfer, size, steps = 3 * time.Second, 24 << 20, 100
 	e := start(t, false, transfer)

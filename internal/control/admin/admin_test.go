@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/telemetry"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -116,6 +117,7 @@ func TestRequests(t *testing.T) {
 }
 
 func TestWithoutAMajorityNothingIsSaved(t *testing.T) {
+	long.Test(t)
 	c := startCluster(t)
 	leader := c.leader()
 	c.faults[leader].Cut(cut.Rule{Roles: []node.Role{node.Controller}})

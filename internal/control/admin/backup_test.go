@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // restore kills every controller, wipes all folders but the first, and starts them again after a restore.
@@ -25,6 +27,7 @@ func (c *cluster) restore(file string) Restored {
 }
 
 func TestRestoreOnlyMovesVersionsUp(t *testing.T) {
+	long.Test(t)
 	c := startCluster(t)
 	ctx, file := t.Context(), filepath.Join(t.TempDir(), "backup")
 	backup := must(c.client().Backup(ctx))

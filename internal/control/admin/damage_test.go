@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/consensus/fixture"
 	"larkspur/internal/control/controller"
+	"larkspur/lab/long"
 )
 
 // See internal/control/consensus/fixture/testdata.
@@ -104,6 +105,7 @@ func TestARestoreSetsADamagedLogAside(t *testing.T) {
 }
 
 func TestOldDisksHaltTheControllersAndARestoreIsTheWayOn(t *testing.T) {
+	long.Test(t)
 	c := startCluster(t)
 	var old [3][]byte
 	path := func(i int) string { return filepath.Join(c.dirs[i], "raft.db") }

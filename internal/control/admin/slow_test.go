@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/lab/long"
 )
 
 // slowDisk blocks in each save, but not past the test's end.
@@ -39,6 +40,7 @@ func TestChangesAreSavedOnSlowDisks(t *testing.T) {
 }
 
 func TestACommandLeavesAStuckLeaderForTheNext(t *testing.T) {
+	long.Test(t)
 	for name, first := range map[string]int{"sent to the leader": 0, "passed on by a follower": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t)
@@ -54,6 +56,7 @@ func TestACommandLeavesAStuckLeaderForTheNext(t *testing.T) {
 }
 
 func TestAStuckControllerSaysSoOverPlainHTTP(t *testing.T) {
+	long.Test(t)
 	c := startCluster(t)
 	stuck := c.leader()
 	c.saveTimes[stuck].Store(int64(3 * stuckAfter))

@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/base/durable"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus/fixture"
+	"larkspur/lab/long"
 )
 
 // smallFile returns a log of format 2 with a snapshot, entries and an overwritten entry.
@@ -61,6 +62,7 @@ func TestEveryFlipAndCutOfALogIsNoticed(t *testing.T) {
 
 // Format 1 has no checksums, so a flip may pass here, but only as a log that is marked to be checked against the others.
 func TestNoFlipOrCutOfFormat1CrashesOrIsTrusted(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	file := fixture.Read(t, "entries-0.db")
 	whole, err := decodeFile(file)

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"slices"
 	"testing"
+
+	"larkspur/lab/long"
 )
 
 // This file checks the recovery exhaustively, within bounds, on a model of Raft with lost disks. It visits every state
@@ -385,6 +387,7 @@ func (m model) check() (states int, violation string) {
 const anyNumber = 100
 
 func TestModelOfRecovery(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	models := []model{{members: 3, terms: 2, restarts: anyNumber}, {members: 5, terms: 1, restarts: 2}, {members: 5, terms: 2, restarts: 1}}
 	if *deepModel {

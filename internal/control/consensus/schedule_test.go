@@ -12,6 +12,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 var schedules = flag.Uint64("schedules", 80, "how many random fault schedules to run")
@@ -121,6 +122,7 @@ func (c *chaos) disturb(id int) {
 }
 
 func TestRandomSchedules(t *testing.T) {
+	long.Test(t)
 	var versions, terms int
 	for seed := range *schedules {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

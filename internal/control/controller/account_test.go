@@ -12,10 +12,12 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // The rig fails if the restored cluster spends the money of the machines that were rented since its backup.
 func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) {
+	long.Test(t)
 	r := readyOn(t, settings(30, 300), cloud.Habits{ListLag: 40 * time.Second})
 	backup := r.leader().Snapshot()
 	r.change(Edit{DemandQPS: new(0.0)})

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // edited returns a copy of the rig's first catalog, with a change.
@@ -63,6 +64,7 @@ func TestFeaturesChangeOnceNoMachineIsLeft(t *testing.T) {
 }
 
 func TestADroppedTypeIsReplacedBeforeItIsDrained(t *testing.T) {
+	long.Test(t)
 	for _, budget := range []catalog.Money{150, 72} { // with room for both pools, and for a part of the overlap
 		r := ready(t, settings(budget, 3000))
 		began := r.Now()
@@ -76,6 +78,7 @@ func TestADroppedTypeIsReplacedBeforeItIsDrained(t *testing.T) {
 }
 
 func TestADroppedTypeIsSwappedInWavesOnAFullBudget(t *testing.T) {
+	long.Test(t)
 	r := ready(t, settings(48, 0))
 	began := r.Now()
 	r.change(r.edited(withoutCheap))
@@ -94,6 +97,7 @@ func TestADroppedTypeStaysWhileItsSuccessorIsSoldOut(t *testing.T) {
 }
 
 func TestTheOperatorsMachinesAreRenamedInTwoSteps(t *testing.T) {
+	long.Test(t)
 	r := ready(t, settings(100, 3000))
 	r.startOwn("old", r.initial.Catalog.Types[0], true)
 	r.await("a real pool", 5*time.Second, r.steady)

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 func TestAChangeOfLeaderDoesNotStartTheWaitForDeadMachinesAgain(t *testing.T) {
@@ -88,6 +89,7 @@ func TestAControllerThatWasStartedWithoutItsCloudHandsOver(t *testing.T) {
 }
 
 func TestADrainLastsAsLongAsTheWorkerRuns(t *testing.T) {
+	long.Test(t)
 	r := ready(t, withoutReserve(settings(100, 300)))
 	r.startOwn("mine", r.initial.Catalog.Types[1], false)
 	r.RunFor(5 * time.Second)

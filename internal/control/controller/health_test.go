@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -238,6 +239,7 @@ func TestScalingDownKeepsCellsEven(t *testing.T) {
 }
 
 func TestOwnMachinesCountAtNoPrice(t *testing.T) {
+	long.Test(t)
 	r := ready(t, settings(100, 3000))
 	before := r.latest()
 	r.startOwn("mine", r.initial.Catalog.Types[0], false)

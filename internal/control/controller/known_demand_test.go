@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 )
 
 func TestAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
@@ -22,6 +23,7 @@ func TestAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
 }
 
 func TestNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
+	long.Test(t)
 	r := newRigOn(t, 1, quick(42, 3000), &cloud.Habits{})
 	r.await("the first pool", 10*time.Second, r.steady)
 	_, err := r.cloud.Reclaim(cloudShortage("dear"))
@@ -61,6 +63,7 @@ func TestKnownIssueParkedMachinesLeaveAFixedDemandMet(t *testing.T) {
 }
 
 func TestANewCatalogOnAFullBudgetLeavesAFixedDemandMet(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	types := quick(0, 0).Catalog.Types
 	for name, swap := range map[string][2]int{"for a dearer type": {1, 0}, "for a cheaper one": {0, 1}} {
@@ -81,6 +84,7 @@ func TestANewCatalogOnAFullBudgetLeavesAFixedDemandMet(t *testing.T) {
 }
 
 func TestARolloutInLightTrafficKeepsTheMachinesOfTheDeclaredWorkload(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := quick(36, 3000)
 	r := loaded(t, s, 2000)

@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 func TestInterruptedRentsRentEachMachineOnce(t *testing.T) {
@@ -179,6 +180,7 @@ func TestAPriceRiseAtTheCloudRentsNothingOverBudget(t *testing.T) {
 
 // TestRandomSchedules leaves the checking of the budget to the rig, and requires that everything settles afterwards.
 func TestRandomSchedules(t *testing.T) {
+	long.Test(t)
 	rapid.Check(t, func(t *rapid.T) {
 		habits := rapid.SampledFrom([]*cloud.Habits{nil, {
 			ListLag: time.Minute, LateShare: 0.2, LateBy: 2 * time.Minute, MinimumBill: time.Minute,

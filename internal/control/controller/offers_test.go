@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
@@ -258,6 +259,7 @@ func onOtherInstanceTypes(t *testing.T, weight int) (r *ec2Rig, before uint64) {
 }
 
 func TestAPriceMustNameItsVersionWhereTheyRentDifferentThings(t *testing.T) {
+	long.Test(t)
 	for _, weight := range []int{whole, whole * 6 / 10} {
 		r, _ := onOtherInstanceTypes(t, weight)
 		r.expectRefusal(Edit{Prices: map[string]catalog.Money{"cheap": 2 * catalog.Dollar}}, "ranker/1:cheap or ranker/2:cheap")

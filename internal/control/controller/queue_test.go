@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
+	"larkspur/lab/long"
 )
 
 // withAds returns a rig with a second model.
@@ -24,6 +25,7 @@ func withAds(t *testing.T, budget catalog.Money, demand float64) *rig {
 }
 
 func TestAnEditConflictsByWhatItChangesHoweverItIsSpelt(t *testing.T) {
+	long.Test(t)
 	r := withAds(t, 100, 500)
 	r.startOwn("own", r.initial.Catalog.Types[1], false)
 	r.addDispatcher()

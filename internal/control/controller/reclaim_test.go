@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 func TestReclaimWithRoomKeepsTheDemandMet(t *testing.T) {
@@ -96,6 +97,7 @@ func TestASlowPlannerDelaysNeitherReplacementsNorALowerRating(t *testing.T) {
 }
 
 func TestANoticeThatNoTypeIsSureToMeetRentsTheQuickest(t *testing.T) {
+	long.Test(t)
 	for _, notice := range []time.Duration{45 * time.Second, 25 * time.Second, 5 * time.Second} {
 		s := settings(150, 3000)
 		tardy := s.Catalog.Types[0]

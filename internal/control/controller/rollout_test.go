@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 const whole = config.WholeWeight
@@ -136,6 +137,7 @@ func TestWithoutRoomARolloutWaitsAndSaysSo(t *testing.T) {
 }
 
 func TestWeightsFollowTheOperatorsOwnWorkers(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, 1, quick(0, 0))
 	start := func(version string, from, to int) {
@@ -229,6 +231,7 @@ func TestModelsShareAShortBudgetByTheirWork(t *testing.T) {
 }
 
 func TestAVersionHasItsOwnCurvesAndDemand(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := ready(t, quick(150, 1500))
 	old, edit := len(r.running), rolloutOf("ranker/2")

@@ -10,10 +10,12 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // Whatever is asked of two models, each edit is saved or called invalid, each cut is met, and the pool then comes to rest.
 func TestRandomEditsOfASharedBudgetAreSavedAndComeToRest(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

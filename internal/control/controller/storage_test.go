@@ -19,6 +19,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/consensus/fixture"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -169,6 +170,7 @@ func TestALogThatCannotBeReadIsNotSetAside(t *testing.T) {
 }
 
 func TestOneDamagedDiskCountsAsALostOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, name := range []string{"entries", "snapshot"} {
 		s, draw := newStored(t, name), rand.New(rand.NewPCG(1, 2))

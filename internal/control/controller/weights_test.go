@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/provider"
+	"larkspur/lab/long"
 )
 
 // startWorkers starts workers of the operator's for a version of ranker.
@@ -40,6 +41,7 @@ func ownWorkers(t *testing.T) *rig {
 }
 
 func TestAnOutageOfTheVersionThatLosesLeavesTheWeightsAsTheyWere(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, c := range []struct {
 		back bool
@@ -137,6 +139,7 @@ func TestARollbackOutlastsTheRetirementOfItsVersion(t *testing.T) {
 }
 
 func TestAGrowingVersionIsNeverRatedLowerForHavingMoreCells(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := quick(0, 12000)
 	s.Catalog.Types[1].MaxCount, s.Workload.Classes[0].Deadline = 0, 25*time.Millisecond

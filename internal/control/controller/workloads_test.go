@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
+	"larkspur/lab/long"
 )
 
 // loaded returns a rig whose first pool is up, with a steady load of the declared queries.
@@ -69,6 +70,7 @@ func TestAFloodOfSmallQueriesReleasesNoMachine(t *testing.T) {
 }
 
 func TestLighterTrafficRaisesTheRatingAndKeepsTheDeclaredPool(t *testing.T) {
+	long.Test(t)
 	for name, lighten := range map[string]func(r *rig){
 		"smaller queries":  func(r *rig) { r.size /= 2 },
 		"longer deadlines": func(r *rig) { r.size, r.deadline = 90, 2*time.Second },
@@ -126,6 +128,7 @@ func TestABurstRentsAndReleasesNothing(t *testing.T) {
 }
 
 func TestAFewHugeQueriesCostOnlyTheirOwnWork(t *testing.T) {
+	long.Test(t)
 	for name, qps := range map[string]float64{"alone": 0, "beside a light load": 600, "beside the demand": 2988} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -159,6 +162,7 @@ func TestAGeneralChangeIsRentedForAtTheWholeDemand(t *testing.T) {
 }
 
 func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
+	long.Test(t)
 	hopeless := config.Offered{Deadline: 5100 * time.Microsecond, Queries: 30, Products: 30}
 	r := ready(t, withoutReserve(settings(100, 3000)))
 	before := r.latest()
@@ -174,6 +178,7 @@ func TestQueriesThatNoPoolHoldsAreLeftOutOfTheRating(t *testing.T) {
 }
 
 func TestAClassThatOnlyOtherMachinesHoldGetsThem(t *testing.T) {
+	long.Test(t)
 	s := settings(100, 3000)
 	s.Catalog.Types[1].Curve[0].Time = 10 * time.Millisecond
 	r := ready(t, s)
@@ -248,6 +253,7 @@ func TestAClassThatTheDelayRulesOutLeavesTheOthersTheirRating(t *testing.T) {
 }
 
 func TestAnOperatorDeclaresAnotherWorkload(t *testing.T) {
+	long.Test(t)
 	r := loaded(t, settings(100, 3000), 3000)
 	first := r.billed
 	r.size = 50
@@ -273,6 +279,7 @@ func TestTheBudgetCanBeCutWhileTheDelayLeavesNoTime(t *testing.T) {
 }
 
 func TestAFewUrgentLargeQueriesCannotMultiplyAnAutomaticPool(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := settings(500, 1500)
 	s.Auto = true

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/long"
 )
 
 func only(deadlineMS, size int) *catalog.Workload {
@@ -15,6 +16,7 @@ func only(deadlineMS, size int) *catalog.Workload {
 }
 
 func TestAPoolHoldsTheDeclaredWorkloadToo(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	declared := request(t, "peak", 0.01)
 	for name, measured := range map[string]*catalog.Workload{"lighter": only(60, 10), "laxer and heavier": only(250, 260), "urgent": only(15, 40)} {
@@ -37,6 +39,7 @@ func TestAWorkloadThatNoPoolServesLeavesTheDeclaredPool(t *testing.T) {
 }
 
 func TestUndeclaredTrafficCostsAtMostTheMarkup(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := request(t, "peak", 0.01)
 	r.Budget, r.DemandQPS = 100*catalog.Dollar, 500

@@ -7,9 +7,11 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/long"
 )
 
 func TestDelayTakesItsTimeOutOfTheDeadline(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	near, far := request(t, "peak", 0.1), request(t, "peak", 0.1)
 	far.Workload.Delay.Path = 26 * milli

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/plan/rehearsal"
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 	"larkspur/lab/scenario"
 )
 
@@ -39,6 +40,7 @@ func solve(t testing.TB, r plan.Request) plan.Plan {
 func perBillion(price catalog.Money, qps float64) float64 { return price.USD() / qps / 3600 * 1e9 }
 
 func TestReferenceFloorsAndGoals(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, want := range map[string]struct{ floor, goal float64 }{"peak": {469, 500}, "tight": {486, 540}, "wide-deep": {203, 215}} {
 		for _, scale := range []float64{0.1, 1} {
@@ -60,6 +62,7 @@ func TestReferenceFloorsAndGoals(t *testing.T) {
 
 // The rating came from a cut-down cell and one seed. The whole pool must hold it on others.
 func TestTheRatingHoldsOnOtherSeeds(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	factory, _ := policy.Lookup("pack")
 	for _, name := range []string{"peak", "mixed"} {
@@ -79,6 +82,7 @@ func TestTheRatingHoldsOnOtherSeeds(t *testing.T) {
 }
 
 func TestInsuranceIsBoughtOnlyWhereTheBudgetHasNoRoom(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := request(t, "peak", 1)
 	free := solve(t, r)
@@ -120,6 +124,7 @@ func TestPreemptibleMachinesAloneAreInsuredWithSpares(t *testing.T) {
 }
 
 func TestARunningCluster(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := request(t, "peak", 1)
 	first := solve(t, r)
@@ -143,6 +148,7 @@ func TestARunningCluster(t *testing.T) {
 }
 
 func TestKairosServesMoreThanGPUsAloneByThePapersCount(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := request(t, "paper-rm2", 1)
 	r.Policy = "kairos"
@@ -153,6 +159,7 @@ func TestKairosServesMoreThanGPUsAloneByThePapersCount(t *testing.T) {
 }
 
 func TestQueriesLargerThanAnyBatch(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := request(t, "peak", 0.01)
 	r.DemandQPS, r.Workload.Classes[0].Sizes = 10, []catalog.Size{{Products: 10_000, Weight: 1}}
@@ -215,6 +222,7 @@ func BenchmarkSolve(b *testing.B) {
 
 // These pools are small for their largest queries, so they hold about 80% of their limit, or less.
 func TestCautionAloneDoesNotUnderRateAPool(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	factory, _ := policy.Lookup("pack")
 	r := request(t, "peak", 0.01)

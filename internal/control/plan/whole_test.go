@@ -7,9 +7,11 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 )
 
 func TestQueriesThatGoWholeArePlannedAndRatedAsBatchesOfTheirOwn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := &catalog.Catalog{Types: []catalog.Type{
 		{Name: "cheap", Price: catalog.FromUSD(0.05), Slots: 1, NoiseCV: 0.05, Whole: true, Curve: catalog.Curve{{Products: 20, Time: 10 * milli}, {Products: 1000, Time: 200 * milli}}},

@@ -6,12 +6,14 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/long"
 )
 
 const milli = time.Millisecond
 
 // A trial of 30 long deadlines affords only a few of these machines, which are too few for the short class.
 func TestAPoolIsNotRatedForHowFarItWasCutDown(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := plan.Request{
 		Catalog: &catalog.Catalog{Types: []catalog.Type{
@@ -29,6 +31,7 @@ func TestAPoolIsNotRatedForHowFarItWasCutDown(t *testing.T) {
 }
 
 func TestOtherTypesMayReplaceAPoolOfOneType(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	// The model favours the noisy type, which loses in rehearsal.
 	r := plan.Request{
@@ -45,6 +48,7 @@ func TestOtherTypesMayReplaceAPoolOfOneType(t *testing.T) {
 }
 
 func TestMixesAreTriedAgainWhenOneTypeBeatsTheModel(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	if p := solve(t, request(t, "../../../scenarios/extra/bursty-classes.yaml", 1)); len(p.Pool) < 2 {
 		t.Errorf("a mix is cheaper than %+v", p)

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/plan"
+	"larkspur/lab/long"
 )
 
 func dryPools(t testing.TB) plan.Request {
@@ -39,6 +40,7 @@ func holding(r plan.Request, pool plan.Pool) plan.Request {
 }
 
 func TestZones(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := dryPools(t)
 	calm := solve(t, r)

@@ -5,9 +5,11 @@ import (
 
 	"larkspur/internal/control/plan"
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 )
 
 func TestWideRowsAreRatedWithinWhatTheDispatchersCanRelay(t *testing.T) {
+	long.Test(t)
 	const relayed = 0.5e9 // bytes a second, as docs/model-servers.md gives it
 	for name, c := range map[string]struct {
 		scale                 float64

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/serve/uplink"
+	"larkspur/lab/long"
 )
 
 // newLateHosts returns a cluster whose machines have all just come to be 8 ms further off.
@@ -23,6 +24,7 @@ func newLateHosts(t *testing.T) (h *hosts, late []*host) {
 }
 
 func TestFewMachinesAreAskedAfterWhileAllAreLate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h, late := newLateHosts(t)
 	for _, host := range late {
@@ -39,6 +41,7 @@ func TestFewMachinesAreAskedAfterWhileAllAreLate(t *testing.T) {
 }
 
 func TestAFrozenMachineIsFoundWhileAllAreLate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h, _ := newLateHosts(t)
 	const frozen = "accel-0"

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 // kill ends a dispatcher or a registrar, and returns what starts it again.
@@ -48,6 +49,7 @@ func (r *rig) harm(p *rapid.T, name string, length time.Duration) {
 }
 
 func TestNoIDGetsTwoResponsesWhateverFailsUnderLongDeadlines(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rapid.Check(t, func(p *rapid.T) {
 		r := newCells(t, 1, "a", "b")

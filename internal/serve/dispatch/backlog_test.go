@@ -8,11 +8,13 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 )
 
 // Another tenant's slowly rejected queries leave a backlog that admission didn't foresee.
 func TestAFavoredTenantsBacklogDoesNotStandForGood(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const machines = 4
 	for seed := range uint64(3) {

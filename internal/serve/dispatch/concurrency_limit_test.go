@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // starve gives every worker host's tunnel so little time that its usual batches and results would need that share of it.
@@ -27,6 +29,7 @@ func (h *hosts) inTime(span time.Duration) float64 {
 }
 
 func TestStarvedHostsServeSomeAndRecover(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 2, 3, 0.97)
 	cure := h.starve(1.3)
@@ -41,6 +44,7 @@ func TestStarvedHostsServeSomeAndRecover(t *testing.T) {
 }
 
 func TestOneShortSpellParksNothingForLong(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 2, 3, 0.97)
 	cure := h.starve(2)
@@ -53,6 +57,7 @@ func TestOneShortSpellParksNothingForLong(t *testing.T) {
 }
 
 func TestTheWeakestMachinesAreParkedFirst(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	summaries, none, strongest := parkedOnWeakHosts(t), 0, 0
 	for _, parked := range summaries {

@@ -8,9 +8,11 @@ import (
 	"pgregory.net/rapid"
 
 	"larkspur/internal/base/wire"
+	"larkspur/lab/long"
 )
 
 func TestLosingTheLastMachinesRefusesAtOnce(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rapid.Check(t, func(p *rapid.T) {
 		r := newRig(t, map[string]int{"mid": 2, "small": 6})

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/long"
 )
 
 func TestAFarClientIsServedInABusyCell(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const cells, share = 2, 0.15
 	h := newHosts(t, 1, cells, 0.7)

@@ -17,6 +17,7 @@ import (
 	"larkspur/internal/serve/uplink"
 	"larkspur/internal/serve/worker"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 )
 
@@ -76,6 +77,7 @@ func (r *listedRig) behaviour() (seen []string) {
 }
 
 func TestRunningNodesActOnAVersionAsNewOnesDo(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rapid.Check(t, func(p *rapid.T) {
 		r := &listedRig{rig: newCells(t, 1, "a", "b"), byID: map[string][]*machine.Machine{}}

@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/serve/match/flow"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 )
 
@@ -78,6 +79,7 @@ func init() {
 }
 
 func TestHedgingSavesTheQueriesOfFrozenMachines(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(2) {
 		missed := func(policy string) float64 {

@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 func TestAStarvedHostGetsFewerBatchesAndNotMore(t *testing.T) {
+	long.Test(t)
 	// The share of its tunnel's time that a host's batches and results would take, and the most that may then be missed.
 	// The two hosts have a ninth of the pool.
 	for need, most := range map[float64]float64{0.8: 0.005, 1.3: 0.025} {

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/uplink"
+	"larkspur/lab/long"
 )
 
 func (h *hosts) publish() {
@@ -22,6 +23,7 @@ func (h *hosts) publish() {
 }
 
 func TestListingALongDeadlineWeakensNoProtection(t *testing.T) {
+	long.Test(t)
 	// The limits are those of TestAStarvedHostGetsFewerBatchesAndNotMore, which lists none.
 	for need, most := range map[float64]float64{0.8: 0.005, 1.3: 0.025} {
 		t.Run(fmt.Sprint(need), func(t *testing.T) {

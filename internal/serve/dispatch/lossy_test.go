@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/long"
 )
 
 // The clients and one registrar are in another zone: 8 ms away, with 4 ms of jitter. One write in a thousand is lost,
 // and holds up its connection until TCP has sent it again. That takes two round trips, or one time in ten a timeout.
 func TestClientsAcrossALossyPathAreAnsweredInTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h, random := newHosts(t, 1, 4, 0.5), rand.New(rand.NewPCG(1, 1))
 	remote := func(p node.Peer) bool { return p.Role == node.Client || p.Name == "r0" }

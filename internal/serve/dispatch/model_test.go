@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 	"larkspur/lab/twotower"
 )
@@ -62,6 +63,7 @@ func (p picky) Start(j *worker.Job) {
 }
 
 func TestOnlyTheQueriesThatTheModelRejectsFail(t *testing.T) {
+	long.Test(t)
 	for _, after := range []time.Duration{0, time.Millisecond} {
 		for _, every := range []int{1000, 100, 20} {
 			t.Run(fmt.Sprintf("1 in %d, after %v", every, after), func(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/serve/dispatch"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -79,6 +80,7 @@ var (
 )
 
 func TestTwoClientsGetOneResponseWhenADispatcherIsLost(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	gaps := []time.Duration{0, 0, virtual.Hop, 2 * ms, deadline, 80 * ms, 110 * ms, 700 * ms, 4900 * ms}
 	rapid.Check(t, func(p *rapid.T) {
@@ -118,6 +120,7 @@ func TestTwoClientsGetOneResponseWhenADispatcherIsLost(t *testing.T) {
 
 // With no way to the registrars, a client can't tell whether another attempt has been answered, so it gives no response.
 func TestAClientThatCanAskNoOneSaysUnavailable(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	rapid.Check(t, func(p *rapid.T) {
 		r, table := newRig(t, few), outcomes{}

@@ -7,10 +7,12 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
 func TestAnOutageOfTheRegistrarsMovesNoWorkerAndSparesGeneratedIDs(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, down := range map[string]func(*virtual.Node){"pause": (*virtual.Node).Pause, "kill": (*virtual.Node).Kill} {
 		h := newHosts(t, 1, 4, 0.2)

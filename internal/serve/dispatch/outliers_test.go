@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // stallHalfTheTime freezes the machines together for 25 ms, with random gaps as long, until the cure.
@@ -42,6 +44,7 @@ func (h *hosts) partOfCell(dispatcher string, tenths int) (names []string) {
 }
 
 func TestABadHostIsEjectedThoughItHoldsMostOfACell(t *testing.T) {
+	long.Test(t)
 	// A cell that is wholly on it keeps its last few machines, since load comes as long as it has any.
 	for tenths, least := range map[int]float64{1: 0.998, 8: 0.998, 10: 0.99} {
 		t.Run(fmt.Sprint(tenths, " tenths"), func(t *testing.T) {
@@ -63,6 +66,7 @@ func TestABadHostIsEjectedThoughItHoldsMostOfACell(t *testing.T) {
 }
 
 func TestEjectionTakesNoMoreThanThePoolCanSpare(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 1, 2, 0.9)
 	all, bad := h.working("d0")+h.working("d1"), h.partOfCell("d1", 7) // a third of the pool, where a tenth is spare
@@ -75,6 +79,7 @@ func TestEjectionTakesNoMoreThanThePoolCanSpare(t *testing.T) {
 }
 
 func TestADispatcherTakesItsMachinesBackIfTheOthersCannotCarryThem(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	moved := false

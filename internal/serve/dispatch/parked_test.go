@@ -3,9 +3,12 @@ package dispatch_test
 import (
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 func TestParkedMachinesStayAttached(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 2, 2, 0.97)
 	h.starve(1.3)

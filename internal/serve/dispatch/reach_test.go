@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 )
 
 // stockLoad gives each dispatcher a router as its gateway has, and sends through those that callers reach. It returns a
@@ -156,6 +157,7 @@ func missesAtMost(t *testing.T, share float64, harm func(*rig)) {
 }
 
 func TestACellPassesItsExcessToOneWithRoom(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	t.Run("most clients reach only one", func(t *testing.T) { missesAtMost(t, 0.005, (*rig).crowd) })
 	t.Run("and there are tenants", func(t *testing.T) { missesAtMost(t, 0.01, (*rig).crowdAmongTenants) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/lab/long"
 )
 
 var largePool = map[string]int{"accel": 16, "mid": 14, "small": 120}
@@ -33,6 +34,7 @@ func (r *rig) weaken(name string, carries int) (cure func()) {
 }
 
 func TestADispatcherOnAWeakHostGivesMachinesAway(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	var cure func()
@@ -71,6 +73,7 @@ func parkedOnWeakHosts(t *testing.T) (summaries [4]map[string]int) {
 }
 
 func TestParkedMachinesAreReported(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	summaries, few := parkedOnWeakHosts(t), 0
 	for _, parked := range summaries {
@@ -84,6 +87,7 @@ func TestParkedMachinesAreReported(t *testing.T) {
 }
 
 func TestWeakHostsServeWhatTheyCan(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	// They keep up with 60% of the pool, which is 70% of this load.
@@ -115,6 +119,7 @@ func TestAStallOrASlowNetworkParksNothingForLong(t *testing.T) {
 }
 
 func TestMachinesOnASlowPathGetTimeForIt(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, largePool)
 	slowPath := func() {

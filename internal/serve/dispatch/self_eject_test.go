@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // stutter stalls a host's network for 10 to 50 ms, about seven times a second.
@@ -17,6 +19,7 @@ func (h *host) stutter(seed uint64, lasts time.Duration) {
 }
 
 func TestACellLeavesAHostThatStutters(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 1, 3, 0.9)
 	h.all["d1"].stutter(1, 7*time.Second)
@@ -32,6 +35,7 @@ func TestACellLeavesAHostThatStutters(t *testing.T) {
 }
 
 func TestMachinesStayWhenOnlyTheyAreLate(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 1, 3, 0.5)
 	for _, kind := range h.snapshot.Catalog.Types {

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 )
 
@@ -147,6 +148,7 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 }
 
 func TestASlowlyFatalQueryCostsTwoServersThatStallOnNewSizes(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(4) {
 		for _, size := range []int{20, 300, 500, 1000} {
 			for _, within := range []time.Duration{serverDeadline, 400 * ms, 10 * time.Second} {

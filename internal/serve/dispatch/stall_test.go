@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"larkspur/lab/long"
 )
 
 // No answer can be saved that was on its way through a host when it stalled, which is up to a deadline of its load.
@@ -38,6 +40,7 @@ func TestAStallCostsLittleMoreThanItHeld(t *testing.T) {
 }
 
 func TestMachinesStayWhenTheSilenceWasTheirOwn(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, 1, 3, 0.5)
 	from := h.world.Now()

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/machine"
 	"larkspur/lab/virtual"
 )
@@ -36,6 +37,7 @@ func (r *rig) stutter(stopped, period time.Duration, names ...string) (cure func
 }
 
 func TestALoneCellLeavesAHostThatKeepsStalling(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	r := newRig(t, pool)
 	r.oneCell()

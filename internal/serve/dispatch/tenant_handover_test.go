@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
 )
 
 // missedInHandovers restarts a lone cell's dispatcher three times, while one tenant sends 80% of its share and another
@@ -53,6 +54,7 @@ func missedInHandovers(t *testing.T, seed uint64) (missed, inWindow int) {
 }
 
 func TestATenantKeepsItsShareWhileMachinesMoveDuringAFlood(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		missed, all := missedInHandovers(t, seed)

@@ -7,9 +7,11 @@ import (
 
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
+	"larkspur/lab/long"
 )
 
 func TestAnOverloadOfWholeQueriesWithTwoDeadlinesMissesNoneThatItAdmits(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, count := range []int{3, 10} {
 		r := newListwise(t, policy.Default, count, onTime)

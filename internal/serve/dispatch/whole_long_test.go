@@ -10,9 +10,11 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
 )
 
 func TestATenantsLongWholeQueriesLeaveAnotherItsSlots(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for _, machines := range []int{4, 12} {
 		r := newListwise(t, policy.Default, machines, onTime)

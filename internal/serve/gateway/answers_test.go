@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -234,6 +235,7 @@ func askSlowly(t *testing.T, d tiny.Dispatcher, calls int) (pb.GRPCInferenceServ
 }
 
 func TestASlowLinkIsNotTakenForASilentOne(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	const calls = 150
 	p, d := beforeAPadder(t, 80_000)

@@ -22,6 +22,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -104,6 +105,7 @@ func TestATenantCannotLearnItsSalt(t *testing.T) {
 }
 
 func TestWatchesWithoutATokenShutOutNeitherQueriesNorProbes(t *testing.T) {
+	long.Test(t)
 	c, creds, web, _ := withTokens(t)
 	connect := func() *grpc.ClientConn {
 		conn, err := grpc.NewClient(c.Dispatchers[0].GRPC, grpc.WithTransportCredentials(credentials.NewTLS(creds.ClientTLS(node.Dispatcher))))

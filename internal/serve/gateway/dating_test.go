@@ -19,6 +19,7 @@ import (
 
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -31,6 +32,7 @@ func trickle(w io.Writer, text string, over time.Duration) {
 }
 
 func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	for name, repeated := range map[string]bool{"new": false, "repeated": true} {
@@ -49,6 +51,7 @@ func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
 }
 
 func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{BatchTime: 9500 * time.Millisecond})
 	conn := dial(t, c.Dispatchers[0].HTTP)
@@ -122,6 +125,7 @@ func lazyClient(conn net.Conn) (answered func(id string) bool) {
 }
 
 func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	answered := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
@@ -244,6 +248,7 @@ func TestARequestMayHaveWaitedWithTheEndOfItsHandshake(t *testing.T) {
 }
 
 func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].HTTP)
 	for i, idle := range []time.Duration{0, 4500 * time.Millisecond, 3500 * time.Millisecond} {
@@ -256,6 +261,7 @@ func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {
 }
 
 func TestAnIDIsHeldWhileItsAnswerWaitsForItsReader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	rudeClient(t, c.Dispatchers[0].GRPC)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -25,6 +26,7 @@ func liveBytes() int64 {
 
 // A stock client sends for as long as it can, and reads nothing.
 func TestClientThatStopsReadingCostsBoundedMemoryAndTime(t *testing.T) {
+	long.Test(t)
 	const products, most = 2000, 48 << 20
 	const underWay = 256<<10/products + 1 // queries that the window has room for
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]

@@ -12,6 +12,7 @@ import (
 
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -68,6 +69,7 @@ func TestKnownIssueAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testin
 }
 
 func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *testing.T) {
+	long.Test(t)
 	servedAfterEachIdleTime(t, func(int) string { return "" })
 }
 
@@ -117,6 +119,7 @@ func TestAGRPCClientThatWasNeverIdleIsNotExcusedAPartition(t *testing.T) {
 }
 
 func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsNotAccepted(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for name, connect := range map[string]func(t *testing.T, predicted func(string) bool, read func(int, time.Duration) bool){
 		"after a call": func(t *testing.T, predicted func(string) bool, _ func(int, time.Duration) bool) {

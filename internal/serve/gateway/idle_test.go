@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -82,6 +83,7 @@ func restByHTTP2(t *testing.T, through *partition, batchTime time.Duration) (pre
 }
 
 func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	predicted, _ := restByHTTP2(t, new(partition), 0)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
@@ -93,6 +95,7 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 }
 
 func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	predicted, _ := restByHTTP2(t, new(partition), 1200*time.Millisecond)
 	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {

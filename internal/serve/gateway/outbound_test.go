@@ -17,10 +17,12 @@ import (
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/registrar"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestAProxyHoldsAnIDWhileItsAnswerWaitsForItsReader(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	_, grpc := readyProxy(t, c)
@@ -58,6 +60,7 @@ func askAndLeaveInTheKernel(t *testing.T, addr, id string, deadline time.Duratio
 }
 
 func TestAnIDIsHeldUntilTheCallersHostHasItsAnswer(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	conn := askAndLeaveInTheKernel(t, c.Dispatchers[0].HTTP, "a", 0)
@@ -69,6 +72,7 @@ func TestAnIDIsHeldUntilTheCallersHostHasItsAnswer(t *testing.T) {
 }
 
 func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	rest, grpc := readyProxy(t, c)
@@ -115,6 +119,7 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 }
 
 func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{BatchTime: 100 * time.Millisecond})
 	proxy, _ := readyProxy(t, c)

@@ -23,6 +23,7 @@ import (
 
 	"larkspur/internal/serve/gateway"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -140,6 +141,7 @@ func rudeClient(t *testing.T, addr string) (call func(method string, data []byte
 }
 
 func TestHalfSentMessagesAreDropped(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
 	call := rudeClient(t, d.GRPC)
@@ -156,6 +158,7 @@ func TestHalfSentMessagesAreDropped(t *testing.T) {
 }
 
 func TestUnreadUnaryAnswersCountUntilTheyAreDropped(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
 	for d.Gateway.CallBytes() < gateway.MaxCallBytes*3/4 {

@@ -11,10 +11,12 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestPredictionsThatCannotBeEncodedAreTakenOffLaterSummaries(t *testing.T) {
+	long.Test(t)
 	const queries = 5
 	var inTime, refused atomic.Uint64
 	curve := catalog.Curve{{Products: 1, Time: 20 * time.Millisecond}, {Products: 2, Time: 40 * time.Millisecond}}

@@ -14,10 +14,12 @@ import (
 	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 func TestAStopWaitsForAQueryThatIsStillArriving(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
 	socket, err := new(net.Dialer).DialContext(t.Context(), "tcp", d.Addr)

@@ -10,6 +10,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/cut"
+	"larkspur/lab/long"
 	"larkspur/lab/virtual"
 )
 
@@ -356,6 +357,7 @@ func TestTheSurveyLeavesOutWhatIsNotReported(t *testing.T) {
 }
 
 func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
+	long.Test(t)
 	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, Keep + 300*ms})
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(t, rapid.Uint64().Draw(t, "seed"), 3, 3)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/netloop/lane"
+	"larkspur/lab/long"
 )
 
 const token, segment = 7, 1448
@@ -75,6 +76,7 @@ func beat(now time.Duration, a, b *end, passes func([]byte) bool) {
 }
 
 func TestTheStreamArrivesWholeWhateverHappensToDatagrams(t *testing.T) {
+	long.Test(t)
 	byDatagram := 0
 	for seed := range uint64(300) {
 		source := rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})
@@ -125,6 +127,7 @@ func call(now time.Duration, a, b *end, passes func([]byte) bool) bool {
 }
 
 func TestWhatAPathCosts(t *testing.T) {
+	long.Test(t)
 	const calls, gap = 20_000, 50 * time.Millisecond
 	random, now := rand.New(rand.NewPCG(1, 2)), time.Duration(0)
 	for name, c := range map[string]struct {

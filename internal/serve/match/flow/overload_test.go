@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"larkspur/lab/long"
 	"larkspur/lab/play"
 	"larkspur/lab/report"
 	"larkspur/lab/scenario"
@@ -27,6 +28,7 @@ load: [{at: 0s, rated: 0.8}, {at: 2s, rated: 0.8}, {at: 2s, rated: %v}, {at: 13s
 `
 
 func TestATinyPoolKeepsItsPromisesThroughAnOverload(t *testing.T) {
+	long.Test(t)
 	const (
 		oneDeadline  = "[{name: a, share: 1, deadline: 1s, sizes: [[10, 3], [40, 1]]}]"
 		twoDeadlines = "[{name: a, share: 0.6, deadline: 600ms, sizes: [[10, 1]]}, {name: b, share: 0.4, deadline: 2s, sizes: [[20, 1], [60, 1]]}]"

@@ -6,6 +6,7 @@ import (
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/plan/rehearsal"
 	"larkspur/internal/serve/match/flow"
+	"larkspur/lab/long"
 	"larkspur/lab/scenario"
 )
 
@@ -52,6 +53,7 @@ func TestACallWithTimeToSpareQueuesBehindANoisyOne(t *testing.T) {
 }
 
 func TestAnOverloadLeavesNoGapInGoodputWhenDeadlinesAreLong(t *testing.T) {
+	long.Test(t)
 	for name, traffic := range map[string]string{
 		"one class":   "classes: [{name: a, share: 1, deadline: 4s, sizes: [[400, 4], [9000, 1]]}]",
 		"in clumps":   "gap_cv: 2\nclasses: [{name: a, share: 1, deadline: 3500ms, sizes: [[500, 30], [10000, 1]]}]",
@@ -105,6 +107,7 @@ load: [{at: 0s, rated: 1}, {at: 11s, rated: 1}]
 
 // The simulator's link has no jitter. These batches are almost noisy enough for a slot to wait for each result.
 func TestALinkQuieterThanTheRehearsedOneCostsNoCapacity(t *testing.T) {
+	long.Test(t)
 	r := keepsPromises(t, boxes(t, "slots: 2, curve: [[8, 3.4], [256, 13.1], [512, 24.6], [1024, 50.2]], noise_cv: 0.1", `
 pool: {box: 100}
 classes:

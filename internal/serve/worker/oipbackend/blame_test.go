@@ -15,6 +15,7 @@ import (
 
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -92,6 +93,7 @@ func TestQueriesWhoseSlicesAreRejectedAllGetTheirAnswersUnderLoad(t *testing.T) 
 }
 
 func TestAServerThatFailsAtRandomMakesNoQueryInvalid(t *testing.T) {
+	long.Test(t)
 	var turn atomic.Int64
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(1, 1))

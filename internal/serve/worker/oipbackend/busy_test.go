@@ -10,16 +10,19 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 const takes = 7 * time.Second
 
 func TestABatchThatTakesAsLongAsItsProfileSaysKeepsItsMachineInThePool(t *testing.T) {
+	long.Test(t)
 	keepsItsMachine(t, takes)
 }
 
 func TestABatchThatIsSlowerButWithinItsDeadlineKeepsItsMachineInThePool(t *testing.T) {
+	long.Test(t)
 	keepsItsMachine(t, 6*time.Millisecond)
 }
 

@@ -14,6 +14,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -124,6 +125,7 @@ func TestAServerThatRunsAnotherModelStaysOut(t *testing.T) {
 }
 
 func TestAnAnswerUnderAnotherModelsNameIsThrownAway(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := scaled(1)
 	server := serve(t, s)

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"larkspur/internal/serve/oip"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -46,6 +47,7 @@ func twoThatSay503(t *testing.T, most int64, during, after string) (_ *front, go
 }
 
 func TestAFatalQueryBehindAProxyThatTellsOfTheResetLeavesOneOfTwoServers(t *testing.T) {
+	long.Test(t)
 	f, gone := twoThatSay503(t, 2, "reset before headers: connection termination", "no healthy upstream")
 	if _, err := f.own(features(-7, 1)); err == nil || gone.Load() != 1 {
 		t.Errorf("it got %v, and %d servers died", err, gone.Load())

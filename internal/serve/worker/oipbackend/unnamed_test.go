@@ -15,6 +15,7 @@ import (
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/worker/oipbackend"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
@@ -123,6 +124,7 @@ func TestWithNoNameForTheVersionAQueryKeepsToOneMachine(t *testing.T) {
 }
 
 func TestTheRoutineCheckOfWeightsTakesOneRowAndStillSeesAChange(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	var small, large, joins atomic.Int64
 	counted := func(weight float32) script {
