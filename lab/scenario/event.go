@@ -27,6 +27,10 @@ type Event struct {
 	Flood     *Flood          `json:"flood,omitempty"`
 	Rollout   *admin.Rollout  `json:"rollout,omitempty"`
 	Rollback  *admin.Rollback `json:"rollback,omitempty"`
+
+	ClientZones *ZoneShift  `json:"client_zones,omitempty"`
+	LoseZone    *LoseZone   `json:"lose_zone,omitempty"`
+	SwapShares  *SwapShares `json:"swap_shares,omitempty"`
 }
 
 // Leader stands for the controller that leads when an event happens. Events name other nodes by their node.Role.

@@ -13,6 +13,7 @@ import (
 const (
 	maxClients  = 10_000
 	maxShoppers = 1 << 40
+	maxZipf     = 100
 	longestRun  = 366 * 24 * time.Hour
 )
 
@@ -58,6 +59,10 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 	s.Cloud = readHabits(v.Get("cloud"))
 	s.Clients = readPopulation(v.Get("clients"), "8", "0", maxClients)
 	s.Shoppers = readPopulation(v.Get("shoppers"), "40000000", "1", maxShoppers)
+	s.Models = s.readModels(v.Get("models"))
+	if zones := v.Get("client_zones"); zones.Given() {
+		s.ClientZones = s.readZoneShares(zones)
+	}
 	load, events := v.Get("load"), v.Get("events")
 	if !needLoad && !load.Given() && !events.Given() {
 		s.Load = Load{{At: time.Second}}
@@ -70,6 +75,9 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 			s.Events = append(s.Events, s.inEachZone(s.readEvent(item))...)
 		}
 		slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	}
+	if !v.Failed() {
+		s.checkZones(v)
 	}
 }
 
@@ -93,7 +101,7 @@ func readPopulation(v input.Value, count, zipf string, most int) Population {
 	if v.Given() {
 		v.Keys("count", "zipf")
 	}
-	return Population{v.Get("count").Or(count).Int(1, most), v.Get("zipf").Or(zipf).Float(0, 100)}
+	return Population{v.Get("count").Or(count).Int(1, most), v.Get("zipf").Or(zipf).Float(0, maxZipf)}
 }
 
 func readLoad(v input.Value) Load {

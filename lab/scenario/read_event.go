@@ -23,7 +23,7 @@ const (
 var (
 	eventKinds = []string{
 		"reclaim", "slow", "kill", "pause", "partition", "restart", "budget", "price", "spot_price",
-		"classes", "resend", "noise", "flood", "rollout", "rollback",
+		"classes", "resend", "noise", "flood", "rollout", "rollback", "client_zones", "lose_zone", "swap_shares",
 	}
 	victimRoles = []string{
 		string(node.Worker), string(node.Dispatcher), string(node.Controller), string(Leader), string(node.Cloud), string(node.Registrar),
@@ -74,6 +74,12 @@ func (s *Scenario) readEvent(item input.Value) Event {
 		e.Rollback = readRollback(v)
 	case "noise":
 		e.Noise = s.readNoise(v)
+	case "client_zones":
+		e.ClientZones = s.readZoneShift(v)
+	case "lose_zone":
+		e.LoseZone = s.readLoseZone(v)
+	case "swap_shares":
+		e.SwapShares = s.readSwap(v)
 	}
 	return e
 }

@@ -188,6 +188,7 @@ func TestBuiltinScenarios(t *testing.T) {
 func FuzzRead(f *testing.F) {
 	f.Add(sample)
 	f.Add(strings.Replace(sample, "demand_qps: 1000", "pool: {small: 3}\nclients: {count: 2}\nseed: 7", 1))
+	f.Add(shop)
 	f.Fuzz(func(t *testing.T, text string) {
 		if strings.Contains(text, "/") {
 			t.Skip("a path could name any file on this machine")
@@ -195,6 +196,8 @@ func FuzzRead(f *testing.F) {
 		s := new(Scenario)
 		if err := input.ReadYAML(input.Bytes("s.yaml", []byte(text)), func(v input.Value) { s.read(v, true) }); err == nil {
 			survivesJSON(t, s.Scale(0.5))
+			s.AllClients()
+			s.ZoneSharesAt(s.Load.End(), s.CallerZones())
 		} else if !strings.HasPrefix(err.Error(), "s.yaml") {
 			t.Errorf("the error doesn't name the file: %v", err)
 		}

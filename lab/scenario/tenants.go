@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -24,6 +23,7 @@ type Flood struct {
 	Sizes    []catalog.Size `json:"sizes"`
 	For      time.Duration  `json:"for"`
 	Clients  int            `json:"clients"`
+	Model    int            `json:"model,omitempty"` // its index
 }
 
 // Class is the class of the flood's queries.
@@ -63,65 +63,6 @@ func (s *Scenario) PeakQPS(ratedQPS float64) float64 {
 		most = max(most, sum)
 	}
 	return s.Load.Peak(ratedQPS) + most
-}
-
-// Client is one of a run's clients.
-type Client struct {
-	Tenant string
-	Flood  int     // its flood's place in Floods, or NoFlood
-	Share  float64 // of the load, or of its flood
-}
-
-// NoFlood is the Flood of a client that sends a share of the load.
-const NoFlood = -1
-
-// AllClients lists the clients by their numbers: those of the load, and then each flood's. A client belongs to one
-// tenant. Each goes, busiest first, to the tenant that lacks most of its traffic, and then the shares are scaled to fit.
-func (s *Scenario) AllClients() []Client {
-	clients, total := make([]Client, s.Clients.Count), 0.0
-	for k := range clients {
-		clients[k] = Client{config.DefaultTenant, NoFlood, math.Pow(float64(k+1), -s.Clients.Zipf)}
-		total += clients[k].Share
-	}
-	dealt, senders := map[string]float64{}, s.senders()
-	for k := range clients {
-		c := &clients[k]
-		c.Share /= total
-		if len(senders) == 0 {
-			continue
-		}
-		if left := len(clients) - k; left == len(s.Traffic)-len(dealt) { // each of the rest must be some tenant's first
-			senders = slices.DeleteFunc(senders, func(name string) bool { return dealt[name] > 0 })
-		}
-		c.Tenant = senders[0]
-		for _, name := range senders {
-			if s.Traffic[name]-dealt[name] > s.Traffic[c.Tenant]-dealt[c.Tenant] {
-				c.Tenant = name
-			}
-		}
-		dealt[c.Tenant] += c.Share
-	}
-	for k := range clients {
-		if c := &clients[k]; dealt[c.Tenant] > 0 {
-			c.Share *= s.Traffic[c.Tenant] / dealt[c.Tenant]
-		}
-	}
-	for i, f := range s.Floods() {
-		for range f.Clients {
-			clients = append(clients, Client{f.Tenant, i, 1 / float64(f.Clients)})
-		}
-	}
-	return clients
-}
-
-// senders names the declared tenants that have some of the load.
-func (s *Scenario) senders() (names []string) {
-	for _, t := range s.Tenants {
-		if s.Traffic[t.Name] > 0 {
-			names = append(names, t.Name)
-		}
-	}
-	return names
 }
 
 // WithTokens returns a copy whose tenants have the tokens that Token derives from a secret, and whose clients name them.
@@ -174,10 +115,13 @@ func (s *Scenario) readTraffic(v input.Value) {
 }
 
 func (s *Scenario) readFlood(v input.Value) *Flood {
-	v.Keys("tenant", "qps", "deadline", "sizes", "for", "clients")
+	v.Keys("tenant", "qps", "deadline", "sizes", "for", "clients", "model")
 	f := &Flood{
 		QPS: v.Get("qps").Float(0, settings.MaxQPS), Deadline: v.Get("deadline").Duration(wire.MinDeadline, wire.MaxDeadline),
 		Sizes: settings.ReadSizes(v.Get("sizes")), For: readTime(v.Get("for")), Clients: v.Get("clients").Or("4").Int(1, maxFloodClients),
+	}
+	if model := v.Get("model"); model.Given() {
+		f.Model = s.readModel(model)
 	}
 	// Without tenants the name is only a label, by which the result tells the flood from the load.
 	if tenant := v.Get("tenant"); len(s.Tenants) == 0 {

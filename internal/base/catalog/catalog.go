@@ -48,6 +48,11 @@ func (c *Catalog) Whole() bool {
 	return slices.ContainsFunc(c.Types, func(t Type) bool { return t.Whole })
 }
 
+// Holds reports whether some type has room for a model of that size.
+func (c *Catalog) Holds(gigabytes float64) bool {
+	return slices.ContainsFunc(c.Types, func(t Type) bool { return t.MemoryGB == 0 || t.MemoryGB >= gigabytes })
+}
+
 // Type is one kind of machine, with its profile: how it performs, as measured offline. A slot runs one batch at a time.
 type Type struct {
 	Name        string        `json:"name"`
@@ -60,6 +65,8 @@ type Type struct {
 	NoiseCV     float64       `json:"noise_cv,omitempty"`
 	SpeedSpread float64       `json:"speed_spread,omitempty"`
 	Burst       *Burst        `json:"burst,omitempty"`
+	// MemoryGB is its room for models. With 0 it holds one version of one model, of any size.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Whole says that its model's rows aren't declared independent, so that each query is a batch of its own.
 	Whole bool `json:"whole,omitempty"`
 	// Zone is where its machines run. Empty leaves that to the cloud. See zones.go.

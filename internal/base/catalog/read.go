@@ -68,6 +68,9 @@ func FromUSD(usd float64) Money { return Money(math.Round(usd * float64(Dollar))
 // ReadPrice reads one machine's dollars an hour.
 func ReadPrice(v input.Value) Money { return FromUSD(v.Float(Money(1).USD(), MaxPriceUSD)) }
 
+// ReadMemory reads the gigabytes that a machine has for models, or that a model takes.
+func ReadMemory(v input.Value) float64 { return v.Float(0.001, 1e6) }
+
 // TypeNames lists the types' names, in order.
 func (c *Catalog) TypeNames() []string {
 	names := make([]string, len(c.Types))
@@ -140,7 +143,8 @@ func (c *Catalog) readFirst(v input.Value) {
 }
 
 func readType(v input.Value) Type {
-	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole", "instance_types", "start", "zones")
+	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole",
+		"memory_gb", "instance_types", "start", "zones")
 	t := Type{
 		Name:        v.Get("name").Name(),
 		Price:       ReadPrice(v.Get("usd_per_hour")),
@@ -160,6 +164,9 @@ func readType(v input.Value) Type {
 		if t.MaxCount == 0 {
 			quota.Failf("must be 1 or more; leave it out for no limit, or leave the type out to rent none")
 		}
+	}
+	if memory := v.Get("memory_gb"); memory.Given() {
+		t.MemoryGB = ReadMemory(memory)
 	}
 	if names := v.Get("instance_types"); names.Given() {
 		for _, name := range names.List(1, maxInstanceTypes, "instance types") {

@@ -45,6 +45,15 @@ type Class struct {
 	Share    float64       `json:"share"`
 	Deadline time.Duration `json:"deadline"`
 	Sizes    []Size        `json:"sizes"` // in rising order of products
+	// MayDrop is the share of its list, from the end, that a caller would go without in place of a refusal. Files give
+	// the rest, as least_scored.
+	MayDrop float64 `json:"may_drop,omitempty"`
+}
+
+// LeastScored returns the fewest products that an answer to one of the class's queries may score. It is 1 or more.
+func (c *Class) LeastScored(products int) int {
+	const rounding = 1e-9 // so that 0.3 of 10 products is 3, and not 4
+	return max(1, products-int(c.MayDrop*float64(products)+rounding))
 }
 
 // Size is how often a class's queries have that many products.

@@ -21,12 +21,13 @@ func (s *Cluster) ReadClasses(v input.Value) []catalog.Class {
 	var classes []catalog.Class
 	total := 0.0
 	for _, item := range v.List(1, maxClasses, "{name, share, deadline, sizes} classes") {
-		item.Keys("name", "share", "deadline", "sizes")
+		item.Keys("name", "share", "deadline", "sizes", "least_scored")
 		c := catalog.Class{
 			Name:     item.Get("name").Name(),
 			Share:    item.Get("share").Float(0, maxWeight),
 			Deadline: item.Get("deadline").Duration(wire.MinDeadline, wire.MaxDeadline),
 			Sizes:    ReadSizes(item.Get("sizes")),
+			MayDrop:  1 - item.Get("least_scored").Or("1").Float(0, 1),
 		}
 		if slices.ContainsFunc(classes, func(other catalog.Class) bool { return other.Name == c.Name }) {
 			item.Get("name").Failf("another class is already named %q", c.Name)

@@ -3,6 +3,7 @@ package settings
 import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/reserve"
 	"strconv"
@@ -33,8 +34,8 @@ func Read(path string) (*Cluster, error) {
 // ReadValue reads the settings from the top of a file. It lets the keys that a scenario adds pass unchecked.
 func (s *Cluster) ReadValue(v input.Value) {
 	v.Keys("name", "catalog", "budget_usd_per_hour", "demand_qps", "first_demand_qps", "floors", "in_time_target", "pool",
-		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants",
-		"actual_catalog", "cloud", "seed", "clients", "shoppers", "load", "events")
+		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants", "request_bytes",
+		"actual_catalog", "cloud", "seed", "clients", "client_zones", "shoppers", "models", "load", "events")
 	s.Name = v.Get("name").Name()
 	s.Catalog = ReadCatalog(v.Get("catalog"))
 	if target := v.Get("in_time_target"); target.Given() {
@@ -50,6 +51,7 @@ func (s *Cluster) ReadValue(v input.Value) {
 	}
 	s.readTenants(v.Get("tenants"))
 	s.readDelay(v.Get("expected_delay"))
+	s.readRequestBytes(v.Get("request_bytes"))
 	s.readProtocol(v.Get("protocol"))
 	s.readBudget(v.Get("budget_usd_per_hour"))
 	s.readDemand(v.Get("demand_qps"), v.Get("first_demand_qps"), v.Get("load"))
@@ -109,6 +111,20 @@ func (s *Cluster) readDelay(v input.Value) {
 	}
 	if err := plan.CheckDelay(&s.Catalog, &s.Workload); err != nil {
 		v.Failf("%w", err)
+	}
+}
+
+// readRequestBytes replaces the catalog's figure, and checks that the largest query still fits the wire.
+func (s *Cluster) readRequestBytes(v input.Value) {
+	if !v.Given() {
+		return
+	}
+	s.Catalog.Bytes.Request = catalog.ReadRequestBytes(v)
+	for _, c := range s.Workload.Classes {
+		largest := c.Sizes[len(c.Sizes)-1].Products
+		if size := s.Catalog.QueryBytes(float64(largest)); size > wire.MaxRowBytes {
+			v.Failf("with it, a query of %d products takes %.0f bytes, and the limit is %d", largest, size, wire.MaxRowBytes)
+		}
 	}
 }
 

@@ -1,0 +1,214 @@
+package scenario
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"larkspur/internal/base/input"
+	"larkspur/internal/base/node"
+)
+
+// ReturnTime is how long the load takes to move back to a zone that was lost.
+const ReturnTime = 30 * time.Second
+
+// maxZoneShare bounds a share as a file writes it, so that their sum stays finite.
+const maxZoneShare = 1e15
+
+// ZoneShares gives each zone's share of the load. The shares sum to 1, and a zone that is left out has none.
+type ZoneShares map[string]float64
+
+// ZoneShift moves the load to new shares, linearly and unannounced.
+type ZoneShift struct {
+	Shares ZoneShares    `json:"shares"`
+	Over   time.Duration `json:"over,omitempty"`
+}
+
+// LoseZone kills every node and machine in a zone, or cuts them off if it is Silent.
+type LoseZone struct {
+	Zone   string         `json:"zone"`
+	Silent bool           `json:"silent,omitempty"`
+	For    *time.Duration `json:"for,omitempty"` // nil means to the end of the run
+}
+
+// Loss is a lost zone with its times. To is node.Never if the zone does not return.
+type Loss struct {
+	*LoseZone
+	From, To time.Duration
+}
+
+// Losses lists the losses of zones in order.
+func (s *Scenario) Losses() (losses []Loss) {
+	for _, e := range s.Events {
+		if e.LoseZone == nil {
+			continue
+		}
+		loss := Loss{e.LoseZone, e.At, node.Never}
+		if loss.For != nil {
+			loss.To = e.At + *loss.For
+		}
+		losses = append(losses, loss)
+	}
+	return losses
+}
+
+// kept returns how much of its load the loss leaves its zone at t, from 0 to 1.
+func (l *Loss) kept(t time.Duration) float64 {
+	if t < l.From {
+		return 1
+	}
+	return progress(l.To, ReturnTime, t)
+}
+
+// progress returns how far a linear change has come by t, from 0 to 1. A change that takes no time is whole at its start.
+func progress(start, over, t time.Duration) float64 {
+	switch {
+	case t < start:
+		return 0
+	case t-start >= over:
+		return 1
+	}
+	return float64(t-start) / float64(over)
+}
+
+// CallerZones lists the zones that have some of the load at any time, in alphabetical order. Without the key
+// client_zones it is empty.
+func (s *Scenario) CallerZones() []string { return slices.Sorted(maps.Keys(s.highestZoneShares())) }
+
+// highestZoneShares returns the most that the scenario ever asks of each zone's clients, apart from losses.
+func (s *Scenario) highestZoneShares() ZoneShares {
+	highest := maps.Clone(s.ClientZones)
+	for _, e := range s.Events {
+		if e.ClientZones == nil {
+			continue
+		}
+		for zone, share := range e.ClientZones.Shares {
+			highest[zone] = max(highest[zone], share)
+		}
+	}
+	return highest
+}
+
+// ZoneSharesAt returns how some zones, which are those that have a group's clients, divide that group's load at t.
+// What a lost zone would have sent goes to the zones that are whole, in proportion. The shares sum to 1, unless
+// none of the zones is whole.
+func (s *Scenario) ZoneSharesAt(t time.Duration, zones []string) ZoneShares {
+	shares := ZoneShares{}
+	for _, zone := range zones {
+		shares[zone] = s.askedOf(zone, t)
+	}
+	shares.scaleTo(1, zones)
+	whole, moved := slices.Clone(zones), 0.0
+	for _, zone := range zones {
+		if kept := s.keptIn(zone, t); kept < 1 {
+			moved += shares[zone] * (1 - kept)
+			shares[zone] *= kept
+			whole = slices.DeleteFunc(whole, func(other string) bool { return other == zone })
+		}
+	}
+	shares.scaleTo(shares.sum(whole)+moved, whole)
+	return shares
+}
+
+// askedOf returns the share that client_zones and its events give a zone at t.
+func (s *Scenario) askedOf(zone string, t time.Duration) float64 {
+	share := s.ClientZones[zone]
+	for _, e := range s.Events {
+		if shift := e.ClientZones; shift != nil {
+			share += (shift.Shares[zone] - share) * progress(e.At, shift.Over, t)
+		}
+	}
+	return share
+}
+
+// keptIn returns how much of its load the losses leave a zone at t.
+func (s *Scenario) keptIn(zone string, t time.Duration) float64 {
+	kept := 1.0
+	for _, loss := range s.Losses() {
+		if loss.Zone == zone {
+			kept = min(kept, loss.kept(t))
+		}
+	}
+	return kept
+}
+
+func (z ZoneShares) sum(zones []string) (total float64) {
+	for _, zone := range zones {
+		total += z[zone]
+	}
+	return total
+}
+
+// scaleTo makes some zones' shares sum to a total. Zones that all have none get equal parts.
+func (z ZoneShares) scaleTo(total float64, zones []string) {
+	sum := z.sum(zones)
+	for _, zone := range zones {
+		if sum == 0 {
+			z[zone] = total / float64(len(zones))
+		} else {
+			z[zone] *= total / sum
+		}
+	}
+}
+
+// readZoneShares reads a share for each of the catalog's zones. The mapping may also hold other keys.
+func (s *Scenario) readZoneShares(v input.Value, otherKeys ...string) ZoneShares {
+	zones := s.catalogZones(v)
+	v.Keys(slices.Concat(zones, otherKeys)...)
+	shares := ZoneShares{}
+	for _, zone := range zones {
+		if share := v.Get(zone).Or("0").Float(0, maxZoneShare); share > 0 {
+			shares[zone] = share
+		}
+	}
+	if len(shares) == 0 {
+		v.Failf("needs a share above 0 for at least one zone")
+	}
+	shares.scaleTo(1, slices.Sorted(maps.Keys(shares)))
+	return shares
+}
+
+// catalogZones returns the zones that a key may name, and fails it if there are none.
+func (s *Scenario) catalogZones(v input.Value) []string {
+	zones := s.Catalog.Zones()
+	if len(zones) == 0 {
+		v.Failf("needs a catalog whose types have zones, and %s has none", s.Catalog.Name)
+	}
+	return zones
+}
+
+func (s *Scenario) readZoneShift(v input.Value) *ZoneShift {
+	if s.ClientZones == nil {
+		v.Failf("callers have no zones to move between; give the scenario the key client_zones")
+		return nil
+	}
+	return &ZoneShift{s.readZoneShares(v, "over"), readTime(v.Get("over").Or("0s"))}
+}
+
+func (s *Scenario) readLoseZone(v input.Value) *LoseZone {
+	v.Keys("zone", "silent", "for")
+	e := &LoseZone{Zone: v.Get("zone").Choice(s.catalogZones(v)...), Silent: v.Get("silent").Or("false").Bool()}
+	if lasts := v.Get("for"); lasts.Given() {
+		e.For = new(readTime(lasts))
+	}
+	return e
+}
+
+// checkZones fails a file whose callers can't be dealt out over the zones, or whose load would have nowhere to go.
+func (s *Scenario) checkZones(file input.Value) {
+	zones := s.CallerZones()
+	if need := len(zones) * max(1, len(s.Traffic)); s.Clients.Count < need {
+		file.Get("client_zones").Failf("each zone needs a client, for each tenant that has traffic, so there must be %d clients, not %d", need, s.Clients.Count)
+	}
+	losses := s.Losses()
+	for i, loss := range losses {
+		if slices.ContainsFunc(losses[:i], func(earlier Loss) bool { return earlier.Zone == loss.Zone && earlier.To >= loss.From }) {
+			file.Get("events").Failf("zone %s is lost at %v, when it has not returned from an earlier loss", loss.Zone, loss.From)
+		}
+		isWhole := func(zone string) bool { return s.keptIn(zone, loss.From) == 1 }
+		if len(zones) > 0 && !slices.ContainsFunc(zones, isWhole) {
+			file.Get("events").Failf("once zone %s is lost at %v, no zone with callers is left to take its load; a zone takes %v to return",
+				loss.Zone, loss.From, ReturnTime)
+		}
+	}
+}
