@@ -40,10 +40,9 @@ func (l *listener) Accept() (net.Conn, error) {
 		if a.newNext && !l.takeQueued(len(a.sockets)+1) {
 			break
 		}
-		file := os.NewFile(uintptr(a.sockets[len(a.sockets)-1]), "")
-		socket, err := net.FileConn(file)
-		_, a.sockets = file.Close(), a.sockets[:len(a.sockets)-1]
-		if err == nil {
+		newest := a.sockets[len(a.sockets)-1]
+		a.sockets = a.sockets[:len(a.sockets)-1]
+		if socket := stillConnected(newest); socket != nil {
 			return socket, nil
 		}
 	}
@@ -54,6 +53,22 @@ func (l *listener) Accept() (net.Conn, error) {
 		}
 	}
 	return socket, err
+}
+
+// stillConnected takes over a descriptor, and returns its connection. It returns nil if the caller has reset that: the kernel
+// then has no address for the peer, and the gateway names every sender by its address.
+func stillConnected(fd int) net.Conn {
+	file := os.NewFile(uintptr(fd), "")
+	defer file.Close()
+	socket, err := net.FileConn(file)
+	if err != nil {
+		return nil
+	}
+	if socket.RemoteAddr() == nil {
+		_ = socket.Close()
+		return nil
+	}
+	return socket
 }
 
 // takeQueued takes connections until there are that many in arrears. If the listener is closed, it closes them all and returns false.

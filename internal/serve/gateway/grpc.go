@@ -243,7 +243,7 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 	fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))})
 	if text != "" {
 		// Each text is new, so it is kept out of the table of headers.
-		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(text), Sensitive: true})
+		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(wire.ErrorText(text)), Sensitive: true})
 	}
 	c.exchange.Finish(fields)
 }

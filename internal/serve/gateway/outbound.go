@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 )
 
@@ -42,7 +41,7 @@ func (o *outbound) empty() bool { return len(o.unsent)+len(o.sent)+len(o.done) =
 func (o *outbound) add(j *Job) {
 	switch {
 	case j.holder == nil:
-	case j.result.Outcome > wire.DeadlineExceeded: // it is no response
+	case !j.result.Outcome.IsResponse():
 		o.done, j.holder = append(o.done, j.holder), nil
 	default:
 		j.conn.served.AwaitDelivery()

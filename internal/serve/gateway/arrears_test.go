@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+// HAProxy ends each of its health checks with a reset. The kernel still hands such a connection over, with no peer's address.
+func TestCallersThatResetDuringAPauseAreSkipped(t *testing.T) {
+	l, err := listen(nil, "127.0.0.1:0", 10)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	dial := func() *net.TCPConn {
+		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = client.Close() })
+		return client.(*net.TCPConn)
+	}
+	patient := []net.Conn{dial(), dial()}
+	time.Sleep(longestStall + 100*time.Millisecond)
+	impatient := dial()
+	_ = impatient.SetLinger(0)
+	_ = impatient.Close()
+	for _, client := range patient {
+		c, err := l.next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.close()
+		if from := c.socket.RemoteAddr(); from == nil || from.String() != client.LocalAddr().String() {
+			t.Fatalf("it took a connection from %v, and not the one from %v", from, client.LocalAddr())
+		}
+	}
+}
