@@ -18,8 +18,8 @@ type Query struct {
 	// as it may move Due. 0 stands for Due. It may differ from Due only for a dispatcher that speaks revision 1.
 	Sent     time.Duration
 	Deadline time.Duration
-	Reserved bool // the sender, which must be a dispatcher, reserves the ID itself
-	Suspect  bool // it is Reserved, and a model server in the sender's cell went down while it ran the query
+	Reserved bool   // the sender, which must be a dispatcher, reserves the ID itself
+	Strike   Strike // only a Reserved query has one
 	// Generated says that the sender made the ID up. No other attempt can exist, so the ID needs no reservation.
 	Generated bool
 	// Unpacked says that it has no rows, since no machine has told its sender what the model takes. It is only to be refused, by a
@@ -58,7 +58,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	le.PutUint64(b[8:], q.Key)
 	putTime(b[16:], q.Due)
 	putTime(b[24:], q.Deadline)
-	b[32] = flag(q.Reserved) << flag(q.Suspect) // so a dispatcher that doesn't know of Suspect reads it as Reserved
+	b[32] = flag(q.Reserved) * (1 + byte(q.Strike))
 	le.PutUint32(b[33:], q.Attempt)
 	if q.Reserved && q.Sender != 0 {
 		le.PutUint32(b[33:], q.Sender<<1|SecondAttempt) // a Reserved query has no second attempt, so the bit is free
@@ -79,11 +79,11 @@ func (q *Query) Parse(b []byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
-	if len(b) < queryHeader || b[37] > queryGenerated|queryHasSent|queryUnpacked {
+	if len(b) < queryHeader || b[32] > 1+byte(StrikeErred) || b[37] > queryGenerated|queryHasSent|queryUnpacked {
 		return ErrMalformed
 	}
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
-	q.Suspect, q.Unpacked = b[32] == 2, b[37]&queryUnpacked != 0
+	q.Strike, q.Unpacked = Strike(max(b[32], 1)-1), b[37]&queryUnpacked != 0
 	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37]&queryGenerated != 0, le.Uint64(b[38:])
 	q.Sender = 0
 	if q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {

@@ -49,7 +49,7 @@ func FuzzParse(f *testing.F) {
 		var c capture
 		same := func(what string, flagAt int) {
 			want := bytes.Clone(b)
-			if flagAt >= 0 && (what != "query" || want[flagAt] != 2) { // which is a Suspect query
+			if flagAt >= 0 {
 				want[flagAt] = min(want[flagAt], 1)
 			}
 			if !bytes.Equal(c.body, want) {
@@ -66,7 +66,7 @@ func FuzzParse(f *testing.F) {
 				q.Rows.Product(q.Rows.Count - 1)
 			}
 			q.Send(&c, 0)
-			same("query", 32)
+			same("query", -1)
 		}
 		if batch := new(wire.Batch); batch.Parse(b) == nil {
 			batch.Send(&c)

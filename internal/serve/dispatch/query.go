@@ -104,7 +104,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
-	if in.Suspect {
+	if in.Strike == wire.StrikeCrashed {
 		q.crashed = inAnotherCell
 	}
 	q.examine(now, &in.Rows)

@@ -70,11 +70,15 @@ func (q *query) passTo(to string, rows *wire.Rows) {
 		q.unplaced = false
 		q.setExpiry()
 	}
+	strike := wire.NoStrike
+	if q.suspected() {
+		strike = wire.StrikeCrashed
+	}
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
-		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Reserved: true, Suspect: q.suspected(),
+		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Reserved: true, Strike: strike,
 		Sender: q.party.Sender(), Trace: q.parent,
 	})
 }

@@ -64,9 +64,10 @@ type Query struct {
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
 	Reserved bool
-	// Suspect, Unpacked and Sender are as in wire.Query.
-	Suspect, Unpacked bool
-	Sender            uint32
+	// Strike, Unpacked and Sender are as in wire.Query.
+	Strike   wire.Strike
+	Unpacked bool
+	Sender   uint32
 	// Generated says that the ID came from FreshID for this query, and not from the caller.
 	Generated     bool
 	generatedForm bool   // Pack found that the ID looks as if it did
@@ -228,7 +229,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		l.longBytes += p.bytes
 	}
 	w := wire.Query{
-		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Suspect: q.Suspect,
+		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
 	if r.versions.split && q.To == "" {

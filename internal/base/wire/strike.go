@@ -1,0 +1,12 @@
+package wire
+
+// Strike is what a model server in one cell has done with a query that the cell passes on to another.
+type Strike uint8
+
+// The strikes.
+const (
+	NoStrike       Strike = iota
+	StrikeCrashed         // the server, or its worker, went down while it ran the query
+	StrikeRejected        // it ended the query, sent alone, as Rejected
+	StrikeErred           // it failed on the query, sent alone, in another way, and stayed up
+)
