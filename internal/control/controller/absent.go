@@ -59,8 +59,8 @@ func (l *leader) shareAbsence(d *draft, now time.Duration) {
 		}
 	}
 	slices.Sort(missing)
-	if d.base.Upgraded() && now >= h.nextShare && !slices.Equal(missing, sortedKeys(l.absentSince)) {
+	if now >= h.nextShare && !slices.Equal(missing, sortedKeys(l.absentSince)) {
 		h.nextShare = now + absenceEvery
-		l.member.Propose(encode(change{Format: latestFormat, Absence: &absence{missing}}), func(any, error) {})
+		l.propose(&change{Absence: &absence{missing}}, func(any, error) {})
 	}
 }

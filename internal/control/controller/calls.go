@@ -129,3 +129,12 @@ func (a *account) list() {
 		a.carryOn()
 	})
 }
+
+// cloudAnswers reports whether some call to the cloud has lately succeeded, or been throttled.
+func (l *leader) cloudAnswers() bool { return l.account.answers }
+
+// ended reports whether the cloud has said that a machine has ended.
+func (l *leader) ended(m Machine) bool { return l.account.ended(m) }
+
+// rebuilding reports whether a restore's pool may still lack machines that the cloud runs.
+func (c *Config) rebuilding() bool { return c.Uncounted }

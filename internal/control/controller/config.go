@@ -133,10 +133,6 @@ type Config struct {
 	Claim Claim `json:"claim,omitempty"`
 	// Newcomers names the dispatchers that may not witness a launch yet. See witness.go.
 	Newcomers []string `json:"newcomers,omitempty"`
-	// Unfiled is set by a restore of the last release's state, until saveFiledOffers has seen it.
-	Unfiled bool `json:"unfiled,omitempty"`
-	// Unproving says that some dispatcher may run an earlier release, which gives no proof of its version. See rollcall.go.
-	Unproving bool `json:"unproving,omitempty"`
 	// Requests are those whose outcome isn't saved yet, oldest first. See requests.go.
 	Requests []provider.Request `json:"requests,omitempty"`
 

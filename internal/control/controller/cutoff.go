@@ -52,7 +52,7 @@ func (l *leader) noteCutoff(d *draft, now time.Duration) {
 		Cloud:       l.lacksProvider() || l.opts.Provider != nil && !l.account.answers && now-l.account.reached > cloudTimeout,
 		Dispatchers: len(d.base.Membership.Dispatchers) > 0 && now-l.health.heard > dispatchersTimeout,
 	}
-	if is.Cloud && d.base.Upgraded() {
+	if is.Cloud {
 		is.Controllers = l.member.OutOfTouch()
 	}
 	note := func(what string, was, is bool) {

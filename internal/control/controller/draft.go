@@ -27,7 +27,7 @@ type draft struct {
 }
 
 func newDraft(base *Config) *draft {
-	return &draft{base: base, change: change{Format: max(format, base.format), Base: base.Version.Number, Parent: base.Version.Hash}}
+	return &draft{base: base, change: change{Base: base.Version.Number, Parent: base.Version.Hash}}
 }
 
 func (d *draft) note(format string, args ...any) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/known"
 )
@@ -86,29 +85,17 @@ func TestKnownIssueARestoreKeepsTheRestOfAPartlyFilledRequestWhoseRepeatIsThrott
 }
 
 // The rig fails at a rent over the budget.
-func TestKnownIssueAnUpgradesWaitForListingsOutlastsAChangeOfLeader(t *testing.T) {
-	known.Issue(t, "until the latest format is saved, only the first leader knows of the wait")
+func TestAnUpgradesWaitForListingsOutlastsAChangeOfLeader(t *testing.T) {
 	r := onEC2(t, settings(40, 1000))
-	old, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
+	old := r.leader().Snapshot()
 	r.launchFor(0, time.Second)
 	listedAt := r.Now() + 50*time.Second
 	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
 		return unlisting{ec2Like{p, env, r}, listedAt}
 	}
-	r.killControllers()
-	r.restartDispatchers(r.dispatchers)
-	for i := range r.disks {
-		r.must(r.disks[i].Save(consensus.Found(3, 1000, old)))
-	}
-	r.startControllers()
-	r.await("the recovery", time.Second, func() bool {
-		return !slices.ContainsFunc(r.controllers[:], func(c *Controller) bool { return c.Status().Recovering != "" })
-	})
-	r.nodes[2].Kill() // so the format stays
-	first := r.leader()
-	r.expect(!first.Config().Upgraded(), "the latest format is saved already")
-	first.member.Yield() // the trigger
+	r.startOnFormat4(old)
+	r.nodes[2].Kill()
+	r.leader().member.Yield() // the trigger
 	r.RunFor(5 * time.Second)
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(time.Minute)

@@ -289,32 +289,9 @@ func TestDispatchersThatHaveReplacedTheOthersWitnessLaunches(t *testing.T) {
 func TestDisksFromBeforeTheUpgradeRentNothingBesideUnlistedMachines(t *testing.T) {
 	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
 	r.await("the first pool", 10*time.Second, r.steady)
-	old, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
+	old := r.leader().Snapshot()
 	r.launchFor(0, time.Second)
-	r.killControllers()
-	r.restartDispatchers(r.dispatchers)
-	for i := range r.disks {
-		r.must(r.disks[i].Save(consensus.Found(3, 1000, old)))
-	}
-	r.startControllers()
+	r.startOnFormat4(old)
 	_, _ = r.try(Edit{DemandQPS: new(0.0)}, false) // a halt may come first
 	r.RunFor(time.Minute)
-}
-
-func TestAnUpgradeWhoseDispatchersKeepRunningWaitsForNoListing(t *testing.T) {
-	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
-	r.await("the first pool", 10*time.Second, r.steady)
-	old, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
-	s, err := open(old)
-	r.must(err)
-	for _, running := range []int{2, 3} {
-		call := &rollCall{c: &Controller{env: r.nodes[0], state: *s, opts: r.leader().opts}, vouching: map[string]bool{}}
-		for _, d := range r.dispatchers[:running] {
-			call.vouching[d.name] = true
-		}
-		call.beginEpoch(newDraft(&s.Config), nil)
-		r.expect(call.doubts == (running < 3), "with %d of 3 dispatchers running, the wait is %v", running, call.doubts)
-	}
 }

@@ -108,9 +108,6 @@ func (a *account) pursue(r provider.Request, try *attempt, now time.Duration) {
 		l.wake()
 		return
 	}
-	if t != nil && l.filedOffer(t) != nil {
-		return // until the next version has saved that
-	}
 	// The cloud would bill today's price, and the request counts at an earlier one.
 	outdated := a.terms.Uncapped && !r.Spot && t != nil && t.Price > r.MaxPrice
 	if a.terms.ByInstanceType && len(r.InstanceTypes) == 0 && t != nil && t.Preemptible == r.Spot && !outdated {

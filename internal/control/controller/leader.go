@@ -54,8 +54,6 @@ type leader struct {
 	// introduced says that state.Newcomers, of which it has known since newcomersSince, are witnesses. See witness.go.
 	introduced     bool
 	newcomersSince time.Duration
-	// doubts stands for Config.Doubted until the state is Upgraded, and so can hold it.
-	doubts bool
 	// plannerTimer runs the function late, when the work that a round waits for takes too long.
 	plannerTimer node.Timer
 	late         func()
@@ -113,10 +111,6 @@ func (l *leader) round() {
 		l.found(d)
 		return
 	}
-	l.saveFiledOffers(d)
-	if l.upgrade(d) {
-		return
-	}
 	r, squeezed := l.nextRequest(now), false
 	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
 	l.edited, l.hurried, l.began = r != nil, false, now
@@ -130,7 +124,6 @@ func (l *leader) round() {
 	} else {
 		l.introduce(d)
 		l.enrol(d)
-		l.noteUnproving(d)
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
 		l.replaceStrays(d)
@@ -180,12 +173,7 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		l.endRound()
 		return
 	}
-	ch, worthSaving := l.state.holdBack(d.finish())
-	if r == nil && !worthSaving {
-		l.endRound()
-		return
-	}
-	l.save(ch, r, p)
+	l.save(d.finish(), r, p)
 }
 
 // save proposes a round's change, and then ends the round.
@@ -194,7 +182,7 @@ func (l *leader) save(ch *change, r *request, p plan.Plan) {
 		r.proposed = true
 	}
 	cut := l.cutting()
-	l.member.Propose(encode(ch), func(result any, err error) {
+	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if err == nil {
 			err, _ = result.(error)

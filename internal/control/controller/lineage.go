@@ -15,7 +15,7 @@ import (
 	"larkspur/internal/serve/uplink"
 )
 
-// Lineage says which history a version belongs to. It is zero until the state is Upgraded.
+// Lineage says which history a version belongs to. It is zero in a state of format 4 or before.
 type Lineage struct {
 	// Cluster is 12 hex digits, drawn when the cluster is founded. A restore keeps it.
 	Cluster string `json:"cluster,omitempty"`
@@ -25,17 +25,11 @@ type Lineage struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
-// name gives the cluster its name, in the first change of the latest format.
+// name gives a new cluster its name, in its first version.
 func (l *leader) name(d *draft) {
-	lineage := d.base.adopt()
-	if d.base.Version.Number == 0 {
-		lineage = Lineage{Cluster: clusterName(l.opts.Secret, l.opts.Clock().UnixNano(), l.env.Now(), l.opts.Consensus.Peers)}
-	}
-	if lineage.Adopted {
-		d.change.Unproving = new(true)
-	}
-	lineage.Epoch = max(1, millis(l.opts.Clock()))
-	d.change.Format, d.change.Lineage, d.change.Key = latestFormat, lineage, l.newKey()
+	now := l.opts.Clock()
+	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
+	d.change.Epoch, d.change.Key = max(1, millis(now)), l.newKey()
 }
 
 // newKey returns a key for the proofs of versions.

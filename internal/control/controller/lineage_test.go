@@ -166,15 +166,6 @@ func TestAReplayedEditIsAsOldAsTheDisk(t *testing.T) {
 	r.expect(len(ages) == 2 && ages[0] == EditAge{edited, r.Now() - started} && ages[1].Version == later && ages[1].Age < time.Second, "got %v", ages)
 }
 
-func TestAVersionFromBeforeAnEarlierReleasesHistoryHaltsNothing(t *testing.T) {
-	r := upgrading(t, modelsFormat)
-	c := r.leader()
-	c.state.eras[0].First = c.state.eras[0].Last // as if it had skipped numbers, and then forgotten that
-	c.state.history = c.state.history[len(c.state.history)-1:]
-	r.expect(!c.vet("d9", &uplink.Used{Version: 2, Hash: "0123"}), "it passed")
-	r.change(Edit{DemandQPS: new(3000.0)})
-}
-
 func TestSkipsDifferEachTimeAndStaySmall(t *testing.T) {
 	r := ready(t, settings(100, 3000))
 	c, founded := r.leader(), time.UnixMilli(1_800_000_000_000)

@@ -23,7 +23,7 @@ func (l *leader) keepToRealModel(d *draft) {
 // another. Of several, it prefers one that serves already, then the catalog's, and then the one with most machines.
 func (l *leader) keepToOneModel(d *draft) {
 	s, h := d.settings(), l.health
-	if !h.sawReal || s.SoleModel != "" || len(s.Models) > 0 || !d.base.Upgraded() || !h.informed(l.env.Now()) {
+	if !h.sawReal || s.SoleModel != "" || len(s.Models) > 0 || !h.informed(l.env.Now()) {
 		return
 	}
 	machines, serving := map[string]int{}, map[string]bool{}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"larkspur/internal/base/catalog"
 )
@@ -98,72 +97,4 @@ func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool, before *Sett
 			t.Price = offer.Price
 		}
 	}
-}
-
-// filedOffer returns what the start-up file says of a saved type, if that is what the last release rented and the saved
-// catalog doesn't vouch for other instance types. That release took them from the file, and only the price from the catalog.
-func (l *leader) filedOffer(t *catalog.Type) *catalog.Type {
-	filed := l.opts.Initial.Catalog.Type(plainType(t.Name))
-	if (l.state.Upgraded() && !l.state.Unfiled) || filed == nil || len(filed.InstanceTypes) == 0 || slices.Equal(filed.InstanceTypes, t.InstanceTypes) {
-		return nil
-	}
-	models := l.state.Settings.Models
-	if len(models) == 0 {
-		models = []Model{{Versions: []ModelVersion{{}}}}
-	}
-	if len(t.InstanceTypes) > 0 && slices.ContainsFunc(models, func(m Model) bool { return l.state.catalogGave(&m, t) }) {
-		return nil
-	}
-	return filed
-}
-
-// catalogGave reports whether a model's latest catalog must have given a type's instance types together with its price. In the last
-// release a catalog went to one version, which isn't recorded, and a price to every copy of a type. The cluster's catalog hides
-// the prices that came before it.
-func (s *state) catalogGave(m *Model, t *catalog.Type) bool {
-	given, plain := s.SetIn[catalogSetting+m.suffix()], plainType(t.Name)
-	for setting, version := range s.SetIn {
-		priced, isPrice := strings.CutPrefix(setting, priceSetting)
-		if version > given && (setting == catalogSetting || setting == modelSetting+m.Name || (isPrice && plainType(priced) == plain)) {
-			return false
-		}
-	}
-	return given > s.restored && !slices.ContainsFunc(m.tags(), func(tag string) bool {
-		own := s.Settings.Catalog.Type(catalog.Tagged(plain, tag))
-		return own == nil || !sameOffer(own, t) || own.Price != t.Price || slices.Contains(s.Settings.Retiring, own.Name)
-	})
-}
-
-// saveFiledOffers is part of the upgrade from that release, or of a restore of its state. The higher of the two prices is safe
-// for either, unless the file's is a cap for spot.
-func (l *leader) saveFiledOffers(d *draft) {
-	d.change.Filed = d.base.Unfiled && l.opts.NoInitial == nil
-	for i, t := range d.base.Settings.Catalog.Types {
-		if filed := l.filedOffer(&t); filed != nil {
-			s := d.editSettings()
-			s.Catalog.Types = slices.Clone(s.Catalog.Types)
-			s.Catalog.Types[i].InstanceTypes, s.Catalog.Types[i].Price = filed.InstanceTypes, max(t.Price, filed.Price)
-			// A type that names none was rented with the file's, in its saved market. But the file may have changed since a backup.
-			if filed.Preemptible && !t.Preemptible && (len(t.InstanceTypes) > 0 || d.base.Unfiled) {
-				s.Catalog.Types[i].Preemptible = true
-				d.note("%s is spot, as in the settings file", t.Name)
-			}
-			d.note("%s has the instance types of the settings file, at $%.4f an hour", t.Name, max(t.Price, filed.Price).USD())
-		}
-	}
-}
-
-// DiffersFromFile names the types that the last release would rent as something else, or not at all, since it goes by the start-up file.
-func (c *Controller) DiffersFromFile() []string { return c.differsFromFile(&c.state.Settings.Catalog) }
-
-func (c *Controller) differsFromFile(saved *catalog.Catalog) (names []string) {
-	if p := c.opts.Provider; p == nil || p.Terms() == nil || !p.Terms().ByInstanceType {
-		return nil
-	}
-	for _, t := range saved.Types {
-		if filed := c.opts.Initial.Catalog.Type(plainType(t.Name)); !sameOffer(&t, cmp.Or(filed, &catalog.Type{})) {
-			names = append(names, t.Name)
-		}
-	}
-	return names
 }

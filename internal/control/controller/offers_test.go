@@ -27,82 +27,6 @@ func TestAModelsFileOfProfilesLeavesTheOffersAlone(t *testing.T) {
 	r.expect(c.Type("cheap").MaxCount == 60, "the default model has lost its quota")
 }
 
-func TestTheUpgradeSavesTheInstanceTypesThatTheLastReleaseRented(t *testing.T) {
-	for name, c := range map[string]struct {
-		setIn map[string]uint64
-		want  string
-		price catalog.Money
-	}{
-		"only the file was edited":            {nil, "filed", 3},
-		"a price was set after the catalog":   {map[string]uint64{catalogSetting: 3, priceSetting + "cpu": 4}, "filed", 3},
-		"a catalog gave both price and types": {map[string]uint64{catalogSetting: 3}, "saved", 2},
-		"this release saved that catalog":     {map[string]uint64{catalogSetting: 3, priceSetting + "cpu": 3}, "saved", 2},
-	} {
-		l := &leader{Controller: &Controller{state: state{Config: newConfig(), SetIn: c.setIn}}}
-		l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 2, InstanceTypes: []string{"saved"}}}
-		l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 3, InstanceTypes: []string{"filed"}}}
-		d := newDraft(&l.state.Config)
-		l.saveFiledOffers(d)
-		if got := d.settings().Catalog.Types[0]; got.InstanceTypes[0] != c.want || got.Price != c.price {
-			t.Errorf("%s: the type is %+v", name, got)
-		}
-	}
-}
-
-// That release's price went to every copy of a type, and its catalog to one version's, which it doesn't name.
-func TestTheUpgradeKeepsNoInstanceTypesThatACatalogMayNotHaveReached(t *testing.T) {
-	const ofAds, rolledOut = catalogSetting + forModel + "ads", modelSetting + "ranker"
-	for name, c := range map[string]struct {
-		setIn       map[string]uint64
-		saved, want string // a letter for the instance type of each of ranker/1, ranker/2 and ads/1
-	}{
-		"another model's":         {map[string]uint64{catalogSetting: 5}, "ffa", "fff"},
-		"another version's":       {map[string]uint64{catalogSetting: 5}, "aff", "fff"},
-		"a version that has gone": {map[string]uint64{catalogSetting: 5, rolledOut: 6}, "aaa", "fff"},
-		"a price under a tag":     {map[string]uint64{catalogSetting: 5, priceSetting + "ads/1:cpu": 6}, "aaa", "fff"},
-		"a price may be hidden":   {map[string]uint64{ofAds: 4, catalogSetting: 5}, "ffa", "fff"},
-		"the default model's":     {map[string]uint64{catalogSetting: 5, rolledOut: 4}, "aab", "aaf"},
-		"one that took after it":  {map[string]uint64{catalogSetting: 5, modelSetting + "ads": 6}, "aaa", "aaa"},
-		"a model's own":           {map[string]uint64{catalogSetting: 5, ofAds: 6}, "ffa", "ffa"},
-	} {
-		l := &leader{Controller: &Controller{state: state{Config: newConfig(), SetIn: c.setIn}}}
-		s := &l.state.Settings
-		s.Models = []Model{
-			{Name: "ranker", Versions: []ModelVersion{{Version: "1"}, {Version: "2", Tag: "ranker/2"}}},
-			{Name: "ads", Traffic: &Traffic{}, Versions: []ModelVersion{{Version: "1", Tag: "ads/1"}}},
-		}
-		for i, copied := range []string{"cpu", "ranker/2:cpu", "ads/1:cpu"} {
-			s.Catalog.Types = append(s.Catalog.Types, catalog.Type{Name: copied, Price: 1, InstanceTypes: []string{c.saved[i : i+1]}})
-		}
-		l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 1, InstanceTypes: []string{"f"}}}
-		d, got := newDraft(&l.state.Config), ""
-		l.saveFiledOffers(d)
-		for _, offer := range d.settings().Catalog.Types {
-			got += offer.InstanceTypes[0]
-		}
-		if got != c.want {
-			t.Errorf("%s: the instance types are %s, want %s", name, got, c.want)
-		}
-	}
-}
-
-func TestTheUpgradeTakesNoSpotCapForAnOnDemandPrice(t *testing.T) {
-	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
-	l.state.Settings.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 10, InstanceTypes: []string{"small"}}}
-	l.opts.Initial.Catalog.Types = []catalog.Type{{Name: "cpu", Price: 9, Preemptible: true, InstanceTypes: []string{"big"}}}
-	d := newDraft(&l.state.Config)
-	l.saveFiledOffers(d)
-	if !d.settings().Catalog.Types[0].Preemptible {
-		t.Errorf("the type is %+v", d.settings().Catalog.Types[0])
-	}
-	l.state.Settings.Catalog.Types[0].InstanceTypes = nil // so its market and price were given for the file's
-	d = newDraft(&l.state.Config)
-	l.saveFiledOffers(d)
-	if d.settings().Catalog.Types[0].Preemptible {
-		t.Errorf("the operator's market was undone: %+v", d.settings().Catalog.Types[0])
-	}
-}
-
 func TestMachinesThatWereGivenUpAreKeptIfTheyLaunchAfterAll(t *testing.T) {
 	s := settings(30, 500)
 	s.Catalog.Types = s.Catalog.Types[1:]
@@ -370,12 +294,6 @@ func TestAPriceForAModelThatLacksTheTypeIsNoneForAnothers(t *testing.T) {
 	}
 }
 
-func TestTheWayBackRentsNoTypeThatHasNoSavedInstanceTypes(t *testing.T) {
-	r := onEC2(t, quick(100, 500))
-	saved := r.withType(func(cheap *catalog.Type) { cheap.InstanceTypes = nil })
-	r.expect(slices.Equal(r.leader().differsFromFile(saved), []string{"cheap"}), "going back would rent the file's at the saved price, unnoticed")
-}
-
 func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
 	r, before := onOtherInstanceTypes(t, whole)
 	r.change(Edit{Retire: "ranker/1"})
@@ -383,18 +301,4 @@ func TestAPriceFromBeforeARolloutIsNoPriceForItsInstanceTypes(t *testing.T) {
 	_, err := r.try(Edit{Base: &before, Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}}, false)
 	r.expect(errors.Is(err, ErrConflict), "it ended with %v", err)
 	r.change(Edit{Base: new(r.latest().Number), Prices: map[string]catalog.Money{"cheap": catalog.Dollar / 2}})
-}
-
-func TestInstanceTypesThatTheLastReleaseWouldIgnoreWaitForTheUpgrade(t *testing.T) {
-	r := onEC2(t, quick(100, 500))
-	r.upgradeFrom(modelsFormat)
-	r.RunFor(5 * time.Second)
-	other := r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"other.large"} })
-	r.expectRefusal(other, "once every controller")
-	r.change(r.edited(func(c *catalog.Catalog) { c.Type("cheap").MaxCount = 50 }))
-	r.start(2)
-	r.await("the latest format", 5*time.Second, func() bool { return r.leader().Config().Upgraded() })
-	r.change(other)
-	r.RunFor(time.Second)
-	r.expect(slices.Equal(r.saved().Catalog.Type("cheap").InstanceTypes, []string{"other.large"}), "the types are %+v", r.saved().Catalog.Types)
 }

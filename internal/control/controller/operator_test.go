@@ -128,8 +128,8 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	r.expect(restored.Version.Number == 1000 && reflect.DeepEqual(restored.Pool(), c.Config().Pool()), "got %+v", restored.Version)
 	_, err = Renumber(c.Snapshot(), 1)
 	r.expect(err != nil, "a backup was renumbered downwards")
-	err = restored.Restore([]byte(`{"format":6}`))
-	r.expect(err != nil && strings.Contains(err.Error(), "format 6"), "a later format gave %v", err)
+	err = restored.Restore([]byte(`{"format":7}`))
+	r.expect(err != nil && strings.Contains(err.Error(), "format 7"), "a later format gave %v", err)
 }
 
 func TestAModelThatIsBeingRetiredTakesNoDemand(t *testing.T) {

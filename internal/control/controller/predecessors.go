@@ -68,9 +68,7 @@ func (a *account) predecessors() Predecessors {
 	saved := a.leader.state.Predecessors
 	p := Predecessors{Sought: saved.Sought && !a.counted()}
 	p.Clusters = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(saved.Clusters), maps.Keys(a.foreigners.predecessors)))))
-	if a.leader.state.Upgraded() {
-		p.Later = slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Later, a.foreigners.later))))
-	}
+	p.Later = slices.Compact(slices.Sorted(slices.Values(slices.Concat(saved.Later, a.foreigners.later))))
 	live := a.predecessorsRun()
 	for id, price := range a.foreigners.prices {
 		p.Bill += price * money(count(a.billed(id)))

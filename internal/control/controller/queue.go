@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -109,7 +108,7 @@ func (l *leader) draftOf(r *request) (*draft, error) {
 	if r.edit == nil {
 		return d, nil
 	}
-	err := cmp.Or(l.edit(d, *r.edit), l.checkFormat(d))
+	err := l.edit(d, *r.edit)
 	if _, conflicts := errors.AsType[conflict](err); err != nil && !conflicts {
 		err = fmt.Errorf("%w: %w", ErrInvalid, err)
 	}

@@ -26,7 +26,7 @@ func (d *draft) endSimulation(why string) {
 // followWhole marks a version's types as Whole while at least half of its real machines take their queries whole, and
 // otherwise unmarks them. The workers' settings and probes decide that, and a catalog may be older than either.
 func (l *leader) followWhole(d *draft) {
-	if !d.settings().RealModel || !d.base.Upgraded() {
+	if !d.settings().RealModel {
 		return
 	}
 	lead := map[string]int{} // by tag: how many more machines take them whole than don't

@@ -178,16 +178,11 @@ func TestAFullBudgetSeldomGivesUpAMachineToTryARefusedType(t *testing.T) {
 	r.await("the cheap type", 8*time.Minute, func() bool { return len(r.rented("cheap")) == 24 })
 }
 
-func TestARequestSurvivesASnapshotThatEarlierReleasesRefuse(t *testing.T) {
+func TestARequestSurvivesASnapshot(t *testing.T) {
 	r := newRigOn(t, 1, settings(30, 1000), &cloud.Habits{})
-	formatOf := func(snapshot []byte) string { return string(snapshot[:len(`{"format":2`)]) }
-	r.expect(formatOf(r.controllers[0].Snapshot()) == `{"format":2`, "a cluster that has rented nothing needs a new format")
 	r.around = func(int, rentCall, rentDone) {}
 	r.await("a request", 10*time.Second, func() bool { return len(r.leader().Config().Requests) > 0 })
-	c, restored := r.leader(), state{onSaved: func() {}}
-	r.expect(formatOf(c.Snapshot()) == `{"format":5`, "an earlier release would ignore the request")
-	renumbered, err := Renumber(c.Snapshot(), 1000)
+	read, err := open(r.leader().Snapshot())
 	r.must(err)
-	r.must(restored.Restore(renumbered))
-	r.expect(reflect.DeepEqual(restored.Requests, c.Config().Requests) && restored.Liability() == r.latest().Spend, "it has %+v", restored.Requests)
+	r.expect(reflect.DeepEqual(read.Requests, r.leader().Config().Requests) && read.Liability() == r.latest().Spend, "it has %+v", read.Requests)
 }

@@ -28,7 +28,7 @@ func (a *account) counted() bool {
 func (a *account) mayLaunch() bool {
 	saved := &a.leader.state.Config
 	if !saved.Uncounted {
-		return a.listed && !a.awaitsPredecessors() && ((saved.Doubted == 0 && !a.leader.doubts) || a.counted())
+		return a.listed && !a.awaitsPredecessors() && (saved.Doubted == 0 || a.counted())
 	}
 	orphans := a.orphansPrice()
 	return a.counted() && (orphans == 0 || saved.Liability()+orphans+saved.Predecessors.Bill <= saved.Settings.Budget)

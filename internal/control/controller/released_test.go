@@ -52,11 +52,5 @@ func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
 			t.Errorf("%s: the backup was restored as\n%s", name, start.Snapshot)
 		}
 
-		// Going back loses nothing that the release had.
-		earlier, _, err := Downgrade(start.Snapshot, modelsFormat)
-		s.must(err)
-		if !reflect.DeepEqual(settings(parse(earlier)), settings(want)) {
-			t.Errorf("%s: going back gave\n%s", name, earlier)
-		}
 	}
 }

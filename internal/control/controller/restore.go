@@ -107,7 +107,7 @@ func (s *state) renumber(version, id uint64) error {
 		}
 	}
 	ch.Epoch, ch.Predecessors = max(version, s.Epoch+1), new(s.Predecessors)
-	ch.Predecessors.Sought, ch.Unproving = true, new(s.Unproving || !s.Upgraded())
+	ch.Predecessors.Sought = true
 	ch.Restoration = &restoration{
 		Epoch: ch.Epoch, Version: version, From: s.Version.Number, Unheard: true,
 		Restores: append(slices.Clone(s.restoration.Restores), id), Inherits: s.restoration.Inherits,
@@ -124,7 +124,7 @@ func (s *state) renumber(version, id uint64) error {
 	if s.setSinceRestore(budgetSetting) {
 		s.origins.Given = s.SetIn[budgetSetting]
 	}
-	s.restored, s.loss, s.Uncounted, s.Unfiled = version, nil, true, s.Unfiled || !s.Upgraded()
+	s.restored, s.loss, s.Uncounted = version, nil, true
 	err, _ := s.Apply(encode(ch)).(error)
 	return err
 }
@@ -134,6 +134,7 @@ func (s *state) apply(d *draft) error {
 	if d.empty() {
 		return nil
 	}
+	d.change.Format = latestFormat
 	err, _ := s.Apply(encode(d.finish())).(error)
 	return err
 }

@@ -97,13 +97,15 @@ func TestAnyRestoresInARowKeepTheOperatorsLatestLimits(t *testing.T) {
 		s.state = &state{Config: newConfig(), onSaved: func() {}}
 		d, latest := newDraft(&s.state.Config), seed%2 == 0
 		*d.editSettings() = Settings{Budget: s.budget, Tenants: config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1, TokenHash: tokenHash(1)}}}
-		d.change.Format = modelsFormat
 		if latest {
-			d.change.Format, d.change.Lineage = latestFormat, Lineage{Cluster: "shop", Epoch: 1}
+			d.change.Lineage = Lineage{Cluster: "shop", Epoch: 1}
 		}
 		d.note("first settings")
 		s.must(s.state.apply(d))
 		for i := range 16 {
+			if s.state.Cluster == "" {
+				s.state = s.open(inFormat4(s.state.Snapshot()))
+			}
 			s.backups = append(s.backups, limitsBackup{s.state.Snapshot(), s.heard})
 			s.now, s.told = s.now.Add(time.Hour), s.told+fmt.Sprintf("\nbackup %d; ", i)
 			if kind := s.IntN(5); kind < len(s.said) {

@@ -62,8 +62,7 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 	news := newDraft(&s.Config)
 	s.hearWitness(news, used)
 	// Anyone with a dispatcher's credentials can name a version. One without a proof is believed only if it may well be lost.
-	believed := s.proven(used) || (c.rollCall != nil && (s.Unproving || s.restoration.Unheard)) || !s.Upgraded() ||
-		(s.Adopted && used.Version < s.Version.Number && !s.inEra(0, used.Version))
+	believed := s.proven(used) || (c.rollCall != nil && s.restoration.Unheard)
 	switch {
 	case config.OtherCluster(used.Cluster, s.Cluster):
 		// After a majority has restarted, it may be the controllers who have another cluster's disks.
@@ -71,10 +70,6 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 			slices.ContainsFunc(s.Membership.Dispatchers, func(d config.Dispatcher) bool { return d.Name == dispatcher }) {
 			c.rollCall.suspect(loss{dispatcher, *used})
 		}
-		return false
-	case s.tooOld(used.Epoch, used.Version) && !s.givenUp(used):
-		c.env.Log().Warn("a dispatcher's version is too old to compare with the saved ones: check the budget and the tenants, and restart it",
-			"dispatcher", dispatcher, "version", used.Version)
 		return false
 	case !believed:
 		if c.rollCall != nil && !s.givenUp(used) {
@@ -92,18 +87,6 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 		c.rollCall.witnesses[used.Hash] = used
 	}
 	return true
-}
-
-// noteUnproving keeps Config.Unproving true to the dispatchers.
-func (l *leader) noteUnproving(d *draft) {
-	proving := 0
-	for _, k := range l.links {
-		proving += count(k.version > 0 && l.listed(k))
-	}
-	if d.base.Unproving && proving > 0 && proving == len(d.membership().Dispatchers) {
-		d.change.Unproving = new(false)
-		d.note("every dispatcher runs this release")
-	}
 }
 
 // marked returns the version that a token or a release's mark names, or 0 if it isn't one of this cluster's.
@@ -150,7 +133,6 @@ type rollCall struct {
 	timer         node.Timer
 	began         time.Duration
 	saving, saved bool     // the roll call's version
-	doubts        bool     // see leader.doubts
 	joins         []*link  // to admit at the end
 	edits         []func() // to try again at the end
 }
@@ -219,7 +201,7 @@ func (r *rollCall) conclude(silent []string) {
 	}
 	r.saving = true
 	c.env.Log().Warn(d.finish().Reason)
-	c.member.Propose(encode(d.change), func(result any, err error) {
+	c.propose(&d.change, func(result any, err error) {
 		r.saving = false
 		if c.rollCall == r && err == nil && result == nil {
 			r.saved = true
@@ -249,22 +231,18 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	case s.restoration.Unheard && len(silent) == 0 && now <= ch.Base: // the restore has just numbered it
 	case (s.restored > 0 || ch.Base > math.MaxUint32) && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
-	case s.Upgraded() && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
+	case s.Epoch > 0 && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
 		ch.Skip = skippedVersions + now - s.Epoch
 	default:
 		ch.Skip = skippedVersions
 	}
-	if s.Upgraded() {
-		ch.Lineage = s.Lineage
-		ch.Epoch = max(now, s.Epoch+1)
-		if doubted && r.c.opts.Provider != nil {
-			ch.Doubted = &ch.Epoch
-		}
-		if s.key == "" {
-			ch.Key = r.c.newKey()
-		}
-	} else { // an earlier release's dispatcher doesn't say whether it was in touch
-		r.doubts = r.c.opts.Provider != nil && slices.ContainsFunc(s.Membership.Dispatchers, unknown)
+	ch.Lineage = s.adopt()
+	ch.Epoch = max(now, s.Epoch+1)
+	if doubted && r.c.opts.Provider != nil {
+		ch.Doubted = &ch.Epoch
+	}
+	if s.key == "" {
+		ch.Key = r.c.newKey()
 	}
 	if s.restoration.Unheard {
 		s.editRestoration(d).Unheard = false
@@ -273,7 +251,6 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 
 func (r *rollCall) pass() {
 	r.c.leader = newLeader(r.c, r.c.term)
-	r.c.leader.doubts = r.doubts
 	r.close()
 }
 
@@ -295,9 +272,7 @@ func (r *rollCall) close() {
 func (c *Controller) halt(evidence loss) {
 	c.leaveOffice()
 	c.halting = true
-	ch := &change{Format: max(format, c.state.format), Loss: &evidence}
-	ch, _ = within(ch, ch.Format)
-	c.member.Propose(encode(ch), func(any, error) {
+	c.propose(&change{Loss: &evidence}, func(any, error) {
 		c.halting = false
 		c.takeOffice()
 	})

@@ -101,7 +101,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 	restored := state{onSaved: func() {}}
 	r.must(restored.Restore(r.leader().Snapshot()))
 	r.expect(reflect.DeepEqual(restored.ConfigSnapshot(), r.leader().Config().ConfigSnapshot()), "a snapshot lost part of the models")
-	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), `{"format":5,`), "an earlier release would open the snapshot, and ignore the models")
+	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), `{"format":6,`), "an earlier release would open the snapshot, and ignore the models")
 }
 
 func TestAFailingCanaryIsRolledBackAtOnce(t *testing.T) {

@@ -63,7 +63,7 @@ func (l *watcher) followLoad(d *draft, sample observe.Sample) {
 	}
 	if update, ok := g.scaler.Unsaved(); ok {
 		// An update that is lost leaves a gap, which the scaler bridges.
-		l.member.Propose(encode(change{Format: format, Learning: &learning{g.stream, update}}), func(any, error) {})
+		l.propose(&change{Learning: &learning{g.stream, update}}, func(any, error) {})
 	}
 	if demand == 0 && was.DemandQPS == 0 {
 		return // with no demand to start from, the pool stays at its largest until there is a load to follow

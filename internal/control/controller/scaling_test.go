@@ -2,7 +2,6 @@ package controller
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"testing"
 	"time"
@@ -59,17 +58,4 @@ func TestAFloorIsServedFromItsStartUnderANewLeader(t *testing.T) {
 	r.await("a small pool again", 10*time.Second, func() bool { return r.latest().RatedQPS < 1500 })
 	_, err := r.try(Edit{Floor: &floor}, false)
 	r.expect(errors.Is(err, ErrInvalid), "a floor in the past gave %v", err)
-}
-
-// An earlier release ignores the field that it doesn't know, and must then make no version of the command.
-func TestAnEarlierReleaseSkipsWhatWasLearnt(t *testing.T) {
-	var fields map[string]any
-	if err := json.Unmarshal(encode(change{Format: format, Learning: &learning{}}), &fields); err != nil {
-		t.Fatal(err)
-	}
-	delete(fields, "learning")
-	s := state{Config: Config{Version: Version{Number: 1}}}
-	if err, _ := s.Apply(encode(fields)).(error); !errors.Is(err, errStale) || s.Version.Number != 1 {
-		t.Fatalf("got %v, and version %d", err, s.Version.Number)
-	}
 }

@@ -49,9 +49,8 @@ type change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
-	// Counted clears Config.Uncounted, and Filed Config.Unfiled.
+	// Counted clears Config.Uncounted.
 	Counted bool `json:"counted,omitempty"`
-	Filed   bool `json:"filed,omitempty"`
 	// Witnessed adds to the origins what a version that a restore gave up knew.
 	Witnessed    *origins      `json:"witnessed,omitempty"`
 	Predecessors *Predecessors `json:"predecessors,omitempty"`
@@ -59,7 +58,6 @@ type change struct {
 	Doubted   *uint64   `json:"doubted,omitempty"`
 	Newcomers *[]string `json:"newcomers,omitempty"`
 	Claim     *Claim    `json:"claim,omitempty"`
-	Unproving *bool     `json:"unproving,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 }
@@ -179,15 +177,15 @@ func (s *state) Apply(command []byte) any {
 	sum := sha256.Sum256(append([]byte(s.Version.Hash), command...))
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
-	raiseFormat(&s.Config, &ch, ch.Format)
+	s.format = max(s.format, ch.Format)
 	s.Lineage, s.key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.key, ch.Key)
 	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
 	s.noteEra(s.Epoch, v.Number)
-	s.Uncounted, s.Unfiled = s.Uncounted && !ch.Counted, s.Unfiled && !ch.Filed
+	s.Uncounted = s.Uncounted && !ch.Counted
 	if ch.Witnessed != nil {
 		s.origins.add(ch.Witnessed, v.Number)
 	}
-	s.Predecessors, s.Unproving = *cmp.Or(ch.Predecessors, &s.Predecessors), *cmp.Or(ch.Unproving, &s.Unproving)
+	s.Predecessors = *cmp.Or(ch.Predecessors, &s.Predecessors)
 	s.Doubted, s.Claim = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Claim, &s.Claim)
 	s.Newcomers = *cmp.Or(ch.Newcomers, &s.Newcomers)
 	s.noteSet(ch.Set)
@@ -223,10 +221,10 @@ func (s *state) Apply(command []byte) any {
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
 	snap := snapshot{
-		Format: max(format, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
+		Format: max(protocolFormat, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
 		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration, Waits: s.waits,
 	}
-	if s.Upgraded() {
+	if s.Cluster != "" {
 		snap.Eras, snap.Origins = s.eras, &s.origins
 	}
 	return encode(snap)
@@ -239,8 +237,7 @@ func (s *state) Restore(data []byte) error {
 		return err
 	}
 	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
-	s.learnt, snap.Learnt = snap.Learnt, nil // which every release may skip
-	raiseFormat(&s.Config, &snap, snap.Format)
+	s.learnt, s.format = snap.Learnt, snap.Format
 	s.eras, s.key, s.restoration = snap.Eras, snap.Key, snap.Restoration
 	if len(s.eras) == 0 {
 		for _, v := range s.history {

@@ -54,7 +54,7 @@ func (l *leader) resumeWaits() {
 }
 
 func (l *leader) shareWaits(now time.Duration) {
-	if now < l.nextWaits || !l.state.Upgraded() || l.opts.Provider == nil {
+	if now < l.nextWaits || l.opts.Provider == nil {
 		return
 	}
 	var w waits
@@ -69,6 +69,6 @@ func (l *leader) shareWaits(now time.Duration) {
 	}
 	l.nextWaits = now + waitsEvery
 	if !maps.Equal(w.Count, l.state.waits.Count) || !maps.Equal(w.Denied, l.state.waits.Denied) {
-		l.member.Propose(encode(change{Format: latestFormat, Waits: &w}), func(any, error) {})
+		l.propose(&change{Waits: &w}, func(any, error) {})
 	}
 }

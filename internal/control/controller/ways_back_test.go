@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -57,11 +56,7 @@ func TestACutOrRevocationBackToAnEarlierBackupsOutlivesItsRestore(t *testing.T) 
 
 func TestATokenThatTheLastReleaseRevokedStaysVoidThroughTwoRestores(t *testing.T) {
 	r := ready(t, settings(10, 500))
-	save := func() []byte {
-		earlier, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-		r.must(err)
-		return earlier
-	}
+	save := func() []byte { return inFormat4(r.leader().Snapshot()) }
 	monday := save()
 	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
 	r.change(Edit{Tenant: &TenantEdit{Name: "kept", Add: true, TokenHash: tokenHash(2)}})
@@ -159,50 +154,10 @@ func TestWhatARestoreKeptFromAnOldFolderGivesWayToABackupThatLiftedIt(t *testing
 	}
 }
 
-func TestADiskFromBeforeTheWayBackIsMerelyOld(t *testing.T) {
-	r := ready(t, settings(100, 3000))
-	old := r.disks[2].Copy()
-	r.change(Edit{Budget: new(80 * catalog.Dollar)})
-	r.upgradeFrom(modelsFormat)
-	r.killControllers()
-	r.disks[2] = *old
-	r.startControllers()
-	r.await("the latest format", 10*time.Second, func() bool { return r.leader().Config().Upgraded() })
-	r.expect(r.saved().Budget == 80*catalog.Dollar, "the cut was lost")
-}
-
-func TestARestoreOfTheLastReleasesStateSavesTheInstanceTypesThatItRented(t *testing.T) {
-	r := onEC2(t, quick(100, 500))
-	backup, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
-	r.initial.Catalog.Types = slices.Clone(r.initial.Catalog.Types)
-	r.initial.Catalog.Type("cheap").InstanceTypes = []string{"filed.large"}
-	r.expect(len(r.leader().DiffersFromFile()) == 0, "the types differ at first")
-	r.restoreAll(backup)
-	r.expect(slices.Equal(r.saved().Catalog.Type("cheap").InstanceTypes, []string{"filed.large"}), "the types are %+v", r.saved().Catalog.Types)
-
-	r.change(r.edited(func(c *catalog.Catalog) { c.Type("cheap").InstanceTypes = []string{"given.large"} }))
-	r.RunFor(time.Second)
-	r.expect(slices.Equal(r.leader().DiffersFromFile(), []string{"cheap"}), "going back would rent other instance types, unnoticed")
-	r.change(r.edited(func(c *catalog.Catalog) { c.Type("dear").Name = "newer" }))
-	r.expect(slices.Contains(r.leader().DiffersFromFile(), "newer"), "going back would rent none of a new type, unnoticed")
-}
-
-func TestAClusterThatGoesBackAndUpgradesAgainKeepsItsName(t *testing.T) {
-	r := ready(t, settings(100, 3000))
-	earlier, _, err := Downgrade(r.leader().Snapshot(), modelsFormat)
-	r.must(err)
-	s, err := open(earlier)
-	r.must(err)
-	r.expect(s.Cluster == "" && s.adopt().Cluster == r.leader().Config().Cluster, "it would be named %s", s.adopt().Cluster)
-}
-
 func TestAControllerThatMissedTheNamingHasNotLostItsDisk(t *testing.T) {
-	r := upgrading(t, modelsFormat)
-	r.change(Edit{Budget: new(90 * catalog.Dollar)})
+	r := upgrading(t)
 	behind := r.disks[2].Copy()
 	r.start(2)
-	r.await("the latest format", 5*time.Second, func() bool { return r.leader().Config().Upgraded() })
 	r.change(Edit{Budget: new(80 * catalog.Dollar)})
 	r.killControllers()
 	log, err := behind.Load()

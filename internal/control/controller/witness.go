@@ -31,7 +31,7 @@ func (l *leader) maySend(r provider.Request, try *attempt) bool {
 
 // noteNewcomer writes into a draft that a dispatcher is new to a membership that has others.
 func (l *leader) noteNewcomer(d *draft, name string) {
-	if len(d.base.Membership.Dispatchers) == 0 || !d.base.Upgraded() || l.opts.Provider == nil {
+	if len(d.base.Membership.Dispatchers) == 0 || l.opts.Provider == nil {
 		return
 	}
 	if d.change.Newcomers == nil {
