@@ -60,6 +60,7 @@ type lease struct {
 	rent       Entry
 	membership *config.Membership
 	runs       *provider.Runs
+	bootAt     time.Duration // Never in a lost zone
 	booted     bool
 	mark       string        // of its release
 	reclaimAt  time.Duration // Never unless warned
@@ -82,6 +83,7 @@ type Cloud struct {
 	counts          map[string]int    // of live leases, by type
 	prices          map[string]catalog.Money
 	soldOut         map[string]time.Duration
+	dark            map[string]time.Duration // until when each zone is lost
 	spotPrices      map[string]catalog.Money // of the types whose price floats
 	rents, releases Bucket
 
@@ -107,6 +109,7 @@ func New(env node.Env, opts Options) (*Cloud, error) {
 		leases: map[string]*lease{}, live: map[string]*lease{}, timed: map[string]*lease{},
 		counts: map[string]int{}, prices: map[string]catalog.Money{}, soldOut: map[string]time.Duration{},
 		spotPrices: map[string]catalog.Money{}, answers: map[requestKey]Entry{}, claimed: map[string]bool{},
+		dark: map[string]time.Duration{},
 	}
 	if opts.Habits != nil {
 		c.habits = *opts.Habits
@@ -207,7 +210,7 @@ func (c *Cloud) apply(e Entry) {
 	c.ledger = append(c.ledger, e)
 	switch l := c.leases[e.Name]; e.Event {
 	case Rented:
-		l = &lease{rent: e, membership: cmp.Or(c.membership, &config.Membership{}), reclaimAt: node.Never}
+		l = &lease{rent: e, membership: cmp.Or(c.membership, &config.Membership{}), bootAt: c.bootTime(&e), reclaimAt: node.Never}
 		l.listedAt, l.endListedAt = e.At+c.habits.lag(e.Name, Rented), node.Never
 		if len(c.launched) == 0 {
 			c.firstRequest = c.request
@@ -241,6 +244,8 @@ func (c *Cloud) apply(e Entry) {
 		c.prices[e.Type] = e.Price
 	case SoldOut:
 		c.soldOut[e.Type] = max(c.soldOut[e.Type], e.Until)
+	case ZoneLost:
+		c.darken(&e)
 	case SpotPriced:
 		c.spotPrices[e.Type] = e.Price
 	case Answered:

@@ -30,6 +30,8 @@ const (
 	SoldOut   Event = "sold_out" // Type can't be rented before Until
 	// SpotPriced sets the market's price for Type. Each of its machines is billed that, up to the machine's cap.
 	SpotPriced Event = "spot_price"
+	// ZoneLost says that no machine which is booting in Zone, or is rented there before Until, ever comes up.
+	ZoneLost Event = "lose_zone"
 	// Answered is the final outcome of Request: the first Filled of its machines run, and the rest got Refusal.
 	Answered Event = "answer"
 	// Fenced is only in ledgers of formats 1 and 2. The rents that follow it boot with its Membership.

@@ -119,10 +119,10 @@ func (c *Cloud) advance() {
 		next = min(next, l.reclaimAt)
 		switch {
 		case l.booted:
-		case l.rent.Until <= now:
+		case l.bootAt <= now:
 			entries = append(entries, l.entry(Booted, 0))
 		default:
-			next = min(next, l.rent.Until)
+			next = min(next, l.bootAt)
 		}
 	}
 	if c.write(entries) != nil {
