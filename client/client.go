@@ -74,6 +74,8 @@ type Query struct {
 	// Features64 takes the place of Features for a model whose inputs are FP64. Nothing is rounded on the way: a model
 	// with FP32 inputs rejects a value that it can't hold exactly.
 	Features64 []float64
+	// RequestBytes is what a ranking query carries once beside its rows, such as the shopper's history.
+	RequestBytes []byte
 	// Inputs are the model's own tensors, as its server takes them. They take the place of Products and their features,
 	// and Shopper is then optional: it keeps a shopper's queries with one version of the model.
 	Inputs []Tensor
@@ -81,6 +83,10 @@ type Query struct {
 	HasShopper bool
 	// Outputs names those that a query with Inputs wants. None means all.
 	Outputs []string
+	// Parameters go to the model with the request, and OutputParameters with the Outputs of those names. Each of Inputs has
+	// its own. Queries share a call to the model only if all of these are equal.
+	Parameters       Parameters
+	OutputParameters map[string]Parameters
 	// Deadline counts from the call. The query ends within twice this time, whatever happens to the cluster.
 	Deadline time.Duration
 }
@@ -93,6 +99,10 @@ type Result struct {
 	Scores64 []float64 `json:"scores64,omitempty"`
 	// Outputs takes the place of Scores for a query with Inputs.
 	Outputs []Tensor `json:"outputs,omitempty"`
+	// Parameters are those of the model's response, and ScoreParameters those of its output for Scores. If the query was merged
+	// or split, they are only those that are declared not to depend on the rows. That goes for those of Outputs too.
+	Parameters      Parameters `json:"parameters,omitzero"`
+	ScoreParameters Parameters `json:"score_parameters,omitzero"`
 	// Model and ModelVersion name the one version of the model that gave every score.
 	Model        string `json:"model"`
 	ModelVersion string `json:"model_version"`
@@ -107,41 +117,55 @@ func resultOf(c call, r *route.Result) (Result, error) {
 		return Result{}, &Error{Kind: kinds[r.Outcome], ID: id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local}
 	}
 	result := Result{ID: id, Model: r.Model.Name, ModelVersion: r.Model.Version, Dispatcher: r.Dispatcher, Version: r.Version}
-	if c.tensorRows > 0 {
-		var err error
-		result.Outputs, err = tensor.Join(slices.Clone(r.Body), c.tensorRows)
-		if err != nil {
-			return Result{}, &Error{Kind: ErrInvalid, ID: id, Cause: err.Error(), Dispatcher: r.Dispatcher}
-		}
-		return result, nil
-	}
-	if r.Model.Scores == wire.FP32 {
-		result.Scores = wire.Float32s(r.Body)
-		return result, nil
-	}
-	result.Scores64 = wire.Float64s(r.Body)
-	result.Scores = make([]float32, len(result.Scores64))
-	for i, score := range result.Scores64 {
-		result.Scores[i] = float32(score)
+	if err := result.read(c, r); err != nil {
+		return Result{}, &Error{Kind: ErrModel, ID: id, Cause: err.Error(), Dispatcher: r.Dispatcher}
 	}
 	return result, nil
 }
 
+// read copies the model's answer out of a prediction.
+func (result *Result) read(c call, r *route.Result) error {
+	if c.hasInputs {
+		answer, err := tensor.Join(slices.Clone(r.Body), c.rows)
+		result.Outputs, result.Parameters = answer.Outputs, answer.Parameters
+		return err
+	}
+	answer, err := tensor.JoinRanking(r.Body, c.rows, &r.Model)
+	result.Parameters, result.ScoreParameters = answer.Parameters, answer.ScoreParameters
+	if r.Model.Scores == wire.FP32 {
+		result.Scores = wire.Float32s(answer.Scores)
+		return err
+	}
+	result.Scores64 = wire.Float64s(answer.Scores)
+	result.Scores = make([]float32, len(result.Scores64))
+	for i, score := range result.Scores64 {
+		result.Scores[i] = float32(score)
+	}
+	return err
+}
+
 // pack returns the rows of a ranking query, or else the tensors of one with Inputs.
 func (q *Query) pack(id string, deadline time.Duration) (packed route.Query, own *route.Tensors, err error) {
-	switch {
-	case len(q.Inputs) > 0:
+	if len(q.Inputs) > 0 {
 		own, err = q.own(id, deadline)
-	case len(q.Outputs) > 0:
+		return packed, own, err
+	}
+	extras := tensor.Extras{RequestBytes: q.RequestBytes}
+	extras.Parameters[tensor.OnRequest], err = q.forModel()
+	switch {
+	case err != nil:
+	case len(q.Outputs) > 0 || len(q.OutputParameters) > 0:
 		err = errors.New("only a query with Inputs may name Outputs")
 	case len(q.Features64) == 0:
-		packed, err = route.Pack(id, q.Shopper, q.Products, q.Features, deadline)
+		ranking := route.Ranking[float32]{ID: id, Shopper: q.Shopper, Products: q.Products, Features: q.Features, Extras: extras.OrNil(), Deadline: deadline}
+		packed, err = ranking.Pack(nil)
 	case len(q.Features) > 0:
 		err = errors.New("a query may have Features or Features64, and this one has both")
 	default:
-		packed, err = route.Pack64(id, q.Shopper, q.Products, q.Features64, deadline)
+		ranking := route.Ranking[float64]{ID: id, Shopper: q.Shopper, Products: q.Products, Features: q.Features64, Extras: extras.OrNil(), Deadline: deadline}
+		packed, err = ranking.Pack(nil)
 	}
-	return packed, own, err
+	return packed, nil, err
 }
 
 // Client is a connection to a cluster.

@@ -20,9 +20,10 @@ type core struct {
 }
 
 type call struct {
-	id         string
-	done       func(Result, error)
-	tensorRows int // 0 for a ranking query
+	id        string
+	done      func(Result, error)
+	rows      int
+	hasInputs bool // it is no ranking query
 }
 
 func newCore(env node.Env, seeds []string) *core {
@@ -57,11 +58,7 @@ func (c *core) connected(ctx context.Context) <-chan error {
 func (c *core) send(q *route.Query, id string, done func(Result, error)) {
 	c.lastHandle = (c.lastHandle + 1) & route.MaxHandle
 	q.Handle = c.lastHandle
-	open := call{id: id, done: done}
-	if q.Rows.Format.IsColumnar() {
-		open.tensorRows = q.Rows.Count
-	}
-	c.calls[q.Handle] = open
+	c.calls[q.Handle] = call{id: id, done: done, rows: q.Rows.Count, hasInputs: q.Rows.Format.IsColumnar()}
 	c.router.Send(q)
 }
 

@@ -19,7 +19,7 @@ import (
 
 // Tensor is one of a model's own inputs or outputs: a Name, a Datatype such as "FP32", a Shape, and its elements in Raw,
 // little-endian and in row-major order. NewTensor and Values convert from and to Go's types. FP16 and BF16 have none, so
-// use Raw for those.
+// use Raw for those. It may have Parameters too.
 type Tensor = tensor.Tensor
 
 // Element is the Go type of a tensor's elements. A string stands for BYTES, and may hold any bytes.
@@ -74,7 +74,14 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 	if len(q.Products)+len(q.Features)+len(q.Features64) > 0 {
 		return nil, errors.New("a query may have Inputs, or Products and their features, and this one has both")
 	}
-	own := &route.Tensors{ID: id, Inputs: slices.Clone(q.Inputs), Outputs: slices.Clone(q.Outputs), Deadline: deadline}
+	if len(q.RequestBytes) > 0 {
+		return nil, errors.New("only a ranking query has RequestBytes; a query with Inputs carries them as one of those")
+	}
+	options, err := q.options()
+	if err != nil {
+		return nil, err
+	}
+	own := &route.Tensors{ID: id, Inputs: slices.Clone(q.Inputs), Outputs: slices.Clone(q.Outputs), Options: options, Deadline: deadline}
 	if q.Shopper != 0 || q.HasShopper {
 		own.Shopper = strconv.FormatUint(q.Shopper, 10)
 	}
@@ -82,6 +89,10 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 		t := &own.Inputs[i]
 		if err := t.Check(); err != nil {
 			return nil, err
+		}
+		t.Parameters, err = t.Parameters.ForModel()
+		if err != nil {
+			return nil, fmt.Errorf("tensor %.64q: %w", t.Name, err)
 		}
 		t.Shape, t.Raw = slices.Clone(t.Shape), slices.Clone(t.Raw)
 	}

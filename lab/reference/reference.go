@@ -138,7 +138,11 @@ func (s *Set) add(ctx context.Context, model *oipbackend.Model, rows wire.Rows) 
 		whole := wire.Piece{Count: rows.Count, Table: q.scores}
 		body := make([]byte, whole.Size())
 		whole.Put(body)
-		q.outputs, err = tensor.Join(body, rows.Count)
+		var answer tensor.Answer
+		answer, err = tensor.Join(body, rows.Count)
+		q.outputs = answer.Outputs
+	} else {
+		q.scores = q.scores[:rows.Count*tensor.Scoring(&s.model, rows.Format).Scores.Bytes()] // without the model's parameters
 	}
 	s.bySize[rows.Count] = append(s.bySize[rows.Count], q)
 	return err
@@ -200,9 +204,11 @@ func (s *Set) Right(id uint64, size int, r *wire.Reply) bool {
 		return false
 	}
 	if !q.rows.Format.IsColumnar() {
-		return bytes.Equal(r.Body, q.scores)
+		answer, err := tensor.JoinRanking(r.Body, size, &r.Model)
+		return err == nil && bytes.Equal(answer.Scores, q.scores)
 	}
-	outputs, err := tensor.Join(r.Body, size)
+	answer, err := tensor.Join(r.Body, size)
+	outputs := answer.Outputs
 	return err == nil && len(outputs) == len(q.outputs) && !slices.ContainsFunc(q.outputs, func(want tensor.Tensor) bool {
 		got := tensor.Find(outputs, want.Name)
 		return got == nil || got.Datatype != want.Datatype || !slices.Equal(got.Shape, want.Shape) || !bytes.Equal(got.Raw, want.Raw)

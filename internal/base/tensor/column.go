@@ -1,21 +1,33 @@
 package tensor
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
 	"larkspur/internal/base/wire"
 )
 
 // A column's label is the tensor's datatype code, the number of its dimensions, those in 4 bytes each, and its name.
-// The label of a tensor with rows leaves the first dimension out, so it holds for any slice. A label with the code 0,
-// and no data, names an output that the query asks for.
+// The label of a tensor with rows leaves the first dimension out, so it holds for any slice. A label with the code 0
+// names an output that the query asks for, and its data is that output's parameters.
+//
+// Other parameters have Whole columns of their own, whose labels start with one of these codes.
+const (
+	ofMessage = 0xfe // those of the request or the response
+	ofTensor  = 0xff // those of the tensor whose name follows
+)
 
-// Column returns a tensor that has passed Check as a column, which points into it. If byRow is set, it can be cut along
-// its first dimension.
+func holdsParameters(c wire.Column) bool { return len(c.Label) > 0 && c.Label[0] >= ofMessage }
+
+// addTo appends a column for the parameters, unless there are none.
+func (s Parameters) addTo(table wire.Table, code byte, name string) wire.Table {
+	if s.IsZero() {
+		return table
+	}
+	return table.Add(wire.Column{Label: append([]byte{code}, name...), Data: []byte(s.encoded)})
+}
+
+// Column returns a tensor that has passed Check as a column, which points into it, and leaves out its parameters. If
+// byRow is set, it can be cut along its first dimension.
 func (t *Tensor) Column(byRow bool) wire.Column {
 	c, dims := wire.Column{Data: t.Raw}, t.Shape
 	if byRow {
@@ -40,7 +52,9 @@ func (t *Tensor) Column(byRow bool) wire.Column {
 	return c
 }
 
-func wanted(output string) wire.Column { return wire.Column{Label: append([]byte{0, 0}, output...)} }
+func wanted(output string, s Parameters) wire.Column {
+	return wire.Column{Label: append([]byte{0, 0}, output...), Data: []byte(s.encoded)}
+}
 
 // fromColumn reads a column with that many rows. The datatype is empty if the column only names an output.
 func fromColumn(c wire.Column, rows int) (t Tensor, err error) {
@@ -68,39 +82,106 @@ type Part struct {
 	Inputs  []Tensor
 	ByRow   []bool   // for each input: it has a row for each product, and isn't for the whole query
 	Outputs []string // those asked for; none means all
+	Options
+}
+
+// Options are a request's parameters, but for those of its inputs.
+type Options struct {
+	Parameters       Parameters
+	OutputParameters map[string]Parameters // of the outputs that it asks for, by name. It has no empty set.
+}
+
+// SetOutputParameters gives parameters to an output that the request asks for.
+func (o *Options) SetOutputParameters(output string, s Parameters) {
+	if s.IsZero() {
+		return
+	}
+	if o.OutputParameters == nil {
+		o.OutputParameters = map[string]Parameters{}
+	}
+	o.OutputParameters[output] = s
+}
+
+// SetOptions gives a query its options, and makes it go whole if they ask for an answer that spans its rows.
+func (p *Part) SetOptions(o Options) error {
+	p.Options = o
+	for _, s := range o.OutputParameters {
+		if s.Classifies() {
+			clear(p.ByRow)
+		}
+	}
+	var check parameterCheck
+	check.addRequest(p.Parameters)
+	for i := range p.Inputs {
+		check.add(p.Inputs[i].Parameters)
+	}
+	for _, s := range p.OutputParameters {
+		check.add(s)
+	}
+	return check.result()
 }
 
 // ReadPart reads rows whose format is wire.Columnar. The tensors point into them.
 func ReadPart(rows *wire.Rows) (Part, error) {
 	p := Part{Rows: rows.Count}
 	for c := range wire.Table(rows.Data).Columns(rows.Count) {
-		switch t, err := fromColumn(c, rows.Count); {
-		case err != nil:
-			return p, err
-		case max(len(p.Inputs), len(p.Outputs)) > MaxTensors:
+		if max(len(p.Inputs), len(p.Outputs)) > MaxTensors {
 			return p, wire.ErrMalformed
-		case t.Datatype == "":
-			p.Outputs = append(p.Outputs, t.Name)
-		default:
-			p.Inputs, p.ByRow = append(p.Inputs, t), append(p.ByRow, c.Layout != wire.Whole)
+		}
+		if err := p.read(c); err != nil {
+			return p, err
 		}
 	}
-	return p, nil
+	return p, p.SetOptions(p.Options)
+}
+
+// read adds a column to the part. An input's parameters come straight after it.
+func (p *Part) read(c wire.Column) error {
+	if holdsParameters(c) {
+		s, err := parseParameters(c.Data)
+		switch last := len(p.Inputs) - 1; {
+		case c.Label[0] == ofMessage:
+			p.Parameters = s
+		case last >= 0 && p.Inputs[last].Name == string(c.Label[1:]):
+			p.Inputs[last].Parameters = s
+		default:
+			return wire.ErrMalformed
+		}
+		return err
+	}
+	t, err := fromColumn(c, p.Rows)
+	if err != nil {
+		return err
+	}
+	if t.Datatype != "" {
+		p.Inputs, p.ByRow = append(p.Inputs, t), append(p.ByRow, c.Layout != wire.Whole)
+		return nil
+	}
+	s, err := parseParameters(c.Data)
+	p.Outputs = append(p.Outputs, t.Name)
+	p.SetOutputParameters(t.Name, s)
+	return err
 }
 
 // Pack is the reverse of ReadPart. It puts the rows in the buffer, if they fit.
 func (p *Part) Pack(buffer []byte) wire.Rows {
 	const usualLabel = 48 // bytes, with the column's header
-	size := usualLabel * (1 + len(p.Inputs) + len(p.Outputs))
+	size := usualLabel*(1+len(p.Inputs)+len(p.Outputs)) + len(p.Parameters.encoded)
 	for i := range p.Inputs {
 		size += len(p.Inputs[i].Raw)
+		if t := &p.Inputs[i]; !t.Parameters.IsZero() {
+			size += usualLabel + len(t.Parameters.encoded)
+		}
 	}
 	table := wire.NewTable(slices.Grow(buffer[:0], size))
-	for i := range p.Inputs {
-		table = table.Add(p.Inputs[i].Column(p.ByRow[i]))
-	}
+	table = p.Parameters.addTo(table, ofMessage, "")
 	for _, name := range p.Outputs {
-		table = table.Add(wanted(name))
+		table = table.Add(wanted(name, p.OutputParameters[name]))
+	}
+	for i := range p.Inputs {
+		t := &p.Inputs[i]
+		table = table.Add(t.Column(p.ByRow[i]))
+		table = t.Parameters.addTo(table, ofTensor, t.Name)
 	}
 	return wire.Rows{Count: p.Rows, Format: wire.Columnar, Data: table}
 }
@@ -118,64 +199,4 @@ func Undivided(rows wire.Rows) wire.Rows {
 	whole := p.Pack(nil)
 	whole.Shopper = rows.Shopper
 	return whole
-}
-
-var errGap = errors.New("the answer doesn't cover every row")
-
-// Join returns the outputs in the reply to a query with that many rows. They may point into the body.
-func Join(body []byte, rows int) ([]Tensor, error) {
-	var pieces []wire.Piece
-	for len(body) > 0 {
-		p, rest, err := wire.CutPiece(body)
-		if err != nil || p.From+p.Count > rows {
-			return nil, wire.ErrMalformed
-		}
-		pieces, body = append(pieces, p), rest
-	}
-	slices.SortStableFunc(pieces, func(a, b wire.Piece) int { return cmp.Compare(a.From, b.From) })
-	var joined []wire.Column
-	done := 0
-	for _, p := range pieces {
-		if p.From > done {
-			return nil, errGap
-		}
-		if done == 0 {
-			joined = slices.Collect(p.Table.Columns(p.Count))
-		} else if p.From+p.Count > done {
-			if err := extend(joined, p, done); err != nil {
-				return nil, err
-			}
-		}
-		done = max(done, p.From+p.Count)
-	}
-	if done != rows {
-		return nil, errGap
-	}
-	outputs := make([]Tensor, len(joined))
-	for i, c := range joined {
-		var err error
-		outputs[i], err = fromColumn(c, rows)
-		if err != nil || outputs[i].Datatype == "" {
-			return nil, cmp.Or(err, wire.ErrMalformed)
-		}
-	}
-	return outputs, nil
-}
-
-// extend adds a piece's rows to columns that hold the rows before done. Whole columns come in the first piece alone.
-func extend(joined []wire.Column, p wire.Piece, done int) error {
-	columns := slices.Collect(p.Table.Columns(p.Count))
-	for i := range joined {
-		to := &joined[i]
-		if to.Layout == wire.Whole {
-			continue
-		}
-		k := slices.IndexFunc(columns, func(c wire.Column) bool { return c.Layout == to.Layout && bytes.Equal(c.Label, to.Label) })
-		if k < 0 {
-			t, _ := fromColumn(*to, done) // for its name
-			return fmt.Errorf("the query was split, and the model's output %.64q has another shape or datatype in each part", t.Name)
-		}
-		to.Data = append(to.Data, columns[k].Slice(p.Count, done-p.From, p.From+p.Count-done).Data...)
-	}
-	return nil
 }

@@ -4,7 +4,7 @@ import "slices"
 
 // withRows returns a tensor like t that has these rows.
 func (t *Tensor) withRows(count int, raw []byte) Tensor {
-	return Tensor{t.Name, t.Datatype, append([]int64{int64(count)}, t.Shape[1:]...), raw}
+	return Tensor{t.Name, t.Datatype, append([]int64{int64(count)}, t.Shape[1:]...), raw, t.Parameters}
 }
 
 // Slice returns count rows, starting at row from. They aren't copied.

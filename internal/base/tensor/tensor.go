@@ -1,5 +1,6 @@
 // Package tensor holds a model's own inputs and outputs: it checks them against the model's signature, packs them into
-// the columns that cross the cluster, and joins the pieces of an answer. No element is ever converted.
+// the columns that cross the cluster, and joins the pieces of an answer. No element is ever converted, and neither is
+// a parameter.
 package tensor
 
 import (
@@ -26,6 +27,8 @@ type Tensor struct {
 	Datatype Datatype
 	Shape    []int64
 	Raw      []byte
+	// Parameters are those for the model, or from it.
+	Parameters Parameters `json:",omitzero"`
 }
 
 // Len is the number of elements that Raw holds.

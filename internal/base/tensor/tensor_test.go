@@ -16,7 +16,7 @@ func zeros(name string, d Datatype, shape ...int64) Tensor {
 	for _, dimension := range shape {
 		n *= dimension
 	}
-	return Tensor{name, d, shape, make([]byte, n)}
+	return Tensor{Name: name, Datatype: d, Shape: shape, Raw: make([]byte, n)}
 }
 
 func TestMismatchesNameTheirCause(t *testing.T) {
@@ -47,7 +47,7 @@ func TestMismatchesNameTheirCause(t *testing.T) {
 	if err != nil || p.Rows != 5 || !slices.Equal(p.ByRow, []bool{false, true, false}) {
 		t.Errorf("got %d rows in %v, %v", p.Rows, p.ByRow, err)
 	}
-	if err := (&Tensor{"s", Bytes, []int64{1}, []byte{9, 0, 0, 0, 'a'}}).Check(); err == nil || !strings.Contains(err.Error(), "cut short") {
+	if err := (&Tensor{Name: "s", Datatype: Bytes, Shape: []int64{1}, Raw: []byte{9, 0, 0, 0, 'a'}}).Check(); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -79,8 +79,8 @@ func FuzzJoin(f *testing.F) {
 	f.Add(piece(0, zeros("y", Float16, 3)), uint8(3))
 	f.Fuzz(func(t *testing.T, body []byte, rows uint8) {
 		before := slices.Clone(body)
-		outputs, _ := Join(body, int(rows))
-		for _, o := range outputs {
+		answer, _ := Join(body, int(rows))
+		for _, o := range answer.Outputs {
 			if err := o.Check(); err != nil {
 				t.Fatal(err)
 			}

@@ -46,10 +46,14 @@ func NewTable(buffer []byte) Table { return le.AppendUint32(buffer[:0], tableHea
 
 // Add appends a column.
 func (t Table) Add(c Column) Table {
-	t = le.AppendUint32(le.AppendUint16(append(t, byte(c.Layout)), uint16(len(c.Label))), uint32(len(c.Data)))
-	t = append(append(append(t, c.Label...), c.Lengths...), c.Data...)
+	t = c.append(t)
 	le.PutUint32(t, uint32(len(t)))
 	return t
+}
+
+func (c Column) append(b []byte) []byte {
+	b = le.AppendUint32(le.AppendUint16(append(b, byte(c.Layout)), uint16(len(c.Label))), uint32(len(c.Data)))
+	return append(append(append(b, c.Label...), c.Lengths...), c.Data...)
 }
 
 // CutTable returns the table at the start of b, which must be well formed for that many rows.
@@ -151,7 +155,8 @@ func (t Table) slice(rows, from, count int) Table {
 }
 
 // Piece is the answer for some rows of a Columnar query. The Body of its Reply is a run of pieces, in any order, which
-// cover every row. They overlap if some rows were scored twice.
+// cover every row. They overlap if some rows were scored twice. A ranking query's Body may have pieces after its scores,
+// which hold the model's parameters.
 type Piece struct {
 	From, Count int
 	Table       Table

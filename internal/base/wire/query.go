@@ -98,7 +98,7 @@ func (q *Query) Parse(b []byte) error {
 		q.Sent, rest = getTime(rest), rest[8:]
 	}
 	rest, err := q.Rows.parse(rest)
-	q.Trace = (Trace{})
+	q.Trace = Trace{}
 	if len(rest) != 0 {
 		return q.Trace.Parse(rest)
 	}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -27,6 +28,31 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 		q.addPiece(now, model, piece)
 	}
 	return rest
+}
+
+// checkParameters verifies what follows the scores in a result's body. That is nothing, or else a table for each ranking
+// part, which holds the model's parameters.
+func checkParameters(parts []match.Part, rest []byte) (err error) {
+	if len(rest) == 0 {
+		return nil
+	}
+	for i := 0; i < len(parts) && err == nil; i++ {
+		if !owner(parts[i]).rows.Format.IsColumnar() {
+			_, rest, err = wire.CutTable(rest, parts[i].Count)
+		}
+	}
+	if err != nil || len(rest) > 0 {
+		return errors.New("a result with the wrong number of scores")
+	}
+	return nil
+}
+
+// collectParameters is collect for a ranking part whose scores have just been stored, and for what checkParameters has passed.
+func (q *query) collectParameters(now time.Duration, model *wire.Model, p match.Part, tables []byte) (rest []byte) {
+	if len(tables) == 0 {
+		return nil
+	}
+	return q.collect(now, model, p, tables)
 }
 
 // unscoredRuns yields the start and the length of each run of a part's rows that the query still needs. A hedge brings some twice.

@@ -57,7 +57,7 @@ func newTensorClient(r *rig) *tensorClient {
 		}
 		c.outcomes["predicted"]++
 		want := c.inputs[res.Handle]
-		if got, err := tensor.Join(res.Body, want.Rows()); err != nil || !reflect.DeepEqual(got, []tensor.Tensor{want}) {
+		if got, err := tensor.Join(res.Body, want.Rows()); err != nil || !reflect.DeepEqual(got.Outputs, []tensor.Tensor{want}) {
 			r.t.Errorf("query %d got other outputs: %v", res.Handle, err)
 		}
 		rows := 0

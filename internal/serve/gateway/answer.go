@@ -41,7 +41,7 @@ func (j *Job) review(ended, now time.Time) {
 	switch r := &j.result; {
 	case j.denied:
 		j.request.failure = unauthenticated.because(string(r.Body))
-	case r.Outcome != wire.Predicted && r.Outcome != wire.Overloaded && r.Outcome != wire.DeadlineExceeded: // it is no response
+	case !r.Outcome.IsResponse():
 	case !j.Query.Generated && j.lapsed(ended, now):
 		*r = route.LocalResult(0, wire.Unavailable, causeLapsed)
 	case r.Outcome == wire.Predicted && j.stale(now):

@@ -23,7 +23,9 @@ const (
 	Shopper  = "shopper"
 	Products = "products"
 	Features = "features"
-	Scores   = "scores"
+	// RequestBytes is what the query carries once, beside its rows.
+	RequestBytes = "request_bytes"
+	Scores       = tensor.Scores
 )
 
 // checkServed checks the model's name, and the version if one is given.
@@ -98,6 +100,7 @@ func (s *State) rankingSignature() *tensor.Signature {
 			{Name: Shopper, Datatype: oip.Uint64, Shape: []int64{1}},
 			{Name: Products, Datatype: oip.Uint64, Shape: []int64{-1}},
 			{Name: Features, Datatype: oip.Float(features), Shape: []int64{-1, cmp.Or(width, -1)}, Optional: width == 0},
+			{Name: RequestBytes, Datatype: tensor.Uint8, Shape: []int64{-1}, Optional: true},
 		},
 		Outputs: []tensor.Spec{{Name: Scores, Datatype: oip.Float(scores), Shape: []int64{-1}}},
 	}
@@ -154,19 +157,28 @@ func toQuery(rows []byte, r *oip.Request, width int, deadline time.Duration) (q 
 	shopper, products := make([]uint64, 0, 1), buffer[:0]
 	var features oip.Tensor
 	var precision wire.Precision
-	for i, t := range r.Inputs {
+	var extras tensor.Extras
+	parameters := &extras.Parameters
+	parameters[tensor.OnRequest], parameters[tensor.OnScores] = r.Parameters, r.OutputParameters[Scores]
+	for i := range r.Inputs {
+		t := &r.Inputs[i]
 		switch {
 		case tensor.Find(r.Inputs[:i], t.Name) != nil:
 			err = fmt.Errorf("input %q is given twice", t.Name)
 		case t.Name == Shopper:
+			parameters[tensor.OnShopper] = t.Parameters
 			shopper, err = t.AppendUint64s(shopper)
 		case t.Name == Products:
+			parameters[tensor.OnProducts] = t.Parameters
 			products, err = t.AppendUint64s(products)
 		case t.Name == Features:
-			features = t
+			features, parameters[tensor.OnFeatures] = *t, t.Parameters
 			precision, err = t.Precision()
+		case t.Name == RequestBytes:
+			parameters[tensor.OnRequestBytes] = t.Parameters
+			extras.RequestBytes, err = requestBytes(t)
 		default:
-			err = fmt.Errorf("there is no input %.64q; the inputs are %q, %q and %q", t.Name, Shopper, Products, Features)
+			err = fmt.Errorf("there is no input %.64q; the inputs are %q, %q, %q and %q", t.Name, Shopper, Products, Features, RequestBytes)
 		}
 		if err != nil {
 			return q, err
@@ -183,7 +195,25 @@ func toQuery(rows []byte, r *oip.Request, width int, deadline time.Duration) (q 
 		return q, fmt.Errorf("the model needs input %q with shape [%d %d]", Features, n, width)
 	}
 	if precision == wire.FP64 {
-		return route.PackInto(rows, r.ID, shopper[0], products, wire.Float64s(features.Raw), precision, deadline)
+		wide := route.Ranking[float64]{
+			ID: r.ID, Shopper: shopper[0], Products: products, Features: wire.Float64s(features.Raw), Extras: extras.OrNil(), Deadline: deadline,
+		}
+		return wide.Pack(rows)
 	}
-	return route.PackInto(rows, r.ID, shopper[0], products, wire.Float32s(features.Raw), precision, deadline)
+	ranking := route.Ranking[float32]{
+		ID: r.ID, Shopper: shopper[0], Products: products, Features: wire.Float32s(features.Raw), Extras: extras.OrNil(), Deadline: deadline,
+	}
+	return ranking.Pack(rows)
+}
+
+// requestBytes returns the content of that input, which it points into.
+func requestBytes(t *oip.Tensor) ([]byte, error) {
+	isOneRow := len(t.Shape) == 1 || (len(t.Shape) == 2 && t.Shape[0] == 1)
+	switch {
+	case t.Datatype == tensor.Uint8 && isOneRow:
+		return t.Raw, nil
+	case t.Datatype == tensor.Bytes && t.Len() == 1:
+		return t.Raw[4:], nil // after its length
+	}
+	return nil, fmt.Errorf("input %q must be UINT8 of shape [-1], or one BYTES element, and is %s %v", RequestBytes, t.Datatype, slices.Clone(t.Shape))
 }

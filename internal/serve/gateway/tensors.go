@@ -42,8 +42,16 @@ func takesRanking(m wire.Model) bool {
 func isRanking(r *oip.Request) bool {
 	shopper := tensor.Find(r.Inputs, Shopper)
 	return shopper != nil && shopper.Len() == 1 && tensor.Find(r.Inputs, Products) != nil &&
-		!slices.ContainsFunc(r.Inputs, func(t oip.Tensor) bool { return t.Name != Shopper && t.Name != Products && t.Name != Features }) &&
+		!slices.ContainsFunc(r.Inputs, isOtherInput) &&
 		!slices.ContainsFunc(r.Outputs, func(name string) bool { return name != Scores })
+}
+
+func isOtherInput(t oip.Tensor) bool {
+	if t.Name == RequestBytes {
+		_, err := requestBytes(&t)
+		return err != nil
+	}
+	return t.Name != Shopper && t.Name != Products && t.Name != Features
 }
 
 // readQuery packs a request into rows, if it fits. A request that could be of either kind is a ranking query if it names
@@ -55,7 +63,7 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 	var err error
 	if !simulated && (!ranks || r.Model != Model || !isRanking(r) || s.goesAsSent(r, served)) {
 		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
-		q, err = choice.Pack(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Shopper: r.Shopper, Deadline: deadline})
+		q, err = choice.Pack(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
 	}
 	if ranks {
@@ -100,20 +108,44 @@ func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
 
 // outputs returns the tensors of a job that was predicted. They point into its buffer.
 func (j *Job) outputs() ([]oip.Tensor, *failure) {
+	answer, f := j.modelsAnswer()
+	return answer.Outputs, f
+}
+
+// modelsAnswer returns what the model has said of a job that was predicted. The outputs point into the job's buffer.
+func (j *Job) modelsAnswer() (answer tensor.Answer, f *failure) {
 	r, rows := &j.result, j.Query.Rows.Count
-	if !j.Query.Rows.Format.IsColumnar() {
+	var err error
+	if j.Query.Rows.Format.IsColumnar() {
+		answer, err = tensor.Join(r.Body, rows)
+	} else {
+		var ranked tensor.RankingAnswer
+		ranked, err = tensor.JoinRanking(r.Body, rows, &r.Model)
 		p := &j.conn.front.parts
-		p.shape[0], p.scores[0] = int64(rows), oip.Tensor{Name: Scores, Datatype: oip.Float(r.Model.Scores), Shape: p.shape[:], Raw: r.Body}
-		return p.scores[:], nil
-	}
-	outputs, err := tensor.Join(r.Body, rows)
-	if err == nil && j.request.rest {
-		err = oip.CheckJSON(outputs, j.request.binary, j.request.plain)
+		p.shape[0] = int64(rows)
+		p.scores[0] = oip.Tensor{Name: Scores, Datatype: oip.Float(r.Model.Scores), Shape: p.shape[:], Raw: ranked.Scores, Parameters: ranked.ScoreParameters}
+		answer = tensor.Answer{Parameters: ranked.Parameters, Outputs: p.scores[:]}
 	}
 	if err != nil {
-		return nil, &failure{kind: invalid, cause: err.Error(), tallied: true}
+		return answer, &failure{kind: modelError, cause: err.Error(), tallied: true}
 	}
-	return outputs, nil
+	if j.request.rest {
+		if err := oip.CheckJSON(answer.Outputs, j.request.binary, j.request.plain); err != nil {
+			return answer, &failure{kind: invalid, cause: err.Error(), tallied: true}
+		}
+	}
+	return answer, nil
+}
+
+// withModels returns the cluster's own response parameters, and then those of the model that have other names.
+func withModels(own []oip.Parameter, models tensor.Parameters) []oip.Parameter {
+	all := slices.Clip(own)
+	for p := range models.All() {
+		if !slices.ContainsFunc(own, func(o oip.Parameter) bool { return o.Name == p.Name }) {
+			all = append(all, p)
+		}
+	}
+	return all
 }
 
 // ownSignature returns what the model's server declares, or nil if the model is described as taking ranking queries.

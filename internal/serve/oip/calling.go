@@ -2,6 +2,8 @@ package oip
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"larkspur/internal/base/tensor"
 	pb "larkspur/internal/serve/oip/inference"
@@ -15,42 +17,50 @@ func (r *Request) Proto() *pb.ModelInferRequest {
 		ModelName: r.Model, ModelVersion: r.Version, Id: r.ID,
 		Inputs: make([]*pb.ModelInferRequest_InferInputTensor, len(r.Inputs)), RawInputContents: make([][]byte, len(r.Inputs)),
 	}
+	p.Parameters = protoParameters(r.Parameters)
 	if r.Timeout > 0 {
-		p.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: r.Timeout.Microseconds()}}}
+		setInteger(p, "timeout", r.Timeout.Microseconds())
 	}
 	if !r.SentAt.IsZero() {
-		if p.Parameters == nil {
-			p.Parameters = map[string]*pb.InferParameter{}
-		}
-		p.Parameters["sent_at"] = &pb.InferParameter{ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: r.SentAt.UnixMicro()}}
+		setInteger(p, "sent_at", r.SentAt.UnixMicro())
 	}
 	for i, t := range r.Inputs {
-		p.Inputs[i] = &pb.ModelInferRequest_InferInputTensor{Name: t.Name, Datatype: string(t.Datatype), Shape: t.Shape}
+		p.Inputs[i] = &pb.ModelInferRequest_InferInputTensor{Name: t.Name, Datatype: string(t.Datatype), Shape: t.Shape, Parameters: protoParameters(t.Parameters)}
 		p.RawInputContents[i] = t.Raw
 	}
 	for _, name := range r.Outputs {
-		p.Outputs = append(p.Outputs, &pb.ModelInferRequest_InferRequestedOutputTensor{Name: name})
+		p.Outputs = append(p.Outputs, &pb.ModelInferRequest_InferRequestedOutputTensor{Name: name, Parameters: protoParameters(r.OutputParameters[name])})
 	}
 	return p
 }
 
-// ResponseFromProto converts a gRPC answer, whose tensors may be raw or typed. It leaves out the parameters.
+func setInteger(p *pb.ModelInferRequest, name string, value int64) {
+	if p.Parameters == nil {
+		p.Parameters = map[string]*pb.InferParameter{}
+	}
+	p.Parameters[name] = &pb.InferParameter{ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: value}}
+}
+
+// ResponseFromProto converts a gRPC answer, whose tensors may be raw or typed.
 func ResponseFromProto(p *pb.ModelInferResponse) (*Response, error) {
 	outputs, raws := p.GetOutputs(), p.GetRawOutputContents()
 	if len(raws) > 0 && len(raws) != len(outputs) {
 		return nil, fmt.Errorf("there are %d outputs and %d raw_output_contents", len(outputs), len(raws))
 	}
 	r := &Response{Model: p.GetModelName(), Version: p.GetModelVersion(), ID: p.GetId(), Outputs: make([]Tensor, len(outputs))}
+	r.Parameters = passingFromProto(p.GetParameters())
+	slices.SortFunc(r.Parameters, func(a, b Parameter) int { return strings.Compare(a.Name, b.Name) })
 	for i, o := range outputs {
 		t := Tensor{Name: o.GetName(), Datatype: Datatype(o.GetDatatype()), Shape: o.GetShape()}
 		var err error
+		t.Parameters, err = passingFromProto(o.GetParameters()).fromModel()
 		if len(raws) > 0 {
 			t.Raw = raws[i]
-		} else {
+		} else if err == nil {
 			t.Raw, err = rawContents(o.GetContents(), t.Datatype)
-			if err != nil {
-				return nil, inTensor(t.Name, err)
-			}
+		}
+		if err != nil {
+			return nil, inTensor(t.Name, err)
 		}
 		if err := t.Check(); err != nil {
 			return nil, err

@@ -83,6 +83,7 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 	const usualInputs = 3
 	inputs, raws := make([][]byte, 0, usualInputs), make([][]byte, 0, usualInputs)
 	var f field
+	var others passing
 	var err error
 	for err == nil && f.cut(&message) {
 		switch {
@@ -94,7 +95,7 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 			r.ID, err = text(f.bytes)
 		case f.is(fieldParameters):
 			p := readParameter(f.bytes)
-			err = r.adopt(p)
+			err = r.adopt(p, &others)
 			if p.name == "traceparent" && p.kind == stringValue {
 				r.Traceparent = p.text
 			}
@@ -103,10 +104,11 @@ func ReadProtoInto(r *Request, message []byte) (*Request, error) {
 		case f.is(fieldRawInputs):
 			raws = append(raws, f.bytes)
 		case f.is(fieldWantedOutputs):
-			var name string
-			name, err = readWantedOutput(f.bytes)
-			r.Outputs = append(r.Outputs, name)
+			err = r.readWantedOutput(f.bytes)
 		}
+	}
+	if err == nil {
+		r.Parameters, err = others.forModel()
 	}
 	err = cmp.Or(err, checkCount(max(len(inputs), len(r.Outputs))))
 	if err != nil {
@@ -164,7 +166,7 @@ func readParameter(entry []byte) (p parameter) {
 			case varint && v.number == fieldInt64:
 				p.kind, p.number, p.text = integerValue, float64(int64(v.scalar)), strconv.AppendInt(nil, int64(v.scalar), 10)
 			case varint && v.number == fieldUint:
-				p.kind, p.number, p.text = integerValue, float64(v.scalar), strconv.AppendUint(nil, v.scalar, 10)
+				p.kind, p.number, p.text = unsignedValue, float64(v.scalar), strconv.AppendUint(nil, v.scalar, 10)
 			case varint && v.number == fieldBool:
 				p.kind, p.number = booleanValue, float64(v.scalar)
 			case v.wireType == protowire.Fixed64Type && v.number == fieldDouble:
@@ -173,25 +175,32 @@ func readParameter(entry []byte) (p parameter) {
 		}
 	}
 	if p.kind == stringValue && !utf8.Valid(p.text) {
-		p.kind = otherValue
+		p.kind = brokenText
 	}
 	return p
 }
 
-func readWantedOutput(message []byte) (name string, err error) {
+// readWantedOutput adds an InferRequestedOutputTensor to the request.
+func (r *Request) readWantedOutput(message []byte) (err error) {
+	var name string
+	var list passing
 	for f := (field{}); err == nil && f.cut(&message); {
 		if f.is(fieldName) {
 			name, err = text(f.bytes)
 		} else if f.is(fieldOutputParameters) {
-			err = readParameter(f.bytes).refuse()
+			err = list.add(readParameter(f.bytes))
 		}
 	}
-	return name, inTensor(name, err)
+	passed, refusal := list.forModel()
+	r.Outputs = append(r.Outputs, name)
+	r.SetOutputParameters(name, passed)
+	return inTensor(name, cmp.Or(err, refusal))
 }
 
 // readProtoTensor reads an InferInputTensor. If raw is set, the tensor already has its elements.
 func readProtoTensor(t *Tensor, message []byte, raw bool) (err error) {
 	var contents *pb.InferTensorContents
+	var list passing
 	for f := (field{}); err == nil && f.cut(&message); {
 		switch {
 		case f.is(fieldName):
@@ -205,13 +214,16 @@ func readProtoTensor(t *Tensor, message []byte, raw bool) (err error) {
 		case f.number == fieldShape && f.wireType == protowire.VarintType:
 			t.Shape = append(t.Shape, int64(f.scalar))
 		case f.is(fieldParameters):
-			err = readParameter(f.bytes).refuse()
+			err = list.add(readParameter(f.bytes))
 		case f.is(fieldContents) && raw && len(f.bytes) > 0:
 			err = errors.New("it has both contents and raw_input_contents")
 		case f.is(fieldContents):
 			contents = cmp.Or(contents, new(pb.InferTensorContents))
 			err = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(f.bytes, contents)
 		}
+	}
+	if err == nil {
+		t.Parameters, err = list.forModel()
 	}
 	if err == nil && !raw {
 		t.Raw, err = rawContents(contents, t.Datatype)
@@ -237,9 +249,7 @@ func appendVarints(values []int64, run []byte) ([]int64, error) {
 func (r *Response) AppendProto(b []byte, raw bool) []byte {
 	b = appendField(appendField(appendField(b, fieldModel, r.Model), fieldVersion, r.Version), fieldID, r.ID)
 	for _, p := range r.Parameters {
-		value := fieldSize(len(p.Value))
-		b = appendField(openField(b, fieldParameters, fieldSize(len(p.Name))+fieldSize(value)), fieldKey, p.Name)
-		b = appendField(openField(b, fieldValue, value), fieldString, p.Value)
+		b = appendProtoParameter(b, p)
 	}
 	return appendProtoOutputs(b, r.Outputs, raw)
 }
@@ -264,7 +274,7 @@ func (r *Response) ProtoSize(raw bool) int {
 	size := len(bare.AppendProto(nil, raw)) + aroundTensor
 	for i := range r.Outputs {
 		t := &r.Outputs[i]
-		size += len(t.Name) + aroundTensor
+		size += len(t.Name) + aroundTensor + len(appendProtoParameters(nil, t.Parameters))
 		if raw {
 			size += len(t.Raw)
 		} else {
@@ -286,7 +296,8 @@ func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
 		for _, d := range t.Shape {
 			shape = protowire.AppendVarint(shape, uint64(d))
 		}
-		size := fieldSize(len(t.Name)) + fieldSize(len(t.Datatype)) + fieldSize(len(shape))
+		parameters := appendProtoParameters(nil, t.Parameters)
+		size := fieldSize(len(t.Name)) + fieldSize(len(t.Datatype)) + fieldSize(len(shape)) + len(parameters)
 		var contents typedContents
 		if !raw {
 			contents = contentsOf(t)
@@ -294,6 +305,7 @@ func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
 		}
 		b = appendField(openField(b, fieldOutputs, size), fieldName, t.Name)
 		b = appendField(appendField(b, fieldDatatype, t.Datatype), fieldShape, shape)
+		b = append(b, parameters...)
 		if raw {
 			b = appendField(b, fieldRawOutputs, t.Raw)
 		} else {

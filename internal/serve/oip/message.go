@@ -12,10 +12,11 @@ import (
 	"larkspur/internal/base/wire"
 )
 
-// The messages' tensors are those of package tensor.
+// The messages' tensors and parameters are those of package tensor.
 type (
-	Tensor   = tensor.Tensor
-	Datatype = tensor.Datatype
+	Tensor    = tensor.Tensor
+	Datatype  = tensor.Datatype
+	Parameter = tensor.Parameter
 )
 
 // The datatypes of a ranking query.
@@ -51,6 +52,8 @@ type Request struct {
 	SentAt         time.Time     // the "sent_at" parameter; zero if there is none
 	Inputs         []Tensor
 	Outputs        []string // the names asked for; none means all
+	// Options has the parameters that are for the model. Those that the cluster reads have the other fields.
+	tensor.Options
 	// Binary says that the outputs are wanted as raw bytes.
 	Binary bool
 	Plain  []string // the outputs that are wanted as JSON all the same
@@ -68,10 +71,7 @@ type Response struct {
 	Plain              []string // as in the request
 }
 
-// Parameter is one of a response's parameters.
-type Parameter struct{ Name, Value string }
-
-// Parameter returns the value of the parameter with that name, or nothing.
+// Parameter returns the Value of the parameter with that name, or nothing.
 func (r *Response) Parameter(name string) string {
 	if i := slices.IndexFunc(r.Parameters, func(p Parameter) bool { return p.Name == name }); i >= 0 {
 		return r.Parameters[i].Value

@@ -49,7 +49,7 @@ func TestRESTRoundTrip(t *testing.T) {
 		if got, err := ReadRequest(h, request.Write(h)); err != nil || !reflect.DeepEqual(got, request) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
-		response := &Response{"m", "1", request.ID, []Parameter{{"a", "b"}}, request.Inputs, nil}
+		response := &Response{"m", "1", request.ID, []Parameter{{Name: "a", Value: "b"}}, request.Inputs, nil}
 		if got, err := ReadResponse(h, response.Write(h, request.Binary)); err != nil || !reflect.DeepEqual(got, response) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
@@ -64,7 +64,7 @@ var badBodies = map[string]string{
 	`{"parameters":{"timeout":-1}}`:    "out of range",
 	`{"parameters":{"timeout":"1"}}`:   `"timeout" can't be "1"`,
 	`{"parameters":{"sequence_id":7}}`: `"sequence_id" is not supported`,
-	`{"outputs":[{"name":"scores","parameters":{"classification":2}}]}`:                          `tensor "scores": the parameter "classification" is not supported`,
+	`{"outputs":[{"name":"scores","parameters":{"shared_memory_offset":2}}]}`:                    `tensor "scores": the parameter "shared_memory_offset" is not supported`,
 	input(`"datatype":"INT64","shape":[1],"data":[1],"parameters":{"shared_memory_region":"r"}`): `"shared_memory_region" is not supported`,
 	input(`"datatype":"FP32","shape":[1],"data":[1e39]`):                                         "not a FP32",
 	`{"inputs":[` + strings.Repeat("{},", 2000) + `{}]}`:                                         "JSON objects",
@@ -104,15 +104,15 @@ func TestOptionsThatAskForNothingAreAccepted(t *testing.T) {
 }
 
 func TestGRPCRefusesWhatItWouldIgnore(t *testing.T) {
-	option := map[string]*pb.InferParameter{"classification": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 2}}}
+	option := map[string]*pb.InferParameter{"sequence_id": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 2}}}
 	both := &pb.ModelInferRequest_InferInputTensor{Contents: &pb.InferTensorContents{IntContents: []int32{7}}}
 	for _, c := range []struct {
 		request *pb.ModelInferRequest
 		want    string
 	}{
-		{&pb.ModelInferRequest{Parameters: option}, "classification"},
-		{&pb.ModelInferRequest{Inputs: []*pb.ModelInferRequest_InferInputTensor{{Parameters: option}}}, "classification"},
-		{&pb.ModelInferRequest{Outputs: []*pb.ModelInferRequest_InferRequestedOutputTensor{{Parameters: option}}}, "classification"},
+		{&pb.ModelInferRequest{Parameters: option}, "sequence_id"},
+		{&pb.ModelInferRequest{Inputs: []*pb.ModelInferRequest_InferInputTensor{{Parameters: option}}}, "sequence_id"},
+		{&pb.ModelInferRequest{Outputs: []*pb.ModelInferRequest_InferRequestedOutputTensor{{Parameters: option}}}, "sequence_id"},
 		{&pb.ModelInferRequest{Inputs: []*pb.ModelInferRequest_InferInputTensor{both}, RawInputContents: [][]byte{{}}}, "both"},
 	} {
 		if _, err := fromProto(c.request); err == nil || !strings.Contains(err.Error(), c.want) {
@@ -247,7 +247,7 @@ func TestEveryKindOfNumberIsATimeout(t *testing.T) {
 func TestTheGeneratedCodeReadsOurResponses(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		output, raw, text := anyTensor(t), rapid.Bool().Draw(t, "raw"), rapid.StringN(0, 200, -1)
-		r := &Response{"m", text.Draw(t, "version"), text.Draw(t, "id"), []Parameter{{"a", text.Draw(t, "value")}}, []Tensor{output}, nil}
+		r := &Response{"m", text.Draw(t, "version"), text.Draw(t, "id"), []Parameter{{Name: "a", Value: text.Draw(t, "value")}}, []Tensor{output}, nil}
 		failure, got := text.Draw(t, "failure"), new(pb.ModelStreamInferResponse)
 		out := &pb.ModelInferResponse_InferOutputTensor{Name: output.Name, Datatype: string(output.Datatype), Shape: output.Shape}
 		want := &pb.ModelInferResponse{
@@ -282,7 +282,7 @@ func TestPeekingFindsTheIDThatDecodingWould(t *testing.T) {
 	}
 }
 
-func TestParametersThatCannotChangeTheAnswerAreIgnored(t *testing.T) {
+func TestParametersOfOtherServersAreAccepted(t *testing.T) {
 	const extra = `"parameters":{"trace_id":"4bf9","priority":2,"content_type":"np","headers":{"a":"b"}}`
 	body := `{` + extra + `,"inputs":[{"name":"x","datatype":"INT64","shape":[1],"data":[1],` + extra + `}],"outputs":[{"name":"s",` + extra + `}]}`
 	if _, err := ReadRequest(http.Header{}, []byte(body)); err != nil {

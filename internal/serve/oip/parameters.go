@@ -9,12 +9,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
 
-// parameters are the options of a request, or of one of its tensors. A reader takes those that it honours. Of the
-// rest it refuses those in changesAnswer, and ignores the others, such as a caller's "trace_id".
+// parameters are the options of a message in JSON, or of one of its tensors. A reader takes those that are its own, and
+// passes the rest on (passing.go).
 // They are in order of name. A map for each tensor would take longer to make than all the rest of a request does to read.
 type parameters []jsonParameter
 
@@ -53,18 +55,15 @@ func (p *parameters) UnmarshalJSON(text []byte) error {
 	}
 	err := json.Unmarshal(text, &byName)
 	*p = make(parameters, 0, len(byName))
+	replaced := false // the library may have put that character in place of one that is broken
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		*p = append(*p, jsonParameter{name, byName[name]})
+		replaced = replaced || strings.ContainsRune(name, utf8.RuneError)
+	}
+	if err == nil && replaced {
+		return checkStrings(text)
 	}
 	return err
-}
-
-// changesAnswer lists the protocol's extensions that we lack, and that ask for another answer than plain scores in the
-// response: the top classes, tensors in shared memory, or state kept between requests.
-var changesAnswer = []string{
-	"classification",
-	"shared_memory_region", "shared_memory_byte_size", "shared_memory_offset",
-	"sequence_id", "sequence_start", "sequence_end",
 }
 
 // take stores a parameter's value, if it has one, in v.
@@ -91,14 +90,15 @@ const (
 	noValue parameterKind = iota
 	booleanValue
 	integerValue
+	unsignedValue // gRPC's uint64_param
 	floatValue
 	stringValue
-	// otherValue has no form in gRPC: a list, an object, or a string that isn't text.
-	otherValue
+	nestedValue // a list or an object
+	brokenText  // a string that isn't UTF-8, or has half of a surrogate pair
 )
 
 func (e jsonParameter) decode() parameter {
-	p := parameter{name: e.name, kind: otherValue, number: 1, text: e.value}
+	p := parameter{name: e.name, kind: nestedValue, number: 1, text: e.value}
 	switch e.value[0] {
 	case '[', '{':
 	case 'n':
@@ -108,30 +108,44 @@ func (e jsonParameter) decode() parameter {
 	case 'f':
 		p.kind, p.number = booleanValue, 0
 	case '"':
+		p.kind = brokenText
 		if s, err := unquote(e.value); err == nil {
 			p.kind, p.number, p.text = stringValue, float64(len(s)), []byte(s)
 		}
 	default:
 		p.number, _ = strconv.ParseFloat(string(e.value), 64) // infinite if it is too large
 		p.kind = integerValue
-		if bytes.ContainsAny(e.value, ".eE") || p.number == 0 {
-			p.kind = floatValue // -0 too
+		if bytes.ContainsAny(e.value, ".eE") || string(e.value) == "-0" {
+			p.kind = floatValue
 		}
 	}
 	return p
 }
 
-// each calls use on the parameters, until it fails.
-func (p parameters) each(use func(parameter) error) (err error) {
+// adoptAll takes the parameters of a request in JSON.
+func (r *Request) adoptAll(p parameters) (err error) {
+	var others passing
 	for i := 0; i < len(p) && err == nil; i++ {
-		err = use(p[i].decode())
+		err = r.adopt(p[i].decode(), &others)
+	}
+	if err == nil {
+		r.Parameters, err = others.forModel()
 	}
 	return err
 }
 
-// adopt takes one of the request's own parameters.
-func (r *Request) adopt(p parameter) (err error) {
-	isNumber := p.kind == integerValue || p.kind == floatValue
+// finish returns the parameters of a tensor, as forModel or fromModel leaves them.
+func (p parameters) finish(as func(passing) (tensor.Parameters, error)) (tensor.Parameters, error) {
+	list, err := p.passing()
+	if err != nil {
+		return tensor.Parameters{}, err
+	}
+	return as(list)
+}
+
+// adopt takes a request's parameter if tensor.ForCluster names it, and otherwise adds it to the others.
+func (r *Request) adopt(p parameter, others *passing) (err error) {
+	isNumber := p.kind == integerValue || p.kind == unsignedValue || p.kind == floatValue
 	switch p.name {
 	case "timeout":
 		if !isNumber && p.kind != noValue {
@@ -152,7 +166,7 @@ func (r *Request) adopt(p parameter) (err error) {
 		switch {
 		case p.kind == noValue:
 			r.Shopper = ""
-		case p.kind == integerValue, p.kind == stringValue:
+		case p.kind == integerValue, p.kind == unsignedValue, p.kind == stringValue:
 			r.Shopper = string(p.text)
 		case p.kind == floatValue && !math.IsNaN(p.number) && !math.IsInf(p.number, 0):
 			r.Shopper = wire.ShopperName(p.number)
@@ -160,7 +174,7 @@ func (r *Request) adopt(p parameter) (err error) {
 			return p.wrong("a finite number, or a string of whole characters")
 		}
 	default:
-		return p.refuse()
+		return others.add(p)
 	}
 	return err
 }
@@ -175,15 +189,7 @@ func (p parameter) wrong(want string) error {
 	case floatValue:
 		shown = fmt.Sprint(p.number)
 	}
-	return fmt.Errorf("the parameter %q can't be %s: it must be %s", p.name, strings.ToValidUTF8(shown, "?"), want)
-}
-
-// refuse names a parameter of changesAnswer. One that is 0, false or empty asks for nothing, and some clients send those.
-func (p parameter) refuse() error {
-	if p.number != 0 && slices.Contains(changesAnswer, p.name) {
-		return fmt.Errorf("the parameter %q is not supported", p.name)
-	}
-	return nil
+	return fmt.Errorf("the parameter %.64q can't be %s: it must be %s", p.name, strings.ToValidUTF8(shown, "?"), want)
 }
 
 func inTensor(name string, err error) error {

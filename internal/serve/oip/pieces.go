@@ -1,7 +1,6 @@
 package oip
 
 import (
-	"bytes"
 	"iter"
 	"net/http"
 	"slices"
@@ -13,21 +12,21 @@ import (
 // The text comes in pieces of about that size, each valid until the next, and can be had any number of times.
 // The caller must set LengthHeader to its length, if binary.
 func (r *Response) Pieces(h http.Header, binary bool, size int) (text iter.Seq[[]byte], raw [][]byte) {
-	bare, hollow := *r, slices.Clone(r.Outputs)
-	var written []*Tensor
-	for i := range hollow {
+	for i := range r.Outputs {
 		if t := &r.Outputs[i]; goesRaw(t, binary, r.Plain) {
 			raw = append(raw, t.Raw)
-		} else {
-			written, hollow[i].Raw = append(written, t), nil
 		}
 	}
-	bare.Outputs = nil
-	frame := appendTensors(bytes.TrimSuffix(bare.Append(nil, h, false), []byte("[]}")), 0, h, hollow, binary, r.Plain)
-	// No string holds this, since its quotes would be escaped.
-	between := bytes.SplitAfter(frame, []byte(`"data":[`))
+	// The frame is the text with every list of elements left empty. It is cut where each tensor's belong.
+	var written []*Tensor
+	cuts := []int{0}
+	frame := r.appendJSON(nil, h, binary, func(b []byte, t *Tensor) []byte {
+		written, cuts = append(written, t), append(cuts, len(b)+1)
+		return append(b, "[]"...)
+	})
+	cuts = append(cuts, len(frame))
 	return func(yield func([]byte) bool) {
-		b := slices.Clone(between[0])
+		b := slices.Clone(frame[:cuts[1]])
 		for i, t := range written {
 			comma := false
 			for part := range runsOf(t, size/textPerByte) {
@@ -47,7 +46,7 @@ func (r *Response) Pieces(h http.Header, binary bool, size int) (text iter.Seq[[
 					b = b[:0]
 				}
 			}
-			b = append(b, between[i+1]...)
+			b = append(b, frame[cuts[i+1]:cuts[i+2]]...)
 		}
 		yield(b)
 	}, raw

@@ -58,15 +58,17 @@ func ReadRequestBody(length string, body []byte) (*Request, error) {
 		return nil, err
 	}
 	r := &Request{ID: string(j.ID)}
-	if err := cmp.Or(j.Parameters.each(r.adopt), j.Parameters.take("binary_data_output", &r.Binary)); err != nil {
+	if err := cmp.Or(r.adoptAll(j.Parameters), j.Parameters.take("binary_data_output", &r.Binary)); err != nil {
 		return nil, err
 	}
 	for _, o := range j.Outputs {
 		name, binary := string(o.Name), r.Binary
-		if err := cmp.Or(o.Parameters.take("binary_data", &binary), o.Parameters.each(parameter.refuse)); err != nil {
+		passed, err := o.Parameters.finish(passing.forModel)
+		if err := cmp.Or(err, o.Parameters.take("binary_data", &binary)); err != nil {
 			return nil, inTensor(name, err)
 		}
 		r.Outputs = append(r.Outputs, name)
+		r.SetOutputParameters(name, passed)
 		if !binary {
 			r.Plain = append(r.Plain, name)
 		}
@@ -77,10 +79,7 @@ func ReadRequestBody(length string, body []byte) (*Request, error) {
 			r.Plain = nil
 		}
 	}
-	r.Inputs, err = readTensors(j.Inputs, tail)
-	for _, in := range j.Inputs {
-		err = cmp.Or(err, inTensor(string(in.Name), in.Parameters.each(parameter.refuse)))
-	}
+	r.Inputs, err = readTensors(j.Inputs, tail, passing.forModel)
 	return r, err
 }
 
@@ -91,8 +90,8 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 // WriteParts is Write, without copying the raw inputs: the body is these slices, one after another.
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
-	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() {
-		b = append(b, `"parameters":{`...)
+	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() || !r.Parameters.IsZero() {
+		b = appendParameters(append(b, `"parameters":{`...), r.Parameters)
 		if r.Binary {
 			b = append(b, `"binary_data_output":true,`...)
 		}
@@ -102,23 +101,27 @@ func (r *Request) WriteParts(h http.Header) [][]byte {
 		if !r.SentAt.IsZero() {
 			b = append(strconv.AppendInt(append(b, `"sent_at":`...), r.SentAt.UnixMicro(), 10), ',')
 		}
-		b = append(b[:len(b)-1], "},"...)
+		b = append(closeObject(b), ',')
 	}
 	if len(r.Outputs) > 0 {
 		b = append(b, `"outputs":[`...)
 		for _, name := range r.Outputs {
-			b = append(AppendString(append(b, `{"name":`...), name), "},"...)
+			b = append(AppendString(append(b, `{"name":`...), name), ',')
+			if set := r.OutputParameters[name]; !set.IsZero() {
+				b = append(closeObject(appendParameters(append(b, `"parameters":{`...), set)), ',')
+			}
+			b = append(closeObject(b), ',')
 		}
 		b = append(b[:len(b)-1], "],"...)
 	}
-	parts := append(make([][]byte, 0, 1+len(r.Inputs)), appendTensors(append(b, `"inputs":`...), 0, h, r.Inputs, r.Binary, nil))
+	parts := append(make([][]byte, 0, 1+len(r.Inputs)), appendTensors(append(b, `"inputs":`...), 0, h, r.Inputs, r.Binary, nil, appendData))
 	for i := 0; r.Binary && i < len(r.Inputs); i++ {
 		parts = append(parts, r.Inputs[i].Raw)
 	}
 	return parts
 }
 
-// ReadResponse parses the HTTP body of a successful response. It keeps only the parameters that are strings.
+// ReadResponse parses the HTTP body of a successful response.
 func ReadResponse(h http.Header, body []byte) (*Response, error) {
 	var j responseJSON
 	tail, err := readJSON(h.Get(LengthHeader), body, &j, false)
@@ -126,35 +129,38 @@ func ReadResponse(h http.Header, body []byte) (*Response, error) {
 		return nil, err
 	}
 	r := &Response{Model: string(j.Model), Version: string(j.Version), ID: string(j.ID)}
-	for _, p := range j.Parameters {
-		var s string
-		if (&scanner{p.value}).string(&s) || (p.value[0] == '"' && json.Unmarshal(p.value, &s) == nil) {
-			r.Parameters = append(r.Parameters, Parameter{p.name, s})
-		}
+	r.Parameters, err = j.Parameters.passing()
+	if err != nil {
+		return nil, err
 	}
-	r.Outputs, err = readTensors(j.Outputs, tail)
+	r.Outputs, err = readTensors(j.Outputs, tail, passing.fromModel)
 	return r, err
 }
 
 // Append appends the response's HTTP body, and sets the headers that go with it.
 func (r *Response) Append(b []byte, h http.Header, binary bool) []byte {
-	start := len(b)
-	b = appendMember(append(b, '{'), "model_name", r.Model)
-	b = appendMember(appendMember(b, "model_version", r.Version), "id", r.ID)
-	if len(r.Parameters) > 0 {
-		b = append(b, `"parameters":{`...)
-		for _, p := range r.Parameters {
-			b = append(AppendString(append(AppendString(b, p.Name), ':'), p.Value), ',')
-		}
-		b = append(b[:len(b)-1], "},"...)
-	}
-	b = appendTensors(append(b, `"outputs":`...), start, h, r.Outputs, binary, r.Plain)
+	b = r.appendJSON(b, h, binary, appendData)
 	for i := range r.Outputs {
 		if t := &r.Outputs[i]; goesRaw(t, binary, r.Plain) {
 			b = append(b, t.Raw...)
 		}
 	}
 	return b
+}
+
+// appendJSON appends the JSON part of the body. data appends the elements of each tensor that doesn't go raw.
+func (r *Response) appendJSON(b []byte, h http.Header, binary bool, data func([]byte, *Tensor) []byte) []byte {
+	start := len(b)
+	b = appendMember(append(b, '{'), "model_name", r.Model)
+	b = appendMember(appendMember(b, "model_version", r.Version), "id", r.ID)
+	if len(r.Parameters) > 0 {
+		b = append(b, `"parameters":{`...)
+		for _, p := range r.Parameters {
+			b = appendParameter(b, p)
+		}
+		b = append(closeObject(b), ',')
+	}
+	return appendTensors(append(b, `"outputs":`...), start, h, r.Outputs, binary, r.Plain, data)
 }
 
 // Write is Append, with a buffer of its own.
@@ -203,7 +209,8 @@ func countObjects(text []byte) (n int) {
 	return n
 }
 
-func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
+// readTensors gives each tensor its parameters as forModel or fromModel leaves them.
+func readTensors(list []tensorJSON, tail []byte, as func(passing) (tensor.Parameters, error)) ([]Tensor, error) {
 	if err := checkCount(len(list)); err != nil {
 		return nil, err
 	}
@@ -212,6 +219,9 @@ func readTensors(list []tensorJSON, tail []byte) ([]Tensor, error) {
 		t := Tensor{Name: string(j.Name), Datatype: j.Datatype, Shape: j.Shape}
 		var size *int
 		err := j.Parameters.take("binary_data_size", &size)
+		if err == nil {
+			t.Parameters, err = j.Parameters.finish(as)
+		}
 		switch {
 		case err != nil:
 		case !t.Datatype.Known(): // Check names it
@@ -265,7 +275,7 @@ func goesRaw(t *Tensor, binary bool, plain []string) bool {
 
 // appendTensors ends a body's JSON, which begins at b[start], with a list of tensors. Numbers don't pass through json.Marshal,
 // which would scan them all again, and take longer over that than it takes to write them.
-func appendTensors(b []byte, start int, h http.Header, tensors []Tensor, binary bool, plain []string) []byte {
+func appendTensors(b []byte, start int, h http.Header, tensors []Tensor, binary bool, plain []string, data func([]byte, *Tensor) []byte) []byte {
 	b = append(b, '[')
 	for i := range tensors {
 		if i > 0 {
@@ -280,11 +290,19 @@ func appendTensors(b []byte, start int, h http.Header, tensors []Tensor, binary 
 			}
 			b = strconv.AppendInt(b, d, 10)
 		}
-		if goesRaw(t, binary, plain) {
-			b = append(strconv.AppendInt(append(b, `],"parameters":{"binary_data_size":`...), int64(len(t.Raw)), 10), "}}"...)
-		} else {
-			b = append(appendData(append(b, `],"data":`...), t), '}')
+		b = append(b, "],"...)
+		raw := goesRaw(t, binary, plain)
+		if raw || !t.Parameters.IsZero() {
+			b = appendParameters(append(b, `"parameters":{`...), t.Parameters)
+			if raw {
+				b = append(strconv.AppendInt(append(b, `"binary_data_size":`...), int64(len(t.Raw)), 10), ',')
+			}
+			b = append(closeObject(b), ',')
 		}
+		if !raw {
+			b = append(data(append(b, `"data":`...), t), ',')
+		}
+		b = closeObject(b)
 	}
 	b = append(b, "]}"...)
 	if !binary {

@@ -48,6 +48,20 @@ func unquote(quoted []byte) (s string, err error) {
 	return decoded, err
 }
 
+// checkStrings returns unquote's error for the first string in valid JSON that isn't text.
+func checkStrings(text []byte) error {
+	for i := 0; i < len(text); i++ {
+		if text[i] == '"' {
+			start := i
+			i = endOfString(text, i)
+			if _, err := unquote(text[start : i+1]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 const unitLength = len(`\u0000`)
 
 // escapedUnit returns the UTF-16 unit whose escape starts the text, or 0.

@@ -7,22 +7,34 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
 
-// Pack turns an application's query into one to Send, or names the limit that it breaks. features holds the same
-// number of values for each product, one product after another. The caller still sets Handle and Due.
+// Ranking is an application's ranking query.
+type Ranking[F float32 | float64] struct {
+	ID       string
+	Shopper  uint64
+	Products []uint64
+	// Features holds the same number of values for each product, one product after another.
+	Features []F
+	Extras   *tensor.Extras // nil for none
+	Deadline time.Duration
+}
+
+// Pack is Ranking.Pack for a query with FP32 features and no extras.
 func Pack(id string, shopper uint64, products []uint64, features []float32, deadline time.Duration) (Query, error) {
-	return PackInto(nil, id, shopper, products, features, wire.FP32, deadline)
+	r := Ranking[float32]{ID: id, Shopper: shopper, Products: products, Features: features, Deadline: deadline}
+	return r.Pack(nil)
 }
 
-// Pack64 is Pack for FP64 features.
-func Pack64(id string, shopper uint64, products []uint64, features []float64, deadline time.Duration) (Query, error) {
-	return PackInto(nil, id, shopper, products, features, wire.FP64, deadline)
-}
-
-// PackInto is Pack for either precision. It puts the rows in the buffer, if they fit.
-func PackInto[F float32 | float64](buffer []byte, id string, shopper uint64, products []uint64, features []F, precision wire.Precision, deadline time.Duration) (Query, error) {
+// Pack returns the query to Send, or names the limit that it breaks. It puts the payload in the buffer, if that fits. The
+// caller still sets Handle and Due.
+func (r *Ranking[F]) Pack(buffer []byte) (Query, error) {
+	id, products, features, precision := r.ID, r.Products, r.Features, wire.FP32
+	if _, wide := any(*new(F)).(float64); wide {
+		precision = wire.FP64
+	}
 	n := len(products)
 	width := len(features) / max(n, 1)
 	switch {
@@ -33,7 +45,7 @@ func PackInto[F float32 | float64](buffer []byte, id string, shopper uint64, pro
 	case width > wire.MaxFeatures:
 		return Query{}, fmt.Errorf("a product may have %d features, and these have %d", wire.MaxFeatures, width)
 	}
-	rows := wire.Rows{Shopper: shopper, Count: n, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(width)}}
+	rows := wire.Rows{Shopper: r.Shopper, Count: n, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(width)}}
 	var anyBits uint64
 	for _, p := range products {
 		anyBits |= p
@@ -41,12 +53,23 @@ func PackInto[F float32 | float64](buffer []byte, id string, shopper uint64, pro
 	if anyBits > math.MaxUint32 {
 		rows.Format.IDBytes = 8
 	}
-	if n <= wire.MaxProducts {
-		rows.Data = packRows(buffer, products, features, rows.Format)
+	if r.Extras != nil {
+		if err := r.Extras.Parameters.Check(); err != nil {
+			return Query{}, err
+		}
 	}
-	err := (&wire.Query{Deadline: deadline, Rows: rows}).Check()
+	switch {
+	case n > wire.MaxProducts:
+	case r.Extras == nil:
+		rows.Data = packRows(buffer, products, features, rows.Format)
+	default:
+		buffer = slices.Grow(buffer[:0], n*rows.Format.RowBytes()+r.Extras.Size())
+		rows.Data = packRows(buffer, products, features, rows.Format)
+		r.Extras.AppendTo(&rows)
+	}
+	err := (&wire.Query{Deadline: r.Deadline, Rows: rows}).Check()
 	q := Identify(id)
-	q.Deadline, q.Rows = deadline, rows
+	q.Deadline, q.Rows = r.Deadline, rows
 	return q, err
 }
 

@@ -18,6 +18,7 @@ type Tensors struct {
 	ID      string
 	Inputs  []tensor.Tensor // each has passed its Check
 	Outputs []string        // none means all
+	tensor.Options
 	// Shopper keeps queries with one version of the model. If it is empty, an input named "shopper" does, or nothing.
 	Shopper  string
 	Deadline time.Duration
@@ -98,7 +99,7 @@ func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
 	return q, cmp.Or(unknown, refusal)
 }
 
-// PackTensors is PackInto for a model's own tensors. served holds the versions that may score the query. If they don't
+// PackTensors is Ranking.Pack for a model's own tensors. served holds the versions that may score the query. If they don't
 // all take it, it returns the one that the query must name.
 func PackTensors(buffer []byte, t *Tensors, served []wire.Model) (q Query, version string, err error) {
 	if len(t.ID) > wire.MaxIDBytes {
@@ -150,10 +151,16 @@ func (t *Tensors) fit(served []wire.Model) (part tensor.Part, version string, er
 }
 
 func (t *Tensors) read(m *wire.Model) (tensor.Part, error) {
-	if s := tensor.SignatureOf(m); s != nil {
-		return s.Query(t.Inputs, t.Outputs)
+	s := tensor.SignatureOf(m)
+	if s == nil {
+		return tensor.Part{}, errSimulated
 	}
-	return tensor.Part{}, errSimulated
+	part, err := s.Query(t.Inputs, t.Outputs)
+	if err != nil {
+		return part, err
+	}
+	err = part.SetOptions(t.Options)
+	return part, err
 }
 
 // shopper gives a number the same value whether it comes as a parameter, as an input or in a ranking query.

@@ -27,6 +27,8 @@ type Options struct {
 	// Repeat names inputs for the whole query that the model also takes with a row for each product. Their one row is
 	// then repeated, which lets queries share a request.
 	Repeat []string
+	// KeepParameters names the response parameters that are declared not to depend on the rows. See parameters.go.
+	KeepParameters []string
 	// Sample, if set, is a request that the model is known to accept.
 	Sample *oip.Request
 	// MaxRows, unless it is 0, is the most rows in a request.
@@ -71,6 +73,10 @@ func New(m oip.Metadata, o Options) (c *Codec, err error) {
 	}
 	if err != nil && o.Names != (Names{}) { // a model needn't take ranking queries, unless the operator has said how it does
 		return nil, err
+	}
+	if c.ranker.listsNoRows() && !slices.Contains(o.PerQuery, requestBytesName) { // or per_row=* would cut it by row
+		o.PerQuery = append(slices.Clip(o.PerQuery), requestBytesName)
+		c.signature.PerQuery, c.options = o.PerQuery, o
 	}
 	if err := c.checkOptions(); err != nil {
 		return nil, err
@@ -152,8 +158,18 @@ type Infer func(*oip.Request) (*oip.Response, error)
 // Run scores parts that have passed Check, with as few calls as it can, one after another. It returns the Body of a
 // wire.Result. Errors of infer are returned as they are.
 func (c *Codec) Run(parts []wire.Rows, infer Infer) (body []byte, err error) {
+	return c.run(parts, false, infer)
+}
+
+// RunUnsplit is Run for parts that are each known to be a whole query.
+func (c *Codec) RunUnsplit(parts []wire.Rows, infer Infer) (body []byte, err error) {
+	return c.run(parts, true, infer)
+}
+
+func (c *Codec) run(parts []wire.Rows, unsplit bool, infer Infer) (body []byte, err error) {
 	b := batches.Get().(*batch)
 	defer b.release()
+	b.unsplit = unsplit
 	b.codec, b.infer, b.results = c, infer, slices.Grow(b.results, len(parts))[:len(parts)]
 	groups, err := b.group(parts)
 	if err != nil {
@@ -177,8 +193,10 @@ func (c *Codec) Run(parts []wire.Rows, infer Infer) (body []byte, err error) {
 type batch struct {
 	codec   *Codec
 	infer   Infer
-	results [][]byte // for each part
-	arena   []byte   // holds the merged inputs, and the results. Fresh memory would cost more than filling it does.
+	unsplit bool         // each part is a whole query
+	results [][]byte     // for each part
+	said    []wire.Table // the response parameters for each ranking part, or nil if none has any
+	arena   []byte       // holds the merged inputs, and the results. Fresh memory would cost more than filling it does.
 }
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
@@ -199,45 +217,57 @@ func (b *batch) buffer(size int) []byte {
 	return b.arena[start : start : start+size]
 }
 
-// call runs the model on a merged part, in as many requests as the limit on rows needs, and returns its outputs. take
-// picks them from a response for that many rows. If fixed is set, every request has exactly that many.
-func (b *batch) call(p *tensor.Part, fixed int, take func(r *oip.Response, rows int) ([]oip.Tensor, error)) ([]oip.Tensor, error) {
+// taker picks the outputs from a response for that many rows.
+type taker func(r *oip.Response, rows int) ([]oip.Tensor, error)
+
+// call runs the model on a merged part, in as many requests as the limit on rows needs. If fixed is set, every request has
+// exactly that many rows. oneWholeQuery says that the part is nothing more or less.
+func (b *batch) call(p *tensor.Part, fixed int, oneWholeQuery bool, take taker) (answer tensor.Answer, err error) {
 	most := cmp.Or(fixed, b.codec.options.MaxRows, p.Rows)
 	if !slices.Contains(p.ByRow, true) {
 		most = p.Rows
 	}
-	var outputs []oip.Tensor
 	for from := 0; from < p.Rows; from += most {
 		count := min(most, p.Rows-from)
-		request := &oip.Request{Inputs: p.Slice(from, count).Pad(fixed).Inputs, Outputs: p.Outputs}
-		response, err := b.infer(request)
-		if errors.Is(err, oip.ErrNotText) {
-			return nil, InputError{err}
+		response, err := b.infer(request(p.Slice(from, count).Pad(fixed)))
+		if errors.Is(err, oip.ErrNotText) || errors.Is(err, oip.ErrNoForm) {
+			return answer, InputError{err}
 		} else if err != nil {
-			return nil, err
+			return answer, err
 		}
-		got, err := take(response, max(count, fixed))
+		rows := max(count, fixed)
+		outputs, err := take(response, rows)
+		if err != nil {
+			return answer, AnswerError{err}
+		}
+		got, err := b.codec.answerOf(response, outputs, oneWholeQuery && count == p.Rows && rows == count)
 		if err == nil && from > 0 {
-			got, err = concat(outputs, got)
+			got, err = concat(answer, got)
 		}
 		if err != nil {
-			return nil, AnswerError{err}
+			return answer, AnswerError{err}
 		}
-		outputs = got
+		answer = got
 	}
-	return outputs, nil
+	return answer, nil
 }
 
-// concat appends the rows of one response's outputs to those of the responses before it.
-func concat(outputs, more []oip.Tensor) ([]oip.Tensor, error) {
-	for i := range outputs {
-		to, t := &outputs[i], tensor.Find(more, outputs[i].Name)
+func request(p tensor.Part) *oip.Request {
+	return &oip.Request{Inputs: p.Inputs, Outputs: p.Outputs, Options: p.Options}
+}
+
+// concat appends the rows of one response to those of the responses before it, and keeps the parameters that all have.
+func concat(a, more tensor.Answer) (tensor.Answer, error) {
+	a.Parameters = a.Parameters.Common(more.Parameters)
+	for i := range a.Outputs {
+		to, t := &a.Outputs[i], tensor.Find(more.Outputs, a.Outputs[i].Name)
 		if t == nil || !sameRows(to, t) {
-			return nil, fmt.Errorf("its output %.64q has another shape or datatype in each answer", to.Name)
+			return a, fmt.Errorf("its output %.64q has another shape or datatype in each answer", to.Name)
 		}
 		to.Shape, to.Raw = append([]int64{to.Shape[0] + t.Shape[0]}, to.Shape[1:]...), append(slices.Clip(to.Raw), t.Raw...)
+		to.Parameters = to.Parameters.Common(t.Parameters)
 	}
-	return outputs, nil
+	return a, nil
 }
 
 // sameRows reports whether the rows of two tensors, neither a scalar, can stand in one.

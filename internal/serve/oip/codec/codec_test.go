@@ -295,7 +295,7 @@ func TestAnyMergeAndSplitGivesTheServersOwnAnswer(t *testing.T) {
 				continue
 			}
 			want, _ := m.infer(r)
-			if got, err := tensor.Join(replies[i], queries[i].Count); err != nil || fmt.Sprint(got) != fmt.Sprint(want.Outputs) {
+			if got, err := tensor.Join(replies[i], queries[i].Count); err != nil || fmt.Sprint(got.Outputs) != fmt.Sprint(want.Outputs) {
 				t.Fatalf("query %d got %v, %v; want %v", i, got, err, want.Outputs)
 			}
 		}

@@ -83,7 +83,8 @@ func (c *Codec) prepare(m *member) error {
 
 // cuttable returns a query that has come whole with the rows that are declared for it, or nil if there are none.
 func (c *Codec) cuttable(p *tensor.Part) *tensor.Part {
-	if cut, err := c.declared.Query(p.Inputs, p.Outputs); err == nil && slices.Contains(cut.ByRow, true) {
+	cut, err := c.declared.Query(p.Inputs, p.Outputs)
+	if err == nil && cut.SetOptions(p.Options) == nil && slices.Contains(cut.ByRow, true) {
 		return &cut
 	}
 	return nil
@@ -106,31 +107,24 @@ func (c *Codec) Reshapes(part *wire.Rows) (reshapes, byRow bool) {
 	return err != nil || c.prepare(&m) != nil || !slices.Equal(m.ByRow, p.ByRow) || p.Rows > cmp.Or(c.options.MaxRows, p.Rows), true
 }
 
-// mergesWith reports whether two parts have the same inputs, but for their rows.
+// mergesWith reports whether two parts are the same request, but for their rows and the outputs that they ask for. The
+// order of the inputs counts too: with content_type=pd it is the order of a table's columns, and some servers read only the first.
 func (m *member) mergesWith(other *member) bool {
-	if m.alone || other.alone || len(m.Inputs) != len(other.Inputs) {
+	if m.alone || other.alone || !slices.Equal(m.ByRow, other.ByRow) || !sameOptions(&m.Options, &other.Options) {
 		return false
 	}
 	for i := range m.Inputs {
-		a := &m.Inputs[i]
-		k := other.place(a.Name, i)
-		if k < 0 || m.ByRow[i] != other.ByRow[k] {
-			return false
-		}
-		b := &other.Inputs[k]
-		if m.ByRow[i] && !sameRows(a, b) || !m.ByRow[i] && (a.Datatype != b.Datatype || !slices.Equal(a.Shape, b.Shape) || !bytes.Equal(a.Raw, b.Raw)) {
+		a, b := &m.Inputs[i], &other.Inputs[i]
+		fits := m.ByRow[i] && sameRows(a, b) || !m.ByRow[i] && sameElements(a, b)
+		if !fits || a.Name != b.Name || a.Parameters != b.Parameters {
 			return false
 		}
 	}
 	return true
 }
 
-// place finds an input, which is usually where it is in other queries.
-func (m *member) place(name string, usual int) int {
-	if m.Inputs[usual].Name == name {
-		return usual
-	}
-	return slices.IndexFunc(m.Inputs, func(t oip.Tensor) bool { return t.Name == name })
+func sameElements(a, b *oip.Tensor) bool {
+	return a.Datatype == b.Datatype && slices.Equal(a.Shape, b.Shape) && bytes.Equal(a.Raw, b.Raw)
 }
 
 // merge returns a group's rows as one part, which asks for every output that any of them does.
@@ -139,7 +133,7 @@ func (b *batch) merge(group []member) tensor.Part {
 	if len(group) == 1 {
 		return first.Part
 	}
-	p, all := tensor.Part{Inputs: slices.Clone(first.Inputs), ByRow: first.ByRow}, false
+	p, all := tensor.Part{Inputs: slices.Clone(first.Inputs), ByRow: first.ByRow, Options: first.Options}, false
 	for _, m := range group {
 		p.Rows, all = p.Rows+m.Rows, all || len(m.Outputs) == 0
 		for _, name := range m.Outputs {
@@ -157,11 +151,11 @@ func (b *batch) merge(group []member) tensor.Part {
 		}
 		t, size := &p.Inputs[i], 0
 		for _, m := range group {
-			size += len(m.Inputs[m.place(t.Name, i)].Raw)
+			size += len(m.Inputs[i].Raw)
 		}
 		t.Shape, t.Raw = append([]int64{int64(p.Rows)}, t.Shape[1:]...), b.buffer(size)
 		for _, m := range group {
-			t.Raw = append(t.Raw, m.Inputs[m.place(t.Name, i)].Raw...)
+			t.Raw = append(t.Raw, m.Inputs[i].Raw...)
 		}
 	}
 	return p
@@ -170,7 +164,8 @@ func (b *batch) merge(group []member) tensor.Part {
 // run scores a group, and gives each of its parts the rows of the outputs that it has asked for.
 func (b *batch) run(group []member) error {
 	merged, divisible := b.merge(group), group[0].divisible
-	outputs, err := b.call(&merged, 0, func(r *oip.Response, rows int) ([]oip.Tensor, error) {
+	oneWholeQuery := !divisible || (b.unsplit && len(group) == 1)
+	answer, err := b.call(&merged, 0, oneWholeQuery, func(r *oip.Response, rows int) ([]oip.Tensor, error) {
 		if divisible && len(merged.Outputs) == 0 { // or one query's input could cost the others an output
 			for _, name := range b.codec.defaults {
 				if tensor.Find(r.Outputs, name) == nil {
@@ -183,6 +178,7 @@ func (b *batch) run(group []member) error {
 	if err != nil {
 		return err
 	}
+	outputs := answer.Outputs
 	const headers = 16 // bytes, which cover a table's and a column's
 	columns, labels, data := make([]wire.Column, len(outputs)), headers, 0
 	for i := range outputs {
@@ -192,17 +188,20 @@ func (b *batch) run(group []member) error {
 	from := 0
 	for _, m := range group {
 		table := wire.NewTable(b.buffer(labels + data*m.Rows/merged.Rows)) // it grows if its rows are longer than most
-		if len(m.Outputs) == 0 {
-			for _, c := range columns {
-				table = table.Add(c.Slice(merged.Rows, from, m.Rows))
-			}
+		table = tensor.AddParameters(table, answer.Parameters)
+		add := func(i int) {
+			table = table.Add(columns[i].Slice(merged.Rows, from, m.Rows))
+			table = tensor.AddOutputParameters(table, outputs[i].Name, outputs[i].Parameters)
+		}
+		for i := 0; i < len(outputs) && len(m.Outputs) == 0; i++ {
+			add(i)
 		}
 		for _, name := range m.Outputs {
 			i := slices.IndexFunc(outputs, func(t oip.Tensor) bool { return t.Name == name })
 			if i < 0 {
 				return AnswerError{errNoOutput(name)}
 			}
-			table = table.Add(columns[i].Slice(merged.Rows, from, m.Rows))
+			add(i)
 		}
 		b.results[m.index], from = table, from+m.Rows
 	}

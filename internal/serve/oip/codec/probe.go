@@ -83,11 +83,12 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 	} else if err := c.Check([]wire.Rows{trial}); err != nil {
 		return one, err
 	} else {
-		one, err = b.rankingInputs([]wire.Rows{trial})
+		one, err = b.rankingInputs([]wire.Rows{trial}, &noParameters)
 		if err != nil {
 			return one, err
 		}
 	}
+	one = c.asSample(one)
 	rows := cmp.Or(r.fixed, min(2, cmp.Or(c.options.MaxRows, 2)))
 	// ask returns the precision of the scores. misfit says that the model has answered with something else.
 	ask := func(p tensor.Part) (scores wire.Precision, misfit, err error) {
@@ -122,12 +123,29 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 		for value := range slices.Chunk(trial.Data[trial.Format.IDBytes:], trial.Format.Precision.Bytes()) {
 			wide.Data = wire.FP64.Append(wide.Data, trial.Format.Precision.Value(value))
 		}
-		p, _ := b.rankingInputs([]wire.Rows{wide}) // it has only features, which are taken as they come
+		p, _ := b.rankingInputs([]wire.Rows{wide}, &noParameters) // it has only features, which are taken as they come
+		p = c.asSample(p)
 		scores, _, err := ask(p.Pad(rows))
 		c.signature.Ranking.Widens, c.unsure = scores == wire.FP64, c.unsure || err != nil
 	}
 	c.signature.Ranking.AsSent = c.takesAsSent(one, trial, rows, infer)
 	return one, nil
+}
+
+// asSample readies the inputs of a trial's ranking query for the probe. They get the sample's parameters, which the model may
+// need. Request bytes that rows point to get a second entry, since the probe gives half of the rows the index 1.
+func (c *Codec) asSample(p tensor.Part) tensor.Part {
+	p.Parameters = c.sample.Parameters
+	for i := range p.Inputs {
+		t := &p.Inputs[i]
+		if sample := tensor.Find(c.sample.Inputs, t.Name); sample != nil {
+			t.Parameters = sample.Parameters
+		}
+		if t.Name == requestBytesName && c.ranker.entries == entryForEachQuery {
+			*t = t.Pad(2)
+		}
+	}
+	return p
 }
 
 // takesAsSent reports whether the model answers a ranking query's own tensors, which have the shopper only once. One that
@@ -168,6 +186,7 @@ func (c *Codec) takesAsSent(one tensor.Part, trial wire.Rows, rows int, infer In
 // accepted returns a request of the model's own that it should accept. ByRow marks the inputs for which hasRows holds.
 func (c *Codec) accepted(ranking tensor.Part, hasRows func(name string) bool) tensor.Part {
 	p := tensor.Part{Inputs: ranking.Inputs}
+	p.Parameters = c.sample.Parameters
 	if c.OwnSample() {
 		p.Inputs = c.sample.Inputs
 	}
@@ -195,7 +214,7 @@ func (c *Codec) declaredRequest(ranking tensor.Part) (tensor.Part, bool) {
 }
 
 func (c *Codec) vetoOwn(accepted tensor.Part, largest int, infer Infer) error {
-	if response, err := infer(&oip.Request{Inputs: accepted.Inputs}); err != nil {
+	if response, err := infer(&oip.Request{Inputs: accepted.Inputs, Options: accepted.Options}); err != nil {
 		c.unsure = true
 	} else {
 		for _, t := range response.Outputs {

@@ -61,7 +61,7 @@ func tile(t *oip.Tensor, rows int) oip.Tensor { return pick(t, cycle(rows, 0, ro
 // inPairs returns a tensor like t with that many rows, in pairs that differ. If keep is set, it prefers t's own rows.
 func inPairs(t *oip.Tensor, rows int, keep bool, random *rand.Rand) oip.Tensor {
 	given := eachRow(t)
-	made := oip.Tensor{Name: t.Name, Datatype: t.Datatype, Shape: append([]int64{int64(rows)}, t.Shape[1:]...)}
+	made := oip.Tensor{Name: t.Name, Parameters: t.Parameters, Datatype: t.Datatype, Shape: append([]int64{int64(rows)}, t.Shape[1:]...)}
 	for i := 0; i < rows; i += 2 {
 		a, b := differing(&given[0], random)
 		if keep {
@@ -117,7 +117,7 @@ func eachRow(t *oip.Tensor) []oip.Tensor {
 // pick returns those rows of a tensor, in that order. Past its last row they start again.
 func pick(t *oip.Tensor, order []int) oip.Tensor {
 	rows := eachRow(t)
-	picked := oip.Tensor{Name: t.Name, Datatype: t.Datatype, Shape: append([]int64{int64(len(order))}, t.Shape[1:]...)}
+	picked := oip.Tensor{Name: t.Name, Parameters: t.Parameters, Datatype: t.Datatype, Shape: append([]int64{int64(len(order))}, t.Shape[1:]...)}
 	for _, i := range order {
 		picked.Raw = append(picked.Raw, rows[i%len(rows)].Raw...)
 	}

@@ -2,6 +2,7 @@ package codec
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -27,6 +28,7 @@ type ranker struct {
 	fixed int
 	// oneShopper says that the model takes a single shopper in a request, and not one for each row.
 	oneShopper bool
+	entries    entries // of request bytes
 }
 
 type role int
@@ -35,7 +37,14 @@ const (
 	shopper role = iota
 	products
 	features
+	requestBytes
+	requestIndex
 )
+
+// places says where a ranking query has the parameters for each input that it gives.
+var places = map[role]tensor.Place{
+	shopper: tensor.OnShopper, products: tensor.OnProducts, features: tensor.OnFeatures, requestBytes: tensor.OnRequestBytes,
+}
 
 type input struct {
 	tensor.Spec
@@ -64,20 +73,32 @@ func mayHoldScores(shape []int64) bool {
 }
 
 // bind decides what goes in each of the model's inputs, and which output holds the scores.
-func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
+func bind(m oip.Metadata, n Names, perQuery []string) (r *ranker, err error) {
+	r = &ranker{output: n.Scores}
+	r.entries, err = entriesOf(tensor.Lookup(m.Inputs, requestBytesName), tensor.Lookup(m.Inputs, requestIndexName) != nil, perQuery)
+	if err != nil {
+		return nil, err
+	}
 	if len(m.Inputs) == 0 { // some servers declare nothing unless the model's author did
-		m.Inputs = []tensor.Spec{{Name: cmp.Or(n.Features, "features"), Datatype: asSent, Shape: []int64{tensor.Any, AnyWidth}}}
+		m.Inputs = []tensor.Spec{
+			{Name: cmp.Or(n.Features, "features"), Datatype: asSent, Shape: []int64{tensor.Any, AnyWidth}},
+			{Name: requestBytesName, Datatype: tensor.Bytes, Shape: []int64{1}},
+		}
+		r.entries = entryIfSent
 	}
 	if floats := slices.DeleteFunc(slices.Clone(m.Inputs), func(d tensor.Spec) bool { return !isFloat(d.Datatype) }); len(floats) == 1 {
 		n.Features = cmp.Or(n.Features, floats[0].Name)
 	}
-	r := &ranker{output: n.Scores}
-	names := []string{shopper: cmp.Or(n.Shopper, "shopper"), products: cmp.Or(n.Products, "products"), features: cmp.Or(n.Features, "features")}
+	names := []string{
+		shopper: cmp.Or(n.Shopper, "shopper"), products: cmp.Or(n.Products, "products"), features: cmp.Or(n.Features, "features"),
+		requestBytes: requestBytesName, requestIndex: requestIndexName,
+	}
 	for _, d := range m.Inputs {
 		in := input{Spec: d, role: role(slices.Index(names, d.Name))}
 		switch {
 		case in.role < 0:
-			return nil, fmt.Errorf("the model's input %q is none of the shopper, the products and the features, %q", d.Name, names)
+			return nil, fmt.Errorf("the model's input %q is none of the shopper, the products and the features, %q", d.Name, names[:requestBytes])
+		case in.role == requestBytes: // entriesOf has checked it
 		case in.role != features && (largestID[d.Datatype] == 0 || !oneForEachRow(d.Shape)):
 			return nil, fmt.Errorf("the model's input %q holds IDs, which need one 32 or 64-bit integer for each row, not %s %v", d.Name, d.Datatype, d.Shape)
 		case in.role == features && (!isFloat(d.Datatype) || len(d.Shape) != 2 || d.Shape[1] == 0 || d.Shape[1] > wire.MaxFeatures):
@@ -87,10 +108,13 @@ func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
 		}
 		if (len(d.Shape) > 0 && d.Shape[0] == 1 || slices.Contains(perQuery, d.Name)) && in.role == shopper && len(m.Inputs) > 1 {
 			r.oneShopper = true
-		} else if len(d.Shape) > 0 && d.Shape[0] > 0 {
+		} else if len(d.Shape) > 0 && d.Shape[0] > 0 && r.byRow(&in) {
 			r.fixed = int(d.Shape[0])
 		}
 		r.inputs = append(r.inputs, in)
+	}
+	if r.entries != noEntry && r.input(products).Name == "" && r.input(features).Name == "" {
+		return nil, fmt.Errorf("the model has the input %q, and none for the products or their features", requestBytesName)
 	}
 	if len(m.Outputs) == 1 {
 		r.output = cmp.Or(r.output, m.Outputs[0].Name)
@@ -109,7 +133,27 @@ func bind(m oip.Metadata, n Names, perQuery []string) (*ranker, error) {
 }
 
 // byRow reports whether an input has a row for each product.
-func (r *ranker) byRow(in *input) bool { return in.role != shopper || !r.oneShopper }
+func (r *ranker) byRow(in *input) bool {
+	if in.role == requestBytes {
+		return r.entries == entryForEachRow
+	}
+	return in.role != shopper || !r.oneShopper
+}
+
+// listsNoRows reports whether the model declares request bytes that don't have a row for each product. The ranker may be nil.
+func (r *ranker) listsNoRows() bool {
+	return r != nil && (r.entries == oneEntry || r.entries == entryForEachQuery)
+}
+
+// input returns the input with that role, or one with no name. The ranker may be nil.
+func (r *ranker) input(with role) (in input) {
+	for i := 0; r != nil && i < len(r.inputs); i++ {
+		if r.inputs[i].role == with {
+			return r.inputs[i]
+		}
+	}
+	return in
+}
 
 // uses reports whether a tensor has a row for each product of a ranking query. The ranker may be nil.
 func (r *ranker) uses(name string) bool {
@@ -121,10 +165,13 @@ func (r *ranker) describe(o *Options) (d tensor.Ranking) {
 	undeclared := func(name string) bool { return !tensor.Listed(o.PerRow, name) || slices.Contains(o.PerQuery, name) }
 	d.Roles[len(d.Roles)-1], d.Whole = r.output, undeclared(r.output)
 	for _, in := range r.inputs {
-		d.Roles[in.role], d.Whole = in.Name, d.Whole || (r.byRow(&in) && undeclared(in.Name))
+		if in.role <= features {
+			d.Roles[in.role] = in.Name
+		}
+		d.Whole = d.Whole || (r.byRow(&in) && undeclared(in.Name))
 	}
 	for _, name := range o.PerQuery { // where the model declares no outputs, any may be the scores
-		d.Whole = d.Whole || (r.output == "" && !slices.Contains(d.Roles[:], name))
+		d.Whole = d.Whole || (r.output == "" && !slices.Contains(d.Roles[:], name) && name != requestBytesName)
 	}
 	return d
 }
@@ -137,14 +184,7 @@ func (c *Codec) Fit(products int) int {
 	return cmp.Or(c.ranker.fixed, min(products, cmp.Or(c.options.MaxRows, products)))
 }
 
-func (c *Codec) featuresInput() (in input) {
-	if c.ranker != nil {
-		if i := slices.IndexFunc(c.ranker.inputs, func(in input) bool { return in.role == features }); i >= 0 {
-			return c.ranker.inputs[i]
-		}
-	}
-	return in
-}
+func (c *Codec) featuresInput() input { return c.ranker.input(features) }
 
 // Features is how many features the model takes for each product of a ranking query: 0 for none, or AnyWidth.
 func (c *Codec) Features() int { return c.featuresInput().width }
@@ -172,22 +212,28 @@ func precisionOf(d oip.Datatype) wire.Precision {
 // rank scores the parts that are ranking queries.
 func (b *batch) rank(parts []wire.Rows) error {
 	var group []wire.Rows
-	var places []int
+	var members []int
+	parameters, err := readRankingParameters(parts)
+	if err != nil {
+		return InputError{err}
+	}
 	for first := range parts {
 		if parts[first].Format.IsColumnar() || b.results[first] != nil {
 			continue
 		}
-		group, places = append(group[:0], parts[first]), append(places[:0], first)
+		group, members = append(group[:0], parts[first]), append(members[:0], first)
 		for i := first + 1; i < len(parts) && !b.codec.signature.Ranking.Whole; i++ {
-			if b.codec.ranksTogether(&parts[first], &parts[i]) {
-				group, places = append(group, parts[i]), append(places, i)
+			if b.codec.ranksTogether(&parts[first], &parts[i]) && (parameters == nil || parameters[first] == parameters[i]) {
+				group, members = append(group, parts[i]), append(members, i)
 			}
 		}
-		scores, size, err := b.rankTogether(group)
+		answer, err := b.rankTogether(group, parameters.of(first))
 		if err != nil {
 			return err
 		}
-		for _, i := range places {
+		b.noteRankingParameters(&answer, members)
+		scores, size := answer.Outputs[0].Raw, answer.Outputs[0].Datatype.Size() // those of any padding are left over
+		for _, i := range members {
 			b.results[i], scores = scores[:size*parts[i].Count], scores[size*parts[i].Count:]
 		}
 	}
@@ -198,59 +244,78 @@ func (b *batch) rank(parts []wire.Rows) error {
 func (c *Codec) ranksTogether(a, b *wire.Rows) bool {
 	in := c.featuresInput()
 	return !b.Format.IsColumnar() && (!c.ranker.oneShopper || a.Shopper == b.Shopper) &&
-		(in.width != AnyWidth || a.Format.Features == b.Format.Features) && (in.Datatype != asSent || a.Format.Precision == b.Format.Precision)
+		(in.width != AnyWidth || a.Format.Features == b.Format.Features) && (in.Datatype != asSent || a.Format.Precision == b.Format.Precision) &&
+		c.ranker.entriesFit(a, b)
 }
 
-// rankingInputs returns the model's inputs for the parts of ranking queries.
-func (b *batch) rankingInputs(parts []wire.Rows) (p tensor.Part, err error) {
+// rankingInputs returns the model's request for the parts of ranking queries, which all have those parameters.
+func (b *batch) rankingInputs(parts []wire.Rows, parameters *tensor.RankingParameters) (p tensor.Part, err error) {
 	r := b.codec.ranker
 	for i := range parts {
 		p.Rows += parts[i].Count
 	}
+	p.Parameters = parameters[tensor.OnRequest]
 	if r.output != "" {
 		p.Outputs = []string{r.output}
+		p.SetOutputParameters(r.output, parameters[tensor.OnScores])
+	} else if !parameters[tensor.OnScores].IsZero() {
+		return p, InputError{errors.New("the model declares no outputs, so the parameters of the scores have none to go with; give its workers --scores-output")}
 	}
 	for _, in := range r.inputs {
-		gather, byRow := in.ids, r.byRow(&in)
-		if in.role == features {
-			gather = in.features
+		if in.role == requestBytes && r.entries == entryIfSent && tensor.RequestBytes(&parts[0]) == nil {
+			continue
 		}
-		from, rows := parts, p.Rows
-		if !byRow {
-			from, rows = []wire.Rows{{Shopper: parts[0].Shopper, Count: 1}}, 1
-		}
-		t, err := gather(b, from, rows)
+		t, err := b.gather(&in, parts, p.Rows)
 		if err != nil {
 			return p, InputError{err}
 		}
-		p.Inputs, p.ByRow = append(p.Inputs, t), append(p.ByRow, byRow)
+		if place, given := places[in.role]; given {
+			t.Parameters = parameters[place]
+		}
+		p.Inputs, p.ByRow = append(p.Inputs, t), append(p.ByRow, r.byRow(&in))
 	}
 	return p, nil
 }
 
-// rankTogether returns the parts' scores, and the size of one.
-func (b *batch) rankTogether(parts []wire.Rows) (scores []byte, size int, err error) {
+// gather makes one input from parts that have that many rows.
+func (b *batch) gather(in *input, parts []wire.Rows, rows int) (oip.Tensor, error) {
+	switch r := b.codec.ranker; {
+	case in.role == features:
+		return in.features(b, parts, rows)
+	case in.role == requestBytes:
+		return in.requestBytes(b, parts, r.entries)
+	case in.role == requestIndex:
+		return in.requestIndex(b, parts, rows), nil
+	case !r.byRow(in):
+		return in.ids(b, []wire.Rows{{Shopper: parts[0].Shopper, Count: 1}}, 1)
+	}
+	return in.ids(b, parts, rows)
+}
+
+// rankTogether returns an answer whose one output is the parts' scores.
+func (b *batch) rankTogether(parts []wire.Rows, parameters *tensor.RankingParameters) (answer tensor.Answer, err error) {
 	c := b.codec
-	p, err := b.rankingInputs(parts)
+	p, err := b.rankingInputs(parts, parameters)
 	if err != nil {
-		return nil, 0, err
+		return answer, err
 	}
 	fixed, want := c.ranker.fixed, c.scores
 	if c.declared.Ranking.Whole {
 		clear(p.ByRow)
 		fixed = 0
 	}
-	outputs, err := b.call(&p, fixed, c.ranker.takeScores)
+	oneWholeQuery := c.signature.Ranking.Whole || (b.unsplit && len(parts) == 1)
+	answer, err = b.call(&p, fixed, oneWholeQuery, c.ranker.takeScores)
 	if err != nil {
-		return nil, 0, err
+		return answer, err
 	}
 	if c.signature.Ranking.Widens && parts[0].Format.Precision == wire.FP64 {
 		want = wire.FP64
 	}
-	if t := &outputs[0]; t.Datatype != oip.Float(want) {
-		return nil, 0, AnswerError{fmt.Errorf("its output %q is %s, where it used to be %s", t.Name, t.Datatype, oip.Float(want))}
+	if t := &answer.Outputs[0]; t.Datatype != oip.Float(want) {
+		return answer, AnswerError{fmt.Errorf("its output %q is %s, where it used to be %s", t.Name, t.Datatype, oip.Float(want))}
 	}
-	return outputs[0].Raw[:p.Rows*want.Bytes()], want.Bytes(), nil // without those of the padding
+	return answer, nil
 }
 
 func (r *ranker) takeScores(response *oip.Response, rows int) ([]oip.Tensor, error) {
@@ -262,16 +327,21 @@ func (r *ranker) takeScores(response *oip.Response, rows int) ([]oip.Tensor, err
 	if t == nil || t.Len() != rows {
 		return nil, fmt.Errorf("its answer has no output %q with one score for each of %d products", name, rows)
 	}
-	return []oip.Tensor{{Name: name, Datatype: t.Datatype, Shape: []int64{int64(rows)}, Raw: t.Raw}}, nil
+	return []oip.Tensor{{Name: name, Datatype: t.Datatype, Shape: []int64{int64(rows)}, Raw: t.Raw, Parameters: t.Parameters}}, nil
+}
+
+// oneForEachRow returns a tensor with no elements yet, and room for one in each row.
+func (in input) oneForEachRow(b *batch, rows int) oip.Tensor {
+	t := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: []int64{int64(rows)}, Raw: b.buffer(rows * in.Datatype.Size())}
+	if len(in.Shape) == 2 {
+		t.Shape = append(t.Shape, 1)
+	}
+	return t
 }
 
 // ids gathers the shopper or the product of every row. It fails if the input can't hold one.
 func (in input) ids(b *batch, parts []wire.Rows, rows int) (oip.Tensor, error) {
-	size, largest := in.Datatype.Size(), largestID[in.Datatype]
-	t := oip.Tensor{Name: in.Name, Datatype: in.Datatype, Shape: []int64{int64(rows)}, Raw: b.buffer(rows * size)}
-	if len(in.Shape) == 2 {
-		t.Shape = append(t.Shape, 1)
-	}
+	t, size, largest := in.oneForEachRow(b, rows), in.Datatype.Size(), largestID[in.Datatype]
 	for _, p := range parts {
 		for row := range p.Count {
 			id := p.Shopper
@@ -297,7 +367,7 @@ func (in input) features(b *batch, parts []wire.Rows, rows int) (oip.Tensor, err
 	t.Raw = b.buffer(precision.Bytes() * rows * width)
 	for _, p := range parts {
 		sent := p.Format.Precision
-		for row := range slices.Chunk(p.Data, p.Format.RowBytes()) {
+		for row := range slices.Chunk(p.RowData(), p.Format.RowBytes()) {
 			row = row[p.Format.IDBytes:]
 			if sent == precision {
 				t.Raw = append(t.Raw, row...)

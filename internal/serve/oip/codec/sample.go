@@ -39,6 +39,9 @@ func (c *Codec) newSample() (tensor.Part, error) {
 		}
 	}
 	p, err := c.signature.Query(r.Inputs, r.Outputs)
+	if err == nil {
+		err = p.SetOptions(r.Options)
+	}
 	if err == nil && p.Rows == 0 {
 		err = errors.New("it has no rows")
 	}
@@ -142,5 +145,3 @@ func (c *Codec) findSizes(largest int, infer Infer) {
 	}
 	c.resizes = most
 }
-
-func request(p tensor.Part) *oip.Request { return &oip.Request{Inputs: p.Inputs, Outputs: p.Outputs} }

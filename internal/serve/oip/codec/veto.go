@@ -25,7 +25,7 @@ type experiment struct {
 	infer Infer
 	fixed int // unless it is 0, the one number of rows that the model takes
 	// take returns the outputs that are declared to have rows.
-	take func(r *oip.Response, rows int) ([]oip.Tensor, error)
+	take taker
 
 	disproof error
 	failure  error // of a call

@@ -48,6 +48,8 @@ type Client struct {
 	// PerQuery, PerRow, Repeat and SampleFile are the URL's settings that describe the model's tensors.
 	PerQuery, PerRow, Repeat []string
 	SampleFile               string
+	// KeepParameters is the URL's setting that names the response parameters which don't depend on the rows.
+	KeepParameters []string
 
 	target   *target
 	protocol protocol
@@ -73,6 +75,7 @@ func (c *Client) Reopen() (*Client, error) {
 
 func newClient(t *target) (c *Client, err error) {
 	c = &Client{Name: t.model, Version: t.version, PerQuery: t.perQuery, PerRow: t.perRow, Repeat: t.repeat, SampleFile: t.sampleFile, target: t}
+	c.KeepParameters = t.keepParameters
 	c.idPrefix = "larkspur-" + rand.Text()[:8] + "-"
 	if t.grpc {
 		c.protocol, err = newGRPC(t)

@@ -132,6 +132,9 @@ func (ch *channel) ready(ctx context.Context) error {
 }
 
 func (ch *channel) infer(ctx context.Context, request *oip.Request, traceparent string) (*oip.Response, error) {
+	if err := request.CheckProto(); err != nil {
+		return nil, err
+	}
 	if traceparent != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "traceparent", traceparent)
 	}

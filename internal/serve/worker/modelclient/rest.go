@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -72,8 +71,8 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 		m.header.Set("Traceparent", traceparent)
 	}
 	request.Binary = r.binary.Load()
-	if err := oip.CheckJSON(request.Inputs, request.Binary, nil); err != nil {
-		return nil, fmt.Errorf("the model server takes only JSON: %w", err)
+	if err := request.CheckJSON(); err != nil {
+		return nil, err
 	}
 	m.body = request.Write(m.header)
 	var response *oip.Response

@@ -31,7 +31,7 @@ var schemes = map[string]struct{ grpc, tls, unix bool }{
 }
 
 // settings are the keys of a URL's query. They are in the URL so that a start command can print them along with it.
-var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "sample_file", "answers_as"}
+var settings = []string{"token_file", "ca_file", "cert_file", "key_file", "server_name", "max_batch_size", "per_query", "per_row", "repeat", "keep_parameters", "sample_file", "answers_as"}
 
 var errTokenInClear = errors.New("a token goes to another host only by https or grpcs")
 
@@ -46,6 +46,7 @@ type target struct {
 	maxBatch         int
 	perQuery, perRow []string
 	repeat           []string
+	keepParameters   []string
 	sampleFile       string
 	answersAs        string
 	tokenFile        string
@@ -121,6 +122,7 @@ func (t *target) apply(query url.Values, useTLS bool, hostname string) (err erro
 		return strings.FieldsFunc(strings.Join(query[key], ","), func(c rune) bool { return c == ',' })
 	}
 	t.perQuery, t.perRow, t.repeat, t.sampleFile = names("per_query"), names("per_row"), names("repeat"), query.Get("sample_file")
+	t.keepParameters = names("keep_parameters")
 	t.tokenFile, t.answersAs = query.Get("token_file"), query.Get("answers_as")
 	return cmp.Or(err, t.readToken())
 }

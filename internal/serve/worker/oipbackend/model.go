@@ -68,7 +68,7 @@ func describe(ctx context.Context, client *modelclient.Client, names Names) (_ *
 	n := m.names
 	options := codec.Options{
 		Names:    codec.Names{Shopper: n.Shopper, Products: n.Products, Features: n.Features, Scores: n.Scores},
-		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat,
+		PerQuery: m.client.PerQuery, PerRow: m.client.PerRow, Repeat: m.client.Repeat, KeepParameters: m.client.KeepParameters,
 	}
 	config, err := m.client.Negotiate(ctx)
 	if err != nil {
@@ -145,7 +145,11 @@ func (m *Model) Score(ctx context.Context, parts []wire.Rows) (scores []byte, by
 // score is Score, with a trace to pass on to the server. shared says that other batches may hold other rows of its queries.
 func (m *Model) score(ctx context.Context, parts []wire.Rows, trace wire.Trace, shared bool) (scores []byte, by wire.Model, err error) {
 	var last *oip.Response
-	scores, err = m.Run(parts, func(request *oip.Request) (*oip.Response, error) {
+	run := m.RunUnsplit
+	if shared {
+		run = m.Run
+	}
+	scores, err = run(parts, func(request *oip.Request) (*oip.Response, error) {
 		response, err := m.infer(ctx, request, trace)
 		if err == nil && last != nil && last.Version != response.Version {
 			return nil, errChanged

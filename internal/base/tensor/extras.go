@@ -1,0 +1,113 @@
+package tensor
+
+import (
+	"errors"
+
+	"larkspur/internal/base/wire"
+)
+
+// Extras is what a ranking query carries once, beside its rows. It goes with each part of a split query.
+type Extras struct {
+	// RequestBytes mean nothing to the cluster. They may hold the shopper's history, say.
+	RequestBytes []byte
+	Parameters   RankingParameters
+}
+
+// RankingParameters has a ranking query's parameters by Place. Queries may share a call only if theirs are ==.
+type RankingParameters [places]Parameters
+
+// Place is what a ranking query's parameters belong to: one of its tensors, or the request.
+type Place byte
+
+// The places. Each is also the label of the column that holds its parameters.
+const (
+	OnShopper Place = iota
+	OnProducts
+	OnFeatures
+	OnRequestBytes
+	OnScores
+	OnRequest
+	places
+)
+
+// requestBytesLabel is that of the column which holds RequestBytes.
+const requestBytesLabel = 0xff
+
+// Check says why a model can't be sent the parameters, if it can't.
+func (s *RankingParameters) Check() error {
+	var check parameterCheck
+	check.addRequest(s[OnRequest])
+	for _, set := range s[:OnRequest] {
+		check.add(set)
+	}
+	if s[OnScores].Classifies() {
+		return errors.New("a ranking query's answer is a score for each product, so it can't ask for classification; send the model's own tensors")
+	}
+	return check.result()
+}
+
+// OrNil returns nil if there are no extras.
+func (e *Extras) OrNil() *Extras {
+	if len(e.RequestBytes) == 0 && e.Parameters == (RankingParameters{}) {
+		return nil
+	}
+	return e
+}
+
+// Size is the most bytes that AppendTo adds.
+func (e *Extras) Size() int {
+	const aroundColumn = 12 // bytes, which also cover the table's own header
+	size := aroundColumn + len(e.RequestBytes)
+	for _, set := range e.Parameters {
+		size += aroundColumn + len(set.encoded)
+	}
+	return size
+}
+
+// AppendTo copies the extras to the end of a whole ranking query that has none.
+func (e *Extras) AppendTo(rows *wire.Rows) {
+	if len(e.RequestBytes) > 0 {
+		rows.AddExtra([]byte{requestBytesLabel}, e.RequestBytes)
+	}
+	for place, set := range e.Parameters {
+		if !set.IsZero() {
+			rows.AddExtra([]byte{byte(place)}, []byte(set.encoded))
+		}
+	}
+}
+
+// ReadExtras returns the extras of a ranking query, or of a slice of one. RequestBytes point into the rows.
+func ReadExtras(rows *wire.Rows) (e Extras, err error) {
+	if rows.Extras() == nil {
+		return e, nil
+	}
+	e.RequestBytes = RequestBytes(rows)
+	for c := range rows.Extras().Columns(1) {
+		if isRequestBytes(c) {
+			continue
+		}
+		if len(c.Label) != 1 || Place(c.Label[0]) >= places {
+			return e, wire.ErrMalformed
+		}
+		e.Parameters[c.Label[0]], err = parseParameters(c.Data)
+		if err != nil {
+			return e, err
+		}
+	}
+	return e, e.Parameters.Check()
+}
+
+// RequestBytes returns those of a ranking query, or of a slice of one, or nil. They point into the rows.
+func RequestBytes(rows *wire.Rows) []byte {
+	if rows.Extras() == nil {
+		return nil
+	}
+	for c := range rows.Extras().Columns(1) {
+		if isRequestBytes(c) {
+			return c.Data
+		}
+	}
+	return nil
+}
+
+func isRequestBytes(c wire.Column) bool { return len(c.Label) == 1 && c.Label[0] == requestBytesLabel }
