@@ -30,24 +30,29 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 	return rest
 }
 
-// checkParameters verifies what follows the scores in a result's body. That is nothing, or else a table for each ranking
-// part, which holds the model's parameters.
-func checkParameters(parts []match.Part, rest []byte) (err error) {
-	if len(rest) == 0 {
-		return nil
+// cutParameters returns what follows that many bytes of scores in a result's body. That is nothing, or else a table for each
+// ranking part, which holds the model's parameters.
+func cutParameters(parts []match.Part, body []byte, scores int) (tables []byte, err error) {
+	if len(body) == scores {
+		return nil, nil
+	} else if len(body) < scores {
+		return nil, errScoreCount
 	}
+	rest := body[scores:]
 	for i := 0; i < len(parts) && err == nil; i++ {
 		if !owner(parts[i]).rows.Format.IsColumnar() {
 			_, rest, err = wire.CutTable(rest, parts[i].Count)
 		}
 	}
 	if err != nil || len(rest) > 0 {
-		return errors.New("a result with the wrong number of scores")
+		return nil, errScoreCount
 	}
-	return nil
+	return body[scores:], nil
 }
 
-// collectParameters is collect for a ranking part whose scores have just been stored, and for what checkParameters has passed.
+var errScoreCount = errors.New("a result with the wrong number of scores")
+
+// collectParameters is collect for a ranking part whose scores have just been stored, and for what cutParameters has returned.
 func (q *query) collectParameters(now time.Duration, model *wire.Model, p match.Part, tables []byte) (rest []byte) {
 	if len(tables) == 0 {
 		return nil
