@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/shoppers"
 	"larkspur/internal/base/wire"
 )
 
-// WholeWeight is what the weights of a model's versions sum to, so one unit is 0.5% of its shoppers. It is no
-// finer because dispatchers report the load of each unit.
-const WholeWeight = 200
+// WholeWeight is what the weights of a model's versions sum to. One unit is one place of its shoppers.
+const WholeWeight = shoppers.PlaceCount
 
 // Model is one model that a cluster serves. A configuration lists none until the operator first rolls one out. Until then
 // the cluster serves one model, in whichever versions its workers run.
@@ -23,6 +23,8 @@ type Model struct {
 	// Workload is what the rating assumes. Clients aren't sent it.
 	Workload *catalog.Workload `json:"workload,omitempty"`
 	Versions []ModelVersion    `json:"versions"`
+	// Salt is mixed into the hash that gives a shopper its place.
+	Salt uint64 `json:"salt,omitempty"`
 }
 
 // ModelVersion is one version of a Model.
@@ -30,6 +32,8 @@ type ModelVersion struct {
 	Version string `json:"version"`
 	// Weight is its part of the queries that name no version.
 	Weight int `json:"weight,omitempty"`
+	// Places are those whose shoppers it has. A model may list none: see shoppers.Held.
+	Places shoppers.Places `json:"places,omitzero"`
 	// Tag starts the names of its types. See catalog.Tagged.
 	Tag string `json:"tag,omitempty"`
 	// Dormant says that it has no machines, and needs none. It is kept for a rollback.
@@ -132,14 +136,26 @@ func Targets(name, version string) []uint64 {
 }
 
 // VersionFor returns the version that a shopper belongs to, as a Table finds it, or nil if none has a weight.
-func (m *Model) VersionFor(shopper uint64) (version *ModelVersion) {
-	place := placeOf(shopper, wire.Key(m.Name))
-	for i := range m.Versions {
-		if v := &m.Versions[i]; v.Weight > 0 && place >= 0 {
-			version, place = v, place-v.Weight
+func (m *Model) VersionFor(shopper uint64) *ModelVersion {
+	place := shoppers.Place(shopper, m.salt())
+	for i, places := range m.places() {
+		if places.Has(place) {
+			return &m.Versions[i]
 		}
 	}
-	return version
+	return nil
+}
+
+// salt has the model's name in it, so that the same shoppers aren't every model's canaries.
+func (m *Model) salt() uint64 { return wire.Key(m.Name) ^ m.Salt }
+
+// places returns the places that each version holds.
+func (m *Model) places() []shoppers.Places {
+	listed, weights := make([]shoppers.Places, len(m.Versions)), make([]int, len(m.Versions))
+	for i := range m.Versions {
+		listed[i], weights[i] = m.Versions[i].Places, m.Versions[i].Weight
+	}
+	return shoppers.Held(listed, weights)
 }
 
 // IDs lists every version as NAME/VERSION.
@@ -173,10 +189,24 @@ type Table[T any] struct {
 
 // choice has the versions that may score the queries with one target.
 type choice[T any] struct {
-	named    bool   // the target names a version
-	salt     uint64 // so that the same shoppers aren't every model's canaries
+	named    bool // the target names a version
+	salt     uint64
 	versions []T
-	upTo     []int // the sum of the weights up to each
+	holders  *[WholeWeight]uint8 // the index in versions for each place; nil if there is only one
+}
+
+// add lists a version that holds some places.
+func (c *choice[T]) add(version T, places *shoppers.Places) {
+	c.versions = append(c.versions, version)
+	if len(c.versions) == 1 {
+		return
+	}
+	if c.holders == nil {
+		c.holders = new([WholeWeight]uint8)
+	}
+	for place := range places.All() {
+		c.holders[place] = uint8(len(c.versions) - 1)
+	}
 }
 
 // NewTable indexes the routes. It calls of once for each version.
@@ -184,16 +214,15 @@ func NewTable[T any](r *Routes, of func(*Model, *ModelVersion) T) *Table[T] {
 	t := &Table[T]{map[uint64]*choice[T]{}}
 	for i := range r.Models {
 		m := &r.Models[i]
-		names, weighted, sum := append([]string{m.Name}, m.Aliases...), &choice[T]{salt: wire.Key(m.Name)}, 0
+		names, weighted := append([]string{m.Name}, m.Aliases...), &choice[T]{salt: m.salt()}
 		if i == 0 {
 			names = append(names, "")
 		}
-		for j := range m.Versions {
+		for j, places := range m.places() {
 			v := &m.Versions[j]
 			value := of(m, v)
-			if v.Weight > 0 {
-				sum += v.Weight
-				weighted.versions, weighted.upTo = append(weighted.versions, value), append(weighted.upTo, sum)
+			if places.Len() > 0 {
+				weighted.add(value, &places)
 			}
 			t.choices[wire.Preferred(m.Name, v.Version)] = &choice[T]{salt: weighted.salt, versions: []T{value}}
 			for _, name := range names {
@@ -201,7 +230,7 @@ func NewTable[T any](r *Routes, of func(*Model, *ModelVersion) T) *Table[T] {
 			}
 		}
 		for _, name := range names {
-			if sum > 0 {
+			if len(weighted.versions) > 0 {
 				t.choices[wire.Target(name, "")] = weighted
 			}
 		}
@@ -214,9 +243,6 @@ const Named = -1
 
 // Find returns the version for a query's target and shopper, and the shopper's place. It is not ok if the cluster has no
 // such model or version.
-//
-// Each shopper has a fixed place between 0 and WholeWeight, and the versions divide that range in their order. So a
-// shopper stays with one version while the weights stand, and changes version once in a rollout.
 func (t *Table[T]) Find(target, shopper uint64) (version T, place int, ok bool) {
 	c := t.choices[target]
 	switch {
@@ -225,18 +251,9 @@ func (t *Table[T]) Find(target, shopper uint64) (version T, place int, ok bool) 
 	case c.named:
 		return c.versions[0], Named, true
 	}
-	i, place := 0, placeOf(shopper, c.salt)
-	for i < len(c.versions)-1 && place >= c.upTo[i] {
-		i++
+	place = shoppers.Place(shopper, c.salt)
+	if c.holders == nil {
+		return c.versions[0], place, true
 	}
-	return c.versions[i], place, true
-}
-
-func placeOf(shopper, salt uint64) int { return int(scramble(shopper^salt) % WholeWeight) }
-
-// scramble is the finalizer of SplitMix64, so that IDs which count up, or are all even, spread evenly.
-func scramble(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+	return c.versions[c.holders[place]], place, true
 }

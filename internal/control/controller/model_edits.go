@@ -91,9 +91,10 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 	// A second command for the rollout that is under way changes its pace, and keeps what a rollback returns to.
 	// So does one that overtakes a rollback.
 	if !m.Rollout.active() {
-		for i := range m.Versions {
-			m.Versions[i].Before = m.Versions[i].Weight
-		}
+		m.markStart()
+	}
+	if !m.Rollout.active() || m.Rollout.Version != e.Version {
+		m.drawFor(e.Version)
 	}
 	if known != nil && known.Before == config.WholeWeight {
 		return fmt.Errorf("%v has all the queries, or is getting them back. To share them, roll out the version that should get the rest", e.ModelID)
@@ -150,7 +151,7 @@ func (l *leader) listFirst(d *draft, next catalog.ModelID) error {
 	if !s.RealModel {
 		names[0], names[1] = names[1], names[0]
 	}
-	m := Model{Name: names[0], Features: s.Catalog.Features, Versions: []ModelVersion{{Version: first.Version, Weight: config.WholeWeight, Goal: config.WholeWeight}}}
+	m := Model{Name: names[0], Features: s.Catalog.Features, Bytes: s.Catalog.Bytes, Versions: []ModelVersion{{Version: first.Version, Weight: config.WholeWeight, Goal: config.WholeWeight}}}
 	if err := (catalog.ModelID{Model: m.Name, Version: first.Version}).Check(); err != nil {
 		return fmt.Errorf("the model that the machines run now: %w", err)
 	}
@@ -173,7 +174,8 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 	case len(s.Models) == maxModels:
 		return fmt.Errorf("a cluster may have %d models", maxModels)
 	}
-	m := Model{Name: e.Model, Features: cmp.Or(e.Catalog, &s.Catalog).Features}
+	profiles := cmp.Or(e.Catalog, &s.Catalog)
+	m := Model{Name: e.Model, Features: profiles.Features, Bytes: profiles.Bytes}
 	m.Traffic = &Traffic{Workload: *s.DeclaredWorkload(), Reserve: new(s.ReserveState())}
 	if w := &m.Traffic.Workload; e.Deadline != 0 || e.Products != 0 {
 		class := slices.MaxFunc(w.Classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) })
@@ -208,6 +210,9 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 		if e.Catalog != nil {
 			known := catalog.Catalog{Types: slices.Concat(profiles.Types, s.Catalog.Types)} // the model's own offers come first
 			profiles, profiled = withProfiles(retagged(known, ""), e.Catalog), true
+			// The versions that serve meanwhile still carry what they did.
+			m.Bytes = catalog.Bytes{Row: max(m.Bytes.Row, e.Catalog.Bytes.Row), Request: max(m.Bytes.Request, e.Catalog.Bytes.Request)}
+			s.Catalog.Bytes = s.Model("").Bytes
 		}
 		if v == nil {
 			m.Versions = append(m.Versions, ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
@@ -310,10 +315,8 @@ func rollBack(d *draft, e *RollbackEdit) error {
 	m.Rollout.Now = e.Now && slices.ContainsFunc(m.Versions, func(v ModelVersion) bool {
 		return v.Goal > v.Weight && len(d.base.VersionRating(m, &v).Healthy) == 0
 	})
-	for i := range m.Versions {
-		if v := &m.Versions[i]; e.Now && !m.Rollout.Now {
-			v.Weight = v.Goal
-		}
+	if e.Now && !m.Rollout.Now {
+		m.setWeights(m.each(goal))
 	}
 	d.note("%s/%s to be rolled back", m.Name, m.Rollout.Version)
 	return nil

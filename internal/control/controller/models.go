@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/reserve"
 )
@@ -15,7 +16,7 @@ import (
 // A machine runs one version of one model. The settings list no models until the operator first rolls one out. From then
 // on the saved catalog has a copy of each type for each model version (catalog.Tagged), and the leader keeps a pool for
 // each version by the same rules as for a whole cluster. narrow.go shows those rules one version at a time, allowance.go
-// divides the budget, rollout.go and weights.go move the weights, and canary.go judges a canary.
+// divides the budget, rollout.go and weights.go move the weights, arms.go says whose shoppers move, and canary.go judges a canary.
 //
 // In these files a "version" is a model's, and not the configuration's.
 
@@ -26,8 +27,10 @@ const maxModels, maxModelVersions = 16, 8
 type Model struct {
 	Name string `json:"name"`
 	// Aliases are as in config.Model.
-	Aliases  []string `json:"aliases,omitempty"`
-	Features int      `json:"features,omitempty"`
+	Aliases []string `json:"aliases,omitempty"`
+	// Features and Bytes are as in a catalog.
+	Features int           `json:"features,omitempty"`
+	Bytes    catalog.Bytes `json:"bytes,omitzero"`
 	// Traffic is nil for the first model, whose traffic is in the Settings' own fields.
 	Traffic  *Traffic       `json:"traffic,omitempty"`
 	Versions []ModelVersion `json:"versions"`
@@ -36,6 +39,11 @@ type Model struct {
 	HoldQPS float64 `json:"hold_qps,omitempty"`
 	// Spread was last measured while it had several versions.
 	Spread Spread `json:"spread,omitempty"`
+	// Control names the version that experiments take their shoppers from. Read it with control.
+	Control string `json:"control,omitempty"`
+	// Seed is as in a shoppers.Split, and Salt as in a config.Model.
+	Seed uint64 `json:"seed,omitempty"`
+	Salt uint64 `json:"salt,omitempty"`
 }
 
 // Traffic has the Settings that each model has for itself.
@@ -67,6 +75,9 @@ type ModelVersion struct {
 	Weight int `json:"weight,omitempty"`
 	Goal   int `json:"goal,omitempty"`
 	Before int `json:"before,omitempty"`
+	// Places and PlacesBefore go with Weight and Before. Read them with Model.split, and move them with Model.setWeights.
+	Places       shoppers.Places `json:"places,omitzero"`
+	PlacesBefore shoppers.Places `json:"places_before,omitzero"`
 	// Ahead is the weight that it gained, or lost if negative, only because the versions that lose were short of machines.
 	// That move is undone if their machines come back.
 	Ahead int `json:"ahead,omitempty"`
@@ -296,10 +307,13 @@ func (c *Config) listModels() (models []config.Model) {
 	for i := range s.Models {
 		m := &s.Models[i]
 		t := s.TrafficOf(m)
-		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(cmp.Or(t.Declared, &t.Workload)), Workload: &t.Workload}
-		for j := range m.Versions {
+		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(cmp.Or(t.Declared, &t.Workload)), Workload: &t.Workload, Salt: m.Salt}
+		for j, places := range m.places() {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: v.Tag, Dormant: c.dormant(m, v)}
+			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
+				version.Places = places
+			}
 			if len(s.Tenants) > 0 {
 				version.RatedPart = (&Config{Settings: s.narrowed(m, v.Tag), Rating: c.VersionRating(m, v)}).ratedPart()
 			}

@@ -26,7 +26,7 @@ func (l *leader) advanceRollout(d *draft, name string, ratings map[string]Rating
 		l.followMachines(d, m, ratings)
 		m = d.settings().Model(name)
 	}
-	if l.watcherOf(m).places.samples >= minSpreadSamples || !d.base.shared(m) || m.Rollout.Phase == RollingBack {
+	if l.watcherOf(m).places.measures(m) || !d.base.shared(m) || m.Rollout.Phase == RollingBack {
 		l.moveWeights(d, m, ratings)
 		m = d.settings().Model(name)
 	}
@@ -85,22 +85,6 @@ func (c *Controller) RolloutDetail(m *Model) string {
 		}
 	}
 	return ""
-}
-
-// aim sets the goals so that the rollout's version has a weight, and the others share the rest as they did before.
-func (m *Model) aim(weight int) {
-	rolled := m.Version(m.Rollout.Version)
-	rest, others := config.WholeWeight-weight, config.WholeWeight-rolled.Before
-	for i := range m.Versions {
-		v := &m.Versions[i]
-		v.Ahead = 0
-		if v == rolled {
-			v.Goal = weight
-		} else {
-			v.Goal = rest * v.Before / max(1, others)
-			rest, others = rest-v.Goal, others-v.Before
-		}
-	}
 }
 
 func (m *Model) rollBack() {

@@ -12,6 +12,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
@@ -185,13 +186,15 @@ func TestABusyShopperIsRentedFor(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 3000))
 	r.qps = func(time.Duration) float64 { return 3000 }
+	var busy uint8
 	r.edit = func(s *config.Summary) {
 		s.Places = map[string][]uint32{"ranker": slices.Repeat([]uint32{100}, whole)}
-		s.Places["ranker"][whole-1] += 5000 // a fifth of the load, at a place that the canary gets
+		s.Places["ranker"][busy] += 5000 // a fifth of the load
 	}
 	edit := rolloutOf("ranker/2")
 	edit.Rollout.Weight = whole / 20
 	r.change(edit)
+	busy = shoppers.Order(r.model("").Seed)[whole/20-1] // the last place that the canary gets
 	r.awaitPhase(Done, time.Minute)
 	m := r.model("")
 	rated := r.leader().Config().VersionRating(m, m.Version("2")).QPS

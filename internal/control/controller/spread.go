@@ -2,8 +2,10 @@ package controller
 
 import (
 	"math"
+	"slices"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/observe"
 )
 
@@ -27,24 +29,23 @@ const (
 	minSpreadSamples = 2
 )
 
-// share returns the part of the load at the places from one up to another.
-func (s Spread) share(from, to int) float64 {
-	if len(s) != config.WholeWeight || to-from == config.WholeWeight {
-		return float64(to-from) / config.WholeWeight
+// share returns the part of the load at some places.
+func (s Spread) share(places *shoppers.Places) float64 {
+	if n := places.Len(); len(s) != config.WholeWeight || n == config.WholeWeight {
+		return float64(n) / config.WholeWeight
 	}
 	sum := 0
-	for _, part := range s[from:to] {
-		sum += part
+	for place := range places.All() {
+		sum += s[place]
 	}
 	return min(1, float64(sum)/1e6)
 }
 
 // shares returns each version's part of the load, at those weights.
 func (m *Model) shares(weight func(*ModelVersion) int) map[string]float64 {
-	shares, from := map[string]float64{}, 0
-	for i := range m.Versions {
-		to := from + weight(&m.Versions[i])
-		shares[m.Versions[i].Version], from = m.Spread.share(from, to), to
+	shares := map[string]float64{}
+	for i, places := range m.split().At(m.each(weight)) {
+		shares[m.Versions[i].Version] = m.Spread.share(&places)
 	}
 	return shares
 }
@@ -57,7 +58,11 @@ func before(v *ModelVersion) int  { return v.Before }
 type places struct {
 	products [config.WholeWeight]float64 // fading by spreadMemory
 	samples  int
+	salt     uint64 // the model's, when they were counted
 }
+
+// measures reports whether enough has been counted to move the model's weights by.
+func (p *places) measures(m *Model) bool { return p.salt == m.Salt && p.samples >= minSpreadSamples }
 
 func (p *places) hear(products []uint32) {
 	for place, n := range products[:min(len(products), len(p.products))] {
@@ -68,8 +73,8 @@ func (p *places) hear(products []uint32) {
 // followSpread saves a model's spread if the measured one differs.
 func (l *watcher) followSpread(d *draft, m *Model, sample observe.Sample) {
 	p, total := &l.places, 0.0
-	if !d.base.shared(m) {
-		*p = places{}
+	if !d.base.shared(m) || p.salt != m.Salt {
+		*p = places{salt: m.Salt}
 		return
 	}
 	for _, n := range p.products {
@@ -84,15 +89,25 @@ func (l *watcher) followSpread(d *draft, m *Model, sample observe.Sample) {
 	}
 	p.samples += count(sample.Heard)
 	queries := total / d.settings().TrafficOf(m).Workload.MeanSize()
-	differs := func(from, to int) bool {
-		was, is := m.Spread.share(from, to), measured.share(from, to)
+	differs := func(places shoppers.Places) bool {
+		was, is := m.Spread.share(&places), measured.share(&places)
 		return math.Abs(is-was) > max(minSpreadDrift*is, spreadSigmas*math.Sqrt(sizeVariance*max(is, was)/max(1, queries)))
 	}
-	for cut := 1; cut < config.WholeWeight && total > 0; cut++ {
-		if differs(0, cut) || differs(cut, config.WholeWeight) {
-			d.editModel(m.Name).Spread = measured
-			d.note("%s: the load's spread over the shoppers has changed", m.Name)
-			return
+	if total > 0 && slices.ContainsFunc(m.placesAhead(), differs) {
+		d.editModel(m.Name).Spread = measured
+		d.note("%s: the load's spread over the shoppers has changed", m.Name)
+	}
+}
+
+// placesAhead returns the sets of places that the model's versions hold now, or may come to hold in the latest rollout
+// and its rollback. Only their loads matter.
+func (m *Model) placesAhead() []shoppers.Places {
+	s, split := scales{Model: m}, m.split()
+	sets := slices.Concat(split.Now, split.Before)
+	for i, v := range m.Versions {
+		for gain := 1; gain <= v.Goal-v.Weight; gain++ {
+			sets = append(sets, split.At(s.give(m.weights(), i, gain))...)
 		}
 	}
+	return sets
 }

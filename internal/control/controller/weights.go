@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"larkspur/internal/base/shoppers"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 // scales weighs one model's versions against their ratings. Its slices are in the order of the versions.
 type scales struct {
 	*Model
+	places  *shoppers.Split
 	ratings []Rating
 	hold    float64 // the rating to keep
 	// away marks the versions whose machines may be back at any moment, so that their rating is no reason to move a weight.
@@ -37,7 +40,7 @@ func (m *Model) ahead() bool {
 }
 
 func (l *leader) scalesOf(d *draft, m *Model, ratings map[string]Rating) scales {
-	s := scales{Model: m, hold: d.settings().demandOf(m)}
+	s := scales{Model: m, places: m.split(), hold: d.settings().demandOf(m)}
 	if m.HoldQPS > 0 {
 		s.hold = min(s.hold, max(m.HoldQPS, d.base.ModelRating(m))) // it may have reached more since that was noted
 	}
@@ -85,8 +88,9 @@ func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
 		return
 	}
 	m = d.editModel(m.Name)
+	m.setWeights(next)
 	for i := range next {
-		m.Versions[i].Weight, m.Versions[i].Ahead = next[i], ahead[i]
+		m.Versions[i].Ahead = ahead[i]
 	}
 	if v := m.Version(m.Rollout.Version); moved && v != nil {
 		d.note("%s has %s of the shoppers", m.ID(v), Percent(v.Weight))
@@ -120,13 +124,11 @@ func (l *leader) away(d *draft, v *ModelVersion, r Rating) bool {
 
 // holds returns the model's load at which each version reaches its rating, at some weights.
 func (s *scales) holds(weights []int) (holds []float64) {
-	from := 0
-	for i, v := range s.Versions {
+	for i, places := range s.places.At(weights) {
 		holds = append(holds, math.Inf(1))
 		if weights[i] > 0 {
-			holds[i] = max(0, s.ratings[i].QPS-v.DemandQPS) / s.Spread.share(from, from+weights[i])
+			holds[i] = max(0, s.ratings[i].QPS-s.Versions[i].DemandQPS) / s.Spread.share(&places)
 		}
-		from += weights[i]
 	}
 	return holds
 }
