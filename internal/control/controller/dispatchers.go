@@ -2,7 +2,9 @@ package controller
 
 import (
 	"cmp"
+	"math"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 )
 
@@ -16,8 +18,25 @@ func (l *leader) dispatchersRating(d *draft) float64 {
 		c := l.health.cells[member.Name]
 		reporting += count(!l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter)
 	}
-	s := d.settings()
-	return l.gauges.dispatchers.Speed(s.Protocol) * plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}.Rating(s.Protocol, &s.Catalog, &s.Workload)
+	s, layout := d.settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}
+	return l.gauges.dispatchers.Speed(s.Protocol) * s.overModels(layout.Rating)
+}
+
+// overModels returns a rate of the dispatchers', for the models' queries in the mix of their demands. Each model's queries
+// take the time that its own sizes and bytes do.
+func (s *Settings) overModels(rate func(catalog.Protocol, *catalog.Catalog, *catalog.Workload) float64) float64 {
+	var queries, seconds float64
+	for i := range s.Models {
+		m := &s.Models[i]
+		if t := s.TrafficOf(m); t.DemandQPS > 0 {
+			queries += t.DemandQPS
+			seconds += t.DemandQPS / rate(s.Protocol, &catalog.Catalog{Features: m.Features, Bytes: m.Bytes}, &t.Workload)
+		}
+	}
+	if len(s.Models) <= 1 || queries == 0 {
+		return rate(s.Protocol, &s.Catalog, &s.Workload)
+	}
+	return math.Floor(queries / seconds)
 }
 
 // limitToDispatchers makes a draft's rating the lesser of its machines' and its dispatchers'.

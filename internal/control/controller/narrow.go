@@ -40,7 +40,7 @@ func (s *Settings) narrowed(m *Model, tags ...string) Settings {
 	n := *s
 	n.setTraffic(s.TrafficOf(m))
 	n.Models, n.Catalog, n.Speeds, n.Retiring = nil, s.Catalog.Only(tags...), maps.Clone(s.Speeds), slices.DeleteFunc(slices.Clone(s.Retiring), outside)
-	n.Catalog.Features = m.Features
+	n.Catalog.Features, n.Catalog.Bytes = m.Features, m.Bytes
 	maps.DeleteFunc(n.Speeds, func(name string, _ float64) bool { return outside(name) })
 	return n
 }
@@ -73,12 +73,13 @@ func (d *draft) withModel(m *Model, tags []string, edit func()) {
 	}
 	m = d.editModel(m.Name)
 	s := d.editSettings()
-	m.Features = after.Catalog.Features
+	m.Features, m.Bytes = after.Catalog.Features, after.Catalog.Bytes
 	if m.Traffic != nil {
 		m.Traffic = after.traffic()
 	} else {
 		s.setTraffic(after.traffic())
-		s.Catalog.Name, s.Catalog.Features, s.Pool = after.Catalog.Name, m.Features, after.Pool
+		s.Catalog.Name, s.Pool = after.Catalog.Name, after.Pool
+		s.Catalog.Features, s.Catalog.Bytes = m.Features, m.Bytes
 	}
 	s.replaceTypes(tags, after)
 }
