@@ -69,20 +69,21 @@ func (c *profileCmd) Run(ctx context.Context) error {
 	if features < 0 {
 		return errors.New("the model doesn't say what it takes: pass --features, or name a sample_file in its URL")
 	}
-	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, features)}
-	model, err = model.Probe(ctx, c.Largest, &trial)
+	s, err := c.study(ctx, model, features, c.Largest)
+	if err == nil && s.weight.Largest < s.largest {
+		fmt.Fprintf(os.Stderr, "timing batches of up to %d products, in place of --largest: a query's inputs may take %d MiB, and a batch's outputs %d MiB\n",
+			s.weight.Largest, wire.MaxRowBytes>>20, wire.MaxAnswerBytes>>20)
+		s, err = c.study(ctx, model, features, s.weight.Largest)
+	}
 	if err != nil {
 		return err
-	} else if doubt := model.Doubt(); doubt != nil {
+	}
+	model = s.model
+	if doubt := model.Doubt(); doubt != nil {
 		fmt.Fprintln(os.Stderr, "queries go whole, so each takes a call of its own:", doubt)
 	}
 	if model.GuessesSize() {
 		fmt.Fprintf(os.Stderr, "each query of this model takes a call of its own; timing queries of %d products (--query-size)\n", c.QuerySize)
-	}
-	batches := func(products int) []wire.Rows { return model.Sample(products, c.QuerySize) }
-	if !model.OwnSample() {
-		ranking := profile.Ranking(max(c.Largest, model.Fit(1)), features, model.Precision())
-		batches = func(products int) []wire.Rows { return ranking(model.Fit(products)) }
 	}
 	limitThreads(c.Slots)
 	ctx, stopWorker := context.WithCancel(ctx)
@@ -91,17 +92,43 @@ func (c *profileCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	t, err := profile.Measure(ctx, profile.Live(timer, batches), profile.Options{
-		Largest: model.Largest(c.Largest), Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
+	t, err := profile.Measure(ctx, profile.Live(timer, s.batches), profile.Options{
+		Largest: s.largest, Slots: c.Slots, Repeats: c.Repeats, Duty: c.Duty, Soak: c.Soak,
 		Progress: func(stage string) { fmt.Fprintln(os.Stderr, stage) },
 	})
 	if err != nil {
 		return err
 	}
 	t.Name, t.Price, t.Whole = c.Type, catalog.FromUSD(c.USDPerHour), model.Whole()
+	measured := catalog.Catalog{Name: t.Name, Features: features, Bytes: s.weight.Bytes, Real: true, Types: []catalog.Type{t}}
 	if c.JSON {
-		return json.NewEncoder(os.Stdout).Encode(catalog.Catalog{Name: t.Name, Features: features, Real: true, Types: []catalog.Type{t}})
+		return json.NewEncoder(os.Stdout).Encode(measured)
 	}
-	_, err = fmt.Print(profile.YAML(&t, features))
+	_, err = fmt.Print(profile.YAML(&measured))
 	return err
+}
+
+// studied is a model that is ready to be timed in batches of up to largest products.
+type studied struct {
+	model   *oipbackend.Model
+	batches profile.Batches
+	largest int
+	weight  profile.Weight
+}
+
+// study finds out which queries a model takes, and weighs them.
+func (c *profileCmd) study(ctx context.Context, unprobed *oipbackend.Model, features, largest int) (studied, error) {
+	trial := oipbackend.Trial{Shopper: 1, Product: 1, Features: make([]float64, features)}
+	model, err := unprobed.Probe(ctx, largest, &trial)
+	if err != nil {
+		return studied{}, err
+	}
+	s := studied{model: model, largest: model.Largest(largest)}
+	s.batches = func(products int) []wire.Rows { return model.Sample(products, c.QuerySize) }
+	if !model.OwnSample() {
+		ranking := profile.Ranking(max(largest, model.Fit(1)), features, model.Precision())
+		s.batches = func(products int) []wire.Rows { return ranking(model.Fit(products)) }
+	}
+	s.weight, err = profile.Weigh(ctx, model.Score, s.batches, s.largest)
+	return s, err
 }

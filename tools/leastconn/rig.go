@@ -115,7 +115,7 @@ func (r *rig) profile() (err error) {
 	}
 	joined := ""
 	for _, c := range profiles {
-		head, entry, _ := strings.Cut(profile.YAML(&c.Types[0], c.Features), "types:\n")
+		head, entry, _ := strings.Cut(profile.YAML(&c), "types:\n")
 		joined = cmp.Or(joined, head+"types:\n") + entry
 		curve := c.Types[0].Curve
 		fmt.Printf("%s: %v for 1 product, %v for %d, ±%.0f%%\n",

@@ -161,7 +161,7 @@ func TestANeighborsSpellsAreNoKneeAndNoError(t *testing.T) {
 func throughAFile(t *testing.T, measured *catalog.Type) catalog.Type {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "catalog.yaml")
-	if err := os.WriteFile(path, []byte(profile.YAML(measured, 7)), 0o600); err != nil {
+	if err := os.WriteFile(path, []byte(profile.YAML(&catalog.Catalog{Name: "measured", Features: 7, Types: []catalog.Type{*measured}})), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	c, err := catalog.Read(path)

@@ -8,10 +8,15 @@ import (
 	"larkspur/internal/base/catalog"
 )
 
-// YAML returns the catalog of a real model, which holds one measured type, and has its name.
-func YAML(t *catalog.Type, features int) string {
+// YAML returns the text of a real model's catalog, which holds one measured type.
+func YAML(c *catalog.Catalog) string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "name: %q\nfeatures: %d\nreal: true\ntypes:\n", t.Name, features)
+	fmt.Fprintf(&b, "name: %q\nfeatures: %d\n", c.Name, c.Features)
+	if c.Bytes != (catalog.Bytes{}) {
+		fmt.Fprintf(&b, "row_bytes: %d\nrequest_bytes: %d\n", c.Bytes.Row, c.Bytes.Request)
+	}
+	b.WriteString("real: true\ntypes:\n")
+	t := &c.Types[0]
 	fmt.Fprintf(&b, "  - name: %q\n    usd_per_hour: %.6f\n    slots: %d\n", t.Name, t.Price.USD(), t.Slots)
 	points := make([]string, len(t.Curve))
 	for i, p := range t.Curve {
