@@ -16,19 +16,26 @@ groups:
             max by (job) (larkspur_rated_qps) == 0
             or sum by (job) (larkspur_machines{state="serving"}) == 0
             or max by (job) (larkspur_saved_version) == 0
-          ) unless max by (job) (larkspur_budget_dollars) == 0
+            or on (job) (
+              max by (job, model) (larkspur_model_rated_qps) == 0 and max by (job, model) (larkspur_model_version_weight_ratio) > 0
+            )
+          ) unless on (job) max by (job) (larkspur_budget_dollars) == 0
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: The pool serves nothing, though there is a budget. See 'larkspur status' and the leader's log.
+          summary: >-
+            {{ or $labels.model "The pool" }} serves nothing, though there is a budget. See 'larkspur status' and the leader's log.
       - alert: LarkspurNothingAnswered
         expr: |
           sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m])) == 0
           and sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) > 0
+          or on (job)
+          sum by (job, model) (rate(larkspur_model_queries_total{outcome="in_time"}[1m])) == 0
+          and sum by (job, model) (rate(larkspur_model_queries_total{outcome!="rejected"}[1m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: Queries arrive, and none is answered in time.
+          summary: "Queries arrive{{ with $labels.model }} for {{ . }}{{ end }}, and none is answered in time."
       - alert: LarkspurMostQueriesInvalid
         expr: sum by (job) (rate(larkspur_queries_total{outcome="invalid"}[1m])) / sum by (job) (rate(larkspur_queries_total[1m])) > 0.5
         for: 2m
@@ -61,19 +68,37 @@ groups:
         annotations:
           summary: "The leader doesn't hear from {{ $labels.dispatcher }}. Restart it, or remove it from the roster."
 
+  # Each version of each model has its own machines, and so is judged by its own rating. The whole cluster is judged too: it
+  # has no models until its first rollout, and its dispatchers can limit them all.
   - name: in-time
     rules:
       - record: job:offered_qps:rate1m
         expr: sum by (job) (rate(larkspur_offered_queries_total[1m]))
+      - record: job:offered_qps:above_rating
+        expr: job:offered_qps:rate1m > max by (job) (larkspur_rated_qps)
+      - record: job_model_version:offered_qps:above_rating
+        expr: |
+          sum by (job, model, version) (rate(larkspur_model_queries_total[1m]))
+            > max by (job, model, version) (larkspur_model_version_rated_qps)
       - alert: LarkspurLateAtRatedLoad
         expr: |
-          sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m]))
-            / sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) < 0.99
-          and job:offered_qps:rate1m <= max by (job) (larkspur_rated_qps)
+          (
+            sum by (job, model, version) (rate(larkspur_model_queries_total{outcome="in_time"}[1m]))
+              / sum by (job, model, version) (rate(larkspur_model_queries_total{outcome!="rejected"}[1m])) < 0.99
+            unless job_model_version:offered_qps:above_rating
+            unless on (job) (job:offered_qps:above_rating and on (job) larkspur_dispatchers_limit_rating == 1)
+          ) or on (job) (
+            sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m]))
+              / sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) < 0.99
+            and job:offered_qps:rate1m <= max by (job) (larkspur_rated_qps)
+            unless on (job) job_model_version:offered_qps:above_rating
+          )
         for: 1m # longer than one excused window stays in the rate
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of queries are in time, though the load is within the rating."
+          summary: >-
+            Only {{ $value | humanizePercentage }} of queries{{ with $labels.model }} for {{ . }}/{{ $labels.version }}{{ end }}
+            are in time, though the load is within the rating.
       - alert: LarkspurWorkerUnwell
         # Without its state, so that one which goes from slow to ejected and back stays one alert.
         expr: max by (job, worker) (larkspur_worker_troubled{state!="gone"})
@@ -82,11 +107,13 @@ groups:
         annotations:
           summary: "{{ $labels.worker }} is slow, silent or ejected. 'larkspur workers --troubled' says why."
       - alert: LarkspurLoadAboveRating
-        expr: job:offered_qps:rate1m > max by (job) (larkspur_rated_qps)
+        expr: job_model_version:offered_qps:above_rating or on (job) job:offered_qps:above_rating
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: The load is above the rating, and the excess is refused. Raise the demand or the budget.
+          summary: >-
+            The load{{ with $labels.model }} of {{ . }}/{{ $labels.version }}{{ end }} is above the rating, and the excess is refused.
+            Raise the demand or the budget.
 
   - name: saved-configurations
     rules:

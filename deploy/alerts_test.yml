@@ -195,3 +195,78 @@ tests:
           - {labels: '{alertname="LarkspurWorkerUnwell",worker="gpu-7"}', value: 1}
           - {labels: '{alertname="LarkspurRegistrarStalled",registrar="frozen"}', value: 1}
           - {labels: '{alertname="LarkspurRegistrarStalled",registrar="stalling"}', value: 1}
+
+  - name: each model is judged by its own rating
+    interval: 15s
+    input_series:
+      # The sum is within the rating, and over 99% in time.
+      - {series: 'larkspur_controller_leading{job="hidden"}', values: 1+0x40}
+      - {series: 'larkspur_rated_qps{job="hidden"}', values: 20160+0x40}
+      - {series: 'larkspur_offered_queries_total{job="hidden"}', values: 0+153150x40}
+      - {series: 'larkspur_queries_total{job="hidden",outcome="in_time"}', values: 0+152310x40}
+      - {series: 'larkspur_queries_total{job="hidden",outcome="overloaded"}', values: 0+840x40}
+      - {series: 'larkspur_model_rated_qps{job="hidden",model="ranker"}', values: 20000+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="hidden",model="ranker",version="1"}', values: 20000+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="hidden",model="ranker",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="ranker",version="1",outcome="in_time"}', values: 0+150000x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="ranker",version="1",outcome="rejected"}', values: 0+7500x40}
+      - {series: 'larkspur_model_rated_qps{job="hidden",model="ads"}', values: 60+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="hidden",model="ads",version="1"}', values: 60+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="hidden",model="ads",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="ads",version="1",outcome="in_time"}', values: 0+960x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="ads",version="1",outcome="refused"}', values: 0+540x40}
+      - {series: 'larkspur_model_rated_qps{job="hidden",model="slow"}', values: 100+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="hidden",model="slow",version="1"}', values: 100+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="hidden",model="slow",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="slow",version="1",outcome="in_time"}', values: 0+1350x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="slow",version="1",outcome="missed"}', values: 0+150x40}
+      - {series: 'larkspur_model_rated_qps{job="hidden",model="down"}', values: 0+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="hidden",model="down",version="1"}', values: 0+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="hidden",model="down",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="down",version="1",outcome="in_time"}', values: 0+0x40}
+      - {series: 'larkspur_model_queries_total{job="hidden",model="down",version="1",outcome="refused"}', values: 0+150x40}
+      # The sum is within the rating, and one model's overload alone takes it under 99%.
+      - {series: 'larkspur_controller_leading{job="excused"}', values: 1+0x40}
+      - {series: 'larkspur_rated_qps{job="excused"}', values: 1060+0x40}
+      - {series: 'larkspur_offered_queries_total{job="excused"}', values: 0+3000x40}
+      - {series: 'larkspur_queries_total{job="excused",outcome="in_time"}', values: 0+2460x40}
+      - {series: 'larkspur_queries_total{job="excused",outcome="overloaded"}', values: 0+540x40}
+      - {series: 'larkspur_model_rated_qps{job="excused",model="ranker"}', values: 1000+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="excused",model="ranker",version="1"}', values: 1000+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="excused",model="ranker",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="excused",model="ranker",version="1",outcome="in_time"}', values: 0+1500x40}
+      - {series: 'larkspur_model_queries_total{job="excused",model="ranker",version="1",outcome="refused"}', values: 0+0x40}
+      - {series: 'larkspur_model_rated_qps{job="excused",model="ads"}', values: 60+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="excused",model="ads",version="1"}', values: 60+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="excused",model="ads",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="excused",model="ads",version="1",outcome="in_time"}', values: 0+960x40}
+      - {series: 'larkspur_model_queries_total{job="excused",model="ads",version="1",outcome="refused"}', values: 0+540x40}
+      # The machines have room, and the dispatchers have none.
+      - {series: 'larkspur_controller_leading{job="narrow"}', values: 1+0x40}
+      - {series: 'larkspur_rated_qps{job="narrow"}', values: 100+0x40}
+      - {series: 'larkspur_offered_queries_total{job="narrow"}', values: 0+2250x40}
+      - {series: 'larkspur_queries_total{job="narrow",outcome="in_time"}', values: 0+1500x40}
+      - {series: 'larkspur_queries_total{job="narrow",outcome="overloaded"}', values: 0+750x40}
+      - {series: 'larkspur_model_rated_qps{job="narrow",model="ranker"}', values: 1000+0x40}
+      - {series: 'larkspur_model_version_rated_qps{job="narrow",model="ranker",version="1"}', values: 1000+0x40}
+      - {series: 'larkspur_model_version_weight_ratio{job="narrow",model="ranker",version="1"}', values: 1+0x40}
+      - {series: 'larkspur_model_queries_total{job="narrow",model="ranker",version="1",outcome="in_time"}', values: 0+1500x40}
+      - {series: 'larkspur_model_queries_total{job="narrow",model="ranker",version="1",outcome="refused"}', values: 0+750x40}
+      - {series: 'larkspur_dispatchers_limit_rating{job="narrow"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: count by (alertname, job, model) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples:
+          - {labels: '{alertname="LarkspurLoadAboveRating",job="hidden",model="ads"}', value: 1}
+          - {labels: '{alertname="LarkspurLateAtRatedLoad",job="hidden",model="slow"}', value: 1}
+          - {labels: '{alertname="LarkspurLoadAboveRating",job="hidden",model="down"}', value: 1}
+          - {labels: '{alertname="LarkspurNoMachines",job="hidden",model="down"}', value: 1}
+          - {labels: '{alertname="LarkspurNothingAnswered",job="hidden",model="down"}', value: 1}
+          - {labels: '{alertname="LarkspurLoadAboveRating",job="excused",model="ads"}', value: 1}
+          - {labels: '{alertname="LarkspurLoadAboveRating",job="narrow"}', value: 1}
+    alert_rule_test:
+      - alertname: LarkspurLateAtRatedLoad
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: page, job: hidden, model: slow, version: "1"}
+            exp_annotations: {summary: "Only 90% of queries for slow/1 are in time, though the load is within the rating."}

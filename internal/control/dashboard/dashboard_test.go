@@ -101,8 +101,26 @@ func TestPageIsLive(t *testing.T) {
 			t.Errorf("the page lacks %q: %s", want, text)
 		}
 	}
-	if lines := regexp.MustCompile(`d="M[\d.,]+L[\d.,]+"`).FindAllString(dom, -1); len(lines) != 13 {
-		t.Errorf("%d lines are drawn, want 13", len(lines))
+	if lines := regexp.MustCompile(`d="M[\d.,]+L[\d.,]+"`).FindAllString(dom, -1); len(lines) != 14 {
+		t.Errorf("%d lines are drawn, want 14", len(lines))
+	}
+}
+
+func TestPageJudgesEachModelByItsOwnRating(t *testing.T) {
+	model := func(name string, rated, offered, inTime float64) telemetry.Model {
+		rates := telemetry.VersionRates{OfferedQPS: offered, InTimeQPS: inTime, RefusedQPS: offered - inTime}
+		return telemetry.Model{Name: name, RatedQPS: rated, Versions: []telemetry.ModelVersion{{Version: "1", Weight: 1, Goal: 1, RatedQPS: rated, VersionRates: rates}}}
+	}
+	s := status(1)
+	s.Models = []telemetry.Model{model("ranker", 20_000, 10_000, 10_000), model("ads", 60, 100, 64)}
+	s.RatedQPS, s.Traffic = 20_060, telemetry.Sample{OfferedQPS: 10_100, InTimeQPS: 10_064, MissedQPS: map[string]float64{"overloaded": 36}}
+	_, dom := render(t, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(s) })
+	for _, want := range []string{
+		`"figure red">10,100 queries/s`, "ads/1 gets 100, and is rated for 60<", `"figure red">99.6% in time`, "ads/1 has 64% in time<", `"red">64%`,
+	} {
+		if !strings.Contains(dom, want) {
+			t.Errorf("the page lacks %q", want)
+		}
 	}
 }
 

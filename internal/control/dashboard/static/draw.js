@@ -15,6 +15,8 @@ const bottom = height - 16;
 /** Samples further apart than this many seconds aren't joined by a line. */
 const longestGap = 5;
 export const count = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
+export const usd = new Intl.NumberFormat("en", { style: "currency", currency: "USD" }).format;
+export const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 }).format;
 const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
 
 /**
@@ -128,4 +130,20 @@ export function drawTable(id, rows, columns) {
     html("tr", "", ...columns.map((c) => html("th", c.text ? "text" : "", c.title))),
     ...rows.map((row) => html("tr", "", ...columns.map((c) => html("td", c.text ? "text" : "", c.cell(row))))),
   );
+}
+
+/**
+ * @param {number} n
+ * @returns {string | Node}
+ */
+export const warning = (n) => (n > 0 ? html("b", "orange", count(n)) : "0");
+
+/**
+ * @param {number} share
+ * @returns {Node}
+ */
+export function bar(share) {
+  const progress = document.createElement("progress");
+  progress.value = share;
+  return html("span", "", progress, percent(share));
 }

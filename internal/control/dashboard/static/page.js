@@ -1,7 +1,8 @@
 // Polls the status and draws it. The types mirror those of the Go package telemetry.
 
-import { byId, count, drawPanel, drawTable, html } from "./draw.js";
+import { bar, byId, count, drawPanel, drawTable, html, percent, usd, warning } from "./draw.js";
 import { drawForecast } from "./forecast.js";
+import { drawModels, overRating, promised, underPromise } from "./models.js";
 import { drawTroubles, drawWorkers } from "./troubles.js";
 
 /** @typedef {{rated_qps: number, budget_usd_per_hour: number, usd_per_hour: number}} Limits */
@@ -14,9 +15,7 @@ import { drawTroubles, drawWorkers } from "./troubles.js";
  *   waiting: number, in_flight: number}} Dispatcher
  * @typedef {{name: string, state: string, weight: number, share: number, offered_qps: number, in_time_qps: number,
  *   refused_qps: number, bill_share: number, usd_per_hour: number}} Tenant
- * @typedef {{version: string, weight: number, goal: number, rated_qps: number, serving: number, usd_per_hour: number,
- *   offered_qps: number, in_time_qps: number, refused_qps: number, rejected_qps: number}} ModelVersion
- * @typedef {{name: string, rollout?: {version: string, phase: string, detail?: string}, versions: ModelVersion[]}} Model
+ * @typedef {import("./models.js").Model} Model
  * @typedef {Limits & {version: number, hash: string, reason: string, machines: number}} Version
  * @typedef {Limits & import("./troubles.js").Troubles & {controller: {name: string, term: number}, version: number, policy: string,
  *   ledger_usd_per_hour: number, cut_pending: boolean, traffic: Sample, history?: Sample[], types: MachineType[],
@@ -33,31 +32,14 @@ const causes = [
   ["deadline_exceeded", "red"],
   ["late", "purple"],
   ["unavailable", "blue"],
+  ["model_error", "brown"],
   ["duplicate", "green"],
   ["invalid", "grey"],
 ];
 /** A duplicate or malformed query is the client's error, so it isn't a miss. */
-const misses = ["overloaded", "deadline_exceeded", "late", "unavailable"];
+const misses = ["overloaded", "deadline_exceeded", "late", "unavailable", "model_error"];
 
-const usd = new Intl.NumberFormat("en", { style: "currency", currency: "USD" }).format;
 const price = new Intl.NumberFormat("en", { style: "currency", currency: "USD", maximumFractionDigits: 4 }).format;
-const percent = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 }).format;
-
-/**
- * @param {number} n
- * @returns {string | Node}
- */
-const warning = (n) => (n > 0 ? html("b", "orange", count(n)) : "0");
-
-/**
- * @param {number} share
- * @returns {Node}
- */
-function bar(share) {
-  const progress = document.createElement("progress");
-  progress.value = share;
-  return html("span", "", progress, percent(share));
-}
 
 /**
  * @param {Status} status
@@ -77,10 +59,11 @@ function drawCharts(status) {
     alarm: status.ledger_usd_per_hour > status.budget_usd_per_hour,
     series: [line("committed", "blue", (s) => s.usd_per_hour), line("budget", "limit", (s) => s.budget_usd_per_hour)],
   });
+  const overloaded = overRating(status.models ?? []);
   drawPanel("load", ages, {
     figure: `${count(now.offered_qps)} queries/s`,
-    note: `rated for ${count(status.rated_qps)}`,
-    alarm: now.offered_qps > status.rated_qps,
+    note: overloaded ?? `rated for ${count(status.rated_qps)}`,
+    alarm: overloaded !== undefined || now.offered_qps > status.rated_qps,
     series: [
       line("offered", "blue", (s) => s.offered_qps),
       line("in time", "green", (s) => s.in_time_qps),
@@ -95,34 +78,13 @@ function drawCharts(status) {
   });
   const missed = misses.reduce((sum, cause) => sum + (now.missed_qps[cause] ?? 0), 0);
   const ended = now.in_time_qps + missed;
+  const worst = underPromise(status.models ?? []);
   drawPanel("misses", ages, {
     figure: ended > 0 ? `${percent(now.in_time_qps / ended)} in time` : "no queries",
-    note: `${count(missed)} a second missed`,
-    alarm: missed > 0.01 * ended,
+    note: [`${count(missed)} a second missed`, worst].filter(Boolean).join("; "),
+    alarm: worst !== undefined || now.in_time_qps < promised * ended,
     series: causes.map(([cause, color]) => line(cause.replace("_", " "), color, (s) => s.missed_qps[cause] ?? 0)),
   });
-}
-
-/**
- * @param {Model[]} models
- * @returns {void}
- */
-function drawModels(models) {
-  const rows = models.flatMap((m) => m.versions.map((v) => ({ ...v, model: m.name, rollout: m.rollout?.version === v.version ? m.rollout : undefined })));
-  byId("listed").hidden = rows.length === 0;
-  drawTable("models", rows, [
-    { title: "version", text: true, cell: (v) => `${v.model}/${v.version}` },
-    { title: "weight", cell: (v) => bar(v.weight) },
-    { title: "goal", cell: (v) => percent(v.goal) },
-    { title: "queries/s", cell: (v) => count(v.offered_qps) },
-    { title: "in time", cell: (v) => (v.offered_qps > 0 ? percent(v.in_time_qps / v.offered_qps) : "") },
-    { title: "refused/s", cell: (v) => warning(v.refused_qps) },
-    { title: "rejected/s", cell: (v) => warning(v.rejected_qps) },
-    { title: "rating", cell: (v) => count(v.rated_qps) },
-    { title: "serving", cell: (v) => count(v.serving) },
-    { title: "an hour", cell: (v) => usd(v.usd_per_hour) },
-    { title: "rollout", text: true, cell: (v) => [v.rollout?.phase, v.rollout?.detail].filter(Boolean).join(": ") },
-  ]);
 }
 
 /**
