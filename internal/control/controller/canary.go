@@ -119,7 +119,7 @@ func (l *leader) lostMachines(d *draft, tag string, b *baking) (n int) {
 		old, e := d.base.machines[name], l.entered[name]
 		if tagOf(old.Type) == tag && old.lasting() && !m.lasting() && m.Stage != Warned && !b.missing[name] {
 			t := d.settings().Catalog.Type(old.Type)
-			n += count(l.account.ended(old) || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
+			n += count(l.ended(old) || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
 		}
 	}
 	return n

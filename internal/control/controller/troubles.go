@@ -98,14 +98,14 @@ func (l *leader) meanSpeeds(d *draft, healthy plan.Pool) map[string]float64 {
 
 // failed reports whether a machine has answered nothing for so long that it may go whatever ails the others.
 func (l *leader) failed(name string) bool {
-	return l.account.answers && l.health.unseen(name) >= sharedAfter
+	return l.cloudAnswers() && l.health.unseen(name) >= sharedAfter
 }
 
 // expendable reports whether a machine that is to be replaced may go first, where the budget has no room for both.
 // An outlier still does most of its work, so a demand can't spare it.
 func (l *leader) expendable(d *draft, name string) bool {
 	h := l.health
-	return l.failed(name) || l.troubles.machines[name].inWave || (l.troubles.mostWell && l.account.answers &&
+	return l.failed(name) || l.troubles.machines[name].inWave || (l.troubles.mostWell && l.cloudAnswers() &&
 		(h.ailing[name].Degraded || !h.present(name, l.env.Now()) || (h.ailing[name].Outlier && d.settings().DemandQPS == 0)))
 }
 
