@@ -46,6 +46,7 @@ func showStatus(t table, s telemetry.Status) {
 	t.row("reserve\t%.1f%% of the rating, for a target of %.6g%% in time; %s",
 		100*s.Reserve.Share, 100*s.Reserve.InTimeTarget, reserve.Phase(s.Reserve.State).Meaning())
 	t.row("load\t%.0f queries/s, of a rating of %.0f", s.Traffic.OfferedQPS, s.RatedQPS)
+	showOverloads(t, s.Models)
 	if s.MachinesRatedQPS > 0 {
 		t.row("dispatchers\ttoo few for %s: the machines are rated for %.0f queries/s", s.Protocol, s.MachinesRatedQPS)
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
@@ -25,12 +26,14 @@ func scrape(t *testing.T, leading bool) string {
 			Workers: telemetry.Workers{Workers: []telemetry.Worker{
 				{WorkerReport: config.WorkerReport{Name: "gpu-7", State: config.WorkerSlow, Speed: 0.3, Model: "ranker/2"}, Dispatcher: "0"},
 			}},
+			Models:     []telemetry.Model{{Name: "ads", Versions: []telemetry.ModelVersion{{Version: "1"}}}},
 			Registrars: []telemetry.Registrar{{Name: "r2", Addr: "h:2", Answers: 1, Asking: 4, SlowestMS: 300}},
 		},
 		Totals: telemetry.Totals{InTime: 9, Hedged: 7, Ejections: 2, Latency: make([]uint64, 100)},
 	}
 	r.Totals.Latency[config.LatencyBucket(59*time.Millisecond)] = 9
 	r.Totals.Latency[config.LatencyBucket(61*time.Millisecond)] = 1
+	r.Totals.Versions = map[catalog.ModelID]config.VersionUsage{{Model: "ads", Version: "1"}: {}}
 	r.Totals.Misses[wire.MissTrip] = 5
 	r.Totals.Hops.Observe(&[wire.Hops]time.Duration{wire.HopTrip: 3 * time.Millisecond})
 	for i := range 2 * maxDispatchers {
