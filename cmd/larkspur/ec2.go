@@ -33,6 +33,6 @@ func (f *ec2Flags) check() error {
 func (f *ec2Flags) ec2Options() ec2.Options {
 	return ec2.Options{
 		Cluster: f.EC2Cluster, Template: f.EC2Template, TemplateVersion: f.EC2TemplateVersion, Subnets: f.EC2Subnets, Queue: f.EC2Queue,
-		Launches: provider.Limit{Burst: f.EC2LaunchBurst, PerSecond: f.EC2LaunchRate},
+		Launches: provider.Limit{Burst: f.EC2LaunchBurst, PerSecond: f.EC2LaunchRate}, ListLag: ec2.DefaultListLag,
 	}
 }

@@ -30,8 +30,8 @@ const (
 	callTimeout = 20 * time.Second
 	// pingTimeout is short, so that a leader that has lost the cloud finds out before it must step down.
 	pingTimeout = 1400 * time.Millisecond
-	// advisedLag is how long AWS advises waiting for a new instance to show. maxLag is how long EC2 may deny that it exists.
-	advisedLag, maxLag = 5 * time.Minute, 10 * time.Minute
+	// DefaultListLag is how long AWS advises waiting for a new instance to show. maxLag is how long EC2 may deny that it exists.
+	DefaultListLag, maxLag = 5 * time.Minute, 10 * time.Minute
 	// maxPending is how long after its launch an instance that has run is taken to have begun to. It usually takes seconds.
 	maxPending = 5 * time.Minute
 	// signatureLife is how long after it was signed EC2 may still accept a call.
@@ -42,7 +42,8 @@ const (
 
 // Options should be the same on every controller, because EC2 rejects a request that is repeated with other parameters.
 type Options struct {
-	// Cluster is the tag on this cluster's instances.
+	// Cluster is the tag on this cluster's instances. In it, {id} stands for the cluster's name, which is the start of
+	// Sign's mark. Every call then fails until Sign has given that.
 	Cluster string
 	// Template is the launch template's name, and TemplateVersion a number, $Default or $Latest.
 	Template, TemplateVersion string
@@ -52,11 +53,13 @@ type Options struct {
 	Queue string
 	// Launches is the account's rate limit on launching instances.
 	Launches provider.Limit
+	// ListLag is how long after a launch its instances are sure to be listed. See DefaultListLag.
+	ListLag time.Duration
 }
 
 func (o *Options) terms() provider.Terms {
 	t := provider.Terms{
-		ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: advisedLag, Doubt: signatureLife + maxLag,
+		ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: o.ListLag, Doubt: signatureLife + maxLag,
 	}
 	for _, subnet := range o.Subnets {
 		t.Zones = append(t.Zones, subnet[:max(0, strings.LastIndex(subnet, "="))])
@@ -114,7 +117,7 @@ type Provider struct {
 // command line does, and makes no call yet.
 func New(ctx context.Context, env node.Env, opts Options) (*Provider, error) {
 	// A filter would take * and ? for wildcards, and so match other clusters.
-	if !regexp.MustCompile(`^[\w.-]{1,64}$`).MatchString(opts.Cluster) {
+	if !regexp.MustCompile(`^[\w.-]{1,64}$`).MatchString(strings.ReplaceAll(opts.Cluster, idWord, "id")) {
 		return nil, fmt.Errorf("the cluster's tag must be 1 to 64 letters, digits, dots, dashes or underscores, not %q", opts.Cluster)
 	}
 	cfg, err := config.LoadDefaultConfig(ctx)
@@ -138,7 +141,12 @@ func (p *Provider) Terms() *provider.Terms { return &p.terms }
 func call[T any](p *Provider, timeout time.Duration, work func(context.Context) (T, error), done func(T, error)) {
 	var result T
 	var err error
+	unsigned := p.clusterTag() == ""
 	p.env.Go(func() {
+		if unsigned {
+			err = errUnsigned
+			return
+		}
 		ctx, cancel := context.WithTimeout(p.ctx, timeout)
 		defer cancel()
 		result, err = work(ctx)

@@ -21,8 +21,8 @@ import (
 
 const (
 	// namesPerCall is how many instances one CreateTags names. The call gives all of them the same tags, so each gets its
-	// neighbors' names too. An instance may have 50 tags, and this leaves 20 for the launch template.
-	namesPerCall = 25
+	// neighbors' names too.
+	namesPerCall = maxTags - templateTags - ownTags
 	// maxFleet is the most instances in one fleet, which is all that EC2's default rate limit lets start at once. EC2
 	// rejects a fleet of over 10,000, and a rejected call would be repeated for ever.
 	maxFleet = 1000
@@ -173,7 +173,7 @@ func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 		machineType = catalog.Tagged(r.Type, r.Runs.String())
 	}
 	tags := []types.Tag{
-		tag(tagCluster, p.opts.Cluster), tag(tagToken, r.Token), tag(tagType, machineType),
+		tag(tagCluster, p.clusterTag()), tag(tagToken, r.Token), tag(tagType, machineType),
 		tag(tagMaxPrice, strconv.FormatInt(int64(r.MaxPrice), 10)), tag(tagDispatchers, addresses(r.Membership)),
 	}
 	token := r.Token
@@ -183,7 +183,7 @@ func (p *Provider) fleetInput(r provider.Request) *ec2.CreateFleetInput {
 	in := &ec2.CreateFleetInput{
 		Type: types.FleetTypeInstant,
 		// The hash has the 64 characters that a client token may have.
-		ClientToken: new(fmt.Sprintf("%x", sha256.Sum256([]byte(p.opts.Cluster+" "+token)))),
+		ClientToken: new(fmt.Sprintf("%x", sha256.Sum256([]byte(p.clusterTag()+" "+token)))),
 		TargetCapacitySpecification: &types.TargetCapacitySpecificationRequest{
 			TotalTargetCapacity: new(int32(min(len(r.Machines), maxFleet))), DefaultTargetCapacityType: types.DefaultTargetCapacityTypeOnDemand,
 		},
@@ -231,7 +231,7 @@ func refusal(failures []types.CreateFleetError) provider.Error {
 			reason = provider.ErrPrice
 		case code == "MaxSpotInstanceCountExceeded" || code == "InsufficientFreeAddressesInSubnet" || strings.HasSuffix(code, "LimitExceeded"):
 			reason = provider.ErrQuota
-		case !strings.HasSuffix(code, "Capacity") && code != "Unsupported" && reason == provider.ErrSoldOut:
+		case !lacksMachines(f) && reason == provider.ErrSoldOut:
 			reason = provider.ErrInvalid // such as a missing permission or image, which the operator must hear of
 		}
 	}
@@ -239,6 +239,15 @@ func refusal(failures []types.CreateFleetError) provider.Error {
 		return provider.ErrFault
 	}
 	return reason
+}
+
+// lacksMachines reports whether a pool failed only because its zone has no such machines, for now or at all.
+func lacksMachines(f types.CreateFleetError) bool {
+	code := aws.ToString(f.ErrorCode)
+	if code == "InvalidFleetConfiguration" { // EC2 gives this code to mistakes in the template too
+		return strings.Contains(aws.ToString(f.ErrorMessage), "Availability Zone")
+	}
+	return code == "Unsupported" || strings.HasSuffix(code, "Capacity")
 }
 
 // name tags instances with their seats and names, which ReadIdentity waits for. A fleet can only tag all its instances alike.

@@ -48,7 +48,7 @@ func (p *Provider) Ping(done func(error), ids ...string) {
 }
 
 func (p *Provider) listInput(size int32) *ec2.DescribeInstancesInput {
-	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: []types.Filter{{Name: new("tag:" + tagCluster), Values: []string{p.opts.Cluster}}}}
+	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: []types.Filter{{Name: new("tag:" + tagCluster), Values: []string{p.clusterTag()}}}}
 }
 
 // read returns the cluster's instances in a reply, and remembers them.
@@ -56,7 +56,7 @@ func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provide
 	now, dated := middleware.GetServerTime(reply.ResultMetadata) // this host's clock may be ahead of EC2's
 	for _, reservation := range reply.Reservations {
 		for _, i := range reservation.Instances {
-			if tagValue(i.Tags, tagCluster) != p.opts.Cluster {
+			if tagValue(i.Tags, tagCluster) != p.clusterTag() {
 				continue
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag

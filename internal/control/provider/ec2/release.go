@@ -43,7 +43,7 @@ func (p *Provider) Sign(mark string) {
 }
 
 // leaveMark tags one of the instances that are being released, unless another has this mark already. The release neither
-// waits for that nor depends on it.
+// waits for that nor depends on it. If EC2 refuses the tag, the next release tries again.
 func (p *Provider) leaveMark(ids []string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -55,7 +55,12 @@ func (p *Provider) leaveMark(ids []string) {
 	go func() {
 		ctx, cancel := context.WithTimeout(p.ctx, callTimeout)
 		defer cancel()
-		_, _ = p.api.CreateTags(ctx, in)
+		if _, err := p.api.CreateTags(ctx, in); err != nil {
+			p.env.Log().Warn("cannot mark an instance as released", "instance", ids[0], "err", err)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			p.marked = ""
+		}
 	}()
 }
 

@@ -1,6 +1,7 @@
 package ec2
 
 import (
+	"errors"
 	"strconv"
 	"strings"
 
@@ -23,8 +24,28 @@ const (
 	tagMachine = "larkspur:machine:"
 )
 
-// maxTagValue is EC2's limit, in characters.
-const maxTagValue = 256
+const (
+	// maxTags is EC2's limit for one instance, and maxTagValue its limit for one value, in characters.
+	maxTags, maxTagValue = 50, 256
+	// templateTags is how many the manual lets a launch template add. ownTags counts the keys above, but for tagMachine.
+	templateTags, ownTags = 20, 6
+)
+
+// idWord stands for the cluster's name in Options.Cluster.
+const idWord = "{id}"
+
+var errUnsigned = errors.New("the cluster's tag has " + idWord + " in it, and the cluster has no name yet")
+
+// clusterTag returns the value of tagCluster, or "" while that needs a name which Sign hasn't given.
+func (p *Provider) clusterTag() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	name, _, _ := strings.Cut(p.mark, ":")
+	if name == "" && strings.Contains(p.opts.Cluster, idWord) {
+		return ""
+	}
+	return strings.ReplaceAll(p.opts.Cluster, idWord, name)
+}
 
 func tag(key, value string) types.Tag { return types.Tag{Key: &key, Value: &value} }
 
