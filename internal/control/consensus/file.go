@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/durable"
+	"larkspur/internal/control/consensus/format1"
 )
 
 // The file is a durable.File with one stateRecord for each Save. The first has the snapshot, and a later snapshot
@@ -59,7 +60,7 @@ func (d *FileDisk) Load() (s State, err error) {
 	if err != nil {
 		return State{}, fmt.Errorf("%s: %w", d.file.Path(), err)
 	}
-	if isBolt(data) {
+	if format1.Is(data) {
 		d.file.KeepOld(1, data)
 	}
 	return s, nil
@@ -67,7 +68,7 @@ func (d *FileDisk) Load() (s State, err error) {
 
 func decodeFile(data []byte) (State, error) {
 	read := readFormat1
-	if !isBolt(data) {
+	if !format1.Is(data) {
 		var err error
 		data, err = durable.Content(data, fileFormat)
 		if err != nil {
@@ -83,6 +84,18 @@ func decodeFile(data []byte) (State, error) {
 		return State{}, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return s, nil
+}
+
+func readFormat1(file []byte) (State, error) {
+	log, err := format1.Read(file)
+	if err != nil || log.Snapshot == nil {
+		return State{}, err
+	}
+	h := log.Hard
+	return State{
+		Term: h.Term, Vote: h.Vote, Commit: h.Commit, Founding: h.Founding, Restoring: h.Restoring,
+		Snapshot: log.Snapshot, Entries: log.Entries, Unverified: true,
+	}, nil
 }
 
 func readChanges(content []byte) (State, error) {

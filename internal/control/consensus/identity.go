@@ -75,20 +75,6 @@ func (s survey) replaced(a *answer) bool {
 	}) > 0
 }
 
-// forgetNames takes the name off each log from before its cluster went back to an earlier release, which dropped that name.
-// One log that is further on may be another cluster's, so it takes a majority.
-func (s survey) forgetNames() {
-	for _, a := range s {
-		wentBack := func(b *answer) bool {
-			further := b.End.after(a.End) || (b.Log != nil && b.Log.end().after(a.End)) // an earlier release gives only its log
-			return b.Cluster == "" && b.Becomes == a.Cluster && further
-		}
-		if a != nil && a.Cluster != "" && !a.Restoring && s.majority(wentBack) {
-			a.Cluster, a.Becomes = "", a.Cluster
-		}
-	}
-}
-
 // cluster returns the name of the cluster to join: that of the leader, or else of the most logs.
 func (s survey) cluster(self int) (name string) {
 	most := 0

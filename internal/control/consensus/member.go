@@ -98,7 +98,7 @@ func (m *Member) Addr() string { return m.addr }
 // Status returns what OnChange last reported.
 func (m *Member) Status() Status { return m.status }
 
-// AllRead returns the lowest Options.Reads among the members. One that is out of touch, or too old to say, counts as 0.
+// AllRead returns the lowest Options.Reads among the members. One that is out of touch counts as 0.
 func (m *Member) AllRead() int {
 	lowest := m.opts.Reads
 	for peer, reads := range m.mesh.reads {

@@ -92,7 +92,6 @@ func (r *recovery) ask() {
 func (r *recovery) survey() (cluster string, ours survey) {
 	self := r.m.opts.Index
 	r.answers[self] = new(r.m.answer(ask{}))
-	r.answers.forgetNames()
 	cluster = r.answers.cluster(self)
 	return cluster, r.answers.within(cluster)
 }
@@ -128,11 +127,8 @@ func (r *recovery) onAnswer(peer int, a answer) {
 	if r.check != nil {
 		r.check.hear(peer, &a, old == nil)
 	}
-	if a.Becomes == "" && a.Log != nil && r.identity.Cluster != "" { // an earlier release doesn't say
-		a.Becomes = r.m.identify(a.Log).Becomes
-	}
 	if old != nil && a.Log == nil && a.Cluster == old.Cluster && !old.Unverified {
-		a.Log, a.Becomes = old.Log, cmp.Or(a.Becomes, old.Becomes)
+		a.Log = old.Log
 	}
 	r.answers[peer] = &a
 	r.decide()

@@ -1,4 +1,4 @@
-package consensus
+package format1
 
 import (
 	"encoding/binary"
@@ -27,7 +27,8 @@ var host = binary.NativeEndian
 
 var errPage = errors.New("a page is unreadable")
 
-func isBolt(file []byte) bool {
+// Is reports whether a file starts as one of format 1 does.
+func Is(file []byte) bool {
 	return len(file) >= pageHeader+metaSize && host.Uint32(file[pageHeader:]) == boltMagic
 }
 
