@@ -90,3 +90,11 @@ func (m *Model) aim(weight int) {
 		had -= v.Before
 	}
 }
+
+// markGoals has a rollback return to the present goals.
+func (m *Model) markGoals() {
+	for i, places := range m.split().At(m.each(goal)) {
+		v := &m.Versions[i]
+		v.Before, v.PlacesBefore = v.Goal, places
+	}
+}
