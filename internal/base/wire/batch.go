@@ -64,10 +64,14 @@ type Batch struct {
 	StartBy    time.Duration // likewise. The worker doesn't start it later, and answers Expired.
 	FlushDelay time.Duration // how long its result may wait for those of the other slots
 	Notes      Notes
-	Parts      []Rows
+	Unsplit    bool // every part is a whole query
+	// Alone says that the server must run nothing else meanwhile. Another batch can crash it, take its memory, or be merged with
+	// this one there, and this batch's failure may end its query.
+	Alone bool
+	Parts []Rows
 }
 
-const batchHeader = 48
+const batchHeader = 50
 
 // Send writes the batch.
 func (c *Batch) Send(conn node.Conn) {
@@ -81,6 +85,7 @@ func (c *Batch) Send(conn node.Conn) {
 	putTime(b[16:], c.StartBy)
 	putTime(b[24:], c.FlushDelay)
 	copy(b[32:], c.Notes[:])
+	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)
 	b = b[batchHeader:]
 	for i := range c.Parts {
 		b = c.Parts[i].put(b)
@@ -89,10 +94,10 @@ func (c *Batch) Send(conn node.Conn) {
 
 // Parse reads a batch in place, reusing Parts.
 func (c *Batch) Parse(b []byte) (err error) {
-	if len(b) < batchHeader {
+	if len(b) < batchHeader || max(b[48], b[49]) > 1 {
 		return ErrMalformed
 	}
-	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:batchHeader]), c.Parts[:0]}
+	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:48]), b[48] == 1, b[49] == 1, c.Parts[:0]}
 	for b = b[batchHeader:]; len(b) > 0; {
 		var r Rows
 		b, err = r.parse(b)
@@ -109,10 +114,19 @@ type BatchEnd uint8
 
 // The ends of a batch.
 const (
-	Scored   BatchEnd = iota
-	Expired           // it was never started
-	Failed            // the fault is the machine's, so the same batch may succeed on another
-	Rejected          // the model refuses something in the batch. If it has one part, the machine is known to be well.
+	Scored  BatchEnd = iota
+	Expired          // it was never started
+	Failed           // the fault is the machine's, so the same batch may succeed on another
+
+	// After these the server is still well, so the batch's content may be the cause.
+	Rejected // with a status that blames the request
+	Erred    // in any other way
+
+	// After these the server is down, and the worker leaves the pool.
+	Unsent     // it was down before the call
+	Crashed    // it went down during the call
+	Stalled    // it has stopped answering, and may only be busy with the batch
+	TurnedAway // it says 503 and isn't ready: it may be draining, or a proxy may be saying that for it
 )
 
 // Result ends a batch.
@@ -121,10 +135,11 @@ type Result struct {
 	Arrived, Started, Finished time.Duration // on the worker's clock
 	FlushWait                  time.Duration // how long it then waited for other results
 	End                        BatchEnd
+	Reshaped                   bool   // the model didn't get the batch's one part in one call and in its own shape
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
 }
 
-const resultHeader = 41
+const resultHeader = 42
 
 // Send writes the result.
 func (r *Result) Send(c node.Conn) {
@@ -134,16 +149,16 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
-	b[40] = byte(r.End)
+	b[40], b[41] = byte(r.End), flag(r.Reshaped)
 	copy(b[resultHeader:], r.Body)
 }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
-	if len(b) < resultHeader || BatchEnd(b[40]) > Rejected {
+	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || b[41] > 1 {
 		return ErrMalformed
 	}
-	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), getTime(b[32:]), BatchEnd(b[40]), b[resultHeader:]}
+	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), getTime(b[32:]), BatchEnd(b[40]), b[41] == 1, b[resultHeader:]}
 	return nil
 }
 

@@ -2,7 +2,7 @@ package wire
 
 import "larkspur/internal/base/node"
 
-// KindCrashes goes from a dispatcher to each of the others that speaks revision 1, on a connection of its own: Crashes.
+// KindCrashes goes from a dispatcher to each of the others, on a connection of its own: Crashes.
 const KindCrashes byte = 95
 
 // Crashes counts the model servers that have gone down under some queries, by a hash of each one's content. A count

@@ -8,5 +8,5 @@ const (
 	NoStrike       Strike = iota
 	StrikeCrashed         // the server, or its worker, went down while it ran the query
 	StrikeRejected        // it ended the query, sent alone, as Rejected
-	StrikeErred           // it failed on the query, sent alone, in another way, and stayed up
+	StrikeErred           // it ended the query, sent alone, as Erred
 )

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -30,8 +29,9 @@ type batch struct {
 	hedged    bool
 	uncopied  []*query // that its hedge left out
 	spans     []batchSpan
-	failedOn  *worker // whose verdict a probe checks, if any
-	apart     lane    // that it counts for, if its tenant is doubted
+	alone     bool      // as in wire.Batch
+	copy      bool      // it is a probe with a caller's rows. See sick.go.
+	share     slotShare // that it counts for, if its tenant is confined
 }
 
 type batchPool struct {
@@ -43,12 +43,6 @@ type batchPool struct {
 
 	largestWhole int           // see noteWhole
 	wholeUntil   time.Duration // when it is forgotten
-
-	// These are what failed batches have shown of contents and of senders.
-	records crashRecords
-	wastes  wastes
-	apart   map[lane]int // open batches
-	verdicts
 }
 
 func (p *batchPool) get() *batch {
@@ -66,18 +60,22 @@ func (p *batchPool) put(b *batch) {
 	if len(b.parts) > 0 {
 		p.open--
 	}
-	if b.apart.party != nil {
-		p.uncountApart(b)
-	}
 	b.abandonSpans()
-	b.machine, b.failedOn, b.parts = nil, nil, b.parts[:0]
+	b.machine, b.alone, b.copy, b.parts = nil, false, false, b.parts[:0]
 	p.free = append(p.free, b)
 }
 
 // sink is the dispatcher as its policy sees it.
 type sink Dispatcher
 
-func (s *sink) Send(m *match.Machine, parts []match.Part) {
+// company says whether a server may run other batches beside one.
+type company bool
+
+const merged, alone company = false, true
+
+func (s *sink) Send(m *match.Machine, parts []match.Part) { s.send(m, parts, merged) }
+
+func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	w, _ := m.Owner.(*worker)
 	prefetch.Value(w)
 	m.Prefetch()
@@ -104,17 +102,16 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 		s.Send(m, parts[len(parts)/2:])
 		return
 	}
-	if w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return p.Count < p.Query.Size }) {
-		b.id |= wire.Unsplit
-	}
-	if first := owner(parts[0]).rejectedOn; first != nil && first != w && first.version == w.version && len(parts) == 1 {
-		b.id |= wire.SecondOpinion
-	}
+	b.alone = how == alone
+	frame.Alone = b.alone
+	frame.Unsplit = w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return p.Count < p.Query.Size })
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
 	if b.products > m.Type.Curve.Max() {
 		w.d.noteWhole(now, b.products)
 	}
-	s.batches.countApart(b)
+	if q := owner(parts[0]); q.apart {
+		s.policy.lane.hold(b, q.slotShare())
+	}
 	w.startSpans(now, b)
 	w.send(now, b, frame)
 	b.predicted = m.LastEnd()
@@ -131,12 +128,12 @@ func (s *sink) Send(m *match.Machine, parts []match.Part) {
 // probe sends a batch whose scores nobody waits for, to see how the machine and its path fare now.
 func (w *worker) probe(now time.Duration) {
 	products := min(probeProducts, w.machine.Type.Curve.Max())
-	w.sendProbe(now, w.d.batches.get(), products, wire.Trial(products))
+	w.sendProbe(now, w.d.batches.get(), products, &wire.Batch{Parts: []wire.Rows{wire.Trial(products)}})
 }
 
-func (w *worker) sendProbe(now time.Duration, b *batch, products int, rows wire.Rows) {
-	b.products, b.hedgeAt = products, node.Never
-	w.send(now, b, &wire.Batch{StartBy: node.Never, Parts: []wire.Rows{rows}})
+func (w *worker) sendProbe(now time.Duration, b *batch, products int, frame *wire.Batch) {
+	b.products, b.hedgeAt, frame.StartBy = products, node.Never, node.Never
+	w.send(now, b, frame)
 }
 
 // send books a batch on the machine, and writes it.
@@ -154,7 +151,6 @@ func (s *sink) Drop(p match.Part) { giveUp(s.env.Now(), p, unmatched) }
 func giveUp(now time.Duration, p match.Part, why cause) {
 	q := owner(p)
 	if !superseded(p) && (!q.hedged || q.held-p.Count < q.unscored) {
-		q.endUnconfirmed(now)
 		q.end(now, why)
 	}
 	q.release(p.Count)
@@ -175,21 +171,15 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	excess := w.timeTrip(now, b.sent, &r)
 	w.timeResult(now, b, &r, excess)
 	w.endSpans(now, b, &r)
-	// Whether these are the machine's fault shows only if another scores the query.
-	open := (r.End == wire.Rejected && w.config.Model.Real) || (r.End == wire.Failed && bytes.HasPrefix(r.Body, []byte(wire.FailedAlone)))
 	switch started, finished := r.Started+w.path.offset, r.Finished+w.path.offset; {
 	case r.End != wire.Scored:
 		b.machine.Cancel(b.ticket, now)
 		w.batches = slices.Delete(w.batches, i, i+1) // first, or its queries would seem to be running here still
-		if open {
-			w.checkLateVerdict(now, b, &r)
+		if !probe {
+			w.unscored(now, b, &r)
 		}
-		w.unscored(now, b, &r)
 	case probe:
 		b.machine.FinishProbe(b.ticket, started, finished)
-		if b.failedOn != nil {
-			b.failedOn.overrule(now)
-		}
 	default:
 		if err := w.deliver(now, b, r.Body); err != nil {
 			return err
@@ -199,15 +189,14 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	if r.End == wire.Scored {
 		w.batches = slices.Delete(w.batches, i, i+1)
 	}
-	if ofItself := probe && b.failedOn == nil; !open || ofItself { // such a probe holds nothing that a sound machine fails
-		w.noteOutcome(now, ofItself, open || r.End == wire.Failed)
-	}
+	w.noteResult(now, b, r.End)
 	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
 		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
 	}
 	if w.serving && b.machine == w.machine {
 		d.policy.Freed(now, w.machine)
 	}
+	d.policy.lane.letGo(b)
 	d.batches.put(b)
 	d.rematch = true
 	return nil
@@ -240,43 +229,19 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 			}
 			scores = scores[p.Count*width:]
 		}
-		if len(w.d.batches.awaitingCopy) > 0 {
+		if len(w.d.policy.lane.awaitingCopy) > 0 {
 			w.offerCopy(now, p)
 		}
 		if !superseded(p) {
 			q.unscored -= q.countScored(p)
 			if q.unscored == 0 {
-				w.vindicate(now, q)
+				if model.Real {
+					w.noteScored(now, q)
+				}
 				q.end(now, scored)
 			}
 		}
 		q.release(p.Count)
 	}
 	return nil
-}
-
-// unscored handles a batch that ended without scores. A query is retried only once after a failure, since it may be the
-// cause.
-func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
-	if len(b.parts) > 0 && r.End != wire.Expired {
-		w.noteWaste(b, r.Finished-r.Started)
-	}
-	if r.End == wire.Rejected {
-		w.isolate(now, b, r.Body)
-		return
-	}
-	if w.serverLost(now, b, r.Body) || w.failedAlone(now, b.parts, r.Body) || (r.End == wire.Failed && w.retryElsewhere(now, b.parts)) {
-		return
-	}
-	for _, p := range b.parts {
-		switch q := owner(p); {
-		case r.End == wire.Expired && now >= q.Deadline-2*w.path.link.Hop:
-			giveUp(now, p, batchExpired)
-		case q.retried || superseded(p):
-			giveUp(now, p, batchFailed)
-		default:
-			q.retried = true
-			w.d.policy.Retry(now, p)
-		}
-	}
 }

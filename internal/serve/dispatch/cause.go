@@ -16,6 +16,10 @@ const (
 	unmatched
 	batchExpired
 	batchFailed
+	notRetried
+	lostTwice
+	withheld
+	modelFailed
 	rejected
 	noResult
 	refusedElsewhere
@@ -41,6 +45,10 @@ var causes = [...]struct {
 	unmatched:        {wire.DeadlineExceeded, wire.NoMiss, []byte("no machine could finish it in time")},
 	batchExpired:     {wire.DeadlineExceeded, wire.NoMiss, []byte("its machine could not start it in time")},
 	batchFailed:      {wire.DeadlineExceeded, wire.NoMiss, []byte("the model failed on it")},
+	notRetried:       {wire.DeadlineExceeded, wire.MissModelFailed, []byte("no machine could try it again in time")},
+	lostTwice:        {wire.DeadlineExceeded, wire.MissModelFailed, []byte("two machines were lost while they ran it")},
+	withheld:         {wire.DeadlineExceeded, wire.MissModelFailed, []byte("two machines have just been lost while they ran the same inputs")},
+	modelFailed:      {wire.ModelError, wire.MissModelFailed, []byte("two model servers have lately gone down under the same inputs")},
 	rejected:         {wire.Invalid, wire.NoMiss, []byte("the model rejected it")},
 	noResult:         {wire.DeadlineExceeded, wire.NoMiss, []byte("its scores did not come in time")},
 	refusedElsewhere: {wire.Overloaded, wire.MissOtherCell, []byte("the cell that it was passed to refused it")},
@@ -50,4 +58,16 @@ var causes = [...]struct {
 	lapsed:           {wire.Unavailable, wire.MissID, []byte("the registrars could not be reached to hold its ID for so long")},
 	unread:           {wire.Overloaded, wire.MissDispatcherFull, []byte("too many answers wait to be read")},
 	noRoom:           {wire.Overloaded, wire.MissDispatcherFull, []byte("this dispatcher holds as many queries as it can")},
+}
+
+// causeOf names the end of a batch that has no scores.
+func causeOf(end wire.BatchEnd) cause {
+	switch end {
+	case wire.Expired:
+		return batchExpired
+	case wire.Rejected:
+		return rejected
+	default:
+		return batchFailed
+	}
 }

@@ -56,7 +56,7 @@ func (d *Dispatcher) waiting() (queries []*query) {
 		}
 	}
 	for _, q := range d.queries.all {
-		if !q.Ended && !q.passedOn && q.crashed != inAnotherCell && (!q.awaitsID || !q.reserving) && q.unscored > inBatches[q] {
+		if !q.Ended && !q.passedOn && !q.suspectedElsewhere() && (!q.awaitsID || !q.reserving) && q.unscored > inBatches[q] {
 			queries = append(queries, q)
 		}
 	}

@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -25,7 +24,7 @@ type fatality struct {
 	once       bool          // after a crash, the rest are sound
 	after      time.Duration // that a server takes to die
 	laterAfter time.Duration // if set, that any but the first takes
-	cause      string        // if it isn't wire.LostDuring
+	cause      wire.BatchEnd // if it isn't wire.Crashed
 }
 
 func (s *habitualServer) Model() wire.Model {
@@ -36,7 +35,7 @@ func (s *habitualServer) Model() wire.Model {
 
 // dies fails a job as a worker does once its server is down, and reports whether that is so.
 func (s *habitualServer) dies(j *worker.Job) bool {
-	cause := wire.LostBefore
+	cause := wire.Unsent
 	if !s.down {
 		if s.fatal == nil || !slices.ContainsFunc(j.Parts, func(r wire.Rows) bool { return r.Shopper == s.fatal.shopper }) {
 			return false
@@ -45,7 +44,7 @@ func (s *habitualServer) dies(j *worker.Job) bool {
 		if s.fatal.sound >= 0 {
 			return false
 		}
-		s.down, cause = true, cmp.Or(s.fatal.cause, wire.LostDuring)
+		s.down, cause = true, cmp.Or(s.fatal.cause, wire.Crashed)
 		s.fatal.crashes++
 		if s.fatal.once {
 			s.fatal.sound = math.MaxInt
@@ -56,7 +55,7 @@ func (s *habitualServer) dies(j *worker.Job) bool {
 		s.env.NewTimer(s.env.(*virtual.Node).Exit).Set(end)
 		return true
 	}
-	s.env.NewTimer(func() { j.Finish(end, errors.New(cause)) }).Set(end)
+	s.env.NewTimer(func() { j.Finish(end, worker.Fail(cause, errDown)) }).Set(end)
 	return true
 }
 

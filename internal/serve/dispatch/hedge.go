@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -57,7 +58,10 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			if q := owner(p); !w.mayCopy(q) {
 				b.uncopied = append(b.uncopied, q)
 			} else if !q.Ended {
-				q.hedged, q.hedgedFrom, q.held = true, w, q.held+p.Count
+				q.hedged, q.held = true, q.held+p.Count
+				if w.config.Model.Real {
+					q.troubled().hedgedFrom = w
+				}
 				d.hedgeBudget.spent += float64(p.Count)
 				d.tally.hedged += uint64(p.Count)
 				copies, d.rematch = append(copies, p), true
@@ -90,4 +94,59 @@ func (q *query) countScored(p match.Part) (fresh int) {
 		}
 	}
 	return fresh
+}
+
+// mayHedge reports whether hedging an overdue batch is safe. A real server may be overdue because the batch is bringing it
+// down. So its batch is hedged only once, and only if a third machine would survive both.
+func (w *worker) mayHedge(b *batch) bool {
+	hedged := func(p match.Part) bool { return owner(p).hedged }
+	return !w.config.Model.Real || (w.d.servingLike(w.version) > 2 && !slices.ContainsFunc(b.parts, hedged))
+}
+
+// mayCopy reports whether the query may be in the hedge of one of the machine's batches. A real model that is silent on a hedge
+// too may be dying of that query, or just need that long, and it would take up one machine after another.
+func (w *worker) mayCopy(q *query) bool {
+	switch {
+	case !w.config.Model.Real:
+		return true
+	case q.inLane() || q.confined(w.d.env.Now()):
+		return false
+	case q.hedged:
+		return q.troubled().hedgedFrom == w
+	}
+	// Until some of it has been scored, every part may be fatal.
+	return q.unscored < q.Size || w.d.machinesRunning(q) < q.mostExposed(w, len(w.version.machines)+1)
+}
+
+// sendCopies sends a real model's hedge, and returns the parts that no machine can take. The policy would split them, and
+// merge them with others. A query's copies all go to one machine, and if the batch is running, one of its queries may be
+// fatal. So they go apart, as far as there is time. That takes a batch's fixed time for each, so most machines must be idle.
+func (w *worker) sendCopies(now time.Duration, parts []match.Part, running bool) (unsent []match.Part) {
+	if len(w.version.machines) == 0 || w.machine.PrefersSizes() { // only the policy knows the sizes that such servers don't stall on
+		return parts
+	}
+	peers := w.peers()
+	idle := len(slices.DeleteFunc(slices.Clone(peers), func(p *worker) bool { return len(p.batches) >= p.machine.Type.Slots }))
+	queued := len(parts)
+	if !running || 2*idle <= len(peers) {
+		queued = math.MaxInt // so that groups are as large as they can be
+	}
+	for len(parts) > 0 {
+		size, to := 1, peers
+		if earlier := owner(parts[0]).setback.hedgedTo; earlier != nil {
+			to = []*worker{earlier}
+		} else {
+			size = groupSize(now, parts, queued)
+		}
+		group := parts[:size]
+		parts = parts[size:]
+		if !w.d.sendToEarliest(now, group, to, merged) {
+			unsent = append(unsent, group...)
+			continue
+		}
+		for _, p := range group {
+			owner(p).setback.hedgedTo, _ = owner(p).latest.Owner.(*worker)
+		}
+	}
+	return unsent
 }

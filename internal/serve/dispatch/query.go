@@ -38,7 +38,9 @@ type query struct {
 	parent  wire.Trace    // for the cell that it may be passed on to
 	assignment
 	idState
-	suspicion
+	form
+	exposure
+	setback *setback // nil unless a batch of it has failed or been overdue
 
 	unscored int // products without a score
 	held     int // products that the policy or a batch holds, and one more while its reply waits
@@ -46,6 +48,7 @@ type query struct {
 	refusal  cause  // why this cell had no room for it, if it was passed on for that
 	hasScore []bool // for each product, from its first hedge on
 	hedged   bool
+	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
 	retried  bool // after a failed batch
 	unplaced bool // it waits for a machine. See place.go.
 	passedOn bool // it was sent on to another cell, which counts it in its summary
@@ -81,7 +84,7 @@ func (p *queryPool) put(q *query) {
 	p.buffers.put(&q.rows.Data)
 	p.buffers.put(&q.scores)
 	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
-	q.suspicion, q.refusal = suspicion{}, undecided
+	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	p.free = append(p.free, q)
 }
 
@@ -104,10 +107,11 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
-	if in.Strike == wire.StrikeCrashed {
-		q.crashed = inAnotherCell
+	q.examine(&in.Rows)
+	if in.Strike != wire.NoStrike {
+		q.inherit(in.Strike)
 	}
-	q.examine(now, &in.Rows)
+	barred := q.recognise(now, &in.Rows)
 	q.trace.begin(in.Key, now-due)
 	q.startSpan(in.Trace, now-due)
 	q.timing = timing{queued: q.trace.received, ended: -1}
@@ -120,6 +124,8 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 		q.end(now, noRoom)
 	case now >= q.Deadline:
 		q.end(now, arrivedLate)
+	case barred != undecided:
+		q.end(now, barred)
 	case q.mayBeRepeat():
 		q.awaitsID = true
 		q.keep(&in.Rows)
@@ -208,7 +214,6 @@ func (q *query) ring(now time.Duration) {
 	if q.unplaced {
 		q.refuseUnplaced(now)
 	} else {
-		q.endUnconfirmed(now)
 		q.end(now, noResult)
 	}
 }
@@ -219,6 +224,9 @@ func (q *query) end(now time.Duration, why cause) {
 		return
 	}
 	q.Ended, q.cause = true, why
+	if q.setback != nil && q.setback.strikes.Any() {
+		q.settleStrikes(now)
+	}
 	if q.timing.ended < 0 {
 		q.timing.ended = toMicros(now - q.Arrived)
 	}

@@ -2,7 +2,6 @@ package dispatch_test
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -36,7 +35,7 @@ func (c cutShy) Start(j *worker.Job) {
 	poll = node.Every(c.env, 100*time.Microsecond, func() {
 		if *c.batches == 2 {
 			poll.Set(node.Never)
-			j.Finish(c.env.Now(), fmt.Errorf("%s: %w", wire.NotAsSent, worker.ErrRejected))
+			j.Finish(c.env.Now(), &worker.Failure{End: wire.Rejected, Reshaped: true, Cause: errUnknown})
 		}
 	})
 }

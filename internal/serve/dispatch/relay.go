@@ -65,20 +65,25 @@ func (q *query) passOn(rows *wire.Rows) {
 
 // passTo is passOn to one dispatcher, or with no name, to any.
 func (q *query) passTo(to string, rows *wire.Rows) {
+	strike := wire.NoStrike
+	if q.suspected() {
+		strike = wire.StrikeCrashed
+	}
+	q.passWith(to, rows, q.wanted, strike)
+}
+
+// passWith is passTo for a wire.Target, with a strike.
+func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.Strike) {
 	q.held, q.passedOn = q.held+1, true
 	if q.unplaced {
 		q.unplaced = false
 		q.setExpiry()
 	}
-	strike := wire.NoStrike
-	if q.suspected() {
-		strike = wire.StrikeCrashed
-	}
 	// The way back to the client comes out of the other cell's time.
 	due := q.Arrived - q.client.hop - wakeUp
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
-		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: q.wanted, Rows: *rows, Reserved: true, Strike: strike,
+		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
 		Sender: q.party.Sender(), Trace: q.parent,
 	})
 }

@@ -72,6 +72,10 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 		q.score(new(r.Model), 0, len(r.Body), r.Body)
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)
+	case r.Outcome == wire.ModelError && !q.Ended:
+		why = modelFailed
+		s := q.troubled()
+		s.reason = s.strikes.Explain(r.Body)
 	}
 	q.end(now, why)
 }
@@ -157,11 +161,11 @@ func (q *query) write(now time.Duration) {
 		q.account(q.trace.answered-q.timing.ready, missed)
 	}
 	if !c.closed {
-		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome, Body: why.text}
+		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome}
 		if q.cause == scored || q.cause == rejected {
 			r.Model, r.Body = *q.model, q.scores
-		} else if q.cause == batchFailed && q.reason != nil {
-			r.Body = q.reason
+		} else {
+			r.Body = q.errorText()
 		}
 		r.Send(c.conn, 0)
 	}

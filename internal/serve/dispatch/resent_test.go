@@ -32,8 +32,12 @@ func TestAFatalQueryThatIsSentAgainAndAgainCostsTwoServersAndNeverTheLast(t *tes
 		for _, servers := range []int{2, 3, 6} {
 			r, f := newMortalServers(t, servers)
 			f.worker = killsWorker
+			want := wire.DeadlineExceeded // a lost worker is no word of the model's, and the last server isn't asked
+			if !killsWorker && servers > 2 {
+				want = wire.ModelError
+			}
 			for range 8 {
-				if outcome := r.resend(f.shopper); outcome != wire.DeadlineExceeded {
+				if outcome := r.resend(f.shopper); outcome != want {
 					t.Errorf("%d servers: it ended as %v", servers, outcome)
 				}
 			}

@@ -62,13 +62,15 @@ func (d *Dispatcher) review() {
 	if s.serving > 0 {
 		s.idleReviews = 0
 	}
-	if d.listing.split || (s.idleReviews > standbyAfter && len(d.snapshot.Membership.Dispatchers) > 1) {
+	needsOthers := s.idleReviews > standbyAfter || d.policy.hasLoneServer()
+	if d.listing.split || (needsOthers && len(d.snapshot.Membership.Dispatchers) > 1) {
 		d.relayReady(now) // which keeps it open, for the queries that this cell has no machine for
 	}
 	d.relay.closeIfIdle(now)
 	d.reviewWaiting(now)
 	d.placeAgain(now)
 	d.policy.tellServed()
+	d.policy.lane.crashes.Sweep(now)
 	d.reviewWariness(span)
 	d.reviewCongestion()
 	d.reviewSpill(now)

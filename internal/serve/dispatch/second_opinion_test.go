@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -148,7 +147,7 @@ func (g givesUp) Start(j *worker.Job) {
 		g.Backend.Start(j)
 		return
 	}
-	g.env.NewTimer(func() { j.Finish(g.env.Now(), errors.New(wire.FailedAlone)) }).Set(g.env.Now() + g.after)
+	g.env.NewTimer(func() { j.Finish(g.env.Now(), worker.Fail(wire.Erred, errDown)) }).Set(g.env.Now() + g.after)
 }
 
 func TestTheCheckOfALateVerdictTakesAQueryToNoThirdServerNorTheLast(t *testing.T) {

@@ -1,7 +1,6 @@
 package dispatch_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -65,7 +64,7 @@ func (l lastOfItsVersion) Model() wire.Model {
 
 func (l lastOfItsVersion) Start(j *worker.Job) {
 	*l.batches++
-	l.env.Post(func() { j.Finish(l.env.Now(), errors.New(wire.LostDuring)) })
+	l.env.Post(func() { j.Finish(l.env.Now(), worker.Fail(wire.Crashed, errDown)) })
 }
 
 func TestTheSuspectsOfAVersionsLastServerGoToAnotherVersion(t *testing.T) {
@@ -117,14 +116,14 @@ func TestTheNeighboursOfASlowlyFatalQueryAreAnswered(t *testing.T) {
 
 func TestOneOfTwoServersThatDrainsCostsNoQuery(t *testing.T) {
 	r, f := newMortalServers(t, 2)
-	f.cause, f.once = wire.LostRefusing, true
+	f.cause, f.once = wire.TurnedAway, true
 	if outcome := r.resend(f.shopper); outcome != wire.Predicted || f.crashes != 1 {
 		t.Errorf("after %d drains, it ended as %v", f.crashes, outcome)
 	}
 }
 
 func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *testing.T) {
-	for _, cause := range []string{wire.LostRefusing, wire.LostBusy} {
+	for _, cause := range []wire.BatchEnd{wire.TurnedAway, wire.Stalled} {
 		r, f := newMortalServers(t, 5)
 		f.cause = cause
 		for range 3 {
@@ -132,7 +131,7 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 		}
 		f.sound = 1
 		if f.crashes != 2 {
-			t.Errorf("%s: %d servers went", cause, f.crashes)
+			t.Errorf("%v: %d servers went", cause, f.crashes)
 		}
 		for seat := range 5 {
 			r.nodes[fmt.Sprint("cpu-", seat)].Kill()
@@ -142,7 +141,7 @@ func TestAQueryIsRefusedForServersThatMayNotHaveCrashedOnlyWhileTheyAreAway(t *t
 		})
 		r.world.RunFor(2 * time.Second)
 		if r.resend(f.shopper) != wire.Predicted {
-			t.Errorf("%s: it is still refused once they are back", cause)
+			t.Errorf("%v: it is still refused once they are back", cause)
 		}
 	}
 }

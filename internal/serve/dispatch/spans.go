@@ -73,7 +73,7 @@ func (w *worker) endSpans(now time.Duration, b *batch, r *wire.Result) {
 			s.Child("model", started).Text("model", w.config.Model.String()).Number("predicted_us", int(toMicros(b.takes))).End(started + r.Finished - r.Started)
 		}
 		if r.End != wire.Scored {
-			s.Fail(string(causes[[...]cause{wire.Expired: batchExpired, wire.Failed: batchFailed, wire.Rejected: rejected}[r.End]].text))
+			s.Fail(string(causes[causeOf(r.End)].text))
 		}
 		s.Number("trip_us", int(toMicros(trip))).End(now - s.began)
 	}

@@ -50,7 +50,7 @@ func (w *worker) timeResult(now time.Duration, c *batch, r *wire.Result, excess 
 	}
 	worst := overrun{toMicros(excess), wire.MissTrip, &w.config}
 	worst.raise(overrun{toMicros(modelExcess), wire.MissModel, &w.config})
-	if r.End == wire.Failed {
+	if r.End != wire.Scored && r.End != wire.Expired {
 		worst = overrun{toMicros(now - c.sent), wire.MissModelFailed, &w.config}
 	}
 	trip, model := toMicros(max(0, now-c.sent-atWorker)), toMicros(atWorker)

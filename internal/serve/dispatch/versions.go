@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/retry"
 )
 
 // version is the part of a cell that runs one version of the model. It has a policy of its own, which knows no other
@@ -43,8 +44,8 @@ type versions struct {
 	list               []*version
 	served             []wire.Model // by this cell's machines
 	toPeers, toClients []wire.Model // as last told
-	suspects           []match.Part // that wait to be tried alone. See suspect.go.
-	screen             screen
+	lane               lane
+	gate               gate
 }
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
@@ -205,8 +206,8 @@ func (vs *versions) Freed(now time.Duration, m *match.Machine) { versionOf(m).Fr
 // Admit implements match.Policy. A query that one version refuses is offered to the next best.
 func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 	q, _ := mq.Owner.(*query)
-	if q.suspected() {
-		return vs.admitSuspect(now, q)
+	if q.inLane() {
+		return vs.admitToLane(now, q)
 	}
 	var refused []*version
 	for v := vs.choose(now, q, nil); v != nil; v = vs.choose(now, q, refused) {
@@ -261,8 +262,8 @@ func (vs *versions) choose(now time.Duration, q *query, except []*version) (best
 
 // Retry implements match.Policy.
 func (vs *versions) Retry(now time.Duration, p match.Part) {
-	if owner(p).suspected() {
-		vs.suspects = append(vs.suspects, p)
+	if owner(p).inLane() {
+		vs.lane.waiting = append(vs.lane.waiting, p)
 		return
 	}
 	v := owner(p).version
@@ -276,8 +277,11 @@ func (vs *versions) Retry(now time.Duration, p match.Part) {
 
 // Match implements match.Policy.
 func (vs *versions) Match(now time.Duration, out match.Sink) time.Duration {
+	if len(vs.lane.waiting) > 0 {
+		vs.runLane(now) // first, so that a confined tenant's retries go before its new queries
+	}
 	vs.releaseHeld(now)
-	next := vs.trySuspects(now)
+	next := node.Never
 	if len(vs.list) > 1 || (len(vs.list) == 1 && len(vs.list[0].stranded) > 0) {
 		vs.moveStranded(now)
 	}
@@ -287,7 +291,7 @@ func (vs *versions) Match(now time.Duration, out match.Sink) time.Duration {
 			next = min(next, max(p.Query.Deadline, now+time.Millisecond))
 		}
 	}
-	return min(next, vs.screen.next(now))
+	return min(next, vs.gate.next(now), vs.lane.next(now))
 }
 
 // adapt tells each policy that can adapt.
@@ -359,6 +363,9 @@ func (vs *versions) restart(now time.Duration, v *version) {
 		case other != nil && products[q] == q.held:
 			q.forgetScores()
 			q.held = q.Size
+			if s := q.setback; s != nil { // one version's word says nothing of another
+				s.strikes, s.struckOn = retry.Strikes{}, nil
+			}
 			other.take(q)
 			other.Retry(now, match.Part{Query: &q.Query, Count: q.Size})
 		default:

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"time"
-
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -17,20 +15,12 @@ import (
 type form struct {
 	ranking   bool // the version's signature decides
 	undivided bool // no version may divide it
-	// recalled says that the model rejected a slice of it, after which only the whole query counts.
-	recalled      bool
-	recalledAfter uint64 // the latest batch then
-	reason        []byte // the model's, for the latest failure of it alone
 }
 
 // examine notes what must be known of a query's rows before it is admitted to a version.
-func (q *query) examine(now time.Duration, rows *wire.Rows) {
+func (q *query) examine(rows *wire.Rows) {
 	q.ranking = !rows.Format.IsColumnar()
 	q.undivided = !q.ranking && !wire.Table(rows.Data).HasRows(rows.Count)
-	if q.d.snapshot.RealModel {
-		q.recognise(now, rows)
-		q.risk = q.d.batches.wastes.of(now, q.party)
-	}
 }
 
 // keepingWhole returns the version's policy, given the one for the queries that may be divided.
@@ -52,7 +42,10 @@ func (v *version) takesWhole(q *query) bool {
 }
 
 // superseded reports whether a part is a slice of a query that has since been sent whole.
-func superseded(p match.Part) bool { return owner(p).recalled && p.Count < p.Query.Size }
+func superseded(p match.Part) bool {
+	s := owner(p).setback
+	return s != nil && s.recalled && p.Count < p.Query.Size
+}
 
 // rowsOf returns a part as a worker gets it.
 func (w *worker) rowsOf(p match.Part) wire.Rows {

@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/outlier"
+	"larkspur/internal/serve/retry"
 )
 
 // retireMargin is how long before the cloud reclaims a machine its last batch must be over.
@@ -32,6 +33,8 @@ type worker struct {
 	ejection outlier.State // for failed batches
 	batches  []*batch
 	health
+	sickness
+	opened time.Duration
 
 	largestBatch   int       // as it declared, or 0
 	serving        bool      // the policy has it
@@ -50,7 +53,7 @@ type worker struct {
 func (w *worker) Opened(node.Conn) {
 	w.config.Name, w.retireAt, w.alarm.owner = w.conn.Peer().Name, node.Never, w
 	w.heard = w.d.env.Now()
-	w.spoke = w.heard
+	w.spoke, w.opened = w.heard, w.heard
 	w.d.workers = append(w.d.workers, w)
 	w.watch()
 }
@@ -274,7 +277,7 @@ func (w *worker) Closed(node.Conn, error) {
 	w.reconsider()
 	for _, c := range w.batches {
 		for _, p := range c.parts {
-			owner(p).lostWith(w)
+			owner(p).suspect(d.env.Now(), w, retry.WorkerLost, lostTwice)
 			if c.copied(owner(p)) {
 				giveUp(d.env.Now(), p, noResult)
 			} else {
@@ -282,6 +285,7 @@ func (w *worker) Closed(node.Conn, error) {
 			}
 		}
 		d.rematch = true
+		d.policy.lane.letGo(c)
 		d.batches.put(c)
 	}
 	w.batches = nil

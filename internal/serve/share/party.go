@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/serve/retry"
 )
 
 const (
@@ -20,10 +21,7 @@ type Party struct {
 	Tenant             *config.Tenant // nil for a sender
 	Open, Bytes, Conns int64          // its open queries, their rows, and its connections
 	Usage              config.TenantUsage
-	// Sound counts its queries that a real model has scored since it last failed on one.
-	Sound int
-	// Failing counts the rejected batches of its queries alone since one was scored.
-	Failing int
+	Failures           retry.Sender
 
 	activeUntil time.Duration
 	credit      int

@@ -21,16 +21,13 @@ type Backend interface {
 	Start(j *Job)
 }
 
-// ErrRejected marks an error that a job's content has caused. The dispatcher splits such a job, and if it has one part,
-// tells the client that its query is invalid. Any other error blames the machine.
-var ErrRejected = errors.New("the model rejected it")
-
 var errSize = errors.New("wrong size")
 
 // Job is one batch, from its arrival to its result. The backend owns it from Start to Finish.
 type Job struct {
 	Parts    []wire.Rows
-	Products int // in all parts
+	Products int  // in all parts
+	Alone    bool // as in wire.Batch
 	// Trace is for the model server, if a query in the batch is being traced.
 	Trace wire.Trace
 	// Started is when the job got its slot. After a late timer that is earlier than now.
@@ -46,6 +43,7 @@ type Job struct {
 
 	from             *link
 	id               uint64
+	unsplit          bool
 	arrived, startBy time.Duration
 	frame            []byte // holds the parts' data
 	result           wire.Result
@@ -55,7 +53,7 @@ type Job struct {
 func (j *Job) Due() time.Duration { return j.startBy }
 
 // MayBeShared reports whether other machines may score other rows of its queries.
-func (j *Job) MayBeShared() bool { return j.id&wire.Unsplit == 0 }
+func (j *Job) MayBeShared() bool { return !j.unsplit }
 
 // Fits says why the job is no batch for a machine of that type, if it isn't.
 func (j *Job) Fits(t *catalog.Type) error {
@@ -65,8 +63,5 @@ func (j *Job) Fits(t *catalog.Type) error {
 	return nil
 }
 
-// Finish frees the job's slot as of a time no later than now, and answers the batch.
+// Finish frees the job's slot as of a time no later than now, and answers the batch. See Failure.
 func (j *Job) Finish(at time.Duration, err error) { j.Done(j, at, err) }
-
-// IsSecondOpinion reports whether another server has already rejected the job's one query.
-func (j *Job) IsSecondOpinion() bool { return j.id&wire.SecondOpinion != 0 }

@@ -56,6 +56,7 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	frame, batch := node.Keep(from.conn, body, j.frame), wire.Batch{Parts: j.Parts}
 	err := batch.Parse(frame)
 	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, from: from, id: batch.ID, frame: frame}
+	j.Alone, j.unsplit = batch.Alone, batch.Unsplit
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
 	}
@@ -94,7 +95,7 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 	if err != nil {
 		q.fail(j, j.Started, at, err)
 	} else {
-		q.end(j, j.Started, at, wire.Scored, j.Scores)
+		q.end(j, j.Started, at, wire.Result{End: wire.Scored, Body: j.Scores})
 	}
 	// The next batch starts when the slot freed, not now: a late timer must not cost the machine capacity.
 	for len(q.waiting) > 0 && len(q.running) < q.backend.Slots() {
@@ -119,19 +120,17 @@ func (q *queue) drop(from *link, now time.Duration) {
 	}
 }
 
-func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Expired, nil) }
+func (q *queue) expire(j *Job, at time.Duration) { q.end(j, at, at, wire.Result{End: wire.Expired}) }
 
 func (q *queue) fail(j *Job, started, finished time.Duration, err error) {
-	end := wire.Failed
-	if errors.Is(err, ErrRejected) {
-		end = wire.Rejected
-	}
-	q.end(j, started, finished, end, []byte(err.Error()))
+	f := FailureOf(err)
+	q.end(j, started, finished, wire.Result{End: f.End, Reshaped: f.Reshaped, Body: []byte(wire.ErrorText(err.Error()))})
 }
 
-func (q *queue) end(j *Job, started, finished time.Duration, end wire.BatchEnd, body []byte) {
-	j.result = wire.Result{ID: j.id, Arrived: j.arrived, Started: started, Finished: finished, End: end, Body: body}
-	if end != wire.Scored {
+func (q *queue) end(j *Job, started, finished time.Duration, r wire.Result) {
+	r.ID, r.Arrived, r.Started, r.Finished = j.id, j.arrived, started, finished
+	j.result = r
+	if r.End != wire.Scored {
 		j.FlushDelay = 0 // it may be retried elsewhere
 	}
 	q.report(j)

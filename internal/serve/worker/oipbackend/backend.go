@@ -16,6 +16,7 @@ import (
 
 var (
 	errAbandoned = errors.New("the server answers on new connections, and not on this call's")
+	errCrowded   = worker.Fail(wire.Expired, errors.New("the server was never free of other batches"))
 )
 
 // backend runs a worker's jobs on one version of a model. It ends at the first sign that the server can't score them,
@@ -25,7 +26,6 @@ type backend struct {
 	version wire.Model
 	profile *catalog.Type
 	trial   *Trial
-	record  *record
 	slots   *slots
 	calls   context.Context // ends with abandon
 	abandon context.CancelFunc
@@ -74,7 +74,7 @@ func (b *backend) Start(j *worker.Job) {
 	j.Started, b.running = b.env.Now(), append(b.running, j)
 	var err, unwell error
 	if b.cause != nil {
-		err = lost(b.cause, false)
+		err = worker.Fail(wire.Unsent, b.cause)
 	}
 	due := time.Now()
 	if j.Due() != node.Never {
@@ -85,9 +85,7 @@ func (b *backend) Start(j *worker.Job) {
 		seat := seat{slots: b.slots}
 		defer seat.leave()
 		if began := time.Now(); err == nil {
-			if seat.oneBy(b.calls, due) != nil {
-				err = errAbandoned
-			}
+			err = b.await(&seat, j.Alone, due)
 			waited = time.Since(began)
 		}
 		growStack(0)
@@ -100,12 +98,10 @@ func (b *backend) Start(j *worker.Job) {
 		}
 	}, func() {
 		b.running = slices.DeleteFunc(b.running, func(other *worker.Job) bool { return other == j })
-		if _, answered := errors.AsType[*modelclient.AnswerError](err); err == nil {
+		if err == nil {
 			b.scored(j.Products)
-		} else if len(j.Parts) == 1 && (answered && errors.Is(err, worker.ErrRejected) || errors.Is(err, errFailedAlone)) {
-			b.suspect = max(b.suspect, 1) // a trial of its size would take a slot for as long, at no cost to its sender
-		} else if answered || !errors.Is(err, worker.ErrRejected) {
-			b.suspect = max(b.suspect, min(j.Products, b.profile.Curve.Max()))
+		} else {
+			b.suspect = max(b.suspect, b.trialAfter(j, err))
 		}
 		if unwell != nil {
 			b.end(unwell)
@@ -113,6 +109,34 @@ func (b *backend) Start(j *worker.Job) {
 		j.Started += waited // or the dispatcher would take the machine for a slow one
 		j.Finish(b.env.Now(), err)
 	})
+}
+
+// await takes a slot for a job that is due then, or if it must run alone, every slot.
+func (b *backend) await(seat *seat, alone bool, due time.Time) error {
+	if !alone {
+		if seat.oneBy(b.calls, due) != nil {
+			return errAbandoned
+		}
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(b.calls, due)
+	defer cancel()
+	if seat.alone(ctx) != nil && seat.aloneOnceIdle(ctx) != nil {
+		return errCrowded
+	}
+	return nil
+}
+
+// trialAfter returns the products of the trial batch that a failed job calls for at the next poll, or 0.
+func (b *backend) trialAfter(j *worker.Job, err error) int {
+	_, answered := errors.AsType[*modelclient.AnswerError](err)
+	switch end := worker.FailureOf(err).End; {
+	case end == wire.Expired || (end == wire.Rejected && !answered): // the server never had it
+		return 0
+	case len(j.Parts) == 1 && (end == wire.Rejected || end == wire.Erred):
+		return 1 // a trial of its size would take a slot for as long, at no cost to its sender
+	}
+	return min(j.Products, b.profile.Curve.Max())
 }
 
 // growStack gives a new goroutine all the stack that a call to the server needs, while there is next to nothing to move.

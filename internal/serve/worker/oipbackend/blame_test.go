@@ -20,7 +20,11 @@ import (
 )
 
 func TestOneQuerysFailureCostsItsNeighboursNothingWhateverTheStatus(t *testing.T) {
-	for status, invalid := range map[int]bool{200: true, 429: false, 502: false, 503: false, 504: false} {
+	for status, want := range map[int]error{
+		400: client.ErrInvalid, 413: client.ErrInvalid, 422: client.ErrInvalid,
+		200: client.ErrModel, 401: client.ErrModel, 404: client.ErrModel, 429: client.ErrModel,
+		500: client.ErrModel, 502: client.ErrModel, 503: client.ErrModel, 504: client.ErrModel,
+	} {
 		t.Run(fmt.Sprint(status), func(t *testing.T) {
 			t.Parallel()
 			s := scaled(1).failOn(func(w http.ResponseWriter) {
@@ -32,7 +36,7 @@ func TestOneQuerysFailureCostsItsNeighboursNothingWhateverTheStatus(t *testing.T
 				if x := features(float32(i), 1); i%10 != 5 {
 					got, err := f.own(x)
 					f.expect("a good query", s.model([]oip.Tensor{x}), got, err)
-				} else if _, err := f.own(features(-7, 1)); err == nil || errors.Is(err, client.ErrInvalid) != invalid || !strings.Contains(err.Error(), "it can't be -7") {
+				} else if _, err := f.own(features(-7, 1)); !errors.Is(err, want) || !strings.Contains(err.Error(), fmt.Sprint(status, " ", http.StatusText(status), ": it can't be -7")) {
 					t.Errorf("the bad query got %v", err)
 				}
 			})

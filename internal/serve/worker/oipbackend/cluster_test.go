@@ -166,7 +166,7 @@ func TestFP64PassesUnchangedByEveryProtocol(t *testing.T) {
 }
 
 // mixed sends bad queries among good ones, all at once so that they share batches. Only the bad ones may fail.
-func (p *pool) mixed(bad client.Query, reason string) {
+func (p *pool) mixed(bad client.Query, want error, reason string) {
 	var wg sync.WaitGroup
 	for i := range 100 {
 		q := query(float64(i), 1, 2)
@@ -177,7 +177,7 @@ func (p *pool) mixed(bad client.Query, reason string) {
 		wg.Add(1)
 		p.must(p.client.Go(p.Context(), q, func(r client.Result, err error) {
 			defer wg.Done()
-			if i%10 == 5 && (!errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), reason)) {
+			if i%10 == 5 && (!errors.Is(err, want) || !strings.Contains(err.Error(), reason)) {
 				p.Errorf("a bad query got %v, %v", r, err)
 			} else if i%10 != 5 && (err != nil || !slices.Equal(r.Scores, []float32{float32(i), 1, 2})) {
 				p.Errorf("a good query got %v, %v", r, err)
@@ -193,18 +193,19 @@ func TestOnlyTheBadQueriesFailAndGetTheModelsReason(t *testing.T) {
 	for name, c := range map[string]struct {
 		habits habits
 		bad    client.Query
+		want   error
 		reason string
 	}{
-		"status 400":       {habits{OnMissing: http.StatusBadRequest}, query(1, math.NaN()), mockmodel.Missing},
-		"status 500":       {habits{OnMissing: http.StatusInternalServerError}, query(1, math.NaN()), mockmodel.Missing},
-		"no answer":        {habits{OnMissing: mockmodel.HangUp}, query(1, math.NaN()), "EOF"},
-		"wide ID":          {habits{IDs: oip.Int32}, wideID, "2147483648 doesn't fit"},
-		"FP64 for FP32":    {habits{}, query(0.1), "0.1 doesn't fit"},
-		"in a split query": {habits{OnMissing: http.StatusBadRequest}, query(append(make([]float64, 700), math.NaN())...), mockmodel.Missing},
+		"status 400":       {habits{OnMissing: http.StatusBadRequest}, query(1, math.NaN()), client.ErrInvalid, mockmodel.Missing},
+		"status 500":       {habits{OnMissing: http.StatusInternalServerError}, query(1, math.NaN()), client.ErrModel, mockmodel.Missing},
+		"no answer":        {habits{OnMissing: mockmodel.HangUp}, query(1, math.NaN()), client.ErrModel, "EOF"},
+		"wide ID":          {habits{IDs: oip.Int32}, wideID, client.ErrInvalid, "2147483648 doesn't fit"},
+		"FP64 for FP32":    {habits{}, query(0.1), client.ErrInvalid, "0.1 doesn't fit"},
+		"in a split query": {habits{OnMissing: http.StatusBadRequest}, query(append(make([]float64, 700), math.NaN())...), client.ErrInvalid, mockmodel.Missing},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.habits.Delay = 5 * time.Millisecond
-			newPool(t, c.habits, c.habits, c.habits).serving("1").mixed(c.bad, c.reason)
+			newPool(t, c.habits, c.habits, c.habits).serving("1").mixed(c.bad, c.want, c.reason)
 		})
 	}
 }
@@ -229,7 +230,7 @@ func TestAColdServerIsWarmedBeforeItJoins(t *testing.T) {
 	if batches := p.servers[0].Batches(); batches < 3 {
 		t.Errorf("it joined after %d batches, without a quick one of each size", batches)
 	}
-	p.serving("1").mixed(query(0.1), "doesn't fit")
+	p.serving("1").mixed(query(0.1), client.ErrInvalid, "doesn't fit")
 }
 
 func TestAServerThatFailsItsLargestBatchStaysOut(t *testing.T) {

@@ -31,7 +31,6 @@ type Machine struct {
 	trial   Trial
 	options worker.Options
 	poll    node.Timer
-	record  record
 	lineage lineage
 
 	// These are nil while it is out of the pool.
@@ -118,7 +117,7 @@ func (m *Machine) join() {
 			if doubt := b.model.Doubt(); doubt != nil {
 				m.env.Log().Warn("queries go whole: they are neither merged nor split", "cause", doubt)
 			}
-			b.env, b.record, b.scoredAt = m.env, &m.record, m.env.Now()
+			b.env, b.scoredAt = m.env, m.env.Now()
 			b.calls, b.abandon = context.WithCancel(context.Background())
 			m.lineage.latest = cmp.Or(b.model.weights, m.lineage.latest)
 			b.broken = func(cause error) {

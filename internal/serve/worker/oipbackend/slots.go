@@ -61,6 +61,20 @@ func (s *seat) alone(ctx context.Context) error {
 	return s.take(ctx, s.all)
 }
 
+// aloneOnceIdle is alone for a batch whose wait others have called off. It holds none of them up.
+func (s *seat) aloneOnceIdle(ctx context.Context) error {
+	const lookEvery = 5 * time.Millisecond
+	for !s.free.TryAcquire(s.all) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(lookEvery):
+		}
+	}
+	s.held = s.all
+	return nil
+}
+
 func (s *seat) take(ctx context.Context, n int64) error {
 	if s.held == n {
 		return nil

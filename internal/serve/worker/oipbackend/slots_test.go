@@ -114,7 +114,7 @@ func TestATrialBatchThatFailsOnlyBesideAnotherKeepsItsMachineInThePool(t *testin
 	}
 }
 
-func TestASecondServersWordTakesOneCall(t *testing.T) {
+func TestEachServersWordTakesOneCall(t *testing.T) {
 	t.Parallel()
 	var calls [2]atomic.Int64
 	var urls []string
@@ -125,13 +125,13 @@ func TestASecondServersWordTakesOneCall(t *testing.T) {
 		})).url)
 	}
 	f := newFront(t, urls...).await(features(1, 1))
-	tiny.Eventually(t, "both servers reject a query", func() bool {
+	tiny.Eventually(t, "both servers fail on a query", func() bool {
 		calls[0].Store(0)
 		calls[1].Store(0)
 		_, err := f.own(features(-7, 1))
-		return errors.Is(err, client.ErrInvalid) && calls[0].Load() > 0 && calls[1].Load() > 0
+		return errors.Is(err, client.ErrModel) && calls[0].Load() > 0 && calls[1].Load() > 0
 	})
-	if first, second := calls[0].Load(), calls[1].Load(); min(first, second) != 1 {
+	if first, second := calls[0].Load(), calls[1].Load(); max(first, second) != 1 {
 		t.Errorf("they got it %d and %d times", first, second)
 	}
 }

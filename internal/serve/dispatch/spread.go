@@ -76,9 +76,9 @@ func (q *query) exposedEnough(w *worker) bool {
 	return limited && q.d.machinesRunning(q) >= most
 }
 
-// screen is the sink of a policy whose machines run a real model. It takes out of each batch the parts that mustn't go now:
+// gate is the sink of a policy whose machines run a real model. It takes out of each batch the parts that mustn't go now:
 // those over the limits above, and those of a query that has become a suspect while they were queued.
-type screen struct {
+type gate struct {
 	match.Sink
 	version *version
 	held    []match.Part
@@ -89,19 +89,21 @@ func (vs *versions) sinkFor(v *version, out match.Sink) match.Sink {
 	if !v.model.Real {
 		return out
 	}
-	vs.screen.Sink, vs.screen.version = out, v
-	return &vs.screen
+	vs.gate.Sink, vs.gate.version = out, v
+	return &vs.gate
 }
 
-func (s *screen) Send(m *match.Machine, parts []match.Part) {
+func (s *gate) Send(m *match.Machine, parts []match.Part) {
 	s.passed = s.passed[:0]
 	mayShrink := len(parts) == 1 || !m.PrefersSizes() // such a machine would stall on the size that is left
 	w, _ := m.Owner.(*worker)
 	now := w.d.env.Now()
 	for _, p := range parts {
 		q := owner(p)
-		q.apart = q.doubted(now)
-		if q.suspected() || (q.apart && (len(parts) > 1 || q.freeSlots() <= 0)) || w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q)) || (mayShrink && s.overLimit(m, p)) {
+		q.apart = q.confined(now)
+		overShare := q.apart && (len(parts) > 1 || q.freeSlots() <= 0)
+		tooSpread := w.isLastSpared(now, q) || (q.exposedEnough(w) && !w.runsQuery(q))
+		if q.suspected() || overShare || tooSpread || (mayShrink && s.overLimit(m, p)) {
 			s.held = append(s.held, p)
 		} else {
 			s.passed = append(s.passed, p)
@@ -120,7 +122,7 @@ func (s *screen) Send(m *match.Machine, parts []match.Part) {
 }
 
 // overLimit reports whether a part must wait for one of its query's others to be scored, and if so notes until when.
-func (s *screen) overLimit(m *match.Machine, p match.Part) bool {
+func (s *gate) overLimit(m *match.Machine, p match.Part) bool {
 	q, v := owner(p), s.version
 	if q.unlimited || q.unscored < q.Size || q.latest == m || q.machines < q.mostExposed(m.Owner.(*worker), len(v.machines)) {
 		return false
@@ -143,7 +145,7 @@ func (q *query) mostExposed(w *worker, machines int) int {
 func (q *query) waitUntil(now time.Duration) time.Duration {
 	switch {
 	case q.Ended || q.suspected() || q.passedOn:
-	case q.doubted(now) && q.freeSlots() <= 0:
+	case q.confined(now) && q.freeSlots() <= 0:
 		return q.Deadline
 	case q.sparesOnlyOne(now) && (q.d.servingLike(q.version) > 1 || q.silencesAllButOne()):
 		return q.Deadline
@@ -157,29 +159,30 @@ func (q *query) waitUntil(now time.Duration) time.Duration {
 
 // releaseHeld retries the parts that need wait no longer.
 func (vs *versions) releaseHeld(now time.Duration) {
-	held := vs.screen.held
+	held := vs.gate.held
 	if len(held) == 0 {
 		return
 	}
-	vs.screen.held = held[:0]
-	released := map[lane]int{} // the rest of a doubted tenant's would only come back
+	vs.gate.held = held[:0]
+	released := map[slotShare]int{} // the rest of a confined tenant's would only come back
 	for _, p := range held {
-		switch q := owner(p); {
-		case now < q.waitUntil(now) || (!q.Ended && !q.passedOn && q.doubted(now) && released[q.lane()] >= max(1, q.freeSlots())):
-			vs.screen.held = append(vs.screen.held, p)
-		case q.Ended || q.passedOn:
+		q := owner(p)
+		over := q.Ended || q.passedOn
+		switch {
+		case now < q.waitUntil(now) || (!over && q.confined(now) && released[q.slotShare()] >= max(1, q.freeSlots())):
+			vs.gate.held = append(vs.gate.held, p)
+		case over:
 			q.release(p.Count)
-		case q.rejectedOn != nil && q.rejectedOn.version == q.version && !q.suspected() && q.sendForSecondOpinion(now, p):
 		default:
-			released[q.lane()]++
-			q.apart = q.doubted(now) // once the doubt is over, they merge again
+			released[q.slotShare()]++
+			q.apart = q.confined(now) // once it is no longer confined, they merge again
 			vs.Retry(now, p)
 		}
 	}
 }
 
 // next returns when some held part will be due for release, if no result comes first.
-func (s *screen) next(now time.Duration) time.Duration {
+func (s *gate) next(now time.Duration) time.Duration {
 	next := node.Never
 	for _, p := range s.held {
 		next = min(next, max(owner(p).waitUntil(now), now+time.Millisecond))

@@ -1,0 +1,197 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/retry"
+)
+
+// A query that has failed alone, or that a server has gone down under, runs again only in the retry lane. The lane's batches
+// hold no other query, go to a machine that the lane picks, and count against their sender's share of the slots (confine.go).
+
+const (
+	// lanePoll is how often waiting parts are looked at, since nothing signals that another cell has machines.
+	lanePoll = 5 * time.Millisecond
+	// maxCandidates is how many machines are compared for a batch that bypasses the policy. It bounds what a flood of bad
+	// queries costs a large cell's dispatcher.
+	maxCandidates = 64
+)
+
+// lane is a cell's state for the failures of its models.
+type lane struct {
+	waiting      []match.Part
+	crashes      retry.Crashes
+	toldAt       time.Duration     // when the other dispatchers were last told of crashes
+	telling      bool              // they are about to be
+	confined     map[slotShare]int // open batches
+	awaitingCopy []*worker         // see sick.go
+}
+
+func (q *query) inLane() bool {
+	return q.setback != nil && (q.setback.strikes.Any() || q.setback.suspicion.Holds())
+}
+
+// admitToLane takes a query that has come with a strike, and reports whether any version may score it.
+func (vs *versions) admitToLane(now time.Duration, q *query) bool {
+	v := vs.choose(now, q, nil)
+	if v == nil {
+		return false
+	}
+	v.take(q)
+	most := v.machines[0].machine.Type.Curve.Max()
+	if v.takesWhole(q) {
+		most = q.Size
+	}
+	for from := 0; from < q.Size; from += most {
+		vs.lane.waiting = append(vs.lane.waiting, match.Part{Query: &q.Query, From: from, Count: min(most, q.Size-from)})
+	}
+	return true
+}
+
+// runLane sends the waiting parts that may go now.
+func (vs *versions) runLane(now time.Duration) {
+	all := vs.lane.waiting
+	vs.lane.waiting = nil
+	var suspects []match.Part
+	for _, p := range all {
+		switch q := owner(p); {
+		case q.Ended || now >= q.Deadline || superseded(p):
+			giveUp(now, p, notRetried)
+		case q.passedOn:
+			q.release(p.Count)
+		case !q.inLane():
+			vs.Retry(now, p)
+		case len(q.version.machines) == 0: // it starts again on another version, or in another cell
+			q.version.stranded = append(q.version.stranded, p)
+			if !slices.Contains(vs.list, q.version) {
+				vs.list = append(vs.list, q.version)
+			}
+		case q.suspected():
+			suspects = append(suspects, p)
+		case !q.sendRetry(now, p):
+			vs.lane.waiting = append(vs.lane.waiting, p)
+		}
+	}
+	vs.lane.waiting = append(vs.lane.waiting, vs.d.trySuspects(now, suspects)...)
+}
+
+// next returns when the lane should run again, if no result comes first.
+func (l *lane) next(now time.Duration) time.Duration {
+	if len(l.waiting) == 0 {
+		return node.Never
+	}
+	return now + lanePoll
+}
+
+// sendRetry sends a part that has failed alone to another machine of its version, and reports whether it could. That is one in
+// this cell, or else in another. Only a version with one machine in all has that machine try again.
+func (q *query) sendRetry(now time.Duration, p match.Part) bool {
+	d, v, s := q.d, q.version, q.setback
+	q.apart = q.confined(now)
+	if q.apart && q.freeSlots() <= 0 {
+		return false
+	}
+	parts, others := []match.Part{p}, v.candidates(s.struckOn)
+	if len(others) > 0 {
+		credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.credible(now) })
+		return d.sendToEarliest(now, parts, credible, alone) || d.sendToEarliest(now, parts, others, alone)
+	}
+	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
+	if s.strikes.Last() != wire.NoStrike && !q.hasStandIn() {
+		if to, ok := d.cellWith(now, v); ok {
+			q.passWith(to, &q.rows, v.target(), s.strikes.Last())
+			q.release(p.Count)
+			return true
+		}
+		if d.mayHaveAnother(now, v) {
+			return false
+		}
+	}
+	return d.sendToEarliest(now, parts, v.machines, alone)
+}
+
+// cellWith reports whether another cell has machines of a version, and names its dispatcher unless the relay may pick any.
+func (d *Dispatcher) cellWith(now time.Duration, v *version) (name string, ok bool) {
+	if !d.servedElsewhere(now, v) {
+		return "", false
+	}
+	if d.listing.table != nil {
+		return "", true
+	}
+	return d.relay.router.CellFor(v.target(), d.env.Rand().Uint64())
+}
+
+// servedElsewhere reports whether another cell is known to have machines that could serve a version's queries.
+func (d *Dispatcher) servedElsewhere(now time.Duration, v *version) bool {
+	return d.relayReady(now) && (!d.listing.split || d.relay.router.Serves(v.target()))
+}
+
+// mayHaveAnother reports whether a second machine of a version may be about to show: a silent one, or one in a cell that the
+// relay has yet to hear from.
+func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
+	silent := func(w *worker) bool {
+		return w.version == v && !w.serving && !w.left && !w.ejection.Ejected() && now >= w.silentAt()
+	}
+	return d.relay.connecting(now) || slices.ContainsFunc(d.workers, silent)
+}
+
+// hasLoneServer reports whether some real version has just one machine here, so that its retries need the relay.
+func (vs *versions) hasLoneServer() bool {
+	return slices.ContainsFunc(vs.list, func(v *version) bool { return v.model.Real && len(v.machines) == 1 })
+}
+
+// peers returns some of the other machines of the worker's version.
+func (w *worker) peers() []*worker { return w.version.candidates(w) }
+
+// candidates returns up to maxCandidates of the version's machines, but for one.
+func (v *version) candidates(except *worker) []*worker {
+	some, first := make([]*worker, 0, 1+maxCandidates), 0
+	if len(v.machines) > 0 {
+		first = v.machines[0].d.env.Rand().IntN(len(v.machines) + 1)
+	}
+	for i := range min(len(v.machines), maxCandidates) {
+		if w := v.machines[(first+i)%len(v.machines)]; w != except {
+			some = append(some, w)
+		}
+	}
+	return some
+}
+
+// earliest returns the candidate that should finish parts first, as one batch, or nil if none can take them.
+func earliest(now time.Duration, parts []match.Part, candidates []*worker) (best *worker) {
+	products, q := 0, owner(parts[0])
+	whole := len(parts) == 1 && q.version.takesWhole(q)
+	for _, p := range parts {
+		products += p.Count
+	}
+	var bestEnd time.Duration
+	for _, c := range candidates {
+		m := c.machine
+		fits := whole || products <= m.Type.Curve.Max()
+		if !c.serving || !fits || slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
+			continue
+		}
+		if end := max(m.FreeAt(now), m.CooldownUntil()) + m.Predict(products); best == nil || end < bestEnd {
+			best, bestEnd = c, end
+		}
+	}
+	return best
+}
+
+// sendToEarliest sends parts as one batch to the earliest candidate, and reports whether there is one.
+func (d *Dispatcher) sendToEarliest(now time.Duration, parts []match.Part, candidates []*worker, how company) bool {
+	w := earliest(now, parts, candidates)
+	if w == nil {
+		return false
+	}
+	(*sink)(d).send(w.machine, parts, how)
+	for _, p := range parts {
+		owner(p).ranOn(w.machine)
+	}
+	d.policy.Freed(now, w.machine) // so that the policy looks again at when the machine is free
+	return true
+}
