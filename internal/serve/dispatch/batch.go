@@ -91,9 +91,9 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	size := 0
 	for _, p := range parts {
 		frame.Parts = append(frame.Parts, w.rowsOf(p))
-		data := frame.Parts[len(frame.Parts)-1].Data
-		prefetch.Slice(data)
-		b.products, size = b.products+p.Count, size+len(data)
+		rows := &frame.Parts[len(frame.Parts)-1]
+		prefetch.Slice(rows.Data)
+		b.products, size = b.products+p.Count, size+rows.PayloadBytes()
 		frame.StartBy = max(frame.StartBy, p.Query.Deadline)
 	}
 	if size > maxBatchBytes { // which no single query is
@@ -214,8 +214,9 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 			return err
 		}
 	}
-	if want != len(scores) {
-		return errors.New("a result with the wrong number of scores")
+	parameters, err := cutParameters(b.parts, scores, want)
+	if err != nil {
+		return err
 	}
 	for _, p := range b.parts {
 		q := owner(p)
@@ -228,6 +229,7 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 				q.score(by, p.From*width, q.Size*width, scores[:p.Count*width])
 			}
 			scores = scores[p.Count*width:]
+			parameters = q.collectParameters(now, by, p, parameters)
 		}
 		if len(w.d.policy.lane.awaitingCopy) > 0 {
 			w.offerCopy(now, p)

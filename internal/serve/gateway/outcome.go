@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
@@ -40,16 +41,16 @@ func (g *Gateway) leave(size int64) {
 // If the caller has gone, a failure is no fault of the cluster's.
 func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 	r, f, now := &j.result, j.request.failure, time.Now()
-	var outputs []oip.Tensor
+	var answer tensor.Answer
 	if f == nil && r.Outcome == wire.Predicted {
-		outputs, f = j.outputs()
+		answer, f = j.modelsAnswer()
 	}
 	if f == nil && r.Outcome == wire.Predicted {
 		j.endSpan(nil)
 		g.statisticsOf(j.request.model).note(r.Model.Version, j.arrived, now)
 		return oip.Response{
 			Model: j.request.model, Version: r.Model.Version, ID: j.request.id,
-			Parameters: j.conn.front.parts.parametersOf(r), Outputs: outputs, Plain: j.request.plain,
+			Parameters: withModels(j.conn.front.parts.parametersOf(r), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
 		}, nil
 	}
 	g.statisticsOf(j.request.model).note("", j.arrived, now)
