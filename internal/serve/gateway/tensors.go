@@ -106,12 +106,6 @@ func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
 	})
 }
 
-// outputs returns the tensors of a job that was predicted. They point into its buffer.
-func (j *Job) outputs() ([]oip.Tensor, *failure) {
-	answer, f := j.modelsAnswer()
-	return answer.Outputs, f
-}
-
 // modelsAnswer returns what the model has said of a job that was predicted. The outputs point into the job's buffer.
 func (j *Job) modelsAnswer() (answer tensor.Answer, f *failure) {
 	r, rows := &j.result, j.Query.Rows.Count

@@ -182,7 +182,7 @@ func (c *Codec) run(parts []wire.Rows, unsplit bool, infer Infer) (body []byte, 
 	if err != nil {
 		return nil, err
 	}
-	body = slices.Concat(b.results...)
+	body = b.appendRankingParameters(slices.Concat(b.results...), parts)
 	if len(body) > wire.MaxAnswerBytes {
 		return nil, InputError{fmt.Errorf("its outputs take %d bytes, and may take %d", len(body), wire.MaxAnswerBytes)}
 	}

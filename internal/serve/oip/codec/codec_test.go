@@ -225,6 +225,9 @@ func (c *Codec) anyTrial() wire.Rows {
 // pack reads a request as a gateway does, by the signature that the worker declares.
 func (c *Codec) pack(t rapid.TB, r *oip.Request) wire.Rows {
 	p, err := tensor.SignatureOf(&wire.Model{Signature: c.Signature()}).Query(r.Inputs, r.Outputs)
+	if err == nil {
+		err = p.SetOptions(r.Options)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

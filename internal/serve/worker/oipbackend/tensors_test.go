@@ -170,9 +170,9 @@ func dialGRPC(t *testing.T, addr string) pb.GRPCInferenceServiceClient {
 	return pb.NewGRPCInferenceServiceClient(conn)
 }
 
-func byGRPC(t *testing.T, addr string, streamed bool) asker {
+func callGRPC(t *testing.T, addr string, streamed bool) func(*pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
 	service := dialGRPC(t, addr)
-	call := func(r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
+	return func(r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
 		if !streamed {
 			return service.ModelInfer(t.Context(), r)
 		}
@@ -187,6 +187,10 @@ func byGRPC(t *testing.T, addr string, streamed bool) asker {
 		}
 		return answer.GetInferResponse(), err
 	}
+}
+
+func byGRPC(t *testing.T, addr string, streamed bool) asker {
+	call := callGRPC(t, addr, streamed)
 	return func(r *oip.Request) ([]oip.Tensor, error) {
 		answer, err := call(r.Proto())
 		if err != nil {
