@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
+	"runtime/debug"
 
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -16,10 +18,10 @@ func init() {
 
 type registrarCmd struct {
 	nodeFlags
-	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers."`
+	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers and the other registrars."`
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
 	Lease   string `hidden:"" help:"Ignored, so that command lines which name a lease file keep working."`
-	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at 18 bytes each, or 22 with tenants. Default: 33554432."`
+	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in a quarter of the host's memory, or three quarters of the container's."`
 }
 
 func (c *registrarCmd) Run(ctx context.Context) error {
@@ -27,11 +29,11 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--max-keys may be at most %d", registrar.MaxKeys)
 	}
 	options := registrar.Options{
-		Listen: c.Listen, MayBeFresh: c.Fresh, MaxKeys: int(c.MaxKeys),
-		Prepare:  func() { warmHeap(96<<20, 48<<20) }, // the 67 MB index of keys, and their first seconds
+		Listen: c.Listen, MayBeFresh: c.Fresh, MaxKeys: cmp.Or(int(c.MaxKeys), min(int(memoryShare()/registrar.BytesPerKey), registrar.MaxKeys)),
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
-	runtime.GOMAXPROCS(1) // it has one goroutine, and the loop waits more cheaply without spare threads
+	runtime.GOMAXPROCS(1)  // it has one goroutine, and the loop waits more cheaply without spare threads
+	debug.SetGCPercent(10) // its heap is nearly all keys, which the collector needn't read
 	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
 		if c.Lease != "" {
 			loop.Log().Warn("--lease is ignored, and its file may be deleted: a registrar waits the same time after every start", "file", c.Lease)
@@ -40,6 +42,9 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
-		return running{Addrs: map[string]string{"addr": s.Addr()}}, nil
+		// This comes once it listens, since the sooner it does that, the likelier it is to be shown fresh.
+		warmHeap(32<<20, 32<<20)
+		loop.Log().Info("it keeps a bounded number of IDs", "max_keys", options.MaxKeys)
+		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop}, nil
 	})
 }

@@ -19,6 +19,7 @@ const (
 // nothing from before the first, or from before the peer last restarted.
 type PeerClock struct {
 	least, most, at time.Duration
+	asked           time.Duration // the question that its last answer was to
 	known           bool
 	reconnected     bool          // since the last answer
 	since           time.Duration // it has run on with ours from then
@@ -42,12 +43,11 @@ func (s *Sleep) Connected(peer string, now time.Duration) *PeerClock {
 
 func (p *PeerClock) drift(now time.Duration) time.Duration { return (now - p.at) >> driftShift }
 
-// Vouches reports whether this peer's clock would have shown a sleep since that time. One that gives no readings, as a peer of
-// revision 0, is believed.
+// Vouches reports whether this peer's clock would have shown a sleep since that time. Nothing is asked of a peer before its first
+// reading.
 func (p *PeerClock) Vouches(t time.Duration) bool { return p == nil || !p.known || t >= p.vouchesFrom }
 
-// Vouches is PeerClock.Vouches for a node that may have worked with only peers of revision 0. It then starts to watch with the
-// first reading of any.
+// Vouches is PeerClock.Vouches for a node that starts to watch with the first reading of any peer.
 func (s *Sleep) Vouches(p *PeerClock, t time.Duration) bool { return p.Vouches(max(t, s.firstRead)) }
 
 // Observe takes the uptime that a peer gave in answer to a frame with the stamp asked. It returns how long this node has
@@ -60,7 +60,7 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 	if !p.known || drift > MaxHiddenSleep || most < p.least-ClockBreak/2 || (p.reconnected && (behind || ahead)) {
 		p.since, p.vouchesFrom = now, now
 	}
-	p.reconnected = false
+	p.reconnected, p.asked = false, s.Local(asked)
 	switch {
 	case !p.known || behind:
 		p.least, p.most, p.known = least, most, true
@@ -74,6 +74,24 @@ func (s *Sleep) Observe(p *PeerClock, asked, uptime, now time.Duration) (slept t
 		p.least = min(max(p.least, least), p.most)
 	}
 	return slept
+}
+
+// Inherit lets each peer's clock vouch for as long as a majority of others do, once those have been asked since its first reading.
+// They have then watched this node across the gap, so a restart of each peer in turn hides no sleep.
+func Inherit(clocks []*PeerClock, majority int) {
+	clocks = slices.DeleteFunc(clocks, func(p *PeerClock) bool { return p == nil || !p.known })
+	for _, p := range clocks {
+		from := make([]time.Duration, 0, 16)
+		for _, other := range clocks {
+			if other.asked >= p.since && other.vouchesFrom < p.vouchesFrom {
+				from = append(from, other.vouchesFrom)
+			}
+		}
+		if len(from) >= majority {
+			slices.Sort(from)
+			p.vouchesFrom = from[majority-1]
+		}
+	}
 }
 
 // AtLeast takes an uptime that a peer gave unasked, and returns how long this node must have slept without noticing.

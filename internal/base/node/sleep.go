@@ -12,8 +12,8 @@ const (
 	// about as long again, and is dated as if the clock had run. So after a longer sleep, or several short ones in quick
 	// succession, the connections from before must not be trusted.
 	MaxSleepBacklog = time.Second
-	// sleepsKeptFor is how long a sleep is remembered. Nothing older than this can pass for recent.
-	sleepsKeptFor = 10 * time.Second
+	// sleepsKeptFor is how long a sleep is remembered. No query that is older than this can win its ID.
+	sleepsKeptFor = 70 * time.Second
 )
 
 // Sleep notices, from peers' clocks, that this node's own has stood still. That happens while a virtual machine is paused or

@@ -6,7 +6,7 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// These frames came with revision 1.
+// These frames keep clocks and IDs.
 const (
 	// KindClock holds a Clock. A dispatcher sends it to a client before the Status that answers a Ping. A worker whose batches
 	// all look old sends it with only Echo set, and its dispatcher answers with Now added.
@@ -20,9 +20,6 @@ const (
 	KindFirstDispatcher
 	// KindTunnel goes between two dispatchers, and carries the frames of a connection to a registrar. See registrar.Tunnel.
 	KindTunnel
-	// KindRenewal holds a Renewal. It goes from a client to a dispatcher, which sends a Clock and then the same frame back if
-	// a majority of the registrars has made it.
-	KindRenewal
 )
 
 // ReceivingEvery is the least time between two frames of KindReceiving.

@@ -10,8 +10,8 @@ import (
 const KindWon = KindVerdict + 1
 
 // ReserveWithin is how long after Due a dispatcher tries to win a query's ID, before it says unavailable. It is a little
-// over the deadline, so that a late query can still be refused. The cap leaves the client time to reserve the ID itself
-// while the registrars are sure to remember any other attempt.
+// over the deadline, so that a late query can still be refused. The cap tells the caller of a patient query soon that
+// the registrars are out, while it has time to retry.
 func ReserveWithin(deadline time.Duration) time.Duration {
 	return min(deadline+deadline/10, 400*time.Millisecond)
 }
@@ -28,7 +28,7 @@ func ReserveTry(deadline, left time.Duration) time.Duration {
 const MaxFirstTrip = 300 * time.Millisecond
 
 // Won lists the tags of queries that have won their IDs. No other attempt with those IDs can get a response, so the client may
-// end them without asking anyone, until the ID window after Sent or as long as Renewed says. The list waits for a write that
+// end them without asking anyone, until the ID window after it sent them, or as long as Renewed says. The list waits for a write that
 // happens anyway.
 type Won []byte
 
@@ -76,75 +76,37 @@ func (m *Renewed) Parse(b []byte) error {
 	return nil
 }
 
-// Renewal is a client's request that an ID which it has won stay held, while the response waits for the client's own caller.
-type Renewal struct {
-	Key     uint64
-	Attempt uint32
-	Asked   time.Duration // on the client's clock
-}
-
-// Send writes the renewal.
-func (m *Renewal) Send(c node.Conn) {
-	b := c.Reserve(KindRenewal, 20, 0)
-	le.PutUint64(b, m.Key)
-	le.PutUint32(b[8:], m.Attempt)
-	putTime(b[12:], m.Asked)
-}
-
-// Parse reads a renewal.
-func (m *Renewal) Parse(b []byte) error {
-	if len(b) != 20 {
-		return ErrMalformed
-	}
-	*m = Renewal{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:])}
-	return nil
-}
-
-// Reservation is a client's request that a dispatcher reserve an ID at the registrars, for a query whose own dispatcher
-// may be lost. Once the ID is won, the client may end the query itself, and no second response can follow.
+// Reservation is a client's request that a dispatcher reserve an ID at the registrars for it. That is for a query whose own
+// dispatcher may be lost, or whose response waits for the client's own caller. Once the ID is won, the client may respond until the
+// ID window after Asked, and no second response can follow. Times are on the client's clock.
 type Reservation struct {
 	Key     uint64
 	Attempt uint32
-	By      time.Duration // when the verdict is of no more use, on the client's clock
-
-	// The rest came with revision 1, and is left out if Sent is 0.
-	Sent time.Duration // as in Query
-	// Coming, unless it is 0, says that the query is on its way to this dispatcher by another connection, under Tag. The
-	// dispatcher holds the ID for it until it arrives, or until that time.
-	Coming time.Duration
-	Tag    uint64
+	Asked   time.Duration
+	By      time.Duration // when the verdict is of no more use
+	Sent    time.Duration // as in Query
+	Renews  bool          // the client has won the ID, and holds it until By
 }
 
-// The sizes of a Reservation, without and with Sent.
-const shortReservation, longReservation = 20, 44
+const reservationBytes, verdictBytes = 37, 13
 
 // Send writes the reservation.
 func (m *Reservation) Send(c node.Conn) {
-	size := shortReservation
-	if m.Sent != 0 {
-		size = longReservation
-	}
-	b := c.Reserve(KindReservation, size, 0)
-	if m.Sent != 0 {
-		putTime(b[20:], m.Sent)
-		putTime(b[28:], m.Coming)
-		le.PutUint64(b[36:], m.Tag)
-	}
+	b := c.Reserve(KindReservation, reservationBytes, 0)
 	le.PutUint64(b, m.Key)
 	le.PutUint32(b[8:], m.Attempt)
-	putTime(b[12:], m.By)
+	putTime(b[12:], m.Asked)
+	putTime(b[20:], m.By)
+	putTime(b[28:], m.Sent)
+	b[36] = flag(m.Renews)
 }
 
 // Parse reads a reservation.
 func (m *Reservation) Parse(b []byte) error {
-	long := len(b) == longReservation && getTime(b[20:]) != 0
-	if len(b) != shortReservation && !long {
+	if len(b) != reservationBytes || b[36] > 1 {
 		return ErrMalformed
 	}
-	*m = Reservation{Key: le.Uint64(b), Attempt: le.Uint32(b[8:]), By: getTime(b[12:])}
-	if long {
-		m.Sent, m.Coming, m.Tag = getTime(b[20:]), getTime(b[28:]), le.Uint64(b[36:])
-	}
+	*m = Reservation{le.Uint64(b), le.Uint32(b[8:]), getTime(b[12:]), getTime(b[20:]), getTime(b[28:]), b[36] != 0}
 	return nil
 }
 
@@ -152,6 +114,7 @@ func (m *Reservation) Parse(b []byte) error {
 type Verdict struct {
 	Attempt uint32
 	Holder  Holder
+	Asked   time.Duration // as in the Reservation
 }
 
 // Holder is who has an ID.
@@ -166,16 +129,17 @@ const (
 
 // Send writes the verdict.
 func (v *Verdict) Send(c node.Conn) {
-	b := c.Reserve(KindVerdict, 5, 0)
+	b := c.Reserve(KindVerdict, verdictBytes, 0)
 	le.PutUint32(b, v.Attempt)
 	b[4] = byte(v.Holder)
+	putTime(b[5:], v.Asked)
 }
 
 // Parse reads a verdict.
 func (v *Verdict) Parse(b []byte) error {
-	if len(b) != 5 || Holder(b[4]) > AnotherAttempt {
+	if len(b) != verdictBytes || Holder(b[4]) > AnotherAttempt {
 		return ErrMalformed
 	}
-	*v = Verdict{le.Uint32(b), Holder(b[4])}
+	*v = Verdict{le.Uint32(b), Holder(b[4]), getTime(b[5:])}
 	return nil
 }

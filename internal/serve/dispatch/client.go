@@ -127,12 +127,6 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 		if err == nil {
 			c.reserve(m)
 		}
-	case wire.KindRenewal:
-		var m wire.Renewal
-		err = m.Parse(body)
-		if err == nil {
-			c.renew(m)
-		}
 	case wire.KindCrashes:
 		err = c.hearCrashes(now, body)
 	case kindRelaying:

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -27,9 +26,6 @@ type idState struct {
 	// The rest is only for an ID that this dispatcher reserves.
 	needsGrant bool
 	pinning    bool // that has been asked for
-	key        registrar.Key
-	attempt    uint32
-	sentAfter  time.Duration
 	grant      registrar.Hold
 }
 
@@ -37,17 +33,17 @@ type idState struct {
 func (q *query) reserve(now time.Duration, in *wire.Query) {
 	q.idState = idState{reserving: !in.Reserved && !in.Generated}
 	if q.reserving {
-		q.needsGrant, q.key, q.attempt, q.moved = true, q.client.keyOf(in.Key, q.party), in.Attempt, in.Attempt&wire.SecondAttempt != 0
-		q.sentAfter = q.d.reserver.Arrived(q.key, in.Attempt, q.client.sentAfter(now, in.Sent))
-		q.d.reserver.ReserveSentAfter(q.key, in.Attempt, q.handle, q.reserveBy(now), q.sentAfter)
+		q.needsGrant, q.moved = true, in.Attempt&wire.SecondAttempt != 0
+		q.d.reserver.Reserve(q.client.request(in.Key, q.party, in.Attempt, in.Sent, q.reserveBy(now)), &q.grant, q.handle)
 	}
 }
 
-// keyOf returns the key of one of the client's queries, given its salted hash.
-func (c *client) keyOf(hash uint64, of *share.Party) registrar.Key {
+// request returns what to ask the registrars for one of the client's queries, given its salted hash, and the earliest that it may
+// have been sent on the client's clock.
+func (c *client) request(hash uint64, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
 	key := registrar.KeyOf(hash, of.Tenant)
 	key.Proxy = c.proxy
-	return key
+	return registrar.Request{Key: key, Attempt: attempt, By: by, SentAfter: min(c.d.env.Now(), c.local(sent)) - wire.MaxFirstTrip}
 }
 
 // nameProxy takes a wire.KindProxy.
@@ -66,11 +62,6 @@ func (c *client) nameProxy(body []byte) error {
 	return err
 }
 
-// sentAfter returns the earliest that a query may have been sent, given that time on the client's clock.
-func (c *client) sentAfter(now, sent time.Duration) time.Duration {
-	return min(now, c.local(sent)) - wire.MaxFirstTrip
-}
-
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile
 // may arrive at any time, and its pings would make it look new.
 func (c *client) fromBeforeSleep() bool {
@@ -79,7 +70,7 @@ func (c *client) fromBeforeSleep() bool {
 
 // checkGrant keeps a response from leaving once the ID's grants have lapsed, since another attempt may have had one.
 func (q *query) checkGrant(now time.Duration) {
-	if q.needsGrant && causes[q.cause].outcome <= wire.DeadlineExceeded && !q.grant.Stands(now) {
+	if q.needsGrant && causes[q.cause].outcome.IsResponse() && !q.grant.Stands(now) {
 		q.cause = lapsed
 	}
 }
@@ -88,7 +79,7 @@ func (q *query) checkGrant(now time.Duration) {
 // stands, since the reply can take as long: on a slow link, or if the client is paused. Without a pin it goes all the same, and the
 // client takes it only while the hold stands.
 func (q *query) pinID(now time.Duration) bool {
-	if q.grant.OnRenewal == nil || q.pinning || causes[q.cause].outcome > wire.DeadlineExceeded {
+	if q.grant.OnRenewal == nil || q.pinning || !causes[q.cause].outcome.IsResponse() {
 		return false
 	}
 	till, by := q.Arrived+2*q.limit, min(q.Deadline, q.grant.Until())-pinMargin
@@ -104,8 +95,8 @@ func (q *query) pinID(now time.Duration) bool {
 	return true
 }
 
-// releaseID ends the query's hold, and any that its client asked for just as it arrived. A pin stays until the client has read the
-// reply, or has closed the connection.
+// releaseID ends the query's hold. A pin is made again until the client has read the reply,
+// or has closed the connection.
 func (q *query) releaseID() {
 	if c := q.client; q.needsGrant {
 		if q.pinning && !c.closed {
@@ -113,7 +104,6 @@ func (q *query) releaseID() {
 			q.grant.Linger(func() bool { return !c.hungUp && c.mayNotHaveRead(echoed) })
 		}
 		q.grant.Release()
-		q.d.reserver.Arrived(q.key, q.attempt, 0)
 	}
 }
 
@@ -155,7 +145,7 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	} else if v != registrar.Won {
 		why = unreserved
 	} else {
-		q.holdID()
+		q.shareHold()
 	}
 	if why != undecided {
 		q.Ended = false
@@ -168,10 +158,11 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	}
 }
 
-func (q *query) holdID() {
-	q.d.reserver.Hold(&q.grant, q.key, q.attempt, q.sentAfter)
-	if q.Arrived+wire.GiveUpAfter(q.limit) > q.grant.Until() {
+// shareHold keeps the client told of the hold, if the query may outlast the one that the client counts from its own sending.
+func (q *query) shareHold() {
+	if wire.GiveUpAfter(q.limit)+wire.MaxFirstTrip > registrar.Window {
 		q.grant.OnRenewal = func() { q.client.tellRenewed(q.tag, q.grant.Until(), false) }
+		q.grant.OnRenewal()
 	}
 }
 
@@ -180,34 +171,18 @@ func (c *client) tellWon() { c.won.Flush(c.conn) }
 
 var holders = [...]wire.Holder{registrar.Won: wire.ThisAttempt, registrar.Duplicate: wire.AnotherAttempt, registrar.Unknown: wire.UnknownHolder}
 
-// reserve wins an ID for a query that the client sent elsewhere, and may have to end itself.
+// reserve wins or renews an ID that the client holds itself. The clock comes before the verdict, so the client counts none by a
+// clock that has stood still.
 func (c *client) reserve(m wire.Reservation) {
-	tell := func(v registrar.Verdict) { (&wire.Verdict{Attempt: m.Attempt, Holder: holders[v]}).Send(c.conn) }
+	tell := func(v registrar.Verdict) {
+		c.tellTime(m.Asked)
+		(&wire.Verdict{Attempt: m.Attempt, Holder: holders[v], Asked: m.Asked}).Send(c.conn)
+	}
 	if c.d.snapshot == nil || !c.skew.Known() {
 		tell(registrar.Unknown)
 		return
 	}
-	// A client of revision 0 names no time of sending, and wants its verdict within Patience of that.
-	key, sentAfter := c.keyOf(c.party.Key(m.Key), c.party), c.sentAfter(c.d.env.Now(), cmp.Or(m.Sent, m.By-registrar.Patience))
-	c.d.reserver.ReserveForClient(key, m.Attempt, c.local(m.By)-c.hop, sentAfter, func(v registrar.Verdict) {
-		if v == registrar.Won && m.Coming != 0 {
-			c.d.reserver.Await(key, m.Attempt, sentAfter, c.local(m.Coming), func(until time.Duration) { c.tellRenewed(m.Tag, until, false) })
-		}
-		tell(v)
-	})
-}
-
-// renew has the registrars go on holding an ID whose response waits in the client.
-func (c *client) renew(m wire.Renewal) {
-	if c.d.reserver == nil {
-		return
-	}
-	c.d.reserver.RenewForClient(c.keyOf(c.party.Key(m.Key), c.party), m.Attempt, func(v registrar.Verdict) {
-		if v == registrar.Won && !c.closed {
-			c.tellTime(m.Asked)
-			m.Send(c.conn)
-		}
-	})
+	c.d.reserver.ReserveForClient(c.request(c.party.Key(m.Key), c.party, m.Attempt, m.Sent, c.local(m.By)-c.hop), m.Renews, tell)
 }
 
 // tellTime answers a frame that the client stamped at asked.

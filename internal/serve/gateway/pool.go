@@ -18,6 +18,9 @@ import (
 // for three turns, which must fit in a quarter of its deadline.
 const maxTurnWork = time.Millisecond
 
+// registrarsStartWithin is about the longest that a new cluster's registrars take to vote.
+const registrarsStartWithin = 16 * time.Second
+
 var (
 	causeNoRegistrars = []byte("too few registrars can be reached to tell whether the ID is new")
 	causeNoVerdict    = []byte("too few registrars answered in time to tell whether the ID is new")
@@ -38,7 +41,6 @@ type pool struct {
 	detour     detour
 	repeats    registrar.Repeats
 	jobs       map[uint64]*pooled
-	checks     map[uint64]func(free bool) // by handle, like jobs
 	lastHandle uint64
 	unsent     []*pooled     // by deadline
 	turnWork   time.Duration // that this turn has sent on
@@ -53,14 +55,13 @@ type pooled struct {
 	won, got bool          // its ID, and its result
 	waiting  bool          // it is in unsent
 	vetting  bool          // it is not sent until its ID is won
-	attempt  uint32
 	hold     registrar.Hold
 }
 
 var spareEntries = sync.Pool{New: func() any { return new(pooled) }}
 
 func newPool(env node.Env, d Dispatcher) *pool {
-	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}, checks: map[uint64]func(bool){}, nextTurn: env.NewTimer(func() {})}
+	p := &pool{env: env, dispatcher: d, jobs: map[uint64]*pooled{}, nextTurn: env.NewTimer(func() {})}
 	env.EachTurn(p.sendSome)
 	if d.Accept != nil {
 		env = pipe.New(env, d.Addr, d.Accept)
@@ -85,7 +86,7 @@ func (p *pool) State() State {
 	}
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
-		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+2*registrar.Keep
+		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+registrarsStartWithin
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
 		p.reserver.Guard()
 	}
@@ -157,8 +158,8 @@ func (p *pool) Start(job *Job) {
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
-		j.attempt = p.env.Rand().Uint32()
-		p.reserver.ReserveSentAfter(j.tenant.spaced(q.Key), j.attempt, q.Handle, q.Due+wait, q.Sent)
+		request := registrar.Request{Key: j.tenant.spaced(q.Key), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait}
+		p.reserver.Reserve(request, &j.hold, q.Handle)
 	}
 	switch {
 	case j.Shed != nil:
@@ -169,18 +170,6 @@ func (p *pool) Start(job *Job) {
 	default:
 		p.send(j)
 	}
-}
-
-// check implements checker.
-func (p *pool) check(key registrar.Key, sentAfter time.Duration, tell func(free bool)) {
-	if p.reserver == nil {
-		tell(false)
-		return
-	}
-	p.lastHandle = (p.lastHandle + 1) & route.MaxHandle
-	p.checks[p.lastHandle] = tell
-	p.reserver.Check(key, p.lastHandle, p.env.Now()+registrar.Patience, sentAfter)
-	p.reserver.Hurry()
 }
 
 // send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
@@ -232,16 +221,9 @@ func (p *pool) sendSome() {
 
 func (p *pool) decided(handle uint64, v registrar.Verdict) {
 	j := p.jobs[handle]
-	if j == nil {
-		tell := p.checks[handle]
-		delete(p.checks, handle)
-		tell(v == registrar.Won)
-		return
-	}
 	p.repeats.Note(v)
 	switch v {
 	case registrar.Won:
-		p.reserver.Hold(&j.hold, j.tenant.spaced(j.Query.Key), j.attempt, j.Query.Sent)
 		if j.vetting {
 			p.send(j)
 		}
@@ -289,7 +271,7 @@ func (p *pool) settle(j *pooled) {
 // answer may outlive this process, in its kernel.
 func (p *pool) confirm(j *pooled) bool {
 	q := &j.Query
-	if q.Generated || j.result.Outcome > wire.DeadlineExceeded || !j.outlastsWindow() {
+	if q.Generated || !j.result.Outcome.IsResponse() || !j.outlastsWindow() {
 		return false
 	}
 	j.hold.Confirm(q.Due+2*q.Deadline, q.Due+wire.RespondWithin(q.Deadline), func(held bool) {

@@ -59,9 +59,8 @@ func (s *Server) noteLag(now, lag time.Duration, keys int) {
 		taken = max(taken*min(max(1-growth-float64(lag)/float64(drainIn), deepestCut), 1), leastTaken)
 		t.cutAt = now
 	}
-	if t.excess == 0 && taken < 1 && now > s.warnAt {
-		s.warnAt = now + forgetAfter
-		s.env.Log().Warn("this registrar is short of CPU, so some queries with IDs are unavailable")
+	if t.excess == 0 && taken < 1 {
+		s.warn(now, "this registrar is short of CPU")
 	}
 	t.excess, t.lag, t.frames, t.keys, t.reviewed, t.inTurns = 1-taken, 0, 0, 0, now, inTurns
 }
@@ -71,8 +70,8 @@ func (c *Reserver) reviewExcess() {
 	var all [MaxRegistrars]uint16
 	shares := all[:0]
 	for _, l := range c.links {
-		if c.live&c.voting&l.bit != 0 {
-			shares = append(shares, l.excess)
+		if c.voting()&l.bit != 0 {
+			shares = append(shares, l.standing.excess)
 		}
 	}
 	c.excess = 0
@@ -84,7 +83,7 @@ func (c *Reserver) reviewExcess() {
 
 // refuse ends a reservation in this turn, and reports whether it has. One for a client is spared: its query was accepted.
 func (c *Reserver) refuse(cl reservation, now time.Duration) bool {
-	if c.excess == 0 || cl.holder&byClient != 0 || cl.checks || c.env.Rand().IntN(wholeShare) >= int(c.excess) {
+	if c.excess == 0 || cl.holder&byClient != 0 || c.env.Rand().IntN(wholeShare) >= int(c.excess) {
 		return false
 	}
 	if c.refused == nil {

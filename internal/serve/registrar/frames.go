@@ -1,8 +1,12 @@
-// Package registrar makes sure that a query ID gets one response, whichever dispatchers it reaches.
+// Package registrar keeps one invariant: of the attempts with one query ID, at most one wins it, whichever dispatchers they reach.
 //
-// Before a query gets a response, it wins its ID's key at a majority of registrars. A registrar grants a key to one
-// attempt and holds it for Keep, and any two majorities share a registrar, so there is one winner. A query that stays
-// open for longer has its grants renewed, and gets no response once they have lapsed: see Hold.
+// An attempt wins its ID's key at a majority of registrars, and any two majorities share a registrar. That leaves forgetting as the
+// only way to a second winner, and three rules shut it:
+//
+//   - A response leaves only while its key has a recent grant. See Hold.
+//   - A registrar keeps a key for a minute after its response can last arrive. See table, and silence.go.
+//   - Each vote says how far back its registrar remembers, and counts only for a query that was sent late enough. See link.record.
+//     A registrar that has restarted gets its memory back from the others. See recovery.
 package registrar
 
 import (
@@ -16,73 +20,112 @@ import (
 const (
 	// Window is the promise: of the queries with one ID that are sent within this time, at most one is responded to.
 	Window = 5 * time.Second
+	// Keep is how long a registrar keeps a key after its last grant: the Window in which the response may leave, and a minute.
+	// A registrar that remembers so far back is called whole.
+	Keep = Window + time.Minute
+	// MaxAge is the age past which a query can't win its ID, since another attempt may have won it and been forgotten.
+	MaxAge = Keep - Window - Keep/driftDivisor
+	// LeastCover is the least age that a request without a date is taken to have. It may have waited where no one saw it.
+	LeastCover = 3 * time.Second
 	// Patience is the longest that a reservation may take. A registrar passes over one that has waited for longer.
 	Patience = 900 * time.Millisecond
 	// LookBack is how far back a registrar must remember for any of its votes to count. It exceeds Window + Patience by far
 	// more than two clocks drift apart in that time.
 	LookBack = 6 * time.Second
-	// Keep is how long a registrar holds a key. A vote counts only if the registrar remembers a whole Window before the query
-	// was sent. Otherwise an attempt that had sat in a socket could be won after the other had been forgotten.
-	Keep = 8 * time.Second
-	// MaxAge is therefore the age past which a query can't win its ID. It covers stock requests, which carry no time, and may
-	// have waited for about two seconds unseen.
-	MaxAge = Keep - Window - drift
-	// drift is how far two clocks can part in a Keep, if each is slewed by twice the most that NTP does.
-	drift = Keep * 2 / 1000
+	// Two clocks part by at most one part in driftDivisor, if each is slewed by twice the most that NTP does.
+	driftDivisor = 500
 )
 
 // Frame kinds. Numbers are little-endian.
 const (
+	// kindHello, from a reserver, holds a hello.
+	kindHello byte = iota + 1
 	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (8) and its
 	// holder (4). With none it is a heartbeat.
-	kindReservation byte = iota + 1
-	// kindVotes answers each kindReservation in order: the tick of its grants (4), the survey of all reservers' reports (12),
-	// how far back it remembers them, in milliseconds (2), then for each key that was not granted its index (4), why (1)
+	kindReservation
+	// kindSpaces, kindPins and kindProxies are columns. Each has a number (4 bytes) for each key of the reserver's next frame, and
+	// is left out if all are 0. A pin is for how many more ticks the key must be kept.
+	kindSpaces
+	kindPins
+	kindProxies
+	// kindVotes answers each kindReservation in order: a standing, then for each key that was not granted its index (4), why (1)
 	// and the attempt that has it (4).
 	kindVotes
 	// kindGiveBack, from a reserver: a tick (4), then keys that it was granted in that tick (8 each).
 	kindGiveBack
-
-	// The rest came with revision 1.
-
-	// kindRenewal is laid out and answered as kindReservation is. A key that the holder has already is granted anew.
-	kindRenewal
-	// kindUptime comes before each kindVotes: how long the registrar has run (8 bytes).
-	kindUptime
 	// kindUnused is empty. A reserver knows that the cluster had granted no key when this registrar started.
 	kindUnused
-	// kindSpaces, from a reserver, has the space (4 bytes) of each key in its next frame. It is left out if all are 0.
-	kindSpaces
-	// kindReminder is laid out as kindUptime, and goes to a reserver that has fallen silent. If its host is suspended, it then
-	// finds the time in its socket, beside the results that it would otherwise send on. A reserver asks for these with an empty
-	// one, and only of one registrar: if they are lost, TCP holds up that connection's next votes for seconds.
+	// kindReminder holds the registrar's uptime (8 bytes), and goes to a reserver that has fallen silent. If its host is suspended,
+	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
-	// kindExcess comes before a kindVotes, unless it would be 0: the share of reservations that the registrar has no CPU for (2 bytes).
-	kindExcess
-	// kindPins, from a reserver, has a pin (2 bytes) for each key of its next kindRenewal. It is left out if all are 0.
-	kindPins
-	// kindGuard, from a reserver whose keys must be kept while it is silent, has its number (4 bytes), and 1 if the connection is a
-	// tunnel (1). See silence.go.
-	kindGuard
-	// kindProxies is as kindSpaces, with each key's proxy.
-	kindProxies
 	// kindHearings, from a reserver, has for some proxies their number (4 bytes), and its clock when they last ran (8), or
 	// node.Never if they have left.
 	kindHearings
+	// kindCopy, from a registrar that has restarted, names the next shard that it wants (4 bytes), or is empty to want none.
+	kindCopy
+	// kindKeys answers it: how far back the source remembers (8 bytes), the next shard or 0 after the last (4), and for each key its
+	// hash (8), its space (4) and the ticks that it has left (2).
+	kindKeys
 )
 
 const (
 	reservationHeader = 8 + reportBytes
-	votesHeader       = 4 + reportBytes + 2
+	votesHeader       = 24 + reportBytes
 	reportBytes       = 12
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	keyBytes          = 8
-	spaceBytes        = 4
-	reservationBytes  = keyBytes + 4
+	numberBytes       = 4
+	reservationBytes  = keyBytes + numberBytes
+	hearingBytes      = numberBytes + 8
+	keysHeader        = 8 + numberBytes
+	copiedBytes       = keyBytes + numberBytes + 2
 )
 
-// Key stands for one tenant's ID. A registrar of revision 0 goes by the hash alone, so that must not depend on the revision.
+// hello is what a reserver tells a registrar as their connection opens.
+type hello struct {
+	Others []string `json:"others"` // the other registrars' addresses
+	// Guard, unless it is 0, is the number of a reserver whose keys must be kept while it is silent.
+	Guard  wire.Proxy `json:"guard"`
+	Tunnel bool       `json:"tunnel"`
+	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
+	Remind bool `json:"remind"`
+}
+
+// standing is what a registrar says of itself with each frame of votes.
+type standing struct {
+	uptime    time.Duration
+	remembers time.Duration // at most Keep
+	tick      uint32        // of these grants
+	excess    uint16        // see excess.go
+	stranded  bool          // as recovery.stranded
+	ready     bool          // as Server.Voting
+	survey    report
+}
+
+func (s *standing) put(b []byte) {
+	le.PutUint64(b, uint64(s.uptime))
+	le.PutUint64(b[8:], uint64(s.remembers))
+	le.PutUint32(b[16:], s.tick)
+	le.PutUint16(b[20:], s.excess)
+	b[22], b[23] = flag(s.stranded), flag(s.ready)
+	s.survey.put(b[24:])
+}
+
+func readStanding(b []byte) standing {
+	return standing{readTime(b), readTime(b[8:]), le.Uint32(b[16:]), le.Uint16(b[20:]), b[22] != 0, b[23] != 0, readReport(b[24:])}
+}
+
+func readTime(b []byte) time.Duration { return time.Duration(le.Uint64(b)) }
+
+func flag(on bool) byte {
+	if on {
+		return 1
+	}
+	return 0
+}
+
+// Key stands for one tenant's ID.
 type Key struct {
 	Hash  uint64
 	Space config.Space
@@ -93,30 +136,34 @@ type Key struct {
 // KeyOf returns the Key of a tenant's ID, given its salted hash. Without tenants, t may be nil.
 func KeyOf(hash uint64, t *config.Tenant) Key { return Key{Hash: hash, Space: t.Space()} }
 
-// holder is the attempt that a key is reserved for or granted to, and two flags.
+// holder is the attempt that a key is reserved for or granted to, and three flags.
 type holder uint32
 
 const (
+	// bare marks a key that was copied from another registrar. It is no attempt's, since the source may have granted it to a loser.
+	bare holder = 1 << 29
 	// byClient marks a reservation that a client asked for. Only such a reservation shares a grant with another for the same attempt.
-	// If any two could share, one ordinary duplicate in 2^29 would win because its number happened to match.
+	// If any two could share, one ordinary duplicate in 2^28 would win because its number happened to match.
 	byClient holder = 1 << 30
-	// shared marks a grant that two reservations rest on. Neither can give it back: a frozen dispatcher would do so on waking,
-	// after the client had responded.
+	// shared marks a renewal, and a grant that two reservations rest on. Neither can give that back: a frozen dispatcher would do so
+	// on waking, after the client had responded.
 	shared      holder = 1 << 31
-	attemptMask        = byClient - 1
+	attemptMask        = bare - 1
 )
 
-// sharesWith reports whether a reservation may rest on the grant h. A client may have sent its query to two dispatchers
-// (see wire.SecondAttempt), and its own reservation rests on a grant to either. A dispatcher's rests only on a client's grant
-// for that very attempt, so that two attempts never both win.
-func (h holder) sharesWith(reservation holder) bool {
-	if reservation&byClient != 0 {
-		return h.sameQuery(reservation)
+// admits reports whether a reservation may rest on the grant h. A client may have sent its query to two dispatchers
+// (see wire.SecondAttempt), and a renewal or its own reservation rests on a grant to either. A dispatcher's rests only on a client's
+// grant for that very attempt, so that two attempts never both win. Only a renewal, whose sender has won, rests on a bare key.
+func (h holder) admits(reservation holder) bool {
+	differs := (h ^ reservation) & attemptMask
+	switch {
+	case h&bare != 0:
+		return reservation&shared != 0
+	case reservation&(byClient|shared) != 0:
+		return differs&^wire.SecondAttempt == 0
 	}
-	return (h^reservation)&attemptMask == 0 && h&byClient != 0
+	return differs == 0 && h&byClient != 0
 }
-
-func (h holder) sameQuery(other holder) bool { return (h^other)&attemptMask&^wire.SecondAttempt == 0 }
 
 // vote is one registrar's answer for one key.
 type vote uint8

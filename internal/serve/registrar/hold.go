@@ -9,16 +9,15 @@ import (
 )
 
 // longestHold ends the renewals of a hold that is never released. No query can be open for so long.
-const longestHold = 2*wire.MaxDeadline + Keep
+const longestHold = 2*wire.MaxDeadline + silenceCovers
 
 // Hold keeps a key for the attempt that has won it, for as long as the query is open.
 //
-// A grant shuts out the attempts that are sent within Window of it. So the query may get its response until Window after it
-// was sent, or after the last renewal, and an attempt that is sent while it is open is a duplicate. A renewal counts only if
-// a majority has made it before that time is up, since the key may have had another winner in any gap. Only a registrar whose
-// clock has run on with this host's since the last one can tell, so no hold outlasts a restart of a majority.
+// A grant shuts out the attempts that are sent within Window of it, even if every registrar restarts. So the query may get its
+// response until Window after its reservation or its last renewal was asked for, and an attempt that is sent while it is open is a
+// duplicate. A renewal counts only if a majority has made it before that time is up.
 //
-// The zero Hold doesn't stand. A Hold must not be copied or cleared until it is released.
+// The zero Hold doesn't stand. A Hold must not be copied or cleared from Reserve until it is released.
 type Hold struct {
 	// OnRenewal, if set, is called when Until has moved on.
 	OnRenewal func()
@@ -34,19 +33,15 @@ type Hold struct {
 	confirmBy  time.Duration
 	confirmed  func(bool)  // set while Confirm waits
 	waits      func() bool // set if it lingers
-	renewal    uint64      // the handle of the one under way, or 0
+	renewal    uint64      // the number of the one under way, or 0
 }
 
-// Hold starts to hold a key that has just been won, for a query that was sent no earlier than sentAfter.
-func (c *Reserver) Hold(h *Hold, key Key, attemptNumber uint32, sentAfter time.Duration) {
-	c.hold(h, key, holder(attemptNumber)&attemptMask, sentAfter, sentAfter+longestHold)
-}
-
-func (c *Reserver) hold(h *Hold, key Key, by holder, sentAfter, end time.Duration) {
+// hold starts to hold a key whose grant was asked for at that time.
+func (c *Reserver) hold(h *Hold, key Key, by holder, asked time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
-	h.key, h.holder, h.end = key, by, end
-	h.extend(c.sleep.Earliest(sentAfter) + Window)
+	h.key, h.holder, h.end = key, by, asked+longestHold
+	h.extend(asked + Window)
 }
 
 // extend renews next when a third of the time is gone. The rest is for more tries, and for a client to notice that its
@@ -64,8 +59,8 @@ func (h *Hold) Stands(now time.Duration) bool { return h.reserver != nil && now 
 func (h *Hold) Until() time.Duration { return time.Duration(h.until.Load()) }
 
 // Confirm is for a response that is about to be written, and may be waited for until pinnedTill. It renews the hold now, which alone
-// shows that this host's clock has not stood still since the last renewal, and pins the key. It calls done, later, with whether it
-// could by that time.
+// shows that this host's clock has not stood still since the last renewal. It also pins the key: the registrars keep it as if it were
+// renewed until then, since the response can outlive its writer. It calls done, later, with whether it could by that time.
 func (h *Hold) Confirm(pinnedTill, by time.Duration, done func(bool)) {
 	c := h.reserver
 	now := c.env.Now()
@@ -81,14 +76,13 @@ func (h *Hold) confirm(ok bool) {
 	}
 }
 
-// Linger keeps the pin, if there is one, though h is released: until its end, or until waits says that the response has arrived.
-// The pin is made again at registrars that restart meanwhile, which is in time since they abstain for longer.
+// Linger goes on pinning the key, if it is pinned, though h is released: until the pin's end, or until waits says that the response
+// has arrived. That reaches a majority which restarts meanwhile, and in time, since it abstains for longer.
 func (h *Hold) Linger(waits func() bool) {
 	if c := h.reserver; c != nil && h.pinnedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, h.key, h.holder, 0, h.pinnedTill)
-		rest.extend(h.Until())
-		rest.pinnedTill, h.pinnedTill = h.pinnedTill, 0
+		c.hold(rest, h.key, h.holder, h.Until()-Window)
+		rest.pinnedTill, rest.end = h.pinnedTill, h.pinnedTill
 	}
 }
 
@@ -97,9 +91,6 @@ func (h *Hold) Release() {
 	c := h.reserver
 	if c == nil {
 		return
-	}
-	if h.pinnedTill != 0 && h.pinnedTill > c.env.Now() {
-		c.addRenewal(reservation{key: h.key, holder: h.holder, pin: unpin, sentAfter: node.Never, by: c.env.Now() + Patience}, func(Verdict) {})
 	}
 	last := len(c.holds) - 1
 	moved := c.holds[last]
@@ -110,12 +101,6 @@ func (h *Hold) Release() {
 
 // renew asks for the renewals that are due. One that has failed is tried again.
 func (c *Reserver) renew(now time.Duration) {
-	for a, h := range c.awaited {
-		if now > min(h.Until(), h.end) {
-			h.Release()
-			delete(c.awaited, a)
-		}
-	}
 	for i := len(c.holds) - 1; i >= 0; i-- {
 		switch h := c.holds[i]; {
 		case h.confirmed != nil && now >= min(h.Until(), h.confirmBy):
@@ -130,17 +115,15 @@ func (c *Reserver) renew(now time.Duration) {
 }
 
 func (c *Reserver) renewHold(h *Hold, now time.Duration) {
-	var handle uint64
-	asked := c.sleep.Stamp(now)
+	c.renewals++
+	number, asked := c.renewals, c.sleep.Stamp(now)
 	cl := reservation{key: h.key, holder: h.holder, sentAfter: h.Until() - Window, by: min(h.Until(), now+Patience)}
 	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
 		cl.sentAfter, cl.by = node.Never, now+Patience
 	}
-	if h.pinnedTill != 0 {
-		cl.pin = pinFor(h.pinnedTill - now)
-	}
-	handle = c.addRenewal(cl, func(v Verdict) {
-		if h.renewal != handle { // it has been released, or has asked again
+	cl.pin = uint32((max(h.pinnedTill, now) - now) / tickLength)
+	cl.tell = func(v Verdict) {
+		if h.renewal != number { // it has been released, or has asked again
 			return
 		}
 		h.renewal = 0
@@ -151,76 +134,26 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 			}
 			h.confirm(true)
 		}
-	})
-	h.renewal = handle
+	}
+	h.renewal = number
+	c.addRenewal(cl)
 }
 
-// RenewForClient makes one renewal of a hold that a client keeps. That must see to it that the verdict reaches it while its hold
-// stands. Either of its attempts may have been the winner.
-func (c *Reserver) RenewForClient(key Key, attemptNumber uint32, tell func(Verdict)) {
-	now := c.env.Now()
-	c.addRenewal(reservation{key: key, holder: holder(attemptNumber) & attemptMask, sentAfter: now - Window, by: now + Patience}, tell)
-}
-
-// addRenewal returns the handle that it gives the renewal.
-func (c *Reserver) addRenewal(cl reservation, tell func(Verdict)) uint64 {
+func (c *Reserver) addRenewal(cl reservation) {
 	if c.renewing == nil {
 		c.renewing = c.newBatch()
 		c.renewing.renews = true
 	}
-	c.lastHandle++
-	c.forClients[c.lastHandle] = tell
-	cl.holder, cl.handle, cl.contestEnds = cl.holder|shared, c.lastHandle, node.Never
+	cl.holder, cl.contestEnds = cl.holder|shared, node.Never
 	c.renewing.add(cl)
 	if len(c.renewing.reservations) == maxBatch {
 		c.flushRenewals()
 	}
-	return c.lastHandle
 }
 
 func (c *Reserver) flushRenewals() {
 	if b := c.renewing; b != nil {
 		c.renewing, c.renewed = nil, c.env.Now()
-		c.way().sendRenewals(b)
+		c.way().sendBatch(b)
 	}
-}
-
-func (c *Reserver) sendRenewals(b *batch) {
-	c.stamp(b)
-	for _, l := range c.links {
-		if c.live&l.bit != 0 {
-			l.send(b)
-		}
-	}
-	c.await(b)
-}
-
-// attempt names one attempt of one ID.
-type attempt struct {
-	key    Key
-	holder holder
-}
-
-// Await holds a key that ReserveForClient has just won, for a query that is still on its way here, until end at the latest.
-// It calls renewed with each new Hold.Until.
-func (c *Reserver) Await(key Key, attemptNumber uint32, sentAfter, end time.Duration, renewed func(until time.Duration)) {
-	a := attempt{key, holder(attemptNumber) & attemptMask}
-	if c.awaited[a] == nil {
-		h := new(Hold)
-		h.OnRenewal, c.awaited[a] = func() { renewed(h.Until()) }, h
-		c.hold(h, key, a.holder|byClient, sentAfter, min(end, sentAfter+longestHold))
-	}
-}
-
-// Arrived ends an Await, if there is one, and returns the sentAfter with which to reserve and hold the key. A query whose ID
-// has been held all along counts as sent at the last renewal.
-func (c *Reserver) Arrived(key Key, attemptNumber uint32, sentAfter time.Duration) time.Duration {
-	a := attempt{key, holder(attemptNumber) & attemptMask}
-	h := c.awaited[a]
-	if h == nil {
-		return sentAfter
-	}
-	h.Release()
-	delete(c.awaited, a)
-	return max(sentAfter, h.Until()-Window)
 }

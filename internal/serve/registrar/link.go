@@ -19,18 +19,18 @@ const (
 
 // link is a reserver's connection to one registrar.
 type link struct {
-	reserver           *Reserver
-	addr               string
-	index              int
-	bit                voters
-	conn               node.Conn // nil between attempts
-	owed               []*batch  // sent and not answered, oldest first
-	lastSent           time.Duration
-	survey             report
-	excess, nextExcess uint16 // as of its last votes, and of those that are about to come
-	answers            answers
-	givenBack          []Key // of one batch, not yet sent
-	clock              *node.PeerClock
+	reserver  *Reserver
+	addr      string
+	index     int
+	bit       voters
+	conn      node.Conn // nil between attempts
+	owed      []*batch  // sent and not answered, oldest first
+	lastSent  time.Duration
+	standing  standing      // as of its last votes
+	horizon   time.Duration // the earliest time of sending that those counted for
+	answers   answers
+	givenBack []Key // of one batch, not yet sent
+	clock     *node.PeerClock
 }
 
 func (l *link) dial() {
@@ -47,14 +47,12 @@ func (l *link) heartbeat() {
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	kind := kindReservation
 	if b.renews {
-		kind = kindRenewal
-		l.sendPins(b)
+		l.sendColumn(kindPins, len(b.reservations), func(i int) uint32 { return b.reservations[i].pin })
 	}
-	l.sendSpaces(len(b.reservations), func(i int) Key { return b.reservations[i].key })
+	l.sendColumn(kindSpaces, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Space) })
 	l.sendColumn(kindProxies, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Proxy) })
-	f := l.conn.Reserve(kind, reservationHeader+reservationBytes*len(b.reservations), 0)
+	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
 	for i := range b.reservations {
@@ -62,20 +60,6 @@ func (l *link) send(b *batch) {
 		le.PutUint64(at, b.reservations[i].key.Hash)
 		le.PutUint32(at[keyBytes:], uint32(b.reservations[i].holder))
 	}
-}
-
-func (l *link) sendPins(b *batch) {
-	if slices.ContainsFunc(b.reservations, func(cl reservation) bool { return cl.pin != 0 }) {
-		f := l.conn.Reserve(kindPins, pinBytes*len(b.reservations), 0)
-		for i := range b.reservations {
-			le.PutUint16(f[pinBytes*i:], uint16(b.reservations[i].pin))
-		}
-	}
-}
-
-// sendSpaces comes before a frame with that many keys.
-func (l *link) sendSpaces(keys int, key func(i int) Key) {
-	l.sendColumn(kindSpaces, keys, func(i int) uint32 { return uint32(key(i).Space) })
 }
 
 // sendColumn sends a number for each key of the next frame, unless all are 0.
@@ -104,7 +88,7 @@ func (l *link) giveBack(b *batch, cl *reservation) {
 // and could never catch up if each came in a frame of its own.
 func (l *link) sendGivenBack(b *batch) {
 	if len(l.givenBack) > 0 && l.conn != nil {
-		l.sendSpaces(len(l.givenBack), func(i int) Key { return l.givenBack[i] })
+		l.sendColumn(kindSpaces, len(l.givenBack), func(i int) uint32 { return uint32(l.givenBack[i].Space) })
 		f := l.conn.Reserve(kindGiveBack, giveBackHeader+keyBytes*len(l.givenBack), 0)
 		le.PutUint32(f, b.ticks[l.index])
 		for i, key := range l.givenBack {
@@ -120,7 +104,9 @@ func (c *Reserver) checkLinks() {
 	c.reviewTunnels(now)
 	c.tellHearings(now)
 	c.renew(now)
+	clocks := make([]*node.PeerClock, 0, MaxRegistrars)
 	for _, l := range c.links {
+		clocks = append(clocks, l.clock)
 		switch {
 		case l.conn == nil:
 			l.dial()
@@ -135,6 +121,7 @@ func (c *Reserver) checkLinks() {
 			l.lose()
 		}
 	}
+	node.Inherit(clocks, c.majority)
 }
 
 // lose stops counting on the registrar.
@@ -165,29 +152,24 @@ func (l *link) drop() {
 	l.owed = nil
 }
 
-func (l *link) Opened(c node.Conn) {
-	l.answers.name = c.Peer().Name
-	l.askForGuard()
-	l.clock = l.reserver.sleep.Connected(l.addr, l.reserver.env.Now())
-	if l.index == 0 && l.reserver.majority < len(l.reserver.links) {
-		c.Reserve(kindReminder, 0, 0)
+func (l *link) Opened(conn node.Conn) {
+	c := l.reserver
+	l.answers.name, l.clock = conn.Peer().Name, c.sleep.Connected(l.addr, c.env.Now())
+	h := hello{Guard: c.guard, Tunnel: c.direct != nil, Remind: l.index == 0 && c.majority < len(c.links)}
+	for _, other := range c.links {
+		if other != l {
+			h.Others = append(h.Others, other.addr)
+		}
 	}
+	node.SendJSON(conn, kindHello, h)
 }
 
 func (l *link) Closed(node.Conn, error) { l.drop() }
 
 func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.reserver
-	if kind == kindUptime && len(f) == 8 && len(l.owed) > 0 {
-		l.hearUptime(time.Duration(le.Uint64(f)))
-		return
-	}
-	if kind == kindExcess && len(f) == 2 {
-		l.nextExcess = le.Uint16(f)
-		return
-	}
 	if kind == kindReminder && len(f) == 8 {
-		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, time.Duration(le.Uint64(f)), c.env.Now()))
+		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, readTime(f), c.env.Now()))
 		return
 	}
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
@@ -201,8 +183,7 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	if len(l.owed) == 0 {
 		c.live |= l.bit
 	}
-	l.excess, l.nextExcess = l.nextExcess, 0
-	if l.excess > 0 || c.excess > 0 {
+	if l.standing.excess > 0 || c.excess > 0 {
 		c.reviewExcess()
 	}
 	if first := cmp.Or(c.direct, c); first.firstReached == node.Never && c.Reached() {
@@ -215,7 +196,7 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	}
 	l.sendGivenBack(b)
 	// A first answer that refuses nothing decides nothing, and needs no pass over the reservations.
-	undecided := len(f) == votesHeader && b.counted == l.bit && c.majority > 1 && (b.awaited&c.live).count() >= c.majority-1
+	undecided := len(f) == votesHeader && b.answered == l.bit && c.majority > 1 && (b.awaited&c.live).count() >= c.majority-1
 	if b.open > 0 && !undecided {
 		const memory = 16 // batches
 		c.trip += (c.env.Now() - b.sent - c.trip) / memory
@@ -235,7 +216,7 @@ func (l *link) hearUptime(uptime time.Duration) {
 	} else if first := cmp.Or(c.direct, c); l.owed[0].sent > first.suspectedAt {
 		first.suspected = 0
 	}
-	if uptime < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) && c.voting&l.bit == 0 {
+	if l.standing.remembers < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) {
 		l.conn.Reserve(kindUnused, 0, 0)
 	}
 }
@@ -245,6 +226,8 @@ func (l *link) record(b *batch, f []byte) bool {
 	if len(f) < votesHeader || (len(f)-votesHeader)%refusalBytes != 0 {
 		return false
 	}
+	l.standing = readStanding(f)
+	l.hearUptime(l.standing.uptime)
 	for r := f[votesHeader:]; len(r) > 0; r = r[refusalBytes:] {
 		i := int(le.Uint32(r))
 		if i >= len(b.reservations) {
@@ -256,22 +239,19 @@ func (l *link) record(b *batch, f []byte) bool {
 			cl.heldAt(l.bit, holder(le.Uint32(r[5:])))
 		}
 	}
-	b.ticks[l.index], l.survey = le.Uint32(f), readReport(f[4:])
+	c, remembers := l.reserver, l.standing.remembers
+	// It voted before now, so it remembers from earlier than this supposes.
+	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-remembers+remembers/driftDivisor+Window
 	b.awaited &^= l.bit
 	b.answered |= l.bit
-	l.reserver.voting &^= l.bit
-	remembers := time.Duration(le.Uint16(f[votesHeader-2:])) * time.Millisecond
-	if remembers >= LookBack {
-		b.counted |= l.bit
-		l.reserver.voting |= l.bit
-	}
-	if b.renews {
-		// What it remembers doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.
-		b.counted |= l.bit
-	}
-	if l.doubts(b, b.sentAfter, remembers) {
+	c.whole = c.whole.with(l.bit, remembers >= Keep)
+	c.stranded = c.stranded.with(l.bit, remembers >= LookBack && l.standing.stranded)
+	// For a renewal its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.
+	b.whole = b.whole.with(l.bit, remembers >= Keep || b.renews)
+	b.stranded |= c.stranded & l.bit
+	if !l.vouches(b, b.sentAfter) {
 		for i := range b.reservations {
-			if cl := &b.reservations[i]; l.doubts(b, cl.sentAfter, remembers) {
+			if cl := &b.reservations[i]; !l.vouches(b, cl.sentAfter) {
 				cl.forgetful |= l.bit
 			}
 		}
@@ -279,13 +259,10 @@ func (l *link) record(b *batch, f []byte) bool {
 	return true
 }
 
-// doubts reports whether the registrar's vote says nothing of a query that was sent, or whose hold was last renewed, at that time.
-func (l *link) doubts(b *batch, sentAfter, remembers time.Duration) bool {
+// vouches reports whether the registrar's vote speaks for a query that was sent, or whose hold was last renewed, at that time.
+func (l *link) vouches(b *batch, sentAfter time.Duration) bool {
 	c := l.reserver
 	// No query with an ID was taken before a majority was first reached.
-	if !l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached)) {
-		return true
-	}
-	// It voted before now, so it remembers from earlier than this supposes.
-	return !b.renews && c.sleep.Earliest(sentAfter) < c.env.Now()-remembers+Window+drift
+	awake := l.clock.Vouches(max(sentAfter, cmp.Or(c.direct, c).firstReached))
+	return awake && (b.renews || c.sleep.Earliest(sentAfter) >= l.horizon)
 }

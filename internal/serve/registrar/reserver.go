@@ -31,9 +31,7 @@ const (
 	// the verdict is waited for, it is 1/hurryDivisor: at a 20 ms deadline, a refusal has 5 ms for four hops and this wait.
 	batchDivisor, hurryDivisor = 4, 32
 	// Reservations that come further apart than sparseGap go at once. They cost little, and an attempt sent later can't overtake them.
-	sparseGap = 500 * time.Microsecond
-	// usualAge is about the most that a query seems to have, if nothing has held it up.
-	usualAge       = 1700 * time.Millisecond
+	sparseGap      = 500 * time.Microsecond
 	maxBatch       = 8192
 	heartbeatEvery = 100 * time.Millisecond
 )
@@ -43,22 +41,39 @@ type voters uint16
 
 func (v voters) count() int { return bits.OnesCount16(uint16(v)) }
 
+func (v voters) with(one voters, in bool) voters { return v&^one | one*voters(flag(in)) }
+
+// Request is one attempt's request for a key.
+type Request struct {
+	Key     Key
+	Attempt uint32 // it must differ from other attempts'
+	// SentAfter is the earliest that the query may have been sent. Only the registrars count that remember a Window before then.
+	SentAfter time.Duration
+	// By is the latest time for the verdict, which is Unknown if it is read any later. Patience bounds it too.
+	By time.Duration
+}
+
+func (r Request) reservation() reservation {
+	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter}
+}
+
 type reservation struct {
 	key         Key
 	handle      uint64
+	hold        *Hold         // which starts if it wins
+	tell        func(Verdict) // in place of those two
 	by          time.Duration
-	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier; Never if LookBack covers it
+	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
 	rival       holder // the first attempt that was found to have it
+	pin         uint32 // of a renewal, as in kindPins
 	held        voters // where an earlier reservation has it
 	rivalled    voters // where that is rival's
 	refused     voters // where it wasn't granted, for any reason
 	forgetful   voters // that may have forgotten an attempt sent within Window of this one
-	pin         pin    // of a renewal
 	ended       bool
-	checks      bool // it is only a Check
-	lost        bool // it didn't win, or only checks, so its grants go back
+	lost        bool // it didn't win, so its grants go back
 }
 
 func (cl *reservation) heldAt(registrar voters, by holder) {
@@ -70,17 +85,17 @@ func (cl *reservation) heldAt(registrar voters, by holder) {
 
 // batch is the reservations in one frame. It is reused once they have all ended and no registrar owes an answer.
 type batch struct {
-	reservations []reservation
-	open         int // reservations that have not ended
-	lost         int
-	sent, stamp  time.Duration // on the node's clock, and as node.Sleep stamps that
-	renews       bool          // it is a kindRenewal
-	soonest      time.Duration // no open reservation's time is up before this
-	awaited      voters
-	answered     voters // on a connection that is still open
-	counted      voters // answered, and were voting
-	ticks        [MaxRegistrars]uint32
-	sentAfter    time.Duration // the earliest of its reservations'
+	reservations    []reservation
+	open            int // reservations that have not ended
+	lost            int
+	sent, stamp     time.Duration // on the node's clock, and as node.Sleep stamps that
+	renews          bool          // it has only renewals
+	soonest         time.Duration // no open reservation's time is up before this
+	awaited         voters
+	answered        voters // on a connection that is still open
+	whole, stranded voters // answered, and were so
+	ticks           [MaxRegistrars]uint32
+	sentAfter       time.Duration // the earliest of its reservations'
 }
 
 func (b *batch) add(cl reservation) {
@@ -97,26 +112,24 @@ type Reserver struct {
 	// Peers, if set, lists the other dispatchers' addresses, through which it may reach the registrars. See tunnel.go.
 	Peers func() []string
 
-	env      node.Env
-	verdict  func(handle uint64, v Verdict)
-	links    []*link
-	majority int
-	live     voters // answering promptly
-	voting   voters
-	report   report
-	trip     time.Duration // from sending a batch to its verdicts: a moving average
+	env             node.Env
+	verdict         func(handle uint64, v Verdict)
+	links           []*link
+	majority        int
+	live            voters // answering promptly
+	whole, stranded voters // as of their last votes
+	report          report
+	trip            time.Duration // from sending a batch to its verdicts: a moving average
 
-	gap, lastAdded time.Duration            // the mean time between reservations, and when the last came
-	forClients     map[uint64]func(Verdict) // who gets the verdict of a client's reservation or of a renewal, by handle
-	lastHandle     uint64
+	gap, lastAdded time.Duration // the mean time between reservations, and when the last came
 
 	guard        wire.Proxy                   // its number, or 0: see Guard
 	hearings     map[wire.Proxy]time.Duration // as stamps, since toldHearings
 	toldHearings time.Duration
 	holds        []*Hold
-	renewed      time.Duration     // when renewals last went
-	renewing     *batch            // nil unless renewals wait to be sent
-	awaited      map[attempt]*Hold // for queries that are on their way
+	renewed      time.Duration // when renewals last went
+	renewing     *batch        // nil unless renewals wait to be sent
+	renewals     uint64        // so far
 	sleep        *node.Sleep
 	started      time.Duration // as Uptime counts
 	untold       time.Duration // of this host's sleeps, since Uptime last broke
@@ -126,7 +139,7 @@ type Reserver struct {
 
 	firstReached time.Duration // a majority; Never until then
 
-	// indirect goes through peers, and has this one as its direct. The two share sleep and forClients.
+	// indirect goes through peers, and has this one as its direct. The two share sleep.
 	direct, indirect *Reserver
 	reachedAt        time.Duration
 
@@ -148,7 +161,7 @@ type Reserver struct {
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
 	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
-	c.forClients, c.awaited = map[uint64]func(Verdict){}, map[attempt]*Hold{}
+	c.hearings = map[wire.Proxy]time.Duration{}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
@@ -162,30 +175,25 @@ func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Ver
 	return c
 }
 
-// Reserve asks for the key, for the attempt with that number, which must differ from other attempts'.
-// The verdict comes at by at the latest, and is Unknown if it is read any later.
-// For Window to hold, by must be at most Patience after the client sent the query.
-func (c *Reserver) Reserve(key uint64, attemptNumber uint32, handle uint64, by time.Duration) {
-	c.ReserveSentAfter(Key{Hash: key}, attemptNumber, handle, by, node.Never)
+// Reserve asks for a key. If it wins, h stands from just before the verdict, and must be released.
+func (c *Reserver) Reserve(r Request, h *Hold, handle uint64) {
+	cl := r.reservation()
+	cl.hold, cl.handle = h, handle
+	c.way().add(cl)
 }
 
-// ReserveSentAfter is Reserve for a query that may be older than Patience, and was sent no earlier than sentAfter. It
-// counts only the registrars that remember a whole Window before then. None remembers more than Keep.
-func (c *Reserver) ReserveSentAfter(key Key, attemptNumber uint32, handle uint64, by, sentAfter time.Duration) {
-	c.way().add(reservation{key: key, holder: holder(attemptNumber) & attemptMask, handle: handle, by: by, sentAfter: sentAfter})
-}
-
-// Check is ReserveSentAfter, but gives its grants back even if it wins. Won then says only that no other attempt had the key.
-func (c *Reserver) Check(key Key, handle uint64, by, sentAfter time.Duration) {
-	c.way().add(reservation{key: key, holder: holder(c.env.Rand().Uint32()) & attemptMask, handle: handle, by: by, sentAfter: sentAfter, checks: true})
-}
-
-// ReserveForClient is ReserveSentAfter on behalf of a query that was sent to some dispatcher before. It wins whether or not
-// that dispatcher has reserved the key for this attempt, and the verdict goes to tell.
-func (c *Reserver) ReserveForClient(key Key, attemptNumber uint32, by, sentAfter time.Duration, tell func(Verdict)) {
-	c.lastHandle++
-	c.forClients[c.lastHandle] = tell
-	c.way().add(reservation{key: key, holder: holder(attemptNumber)&attemptMask | byClient, handle: c.lastHandle, by: by, sentAfter: sentAfter})
+// ReserveForClient is Reserve for a client that holds the key itself. Its query was sent to some dispatcher before, and it wins
+// whether or not that has reserved the key for the query. With renews, the client has won already, and last asked at r.SentAfter.
+func (c *Reserver) ReserveForClient(r Request, renews bool, tell func(Verdict)) {
+	cl := r.reservation()
+	cl.tell = tell
+	if renews {
+		cl.by = min(cl.by, c.env.Now()+Patience)
+		c.addRenewal(cl)
+		return
+	}
+	cl.holder |= byClient
+	c.way().add(cl)
 	c.Hurry()
 }
 
@@ -260,15 +268,26 @@ func (c *Reserver) Hurry() {
 	}
 }
 
-// Reachable reports whether queries that are sent now can win their IDs, without the help of peers. Just after a sleep they can't,
-// since they may be from before it. That lasts longest for stock requests, which may have waited unseen.
+// Reachable reports whether queries that are sent now can win their IDs, without the help of peers. Just after a long sleep they
+// can't, since they may be from before it.
 func (c *Reserver) Reachable() bool {
 	now := c.env.Now()
-	return c.Reached() && now-c.sleep.Earliest(now-usualAge) <= MaxAge
+	return c.Reached() && now-c.sleep.Earliest(now) <= MaxAge
 }
 
 // Reached reports whether a majority of registrars is answering and voting.
-func (c *Reserver) Reached() bool { return (c.live & c.voting).count() >= c.majority }
+func (c *Reserver) Reached() bool { return c.voting().count() >= c.majority }
+
+func (c *Reserver) voting() voters { return c.live & c.counting(c.whole, c.stranded) }
+
+// counting returns those whose votes count. A request may have waited unseen, so one that isn't whole counts only when it and this
+// reserver both see no whole majority. Otherwise one that has just restarted, and one that missed a key, would grant that again.
+func (c *Reserver) counting(whole, stranded voters) voters {
+	if (c.live & c.whole).count() >= c.majority {
+		return whole
+	}
+	return whole | stranded
+}
 
 // Close disconnects. Open and later reservations end Unknown.
 func (c *Reserver) Close() {
@@ -326,22 +345,21 @@ func (c *Reserver) send() {
 	b, now := c.filling, c.env.Now()
 	c.filling, c.flushAt, c.lastSent = c.newBatch(), node.Never, now
 	c.lastSize = len(b.reservations)
+	c.sendBatch(b)
+}
+
+// sendBatch sends a batch, and sees that it gets its verdicts. Reservations that can't win aren't sent, but renewals are: a registrar
+// that abstains keeps their keys.
+func (c *Reserver) sendBatch(b *batch) {
 	c.stamp(b)
-	if c.Reached() {
-		for _, l := range c.links {
-			if c.live&l.bit != 0 {
-				l.send(b)
-				if c.WritesAtOnce {
-					node.Flush(l.conn)
-				}
+	for _, l := range c.links {
+		if c.live&l.bit != 0 && (b.renews || c.Reached()) {
+			l.send(b)
+			if c.WritesAtOnce {
+				node.Flush(l.conn)
 			}
 		}
 	}
-	c.await(b)
-}
-
-// await sees that a batch which has been sent gets its verdicts.
-func (c *Reserver) await(b *batch) {
 	if b.open > 0 {
 		c.sent = append(c.sent, b)
 		if b.awaited == 0 {

@@ -15,6 +15,9 @@ type report struct {
 
 const million = 1e6
 
+// reportFor is how long a reserver's report stands.
+const reportFor = time.Second
+
 func (r report) put(b []byte) {
 	le.PutUint32(b, r.clients)
 	le.PutUint32(b[4:], r.stalls)
@@ -23,22 +26,30 @@ func (r report) put(b []byte) {
 
 func readReport(b []byte) report { return report{le.Uint32(b), le.Uint32(b[4:]), le.Uint32(b[8:])} }
 
-// survey sums up the reports, and drops reservers that are long gone.
+// takeReport notes a reserver's. A survey reads them all, so a change brings one forward only if the highest count may have fallen.
+func (s *Server) takeReport(n *session, r report, now time.Duration) {
+	fell := r.clients < n.report.clients && n.report.clients == s.overall.clients
+	n.report, s.overall.clients = r, max(s.overall.clients, r.clients)
+	if fell || now-s.surveyed >= heartbeatEvery {
+		s.survey(now)
+	}
+}
+
+// survey sums up the reports, and drops the peers that are long gone.
 func (s *Server) survey(now time.Duration) {
 	s.surveyed, s.overall, s.stalls = now, report{}, s.stalls[:0]
-	s.reservers = slices.DeleteFunc(s.reservers, func(n *session) bool {
+	for _, n := range slices.Backward(s.sessions) {
 		if now-n.heard < reportFor {
 			s.overall.clients = max(s.overall.clients, n.report.clients)
 			if n.report.stalls > 0 {
 				s.stalls = append(s.stalls, n.report.stalls)
 			}
 		}
-		gone := (now-n.heard > forgetAfter && (n.guard == nil || n.guard.endsWith != n || !n.guard.mayBeSending(now))) || n.conn.Pending() > maxUnread
-		if gone {
+		if now-n.heard > forgetAfter || n.conn.Pending() > maxUnread {
 			n.conn.Close()
+			n.forget()
 		}
-		return gone
-	})
+	}
 	slices.Sort(s.stalls)
 	if len(s.stalls) > 0 {
 		s.overall.stalls, s.overall.inService = s.stalls[(len(s.stalls)-1)/2], uint32(len(s.stalls))
@@ -74,7 +85,7 @@ func (c *Reserver) UsualStalls() (share float64, reporting int) {
 
 func (c *Reserver) survey() (most report) {
 	for _, l := range c.links {
-		if s := l.survey; c.live&l.bit != 0 {
+		if s := l.standing.survey; c.live&l.bit != 0 {
 			most = report{max(most.clients, s.clients), max(most.stalls, s.stalls), max(most.inService, s.inService)}
 		}
 	}

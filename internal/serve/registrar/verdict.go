@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 )
 
 // judge says what the votes so far make of an open reservation.
-func (c *Reserver) judge(b *batch, cl *reservation, now time.Duration) Verdict {
-	counted := b.counted &^ cl.forgetful
+func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Duration) Verdict {
+	counted &^= cl.forgetful
 	grants, hoped, inTime := counted&^cl.refused, b.awaited&c.live, now < cl.by
 	first := counted & -counted
 	switch {
@@ -53,21 +54,21 @@ func (c *Reserver) judge(b *batch, cl *reservation, now time.Duration) Verdict {
 
 // settle gives every verdict that can be given in a batch that has open reservations.
 func (c *Reserver) settle(b *batch) {
-	now := c.env.Now()
+	now, counted := c.env.Now(), c.counting(b.whole, b.stranded)
 	b.soonest = node.Never
 	for i := range b.reservations {
 		cl := &b.reservations[i]
 		if cl.ended {
 			continue
 		}
-		v := c.judge(b, cl, now)
+		v := c.judge(b, cl, counted, now)
 		if v == wait {
 			b.soonest = min(b.soonest, cl.by)
 			continue
 		}
 		cl.ended = true
 		b.open--
-		if (v != Won || cl.checks) && !b.renews {
+		if v != Won && !b.renews {
 			cl.lost = true
 			b.lost++
 			for _, l := range c.links {
@@ -77,10 +78,11 @@ func (c *Reserver) settle(b *batch) {
 		switch {
 		case v == askAgain:
 			c.contest(cl, now)
-		case cl.holder&byClient != 0 || b.renews:
-			tell := c.forClients[cl.handle]
-			delete(c.forClients, cl.handle)
-			tell(v)
+		case cl.tell != nil:
+			cl.tell(v)
+		case v == Won:
+			cmp.Or(c.direct, c).hold(cl.hold, cl.key, cl.holder, c.sleep.Local(b.stamp))
+			fallthrough
 		default:
 			c.verdict(cl.handle, v)
 		}
@@ -96,7 +98,8 @@ func (c *Reserver) settle(b *batch) {
 
 // contest puts the reservation in the next batch.
 func (c *Reserver) contest(cl *reservation, now time.Duration) {
-	ends := min(cl.contestEnds, now+contestFor)
-	c.filling.add(reservation{key: cl.key, holder: cl.holder, handle: cl.handle, by: cl.by, sentAfter: cl.sentAfter, contestEnds: ends, checks: cl.checks})
+	again := reservation{key: cl.key, holder: cl.holder, handle: cl.handle, hold: cl.hold, tell: cl.tell, by: cl.by, sentAfter: cl.sentAfter}
+	again.contestEnds = min(cl.contestEnds, now+contestFor)
+	c.filling.add(again)
 	c.sendBy(now + min(contestEvery, (cl.by-now)/2))
 }

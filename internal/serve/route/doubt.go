@@ -68,16 +68,16 @@ func (r *Router) hangUpOn(p *pending, l *link) {
 // reservation at a time until it gives one, so that reservations can't swamp dispatchers that are already behind.
 // It returns how long to wait for the verdict.
 func (r *Router) ask(p *pending, now time.Duration) time.Duration {
-	// A bulk query may still be on its way, and only its own dispatcher can hold the ID for as long as that takes.
+	// A bulk query may still be on its way, and hold up the pings that would show its dispatcher to be live.
 	if own := p.link.main; p.link.band.bulk && !p.lost && (own.live || p.link.live) && own.greeted {
-		own.ask(p, now, true)
+		own.ask(p, now)
 		return wire.ReserveWithin(p.query.Deadline)
 	}
 	for range r.links {
 		r.lastAsked = (r.lastAsked + 1) % len(r.links)
 		l := r.links[r.lastAsked]
 		behind := l.verdictsOwed > 0 && now-l.owesVerdictSince >= 2*l.slowTrip()+askEvery(p.query.Deadline)
-		if l.live && !l.noRegistrars && !l.stalled && !l.dormant && !behind && (l != p.link || p.lost) && l.ask(p, now, false) {
+		if l.live && !l.noRegistrars && !l.stalled && !l.dormant && !behind && (l != p.link || p.lost) && l.ask(p, now) {
 			break
 		}
 	}
@@ -85,20 +85,21 @@ func (r *Router) ask(p *pending, now time.Duration) time.Duration {
 }
 
 // ask sends the reservation, and reports whether the dispatcher could take it.
-func (l *link) ask(p *pending, now time.Duration, coming bool) bool {
+func (l *link) ask(p *pending, now time.Duration) bool {
 	r, q := l.router, &p.query
 	if !l.vouches(p.dated) {
 		return false
 	}
-	m := wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}
-	if coming {
-		m.Coming, m.Tag = r.sleep.Stamp(p.giveUp()), q.Tag
-	}
+	p.asked, p.movable, r.doubts[q.Attempt] = true, false, p
+	l.reserve(&wire.Reservation{Key: q.Key, Attempt: q.Attempt, By: r.sleep.Stamp(p.askBy()), Sent: r.sleep.Stamp(r.sleep.Earliest(q.Sent))}, now)
+	return true
+}
+
+func (l *link) reserve(m *wire.Reservation, now time.Duration) {
 	l.verdictsOwed++
 	l.owesVerdictSince = cmp.Or(l.owesVerdictSince, now)
-	p.asked, p.movable, r.doubts[q.Attempt] = true, false, p
+	m.Asked = l.router.sleep.Stamp(now)
 	m.Send(l.conn)
-	return true
 }
 
 func (l *link) verdict(v wire.Verdict) {
@@ -111,8 +112,15 @@ func (l *link) verdict(v wire.Verdict) {
 	if l.verdictsOwed > 0 {
 		l.owesVerdictSince = now
 	}
+	if h := r.renewing[v.Attempt]; h != nil && v.Holder == wire.ThisAttempt {
+		h.renewed(l, v.Asked)
+	}
 	if p := r.doubts[v.Attempt]; p != nil && p.holder != wire.ThisAttempt {
 		p.holder = v.Holder
+		if v.Holder == wire.ThisAttempt {
+			p.heldUntil = max(p.heldUntil, v.Asked+registrar.Window)
+			p.hold = r.holdGrant(p.grant())
+		}
 		r.lookAt(p, now)
 	}
 }
@@ -140,10 +148,10 @@ func (r *Router) renewed(m wire.Renewed) {
 // that after a long silence, in which the dispatcher and the registrars may all have restarted.
 func (l *link) holds(p *pending) bool {
 	now := l.router.sleep.Stamp(l.heard)
-	if now <= p.pinnedUntil && l.resumed <= p.heldUntil {
+	if now <= p.pinnedUntil && l.resumed <= p.grant().until {
 		p.heldUntil = p.pinnedUntil
 	}
-	return now <= p.heldUntil
+	return now <= p.grant().until
 }
 
 // endLost ends a query whose reply can no longer reach the caller.
@@ -153,7 +161,7 @@ func (r *Router) endLost(p *pending) {
 		r.end(p, wire.Duplicate, causeTaken)
 	case p.holder == wire.UnknownHolder:
 		r.end(p, wire.Unavailable, causeUnsure)
-	case r.sleep.Stamp(r.env.Now()) > p.heldUntil:
+	case r.sleep.Stamp(r.env.Now()) > p.grant().until:
 		r.end(p, wire.Unavailable, causeLapsed)
 	case r.env.Now() < p.giveUp():
 		r.end(p, wire.DeadlineExceeded, causeLost)

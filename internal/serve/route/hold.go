@@ -8,8 +8,9 @@ import (
 	"larkspur/internal/serve/registrar"
 )
 
-// A dispatcher holds an ID until its response has left. If that must then wait for the router's own caller, the router has the
-// grant renewed, through any dispatcher. As in registrar.Hold, a renewal counts only if it is back before the time is up.
+// A dispatcher holds an ID until its response has left. If that must then wait for the router's own caller, or the router has won the
+// ID itself, the router has the grant renewed, through any dispatcher. As in registrar.Hold, a renewal counts only if it is back
+// before the time is up.
 const (
 	// renewWithin of a hold's end, the router asks for a renewal, and again after each renewAgainAfter.
 	renewWithin, renewAgainAfter = registrar.Window * 2 / 3, 400 * time.Millisecond
@@ -43,14 +44,18 @@ type grant struct {
 }
 
 // Hold holds the ID of a result that Done is delivering. It returns nil if that is no response, or its ID needs no hold, or has
-// none that stands, as from a dispatcher of revision 0.
+// none that stands.
 func (r *Router) Hold(result *Result) *Hold {
 	now := r.sleep.Stamp(r.env.Now())
-	if result.Outcome > wire.DeadlineExceeded || result.grant == (grant{}) || result.grant.until < now {
+	if !result.Outcome.IsResponse() || result.grant == (grant{}) || result.grant.until < now {
 		return nil
 	}
-	h := &Hold{router: r, index: len(r.holds), grant: result.grant}
-	h.until = min(h.until, now+registrar.Window) // a pin ends with a renewal, once the reply has been read
+	return r.holdGrant(result.grant)
+}
+
+func (r *Router) holdGrant(g grant) *Hold {
+	h := &Hold{router: r, index: len(r.holds), grant: g}
+	h.until = min(h.until, r.sleep.Stamp(r.env.Now())+registrar.Window) // no one makes a pin again once the reply has been read
 	h.publish()
 	r.holds = append(r.holds, h)
 	return h
@@ -84,7 +89,7 @@ func (r *Router) renewHolds() {
 		}
 		if l := r.renewer(h); l != nil {
 			h.asked, r.renewing[h.attempt] = now, h
-			(&wire.Renewal{Key: h.key, Attempt: h.attempt, Asked: now}).Send(l.conn)
+			l.reserve(&wire.Reservation{Key: h.key, Attempt: h.attempt, By: h.until, Sent: h.until - registrar.Window, Renews: true}, r.env.Now())
 		}
 	}
 }
@@ -109,13 +114,10 @@ func (h *Hold) since() time.Duration {
 	return max(h.dated, h.router.sleep.Local(h.until)-registrar.Window)
 }
 
-// renewal takes a renewal that has been made. The dispatcher's clock has come just before it.
-func (l *link) renewal(m wire.Renewal) {
-	r := l.router
-	if h := r.renewing[m.Attempt]; h != nil && h.key == m.Key {
-		if r.sleep.Stamp(r.env.Now()) <= h.until && l.vouches(h.since()) {
-			h.until = max(h.until, m.Asked+registrar.Window)
-		}
-		h.publish()
+// renewed takes a grant that was asked for at that stamp. The dispatcher's clock has come just before it.
+func (h *Hold) renewed(l *link, asked time.Duration) {
+	if r := h.router; r.sleep.Stamp(r.env.Now()) <= h.until && l.vouches(h.since()) {
+		h.until = max(h.until, asked+registrar.Window)
 	}
+	h.publish()
 }

@@ -397,12 +397,6 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 		if err == nil {
 			l.router.renewed(m)
 		}
-	case wire.KindRenewal:
-		var m wire.Renewal
-		err = m.Parse(body)
-		if err == nil {
-			l.renewal(m)
-		}
 	case wire.KindClock:
 		var m wire.Clock
 		err = m.Parse(body)

@@ -25,9 +25,19 @@ type pending struct {
 	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
 	heldUntil   time.Duration
 	pinnedUntil time.Duration // likewise, if the dispatcher has said that it is pinned
+	hold        *Hold         // nil unless the router has won the ID itself, and so renews it
 	counted     *link         // whose longBytes has its bytes, if any
 	bytes       int
 	failure     *Result // how an attempt ended, while the other went on
+}
+
+// grant is its ID, and until when a win of that stands.
+func (p *pending) grant() grant {
+	g := grant{p.query.Key, p.query.Attempt, p.dated, p.heldUntil}
+	if p.hold != nil {
+		g.until = max(g.until, p.hold.until)
+	}
+	return g
 }
 
 // giveUp is when the router ends the query itself.

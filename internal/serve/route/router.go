@@ -242,7 +242,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		l.write(&w, hold)
 	}
 	w.Rows.Data = p.query.Rows.Data
-	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(r.sleep.Earliest(w.Sent))+registrar.Window
+	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(now)+registrar.Window
 	if q.Reserved || q.Generated {
 		p.holder, p.heldUntil = wire.ThisAttempt, node.Never
 		r.lookAt(p, p.giveUp())
@@ -412,7 +412,10 @@ func (r *Router) finish(p *pending) {
 	}
 	r.result.grant = (grant{})
 	if p.heldUntil != node.Never {
-		r.result.grant = grant{p.query.Key, p.query.Attempt, p.dated, p.heldUntil}
+		r.result.grant = p.grant()
+	}
+	if p.hold != nil {
+		p.hold.Release()
 	}
 	r.open.remove(p)
 	r.opts.Done(&r.result)
@@ -423,19 +426,21 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 	p := r.tagged(l, w.Tag)
 	if p == nil {
 		// The attempt that lost the ID says so, whenever it can.
-		if w.Outcome <= wire.DeadlineExceeded && r.opts.Stray != nil {
+		if w.Outcome.IsResponse() && r.opts.Stray != nil {
 			r.opts.Stray(&r.result)
 		}
 		return
 	}
-	if w.Outcome <= wire.DeadlineExceeded && !l.holds(p) {
+	if w.Outcome.IsResponse() && !l.holds(p) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
 	r.versions.vet(p, &r.result.Reply)
 	r.result.Handle = p.handle
-	if r.result.Outcome <= wire.DeadlineExceeded {
+	if r.result.Outcome.IsResponse() {
 		r.finish(p)
+	} else if w.Outcome == wire.Unavailable && p.hold != nil && p.second == nil {
+		r.endLost(p) // the router has spent the ID, so a retry would be a duplicate
 	} else {
 		r.attemptFailed(p, l)
 	}
