@@ -53,7 +53,7 @@ type client struct {
 	closed       bool
 	hungUp       bool // the connection has ended at its end too, so nothing more can reach it
 
-	proxy          wire.Proxy        // 0 unless it is one
+	proxy          bool              // it passes its answers on to stock clients
 	toRegistrar    *registrar.Tunnel // nil unless the connection is one
 	won            wire.Won          // its queries whose IDs are won, and which it hasn't been told of
 	seesRegistrars bool              // as its last ping said
@@ -101,7 +101,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindToken:
 		err = c.claim(body)
 	case wire.KindProxy:
-		err = c.nameProxy(body)
+		c.proxy = true
 	case wire.KindPing:
 		var p wire.Ping
 		err = cmp.Or(p.Parse(body), c.checkConns())
@@ -113,9 +113,6 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 				c.skewHop.Observe(now-c.hop, now)
 			}
 			c.seesRegistrars, c.read = p.Registrars, p.Read
-			if c.proxy != 0 && c.d.reserver != nil {
-				c.d.reserver.HearProxy(c.proxy, c.local(p.Now))
-			}
 			c.tellWon()
 			c.assured = now
 			c.tellTime(p.Now)

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
 )
@@ -56,9 +57,7 @@ func TestNoResponseLeavesOnALapsedGrant(t *testing.T) {
 	r.nodes["a"].Cut(cut.Rule{ID: 1, Roles: []node.Role{node.Registrar, node.Dispatcher}})
 	y.send(9*time.Second, "same", time.Minute, "b")
 	r.world.RunFor(2 * time.Minute)
-	if got := table["same"]; len(got) != 2 || responses(got) != 1 {
-		t.Errorf("ended as %v", kinds(got))
-	}
+	expectKinds(t, table["same"], wire.Duplicate, wire.Unavailable)
 }
 
 func TestAClientEndsALongQueryOnlyWhileItsIDIsHeld(t *testing.T) {
@@ -91,8 +90,25 @@ func (s *sender) post(id string, within time.Duration, to string, change func(*r
 	s.Post(func() { s.router.Send(&q) })
 }
 
+// expectNoSecondResponse checks the outcomes of a query, and of a repeat that waited so long. The registrars may know the repeat,
+// unless it has outlasted their memory.
+func expectNoSecondResponse(t *testing.T, got []route.Result, waited time.Duration) {
+	t.Helper()
+	if waited >= pastEveryPin || !slices.Equal(kinds(got), []wire.Outcome{wire.Predicted, wire.Duplicate}) {
+		expectKinds(t, got, wire.Predicted, wire.Unavailable)
+	}
+}
+
+// pastEveryPin is a wait after which the registrars have forgotten any ID.
+const pastEveryPin = 2*wire.MaxDeadline + registrar.Keep + time.Second
+
 func TestARepeatThatWaitedInItsClientGetsNoResponse(t *testing.T) {
-	const wait = 4600 * ms
+	for _, wait := range []time.Duration{4600 * ms, registrar.Keep - 3400*ms, pastEveryPin} {
+		repeatAfterAWaitInItsClient(t, wait)
+	}
+}
+
+func repeatAfterAWaitInItsClient(t *testing.T, wait time.Duration) {
 	for _, within := range []time.Duration{deadline, 10 * time.Second} {
 		for _, how := range []string{"paused", "paused, and its dispatcher freezes", "suspended"} {
 			r, table := newRig(t, few), outcomes{}
@@ -112,7 +128,7 @@ func TestARepeatThatWaitedInItsClientGetsNoResponse(t *testing.T) {
 				x.Resume()
 			}
 			r.world.RunFor(time.Second + 2*within)
-			t.Run(fmt.Sprint(within, ", ", how), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+			t.Run(fmt.Sprint(within, ", ", how, " for ", wait), func(t *testing.T) { expectNoSecondResponse(t, table["same"], wait) })
 		}
 	}
 }
@@ -121,12 +137,13 @@ func TestARepeatThatWaitedInItsClientGetsNoResponse(t *testing.T) {
 func TestAnIDIsJudgedByWhenItsQueryWasSent(t *testing.T) {
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
-	r.world.RunFor(10 * time.Second)
+	r.world.RunFor(registrar.Keep)
 	for id, c := range map[string]struct {
 		due, sent time.Duration
 		want      wire.Outcome
 	}{
-		"margin": {5 * time.Second, ms, wire.Predicted}, "late": {2 * time.Second, 2 * time.Second, wire.Predicted}, "old": {0, 4 * time.Second, wire.Unavailable},
+		"margin": {5 * time.Second, ms, wire.Predicted}, "late": {2 * time.Second, 2 * time.Second, wire.Predicted},
+		"held up": {0, 59 * time.Second, wire.Predicted}, "old": {0, time.Minute, wire.Unavailable},
 	} {
 		x.post(id, 30*time.Second, "a", func(q *route.Query) { q.Due, q.Sent = q.Due-c.due, q.Due-c.sent })
 		r.world.RunFor(time.Second)

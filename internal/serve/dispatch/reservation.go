@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -41,25 +40,8 @@ func (q *query) reserve(now time.Duration, in *wire.Query) {
 // request returns what to ask the registrars for one of the client's queries, given its salted hash, and the earliest that it may
 // have been sent on the client's clock.
 func (c *client) request(hash uint64, of *share.Party, attempt uint32, sent, by time.Duration) registrar.Request {
-	key := registrar.KeyOf(hash, of.Tenant)
-	key.Proxy = c.proxy
-	return registrar.Request{Key: key, Attempt: attempt, By: by, SentAfter: min(c.d.env.Now(), c.local(sent)) - wire.MaxFirstTrip}
-}
-
-// nameProxy takes a wire.KindProxy.
-func (c *client) nameProxy(body []byte) error {
-	var p wire.Proxy
-	err := p.Parse(body)
-	switch {
-	case err != nil:
-	case c.proxy == 0:
-		c.proxy = p
-	case p != 0:
-		err = errors.New("a connection has one proxy")
-	case c.d.reserver != nil:
-		c.d.reserver.ProxyLeft(c.proxy)
-	}
-	return err
+	sentAfter := min(c.d.env.Now(), c.local(sent)) - wire.MaxFirstTrip
+	return registrar.Request{Key: registrar.KeyOf(hash, of.Tenant), Attempt: attempt, SentAfter: sentAfter, By: by, Stock: c.proxy}
 }
 
 // fromBeforeSleep reports whether this host has slept for long since the connection opened. What the client sent meanwhile

@@ -36,7 +36,12 @@ func TestServiceResumesAfterAHostIsSuspended(t *testing.T) {
 
 // The repeat is sent as its dispatcher's host is suspended. It arrives when that wakes, or later, as TCP tries again.
 func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
-	const length = 9 * time.Second
+	for _, length := range []time.Duration{9 * time.Second, pastEveryPin} {
+		repeatForASuspendedDispatcher(t, length)
+	}
+}
+
+func repeatForASuspendedDispatcher(t *testing.T, length time.Duration) {
 	for _, later := range []time.Duration{0, 500 * ms, 2 * time.Second} {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
@@ -54,13 +59,13 @@ func TestARepeatThatWaitedForASuspendedDispatcherGetsNoResponse(t *testing.T) {
 		r.world.RunFor(time.Second)
 		x.Resume()
 		r.world.RunFor(time.Second)
-		t.Run(later.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+		t.Run(fmt.Sprint(length, " and ", later), func(t *testing.T) { expectNoSecondResponse(t, table["same"], length) })
 	}
 }
 
 // The repeat is written only once the client has noticed its sleep, and its frames look prompt again.
 func TestARepeatThatOutlastsItsClientsSleepGetsNoResponse(t *testing.T) {
-	for _, length := range []time.Duration{5 * time.Second, time.Minute} { // after which its connections have been closed
+	for _, length := range []time.Duration{5 * time.Second, time.Minute, pastEveryPin} { // after which its connections have been closed
 		r, table := newRig(t, few), outcomes{}
 		x := r.sender("x", table)
 		x.send(0, "same", time.Minute, "a")
@@ -72,7 +77,7 @@ func TestARepeatThatOutlastsItsClientsSleepGetsNoResponse(t *testing.T) {
 		r.world.RunFor(200 * ms)
 		x.post("same", time.Minute, "a", func(q *route.Query) { q.Due = called })
 		r.world.RunFor(time.Second)
-		t.Run(length.String(), func(t *testing.T) { expectKinds(t, table["same"], wire.Predicted, wire.Unavailable) })
+		t.Run(length.String(), func(t *testing.T) { expectNoSecondResponse(t, table["same"], length) })
 	}
 }
 

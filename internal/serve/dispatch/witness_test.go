@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
 	"larkspur/lab/cut"
 	"larkspur/lab/virtual"
@@ -80,10 +81,11 @@ func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
 		want          []wire.Outcome
 	}{
 		{deadline, 3 * time.Second, []wire.Outcome{wire.Duplicate, wire.Predicted}},
-		{deadline, 9 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
+		{deadline, 9 * time.Second, []wire.Outcome{wire.Duplicate, wire.Unavailable}},
+		{deadline, registrar.Keep + time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 		{time.Minute, 4900 * ms, []wire.Outcome{wire.Duplicate, wire.Predicted}},
 		{time.Minute, 50 * time.Second, []wire.Outcome{wire.Duplicate, wire.Unavailable}},
-		{5 * time.Second, 50 * time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
+		{5 * time.Second, registrar.Keep + 50*time.Second, []wire.Outcome{wire.Predicted, wire.Unavailable}},
 	} {
 		r, table := newRig(t, few), outcomes{}
 		x, y := r.sender("x", table), r.sender("y", table)
@@ -100,7 +102,7 @@ func TestAnAnswerThatWaitedForAPausedClientIsNotASecondResponse(t *testing.T) {
 
 // The registrars have forgotten the ID by the time that the client wakes, so they would renew it.
 func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
-	const length = 20 * time.Second
+	const length = registrar.Keep + 12*time.Second
 	r := newRig(t, few)
 	x := r.start(node.Client, "x")
 	var router *route.Router
@@ -129,18 +131,19 @@ func TestAClientsHoldThatLapsedInASleepIsNotRenewed(t *testing.T) {
 	}
 }
 
-func TestAnIDIsNotHeldOnceItsClientHasReadTheReply(t *testing.T) {
+func TestALongQuerysIDIsKeptForTwoDeadlinesAndThenAsAnyOther(t *testing.T) {
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
 	x.send(0, "same", time.Minute, "a")
-	x.send(8800*ms, "same", deadline, "b")
-	r.world.RunFor(10 * time.Second)
-	expectKinds(t, table["same"], wire.Predicted, wire.Predicted)
+	x.send(2*time.Minute+registrar.MaxAge, "same", deadline, "b")
+	x.send(pastEveryPin, "same", deadline, "b")
+	r.world.RunFor(pastEveryPin + time.Second)
+	expectKinds(t, table["same"], wire.Predicted, wire.Duplicate, wire.Predicted)
 }
 
 // Until the registrars can tell a new query from one that waited out the sleep, load is better left with the other.
 func TestADispatcherThatWakesTakesNoLoadWhileItWouldRefuseIt(t *testing.T) {
-	const length = 12 * time.Second
+	const length = registrar.Keep + 4*time.Second
 	r := newRig(t, few)
 	r.nodes["a"].Cut(cut.Rule{ID: 1})
 	r.nodes["a"].Pause()
@@ -187,11 +190,11 @@ func TestAPinThatWasLostWhileItsClientWasPausedAllowsNoSecondResponse(t *testing
 	x.send(0, "same", time.Minute, "a")
 	r.world.RunFor(ms)
 	x.Pause()
+	r.world.RunFor(time.Second)
 	for _, name := range []string{"a", "r0", "r1", "r2"} {
-		r.world.RunFor(time.Second)
 		r.kill(name)()
-		r.world.RunFor(8 * time.Second)
 	}
+	r.world.RunFor(35 * time.Second)
 	y.send(0, "same", deadline, "b")
 	r.world.RunFor(time.Second)
 	x.Resume()

@@ -88,7 +88,6 @@ func (p *pool) State() State {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
 		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+registrarsStartWithin
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
-		p.reserver.Guard()
 	}
 	p.reviewDetour()
 	if d.SetIntake != nil {
@@ -158,7 +157,7 @@ func (p *pool) Start(job *Job) {
 	if !j.won {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
-		request := registrar.Request{Key: j.tenant.spaced(q.Key), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait}
+		request := registrar.Request{Key: j.tenant.spaced(q.Key), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait, Stock: true}
 		p.reserver.Reserve(request, &j.hold, q.Handle)
 	}
 	switch {

@@ -17,7 +17,6 @@ type Backend struct {
 	env             node.Env
 	seeds           []string
 	sleep           *node.Sleep
-	number          wire.Proxy
 	own             *session
 	informed        *session            // whose news of the cluster the callers go by
 	others          map[string]*session // by the tenants' tokens that callers have shown
@@ -32,7 +31,6 @@ type Backend struct {
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
 func New(env node.Env, seeds []string) *Backend {
 	b := &Backend{env: env, seeds: seeds, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
-	b.number = wire.Proxy(max(env.Rand().Uint32(), 1))
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	b.informed = b.own
 	return b
@@ -117,8 +115,8 @@ func (b *Backend) Err() error {
 func (b *Backend) Close() {
 	b.reviews.Set(node.Never)
 	b.sweeps.Set(node.Never)
-	b.own.router.Leave()
+	b.own.router.Close()
 	for _, s := range b.others {
-		s.router.Leave()
+		s.router.Close()
 	}
 }

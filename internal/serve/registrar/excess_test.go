@@ -60,6 +60,7 @@ func newFlood(t *testing.T, seed uint64) *flood {
 	}
 	for i := range reservers {
 		n, owed := f.Start(node.Peer{Role: node.Dispatcher, Name: fmt.Sprint("d", i)}), 0.0
+		hold := new(Hold)
 		c := NewReserver(n, addrs, func(asked uint64, v Verdict) {
 			switch {
 			case v == Won:
@@ -72,7 +73,7 @@ func newFlood(t *testing.T, seed uint64) *flood {
 		})
 		node.Every(n, ms, func() {
 			for owed += f.load * float64(ms/perKey) / reservers; owed >= 1; owed-- {
-				c.Reserve(n.Rand().Uint64(), 0, uint64(n.Now()), n.Now()+within)
+				reserveNow(c, hold, n.Rand().Uint64(), uint64(n.Now()), n.Now()+within)
 			}
 		})
 		f.RunFor(3 * ms)

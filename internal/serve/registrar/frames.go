@@ -4,7 +4,7 @@
 // only way to a second winner, and three rules shut it:
 //
 //   - A response leaves only while its key has a recent grant. See Hold.
-//   - A registrar keeps a key for a minute after its response can last arrive. See table, and silence.go.
+//   - A registrar keeps a key for a minute after its response can last arrive. See table, and Request.Stock.
 //   - Each vote says how far back its registrar remembers, and counts only for a query that was sent late enough. See link.record.
 //     A registrar that has restarted gets its memory back from the others. See recovery.
 package registrar
@@ -32,6 +32,9 @@ const (
 	// LookBack is how far back a registrar must remember for any of its votes to count. It exceeds Window + Patience by far
 	// more than two clocks drift apart in that time.
 	LookBack = 6 * time.Second
+	// LongestSilence is for how long an answer may still leave the kernel of a gateway or proxy that has stopped. No caller waits
+	// longer. Some bound is needed, since a host that has lost power looks the same, and is silent for good.
+	LongestSilence = 2 * wire.MaxDeadline
 	// Two clocks part by at most one part in driftDivisor, if each is slewed by twice the most that NTP does.
 	driftDivisor = 500
 )
@@ -43,11 +46,10 @@ const (
 	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (8) and its
 	// holder (4). With none it is a heartbeat.
 	kindReservation
-	// kindSpaces, kindPins and kindProxies are columns. Each has a number (4 bytes) for each key of the reserver's next frame, and
-	// is left out if all are 0. A pin is for how many more ticks the key must be kept.
+	// kindSpaces and kindPins are columns. Each has a number (4 bytes) for each key of the reserver's next frame, and is left out
+	// if all are 0. A pin is for how many ticks more than Keep the key must be kept.
 	kindSpaces
 	kindPins
-	kindProxies
 	// kindVotes answers each kindReservation in order: a standing, then for each key that was not granted its index (4), why (1)
 	// and the attempt that has it (4).
 	kindVotes
@@ -58,9 +60,6 @@ const (
 	// kindReminder holds the registrar's uptime (8 bytes), and goes to a reserver that has fallen silent. If its host is suspended,
 	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
-	// kindHearings, from a reserver, has for some proxies their number (4 bytes), and its clock when they last ran (8), or
-	// node.Never if they have left.
-	kindHearings
 	// kindCopy, from a registrar that has restarted, names the next shard that it wants (4 bytes), or is empty to want none.
 	kindCopy
 	// kindKeys answers it: how far back the source remembers (8 bytes), the next shard or 0 after the last (4), and for each key its
@@ -77,7 +76,6 @@ const (
 	keyBytes          = 8
 	numberBytes       = 4
 	reservationBytes  = keyBytes + numberBytes
-	hearingBytes      = numberBytes + 8
 	keysHeader        = 8 + numberBytes
 	copiedBytes       = keyBytes + numberBytes + 2
 )
@@ -85,9 +83,6 @@ const (
 // hello is what a reserver tells a registrar as their connection opens.
 type hello struct {
 	Others []string `json:"others"` // the other registrars' addresses
-	// Guard, unless it is 0, is the number of a reserver whose keys must be kept while it is silent.
-	Guard  wire.Proxy `json:"guard"`
-	Tunnel bool       `json:"tunnel"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
 }
@@ -129,8 +124,6 @@ func flag(on bool) byte {
 type Key struct {
 	Hash  uint64
 	Space config.Space
-	// Proxy, unless it is 0, is the one that sent the query. Keys that differ only in this are the same to a registrar.
-	Proxy wire.Proxy
 }
 
 // KeyOf returns the Key of a tenant's ID, given its salted hash. Without tenants, t may be nil.

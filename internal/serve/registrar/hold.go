@@ -9,7 +9,7 @@ import (
 )
 
 // longestHold ends the renewals of a hold that is never released. No query can be open for so long.
-const longestHold = 2*wire.MaxDeadline + silenceCovers
+const longestHold = 2*wire.MaxDeadline + 8*time.Second
 
 // Hold keeps a key for the attempt that has won it, for as long as the query is open.
 //
@@ -26,6 +26,7 @@ type Hold struct {
 	index      int
 	key        Key
 	holder     holder
+	leastPin   uint32 // its reservation's
 	until      atomic.Int64
 	renewAt    time.Duration
 	end        time.Duration // no renewal starts later
@@ -37,10 +38,10 @@ type Hold struct {
 }
 
 // hold starts to hold a key whose grant was asked for at that time.
-func (c *Reserver) hold(h *Hold, key Key, by holder, asked time.Duration) {
+func (c *Reserver) hold(h *Hold, won *reservation, asked time.Duration) {
 	h.Release()
 	h.reserver, h.index, c.holds = c, len(c.holds), append(c.holds, h)
-	h.key, h.holder, h.end = key, by, asked+longestHold
+	h.key, h.holder, h.leastPin, h.end = won.key, won.holder, won.pin, asked+longestHold
 	h.extend(asked + Window)
 }
 
@@ -81,7 +82,7 @@ func (h *Hold) confirm(ok bool) {
 func (h *Hold) Linger(waits func() bool) {
 	if c := h.reserver; c != nil && h.pinnedTill != 0 {
 		rest := &Hold{waits: waits}
-		c.hold(rest, h.key, h.holder, h.Until()-Window)
+		c.hold(rest, &reservation{key: h.key, holder: h.holder, pin: h.leastPin}, h.Until()-Window)
 		rest.pinnedTill, rest.end = h.pinnedTill, h.pinnedTill
 	}
 }
@@ -121,7 +122,7 @@ func (c *Reserver) renewHold(h *Hold, now time.Duration) {
 	if h.waits != nil { // no response rests on it any more, so a gap doesn't matter
 		cl.sentAfter, cl.by = node.Never, now+Patience
 	}
-	cl.pin = uint32((max(h.pinnedTill, now) - now) / tickLength)
+	cl.pin = max(h.leastPin, uint32(max(h.pinnedTill-now, 0)/tickLength))
 	cl.tell = func(v Verdict) {
 		if h.renewal != number { // it has been released, or has asked again
 			return

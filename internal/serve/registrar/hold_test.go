@@ -10,10 +10,13 @@ import (
 
 // held wins key 7 at the first reserver, and holds it.
 func (c *cluster) held() *Hold {
-	h, sent := new(Hold), c.nodes[0].Now()
-	c.expect(0, 7, Won, ms)
-	c.reservers[0].Hold(h, Key{Hash: 7}, uint32(len(c.reservations)-1), sent)
-	return h
+	a := c.reserve(0, 7, 100*ms)
+	a.keeps = true
+	c.RunFor(150 * ms)
+	if !a.hold.Stands(c.nodes[0].Now()) {
+		c.t.Fatalf("got %v, and no hold", a.verdicts)
+	}
+	return &a.hold
 }
 
 func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
@@ -41,7 +44,7 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 		c.start(i, false)
 		c.RunFor(Window)
 	}
-	c.RunFor(3 * Keep)
+	c.RunFor(Keep + Window*3)
 	c.expect(1, 7, Duplicate, ms)
 	if !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed")
@@ -52,7 +55,7 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 func TestAHoldIsNotRenewedByRegistrarsThatRestartedInItsSleep(t *testing.T) {
 	const length = 2 * Keep
 	c := newCluster(t, 1, 3, 2)
-	c.RunFor(time.Minute) // or their new clocks would be ahead of the old
+	c.RunFor(3 * Keep) // or their new clocks would be ahead of the old
 	h := c.held()
 	c.nodes[0].Pause()
 	c.registrars[0].Pause()
@@ -79,14 +82,14 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 			return func() { c.nodes[0].Heal(1) }
 		},
 		"paused":    func(c *cluster) func() { c.nodes[0].Pause(); return c.nodes[0].Resume },
-		"suspended": func(c *cluster) func() { c.nodes[0].Pause(); return func() { c.nodes[0].Wake(20 * time.Second) } },
+		"suspended": func(c *cluster) func() { c.nodes[0].Pause(); return func() { c.nodes[0].Wake(2*Keep + Window) } },
 	} {
 		c := newCluster(t, 1, 3, 2)
 		h := c.held()
 		back, from := lose(c), c.Now()
 		c.RunFor(Keep + time.Second)
 		c.expect(1, 7, Won, ms)
-		c.Run(from + 20*time.Second) // so the other winner is forgotten too
+		c.Run(from + 2*Keep + Window) // so the other winner is forgotten too
 		back()
 		for range 100 {
 			c.RunFor(2 * heartbeatEvery)
@@ -94,24 +97,6 @@ func TestALapsedHoldNeverStandsAgain(t *testing.T) {
 				t.Fatalf("%s: it stands %v later", name, c.Now()-from)
 			}
 		}
-	}
-}
-
-func TestACheckLeavesTheKeyFree(t *testing.T) {
-	c := newCluster(t, 1, 3, 2)
-	check := func() Verdict {
-		a, n := new(asked), c.nodes[0]
-		c.reservations = append(c.reservations, a)
-		c.reservers[0].Check(Key{Hash: 7}, uint64(len(c.reservations)-1), n.Now()+100*ms, n.Now())
-		c.RunFor(10 * ms)
-		return a.verdicts[0]
-	}
-	if v := check(); v != Won {
-		t.Errorf("a new key: %v", v)
-	}
-	c.expect(1, 7, Won, ms)
-	if v := check(); v != Duplicate {
-		t.Errorf("a key that has been won: %v", v)
 	}
 }
 
@@ -150,7 +135,7 @@ func TestARegistrarSkipsItsWaitOnlyIfItIsOlderThanTheClustersFirstGrant(t *testi
 
 // The results of its queries wait in its sockets too, and would be sent on in its first turn.
 func TestAHoldHasLapsedInTheFirstTurnAfterASleep(t *testing.T) {
-	for length, want := range map[time.Duration]bool{2 * time.Second: true, Keep: false, time.Minute: false} {
+	for length, want := range map[time.Duration]bool{2 * time.Second: true, 8 * time.Second: false, time.Minute: false} {
 		c := newCluster(t, 1, 3, 1)
 		h, n := c.held(), c.nodes[0]
 		n.Pause()
@@ -167,7 +152,7 @@ func TestAHoldHasLapsedInTheFirstTurnAfterASleep(t *testing.T) {
 
 // Nothing that the registrars sent meanwhile reaches it.
 func TestAHoldIsConfirmedOnlyIfNoSleepHasOutlastedIt(t *testing.T) {
-	for length, want := range map[time.Duration]bool{0: true, 2 * time.Second: true, Keep: false, time.Minute: false} {
+	for length, want := range map[time.Duration]bool{0: true, 2 * time.Second: true, 8 * time.Second: false, time.Minute: false} {
 		for _, cutFor := range []time.Duration{0, time.Second} {
 			c := newCluster(t, 1, 3, 1)
 			h, n := c.held(), c.nodes[0]
@@ -199,7 +184,7 @@ func (c *cluster) pinned() *Hold {
 }
 
 func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
-	for _, pause := range []time.Duration{0, 2 * Keep} {
+	for _, pause := range []time.Duration{0, Keep + time.Second} {
 		c := newCluster(t, 1, 3, 2)
 		c.pinned()
 		c.nodes[0].Kill()
@@ -214,10 +199,13 @@ func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
 	}
 }
 
-func TestAPinEndsWithItsHold(t *testing.T) {
+func TestAPinIsNotShortenedByItsHoldsEndOrAnotherRenewal(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
-	c.pinned().Release()
-	c.RunFor(Keep + 2*tickLength)
+	h, n := c.pinned(), c.nodes[0]
+	n.Post(func() { h.Confirm(n.Now(), n.Now()+time.Second, func(bool) { h.Release() }) })
+	c.RunFor(30*time.Second + MaxAge)
+	c.expect(1, 7, Duplicate, ms)
+	c.RunFor(Keep - MaxAge + 2*tickLength)
 	c.expect(1, 7, Won, ms)
 }
 
@@ -229,11 +217,11 @@ func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
 	for _, r := range c.registrars {
 		r.Kill()
 	}
-	c.RunFor(Keep)
+	c.RunFor(8 * time.Second)
 	for i := range c.registrars {
 		c.start(i, false)
 	}
-	c.RunFor(2 * Keep)
+	c.RunFor(22*time.Second + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
 }
 

@@ -47,11 +47,8 @@ func (l *link) heartbeat() {
 func (l *link) send(b *batch) {
 	b.awaited |= l.bit
 	l.owed, l.lastSent = append(l.owed, b), b.sent
-	if b.renews {
-		l.sendColumn(kindPins, len(b.reservations), func(i int) uint32 { return b.reservations[i].pin })
-	}
+	l.sendColumn(kindPins, len(b.reservations), func(i int) uint32 { return b.reservations[i].pin })
 	l.sendColumn(kindSpaces, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Space) })
-	l.sendColumn(kindProxies, len(b.reservations), func(i int) uint32 { return uint32(b.reservations[i].key.Proxy) })
 	f := l.conn.Reserve(kindReservation, reservationHeader+reservationBytes*len(b.reservations), 0)
 	le.PutUint64(f, uint64(b.stamp))
 	l.reserver.report.put(f[8:])
@@ -102,7 +99,6 @@ func (l *link) sendGivenBack(b *batch) {
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
 	c.reviewTunnels(now)
-	c.tellHearings(now)
 	c.renew(now)
 	clocks := make([]*node.PeerClock, 0, MaxRegistrars)
 	for _, l := range c.links {
@@ -155,7 +151,7 @@ func (l *link) drop() {
 func (l *link) Opened(conn node.Conn) {
 	c := l.reserver
 	l.answers.name, l.clock = conn.Peer().Name, c.sleep.Connected(l.addr, c.env.Now())
-	h := hello{Guard: c.guard, Tunnel: c.direct != nil, Remind: l.index == 0 && c.majority < len(c.links)}
+	h := hello{Remind: l.index == 0 && c.majority < len(c.links)}
 	for _, other := range c.links {
 		if other != l {
 			h.Others = append(h.Others, other.addr)

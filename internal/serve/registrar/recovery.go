@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// copyAfter its start, a registrar begins to copy. Each reservation that its last run granted has reached the others by then, or
-	// has lost, and they have noticed each owner that fell silent with such a key.
-	copyAfter = silenceCovers
+	// copyAfter its start, a registrar begins to copy. Each reservation that its last run granted has long reached the others by then.
+	copyAfter = LookBack
 	// A piece of a copy ends with the shard that brings it to pieceKeys, and the next is asked for pieceGap later. So neither end
 	// holds up a vote for more than about a millisecond.
 	pieceKeys, pieceGap = 8192, 2 * time.Millisecond
@@ -165,7 +164,7 @@ func (r *recovery) adopt(keys []byte) bool {
 		r.keys.warm(some, copiedBytes)
 		for b := range slices.Chunk(some, copiedBytes) {
 			key := Key{Hash: le.Uint64(b), Space: config.Space(le.Uint32(b[keyBytes:]))}
-			if !r.keys.adopt(key, min(le.Uint16(b[keyBytes+numberBytes:]), uint16(longestLife))) {
+			if !r.keys.adopt(key, min(le.Uint16(b[keyBytes+numberBytes:]), uint16(keepTicks+longestPin+1))) {
 				return false
 			}
 		}
@@ -195,12 +194,8 @@ func (r *recovery) piece(b, question []byte) []byte {
 	b = le.AppendUint32(le.AppendUint64(b[:0], uint64(r.remembers())), 0)
 	for ; next < len(t.shards) && len(b) < pieceKeys*copiedBytes; next++ {
 		for _, k := range t.live(&t.shards[next]) {
-			// The other end may never have heard of a silent owner, so it is told the longest that the silence can count.
-			left := uint32(t.left(&k.entry)) + 1
-			if t.keptUntil[k.granted%prolongable] >= t.now+keepTicks {
-				left = longestLife
-			}
 			if k.holder&shared != 0 || uint16(t.now)-k.granted >= settledTicks {
+				left := t.left(&k.entry) + 1 // the other end's tick may be nearly over
 				b = le.AppendUint16(le.AppendUint32(le.AppendUint64(b, k.hash), uint32(k.space)), uint16(left))
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 )
 
 // Verdict is how a reservation ended.
@@ -51,10 +50,13 @@ type Request struct {
 	SentAfter time.Duration
 	// By is the latest time for the verdict, which is Unknown if it is read any later. Patience bounds it too.
 	By time.Duration
+	// Stock says that the response goes to a stock client, which takes whatever reaches it. A gateway or proxy that runs drops an
+	// answer whose hold has lapsed. One that is paused can't, and its kernel goes on sending. So the key is pinned for LongestSilence.
+	Stock bool
 }
 
 func (r Request) reservation() reservation {
-	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter}
+	return reservation{key: r.Key, holder: holder(r.Attempt) & attemptMask, by: r.By, sentAfter: r.SentAfter, pin: longestPin * uint32(flag(r.Stock))}
 }
 
 type reservation struct {
@@ -66,14 +68,19 @@ type reservation struct {
 	sentAfter   time.Duration // its query was sent, or its hold renewed, no earlier
 	contestEnds time.Duration // Never until the votes have split
 	holder      holder
-	rival       holder // the first attempt that was found to have it
-	pin         uint32 // of a renewal, as in kindPins
-	held        voters // where an earlier reservation has it
-	rivalled    voters // where that is rival's
-	refused     voters // where it wasn't granted, for any reason
-	forgetful   voters // that may have forgotten an attempt sent within Window of this one
-	ended       bool
-	lost        bool // it didn't win, so its grants go back
+	pin         uint32 // as in kindPins
+	tally
+}
+
+// tally is the votes on a reservation.
+type tally struct {
+	rival     holder // the first attempt that was found to have it
+	held      voters // where an earlier reservation has it
+	rivalled  voters // where that is rival's
+	refused   voters // where it wasn't granted, for any reason
+	forgetful voters // that may have forgotten an attempt sent within Window of this one
+	ended     bool
+	lost      bool // it didn't win, so its grants go back
 }
 
 func (cl *reservation) heldAt(registrar voters, by holder) {
@@ -123,19 +130,16 @@ type Reserver struct {
 
 	gap, lastAdded time.Duration // the mean time between reservations, and when the last came
 
-	guard        wire.Proxy                   // its number, or 0: see Guard
-	hearings     map[wire.Proxy]time.Duration // as stamps, since toldHearings
-	toldHearings time.Duration
-	holds        []*Hold
-	renewed      time.Duration // when renewals last went
-	renewing     *batch        // nil unless renewals wait to be sent
-	renewals     uint64        // so far
-	sleep        *node.Sleep
-	started      time.Duration // as Uptime counts
-	untold       time.Duration // of this host's sleeps, since Uptime last broke
-	suspected    time.Duration // that the holds allow for already, and sleep does not
-	suspectedAt  time.Duration
-	unusedAt     time.Duration // the cluster had granted no key by then
+	holds       []*Hold
+	renewed     time.Duration // when renewals last went
+	renewing    *batch        // nil unless renewals wait to be sent
+	renewals    uint64        // so far
+	sleep       *node.Sleep
+	started     time.Duration // as Uptime counts
+	untold      time.Duration // of this host's sleeps, since Uptime last broke
+	suspected   time.Duration // that the holds allow for already, and sleep does not
+	suspectedAt time.Duration
+	unusedAt    time.Duration // the cluster had granted no key by then
 
 	firstReached time.Duration // a majority; Never until then
 
@@ -161,7 +165,6 @@ type Reserver struct {
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
 	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
-	c.hearings = map[wire.Proxy]time.Duration{}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)

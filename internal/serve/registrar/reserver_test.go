@@ -26,6 +26,8 @@ type asked struct {
 	key          uint64
 	at, by, when time.Duration
 	verdicts     []Verdict
+	hold         Hold
+	keeps        bool // its hold isn't released at the verdict
 }
 
 type cluster struct {
@@ -64,17 +66,32 @@ func (c *cluster) join(p node.Peer) {
 	n := c.Start(p)
 	c.nodes = append(c.nodes, n)
 	c.reservers = append(c.reservers, NewReserver(n, c.addrs, func(h uint64, v Verdict) {
-		c.reservations[h].verdicts, c.reservations[h].when = append(c.reservations[h].verdicts, v), c.Now()
+		a := c.reservations[h]
+		a.verdicts, a.when = append(a.verdicts, v), c.Now()
+		if !a.keeps {
+			a.hold.Release()
+		}
 	}))
 }
 
 // reservation stands for a query sent now, which the reserver may get to much later.
 func (c *cluster) reserve(who int, key uint64, within time.Duration) *asked {
-	a, handle := &asked{key: key, at: c.Now(), by: c.Now() + within}, uint64(len(c.reservations))
+	return c.request(who, Request{Key: Key{Hash: key}}, 0, within)
+}
+
+// request is reserve for a query of that age.
+func (c *cluster) request(who int, r Request, age, within time.Duration) *asked {
+	a, handle := &asked{key: r.Key.Hash, at: c.Now() - age, by: c.Now() + within}, uint64(len(c.reservations))
 	c.reservations = append(c.reservations, a)
-	by := c.nodes[who].Now() + within
-	c.nodes[who].Post(func() { c.reservers[who].Reserve(key, uint32(handle), handle, by) })
+	n, reserver := c.nodes[who], c.reservers[who]
+	r.Attempt, r.SentAfter, r.By = uint32(handle), n.Now()-age, n.Now()+within
+	n.Post(func() { reserver.Reserve(r, &a.hold, handle) })
 	return a
+}
+
+// reserveNow is for tests of load, which share one hold among their keys.
+func reserveNow(c *Reserver, h *Hold, key, handle uint64, by time.Duration) {
+	c.Reserve(Request{Key: Key{Hash: key}, SentAfter: c.env.Now(), By: by}, h, handle)
 }
 
 func (c *cluster) expect(who int, key uint64, want Verdict, within time.Duration) {
@@ -153,7 +170,8 @@ func TestAClientWinsAKeyOnlyForTheCopyThatHasIt(t *testing.T) {
 		t.Helper()
 		got, n := Unknown, c.nodes[1]
 		tell := func(v Verdict) { got = v }
-		n.Post(func() { c.reservers[1].ReserveForClient(Key{Hash: key}, attemptNumber, n.Now()+100*ms, n.Now(), tell) })
+		r := Request{Key: Key{Hash: key}, Attempt: attemptNumber, SentAfter: n.Now(), By: n.Now() + 100*ms}
+		n.Post(func() { c.reservers[1].ReserveForClient(r, false, tell) })
 		c.RunFor(10 * ms)
 		if got != want {
 			t.Fatalf("key %d for attempt %d: got %v, want %v", key, attemptNumber, got, want)
@@ -358,7 +376,7 @@ func TestTheSurveyLeavesOutWhatIsNotReported(t *testing.T) {
 
 func TestNoKeyIsWonTwiceUnderFaults(t *testing.T) {
 	long.Test(t)
-	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, Keep + 300*ms})
+	spans := rapid.SampledFrom([]time.Duration{0, ms / 4, ms, 5 * ms, 120 * ms, 500 * ms, 2 * time.Second, Window, 8300 * ms, Keep + 300*ms})
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCluster(t, rapid.Uint64().Draw(t, "seed"), 3, 3)
 		anyNode := func() *virtual.Node {
@@ -414,7 +432,7 @@ func BenchmarkReservation(b *testing.B) {
 		b.Run(fmt.Sprint(perSecond), func(b *testing.B) {
 			c := newCluster(b, 1, 3, 0)
 			n := c.Start(node.Peer{Role: node.Dispatcher, Name: "dispatcher"})
-			reservations, won := 0, 0
+			reservations, won, hold := 0, 0, new(Hold)
 			reserver := NewReserver(n, c.addrs, func(_ uint64, v Verdict) {
 				if v == Won {
 					won++
@@ -422,11 +440,11 @@ func BenchmarkReservation(b *testing.B) {
 			})
 			node.Every(n, batchEvery, func() {
 				for range perSecond / int(time.Second/batchEvery) {
-					reserver.Reserve(n.Rand().Uint64(), 0, 0, n.Now()+100*ms)
+					reserveNow(reserver, hold, n.Rand().Uint64(), 0, n.Now()+100*ms)
 					reservations++
 				}
 			})
-			c.RunFor(3 * Keep)
+			c.RunFor(warmUp)
 			reservations, won = 0, 0
 			for b.Loop() {
 				c.RunFor(100 * ms)

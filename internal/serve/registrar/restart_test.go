@@ -29,7 +29,7 @@ func TestTheWaitCountsFromTheStartHoweverLongTheOutage(t *testing.T) {
 
 // A stock request may have waited unseen. A restarted registrar counts for it as soon as it remembers a Window before that.
 func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
-	for _, age := range []time.Duration{0, 1400 * ms, 2300 * ms} {
+	for _, age := range []time.Duration{0, 1400 * ms, 2300 * ms, LeastCover, 50 * time.Second} {
 		c := newCluster(t, 1, 3, 1)
 		for i, r := range c.registrars {
 			r.Kill()
@@ -37,15 +37,13 @@ func TestAnOlderQueryWaitsForRegistrarsThatRememberLonger(t *testing.T) {
 		}
 		want := c.Now() + max(LookBack, Window+age)
 		for key := uint64(0); ; key++ {
-			a, n := &asked{}, c.nodes[0]
-			c.reservations = append(c.reservations, a)
-			n.Post(func() { c.reservers[0].ReserveSentAfter(Key{Hash: key}, 0, key, n.Now()+20*ms, n.Now()-age) })
+			a := c.request(0, Request{Key: Key{Hash: key}}, age, 20*ms)
 			c.RunFor(25 * ms)
 			if a.verdicts[0] == Won || c.Now() > want+Keep {
 				break
 			}
 		}
-		if c.Now() < want || c.Now() > want+2*heartbeatEvery {
+		if c.Now() < want || c.Now() > want+2*heartbeatEvery+age/driftDivisor {
 			t.Errorf("a query that may be %v old first wins at %v, want from %v", age, c.Now(), want)
 		}
 	}

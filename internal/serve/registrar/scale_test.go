@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -61,8 +62,8 @@ type offer struct {
 }
 
 const (
-	// warmUp lets a registrar fill with keys, and its filters with those that have expired.
-	warmUp, measureFor = 5 * Keep, 3 * time.Second
+	// warmUp lets a registrar fill with keys, and sweep those that have expired.
+	warmUp, measureFor = Keep + 35*time.Second, 20 * time.Second
 	// senderLoops is how many threads the reservers share.
 	senderLoops = 4
 )
@@ -138,10 +139,11 @@ func (s *sender) feed(c *Reserver, perSecond float64, hurried bool) {
 	gap := time.Duration(float64(time.Second) / perSecond)
 	due := s.loop.Now() + 500*ms + time.Duration(s.loop.Rand().Int64N(int64(batchEvery)))
 	var turn node.Timer
+	hold := new(Hold)
 	turn = s.loop.NewTimer(func() {
 		now := s.loop.Now()
 		for ; due <= now; due += gap {
-			c.Reserve(s.loop.Rand().Uint64(), 0, uint64(due), due+reservationWithin)
+			reserveNow(c, hold, s.loop.Rand().Uint64(), uint64(due), due+reservationWithin)
 		}
 		if hurried {
 			c.Hurry()
@@ -176,6 +178,7 @@ type usage struct {
 // serveBenchmark runs a registrar as its command does, and answers each line of its input with its usage.
 func serveBenchmark(dir string) {
 	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(10)
 	loop := newLoop(dir, node.Registrar)
 	s := must(New(loop, Options{Listen: "127.0.0.1:0", Fresh: true}))
 	must(0, syscall.SetNonblock(syscall.Stdin, true))

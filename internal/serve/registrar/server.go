@@ -7,11 +7,10 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 )
 
 const (
-	// DefaultMaxKeys is enough for 4,000,000 queries a second.
+	// DefaultMaxKeys is enough for 4,000,000 queries a second from Go clients, or 1,400,000 from stock ones.
 	DefaultMaxKeys = 256 << 20
 	// MaxKeys is the most that Options.MaxKeys may be.
 	MaxKeys = 1 << 30
@@ -20,14 +19,12 @@ const (
 )
 
 const (
-	// remindEvery is how often a silent reserver is told the time.
-	remindEvery = 2 * tickLength
+	// remindEvery is how often a silent reserver is told the time, for remindFor.
+	remindEvery, remindFor = 500 * time.Millisecond, 8 * time.Second
 	// forgetAfter is how long a silent peer's connection is kept. One whose host lost power never closes it.
-	forgetAfter = LongestSilence
+	forgetAfter = time.Minute
 	// maxUnread is the most bytes that are kept for a peer that has stopped reading.
 	maxUnread = 8 << 20
-	// stopWithin bounds a graceful stop.
-	stopWithin = 25 * time.Second
 )
 
 // Options configure a registrar.
@@ -53,12 +50,10 @@ type Server struct {
 	started  time.Duration
 	keys     *table
 	recovery recovery
-	owners   map[wire.Proxy]*owner
 	sessions []*session
 	voting   bool
 	votingAt time.Duration // Never until the recovery is complete
 	stop     func()        // set once it is stopping
-	stopBy   time.Duration
 	scratch  []byte
 	strain   strain
 	warnAt   time.Duration
@@ -70,7 +65,7 @@ type Server struct {
 
 // New starts a registrar.
 func New(env node.Env, o Options) (*Server, error) {
-	s := &Server{env: env, opts: o, votingAt: node.Never, owners: map[wire.Proxy]*owner{}}
+	s := &Server{env: env, opts: o, votingAt: node.Never}
 	addr, err := env.Listen(o.Listen, s.accept)
 	if err != nil {
 		return nil, fmt.Errorf("registrar: %w", err)
@@ -97,7 +92,7 @@ func (s *Server) Voting() bool { return s.voting }
 
 // Stop calls done once no other registrar waits to copy from this one. So a rolling restart that is too quick loses nothing.
 func (s *Server) Stop(done func()) {
-	s.stop, s.stopBy = done, s.env.Now()+stopWithin
+	s.stop = done
 	s.recovery.stop()
 	s.review()
 }
@@ -115,7 +110,7 @@ func (s *Server) review() {
 		}
 	}
 	copies := func(n *session) bool { return n.conn.Peer().Role == node.Registrar && now-n.heard < redialAfter }
-	if s.stop != nil && (now >= s.stopBy || !slices.ContainsFunc(s.sessions, copies)) {
+	if s.stop != nil && !slices.ContainsFunc(s.sessions, copies) {
 		s.stop()
 		s.stop = func() {}
 	}
@@ -124,20 +119,17 @@ func (s *Server) review() {
 // advance brings the table to the present, which it returns. It comes before any use of the table.
 func (s *Server) advance() time.Duration {
 	now := s.env.Now()
-	if tick := s.tickAt(now); tick != s.keys.now {
-		s.keepSilentOwnersKeys(now)
+	if tick := uint32((now - s.started) / tickLength); tick != s.keys.now {
 		s.keys.advance(tick)
 	}
 	return now
 }
 
-func (s *Server) tickAt(t time.Duration) uint32 { return uint32(max(t-s.started, 0) / tickLength) }
-
 func (s *Server) remind() {
 	now := s.env.Now()
 	for _, n := range s.sessions {
-		// After silenceCovers its holds have all lapsed.
-		if silence := now - n.heard; silence > remindEvery && silence < silenceCovers && n.reminds {
+		// After remindFor its holds have all lapsed.
+		if silence := now - n.heard; silence > remindEvery && silence < remindFor && n.reminds {
 			le.PutUint64(n.conn.Reserve(kindReminder, 8, 0), uint64(now-s.started))
 		}
 	}

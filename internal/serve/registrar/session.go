@@ -7,7 +7,6 @@ import (
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 )
 
 // warmKeys is how many keys' slots are fetched together. More would push the first out of the cache.
@@ -21,24 +20,12 @@ type session struct {
 	heard   time.Duration
 	reminds bool
 	report  report
-	columns [kindProxies - kindSpaces + 1][]byte // of the next frame's keys
-	guard   *owner                               // nil unless its hello names one
+	columns [kindPins - kindSpaces + 1][]byte // of the next frame's keys
 }
 
 func (*session) Opened(node.Conn) {}
 
 func (n *session) Closed(node.Conn, error) {
-	n.server.advance()
-	if o := n.guard; o != nil && o.endsWith == n {
-		o.ended = true
-	}
-	n.forget()
-}
-
-func (n *session) forget() {
-	if o := n.guard; o != nil && o.endsWith == n {
-		o.endsWith = nil
-	}
 	n.server.sessions = slices.DeleteFunc(n.server.sessions, func(o *session) bool { return o == n })
 }
 
@@ -52,17 +39,18 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	case copies:
 		s.scratch = s.recovery.piece(s.scratch, b)
 		copy(c.Reserve(kindKeys, len(s.scratch), 0), s.scratch)
-	case kind >= kindSpaces && kind <= kindProxies:
+	case kind == kindSpaces || kind == kindPins:
 		n.columns[kind-kindSpaces] = append(n.columns[kind-kindSpaces][:0], b...)
 		return
 	case kind == kindReservation && len(b) >= reservationHeader && (len(b)-reservationHeader)%reservationBytes == 0:
 		n.reserve(now, readTime(b), readReport(b[8:]), b[reservationHeader:])
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		n.eachKey(b[giveBackHeader:], keyBytes, func(_ int, key Key) { s.keys.giveBack(key, le.Uint32(b)) })
-	case kind == kindHearings && len(b)%hearingBytes == 0:
-		n.hearOf(b, now)
 	case kind == kindHello && json.Unmarshal(b, &h) == nil && len(h.Others) < MaxRegistrars:
-		n.greet(h)
+		n.reminds = h.Remind
+		if s.stop == nil {
+			s.recovery.from(h.Others)
+		}
 	case kind == kindUnused && len(b) == 0:
 		s.unused()
 	default:
@@ -76,23 +64,7 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 func (n *session) drop(kind byte) {
 	n.server.env.Log().Warn("malformed frame", "peer", n.conn.Peer(), "kind", kind)
 	n.conn.Close()
-	n.forget()
-}
-
-// greet takes a hello. A reserver also closes a connection to replace it, and a tunnel may be closed by the peer that it goes
-// through. So only the end of its latest one, if that is direct, shows that it has died.
-func (n *session) greet(h hello) {
-	n.reminds = h.Remind
-	if n.server.stop == nil {
-		n.server.recovery.from(h.Others)
-	}
-	if h.Guard != 0 {
-		n.guard = n.server.owner(h.Guard)
-		n.guard.ended, n.guard.endsWith = false, n
-		if h.Tunnel {
-			n.guard.endsWith = nil
-		}
-	}
+	n.Closed(n.conn, nil)
 }
 
 // number returns a column's number for the frame's key with that index.
@@ -110,7 +82,7 @@ func (n *session) eachKey(records []byte, stride int, visit func(i int, key Key)
 		if i%warmKeys == 0 {
 			n.server.keys.warm(rest[:min(len(rest), warmKeys*stride)], stride)
 		}
-		visit(i, Key{le.Uint64(rest), config.Space(n.number(kindSpaces, i)), wire.Proxy(n.number(kindProxies, i))})
+		visit(i, Key{le.Uint64(rest), config.Space(n.number(kindSpaces, i))})
 	}
 }
 
@@ -119,9 +91,6 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	s := n.server
 	n.skew.Observe(sent, now)
 	waited := now - n.skew.Local(sent)
-	if n.guard != nil {
-		n.guard.hear(now-waited, now)
-	}
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
 	s.takeReport(n, r, now)
 	refusals := s.scratch[:0]
@@ -129,7 +98,11 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 		v, rival := passed, holder(0)
 		// After a pause, the socket holds reservations that ended Unknown long ago. Granting them would block their retries.
 		if waited <= Patience {
-			v, rival = n.vote(key, holder(le.Uint32(reservations[i*reservationBytes+keyBytes:])), n.number(kindPins, i))
+			h := holder(le.Uint32(reservations[i*reservationBytes+keyBytes:]))
+			v, rival = s.keys.grant(key, h, keepTicks+min(n.number(kindPins, i), longestPin))
+			if v == passed {
+				s.warn(now, "this registrar holds as many IDs as it may")
+			}
 		}
 		if v != granted {
 			refusals = le.AppendUint32(append(le.AppendUint32(refusals, uint32(i)), byte(v)), uint32(rival))
@@ -140,18 +113,4 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	own := standing{now - s.started, s.recovery.remembers(), s.keys.now, uint16(s.strain.excess * wholeShare), s.recovery.stranded(), s.voting, s.overall}
 	own.put(b)
 	copy(b[votesHeader:], refusals)
-}
-
-func (n *session) vote(key Key, h holder, pin uint32) (v vote, rival holder) {
-	s := n.server
-	v, rival = s.keys.grant(key, h, keepTicks+min(pin, longestLife-keepTicks))
-	switch {
-	case v == passed:
-		s.warn(n.heard, "this registrar holds as many IDs as it may")
-	case v == granted && key.Proxy != 0:
-		s.owner(key.Proxy).lastGrant = s.keys.now
-	case v == granted && n.guard != nil:
-		n.guard.lastGrant = s.keys.now
-	}
-	return v, rival
 }

@@ -4,20 +4,10 @@ import (
 	"testing"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/node"
 )
 
-// ask wins a key, or with checks only asks after it.
-func (c *cluster) ask(key Key, checks bool) Verdict {
-	a, handle, n := new(asked), uint64(len(c.reservations)), c.nodes[0]
-	c.reservations = append(c.reservations, a)
-	n.Post(func() {
-		if checks {
-			c.reservers[0].Check(key, handle, n.Now()+100*ms, node.Never)
-		} else {
-			c.reservers[0].ReserveSentAfter(key, uint32(handle), handle, n.Now()+100*ms, node.Never)
-		}
-	})
+func (c *cluster) ask(key Key) Verdict {
+	a := c.request(0, Request{Key: key}, 0, 100*ms)
 	c.RunFor(150 * ms)
 	return a.verdicts[0]
 }
@@ -30,11 +20,11 @@ func TestEqualHashesMeetOnlyInOneSpaceOrWhereNoneIsNamed(t *testing.T) {
 			if first != second && first != 0 && second != 0 {
 				want = Won
 			}
-			c.ask(Key{Hash: hash, Space: first}, false)
-			if got := c.ask(Key{Hash: hash, Space: second}, false); got != want {
+			c.ask(Key{Hash: hash, Space: first})
+			if got := c.ask(Key{Hash: hash, Space: second}); got != want {
 				t.Errorf("space %d after space %d: %v", second, first, got)
 			}
-			if got := c.ask(Key{Hash: hash, Space: first}, false); got != Duplicate {
+			if got := c.ask(Key{Hash: hash, Space: first}); got != Duplicate {
 				t.Errorf("space %d again, after space %d: %v", first, second, got)
 			}
 		}
@@ -42,15 +32,15 @@ func TestEqualHashesMeetOnlyInOneSpaceOrWhereNoneIsNamed(t *testing.T) {
 }
 
 func TestAKeyIsGivenBackOnlyInItsOwnSpace(t *testing.T) {
-	c := newCluster(t, 1, 3, 1)
-	c.reservations = append(c.reservations, new(asked), new(asked))
-	n := c.nodes[0]
-	n.Post(func() { // in one tick, and the grant that stays is the newer
-		c.reservers[0].Check(Key{Hash: 7, Space: 1}, 0, n.Now()+100*ms, node.Never)
-		c.reservers[0].ReserveSentAfter(Key{Hash: 7, Space: 2}, 1, 1, n.Now()+100*ms, node.Never)
-	})
-	c.RunFor(150 * ms)
-	if kept, freed := c.ask(Key{Hash: 7, Space: 2}, true), c.ask(Key{Hash: 7, Space: 1}, false); kept != Duplicate || freed != Won {
-		t.Errorf("the key that was won is %v, and the one that was given back is %v", kept, freed)
+	for _, lost := range []config.Space{1, 2} {
+		keys := newTestTable(1 << 10)
+		keys.grant(Key{Hash: 7, Space: 1}, 2, keepTicks)
+		keys.grant(Key{Hash: 7, Space: 2}, 4, keepTicks)
+		keys.giveBack(Key{Hash: 7, Space: lost}, 0)
+		kept, _ := keys.grant(Key{Hash: 7, Space: 3 - lost}, 6, keepTicks)
+		freed, _ := keys.grant(Key{Hash: 7, Space: lost}, 8, keepTicks)
+		if kept != held || freed != granted {
+			t.Errorf("the key that was won gets vote %d, and the one that was given back %d", kept, freed)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func (s *Server) survey(now time.Duration) {
 		}
 		if now-n.heard > forgetAfter || n.conn.Pending() > maxUnread {
 			n.conn.Close()
-			n.forget()
+			n.Closed(n.conn, nil)
 		}
 	}
 	slices.Sort(s.stalls)

@@ -13,10 +13,7 @@ const (
 	// tickLength is the grain of expiry. A key is kept for more than Keep, and at most a tick more.
 	tickLength = 250 * time.Millisecond
 	keepTicks  = uint32(Keep / tickLength)
-	// longestLife is that of a key whose response is on its way for as long as any may be.
-	longestLife = uint32((longestHold + Keep) / tickLength)
-	// prolongable is the age up to which prolong keeps a key. It exceeds longestLife.
-	prolongable = 1024
+	longestPin = uint32(LongestSilence / tickLength)
 
 	// A table has up to 2^shardBits shards, and fewer if they would have room for under 2^shardBits keys each.
 	shardBits = 12
@@ -34,10 +31,9 @@ type table struct {
 	random     *rand.Rand
 	multiplier uint64 // random: clients choose their keys, and could otherwise choose one shard
 	shards     []shard
-	limit      int                 // of each shard's keys
-	now        uint32              // the tick
-	keptUntil  [prolongable]uint32 // by the tick of a key's last grant
-	records    []record            // scratch space
+	limit      int      // of each shard's keys
+	now        uint32   // the tick
+	records    []record // scratch space
 }
 
 type shard struct {
@@ -92,20 +88,7 @@ func (t *table) warm(records []byte, stride int) {
 }
 
 // left returns for how many more ticks a key is kept. It is negative once the key has expired.
-func (t *table) left(e *entry) int {
-	age := int(uint16(t.now) - e.granted)
-	if until := t.keptUntil[e.granted%prolongable]; until > t.now && age < prolongable {
-		return max(int(e.life)-age, int(until-t.now))
-	}
-	return int(e.life) - age
-}
-
-// prolong keeps every key whose last grant was made in a span of ticks, until another.
-func (t *table) prolong(from, to, until uint32) {
-	for tick := max(from, t.now-min(t.now, prolongable-1)); tick <= to; tick++ {
-		t.keptUntil[tick%prolongable] = max(t.keptUntil[tick%prolongable], until)
-	}
-}
+func (t *table) left(e *entry) int { return int(e.life) - int(uint16(t.now)-e.granted) }
 
 // find returns the key's slot. If it isn't found, that is a slot which it may take, or -1 if the shard has no room.
 func (t *table) find(key Key) (s *shard, slot int, found bool) {
@@ -163,7 +146,7 @@ func (t *table) grant(key Key, h holder, life uint32) (v vote, rival holder) {
 // a reserver that was paused may give back a key that has since expired and been granted to another.
 func (t *table) giveBack(key Key, tick uint32) {
 	if s, slot, found := t.find(key); found && s.slots[slot].granted == uint16(tick) && s.slots[slot].holder&shared == 0 {
-		s.slots[slot].granted -= prolongable
+		s.slots[slot].granted -= s.slots[slot].life + 1
 	}
 }
 
@@ -176,8 +159,7 @@ func (t *table) adopt(key Key, left uint16) bool {
 	}
 	r := record{entry{key.Hash, bare | shared, uint16(t.now), max(left, 1)}, key.Space}
 	if found {
-		e := s.slots[slot]
-		r.granted, r.life = e.granted, max(e.life, r.granted-e.granted+left)
+		r.life = max(r.life, uint16(t.left(&s.slots[slot])))
 		r.space = min(r.space, s.spaceAt(slot)) // they are equal, or one is 0
 	}
 	s.put(slot, r)

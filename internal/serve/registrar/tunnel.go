@@ -40,7 +40,7 @@ func (c *Reserver) reviewTunnels(now time.Duration) {
 			addrs = append(addrs, l.addr)
 		}
 		c.indirect = NewReserver(&tunnels{c.env, c.Peers, map[string]int{}}, addrs, c.verdict)
-		c.indirect.direct, c.indirect.sleep, c.indirect.guard = c, c.sleep, c.guard
+		c.indirect.direct, c.indirect.sleep = c, c.sleep
 	}
 }
 

@@ -81,7 +81,7 @@ func (c *Reserver) settle(b *batch) {
 		case cl.tell != nil:
 			cl.tell(v)
 		case v == Won:
-			cmp.Or(c.direct, c).hold(cl.hold, cl.key, cl.holder, c.sleep.Local(b.stamp))
+			cmp.Or(c.direct, c).hold(cl.hold, cl, c.sleep.Local(b.stamp))
 			fallthrough
 		default:
 			c.verdict(cl.handle, v)
@@ -98,8 +98,8 @@ func (c *Reserver) settle(b *batch) {
 
 // contest puts the reservation in the next batch.
 func (c *Reserver) contest(cl *reservation, now time.Duration) {
-	again := reservation{key: cl.key, holder: cl.holder, handle: cl.handle, hold: cl.hold, tell: cl.tell, by: cl.by, sentAfter: cl.sentAfter}
-	again.contestEnds = min(cl.contestEnds, now+contestFor)
+	again := *cl
+	again.tally, again.contestEnds = tally{}, min(cl.contestEnds, now+contestFor)
 	c.filling.add(again)
 	c.sendBy(now + min(contestEvery, (cl.by-now)/2))
 }

@@ -16,16 +16,6 @@ const (
 	renewWithin, renewAgainAfter = registrar.Window * 2 / 3, 400 * time.Millisecond
 )
 
-// Leave is Close for a proxy's router. None of its answers may still be on its way.
-func (r *Router) Leave() {
-	for _, l := range r.links {
-		if l.greeted {
-			wire.Proxy(0).Send(l.conn)
-		}
-	}
-	r.Close()
-}
-
 // Hold keeps the ID of a query that has had its response, until it is released.
 type Hold struct {
 	router *Router
