@@ -9,7 +9,6 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
-	"larkspur/lab/known"
 	"larkspur/lab/machine"
 )
 
@@ -81,11 +80,6 @@ func TestOneSickMachineMakesNoQueryInvalidHoweverLateItsVerdict(t *testing.T) {
 	}
 }
 
-func TestKnownIssueTwoMachinesThatFallSickTogetherMakeNoQueryInvalid(t *testing.T) {
-	known.Issue(t, "until either has been overruled, each confirms the other's verdict")
-	callsNoneInvalid(t, 6, 2, ms)
-}
-
 func TestAMachineThatIsSlowToRejectGoodQueriesIsEjected(t *testing.T) {
 	r := newJudges(t, 2, 300*ms, func(seat int, _ uint64) bool { return seat == 0 })
 	r.offer(40, 10*time.Second, 20)
@@ -127,8 +121,7 @@ func TestQueriesThatEveryMachineIsSlowToRejectEjectNone(t *testing.T) {
 	}
 }
 
-func TestKnownIssueASickMachineThatIsAloneInItsCellMakesNoQueryInvalid(t *testing.T) {
-	known.Issue(t, "a second opinion is asked only within the cell")
+func TestASickMachineThatIsAloneInItsCellMakesNoQueryInvalid(t *testing.T) {
 	r := newJudges(t, 2, ms, func(seat int, _ uint64) bool { return seat == 0 })
 	r.snapshot.Membership.Cells = 2
 	r.snapshot.Membership.Version++
@@ -171,8 +164,7 @@ func TestTheCheckOfALateVerdictTakesAQueryToNoThirdServerNorTheLast(t *testing.T
 	}
 }
 
-func TestKnownIssueOneOfTwoMachinesWhoseCallsTimeOutIsEjected(t *testing.T) {
-	known.Issue(t, "its queries may be fatal, so the last server isn't asked whether they are good")
+func TestOneOfTwoMachinesWhoseCallsTimeOutIsEjected(t *testing.T) {
 	r, made := newServers(t, 1, policy.Default, 0, &habits{fatal: new(fatality)}), 0
 	r.addBackends(map[string]int{"cpu": 2}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
 		made++

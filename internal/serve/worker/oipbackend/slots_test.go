@@ -10,7 +10,6 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/oip"
-	"larkspur/lab/known"
 	"larkspur/lab/tiny"
 )
 
@@ -138,8 +137,7 @@ func TestEachServersWordTakesOneCall(t *testing.T) {
 
 func TestABadQueryDoesNotKeepOthersWaitingBehindALongOne(t *testing.T) { badBehindALongOne(t, 1) }
 
-func TestKnownIssueABadQueryIsInvalidThoughItsServerIsSlowToEmpty(t *testing.T) {
-	known.Issue(t, "other queries call its wait for an empty server off, and it gets only one more try")
+func TestABadQueryIsInvalidThoughItsServerIsSlowToEmpty(t *testing.T) {
 	if err := <-badBehindALongOne(t, 4); !errors.Is(err, client.ErrInvalid) {
 		t.Errorf("it got %v", err)
 	}
