@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"larkspur/client"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
@@ -32,6 +33,7 @@ type hasher struct {
 	pb.UnimplementedGRPCInferenceServiceServer
 	inputs   []tensor.Spec
 	textOnly bool
+	silent   bool         // its responses have no parameters
 	merged   atomic.Int64 // calls that held several shoppers' rows
 }
 
@@ -46,21 +48,16 @@ func newHasher(more ...tensor.Spec) *hasher {
 	return &hasher{inputs: append([]tensor.Spec{spec("shopper", tensor.Uint64, -1), spec("products", tensor.Uint64, -1)}, more...)}
 }
 
-// entry returns the request bytes for a row, in any of the forms that a model may declare.
-func entry(r *oip.Request, row int) []byte {
-	t := tensor.Find(r.Inputs, "request_bytes")
-	if t == nil {
-		return nil
+// entries returns the request bytes that a call holds, in any of the forms that a model may declare.
+func entries(r *oip.Request) [][]byte {
+	switch t := tensor.Find(r.Inputs, "request_bytes"); {
+	case t == nil || len(t.Raw) == 0:
+		return [][]byte{nil}
+	case t.Datatype == tensor.Bytes:
+		return slices.Collect(t.Strings())
+	default:
+		return slices.Collect(slices.Chunk(t.Raw, int(t.Shape[len(t.Shape)-1])))
 	}
-	if index, err := client.Values[int32](r.Inputs, "request_index"); err == nil {
-		row = int(index[row])
-	}
-	if t.Datatype == tensor.Bytes {
-		return slices.Collect(t.Strings())[min(row, t.Len()-1)]
-	} else if len(t.Shape) == 1 {
-		return t.Raw
-	}
-	return t.Slice(min(row, t.Rows()-1), 1).Raw
 }
 
 func (h *hasher) answer(r *oip.Request) *oip.Response {
@@ -70,14 +67,27 @@ func (h *hasher) answer(r *oip.Request) *oip.Response {
 		h.merged.Add(1)
 	}
 	onProducts := tensor.Find(r.Inputs, "products").Parameters
-	options := fmt.Sprintf("%#v %#v %#v", r.Parameters, onProducts, r.OutputParameters["scores"])
+	options := xxhash.Sum64String(fmt.Sprintf("%#v %#v %#v", r.Parameters, onProducts, r.OutputParameters["scores"]))
+	var histories []uint64
+	for _, entry := range entries(r) {
+		histories = append(histories, xxhash.Sum64(entry))
+	}
+	index, _ := client.Values[int32](r.Inputs, "request_index")
 	scores := make([]float32, len(products))
 	for row, product := range products {
-		scores[row] = float32(xxhash.Sum64(fmt.Append(slices.Clip(entry(r, row)), options, shoppers[min(row, len(shoppers)-1)], product)) >> 40)
+		entry := min(row, len(histories)-1)
+		if index != nil && len(histories) > 1 {
+			entry = int(index[row])
+		}
+		const odd = 0x9e3779b97f4a7c15
+		scores[row] = float32((((options*odd+histories[entry])*odd+shoppers[min(row, len(shoppers)-1)])*odd + product) * odd >> 40)
 	}
 	output := client.NewTensor("scores", scores, len(scores))
+	if h.silent {
+		return &oip.Response{Version: "1", Outputs: []oip.Tensor{output}}
+	}
 	rows, _ := tensor.NewParameter(rowsSaid, len(products))
-	ofCall := []oip.Parameter{rows, {Name: productsSaid, Value: fmt.Sprint(products)}}
+	ofCall := []oip.Parameter{rows, {Name: productsSaid, Value: fmt.Sprint(products[0], products[len(products)-1])}}
 	output.Parameters, _ = tensor.NewParameters(slices.Concat(slices.Collect(onProducts.All()), ofCall, []oip.Parameter{{Name: "content_type", Value: "np"}})...)
 	return &oip.Response{Version: "1", Parameters: append(slices.Collect(r.Parameters.All()), ofCall...), Outputs: []oip.Tensor{output}}
 }
@@ -150,8 +160,8 @@ func (h *hasher) serve(t testing.TB, byGRPC bool) string {
 type way func(*oip.Request) (tensor.Answer, error)
 
 // everyWay starts two workers for a model's URL, and returns every interface, once each has answered the request.
-func everyWay(t *testing.T, url string, first *oip.Request) map[string]way {
-	cluster := tiny.Start(t, tiny.Options{RealModel: true})
+func everyWay(t testing.TB, url string, first *oip.Request, curve ...catalog.Point) map[string]way {
+	cluster := tiny.Start(t, tiny.Options{RealModel: true, ServerCurve: curve})
 	cluster.AddServer(url)
 	cluster.AddServer(url)
 	d, other := cluster.Dispatchers[0], cluster.Dispatchers[1]
@@ -171,7 +181,7 @@ func everyWay(t *testing.T, url string, first *oip.Request) map[string]way {
 	return ways
 }
 
-func goWay(t *testing.T, native *client.Client) way {
+func goWay(t testing.TB, native *client.Client) way {
 	return func(r *oip.Request) (tensor.Answer, error) {
 		q := client.Query{Parameters: r.Parameters}
 		if r.Model != "ranker" {
@@ -181,7 +191,7 @@ func goWay(t *testing.T, native *client.Client) way {
 		}
 		shopper, _ := client.Values[uint64](r.Inputs, "shopper")
 		q.Products, _ = client.Values[uint64](r.Inputs, "products")
-		q.Shopper, q.RequestBytes = shopper[0], entry(r, 0)
+		q.Shopper, q.RequestBytes = shopper[0], entries(r)[0]
 		result, err := native.Score(t.Context(), q)
 		scores := client.NewTensor("scores", result.Scores, len(result.Scores))
 		scores.Parameters = result.ScoreParameters
@@ -233,7 +243,7 @@ func restWay(addr string, binary bool) way {
 	}
 }
 
-func grpcWay(t *testing.T, addr string, streamed bool) way {
+func grpcWay(t testing.TB, addr string, streamed bool) way {
 	call := callGRPC(t, addr, streamed)
 	return func(r *oip.Request) (tensor.Answer, error) {
 		answer, err := call(dressed(r).Proto())

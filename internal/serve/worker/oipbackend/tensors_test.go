@@ -161,7 +161,7 @@ func outputsOf(r *oip.Response, err error) ([]oip.Tensor, error) {
 	return r.Outputs, nil
 }
 
-func dialGRPC(t *testing.T, addr string) pb.GRPCInferenceServiceClient {
+func dialGRPC(t testing.TB, addr string) pb.GRPCInferenceServiceClient {
 	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		t.Fatal(err)
@@ -170,7 +170,7 @@ func dialGRPC(t *testing.T, addr string) pb.GRPCInferenceServiceClient {
 	return pb.NewGRPCInferenceServiceClient(conn)
 }
 
-func callGRPC(t *testing.T, addr string, streamed bool) func(*pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
+func callGRPC(t testing.TB, addr string, streamed bool) func(*pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
 	service := dialGRPC(t, addr)
 	return func(r *pb.ModelInferRequest) (*pb.ModelInferResponse, error) {
 		if !streamed {
