@@ -38,7 +38,15 @@ func Join(body []byte, rows int) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	joined := slices.DeleteFunc(slices.Collect(pieces[0].Table.Columns(pieces[0].Count)), holdsParameters)
+	const usualOutputs = 4
+	joined, hasParameters := make([]wire.Column, 0, usualOutputs), false
+	for c := range pieces[0].Table.Columns(pieces[0].Count) {
+		if holdsParameters(c) {
+			hasParameters = true
+		} else {
+			joined = append(joined, c)
+		}
+	}
 	done := pieces[0].Count
 	for _, p := range pieces[1:] {
 		if err := extend(joined, p, done); err != nil {
@@ -53,7 +61,10 @@ func Join(body []byte, rows int) (Answer, error) {
 			return Answer{}, cmp.Or(err, wire.ErrMalformed)
 		}
 	}
-	return a, a.joinParameters(pieces)
+	if hasParameters {
+		err = a.joinParameters(pieces)
+	}
+	return a, err
 }
 
 // RankingAnswer is what the model has said of one ranking query.

@@ -105,25 +105,25 @@ func (o *Options) SetOutputParameters(output string, s Parameters) {
 // SetOptions gives a query its options, and makes it go whole if they ask for an answer that spans its rows.
 func (p *Part) SetOptions(o Options) error {
 	p.Options = o
-	for _, s := range o.OutputParameters {
-		if s.Classifies() {
-			clear(p.ByRow)
-		}
-	}
 	var check parameterCheck
 	check.addRequest(p.Parameters)
 	for i := range p.Inputs {
 		check.add(p.Inputs[i].Parameters)
 	}
-	for _, s := range p.OutputParameters {
+	for _, name := range p.Outputs {
+		s := p.OutputParameters[name]
 		check.add(s)
+		if s.Classifies() {
+			clear(p.ByRow)
+		}
 	}
 	return check.result()
 }
 
 // ReadPart reads rows whose format is wire.Columnar. The tensors point into them.
 func ReadPart(rows *wire.Rows) (Part, error) {
-	p := Part{Rows: rows.Count}
+	const usualInputs = 4
+	p := Part{Rows: rows.Count, Inputs: make([]Tensor, 0, usualInputs), ByRow: make([]bool, 0, usualInputs)}
 	for c := range wire.Table(rows.Data).Columns(rows.Count) {
 		if max(len(p.Inputs), len(p.Outputs)) > MaxTensors {
 			return p, wire.ErrMalformed

@@ -82,9 +82,12 @@ func (c *parameterCheck) addRequest(s Parameters) {
 }
 
 func (c *parameterCheck) add(s Parameters) {
-	if s.IsZero() || c.err != nil {
-		return
+	if !s.IsZero() && c.err == nil {
+		c.verify(s)
 	}
+}
+
+func (c *parameterCheck) verify(s Parameters) {
 	c.bytes += len(s.encoded)
 	passed, err := s.ForModel()
 	if err == nil && passed != s {

@@ -248,8 +248,8 @@ func appendVarints(values []int64, run []byte) ([]int64, error) {
 // AppendProto appends the response as a ModelInferResponse. Unless raw is set, the outputs go as typed contents.
 func (r *Response) AppendProto(b []byte, raw bool) []byte {
 	b = appendField(appendField(appendField(b, fieldModel, r.Model), fieldVersion, r.Version), fieldID, r.ID)
-	for _, p := range r.Parameters {
-		b = appendProtoParameter(b, p)
+	for i := range r.Parameters {
+		b = appendProtoParameter(b, &r.Parameters[i])
 	}
 	return appendProtoOutputs(b, r.Outputs, raw)
 }
@@ -296,7 +296,10 @@ func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
 		for _, d := range t.Shape {
 			shape = protowire.AppendVarint(shape, uint64(d))
 		}
-		parameters := appendProtoParameters(nil, t.Parameters)
+		var parameters []byte
+		if !t.Parameters.IsZero() {
+			parameters = appendProtoParameters(nil, t.Parameters)
+		}
 		size := fieldSize(len(t.Name)) + fieldSize(len(t.Datatype)) + fieldSize(len(shape)) + len(parameters)
 		var contents typedContents
 		if !raw {

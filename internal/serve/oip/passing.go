@@ -134,10 +134,17 @@ func appendParameters(b []byte, set tensor.Parameters) []byte {
 func closeObject(b []byte) []byte { return append(b[:len(b)-1], '}') }
 
 // appendProtoParameter appends an entry in the map of InferParameter that a response and its outputs both have as field 4.
-func appendProtoParameter(b []byte, p Parameter) []byte {
-	if p.Kind == tensor.KindString || p.Kind == tensor.KindJSON {
-		return appendField(openParameter(b, p.Name, fieldSize(len(p.Value))), fieldString, p.Value)
+func appendProtoParameter(b []byte, p *Parameter) []byte {
+	if p.Kind != tensor.KindString && p.Kind != tensor.KindJSON {
+		return appendProtoScalar(b, p)
 	}
+	value := fieldSize(len(p.Value))
+	b = appendField(openField(b, fieldParameters, fieldSize(len(p.Name))+fieldSize(value)), fieldKey, p.Name)
+	return appendField(openField(b, fieldValue, value), fieldString, p.Value)
+}
+
+// appendProtoScalar is appendProtoParameter for a boolean, a number or null.
+func appendProtoScalar(b []byte, p *Parameter) []byte {
 	choice := make([]byte, 0, 16)
 	varint := func(number protowire.Number, value uint64) []byte {
 		return protowire.AppendVarint(protowire.AppendTag(choice, number, protowire.VarintType), value)
@@ -152,18 +159,13 @@ func appendProtoParameter(b []byte, p Parameter) []byte {
 	case float64:
 		choice = protowire.AppendFixed64(protowire.AppendTag(choice, fieldDouble, protowire.Fixed64Type), math.Float64bits(value))
 	}
-	return append(openParameter(b, p.Name, len(choice)), choice...)
-}
-
-// openParameter appends all of a map's entry but the content of its InferParameter, which has that size.
-func openParameter(b []byte, name string, size int) []byte {
-	b = openField(b, fieldParameters, fieldSize(len(name))+fieldSize(size))
-	return openField(appendField(b, fieldKey, name), fieldValue, size)
+	b = appendField(openField(b, fieldParameters, fieldSize(len(p.Name))+fieldSize(len(choice))), fieldKey, p.Name)
+	return appendField(b, fieldValue, choice)
 }
 
 func appendProtoParameters(b []byte, set tensor.Parameters) []byte {
 	for p := range set.All() {
-		b = appendProtoParameter(b, p)
+		b = appendProtoParameter(b, &p)
 	}
 	return b
 }

@@ -42,7 +42,7 @@ func (c *Codec) answerOf(r *oip.Response, outputs []oip.Tensor, oneWholeQuery bo
 
 // sameOptions reports whether two requests have equal parameters, on themselves and on the outputs that they ask for.
 func sameOptions(a, b *tensor.Options) bool {
-	return a.Parameters == b.Parameters && maps.Equal(a.OutputParameters, b.OutputParameters)
+	return a.Parameters == b.Parameters && (len(a.OutputParameters)+len(b.OutputParameters) == 0 || maps.Equal(a.OutputParameters, b.OutputParameters))
 }
 
 // rankingParameters holds those of each part of a batch. It is nil if no ranking query in it has extras.
