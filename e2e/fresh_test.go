@@ -12,19 +12,25 @@ import (
 	"larkspur/internal/serve/registrar"
 )
 
-func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
-	u := newUser(t)
-	u.start("certs").succeed()
-	addr, peer, began := freeAddr(t), freeAddr(t), time.Now()
-	first := u.start("registrar", "--listen", addr, "--fresh")
-	first.addr("addr")
+// clusterOn founds a cluster on those registrars, and returns what starts a dispatcher in it.
+func (u *user) clusterOn(registrars ...string) (startDispatcher func(name string, args ...string) *command) {
+	peer := freeAddr(u.T)
 	u.start("controller", "--controllers", peer, "--index=0", "--dir", u.path("log"), "--new-cluster", "--admin=127.0.0.1:0",
-		"--scenario", "testdata/calm.yaml", "--registrars", addr)
-	startDispatcher := func(name string) *command {
-		d := u.start("dispatcher", "--name", name, "--controllers", peer, "--listen=127.0.0.1:0")
+		"--scenario", "testdata/calm.yaml", "--registrars", strings.Join(registrars, ","))
+	return func(name string, args ...string) *command {
+		d := u.start(append([]string{"dispatcher", "--name", name, "--controllers", peer, "--listen=127.0.0.1:0"}, args...)...)
 		d.awaitText(`"version"`)
 		return d
 	}
+}
+
+func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	addr, began := freeAddr(t), time.Now()
+	first := u.start("registrar", "--listen", addr, "--fresh")
+	first.addr("addr")
+	startDispatcher := u.clusterOn(addr)
 	dispatcher := startDispatcher("d")
 	hadWaitLeft := time.Since(began) < registrar.Window
 	first.awaitText("msg=voting")
@@ -42,7 +48,7 @@ func TestFreshSkipsARegistrarsWaitOnlyInANewCluster(t *testing.T) {
 	startDispatcher("d")
 	startDispatcher("another")
 	second.awaitText(`{"voting":true}`)
-	if time.Since(began) < registrar.Keep {
+	if time.Since(began) < registrar.LookBack {
 		t.Errorf("after a restart it voted within %v", time.Since(began))
 	}
 }
@@ -60,7 +66,9 @@ func TestARegistrarVotesThoughItsOutputIsFull(t *testing.T) {
 
 	ctx, kill := context.WithCancel(t.Context())
 	var log output
-	cmd := exec.CommandContext(ctx, binary, "registrar", "--log-level=debug")
+	addr := freeAddr(t)
+	u.clusterOn(addr)("d")
+	cmd := exec.CommandContext(ctx, binary, "registrar", "--listen", addr, "--log-level=debug")
 	cmd.Env, cmd.Stdout, cmd.Stderr = []string{"HOME=" + u.home}, full, &log
 	if err := cmd.Start(); err != nil {
 		t.Fatal(err)

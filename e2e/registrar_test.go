@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,9 +12,11 @@ import (
 // The file of the first run stands for an old disk: the registrar may have granted IDs since, in a run that didn't use it.
 func TestNoFileShortensARegistrarsWait(t *testing.T) {
 	u := newUser(t)
-	u.start("certs", u.path("credentials")).succeed()
-	args := []string{"registrar", "--credentials", u.path("credentials"), "--lease", u.path("lease")}
+	u.start("certs").succeed()
+	addr := freeAddr(t)
+	args := []string{"registrar", "--listen", addr, "--lease", u.path("lease")}
 	first := u.start(append(args, "--fresh")...)
+	u.clusterOn(addr)("d")
 	first.awaitText(`{"voting":true}`)
 	first.signal(syscall.SIGKILL)
 	first.exit()
@@ -21,8 +24,32 @@ func TestNoFileShortensARegistrarsWait(t *testing.T) {
 
 	started, second := time.Now(), u.start(args...)
 	second.awaitText(`{"voting":true}`)
-	if waited := time.Since(started); waited < registrar.Keep {
-		t.Fatalf("it voted after %v, and may have forgotten grants that stand for %v", waited, registrar.Keep)
+	if waited := time.Since(started); waited < registrar.LookBack {
+		t.Fatalf("it voted after %v, and may have forgotten grants that stand for %v", waited, registrar.Window)
 	}
 	second.awaitText("--lease is ignored")
+}
+
+// The second is told to stop long before the first can have copied it, as by a tool that waits for no signal.
+func TestARegistrarThatIsStoppedTooSoonFirstLetsItsPeerCopyIt(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	addrs := []string{freeAddr(t), freeAddr(t), freeAddr(t)}
+	start := func(i int) *command { return u.start("registrar", "--listen", addrs[i], "--fresh", "--always-tls") }
+	registrars := []*command{start(0), start(1), start(2)}
+	u.clusterOn(addrs...)("d", "--always-tls")
+	for _, r := range registrars {
+		r.awaitText(`{"voting":true}`)
+	}
+	registrars[0].signal(syscall.SIGTERM)
+	registrars[0].succeed()
+	restarted := start(0)
+	restarted.addr("addr")
+	time.Sleep(registrar.LookBack / 2)
+	registrars[1].signal(syscall.SIGTERM)
+	restarted.awaitText(`{"voting":true}`)
+	registrars[1].succeed()
+	if copies := strings.Count(restarted.stderr.String(), "copied a registrar's keys"); copies != 2 {
+		t.Errorf("it has %d copies: %s", copies, restarted.stderr.String())
+	}
 }

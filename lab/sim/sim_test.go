@@ -167,5 +167,5 @@ events:
   - {at: 3s, partition: {role: dispatcher, count: 1, for: 1s}}
 `
 
-// fewKeys is enough for 260,000 queries a second. The default takes each registrar 67 MB, which is slow to touch.
-const fewKeys = 1 << 21
+// fewKeys is enough for 260,000 queries a second.
+const fewKeys = 1 << 24

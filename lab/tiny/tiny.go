@@ -116,7 +116,7 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	for i := range 3 {
 		c.Registrars = append(c.Registrars, c.start(node.Registrar, i, func(loop *netloop.Loop) {
-			s, err := registrar.New(loop, registrar.Options{Listen: "127.0.0.1:0", Fresh: true, MaxKeys: maxKeys})
+			s, err := registrar.New(loop, registrar.Options{Listen: "127.0.0.1:0", Fresh: true})
 			c.check(err)
 			c.snapshot.Registrars = append(c.snapshot.Registrars, s.Addr())
 		}))
@@ -231,6 +231,3 @@ func Eventually(t testing.TB, what string, holds func() bool) {
 		}
 	}
 }
-
-// maxKeys is enough for 520,000 queries a second. The default takes each registrar 67 MB, which is slow to touch.
-const maxKeys = 1 << 22

@@ -24,8 +24,8 @@ import (
 
 const deadline = 60 * time.Millisecond
 
-// fewKeys is enough for 130,000 queries a second. The default takes each registrar 67 MB, which is slow to touch.
-const fewKeys = 1 << 20
+// fewKeys is enough for 130,000 queries a second.
+const fewKeys = 1 << 23
 
 // rig is two dispatchers with real registrars, workers and a client, under a controller that only hands out config snapshots.
 type rig struct {
