@@ -28,6 +28,8 @@ type protocol interface {
 	// drain takes no more requests.
 	drain()
 	idle() bool
+	// expired reports whether an idle connection should be closed.
+	expired() bool
 	sweep()
 	// refill writes more of the answers that wait, now that the host has taken some bytes.
 	refill()
@@ -52,9 +54,9 @@ type Conn struct {
 	leaving                   []mark
 	listed                    bool // in the server's unsent
 
-	// On the loop's clock: when the latest bytes reached the host, the earliest that the first of them can have, and when
-	// they were read. Began is the earliest for the frame or the HTTP/1.1 request that is being parsed.
-	arrived, earliest, heard, began time.Duration
+	earliest Earliest // of its next request
+	// On the loop's clock: when the latest bytes reached the host, and when they were read.
+	arrived, heard time.Duration
 	// When the latest request began or ended, and when a backlog of outgoing bytes last moved. Due, unless it is 0, is when
 	// the connection is closed.
 	used, moved, due time.Duration
@@ -77,8 +79,7 @@ type mark struct {
 func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 	if len(data) > 0 && !c.closed && !c.lingering {
 		c.server.now = c.server.loop.Now()
-		c.arrived, c.earliest, c.heard = at, c.raw.Earliest(), c.server.now
-		c.handler.Heard()
+		c.arrived, c.heard = at, c.server.now
 		c.feed(data)
 		c.weigh(len(data))
 	}
@@ -184,10 +185,10 @@ func (s *Server) overdue(since, moved time.Duration) bool {
 func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
 	h, _ := c.protocol.(*http2Conn)
-	if (c.listed || c.lingering || (h != nil && h.awaitsPing())) && c.delivering() {
+	if (c.listed || c.lingering || (h != nil && h.unanswered > 0)) && c.delivering() {
 		c.moved = now
 		if h != nil {
-			h.excusePings()
+			h.backlogAt = now
 		}
 	}
 	switch {
@@ -200,8 +201,8 @@ func (c *Conn) sweep() {
 		c.Close()
 	case c.ended && now-c.heard > 2*slowFactor*limits.Transfer: // nothing else would tell that the client has gone
 		c.Close()
-	case !c.draining && now-c.used > limits.Idle && c.protocol.idle():
-		c.Drain()
+	case !c.draining && c.protocol.idle() && c.protocol.expired() && !c.raw.Unread():
+		c.Drain() // after our pause, a request that waits must be refused first, or its client would send it again as new
 	case !c.lingering:
 		c.protocol.sweep()
 	}

@@ -63,10 +63,6 @@ func (x *Exchange) Answered() bool { return x.answered }
 // Age is how long ago the latest bytes reached this host.
 func (x *Exchange) Age() time.Duration { return x.conn.server.loop.Now() - x.conn.arrived }
 
-// Oldest is the most that the age can be of the frame, or the HTTP/1.1 request, that is being parsed, from its first byte.
-// Unlike Age, it doesn't rest on the wall clock. For bytes that may have come before the connection was served, it is huge.
-func (x *Exchange) Oldest() time.Duration { return x.conn.server.loop.Now() - x.conn.began }
-
 // Length is that of the request's body, or -1 if it isn't declared.
 func (x *Exchange) Length() int64 { return x.length }
 
@@ -127,7 +123,6 @@ func (x *Exchange) Announce(status int, header http.Header, length int) {
 		h.announce(x, status, header, strconv.Itoa(length))
 		return
 	}
-	x.http2().part()
 	fields := []Field{{Name: ":status", Value: strconv.Itoa(status)}, {Name: "content-length", Value: strconv.Itoa(length)}, {Name: "date", Value: x.conn.server.date}}
 	for name, values := range header {
 		for _, v := range values {

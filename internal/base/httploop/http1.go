@@ -2,6 +2,7 @@ package httploop
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -30,25 +31,15 @@ type http1 struct {
 	allowed int       // bytes that the parser may still read
 	unasked bool      // the client waits to be asked for the body
 	waiting []byte    // pipelined
-	// The first of those were read at waitedAt. They keep their times of arrival.
-	waitedAt, waitingArrived, waitingEarliest time.Duration
+	// waitingArrived is when the first of those reached the host.
+	waitingArrived time.Duration
 }
 
 func (h *http1) idle() bool { return h.current == nil && (h.waiting == nil || h.draining) }
 func (h *http1) drain()     {}
 func (h *http1) refill()    {}
 func (h *http1) lastByte()  {}
-
-func (h *http1) sweep() {
-	if h.waiting != nil && h.server.now-h.waitedAt > h.server.limits.Pipelined {
-		h.dropWaiting()
-	}
-}
-
-func (h *http1) dropWaiting() {
-	h.waiting = nil
-	h.Drain()
-}
+func (h *http1) sweep()     {}
 
 func (h *http1) wants() bool {
 	if h.current != nil || h.waiting != nil || h.draining {
@@ -62,15 +53,14 @@ func (h *http1) parsed(rest []byte) {
 	switch {
 	case len(rest) == 0 || h.draining:
 	case len(h.waiting)+len(rest) > maxPipelinedBytes:
-		h.dropWaiting()
+		h.waiting = nil
+		h.Drain()
 	default:
 		h.waiting = append(h.waiting, rest...)
-		if h.waitedAt == 0 {
-			h.waitedAt, h.waitingArrived, h.waitingEarliest = h.server.now, h.arrived, h.earliest
-		}
+		h.waitingArrived = cmp.Or(h.waitingArrived, h.arrived)
 	}
 	if h.waiting == nil {
-		h.waitedAt = 0
+		h.waitingArrived = 0
 	}
 }
 
@@ -82,9 +72,8 @@ func (h *http1) next() {
 	}
 	h.server.loop.Post(func() {
 		h.server.now = h.server.loop.Now()
-		h.sweep()
 		data := h.waiting
-		h.waiting, h.arrived, h.earliest = nil, h.waitingArrived, h.waitingEarliest
+		h.waiting, h.arrived = nil, h.waitingArrived
 		h.feed(data)
 		if h.ended && h.parser != nil {
 			h.Close()
@@ -104,7 +93,7 @@ func (h *http1) Read(b []byte) (int, error) {
 }
 
 func (h *http1) parse(p *parser) {
-	h.used, h.due, h.began, h.unasked = h.server.now, h.server.now+h.server.limits.Transfer, h.earliest, false
+	h.used, h.due, h.unasked = h.server.now, h.server.now+h.server.limits.Transfer, false
 	if size, length := h.server.block.scanHead(h.in); size > 0 {
 		h.in = h.in[size:]
 		h.serveScanned(length)
@@ -222,6 +211,7 @@ func (h *http1) readBody(x *Exchange, body io.Reader) {
 
 func (h *http1) announce(x *Exchange, status int, header http.Header, length string) {
 	r, b := x.request, &h.server.head
+	h.catchUp(x)
 	if !x.received && (h.unasked || x.length < 0 || x.length > maxDiscardBytes) {
 		h.draining = true
 	}

@@ -52,6 +52,7 @@ type http2Conn struct {
 func newHTTP2(c *Conn) *http2Conn {
 	limits := &c.server.limits
 	h := &http2Conn{Conn: c, framer: http2.NewFramer(c, c), streams: map[uint32]*Exchange{}, sendWindow: initialWindow, streamWindow: initialWindow}
+	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
@@ -109,7 +110,6 @@ func (h *http2Conn) parse(*parser) {
 		h.greeted = true
 	}
 	for len(h.in) > 0 && !h.closed && !h.failed {
-		h.began = h.earliest
 		header, err := h.framer.ReadFrameHeader()
 		var frame http2.Frame
 		if err == nil {
@@ -153,7 +153,6 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 			return errProtocol
 		}
 	}
-	h.heardFrame(frame)
 	switch f := frame.(type) {
 	case *http2.DataFrame:
 		return h.data(f)
@@ -170,7 +169,9 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 			h.replied()
 		}
 	case *http2.PingFrame:
-		if !f.IsAck() {
+		if f.IsAck() {
+			h.pingAnswered(f.Data)
+		} else {
 			_ = h.framer.WritePing(true, f.Data)
 			h.replied()
 		}
@@ -243,6 +244,7 @@ func (h *http2Conn) widen(f *http2.WindowUpdateFrame) error {
 
 func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	id, last, circular := f.StreamID, f.StreamEnded(), f.HasPriority() && f.Priority.StreamDep == f.StreamID
+	h.span.begun++
 	b, err := h.readBlock(f)
 	if err != nil {
 		return err
@@ -278,6 +280,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 }
 
 func (h *http2Conn) data(f *http2.DataFrame) error {
+	h.span.bytes += int(f.Length)
 	h.unacknowledged += int(f.Length)
 	if h.unacknowledged >= connWindow/4 {
 		_ = h.framer.WriteWindowUpdate(0, uint32(h.unacknowledged))
@@ -288,6 +291,7 @@ func (h *http2Conn) data(f *http2.DataFrame) error {
 		return err
 	}
 	x.unacknowledged, x.read = x.unacknowledged+int(f.Length), x.read+int64(len(f.Data()))
+	x.windowUsed += int(f.Length)
 	switch {
 	case x.received:
 		return streamError(x.id, http2.ErrCodeStreamClosed)
@@ -300,7 +304,7 @@ func (h *http2Conn) data(f *http2.DataFrame) error {
 	if len(f.Data()) > 0 && x.open() {
 		x.receiver.Body(f.Data())
 	}
-	x.Hold(x.held)
+	x.renewIfDue()
 	if f.StreamEnded() && !x.ended {
 		return h.received(x)
 	}
@@ -320,7 +324,7 @@ func (h *http2Conn) received(x *Exchange) error {
 
 // parsed sends what the new windows have room for.
 func (h *http2Conn) parsed([]byte) {
-	h.timeTrip()
+	h.pingIfDue()
 	if h.widened {
 		h.sendBlocked()
 	}
@@ -372,7 +376,7 @@ func (h *http2Conn) sweep() {
 		}
 	}
 	h.forgetUnblocked()
-	h.breakSilence()
+	h.pingRegularly()
 }
 
 func (h *http2Conn) reset(id uint32, code http2.ErrCode) {

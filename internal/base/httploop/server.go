@@ -1,4 +1,5 @@
-// Package httploop serves HTTP/1.1 and HTTP/2 on a netloop.Loop.
+// Package httploop serves HTTP/1.1 and HTTP/2 on a netloop.Loop, and proves for each request a time before which it can't have
+// been sent (earliest.go).
 //
 // net/http and grpc-go hand each request from thread to thread several times, and those wake-ups cost more than the
 // request does. Here one goroutine reads every ready socket, and writes each at most once in a turn. The bytes are still
@@ -25,20 +26,17 @@ type Limits struct {
 	HeaderBytes int
 	// Streams is the most requests that are open on an HTTP/2 connection. Window is the bytes that each may have under way.
 	Streams, Window int
-	// Transfer is how long a request may take to arrive, or an answer may make no progress. Idle is how long a connection may have no request.
-	Transfer, Idle time.Duration
-	// An HTTP/2 connection is pinged after PingAfter of silence, and closed after PingTimeout more.
-	PingAfter, PingTimeout time.Duration
+	// Transfer is how long a request may take to arrive, or an answer may make no progress.
+	Transfer time.Duration
+	// Silence is how long a client may stand still, and keep its connection: by HTTP/1.1 with no request, and by HTTP/2 with no
+	// answer to a ping. Idle is how long an HTTP/2 client that does answer may have no request.
+	Silence, Idle time.Duration
 	// TimeEvery, unless it is 0, is how often the round trip of an HTTP/2 connection with open requests is timed.
 	TimeEvery time.Duration
-	// Pipelined is how long an HTTP/1.1 request may wait behind another. Past it, the connection is closed with that request unread.
-	Pipelined time.Duration
 }
 
 // Handler takes one connection's events.
 type Handler interface {
-	// Heard is called whenever bytes have been read, before they are parsed.
-	Heard()
 	// RoundTrip gives the time that the client took to answer a ping.
 	RoundTrip(time.Duration)
 	// Request is called once a request's headers have come. It may answer at once.
@@ -73,13 +71,14 @@ func New(loop *netloop.Loop, limits Limits) *Server {
 	return s
 }
 
-// Serve starts to serve a connection. The result must be given the connection's bytes.
-func (s *Server) Serve(raw netloop.Raw, http2 bool, h Handler) *Conn {
+// Serve starts to serve a connection, which its client has had for that long at most. The result must be given its bytes.
+func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler) *Conn {
 	s.now = s.loop.Now()
 	if len(s.conns) == 0 {
 		s.prepareSweep()
 	}
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
+	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age}
 	s.conns[c] = struct{}{}
 	if http2 {
 		c.protocol = newHTTP2(c)

@@ -21,6 +21,8 @@ type stream struct {
 	unacknowledged int           // bytes since the last WINDOW_UPDATE
 	due            time.Duration // when it is cancelled, or 0
 	sending, held  bool          // the client is; its window is
+	hasMessages    bool          // its body is many requests, which wait for each other's window
+	windowUsed     int           // bytes, in the connection's span
 
 	credit   int64 // the sending window, less the one that every stream starts with
 	queue    []piece
@@ -49,10 +51,14 @@ func (x *Exchange) Expect(on bool) {
 	}
 }
 
-// Hold stops or resumes renewing the client's window. At most Limits.Window more bytes come while it is held.
+// Hold stops or resumes renewing the window of a stream of messages. At most Limits.Window more bytes come while it is held.
 func (x *Exchange) Hold(on bool) {
-	x.held = on
-	if !on && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
+	x.held, x.hasMessages = on, true
+	x.renewIfDue()
+}
+
+func (x *Exchange) renewIfDue() {
+	if !x.held && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
 		x.renew(x.unacknowledged)
 	}
 }

@@ -66,21 +66,9 @@ type rawTap struct {
 	ended bool // it is no longer read
 	shut  bool // it is no longer written
 
-	// The kernel's stamps say when the last of some bytes came, and by the wall clock. For when the first can have come, there
-	// is only the last time at which the socket is known to have had none.
+	// The socket had no bytes at empty, so a stamp of the kernel's that is older shows only a step of the wall clock.
 	adopted, empty time.Duration
-	earliest       time.Duration // of the bytes that are being delivered
-	// A flooded socket may never be empty. Then the bytes in it are counted, and those behind them came later than that.
-	counted time.Duration
-	ahead   int
-
-	// TLS delivers nothing of a record until all of it has come.
-	header        [recordHeaderBytes]byte
-	headed, left  int           // bytes of the record's header that have come, and of its body that haven't
-	recordBeganBy time.Duration // the value of empty at its first byte
 }
-
-const recordHeaderBytes = 5
 
 // reads is called when epoll has reported the socket, and reports whether to read it.
 func (t *rawTap) reads(c *conn) bool {
@@ -90,41 +78,10 @@ func (t *rawTap) reads(c *conn) bool {
 		}
 		return false
 	}
-	switch {
-	case !c.flooded && t.loop.polled > t.adopted:
-		t.empty, t.ahead = t.loop.polled, 0
-	case c.flooded && t.ahead <= 0:
-		t.empty, t.counted = max(t.empty, t.counted), t.loop.Now()
-		t.ahead, _ = unix.IoctlGetInt(c.link.fd, unix.SIOCINQ) // it fails only on a socket that listens
+	if !c.flooded && t.loop.polled > t.adopted {
+		t.empty = t.loop.polled
 	}
-	t.earliest = t.empty
 	return true
-}
-
-// noteRecords follows the TLS records in the stream's next bytes.
-func (t *rawTap) noteRecords(b []byte) {
-	t.earliest = t.empty
-	if t.headed > 0 {
-		t.earliest = t.recordBeganBy
-	}
-	for len(b) > 0 {
-		if t.headed == 0 {
-			t.recordBeganBy = t.empty
-		}
-		if t.headed < recordHeaderBytes {
-			n := copy(t.header[t.headed:], b)
-			b, t.headed = b[n:], t.headed+n
-			if t.headed < recordHeaderBytes {
-				return
-			}
-			t.left = int(t.header[3])<<8 | int(t.header[4])
-		}
-		n := min(len(b), t.left)
-		b, t.left = b[n:], t.left-n
-		if t.left == 0 {
-			t.headed = 0
-		}
-	}
 }
 
 func (*rawTap) Poll()                           {}
@@ -148,9 +105,14 @@ func (r Raw) Flush() (pending int) {
 	return r.c.Pending()
 }
 
-// Earliest is a time on the loop's clock before which none of the bytes that are being delivered had reached this host.
-// It is 0 for those that may have come before the connection was adopted.
-func (r Raw) Earliest() time.Duration { return r.c.raw.earliest }
+// Flooded reports whether the last turn left bytes in the socket.
+func (r Raw) Flooded() bool { return r.c.flooded }
+
+// Unread reports whether bytes wait in the socket now.
+func (r Raw) Unread() bool {
+	n, _ := unix.IoctlGetInt(r.FD(), unix.SIOCINQ) // it fails only once the socket is closed
+	return n > 0
+}
 
 // Pending is the bytes that the socket has not yet taken.
 func (r Raw) Pending() int { return r.c.Pending() }

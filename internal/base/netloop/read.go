@@ -81,9 +81,6 @@ func (c *conn) ready(events uint32) {
 		switch {
 		case n > 0:
 			c.readAt = l.Now()
-			if c.raw != nil {
-				c.raw.ahead -= n
-			}
 			c.receive(raw[:n])
 		case errno == 0:
 			c.arrive(nil, io.EOF)
@@ -116,9 +113,6 @@ func (c *conn) decrypt(raw []byte) {
 		return
 	}
 	k.stream.in = raw
-	if c.raw != nil {
-		c.raw.noteRecords(raw)
-	}
 	for !c.closed {
 		plain := c.landing(scratch(&c.loop.plain))
 		n, err := k.tls.Read(plain)

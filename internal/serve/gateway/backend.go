@@ -71,11 +71,9 @@ type Job struct {
 	rank     int    // see rankOf
 	yielded  bool   // it is shed for its rank
 
-	began     time.Time     // the earliest that its first byte can have reached this host
-	arrived   time.Time     // when its last did
-	unseen    time.Duration // that it may have waited before it began
-	cut       bool          // it did wait, behind a partition
-	checks    *checks       // of its ID, if it was slow to arrive
+	sending   sending
+	sentAfter time.Time     // the earliest that it can have been sent, by that
+	arrived   time.Time     // when its last byte reached this host
 	standsFor time.Duration // without a holder, how long its ID is still held as it leaves the backend's loop
 	holder    Holder        // of its ID, if any
 	waitsAt   int           // its place in its front's outbound.unsent, if it has a holder

@@ -31,6 +31,7 @@ type call struct {
 	payer    *tenant    // that its bytes count for, if any
 	parent   wire.Trace // as the caller gave it
 	until    time.Time  // the call's own deadline, if it has one
+	sending  sending    // of its next query
 	bytes    int64      // that it counts for
 	lodged   bool       // among strangers' calls
 	refusal  *failure   // of each further query, if set
@@ -46,11 +47,12 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 			authorization = strings.TrimPrefix(authorization+","+f.Value, ",")
 		}
 	}
+	base.sending.earliest = x.Earliest()
 	base.identity = g.identify(c, authorization)
 	if base.denied == nil {
 		c.know(base.tenant)
 	}
-	if !c.http1.Load() { // which has one request at a time, so that MaxRESTConns bounds them
+	if !c.http1 { // which has one request at a time, so that MaxRESTConns bounds them
 		if (base.denied == nil && !base.chargeTo(base.tenant, bytes)) || (base.denied != nil && !c.front.lodge(base)) {
 			g.refusals[wire.Unavailable].Add(1)
 			x.Refuse()

@@ -19,8 +19,16 @@ import (
 // acceptAgainAfter is the wait after a failure to accept, which is most likely for want of descriptors.
 const acceptAgainAfter = 100 * time.Millisecond
 
-// tcpLongestRetry is TCP_RTO_MAX_MS. It has a closed window probed as often as an idle connection.
-const tcpLongestRetry = 44
+const (
+	// longestSilence is how long a client may stand still and keep its connection. With the time that a request may take to
+	// arrive and be decoded, it is within what the registrars remember.
+	longestSilence = 40 * time.Second
+	// The kernel probes an idle connection every keepAliveEvery, and resets one whose peer has been out of reach for unreachableFor.
+	keepAliveEvery, unreachableFor = 5 * time.Second, 20 * time.Second
+)
+
+// tcpLongestRetry is TCP_RTO_MAX_MS. At longestRetry, an answer leaves soon after a partition has ended.
+const tcpLongestRetry, longestRetry = 44, time.Second
 
 // tcpShortestRetry is TCP_RTO_MIN_US. By default a lost packet of an answer is sent again only after slowestRetry, which is past
 // two usual deadlines. So that is lowered to three quarters of the deadline. Much less would resend to every client that delays
@@ -44,31 +52,20 @@ type conn struct {
 	tenant         atomic.Pointer[tenant] // that it counts for, if any
 	known          atomic.Bool            // its client may be served; see strangers.go
 	born, accepted time.Time
-	http1          atomic.Bool
-	heldUntil      atomic.Int64 // the age until which a request may be one that a partition held up
-	silent         atomic.Bool  // a ping has waited for too long
-	retiring       atomic.Bool
 	open           atomic.Int32 // queries that have all arrived, and whose answers haven't left
 	used           atomic.Int64 // nanoseconds from epoch to when its last answer left, or to when it was accepted
 	firstUsed      int64        // that, as it was accepted
 	hungUp         atomic.Bool
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
-	answered time.Duration // on the backend's clock; only its loop uses it
-
 	// Only its front uses these.
-	front  *front
-	served *httploop.Conn
-	trips  delay.Path
-	late   bool    // it came during a stop, so it can only probe
-	owner  *tenant // of its latest request that was let in
-	// Its age when bytes last came, and the longest silence of those that may have held up its next request.
-	heard, silence, silenceEnded time.Duration
-	handshake                    time.Duration // that TLS took, if that was long
-	opening                      time.Duration // that TCP's own handshake may have taken, if it lost a packet and no TLS follows
-	screening
-	quickest time.Duration // of TCP's round trips
-	vouched  time.Duration // the longest that a partition can last without TCP's noticing
+	front      *front
+	served     *httploop.Conn
+	trips      delay.Path
+	late       bool    // it came during a stop, so it can only probe
+	owner      *tenant // of its latest request that was let in
+	http1      bool
+	nextTiming time.Duration // of its round trip, by HTTP/1.1
 }
 
 // accept gives each new connection to the next front, until the listener is closed.
@@ -94,22 +91,21 @@ func (f *front) adopt(c *conn) {
 	c.loop.Store(f.loop)
 	sender := senderOf(c.socket)
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
+	opened := c.born
 	control(socket, func(fd int) { // these fail only once the socket is closed
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(pingTimeout.Milliseconds()))
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(keepAliveAfter.Milliseconds())) // and before Linux 6.15
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableFor.Milliseconds()))
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(longestRetry.Milliseconds())) // and before Linux 6.15
 		retrySoon(fd, f.g.state.Load().Deadline)
-		c.firstSequence, c.numbered = firstSequence(fd)
-		// A client writes as soon as its own half of the handshake is over. Ours is sent again after 1, 3, 7 s and so on.
-		if info := tcpInfo(fd); info != nil && info.Total_retrans > 0 && c.listener.tls == nil {
-			c.opening = (2<<min(info.Total_retrans, 8) - 1) * time.Second
+		if c.listener.tls == nil {
+			opened = opened.Add(-longestHandshake(fd))
 		}
 	})
-	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveAfter, Interval: keepAliveAfter})
+	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveEvery, Interval: keepAliveEvery})
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
-		c.http1.Store(!isGRPC && alpn != "h2")
-		c.front, c.served = f, f.server.Serve(raw, !c.http1.Load(), c)
+		c.http1 = !isGRPC && alpn != "h2"
+		c.front, c.served = f, f.server.Serve(raw, !c.http1, time.Since(opened), c)
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())
 		c.late = f.g.draining.Load()
@@ -119,8 +115,6 @@ func (f *front) adopt(c *conn) {
 		c.served.SetStranger(!c.known.Load())
 		if c.hungUp.Load() || (c.late && isGRPC) {
 			c.served.Close()
-		} else {
-			c.watchSilence()
 		}
 		return c.served
 	})
@@ -131,6 +125,16 @@ func (f *front) adopt(c *conn) {
 		c.listener.door.unanswered(time.Since(c.born))
 		c.close()
 	}
+}
+
+// longestHandshake is how long before a connection's birth its client can have written. A client without TLS writes as soon as
+// its own half of TCP's handshake is over. If its last packet is lost, we send our half again after 1, 3, 7 s and so on.
+func longestHandshake(fd int) time.Duration {
+	info := tcpInfo(fd)
+	if info == nil || info.Total_retrans == 0 {
+		return 0
+	}
+	return (2<<min(info.Total_retrans, 8) - 1) * time.Second
 }
 
 // waitedHere is how long a new connection has waited for this process. A TLS handshake takes as long as its client likes.

@@ -9,12 +9,13 @@ import (
 	"larkspur/internal/serve/route"
 )
 
+// lookEvery is how often the gateway follows its backend's state.
+const lookEvery = 50 * time.Millisecond
+
 var (
-	causeSpoiled   = []byte("the request may have waited out a partition or a pause, and its connection is about to close")
-	causeCut       = []byte("the request may have waited out a partition")
-	causeTooOld    = []byte("the request has taken too long to arrive and be read, so its ID may have been answered and forgotten")
-	causeYielded   = []byte("queries of a higher priority need the room")
-	causeJustWoken = []byte("this server has just woken from a pause")
+	causeTooOld     = []byte("the request may have waited for so long that its ID has been answered and forgotten")
+	causeDateTooOld = []byte("its date, or the last proof that its connection was open, is older than the registrars remember")
+	causeYielded    = []byte("queries of a higher priority need the room")
 )
 
 // forwarder is the part of the gateway that runs on the loop. It stands between the fronts and the backend.
@@ -23,14 +24,14 @@ type forwarder struct {
 	backend    Backend
 	publish    func(State)
 	looks      node.Timer
-	stalls     stalls
+	pauses     pauses
 	shedder    shedder
 	priorities rankings // of all callers, where there are no tenants
 }
 
-func newForwarder(env node.Env, b Backend, publish func(State), conns func() []*conn) *forwarder {
+func newForwarder(env node.Env, b Backend, publish func(State)) *forwarder {
 	f := &forwarder{env: env, backend: b, publish: publish}
-	f.stalls = stalls{env: env, conns: conns, looked: env.Now()}
+	f.pauses.looked = env.Now()
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
 }
@@ -42,13 +43,8 @@ func (f *forwarder) close() {
 
 // look follows the backend's state.
 func (f *forwarder) look() {
-	f.stalls.notice()
-	f.stalls.sweep()
+	f.pauses.notice(f.env.Now())
 	s := f.backend.State()
-	f.stalls.noticeSleep(s.Sleep.Last())
-	if f.stalls.wary() {
-		s.Accepting, s.Ready = false, false
-	}
 	f.shedder.deadline = s.Deadline
 	f.shedder.review(f.env.Now())
 	f.publish(s)
@@ -56,30 +52,20 @@ func (f *forwarder) look() {
 
 // start passes a job of that age to the backend, unless it isn't accepted.
 func (f *forwarder) start(j *Job, age time.Duration) {
-	f.stalls.notice()
-	q, now := &j.Query, f.stalls.looked
-	if c := j.checks; c != nil && c.asking { // its own check would make it a duplicate
-		c.then = func() { f.start(j, age+f.env.Now()-now) }
-		return
-	}
+	q, now, dated := &j.Query, f.env.Now(), !j.sending.date.IsZero()
+	f.pauses.notice(now)
 	f.shedder.review(now)
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.shedder.margin(q.Deadline), q.Deadline)
-	q.Sent = now - age - max(j.arrived.Sub(j.began), 0) - j.unseen
-	if c := j.checks; c != nil && c.key == q.Key && c.freeAt > 0 {
-		q.Sent = max(q.Sent, c.freeAt)
+	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)
+	if !dated {
+		q.Sent = f.pauses.earliest(q.Sent)
 	}
-	switch {
+	switch tooOld := now-q.Sent > registrar.MaxAge; {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
-	case q.Generated && !j.cut && !j.conn.retiring.Load() && !f.stalls.wary(): // it has no other attempt, so its age doesn't matter
-		f.accept(j)
-	case f.stalls.spoiled(j.conn):
-		j.turnAway(wire.Unavailable, causeSpoiled)
-	case f.stalls.wary():
-		j.turnAway(wire.Unavailable, causeJustWoken)
-	case j.cut:
-		j.turnAway(wire.Unavailable, causeCut)
-	case now-q.Sent > registrar.MaxAge:
+	case tooOld && dated:
+		j.turnAway(wire.Unavailable, causeDateTooOld)
+	case tooOld && !q.Generated: // a generated ID has no other copy
 		j.turnAway(wire.Unavailable, causeTooOld)
 	default:
 		f.accept(j)
@@ -87,7 +73,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 }
 
 func (f *forwarder) accept(j *Job) {
-	if p, now := f.prioritiesOf(j), f.stalls.looked; j.Shed != nil {
+	if p, now := f.prioritiesOf(j), f.pauses.looked; j.Shed != nil {
 		j.rank = p.highest(now) // its own is unknown
 	} else if share := p.yieldShare(now, j.rank); share > 0 && f.env.Rand().Float64() < share {
 		j.Shed, j.yielded = causeYielded, true
@@ -112,15 +98,15 @@ func (j *Job) turnAway(o wire.Outcome, cause []byte) {
 // finish hands an accepted job back to its front.
 func (f *forwarder) finish(j *Job) {
 	j.leave()
-	j.conn.answered = f.env.Now()
+	now := f.env.Now()
 	if j.holder == nil { // its ID is of no concern, or nothing can renew it
-		j.standsFor = max(j.Query.Sent+registrar.Window-j.conn.answered, longestStall)
+		j.standsFor = max(j.Query.Sent+registrar.Window-now, longestStall)
 	}
 	switch p := f.prioritiesOf(j); {
 	case j.result.Outcome == wire.Predicted:
 		p.answered(j.rank)
 	case j.result.Outcome == wire.Overloaded && !j.yielded:
-		p.refused(j.conn.answered, j.rank)
+		p.refused(now, j.rank)
 	}
 	j.collector.collect(j)
 }

@@ -74,8 +74,8 @@ func (g *Gateway) newFronts() error {
 		loop.EachTurn(f.handOver)
 		f.releases = loop.NewTimer(f.release)
 		f.server = httploop.New(loop, httploop.Limits{
-			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout, Idle: idleTimeout,
-			TimeEvery: timeEvery, PingAfter: pingAfter, PingTimeout: pingTimeout, Pipelined: longestStall,
+			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout,
+			Silence: longestSilence, Idle: idleTimeout, TimeEvery: timeEvery,
 		})
 		g.fronts = append(g.fronts, f)
 	}
@@ -135,6 +135,7 @@ func (f *front) submit(j *Job) {
 	s := f.g.state.Load()
 	j.modelKey = s.of(j.request.model).key
 	j.sign()
+	j.sentAfter = time.Now().Add(-j.sending.oldest(f.loop.Now()))
 	if j.Shed == nil {
 		f.g.forwarder.shedder.backlog.join(j, s.Deadline)
 	}

@@ -144,7 +144,7 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 // ServeBackend starts to answer from any backend. Call it on the backend's loop.
 func (g *Gateway) ServeBackend(env node.Env, b Backend, h Hooks) {
 	g.env, g.hooks = env, h
-	g.forwarder = newForwarder(env, b, g.publish, g.conns)
+	g.forwarder = newForwarder(env, b, g.publish)
 	g.forwarder.shedder.spread = g.tenants.spread
 	for _, l := range g.listeners() {
 		g.forwarder.shedder.doors, l.turnedAway = append(g.forwarder.shedder.doors, &l.door), &g.refusals[wire.Unavailable]

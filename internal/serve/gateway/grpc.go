@@ -36,13 +36,13 @@ var (
 // grpcCall is what all gRPC calls share.
 type grpcCall struct {
 	*call
-	encoding string // of the messages that are flagged as compressed
+	encoding  string // of the messages that are flagged as compressed
+	streaming bool   // each of its messages is a query
 
 	prefix   [prefixBytes]byte
-	prefixed int           // bytes of the prefix that have come
-	began    time.Duration // the earliest that the first of them can have, on the front's clock
-	left     int64         // bytes of the message that haven't
-	begun    bool          // the answer has
+	prefixed int   // bytes of the prefix that have come
+	left     int64 // bytes of the message that haven't
+	begun    bool  // the answer has
 }
 
 // messages takes a call's messages in pieces.
@@ -74,8 +74,11 @@ func (g *Gateway) openGRPC(base *call) httploop.Receiver {
 	}
 	switch r.path {
 	case pb.GRPCInferenceService_ModelInfer_FullMethodName:
-		c.noteBeginning() // the call is the query
-		return &unaryCall{inferCall: inferCall{grpcCall: c}, opened: c.began}
+		if f := c.sending.readDate(c.exchange.Field(sentAtHeader)); f != nil {
+			c.finish(g.refused(f).status())
+			return base
+		}
+		return &unaryCall{inferCall{grpcCall: c}}
 	case pb.GRPCInferenceService_ModelStreamInfer_FullMethodName:
 		return newStreamCall(c)
 	}
@@ -95,12 +98,6 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 			r.timeout = f.Value
 		case "grpc-encoding":
 			c.encoding = f.Value
-		case "user-agent":
-			// gRPC's libraries read while they are idle. The C core before 1.68 does so only every 5 s, but a request that it
-			// writes in between is byte for byte one that a proxy has held up, whose ID may have been answered and forgotten.
-			if strings.Contains(f.Value, "grpc-") {
-				c.exchange.ExcuseNoSilence()
-			}
 		case tracing.Header:
 			r.traceparent = append(r.traceparent, f.Value)
 		}
@@ -165,13 +162,11 @@ func parseTimeout(text string) (_ time.Duration, ok bool) {
 	return min(time.Duration(n), year/units[unit]) * units[unit], true
 }
 
-func (c *grpcCall) noteBeginning() { c.began = c.conn.front.loop.Now() - c.exchange.Oldest() }
-
 // split passes on the messages in the call's next bytes.
 func (c *grpcCall) split(b []byte, to messages) {
 	for len(b) > 0 && !c.exchange.Answered() && to.takes() {
-		if c.prefixed == 0 {
-			c.noteBeginning()
+		if c.prefixed == 0 && c.streaming { // a unary call is as old as its headers
+			c.sending.earliest = c.exchange.Earliest()
 		}
 		if c.prefixed < prefixBytes {
 			n := copy(c.prefix[c.prefixed:], b)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"reflect"
+	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
@@ -34,14 +35,14 @@ func (g *Gateway) publish(s State) {
 // Ready reports whether queries are accepted, some dispatcher has machines for them, and this host is well.
 func (g *Gateway) Ready() bool { return g.state.Load().Ready && !g.leaving.Load() }
 
-// shed makes the job a refusal of the query with that ID.
-func (g *Gateway) shed(j *Job, id string) *failure {
+// shed makes the job a refusal of the query with that ID, and that date in its body.
+func (g *Gateway) shed(j *Job, id string, date time.Time) *failure {
 	if id == "" { // no other copy can exist, so there is no ID to win first
 		return overloaded.because(string(causeNoCPU))
 	}
 	j.request.id, j.Query, j.Shed = id, route.Identify(id), causeNoCPU
 	j.Query.Deadline = g.state.Load().Deadline
-	return nil
+	return j.addDate(date)
 }
 
 // prepare makes the job the query that a request asks for. Nothing in the job then points into the request's body.
@@ -50,6 +51,9 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	j.request.id, j.request.binary, j.request.plain, j.request.model = r.ID, r.Binary, r.Plain, r.Model
 	j.rank = rankOf(r.Priority)
 	if f != nil {
+		return f
+	}
+	if f := j.addDate(r.SentAt); f != nil {
 		return f
 	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)

@@ -13,8 +13,6 @@ import (
 type caller interface {
 	// decode makes the job the query that a body asks for. It may run on any goroutine.
 	decode(j *Job, body []byte) *failure
-	// firstID returns the ID that the start of a body seems to have, if any.
-	firstID(start []byte) string
 	// answer is called once for each job that has been submitted. It must have the job's Left called in the end, once.
 	answer(j *Job)
 	// cancel gives up what has yet to be written of the answers, as far as it can without closing a shared connection.
@@ -40,19 +38,15 @@ type request struct {
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
 var spareJobs = sync.Pool{New: func() any { return new(Job) }}
 
-// newJob admits a query whose body is about to be read, and which is that old at most. If it isn't admitted, the job has a failure.
-func (c *call) newJob(by caller, oldest time.Duration) *Job {
+// newJob admits a query whose body is about to be read. If it isn't admitted, the job has a failure.
+func (c *call) newJob(by caller) *Job {
 	j := spareJobs.Get().(*Job)
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
-	j.Token = c.token
+	j.Token, j.sending = c.token, c.sending
 	c.conn.front.g.unread.Add(1)
-	c.conn.date(j, oldest)
-	switch {
-	case c.refusal != nil:
+	if c.refusal != nil {
 		j.request.failure = c.refusal.because(c.refusal.cause)
-	case c.conn.retiring.Load(): // the loop would turn it away, and a pause can leave thousands
-		j.request.failure = unavailable.because(string(causeSpoiled))
-	default:
+	} else {
 		j.request.meter, j.request.failure = c.conn.front.g.newMeter(account{c.tenant, c.conn.sender})
 	}
 	return j
@@ -63,7 +57,7 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 	now, m := time.Now(), &j.request.meter
 	j.arrived, j.trip = now.Add(-age), j.conn.trip()
 	j.request.open = j.request.failure == nil
-	if j.request.open { // a refusal would keep a spoiled connection open
+	if j.request.open {
 		j.conn.open.Add(1)
 	}
 	if j.request.failure != nil {

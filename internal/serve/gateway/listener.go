@@ -54,11 +54,8 @@ func listen(creds *auth.Credentials, addr string, limit int, protocols ...string
 	if config != nil {
 		config.NextProtos = protocols
 	}
-	// The kernel then dates the bytes that come before a connection is accepted too. Without that they only look newer.
-	control(l.(*net.TCPListener), func(fd int) {
-		_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_SAVE_SYN, 1) // see screen.go
-	})
+	// The kernel then stamps the bytes that come before a connection is accepted too, and their deadline runs from then.
+	control(l.(*net.TCPListener), func(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) })
 	made := &listener{Listener: l, creds: creds, tls: config, limit: limit, plainREST: config == nil && slices.Contains(protocols, "http/1.1"), conns: map[*conn]struct{}{}}
 	made.makeRoom()
 	return made, nil

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"time"
 
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/wire"
@@ -63,9 +64,9 @@ func (c *restCall) respond(code int, body []byte) {
 	c.exchange.Finish(nil)
 }
 
-// announce begins the answer, with the headers that have been set. It closes an HTTP/1.1 connection that is spoiled.
+// announce begins the answer, with the headers that have been set.
 func (c *restCall) announce(code, length int) {
-	if c.conn.late || (c.conn.http1.Load() && c.conn.retiring.Load()) {
+	if c.conn.late {
 		c.conn.served.Drain()
 	}
 	header := c.Header()
@@ -102,6 +103,9 @@ func (c *restCall) infer(model, version string) *failure {
 	case x.Length() > MaxBodyBytes:
 		return g.refused(readFailure(errTooLarge))
 	}
+	if f := c.sending.readDate(x.Field(sentAtHeader)); f != nil {
+		return g.refused(f)
+	}
 	var traceparent []string
 	for _, f := range x.Fields() {
 		if f.Name == tracing.Header {
@@ -113,7 +117,7 @@ func (c *restCall) infer(model, version string) *failure {
 	if c.encoding == "identity" {
 		c.encoding = ""
 	}
-	c.arriving = c.newJob(c, x.Oldest())
+	c.arriving = c.newJob(c)
 	if c.arriving.request.failure != nil {
 		c.BodyEnd()
 	}
@@ -126,8 +130,6 @@ func (c *restCall) Body(b []byte) {
 		j.request.failure = j.request.meter.add(b)
 		if j.request.failure != nil {
 			c.BodyEnd()
-		} else if j.request.meter.length != c.exchange.Length() || j.request.meter.rest != nil {
-			c.conn.front.checkID(j, c.encoding)
 		}
 	}
 }
@@ -142,9 +144,9 @@ func (c *restCall) BodyEnd() {
 func (c *restCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
 	shed := g.sheds(j.tenant, len(body))
-	if shed {
+	if shed && !mayBeDated(body) {
 		if id, sure := oip.PeekJSONID(c.jsonLength, body); sure {
-			return g.shed(j, id)
+			return g.shed(j, id, time.Time{})
 		}
 	}
 	if f := j.request.meter.takeWeight(oip.WeighJSON(c.jsonLength, body)); f != nil {
@@ -155,7 +157,7 @@ func (c *restCall) decode(j *Job, body []byte) *failure {
 	case err != nil:
 		return invalid.because(err.Error())
 	case shed && len(request.ID) <= wire.MaxIDBytes:
-		return g.shed(j, request.ID)
+		return g.shed(j, request.ID, request.SentAt)
 	}
 	request.Model, request.Version, j.request.rest = c.model, c.version, true
 	return g.prepare(j, request)

@@ -7,8 +7,7 @@ const failureBytes = 1 << 10
 
 // streamCall is one ModelStreamInfer call. It answers each query as soon as it can, so answers may come out of order.
 //
-// While maxPerConn are open, its window isn't renewed. Queries that were under way are still taken as they come: left
-// to wait, they would grow too old for their IDs.
+// While maxPerConn are open, its window isn't renewed. Queries that were under way are still taken as they come.
 type streamCall struct {
 	inferCall
 	open     int // queries whose answers haven't left
@@ -19,7 +18,8 @@ type streamCall struct {
 }
 
 func newStreamCall(c grpcCall) *streamCall {
-	s := &streamCall{inferCall: inferCall{grpcCall: c, streaming: true}}
+	c.streaming = true
+	s := &streamCall{inferCall: inferCall{grpcCall: c}}
 	c.conn.front.streams[s] = struct{}{}
 	return s
 }
@@ -63,7 +63,7 @@ func (s *streamCall) begin(size int64) {
 		s.stop(g.refused(endStream("too many queries are open")).status())
 	}
 	if !s.stopped {
-		s.arriving = s.newJob(s, s.conn.front.loop.Now()-s.began)
+		s.arriving = s.newJob(s)
 		s.exchange.Expect(true)
 		if size > MaxBodyBytes {
 			s.arriving.request.failure = readFailure(errTooLarge)

@@ -10,6 +10,8 @@ const (
 	// timeEvery is how often a busy HTTP/2 connection is pinged: seldom enough to add about 1% to a full cell's writes for
 	// each 16 connections.
 	timeEvery = 100 * time.Millisecond
+	// askTCPEvery is how often a busy HTTP/1.1 connection's round trip is read.
+	askTCPEvery = time.Second
 	// The trip raises the margin to 1/tripDivisor of the deadline at most. Past that, shorter batches add the packets that
 	// make trips longer still. At most 1/spreadDivisor is for uneven trips, as for the Go client.
 	tripDivisor, spreadDivisor = 4, 10
@@ -21,7 +23,16 @@ func (c *conn) RoundTrip(d time.Duration) { c.trips.Observe(d) }
 // trip is what a connection's latest round trips took.
 type trip struct{ median, spread time.Duration }
 
-func (c *conn) trip() trip { return trip{c.trips.Median(), c.trips.Spread()} }
+// trip is asked for with each query.
+func (c *conn) trip() trip {
+	if now := c.front.loop.Now(); c.http1 && now >= c.nextTiming {
+		c.nextTiming = now + askTCPEvery
+		if info := tcpInfo(c.served.FD()); info != nil {
+			c.RoundTrip(time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond)
+		}
+	}
+	return trip{c.trips.Median(), c.trips.Spread()}
+}
 
 // addTo returns the gateway's own margin for a deadline, with the trip added.
 func (t trip) addTo(margin, deadline time.Duration) time.Duration {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/tracing"
 )
@@ -16,8 +17,7 @@ var spareRequests = sync.Pool{New: func() any { return new(oip.Request) }}
 // inferCall is a gRPC call whose messages are queries.
 type inferCall struct {
 	grpcCall
-	streaming bool
-	head      []byte // the start of a message that has been refused, which has its ID
+	head []byte // the start of a message that has been refused, which has its ID
 }
 
 // tooLargeStatus has the code that gRPC's own servers give.
@@ -29,9 +29,6 @@ func (c *inferCall) piece(b []byte) {
 		had := min(r.meter.length, firstBufferBytes)
 		r.failure = r.meter.add(b)
 		if r.failure == nil {
-			if c.left > int64(len(b)) || r.meter.rest != nil { // or else it is about to be reserved
-				c.conn.front.checkID(c.arriving, c.compression())
-			}
 			return
 		}
 		c.head = append(c.head, r.meter.first[:had]...)
@@ -58,9 +55,10 @@ func (*inferCall) peekID(body []byte) string {
 func (c *inferCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
 	// A stream's query has no headers of its own to be turned away on, and is cheap to shed.
-	if (c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body)) {
+	shed := (c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body))
+	if shed && !mayBeDated(body) {
 		if id, sure := oip.PeekProtoID(body); sure {
-			return g.shed(j, id)
+			return g.shed(j, id, time.Time{})
 		}
 	}
 	if f := j.request.meter.takeWeight(oip.WeighProto(body)); f != nil {
@@ -73,6 +71,9 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 	if err != nil {
 		return invalid.because(err.Error())
 	}
+	if shed && len(request.ID) <= wire.MaxIDBytes {
+		return g.shed(j, request.ID, request.SentAt)
+	}
 	if request.Traceparent != nil {
 		j.parent = tracing.Parse(request.Traceparent)
 	}
@@ -83,10 +84,7 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 }
 
 // unaryCall is one ModelInfer call.
-type unaryCall struct {
-	inferCall
-	opened time.Duration // see grpcCall.began
-}
+type unaryCall struct{ inferCall }
 
 func (c *unaryCall) Body(b []byte) { c.split(b, c) }
 func (*unaryCall) takes() bool     { return true }
@@ -99,7 +97,7 @@ func (c *unaryCall) begin(size int64) {
 	case size > MaxBodyBytes:
 		c.finish(tooLargeStatus(front.g.refused(readFailure(errTooLarge))))
 	default:
-		c.arriving = c.newJob(c, front.loop.Now()-c.opened)
+		c.arriving = c.newJob(c)
 	}
 }
 

@@ -1,0 +1,178 @@
+package httploop
+
+import (
+	"encoding/binary"
+	"time"
+)
+
+// A request can wait for any length of time on its way: behind a partition, in a TCP proxy, or in our own socket. The kernel
+// can't say for how long, since it gives merged segments the newest one's stamp. So a connection keeps a time before which its
+// next request can't have been sent. That starts at the connection's birth, and moves only on proof:
+//
+//   - An HTTP/1.1 client sends a request after the one before it. See http1.catchUp.
+//   - An HTTP/2 client answers a ping after all that it had written when the ping was sent. See http2Conn.pingAnswered.
+//
+// Neither proof needs to know the client's habits. journal/dating-requests.md has the designs that did.
+
+// Earliest is the times, on the loop's clock, before which a request can't have set out.
+type Earliest struct {
+	// Written is for the client's library writing it to its socket.
+	Written time.Duration
+	// Sent is for the caller giving it to that library. It is the earlier one while the library may be keeping
+	// requests back, for want of a window or a stream.
+	Sent time.Duration
+}
+
+// Earliest is for the request that is being parsed, or on a stream for its next message.
+func (x *Exchange) Earliest() Earliest { return x.conn.earliest }
+
+const (
+	// pingsPerSilence are sent in Limits.Silence, whether or not they are answered. A client that reads seldom answers them
+	// all at once, and the last of them is recent.
+	pingsPerSilence = 40
+	// A span of over slowSpan that brings over fullSocketBytes may have filled the client's socket, in a partition or in our
+	// pause. The library's own queue then gets drainWithin to follow.
+	slowSpan, fullSocketBytes, drainWithin = 400 * time.Millisecond, 16 << 10, 250 * time.Millisecond
+	// maxFollowUps are sent between two sweeps.
+	maxFollowUps = 3
+)
+
+// pings is what an HTTP/2 connection knows of its pings. Each ping's data is the time when it was sent.
+type pings struct {
+	pingedAt   time.Duration
+	timedAt    time.Duration // when the latest ping that times a round trip was sent
+	timing     bool          // its answer hasn't come
+	unanswered int           // pings that sweeps have sent since the last answer. No pause of ours adds to them.
+	backlogAt  time.Duration // when the client's host last took some of a backlog of answers, and left more
+
+	span       span
+	countsFrom time.Duration // the answer to an earlier ping may have overtaken requests
+	unproven   bool          // so may the answer to the first ping after that
+	followsUp  bool          // the next ping is due at once
+	followUps  int
+}
+
+// span is what a client has sent since it last answered a ping.
+type span struct {
+	began       time.Duration
+	open, begun int // streams: at its start, and since
+	bytes       int
+}
+
+func (l *Limits) pingEvery() time.Duration { return l.Silence / pingsPerSilence }
+
+func (h *http2Conn) ping() {
+	var data [8]byte
+	h.pingedAt = h.server.now
+	binary.BigEndian.PutUint64(data[:], uint64(h.pingedAt))
+	_ = h.framer.WritePing(false, data)
+}
+
+// pingRegularly is part of each sweep. It sends nothing behind a backlog that is moving, so a slow link isn't taken for a dead one.
+//
+// A client that has answered no ping for Limits.Silence gets no GOAWAY. On that, gRPC's libraries send their calls again on a
+// new connection, where a call that a proxy has held up would pass for new.
+func (h *http2Conn) pingRegularly() {
+	h.followUps = 0
+	switch {
+	case h.failed, h.ended, h.server.now-max(h.pingedAt, h.backlogAt) < h.server.limits.pingEvery():
+	case h.unanswered >= pingsPerSilence && !h.raw.Unread():
+		h.Close()
+	default:
+		h.unanswered++
+		h.ping()
+	}
+}
+
+// pingIfDue follows each batch of bytes. It times a busy connection's round trip, or follows up an answer that proved nothing.
+func (h *http2Conn) pingIfDue() {
+	now, every := h.server.now, h.server.limits.TimeEvery
+	switch {
+	case h.failed:
+	case every > 0 && len(h.streams) > 0 && !h.timing && (h.timedAt == 0 || now-h.timedAt >= every):
+		h.timedAt, h.timing = now, true
+		h.ping()
+	case h.followsUp && h.followUps < maxFollowUps:
+		h.followUps++
+		h.ping()
+	}
+	h.followsUp = false
+}
+
+// pingAnswered moves the connection's times on.
+//
+// A library answers a ping ahead of the requests that it is keeping back. So Sent moves only if the client has had room for
+// two spans in a row. One isn't enough: the room that we give just before a ping is used only after its answer.
+// A busy client fills the room in any long span, so the following pings go at once, and their spans are one round trip each.
+func (h *http2Conn) pingAnswered(data [8]byte) {
+	now, sent := h.server.now, time.Duration(binary.BigEndian.Uint64(data[:]))
+	if sent < h.earliest.Written || sent > h.pingedAt { // it is no ping of ours
+		return
+	}
+	if h.timing && sent == h.timedAt {
+		h.timing = false
+		h.handler.RoundTrip(now - sent)
+	}
+	h.earliest.Written, h.unanswered = sent, 0
+	switch {
+	case h.mayHaveFilledItsSocket():
+		h.countsFrom, h.unproven = now+drainWithin, true
+	case h.mayHaveLackedRoom():
+		h.countsFrom, h.unproven = max(h.countsFrom, now), true
+	case sent < h.countsFrom:
+	case h.unproven:
+		h.countsFrom, h.unproven = now, false
+	default:
+		h.earliest.Sent = sent
+	}
+	h.followsUp = sent == h.pingedAt && sent-h.earliest.Sent > h.server.limits.pingEvery()
+	h.span = span{began: now, open: len(h.streams)}
+	for _, x := range h.streams {
+		x.windowUsed = x.unacknowledged
+	}
+}
+
+// mayHaveFilledItsSocket spares a lone call, which is all that a client that reads only during its calls ever sends.
+func (h *http2Conn) mayHaveFilledItsSocket() bool {
+	return h.server.now-h.span.began > slowSpan && h.span.bytes > fullSocketBytes && h.span.begun != 1
+}
+
+// mayHaveLackedRoom reports whether the client can have met one of our limits during the span.
+func (h *http2Conn) mayHaveLackedRoom() bool {
+	limits := &h.server.limits
+	if h.span.open+h.span.begun >= limits.Streams || h.span.bytes >= connWindow/2 || h.raw.Flooded() {
+		return true
+	}
+	for _, x := range h.streams {
+		if x.hasMessages && x.sending && x.windowUsed > limits.Window-frameBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// keepWithin is the age up to which an HTTP/1.1 connection's times let it be kept after an answer.
+func (l *Limits) keepWithin() time.Duration { return l.Silence / 8 }
+
+// catchUp comes before an answer. The next request follows this one, unless it has been pipelined and is here already.
+// If that leaves the times old, as after a long query, the answer closes the connection. So a connection that is kept has all of
+// Limits.Silence before it expires.
+func (h *http1) catchUp(x *Exchange) {
+	if x.received && len(h.in)+len(h.waiting) == 0 {
+		h.earliest = Earliest{Written: h.heard, Sent: h.heard}
+	}
+	if h.server.now-h.earliest.Sent > h.server.limits.keepWithin() {
+		h.draining = true
+	}
+}
+
+// expired closes an idle connection before its requests would be too old to serve.
+func (h *http1) expired() bool {
+	limits := &h.server.limits
+	return h.server.now-h.earliest.Sent > limits.keepWithin()+limits.Silence
+}
+
+// expired leaves a client that has long been silent to pingRegularly, which sends no GOAWAY.
+func (h *http2Conn) expired() bool {
+	return h.server.now-h.used > h.server.limits.Idle && h.unanswered < pingsPerSilence/4
+}
