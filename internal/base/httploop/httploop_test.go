@@ -26,7 +26,8 @@ import (
 	"larkspur/internal/base/netloop"
 )
 
-// echo answers a request with its body. On /early it answers at once, on /age and /oldest with the request's age, and on /later after a while.
+// echo answers a request with its body. On /early it answers at once, on /age and /oldest with the request's age, and on /later and /slow after a while.
+// On /messages its body counts as many requests, and on /held their window isn't renewed.
 type echo struct {
 	loop   *netloop.Loop
 	server *httploop.Server
@@ -40,20 +41,23 @@ const later = 20 * time.Millisecond
 
 type echoed struct {
 	*echo
-	x    *httploop.Exchange
-	path string
-	body []byte
+	x        *httploop.Exchange
+	path     string
+	earliest httploop.Earliest
+	body     []byte
 }
 
 func (e *echo) RoundTrip(time.Duration) {}
-func (e *echo) Heard()                  {}
 func (e *echo) Closed()                 { e.conns.Add(-1) }
 
 func (e *echo) Request(x *httploop.Exchange) httploop.Receiver {
 	e.open.Add(1)
-	c := &echoed{echo: e, x: x}
+	c := &echoed{echo: e, x: x, earliest: x.Earliest()}
 	if r, err := x.Request(); err == nil {
 		c.path = r.URL.Path
+	}
+	if c.path == "/held" || c.path == "/messages" {
+		x.Hold(c.path == "/held")
 	}
 	if c.path == "/early" {
 		x.Respond(http.StatusTeapot, nil, nil)
@@ -73,22 +77,26 @@ func (c *echoed) BodyEnd() {
 		c.body = []byte(c.x.Age().String())
 	}
 	if c.path == "/oldest" {
-		c.body = []byte(c.x.Oldest().String())
+		c.body = []byte((c.loop.Now() - c.earliest.Sent).String())
 	}
 	respond := func() { c.x.Respond(http.StatusOK, http.Header{"X-Echo": {"yes"}}, append([]byte("echo:"), c.body...)) }
-	if c.path == "/later" {
-		c.loop.NewTimer(respond).Set(c.loop.Now() + later)
+	if wait := map[string]time.Duration{"/later": later, "/slow": 25 * later}[c.path]; wait > 0 {
+		c.loop.NewTimer(respond).Set(c.loop.Now() + wait)
 	} else {
 		c.loop.Post(respond)
 	}
 }
 
 func start(t testing.TB, http2 bool, transfer time.Duration) *echo {
+	return startWith(t, http2, transfer, time.Hour)
+}
+
+func startWith(t testing.TB, http2 bool, transfer, silence time.Duration) *echo {
 	loop, err := netloop.New(netloop.Options{})
 	must(t, err)
 	e := &echo{loop: loop, server: httploop.New(loop, httploop.Limits{
 		HeaderBytes: 16 << 10, Streams: 100, Window: 64 << 10, Transfer: transfer, Idle: time.Minute,
-		PingAfter: time.Minute, PingTimeout: time.Minute, Pipelined: time.Minute,
+		Silence: silence,
 	})}
 	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
@@ -97,7 +105,7 @@ func start(t testing.TB, http2 bool, transfer time.Duration) *echo {
 	go func() {
 		for socket, err := l.Accept(); err == nil; socket, err = l.Accept() {
 			e.conns.Add(1)
-			_ = loop.Adopt(context.Background(), socket, nil, func(raw netloop.Raw, _ string) netloop.RawHandler { return e.server.Serve(raw, http2, e) })
+			_ = loop.Adopt(context.Background(), socket, nil, func(raw netloop.Raw, _ string) netloop.RawHandler { return e.server.Serve(raw, http2, 0, e) })
 		}
 	}()
 	t.Cleanup(func() {

@@ -84,8 +84,10 @@ func TestARequestIsAsOldAsItsFirstByte(t *testing.T) {
 			e := start(t, false, time.Minute)
 			conn := e.dial(t)
 			r := bufio.NewReader(conn)
-			time.Sleep(2 * wait) // a connection's age doesn't count
+			time.Sleep(2 * wait) // the time before its last request doesn't count
 			began := time.Now()
+			_, _ = io.WriteString(conn, request("/", ""))
+			readEcho(t, r)
 			send(t, e, conn, r)
 			if age, _ := time.ParseDuration(readEcho(t, r)); age < wait || age > time.Since(began)+wait {
 				t.Errorf("it is %v old, after %v", age, time.Since(began))

@@ -104,8 +104,6 @@ func readAnswer(t *testing.T, conn io.Reader) (int, string) {
 	return r.StatusCode, string(text)
 }
 
-// Under the race detector, copying a large answer can hold a loop up for so long that it takes that for a pause, and refuses
-// the next requests. So each case has a gateway of its own.
 func TestLargeAnswersComeWholeByEveryProtocol(t *testing.T) {
 	const limit = 64 << 20
 	for name, ask := range map[string]func(*testing.T, tiny.Dispatcher) (scores int){

@@ -55,7 +55,9 @@ func TestAQueryLeavesTheBacklogHoweverItEnds(t *testing.T) {
 	for i := range 3000 {
 		q, _ := route.Pack(fmt.Sprint(i/2), 1, make([]uint64, 250), nil, usualDeadline) // every ID comes twice
 		j := newJob(q, &conn{})
-		j.conn.retiring.Store(i%7 == 0)
+		if i%7 == 0 {
+			j.arrived = j.sentAfter.Add(time.Hour) // it is too old
+		}
 		if i%5 == 0 {
 			j.Shed = causeYielded
 		}

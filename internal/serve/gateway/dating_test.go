@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"fmt"
 	"io"
 	"net"
@@ -13,11 +12,9 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
-	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
@@ -142,26 +139,6 @@ func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	}
 }
 
-// As for REST, a filter on the client's socket plays the partition, and the request is simply sent as that ends.
-func TestAGRPCRequestThatWaitedOutAShortPartitionIsNotAccepted(t *testing.T) {
-	t.Parallel()
-	conn := dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	answered := lazyClient(conn)
-	if !answered("first") {
-		t.Error("no answer before the partition")
-	}
-	raw, _ := conn.SyscallConn()
-	_ = raw.Control(func(fd uintptr) {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-		time.Sleep(1400 * time.Millisecond)
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)
-	})
-	if answered("held") {
-		t.Error("the request was accepted after the partition")
-	}
-}
-
 // Its host takes the pings, and its process answers them late.
 func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
 	t.Parallel()
@@ -195,56 +172,16 @@ func TestGatewaysStayReadyWhileAllLackTheRegistrars(t *testing.T) {
 func TestARequestIsAsOldAsTheQueueOfACongestedConnection(t *testing.T) {
 	t.Parallel()
 	const calls = 40
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	backend, d := beforeAPadder(t, 4)
 	conn, written := dial(t, d.GRPC), bytes.NewBufferString(http2.ClientPreface)
 	framer := http2.NewFramer(written, conn)
 	_ = framer.WriteSettings()
 	for i := range uint32(calls) {
 		writeCall(framer, 2*i+1, fmt.Sprint(i))
 	}
-	trickle(conn, written.String(), 4*time.Second)
-	for answered := map[uint32]bool{}; ; {
-		frame, err := framer.ReadFrame()
-		if err != nil {
-			t.Fatal(err)
-		}
-		h := frame.Header()
-		answered[h.StreamID] = answered[h.StreamID] || h.Type == http2.FrameData
-		if h.StreamID == 2*calls-1 && h.Type == http2.FrameHeaders && h.Flags.Has(http2.FlagHeadersEndStream) {
-			if !answered[1] || answered[h.StreamID] {
-				t.Errorf("the first call was answered: %v; the last: %v", answered[1], answered[h.StreamID])
-			}
-			return
-		}
-	}
-}
-
-// lateFinish holds up the last message of a TLS handshake.
-type lateFinish struct {
-	net.Conn
-	writes int
-}
-
-func (c *lateFinish) Write(b []byte) (int, error) {
-	c.writes++
-	if c.writes == 2 {
-		time.Sleep(3200 * time.Millisecond)
-	}
-	return c.Conn.Write(b)
-}
-
-func TestARequestMayHaveWaitedWithTheEndOfItsHandshake(t *testing.T) {
-	t.Parallel()
-	c, creds, _, _ := withTokens(t)
-	conn := tls.Client(&lateFinish{Conn: dial(t, c.Dispatchers[0].HTTP)}, creds.ClientTLS(node.Dispatcher))
-	if err := conn.HandshakeContext(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	time.Sleep(300 * time.Millisecond) // TCP sends the rest again once the first segment has been acknowledged
-	_, _ = io.WriteString(conn, strings.Replace(post(body("a", 0)), "Host:", "Authorization: Bearer "+creds.Token()+"\r\nHost:", 1))
-	if code, text := readAnswer(t, conn); code != http.StatusServiceUnavailable {
-		t.Errorf("got %d %s", code, text)
-	}
+	trickle(conn, written.String(), heldFor)
+	tiny.Eventually(t, "all have come", func() bool { return backend.started.Load() == calls })
+	backend.expectAge(t, heldFor*39/40)
 }
 
 func TestAConnectionThatHasLongBeenIdleIsServed(t *testing.T) {

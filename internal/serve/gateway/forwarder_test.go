@@ -64,7 +64,7 @@ func beforeARefuser(t *testing.T, ejected func() bool, publish func(State)) (*vi
 		t.Fatal(err)
 	}
 	n := w.Start(node.Peer{Role: node.Dispatcher, Name: "g"})
-	f := newForwarder(n, newPool(n, Dispatcher{Addr: addr, ConfigSnapshot: func() *config.Snapshot { return snapshot }, Ejected: ejected}), publish, func() []*conn { return nil })
+	f := newForwarder(n, newPool(n, Dispatcher{Addr: addr, ConfigSnapshot: func() *config.Snapshot { return snapshot }, Ejected: ejected}), publish)
 	w.RunFor(time.Second)
 	return w, n, f
 }
@@ -158,19 +158,36 @@ func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
 	}
 }
 
-func TestNewConnectionsAreRefusedJustAfterAPause(t *testing.T) {
-	w, n, f := beforeARefuser(t, nil, func(State) {})
-	n.Pause()
-	w.RunFor(500 * time.Millisecond)
-	n.Resume()
-	for i, want := range []wire.Outcome{wire.Unavailable, wire.Overloaded} {
-		w.RunFor(afterStall * 2 / 3)
-		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, time.Second)
-		j := newJob(q, &conn{born: time.Now().Add(time.Second)})
+// A client brings the requests that it has queued during a pause on a new connection, which proves nothing of their age.
+func TestANewConnectionsRequestIsAsOldAsThePauseJustBeforeIt(t *testing.T) {
+	const served = wire.Overloaded
+	half := registrar.MaxAge/2 + time.Second
+	for _, c := range []struct {
+		name           string
+		pauses         []time.Duration
+		between, after time.Duration
+		want           wire.Outcome
+	}{
+		{"within the registrars' memory", []time.Duration{half}, 0, afterPause * 9 / 10, served},
+		{"past it", []time.Duration{2 * half}, 0, afterPause * 9 / 10, wire.Unavailable},
+		{"once the queues have drained", []time.Duration{2 * half}, 0, 2 * afterPause, served},
+		{"two pauses in a row add up", []time.Duration{half, half}, afterPause / 2, afterPause * 9 / 10, wire.Unavailable},
+		{"two that are apart don't", []time.Duration{half, half}, 2 * afterPause, afterPause * 9 / 10, served},
+	} {
+		w, n, f := beforeARefuser(t, nil, func(State) {})
+		for _, pause := range c.pauses {
+			w.RunFor(c.between)
+			n.Pause()
+			w.RunFor(pause)
+			n.Resume()
+		}
+		w.RunFor(c.after)
+		q, _ := route.Pack("id", 1, []uint64{1}, nil, time.Second)
+		j := newJob(q, &conn{})
 		n.Post(func() { f.start(j.Job, 0) })
-		w.RunFor(20 * time.Millisecond)
-		if len(j.answer) == 0 || (<-j.answer).result.Outcome != want {
-			t.Errorf("query %d did not end %v", i, want)
+		w.RunFor(time.Second)
+		if len(j.answer) == 0 || j.result.Outcome != c.want {
+			t.Errorf("%s: it ended %v: %s", c.name, j.result.Outcome, j.result.Body)
 		}
 	}
 }
@@ -207,50 +224,24 @@ func TestAQueryThatWasReadLateIsStillRefused(t *testing.T) {
 	}
 }
 
-func TestARequestMayHaveWaitedAsLongAsItsConnectionWasSilent(t *testing.T) {
-	const ms = time.Millisecond
-	for _, c := range []struct {
-		name  string
-		http1 bool
-		heard []time.Duration // the connection's ages; the last is now
-		ping  time.Duration   // the longest that one has waited
-		want  time.Duration
-	}{
-		{"only pings", false, []time.Duration{1000 * ms, 2000 * ms}, 0, 1000 * ms},
-		{"a backlog may drain for long", false, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 1200 * ms, 1500 * ms},
-		{"HTTP/1.1 just after a silence", true, []time.Duration{1200 * ms, 1201 * ms}, 0, 1200 * ms},
-		{"HTTP/1.1 has no backlog", true, []time.Duration{1500 * ms, 2000 * ms, 2900 * ms, 3000 * ms}, 0, 900 * ms},
-		{"keep-alive vouches for an idle one", true, []time.Duration{time.Minute}, 0, keepAliveWithin},
-	} {
-		conn := new(conn)
-		conn.http1.Store(c.http1)
-		for _, age := range c.heard {
-			conn.hear(age, keepAliveWithin)
-		}
-		if got := conn.unseen(c.ping); got != c.want {
-			t.Errorf("%s: %v, want %v", c.name, got, c.want)
-		}
-	}
-}
-
-func TestAnIDIsJudgedByItsFirstByteAndByNoMargin(t *testing.T) {
-	const ms = time.Millisecond
+func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
+	const oldest = registrar.MaxAge - time.Second
 	w, n, f := beforeARefuser(t, nil, func(State) {})
 	w.RunFor(registrar.Keep)
 	for i, c := range []struct {
-		age, arriving, unseen time.Duration
-		shedding              float64
-		want                  wire.Outcome
+		age, onItsWay time.Duration
+		shedding      float64
+		want          wire.Outcome
 	}{
-		{1500 * ms, 0, 1300 * ms, 0, wire.Overloaded}, // a slow decode
-		{0, 0, 0, 0.5, wire.Overloaded},               // a margin of a sixth of the deadline
-		{0, 3100 * ms, 0, 0, wire.Unavailable},
-		{1000 * ms, 1000 * ms, 1100 * ms, 0, wire.Unavailable},
+		{2 * time.Second, oldest - 2*time.Second, 0, wire.Overloaded}, // a slow decode
+		{0, oldest, 0.5, wire.Overloaded},                             // a margin of a sixth of the deadline
+		{0, oldest + 2*time.Second, 0, wire.Unavailable},
+		{2 * time.Second, oldest, 0, wire.Unavailable},
 	} {
 		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, time.Minute)
 		j := newJob(q, &conn{})
-		j.began, j.unseen = time.Now(), c.unseen
-		j.arrived = j.began.Add(c.arriving)
+		j.sentAfter = time.Now()
+		j.arrived = j.sentAfter.Add(c.onItsWay)
 		n.Post(func() {
 			f.shedder.level = c.shedding
 			f.start(j.Job, c.age)

@@ -182,47 +182,6 @@ func TestNoResponseWithoutRegistrarsAndARetryWorks(t *testing.T) {
 	})
 }
 
-func TestRequestThatWaitedOutAPauseIsNotAccepted(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
-	time.AfterFunc(500*time.Millisecond, d.Freeze(t))
-	expect(t, d, inferPath, body("a", 0), 503, "unavailable")
-	tiny.Eventually(t, "it is ready again", d.Gateway.Ready)
-}
-
-// The gateway can't tell a request that comes late from the tail of a backlog, so here the tail is simply sent late.
-func TestConnectionFromBeforeAPauseBringsNoQuery(t *testing.T) {
-	d := tiny.Start(t, tiny.Options{BatchTime: 1500 * time.Millisecond}).Dispatchers[0]
-	service := dialGRPC(t, d, insecure.NewCredentials())
-	stream, _ := service.ModelStreamInfer(t.Context())
-	slow := message("slow")
-	slow.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: 20e6}}}
-	_ = stream.Send(slow)
-	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
-	time.Sleep(100 * time.Millisecond)
-	thaw := d.Freeze(t)
-	time.Sleep(500 * time.Millisecond)
-	thaw()
-	time.Sleep(400 * time.Millisecond)
-
-	_ = stream.Send(message("tail"))
-	got := map[string]string{}
-	r, err := stream.Recv()
-	for ; err == nil; r, err = stream.Recv() {
-		got[r.GetInferResponse().GetId()] = r.GetErrorMessage()
-		if r.GetInferResponse().GetId() == "tail" && !strings.HasPrefix(got["tail"], "unavailable") {
-			t.Fatalf("the query behind the pause got %v", r)
-		}
-	}
-	if text, ok := got["slow"]; !ok || strings.HasPrefix(text, "unavailable") || status.Code(err) != codes.Unavailable {
-		t.Errorf("the stream gave %q, and ended with %v", got, err)
-	}
-	slow.Id = "tail"
-	tiny.Eventually(t, "a retry is answered", func() bool {
-		_, err := service.ModelInfer(t.Context(), slow)
-		return err == nil
-	})
-}
-
 func TestGRPC(t *testing.T) {
 	c := tiny.Start(t, tiny.Options{})
 	service := dialGRPC(t, c.Dispatchers[0], insecure.NewCredentials())

@@ -11,15 +11,14 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
 // cCore returns what calls as gRPC's C core does before 1.68: it writes, and then reads until the call has ended. It also
 // returns what reads for a while, as that library does every 5 s.
-func cCore(t *testing.T, through *partition) (predicted func(id string) bool, read func(frames int, within time.Duration) bool) {
-	conn := dial(t, through.before(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
+func cCore(t *testing.T, addr string) (predicted func(id string) bool, read func(frames int, within time.Duration) bool) {
+	conn := dial(t, addr)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
@@ -61,10 +60,8 @@ func cCore(t *testing.T, through *partition) (predicted func(id string) bool, re
 	}, read
 }
 
-const seldomReads = "its silence can't be told from a proxy that holds its request up"
-
-func TestKnownIssueAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
-	known.Issue(t, seldomReads)
+func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTime(t *testing.T) {
+	long.Test(t)
 	servedAfterEachIdleTime(t, strconv.Itoa)
 }
 
@@ -75,7 +72,7 @@ func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *te
 
 func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 	t.Parallel()
-	predicted, read := cCore(t, new(partition))
+	predicted, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	for i, polls := range []int{0, 0, 3} {
 		for range polls {
 			time.Sleep(1500 * time.Millisecond)
@@ -88,37 +85,7 @@ func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 	}
 }
 
-func TestAGRPCClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
-	t.Parallel()
-	p := new(partition)
-	predicted, read := cCore(t, p)
-	if !predicted("first") {
-		t.Fatal("no prediction before the partition")
-	}
-	read(1000, 2*time.Second)
-	p.Lock()
-	time.AfterFunc(2500*time.Millisecond, p.Unlock)
-	if predicted("held") {
-		t.Error("the request was accepted after the partition")
-	}
-}
-
-// A busy channel, like one that seldom reads, has never shown that it reads while it is idle.
-func TestAGRPCClientThatWasNeverIdleIsNotExcusedAPartition(t *testing.T) {
-	t.Parallel()
-	p := new(partition)
-	predicted, _ := cCore(t, p)
-	if !predicted("first") {
-		t.Fatal("no prediction before the partition")
-	}
-	p.Lock()
-	time.AfterFunc(3500*time.Millisecond, p.Unlock)
-	if predicted("held") {
-		t.Error("the request was accepted after the partition")
-	}
-}
-
-func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsNotAccepted(t *testing.T) {
+func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	for name, connect := range map[string]func(t *testing.T, predicted func(string) bool, read func(int, time.Duration) bool){
@@ -134,23 +101,22 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsNotAccepted(t *testing.
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			p := new(partition)
-			predicted, read := cCore(t, p)
+			backend, d := beforeAPadder(t, 4)
+			predicted, read := cCore(t, p.before(t, d.GRPC))
 			connect(t, predicted, read)
 			time.Sleep(1500 * time.Millisecond) // a ping reaches the client's host
 			p.Lock()
-			time.AfterFunc(3500*time.Millisecond, p.Unlock)
+			time.AfterFunc(heldFor, p.Unlock)
 			read(1000, 50*time.Millisecond)
-			if predicted("held") {
-				t.Error("the request was accepted after the partition")
-			}
+			predicted("held")
+			backend.expectAge(t, heldFor-50*time.Millisecond)
 		})
 	}
 }
 
-func TestKnownIssueAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
-	known.Issue(t, seldomReads)
+func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
 	t.Parallel()
-	predicted, read := cCore(t, new(partition))
+	predicted, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	read(1, 10*time.Second) // the settings
 	time.Sleep(2500 * time.Millisecond)
 	if !predicted("first") {

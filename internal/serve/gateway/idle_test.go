@@ -39,16 +39,10 @@ func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 }
 
 // restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what reads for a while.
-func restByHTTP2(t *testing.T, through *partition, batchTime time.Duration) (predicted func(id string) bool, read func(time.Duration) bool) {
-	dir := t.TempDir()
-	if err := auth.Generate(dir); err != nil {
-		t.Fatal(err)
-	}
-	creds, _ := auth.Load(dir, node.Client)
-	c := tiny.Start(t, tiny.Options{Credentials: dir, BatchTime: batchTime, Deadline: 10 * time.Second})
+func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (predicted func(id string) bool, read func(time.Duration) bool) {
 	config := creds.ClientTLS(node.Dispatcher)
 	config.NextProtos = []string{"h2"}
-	conn := tls.Client(dial(t, through.before(t, c.Dispatchers[0].HTTP)), config)
+	conn := tls.Client(dial(t, addr), config)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
@@ -82,10 +76,21 @@ func restByHTTP2(t *testing.T, through *partition, batchTime time.Duration) (pre
 	}, read
 }
 
+// withTLS starts a cluster whose gateways offer REST by HTTP/2.
+func withTLS(t *testing.T, batchTime time.Duration) (*tiny.Cluster, *auth.Credentials) {
+	dir := t.TempDir()
+	if err := auth.Generate(dir); err != nil {
+		t.Fatal(err)
+	}
+	creds, _ := auth.Load(dir, node.Client)
+	return tiny.Start(t, tiny.Options{Credentials: dir, BatchTime: batchTime, Deadline: 10 * time.Second}), creds
+}
+
 func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	predicted, _ := restByHTTP2(t, new(partition), 0)
+	c, creds := withTLS(t, 0)
+	predicted, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
 		time.Sleep(idle)
 		if !predicted(fmt.Sprint(i)) {
@@ -97,42 +102,13 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	predicted, _ := restByHTTP2(t, new(partition), 1200*time.Millisecond)
+	c, creds := withTLS(t, 1200*time.Millisecond)
+	predicted, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
 		time.Sleep(idle)
 		if !predicted(fmt.Sprint(i)) {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
-	}
-}
-
-func TestARESTClientThatReadsWhileIdleIsNotExcusedAPartition(t *testing.T) {
-	t.Parallel()
-	p := new(partition)
-	predicted, read := restByHTTP2(t, p, 0)
-	if !predicted("first") {
-		t.Fatal("no prediction before the partition")
-	}
-	read(350 * time.Millisecond) // too short for two pings that break a silence
-	p.Lock()
-	time.AfterFunc(2500*time.Millisecond, p.Unlock)
-	if predicted("held") {
-		t.Error("the request was accepted after the partition")
-	}
-}
-
-func TestKnownIssueARESTRequestThatAProxyHeldUpIsNotAcceptedByHTTP2(t *testing.T) {
-	known.Issue(t, "a client that reads only during its calls is excused its silence")
-	p := new(partition)
-	predicted, _ := restByHTTP2(t, p, 0)
-	if !predicted("first") {
-		t.Fatal("no prediction before the partition")
-	}
-	time.Sleep(100 * time.Millisecond) // its answer to the parting ping passes
-	p.Lock()
-	time.AfterFunc(3500*time.Millisecond, p.Unlock)
-	if predicted("held") {
-		t.Error("the request was accepted after the partition")
 	}
 }
 

@@ -143,7 +143,7 @@ func TestAGRPCSocketGivesUpOnAPeerThatAcknowledgesNothing(t *testing.T) {
 		ms, _ := unix.GetsockoptInt(c.served.FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 		timeout <- ms
 	})
-	if got := time.Duration(<-timeout) * time.Millisecond; got != pingTimeout {
+	if got := time.Duration(<-timeout) * time.Millisecond; got != unreachableFor {
 		t.Errorf("TCP_USER_TIMEOUT is %v", got)
 	}
 }

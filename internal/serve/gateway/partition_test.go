@@ -1,17 +1,14 @@
 package gateway_test
 
 import (
-	"context"
 	"encoding/json"
 	"io"
 	"net"
 	"net/http"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -83,77 +80,7 @@ var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) func(id string) b
 	},
 }
 
-func TestAGRPCRequestThatWaitedOutAPartitionIsNotAccepted(t *testing.T) {
-	t.Parallel()
-	c := tiny.Start(t, tiny.Options{})
-	var all sync.WaitGroup
-	for name, dial := range grpcClients {
-		p, d := new(partition), c.Dispatchers[0]
-		d.GRPC = p.before(t, d.GRPC)
-		send, direct := dial(t, d), dial(t, c.Dispatchers[1])
-		all.Go(func() {
-			if !send(name + " first") {
-				t.Errorf("%s: no response before the partition", name)
-			}
-			// Silence alone, for as long as the partition will last, spoils nothing.
-			time.Sleep(2200 * time.Millisecond)
-			if !send(name + " idle") {
-				t.Errorf("%s: no response after an idle time", name)
-			}
-			p.Lock()
-			time.AfterFunc(2200*time.Millisecond, p.Unlock)
-			if send(name + " held") {
-				t.Errorf("%s: the request was accepted after the partition", name)
-			}
-			if !direct(name + " held") {
-				t.Errorf("%s: its retry got no response", name)
-			}
-		})
-	}
-	all.Wait()
-}
-
-// A filter on the client's socket drops every packet for it. The gateway can't tell a request that TCP sends again after
-// that from a new one, so here it is simply sent then.
-func TestARESTRequestThatWaitedOutAPartitionIsNotAccepted(t *testing.T) {
-	t.Parallel()
-	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
-	var sockets []syscall.RawConn
-	c := &http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
-		if err == nil {
-			raw, _ := conn.(*net.TCPConn).SyscallConn()
-			sockets = append(sockets, raw)
-		}
-		return conn, err
-	}}}
-	post := func(id string, want, connections int) {
-		t.Helper()
-		if code, text := fetch(t, c, "http://"+d.HTTP+inferPath, body(id, 0)); code != want || len(sockets) != connections {
-			t.Fatalf("%s: got %d %s on connection %d", id, code, text, len(sockets))
-		}
-	}
-	control := func(set func(fd int) error) {
-		t.Helper()
-		var err error
-		if closed := sockets[0].Control(func(fd uintptr) { err = set(int(fd)) }); closed != nil || err != nil {
-			t.Fatal(closed, err)
-		}
-	}
-	post("first", http.StatusOK, 1)
-	time.Sleep(2200 * time.Millisecond)
-	post("idle", http.StatusOK, 1)
-	control(func(fd int) error {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
-	})
-	time.Sleep(2500 * time.Millisecond)
-	control(func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
-	post("held", http.StatusServiceUnavailable, 1)
-	post("held", http.StatusOK, 2)
-}
-
-func TestASlowAnswerDoesNotSpoilTheNextRequest(t *testing.T) {
+func TestTheRequestAfterASlowAnswerIsServed(t *testing.T) {
 	t.Parallel()
 	d := tiny.Start(t, tiny.Options{BatchTime: 2 * time.Second}).Dispatchers[0]
 	c := &http.Client{Transport: &http.Transport{}}

@@ -12,20 +12,20 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	pb "larkspur/internal/serve/oip/inference"
-	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
-func TestKnownIssueClientsLeaveASpoiledConnectionThoughALongQueryIsOpenOnIt(t *testing.T) {
-	known.Issue(t, "only a GOAWAY would tell them, and on that grpcio moves held requests to a new connection, and httpx gives up its open ones")
+func TestAConnectionWithALongQueryOpenIsServedAfterAPause(t *testing.T) {
+	long.Test(t)
 	for _, protocol := range []string{"gRPC", "REST by HTTP/2"} {
-		t.Run(protocol, func(t *testing.T) { leavesASpoiledConnection(t, protocol) })
+		t.Run(protocol, func(t *testing.T) { servedAfterAPause(t, protocol) })
 	}
 }
 
-func leavesASpoiledConnection(t *testing.T, protocol string) {
+func servedAfterAPause(t *testing.T, protocol string) {
 	t.Parallel()
-	const long = time.Minute
+	const patience = time.Minute
 	dir := t.TempDir()
 	if err := auth.Generate(dir, "127.0.0.1"); err != nil {
 		t.Fatal(err)
@@ -37,7 +37,7 @@ func leavesASpoiledConnection(t *testing.T, protocol string) {
 			service := dialGRPC(t, d, credentials.NewTLS(creds.ClientTLS(node.Dispatcher)))
 			return func(id string) error {
 				m := message(id)
-				m.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: long.Microseconds()}}}
+				m.Parameters = map[string]*pb.InferParameter{"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: patience.Microseconds()}}}
 				_, err := service.ModelInfer(metadata.AppendToOutgoingContext(t.Context(), "authorization", token), m)
 				return err
 			}
@@ -46,14 +46,14 @@ func leavesASpoiledConnection(t *testing.T, protocol string) {
 			transport := &http.Transport{TLSClientConfig: creds.ClientTLS(node.Dispatcher), Protocols: new(http.Protocols)}
 			transport.Protocols.SetHTTP2(true)
 			return func(id string) error {
-				if code, text := fetch(t, &http.Client{Transport: transport}, "https://"+d.HTTP+inferPath, body(id, long), "Authorization", token); code != http.StatusOK {
+				if code, text := fetch(t, &http.Client{Transport: transport}, "https://"+d.HTTP+inferPath, body(id, patience), "Authorization", token); code != http.StatusOK {
 					return fmt.Errorf("%d %s", code, text)
 				}
 				return nil
 			}
 		},
 	}[protocol]
-	d := tiny.Start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: long, Credentials: dir}).Dispatchers[0]
+	d := tiny.Start(t, tiny.Options{BatchTime: 8 * time.Second, Deadline: patience, Credentials: dir}).Dispatchers[0]
 	ask, first := dial(t, d), make(chan error, 1)
 	go func() { first <- ask("long") }()
 	tiny.Eventually(t, "it is open", func() bool { open, _ := d.Gateway.Load(); return open == 1 })
@@ -61,13 +61,8 @@ func leavesASpoiledConnection(t *testing.T, protocol string) {
 	thaw := d.Freeze(t)
 	time.Sleep(500 * time.Millisecond)
 	thaw()
-	for i := 0; ; i++ {
-		time.Sleep(300 * time.Millisecond)
-		if len(first) > 0 {
-			t.Fatalf("new queries were refused until the long one ended, with %v", <-first)
-		} else if ask(fmt.Sprint("new", i)) == nil {
-			break
-		}
+	if err := ask("new"); err != nil {
+		t.Errorf("the first query after the pause got %v", err)
 	}
 	if err := <-first; err != nil {
 		t.Errorf("the long query got %v", err)

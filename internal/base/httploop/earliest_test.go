@@ -1,0 +1,214 @@
+package httploop_test
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"larkspur/lab/long"
+)
+
+// silence stands for the gateway's 40 s. It has a ping sent at about every sweep.
+const silence = 4 * time.Second
+
+// pinged is an HTTP/2 client that does nothing by itself.
+type pinged struct {
+	*http2.Framer
+	t      *testing.T
+	conn   net.Conn
+	lastID uint32
+}
+
+func newPinged(t *testing.T, e *echo) *pinged {
+	conn := e.dial(t)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	c := &pinged{Framer: http2.NewFramer(conn, conn), t: t, conn: conn}
+	_ = c.WriteSettings()
+	return c
+}
+
+func (c *pinged) begin(path string, last bool) uint32 {
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", path}} {
+		_ = encoder.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	c.lastID = (c.lastID + 1) | 1
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: c.lastID, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: last})
+	return c.lastID
+}
+
+// answerPings does so for that long. It calls before, if that is set, ahead of each answer.
+func (c *pinged) answerPings(span time.Duration, before func()) {
+	for began := time.Now(); time.Since(began) < span; {
+		frame, err := c.ReadFrame()
+		must(c.t, err)
+		if ping, ok := frame.(*http2.PingFrame); ok {
+			data := ping.Data
+			if before != nil {
+				before()
+			}
+			_ = c.WritePing(true, data)
+		}
+	}
+}
+
+// age returns the most that the server takes a request's age to be, if it is sent now.
+func (c *pinged) age() time.Duration {
+	for id := c.begin("/oldest", true); ; {
+		frame, err := c.ReadFrame()
+		must(c.t, err)
+		if data, ok := frame.(*http2.DataFrame); ok && data.StreamID == id {
+			age, err := time.ParseDuration(strings.TrimPrefix(string(data.Data()), "echo:"))
+			must(c.t, err)
+			return age
+		}
+	}
+}
+
+func TestTheAnswerToAPingProvesNothingOfAClientThatWeHoldBack(t *testing.T) {
+	const span, frameBytes = 2 * time.Second, 16 << 10
+	for name, holdBack := range map[string]func(c *pinged) (eachPing, release func()){
+		"its streams are all open": func(c *pinged) (func(), func()) {
+			for range 100 {
+				c.begin("/", false)
+			}
+			return nil, func() { _ = c.WriteRSTStream(1, http2.ErrCodeCancel); _ = c.WriteRSTStream(3, http2.ErrCodeCancel) }
+		},
+		"its streams end as fast as it opens them": func(c *pinged) (func(), func()) {
+			return func() {
+				for range 100 {
+					c.begin("/early", true)
+				}
+			}, func() {}
+		},
+		"a stream's window is held": func(c *pinged) (func(), func()) {
+			id := c.begin("/held", false)
+			for range 4 {
+				_ = c.WriteData(id, false, make([]byte, frameBytes-1))
+			}
+			return nil, func() { _ = c.WriteRSTStream(id, http2.ErrCodeCancel) }
+		},
+		"it uses a window before every other answer": func(c *pinged) (func(), func()) {
+			id, pings := c.begin("/messages", false), 0
+			return func() {
+				pings++
+				for range 4 * (pings % 2) {
+					_ = c.WriteData(id, false, make([]byte, frameBytes))
+				}
+			}, func() {}
+		},
+		"its socket fills in each of our pauses": func(c *pinged) (func(), func()) {
+			id := c.begin("/", false)
+			return func() {
+				time.Sleep(450 * time.Millisecond)
+				_ = c.WriteData(id, false, make([]byte, frameBytes))
+				_ = c.WriteData(id, false, make([]byte, frameBytes))
+				c.begin("/early", true)
+				c.begin("/early", true)
+			}, func() {}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newPinged(t, startWith(t, true, time.Minute, silence))
+			eachPing, release := holdBack(c)
+			c.answerPings(span, eachPing)
+			release()
+			if age := c.age(); age < span*9/10 {
+				t.Errorf("it has been held back for %v, and its next request counts as %v old", span, age)
+			}
+			c.answerPings(span, nil)
+			if age := c.age(); age > span*3/4 {
+				t.Errorf("it has had room for %v, and its next request counts as %v old", span, age)
+			}
+		})
+	}
+}
+
+func TestAClientThatReadsSeldomIsOnlyAsOldAsItsLastRead(t *testing.T) {
+	t.Parallel()
+	const still = silence / 2
+	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	time.Sleep(still)
+	c.answerPings(time.Second/4, nil)
+	time.Sleep(still)
+	if age := c.age(); age < still || age > still*7/4 {
+		t.Errorf("after %v of silence, its request counts as %v old", still, age)
+	}
+}
+
+func TestAnAnswerToAPingThatWasNeverSentProvesNothing(t *testing.T) {
+	t.Parallel()
+	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	time.Sleep(time.Second)
+	for _, data := range [][8]byte{{}, {0x7f}, {0xff}} {
+		_ = c.WritePing(true, data)
+	}
+	if age := c.age(); age < time.Second/2 || age > time.Minute {
+		t.Errorf("its request counts as %v old", age)
+	}
+}
+
+func TestASilentClientKeepsItsConnectionForTheLimitAndGetsNoGOAWAY(t *testing.T) {
+	long.Test(t)
+	for name, byHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, began := startWith(t, byHTTP2, time.Minute, silence), time.Now()
+			if byHTTP2 {
+				c := newPinged(t, e)
+				for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+					if frame.Header().Type == http2.FrameGoAway {
+						t.Error("it was invited to send its calls again")
+					}
+				}
+			} else {
+				_, _ = io.Copy(io.Discard, e.dial(t))
+			}
+			if kept := time.Since(began); kept < silence || kept > 4*silence {
+				t.Errorf("it was kept for %v", kept)
+			}
+		})
+	}
+}
+
+// On a close, curl would send the request again, and it would pass for new.
+func TestARequestThatWaitedOutOurPauseIsReadThoughItsConnectionHasExpired(t *testing.T) {
+	t.Parallel()
+	const limit, pause = 400 * time.Millisecond, time.Second
+	e := startWith(t, false, time.Minute, limit)
+	conn := e.dial(t)
+	await(t, "connections are open", &e.conns, 1)
+	e.loop.Post(func() {
+		e.loop.NewTimer(func() { // the sweep is then due in the same turn, or ahead of the next one's writes
+			_, _ = io.WriteString(conn, request("/oldest", ""))
+			time.Sleep(pause)
+		}).Set(e.loop.Now() + limit/8)
+	})
+	if age, _ := time.ParseDuration(readEcho(t, bufio.NewReader(conn))); age < pause {
+		t.Errorf("it counts as %v old", age)
+	}
+}
+
+func TestAnAnswerThatLeavesTheConnectionOldClosesIt(t *testing.T) {
+	t.Parallel()
+	for limit, wantClosed := range map[time.Duration]bool{time.Hour: false, time.Second: true} {
+		conn := startWith(t, false, time.Minute, limit).dial(t)
+		_, _ = io.WriteString(conn, request("/slow", ""))
+		r, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		must(t, err)
+		_ = r.Body.Close()
+		if r.Close != wantClosed {
+			t.Errorf("with a limit of %v, the answer closes it: %v", limit, r.Close)
+		}
+	}
+}
