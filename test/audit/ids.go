@@ -21,7 +21,7 @@ func blips(c *rig.Cluster) {
 	c.Sleep(settle)
 }
 
-// heldUpStock has stock requests wait in their sockets, while other attempts of their IDs are answered and forgotten.
+// heldUpStock has stock requests wait in their sockets, while other attempts of their IDs are answered.
 // The partitions end just before TCP's retries, and the shortest is one that a server can't tell from an idle connection.
 func heldUpStock(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.3, Resent: 0.8})

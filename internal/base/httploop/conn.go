@@ -79,7 +79,11 @@ type mark struct {
 func (c *Conn) Arrive(at time.Duration, data []byte, end error) {
 	if len(data) > 0 && !c.closed && !c.lingering {
 		c.server.now = c.server.loop.Now()
+		c.server.pause.notice(c.server.now)
 		c.arrived, c.heard = at, c.server.now
+		if _, shared := c.protocol.(*http2Conn); shared {
+			c.arrived = c.server.pause.arrival(at)
+		}
 		c.feed(data)
 		c.weigh(len(data))
 	}

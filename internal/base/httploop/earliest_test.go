@@ -62,8 +62,11 @@ func (c *pinged) answerPings(span time.Duration, before func()) {
 }
 
 // age returns the most that the server takes a request's age to be, if it is sent now.
-func (c *pinged) age() time.Duration {
-	for id := c.begin("/oldest", true); ; {
+func (c *pinged) age() time.Duration { return c.duration(c.begin("/oldest", true)) }
+
+// duration reads a stream's answer.
+func (c *pinged) duration(id uint32) time.Duration {
+	for {
 		frame, err := c.ReadFrame()
 		must(c.t, err)
 		if data, ok := frame.(*http2.DataFrame); ok && data.StreamID == id {
@@ -196,6 +199,27 @@ func TestARequestThatWaitedOutOurPauseIsReadThoughItsConnectionHasExpired(t *tes
 	})
 	if age, _ := time.ParseDuration(readEcho(t, bufio.NewReader(conn))); age < pause {
 		t.Errorf("it counts as %v old", age)
+	}
+}
+
+func TestLaterBytesDoNotHideHowLongARequestWaitedInOurPause(t *testing.T) {
+	t.Parallel()
+	const pause = time.Second
+	e := startWith(t, true, time.Minute, time.Hour)
+	c := newPinged(t, e)
+	c.age()
+	frozen, thawed := make(chan struct{}), make(chan struct{})
+	e.loop.Post(func() {
+		close(frozen)
+		<-thawed
+	})
+	<-frozen
+	first := c.begin("/age", true)
+	time.Sleep(pause)
+	c.begin("/", true)
+	close(thawed)
+	if age := c.duration(first); age < pause {
+		t.Errorf("it arrived %v ago, and counts as %v old", pause, age)
 	}
 }
 

@@ -55,12 +55,32 @@ type Server struct {
 	heavy   []*Conn       // see weigh
 	now     time.Duration // the time of the last sweep, or of the last read since
 	sweeps  node.Timer
+	pause   pause
 
 	block block
 
 	date string // for the Date header
 	head bytes.Buffer
 	body [32 << 10]byte // a piece of an HTTP/1.1 body
+}
+
+// pause is the last time that the loop has missed its sweeps for slowSpan.
+type pause struct{ awake, began, ended time.Duration }
+
+func (p *pause) notice(now time.Duration) {
+	if now-p.awake > sweepEvery+slowSpan {
+		p.began, p.ended = p.awake, now
+	}
+	p.awake = now
+}
+
+// arrival returns when an HTTP/2 connection's bytes count as having come, if the kernel gave them that stamp. It merges the
+// segments that queue up in a pause, and keeps the newest stamp, so an old request would get a whole new deadline.
+func (p *pause) arrival(stamp time.Duration) time.Duration {
+	if p.ended > 0 && stamp < p.ended+sweepEvery {
+		return min(stamp, p.began)
+	}
+	return stamp
 }
 
 // New returns a server with no connections. Its EachTurn hook writes, so add those that answer first.
@@ -75,6 +95,7 @@ func New(loop *netloop.Loop, limits Limits) *Server {
 func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler) *Conn {
 	s.now = s.loop.Now()
 	if len(s.conns) == 0 {
+		s.pause.awake = s.now // the loop has only slept
 		s.prepareSweep()
 	}
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
@@ -108,6 +129,7 @@ func (s *Server) Close() {
 
 func (s *Server) sweep() {
 	s.now = s.loop.Now()
+	s.pause.notice(s.now)
 	if len(s.conns) > 0 { // or else the loop is left asleep
 		s.prepareSweep()
 	}

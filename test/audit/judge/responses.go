@@ -6,11 +6,7 @@ import (
 	"time"
 )
 
-const (
-	idWindow = 5 * time.Second
-	// longPartition is one that a server can always tell from an idle connection: TCP probes once a second.
-	longPartition = 2 * time.Second
-)
+const idWindow = 5 * time.Second
 
 // holdsID reports whether an attempt was still open, or within the window, when another left.
 func (c *Attempt) holdsID(other *Attempt) bool {
@@ -67,9 +63,7 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 	} else if c.Purpose != Rejected && c.Outcome == Invalid {
 		r.Add(Violation, "1.accepted", "%v", c)
 	}
-	if held := e.waited(c, (*Fault).partsStock); c.responded() && held > min(2*c.Deadline, longPartition) {
-		r.Add(Violation, "1.held-up", "accepted after %v behind a partition: %v", held, c)
-	}
+	// An undated request's deadline counts from its arrival, which a partition delays and a pause doesn't.
 	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && held > 2*c.Deadline {
 		r.Add(Violation, "1.held-up", "predicted after %v at a frozen gateway: %v", held, c)
 	}

@@ -266,7 +266,7 @@ var plants = []struct {
 	{"1.one-response", func(e *Evidence) {
 		e.Attempts[9].Generated, e.Attempts[5000].ID, e.Attempts[5000].Purpose = true, 9, SentBack
 	}},
-	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted) }},
+	{"", func(e *Evidence) { e.holdUp(Predicted) }},
 	{"1.model-version", func(e *Evidence) { e.Attempts[9].Misnamed = true }},
 	{"1.rejected", func(e *Evidence) { e.reject(Invalid, "invalid") }},
 	{"1.rejected", func(e *Evidence) { e.reject(DeadlineExceeded, "") }},
@@ -368,11 +368,8 @@ var plants = []struct {
 	{"4.cut", func(e *Evidence) { e.cut(); e.Ledger[0].Ended = 16 * time.Second }},
 	{"1.one-response", func(e *Evidence) { e.whileOpen(8 * time.Second) }},
 	{"", func(e *Evidence) { e.whileOpen(6 * time.Second) }},
-	{"1.held-up", func(e *Evidence) {
-		e.holdUp(Predicted)
-		e.Faults[0].Until, e.Attempts[500].Ended, e.Attempts[500].Deadline = 3*time.Second, 3*time.Second, 200*time.Millisecond
-	}},
-	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[500].Deadline = 10 * time.Second }},
+	{"1.one-response", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[501].ID = e.Attempts[500].ID }},
+	{"1.one-response", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Attempts[501].ID = e.Attempts[500].ID }},
 	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
 	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},
 	{"1.unavailable", func(e *Evidence) {

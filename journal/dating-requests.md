@@ -1,0 +1,83 @@
+# Each stock request gets a proved time of sending
+
+**The problem.** A copy of an ID that waits for long enough arrives after the registrars have forgotten the ID, and gets a second response. They kept an ID for 8 s, so a request had to be shown to be under 3 s old.
+Stock requests carry no time, so the gateway guessed one: from silences, TCP's counters, a socket filter, the order of a client's frames and its user agent. A connection that looked suspect was *spoiled*, and closed.
+
+**How we knew that it was wrong.** Each guess failed in both directions.
+
+| case | what happened |
+| --- | --- |
+| A grpc-js client stood still for 2.2 s | 5 of its next 10 queries were `unavailable` |
+| grpcio before 1.68 was idle for 2 s | about half of its queries were `unavailable` ([idle-grpcio.md](idle-grpcio.md)) |
+| The supplied HAProxy file was paused for 9 s | one ID got two predictions |
+| A TCP proxy held up curl's or httpx's request by HTTP/2 | two predictions, since such clients were excused their silence |
+| The gateway paused for 0.4 s with a long query open | that connection refused everything until the query had ended |
+
+A client that doesn't read and a proxy that stands still send the same bytes at the same times. With 3 s, no rule can serve the one and refuse the other. Now that IDs are remembered for over a minute, neither has to be refused.
+
+## The invariant
+
+**Every request gets a time before which it can't have been sent. The registrars remember that far back, or it is `unavailable`.** The time comes from cause and effect alone.
+
+| source | proof | cost |
+| --- | --- | --- |
+| A new connection | its wait in the listen queue, and the resends of our half of TCP's handshake | two system calls, as before |
+| HTTP/1.1 | a request follows the one before it, unless it has been pipelined and is here already | an idle connection is closed after 45 s, not 2 minutes, and a query of over 5 s closes its own |
+| HTTP/2 | a ping is answered after all that was written before it was sent. It carries that time, so none needs remembering | one ping a second on an idle connection, where there were four. A client that may have met our limits gets up to three more in 100 ms |
+| A date | the caller's clock, less the 1 s that it may be ahead | a shed query whose body may have a date is decoded first |
+| Our own pause | for 1 s after it, a request on any connection may be from its start | nothing, unless the pause was longer than the registrars' memory |
+
+A connection keeps two times and a few counters, about 100 bytes. It no longer has a timer of its own, or a socket filter.
+
+## The options
+
+**Three resets.** The first proposal was to count an undated request as new, and to reset a connection whose peer had been out of reach for 20 s, that we hadn't read to its end for 20 s, or whose ping had waited for 40 s.
+It was not built. An independent check tried it on sockets, and found second responses that the old code didn't give:
+
+| hole | how it was shown | what the design does |
+| --- | --- | --- |
+| On a reset or a close, a client sends its request again, and it looks new | curl does so, and doesn't after a 503. grpc-go does for calls that it had queued | it refuses on the old connection. It closes an idle one only if the socket is empty |
+| A path that loses only large packets passes every keep-alive | a request arrived after 106.5 s on a connection that looked well | no keep-alive is taken as proof |
+| Waits add up, and none trips its own timer | a partition of 15 s delivered at 26.7 s. With a pause and a slow body, that makes 72 s | one time is judged, and not each wait |
+| A ping's answer overtakes what waits in the client for our window or a stream | by reading the libraries | see below |
+| Closing connections when a majority of registrars has lost its memory is 5 s short, and a paused gateway misses the event | by reading | no event is needed: their times are too old |
+| In a suspended host, no 20 s pass | by reading | the times are from before the sleep, and are moved back by it |
+| Timers that start at `accept` miss the listen queue, and the kernel hands over the bytes of a socket that it has timed out | 25 s in the queue looked like 0 | a connection's birth is its first time |
+| A request waits with the last packet of TCP's handshake | a cut of 35 s delivered it at 54.5 s | the resends count |
+
+**Dates alone.** They are exact and cheap, but no stock client sends one unasked.
+
+**Closing every HTTP/1.1 connection after 10 s** would make its birth the only time that is needed, and cover any pipelining. It costs a TLS handshake for every few hundred queries, so it was not built.
+
+## Holes in this design, and their answers
+
+A second check read the design itself.
+
+- *A ping's answer overtakes the client's own queue.* So a connection has two times. Any answer moves the one for what was *written*. The one for what was *sent* moves only after two spans in a row, from one answer to the next, in which the client can't have met a limit of ours.
+  One span isn't enough, since room that we give just before a ping is used after its answer. A date stands in for the second time, and never for the first, since the caller's clock may be wrong.
+- *TCP holds a client back too,* in a partition or our pause. A span of over 0.4 s with over 16 KB proves nothing, and nor do the next 250 ms. A lone call is spared, or a client that reads only during its calls would never get a proof.
+- *The idle close could beat the read after a pause,* and curl would replay. So the socket is asked whether it is empty.
+- *Forty unanswered pings would be 4 s on a busy connection.* Only those of the sweeps count, so our own pause adds none.
+- *Behind a balancer that speaks HTTP, the time is always fresh.* So any undated request counts as 3 s old at least, and a registrar's vote counts only with a whole memory while a majority has one.
+
+The check advised closing idle connections from before a majority's loss of memory, to spare each one `unavailable`. We don't: the close lets curl replay a copy that is held up on that connection.
+
+## Wrong guesses
+
+- We first kept one ping under way. A client that reads every 30 s then answers one that is 30 s old, and its next request counts as 60 s old. So pings go every second, answered or not.
+- We first began a span at each ping. In a starved gateway every such span is empty, since the client's backlog falls between an answer and the next ping.
+- Without spoiled connections, a request that had waited out our pause got a prediction many deadlines late: the kernel gives merged segments the newest stamp. Bytes that come by HTTP/2 in a pause now arrive at its start.
+
+## What is left
+
+- A caller that keeps our limits full for a minute gets `unavailable` for undated IDs, though its own queue may be short. Before, it was served, and a copy in its queue could be answered twice.
+- A queue in an HTTP/1.1 pool that takes over 1 s to drain, after a pause of about a minute, passes for new. Before, that took 250 ms and a pause of 3 s.
+- So does a pipelined request that we never see waiting, after three partitions in a row that each begin within a round trip of the last one's end.
+- A request that waits for its connection to open, as in a listen queue that overflows, leaves no trace. It is covered for 50 s, like any other undated copy.
+
+**Tests.** `TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError` has the whole rule at the real limits. `httploop/earliest_test.go` has each proof at short ones.
+
+## A panic on waking
+
+After a pause the gateway takes its listen queue as bare descriptors. One whose caller had reset it had no peer's address, and naming its sender panicked. HAProxy's health checks end so. Such a descriptor is now closed (`TestCallersThatResetDuringAPauseAreSkipped`).
+The other uses of a peer's address get it from `accept` itself, which always has one.
