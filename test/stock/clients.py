@@ -23,6 +23,12 @@ class Query:
     shopper: int
     products: list[int]
     timeout_us: int = 5_000_000
+    sent_at_us: int | None = None
+
+    @property
+    def date(self) -> dict[str, int]:
+        """Its parameters, but for the deadline."""
+        return {} if self.sent_at_us is None else {"sent_at": self.sent_at_us}
 
 
 class RefusedError(Exception):
@@ -43,7 +49,9 @@ def triton_inputs(module: ModuleType, query: Query, **encoding: bool) -> list[An
 def triton_infer(module: ModuleType, address: str, query: Query, inputs: list[Any], **options: object) -> list[float]:
     with module.InferenceServerClient(address) as client:
         try:
-            result = client.infer(MODEL, inputs, request_id=query.id, timeout=query.timeout_us, **options)
+            result = client.infer(
+                MODEL, inputs, request_id=query.id, timeout=query.timeout_us, parameters=query.date, **options
+            )
         except InferenceServerException as error:
             raise RefusedError(f"{error.status()} {error.message()}") from error
         return list(result.as_numpy("scores").tolist())
@@ -70,7 +78,7 @@ def triton_stream(dispatcher: dict[str, str], query: Query) -> list[float]:
     with triton_grpc.InferenceServerClient(dispatcher["grpc"]) as client:
         client.start_stream(lambda result, error: ended.put((result, error)))
         inputs = triton_inputs(triton_grpc, query)
-        client.async_stream_infer(MODEL, inputs, request_id=query.id, timeout=query.timeout_us)
+        client.async_stream_infer(MODEL, inputs, request_id=query.id, timeout=query.timeout_us, parameters=query.date)
         result, error = ended.get(timeout=30)
     if error:
         raise RefusedError(error.message())
@@ -88,7 +96,7 @@ def plain_inputs(query: Query, data: Callable[[list[int]], dict[str, object]]) -
 
 def curl(dispatcher: dict[str, str], query: Query) -> list[float]:
     inputs = plain_inputs(query, lambda values: {"data": values})
-    body = {"id": query.id, "parameters": {"timeout": query.timeout_us}, "inputs": inputs}
+    body = {"id": query.id, "parameters": {"timeout": query.timeout_us} | query.date, "inputs": inputs}
     url = f"http://{dispatcher['http']}/v2/models/{MODEL}/infer"
     output = run(["curl", "--silent", "--write-out", "%{http_code}", "--data", "@-", url], body).stdout
     response, status = json.loads(output[:-3]), output[-3:]
@@ -99,7 +107,7 @@ def curl(dispatcher: dict[str, str], query: Query) -> list[float]:
 
 def grpcurl(dispatcher: dict[str, str], query: Query) -> list[float]:
     inputs = plain_inputs(query, lambda values: {"contents": {"uint64_contents": values}})
-    parameters = {"timeout": {"int64_param": query.timeout_us}}
+    parameters = {name: {"int64_param": n} for name, n in ({"timeout": query.timeout_us} | query.date).items()}
     body = {"model_name": MODEL, "id": query.id, "parameters": parameters, "inputs": inputs}
     done = run(["grpcurl", "-plaintext", "-d", "@", dispatcher["grpc"], f"{SERVICE}/ModelInfer"], body)
     if done.returncode:
@@ -108,12 +116,13 @@ def grpcurl(dispatcher: dict[str, str], query: Query) -> list[float]:
     return list(np.array(json.loads(done.stdout)["outputs"][0]["contents"]["fp32Contents"], np.float32).tolist())
 
 
-HTTP = {"overloaded": "429", "deadline exceeded": "504", "duplicate ID": "409", "invalid": "400"}
+HTTP = {"overloaded": "429", "deadline exceeded": "504", "duplicate ID": "409", "invalid": "400", "unavailable": "503"}
 TRITON_GRPC = {
     "overloaded": "RESOURCE_EXHAUSTED",
     "deadline exceeded": "DEADLINE_EXCEEDED",
     "duplicate ID": "ALREADY_EXISTS",
     "invalid": "INVALID_ARGUMENT",
+    "unavailable": "UNAVAILABLE",
 }
 GRPCURL = {failure: code.title().replace("_", "") for failure, code in TRITON_GRPC.items()}
 

@@ -93,6 +93,17 @@ class Serving(Cluster):
                 with self.subTest(client.__name__, again=again.__name__):
                     self.expect(again, query, "duplicate ID", self.refusal(again, query))
 
+    def test_a_dated_query_is_remembered_or_unavailable(self) -> None:
+        for client in CLIENTS:
+            with self.subTest(client.__name__):
+                query = fresh()
+                for seconds_ago in (70, -70):
+                    query.sent_at_us = time.time_ns() // 1000 - seconds_ago * 1_000_000
+                    self.expect(client, query, "unavailable", self.refusal(client, query))
+                query.sent_at_us = time.time_ns() // 1000
+                self.assertEqual(client(self.first, query), [score(query.shopper, p) for p in query.products])
+                self.expect(client, query, "duplicate ID", self.refusal(client, query))
+
     def test_too_many_products(self) -> None:
         for client in CLIENTS:
             with self.subTest(client.__name__):
