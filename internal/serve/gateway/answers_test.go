@@ -308,7 +308,7 @@ func TestACallerThatReadsItsAnswerLateIsServedAgain(t *testing.T) {
 
 func TestEveryBackendIsToldOfTheSilenceBeforeARequest(t *testing.T) {
 	t.Parallel()
-	const silence = 700 * time.Millisecond
+	const silence = heldFor
 	p, d := beforeAPadder(t, 12)
 	conn := dial(t, d.HTTP)
 	time.Sleep(silence)

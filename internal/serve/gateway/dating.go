@@ -13,8 +13,9 @@ import (
 // back, or the query is unavailable. So however long a copy has waited, it gets no second response.
 //
 // The time is the earliest of three: the one that its connection proves (httploop.Earliest), the date that its caller gives,
-// and the start of a pause from which this process has just woken. Safety rests on no reset, since on a reset clients send their
-// requests again, and those look new. journal/dating-requests.md has the cases.
+// and the start of a pause from which this process has just woken. An undated request also counts as
+// registrar.LeastCover old at least. Safety rests on no reset, since on a reset clients send their requests again, and those look new.
+// journal/dating-requests.md has the cases.
 
 const (
 	// sentAtHeader dates a REST request or a unary call, as the parameter "sent_at" dates any query.

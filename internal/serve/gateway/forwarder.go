@@ -58,7 +58,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.shedder.margin(q.Deadline), q.Deadline)
 	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)
 	if !dated {
-		q.Sent = f.pauses.earliest(q.Sent)
+		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))
 	}
 	switch tooOld := now-q.Sent > registrar.MaxAge; {
 	case q.Returned():

@@ -116,6 +116,13 @@ func TestARequestIsAsOldAsItsWaitForAPausedGateway(t *testing.T) {
 	atOnce(t, cases)
 }
 
+// It may have waited in a balancer, where no connection of ours can see it.
+func TestAnUndatedRequestIsNeverTakenForANewOne(t *testing.T) {
+	backend, d := beforeAPadder(t, 4)
+	byHTTP1(dial(t, d.HTTP), "")("a")
+	backend.expectAge(t, 3*time.Second)
+}
+
 // grpc-js answers no ping while its event loop is busy, and then writes its request before it reads.
 func TestAClientThatHasStoodStillIsServed(t *testing.T) {
 	t.Parallel()
