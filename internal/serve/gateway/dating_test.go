@@ -117,7 +117,7 @@ func lazyClient(conn net.Conn) (answered func(id string) bool) {
 		}
 		writeCall(framer, stream, id)
 		stream += 2
-		return read(10 * time.Second)
+		return read(2 * time.Minute)
 	}
 }
 

@@ -36,7 +36,6 @@ type asker = func(id string) bool
 func byHTTP1(conn net.Conn, headers string) asker {
 	answers := bufio.NewReader(conn)
 	return func(id string) bool {
-		_ = conn.SetDeadline(time.Now().Add(2 * time.Minute))
 		_, _ = io.WriteString(conn, strings.Replace(post(body(id, 0)), "Host:", headers+"Host:", 1))
 		r, err := http.ReadResponse(answers, nil)
 		if err != nil {

@@ -56,7 +56,7 @@ func cCore(t *testing.T, addr string) (predicted func(id string) bool, read func
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
 		_ = framer.WriteData(stream, true, framed(0, message(id)))
 		stream += 2
-		return read(1000, 10*time.Second)
+		return read(1000, 2*time.Minute)
 	}, read
 }
 

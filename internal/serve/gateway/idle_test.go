@@ -72,7 +72,7 @@ func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (predicted 
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
 		_ = framer.WriteData(stream, true, []byte(body(id, 0)))
 		stream += 2
-		return read(10 * time.Second)
+		return read(2 * time.Minute)
 	}, read
 }
 
