@@ -25,12 +25,16 @@ func TestAProxyHoldsAnIDWhileItsAnswerWaitsForItsReader(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
-	_, grpc := readyProxy(t, c)
+	rest, grpc := readyProxy(t, c)
+	conn := askAndLeaveInTheKernel(t, rest, "b", 0)
 	rudeClient(t, grpc)(pb.GRPCInferenceService_ModelInfer_FullMethodName, framed(0, message("a")), true)
 	time.Sleep(time.Second)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
 	time.Sleep(7700 * time.Millisecond)
 	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 409, "duplicate")
+	if code, text := readAnswer(t, conn); code != http.StatusOK { // it would have been dropped, had its hold lapsed
+		t.Errorf("got %d %.100s", code, text)
+	}
 }
 
 func readyProxy(t *testing.T, c *tiny.Cluster) (rest, grpc string) {
@@ -100,7 +104,7 @@ func TestAnAnswerWhoseHoldLapsesAsItWaitsIsDropped(t *testing.T) {
 	for _, r := range c.Registrars {
 		r.Kill()
 	}
-	time.Sleep(registrar.Keep)
+	time.Sleep(registrar.Window + 3*time.Second)
 	for i, conn := range inKernel {
 		if r, err := http.ReadResponse(bufio.NewReader(io.MultiReader(strings.NewReader("H"), conn)), nil); err == nil {
 			if _, err := io.ReadAll(r.Body); err == nil && r.StatusCode == http.StatusOK {
@@ -137,7 +141,10 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 		}
 	}
 	time.Sleep(9 * time.Second)
-	for id := range conns {
+	for id, conn := range conns {
 		expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
+		if rest, err := io.ReadAll(conn); err != nil || !strings.Contains(string(rest), "outputs") {
+			t.Errorf("%s: its answer has been dropped: %v", id, err)
+		}
 	}
 }

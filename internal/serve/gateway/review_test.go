@@ -21,7 +21,7 @@ func afterSleep(t time.Time, length time.Duration) time.Time {
 func TestTheWallClockShowsASleepThatOutlastsAnAnswersHold(t *testing.T) {
 	then := time.Now()
 	j := &Job{arrived: then, standsFor: registrar.Window}
-	for length, want := range map[time.Duration]bool{-time.Hour: false, time.Second: false, registrar.Keep: true} {
+	for length, want := range map[time.Duration]bool{-time.Hour: false, time.Second: false, registrar.Window + time.Second: true} {
 		if now := afterSleep(then, length); now.Sub(then) != 0 || j.lapsed(then, now) != want {
 			t.Errorf("after %v by the wall clock, and %v by the other, it has lapsed: %v", length, now.Sub(then), !want)
 		}
