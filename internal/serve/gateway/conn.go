@@ -103,6 +103,9 @@ func (f *front) adopt(c *conn) {
 	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveEvery, Interval: keepAliveEvery})
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
+	if f.g.divertProbe(ctx, c) {
+		return
+	}
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1 = !isGRPC && alpn != "h2"
 		c.front, c.served = f, f.server.Serve(raw, !c.http1, time.Since(opened), c)

@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -48,6 +49,8 @@ type Options struct {
 	Version     string // of this program
 	// NotReadyFor is how long Stop goes on serving after it has turned not ready, if anything has been asking.
 	NotReadyFor time.Duration
+	// TakeProbe, if set, is given each connection that brings a health probe without TLS to a port with TLS.
+	TakeProbe func(net.Conn)
 }
 
 // Hooks are optional. The functions are called on the loop.
