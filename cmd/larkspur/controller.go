@@ -103,6 +103,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if c.Cloud != "" {
 			opts.Provider = provider.NewClient(loop, c.Cloud)
 		} else if c.EC2Cluster != "" {
+			opts.NewTag = new(c.ec2Options()).TagsByName()
 			opts.Provider, err = ec2.New(calls, loop, c.ec2Options())
 			if err != nil {
 				return running{}, err

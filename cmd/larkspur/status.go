@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
@@ -34,6 +35,12 @@ func showStatus(t table, s telemetry.Status) {
 	}
 	t.row("version\t%d (%.12s), policy %s, led by %s in term %d", s.Version, s.Hash, s.Policy, s.Controller.Name, s.Controller.Term)
 	t.row("spend\t$%.2f an hour, of a budget of $%.2f; the cloud bills at most $%.2f", s.CommittedUSD, s.BudgetUSD, s.LedgerUSD)
+	if left := s.CountsInSeconds; left != nil && *left > 0 {
+		t.row("renting\twaits %v more, until the cloud must have listed every machine from before the founding, the restore or the restart. "+
+			"Until then the bill may be higher", time.Duration(*left)*time.Second)
+	} else if left != nil {
+		t.row("renting\twaits for the cloud to give one whole listing of its machines. Until then the bill may be higher")
+	}
 	if s.PredecessorsUSD > 0 {
 		t.row("other clusters\t$%.2f an hour of the budget goes to machines that cluster %s left under this one's tag. "+
 			"Restore its backup, or end them", s.PredecessorsUSD, strings.Join(s.Predecessors, ", "))

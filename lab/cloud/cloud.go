@@ -88,7 +88,6 @@ type Cloud struct {
 	rents, releases Bucket
 
 	answers map[requestKey]Entry
-	claimed map[string]bool // the clusters for which a request has been answered
 	// firstRequest is the first that launched anything. It is nil in a ledger that an earlier release began.
 	firstRequest *provider.Request
 	// request and membership are those of the latest answer, whose rents follow it in the ledger.
@@ -108,7 +107,7 @@ func New(env node.Env, opts Options) (*Cloud, error) {
 		env: env, opts: opts,
 		leases: map[string]*lease{}, live: map[string]*lease{}, timed: map[string]*lease{},
 		counts: map[string]int{}, prices: map[string]catalog.Money{}, soldOut: map[string]time.Duration{},
-		spotPrices: map[string]catalog.Money{}, answers: map[requestKey]Entry{}, claimed: map[string]bool{},
+		spotPrices: map[string]catalog.Money{}, answers: map[requestKey]Entry{},
 		dark: map[string]time.Duration{},
 	}
 	if opts.Habits != nil {
@@ -250,7 +249,6 @@ func (c *Cloud) apply(e Entry) {
 		c.spotPrices[e.Type] = e.Price
 	case Answered:
 		c.answers[requestKey{e.Cluster, e.Request.Token}] = e
-		c.claimed[e.Cluster] = true
 		c.request, c.membership = e.Request, &e.Request.Membership
 	case Fenced:
 		c.membership = cmp.Or(e.Membership, c.membership)

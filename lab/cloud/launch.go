@@ -15,7 +15,7 @@ type requestKey struct{ cluster, token string }
 // launch returns the outcome that a request's token has, after deciding it if the token is new.
 func (c *Cloud) launch(call *provider.Call, withdraw bool) (provider.Outcome, error) {
 	r, now, plain := new(call.Request), c.opts.Clock(), c.opts.Habits == nil
-	r.First = false // the ledger's format has no place for it, so any request takes the first token
+	r.First = false // the ledger has never held it
 	key := requestKey{call.Cluster, r.Token}
 	if _, answered := c.answers[key]; !answered {
 		expires := node.Never
@@ -23,9 +23,7 @@ func (c *Cloud) launch(call *provider.Call, withdraw bool) (provider.Outcome, er
 			expires = call.Expires
 		}
 		entries := []Entry{{Event: Answered, Cluster: call.Cluster, Request: r, Refusal: provider.ErrWithdrawn}}
-		if call.Request.First && c.claimed[call.Cluster] {
-			entries[0].Refusal = provider.ErrTokenReused
-		} else if !withdraw || !plain {
+		if !withdraw || !plain {
 			entries = c.fill(call.Cluster, r, now)
 		}
 		if err := c.writeBy(expires, entries); err != nil {

@@ -60,14 +60,3 @@ func TestALaunchThatHasExpiredIsNeverWritten(t *testing.T) {
 	_, err = c.launch(&provider.Call{Request: l.request("late"), Expires: time.Second}, false)
 	l.equal([]any{err, store.begun}, []any{ErrExpired, before})
 }
-
-// The last release calls a ledger with a field that it doesn't know damaged.
-func TestAFirstRequestLeavesNoNewFieldInTheLedger(t *testing.T) {
-	l := newLabWith(t, &Habits{ListLag: time.Minute})
-	first, second := l.request("a"), l.request("b")
-	first.First, second.First = true, true
-	l.mustLaunch(first)
-	l.equal(l.store.Entries[0].Request.First, false)
-	l.restart()
-	l.equal([]any{len(l.mustLaunch(first).Instances), l.mustLaunch(second).Refusal}, []any{1, provider.ErrTokenReused})
-}

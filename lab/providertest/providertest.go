@@ -45,7 +45,6 @@ func Run(t *testing.T, newCloud func(*testing.T) Cloud) {
 	for name, test := range map[string]func(*caller){
 		"a repeated request launches nothing more": repeats,
 		"a token belongs to one request":           tokenReuse,
-		"only one request is the first":            firstRequest,
 		"a partial fill is final":                  partialFill,
 		"a launch above the cap is refused":        priceCap,
 		"an unknown type is refused":               unknownType,
@@ -79,17 +78,6 @@ func tokenReuse(c *caller) {
 	_, err := answered(c, func(done func(provider.Outcome, error)) { c.Provider.Launch(c.request("a", 2), node.Never, done) })
 	c.expect(errors.Is(err, provider.ErrTokenReused), "the second request ended with %v", err)
 	c.expectRunning("a-0")
-}
-
-func firstRequest(c *caller) {
-	r, second, neighbors := c.request("a", 1), c.request("b", 1), c.request("c", 1)
-	r.First, second.First, neighbors.First = true, true, true
-	first := c.launch(c.Provider, r)
-	out, err := answered(c, func(done func(provider.Outcome, error)) { c.Provider.Launch(second, node.Never, done) })
-	c.expect(errors.Is(err, provider.ErrTokenReused) || out.Refusal == provider.ErrTokenReused, "the second ended with %+v and %v", out, err)
-	c.expectSame(c.launch(c.Provider, r), first)
-	c.launch(c.Neighbor, neighbors)
-	c.expectRunning("a-0", "c-0")
 }
 
 func partialFill(c *caller) {

@@ -16,6 +16,9 @@ type Status struct {
 	// CommittedUSD is the price of every machine in the saved pool. LedgerUSD is the most that the cloud can be billing.
 	CommittedUSD float64 `json:"usd_per_hour"`
 	LedgerUSD    float64 `json:"ledger_usd_per_hour"`
+	// CountsInSeconds is set while nothing may be rented, because LedgerUSD may lack machines that the cloud doesn't list yet.
+	// It is the time until a listing must show them all. At 0, the leader waits for the cloud to answer.
+	CountsInSeconds *float64 `json:"counts_in_seconds,omitempty"`
 	// PredecessorsUSD is the part of that which is for machines that the clusters in Predecessors left under this one's tag.
 	PredecessorsUSD float64  `json:"predecessors_usd_per_hour,omitempty"`
 	Predecessors    []string `json:"predecessors,omitempty"`

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -54,13 +55,16 @@ func restoresWhole(t *testing.T, backup, log string, version uint64) {
 		}
 	}
 	state, v := held(fromBackup)
-	if same, _ := held(fromLog); !reflect.DeepEqual(state, same) || v.Budget != 17*catalog.Dollar || v.Machines != 1 {
+	if same, _ := held(fromLog); !reflect.DeepEqual(state, same) || v.Budget != 17*catalog.Dollar {
 		t.Errorf("the backup gave\n%v\nand the log of the same run\n%v", state, same)
 	}
 	var old map[string]any
 	must(0, json.Unmarshal(must(readBackup(backup)).State, &old))
+	var opened map[string]any // a restore leaves the pool to the cloud's listings
+	snapshot, _, err := controller.Replay(new(consensus.Found(1, 1, must(readBackup(backup)).State)))
+	must(0, errors.Join(err, json.Unmarshal(snapshot, &opened)))
 	settings := func(state map[string]any) any { return state["config"].(map[string]any)["settings"] }
-	if !reflect.DeepEqual(settings(state), settings(old)) || !reflect.DeepEqual(state["machines"], old["machines"]) {
+	if !reflect.DeepEqual(settings(state), settings(old)) || !reflect.DeepEqual(opened["machines"], old["machines"]) {
 		t.Errorf("the backup holds\n%v\nand the restored state is\n%v", old, state)
 	}
 }

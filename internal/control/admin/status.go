@@ -2,6 +2,7 @@ package admin
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"larkspur/internal/base/telemetry"
@@ -23,7 +24,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 	status := telemetry.Status{
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
-		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: c.CutPending(),
+		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: c.CutPending() || (c.Rebuilding && live.LedgerRate > c.Version.Budget),
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
 		DemandQPS: c.Settings.DemandQPS, AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,
@@ -32,6 +33,9 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		Models:  s.models(),
 		Tenants: s.meter.Tenants(c.Settings.Tenants),
 		Recent:  s.meter.Recent(), Registrars: s.meter.Registrars(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
+	}
+	if left := live.CountsIn; left != nil {
+		status.CountsInSeconds = new(math.Ceil(left.Seconds()))
 	}
 	for _, d := range c.Membership.Dispatchers {
 		status.Dispatchers = append(status.Dispatchers,

@@ -27,7 +27,7 @@ func TestARestoredClusterRentsNothingUntilTheListingsHaveCaughtUp(t *testing.T) 
 	r.RunFor(20 * time.Second)
 	r.leader().member.Yield()
 	r.await("the largest pool", 3*time.Minute, func() bool { return r.steady() && r.billed == 30*catalog.Dollar })
-	r.await("the end of the wait, for every later leader", 45*time.Second, func() bool { return !r.leader().Config().Uncounted })
+	r.await("the end of the wait, for every later leader", 45*time.Second, func() bool { return !r.leader().Config().Rebuilding })
 }
 
 func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
@@ -42,10 +42,19 @@ func TestAnotherClustersInstancesUnderTheSameTagAreLeftAlone(t *testing.T) {
 	r.expect(r.live["theirs"] != "" && r.leader().Status().LedgerRate == r.latest().Spend, "it was taken for an orphan")
 }
 
+// renumber turns a snapshot into a restored one under a version, which no witness has added to.
+func renumber(data []byte, version uint64) ([]byte, error) {
+	s, err := open(data)
+	if err == nil {
+		err = s.renumber(version, version)
+	}
+	return s.Snapshot(), err
+}
+
 func (r *rig) restoreFrom(backup []byte) {
 	r.killControllers()
 	const version = 1 << 40
-	restored, err := Renumber(backup, version)
+	restored, err := renumber(backup, version)
 	r.must(err)
 	r.disks = [3]consensus.MemoryDisk{}
 	r.must(r.disks[0].Save(consensus.Found(3, version, restored)))

@@ -91,7 +91,7 @@ type stake struct {
 
 // stakes returns every version's stake in a draft.
 func (l *leader) stakes(d *draft) (all []*stake) {
-	s, budget, spent, now := d.settings(), d.spendable(), d.spendByTag(nil), l.env.Now()
+	s, budget, spent := d.settings(), d.spendable(), d.spendByTag(nil)
 	kept, up := map[string]tally{}, map[string]tally{} // by type
 	d.eachGroup(func(m Machine, n int, price catalog.Money) {
 		if m.inPool() && !m.leaving() {
@@ -115,9 +115,9 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 				k.each = least(k.each, (last.price+money(last.count-1))/money(last.count))
 			}
 			room := stock{Serving: has.count}.room(&t, budget)
-			if !l.rents(s, t.Name) || l.account.scarce(t.Name, now) || l.account.refusedLately(t.Name, now) || limit == 0 {
+			if supply := l.ledger.Supply(t.Name); !l.rents(s, t.Name) || supply.Scarce || supply.Lately || limit == 0 {
 				room = 0
-			} else if l.account.lastRefused(t.Name) {
+			} else if supply.Refused {
 				room = min(room, 1) // so that the others give up no more than it takes to find out
 			}
 			if room > 0 {

@@ -2,13 +2,10 @@ package controller
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"slices"
-	"strings"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/oldformat"
 )
 
 // Replay returns the snapshot and the version that a controller's log leads to. On the way it verifies the hash chain.
@@ -28,25 +25,23 @@ func replay(log *consensus.State) (*state, error) {
 	return &a.state, a.err
 }
 
-// checkAlone is consensus.Options.CheckAlone. Nothing in such a log repeats the first budget, so the settings have to.
+// checkAlone is consensus.Options.CheckAlone.
 func (c *Controller) checkAlone(log *consensus.State) error {
 	s, err := replay(log)
-	budget := s.Settings.Budget
-	if err != nil || s.Version.Number == 0 || (c.opts.NoInitial == nil && budget == c.opts.Initial.Budget) ||
-		slices.ContainsFunc(s.history, func(v Version) bool { return setsBudget(v.Reason, budget) }) {
+	if err != nil || s.Version.Number == 0 {
 		return err
 	}
-	return cmp.Or(c.opts.NoInitial, fmt.Errorf("the log has a budget of $%v an hour and the settings $%v, and no saved reason says why. "+
-		"A log of format 1 has no checksums, so it may be damaged. If its budget is right, put that in the settings, and otherwise restore a backup",
-		budget.USD(), c.opts.Initial.Budget.USD()))
+	var reasons []string
+	for _, v := range s.history {
+		reasons = append(reasons, v.Reason)
+	}
+	if c.opts.NoInitial != nil && oldformat.CheckLoneBudget(s.Settings.Budget, -1, reasons) != nil {
+		return c.opts.NoInitial
+	}
+	return oldformat.CheckLoneBudget(s.Settings.Budget, c.opts.Initial.Budget, reasons)
 }
 
-func setsBudget(reason string, budget catalog.Money) bool {
-	return strings.Contains(reason, fmt.Sprintf("budget set to $%.2f ", budget.USD()))
-}
-
-// auditor is a state that is replayed to be checked. A log of format 1 has neither checksums nor a chain to verify, but
-// it says some things twice, the budget among them. For a lone controller, that and checkAlone are the only checks.
+// auditor is a state that is replayed to be checked. A log of format 1 is unverified, since it has no checksums.
 type auditor struct {
 	state
 	unverified bool
@@ -57,15 +52,8 @@ func (a *auditor) fail(err error) { a.err = cmp.Or(a.err, err) }
 
 // Apply implements consensus.StateMachine.
 func (a *auditor) Apply(command []byte) any {
-	var ch change
-	if v := a.Version; a.unverified && json.Unmarshal(command, &ch) == nil {
-		if ch.Base > v.Number {
-			a.fail(fmt.Errorf("the versions between %d and %d are missing", v.Number, ch.Base+1))
-		}
-		if s := ch.Settings; s != nil && v.Number > 0 && ch.Base == v.Number && (s.Budget != v.Budget || strings.Contains(ch.Reason, "budget set to")) &&
-			!setsBudget(ch.Reason, s.Budget) {
-			a.fail(fmt.Errorf("version %d has a budget of $%v, and its reason is %q", v.Number+1, s.Budget.USD(), ch.Reason))
-		}
+	if a.unverified {
+		a.fail(oldformat.CheckChange(command, a.Version.Number, a.Version.Budget))
 	}
 	return a.state.Apply(command)
 }

@@ -105,12 +105,12 @@ func (l *leader) typesInUse(c *Config) map[string]bool {
 // rents reports whether machines of a type may be rented at all, whether or not the cloud has any just now.
 func (l *leader) rents(s *Settings, machineType string) bool {
 	t := s.Catalog.Type(machineType)
-	return t != nil && (!s.RealModel || !s.simulates(machineType)) && !slices.Contains(s.Retiring, machineType) && l.account.sells(t)
+	return t != nil && (!s.RealModel || !s.simulates(machineType)) && !slices.Contains(s.Retiring, machineType) && l.sells(t)
 }
 
 // dropRetired takes the retiring types that have no machines left out of the catalog.
 func (l *leader) dropRetired(d *draft) {
-	if len(d.settings().Retiring) == 0 {
+	if len(d.settings().Retiring) == 0 || l.awaitsMachines() {
 		return
 	}
 	inUse := l.typesInUse(d.base)

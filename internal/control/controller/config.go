@@ -8,6 +8,8 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/control/ledger"
+	"larkspur/internal/control/limits"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/reserve"
@@ -124,15 +126,14 @@ type Config struct {
 	// Retired names the dispatchers that were removed. One that reports joins again.
 	Retired []string `json:"retired,omitempty"`
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
-	// Uncounted is set by a restore, until the leader knows what the cloud already runs.
-	Uncounted    bool         `json:"uncounted,omitempty"`
-	Predecessors Predecessors `json:"predecessors,omitzero"`
-	// Doubted is the epoch of a roll call that couldn't rule out lost versions, until the listings must have shown their machines.
-	Doubted uint64 `json:"doubted,omitempty"`
-	// Claim is set by a founding, until the cloud has said whether another cluster came before. See claim.go.
-	Claim Claim `json:"claim,omitempty"`
-	// Newcomers names the dispatchers that may not witness a launch yet. See witness.go.
-	Newcomers []string `json:"newcomers,omitempty"`
+	// CountedEpoch is the latest epoch in which the cloud was counted. See Counted.
+	CountedEpoch uint64 `json:"counted_epoch,omitempty"`
+	// Rebuilding is set by a restore, until the pool has taken in all that the cloud runs. See rebuild.go.
+	Rebuilding bool `json:"uncounted,omitempty"`
+	// CutUnmet says, for as long, that the backup had a pending cut.
+	CutUnmet     bool                `json:"cut_unmet,omitempty"`
+	Predecessors ledger.Predecessors `json:"predecessors,omitzero"`
+	Limits       limits.Limits       `json:"limits,omitzero"`
 	// Requests are those whose outcome isn't saved yet, oldest first. See requests.go.
 	Requests []provider.Request `json:"requests,omitempty"`
 

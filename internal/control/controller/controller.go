@@ -1,7 +1,7 @@
 // Package controller is the controller role: the versioned configuration, and the leader that keeps the pool true to it.
 //
 // The leader works in rounds (leader.go). It notes what happened to each machine (stage_*.go), chooses what to rent and to
-// drop (moves.go), rates what is healthy (rating.go), and saves all that before it calls the cloud (account.go).
+// drop (moves.go), rates what is healthy (rating.go), and saves all that before it calls the cloud (package ledger).
 //
 // These words recur:
 //
@@ -34,6 +34,9 @@ type Options struct {
 	Consensus consensus.Options
 	// Provider rents the machines. Without one, the cluster runs on the operator's own.
 	Provider provider.Provider
+	// NewTag says that the provider's tag has the cluster's random name in it. No machine can then be older than the founding,
+	// which proves the bill to be 0 without a wait for the listings.
+	NewTag bool
 	// Initial becomes version 1. It is ignored once there is one.
 	Initial Settings
 	// Dispatchers is how many to wait for, a few seconds at most, before the first pool is planned.
@@ -82,6 +85,8 @@ type Status struct {
 
 	// CloudAnswers says whether the cloud can be reached.
 	CloudAnswers bool `json:"cloud_answers"`
+	// CountsIn is set while nothing may be rented. It is the time until a listing can count the cloud.
+	CountsIn *time.Duration `json:"counts_in_ns,omitempty"`
 	// Dispatchers gives the version in use at each one that is reporting.
 	Dispatchers map[string]uint64 `json:"dispatchers,omitempty"`
 	// Ready says that the whole pool is up and rated, and that every dispatcher which reports uses this version.
@@ -155,7 +160,10 @@ func (c *Controller) Status() Status {
 	s.Recovering = cmp.Or(s.Recovering, c.state.halted())
 	s.LedgerRate = c.state.Liability() + c.state.Predecessors.Bill
 	if l := c.leader; l != nil {
-		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.account.orphansPrice()+l.account.predecessors().Bill, l.account.answers
+		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.cloudAnswers()
+		if c.opts.Provider != nil && !c.state.Counted() {
+			s.CountsIn = new(l.ledger.CountsIn())
+		}
 		s.Dispatchers = map[string]uint64{}
 		s.Ready = c.state.Ready()
 		for _, link := range l.links {
@@ -212,6 +220,9 @@ func (c *Controller) halted() { c.env.Log().Error(c.state.halted()) }
 func (c *Controller) saved() {
 	c.takeoverWatch.arm()
 	c.timeEdits()
+	if p := c.opts.Provider; p != nil {
+		p.Sign(c.state.mark(c.state.Version.Number))
+	}
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)
 	}

@@ -11,8 +11,6 @@ import (
 // no one does, and the leader keeps what it knows. The cloud outranks the dispatchers, since only it can meet a budget cut.
 
 const (
-	// cloudTimeout is how long the cloud may be silent. A ping takes a fraction of that.
-	cloudTimeout = 2 * time.Second
 	// dispatchersTimeout is how long every dispatcher may be silent. In that time one can try and skip two frozen controllers.
 	dispatchersTimeout = 3 * time.Second
 	// pingEvery is the mean time between a follower's calls to a cloud that the leader lacks.
@@ -43,13 +41,16 @@ func (c Cutoff) in(term uint64) Cutoff {
 }
 
 // lacksProvider reports whether this controller was started without the cloud that the pool is rented from.
-func (c *Controller) lacksProvider() bool { return c.opts.Provider == nil && len(c.state.tallies) > 0 }
+func (c *Controller) lacksProvider() bool {
+	rents := len(c.state.tallies) > 0 || (c.state.Rebuilding && c.state.CountedEpoch > 0)
+	return rents && c.opts.Provider == nil
+}
 
 // noteCutoff writes into a draft any change in what the leader can't reach.
 func (l *leader) noteCutoff(d *draft, now time.Duration) {
 	was, is := d.base.Cutoff.in(l.term), Cutoff{
 		Term:        l.term,
-		Cloud:       l.lacksProvider() || l.opts.Provider != nil && !l.account.answers && now-l.account.reached > cloudTimeout,
+		Cloud:       l.lacksProvider() || l.ledger.CutOff(),
 		Dispatchers: len(d.base.Membership.Dispatchers) > 0 && now-l.health.heard > dispatchersTimeout,
 	}
 	if is.Cloud {

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
@@ -29,10 +30,10 @@ func TestNoMachineGoesForAShortageThatOnlyRefusalsShow(t *testing.T) {
 	_, err := r.cloud.Reclaim(cloudShortage("dear"))
 	r.must(err)
 	r.addModel("ads", 20000, r.initial.Catalog.Types[0])
-	r.RunFor(refusalCooldown)
+	r.RunFor(ledger.RefusalCooldown)
 	r.await("the demand, after the first refusal", time.Minute, func() bool { return r.modelRating("ranker") >= 3000 })
 	began, released := r.Now(), r.count(cloud.Released)
-	r.RunFor(2 * refusalMemory)
+	r.RunFor(2 * ledger.RefusalMemory)
 	r.expect(r.lowestRating(began) >= 3000, "%d machines were released for a type that is sold out, and the rating fell to %.0f", r.count(cloud.Released)-released, r.lowestRating(began))
 }
 

@@ -9,12 +9,47 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 )
 
 // In all of these tests, the rig fails at a rent over the budget.
+
+// Every answer of the cloud's is the same in both foundings.
+func TestAClusterThatIsFoundedAnewCountsUnlistedMachinesThatLeftNoToken(t *testing.T) {
+	const lag = time.Minute
+	s := settings(40, 0)
+	for i := range s.Catalog.Types {
+		s.Catalog.Types[i].InstanceTypes = []string{"large"}
+	}
+	e := new(ec2Rig)
+	e.heal()
+	newRigOn(t, 1, s, &cloud.Habits{}, func(r *rig) {
+		e.rig, r.givenTag = r, true
+		r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+			return unlisting{ec2Like{p, env, e}, 2 * lag}
+		}
+	})
+	e.RunFor(lag)
+	e.expect(e.billed == 0, "the first start didn't wait")
+	e.await("the first pool", 10*time.Second, e.steady)
+	lost := e.foundAnew()
+	e.RunFor(2 * lag)
+	e.expect(e.leader().Config().Predecessors.Bill == s.Budget && e.stillRented(lost) == len(e.live), "the lost cluster's machines aren't counted")
+}
+
+func TestADispatcherThatReplacesAllOthersUnderANewNameHoldsUpNoLaunch(t *testing.T) {
+	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
+	r.await("the first pool", 10*time.Second, r.steady)
+	for _, d := range r.dispatchers {
+		d.node.Kill()
+	}
+	r.addDispatcher()
+	r.RunFor(time.Second)
+	r.launchFor(0, 20*time.Second)
+}
 
 func TestAClusterThatIsFoundedAnewCountsMachinesThatNoListingShowsYet(t *testing.T) {
 	r := newRigOn(t, 1, settings(40, 0), &cloud.Habits{ListLag: time.Hour})
@@ -23,8 +58,7 @@ func TestAClusterThatIsFoundedAnewCountsMachinesThatNoListingShowsYet(t *testing
 	r.RunFor(time.Minute)
 }
 
-func TestAClusterThatIsFoundedAnewRentsNothingWhateverBefallsItsClaim(t *testing.T) {
-	mismatch := fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrTokenReused)
+func TestAClusterThatIsFoundedAnewRentsNothingWhateverBefallsItsLaunches(t *testing.T) {
 	for name, fault := range map[string]func(*ec2Rig){
 		"nothing":                 func(*ec2Rig) {},
 		"a type that is rejected": func(r *ec2Rig) { r.failType("cheap", errRejected) },
@@ -47,12 +81,6 @@ func TestAClusterThatIsFoundedAnewRentsNothingWhateverBefallsItsClaim(t *testing
 			}
 			r.killControllers()
 			r.startControllers()
-			r.outcome = func(_ provider.Request, o provider.Outcome) (provider.Outcome, error) {
-				if o.Refusal == provider.ErrTokenReused && name == "nothing" {
-					return provider.Outcome{}, mismatch // as EC2 puts it
-				}
-				return o, nil
-			}
 			fault(r)
 			r.RunFor(2 * time.Minute)
 			r.heal()
@@ -93,24 +121,24 @@ func foundingOnEC2(t *testing.T, seed uint64, demand float64) *ec2Rig {
 func TestAFirstRequestWithoutAReplyHoldsUpNoOtherType(t *testing.T) {
 	e := foundingOnEC2(t, 1, 7000) // which takes both types
 	e.failType("dear", provider.ErrNoReply)
-	e.await("the other type", giveUpAfter+5*time.Second, func() bool { return len(e.rented("cheap")) > 0 })
+	e.await("the other type", ledger.GiveUpAfter+5*time.Second, func() bool { return len(e.rented("cheap")) > 0 })
 	e.heal()
 	e.awaitRating(7000, time.Minute)
 }
 
-func TestAFirstStartDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testing.T) {
+func TestAFirstStartUnderANewTagDoesNotWaitForTheListingsThoughItsFirstRequestFails(t *testing.T) {
 	for _, refusal := range []error{errRejected, errServer, nil} {
 		e := foundingOnEC2(t, 1, 1000)
 		e.failType("cheap", refusal)
 		if refusal == nil {
 			e.reclaim(0, 0, time.Hour)
 		}
-		e.await("stand-ins", giveUpAfter+5*time.Second, func() bool { return len(e.rented("dear")) > 0 })
+		e.await("stand-ins", ledger.GiveUpAfter+5*time.Second, func() bool { return len(e.rented("dear")) > 0 })
 	}
 }
 
-// asEC2 has the cloud refuse a taken token with an error, and fail the launches of the next 20 s before or after they take effect.
-func (r *ec2Rig) asEC2(takeEffect bool) {
+// outage has the cloud fail the launches of the next 20 s before or after they take effect.
+func (r *ec2Rig) outage(takeEffect bool) {
 	healed := r.Now() + 20*time.Second
 	r.launch = func(provider.Request) error {
 		if r.Now() < healed && !takeEffect {
@@ -119,9 +147,7 @@ func (r *ec2Rig) asEC2(takeEffect bool) {
 		return nil
 	}
 	r.outcome = func(_ provider.Request, o provider.Outcome) (provider.Outcome, error) {
-		if o.Refusal == provider.ErrTokenReused {
-			return provider.Outcome{}, fmt.Errorf("%w: %w", provider.ErrRejected, provider.ErrTokenReused)
-		} else if r.Now() < healed {
+		if r.Now() < healed {
 			return provider.Outcome{}, errServer
 		}
 		return o, nil
@@ -131,19 +157,19 @@ func (r *ec2Rig) asEC2(takeEffect bool) {
 func TestAFirstStartInAnOutageTakesItsOwnRequestsForNoOtherClusters(t *testing.T) {
 	for seed := range uint64(8) {
 		e := foundingOnEC2(t, seed, 1000)
-		e.asEC2(seed%2 == 0)
+		e.outage(seed%2 == 0)
 		e.RunFor(25 * time.Second)
 		c := e.leader()
-		e.expect(e.billed > 0 && len(c.Config().Requests) == 0 && c.Config().Claim == "", "the requests are %+v", c.Config().Requests)
+		e.expect(e.billed > 0 && len(c.Config().Requests) == 0, "the requests are %+v", c.Config().Requests)
 	}
 }
 
-func TestAFirstRequestInDoubtUnderAUsedTagWaitsOnlyForTheListings(t *testing.T) {
+func TestAFoundingUnderAUsedTagWaitsOnlyForTheListings(t *testing.T) {
 	r := onEC2(t, settings(20, 0))
 	r.change(Edit{Budget: new(money(0))})
 	r.RunFor(2 * time.Minute)
 	r.foundAnew()
-	r.asEC2(false)
+	r.outage(false)
 	r.await("the pool", 20*time.Second+ec2Like{}.Terms().Lag+10*time.Second, func() bool { return r.billed >= 16*catalog.Dollar })
 }
 
@@ -175,17 +201,21 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 					r.awaitRating(2000, 5*time.Second)
 					r.change(cut)
 				}
-				r.await("the cut", 10*time.Second, func() bool { return r.billed == *cut.Budget && !r.cutPending })
+				unknown := cutFirst && name == "a restore" // so the cut is said to be met only once the cloud has been counted
+				r.await("the cut", 10*time.Second, func() bool { return r.billed == *cut.Budget && (unknown || !r.cutPending) })
+				r.await("the word of it", ec2Like{}.Terms().Lag, func() bool { return !r.cutPending })
 				r.expect(r.count(cloud.Rented) == rented, "more were rented")
 			})
 		}
 	}
 }
 
-func TestARestoreTakesNoRequestThatWasHeldForTheClaimForUnsent(t *testing.T) {
+func TestARestoreKeepsTheUnlistedMachinesOfItsBackupsOpenRequests(t *testing.T) {
 	e := foundingOnEC2(t, 1, 7000) // which takes both types
+	e.launch = func(provider.Request) error { return provider.ErrNoReply }
 	e.await("both requests", 5*time.Second, func() bool { return len(e.leader().Config().Requests) == 2 })
 	backup := e.leader().Snapshot()
+	e.heal()
 	e.awaitRating(7000, time.Minute)
 	ran, listedAt := sortedKeys(e.live), e.Now()+30*time.Second
 	e.wrap = func(env node.Env, p provider.Provider) provider.Provider {
@@ -244,7 +274,7 @@ func loseVersionsInAPartition(t *testing.T, cutOff, newcomers int, lasting time.
 	r.RunFor(5 * time.Second)
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(lasting)
-	r.expect(r.billed == r.initial.Budget || lasting < outOfTouchAfter && cutOff == 3, "nothing was rented")
+	r.expect(r.billed == r.initial.Budget, "nothing was rented")
 	r.killControllers()
 	r.restartDispatchers(r.dispatchers[cutOff:])
 	r.disks, partitioned = old, false
@@ -258,7 +288,7 @@ func TestOldDisksRentNothingAfterAPartitionThatRefusedConnections(t *testing.T) 
 }
 
 func TestOldDisksRentNothingAfterALongPartitionThatRefusedConnections(t *testing.T) {
-	loseVersionsInAPartition(t, 3, 0, outOfTouchAfter+time.Second)
+	loseVersionsInAPartition(t, 3, 0, 2*time.Minute)
 }
 
 func TestOldDisksRentNothingIfTheOnlyWitnessHasRestarted(t *testing.T) {
@@ -269,7 +299,7 @@ func TestOldDisksRentNothingIfTheOnlyWitnessIsOneThatTheyDoNotKnow(t *testing.T)
 	loseVersionsInAPartition(t, 3, 1, time.Second)
 }
 
-func TestDispatchersThatHaveReplacedTheOthersWitnessLaunches(t *testing.T) {
+func TestDispatchersThatHaveReplacedTheOthersHoldUpNoLaunch(t *testing.T) {
 	for _, overlap := range []time.Duration{0, 2 * time.Second} {
 		r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Hour})
 		r.await("the first pool", 10*time.Second, r.steady)
@@ -277,9 +307,6 @@ func TestDispatchersThatHaveReplacedTheOthersWitnessLaunches(t *testing.T) {
 		r.RunFor(overlap)
 		for _, d := range r.dispatchers[:3] {
 			d.node.Kill()
-		}
-		if overlap == 0 {
-			r.RunFor(outOfTouchAfter)
 		}
 		r.RunFor(5 * time.Second)
 		r.launchFor(0, time.Second)

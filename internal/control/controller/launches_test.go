@@ -163,12 +163,20 @@ func TestAMachineThatIsQueuedAgainAndDroppedInOneVersionIsGone(t *testing.T) {
 		l, m := &leader{Controller: &Controller{state: state{Config: newConfig()}}}, Machine{Name: "m", Type: "cheap", Price: 1, Stage: Requested}
 		l.state.put(m)
 		l.state.setRequests([]provider.Request{{Token: "t", MaxPrice: 1, Machines: []provider.Machine{{Name: m.Name}}}})
-		l.account = &account{leader: l, launches: launches{attempts: map[string]*attempt{"t": {outcome: &provider.Outcome{Refusal: provider.ErrThrottled}}}}}
 		d := newDraft(&l.state.Config)
-		l.settleRequests(d)
+		d.settle(l.state.Requests[0], &provider.Outcome{Refusal: provider.ErrThrottled}, false)
 		d.move(m, stage, "not needed")
 		if owed := l.state.liabilityAfter(d.finish()); owed != 0 {
 			t.Errorf("a machine that was never launched is %s, and holds %d", stage, owed)
 		}
 	}
+}
+
+// request returns the request with a token, unless it is settled.
+func (c *Config) request(token string) (r provider.Request, open bool) {
+	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
+	if i < 0 {
+		return r, false
+	}
+	return c.Requests[i], true
 }

@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/plan"
 )
 
@@ -27,7 +28,7 @@ type leader struct {
 
 	links     []*link
 	health    *health
-	account   *account
+	ledger    *ledger.Ledger
 	gauges    *gauges
 	published published
 	// requests are the edits that wait to be saved, and dryRuns those that aren't to be (queue.go).
@@ -47,13 +48,14 @@ type leader struct {
 	retrials  map[string]*retrial // by type
 	profiles  catalog.Catalog     // as of the previous round
 	troubles  troubles
-	nextWaits time.Duration       // see waits.go
+	nextWaits time.Duration       // see shareWaits
 	stewards  map[string]*steward // by tag
 	watchers  map[string]*watcher // by listed model
 	baking    map[string]*baking  // the same
-	// introduced says that state.Newcomers, of which it has known since newcomersSince, are witnesses. See witness.go.
-	introduced     bool
-	newcomersSince time.Duration
+	// news names the machines whose instance changed in a way that no round has dealt with yet.
+	news         map[string]struct{}
+	firstVersion uint64 // that this term began on
+	adopted      bool   // machines have joined a restored pool in this term
 	// plannerTimer runs the function late, when the work that a round waits for takes too long.
 	plannerTimer node.Timer
 	late         func()
@@ -62,9 +64,9 @@ type leader struct {
 func newLeader(c *Controller, term uint64) *leader {
 	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
-	l.account = newAccount(l)
-	l.newcomersSince = c.env.Now()
-	l.resumeWaits()
+	l.news, l.firstVersion, l.nextWaits = map[string]struct{}{}, c.state.Version.Number, c.env.Now()+waitsEvery
+	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, l.firstVersion)
+	l.ledger.Resume(c.state.Epoch, c.state.waits, c.waitsAsOf)
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
 	l.plannerTimer = c.env.NewTimer(func() { l.late() })
@@ -82,7 +84,7 @@ func (l *leader) wake() {
 
 func (l *leader) resign() {
 	l.resigned = true
-	l.account.close()
+	l.ledger.Close()
 	l.timer.Set(node.Never)
 	l.plannerTimer.Set(node.Never)
 	for _, link := range l.links {
@@ -99,7 +101,7 @@ func (l *leader) resign() {
 func (l *leader) round() {
 	now := l.env.Now()
 	l.timer.Set(now + roundEvery)
-	l.account.call()
+	l.callCloud()
 	l.shareWaits(now)
 	l.startDryRun(now)
 	l.skipped = l.busy
@@ -122,14 +124,19 @@ func (l *leader) round() {
 			return
 		}
 	} else {
-		l.introduce(d)
 		l.enrol(d)
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
 		l.replaceStrays(d)
 		l.settleRequests(d)
-		squeezed = l.countPredecessors(d)
-		l.recount(d, now)
+		squeezed = l.saveCount(d)
+		squeezed = d.keepCut() || squeezed
+		if l.awaitsPool(now) {
+			l.busy = true
+			l.conclude(d, nil, plan.Plan{})
+			return
+		}
+		l.rebuild(d)
 		l.advance(d, now)
 		l.keepToRealModel(d)
 		l.dropRetired(d)
@@ -138,7 +145,7 @@ func (l *leader) round() {
 		l.noteCutoff(d, now)
 	}
 	l.busy = true
-	l.plan(d, r != nil || l.keepCut(d, now) || squeezed, func(p plan.Plan) { l.conclude(d, r, p) })
+	l.plan(d, r != nil || squeezed, func(p plan.Plan) { l.conclude(d, r, p) })
 }
 
 // plan gives a draft its moves and its rating, and calls next with the pool that it is on the way to.
@@ -158,8 +165,8 @@ func (l *leader) found(d *draft) {
 	}
 	*d.editSettings() = l.opts.Initial
 	l.name(d)
-	if l.opts.Provider != nil {
-		d.change.Predecessors, d.change.Claim = &Predecessors{Sought: true}, new(unclaimed)
+	if l.opts.NewTag {
+		d.change.CountedEpoch = d.change.Epoch
 	}
 	d.note("first settings")
 	l.busy = true
@@ -199,7 +206,7 @@ func (l *leader) save(ch *change, r *request, p plan.Plan) {
 		} else if r != nil {
 			l.answer(o, err)
 		}
-		l.account.call()
+		l.callCloud()
 	})
 }
 

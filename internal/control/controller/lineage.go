@@ -1,17 +1,18 @@
 package controller
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/oldformat"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -19,8 +20,6 @@ import (
 type Lineage struct {
 	// Cluster is 12 hex digits, drawn when the cluster is founded. A restore keeps it.
 	Cluster string `json:"cluster,omitempty"`
-	// Adopted says that the cluster had no name at first, so that what has none may be its own.
-	Adopted bool `json:"adopted,omitempty"`
 	// Epoch rises wherever versions may have been lost: at a restore, and when a majority of controllers has restarted.
 	Epoch uint64 `json:"epoch,omitempty"`
 }
@@ -39,22 +38,12 @@ func (c *Controller) newKey() string {
 
 // adopt returns the lineage, with a name if an earlier release left it without. That name comes from the registrars, which
 // those releases never change, so that a backup from before the upgrade is restored under the name that the upgrade gave.
-// One that has gone back to such a release gets its former name.
 func (c *Config) adopt() Lineage {
 	if c.Cluster != "" {
 		return c.Lineage
 	}
-	for _, name := range c.Retired {
-		if former, ok := strings.CutPrefix(name, formerName); ok {
-			return Lineage{Cluster: former, Adopted: true}
-		}
-	}
-	return Lineage{Cluster: clusterName(c.Settings.Registrars), Adopted: true}
+	return Lineage{Cluster: cmp.Or(oldformat.FormerName(c.Retired), clusterName(c.Settings.Registrars))}
 }
-
-// formerName begins the entry of Config.Retired in which a cluster that goes back to an earlier release keeps its name. Those
-// releases have no field for it, and leave that list alone.
-const formerName = "the cluster was "
 
 func clusterName(from ...any) string { return fmt.Sprintf("%012x", xxhash.Sum64(encode(from))>>16) }
 
@@ -104,13 +93,7 @@ func (s *state) inEra(epoch, version uint64) bool {
 // published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
 func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
-	v.Budget = new(s.Settings.Budget)
-	o := s.origins
-	o.Later, o.Inherits = s.Predecessors.Later, s.restoration.Inherits
-	if cut, pending := s.keptCut(); pending {
-		v.Budget, o.Budget = &cut, s.restoration.Cut
-	}
-	v.Origins = encode(o)
+	v.Budget, v.Origins = new(s.Settings.Budget), encode(legacy{&s.Limits, s.Predecessors.Later, s.restoration.Inherits})
 	if s.key != "" {
 		v.Proof = s.proof(uplink.UsedOf(v))
 	}

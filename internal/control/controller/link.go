@@ -124,7 +124,6 @@ func (l *leader) enrol(d *draft) {
 			r.Dispatchers[i] = k.join.Dispatcher
 		} else {
 			r.Dispatchers = append(r.Dispatchers, k.join.Dispatcher)
-			l.noteNewcomer(d, k.join.Name)
 		}
 		alternateZones(r.Dispatchers)
 		d.change.Retired = slices.DeleteFunc(d.change.Retired, func(name string) bool { return name == k.join.Name })

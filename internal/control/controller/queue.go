@@ -64,7 +64,7 @@ func (c *Controller) enqueue(r *request, dryRun bool) {
 
 // ready reports whether the leader knows enough for a request. A rollout needs to know what the machines run.
 func (l *leader) ready(r *request, now time.Duration) bool {
-	return r.edit == nil || r.edit.Rollout == nil || l.health.informed(now)
+	return r.edit == nil || (!l.awaitsPool(now) && (r.edit.Rollout == nil || l.health.informed(now)))
 }
 
 // nextRequest returns the edit for this round, if any, after answering those that need no version. It stays in the queue
@@ -76,7 +76,7 @@ func (l *leader) nextRequest(now time.Duration) *request {
 			l.answer(Outcome{}, nil)
 			continue
 		}
-		if l.edited || (l.cutting() && l.account.launching(now)) {
+		if l.edited || (l.cutting() && l.ledger.Launching()) {
 			break // a cut is simpler to meet once that launch has landed, or expired on a cloud that lets it
 		}
 		_, err := l.copy(false).draftOf(r)
@@ -95,8 +95,8 @@ func (l *leader) nextRequest(now time.Duration) *request {
 
 // cutting reports whether a budget cut is about to be saved.
 func (l *leader) cutting() bool {
-	if _, kept := l.state.keptCut(); kept || len(l.requests) == 0 {
-		return kept
+	if owed := l.state.owesCut(); owed || len(l.requests) == 0 {
+		return owed
 	}
 	e := l.requests[0].edit
 	return e != nil && e.Budget != nil && *e.Budget < l.state.Settings.Budget

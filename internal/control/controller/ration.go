@@ -30,29 +30,19 @@ type ration struct {
 }
 
 // ration returns nil if the cloud has told of no limit, or if there is no pool yet.
-func (a *account) ration(d *draft, now time.Duration) *ration {
-	burst := float64(a.bucket.Burst)
+func (l *leader) ration(d *draft, now time.Duration) *ration {
+	bucket := l.ledger.Bucket()
+	burst := float64(bucket.Burst)
 	if burst == 0 || d.base.Version.Machines == 0 {
 		return nil
 	}
-	tokens, coming := a.bucket.Tokens(now)-float64(d.rented), d.rented
+	tokens, coming := bucket.Tokens(now)-float64(d.rented), d.rented
 	for g, t := range d.base.tallies {
 		tokens -= float64(t.count * count(g.stage == Requested))
 		coming += t.count * count(g.stage == Requested || g.stage == Booting)
 	}
 	spare := tokens - keptLaunches*burst
-	return &ration{max(0, int(spare)), spare >= waveLaunches*burst && coming == 0, -tokens > a.bucket.PerSecond*maxQueueWait.Seconds()}
-}
-
-// countLaunches keeps the leader's estimate of the bucket, which starts full, in step with what the cloud has done.
-func (a *account) countLaunches(launched, throttled int) {
-	now := a.leader.env.Now()
-	if a.leader.state.Rating.LimitQPS > 0 { // a cloud may exempt the first pool, and says so by throttling if it doesn't
-		a.bucket.Lower(now, a.bucket.Tokens(now)-float64(launched))
-	}
-	if throttled > 0 {
-		a.bucket.Lower(now, float64(throttled-1))
-	}
+	return &ration{max(0, int(spare)), spare >= waveLaunches*burst && coming == 0, -tokens > bucket.PerSecond*maxQueueWait.Seconds()}
 }
 
 func (s *situation) backlogged() bool { return s.Ration != nil && s.Ration.Backlog }

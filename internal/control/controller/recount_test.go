@@ -10,7 +10,6 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
 	"larkspur/lab/cloud"
-	"larkspur/lab/known"
 )
 
 func TestARestoreEndsNoMachineUntilItCanRentWhateverWasRolledOut(t *testing.T) {
@@ -154,27 +153,37 @@ func TestABackupsLaunchIsSettledThoughItsInstancesCannotAllBeNamed(t *testing.T)
 	r.expect(r.latest().RatedQPS >= 2000, "the rating is %.0f", r.latest().RatedQPS)
 }
 
-// nameless is a cloud whose instances have yet to be named.
-type nameless struct{ untagging }
+// nameless is a cloud whose listings show no names until a time.
+type nameless struct {
+	ec2Like
+	until time.Duration
+}
 
 func (p nameless) List(page string, done func(provider.Page, error)) {
-	p.untagging.List(page, func(got provider.Page, err error) {
+	p.ec2Like.List(page, func(got provider.Page, err error) {
 		for i := range got.Instances {
-			got.Instances[i].Machine = provider.Machine{}
+			if p.rig.Now() < p.until {
+				got.Instances[i].Machine = provider.Machine{}
+			}
 		}
 		done(got, err)
 	})
 }
 
-// Only an open request makes the next leader finish the naming.
-func TestABackupsLaunchStaysOpenWhileItsInstancesHaveNoNames(t *testing.T) {
-	r := onEC2(t, quick(100, 500))
-	backup := r.backUpALaunch(2000)
-	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
-		return nameless{untagging{ec2Like{p, env, r}}}
+// A listing may show an instance before its name.
+func TestARestoreCountsInstancesWithoutNamesAndEndsOnlyThoseThatNeverGetOne(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		r := onEC2(t, quick(24, 500))
+		backup, ran := r.backUpALaunch(2000), sortedKeys(r.live)
+		r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+			return nameless{ec2Like{p, env, r}, r.Now() + 30*time.Second + time.Duration(count(!named))*time.Hour}
+		}
+		r.restoreAll(backup)
+		r.expect(r.stillRented(ran) == len(ran) && r.leader().Status().LedgerRate == r.billed, "%d of %d machines are left", r.stillRented(ran), len(ran))
+		r.change(Edit{DemandQPS: new(2000.0)})
+		r.RunFor(2 * time.Minute)
+		r.expect(r.steady() && r.stillRented(ran) == len(ran)*count(named), "%d of %d machines are left", r.stillRented(ran), len(ran))
 	}
-	r.restoreAll(backup)
-	r.expect(len(r.leader().Config().Requests) == 1, "it was settled")
 }
 
 func TestALowerDemandDropsMachinesWithoutAnOutcomeBeforeRatedOnes(t *testing.T) {
@@ -192,8 +201,7 @@ func TestALowerDemandDropsMachinesWithoutAnOutcomeBeforeRatedOnes(t *testing.T) 
 	r.expect(r.lowestRating(began) >= 900, "the rating fell to %.0f", r.lowestRating(began))
 }
 
-func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
-	known.Issue(t, "the backup has no profile to rate them by, so they are released, though nothing can be rented yet")
+func TestARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.T) {
 	r := onEC2(t, quick(100, 1500))
 	only := func(i int) {
 		r.change(r.edited(func(c *catalog.Catalog) { c.Types = r.initial.Catalog.Types[i:][:1] }))
@@ -208,8 +216,7 @@ func TestKnownIssueARestoreKeepsTheMachinesOfATypeThatItsBackupLacks(t *testing.
 	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }
 
-func TestKnownIssueARestoreFreesTheMoneyOfMachinesThatTheCloudHasForgotten(t *testing.T) {
-	known.Issue(t, "the backup's machines count until the cloud confirms their end, or has denied them for 10 minutes")
+func TestARestoreFreesTheMoneyOfMachinesThatTheCloudHasForgotten(t *testing.T) {
 	r := onEC2(t, settings(20, 0))
 	backup, old := r.leader().Snapshot(), r.reclaim(1, 0, 0)
 	r.RunFor(3 * time.Minute)

@@ -8,22 +8,21 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/provider"
 )
 
-// The budget rests on one rule, which needs no fence, no expiry and no bound on any lag:
-//
-//	A machine counts at its price cap from the version that saves a request for it, until the cloud has said that it
-//	will never start or that it has ended. A request is saved only if the sum of those caps, the liability, fits the budget.
-//
-// A request is sent only after it is saved, and always unchanged. So whoever sends it, however often and however late,
-// it launches only machines that are already counted. journal/real-cloud.md has the designs that were tried.
+// The saved version holds the requests, and the sum that package ledger keeps within the budget.
 
 // Liability returns the most that the cloud can bill for an hour: the prices of all machines but the queued ones.
 func (c *Config) Liability() catalog.Money { return c.liabilityAfter(&change{}) }
 
 // CutPending reports whether the budget was cut, and the cloud may still bill more than the new one.
-func (c *Config) CutPending() bool { return c.Liability()+c.Predecessors.Bill > c.Settings.Budget }
+func (c *Config) CutPending() bool { return c.spare() < 0 || (c.Rebuilding && c.CutUnmet) }
+
+func (c *Config) spare() catalog.Money {
+	return c.Settings.Budget - c.Predecessors.Bill - c.Liability()
+}
 
 // queued reports whether a machine is in the pool, but in no request yet. It waits for money or for the rate limit.
 func (c *Config) queued(m Machine) bool { return m.Stage == Requested && !c.isAsked(m.Name) }
@@ -34,20 +33,9 @@ func (c *Config) isAsked(name string) bool {
 	return asked
 }
 
-// owns reports whether an instance is a machine whose launch has been saved. Where a name is an ID, one that is only requested has
-// an ID too, and a version that a restore gave up may have launched it under another token. Only an earlier release used none.
-func (c *Config) owns(got provider.Instance) bool {
-	m, listed := c.withID(got.ID)
-	return listed && (got.Token == "" || (m.Stage != Requested && !c.isAsked(m.Name)))
-}
-
-// request returns the request with a token, unless it is settled.
-func (c *Config) request(token string) (r provider.Request, open bool) {
-	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
-	if i < 0 {
-		return r, false
-	}
-	return c.Requests[i], true
+// wants reports whether any of a request's machines is still to join the pool.
+func (c *Config) wants(r provider.Request) bool {
+	return slices.ContainsFunc(r.Machines, func(m provider.Machine) bool { return c.machines[m.Name].Stage == Requested })
 }
 
 func (c *Config) setRequests(requests []provider.Request) {
@@ -98,42 +86,26 @@ func (c *Config) liabilityAfter(ch *change) (sum catalog.Money) {
 
 // addRequests puts queued machines into new requests, as far as the budget and the cloud's rate limit allow.
 func (l *leader) addRequests(d *draft) {
-	a, queued := l.account, d.queued()
-	queued = slices.DeleteFunc(queued, d.dropIfOutdated)
-	underWay := func(r provider.Request) bool {
-		try := a.attempt(r)
-		return try.wait == 0 && !try.givenUp // no call for it has failed
+	var queued []ledger.Queued
+	for _, m := range slices.DeleteFunc(d.queued(), d.dropIfOutdated) {
+		queued = append(queued, ledger.Queued{Machine: provider.Machine{Name: m.Name, Seat: m.Seat}, Type: m.Type, Price: m.Price})
 	}
-	if len(queued) == 0 && !slices.ContainsFunc(d.base.Requests, underWay) {
-		a.launches.reset()
+	if (!d.base.Counted() && d.change.CountedEpoch == 0) || (l.cutting() && d.change.Set == nil) {
+		return
 	}
-	if len(queued) == 0 || !a.mayLaunch() || a.contested() || !a.launches.due() || (l.cutting() && d.change.Set == nil) {
+	if len(queued) == 0 {
+		l.ledger.Rest()
 		return
 	}
 	ch := d.change
 	ch.Put, ch.Remove = d.machineChanges()
-	free, room := d.spendable()-d.base.liabilityAfter(&ch)-a.orphansPrice(), a.launches.size
-	for _, r := range d.base.requestsAfter(&ch) {
-		room -= len(r.Machines) * count(underWay(r))
-	}
-	// The rate limit counts machines, so the dearest go first: each of those brings the most capacity.
-	slices.SortStableFunc(queued, func(a, b Machine) int { return cmp.Or(cmp.Compare(b.Price, a.Price), cmp.Compare(a.Type, b.Type)) })
-	asked := 0
-	for i, m := range queued {
-		if room <= 0 || m.Price > free {
-			continue
-		}
-		// One machine of each type jumps the queue. If the type is refused, the rest stop holding a place in the pool.
-		if asked >= room && m.Type == queued[i-1].Type {
-			continue
-		}
-		free, asked = free-m.Price, asked+1
+	picked := l.ledger.Pick(queued, d.base.requestsAfter(&ch), d.spendable()-d.base.liabilityAfter(&ch))
+	for _, m := range picked {
 		r := l.requestFor(d, m)
-		r.Machines = append(r.Machines, provider.Machine{Name: m.Name, Seat: m.Seat})
+		r.Machines = append(r.Machines, m.Machine)
 	}
-	l.claim(d)
-	if asked > 0 && d.empty() {
-		d.note("%d queued machines asked for", asked)
+	if len(picked) > 0 && d.empty() {
+		d.note("%d queued machines asked for", len(picked))
 	}
 }
 
@@ -149,7 +121,7 @@ func (d *draft) dropIfOutdated(m Machine) bool {
 }
 
 // requestFor returns the draft's request that a machine belongs in, and adds one if need be.
-func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
+func (l *leader) requestFor(d *draft, m ledger.Queued) *provider.Request {
 	requests := &d.change.Requests
 	i := slices.IndexFunc(*requests, func(r provider.Request) bool {
 		first, _ := d.machine(r.Machines[0].Name)
@@ -163,7 +135,7 @@ func (l *leader) requestFor(d *draft, m Machine) *provider.Request {
 			Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), i, l.env.Rand().Uint32()),
 			Version: version, Type: plainType(m.Type), Runs: d.settings().runs(m.Type), Spot: t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
 		})
-		if l.account.terms.ByInstanceType {
+		if l.ledger.Terms().ByInstanceType {
 			(*requests)[i].InstanceTypes, (*requests)[i].Zone = t.InstanceTypes, t.Zone
 			// Such a cloud passes on only the first few addresses, so those of the dispatchers that report go first.
 			silent := func(x config.Dispatcher) int { return count(!l.health.reporting(x.Name, l.env.Now())) }
@@ -214,50 +186,48 @@ func (d *draft) queued() (queued []Machine) {
 // settleRequests writes into a draft the outcomes that the cloud has given.
 func (l *leader) settleRequests(d *draft) {
 	for _, r := range d.base.Requests {
-		try := l.account.attempt(r)
-		outcome := try.outcome
-		if outcome == nil {
-			if try.givenUp && d.base.wants(r) {
-				d.giveUp(r)
+		if outcome, givenUp := l.ledger.Outcome(r); outcome != nil {
+			d.settle(r, outcome, givenUp)
+		} else if givenUp && d.base.wants(r) {
+			d.giveUp(r)
+		}
+	}
+}
+
+// settle writes one request's outcome into a draft.
+func (d *draft) settle(r provider.Request, outcome *provider.Outcome, givenUp bool) {
+	d.change.Settled = append(d.change.Settled, r.Token)
+	requeued := 0
+	for i, asked := range r.Machines {
+		switch m, ok := d.machine(asked.Name); {
+		case !ok:
+		case i < len(outcome.Instances):
+			if id := outcome.Instances[i].ID; id != m.Name {
+				m.ID = id
 			}
-			continue
-		}
-		d.change.Settled = append(d.change.Settled, r.Token)
-		if r.First {
-			l.settleClaim(d, try)
-		}
-		requeued := 0
-		for i, asked := range r.Machines {
-			switch m, ok := d.machine(asked.Name); {
-			case !ok:
-			case i < len(outcome.Instances):
-				if id := outcome.Instances[i].ID; id != m.Name {
-					m.ID = id
-				}
-				// One that was given up is paid for now, so it stays until the plan finds it spare.
-				if m.Stage == Requested || (m.Stage == Draining && try.givenUp) {
-					d.move(m, Booting, "rented")
-				} else {
-					d.move(m, m.Stage, "rented, and no longer wanted")
-				}
-			case m.Stage == Requested && worthRequeuing(outcome.Refusal):
-				requeued++
-				if d.requeued == nil {
-					d.requeued = map[string]bool{}
-				}
-				d.requeued[m.Name] = true
-			default:
-				d.remove(m, "refused: "+string(outcome.Refusal))
+			// One that was given up is paid for now, so it stays until the plan finds it spare.
+			if m.Stage == Requested || (m.Stage == Draining && givenUp) {
+				d.move(m, Booting, "rented")
+			} else {
+				d.move(m, m.Stage, "rented, and no longer wanted")
 			}
+		case m.Stage == Requested && ledger.WorthRequeuing(outcome.Refusal):
+			requeued++
+			if d.requeued == nil {
+				d.requeued = map[string]bool{}
+			}
+			d.requeued[m.Name] = true
+		default:
+			d.remove(m, "refused: "+string(outcome.Refusal))
 		}
-		if len(outcome.Instances) < len(r.Machines) && !worthRequeuing(outcome.Refusal) {
-			d.dropQueued(r, "refused: "+string(outcome.Refusal))
-		}
-		if requeued > 0 {
-			d.note("%d %s queued again: %s", requeued, r.Type, outcome.Refusal)
-		} else if d.empty() {
-			d.note("request %s settled", r.Token)
-		}
+	}
+	if len(outcome.Instances) < len(r.Machines) && !ledger.WorthRequeuing(outcome.Refusal) {
+		d.dropQueued(r, "refused: "+string(outcome.Refusal))
+	}
+	if requeued > 0 {
+		d.note("%d %s queued again: %s", requeued, r.Type, outcome.Refusal)
+	} else if d.empty() {
+		d.note("request %s settled", r.Token)
 	}
 }
 
@@ -279,9 +249,4 @@ func (d *draft) dropQueued(r provider.Request, cause string) {
 			d.remove(m, cause)
 		}
 	}
-}
-
-// worthRequeuing reports whether a refusal says nothing against asking for the same machines under a new token.
-func worthRequeuing(refusal provider.Error) bool {
-	return slices.Contains([]provider.Error{provider.ErrThrottled, provider.ErrWithdrawn, provider.ErrFault, provider.ErrTokenReused}, refusal)
 }

@@ -252,3 +252,9 @@ func TestARestoreTakesOverTheMachinesOfAClusterThatItEnds(t *testing.T) {
 		r.expect((r.billed == 0) == want, "with %d of its folders, $%.0f is billed after a second restore and a cut", folders, r.billed.USD())
 	}
 }
+
+func defaultRevoked(list config.Tenants) bool { return len(list) > 0 && list[0].Revoked }
+
+func honours(list config.Tenants, tokenHash string) bool {
+	return slices.ContainsFunc(list, func(t config.Tenant) bool { return t.TokenHash == tokenHash })
+}

@@ -73,8 +73,7 @@ func (s *limitsStory) restore(exact bool) {
 	s.must(err)
 	s.state, s.heard = s.open(start.Snapshot), s.backups[from].heard
 	s.must(s.state.apply(s.state.hearFolders([]consensus.Identity{s.open(folders[1-first]).identity()})))
-	l := &leader{Controller: &Controller{state: *s.state}}
-	if d := newDraft(&s.state.Config); l.keepCut(d, 0) {
+	if d := newDraft(&s.state.Config); d.keepCut() {
 		s.must(s.state.apply(d))
 	}
 	got, source := &s.state.Settings, &s.open(s.backups[from].snapshot).Settings

@@ -107,11 +107,11 @@ func (l *leader) traced(version uint64) bool {
 	case version < max(s.restoredAbove(), s.eras[0].First) || s.inEra(0, version):
 		return true
 	case l.resigned:
-	case s.Uncounted && version > s.Version.Number:
+	case s.Rebuilding && version > s.Version.Number:
 		l.leaveOffice()
 		l.rollCall = newRollCall(l.Controller)
 		l.rollCall.witnesses[used.Hash] = &used
-	case s.Uncounted:
+	case s.Rebuilding:
 		return true
 	default:
 		l.halt(loss{Used: used})
@@ -123,9 +123,8 @@ func (l *leader) traced(version uint64) bool {
 type rollCall struct {
 	c        *Controller
 	answered map[string]bool
-	// vouching names the dispatchers that were running before, and have a version of this history.
-	vouching map[string]bool
-	inTouch  bool // see uplink.Join
+	// vouched says that some dispatcher was running before, and has a version of this history.
+	vouched bool
 	// unproven is a claim that would be a loss. It counts only if no dispatcher vouches for the controllers' history.
 	unproven *loss
 	// witnesses has the versions that a restore gave up, by hash.
@@ -138,7 +137,7 @@ type rollCall struct {
 }
 
 func newRollCall(c *Controller) *rollCall {
-	r := &rollCall{c: c, answered: map[string]bool{}, vouching: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
+	r := &rollCall{c: c, answered: map[string]bool{}, witnesses: map[string]*uplink.Used{}, began: c.env.Now()}
 	r.timer = c.env.NewTimer(r.review)
 	r.timer.Set(r.began + minRollCall)
 	return r
@@ -147,10 +146,7 @@ func newRollCall(c *Controller) *rollCall {
 // hear takes a dispatcher that has been vetted.
 func (r *rollCall) hear(k *link) {
 	r.answered[k.join.Name] = true
-	if k.join.Used.Version > 0 {
-		r.vouching[k.join.Name] = true
-	}
-	r.inTouch = r.inTouch || k.join.InTouch
+	r.vouched = r.vouched || k.join.Used.Version > 0
 	r.joins = append(slices.DeleteFunc(r.joins, func(old *link) bool { return old.closed }), k)
 	r.review()
 }
@@ -169,7 +165,7 @@ func (r *rollCall) review() {
 	case r.saving, lasted < minRollCall && !allOfNewCluster:
 	case len(silent) > 0 && lasted < rollCallFor:
 		r.timer.Set(r.began + rollCallFor)
-	case r.unproven != nil && len(r.vouching) == 0:
+	case r.unproven != nil && !r.vouched:
 		c.halt(*r.unproven)
 	default:
 		r.conclude(silent)
@@ -212,18 +208,13 @@ func (r *rollCall) conclude(silent []string) {
 	})
 }
 
-// beginEpoch also skips the numbers that lost versions may have. Even a dispatcher that was in touch may lack the last
+// beginEpoch also skips the numbers that lost versions may have. Even a dispatcher that answers may lack the last
 // one. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
-	unknown := func(x config.Dispatcher) bool { return !r.vouching[x.Name] } // it may have been a launch's only witness (witness.go)
-	doubted := !s.restoration.Unheard && (!r.inTouch || slices.ContainsFunc(s.Membership.Dispatchers, unknown))
-	switch {
-	case len(silent) > 0:
+	if len(silent) > 0 {
 		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))
-	case doubted:
-		d.note("numbers skipped: a majority of controllers restarted, and not every dispatcher knows which version was in use")
-	default:
+	} else {
 		d.note("numbers skipped: a majority of controllers restarted")
 	}
 	// The clock keeps one old disk from leading to the same numbers twice.
@@ -238,9 +229,6 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	}
 	ch.Lineage = s.adopt()
 	ch.Epoch = max(now, s.Epoch+1)
-	if doubted && r.c.opts.Provider != nil {
-		ch.Doubted = &ch.Epoch
-	}
 	if s.key == "" {
 		ch.Key = r.c.newKey()
 	}

@@ -76,7 +76,7 @@ func TestControllersThatLostUsedVersionsHaltUntilRestored(t *testing.T) {
 
 		const epoch = 1 << 40
 		r.killControllers()
-		restored, err := Renumber(backup, epoch)
+		restored, err := renumber(backup, epoch)
 		r.must(err)
 		r.must(r.disks[0].Save(consensus.Found(3, epoch, restored)))
 		r.startControllers()
@@ -154,7 +154,7 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 		d.node.Cut(fromControllers)
 	}
 	r.RunFor(2 * time.Second)
-	r.launchFor(0, outOfTouchAfter+time.Second)
+	r.launchFor(0, time.Second)
 	r.killControllers()
 	r.disks = old
 	for _, d := range r.dispatchers {
@@ -166,12 +166,18 @@ func rentOnOldDisks(t *testing.T, cutOff bool) {
 	r.await("the halt", 2*time.Minute, r.halted)   // the rig fails at a rent over the budget
 }
 
-func TestAFullRestartThatTheDispatchersSawRentsAtOnce(t *testing.T) {
-	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: time.Minute})
+func TestAFullRestartRentsOnceItHasCountedTheCloudAndSaysHowLongThatTakes(t *testing.T) {
+	const lag = time.Minute
+	r := newRigOn(t, 1, settings(40, 1000), &cloud.Habits{ListLag: lag})
 	r.await("the first pool", 10*time.Second, r.steady)
 	r.killControllers()
 	r.RunFor(10 * time.Second)
 	r.startControllers()
 	r.change(Edit{DemandQPS: new(0.0)})
-	r.await("the machines", 5*time.Second, func() bool { return r.billed == r.initial.Budget })
+	billed := r.billed
+	r.RunFor(lag - 10*time.Second)
+	left := r.leader().Status().CountsIn
+	r.expect(r.billed == billed && left != nil && *left > 9*time.Second && *left <= 10*time.Second, "it waits for %v", left)
+	r.await("the machines", 15*time.Second, func() bool { return r.billed == r.initial.Budget })
+	r.expect(r.leader().Status().CountsIn == nil, "it still says that it waits")
 }

@@ -118,7 +118,7 @@ func (l *leader) leadTime(d *draft, g *scaling) time.Duration {
 		all = max(all, boot)
 		if serving > 0 || len(g.boots[t.Name]) > 0 {
 			inUse = max(inUse, boot)
-			roomy = roomy || (t.MaxCount == 0 || 2*serving <= t.MaxCount) && !l.account.scarce(t.Name, l.env.Now())
+			roomy = roomy || (t.MaxCount == 0 || 2*serving <= t.MaxCount) && !l.ledger.Supply(t.Name).Scarce
 		}
 	}
 	if roomy {

@@ -101,7 +101,7 @@ func (l *leader) survey(d *draft) *situation {
 		s.Settings.Budget = d.spendable()
 	}
 	s.Settings.Catalog = bounded(settings.Catalog, s.Settings.Budget)
-	s.Zones, s.Ration = dispatcherZones(d), l.account.ration(d, now)
+	s.Zones, s.Ration = dispatcherZones(d), l.ration(d, now)
 	of := func(machineType string) *stock {
 		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {
 			return &s.Stock[i]
@@ -110,10 +110,11 @@ func (l *leader) survey(d *draft) *situation {
 	}
 	for i, t := range settings.Catalog.Types {
 		saved := d.base.tallies[group{t.Name, Serving}]
-		rents, scarce := l.rents(settings, t.Name), l.account.scarce(t.Name, now)
+		supply := l.ledger.Supply(t.Name)
+		rents, scarce := l.rents(settings, t.Name), supply.Scarce
 		s.Stock[i] = stock{
 			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(&t),
-			Refused: l.account.refusedLately(t.Name, now),
+			Refused: supply.Lately,
 		}
 	}
 	if in := d.scope; in != nil {

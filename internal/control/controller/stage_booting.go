@@ -12,16 +12,17 @@ const bootGrace = time.Minute
 
 // booting waits for a dispatcher to report the machine. The wait stands still while the cloud or the dispatchers are out of reach.
 func (l *leader) booting(d *draft, m Machine, e *entry) {
-	if l.account.answers {
+	if l.cloudAnswers() {
 		e.waited += l.health.watched(e.asOf)
 	}
 	e.asOf = max(e.asOf, l.health.heard)
+	_, warned := l.ledger.ReclaimAt(m.id())
 	switch t := d.settings().Catalog.Type(m.Type); {
-	case l.account.ended(m):
+	case l.ended(m):
 		l.reclaimed(d, m)
 	case l.health.attached(m.Name):
 		d.move(m, Serving, "up")
-	case l.account.warned(m):
+	case warned:
 		d.move(m, Draining, "warned while booting")
 	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
 		d.move(m, Draining, "booting with no address that a dispatcher still has")

@@ -28,11 +28,11 @@ func (l *leader) draining(d *draft, m Machine, age time.Duration) {
 			d.remove(m, "of the operator's no longer held back")
 		}
 	case d.base.isAsked(m.Name): // its request has to be settled first
-	case !l.account.billed(m.id()):
+	case !l.ledger.Billed(m.id()):
 		d.remove(m, "released")
-	case l.account.ended(m): // and its minimum bill is still running
+	case l.ended(m): // and its minimum bill is still running
 	case m.Stage == Draining && (!l.health.attached(m.Name) || age > drainTimeout(d.settings())):
-		l.account.release(m.id(), m.Type, m.Price)
+		l.ledger.Release(m.id(), m.Type, m.Price)
 	}
 }
 
@@ -52,7 +52,7 @@ func (l *leader) releaseEvicted(now time.Duration) {
 			continue
 		}
 		if e := l.entry(m, now); !l.health.attached(name) || now-e.at > timeout || (e.inherited && now-e.at > inheritedDrain) {
-			l.account.release(m.id(), m.Type, m.Price)
+			l.ledger.Release(m.id(), m.Type, m.Price)
 		}
 	}
 }

@@ -8,7 +8,7 @@ const reclaimMargin = 3 * time.Second
 // warned lets a machine serve until the cloud takes it. Moves may drain it sooner, once its replacement is up.
 func (l *leader) warned(d *draft, m Machine) {
 	switch at, known := l.reclaimAt(m.Name); {
-	case l.account.ended(m):
+	case l.ended(m):
 		l.reclaimed(d, m)
 	case known && l.env.Now() >= at && !l.health.attached(m.Name):
 		d.move(m, Draining, "reclaimed") // a release confirms the end sooner than a listing that lags
@@ -19,7 +19,7 @@ func (l *leader) warned(d *draft, m Machine) {
 
 // reclaimed deals with a machine that the cloud has ended. It keeps its place in the budget until its minimum bill is over.
 func (l *leader) reclaimed(d *draft, m Machine) {
-	if l.account.billed(m.id()) {
+	if l.ledger.Billed(m.id()) {
 		d.move(m, Draining, "reclaimed")
 	} else {
 		d.remove(m, "reclaimed")
@@ -28,8 +28,10 @@ func (l *leader) reclaimed(d *draft, m Machine) {
 
 // reclaimAt returns when a machine's notice ends, if the cloud or the machine's own dispatcher has told this leader of one.
 func (l *leader) reclaimAt(name string) (at time.Duration, known bool) {
-	if m, ok := l.state.machines[name]; ok && l.account.warned(m) {
-		return l.account.instances[m.id()].reclaimAt, true
+	if m, ok := l.state.machines[name]; ok {
+		if at, warned := l.ledger.ReclaimAt(m.id()); warned {
+			return at, true
+		}
 	}
 	at, known = l.health.notices[name]
 	return at, known

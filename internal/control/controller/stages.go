@@ -23,7 +23,7 @@ type entry struct {
 
 func (l *leader) entry(m Machine, now time.Duration) *entry {
 	if e := l.entered[m.Name]; e == nil || e.stage != m.Stage {
-		l.entered[m.Name] = &entry{stage: m.Stage, at: now, asOf: now, inherited: l.state.Version.Number == l.account.launches.inherited}
+		l.entered[m.Name] = &entry{stage: m.Stage, at: now, asOf: now, inherited: l.state.Version.Number == l.firstVersion}
 		l.entered[m.Name].dispatchers = l.state.Membership.Dispatchers
 	}
 	return l.entered[m.Name]
@@ -35,7 +35,7 @@ func (l *leader) advance(d *draft, now time.Duration) {
 		m, ok := d.machine(name)
 		if !ok {
 			discard(&l.entered, name)
-			discard(&l.account.news, name)
+			discard(&l.news, name)
 			l.health.forget(name, now)
 			continue
 		}
@@ -57,7 +57,7 @@ func (l *leader) advance(d *draft, now time.Duration) {
 // unsettled returns the names of the machines that may need a move, in order.
 func (l *leader) unsettled() []string {
 	names := slices.Collect(maps.Keys(l.state.passing))
-	for _, others := range []iter.Seq[string]{maps.Keys(l.entered), maps.Keys(l.health.lost), maps.Keys(l.account.news), maps.Keys(l.health.notices)} {
+	for _, others := range []iter.Seq[string]{maps.Keys(l.entered), maps.Keys(l.health.lost), maps.Keys(l.news), maps.Keys(l.health.notices)} {
 		for name := range others {
 			if _, listed := l.state.passing[name]; !listed { // a warned machine is in four of them, and sorting is most of the cost
 				names = append(names, name)

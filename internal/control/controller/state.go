@@ -7,9 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/ledger"
+	"larkspur/internal/control/limits"
+	"larkspur/internal/control/oldformat"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/scale"
 )
@@ -34,8 +38,8 @@ type change struct {
 	Loss *loss `json:"loss,omitempty"`
 	// Learning makes no version either (scaling.go).
 	Learning *learning `json:"learning,omitempty"`
-	// Nor do Absence (absent.go) and Waits (waits.go).
-	Waits      *waits             `json:"waits,omitempty"`
+	// Nor do Absence (absent.go) and Waits (count.go).
+	Waits      *ledger.Waits      `json:"waits,omitempty"`
 	Absence    *absence           `json:"absence,omitempty"`
 	Reason     string             `json:"reason"`
 	Settings   *Settings          `json:"settings,omitempty"`
@@ -49,15 +53,13 @@ type change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
-	// Counted clears Config.Uncounted.
-	Counted bool `json:"counted,omitempty"`
-	// Witnessed adds to the origins what a version that a restore gave up knew.
-	Witnessed    *origins      `json:"witnessed,omitempty"`
-	Predecessors *Predecessors `json:"predecessors,omitempty"`
+	// Rebuilt clears Config.Rebuilding.
+	Rebuilt bool `json:"counted,omitempty"`
+	// Heard is merged into Config.Limits. It comes from a restore's witnesses.
+	Heard *limits.Limits `json:"heard,omitempty"`
 	// These set the Config's fields of the same names.
-	Doubted   *uint64   `json:"doubted,omitempty"`
-	Newcomers *[]string `json:"newcomers,omitempty"`
-	Claim     *Claim    `json:"claim,omitempty"`
+	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
+	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
 }
@@ -70,12 +72,11 @@ type state struct {
 	history           []Version
 	restored          uint64 // the version that the latest restore made
 	restoration       restoration
-	origins           origins
 	eras              []era
 	key               string // of the proofs of versions
 	loss              *loss
 	learnt            map[string]scale.Memory // by stream
-	waits             waits                   // as a leader last gave them
+	waits             ledger.Waits            // as a leader last gave them
 	onSaved, onHalted func()
 	onAbsence         func(*absence) // may be nil
 	onWaits           func()         // the same
@@ -93,10 +94,9 @@ type snapshot struct {
 	Loss        *loss                   `json:"loss,omitempty"`
 	Learnt      map[string]scale.Memory `json:"learnt,omitempty"`
 	Eras        []era                   `json:"eras,omitempty"`
-	Origins     *origins                `json:"origins,omitempty"`
 	Key         string                  `json:"key,omitempty"`
 	Restoration restoration             `json:"restoration,omitzero"`
-	Waits       waits                   `json:"waits,omitzero"`
+	Waits       ledger.Waits            `json:"waits,omitzero"`
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -130,12 +130,11 @@ func (c *Config) after(ch *change) (Version, error) {
 	if v.Spend > v.Budget {
 		return v, fmt.Errorf("a pool of $%.2f an hour is over the budget of $%.2f", v.Spend.USD(), v.Budget.USD())
 	}
-	if len(ch.Requests) > 0 {
-		if owed := c.liabilityAfter(ch) + cmp.Or(ch.Predecessors, &c.Predecessors).Bill; owed > v.Budget {
-			return v, fmt.Errorf("with these requests the cloud could bill $%.2f an hour, on a budget of $%.2f", owed.USD(), v.Budget.USD())
-		}
+	if len(ch.Requests) == 0 {
+		return v, nil
 	}
-	return v, nil
+	counted := c.Counted() || ch.CountedEpoch != 0 || ch.Format <= oldformat.Latest // which saved no proof
+	return v, ledger.CheckRequests(counted, c.liabilityAfter(ch)+cmp.Or(ch.Predecessors, &c.Predecessors).Bill, v.Budget)
 }
 
 // Apply implements consensus.StateMachine. It returns an error or nil.
@@ -181,16 +180,17 @@ func (s *state) Apply(command []byte) any {
 	s.Lineage, s.key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.key, ch.Key)
 	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
 	s.noteEra(s.Epoch, v.Number)
-	s.Uncounted = s.Uncounted && !ch.Counted
-	if ch.Witnessed != nil {
-		s.origins.add(ch.Witnessed, v.Number)
-	}
+	s.Rebuilding, s.CountedEpoch = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Predecessors = *cmp.Or(ch.Predecessors, &s.Predecessors)
-	s.Doubted, s.Claim = *cmp.Or(ch.Doubted, &s.Doubted), *cmp.Or(ch.Claim, &s.Claim)
-	s.Newcomers = *cmp.Or(ch.Newcomers, &s.Newcomers)
+	if ch.Format <= oldformat.Latest {
+		ch.Heard = new(oldformat.HeardIn(command))
+	}
+	if ch.Heard != nil {
+		s.Limits.Merge(*ch.Heard)
+	}
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {
-		s.noteOrigins(&ch)
+		s.noteLimits(&ch)
 		s.Settings = *ch.Settings
 		maps.DeleteFunc(s.learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}
@@ -218,16 +218,22 @@ func (s *state) Apply(command []byte) any {
 	return nil
 }
 
+// noteLimits takes the operator's words from the latest change, before its settings replace the previous ones.
+func (s *state) noteLimits(ch *change) {
+	here, budget := limits.Stamp{Epoch: s.Epoch, Version: s.Version.Number}, ch.Settings.Budget
+	// Neither the first version nor one of format 1 names what it sets.
+	if slices.Contains(ch.Set, budgetSetting) || (budget != s.Settings.Budget && budget != s.Limits.Budget.Amount) {
+		s.Limits.Budget = limits.Budget{Amount: budget, Stamp: here}
+	}
+	s.Limits.NoteTenants(s.Settings.Tenants, ch.Settings.Tenants, here)
+}
+
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	snap := snapshot{
+	return encode(snapshot{
 		Format: max(protocolFormat, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
-		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration, Waits: s.waits,
-	}
-	if s.Cluster != "" {
-		snap.Eras, snap.Origins = s.eras, &s.origins
-	}
-	return encode(snap)
+		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration, Waits: s.waits, Eras: s.eras,
+	})
 }
 
 // Restore implements consensus.StateMachine.
@@ -244,10 +250,8 @@ func (s *state) Restore(data []byte) error {
 			s.noteEra(0, v.Number)
 		}
 	}
-	if snap.Origins != nil {
-		s.origins = *snap.Origins
-	} else {
-		s.guessOrigins()
+	if snap.Format <= oldformat.Latest {
+		s.Limits = oldformat.LimitsOf(data)
 	}
 	s.noteWaits(snap.Waits)
 	s.noteAbsence(&absence{}) // it may have missed the end of one

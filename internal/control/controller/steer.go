@@ -90,7 +90,7 @@ func (l *leader) ableToSteer(d *draft) bool {
 	if joined < l.opts.Dispatchers && l.state.Version.Machines == 0 && now < l.gathered {
 		return false
 	}
-	return l.health.informed(now) && (l.opts.Provider == nil || l.account.listed)
+	return l.health.informed(now) && (l.opts.Provider == nil || l.ledger.Listed())
 }
 
 func (l *steward) carryOut(d *draft, m *moves) {
@@ -104,13 +104,12 @@ func (l *steward) carryOut(d *draft, m *moves) {
 	}
 	for i := range m.Stock {
 		t := &m.Settings.Catalog.Types[i]
-		// After a restore, what looks spare may be all that can serve, and nothing could be rented in its place.
+		// Until the cloud has been counted, nothing could be rented in the place of a machine that looks spare.
 		drain(m.dropIdle[i]+m.dropServing[i], "not needed", func(x Machine) bool {
-			return x.Type == t.Name && l.stays(x) && (!l.state.Uncounted || x.Stage == Requested)
+			return x.Type == t.Name && l.stays(x) && ((l.state.Counted() && !l.state.Rebuilding) || x.Stage == Requested)
 		})
 		drain(m.dropExpendable[i], "unwell, and making room for their replacements", func(x Machine) bool {
-			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) &&
-				((!l.state.Uncounted && l.state.Doubted == 0) || l.account.mayLaunch() || l.failed(x.Name))
+			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) && (l.state.Counted() || l.failed(x.Name))
 		})
 		drain(m.dropReplaced[i], "unwell, and replaced", func(x Machine) bool { return x.Type == t.Name && l.troubles.replacing(x) })
 		drain(m.dropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })

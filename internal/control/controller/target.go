@@ -11,8 +11,8 @@ import (
 	"larkspur/internal/control/plan"
 )
 
-// limits says which temporary obstacles a target must work around during a notice.
-type limits struct {
+// obstacles says what a target must work around during a notice.
+type obstacles struct {
 	inTime bool // rent only types that boot before the notice ends
 	quota  bool // warned machines keep their place in the quota
 }
@@ -45,13 +45,13 @@ func (s *situation) target() plan.Plan {
 		return s.describe(s.affordable(s.Settings.Pool))
 	}
 	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
-		for _, lim := range []limits{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
+		for _, lim := range []obstacles{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
 			if p, err := s.solve(lim); err == nil && (!p.Short || !s.withoutReserve().describe(p.Pool).Short) {
 				return p
 			}
 		}
 	}
-	p, err := s.solve(limits{})
+	p, err := s.solve(obstacles{})
 	if err != nil {
 		if held := s.held(); held.Price <= s.Settings.Budget {
 			return held // nothing that can be rented now would serve, which is no reason to give up what we have
@@ -168,7 +168,7 @@ const ownSuffix = "\x00own"
 // must be served.
 const maxMarkup = 1.75
 
-func (s *situation) solve(lim limits) (plan.Plan, error) {
+func (s *situation) solve(lim obstacles) (plan.Plan, error) {
 	r, c := s.request(), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
 	r.Catalog, r.Declared, r.MayShrink = &c, s.Settings.Declared, s.Settings.Auto

@@ -89,6 +89,8 @@ func changeTenant(d *draft, e *TenantEdit, list config.Tenants, t *config.Tenant
 		return errors.New("the default tenant's token is the cluster's client token, which `larkspur certs` makes")
 	case !sha256Form.MatchString(e.TokenHash):
 		return errors.New("a token's hash is its SHA-256, in 64 lower-case hex digits")
+	case d.base.Limits.IsVoid(e.TokenHash):
+		return errors.New("that token was revoked or replaced, and stays void: make a new one")
 	}
 	t.IssueSecretly(e.TokenHash)
 	if slices.ContainsFunc(list, func(o config.Tenant) bool {

@@ -144,9 +144,15 @@ func TestWhatARestoreKeptFromAnOldFolderGivesWayToABackupThatLiftedIt(t *testing
 			r.nodes[2].Kill()
 			second := after(limit(30, false))
 			after(c.afterBackup...)
+			r.killControllers()
+			latest := r.disks[1].Copy()
+			r.disks[0], r.disks[1] = consensus.MemoryDisk{}, consensus.MemoryDisk{} // so only the old folder is heard at first
+			r.restartDispatchers(r.dispatchers)
 			r.restoreAll(first)
 			r.expect(r.saved().Budget == 10*catalog.Dollar && defaultRevoked(r.saved().Tenants), "the old folder wasn't heard")
 			after(c.afterRestore...)
+			r.killControllers()
+			r.disks[1] = *latest
 			r.restoreAll(second)
 			r.expect(r.saved().Budget == c.budget*catalog.Dollar, "the budget is $%.0f", r.saved().Budget.USD())
 			r.expect(defaultRevoked(r.saved().Tenants) == c.revoked, "the tenants are %+v", r.saved().Tenants)

@@ -28,7 +28,8 @@ type Provider interface {
 	// Release ends instances, and returns the IDs of those that are sure to have ended, now or earlier. It leaves out
 	// an ID that the cloud may merely not have heard of yet.
 	Release(ids []string, done func(ended []string, err error))
-	// Sign sets the mark that later releases leave on their instances, on a cloud that can keep one. It has the form of a token.
+	// Sign sets the mark that later releases leave on their instances, on a cloud that can keep one. It has the form of a token,
+	// and so names the cluster. A controller signs each version, and makes no call before the first.
 	Sign(mark string)
 	// List returns one page of the cluster's instances. The first page's name is empty.
 	List(page string, done func(Page, error))
@@ -56,8 +57,7 @@ type Request struct {
 	Token string `json:"token"`
 	// Version is the version of the configuration that saved it.
 	Version uint64 `json:"version"`
-	// First has the cloud file the outcome under a token that all clusters with this tag share. If another request has taken
-	// it, this one launches nothing, and ErrTokenReused is its refusal or its error.
+	// First is set only in requests of stored format 5. EC2 filed those under another token, which a repeat must use too.
 	First bool   `json:"first,omitempty"`
 	Type  string `json:"type"`
 	// InstanceTypes and Zone are the type's, for a cloud that has no catalog of its own. See Terms.ByInstanceType.
@@ -139,7 +139,7 @@ type Terms struct {
 	Zones          []string `json:"-"`
 	// Uncapped says that a machine which isn't spot is billed at the cloud's price, even if that is over MaxPrice.
 	Uncapped bool `json:"-"`
-	// Lag is how long after a call its effect is expected to be listed. The budget rests on it only after a restore.
+	// Lag is how long after a call its effect is expected to be listed. The budget rests on it only where an epoch counts the cloud.
 	Lag time.Duration `json:"lag,omitempty"`
 	// Doubt is how long after a launch was sent it has surely been listed, or can never take effect. 0 means no bound.
 	Doubt time.Duration `json:"-"`

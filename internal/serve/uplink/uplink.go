@@ -32,8 +32,6 @@ type Join struct {
 	// peer, if any. Both are given, since that one doesn't show that the controllers still have the first.
 	Used   Used `json:"used,omitzero"`
 	Passed Used `json:"passed,omitzero"`
-	// InTouch says that no controller has been silent to it since a leader sent Used, and that a leader has spoken within InTouchFor.
-	InTouch bool `json:"in_touch,omitempty"`
 }
 
 // Used names the latest version that a dispatcher has acted on, which the controllers must not have lost.
@@ -53,11 +51,13 @@ type Limits struct {
 	Budget  *catalog.Money  `json:"budget,omitempty"`
 	Tenants config.Tenants  `json:"tenants,omitempty"`
 	Origins json.RawMessage `json:"origins,omitempty"`
+	// Types let a restore rate machines of a type that its backup lacks.
+	Types []catalog.Type `json:"types,omitempty"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
 func UsedOf(v *config.Snapshot) Used {
-	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins}}
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, v.Catalog.Types}}
 }
 
 // SendSnapshot writes a config snapshot to a dispatcher.
@@ -68,9 +68,6 @@ func ReadSummary(body []byte, s *config.Summary) error { return checked.ReadJSON
 
 // SummaryEvery is the time between summaries.
 const SummaryEvery = 250 * time.Millisecond
-
-// InTouchFor is how long a dispatcher takes refused connections for controllers that are down. They may be a partition.
-const InTouchFor = time.Minute
 
 const (
 	patience = 1500 * time.Millisecond // with a controller that says nothing
@@ -89,13 +86,12 @@ type Options struct {
 
 // Link keeps one connection, to whichever controller leads.
 type Link struct {
-	env     node.Env
-	opts    Options
-	conn    node.Conn
-	next    int // index of the controller to dial next
-	joined  bool
-	inTouch bool          // see Join
-	heard   time.Duration // when a leader last spoke
+	env    node.Env
+	opts   Options
+	conn   node.Conn
+	next   int // index of the controller to dial next
+	joined bool
+	heard  time.Duration // when a leader last spoke
 	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
 	used, fromLeader Used
 	snapshotJSON     []byte
@@ -140,11 +136,10 @@ func (l *Link) hangUp() {
 }
 
 func (l *Link) dial() {
-	l.inTouch = l.inTouch && l.conn == nil && l.env.Now() < l.heard+InTouchFor
 	l.hangUp()
 	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
 	l.next, l.dialed = (l.next+1)%len(l.opts.Controllers), l.env.Now()
-	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed(), l.inTouch})
+	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed()})
 	l.silence.Set(l.env.Now() + patience)
 }
 
@@ -174,7 +169,7 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
 	switch {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
-		l.relay.led, l.heard = l.env.Now(), l.env.Now()
+		l.relay.led = l.env.Now()
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
@@ -195,7 +190,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	l.fromLeader, l.inTouch, l.heard = offered, true, l.env.Now()
+	l.fromLeader = offered
 	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)

@@ -30,8 +30,8 @@ const (
 	callTimeout = 20 * time.Second
 	// pingTimeout is short, so that a leader that has lost the cloud finds out before it must step down.
 	pingTimeout = 1400 * time.Millisecond
-	// DefaultListLag is how long AWS advises waiting for a new instance to show. maxLag is how long EC2 may deny that it exists.
-	DefaultListLag, maxLag = 5 * time.Minute, 10 * time.Minute
+	// maxLag is how long EC2 may deny that an instance exists.
+	maxLag = 10 * time.Minute
 	// maxPending is how long after its launch an instance that has run is taken to have begun to. It usually takes seconds.
 	maxPending = 5 * time.Minute
 	// signatureLife is how long after it was signed EC2 may still accept a call.
@@ -53,9 +53,12 @@ type Options struct {
 	Queue string
 	// Launches is the account's rate limit on launching instances.
 	Launches provider.Limit
-	// ListLag is how long after a launch its instances are sure to be listed. See DefaultListLag.
+	// ListLag is how long after a launch its instances are sure to be listed. AWS advises waiting 5 minutes.
 	ListLag time.Duration
 }
+
+// TagsByName reports whether the tag has the cluster's name in it, so that no other cluster can have used it.
+func (o *Options) TagsByName() bool { return strings.Contains(o.Cluster, idWord) }
 
 func (o *Options) terms() provider.Terms {
 	t := provider.Terms{

@@ -1,4 +1,4 @@
-package controller
+package ledger
 
 import (
 	"cmp"
@@ -43,10 +43,10 @@ type release struct {
 	company int
 }
 
-// release has an instance ended.
-func (a *account) release(id, machineType string, price catalog.Money) {
-	if _, known := a.releases.waiting[id]; !known && !a.instances[id].ended {
-		a.releases.waiting[id] = release{id: id, price: price, kind: machineType}
+// Release has an instance ended.
+func (l *Ledger) Release(id, machineType string, price catalog.Money) {
+	if _, known := l.releases.waiting[id]; !known && !l.instances[id].ended {
+		l.releases.waiting[id] = release{id: id, price: price, kind: machineType}
 	}
 }
 
@@ -84,8 +84,8 @@ func (r *releases) nextCall() (ids []string) {
 	return ids
 }
 
-func (a *account) callReleases(now time.Duration) {
-	l, r := a.leader, &a.releases
+func (l *Ledger) callReleases(now time.Duration) {
+	r := &l.releases
 	if len(r.waiting) == 0 {
 		r.reset()
 		r.gap = 0
@@ -104,21 +104,20 @@ func (a *account) callReleases(now time.Duration) {
 	r.update(ids, func(w *release) { w.calling = true })
 	finish := func() { r.update(ids, func(w *release) { w.calling = false }) }
 	// A deposed leader would take its successor's machines for orphans. These were listed before it is confirmed.
-	l.member.Confirm(func(err error) {
-		if err != nil || l.resigned {
+	l.keeper.Confirm(func(leads bool) {
+		if !leads {
 			finish()
 			return
 		}
-		l.opts.Provider.Sign(l.state.mark(l.state.Version.Number))
-		a.begin().Release(ids, func(ended []string, err error) {
+		l.begin().Release(ids, func(ended []string, err error) {
 			finish()
-			a.end("release", err)
+			l.end("release", err)
 			for _, id := range ended {
-				a.learn(provider.Instance{ID: id, Ended: true})
+				l.learn(provider.Instance{ID: id, Ended: true})
 			}
 			r.next = min(r.next, now+r.gap)
 			r.called(ids, len(ended), err)
-			a.carryOn()
+			l.carryOn()
 		})
 	})
 }

@@ -9,7 +9,6 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
-	"larkspur/lab/known"
 )
 
 // forgetting is a cloud that no longer lists the instances that have ended, as EC2 after about an hour.
@@ -22,8 +21,7 @@ func (p forgetting) List(page string, done func(provider.Page, error)) {
 	})
 }
 
-func TestKnownIssueACutThatARestoreKeepsEvictsForgottenMachinesFirst(t *testing.T) {
-	known.Issue(t, "a requested machine that serves is evicted before a silent one, though the cloud doesn't list that")
+func TestACutThatARestoreKeepsEvictsForgottenMachinesFirst(t *testing.T) {
 	r := onEC2(t, quick(100, 1000))
 	first := sortedKeys(r.live)
 	backup := r.backUpALaunch(2000)
@@ -59,8 +57,7 @@ func (p fillingPart) Launch(r provider.Request, expires time.Duration, done rent
 	})
 }
 
-func TestKnownIssueARestoreKeepsTheRestOfAPartlyFilledRequestWhoseRepeatIsThrottled(t *testing.T) {
-	known.Issue(t, "between two tries of the request, the later machines' names are taken, so they are released")
+func TestARestoreKeepsTheRestOfAPartlyFilledRequestWhoseRepeatIsThrottled(t *testing.T) {
 	r, token := onEC2(t, quick(100, 500)), ""
 	r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
 		return ec2Like{fillingPart{p, &token}, env, r}
@@ -101,8 +98,7 @@ func TestAnUpgradesWaitForListingsOutlastsAChangeOfLeader(t *testing.T) {
 	r.RunFor(time.Minute)
 }
 
-func TestKnownIssueATokenThatARestoreGaveUpStaysVoidOnceItsTenantHasAnother(t *testing.T) {
-	known.Issue(t, "the new token replaces none in the restored state, so nothing notes the old one as void")
+func TestATokenThatARestoreGaveUpStaysVoidOnceItsTenantHasAnother(t *testing.T) {
 	r := ready(t, settings(10, 500))
 	monday := r.leader().Snapshot()
 	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})

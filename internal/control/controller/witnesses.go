@@ -1,0 +1,149 @@
+package controller
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
+	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/limits"
+	"larkspur/internal/control/oldformat"
+	"larkspur/internal/serve/uplink"
+)
+
+// A witness is whatever knows a version that a restore gave up. There are three kinds: the folder that the restore is written to
+// (Restore), the other controllers' folders (finishRestore), and the dispatchers (rollcall.go). The restored state takes over
+// each one's legacy, and goes above its version and epoch, whatever the clock says.
+
+// legacy is what a version leaves to a restore that gives it up.
+type legacy struct {
+	Limits *limits.Limits `json:"limits"`
+	// Later and Inherits are those of the predecessors and of the restoration.
+	Later    []string `json:"later,omitempty"`
+	Inherits []string `json:"inherits,omitempty"`
+}
+
+func legacyOf(used *uplink.Used) (l legacy) {
+	known := used.Limits
+	_ = json.Unmarshal(known.Origins, &l) // what can't be read leaves nothing
+	if l.Limits == nil {
+		l.Limits = new(oldformat.LimitsOfLoss(limits.Stamp{Epoch: used.Epoch, Version: used.Version}, known.Budget, known.Tenants, known.Origins))
+	}
+	return l
+}
+
+// hearFolders returns a draft with what other logs know, for a state that has just been restored.
+func (s *state) hearFolders(logs []consensus.Identity) *draft {
+	d, r := newDraft(&s.Config), &s.restoration
+	for _, log := range logs {
+		var known []uplink.Used
+		_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
+		for i := range known {
+			s.hearWitness(d, &known[i])
+		}
+		if config.OtherCluster(log.Cluster, s.Cluster) {
+			r.Replaces = append(r.Replaces, log.Cluster)
+			s.goAbove(d, &uplink.Used{Epoch: log.Epoch})
+		}
+		for _, id := range log.Restores {
+			if !slices.Contains(r.Restores, id) {
+				r.Restores = slices.Insert(r.Restores, 0, id)
+			}
+		}
+	}
+	if d.change.Restoration != nil {
+		d.change.Restoration.Restores, d.change.Restoration.Replaces = r.Restores, r.Replaces
+	}
+	return d
+}
+
+// hearWitness writes into a draft what must be kept of a version, if it is one that the restore gave up.
+func (s *state) hearWitness(d *draft, used *uplink.Used) {
+	if config.OtherCluster(used.Cluster, s.Cluster) || s.has(used) || s.restoration.Epoch == 0 {
+		return
+	}
+	s.goAbove(d, used)
+	// An epoch has one history, so other content under one of its numbers was never saved.
+	if used.Limits == nil || (used.Epoch > 0 && s.inEra(used.Epoch, used.Version)) {
+		return
+	}
+	left := legacyOf(used)
+	s.keepLimits(d, *left.Limits)
+	if s.Rebuilding {
+		d.keepTypes(used.Limits.Types)
+	}
+	was := *cmp.Or(d.change.Predecessors, &s.Predecessors)
+	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {
+		d.change.Predecessors = &is
+		d.note("clusters that came later under this one's tag stay uncounted")
+	}
+	for _, cluster := range left.Inherits {
+		if known := cmp.Or(d.change.Restoration, &s.restoration).Inherits; !slices.Contains(known, cluster) {
+			s.editRestoration(d).Inherits = append(slices.Clone(known), cluster)
+			d.note("the machines of cluster %s stay this one's", cluster)
+		}
+	}
+}
+
+// keepLimits merges a witness's limits into a draft, and revokes what they call for. The leader makes the cut (keepCut).
+func (s *state) keepLimits(d *draft, heard limits.Limits) {
+	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
+	setSince := func(setting string) bool { return s.SetIn[setting] > s.restored }
+	if setSince(budgetSetting) {
+		heard.Budget = s.Limits.Budget
+	}
+	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(tenantSetting + name) })
+
+	was := *cmp.Or(d.change.Heard, &s.Limits)
+	is := was
+	is.Merge(heard)
+	if slices.Equal(encode(is), encode(was)) {
+		return
+	}
+	d.change.Heard = &is
+	if cut := is.Budget; cut != was.Budget && cut.Amount < s.Settings.Budget {
+		d.note("the budget stays cut to $%.2f an hour, as in version %d", cut.Amount.USD(), cut.Version)
+	}
+	if tenants, notes := is.Enforce(d.settings().Tenants); len(notes) > 0 {
+		d.editSettings().Tenants, d.notes = tenants, append(d.notes, notes...)
+	}
+	if d.empty() {
+		d.note("the limits that the restore gave up are remembered, in case a later backup is restored")
+	}
+}
+
+// keepTypes adds to a draft the types that a witness has and the backup lacks. They are retiring, so machines of theirs are rated
+// and serve until they have been replaced, and no more are rented.
+func (d *draft) keepTypes(types []catalog.Type) {
+	for _, t := range types {
+		s := *d.settings()
+		ofItsVersion := func(other catalog.Type) bool { return tagOf(other.Name) == tagOf(t.Name) }
+		if s.Catalog.Type(t.Name) != nil || !slices.ContainsFunc(s.Catalog.Types, ofItsVersion) {
+			continue
+		}
+		s.Catalog.Types, s.Retiring = append(slices.Clip(s.Catalog.Types), t), append(slices.Clip(s.Retiring), t.Name)
+		if s.check() == nil {
+			*d.editSettings() = s
+			d.note("%s isn't in the backup, and stays until any machines of it have been replaced", t.Name)
+		}
+	}
+}
+
+// goAbove makes a draft's number and epoch higher than those of a version that was given up.
+func (s *state) goAbove(d *draft, used *uplink.Used) {
+	ch := &d.change
+	if used.Version < ch.Base+ch.Skip && used.Epoch < cmp.Or(ch.Restoration, &s.restoration).Epoch {
+		return
+	}
+	if used.Version >= ch.Base+ch.Skip {
+		ch.Skip = used.Version - ch.Base + skippedVersions // later ones may have been saved that no witness has
+	}
+	epoch := max(s.Epoch, ch.Epoch, used.Epoch) + 1
+	ch.Lineage = s.Lineage
+	r := s.editRestoration(d)
+	ch.Epoch, r.Epoch, r.Version = epoch, epoch, ch.Base+ch.Skip+1
+	d.note("numbered above a version that the restore gave up")
+}

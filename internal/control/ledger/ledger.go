@@ -1,0 +1,119 @@
+// Package ledger keeps what a cloud bills within the budget, by one rule:
+//
+//	A machine counts at its price cap from the version that saves a request for it, until the cloud has said that it
+//	will never start or that it has ended. A request is saved only if the sum of those caps fits the budget, and only
+//	on saved proof that nothing is missing from that sum.
+//
+// A request is sent only after it is saved, and always unchanged. So whoever sends it, however often and however late,
+// it launches only machines that are already counted. The proof is a count of the cloud (count.go).
+//
+// A Ledger lasts for one term of leadership. It makes the calls to the cloud, and collects the evidence that lets the next
+// version count less. No stale or partial listing takes any of that evidence back. It saves nothing, and reads the saved
+// version only through a Keeper. journal/ledger.md has the designs that were tried.
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/provider"
+)
+
+// CheckRequests returns why a version may not save new requests, or nil. The bill is the most that the cloud could bill with them.
+func CheckRequests(counted bool, bill, budget catalog.Money) error {
+	if !counted {
+		return errors.New("nothing may be requested until the cloud has been counted")
+	}
+	if bill > budget {
+		return fmt.Errorf("with these requests the cloud could bill $%.2f an hour, on a budget of $%.2f", bill.USD(), budget.USD())
+	}
+	return nil
+}
+
+// Saved is what a ledger needs of the latest version.
+type Saved struct {
+	// Requests are those that aren't settled, oldest first.
+	Requests []provider.Request
+	// Counted says that the version has the proof. Rebuilding says that it has been restored, and takes orphans into its pool.
+	Counted, Rebuilding bool
+	// Empty says that the pool has no machines, and Rated that it has a rating.
+	Empty, Rated bool
+	Predecessors Predecessors
+}
+
+// Keeper is whoever saves the versions.
+type Keeper interface {
+	Saved() Saved
+	// Spare returns what the saved machines, requests and predecessors leave of the budget. It is negative while a cut is pending.
+	Spare() catalog.Money
+	// Cutting reports whether a budget cut is about to be saved.
+	Cutting() bool
+	// Wants reports whether any of a request's machines is still to join the pool.
+	Wants(provider.Request) bool
+	// TypeOf returns what the catalog now says of a request's type, or nil.
+	TypeOf(provider.Request) *catalog.Type
+	// Lists reports whether the version has a machine with an ID, and Owns whether it has also saved that instance's launch.
+	Lists(id string) bool
+	Owns(provider.Instance) bool
+	// Foreign reports whether a token is another cluster's.
+	Foreign(token string) bool
+	// Vet reports whether the versions that launched and released an instance are known. If not, the term is over.
+	Vet(provider.Instance) bool
+	// Serving returns the ID of one machine that serves, if there is any.
+	Serving() []string
+	// Confirm tells whether a majority still accepts this leader.
+	Confirm(done func(leads bool))
+	// Changed says that an instance has ended or been warned, and reports whether that concerns the saved version.
+	Changed(id string) bool
+	// Wake asks for a new version to be drafted, since there is something to save.
+	Wake()
+}
+
+// Ledger is what one leader has learned from the cloud. Call its methods on the node's goroutine.
+type Ledger struct {
+	env    node.Env
+	cloud  provider.Provider // nil if nothing is rented
+	keeper Keeper
+	began  time.Duration
+	closed bool
+
+	calls
+	listings
+	launches   launches
+	releases   releases
+	foreigners foreigners
+	// countingSince is a time by which all was asked for that the saved epoch may not know of.
+	countingSince time.Duration
+}
+
+// New returns the ledger of a term that begins on a version. It makes no call until Call.
+func New(env node.Env, cloud provider.Provider, keeper Keeper, version uint64) *Ledger {
+	now := env.Now()
+	l := &Ledger{env: env, cloud: cloud, keeper: keeper, began: now, countingSince: now}
+	l.calls = calls{reached: now, unanswered: node.Never, lastErrors: map[string]string{}}
+	l.listings = listings{listedFrom: -1, instances: map[string]instance{}, orphans: map[string]provider.Instance{}}
+	l.foreigners = foreigners{predecessors: map[string]struct{}{}, prices: map[string]catalog.Money{}}
+	l.launches = launches{
+		pacer: newPacer(env), attempts: map[string]*attempt{}, inherited: version, last: now,
+		faults: map[string]int{}, cooldownUntil: map[string]time.Duration{},
+	}
+	l.releases = releases{pacer: newPacer(env), waiting: map[string]release{}, timer: env.NewTimer(l.Call)}
+	if cloud != nil {
+		if terms := cloud.Terms(); terms != nil {
+			l.setTerms(terms)
+		}
+		cloud.Watch(l.hearNotice)
+	}
+	return l
+}
+
+// Close ends the term. No launch or release is begun after it.
+func (l *Ledger) Close() {
+	l.closed = true
+	if l.cloud != nil {
+		l.cloud.Watch(nil)
+	}
+}
