@@ -2,10 +2,8 @@ package dispatch
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
-	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
 )
 
@@ -15,9 +13,6 @@ import (
 // Paying slows a tenant down only once some of its queries have failed, and those that were let in by then can fill every
 // slot. So a tenant is confined while its queries are likely to fail, or none has been scored since it came or last had one
 // fail. Its queries then have batches of their own, aren't hedged, and hold no more than its share of the slots.
-
-// Waste counts wasteFactor times, since no one foresees it: the batches that wait for that slot lose as long again.
-const wasteFactor = 2
 
 // confined reports whether the query's tenant is confined.
 func (q *query) confined(now time.Duration) bool {
@@ -105,23 +100,6 @@ func (q *query) billSender(now time.Duration) {
 	}
 }
 
-// presumeFault bills the likeliest senders of a failed batch: those that have had the fewest queries scored since their last failure.
-func presumeFault(now time.Duration, parts []match.Part) {
-	first := owner(parts[0]).party
-	if !slices.ContainsFunc(parts, func(p match.Part) bool { return owner(p).party != first }) {
-		first.Failures.BatchFailed()
-	}
-	fewest := first.Failures.Sound()
-	for _, p := range parts {
-		fewest = min(fewest, owner(p).party.Failures.Sound())
-	}
-	for _, p := range parts {
-		if q := owner(p); q.setback != nil && q.party.Failures.Sound() == fewest {
-			q.party.Failures.Presume(now, q.setback.wasted)
-		}
-	}
-}
-
 // weight returns the products that a query counts for. One that goes whole pays for a batch's fixed time, as the mean query does.
 func (q *query) weight() float64 {
 	for _, v := range q.d.policy.list {
@@ -134,7 +112,7 @@ func (q *query) weight() float64 {
 			products = mean * float64(t.Curve.Time(q.Size)) / float64(t.Curve.Time(int(mean)))
 		}
 		slotRate := w.weight / float64(w.machine.Type.Slots) * share.RatedPart(q.d.snapshot)
-		return products + wasteFactor*q.party.Failures.Waste(q.Arrived).Seconds()*slotRate
+		return products + q.party.Failures.Waste(q.Arrived).Seconds()*slotRate
 	}
 	return float64(q.Size)
 }

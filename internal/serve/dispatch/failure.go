@@ -128,7 +128,9 @@ func (w *worker) retryElsewhere(now time.Duration, parts []match.Part, reason []
 // split sends the parts of a failed batch out again in smaller batches, side by side. These bypass the policy, which would
 // merge them with other queries again. A confined sender's go back to it, since it keeps those apart.
 func (w *worker) split(now time.Duration, parts []match.Part) {
-	presumeFault(now, parts)
+	if sender := owner(parts[0]).party; !slices.ContainsFunc(parts, func(p match.Part) bool { return owner(p).party != sender }) {
+		sender.Failures.BatchFailed()
+	}
 	parts = slices.DeleteFunc(parts, func(p match.Part) bool {
 		over := p.Query.Ended || superseded(p)
 		if over {

@@ -147,14 +147,14 @@ func (vs *versions) hasLoneServer() bool {
 // peers returns some of the other machines of the worker's version.
 func (w *worker) peers() []*worker { return w.version.candidates(w) }
 
-// candidates returns up to maxCandidates of the version's machines, but for one.
+// candidates returns up to maxCandidates of the version's machines, but for one, which may have attached again since.
 func (v *version) candidates(except *worker) []*worker {
 	some, first := make([]*worker, 0, 1+maxCandidates), 0
 	if len(v.machines) > 0 {
 		first = v.machines[0].d.env.Rand().IntN(len(v.machines) + 1)
 	}
 	for i := range min(len(v.machines), maxCandidates) {
-		if w := v.machines[(first+i)%len(v.machines)]; w != except {
+		if w := v.machines[(first+i)%len(v.machines)]; except == nil || w.config.Name != except.config.Name {
 			some = append(some, w)
 		}
 	}

@@ -8,11 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/policy"
 	"larkspur/internal/serve/worker"
 	"larkspur/lab/machine"
+	"larkspur/lab/twotower"
 )
 
 // court is a pool of real servers that end batches as they are told to, and a record of what each has said of a query alone.
@@ -51,7 +54,7 @@ func (g judge) Start(j *worker.Job) {
 }
 
 // newCourt spreads that many machines over one cell or two. Every trial batch is scored.
-func newCourt(t *testing.T, seed uint64, cells, machines int, ruling func(seat int, shopper uint64) wire.BatchEnd) *court {
+func newCourt(t *testing.T, seed uint64, cells, machines int, ruling func(seat int, shopper uint64) wire.BatchEnd, changes ...func(*config.Snapshot)) *court {
 	c := &court{rig: newServers(t, seed, policy.Default, 0, &habits{fatal: new(fatality)}), machines: machines, said: map[uint64][]word{}}
 	c.ruling = func(seat int, shopper uint64) wire.BatchEnd {
 		if shopper == wire.Trial(1).Shopper {
@@ -61,6 +64,9 @@ func newCourt(t *testing.T, seed uint64, cells, machines int, ruling func(seat i
 	}
 	c.snapshot.Membership.Cells = cells
 	c.snapshot.Membership.Version++
+	for _, change := range changes {
+		change(&c.snapshot)
+	}
 	c.publish()
 	seat := -1
 	c.addBackends(map[string]int{"cpu": machines}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
@@ -151,6 +157,36 @@ func TestNoQueryIsJudgedOnOneMachinesWord(t *testing.T) {
 		}
 		c.checkVerdicts(what)
 		c.checkAtRest(what)
+	}
+}
+
+func TestAListedVersionsSecondMachineIsFoundInAnotherCell(t *testing.T) {
+	t.Parallel()
+	for listed := 1; listed <= 2; listed++ {
+		c := newCourt(t, 1, 2, 2, func(seat int, shopper uint64) wire.BatchEnd {
+			if shopper%10 == 3 || (seat == 0 && shopper%10 == 7) {
+				return wire.Rejected
+			}
+			return wire.Scored
+		}, func(s *config.Snapshot) {
+			s.Membership.Layouts = map[string]config.Layout{}
+			for _, name := range []string{twotower.Model.Name, "idle"}[:listed] {
+				tag, kind := name+"/1", s.Catalog.Types[0]
+				kind.Name = catalog.Tagged(kind.Name, tag)
+				s.Catalog.Types, s.Membership.Layouts[tag] = append(s.Catalog.Types, kind), config.Layout{Cells: 2}
+				s.Models = append(s.Models, config.Model{Name: name, Workload: &s.Workload, Versions: []config.ModelVersion{{Version: "1", Tag: tag, Weight: config.WholeWeight}}})
+			}
+		})
+		c.offer(40, 5*time.Second, 20)
+		for i, s := range c.sent {
+			if want := [10]wire.Outcome{3: wire.Invalid}[i%10]; s.result.Outcome != want {
+				t.Errorf("%d models: query %d ended as %v after %v", listed, i, s.result.Outcome, c.said[uint64(i)])
+			}
+		}
+		if c.working("a") != 1 || c.working("b") != 1 {
+			t.Errorf("%d models: the cells have %d and %d machines", listed, c.working("a"), c.working("b"))
+		}
+		c.checkVerdicts(fmt.Sprint(listed, " models"))
 	}
 }
 

@@ -5,8 +5,6 @@ import "time"
 const (
 	// A sender's waste is the mean of about its last wasteMemory queries. It lapses after wasteLasts without a failure.
 	wasteMemory, wasteLasts = 16, 10 * time.Second
-	// Waste that is only presumed fades over presumedMemory scored queries.
-	presumedMemory = 4
 	// A sender is proven once soundEnough of its queries have been scored in a row, though its waste takes longer to fade.
 	// It is failing after failingEnough batches in a row, since finding the bad query can take longer than its deadline.
 	soundEnough, failingEnough = 6, 2
@@ -19,7 +17,6 @@ type Sender struct {
 	failing int // failed batches of its queries alone since one was scored
 
 	waste, until time.Duration
-	presumed     bool // it has yet to be found at fault
 }
 
 // Waste returns the slot time that the sender's next query is expected to lose.
@@ -36,21 +33,11 @@ func (s *Sender) Proven() bool { return s.sound >= soundEnough && s.failing < fa
 // Unproven reports whether nothing speaks for its next query: it is new, or its latest ones have failed.
 func (s *Sender) Unproven() bool { return s.sound == 0 || s.failing >= failingEnough }
 
-// Sound counts its queries that have been scored since the last that was at fault.
-func (s *Sender) Sound() int { return s.sound }
-
 // Scored notes a query that has been scored. One doesn't clear the sender, since most of its queries may be sound.
 func (s *Sender) Scored() {
 	s.sound++
 	s.failing = 0
-	switch {
-	case !s.presumed:
-		s.waste -= s.waste / wasteMemory
-	case s.sound < wasteMemory:
-		s.waste -= s.waste / presumedMemory
-	default:
-		s.waste, s.presumed = 0, false
-	}
+	s.waste -= s.waste / wasteMemory
 }
 
 // BatchFailed notes a failed batch of several queries that were all the sender's.
@@ -59,19 +46,10 @@ func (s *Sender) BatchFailed() { s.failing++ }
 // Struck notes that one of its queries has failed alone.
 func (s *Sender) Struck() { s.failing = failingEnough }
 
-// Presume bills the likeliest sender in a failed batch before the cause is found, which takes as long as a burst does to get in.
-func (s *Sender) Presume(now, wasted time.Duration) {
-	if s.sound >= wasteMemory {
-		return
-	}
-	known := s.Waste(now)
-	s.waste, s.until, s.presumed = max(known, wasted), now+wasteLasts, s.presumed || known == 0
-}
-
 // Charge notes that a query was the cause of failed batches which took so long. The mean would take many failures to rise,
 // so it is at least that of the sender's queries since its last one.
 func (s *Sender) Charge(now, wasted time.Duration) {
 	known := s.Waste(now)
 	s.waste = max(known+(wasted-known)/wasteMemory, wasted/time.Duration(s.sound+1))
-	s.until, s.presumed, s.sound = now+wasteLasts, false, 0
+	s.until, s.sound = now+wasteLasts, 0
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestKnownIssueAFatalQueryCrashesASupervisedServerTwiceAtMost(t *testing.T) {
-	known.Issue(t, "a server that is back at once looks like one that has closed a connection on an exception")
+	known.Issue(t, "a server that is back at once looks like one that has closed an idle connection, so each of the two calls is sent twice")
 	var crashes atomic.Int64
 	server := new(scripted)
 	listener := httptest.NewServer(server)

@@ -118,8 +118,7 @@ func TestANewTenantsShortQueryDoesNotWaitForItsLongOne(t *testing.T) {
 	}
 }
 
-func TestKnownIssueATenantsRareBadQueriesCostItNoGoodOnesInAPoolOfTwo(t *testing.T) {
-	known.Issue(t, "finding each takes several batches on both machines, and its tenant's queries go one by one meanwhile")
+func TestATenantsRareBadQueriesCostItNoGoodOnesInAPoolOfTwo(t *testing.T) {
 	for seed := range uint64(4) {
 		if _, own := twoTenants(t, seed, 2, 0.2, 0.45, func(i int, _ time.Duration) bool { return i%200 == 100 }); own < 0.99 {
 			t.Errorf("seed %d: %.3f of its queries are answered", seed, own)
