@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -60,8 +61,8 @@ func moveChange(m record.Move) change {
 	if m.Version != "" {
 		asked = fmt.Sprintf("version %s to %g", m.Version, m.To)
 	}
-	return change{Span{m.At, m.Until}, "rollout", asked, func(v *record.Version) (string, bool) {
-		r := v.Rollout
+	return change{Span{m.At, m.Until}, strings.TrimSuffix("rollout of "+m.Model, " of "), asked, func(v *record.Version) (string, bool) {
+		r := v.RolloutOf(m.Model)
 		value, back := fmt.Sprintf("%+v", r), (r.Phase == "rolling back" || r.Phase == "rolled back") && r.Goal == r.Before
 		if m.Version == "" {
 			return value, back
@@ -81,18 +82,19 @@ var phasesAfter = map[string][]string{
 }
 
 // rolloutPhases checks that only a command reverses a rollback or a finished rollout, or brings a canary back.
-func (j *judge) rolloutPhases() {
+func (j *judge) rolloutPhases(model string) {
 	began := j.Versions[0].At
 	for k := 1; k < len(j.Versions); k++ {
-		before, v := j.Versions[k-1].Rollout.Phase, &j.Versions[k]
-		if v.Rollout.Phase == before {
+		before, v := j.Versions[k-1].RolloutOf(model).Phase, &j.Versions[k]
+		r := v.RolloutOf(model)
+		if r.Phase == before {
 			continue
 		}
 		asked := slices.ContainsFunc(j.facts.Moves, func(m record.Move) bool {
-			return m.Until >= began-j.newsSlack(began) && m.At <= v.At+j.run.ClockError
+			return m.Model == model && m.Until >= began-j.newsSlack(began) && m.At <= v.At+j.run.ClockError
 		})
-		if before != "" && !asked && !slices.Contains(phasesAfter[before], v.Rollout.Phase) {
-			j.violate(LatestChange, v.At, "version %d has a rollout of %+v, which was %s, and no command has asked for that", v.Version, v.Rollout, before)
+		if before != "" && !asked && !slices.Contains(phasesAfter[before], r.Phase) {
+			j.violate(LatestChange, v.At, "version %d has a rollout of %+v, which was %s, and no command has asked for that", v.Version, r, before)
 		}
 		began = v.At
 	}
@@ -103,7 +105,10 @@ func (j *judge) operatorChanges() {
 	if len(j.Versions) == 0 {
 		return
 	}
-	j.rolloutPhases()
+	j.rolloutPhases("")
+	for index := 1; index < j.run.Scenario.ModelCount(); index++ {
+		j.rolloutPhases(j.run.Scenario.ModelID(index).Model)
+	}
 	list := j.changes()
 	for i, c := range list {
 		if c.To == node.Never {

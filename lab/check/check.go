@@ -24,7 +24,7 @@ const (
 	// Window is the span over which 99% must be in time, the span that a fault excuses, and the time that the ledger
 	// has to follow the saved pool.
 	Window = 10 * time.Second
-	// IDWindow is how long an ID that is sent again gets no second response.
+	// IDWindow is how long an ID that is sent again gets no second response, whatever fails. See also IDMemory.
 	IDWindow = 5 * time.Second
 
 	// listedPerClause keeps a run that went badly wrong from burying its other violations.
@@ -46,6 +46,9 @@ const (
 	InTimeProduct Clause = "2.products"
 	InTimeGroup   Clause = "2.group"
 	TenantShare   Clause = "2.tenant"
+	ModelShare    Clause = "2.model"
+	ModelZones    Clause = "2.model-zones"
+	ShortenFirst  Clause = "2.shorten-first"
 	Shedding      Clause = "2.shedding"
 	Goodput       Clause = "2.goodput"
 	UnderRated    Clause = "2.under-rated"
@@ -98,14 +101,20 @@ type Verdict struct {
 	AtRating, AboveRating time.Duration
 	// LowestShare is the lowest share in time, by queries, in any window at or below the rating.
 	LowestShare float64
-	Groups      []Group
-	Tenants     map[string]Tenant // nil in a run without tenants or floods
-	Library     Library
+	// LowestAnsweredShare is the lowest share of full or short answers in time, in any window that isn't excused.
+	LowestAnsweredShare float64
+	// LowestModelShare is the same for any one model, but not in a flood of that model, nor just after a zone's loss.
+	LowestModelShare float64
+	Models           []Model // nil in a run with one model
+	Rollouts         Rollouts
+	Groups           []Group
+	Tenants          map[string]Tenant // nil in a run without tenants or floods
+	Library          Library
 	// Versions has each version once, in order.
 	Versions History
 }
 
-// Group is a class, a size quartile or a client.
+// Group is a class, a zone, a size quartile or a client.
 type Group struct {
 	Name string `json:"name"`
 	// Offered and InTime cover the whole run, and the Judged pair only the time at or below the rating.
@@ -138,8 +147,12 @@ func Judge(run *record.Run, tally *Tally, facts *record.Facts) Verdict {
 	}
 	j.fleet, j.spend = newFleet(run, facts, j.Versions, j.reach), record.NewMaxSpend(facts.Ledger)
 	j.responses()
+	j.forgottenIDs()
 	j.libraryOutcomes()
 	j.timeliness()
+	j.shortening()
+	j.modelZones()
+	j.timeRollouts()
 	j.ratings()
 	j.releases()
 	j.configurations()
@@ -187,7 +200,7 @@ func Held(run *record.Run, tally *Tally) (bool, error) {
 	if plan.IsBaseline(run.Policy) {
 		return holds(tally.Totals.InTime, tally.Totals.Offered), nil
 	}
-	for w := range tally.windows(tally.everyBucket(), nil) {
+	for w := range tally.all().windows(tally.everyBucket(), nil) {
 		if !w.QueriesHold() || !holds(w.InTimeProducts, w.Products) {
 			return false, nil
 		}

@@ -14,6 +14,8 @@ type Counts struct {
 	Products       uint64
 	InTime         uint64
 	InTimeProducts uint64
+	Answered       uint64 // in time, short answers too
+	ScoredProducts uint64 // of those
 	Shed           uint64 // refused at once as overloaded
 	Lagged         uint64 // sent late by the generator
 }
@@ -24,6 +26,8 @@ func (c *Counts) Add(o *Counts) {
 	c.Products += o.Products
 	c.InTime += o.InTime
 	c.InTimeProducts += o.InTimeProducts
+	c.Answered += o.Answered
+	c.ScoredProducts += o.ScoredProducts
 	c.Shed += o.Shed
 	c.Lagged += o.Lagged
 }
@@ -33,8 +37,18 @@ func (c *Counts) remove(o *Counts) {
 	c.Products -= o.Products
 	c.InTime -= o.InTime
 	c.InTimeProducts -= o.InTimeProducts
+	c.Answered -= o.Answered
+	c.ScoredProducts -= o.ScoredProducts
 	c.Shed -= o.Shed
 	c.Lagged -= o.Lagged
+}
+
+// Sum adds up some buckets.
+func Sum(buckets []Counts) (all Counts) {
+	for i := range buckets {
+		all.Add(&buckets[i])
+	}
+	return all
 }
 
 // QueriesHold reports whether 99% of the queries were in time.
@@ -55,11 +69,13 @@ func Share(part, whole uint64) float64 {
 type Totals struct {
 	Offered          uint64 `json:"offered"`
 	InTime           uint64 `json:"in_time"`
+	Short            uint64 `json:"short"` // in time, for as much of the list as its caller would take
 	Late             uint64 `json:"late"`
 	Wrong            uint64 `json:"wrong"`
 	Overloaded       uint64 `json:"overloaded"`
 	DeadlineExceeded uint64 `json:"deadline_exceeded"`
 	Unavailable      uint64 `json:"unavailable"`
+	ModelError       uint64 `json:"model_error"`
 	Unanswered       uint64 `json:"unanswered"` // no outcome within twice the deadline
 	Rejected         uint64 `json:"rejected"`   // called invalid or a duplicate, though it was neither
 
@@ -67,11 +83,16 @@ type Totals struct {
 	Checked    uint64 `json:"scores_checked"` // predictions whose scores were recomputed
 	Resent     uint64 `json:"resent"`
 	Duplicates uint64 `json:"duplicates"` // second responses
+	// LostWithZone counts the queries that were open when their client's zone was lost. They are not among those offered.
+	LostWithZone uint64 `json:"lost_with_zone"`
 }
 
 func (t *Totals) add(o *Totals) {
 	t.Offered += o.Offered
 	t.InTime += o.InTime
+	t.Short += o.Short
+	t.ModelError += o.ModelError
+	t.LostWithZone += o.LostWithZone
 	t.Late += o.Late
 	t.Wrong += o.Wrong
 	t.Overloaded += o.Overloaded
@@ -97,6 +118,8 @@ func (t *Totals) count(q *record.Query) {
 	switch {
 	case q.InTime():
 		t.InTime++
+	case q.Answered():
+		t.Short++
 	case q.Outcome == record.Unanswered || q.Took > 2*q.Deadline:
 		t.Unanswered++
 	case q.Flags&record.Wrong != 0:
@@ -109,6 +132,8 @@ func (t *Totals) count(q *record.Query) {
 		t.DeadlineExceeded++
 	case q.Outcome == wire.Unavailable:
 		t.Unavailable++
+	case q.Outcome == wire.ModelError:
+		t.ModelError++
 	default:
 		t.Rejected++
 	}
@@ -179,18 +204,20 @@ type Cohort struct {
 	Deadline time.Duration
 	// Unavailable says that the library called them that, though their IDs were sent only once.
 	Unavailable bool
+	// JustBack says that their client's zone had been lost until a moment before, so that it may have had no connection yet.
+	JustBack bool
 }
 
-const cohortFormat = "%d %d %d %t"
+const cohortFormat = "%d %d %d %t %t"
 
 // MarshalText implements encoding.TextMarshaler.
 func (c Cohort) MarshalText() ([]byte, error) {
-	return fmt.Appendf(nil, cohortFormat, c.Bucket, c.Client, c.Deadline, c.Unavailable), nil
+	return fmt.Appendf(nil, cohortFormat, c.Bucket, c.Client, c.Deadline, c.Unavailable, c.JustBack), nil
 }
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (c *Cohort) UnmarshalText(text []byte) error {
-	_, err := fmt.Sscanf(string(text), cohortFormat, &c.Bucket, &c.Client, &c.Deadline, &c.Unavailable)
+	_, err := fmt.Sscanf(string(text), cohortFormat, &c.Bucket, &c.Client, &c.Deadline, &c.Unavailable, &c.JustBack)
 	return err
 }
 

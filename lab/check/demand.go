@@ -31,11 +31,18 @@ func (j *judge) fixedDemand() float64 {
 // demandOwed returns when load up to a fixed demand counts as at or below the rating, whatever the rating was.
 func (j *judge) demandOwed() spans {
 	demand := j.fixedDemand()
-	if !slices.ContainsFunc(j.Versions, func(v record.Version) bool { return v.RatedQPS < demand }) {
+	// One of several models may be short of its share of the demand, though the ratings' sum isn't.
+	mayBeShort := func(v record.Version) bool { return v.RatedQPS < demand || j.run.Scenario.ModelCount() > 1 }
+	if demand == 0 || !slices.ContainsFunc(j.Versions, mayBeShort) {
 		return nil
 	}
-	// A setback is an event, or a time in which the demand was ruled out. The pool takes a while to recover from either.
-	setbacks := []Span(j.ruledOut(demand).or(j.reach.cloudSilent()).or(j.outOfRentTokens()))
+	return j.settled(j.ruledOut(demand))
+}
+
+// settled returns the run's time outside some setbacks, every event, and the times when nothing could be rented. The pool
+// takes a while to recover from each.
+func (j *judge) settled(others []Span) spans {
+	setbacks := slices.Concat(others, j.reach.cloudSilent().or(j.outOfRentTokens()))
 	for _, f := range j.facts.Faults {
 		if f.Kind != record.Restart && f.Kind != record.Price && f.Kind != record.SpotPrice && (f.Kind != record.Noise || opensWindow(&f)) {
 			setbacks = append(setbacks, Span{f.At, f.At})
@@ -70,7 +77,7 @@ func (j *judge) recovered(t time.Duration) time.Duration {
 
 func (j *judge) lookEvery() time.Duration { return max(time.Second, j.run.End()/maxLooks) }
 
-// ruledOut returns when the budget, the quotas, sold-out types or the surviving dispatchers ruled the demand out.
+// ruledOut returns when the budget, the quotas, sold-out types, lost zones or the surviving dispatchers ruled the demand out.
 //
 // No pool reaches its limit, so the best pool on offer is taken to be rated at the share of its limit that the present
 // pool is. To keep a low rating from excusing itself, that share is at least the promise's minRating, or the first pool's.
@@ -148,7 +155,11 @@ func (j *judge) marketAt(t time.Duration) *market {
 			tied[r.Type], m.budget = tied[r.Type]+1, m.budget-r.MaxPrice()
 		} // any other victim can be released at once
 	}
+	lost := lostAt(j.run.Scenario, t)
 	for _, machineType := range fl.actual.Types {
+		if slices.Contains(lost, machineType.Zone) {
+			continue
+		}
 		price, soldOut := j.offer(&machineType, t)
 		machineType.Price = max(price, paid[machineType.Name])
 		limited := soldOut || machineType.MaxCount > 0

@@ -49,14 +49,19 @@ func (h History) index(t time.Duration) int {
 	return max(0, sort.Search(len(h), func(i int) bool { return h[i].At > t })-1)
 }
 
+// span returns when the version with an index was in force.
+func (h History) span(i int) Span {
+	if i+1 == len(h) {
+		return Span{h[i].At, node.Never}
+	}
+	return Span{h[i].At, h[i+1].At}
+}
+
 // members returns when each machine was in the saved pool, in a group that counts.
 func (h History) members(counts func(*record.Group) bool) map[string]spans {
 	out := map[string]spans{}
 	for i := range h {
-		span := Span{h[i].At, node.Never}
-		if i+1 < len(h) {
-			span.To = h[i+1].At
-		}
+		span := h.span(i)
 		for k := range h[i].Pool {
 			if g := &h[i].Pool[k]; counts(g) {
 				for _, name := range g.Machines {

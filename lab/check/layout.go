@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
+	"larkspur/lab/scenario"
 )
 
 const (
@@ -23,11 +24,10 @@ const (
 
 // layout says where a tally counts a row. It follows from the run alone, so that tallies made apart can be added.
 type layout struct {
-	step    time.Duration // of a bucket
-	buckets int
+	grid
 	perSlot int // buckets in one slot of the latency series
 	phases  []phase
-	// groups names the columns that are judged over the whole run: size quartiles, then busy clients, then classes, then floods.
+	// groups names the columns that are judged over the whole run: size quartiles, then busy clients, then classes, zones and floods.
 	// Those are the first shared columns. Each tenant's own quartiles and classes follow.
 	groups  []string
 	shared  int
@@ -36,12 +36,16 @@ type layout struct {
 	delays  []delay
 	tenants []string
 	senders []sender // by client
+	zones   []int    // the column of each client's zone; nil if callers have none
+	queues  queueLayout
+	callers record.Callers
 }
 
 type phase struct {
-	at      time.Duration
-	classes []int              // each one's column
-	edges   [quartiles - 1]int // the largest size in each of the lower quartiles
+	at       time.Duration
+	declared []catalog.Class
+	classes  []int              // each one's column
+	edges    [quartiles - 1]int // the largest size in each of the lower quartiles
 }
 
 // delay is what one noise event adds to a refusal's way.
@@ -51,11 +55,10 @@ type delay struct {
 }
 
 func newLayout(run *record.Run) layout {
-	l := layout{step: 10 * time.Millisecond, clients: min(busyClients, run.Scenario.Clients.Count)}
-	for run.End()/l.step > maxBuckets {
-		l.step *= 10
+	l := layout{
+		grid: newGrid(run, 10*time.Millisecond, maxBuckets), clients: min(busyClients, run.Scenario.Clients.Count),
+		queues: newQueueLayout(run), callers: run.Callers(),
 	}
-	l.buckets = int((run.End() + l.step - 1) / l.step)
 	perSecond := max(1, int(time.Second/l.step))
 	l.perSlot = perSecond * ((l.buckets-1)/(perSecond*maxSlots) + 1)
 	for i := range quartiles {
@@ -73,8 +76,9 @@ func newLayout(run *record.Run) layout {
 				columns[i], l.groups = len(l.groups), append(l.groups, name)
 			}
 		}
-		l.phases = append(l.phases, phase{p.At, columns, quartileEdges(p.Classes)})
+		l.phases = append(l.phases, phase{p.At, p.Classes, columns, quartileEdges(p.Classes)})
 	}
+	l.placeZones(run.Scenario)
 	l.placeTenants(run.Scenario)
 	// A refusal crosses two legs: from the client to the dispatcher, and from there to the registrars.
 	legs := map[node.Role]time.Duration{"": 2, node.Dispatcher: 2, node.Registrar: 1}
@@ -84,6 +88,20 @@ func newLayout(run *record.Run) layout {
 		}
 	}
 	return l
+}
+
+// placeZones gives each zone's callers a group, since they count as a class.
+func (l *layout) placeZones(s *scenario.Scenario) {
+	first, zones := len(l.groups), s.CallerZones()
+	if len(zones) == 0 {
+		return
+	}
+	for _, zone := range zones {
+		l.groups = append(l.groups, "zone "+zone)
+	}
+	for _, c := range s.AllClients() {
+		l.zones = append(l.zones, first+slices.Index(zones, c.Zone))
+	}
 }
 
 // refusalDelay is the most that the scenario's noise adds to the quickest refusal of a query that is due at t.
@@ -134,5 +152,3 @@ func (p *phase) quartile(size int) int {
 
 func (l *layout) isClient(column int) bool { return column >= quartiles && !l.isClass(column) }
 func (l *layout) isClass(column int) bool  { return column >= quartiles+l.clients }
-
-func (l *layout) start(bucket int) time.Duration { return time.Duration(bucket) * l.step }

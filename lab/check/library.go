@@ -80,7 +80,7 @@ func (j *judge) libraryOutcomes() {
 				own = stranded
 			}
 			switch {
-			case slices.ContainsFunc(j.reach.faults, justLost) || openDuring(stranded.fault):
+			case cohort.JustBack || slices.ContainsFunc(j.reach.faults, justLost) || openDuring(stranded.fault):
 				j.Library.PlayedFault += e.Count
 			case openDuring(own.played):
 				j.Library.PlayedStall += e.Count
@@ -94,7 +94,7 @@ func (j *judge) libraryOutcomes() {
 				continue
 			}
 			j.Library.Unavailable += e.Count
-			if !openDuring(storeLost(path{client: cohort.Client, deadline: cohort.Deadline})) {
+			if !cohort.JustBack && !openDuring(storeLost(path{client: cohort.Client, deadline: cohort.Deadline})) {
 				unavailable.add(sent, e)
 			}
 		}

@@ -83,12 +83,21 @@ func (r *reach) restarting(n node.Peer) spans {
 func (r *reach) apart(a, b node.Peer) spans {
 	from := func(other node.Peer) func(*record.Fault) bool {
 		return func(f *record.Fault) bool {
-			together := f.Role == other.Role && slices.Contains(f.Nodes, other.Name)
+			together := r.sameSide(f, other)
 			spared := other.Role == node.Controller && f.Leader != "" && f.Leader != other.Name
 			return f.Cuts(other.Role) && (f.Kind != record.Partition || !together && !spared)
 		}
 	}
 	return r.during(a, from(b)).or(r.during(b, from(a)))
+}
+
+// sameSide reports whether a node is among a fault's victims, or was lost with them in their zone.
+func (r *reach) sameSide(f *record.Fault, n node.Peer) bool {
+	hits := func(g *record.Fault) bool { return g.Role == n.Role && slices.Contains(g.Nodes, n.Name) }
+	if f.Zone == "" {
+		return hits(f)
+	}
+	return slices.ContainsFunc(r.faults, func(g *record.Fault) bool { return g.Zone == f.Zone && g.At == f.At && hits(g) })
 }
 
 // each returns one set of spans for each node of a role.

@@ -14,8 +14,8 @@ func (j *judge) responses() {
 	}{
 		{OneResponse, "second responses"},
 		{Answered, "queries had no outcome within twice their deadline"},
-		{Accepted, "valid queries were called invalid, or duplicates of an ID that nobody answered"},
-		{RightScores, "predictions had a wrong or missing score, or didn't name the model version that has their scores"},
+		{Accepted, "valid queries were called invalid, errors of a simulated model, or duplicates of an ID that nobody answered"},
+		{RightScores, "predictions had a wrong score, fewer than their caller would take, or didn't name a version of the query's model that has their scores"},
 		{LocalOutcome, "queries were ended by the client library with an outcome that only a dispatcher may give"},
 	} {
 		if o := j.tally.Offences[c.clause]; o != nil {

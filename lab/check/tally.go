@@ -2,6 +2,7 @@ package check
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -17,10 +18,16 @@ type Tally struct {
 	// Tenants has such buckets for each of the layout's tenants in turn.
 	Tenants Packed[Counts] `json:"tenants"`
 	// Groups holds, for each bucket and each of the layout's groups, the queries offered and those missed.
-	Groups   Packed[[2]uint32]   `json:"groups"`
-	Offences map[Clause]*Offence `json:"offences"`
-	Trails   map[string]*Trail   `json:"trails"`
-	Traffic  Traffic             `json:"traffic"`
+	Groups Packed[[2]uint32] `json:"groups"`
+	// Queues holds, for each bucket of the layout's queues, the counts of each queue.
+	Queues Packed[QueueCounts] `json:"queues"`
+	// LastAnswers has, for each model, the versions that scored its queries.
+	LastAnswers [][]LastAnswer `json:"last_answers"`
+	// Forgotten has the second responses that only a loss of the registrars' memory can excuse.
+	Forgotten map[int]*Offence    `json:"forgotten"`
+	Offences  map[Clause]*Offence `json:"offences"`
+	Trails    map[string]*Trail   `json:"trails"`
+	Traffic   Traffic             `json:"traffic"`
 	// Latency counts predictions by microseconds, to within 0.1%.
 	Latency Histogram     `json:"latency"`
 	Slots   []Slot        `json:"slots"` // by due time
@@ -34,6 +41,7 @@ type Tally struct {
 	trail     *Trail
 	trailName string
 	stock     bool // the queries came by stock clients, to which only predictions name a version
+	realModel bool // the machines run a model server, which may fail
 }
 
 // NewTally returns an empty tally for a run that has passed its Check.
@@ -44,6 +52,8 @@ func NewTally(run *record.Run) *Tally {
 		Tenants:  make([]Counts, l.buckets*len(l.tenants)),
 		Offences: map[Clause]*Offence{}, Trails: map[string]*Trail{}, Traffic: Traffic{}, Slots: make([]Slot, (l.buckets-1)/l.perSlot+1),
 		Latency: newHistogram(3), stock: run.Scenario.Protocol != catalog.Native && !run.Simulated,
+		Queues: make([]QueueCounts, l.queues.buckets*l.queues.queues()), LastAnswers: make([][]LastAnswer, l.queues.models), Forgotten: map[int]*Offence{},
+		realModel: !run.Simulated && slices.ContainsFunc(run.Scenario.Actual.Types, func(t catalog.Type) bool { return len(t.Start) > 0 }),
 	}
 }
 
@@ -56,6 +66,7 @@ func (t *Tally) BucketsPerSlot() int { return t.perSlot }
 // Add implements record.Sink.
 func (t *Tally) Add(q *record.Query) {
 	t.settle(q)
+	q = t.judgeLength(q)
 	switch {
 	case q.Flags&record.Stray != 0:
 		if q.Responded() {
@@ -64,6 +75,9 @@ func (t *Tally) Add(q *record.Query) {
 			t.offend(Accepted, q)
 		}
 		return
+	case t.callers.Gone(q):
+		t.gone(q)
+		return
 	case q.Flags&record.Again != 0:
 		t.again(q)
 	default:
@@ -71,6 +85,9 @@ func (t *Tally) Add(q *record.Query) {
 	}
 	if q.Flags&record.Wrong != 0 {
 		t.offend(RightScores, q)
+	}
+	if q.Outcome == wire.ModelError && !t.realModel { // simulated machines fail no query
+		t.offend(Accepted, q)
 	}
 	if q.Flags&record.Again == 0 && (q.Outcome == wire.Duplicate || q.Outcome == wire.Unavailable && q.Flags&record.Local != 0) {
 		t.Undecided = new(*q)
@@ -97,7 +114,7 @@ func (t *Tally) settle(next *record.Query) {
 
 func (t *Tally) first(q *record.Query) {
 	bucket, p, flood := int(q.Due/t.step), t.phaseAt(q.Due), t.floodOf(q)
-	if q.Due < 0 || bucket >= t.buckets || flood == 0 && int(q.Class) >= len(p.classes) {
+	if q.Due < 0 || bucket >= t.buckets || flood == 0 && int(q.Class) >= len(p.classes) || int(q.Model) >= t.queues.models {
 		t.offend(misfit, q)
 		return
 	}
@@ -125,7 +142,12 @@ func (t *Tally) first(q *record.Query) {
 	if q.Sent > promptly(q.Deadline) {
 		c.Lagged++
 	}
+	if q.Answered() {
+		c.Answered++
+		c.ScoredProducts += uint64(q.Size - q.Unscored)
+	}
 	t.Buckets[bucket].Add(c)
+	t.countInQueue(q, t.leastScored(q))
 	if int(q.Client) < len(t.senders) {
 		t.bucketsOf(t.senders[q.Client].tenant)[bucket].Add(c)
 	}
@@ -138,7 +160,11 @@ func (t *Tally) first(q *record.Query) {
 	if flood != 0 {
 		count(flood)
 	} else {
-		for _, column := range [...]int{p.quartile(int(q.Size)), p.classes[q.Class]} {
+		columns := append(make([]int, 0, 3), p.quartile(int(q.Size)), p.classes[q.Class])
+		if int(q.Client) < len(t.zones) {
+			columns = append(columns, t.zones[q.Client])
+		}
+		for _, column := range columns {
 			count(column)
 			if int(q.Client) < len(t.senders) {
 				count(t.ownColumn(t.senders[q.Client].tenant, column))
@@ -152,6 +178,7 @@ func (t *Tally) first(q *record.Query) {
 		t.Slowest = max(t.Slowest, q.Took)
 		t.Latency.record(q.Took)
 		slot.latency().record(q.Took)
+		noteAnswer(&t.LastAnswers[q.Model], LastAnswer{q.ScoredBy, q.Due})
 	}
 }
 
@@ -170,8 +197,35 @@ func (t *Tally) again(q *record.Query) {
 		t.offend(Answered, q)
 	case q.Outcome == wire.Invalid:
 		t.offend(Accepted, q)
-	case q.Responded() && t.previous.Responded() && holdsID(&t.previous, q.Sent) && holdsID(q, t.previous.Sent):
+	default:
+		t.respondedAgain(q)
+	}
+}
+
+// respondedAgain judges whether the other attempt of an ID got a second response.
+func (t *Tally) respondedAgain(q *record.Query) {
+	switch first := &t.previous; {
+	case !q.Responded() || !first.Responded():
+	case holdsID(first, q.Sent) && holdsID(q, first.Sent):
 		t.second(q)
+	case remembers(first, q.Sent) && remembers(q, first.Sent):
+		t.noteForgotten(q)
+	}
+}
+
+// gone takes an attempt that was lost with its client's zone. It needs no outcome, but may get no second or wrong one.
+func (t *Tally) gone(q *record.Query) {
+	switch {
+	case q.Flags&record.Again == 0:
+		t.previous = *q
+		t.Totals.LostWithZone++
+	case q.ID != t.previous.ID:
+		t.offend(misfit, q)
+	default:
+		t.respondedAgain(q)
+	}
+	if q.Flags&record.Wrong != 0 {
+		t.offend(RightScores, q)
 	}
 }
 
@@ -198,7 +252,7 @@ func (t *Tally) follow(q *record.Query, resent bool) {
 	case q.Flags&record.Local != 0 && q.Outcome != wire.DeadlineExceeded && q.Outcome != wire.Unavailable:
 		t.offend(LocalOutcome, q)
 	case q.Flags&record.Local != 0:
-		cohort := Cohort{int(sent / t.step), min(int(q.Client), busyClients), q.Deadline, q.Outcome == wire.Unavailable && !resent}
+		cohort := Cohort{int(sent / t.step), min(int(q.Client), busyClients), q.Deadline, q.Outcome == wire.Unavailable && !resent, t.callers.JustBack(q, reconnect)}
 		due := q.Due
 		if q.Flags&record.Again != 0 {
 			due = sent
@@ -221,9 +275,14 @@ func (t *Tally) trailOf(dispatcher string) *Trail {
 	return trail
 }
 
+// shape returns the lengths of the lists that the run decides.
+func (t *Tally) shape() [6]int {
+	return [...]int{len(t.Buckets), len(t.Tenants), len(t.Groups), len(t.Slots), len(t.Queues), len(t.LastAnswers)}
+}
+
 // Merge adds another generator's tally of the same run.
 func (t *Tally) Merge(o *Tally) error {
-	if len(o.Buckets) != len(t.Buckets) || len(o.Tenants) != len(t.Tenants) || len(o.Groups) != len(t.Groups) || len(o.Slots) != len(t.Slots) || o.Latency.Histogram == nil {
+	if o.shape() != t.shape() || o.Latency.Histogram == nil {
 		return errors.New("the tally is of another run")
 	}
 	t.settle(nil)
@@ -238,6 +297,17 @@ func (t *Tally) Merge(o *Tally) error {
 	}
 	for i := range o.Tenants {
 		t.Tenants[i].Add(&o.Tenants[i])
+	}
+	for i := range o.Queues {
+		t.Queues[i].add(&o.Queues[i])
+	}
+	for model, answers := range o.LastAnswers {
+		for _, a := range answers {
+			noteAnswer(&t.LastAnswers[model], a)
+		}
+	}
+	for key, offence := range o.Forgotten {
+		fold(t.Forgotten, key, *offence)
 	}
 	for i, g := range o.Groups {
 		t.Groups[i][0] += g[0]

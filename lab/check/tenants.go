@@ -132,10 +132,8 @@ func (j *judge) tenants(judged []int, loads *tenantLoads) {
 	}
 	j.Tenants = map[string]Tenant{}
 	for i, name := range t.tenants {
-		own, all := &Tally{layout: t.layout, Buckets: t.bucketsOf(i)}, Counts{}
-		for k := range own.Buckets {
-			all.Add(&own.Buckets[k])
-		}
+		own := series{t.grid, t.bucketsOf(i)}
+		all := Sum(own.counts)
 		result := Tenant{Offered: all.Offered, InTimeShare: Share(all.InTime, all.Offered), InTimeProducts: all.InTimeProducts, LowestShare: 1}
 		for w := range own.windows(own.everyBucket(), nil) {
 			result.LowestShare = min(result.LowestShare, Share(w.InTime, w.Offered))
@@ -156,7 +154,7 @@ func (j *judge) tenants(judged []int, loads *tenantLoads) {
 			}
 			result.SecondsWithinShare = t.start(len(within)).Seconds()
 			if tenant.Weight == 0 && all.Offered > 0 {
-				if spare := j.spareFor(own.Buckets); spare > 0 {
+				if spare := j.spareFor(own.counts); spare > 0 {
 					result.SpareUsed = new(float64(all.InTimeProducts) / spare)
 				}
 			}
@@ -195,9 +193,7 @@ func (j *judge) tenantLoads() *tenantLoads {
 	if len(j.Versions) == 0 {
 		return l
 	}
-	for _, g := range j.Versions.At(0).Pool {
-		l.pool[g.Type] += len(g.Machines)
-	}
+	l.pool = j.Versions.At(0).Machines()
 	return l
 }
 

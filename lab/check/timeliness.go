@@ -58,11 +58,6 @@ func excused(run *record.Run, faults []record.Fault, chosen func(class string) b
 	return union(list)
 }
 
-// outside returns those of the buckets that aren't excused. A bucket is excused if its end is, so no excuse runs past its 10 s.
-func (l *layout) outside(excused spans, buckets []int) []int {
-	return slices.DeleteFunc(slices.Clone(buckets), func(i int) bool { return excused.has(l.start(i+1) - 1) })
-}
-
 // timeliness judges what promise 2 says of answers.
 func (j *judge) timeliness() {
 	t := j.tally
@@ -104,17 +99,23 @@ func (j *judge) timeliness() {
 	atRating, above = t.outside(j.Excused, atRating), t.outside(j.Excused, above)
 	j.AtRating, j.AboveRating = t.start(len(atRating)), t.start(len(above))
 
-	j.LowestShare = j.enforce(t.windows(atRating, nil), rule{InTimeQueries, 99, "queries at or below " + bound + " were in time",
+	j.LowestShare = j.enforce(t.all().windows(atRating, nil), rule{InTimeQueries, 99, "queries at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTime, w.Offered }})
-	j.enforce(t.windows(atRating, nil), rule{InTimeProduct, 99, "products at or below " + bound + " were in time",
+	j.enforce(t.all().windows(atRating, nil), rule{InTimeProduct, 99, "products at or below " + bound + " were in time",
 		func(w *window) (uint64, uint64) { return w.InTimeProducts, w.Products }})
 	j.tenants(slices.Sorted(slices.Values(slices.Concat(atRating, above))), loads)
+	j.models(loads)
+	j.LowestAnsweredShare = 1
+	for w := range t.all().windows(t.outside(j.Excused, t.everyBucket()), nil) {
+		j.LowestAnsweredShare = min(j.LowestAnsweredShare, Share(w.Answered, w.Offered))
+	}
 
-	j.enforce(t.windows(above, nil), rule{Shedding, 99, "queries above the rating that weren't refused at once as overloaded were in time",
-		func(w *window) (uint64, uint64) { return w.InTime, w.Offered - w.Shed }})
+	// Above the rating, a short answer counts, and so do its products.
+	j.enforce(t.all().windows(above, nil), rule{Shedding, 99, "queries above the rating that weren't refused at once as overloaded were in time",
+		func(w *window) (uint64, uint64) { return w.Answered, w.Offered - w.Shed }})
 	// Just above the rating, or with smaller queries than it assumes, fewer products may be offered than are rated.
-	j.enforce(t.windows(above, rated), rule{Goodput, 97, "rated products were in time",
-		func(w *window) (uint64, uint64) { return w.InTimeProducts, min(w.Products, uint64(max(w.rated, 0))) }})
+	j.enforce(t.all().windows(above, rated), rule{Goodput, 97, "rated products were in time",
+		func(w *window) (uint64, uint64) { return w.ScoredProducts, min(w.Products, uint64(max(w.rated, 0))) }})
 }
 
 // sumGroups adds up each column, over the run and over the judged buckets.

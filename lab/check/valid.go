@@ -11,7 +11,7 @@ import (
 // generatorFaults says why the load was not the scenario's, if it wasn't.
 func generatorFaults(run *record.Run, t *Tally) (why []string) {
 	var worst window
-	for w := range t.windows(t.everyBucket(), nil) {
+	for w := range t.all().windows(t.everyBucket(), nil) {
 		if !holds(w.Offered-w.Lagged, w.Offered) && w.Lagged > worst.Lagged {
 			worst = *w
 		}
@@ -33,9 +33,10 @@ func generatorFaults(run *record.Run, t *Tally) (why []string) {
 	for _, f := range s.Floods() {
 		scheduled, clients = scheduled+f.QPS*(f.To-f.From).Seconds(), clients+f.Clients
 	}
+	offered := t.Totals.Offered + t.Totals.LostWithZone
 	cv := s.Workload.GapCV
-	if chance := 6*cv*math.Sqrt(scheduled) + float64(clients)*(1+cv*cv); math.Abs(float64(t.Totals.Offered)-scheduled) > chance {
-		why = append(why, fmt.Sprintf("%d queries were offered, and the scenario calls for %.0f ± %.0f", t.Totals.Offered, scheduled, chance))
+	if chance := 6*cv*math.Sqrt(scheduled) + float64(clients)*(1+cv*cv); math.Abs(float64(offered)-scheduled) > chance {
+		why = append(why, fmt.Sprintf("%d queries were offered, and the scenario calls for %.0f ± %.0f", offered, scheduled, chance))
 	}
 	if o := t.Offences[misfit]; o != nil {
 		why = append(why, fmt.Sprintf("%d rows don't fit the scenario; the first has ID %016x", o.Count, o.First.ID))

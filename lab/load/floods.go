@@ -1,8 +1,6 @@
 package load
 
 import (
-	"slices"
-
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
@@ -15,17 +13,29 @@ type schedules struct {
 	all []*schedule
 }
 
+// newSchedules is for one generator's seats, which are all in one zone.
 func newSchedules(run *record.Run, seats []seat) *schedules {
-	s := &schedules{all: []*schedule{newSchedule(run, seats, scenario.NoFlood)}}
-	for i, f := range run.Scenario.Floods() {
-		alone := *run.Scenario
-		alone.Load = scenario.Load{{At: f.From}, {At: f.From, QPS: f.QPS}, {At: f.To, QPS: f.QPS}}
-		alone.Events, alone.Workload.Classes = nil, []catalog.Class{f.Class()}
-		flood := newSchedule(&record.Run{Scenario: &alone}, seats, i)
+	sc, zone := run.Scenario, ""
+	if len(seats) > 0 {
+		zone = seats[0].Zone
+	}
+	load := newSchedule(run, sc.LoadIn(zone, sc.Load, run.RatedQPS), seats, scenario.NoFlood)
+	for _, p := range run.Phases() {
+		load.mixes = append(load.mixes, newMix(p.At, p.Classes))
+	}
+	load.models = newModelMix(sc)
+	s := &schedules{all: []*schedule{load}}
+	for i, f := range sc.Floods() {
+		rate := scenario.Load{{At: f.From}, {At: f.From, QPS: f.QPS}, {At: f.To, QPS: f.QPS}}
+		flood := newSchedule(run, sc.LoadIn(zone, rate, 0), seats, i)
+		flood.mixes, flood.model = []*mix{newMix(0, []catalog.Class{f.Class()})}, uint16(f.Model)
 		for k := range flood.mixes[0].shapes {
 			flood.mixes[0].shapes[k].class = record.FloodClass
 		}
 		s.all = append(s.all, flood)
+	}
+	for _, each := range s.all {
+		each.advance()
 	}
 	s.choose()
 	return s
@@ -50,17 +60,3 @@ func (s *schedules) choose() {
 
 // stop leaves no query due.
 func (s *schedules) stop() { s.due, s.all = node.Never, []*schedule{s.schedule} }
-
-// seatsFor returns a generator's seats: its part of the load's clients, and of each flood's.
-func seatsFor(s *scenario.Scenario, generator, generators int) (own []seat) {
-	clients := s.AllClients()
-	for first := 0; first < len(clients); {
-		count := slices.IndexFunc(clients[first:], func(c scenario.Client) bool { return c.Flood != clients[first].Flood })
-		if count < 0 {
-			count = len(clients) - first
-		}
-		own = append(own, seatsOf(clients[first:first+count], first, generator, generators)...)
-		first += count
-	}
-	return own
-}

@@ -2,8 +2,6 @@
 package load
 
 import (
-	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -24,7 +22,8 @@ type Options struct {
 	Dispatchers []string // addresses; one that answers is enough
 	Scenario    *scenario.Scenario
 	// Share says which of the Shares generators of a run this is, from 0. They divide the clients so that their loads
-	// are as even as can be. With Shares 0 it plays them all.
+	// are as even as can be. With Shares 0 it plays them all. Each plays clients of one zone: see
+	// scenario.Scenario.GeneratorZones.
 	Share, Shares int
 	// RealEvery gives only one query in so many real products, and the others hollow rows, which only the simulator
 	// takes. With 0 every query is real, and every score checked.
@@ -48,7 +47,8 @@ type Generator struct {
 	env       node.Env
 	realEvery uint64
 	reference *reference.Set
-	features  int // for each product, without a reference. The simulated model ignores them.
+	features  int      // for each product, without a reference. The simulated model ignores them.
+	targets   []uint64 // that ask for each model
 	seats     []seat
 	routers   []sender
 	subsets   bool // there are more dispatchers than a small client uses
@@ -76,6 +76,7 @@ func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *
 		subsets: len(o.Dispatchers) > config.MinSubset,
 	}
 	g.reference, g.features = o.Reference, o.Scenario.Catalog.Features
+	g.targets = targetsOf(o.Scenario)
 	g.timer = env.NewTimer(g.wake)
 	for _, s := range g.seats {
 		g.routers = append(g.routers, connect(route.Options{
@@ -85,37 +86,6 @@ func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *
 		}))
 	}
 	return g
-}
-
-// seat is a client, or the part of one that a generator plays: every so many of its queries.
-type seat struct {
-	client          int
-	part, parts     int
-	scenario.Client // Share is the whole client's
-}
-
-func (s seat) load() float64 { return s.Share / float64(s.parts) }
-
-// seatsOf deals the clients, busiest first, each to the generator that has least. One that is more than a generator's
-// share is cut into parts first: the busiest client alone can be more than a process can send.
-func seatsOf(clients []scenario.Client, first, generator, generators int) (own []seat) {
-	var all []seat
-	for i, c := range clients {
-		parts := max(1, int(math.Ceil(c.Share*float64(generators)-1e-9)))
-		for part := range parts {
-			all = append(all, seat{first + i, part, parts, c})
-		}
-	}
-	slices.SortStableFunc(all, func(a, b seat) int { return cmp.Compare(b.load(), a.load()) })
-	loads := make([]float64, generators)
-	for _, s := range all {
-		least := slices.Index(loads, slices.Min(loads))
-		loads[least] += s.load()
-		if least == generator {
-			own = append(own, s)
-		}
-	}
-	return own
 }
 
 // Ready reports whether every client has heard from every dispatcher of its subset.
@@ -131,7 +101,7 @@ func (g *Generator) Play(run *record.Run, zero time.Duration, sink record.Sink, 
 	g.timer.Set(g.env.Now())
 }
 
-// ScoredBy counts the predictions that each model version gave, if the run that has just ended had a rollout.
+// ScoredBy counts the predictions that each model version gave, if the run that has just ended had more than one.
 func (g *Generator) ScoredBy() map[string]uint64 { return g.scoredBy }
 
 // Misses says why the queries of the run that has just ended were missed.
@@ -166,14 +136,6 @@ func (g *Generator) fill(q *open) wire.Rows {
 		}
 	}
 	return rows
-}
-
-// Clients returns those that one of a run's generators plays, wholly or in part.
-func Clients(sc *scenario.Scenario, generator, generators int) (clients []int) {
-	for _, s := range seatsFor(sc, generator, generators) {
-		clients = append(clients, s.client)
-	}
-	return clients
 }
 
 func (o *Options) distance() func(key, salt uint64, share float64) float64 {

@@ -33,7 +33,8 @@ type playing struct {
 	schedule  *schedules
 	shoppers  zipf
 	resends   []resends
-	rolledOut []wire.Model // the versions that answers may name, besides the first
+	versions  map[wire.Model]uint16 // that answers may name: see versionsOf
+	callers   record.Callers
 
 	open    ring
 	twins   map[uint64]*twin // by number
@@ -69,13 +70,11 @@ func newPlaying(run *record.Run, seats []seat, zero time.Duration, sink record.S
 	p := &playing{
 		zero: zero, end: run.End(), sink: sink, done: done, schedule: newSchedules(run, seats), shoppers: newZipf(run.Scenario.Shoppers),
 		open: ring{slots: make([]open, 64)}, twins: map[uint64]*twin{}, misses: misses.NewCounter(),
+		versions: versionsOf(run.Scenario), callers: run.Callers(),
 	}
 	for _, e := range run.Scenario.Events {
 		if e.Resend != nil {
 			p.resends = append(p.resends, resends{Resend: *e.Resend, from: e.At})
-		}
-		if r := e.Rollout; r != nil {
-			p.rolledOut = append(p.rolledOut, wire.Model{Name: r.Model, Version: r.Version})
 		}
 	}
 	return p
@@ -126,9 +125,9 @@ func (g *Generator) offer(now time.Duration) {
 	q.shopper, q.hollow, q.twin = 0, g.realEvery != 1 && q.number%g.realEvery != 0, nil
 	q.row = record.Query{
 		ID: g.id(q.number), Due: s.due, Sent: record.RoundUp(now - s.due), Deadline: record.RoundUp(s.shape.deadline),
-		Client: uint16(g.seats[s.seat].client), Size: s.shape.size, Class: s.shape.class, Outcome: record.Unanswered,
+		Client: uint16(g.seats[s.seat].client), Size: s.shape.size, Class: s.shape.class, Model: s.model, Outcome: record.Unanswered,
 	}
-	if !q.hollow || len(p.rolledOut) > 0 { // the shopper decides the version
+	if !q.hollow || p.splits() { // the shopper decides the version
 		q.shopper = p.shoppers.draw(g.rand)
 	}
 	for i := range p.resends {
@@ -139,7 +138,9 @@ func (g *Generator) offer(now time.Duration) {
 		}
 	}
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
-	g.query = route.Query{Handle: handle(q.number, 0), Key: q.row.ID, Due: p.zero + s.due, Deadline: s.shape.deadline, Rows: g.fill(q)}
+	g.query = route.Query{
+		Handle: handle(q.number, 0), Key: q.row.ID, Due: p.zero + s.due, Deadline: s.shape.deadline, Rows: g.fill(q), ModelVersion: g.targets[s.model],
+	}
 	g.routers[s.seat].Send(&g.query)
 }
 
@@ -161,6 +162,7 @@ func (g *Generator) resend(t *twin, now time.Duration) {
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
 		Handle: handle(q.number, 1), Key: q.row.ID, Due: p.zero + now, Deadline: q.row.Deadline, Rows: g.fill(q), To: route.Random,
+		ModelVersion: g.targets[q.row.Model],
 	}
 	g.routers[t.router].Send(&g.query)
 }
@@ -192,6 +194,7 @@ func (g *Generator) settle(q *open, r *route.Result) {
 	if r.Outcome != wire.Predicted {
 		return
 	}
+	row.ScoredBy = r.Model.Version
 	if g.reference != nil {
 		row.Flags |= record.Checked
 		if !g.reference.Right(row.ID, int(row.Size), &r.Reply) {
@@ -200,7 +203,7 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		return
 	}
 	g.scores = g.scores[:0]
-	if len(g.run.rolledOut) > 0 {
+	if g.run.splits() {
 		g.scoredBy[r.Model.String()]++
 	}
 	if !q.hollow {
@@ -208,13 +211,27 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		g.scores = twotower.AppendAs(r.Model, g.scores, &rows)
 		row.Flags |= record.Checked
 	}
-	if (r.Model != twotower.Model && !slices.Contains(g.run.rolledOut, r.Model)) || !bytes.Equal(g.scores, r.Body) {
+	unscored, right := compareScores(g.scores, r.Body)
+	row.Unscored = unscored
+	if !right || !g.run.scoresFor(&r.Model, row.Model) {
 		row.Flags |= record.Wrong
 	}
 }
 
+// compareScores reports whether an answer has the right scores for the start of the list, and how many products it leaves
+// out. Whether its caller would take that is the checker's to judge.
+func compareScores(want, got []byte) (unscored uint16, right bool) {
+	size := wire.FP32.Bytes()
+	if !bytes.HasPrefix(want, got) || len(got)%size != 0 || len(got) == 0 && len(want) > 0 {
+		return 0, false
+	}
+	return uint16((len(want) - len(got)) / size), true
+}
+
 func (p *playing) close(q *open) {
-	p.misses.Ended(&q.row)
+	if !p.callers.Gone(&q.row) {
+		p.misses.Ended(&q.row)
+	}
 	if t := q.twin; t != nil {
 		t.first = q.row
 		p.closeAttempt(t)

@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
+	"larkspur/lab/scenario"
 )
 
 // schedule lists some clients' queries in the order that they are due. Each client draws from a stream of its own,
@@ -22,13 +23,15 @@ type schedule struct {
 	clients []arrivals
 	heap    []turn
 	gapCV   float64
-	pieces  []piece // from the current one on
-	mixes   []*mix  // likewise
+	pieces  []piece   // from the current one on
+	mixes   []*mix    // likewise
+	models  *modelMix // nil if all its queries are for one model
 
 	// The next query. Due is node.Never after the last.
 	due   time.Duration
 	seat  int // an index into the seats that newSchedule was given
 	shape *shape
+	model uint16
 }
 
 type arrivals struct {
@@ -50,16 +53,16 @@ type piece struct {
 	rate, slope float64
 }
 
-// newSchedule is for the seats of one flood, or of scenario.NoFlood.
-func newSchedule(run *record.Run, seats []seat, flood int) *schedule {
+// newSchedule is for the seats of one flood, or of scenario.NoFlood. It needs its mixes before its first advance.
+func newSchedule(run *record.Run, load scenario.Load, seats []seat, flood int) *schedule {
 	sc := run.Scenario
 	s := &schedule{clients: make([]arrivals, len(seats)), gapCV: sc.Workload.GapCV}
-	for _, p := range run.Phases() {
-		s.mixes = append(s.mixes, newMix(p.At, p.Classes))
+	var from scenario.LoadPoint
+	if len(load) > 0 { // a flood that begins and ends at time 0 has no load in any zone
+		from.QPS, from.Rated = load[0].QPS, load[0].Rated
 	}
-	from, count := sc.Load[0], 0.0
-	from.At = 0
-	for _, to := range sc.Load {
+	count := 0.0
+	for _, to := range load {
 		if span := (to.At - from.At).Seconds(); span > 0 {
 			a, b := from.Rate(run.RatedQPS), to.Rate(run.RatedQPS)
 			s.pieces = append(s.pieces, piece{from.At, to.At, count, count + (a+b)/2*span, a, (b - a) / span})
@@ -81,7 +84,6 @@ func newSchedule(run *record.Run, seats []seat, flood int) *schedule {
 		s.heap = append(s.heap, turn{s.skip(c, first, seat.part), i})
 	}
 	slices.SortFunc(s.heap, func(a, b turn) int { return cmp.Compare(a.count, b.count) })
-	s.advance()
 	return s
 }
 
@@ -120,7 +122,11 @@ func (s *schedule) advance() {
 	for len(s.mixes) > 1 && s.mixes[1].at <= s.due {
 		s.mixes = s.mixes[1:]
 	}
-	s.shape = s.mixes[0].pick(c.source.Uint64())
+	draw := c.source.Uint64()
+	s.shape = s.mixes[0].pick(draw)
+	if s.models != nil {
+		s.model = s.models.pick(draw, s.due)
+	}
 
 	next.count = s.skip(c, next.count+s.gap(c), c.others)
 

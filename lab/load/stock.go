@@ -18,6 +18,10 @@ func NewStock(env node.Env, o Options, so stock.Options) (*Generator, error) {
 		s = o.Scenario
 	)
 	so.Protocol, so.Index, so.Callers = s.Protocol, o.Share, o.Shares
+	so.Models = map[uint64]string{}
+	for i, target := range targetsOf(s)[1:] {
+		so.Models[target] = s.ModelID(i + 1).Model
+	}
 	maxOpen := s.Load.Peak(s.DemandQPS) * wire.GiveUpAfter(s.Workload.ShortestDeadline()).Seconds()
 	pools := max(1, o.Shares) * max(1, len(s.Tenants))
 	so.WarmConns = min(int(maxOpen), maxWarmConns*len(so.Gateways)) / pools

@@ -20,6 +20,7 @@ const (
 	ClientEnded = "client_ended" // the client library gave the outcome, because no dispatcher did
 	Unanswered  = "unanswered"   // no outcome came within twice the deadline
 	Wrong       = "wrong"        // a score was wrong
+	Short       = "short"        // it was answered in time, for only the start of its list
 	Rejected    = "rejected"     // it was called invalid or a duplicate, though it was neither
 )
 
@@ -162,6 +163,8 @@ func causeOf(q *record.Query, t *wire.Timing) string {
 		return Unanswered
 	case q.Flags&record.Wrong != 0:
 		return Wrong
+	case q.Answered():
+		return Short
 	case q.Flags&record.Local != 0:
 		return ClientEnded
 	case q.Outcome == wire.Duplicate || q.Outcome == wire.Invalid:
@@ -180,4 +183,5 @@ var untold = [wire.Outcomes]wire.Miss{
 	wire.Overloaded:       wire.MissBacklog,
 	wire.DeadlineExceeded: wire.MissMachineLost, // the dispatcher was still waiting for the machine
 	wire.Unavailable:      wire.MissDispatcherFull,
+	wire.ModelError:       wire.MissModelFailed,
 }

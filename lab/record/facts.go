@@ -23,6 +23,8 @@ type Run struct {
 	Simulated bool    `json:"simulated"`
 	// ClockError bounds the disagreement between times that different processes noted. Latencies never suffer from it.
 	ClockError time.Duration `json:"clock_error"`
+	// ClientZones names the zone of each client, for readers of a record. It is empty if callers have no zones.
+	ClientZones []string `json:"client_zones,omitempty"`
 }
 
 // The most that a row can tell apart.
@@ -41,6 +43,9 @@ func (r *Run) Check() error {
 		return errors.New("the run needs a scenario whose load lasts some time")
 	case s.Clients.Count < 1 || s.Clients.Count > MaxClients:
 		return fmt.Errorf("a run needs 1 to %d clients, and this one has %d", MaxClients, s.Clients.Count)
+	}
+	if err := r.Scenario.Check(); err != nil {
+		return err
 	}
 	for _, p := range r.Phases() {
 		if len(p.Classes) < 1 || len(p.Classes) > MaxClasses {
@@ -113,6 +118,8 @@ type Facts struct {
 	// Stalls has those that could make the client library end a query: see Notable.
 	Stalls []Stall `json:"stalls,omitempty"`
 	Hosts  []Host  `json:"hosts,omitempty"`
+	// Crossings are measured only if the catalog has zones.
+	Crossings Crossings `json:"crossings,omitempty"`
 }
 
 // Append adds more facts.
@@ -125,6 +132,7 @@ func (f *Facts) Append(more *Facts) {
 	f.Moves = append(f.Moves, more.Moves...)
 	f.Stalls = append(f.Stalls, more.Stalls...)
 	f.Hosts = append(f.Hosts, more.Hosts...)
+	f.Crossings = append(f.Crossings, more.Crossings...)
 }
 
 // Version is one saved configuration.
@@ -145,6 +153,35 @@ type Version struct {
 	CutPending bool `json:"cut_pending,omitempty"`
 	// Rollout is the default model's latest, if it has had one.
 	Rollout Rollout `json:"rollout,omitzero"`
+	// Models has each model, by its name. Records of release 0.4.0 and earlier lack it.
+	Models map[string]Model `json:"models,omitempty"`
+}
+
+// Model is what a saved version has for one model.
+type Model struct {
+	RatedQPS float64 `json:"rated_qps"`
+	// Zones lists, in alphabetical order, those in which a machine serves it.
+	Zones []string `json:"zones,omitempty"`
+	// Rollout is its latest, if it has had one.
+	Rollout Rollout `json:"rollout,omitzero"`
+}
+
+// RolloutOf returns a model's latest rollout. The empty name stands for the default model.
+func (v *Version) RolloutOf(model string) Rollout {
+	if model == "" {
+		return v.Rollout
+	}
+	return v.Models[model].Rollout
+}
+
+// Machines counts the pool by the catalog's types, whichever model versions they run.
+func (v *Version) Machines() map[string]int {
+	counts := map[string]int{}
+	for _, g := range v.Pool {
+		plain, _ := catalog.Untagged(g.Type)
+		counts[plain] += len(g.Machines)
+	}
+	return counts
 }
 
 // Rollout is where a saved version is taking a model version. Its numbers are shares of the shoppers.
@@ -164,6 +201,8 @@ type Move struct {
 	// At is just before the operator asked, and Until when they were told that it was saved. That may be node.Never.
 	At    time.Duration `json:"at"`
 	Until time.Duration `json:"until"`
+	// Model is empty for the default one.
+	Model string `json:"model,omitempty"`
 	// Version is to be rolled out to the share To. It is empty for a rollback.
 	Version string  `json:"version,omitempty"`
 	To      float64 `json:"to,omitempty"`
@@ -277,6 +316,8 @@ type Fault struct {
 	// process but the load generators, later ones too.
 	Role  node.Role `json:"role,omitempty"`
 	Nodes []string  `json:"nodes,omitempty"`
+	// Zone is set if the victims were lost with their zone. That makes one kill or partition for each role, all with the same At.
+	Zone string `json:"zone,omitempty"`
 	// From lists the roles that a partition cut the victims off from. Empty means all.
 	From []node.Role `json:"from,omitempty"`
 	// Leader, if set, is the only controller that the victims were cut off from.

@@ -20,7 +20,7 @@ const (
 	Local Flags = 8 << iota
 	// Checked marks a prediction whose every score was recomputed. Only the simulator leaves some unchecked.
 	Checked
-	// Wrong marks a prediction with a wrong score, or the wrong number of them.
+	// Wrong marks a prediction with a wrong score, with too many or none, or from another model than the query's.
 	Wrong
 	// Again marks the other attempt of an ID that was sent twice. It comes straight after that ID's first row.
 	Again
@@ -36,19 +36,25 @@ type Query struct {
 	Sent, Took time.Duration // how long after Due this attempt was sent, and ended
 	Deadline   time.Duration
 	Dispatcher string // empty if the library had none to send it to
-	Version    uint32 // in the reply; 0 without one
+	ScoredBy   string // the version of the model that a prediction names
+	Version    uint32 // of the configuration, in the reply; 0 without one
 	Client     uint16 // from 0, the busiest first
 	Size       uint16
-	Class      uint8 // its place in the list of classes in force at Due
+	Unscored   uint16 // the products at the end of its list that a prediction has no score for
+	Model      uint16 // the index of the model that it asks for
+	Class      uint8  // its place in the list of classes in force at Due
 	Outcome    wire.Outcome
 	Flags      Flags
 }
 
-// Responded reports whether the row holds a response: a prediction or a refusal.
-func (q *Query) Responded() bool { return q.Outcome <= wire.DeadlineExceeded }
+// Responded reports whether the row holds a response, which spends its ID.
+func (q *Query) Responded() bool { return q.Outcome.IsResponse() }
 
-// InTime reports whether the row holds a right prediction that came within the deadline.
-func (q *Query) InTime() bool {
+// InTime reports whether the row holds a right prediction for every product, which came within the deadline.
+func (q *Query) InTime() bool { return q.Unscored == 0 && q.Answered() }
+
+// Answered is InTime, but also true of a short answer, which scores only the start of the list.
+func (q *Query) Answered() bool {
 	return q.Outcome == wire.Predicted && q.Flags&Wrong == 0 && q.Took <= q.Deadline
 }
 

@@ -46,17 +46,26 @@ func NewReader(in io.Reader) (*Reader, error) {
 
 // Read gives every row to sink, and returns the facts.
 func (r *Reader) Read(sink Sink) (*Facts, error) {
-	return r.blocks(func(body []byte) error { return readBlock(body, sink) })
+	return r.blocks(func(details, body []byte) error { return readBlock(details, body, sink) })
 }
 
-// blocks hands every chunk of rows to use, and returns the facts.
-func (r *Reader) blocks(use func(body []byte) error) (*Facts, error) {
+// blocks hands every chunk of rows to use, with its details or nil, and returns the facts.
+func (r *Reader) blocks(use func(details, body []byte) error) (*Facts, error) {
+	var details []byte
 	facts := new(Facts)
 	for done := false; !done; {
 		err := r.next(func(kind byte, body []byte) error {
+			if details != nil && kind != kindQueries {
+				return errors.New("the chunk before it has details, and this one has no rows for them")
+			}
 			switch kind {
+			case kindDetails:
+				details = append([]byte{}, body...)
+				return nil
 			case kindQueries:
-				return use(body)
+				err := use(details, body)
+				details = nil
+				return err
 			case kindFacts:
 				var more Facts
 				err := json.Unmarshal(body, &more)
@@ -114,19 +123,19 @@ func (r *Reader) chunk() (kind byte, body []byte, err error) {
 	return head[0], b[:size], nil
 }
 
-func readBlock(body []byte, sink Sink) error {
-	names, rows, _ := bytes.Cut(body, []byte{'\n'})
-	var dispatchers []string
-	if err := json.Unmarshal(names, &dispatchers); err != nil {
-		return fmt.Errorf("its list of dispatchers: %w", err)
+func readBlock(more, body []byte, sink Sink) error {
+	dispatchers, rows, err := cutNames(body, rowBytes)
+	if err != nil {
+		return err
 	}
-	if len(rows)%rowBytes != 0 {
-		return fmt.Errorf("%d bytes are not a whole number of rows", len(rows))
+	details, err := readDetails(more, len(rows)/rowBytes)
+	if err != nil {
+		return err
 	}
 	var q Query
 	for at := 0; at < len(rows); at += rowBytes {
-		if !q.parse(rows[at:at+rowBytes], dispatchers) {
-			return fmt.Errorf("row %d has an unknown dispatcher or outcome", at/rowBytes)
+		if !q.parse(rows[at:at+rowBytes], dispatchers) || !details.addTo(&q) {
+			return fmt.Errorf("row %d has an unknown dispatcher, outcome or model version", at/rowBytes)
 		}
 		sink.Add(&q)
 	}

@@ -13,6 +13,7 @@ const (
 	magic     = magicName + "1\n"
 
 	kindRun     = 'R'
+	kindDetails = 'D'
 	kindQueries = 'Q'
 	kindFacts   = 'F'
 	kindEnd     = 'E'
@@ -23,17 +24,16 @@ const (
 
 // Writer streams a record. After a failed write it drops the rest, and Close returns that error.
 type Writer struct {
-	out  io.Writer
-	err  error
-	rows []byte
-	// Each block names its own dispatchers, so that blocks from different hosts can simply follow one another.
-	names []string
-	index map[string]uint16
+	out io.Writer
+	err error
+	// Each block lists its own names, so that blocks from different hosts can simply follow one another.
+	rows, details         []byte
+	dispatchers, versions nameList
 }
 
 // NewWriter starts a record. It writes in large pieces, so out needs no buffer.
 func NewWriter(out io.Writer, run *Run) *Writer {
-	w := &Writer{out: out, index: map[string]uint16{}}
+	w := &Writer{out: out, dispatchers: nameList{index: map[string]uint16{}}, versions: nameList{index: map[string]uint16{}}}
 	_, w.err = io.WriteString(out, magic)
 	w.json(kindRun, run)
 	return w
@@ -44,12 +44,8 @@ func (w *Writer) Add(q *Query) {
 	if len(w.rows) >= blockRows*rowBytes && q.Flags&Again == 0 {
 		w.flush()
 	}
-	i, ok := w.index[q.Dispatcher]
-	if !ok {
-		i = uint16(len(w.names))
-		w.index[q.Dispatcher], w.names = i, append(w.names, q.Dispatcher)
-	}
-	w.rows = q.append(w.rows, i)
+	w.rows = q.append(w.rows, w.dispatchers.number(q.Dispatcher))
+	w.details = q.appendDetail(w.details, w.versions.number(q.ScoredBy))
 }
 
 // Facts adds facts. It may be called any number of times.
@@ -70,7 +66,10 @@ func (w *Writer) Merge(part io.Reader) error {
 	if err != nil {
 		return err
 	}
-	_, err = r.blocks(func(body []byte) error {
+	_, err = r.blocks(func(details, body []byte) error {
+		if details != nil {
+			w.chunk(kindDetails, details)
+		}
 		w.chunk(kindQueries, body)
 		return w.err
 	})
@@ -91,10 +90,9 @@ func (w *Writer) flush() {
 	if len(w.rows) == 0 {
 		return
 	}
-	names, _ := json.Marshal(w.names) // strings always marshal
-	w.chunk(kindQueries, names, []byte{'\n'}, w.rows)
-	w.rows, w.names = w.rows[:0], w.names[:0]
-	clear(w.index)
+	w.chunk(kindDetails, w.versions.take(), w.details)
+	w.chunk(kindQueries, w.dispatchers.take(), w.rows)
+	w.rows, w.details = w.rows[:0], w.details[:0]
 }
 
 func (w *Writer) json(kind byte, v any) {

@@ -9,6 +9,7 @@ import (
 
 	"larkspur/lab/check"
 	"larkspur/lab/record"
+	"larkspur/lab/scenario"
 )
 
 // Event is a fault or a change of classes, and what it cost.
@@ -45,7 +46,13 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 			list = append(list, Event{At: at.Seconds(), What: what, from: at, until: max(at, min(until, run.End()))})
 		}
 	}
-	for _, f := range faults {
+	for i, f := range faults {
+		if f.Zone != "" { // a zone's loss is one event, and a fault for each role
+			if !slices.ContainsFunc(faults[:i], func(g record.Fault) bool { return g.Zone == f.Zone && g.At == f.At }) {
+				add(f.At, f.At, "lose zone "+f.Zone)
+			}
+			continue
+		}
 		what := fmt.Sprintf("%s %s", f.Kind, plural(len(f.Nodes), cmp.Or(string(f.Role), "worker")))
 		switch f.Kind {
 		case record.Budget, record.Price, record.SpotPrice:
@@ -57,6 +64,9 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 		default:
 			add(f.At, f.At, what)
 		}
+	}
+	for _, loss := range run.Scenario.Losses() {
+		add(loss.To, min(loss.To, run.End())+scenario.ReturnTime, "zone "+loss.Zone+" returns")
 	}
 	for _, p := range run.Phases()[1:] {
 		add(p.At, p.At, "new classes")
@@ -77,7 +87,7 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 			if recovered {
 				seconds = new(max(0, math.Round(ms(time.Duration(from+back)*step-e.from))/1e3))
 			}
-			lost := sum(t.Buckets[from : from+back])
+			lost := check.Sum(t.Buckets[from : from+back])
 			return seconds, lost.Offered - lost.InTime
 		}
 		e.Recovery, e.Missed = measure(calm)

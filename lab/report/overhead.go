@@ -15,21 +15,23 @@ const corePrice = 0.0425
 // Call it before CountFrom.
 func (r *Result) CountCores(cores int) {
 	r.PlannedCores = cores
-	r.USDPerBillionAllIn = r.allIn(r.USDBilled, r.end, r.InTime)
+	r.USDPerBillionAllIn = r.allIn(r.USDBilled, 0, r.InTime)
 }
 
-// allIn returns the cost of a billion answers with the planned cores, or nil if they are not known.
-func (r *Result) allIn(billed float64, span time.Duration, inTime uint64) *float64 {
+// allIn returns the cost of a billion answers from some time on, with the planned cores and the traffic between zones. It is
+// nil if the cores are not known.
+func (r *Result) allIn(billed float64, from time.Duration, inTime uint64) *float64 {
 	if r.PlannedCores == 0 {
 		return nil
 	}
-	return perBillion(billed+float64(r.PlannedCores)*corePrice*span.Hours(), inTime)
+	cores := float64(r.PlannedCores) * corePrice * (r.end - from).Hours()
+	return perBillion(billed+cores+r.traffic.usd(from, r.end), inTime)
 }
 
 func costText(machines, allIn *float64) string {
 	text := format("$%.2f a billion in-time answers", *machines)
 	if allIn != nil {
-		text += format("; $%.2f with the cores of dispatchers, registrars and controllers", *allIn)
+		text += format("; $%.2f with the cores of dispatchers, registrars and controllers, and any traffic between zones", *allIn)
 	}
 	return text
 }

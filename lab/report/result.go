@@ -44,6 +44,10 @@ type Result struct {
 	Library            check.Library `json:"library"`
 	InTimeShare        float64       `json:"in_time_share"`
 	InTimeProductShare float64       `json:"in_time_product_share"`
+	// ScoredShare is of the products offered. Short answers count here, and in the next two.
+	ScoredShare         float64 `json:"scored_share"`
+	LowestAnsweredShare float64 `json:"lowest_answered_share"`
+	LowestModelShare    float64 `json:"lowest_model_share"`
 	// LowestShare is that of the worst 10 s which promise 2 covers. The next three divide the run.
 	LowestShare        float64 `json:"lowest_10s_share"`
 	SecondsAtRating    float64 `json:"seconds_at_or_below_rating"`
@@ -62,6 +66,15 @@ type Result struct {
 	// USDPerBillion is nil if nothing was answered in time.
 	USDPerBillion *float64 `json:"usd_per_billion"`
 
+	// CrossZoneShare is the bytes that crossed a zone, over those of the queries and answers. TrafficUSD is their price.
+	CrossZoneShare float64 `json:"cross_zone_share"`
+	TrafficUSD     float64 `json:"usd_traffic"`
+
+	// SlowestRollout is nil if no version was to get all of a model's queries. An unfinished rollout counts up to the run's end.
+	SlowestRollout     *float64 `json:"slowest_rollout_s"`
+	Rollouts           int      `json:"rollouts"`
+	UnfinishedRollouts int      `json:"unfinished_rollouts"`
+
 	FanOut *FanOut `json:"dispatchers_per_client,omitempty"`
 
 	// A record holds none of these, so only bench and sim set them, with CountCores, CountMisses and CountWrites.
@@ -72,6 +85,7 @@ type Result struct {
 	WritesPerQuery     map[node.Role]float64 `json:"writes_per_query,omitempty"`
 
 	Tenants map[string]check.Tenant `json:"tenants,omitempty"`
+	Models  []check.Model           `json:"models,omitempty"`
 
 	// From is set by CountFrom.
 	From *Tail `json:"from,omitempty"`
@@ -90,6 +104,7 @@ type Result struct {
 	end     time.Duration
 	tally   *check.Tally
 	spend   record.Spend
+	traffic traffic
 	missed  misses.Seconds
 }
 
@@ -138,7 +153,7 @@ type Usage struct {
 	TotalMB []float64 `json:"total_mb"`
 }
 
-// Group is a class, a size quartile or a busy client.
+// Group is a class, a zone, a size quartile or a busy client.
 type Group struct {
 	check.Group
 	InTimeShare float64 `json:"in_time_share"`
@@ -157,7 +172,7 @@ type Version struct {
 // New judges a run, and sums it up.
 func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 	verdict, spend, s := check.Judge(run, tally, facts), record.NewSpend(facts.Ledger), run.Scenario
-	all := sum(tally.Buckets)
+	all := check.Sum(tally.Buckets)
 	billed, peak := spend.Between(0, run.End())
 	quantile := func(percent float64) float64 {
 		return ms(min(tally.Slowest, tally.Latency.Percentile(percent)))
@@ -173,7 +188,11 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 		USDBilled: billed, PeakUSDPerHour: peak.USD(), USDPerBillion: perBillion(billed, all.InTime),
 		Events: events(run, tally, facts.Faults, verdict.Versions), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
 		Tenants: verdict.Tenants, FanOut: fanOut(tally.Traffic), end: run.End(), tally: tally, spend: spend,
+		ScoredShare: check.Share(all.ScoredProducts, all.Products), LowestAnsweredShare: verdict.LowestAnsweredShare,
+		LowestModelShare: verdict.LowestModelShare, Models: verdict.Models, traffic: traffic{facts.Crossings, s.Catalog.ZoneTraffic},
 	}
+	r.countTraffic(s, &all)
+	r.countRollouts(verdict.Rollouts)
 	for _, g := range verdict.Groups {
 		r.Groups = append(r.Groups, Group{g, check.Share(g.InTime, g.Offered)})
 	}
@@ -182,7 +201,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 	}
 	if v := verdict.Versions.At(0); v != nil {
 		first := brief(v)
-		r.Pool, r.USDPerHour, r.LimitQPS = first.Pool, first.USDPerHour, plan.Limit(&s.Catalog, &s.Workload, first.Pool)
+		r.Pool, r.USDPerHour, r.LimitQPS = first.Pool, first.USDPerHour, plan.Limit(&s.Catalog, &s.Workload, v.Machines())
 	}
 	return r
 }
@@ -193,13 +212,6 @@ func brief(v *record.Version) Version {
 		b.Pool[g.Type] += len(g.Machines)
 	}
 	return b
-}
-
-func sum(buckets []check.Counts) (all check.Counts) {
-	for i := range buckets {
-		all.Add(&buckets[i])
-	}
-	return all
 }
 
 func perBillion(usd float64, inTime uint64) *float64 {
@@ -213,7 +225,7 @@ func perBillion(usd float64, inTime uint64) *float64 {
 func outcomes(t *check.Totals) map[string]uint64 {
 	counts := map[string]uint64{
 		"late": t.Late, "overloaded": t.Overloaded, "deadline-exceeded": t.DeadlineExceeded, "unavailable": t.Unavailable,
-		"wrong": t.Wrong, "unanswered": t.Unanswered, "rejected": t.Rejected,
+		"wrong": t.Wrong, "unanswered": t.Unanswered, "rejected": t.Rejected, "short": t.Short, "model-error": t.ModelError,
 	}
 	maps.DeleteFunc(counts, func(_ string, n uint64) bool { return n == 0 })
 	return counts

@@ -28,7 +28,7 @@ func series(run *record.Run, t *check.Tally, versions check.History, spend recor
 	from := time.Duration(0)
 	for buckets := range slices.Chunk(t.Buckets, t.BucketsPerSlot()) {
 		to := min(run.End(), from+time.Duration(len(buckets))*t.Step())
-		c, seconds, slot := sum(buckets), (to - from).Seconds(), &t.Slots[len(samples)]
+		c, seconds, slot := check.Sum(buckets), (to - from).Seconds(), &t.Slots[len(samples)]
 		_, peak := spend.Between(from, to)
 		s := Sample{
 			At: from.Seconds(), OfferedQPS: float64(c.Offered) / seconds, InTimeQPS: float64(c.InTime) / seconds,

@@ -40,13 +40,13 @@ func (r *Result) CountFrom(from time.Duration) error {
 	}
 	bucket := first * t.BucketsPerSlot()
 	from = time.Duration(bucket) * t.Step()
-	c := sum(t.Buckets[bucket:])
+	c := check.Sum(t.Buckets[bucket:])
 	billed, _ := r.spend.Between(from, r.end)
 	r.From = &Tail{
 		At: from.Seconds(), Offered: c.Offered, InTime: c.InTime, Missed: outcomes(&rest.Totals), EndedByClient: rest.Totals.Local,
 		InTimeShare: check.Share(c.InTime, c.Offered), InTimeProductShare: check.Share(c.InTimeProducts, c.Products),
 		P50: ms(rest.Latency.Percentile(50)), P99: ms(rest.Latency.Percentile(99)), P999: ms(rest.Latency.Percentile(99.9)),
-		USDBilled: billed, USDPerBillion: perBillion(billed, c.InTime), USDPerBillionAllIn: r.allIn(billed, r.end-from, c.InTime),
+		USDBilled: billed, USDPerBillion: perBillion(billed, c.InTime), USDPerBillionAllIn: r.allIn(billed, from, c.InTime),
 	}
 	if r.Misses != nil {
 		r.From.Misses = newMisses(r.missed.From(from))

@@ -68,28 +68,27 @@ func (r *Result) summary() [][]string {
 		}
 	}
 	add("unstarved", r.starvedText())
-	var classes []string
-	for _, g := range r.Groups {
-		if name, ok := strings.CutPrefix(g.Name, "class "); ok {
-			classes = append(classes, name+" "+percent(g.InTimeShare))
-		}
+	add("by class", r.groupsText("class"))
+	add("by zone", r.groupsText("zone"))
+	add("by model", r.modelsText())
+	if len(r.Models) == 0 {
+		add("scored by", counted(r.ScoredBy))
 	}
-	if len(classes) > 1 {
-		add("by class", strings.Join(classes, ", "))
-	}
-	add("scored by", counted(r.ScoredBy))
+	add("rollouts", r.rolloutsText())
 	add("missed", counted(outcomes(&r.Totals)))
 	rows = append(rows, r.Misses.summary()...)
-	add("also", counted(map[string]uint64{"IDs sent twice": r.Resent, "second responses": r.Duplicates}))
+	add("also", counted(map[string]uint64{"IDs sent twice": r.Resent, "second responses": r.Duplicates, "lost with their zone": r.LostWithZone}))
 	add("client ended", r.libraryOutcomes())
 	if r.SecondsAtRating > 0 {
 		add("worst 10 s", format("%s, in the %.1f s at or below the rating", percent(r.LowestShare), r.SecondsAtRating))
 	}
 	if r.SecondsAboveRating+r.SecondsExcused > 0 {
 		add("other time", format("%.1f s above the rating, %.1f s excused", r.SecondsAboveRating, r.SecondsExcused))
+		add("answered", format("%s in the worst 10 s, above the rating too; %s of products scored", percent(r.LowestAnsweredShare), percent(r.ScoredShare)))
 	}
 	add("latency", format("p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms, max %.1f ms", r.P50, r.P99, r.P999, r.Max))
 	add("billed", format("$%.4f, at up to $%.2f an hour", r.USDBilled, r.PeakUSDPerHour))
+	add("traffic", r.trafficText())
 	if r.USDPerBillion != nil {
 		add("cost", costText(r.USDPerBillion, r.USDPerBillionAllIn))
 	}
@@ -114,6 +113,20 @@ func (r *Result) summary() [][]string {
 		add("note", note)
 	}
 	return rows
+}
+
+// groupsText gives the share in time of each group of one kind, if there are several.
+func (r *Result) groupsText(kind string) string {
+	var shares []string
+	for _, g := range r.Groups {
+		if name, ok := strings.CutPrefix(g.Name, kind+" "); ok {
+			shares = append(shares, name+" "+percent(g.InTimeShare))
+		}
+	}
+	if len(shares) < 2 {
+		return ""
+	}
+	return strings.Join(shares, ", ")
 }
 
 func (r *Result) libraryOutcomes() string {

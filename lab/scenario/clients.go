@@ -13,8 +13,6 @@ type Client struct {
 	Flood  int    // its flood's place in Floods, or NoFlood
 	// Share is its part of what its zone sends of the load, or of its flood. Callers without zones count as one zone.
 	Share float64
-	// Weight is about the part of the whole load, or of its flood, that it sends.
-	Weight float64
 }
 
 // NoFlood is the Flood of a client that sends a share of the load.
@@ -87,10 +85,9 @@ func deal(shares []float64, homes []*home, flood int) []Client {
 	}
 	clients := make([]Client, len(shares))
 	for k, h := range chosen {
-		clients[k] = Client{h.tenant, h.zone, flood, shares[k], shares[k]}
+		clients[k] = Client{h.tenant, h.zone, flood, shares[k]}
 		if len(homes) > 1 {
 			clients[k].Share *= h.traffic / h.dealt
-			clients[k].Weight *= h.want / h.dealt
 		}
 	}
 	return clients

@@ -197,7 +197,7 @@ func FuzzRead(f *testing.F) {
 		if err := input.ReadYAML(input.Bytes("s.yaml", []byte(text)), func(v input.Value) { s.read(v, true) }); err == nil {
 			survivesJSON(t, s.Scale(0.5))
 			s.AllClients()
-			s.ZoneSharesAt(s.Load.End(), s.CallerZones())
+			s.GeneratorZones(20)
 		} else if !strings.HasPrefix(err.Error(), "s.yaml") {
 			t.Errorf("the error doesn't name the file: %v", err)
 		}

@@ -2,6 +2,7 @@
 package scenario
 
 import (
+	"fmt"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -58,4 +59,28 @@ func (s *Scenario) Scale(f float64) *Scenario {
 		}
 	}
 	return &out
+}
+
+// Check guards those who are given a scenario as JSON, such as the readers of a record, against an index or a count that
+// no file could have had.
+func (s *Scenario) Check() error {
+	count := s.ModelCount()
+	if count < 1 || count > MaxModels {
+		return fmt.Errorf("a run needs 1 to %d models, and this one has %d", MaxModels, count)
+	}
+	for _, e := range s.Events {
+		var named []int
+		if e.Flood != nil {
+			named = []int{e.Flood.Model}
+		} else if e.SwapShares != nil {
+			named = e.SwapShares.Models[:]
+		}
+		if slices.ContainsFunc(named, func(index int) bool { return index < 0 || index >= count }) {
+			return fmt.Errorf("the event at %v names a model that the run lacks", e.At)
+		}
+		if e.ClientZones != nil && s.ClientZones == nil {
+			return fmt.Errorf("the event at %v moves callers that have no zones", e.At)
+		}
+	}
+	return nil
 }

@@ -59,7 +59,7 @@ func TestLoadMovesBetweenZones(t *testing.T) {
 	for at, want := range map[time.Duration][]float64{
 		0: {0.5, 0.25, 0.25}, 20: {0.4, 0.375, 0.225}, 39: {0.3, 0.5, 0.2}, 40: {0.6, 0, 0.4}, 100: {0.6, 0, 0.4}, 115: {0.45, 0.25, 0.3}, 130: {0.3, 0.5, 0.2},
 	} {
-		got := s.ZoneSharesAt(at*time.Second, s.CallerZones())
+		got := s.ZoneSharesAt(at * time.Second)
 		near(t, fmt.Sprint("second ", int(at)), []float64{got["a"], got["b"], got["c"]}, want...)
 	}
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"larkspur/internal/base/auth"
@@ -14,6 +15,9 @@ import (
 
 // maxFloods and maxFloodClients keep the clients of a run within what a record can number.
 const maxFloods, maxFloodClients = 50, 1000
+
+// usualFloodClients is how many clients a flood has, unless the file says or the zones are more.
+const usualFloodClients = 4
 
 // Flood has a tenant send more queries on top of the load, unannounced, from clients of its own.
 type Flood struct {
@@ -118,7 +122,7 @@ func (s *Scenario) readFlood(v input.Value) *Flood {
 	v.Keys("tenant", "qps", "deadline", "sizes", "for", "clients", "model")
 	f := &Flood{
 		QPS: v.Get("qps").Float(0, settings.MaxQPS), Deadline: v.Get("deadline").Duration(wire.MinDeadline, wire.MaxDeadline),
-		Sizes: settings.ReadSizes(v.Get("sizes")), For: readTime(v.Get("for")), Clients: v.Get("clients").Or("4").Int(1, maxFloodClients),
+		Sizes: settings.ReadSizes(v.Get("sizes")), For: readTime(v.Get("for")), Clients: v.Get("clients").Or(strconv.Itoa(max(usualFloodClients, len(s.CallerZones())))).Int(1, maxFloodClients),
 	}
 	if model := v.Get("model"); model.Given() {
 		f.Model = s.readModel(model)

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -89,15 +90,14 @@ func (s *Scenario) highestZoneShares() ZoneShares {
 	return highest
 }
 
-// ZoneSharesAt returns how some zones, which are those that have a group's clients, divide that group's load at t.
-// What a lost zone would have sent goes to the zones that are whole, in proportion. The shares sum to 1, unless
-// none of the zones is whole.
-func (s *Scenario) ZoneSharesAt(t time.Duration, zones []string) ZoneShares {
+// ZoneSharesAt returns how the zones divide the load at t, and each flood. What a lost zone would have sent goes to the
+// zones that are whole, in proportion.
+func (s *Scenario) ZoneSharesAt(t time.Duration) ZoneShares {
+	zones := s.CallerZones()
 	shares := ZoneShares{}
 	for _, zone := range zones {
 		shares[zone] = s.askedOf(zone, t)
 	}
-	shares.scaleTo(1, zones)
 	whole, moved := slices.Clone(zones), 0.0
 	for _, zone := range zones {
 		if kept := s.keptIn(zone, t); kept < 1 {
@@ -108,6 +108,78 @@ func (s *Scenario) ZoneSharesAt(t time.Duration, zones []string) ZoneShares {
 	}
 	shares.scaleTo(shares.sum(whole)+moved, whole)
 	return shares
+}
+
+// LoadIn returns the part of a load that one zone's clients send. Callers without zones send it all.
+func (s *Scenario) LoadIn(zone string, load Load, ratedQPS float64) Load {
+	if zone == "" {
+		return load
+	}
+	// While both the load and a share change, their product is a curve. So many straight pieces follow it.
+	const piecesOfCurve = 32
+	var part Load
+	corners := s.corners(load)
+	for i, from := range corners[:len(corners)-1] {
+		to, pieces := corners[i+1], time.Duration(1)
+		if !maps.Equal(s.ZoneSharesAt(from), s.ZoneSharesAt(to-1)) {
+			pieces = piecesOfCurve
+		}
+		for k := range pieces + 1 {
+			at := from + (to-from)*k/pieces
+			before := min(at, to-1) // a step belongs to the stretch that it begins
+			part = append(part, LoadPoint{At: at, QPS: load.At(before, ratedQPS) * s.ZoneSharesAt(before)[zone]})
+		}
+	}
+	return part
+}
+
+// corners lists, from 0 to a load's end, the times at which it or a zone's share may step or bend.
+func (s *Scenario) corners(load Load) []time.Duration {
+	times := []time.Duration{0}
+	for _, p := range load {
+		times = append(times, p.At)
+	}
+	for _, e := range s.Events {
+		if e.ClientZones != nil {
+			times = append(times, e.At, e.At+e.ClientZones.Over)
+		}
+	}
+	for _, loss := range s.Losses() {
+		back := min(loss.To, load.End())
+		times = append(times, loss.From, back, back+ReturnTime)
+	}
+	times = slices.DeleteFunc(times, func(t time.Duration) bool { return t > load.End() })
+	slices.Sort(times)
+	return slices.Compact(times)
+}
+
+// GeneratorZones returns the zone of each of a run's load generators. Each zone that has callers gets one, so there must
+// be as many. Each further one goes to the zone with most load for each.
+func (s *Scenario) GeneratorZones(generators int) []string {
+	zones := s.CallerZones()
+	if len(zones) == 0 {
+		return make([]string, generators)
+	}
+	placed, peaks, counts := slices.Clone(zones), s.PeakZoneShares(), map[string]float64{}
+	for len(placed) < generators {
+		zone := slices.MaxFunc(zones, func(a, b string) int { return cmp.Compare(peaks[a]/(counts[a]+1), peaks[b]/(counts[b]+1)) })
+		counts[zone]++
+		placed = append(placed, zone)
+	}
+	return placed
+}
+
+// PeakZoneShares returns the largest share of the load that each zone ever has. They may sum to more than 1.
+func (s *Scenario) PeakZoneShares() ZoneShares {
+	peaks := ZoneShares{}
+	for _, at := range s.corners(Load{{At: s.Load.End()}}) {
+		for _, t := range []time.Duration{max(at-1, 0), at} {
+			for zone, share := range s.ZoneSharesAt(t) {
+				peaks[zone] = max(peaks[zone], share)
+			}
+		}
+	}
+	return peaks
 }
 
 // askedOf returns the share that client_zones and its events give a zone at t.
@@ -199,6 +271,11 @@ func (s *Scenario) checkZones(file input.Value) {
 	zones := s.CallerZones()
 	if need := len(zones) * max(1, len(s.Traffic)); s.Clients.Count < need {
 		file.Get("client_zones").Failf("each zone needs a client, for each tenant that has traffic, so there must be %d clients, not %d", need, s.Clients.Count)
+	}
+	for _, f := range s.Floods() {
+		if f.Clients < len(zones) {
+			file.Get("events").Failf("the flood at %v has %d clients, and needs one in each of the %d zones", f.From, f.Clients, len(zones))
+		}
 	}
 	losses := s.Losses()
 	for i, loss := range losses {

@@ -14,7 +14,7 @@ import (
 	"larkspur/internal/serve/route"
 )
 
-// The model and its output, as the manual names them.
+// The default model and its output, as the manual names them.
 const (
 	modelName  = "ranker"
 	scoresName = "scores"
@@ -31,10 +31,10 @@ type call struct {
 }
 
 // newCall copies a query into a request with the datatypes that the model's metadata asks for.
-func newCall(q *route.Query, giveUp time.Time) *call {
+func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
 	c := &call{handle: q.Handle, giveUp: giveUp, shapes: [3]int64{1, int64(rows.Count), int64(rows.Format.Features)}, own: rows.Format.IsColumnar()}
-	c.request = oip.Request{Model: modelName, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
+	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
 	if c.own {
 		part, _ := tensor.ReadPart(rows) // a reference.Set has packed them, and keeps them
 		c.request.Inputs, c.request.Outputs = part.Inputs, part.Outputs
@@ -87,7 +87,7 @@ var failures = []struct {
 }{
 	{"overloaded", wire.Overloaded}, {"deadline exceeded", wire.DeadlineExceeded}, {"duplicate ID", wire.Duplicate},
 	{"unavailable", wire.Unavailable}, {"invalid", wire.Invalid}, {"too large", wire.Invalid}, {"not found", wire.Invalid},
-	{"unauthenticated", wire.Invalid},
+	{"unauthenticated", wire.Invalid}, {"model error", wire.ModelError},
 }
 
 // failed returns the result for an error's text. One that no gateway gave comes from the client library.

@@ -5,6 +5,7 @@
 package stock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -27,6 +28,8 @@ type Options struct {
 	Gateways map[string]string
 	// Index says which of Callers callers with like loads this is, from 0. With Callers 0 it is the only one.
 	Index, Callers int
+	// Models names each model by the route.Query.ModelVersion that asks for it. Any other query is for the default model.
+	Models map[uint64]string
 	// Credentials are a client's. They are used off loopback, where gateways need TLS and a token.
 	Credentials *auth.Credentials
 	// Token, if set, is a tenant's. It takes the place of the client's, and is sent on loopback too.
@@ -37,6 +40,8 @@ type Options struct {
 	Reach func(context.Context, node.Peer) error
 	// Writes, if set, counts the caller's socket writes.
 	Writes *atomic.Uint64
+	// Passed, if set, is told of the bytes of each read and write, from any goroutine.
+	Passed func(gateway node.Peer, bytes int)
 	// Done is called once for each query, and Stray with each further answer to one. Both run on the Env's goroutine.
 	// A result is Local if the call timed out or its connection broke. Its outcome is then wire.DeadlineExceeded.
 	Done, Stray func(*route.Result)
@@ -102,7 +107,7 @@ func (c *Caller) Settled() bool {
 func (c *Caller) Send(q *route.Query) {
 	e := c.pick(q.To == route.Random)
 	timeout := max(q.Due+wire.GiveUpAfter(q.Deadline)-c.env.Now(), 0)
-	e.transport.start(newCall(q, time.Now().Add(timeout)))
+	e.transport.start(newCall(q, cmp.Or(c.opts.Models[q.ModelVersion], modelName), time.Now().Add(timeout)))
 }
 
 // pick returns the subset's next gateway. One that isn't ready has its queries shared by all that are. If none is, it

@@ -109,9 +109,17 @@ type conn struct {
 
 func (c *conn) reach() error {
 	if reach := c.endpoint.caller.opts.Reach; reach != nil {
-		return reach(c.open, node.Peer{Role: node.Dispatcher, Name: c.endpoint.name})
+		return reach(c.open, c.peer())
 	}
 	return nil
+}
+
+func (c *conn) peer() node.Peer { return node.Peer{Role: node.Dispatcher, Name: c.endpoint.name} }
+
+func (c *conn) note(bytes int) {
+	if passed := c.endpoint.caller.opts.Passed; passed != nil {
+		passed(c.peer(), bytes)
+	}
 }
 
 func (c *conn) Read(b []byte) (int, error) {
@@ -121,6 +129,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	if n > 0 {
 		c.endpoint.heard.Store(true)
+		c.note(n)
 	}
 	return n, err
 }
@@ -132,7 +141,9 @@ func (c *conn) Write(b []byte) (int, error) {
 	if writes := c.endpoint.caller.opts.Writes; writes != nil {
 		writes.Add(1)
 	}
-	return c.Conn.Write(b)
+	n, err := c.Conn.Write(b)
+	c.note(n)
+	return n, err
 }
 
 func (c *conn) Close() error {

@@ -32,7 +32,7 @@ func (r *rest) start(c *call) {
 		}
 		c.request.Binary = r.binary
 		r.pool.do(&exchange{
-			method: http.MethodPost, path: "/v2/models/" + modelName + "/infer", header: header, body: c.request.WriteParts(header), by: c.giveUp,
+			method: http.MethodPost, path: "/v2/models/" + c.request.Model + "/infer", header: header, body: c.request.WriteParts(header), by: c.giveUp,
 			done: func(response *http.Response, body []byte) { r.finish(c, c.fromHTTP(response, body)) },
 		})
 	})
