@@ -70,5 +70,8 @@ func (c *loadgenCmd) generator(loop *netloop.Loop, o load.Options) (*load.Genera
 	if c.faults != nil {
 		so.Reach = c.faults.Admit
 	}
+	if c.faults != nil && o.Scenario.ClientZones != nil {
+		so.Passed = c.faults.Passed
+	}
 	return load.NewStock(loop, o, so)
 }

@@ -21,6 +21,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/lab/bench"
 	"larkspur/lab/cut"
 	"larkspur/lab/host"
 	"larkspur/lab/inject"
@@ -164,6 +165,7 @@ func obeyParent(loop *netloop.Loop, faults *inject.Injector, control func(line [
 			halted.Go(func() { _, _ = io.Copy(io.Discard, pipe) })
 			return
 		case host.ObeyNoise(loop, faults, line):
+		case bench.ObeyMeter(loop, faults, line, roleOut):
 		case control != nil:
 			loop.Post(func() { control(line) })
 		}

@@ -111,6 +111,7 @@ func (f *playFlags) play(perform func(play.Options, plan.Plan) (*play.Outcome, f
 	r.CapacityQPS = outcome.CapacityQPS
 	r.CountMisses(outcome.Misses)
 	r.ScoredBy = outcome.ScoredBy
+	r.Notes = play.Unplayed(opts.Scenario)
 	r.CountCores(opts.PlannedCores())
 	if annotate != nil {
 		annotate(r)

@@ -69,9 +69,8 @@ func (c *simCommand) Run(ctx context.Context) error {
 		}
 		return result.Outcome, func(r *report.Result) {
 			r.Notes = append(r.Notes, simNote(&opts, result))
-			if sc := opts.Scenario; len(sc.Catalog.Zones()) > 0 {
-				r.Notes = append(r.Notes, fmt.Sprintf("%.2f%% of the capacity served a dispatcher in another zone. That traffic adds $%.2f a billion answers.",
-					100*result.CrossingShare, result.CrossingShare*1e9*sc.Workload.MeanSize()*sc.Catalog.CrossingUSD()))
+			if len(opts.Scenario.Catalog.Zones()) > 0 {
+				r.Notes = append(r.Notes, fmt.Sprintf("%.2f%% of the capacity served a dispatcher in another zone.", 100*result.CrossingShare))
 			}
 			if r.Protocol != catalog.Native {
 				r.Notes = append(r.Notes, fmt.Sprintf("the cluster is planned for %v, but simulated clients all use the native protocol", r.Protocol))

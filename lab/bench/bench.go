@@ -176,6 +176,8 @@ func (o *Options) check() error {
 	switch {
 	case o.Pack < 0 || o.Generators < 0 || o.WitnessIdle < 0:
 		return errors.New("--pack, --generators and --witness-idle can't be negative")
+	case o.Generators > 0 && o.Generators < len(o.Play.Scenario.CallerZones()):
+		return fmt.Errorf("--generators must be %d or more, since each zone's callers need one", len(o.Play.Scenario.CallerZones()))
 	case o.Listen == "" && o.Hosts != 0:
 		return errors.New("--hosts needs --listen")
 	case o.Listen != "" && (o.Hosts < 1 || o.Credentials == ""):
@@ -199,7 +201,7 @@ func (o *Options) check() error {
 
 func needsOwnProcess(e scenario.Event) bool {
 	return e.Pause != nil && e.Pause.Role == node.Worker || e.Partition != nil && e.Partition.Role == node.Worker ||
-		e.Restart != nil && e.Restart.Role == node.Worker || e.Noise != nil
+		e.Restart != nil && e.Restart.Role == node.Worker || e.Noise != nil || e.LoseZone != nil && e.LoseZone.Silent
 }
 
 // counts is the number of processes in each role but the workers'.

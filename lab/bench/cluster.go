@@ -38,6 +38,7 @@ type cluster struct {
 	meter    meter
 	noise    noise.Rules // in force
 	notes    []string
+	crossed  uint64 // bytes between zones
 
 	witnesses witnesses
 }
@@ -47,6 +48,7 @@ type member struct {
 	host.Start
 	host        *host.Remote
 	machineType string
+	zone        string
 	alive       bool
 	fallen      bool          // it ended unasked
 	born        time.Duration // when a worker first started
@@ -101,6 +103,7 @@ func (c *cluster) lay() error {
 	for _, a := range appetites {
 		for i, at := range l.hosts[a.role] {
 			m := &member{host: c.crew.Remotes[at], Start: host.Start{Node: node.Peer{Role: a.role, Name: nameOf(a.role, i)}, Index: i, Cluster: &c.shared}}
+			m.zone = c.zoneOf(a.role, i)
 			c.roles[a.role], c.members[m.Node.Name] = append(c.roles[a.role], m), m
 			if host.Ports[a.role] == 0 {
 				continue
@@ -215,6 +218,7 @@ func (c *cluster) start(m *member, first bool, disk scenario.Disk, ready func())
 			c.player.Fail(err)
 		}
 	})
+	c.startMeter(m)
 }
 
 // once calls and clears a callback, if it is set.
@@ -281,7 +285,7 @@ func (c *cluster) event(r *host.Remote, e *host.Event) {
 			c.startRest()
 		}
 	case e.Started && m == nil:
-		c.members[e.Node.Name] = &member{Start: host.Start{Node: e.Node}, host: r, machineType: e.Type, alive: true, born: e.At}
+		c.members[e.Node.Name] = &member{Start: host.Start{Node: e.Node}, host: r, machineType: e.Type, zone: c.zoneOfType(e.Type), alive: true, born: e.At}
 	case m == nil:
 	case e.Started:
 		m.alive = true
@@ -319,6 +323,8 @@ func (c *cluster) heard(m *member, at time.Duration, line *report) {
 		c.player.Used(name, at, line.Version, line.Hash)
 	case line.Leader != nil:
 		c.player.Leads(name, line.Term, *line.Leader && m.alive)
+	case line.Bytes != nil:
+		c.countCrossings(m, line.Bytes)
 	case line.Totals != nil:
 		c.player.Progress(name, *line.Totals)
 	case line.Answer != nil && len(m.waiting) > 0:

@@ -31,8 +31,9 @@ type report struct {
 	Leader *bool        `json:"leader,omitempty"`
 	Term   uint64       `json:"term,omitempty"`
 
-	Totals *check.Totals `json:"totals,omitempty"` // a load generator's progress
-	Answer *answer       `json:"answer,omitempty"`
+	Totals *check.Totals     `json:"totals,omitempty"` // a load generator's progress
+	Bytes  map[string]uint64 `json:"bytes,omitempty"`  // that it has exchanged with each peer since its last such line
+	Answer *answer           `json:"answer,omitempty"`
 }
 
 // order is a line for the control pipe of the cloud or a load generator. Each gets one answer, in turn.
@@ -40,6 +41,7 @@ type order struct {
 	Reclaim   *cloud.Reclaim  `json:"reclaim,omitempty"`
 	Price     *scenario.Price `json:"price,omitempty"`
 	SpotPrice *scenario.Price `json:"spot_price,omitempty"`
+	LoseZone  *lostZone       `json:"lose_zone,omitempty"`
 
 	Run  *record.Run   `json:"run,omitempty"`
 	Zero time.Duration `json:"zero,omitempty"` // on the host's Clock
@@ -77,6 +79,8 @@ func ServeCloud(c *cloud.Cloud, out io.Writer) func(line []byte) {
 			a.Warned, err = c.Reclaim(*o.Reclaim)
 		case o.SpotPrice != nil:
 			a.Warned, err = c.SetSpotPrice(o.SpotPrice.Type, o.SpotPrice.Price)
+		case o.LoseZone != nil:
+			err = c.LoseZone(o.LoseZone.Zone, o.LoseZone.For)
 		case o.Price != nil:
 			err = c.SetPrice(o.Price.Type, o.Price.Price)
 		default:

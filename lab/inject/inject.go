@@ -14,10 +14,12 @@ import (
 
 // Injector is one loop's netloop.Interceptor. Cut, Heal and SetNoise are safe from any goroutine.
 type Injector struct {
-	loop   *netloop.Loop
-	noise  Noise
-	delays alarm.Queue // when delayed bytes are due
-	spare  [][]byte    // buffers for them
+	loop     *netloop.Loop
+	noise    Noise
+	delays   alarm.Queue // when delayed bytes are due
+	spare    [][]byte    // buffers for them
+	meter    meter
+	metering bool
 
 	mu      sync.Mutex // the loop writes the fields below under it, and handshakes read them
 	cuts    cut.Set
@@ -73,6 +75,9 @@ func (i *Injector) Admit(ctx context.Context, peer node.Peer) error {
 func (i *Injector) Adopt(s netloop.Socket) {
 	if i.cuts.Blocks(i.loop.Self(), s.Peer()) {
 		s.Suspend(true)
+	}
+	if i.metering {
+		s.Meter(i.Passed)
 	}
 	if i.noise != nil {
 		i.setDelay(s)

@@ -17,7 +17,8 @@ import (
 // retryEvery is how often an event is tried again while there is no leader, or no cloud, to carry it out.
 const retryEvery = 100 * time.Millisecond
 
-// perform carries out the scenario's event number i. The load generators play changes of classes and resends.
+// perform carries out the scenario's event number i. The load generators play resends, and changes of
+// classes and of shares.
 func (p *Player) perform(i int) {
 	e := p.scenario.Events[i]
 	if p.leader == "" && needsLeader(e) {
@@ -33,6 +34,8 @@ func (p *Player) perform(i int) {
 		p.pause(e.Pause, p.victims(e.Pause.Victims, draw))
 	case e.Partition != nil:
 		p.partition(e.Partition, p.victims(e.Partition.Victims, draw), i+1)
+	case e.LoseZone != nil:
+		p.loseZone(e.LoseZone, i+1)
 	case e.Slow != nil:
 		p.slow(e.Slow, p.victims(scenario.Victims{Role: node.Worker, Type: e.Slow.Type, Share: e.Slow.Share}, draw))
 	case e.Noise != nil:
@@ -68,7 +71,7 @@ type move struct {
 func (p *Player) move(kind record.Kind, m record.Move, c admin.Change) {
 	command := &record.Fault{Kind: kind, At: p.env.Now(), Until: node.Never}
 	p.moves = append(p.moves, move{m, command})
-	p.insistOn(command, "weights", c)
+	p.insistOn(command, "weights of "+m.Model, c)
 }
 
 func (p *Player) insistOn(f *record.Fault, setting string, c admin.Change) {
@@ -133,18 +136,21 @@ func (p *Player) kill(k *scenario.Kill, victims []node.Peer) {
 	if k.RestartAfter == nil {
 		return
 	}
-	p.after(*k.RestartAfter, func() {
-		left := len(victims)
-		f.Restarted = p.env.Now()
-		for _, v := range victims {
-			p.revive(v, k.Disk, func() {
-				left--
-				if left == 0 {
-					f.Until = p.env.Now()
-				}
-			})
-		}
-	})
+	p.after(*k.RestartAfter, func() { p.reviveAll(f, victims, k.Disk) })
+}
+
+// reviveAll starts a kill's victims again, and ends the fault once they all do their jobs.
+func (p *Player) reviveAll(f *record.Fault, victims []node.Peer, disk scenario.Disk) {
+	left := len(victims)
+	f.Restarted = p.env.Now()
+	for _, v := range victims {
+		p.revive(v, disk, func() {
+			left--
+			if left == 0 {
+				f.Until = p.env.Now()
+			}
+		})
+	}
 }
 
 func (p *Player) restart(f *record.Fault, left []node.Peer) {

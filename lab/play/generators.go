@@ -18,6 +18,15 @@ var stockGeneratorQPS = [...]float64{catalog.GRPCStream: 16_000, catalog.GRPC: 7
 
 // Generators returns how many load generators the play needs where each has one core, for a pool with this rating.
 func (o *Options) Generators(ratedQPS float64) int {
+	// A generator is in one zone, and must carry that zone's share when it is at its largest.
+	count, forZones := o.generatorsInOneZone(ratedQPS), 0
+	for _, share := range o.Scenario.PeakZoneShares() {
+		forZones += max(1, int(math.Ceil(share*float64(count))))
+	}
+	return max(count, forZones)
+}
+
+func (o *Options) generatorsInOneZone(ratedQPS float64) int {
 	peak := o.Scenario.PeakQPS(ratedQPS)
 	if o.FindCapacity {
 		peak = ratedQPS

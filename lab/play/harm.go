@@ -89,18 +89,26 @@ func (p *Player) partition(e *scenario.Partition, victims []node.Peer, id int) {
 		f.Leader = p.leader
 	}
 	for _, v := range victims {
-		h := p.harmOf(v)
-		h.cuts = append(h.cuts, rule)
-		p.stage.Cut(v, rule)
+		p.cut(v, rule)
 	}
 	p.after(e.For, func() {
 		for _, v := range victims {
-			h := p.harmOf(v)
-			h.cuts = h.cuts.Without(id)
-			p.stage.Heal(v, id)
+			p.heal(v, id)
 		}
 		f.Until = p.env.Now()
 	})
+}
+
+func (p *Player) cut(n node.Peer, rule cut.Rule) {
+	h := p.harmOf(n)
+	h.cuts = append(h.cuts, rule)
+	p.stage.Cut(n, rule)
+}
+
+func (p *Player) heal(n node.Peer, rule int) {
+	h := p.harmOf(n)
+	h.cuts = h.cuts.Without(rule)
+	p.stage.Heal(n, rule)
 }
 
 // ended forgets what died with a node's process.

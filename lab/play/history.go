@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/controller"
 	"larkspur/lab/cloud"
@@ -62,12 +61,7 @@ func Describe(c *controller.Config) Saving {
 		v.Requests = append(v.Requests, request)
 	}
 	v.CutPending = c.CutPending()
-	if m := c.Settings.Model(""); m != nil {
-		if rolled, r := m.Version(m.Rollout.Version), m.Rollout; rolled != nil {
-			share := func(weight int) float64 { return float64(weight) / config.WholeWeight }
-			v.Rollout = record.Rollout{Version: r.Version, Phase: string(r.Phase), Before: share(rolled.Before), Goal: share(rolled.Goal), To: share(r.Weight), Cause: r.Cause}
-		}
-	}
+	describeModels(&v, c)
 	return Saving{v, c.Ready()}
 }
 
@@ -130,7 +124,7 @@ func (p *Player) missing() string {
 	case !p.clientsUp:
 		return "clients can't reach every dispatcher"
 	}
-	return ""
+	return p.missingModel()
 }
 
 // conclude adds the facts to an outcome, and ends the play.
@@ -140,7 +134,7 @@ func (p *Player) conclude(o *Outcome) {
 			p.Fail(fmt.Errorf("reading the cloud's ledger: %w", err))
 			return
 		}
-		o.Facts = &record.Facts{Ledger: rentals(entries, now-(p.env.Now()-o.Zero), p.scenario.Cloud)}
+		o.Facts = &record.Facts{Ledger: rentals(entries, now-(p.env.Now()-o.Zero), p.scenario.Cloud), Crossings: o.crossings}
 		for _, v := range p.facts.Versions {
 			v.At -= o.Zero
 			o.Facts.Versions = append(o.Facts.Versions, v)

@@ -18,13 +18,14 @@ type Outcome struct {
 	Tally  *check.Tally
 	Facts  *record.Facts
 	Misses misses.Seconds
-	// ScoredBy counts the predictions by the NAME/VERSION that they name. It is nil unless the scenario has a rollout.
+	// ScoredBy counts the predictions by the NAME/VERSION that they name. It is nil unless the scenario has more than one.
 	ScoredBy map[string]uint64
 	// CapacityQPS is set after a search. The rest then describes the trial that confirmed it.
 	CapacityQPS *float64
 
-	rows []string
-	held bool
+	crossings record.Crossings
+	rows      []string
+	held      bool
 }
 
 func (o *Outcome) addScoredBy(counts map[string]uint64) {

@@ -61,16 +61,17 @@ type Player struct {
 	begun, over bool
 
 	history
-	leader    string
-	term      uint64
-	clientsUp bool
-	faults    []*record.Fault
-	moves     []move
-	wanted    map[string]*record.Fault // the operator's latest command, by setting
-	harms     map[node.Peer]*harm
-	rules     noise.Rules // in force
-	progress  progress
-	zero      time.Duration // of the latest offer; Never before the first
+	leader      string
+	term        uint64
+	clientsUp   bool
+	modelsAdded bool
+	faults      []*record.Fault
+	moves       []move
+	wanted      map[string]*record.Fault // the operator's latest command, by setting
+	harms       map[node.Peer]*harm
+	rules       noise.Rules // in force
+	progress    progress
+	zero        time.Duration // of the latest offer; Never before the first
 }
 
 // Play starts the stage, waits for its first pool, plays the scenario, and calls done once. It leaves the stage running.
@@ -80,6 +81,10 @@ func Play(env node.Env, stage Stage, opts Options, done func(*Outcome, error)) *
 		wanted: map[string]*record.Fault{}, harms: map[node.Peer]*harm{}, history: newHistory(), zero: node.Never,
 	}
 	p.after(0, func() {
+		if err := checkModels(opts.Scenario, opts.Simulated); err != nil {
+			p.Fail(err)
+			return
+		}
 		stage.Start(p)
 		p.awaitPool(node.Never)
 	})
@@ -126,22 +131,31 @@ func (p *Player) after(d time.Duration, fn func()) {
 // wait for hosts that someone starts by hand.
 func (p *Player) awaitPool(limit time.Duration) {
 	if len(p.facts.Versions) > 0 {
-		limit = min(limit, p.env.Now()+startLimit)
+		limit = min(limit, p.env.Now()+p.patience())
 	}
 	missing := p.missing()
-	p.begun = missing == ""
 	switch {
-	case p.begun && p.opts.Idle:
-		p.finish(&Outcome{Facts: &p.facts}, nil)
-	case p.begun:
-		p.Say("%s", describeVersion(p.latest()))
-		p.stage.CopyDisks(p.unlessFailed(p.begin))
+	case missing == "" && p.scenario.ModelCount() > 1 && !p.modelsAdded:
+		p.modelsAdded = true
+		p.addModels(func() { p.awaitPool(node.Never) })
+	case missing == "":
+		p.begun = true
+		p.followLoads(p.poolIsReady)
 	case p.env.Now() > limit:
-		p.Fail(fmt.Errorf("the cluster was not ready after %v: %s", startLimit, missing))
+		p.Fail(fmt.Errorf("the cluster was not ready after %v: %s", p.patience(), missing))
 	default:
 		p.showWait(missing)
 		p.after(retryEvery, func() { p.awaitPool(limit) })
 	}
+}
+
+func (p *Player) poolIsReady() {
+	if p.opts.Idle {
+		p.finish(&Outcome{Facts: &p.facts}, nil)
+		return
+	}
+	p.Say("%s", describeVersion(p.latest()))
+	p.stage.CopyDisks(p.unlessFailed(p.begin))
 }
 
 func (p *Player) unlessFailed(next func()) func(error) {
@@ -157,7 +171,7 @@ func (p *Player) unlessFailed(next func()) func(error) {
 func (p *Player) begin() {
 	run := &record.Run{
 		Scenario: p.scenario, Policy: p.opts.Policy, RatedQPS: p.latest().RatedQPS,
-		Simulated: p.opts.Simulated, ClockError: p.opts.ClockError,
+		Simulated: p.opts.Simulated, ClockError: p.opts.ClockError, ClientZones: clientZones(p.scenario),
 	}
 	if p.opts.FindCapacity {
 		p.probe(load.NewSearch(run), nil)
@@ -166,6 +180,9 @@ func (p *Player) begin() {
 	for i, e := range p.scenario.Events {
 		p.after(lead+e.At, func() { p.perform(i) })
 	}
+	for r := range p.scenario.Refreshes() {
+		p.after(lead+r.At, func() { p.refresh(r.ModelID) })
+	}
 	p.offer(run, p.conclude)
 }
 
@@ -173,6 +190,7 @@ func (p *Player) begin() {
 func (p *Player) offer(run *record.Run, next func(*Outcome)) {
 	o := &Outcome{Run: run, Zero: p.env.Now() + lead, Tally: check.NewTally(run)}
 	p.zero = o.Zero
+	p.meterCrossings(o)
 	shown := p.showProgress(run)
 	p.stage.Offer(Offer{run, o.Zero, p.opts.Folder}, func(parts []Part, err error) {
 		shown.Set(node.Never)

@@ -85,16 +85,17 @@ func (p *Player) showTrial(o *Outcome) {
 
 func describeVersion(v *record.Version) string {
 	counts := map[string]int{}
-	spend := 0.0
 	for _, g := range v.Pool {
 		counts[g.Type] += len(g.Machines)
-		spend += g.Price.USD() * float64(len(g.Machines))
+	}
+	if len(v.Models) > 1 { // a list by model would fill the screen
+		counts = v.Machines()
 	}
 	var pool []string
 	for _, name := range slices.Sorted(maps.Keys(counts)) {
 		pool = append(pool, fmt.Sprintf("%d %s", counts[name], name))
 	}
-	return fmt.Sprintf("version %d has %s for $%.2f/h, rated %.0f/s", v.Version, strings.Join(pool, " + "), spend, v.RatedQPS)
+	return fmt.Sprintf("version %d has %s for $%.2f/h, rated %.0f/s", v.Version, strings.Join(pool, " + "), v.Price().USD(), v.RatedQPS)
 }
 
 func describe(f *record.Fault) string {

@@ -24,6 +24,10 @@ type Stage interface {
 	Start(p *Player)
 	// Alive names, in any order, the running nodes of a role. A type, if given, picks among workers.
 	Alive(role node.Role, machineType string) []string
+	// InZone lists, in any order, the running nodes and load generators in a zone. Each role is placed by Options.ZoneOf.
+	InZone(zone string) []node.Peer
+	// Crossed counts the bytes that have gone from one zone to another so far.
+	Crossed() uint64
 	// CopyDisks takes the copies that scenario.DiskOld brings back.
 	CopyDisks(done func(error))
 
@@ -44,9 +48,11 @@ type Stage interface {
 	// SetNoise replaces the noise in force, also for nodes that start later. Its times are on the player's clock.
 	SetNoise(rules noise.Rules)
 
-	// Reclaim, SetSpotPrice, Change and SetPrice make one attempt each. The player tries again after an error.
+	// Reclaim, SetSpotPrice, LoseZone, Change and SetPrice make one attempt each. The player tries again after an error.
 	Reclaim(r cloud.Reclaim, done func(warned []string, err error))
 	SetSpotPrice(machineType string, price catalog.Money, done func(warned []string, err error))
+	// LoseZone tells only the cloud: see cloud.Cloud.LoseZone.
+	LoseZone(zone string, lasts time.Duration, done func(error))
 	// Change fails if an operator has set the same setting since its base version, and SetPrice likewise.
 	Change(c admin.Change, done func(error))
 	// SetPrice tells both the cloud and the controllers.

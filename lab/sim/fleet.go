@@ -41,7 +41,7 @@ func (f *fleet) Start(m cloud.Machine) {
 	if m.Runs != nil {
 		r.spec.Runs = m.Runs.ModelID
 	}
-	s.add(pick(s.lanes.workers, m.Seat), node.Peer{Role: node.Worker, Name: m.Name}, func(p *process, _ scenario.Disk) error {
+	s.add(pick(s.lanes.workers, m.Seat), node.Peer{Role: node.Worker, Name: m.Name}, m.Type.Zone, func(p *process, _ scenario.Disk) error {
 		r.process, r.Machine = p, machine.New(p.Node, r.spec)
 		p.stop, f.backends = r.Stop, append(f.backends, r.Backend)
 		f.zones.watch(s, r)

@@ -21,10 +21,13 @@ type generator struct {
 }
 
 func (s *stage) startGenerators(dispatchers []string) {
-	count := len(s.lanes.generators)
+	zones := s.opts.Scenario.GeneratorZones(len(s.lanes.generators))
+	count := len(zones)
 	waiting := count
 	for i, name := range names("load", count) {
-		env := s.start(s.lanes.generators[i], node.Peer{Role: node.Client, Name: name})
+		env := s.start(pick(s.lanes.generators, i), node.Peer{Role: node.Client, Name: name})
+		env.SetZone(zones[i])
+		s.processes[env.Self()] = &process{Node: env, zone: zones[i]}
 		env.SetPace(netloop.BusyPace)
 		g := load.New(env, load.Options{
 			Dispatchers: dispatchers, Scenario: s.opts.Scenario, Share: i, Shares: count, RealEvery: s.opts.ScoreEvery, ByID: s.opts.ByID,

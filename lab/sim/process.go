@@ -17,6 +17,7 @@ const stopTimeout = 30 * time.Second
 type process struct {
 	*virtual.Node // the latest start
 	lane          *virtual.Lane
+	zone          string
 	former        []*virtual.Node // a cut still holds back their last words
 
 	// boot builds the role on Node. It sets stop if the role has a graceful stop, and sees that becomeReady is called.
@@ -28,8 +29,8 @@ type process struct {
 }
 
 // add starts a node for the first time.
-func (s *stage) add(lane *virtual.Lane, peer node.Peer, boot func(*process, scenario.Disk) error) {
-	p := &process{lane: lane, boot: boot}
+func (s *stage) add(lane *virtual.Lane, peer node.Peer, zone string, boot func(*process, scenario.Disk) error) {
+	p := &process{lane: lane, zone: zone, boot: boot}
 	s.processes[peer] = p
 	s.launch(p, peer, scenario.DiskKept)
 }
@@ -39,6 +40,7 @@ func (s *stage) launch(p *process, peer node.Peer, disk scenario.Disk) {
 		p.former = append(p.former, p.Node)
 	}
 	p.Node, p.ready = s.start(p.lane, peer), false
+	p.SetZone(p.zone)
 	s.freeze(p)
 	if err := p.boot(p, disk); err != nil {
 		s.player.Fail(err)

@@ -35,17 +35,17 @@ func (s *stage) Start(player *play.Player) {
 	s.player = player
 	sc := s.opts.Scenario
 	controllers, dispatchers := names(node.Controller, sc.Controllers), names(node.Dispatcher, s.opts.Dispatchers)
-	s.add(s.world.Main(), cloudPeer, s.bootCloud)
+	s.add(s.world.Main(), cloudPeer, "", s.bootCloud)
 	for i, name := range names(node.Registrar, registrars) {
-		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, s.bootRegistrar)
+		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, s.opts.ZoneOf(i), s.bootRegistrar)
 	}
 	for i, name := range controllers {
 		c := &controllerHost{stage: s, peers: controllers, index: i, disk: &consensus.MemoryDisk{}}
 		s.controllers[name] = c
-		s.add(s.world.Main(), node.Peer{Role: node.Controller, Name: name}, c.boot)
+		s.add(s.world.Main(), node.Peer{Role: node.Controller, Name: name}, s.opts.ZoneOf(i), c.boot)
 	}
 	for i, name := range dispatchers {
-		s.add(pick(s.lanes.dispatchers, i), node.Peer{Role: node.Dispatcher, Name: name}, s.bootDispatcher)
+		s.add(pick(s.lanes.dispatchers, i), node.Peer{Role: node.Dispatcher, Name: name}, s.opts.ZoneOf(i), s.bootDispatcher)
 	}
 	s.startGenerators(dispatchers)
 }
@@ -72,7 +72,7 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 		env = virtual.Paced{Node: p.Node}
 	}
 	d, err := dispatch.New(env, dispatch.Options{
-		Zone: s.zoneOf(name), Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), CheckFormat: hollow.CheckFormat, SendTimings: true,
+		Zone: p.zone, Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), CheckFormat: hollow.CheckFormat, SendTimings: true,
 		OnVersion: func(version uint64, hash string) {
 			at := s.env.Origin() + p.TrueTime()
 			p.Report(func() { s.player.Used(name, at, version, hash) })

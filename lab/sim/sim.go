@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"larkspur/lab/hollow"
 	"larkspur/lab/play"
 	"larkspur/lab/virtual"
 )
@@ -64,6 +65,7 @@ func Run(ctx context.Context, opts Options) (*Result, error) {
 		world.Log = slog.New(virtualTime{opts.Log, world})
 	}
 	opts.Simulated, opts.ClockError, world.Threads = true, virtual.Hop, opts.Threads
+	world.LeftOut = hollow.LeftOut(opts.Scenario)
 	s := newStage(world, opts)
 	var outcome *play.Outcome
 	var failure error

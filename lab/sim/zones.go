@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/plan"
 )
 
 // zoneMeter samples, once a second, whether each machine that has a zone serves a dispatcher in another. It weighs a
@@ -15,7 +14,7 @@ type zoneMeter struct{ all, crossing atomic.Int64 }
 
 // zoneOf returns the zone that a dispatcher runs in.
 func (s *stage) zoneOf(dispatcher string) string {
-	return plan.DispatcherZone(&s.opts.Scenario.Catalog, slices.Index(names(node.Dispatcher, s.opts.Dispatchers), dispatcher))
+	return s.opts.ZoneOf(slices.Index(names(node.Dispatcher, s.opts.Dispatchers), dispatcher))
 }
 
 func (z *zoneMeter) watch(s *stage, r *rented) {
@@ -36,4 +35,19 @@ func (z *zoneMeter) watch(s *stage, r *rented) {
 
 func (z *zoneMeter) share() float64 {
 	return float64(z.crossing.Load()) / float64(max(1, z.all.Load()))
+}
+
+func (s *stage) InZone(zone string) (running []node.Peer) {
+	for peer, p := range s.processes {
+		if p.zone == zone && p.Alive() {
+			running = append(running, peer)
+		}
+	}
+	return running
+}
+
+func (s *stage) Crossed() uint64 { return s.world.Crossed() }
+
+func (s *stage) LoseZone(zone string, lasts time.Duration, done func(error)) {
+	s.ask(cloudPeer, done, func(reply func(error)) { reply(s.cloud.LoseZone(zone, lasts)) })
 }

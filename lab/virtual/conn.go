@@ -41,6 +41,7 @@ type conn struct {
 	state     state
 	dirty     bool
 	dozing    bool
+	crosses   bool          // its ends are in two zones
 	waited    time.Duration // by the frames being delivered
 	lastRead  uint64        // the lane's turn in which it was last read
 
@@ -55,7 +56,7 @@ type conn struct {
 }
 
 func newConn(n, peer *Node, s state) *conn {
-	c := &conn{node: n, otherLane: peer.lane.index, peer: peer.self, state: s}
+	c := &conn{node: n, otherLane: peer.lane.index, peer: peer.self, state: s, crosses: crosses(n, peer)}
 	c.alarm.Fire = func() {
 		if c.state == dialing {
 			c.fail(os.ErrDeadlineExceeded)
@@ -188,6 +189,9 @@ func (c *conn) receive(p *packet) {
 				c.waited = n.busyUntil - p.at
 			}
 			kind, body, after := frame.Cut(rest)
+			if c.crosses {
+				n.lane.countCrossing(kind, body)
+			}
 			c.handler.Frame(c, kind, body)
 			rest = after
 		}

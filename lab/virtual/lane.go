@@ -17,13 +17,14 @@ const maxSpare = 4096
 // The main lane runs each Hop first and alone, so its nodes may do anything to any node, which then sees that up to a
 // Hop early. A node in another lane may touch only its own state, can't Listen in its turn, and has Report for the rest.
 type Lane struct {
-	world  *World
-	index  int
-	now    time.Duration
-	alarms alarm.Queue // each node's next turn
-	ready  []*Node     // nodes that take a turn at this instant
-	turns  uint64
-	host   *host // nil if work takes no time
+	world   *World
+	index   int
+	now     time.Duration
+	alarms  alarm.Queue // each node's next turn
+	ready   []*Node     // nodes that take a turn at this instant
+	turns   uint64
+	crossed uint64 // bytes that its nodes have read from other zones
+	host    *host  // nil if work takes no time
 
 	windows uint64 // the number of the current one, from 1
 

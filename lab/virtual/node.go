@@ -39,6 +39,7 @@ type Node struct {
 	called         bool        // a packet has come that should wake it
 
 	self    node.Peer
+	zone    string
 	rand    *rand.Rand
 	log     *slog.Logger
 	conns   []*conn

@@ -26,6 +26,8 @@ type World struct {
 	Log *slog.Logger
 	// Threads is the most goroutines that Run may spread the lanes over. It never changes what happens.
 	Threads int
+	// LeftOut, if set, says how many bytes a frame stands for beyond its own. Every lane calls it.
+	LeftOut func(kind byte, body []byte) uint64
 
 	rand      *rand.Rand
 	listeners map[string]listener

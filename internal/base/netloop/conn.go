@@ -29,8 +29,9 @@ type conn struct {
 	loop     *Loop
 	link     *link // nil until the handshake is over
 	handler  node.Handler
-	route    *route // the link's
-	tap      Tap    // nil unless an Interceptor has set one
+	route    *route                          // the link's
+	tap      Tap                             // nil unless an Interceptor has set one
+	meter    func(peer node.Peer, bytes int) // likewise
 	fromLane func([]byte)
 	abort    func() // ends the handshake of a dial
 
@@ -206,6 +207,7 @@ func (c *conn) write() {
 	c.sent += n
 	if n > 0 {
 		c.takenAt = l.Now()
+		c.count(n)
 	}
 	switch {
 	// After an error the read side reports the end, once it has delivered the peer's last frames.

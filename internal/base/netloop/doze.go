@@ -66,7 +66,9 @@ func (l *Loop) readDozers() {
 func (c *conn) read(b []byte) (int, unix.Errno) {
 	c.waited, c.stampAge = 0, 0
 	if !c.dozing && c.tap == nil {
-		return transfer(unix.SYS_RECVFROM, c.link.fd, b)
+		n, errno := transfer(unix.SYS_RECVFROM, c.link.fd, b)
+		c.count(n)
+		return n, errno
 	}
 	r := &c.loop.stampedRead
 	r.data.Base, r.control.Type = &b[0], 0
@@ -82,6 +84,7 @@ func (c *conn) read(b []byte) (int, unix.Errno) {
 		c.stampAge = min(r.control.age(), c.loop.Now()-c.raw.empty)
 	}
 	c.noteWait(c.stampAge)
+	c.count(int(n))
 	return int(n), 0
 }
 

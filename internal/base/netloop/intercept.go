@@ -62,6 +62,15 @@ func (s Socket) Suspend(on bool) {
 	}
 }
 
+// Meter has a function told of the bytes of each read and write of the socket. Datagrams aren't counted.
+func (s Socket) Meter(count func(peer node.Peer, bytes int)) { s.c.meter = count }
+
+func (c *conn) count(bytes int) {
+	if c.meter != nil && bytes > 0 {
+		c.meter(c.link.peer, bytes)
+	}
+}
+
 // Tap returns the socket's tap, or nil.
 func (s Socket) Tap() Tap { return s.c.tap }
 
