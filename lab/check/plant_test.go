@@ -101,7 +101,7 @@ func TestOneResponse(t *testing.T) {
 		{"a stray error is no response", stray(wire.Unavailable), nil},
 		{"a resend is answered", func(r *run) { resend(r, IDWindow, wire.Predicted, 0) }, breaks(OneResponse)},
 		{"a resend is refused", func(r *run) { resend(r, s, wire.Overloaded, 0) }, breaks(OneResponse)},
-		{"a resend is answered after the window", func(r *run) { resend(r, IDWindow+ms, wire.Predicted, 0) }, nil},
+		{"a resend is answered after the window, and a loss of memory", func(r *run) { amnesia(r); resend(r, IDWindow+ms, wire.Predicted, 0) }, nil},
 		{"a resend is called a duplicate", func(r *run) { resend(r, s, wire.Duplicate, 0) }, nil},
 		{"the library knows a duplicate", func(r *run) { resend(r, s, wire.Duplicate, record.Local) }, nil},
 		{"a resend is never ended", func(r *run) { resend(r, s, record.Unanswered, 0) }, breaks(Answered)},

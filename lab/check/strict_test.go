@@ -17,6 +17,7 @@ func TestAnIDIsHeldForAsLongAsItsQueryIsOpen(t *testing.T) {
 	again := func(after time.Duration) func(*run) {
 		return func(r *run) {
 			r.Rows[100].Deadline, r.Rows[100].Took = 10*s, 8*s
+			amnesia(r)
 			resend(r, after, wire.Predicted, 0)
 		}
 	}

@@ -200,8 +200,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 		r.Versions = append(r.Versions, brief(&verdict.Versions[i]))
 	}
 	if v := verdict.Versions.At(0); v != nil {
-		first := brief(v)
-		r.Pool, r.USDPerHour, r.LimitQPS = first.Pool, first.USDPerHour, plan.Limit(&s.Catalog, &s.Workload, v.Machines())
+		r.Pool, r.USDPerHour, r.LimitQPS = v.Machines(), v.Price().USD(), plan.Limit(&s.Catalog, &s.Workload, v.Machines())
 	}
 	return r
 }

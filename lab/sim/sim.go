@@ -18,6 +18,9 @@ import (
 // them costs several times as much as everything else that happens to a query.
 const scoredQueries = 500_000
 
+// scoredBytes bounds their features and request bytes in the same way.
+const scoredBytes = 4 << 30
+
 // Options say what to simulate. The same options always give the same outcome.
 type Options struct {
 	play.Options
@@ -54,7 +57,8 @@ func (opts *Options) DefaultScoreEvery() int {
 	if opts.FindCapacity {
 		queries = opts.RatedQPS * (5 * time.Minute).Seconds() // a dozen trials
 	}
-	return max(1, int(math.Ceil(queries/scoredQueries)))
+	bytes := queries * opts.Scenario.Catalog.QueryBytes(opts.Scenario.Workload.MeanSize())
+	return max(1, int(math.Ceil(max(queries/scoredQueries, bytes/scoredBytes))))
 }
 
 // Run plays the scenario to its end, unless ctx ends first.
