@@ -55,17 +55,6 @@ func (s *Sleep) Earliest(t time.Duration) time.Duration {
 	return t
 }
 
-// Last returns when the last sleep was noticed, and the length of its backlog. A longer one just before it takes its place, so
-// that a caller who looks now and then misses none that matters. Both are 0 at first.
-func (s *Sleep) Last() (woke, length time.Duration) {
-	for i := len(s.recent) - 1; i >= 0 && s.recent[len(s.recent)-1].woke-s.recent[i].woke <= MaxSleepBacklog; i-- {
-		if s.recent[i].backlog > length {
-			woke, length = s.recent[i].woke, s.recent[i].backlog
-		}
-	}
-	return woke, length
-}
-
 // LongSince reports whether a sleep with a backlog of over MaxSleepBacklog has been noticed since that time.
 func (s *Sleep) LongSince(t time.Duration) bool { return s.long.length > 0 && t <= s.long.woke }
 
@@ -79,8 +68,7 @@ func (s *Sleep) note(woke, length time.Duration) {
 			next.backlog += max(last.backlog-(woke-last.woke), 0)
 		}
 	}
-	// The list is made anew, since a copy of s may be in another goroutine's hands.
-	kept := slices.DeleteFunc(slices.Clone(s.recent), func(old oneSleep) bool { return next.woke-old.woke > sleepsKeptFor })
+	kept := slices.DeleteFunc(s.recent, func(old oneSleep) bool { return next.woke-old.woke > sleepsKeptFor })
 	s.recent = append(kept, next)
 	if next.backlog > MaxSleepBacklog {
 		s.long = next

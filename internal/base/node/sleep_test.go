@@ -52,7 +52,7 @@ func TestShortSleepsAgeOnlyWhatCameBeforeThem(t *testing.T) {
 		now, uptime = now+gap, uptime+gap+length
 		s.Observe(&clock, s.Stamp(now), uptime, now)
 	}
-	if _, last := s.Last(); last > 2*length || s.LongSince(0) {
+	if last := s.recent[len(s.recent)-1].backlog; last > 2*length || s.LongSince(0) {
 		t.Errorf("the last sleep seems to have lasted %v", last)
 	}
 	for ago, sleeps := range map[time.Duration]time.Duration{-2 * length: 0, 0: 1, 2*gap + length: 3} {

@@ -98,19 +98,9 @@ func (p *pool) State() State {
 	if s.Accepting {
 		p.awaitsRegistrars = 0
 	}
-	s.Sleep = *lastWoken(p.reserver.Sleep(), p.router.Sleep())
 	s.Ready = ((s.Accepting && p.reserver.Reachable()) || p.registrarsOut()) && p.router.Ready() && (d.Ejected == nil || !d.Ejected())
 	s.Deadline = snapshot.Defaults().Deadline
 	return s
-}
-
-// lastWoken returns the one that has noticed the later sleep. Without the registrars, only other dispatchers can show one.
-func lastWoken(a, b *node.Sleep) *node.Sleep {
-	first, _ := a.Last()
-	if second, _ := b.Last(); second > first {
-		return b
-	}
-	return a
 }
 
 // peers returns the addresses of the other dispatchers.

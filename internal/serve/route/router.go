@@ -182,10 +182,6 @@ func (r *Router) Models() map[string][]wire.Model {
 	return models
 }
 
-// Sleep is what the dispatchers' clocks have shown of this host's. Queries' ages allow for it. But after a sleep of over
-// node.MaxSleepBacklog, a caller that takes queries from others must doubt those on the connections that it had before.
-func (r *Router) Sleep() *node.Sleep { return r.sleep }
-
 // Open is the number of queries that have not ended.
 func (r *Router) Open() int { return r.open.count() + len(r.held) + len(r.refused) }
 
