@@ -108,3 +108,31 @@ func TestATokenThatARestoreGaveUpStaysVoidOnceItsTenantHasAnother(t *testing.T) 
 	r.restoreAll(tuesday)
 	r.expect(!honours(r.saved().Tenants, tokenHash(1)), "the first token works again")
 }
+
+func TestAVoidTokenCannotBeIssuedAgain(t *testing.T) {
+	r := ready(t, settings(10, 500))
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Revoke: true}})
+	r.expectRefusal(Edit{Tenant: &TenantEdit{Name: "app", Add: true, TokenHash: tokenHash(1)}}, "stays void")
+}
+
+// No rule of the leader's is needed for this, so no fault in one can break it.
+func TestTheSavedStateRefusesARequestInAnEpochThatHasNotCountedTheCloud(t *testing.T) {
+	r := ready(t, settings(100, 500))
+	s, err := open(r.leader().Snapshot())
+	r.must(err)
+	save := func(edit func(*change)) error {
+		d := newDraft(&s.Config)
+		d.note("a change")
+		edit(&d.change)
+		return s.apply(d)
+	}
+	request := func(ch *change) {
+		ch.Requests = []provider.Request{{Token: fmt.Sprint(ch.Base), MaxPrice: 1, Machines: []provider.Machine{{Name: "m"}}}}
+	}
+	r.must(save(request))
+	r.must(save(func(ch *change) { ch.Lineage = Lineage{Cluster: s.Cluster, Epoch: s.Epoch + 1} }))
+	r.expect(save(request) != nil, "the earlier epoch's proof was taken")
+	r.must(save(func(ch *change) { ch.CountedEpoch = s.Epoch }))
+	r.must(save(request))
+}

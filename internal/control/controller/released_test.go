@@ -2,10 +2,13 @@ package controller
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/consensus/fixture"
 )
 
@@ -52,5 +55,51 @@ func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
 			t.Errorf("%s: the backup was restored as\n%s", name, start.Snapshot)
 		}
 
+	}
+}
+
+func backupIn(s *stored, file string) []byte {
+	var backup struct{ State []byte }
+	s.must(json.Unmarshal(fixture.Read(s.t, file), &backup))
+	return backup.State
+}
+
+// 970dbd39 wrote these. It added three tenants, rolled a version out to 40%, and took the early backup on a budget of $5. It then
+// revoked a tenant, replaced another's token, cut to $3, restored that backup, added a tenant, revoked the default one and cut to $2.50.
+func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
+	s := newStored(t, "format5")
+	final, early := backupIn(s, "format5.backup"), backupIn(s, "format5-early.backup")
+	var want map[string]any
+	s.must(json.Unmarshal(final, &want))
+	for _, inLimits := range []string{"from", "budget", "cut", "tokens"} { // which the restores below check
+		delete(want["restoration"].(map[string]any), inLimits)
+	}
+	delete(want, "origins")
+	delete(want, "format")
+	for range 2 { // the second run reads what the first has rewritten
+		s.run()
+		for i, c := range s.controllers {
+			var got map[string]any
+			s.must(json.Unmarshal(c.Snapshot(), &got))
+			if !holds(got, want) {
+				t.Errorf("controller %d has\n%s\nand the release had\n%s", i, c.Snapshot(), final)
+			}
+		}
+	}
+
+	for witness, folder := range map[string][]byte{"the log": s.controllers[0].Snapshot(), "the final backup": final} {
+		start, err := Restore(early, folder, time.UnixMilli(1<<42))
+		s.must(err)
+		restored, err := open(start.Snapshot)
+		s.must(err)
+		var tenants []string
+		for _, x := range restored.Settings.Tenants {
+			tenants = append(tenants, fmt.Sprint(x.Name, " ", x.Revoked, " ", x.TokenHash != ""))
+		}
+		// What the release kept through its restore is a list of void tokens, without their tenants.
+		if cut := restored.Limits.Budget.Amount; cut != catalog.FromUSD(2.5) || len(restored.Settings.Models) != 1 ||
+			!slices.Equal(tenants, []string{"default true false", "kept false true", "revoked false false", "rotated false false"}) {
+			t.Errorf("beside %s, the early backup gave a cut to $%.2f and the tenants %q", witness, cut.USD(), tenants)
+		}
 	}
 }

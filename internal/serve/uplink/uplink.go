@@ -4,6 +4,7 @@ package uplink
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
+	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/wire"
 )
 
@@ -86,12 +88,13 @@ type Options struct {
 
 // Link keeps one connection, to whichever controller leads.
 type Link struct {
-	env    node.Env
-	opts   Options
-	conn   node.Conn
-	next   int // index of the controller to dial next
-	joined bool
-	heard  time.Duration // when a leader last spoke
+	env     node.Env
+	opts    Options
+	conn    node.Conn
+	next    int               // index of the controller to dial next
+	refusal handshake.Refusal // the latest that was logged
+	joined  bool
+	heard   time.Duration // when a leader last spoke
 	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
 	used, fromLeader Used
 	snapshotJSON     []byte
@@ -162,7 +165,13 @@ func (l *Link) summarize(full bool) {
 func (l *Link) Opened(node.Conn) {}
 
 // Closed implements node.Handler.
-func (l *Link) Closed(node.Conn, error) { l.hangUp() }
+func (l *Link) Closed(_ node.Conn, err error) {
+	if refusal, refused := errors.AsType[handshake.Refusal](err); refused && refusal != l.refusal {
+		l.refusal = refusal
+		l.env.Log().Warn("can't join the controllers", "reason", refusal)
+	}
+	l.hangUp()
+}
 
 // Frame implements node.Handler.
 func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {

@@ -1,0 +1,6 @@
+package cloud
+
+import "testing"
+
+// 970dbd39 wrote it, in the run that gave the controllers' logs of format 5.
+func TestALedgerOfFormat3OpensWhole(t *testing.T) { openWhole(t, "testdata/format3") }
