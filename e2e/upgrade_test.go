@@ -28,7 +28,8 @@ type member struct {
 func TestTheLastReleaseIsUpgradedByARestartAndGoneBackToByABackup(t *testing.T) {
 	u := newUser(t)
 	old := u
-	if old.release = os.Getenv(releaseEnv); old.release == "" {
+	old.release = os.Getenv(releaseEnv)
+	if old.release == "" {
 		t.Skipf("set %s to a binary of the last release", releaseEnv)
 	}
 	old.start("certs").succeed()
