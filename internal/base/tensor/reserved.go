@@ -1,6 +1,7 @@
 package tensor
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -96,9 +97,20 @@ func (c *parameterCheck) verify(s Parameters) {
 	c.err = err
 }
 
-func (c *parameterCheck) result() error {
-	if c.bytes > MaxParameterBytes {
-		return fmt.Errorf("a query's parameters may take %d bytes, and these take %d; send a large value as a tensor", MaxParameterBytes, c.bytes)
+func (c *parameterCheck) result() error { return cmp.Or(checkBytes(c.bytes), c.err) }
+
+// CheckSize refuses a caller's parameters that are too large for any query, before they are copied into a set.
+func CheckSize(list []Parameter) error {
+	bytes := 0
+	for _, p := range list {
+		bytes += parameterHeader + len(p.Name) + len(p.Value)
 	}
-	return c.err
+	return checkBytes(bytes)
+}
+
+func checkBytes(bytes int) error {
+	if bytes > MaxParameterBytes {
+		return fmt.Errorf("a query's parameters may take %d bytes, and these take %d; send a large value as a tensor", MaxParameterBytes, bytes)
+	}
+	return nil
 }

@@ -87,7 +87,7 @@ func (s *State) datatypes() (features, scores wire.Precision) {
 }
 
 func (g *Gateway) serverMetadata() *pb.ServerMetadataResponse {
-	return &pb.ServerMetadataResponse{Name: platform, Version: g.opts.Version, Extensions: []string{"binary_tensor_data", "model_configuration", "statistics"}}
+	return &pb.ServerMetadataResponse{Name: platform, Version: g.opts.Version, Extensions: []string{"binary_tensor_data", "model_configuration", "parameters", "statistics"}}
 }
 
 // rankingSignature describes a ranking query.

@@ -52,6 +52,9 @@ func (l passing) forModel() (tensor.Parameters, error) {
 	if len(l) == 0 {
 		return tensor.Parameters{}, nil
 	}
+	if err := tensor.CheckSize(l); err != nil {
+		return tensor.Parameters{}, err
+	}
 	set, err := tensor.NewParameters(l...)
 	if err != nil {
 		return set, err
