@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 )
@@ -34,8 +33,6 @@ type State struct {
 	Routes    *config.Routes          // nil unless the configuration lists its models
 	// Tenants is nil if the backend knows nothing of tenants, or has no configuration yet.
 	Tenants *config.Tenants
-	// Sleep is what other nodes' clocks have shown of this host's.
-	Sleep node.Sleep
 	// Refused says that the dispatchers refuse a proxy's own token, and Uninformed that it has no other with which to hear them.
 	Refused, Uninformed bool
 
