@@ -1,14 +1,13 @@
 // Package auth makes and checks a cluster's credentials: one authority, a certificate for each role, and two tokens.
 //
 // A certificate proves a role, not a host, so machines can come and go without new ones. Servers hold only the
-// tokens' hashes, so no role's files let it pose as another.
+// tokens' hashes, so no role's files let it pose as another. Each handshake uses the newest certificates that the folder has
+// held and that were valid together.
 package auth
 
 import (
 	"crypto/sha256"
 	"crypto/subtle"
-	"crypto/tls"
-	"crypto/x509"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -37,10 +36,11 @@ var tokenRoles = []node.Role{node.Client, node.Operator}
 
 // Credentials are what one role proves itself with, and checks others against. Nil means none: loopback only.
 type Credentials struct {
-	roots  *x509.CertPool
-	cert   *tls.Certificate // nil for a client
-	token  string
-	hashes map[node.Role]string
+	source *source
+	// showsCertificate is false for a client, which may share its source with a node.
+	showsCertificate bool
+	token            string
+	hashes           map[node.Role]string
 	// tenants knows the hashes of the tenants' tokens. Only a dispatcher has it.
 	tenants atomic.Pointer[func(hash string) bool]
 }
@@ -67,14 +67,11 @@ func Load(dir string, role node.Role) (*Credentials, error) {
 }
 
 func load(dir string, role node.Role) (*Credentials, error) {
-	ca, err := os.ReadFile(filepath.Join(dir, CAFile))
+	files, err := readFiles(dir, role)
 	if err != nil {
 		return nil, err
 	}
-	c, err := ForClient(ca, "")
-	if err != nil {
-		return nil, err
-	}
+	c := &Credentials{showsCertificate: role != node.Client, hashes: map[node.Role]string{}}
 	for _, r := range tokenRoles {
 		c.hashes[r], err = readLine(dir, hashFile(r))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -87,15 +84,8 @@ func load(dir string, role node.Role) (*Credentials, error) {
 			}
 		}
 	}
-	if role == node.Client {
-		return c, nil
-	}
-	cert, err := tls.LoadX509KeyPair(filepath.Join(dir, certFile(role)), filepath.Join(dir, keyFile(role)))
-	if err != nil {
-		return nil, err
-	}
-	c.cert = &cert
-	return c, c.verify([]*x509.Certificate{cert.Leaf}, role)
+	c.source, err = newSource(dir, role, files)
+	return c, err
 }
 
 func readLine(dir, name string) (string, error) {
@@ -105,15 +95,15 @@ func readLine(dir, name string) (string, error) {
 
 // ForClient returns the credentials of a caller that has the authority's certificate and a token.
 func ForClient(caPEM []byte, token string) (*Credentials, error) {
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(caPEM) {
-		return nil, errors.New("the authority's certificate is not valid PEM")
+	source, err := newSource("", node.Client, pemFiles{authority: caPEM})
+	if err != nil {
+		return nil, err
 	}
-	return &Credentials{roots: roots, token: token, hashes: map[node.Role]string{}}, nil
+	return &Credentials{source: source, token: token}, nil
 }
 
 // HasCertificate reports whether these credentials can prove a node's role.
-func (c *Credentials) HasCertificate() bool { return c != nil && c.cert != nil }
+func (c *Credentials) HasCertificate() bool { return c != nil && c.showsCertificate }
 
 // Token is the bearer token of a client or an operator, and empty for other roles.
 func (c *Credentials) Token() string {

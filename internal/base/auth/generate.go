@@ -26,6 +26,9 @@ const (
 	backdate      = 24 * time.Hour
 )
 
+// commonNamePrefix and a role make the common name of that role's certificate.
+const commonNamePrefix = "larkspur "
+
 var certRoles = []node.Role{node.Controller, node.Dispatcher, node.Registrar, node.Worker, node.Cloud, node.Host, node.Operator}
 
 // ErrExists means that a folder already holds credentials.
@@ -71,7 +74,7 @@ func Renew(dir string, hosts ...string) error {
 	}
 	for _, role := range certRoles {
 		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: "larkspur " + string(role), OrganizationalUnit: []string{string(role)}},
+			Subject:  pkix.Name{CommonName: commonNamePrefix + string(role), OrganizationalUnit: []string{string(role)}},
 			NotAfter: time.Now().Add(roleLife), KeyUsage: x509.KeyUsageDigitalSignature,
 			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		}

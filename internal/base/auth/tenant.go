@@ -30,7 +30,7 @@ func (c *Credentials) WithToken(token string) *Credentials {
 	if c == nil {
 		return nil
 	}
-	return &Credentials{roots: c.roots, token: token}
+	return &Credentials{source: c.source, token: token}
 }
 
 // SetTenants makes CheckTenant accept the tokens whose hashes pass known. It is safe to call while handshakes run.

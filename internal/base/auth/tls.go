@@ -3,8 +3,6 @@ package auth
 import (
 	"context"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net"
 
@@ -36,15 +34,22 @@ func (c *Credentials) Listen(addr string) (l net.Listener, config *tls.Config, e
 	return l, config, err
 }
 
-// ServerTLS returns the settings of a server that shows its role's certificate. It needs HasCertificate.
+// ServerTLS returns the settings of a server that shows its role's newest certificate. It needs HasCertificate.
 func (c *Credentials) ServerTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*c.cert}}
+	config := &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{*c.source.current().cert}}
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		newest := config.Clone() // with whatever the caller has set since
+		newest.Certificates = []tls.Certificate{*c.source.current().cert}
+		return newest, nil
+	}
+	return config
 }
 
 // MutualTLS is ServerTLS that also verifies a caller's certificate, if there is one. RoleOf tells what it proved.
+// It holds the authorities of this moment, so call it for each handshake.
 func (c *Credentials) MutualTLS() *tls.Config {
 	config := c.ServerTLS()
-	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, c.roots
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, c.source.current().roots
 	return config
 }
 
@@ -53,31 +58,13 @@ func (c *Credentials) ClientTLS(server node.Role) *tls.Config {
 	config := &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection checks the chain and the role instead of a host name
-		VerifyConnection:   func(s tls.ConnectionState) error { return c.verify(s.PeerCertificates, server) },
+		VerifyConnection: func(s tls.ConnectionState) error {
+			_, err := c.source.current().verify(s.PeerCertificates, server)
+			return err
+		},
 	}
-	if c.cert != nil {
-		config.Certificates = []tls.Certificate{*c.cert}
+	if c.HasCertificate() {
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.source.current().cert, nil }
 	}
 	return config
-}
-
-// RoleOf returns the role in the first certificate of a verified chain, or "".
-func RoleOf(chain []*x509.Certificate) node.Role {
-	if len(chain) == 0 || len(chain[0].Subject.OrganizationalUnit) != 1 {
-		return ""
-	}
-	return node.Role(chain[0].Subject.OrganizationalUnit[0])
-}
-
-func (c *Credentials) verify(chain []*x509.Certificate, want node.Role) error {
-	if len(chain) == 0 {
-		return errors.New("no certificate was shown")
-	}
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err != nil {
-		return fmt.Errorf("the certificate is not valid for this cluster: %w", err)
-	}
-	if got := RoleOf(chain); got != want {
-		return fmt.Errorf("the certificate is a %s's, not a %s's", got, want)
-	}
-	return nil
 }
