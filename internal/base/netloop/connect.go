@@ -84,14 +84,15 @@ func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h no
 	l.helpers.Go(func() {
 		defer cancel()
 		var k *link
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		began := time.Now()
+		socket, err := dialAny(ctx, l.opts.Resolver, addr, role)
 		if err == nil {
 			k, err = l.shakeHands(ctx, socket, creds, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
 		}
+		if hasOwnName(l.Self().Role) && l.ctx.Err() == nil { // a client's errors go to its caller
+			l.outages.note(l.Log(), node.Peer{Role: role, Name: addr}, began, err)
+		}
 		if err != nil {
-			if l.names.process != nil && errors.Is(err, handshake.ErrRefused) && !l.names.refused.Swap(true) {
-				l.Log().Warn("a peer has turned this node away", "peer", addr, "reason", err)
-			}
 			l.Post(func() { c.fail(fmt.Errorf("connecting to the %s at %s: %w", role, addr, err)) })
 			return
 		}

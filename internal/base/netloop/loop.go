@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,6 +59,8 @@ type Options struct {
 	HandshakeTimeout time.Duration
 	// Writes, if set, gets the loop's socket writes added to it after each turn. Many loops may share it.
 	Writes *atomic.Uint64
+	// Resolver looks host names up. The default is the system's.
+	Resolver Resolver
 }
 
 // Stats counts a loop's work since it started.
@@ -110,6 +113,7 @@ type Loop struct {
 	accepted  atomic.Int64
 	strangers strangers
 	names     names
+	outages   outages
 	turnstile turnstile
 
 	mu       sync.Mutex
@@ -126,6 +130,7 @@ func New(opts Options) (*Loop, error) {
 	opts.MaxConns = cmp.Or(opts.MaxConns, DefaultMaxConns)
 	opts.HandshakeTimeout = cmp.Or(opts.HandshakeTimeout, DefaultHandshakeTimeout)
 	opts.Log = cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	opts.Resolver = cmp.Or[Resolver](opts.Resolver, net.DefaultResolver)
 	l := &Loop{
 		opts:      opts,
 		start:     time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -27,7 +26,6 @@ var errNameTaken = errors.New("it has fallen silent, and another process has com
 
 type names struct {
 	process ed25519.PrivateKey // nil if this loop has no name to hold
-	refused atomic.Bool        // it has logged a refusal. The roles try again without a word
 
 	mu   sync.Mutex
 	held map[node.Peer]*tenure
