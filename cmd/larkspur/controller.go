@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"time"
 
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
@@ -29,13 +30,14 @@ func init() {
 
 type controllerCommand struct {
 	nodeFlags
-	Controllers []string `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere."`
-	Index       int      `required:"" help:"This controller's place in that list, from 0."`
-	Listen      string   `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
-	Admin       string   `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
-	Dir         string   `required:"" help:"The folder of its log."`
-	Cloud       string   `xor:"cloud" placeholder:"ADDR" help:"The simulated cloud's address. Without it or --ec2-cluster, nothing is rented."`
-	NewCluster  bool     `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
+	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere."`
+	Index           int       `required:"" help:"This controller's place in that list, from 0."`
+	Listen          string    `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
+	Admin           string    `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
+	Dir             string    `required:"" help:"The folder of its log."`
+	Cloud           string    `xor:"cloud" placeholder:"ADDR" help:"The simulated cloud's address. Without it or --ec2-cluster, nothing is rented."`
+	NewCluster      bool      `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
+	NewClusterUntil time.Time `placeholder:"TIME" help:"Act as with --new-cluster if started before this time, such as 2030-01-31T12:00:00Z. It is safe to leave in place."`
 	ec2Flags
 
 	// These make version 1, and are ignored once there is one, but for the registrars after a restore.
@@ -54,9 +56,11 @@ type leaderLine struct {
 }
 
 func (c *controllerCommand) Run(ctx context.Context) (err error) {
-	// The planner keeps every core that it is given busy for seconds, and the host may have dispatchers or workers too.
-	// A quarter is enough, since a round that can't wait for it makes do without.
-	runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/4))
+	runtime.GOMAXPROCS(controllerCores())
+	c.NewCluster = c.NewCluster || time.Now().Before(c.NewClusterUntil)
+	if err := checkDialable("--registrars", c.Registrars); err != nil {
+		return err
+	}
 	if err := c.check(); err != nil {
 		return err
 	}
@@ -120,9 +124,23 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return running{}, err
 		}
-		return running{Addrs: map[string]string{"addr": service.Addr(), "admin": server.Addr()}, Stop: service.Stop}, nil
+		return running{
+			Addrs: map[string]string{"addr": service.Addr(), "admin": server.Addr()}, Stop: service.Stop,
+			Health: health.Role{Obstacle: service.Obstacle},
+		}, nil
 	})
 	return errors.Join(err, failure)
+}
+
+// controllerCores returns how many cores a controller uses. The planner keeps every core that it is given busy for seconds,
+// and the host may have dispatchers or workers too. A quarter is enough, since a round that can't wait for it makes do
+// without. A container's CPU limit is the controller's own, so it uses all of that.
+func controllerCores() int {
+	cores := runtime.GOMAXPROCS(0)
+	if hasCPULimit := os.Getenv("GOMAXPROCS") == "" && cores < runtime.NumCPU(); hasCPULimit {
+		return cores
+	}
+	return max(2, cores/4)
 }
 
 // firstVersion returns the options that come from the settings.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/dispatch"
@@ -31,19 +32,24 @@ type dispatcherCmd struct {
 	Listen       string        `default:"127.0.0.1:7100" help:"Where workers and the client library connect."`
 	HTTP         string        `help:"Where to serve the Open Inference Protocol over REST."`
 	GRPC         string        `help:"Where to serve the Open Inference Protocol over gRPC."`
-	Advertise    string        `placeholder:"HOST" help:"The name by which others reach this host. Default: the address that it listens on."`
+	Advertise    string        `placeholder:"HOST" help:"The name by which others reach this host. Default: the address that it listens on, or if that is every interface, the one that leads to the controllers."`
 	Zone         string        `placeholder:"NAME" help:"The zone that this host is in, as the catalog names it. Its cell then gets that zone's machines."`
 	Controllers  []string      `required:"" placeholder:"ADDR" help:"Every controller's address."`
 	NotReadyFor  time.Duration `default:"5s" help:"On SIGTERM, serve for this long after turning not ready, so that balancers notice. It is skipped if nothing has probed readiness for a minute."`
 	OTLPEndpoint string        `name:"otlp-endpoint" placeholder:"URL" help:"Export traces to this OpenTelemetry collector, such as http://127.0.0.1:4318. Default: as the OTEL_* variables say, or else none."`
 	MaxTraces    int           `default:"100" env:"LARKSPUR_MAX_TRACES" help:"The most traces a second to record, of those that callers have sampled."`
 	Pace         time.Duration `default:"${pace}" env:"LARKSPUR_DISPATCHER_PACE" hidden:"" help:"The shortest turn under load."`
+
+	outward string // see outwardHost; empty until it is needed
 }
 
 func (c *dispatcherCmd) Run(ctx context.Context) error {
 	c.Name = cmp.Or(c.Name, nameAt(c.Listen))
 	if err := catalog.CheckZone(c.Zone); c.Zone != "" && err != nil {
 		return fmt.Errorf("--zone: %w", err)
+	}
+	if c.Advertise != "" && isWildcard(c.Advertise) {
+		return fmt.Errorf("--advertise: other hosts can't dial %q; give this host's name or address, or leave the flag out", c.Advertise)
 	}
 	warmHeap(96<<20, 96<<20)
 	limitHeap(softLimitBytes)
@@ -91,11 +97,28 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 			}
 		})
 		return running{
-			Addrs: map[string]string{"addr": d.Addr(), "http": c.advertise(rest), "grpc": c.advertise(grpc)},
-			Stop:  func(done func()) { g.StopWith(d.Stop, done) },
+			Addrs:  map[string]string{"addr": d.Addr(), "http": c.advertise(rest), "grpc": c.advertise(grpc)},
+			Stop:   func(done func()) { g.StopWith(d.Stop, done) },
+			Health: health.Role{Obstacle: func() string { return c.obstacle(d, g) }, Probed: g.NoteProbe},
 		}, nil
 	})
 	return cmp.Or(err, mustRestart)
+}
+
+// obstacle says why callers shouldn't be sent here, or returns "".
+func (c *dispatcherCmd) obstacle(d *dispatch.Dispatcher, g *gateway.Gateway) string {
+	hasGateway := c.HTTP != "" || c.GRPC != ""
+	switch {
+	case d.ConfigSnapshot() == nil:
+		return fmt.Sprintf("no leader at %v has sent a configuration: check that this names every controller, and that one leads", c.Controllers)
+	case hasGateway && g.Ready():
+		return ""
+	case !d.Ready():
+		return "it reaches no majority of voting registrars"
+	case d.Ejected():
+		return "it is slower than the other dispatchers"
+	}
+	return unless(!hasGateway, "no dispatcher that it reaches has a machine")
 }
 
 // nameAt returns a name that a dispatcher gets again when it restarts at this address, so that it takes its old place
@@ -106,7 +129,7 @@ func nameAt(listen string) string {
 		return ""
 	}
 	hostname, _ := os.Hostname() // the address alone will do
-	if ip == "" || net.ParseIP(ip).IsUnspecified() {
+	if isWildcard(ip) {
 		return hostname + "-" + port
 	}
 	return hostname + "-" + ip + "-" + port
@@ -114,9 +137,17 @@ func nameAt(listen string) string {
 
 // advertise returns the address that others should dial to reach one that this process has bound.
 func (c *dispatcherCmd) advertise(bound string) string {
-	_, port, err := net.SplitHostPort(bound)
-	if c.Advertise == "" || err != nil {
+	host, port, err := net.SplitHostPort(bound)
+	switch {
+	case err != nil: // the listener is turned off
 		return bound
+	case c.Advertise != "":
+		host = c.Advertise
+	case isWildcard(host):
+		if c.outward == "" {
+			c.outward = outwardHost(c.Controllers)
+		}
+		host = c.outward
 	}
-	return net.JoinHostPort(c.Advertise, port)
+	return net.JoinHostPort(host, port)
 }

@@ -14,14 +14,6 @@ import (
 // ballast is never touched, so it takes no memory. It only keeps the runtime from returning the warmed pages.
 var ballast []byte
 
-// limitHeap has the collector work harder as the process nears that many bytes, unless GOMEMLIMIT names another figure.
-// Left alone, it lets garbage double whatever a role's own limits allow it to hold.
-func limitHeap(bytes int64) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(bytes)
-	}
-}
-
 // warmHeap has the system back that many bytes of heap before any load arrives. On a virtual machine a page's first
 // touch can take 100 µs, so a role whose heap grew under load would stall for whole deadlines in its first seconds.
 // The garbage is how many of them it lets fill between collections. The runtime returns those that neither that nor live data needs.

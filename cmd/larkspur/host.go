@@ -11,6 +11,7 @@ import (
 	"runtime"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/lab/host"
@@ -58,7 +59,9 @@ func (c *hostCmd) Run(ctx context.Context) error {
 				loop.Log().Warn("waiting for the next run", "because", err)
 			}
 		}
-		return running{Stop: host.NewAgent(loop, opts).Stop}, nil
+		agent := host.NewAgent(loop, opts)
+		obstacle := func() string { return unless(agent.Connected(), "it isn't connected to "+cmp.Or(c.Cloud, c.Bench)) }
+		return running{Stop: agent.Stop, Health: health.Role{Obstacle: obstacle}}, nil
 	})
 	return errors.Join(err, ended)
 }

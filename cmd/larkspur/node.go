@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -39,6 +40,7 @@ func (f *credentialsFlag) load(role node.Role) (*auth.Credentials, error) {
 // nodeFlags are the flags that every role's command embeds.
 type nodeFlags struct {
 	credentialsFlag
+	healthFlag
 	Name         string        `help:"This node's name, unique in its role. Default: the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
 	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
 	Datagrams    bool          `env:"LARKSPUR_DATAGRAMS" help:"Send batches and results by UDP, between dispatchers and workers that both say so."`
@@ -60,6 +62,8 @@ type running struct {
 	Stop func(done func())
 	// Control takes, on the loop, each line of the control pipe that is neither a cut.Command nor noise.
 	Control func(line []byte)
+	// Health says when the role is ready. Without an Obstacle, that is from its start.
+	Health health.Role
 }
 
 // run builds a role on a new loop, and runs it until it has stopped. A role may also end itself with loop.Stop.
@@ -80,6 +84,8 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		}
 	}
 	log := slog.New(slog.NewTextHandler(roleLog, &slog.HandlerOptions{Level: f.LogLevel})).With("role", role, "node", f.Name)
+	creds.LogReloads(log)
+	keepToContainer()
 	loop, err := netloop.New(netloop.Options{
 		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, DatagramKind: f.datagramKind(role),
 		Writes: f.writes,
@@ -98,10 +104,15 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 		}
 		defer stop()
 	}
+	defer f.closeProbes()
+	if err := f.openProbes(loop); err != nil {
+		return err
+	}
 	r, err := start(loop)
 	if err != nil {
 		return err
 	}
+	f.followRole(loop, r.Health)
 	if r.Addrs != nil {
 		if err := json.NewEncoder(roleOut).Encode(r.Addrs); err != nil {
 			return err
@@ -127,6 +138,7 @@ func (f *nodeFlags) datagramKind(role node.Role) byte {
 }
 
 func (f *nodeFlags) stop(loop *netloop.Loop, r running) {
+	f.monitor.Stopping()
 	if r.Stop == nil {
 		loop.Stop()
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/admin"
@@ -63,6 +64,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 			}
 		})
 		rest, grpc := g.Addrs()
-		return running{Addrs: map[string]string{"http": rest, "grpc": grpc}, Stop: g.Stop}, nil
+		obstacle := func() string { return unless(g.Ready(), "no dispatcher that it reaches has a machine") }
+		return running{Addrs: map[string]string{"http": rest, "grpc": grpc}, Stop: g.Stop, Health: health.Role{Obstacle: obstacle}}, nil
 	})
 }

@@ -15,21 +15,23 @@ import (
 // startServer runs the model's server that a type names, and then serves its model. It returns at once, since loading a
 // model can take minutes. The worker ends if the server does.
 func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *catalog.Type, features int, o worker.Options) (stop func(done func())) {
+	// It first answers its open batches, which tells the dispatcher the queries that the server died under.
+	ended := func(err error) { loop.Post(func() { c.stopServer(func() { c.fail(loop, err) }) }) }
+	names := c.names(cmp.Or(c.ModelVersion, catalog.FirstModel.Version))
+	c.serve(loop, t, features, o, func() (*oipbackend.Model, error) {
+		// The server outlasts ctx, to score the last batches of a graceful stop. It ends with this process.
+		return oipbackend.StartServer(context.WithoutCancel(ctx), t.Start, names, roleLog, ended)
+	})
+	return c.stopServer
+}
+
+// serve returns at once, and runs a machine on the model that connect returns. The worker ends if connect fails.
+func (c *workerCmd) serve(loop *netloop.Loop, t *catalog.Type, features int, o worker.Options, connect func() (*oipbackend.Model, error)) {
 	limitThreads(t.Slots)
 	c.endIfOrphaned(loop, o, c.serverAttached)
-	stop = func(done func()) {
-		if c.server == nil {
-			done()
-		} else {
-			c.server.Stop(done)
-		}
-	}
-	// It first answers its open batches, which tells the dispatcher the queries that the server died under.
-	ended := func(err error) { loop.Post(func() { stop(func() { c.fail(loop, err) }) }) }
 	go func() {
 		var trial oipbackend.Trial
-		// The server outlasts ctx, to score the last batches of a graceful stop. It ends with this process.
-		model, err := oipbackend.StartServer(context.WithoutCancel(ctx), t.Start, c.names(cmp.Or(c.ModelVersion, catalog.FirstModel.Version)), roleLog, ended)
+		model, err := connect()
 		if err == nil {
 			trial, err = c.trial(model, features)
 		}
@@ -42,7 +44,24 @@ func (c *workerCmd) startServer(ctx context.Context, loop *netloop.Loop, t *cata
 			c.notice.listen(loop, c.server.Warn)
 		})
 	}()
-	return stop
+}
+
+func (c *workerCmd) stopServer(done func()) {
+	if c.server == nil {
+		done()
+	} else {
+		c.server.Stop(done)
+	}
+}
+
+// unattached is why a worker whose model has loaded may not be ready.
+const unattached = "no dispatcher has taken this machine"
+
+func (c *workerCmd) serverObstacle() string {
+	if c.server == nil {
+		return "the model hasn't loaded"
+	}
+	return unless(c.serverAttached(), unattached)
 }
 
 func (c *workerCmd) serverAttached() bool { return c.server != nil && c.server.Dispatcher() != "" }

@@ -7,11 +7,15 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -45,7 +49,7 @@ type workerCmd struct {
 	Dispatchers   []string      `placeholder:"ADDR" help:"One or more dispatchers' addresses. The first to answer names the rest."`
 	Catalog       string        `placeholder:"FILE" help:"The catalog that the cluster uses."`
 	Type          string        `help:"This machine's type. Default: the catalog's only one."`
-	Seat          int           `help:"This machine's number within its type. Count from 0, so that dispatchers get like shares."`
+	Seat          *int          `placeholder:"N" help:"This machine's number within its type. Seats that count from 0 give the dispatchers exactly like shares. Default: the number that ends --name, or else a hash of the name."`
 	EC2Metadata   string        `name:"ec2-metadata" placeholder:"URL" help:"On a rented EC2 instance: its metadata service, whose tags give the name, type, seat and dispatchers."`
 	OrphanTimeout time.Duration `default:"10m" help:"End a rented machine's worker after this long without a dispatcher. 0 means never."`
 	Model         string        `xor:"backend" placeholder:"URL" help:"The model to serve, such as http://127.0.0.1:8000/v2/models/ranker."`
@@ -62,13 +66,16 @@ type workerCmd struct {
 	Rented   bool   `xor:"backend" hidden:"" help:"Run the one machine that the control pipe boots."`
 	Pack     bool   `xor:"backend" hidden:"" help:"Run the machines that the control pipe boots, each with a socket of its own."`
 
-	server  *oipbackend.Machine // once a start command's model has loaded
+	server  *oipbackend.Machine // once the model has loaded
 	failure error               // why the worker ended itself
 	notice  reclaimNotice
 }
 
 func (c *workerCmd) Run(ctx context.Context) error {
 	start := c.startOwn
+	if c.Seat == nil {
+		c.Seat = seatIn(c.Name)
+	}
 	switch {
 	case (c.Pack || c.Rented) && !c.ControlPipe:
 		return errors.New("--rented and --pack need --control-pipe")
@@ -81,7 +88,7 @@ func (c *workerCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.Name, c.Seat, c.Dispatchers = id.Name, id.Seat, append(c.Dispatchers, id.Dispatchers...)
+		c.Name, c.Seat, c.Dispatchers = id.Name, &id.Seat, append(c.Dispatchers, id.Dispatchers...)
 		c.Type, c.Runs = catalog.Untagged(id.Type)
 	}
 	err := c.run(ctx, node.Worker, 0, func(loop *netloop.Loop) (running, error) {
@@ -163,7 +170,7 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 	if t == nil {
 		return running{}, fmt.Errorf("--type must be one of %s's: %s", c.Catalog, strings.Join(cat.TypeNames(), ", "))
 	}
-	options := worker.Options{Type: t.Name, Seat: c.Seat, Own: c.EC2Metadata == "", LargestBatch: t.Curve.Max()}
+	options := worker.Options{Type: t.Name, Seat: c.seat(), Own: c.EC2Metadata == "", LargestBatch: t.Curve.Max()}
 	for _, addr := range c.Dispatchers {
 		options.Membership.Dispatchers = append(options.Membership.Dispatchers, config.Dispatcher{Name: addr, Addr: addr})
 	}
@@ -175,25 +182,36 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		w := worker.New(loop, options)
 		c.notice.listen(loop, w.Warn)
 		c.endIfOrphaned(loop, options, func() bool { return w.Dispatcher() != "" })
-		return running{Stop: w.Stop}, nil
+		return running{Stop: w.Stop, Health: health.Role{Obstacle: func() string { return unless(w.Dispatcher() != "", unattached) }}}, nil
 	case c.Model == "" && len(t.Start) > 0:
-		return running{Stop: c.startServer(ctx, loop, new(t.Running(cmp.Or(runs, cat.First()))), cat.Features, options)}, nil
+		stop := c.startServer(ctx, loop, new(t.Running(cmp.Or(runs, cat.First()))), cat.Features, options)
+		return running{Stop: stop, Health: health.Role{Obstacle: c.serverObstacle}}, nil
 	case c.Model == "":
 		return running{}, fmt.Errorf("a worker needs --model or --simulate, since type %s has no start command", t.Name)
 	}
-	model, err := c.connect(ctx, c.Model, c.ModelVersion)
+	c.serve(loop, t, cat.Features, options, func() (*oipbackend.Model, error) {
+		waiting := func(why error) { loop.Log().Info("waiting for the model's server", "cause", why) }
+		return oipbackend.Await(context.WithoutCancel(ctx), c.Model, c.names(c.ModelVersion), waiting)
+	})
+	return running{Stop: c.stopServer, Health: health.Role{Obstacle: c.serverObstacle}}, nil
+}
+
+// seatIn returns the number that ends a name such as a StatefulSet gives, or nil if there is none.
+func seatIn(name string) *int {
+	number := name[strings.LastIndex(name, "-")+1:]
+	seat, err := strconv.ParseUint(number, 10, 20)
 	if err != nil {
-		return running{}, err
+		return nil
 	}
-	trial, err := c.trial(model, cat.Features)
-	if err != nil {
-		return running{}, err
+	return new(int(seat))
+}
+
+// seat returns the machine's seat. A hash spreads machines over the cells as chance does, and the cells' weights follow.
+func (c *workerCmd) seat() int {
+	if c.Seat != nil {
+		return *c.Seat
 	}
-	limitThreads(t.Slots)
-	m := oipbackend.Serve(loop, model, t, trial, options)
-	c.notice.listen(loop, m.Warn)
-	c.endIfOrphaned(loop, options, func() bool { return m.Dispatcher() != "" })
-	return running{Stop: m.Stop}, nil
+	return int(xxhash.Sum64String(c.Name) % (1 << 20))
 }
 
 // limitThreads gives a worker in front of a model server one thread for each slot, unless GOMAXPROCS is set. More would
