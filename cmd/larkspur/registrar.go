@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/registrar"
@@ -45,6 +46,9 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 		// This comes once it listens, since the sooner it does that, the likelier it is to be shown fresh.
 		warmHeap(32<<20, 32<<20)
 		loop.Log().Info("it keeps a bounded number of IDs", "max_keys", options.MaxKeys)
-		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop}, nil
+		obstacle := func() string {
+			return unless(s.Voting(), "it has yet to copy the other registrars' IDs, and it learns of those from a dispatcher")
+		}
+		return running{Addrs: map[string]string{"addr": s.Addr()}, Stop: s.Stop, Health: health.Role{Obstacle: obstacle}}, nil
 	})
 }
