@@ -160,3 +160,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The cloud bills for machines that aren't in the saved pool, and they aren't being released.
+
+  - name: credentials
+    rules:
+      - alert: LarkspurCertificateExpiring
+        # A tenth of the certificate's life, and 30 days at most. cert-manager renews when a third is left.
+        expr: larkspur_certificate_expiry_timestamp_seconds - time() < clamp_max(larkspur_certificate_life_seconds / 10, 30 * 86400)
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: >-
+            A certificate in the chain of {{ $labels.instance }} is about to expire, and then no peer can connect to it.
+            Renew it. The node loads the new files by itself.

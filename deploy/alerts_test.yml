@@ -270,3 +270,22 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, job: hidden, model: slow, version: "1"}
             exp_annotations: {summary: "Only 90% of queries for slow/1 are in time, though the load is within the rating."}
+
+  - name: a certificate raises an alert in the last tenth of its life, or its last 30 days
+    interval: 15s
+    input_series:
+      - {series: 'larkspur_controller_leading{job="shop"}', values: 1+0x40}
+      - {series: 'larkspur_certificate_expiry_timestamp_seconds{instance="two years, 29 days left"}', values: 2505600+0x40}
+      - {series: 'larkspur_certificate_life_seconds{instance="two years, 29 days left"}', values: 63072000+0x40}
+      - {series: 'larkspur_certificate_expiry_timestamp_seconds{instance="two years, 31 days left"}', values: 2678400+0x40}
+      - {series: 'larkspur_certificate_life_seconds{instance="two years, 31 days left"}', values: 63072000+0x40}
+      - {series: 'larkspur_certificate_expiry_timestamp_seconds{instance="a day, 8 hours left"}', values: 28800+0x40}
+      - {series: 'larkspur_certificate_life_seconds{instance="a day, 8 hours left"}', values: 86400+0x40}
+      - {series: 'larkspur_certificate_expiry_timestamp_seconds{instance="a day, 2 hours left"}', values: 7200+0x40}
+      - {series: 'larkspur_certificate_life_seconds{instance="a day, 2 hours left"}', values: 86400+0x40}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LarkspurCertificateExpiring",alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{instance="two years, 29 days left"}', value: 1}
+          - {labels: '{instance="a day, 2 hours left"}', value: 1}

@@ -41,7 +41,9 @@ func issueUnder(parent *issued, subject pkix.Name, isAuthority bool, life time.D
 	return made
 }
 
-func (i *issued) pem() []byte { return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.cert.Raw}) }
+func (i *issued) pem() []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: i.cert.Raw})
+}
 
 // secret returns a folder with the files that cert-manager puts in a Secret.
 func secret(t *testing.T, root, leaf *issued) string {

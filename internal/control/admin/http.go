@@ -14,6 +14,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/health"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/controller"
 	"larkspur/internal/control/dashboard"
@@ -95,7 +96,7 @@ func (s *Server) routes(loopback bool) http.Handler {
 	mux.HandleFunc("GET "+healthPath, s.health)
 	mux.Handle("GET /", read(dashboard.Handler(), node.Operator))
 	// A scraper shouldn't have to hold the token that changes the budget.
-	mux.Handle("GET /metrics", read(metrics.Handler(s.reading), node.Client))
+	mux.Handle("GET /metrics", read(metrics.Handler(s.reading, health.CertificateGauges(s.credentials)...), node.Client))
 	for _, path := range []string{statusPath, versionsPath, machinesPath, basePath} {
 		mux.Handle("GET "+path, read(http.HandlerFunc(s.get), node.Operator))
 	}

@@ -33,9 +33,10 @@ type Reading struct {
 	Totals           telemetry.Totals
 }
 
-// Handler serves the metrics, from a fresh Reading for each scrape.
-func Handler(read func() (Reading, error)) http.Handler {
+// Handler serves the metrics, from a fresh Reading for each scrape, and those of any other collectors.
+func Handler(read func() (Reading, error), others ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
+	registry.MustRegister(others...)
 	registry.MustRegister(collector(read), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
 }

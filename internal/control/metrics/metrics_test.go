@@ -10,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/health"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/base/wire"
 )
@@ -39,8 +42,16 @@ func scrape(t *testing.T, leading bool) string {
 	for i := range 2 * maxDispatchers {
 		r.Dispatchers = append(r.Dispatchers, telemetry.Dispatcher{Name: fmt.Sprint(i), Cell: telemetry.Cell{Reporting: true, NoRegistrars: i > 2, BatchLimit: 0.5, JitterMS: 4}})
 	}
+	dir := t.TempDir()
+	if err := auth.Generate(dir); err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := auth.Load(dir, node.Controller)
+	if err != nil {
+		t.Fatal(err)
+	}
 	w := httptest.NewRecorder()
-	Handler(func() (Reading, error) { return r, nil }).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	Handler(func() (Reading, error) { return r, nil }, health.CertificateGauges(credentials)...).ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	if w.Code != http.StatusOK {
 		t.Fatal(w.Body)
 	}
