@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -41,8 +42,8 @@ func BenchmarkRealSockets(b *testing.B) {
 	for _, size := range []offer{
 		{perSecond: 300_000, dispatchers: 16},
 		{perSecond: 1_000_000, dispatchers: 52},
+		{perSecond: 2_000_000, dispatchers: 104},
 		{perSecond: 3_000_000, dispatchers: 160},
-		{perSecond: 4_000_000, dispatchers: 160}, // all that DefaultMaxKeys holds
 	} {
 		for _, name := range []string{"steady", "mixed", "overload"} {
 			size.mixed, size.hurried = name == "mixed", name == "overload"
@@ -188,12 +189,19 @@ func serveBenchmark(dir string) {
 			loop.Post(func() {
 				var r syscall.Rusage
 				must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &r))
-				u := usage{loop.Stats(), s.Addr(), loop.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), r.Maxrss}
+				u := usage{loop.Stats(), s.Addr(), loop.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), peakKB()}
 				must(0, json.NewEncoder(os.Stdout).Encode(u))
 			})
 		}
 	}()
 	must(0, loop.Run(context.Background()))
+}
+
+// peakKB is this process's most memory. Getrusage would count its parent's, from before the exec.
+func peakKB() (kb int64) {
+	_, rest, _ := strings.Cut(string(must(os.ReadFile("/proc/self/status"))), "VmHWM:")
+	must(fmt.Sscan(rest, &kb))
+	return kb
 }
 
 type process struct {

@@ -3,6 +3,7 @@ package registrar
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
@@ -18,7 +19,7 @@ const (
 	// A table has up to 2^shardBits shards, and fewer if they would have room for under 2^shardBits keys each.
 	shardBits = 12
 	// A shard is swept when it is fullLoad full. It keeps its size if that leaves it from leastLoad to mostLoad full.
-	leastLoad, mostLoad, fullLoad = 0.56, 0.72, 0.85
+	leastLoad, mostLoad, fullLoad = 0.5, 0.62, 0.8
 	// fullSweepTicks spaces the sweeps of a shard that is at its limit.
 	fullSweepTicks = 8
 )
@@ -80,7 +81,7 @@ func (t *table) home(hash uint64) (*shard, int) {
 
 // warm fetches the slots of many keys, so that their cache misses overlap. Each record of stride bytes starts with a key.
 func (t *table) warm(records []byte, stride int) {
-	const usualSearch = 12 // slots
+	const usualSearch = 8 // slots
 	for ; len(records) >= stride; records = records[stride:] {
 		s, i := t.home(le.Uint64(records))
 		prefetch.Slice(s.slots[i:min(i+usualSearch, len(s.slots))])
@@ -168,13 +169,14 @@ func (t *table) adopt(key Key, left uint16) bool {
 
 // live returns a shard's keys that have not expired. They are valid until the table's next call.
 func (t *table) live(s *shard) []record {
-	t.records = t.records[:0]
-	for i := range s.slots {
-		if e := &s.slots[i]; e.life != 0 && t.left(e) >= 0 {
-			t.records = append(t.records, record{*e, s.spaceAt(i)})
-		}
+	t.records = slices.Grow(t.records[:0], s.used+1)
+	records, n := t.records[:s.used+1], 0
+	for i := range s.slots { // it has no branch that depends on a key, since none could be predicted
+		e := &s.slots[i]
+		records[n] = record{*e, s.spaceAt(i)}
+		n += int(flag(e.life != 0) & flag(t.left(e) >= 0))
 	}
-	return t.records
+	return records[:n]
 }
 
 // sweep drops a shard's expired keys. A new size is drawn at random, or all shards would fill and be swept at once.

@@ -98,7 +98,7 @@ func TestAFullTablePassesButForgetsNothingAndStillRenews(t *testing.T) {
 			kept = append(kept, key)
 		}
 	}
-	if len(kept) != limit || set.bytes() > 30*limit {
+	if len(kept) != limit || set.bytes() > 33*limit {
 		t.Fatalf("granted %d keys in %d bytes, with a limit of %d keys", len(kept), set.bytes(), limit)
 	}
 	set.advance(keepTicks)
@@ -124,7 +124,7 @@ func TestMemoryFollowsTheLoad(t *testing.T) {
 		for range perTick {
 			set.add(rnd.Uint64())
 		}
-		if most := idle + 28*perTick*int(min(tick, keepTicks)+1); set.bytes() > most {
+		if most := idle + 32*perTick*int(min(tick, keepTicks)+1); set.bytes() > most {
 			t.Fatalf("%d bytes in tick %d, want at most %d", set.bytes(), tick, most)
 		}
 	}
