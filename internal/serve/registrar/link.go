@@ -100,9 +100,7 @@ func (c *Reserver) checkLinks() {
 	now := c.env.Now()
 	c.reviewTunnels(now)
 	c.renew(now)
-	clocks := make([]*node.PeerClock, 0, MaxRegistrars)
 	for _, l := range c.links {
-		clocks = append(clocks, l.clock)
 		switch {
 		case l.conn == nil:
 			l.dial()
@@ -117,7 +115,16 @@ func (c *Reserver) checkLinks() {
 			l.lose()
 		}
 	}
-	node.Inherit(clocks, c.majority)
+}
+
+// revive counts on the registrar again. Its clock may be new, and can then inherit the others' past once they have answered.
+func (l *link) revive() {
+	for _, other := range l.reserver.links {
+		if l.reserver.live&other.bit != 0 {
+			other.heartbeat()
+		}
+	}
+	l.reserver.live |= l.bit
 }
 
 // lose stops counting on the registrar.
@@ -176,8 +183,8 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	b := l.owed[0]
 	l.answers.slowest = max(l.answers.slowest, c.env.Now()-b.sent)
 	l.owed = slices.Delete(l.owed, 0, 1)
-	if len(l.owed) == 0 {
-		c.live |= l.bit
+	if len(l.owed) == 0 && c.live&l.bit == 0 {
+		l.revive()
 	}
 	if l.standing.excess > 0 || c.excess > 0 {
 		c.reviewExcess()
@@ -212,6 +219,11 @@ func (l *link) hearUptime(uptime time.Duration) {
 	} else if first := cmp.Or(c.direct, c); l.owed[0].sent > first.suspectedAt {
 		first.suspected = 0
 	}
+	clocks := make([]*node.PeerClock, 0, MaxRegistrars)
+	for _, other := range c.links {
+		clocks = append(clocks, other.clock)
+	}
+	node.Inherit(clocks, c.majority)
 	if l.standing.remembers < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) {
 		l.conn.Reserve(kindUnused, 0, 0)
 	}

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -253,4 +254,40 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("the verdicts are %v", got)
 		}
 	})
+}
+
+// The first registrar will soon be whole, so nothing is gained by counting it, though this reserver reaches no other majority.
+func TestAReserverThatIsCutOffCountsNoRegistrarThatIsCopying(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	c.winWithout(2)
+	c.restart(0)
+	c.cut(2, c.nodes[1], c.registrars[1])
+	c.RunFor(copyAfter - 200*ms)
+	c.registrars[1].Pause() // for too short a time to count as down
+	c.At(c.Now()+downAfter-10*ms, c.registrars[1].Resume)
+	for range 1000 {
+		c.reserve(1, 7, 100*ms)
+		c.RunFor(ms)
+	}
+	for _, a := range c.reservations[1:] {
+		if slices.Contains(a.verdicts, Won) {
+			t.Fatalf("a copy won at %v", a.when)
+		}
+	}
+}
+
+// Each undated request may be from before the third registrar was first heard. Racers must still all get a verdict.
+func TestARegistrarThatIsHeardLateCountsForOlderQueriesAtOnce(t *testing.T) {
+	c := newCluster(t, 1, 3, 0)
+	c.registrars[2].Pause()
+	c.join(node.Peer{Role: node.Dispatcher, Name: "dispatcher"})
+	c.RunFor(10 * ms)
+	c.registrars[2].Resume()
+	c.RunFor(10 * ms)
+	c.registrars[0].Pause()
+	a := c.request(0, Request{Key: Key{Hash: 7}}, LeastCover, 50*ms)
+	c.RunFor(100 * ms)
+	if a.verdicts[0] != Won {
+		t.Errorf("got %v", a.verdicts)
+	}
 }
