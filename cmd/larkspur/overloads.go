@@ -7,7 +7,7 @@ func showOverloads(t table, models []telemetry.Model) {
 	for _, m := range models {
 		for _, v := range m.Versions {
 			if v.OfferedQPS > v.RatedQPS {
-				t.row("overloaded\t%s/%s gets %.0f queries/s, and is rated for %.0f", m.Name, v.Version, v.OfferedQPS, v.RatedQPS)
+				t.row("over rating\t%s/%s gets %.0f queries/s, and is rated for %.0f", m.Name, v.Version, v.OfferedQPS, v.RatedQPS)
 			}
 		}
 	}
