@@ -85,6 +85,7 @@ type Meter struct {
 	versions map[catalog.ModelID]VersionRates // the same
 	seconds  []*second                        // the recent ones; the last is being filled
 	workers  map[string]*sighting
+	departed map[string]departure // by worker
 	slowest  slowest
 }
 
@@ -103,7 +104,7 @@ type source struct {
 
 // NewMeter returns a Meter that asks limits for the configuration in force.
 func NewMeter(limits func() Limits) *Meter {
-	return &Meter{limits: limits, sources: map[string]*source{}, workers: map[string]*sighting{}, slowest: slowest{}}
+	return &Meter{limits: limits, sources: map[string]*source{}, workers: map[string]*sighting{}, departed: map[string]departure{}, slowest: slowest{}}
 }
 
 // Observe adds a summary.
@@ -136,6 +137,7 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 
 // Advance closes the current sample if it is due. Call it before reading.
 func (m *Meter) Advance(now time.Duration) {
+	maps.DeleteFunc(m.departed, func(_ string, d departure) bool { return now-d.at > moveGap })
 	if len(m.history) > 0 && now-m.opened < samplePeriod {
 		return
 	}
@@ -213,7 +215,7 @@ func (m *Meter) Cell(dispatcher string) Cell {
 	return Cell{}
 }
 
-// Work sums what the dispatchers last reported of a type.
+// Work sums what the dispatchers last reported of a type, with the machines that may be moving between two.
 func (m *Meter) Work(machineType string) Work {
 	w := Work{Share: m.shares[machineType]}
 	for _, src := range m.sources {
@@ -223,6 +225,12 @@ func (m *Meter) Work(machineType string) Work {
 				w.Throttled += u.Throttled
 				w.Speed += u.Speed * float64(u.Machines)
 			}
+		}
+	}
+	for _, d := range m.departed {
+		if d.Type == machineType {
+			w.Serving++
+			w.Speed += d.Speed
 		}
 	}
 	w.Speed /= float64(max(w.Serving, 1))

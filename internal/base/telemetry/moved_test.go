@@ -20,3 +20,23 @@ func TestAMachineThatHasJustMovedIsCountedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAMachineCountsWhileItIsBetweenTwoDispatchersReports(t *testing.T) {
+	arrival := &config.Summary{
+		Types:    []config.Usage{{Type: "cpu", Machines: 1, Speed: 1}},
+		Machines: []config.Machine{{Name: "w", Type: "cpu", State: config.Serving}},
+	}
+	departure := &config.Summary{Machines: []config.Machine{{Name: "w", Type: "cpu", State: config.Gone}}}
+	m := NewMeter(func() Limits { return Limits{} })
+	for i, step := range []struct {
+		ms         time.Duration
+		dispatcher string
+		summary    *config.Summary
+		serving    int
+	}{{0, "a", arrival, 1}, {250, "a", departure, 1}, {490, "b", arrival, 1}, {740, "b", departure, 1}, {1300, "b", &config.Summary{}, 0}} {
+		m.Observe(step.ms*time.Millisecond, step.dispatcher, step.summary)
+		if got := m.Work("cpu").Serving; got != step.serving {
+			t.Errorf("after report %d, %d machines serve", i, got)
+		}
+	}
+}

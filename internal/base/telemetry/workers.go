@@ -57,6 +57,21 @@ type sighting struct {
 	round int // of its dispatcher's
 }
 
+// moveGap is the longest time between one dispatcher's report that a worker has left and the next one's that it has come.
+// Each reports four times a second, on a clock of its own.
+const moveGap = 500 * time.Millisecond
+
+// departure is a worker that left its dispatcher while it served. It counts as serving for moveGap, or a pool of one
+// machine would seem empty whenever that moved.
+type departure struct {
+	config.WorkerReport
+	at time.Duration
+}
+
+func (w *sighting) serves() bool {
+	return slices.Contains([]config.WorkerState{config.WorkerServing, config.WorkerSlow, config.WorkerThrottled, config.WorkerWarned}, w.State)
+}
+
 var workerStates = map[config.MachineState]config.WorkerState{
 	config.Serving: config.WorkerServing, config.Silent: config.WorkerSilent, config.Drained: config.WorkerDraining,
 }
@@ -64,13 +79,19 @@ var workerStates = map[config.MachineState]config.WorkerState{
 func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, s *config.Summary) {
 	for _, changed := range s.Machines {
 		if w := m.workers[changed.Name]; w != nil && changed.State == config.Gone && w.Dispatcher == dispatcher {
+			if w.serves() {
+				m.departed[changed.Name] = departure{w.WorkerReport, now}
+			}
 			w.lose("it has left its dispatcher, or was dropped for not answering")
+		}
+		if changed.State != config.Gone {
+			delete(m.departed, changed.Name)
 		}
 		if w := m.workers[changed.Name]; w != nil && changed.State == config.Serving && w.Dispatcher != dispatcher {
 			m.discount(w)
 			w.Dispatcher = dispatcher
 		}
-		// Until a dispatcher has described its workers, as one of an earlier release never does, their states are all that is known.
+		// Until a dispatcher has described its workers, their states are all that is known.
 		if state, attached := workerStates[changed.State]; attached && src.round == 0 && len(s.Workers) == 0 {
 			report := config.WorkerReport{Name: changed.Name, Type: changed.Type, Own: changed.Own, State: state}
 			m.workers[changed.Name] = &sighting{Worker{WorkerReport: report, Dispatcher: dispatcher}, now, 0}
