@@ -19,13 +19,18 @@ import (
 // undatedCover is for how long a copy without a date may be held up, while a majority of registrars keeps its memory.
 const undatedCover = 50 * time.Second
 
+// episodeSeeds is how many seeds a test plays: the usual number, unless LARKSPUR_EPISODES names another.
+func episodeSeeds(usual int) uint64 {
+	seeds, _ := strconv.Atoi(os.Getenv("LARKSPUR_EPISODES"))
+	return uint64(cmp.Or(seeds, usual))
+}
+
 // Each repeat is sent within the ID window of its first attempt, and then held up where the cluster can't see it. A dated one is
 // held for up to four minutes, and an undated one for as long as it is covered.
 func TestNoCopyThatIsHeldUpGetsASecondResponse(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	seeds, _ := strconv.Atoi(os.Getenv("LARKSPUR_EPISODES"))
-	for seed := range uint64(cmp.Or(seeds, 40)) {
+	for seed := range episodeSeeds(40) {
 		t.Run(fmt.Sprint("rolling ", seed), func(t *testing.T) {
 			t.Parallel()
 			e := newEpisode(t, seed)
