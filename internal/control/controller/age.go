@@ -25,7 +25,7 @@ func (c *Controller) EditAges() []EditAge {
 
 // dateVersions notes that a disk has held a state's versions for some time.
 func (c *Controller) dateVersions(s *state, idle time.Duration) {
-	for _, v := range s.history {
+	for _, v := range s.History {
 		if at, held := c.onDisk[v.Hash]; !held || c.env.Now()-idle < at {
 			c.onDisk[v.Hash] = c.env.Now() - idle
 		}
@@ -39,7 +39,7 @@ func (c *Controller) timeEdits() {
 	for _, version := range versions {
 		if _, timed := c.editedAt[version]; !timed {
 			c.editedAt[version] = c.env.Now()
-			for _, v := range c.state.history {
+			for _, v := range c.state.History {
 				if at, held := c.onDisk[v.Hash]; held && v.Number >= version {
 					c.editedAt[version] = min(c.editedAt[version], at)
 				}

@@ -16,8 +16,8 @@ func Replay(log *consensus.State) ([]byte, Version, error) {
 }
 
 func replay(log *consensus.State) (*state, error) {
-	a := &auditor{unverified: log.Unverified}
-	a.state = state{Config: newConfig(), onSaved: a.checkVersion, onUnreadable: a.fail, onHalted: func() {}}
+	a := &auditor{state: *newState(), unverified: log.Unverified}
+	a.onSaved, a.onUnreadable = a.checkVersion, a.fail
 	a.fail(log.Replay(a))
 	if a.err != nil && log.Unverified {
 		a.err = fmt.Errorf("%w: %w", consensus.ErrDamaged, a.err)
@@ -32,13 +32,13 @@ func (c *Controller) checkAlone(log *consensus.State) error {
 		return err
 	}
 	var reasons []string
-	for _, v := range s.history {
+	for _, v := range s.History {
 		reasons = append(reasons, v.Reason)
 	}
-	if c.opts.NoInitial != nil && oldformat.CheckLoneBudget(s.Settings.Budget, -1, reasons) != nil {
-		return c.opts.NoInitial
+	if err := oldformat.CheckLoneBudget(s.Settings.Budget, c.opts.Initial.Budget, reasons); err != nil {
+		return cmp.Or(c.opts.NoInitial, err)
 	}
-	return oldformat.CheckLoneBudget(s.Settings.Budget, c.opts.Initial.Budget, reasons)
+	return nil
 }
 
 // auditor is a state that is replayed to be checked. A log of format 1 is unverified, since it has no checksums.
@@ -59,8 +59,8 @@ func (a *auditor) Apply(command []byte) any {
 }
 
 func (a *auditor) checkVersion() {
-	v, n := a.Version, len(a.history)
-	if a.unverified && (n == 0 || a.history[n-1] != v || a.Settings.Budget != v.Budget || a.Rating.QPS != v.RatedQPS) {
+	v, n := a.Version, len(a.History)
+	if a.unverified && (n == 0 || a.History[n-1] != v || a.Settings.Budget != v.Budget || a.Rating.QPS != v.RatedQPS) {
 		a.fail(fmt.Errorf("version %d doesn't match its own summary", v.Number))
 	}
 }

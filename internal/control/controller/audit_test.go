@@ -21,7 +21,7 @@ func (d *format1Disk) Load() (consensus.State, error) {
 
 func TestALoneLogOfFormat1NeedsAReasonForItsBudget(t *testing.T) {
 	for reason, starts := range map[string]bool{"first settings": false, "budget set to $6.00 an hour": true} {
-		s := &state{Config: newConfig(), onSaved: func() {}}
+		s := newState()
 		s.Apply(encode(change{Format: 1, Reason: reason, Settings: new(settings(6, 0))}))
 		for _, given := range []Settings{settings(2, 0), settings(6, 0)} {
 			var disk format1Disk

@@ -115,7 +115,7 @@ func (l *leader) dropRetired(d *draft) {
 	}
 	inUse := l.typesInUse(d.base)
 	for _, name := range d.settings().Retiring {
-		if !inUse[name] && !d.keepsMoved(func(t string) bool { return t == name }) {
+		if !inUse[name] {
 			s := d.editSettings()
 			s.Retiring = slices.DeleteFunc(slices.Clone(s.Retiring), func(other string) bool { return other == name })
 			s.Catalog.Types = slices.DeleteFunc(slices.Clone(s.Catalog.Types), func(t catalog.Type) bool { return t.Name == name })

@@ -70,8 +70,7 @@ type Controller struct {
 
 	takeoverWatch *takeoverWatch
 	editedAt      map[uint64]time.Duration // when it applied each version in state.SetIn
-	absentSince   map[string]time.Duration // see absent.go
-	waitsAsOf     time.Duration            // when it learned state.waits
+	waitsAsOf     time.Duration            // when it learned state.Waits
 	// onDisk has the hashes of the versions that the controller started with, each with a time by which some disk held it.
 	onDisk map[string]time.Duration
 }
@@ -104,7 +103,9 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
 	c.onDisk = map[string]time.Duration{}
 	c.takeoverWatch = newTakeoverWatch(c)
-	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable, onHalted: c.halted, onAbsence: c.timeAbsence, onWaits: c.timeWaits}
+	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
+	c.state.onHalted = func() { env.Log().Error(c.state.halted()) }
+	c.state.onWaits = func() { c.waitsAsOf = env.Now() }
 	raft := opts.Consensus
 	raft.Machine, raft.Accept, raft.OnChange = &c.state, c.accept, c.changed
 	raft.Reads = latestFormat
@@ -149,7 +150,7 @@ func (c *Controller) Member() *consensus.Member { return c.member }
 func (c *Controller) Config() *Config { return &c.state.Config }
 
 // History returns the latest versions, oldest first.
-func (c *Controller) History() []Version { return slices.Clone(c.state.history) }
+func (c *Controller) History() []Version { return slices.Clone(c.state.History) }
 
 // Snapshot encodes the configuration, for a backup. Restore reads it.
 func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }
@@ -195,7 +196,7 @@ func (c *Controller) inOffice() bool { return c.leader != nil || c.rollCall != n
 
 func (c *Controller) takeOffice() {
 	switch {
-	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.loss != nil:
+	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.Loss != nil:
 	case c.state.Version.Number == 0 && c.opts.NoInitial != nil:
 		c.unreadable(c.opts.NoInitial)
 	case c.member.MayHaveLostCommands():
@@ -214,8 +215,6 @@ func (c *Controller) leaveOffice() {
 		c.rollCall.close()
 	}
 }
-
-func (c *Controller) halted() { c.env.Log().Error(c.state.halted()) }
 
 func (c *Controller) saved() {
 	c.takeoverWatch.arm()

@@ -1,16 +1,12 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/control/ledger"
 )
-
-// waitsEvery is the time between two commands that share the ledger's waits, and so the most of a wait that a change of leader can lose.
-const waitsEvery = 5 * time.Second
 
 // Counted reports whether the version has the proof that it knows the whole bill, without which nothing is rented. The proof
 // names an epoch, so whatever begins another ends it.
@@ -40,37 +36,9 @@ func (l *leader) saveCount(d *draft) bool {
 
 // spendable returns the part of the whole budget that the predecessors leave.
 func (d *draft) spendable() catalog.Money {
-	settings, bill := d.settings(), d.base.Predecessors.Bill
+	whole := d.settings()
 	if in := d.scope; in != nil {
-		settings = in.whole.Settings
-		if settings == nil {
-			settings = &in.whole.base.Settings
-		}
+		whole = cmp.Or(in.whole.Settings, &in.whole.base.Settings)
 	}
-	if p := d.change.Predecessors; p != nil {
-		bill = p.Bill
-	}
-	return max(0, settings.Budget-bill)
-}
-
-// noteWaits is called on every controller with each command of shareWaits, and with a snapshot that has replaced the last.
-func (s *state) noteWaits(w ledger.Waits) {
-	s.waits = w
-	if s.onWaits != nil {
-		s.onWaits()
-	}
-}
-
-func (c *Controller) timeWaits() { c.waitsAsOf = c.env.Now() }
-
-// shareWaits says how long the ledger's waits have lasted, in a command that makes no version. Each controller goes on timing
-// them by its own clock.
-func (l *leader) shareWaits(now time.Duration) {
-	if now < l.nextWaits || l.state.Version.Number == 0 {
-		return
-	}
-	l.nextWaits = now + waitsEvery
-	if w := l.ledger.Waits(l.state.Epoch); !slices.Equal(encode(w), encode(l.state.waits)) {
-		l.propose(&change{Waits: &w}, func(any, error) {})
-	}
+	return max(0, whole.Budget-cmp.Or(d.change.Predecessors, &d.base.Predecessors).Bill)
 }

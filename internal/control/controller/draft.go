@@ -27,7 +27,7 @@ type draft struct {
 }
 
 func newDraft(base *Config) *draft {
-	return &draft{base: base, change: change{Base: base.Version.Number, Parent: base.Version.Hash}}
+	return &draft{base: base, requeued: map[string]bool{}, change: change{Base: base.Version.Number, Parent: base.Version.Hash}}
 }
 
 func (d *draft) note(format string, args ...any) {
@@ -99,16 +99,6 @@ func (d *draft) find(match func(Machine) bool) []Machine {
 	}
 	slices.SortFunc(found, func(a, b Machine) int { return cmp.Compare(a.Name, b.Name) })
 	return found
-}
-
-// keepsMoved reports whether a machine that has moved, and so may be new, stays listed and has a type that matches.
-func (d *draft) keepsMoved(match func(machineType string) bool) bool {
-	for _, m := range d.moved {
-		if m.Stage != "" && match(m.Type) {
-			return true
-		}
-	}
-	return false
 }
 
 // spend is the price of the draft's pool.

@@ -46,9 +46,8 @@ type health struct {
 
 	attachments map[string]int           // how many cells each machine is attached to, inherited included
 	lost        map[string]time.Duration // when a machine's last attachment ended
-	// missedBefore is how long each inherited machine was missing before this term. See absent.go.
+	// missedBefore is how long each inherited machine was missing before this term. See waits.go.
 	missedBefore map[string]time.Duration
-	nextShare    time.Duration
 	relapses     map[string]relapse
 	own          map[string]config.Machine // the operator's machines
 	notices      map[string]time.Duration  // when each machine that has told its dispatcher of a reclaim stops serving
@@ -83,7 +82,7 @@ func newHealth(c *Config, now time.Duration) *health {
 		cells: map[string]*cell{}, inherited: map[string]struct{}{}, began: now, hearing: node.Never, heard: now,
 		attachments: map[string]int{}, lost: map[string]time.Duration{}, relapses: map[string]relapse{},
 		own: map[string]config.Machine{}, notices: map[string]time.Duration{}, ailing: map[string]config.Machine{},
-		declared: map[string]wire.Model{}, saved: c,
+		declared: map[string]wire.Model{}, missedBefore: map[string]time.Duration{}, saved: c,
 	}
 	for name, m := range c.machines {
 		if !m.coming() {

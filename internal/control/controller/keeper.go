@@ -45,7 +45,7 @@ func (k keeper) Owns(got provider.Instance) bool {
 }
 
 func (k keeper) Foreign(token string) bool {
-	return k.l.state.foreign(token) && !slices.Contains(k.l.state.restoration.Inherits, ledger.ClusterOf(token))
+	return k.l.state.foreign(token) && !slices.Contains(k.l.state.Restoration.Inherits, ledger.ClusterOf(token))
 }
 
 func (k keeper) Vet(got provider.Instance) bool {

@@ -43,15 +43,15 @@ type leader struct {
 	edited, hurried bool
 	began           time.Duration // the latest round
 	// entered is when this leader first saw each passing machine in its present stage.
-	entered   map[string]*entry
-	gathered  time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
-	retrials  map[string]*retrial // by type
-	profiles  catalog.Catalog     // as of the previous round
-	troubles  troubles
-	nextWaits time.Duration       // see shareWaits
-	stewards  map[string]*steward // by tag
-	watchers  map[string]*watcher // by listed model
-	baking    map[string]*baking  // the same
+	entered     map[string]*entry
+	gathered    time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
+	retrials    map[string]*retrial // by type
+	profiles    catalog.Catalog     // as of the previous round
+	troubles    troubles
+	sharedWaits time.Duration       // see shareWaits
+	stewards    map[string]*steward // by tag
+	watchers    map[string]*watcher // by listed model
+	baking      map[string]*baking  // the same
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news         map[string]struct{}
 	firstVersion uint64 // that this term began on
@@ -64,9 +64,9 @@ type leader struct {
 func newLeader(c *Controller, term uint64) *leader {
 	l := &leader{Controller: c, term: term, entered: map[string]*entry{}, retrials: map[string]*retrial{}, profiles: c.state.Settings.Catalog}
 	l.health = newHealth(&c.state.Config, c.env.Now())
-	l.news, l.firstVersion, l.nextWaits = map[string]struct{}{}, c.state.Version.Number, c.env.Now()+waitsEvery
+	l.news, l.firstVersion = map[string]struct{}{}, c.state.Version.Number
 	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, l.firstVersion)
-	l.ledger.Resume(c.state.Epoch, c.state.waits, c.waitsAsOf)
+	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
 	l.plannerTimer = c.env.NewTimer(func() { l.late() })
@@ -132,7 +132,6 @@ func (l *leader) round() {
 		squeezed = l.saveCount(d)
 		squeezed = d.keepCut() || squeezed
 		if l.awaitsPool(now) {
-			l.busy = true
 			l.conclude(d, nil, plan.Plan{})
 			return
 		}
@@ -158,37 +157,34 @@ func (l *leader) plan(d *draft, edited bool, next func(plan.Plan)) {
 	})
 }
 
-// found saves version 1.
+// found saves version 1, which gives the cluster its name.
 func (l *leader) found(d *draft) {
 	if len(l.opts.Initial.Catalog.Types) == 0 || len(l.opts.Initial.Workload.Classes) == 0 {
 		return
 	}
 	*d.editSettings() = l.opts.Initial
-	l.name(d)
+	now := l.opts.Clock()
+	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
+	d.change.Epoch, d.change.Key = max(1, millis(now)), l.newKey()
 	if l.opts.NewTag {
 		d.change.CountedEpoch = d.change.Epoch
 	}
 	d.note("first settings")
-	l.busy = true
 	l.conclude(d, nil, plan.Plan{})
 }
 
 // conclude ends a round, by saving its draft if there is anything in it. r is the request that it serves, or nil.
 func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
+	l.busy = true
 	l.addRequests(d)
 	if d.empty() {
 		l.endRound()
 		return
 	}
-	l.save(d.finish(), r, p)
-}
-
-// save proposes a round's change, and then ends the round.
-func (l *leader) save(ch *change, r *request, p plan.Plan) {
 	if r != nil {
 		r.proposed = true
 	}
-	cut := l.cutting()
+	ch, cut := d.finish(), l.cutting()
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if err == nil {

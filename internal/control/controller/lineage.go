@@ -24,13 +24,6 @@ type Lineage struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 }
 
-// name gives a new cluster its name, in its first version.
-func (l *leader) name(d *draft) {
-	now := l.opts.Clock()
-	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
-	d.change.Epoch, d.change.Key = max(1, millis(now)), l.newKey()
-}
-
 // newKey returns a key for the proofs of versions.
 func (c *Controller) newKey() string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(c.opts.Secret)))
@@ -62,14 +55,14 @@ const maxEras = 1024
 
 // noteEra adds a version to the eras.
 func (s *state) noteEra(epoch, version uint64) {
-	switch n := len(s.eras); {
+	switch n := len(s.Eras); {
 	case n == 0:
 		// Earlier releases kept no eras. A number this close before their oldest version can't be from before a skip.
-		s.eras = []era{{epoch, version - min(version-1, skippedVersions/2), version}}
-	case s.eras[n-1].Epoch == epoch && s.eras[n-1].Last+1 == version:
-		s.eras[n-1].Last = version
+		s.Eras = []era{{epoch, version - min(version-1, skippedVersions/2), version}}
+	case s.Eras[n-1].Epoch == epoch && s.Eras[n-1].Last+1 == version:
+		s.Eras[n-1].Last = version
 	default:
-		s.eras = append(s.eras[max(0, n+1-maxEras):], era{epoch, version, version})
+		s.Eras = append(s.Eras[max(0, n+1-maxEras):], era{epoch, version, version})
 	}
 }
 
@@ -78,14 +71,14 @@ func (s *state) has(used *uplink.Used) bool {
 	if config.OtherCluster(used.Cluster, s.Cluster) {
 		return false
 	}
-	if i := slices.IndexFunc(s.history, func(v Version) bool { return v.Number == used.Version }); i >= 0 {
-		return s.history[i].Hash == used.Hash
+	if i := slices.IndexFunc(s.History, func(v Version) bool { return v.Number == used.Version }); i >= 0 {
+		return s.History[i].Hash == used.Hash
 	}
 	return used.Version == 0 || s.inEra(used.Epoch, used.Version)
 }
 
 func (s *state) inEra(epoch, version uint64) bool {
-	return slices.ContainsFunc(s.eras, func(e era) bool {
+	return slices.ContainsFunc(s.Eras, func(e era) bool {
 		return e.First <= version && version <= e.Last && (epoch == 0 || epoch == e.Epoch)
 	})
 }
@@ -93,8 +86,8 @@ func (s *state) inEra(epoch, version uint64) bool {
 // published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
 func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
-	v.Budget, v.Origins = new(s.Settings.Budget), encode(legacy{&s.Limits, s.Predecessors.Later, s.restoration.Inherits})
-	if s.key != "" {
+	v.Budget, v.Origins = new(s.Settings.Budget), encode(legacy{&s.Limits, s.Predecessors.Later, s.Restoration.Inherits})
+	if s.Key != "" {
 		v.Proof = s.proof(uplink.UsedOf(v))
 	}
 	return v
@@ -102,11 +95,11 @@ func (s *state) published() *config.Snapshot {
 
 func (s *state) proof(used uplink.Used) string {
 	used.Proof = ""
-	mac := hmac.New(sha256.New, []byte(s.key))
+	mac := hmac.New(sha256.New, []byte(s.Key))
 	mac.Write(encode(used))
 	return hex.EncodeToString(mac.Sum(nil)[:16])
 }
 
 func (s *state) proven(used *uplink.Used) bool {
-	return s.key != "" && hmac.Equal([]byte(used.Proof), []byte(s.proof(*used)))
+	return s.Key != "" && hmac.Equal([]byte(used.Proof), []byte(s.proof(*used)))
 }

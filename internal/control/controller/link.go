@@ -104,7 +104,7 @@ func (l *leader) admit(k *link) {
 		}
 		k.confirmed = true
 		// No ID can have been granted yet, so registrars that run by now need not wait. After a restore or a skip, that is unknown.
-		if s := &l.state; len(s.Membership.Dispatchers)+len(s.Retired) == 0 && s.restored == 0 && s.Version.Number < skippedVersions &&
+		if s := &l.state; len(s.Membership.Dispatchers)+len(s.Retired) == 0 && s.Restored == 0 && s.Version.Number < skippedVersions &&
 			k.join.Used.Version == 0 {
 			wire.SendHeartbeat(k.conn, wire.KindFirstDispatcher, held)
 		}

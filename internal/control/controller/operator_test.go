@@ -118,16 +118,17 @@ func TestSnapshotsHoldEverything(t *testing.T) {
 	r.reclaim(0.3, time.Minute, 0)
 	r.RunFor(time.Second)
 	c := r.leader()
-	restored := state{onSaved: func() {}}
+	restored := newState()
 	r.must(restored.Restore(c.Snapshot()))
-	r.expect(reflect.DeepEqual(restored.Config, c.state.Config) && reflect.DeepEqual(restored.history, c.History()), "they differ")
+	r.expect(reflect.DeepEqual(restored.Config, c.state.Config) && reflect.DeepEqual(restored.History, c.History()), "they differ")
 
 	renumbered, err := renumber(c.Snapshot(), 1000)
 	r.must(err)
 	r.must(restored.Restore(renumbered))
 	r.expect(restored.Version.Number == 1000 && reflect.DeepEqual(restored.Settings, c.Config().Settings), "got %+v", restored.Version)
-	_, err = renumber(c.Snapshot(), 1)
-	r.expect(err != nil, "a backup was renumbered downwards")
+	renumbered, err = renumber(c.Snapshot(), 1)
+	r.must(errors.Join(err, restored.Restore(renumbered)))
+	r.expect(restored.Version.Number > c.Config().Version.Number, "a backup was renumbered downwards")
 	err = restored.Restore([]byte(`{"format":7}`))
 	r.expect(err != nil && strings.Contains(err.Error(), "format 7"), "a later format gave %v", err)
 }

@@ -182,8 +182,8 @@ func replaces(a, b string) bool {
 
 // setSince returns a conflict if an operator has set any of an edit's settings after a version.
 func (s *state) setSince(e *Edit, base uint64) error {
-	if s.restored > base {
-		return conflict{anySetting, s.restored, base}
+	if s.Restored > base {
+		return conflict{anySetting, s.Restored, base}
 	}
 	names := e.settings(&s.Settings)
 	for _, set := range sortedKeys(s.SetIn) {
@@ -207,14 +207,14 @@ func (s *state) checkBase(e *Edit) error {
 	}
 	if e.pricesInstanceTypes(&s.Settings) {
 		for _, set := range sortedKeys(s.SetIn) {
-			if strings.HasPrefix(set, modelSetting) && s.SetIn[set] > max(*e.Base, s.restored) {
+			if strings.HasPrefix(set, modelSetting) && s.SetIn[set] > max(*e.Base, s.Restored) {
 				return conflict{set, s.SetIn[set], *e.Base}
 			}
 		}
 	}
 	// A catalog names no price for a type that it drops, and another version's catalog could bring that back.
 	if model, changes := e.changesCatalogInUse(); changes {
-		if set := catalogSetting + s.Settings.Model(model).suffix(); s.SetIn[set] > max(*e.Base, s.restored) {
+		if set := catalogSetting + s.Settings.Model(model).suffix(); s.SetIn[set] > max(*e.Base, s.Restored) {
 			return conflict{set, s.SetIn[set], *e.Base}
 		}
 	}
@@ -227,8 +227,8 @@ func (s *state) savedAs(e *Edit) (Version, bool) {
 	if !e.Resent || !saved || s.setSince(e, number) != nil {
 		return Version{}, false
 	}
-	if i := slices.IndexFunc(s.history, func(v Version) bool { return v.Number == number }); i >= 0 {
-		return s.history[i], true
+	if i := slices.IndexFunc(s.History, func(v Version) bool { return v.Number == number }); i >= 0 {
+		return s.History[i], true
 	}
 	return s.Version, true
 }

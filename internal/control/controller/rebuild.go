@@ -18,9 +18,6 @@ import (
 // adoptWithin is how long a new leader waits to hear which machines serve. An orphan must be released within 10 s.
 const adoptWithin = 5 * time.Second
 
-// rebuilding reports whether a restore's pool may still lack machines that the cloud runs.
-func (c *Config) rebuilding() bool { return c.Rebuilding }
-
 // awaitsPool reports whether a restored leader has yet to hear what runs and serves. A plan would then rate an empty pool.
 func (l *leader) awaitsPool(now time.Duration) bool {
 	heard := l.health.informed(now) && (l.opts.Provider == nil || l.ledger.Listed())

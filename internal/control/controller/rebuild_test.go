@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
+	"larkspur/lab/known"
 )
 
 // forgetting is a cloud that no longer lists the instances that have ended, as EC2 after about an hour.
@@ -135,4 +137,25 @@ func TestTheSavedStateRefusesARequestInAnEpochThatHasNotCountedTheCloud(t *testi
 	r.expect(save(request) != nil, "the earlier epoch's proof was taken")
 	r.must(save(func(ch *change) { ch.CountedEpoch = s.Epoch }))
 	r.must(save(request))
+}
+
+func TestKnownIssueARestoreKeepsMachinesWhoseModelVersionAndTypeItsBackupBothLacks(t *testing.T) {
+	known.Issue(t, "a version that a restore lists again gets the profiles of the backup's, which has none for that type")
+	r := onEC2(t, quick(100, 1500))
+	only := func(i int) {
+		r.change(r.edited(func(c *catalog.Catalog) { c.Types = r.initial.Catalog.Types[i:][:1] }))
+		r.RunFor(time.Minute)
+	}
+	rollOut := func(id string) {
+		r.change(canaryOf(id, 0, 0))
+		r.RunFor(time.Minute)
+	}
+	only(0)
+	rollOut("ranker/2")
+	backup := r.leader().Snapshot()
+	only(1)
+	rollOut("ranker/3") // the trigger
+	ran := sortedKeys(r.live)
+	r.restoreAll(backup)
+	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }

@@ -73,12 +73,11 @@ func TestARestoreDropsNoRetiredModelWhoseMachinesItAdopts(t *testing.T) {
 	r.await("the backup's retirement", time.Minute, func() bool { return r.saved().Model("ads") == nil && len(r.live) == len(r.pool) })
 }
 
-func TestARetiringTypeStaysForAMachineThatTheSameVersionAdopts(t *testing.T) {
-	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
+func TestARetiringTypeStaysWhileARestoreMayYetAdoptMachinesOfIt(t *testing.T) {
+	l := &leader{Controller: &Controller{state: *newState(), opts: Options{Provider: ec2Like{}}}}
 	l.state.Settings, l.health = settings(100, 0), newHealth(&l.state.Config, 0)
-	l.state.Settings.Retiring = []string{"dear"}
+	l.state.Settings.Retiring, l.state.Rebuilding = []string{"dear"}, true
 	d := newDraft(&l.state.Config)
-	d.move(Machine{Name: "found", Type: "dear"}, Booting, "rented after the backup")
 	l.dropRetired(d)
 	if d.settings().Catalog.Type("dear") == nil {
 		t.Error("the type was dropped")

@@ -100,8 +100,11 @@ func (l *leader) addRequests(d *draft) {
 	ch := d.change
 	ch.Put, ch.Remove = d.machineChanges()
 	picked := l.ledger.Pick(queued, d.base.requestsAfter(&ch), d.spendable()-d.base.liabilityAfter(&ch))
-	for _, m := range picked {
-		r := l.requestFor(d, m)
+	for i, m := range picked {
+		if i == 0 || m.Type != picked[i-1].Type {
+			d.change.Requests = append(d.change.Requests, l.newRequest(d, m.Type, m.Price))
+		}
+		r := &d.change.Requests[len(d.change.Requests)-1]
 		r.Machines = append(r.Machines, m.Machine)
 	}
 	if len(picked) > 0 && d.empty() {
@@ -120,44 +123,32 @@ func (d *draft) dropIfOutdated(m Machine) bool {
 	return true
 }
 
-// requestFor returns the draft's request that a machine belongs in, and adds one if need be.
-func (l *leader) requestFor(d *draft, m ledger.Queued) *provider.Request {
-	requests := &d.change.Requests
-	i := slices.IndexFunc(*requests, func(r provider.Request) bool {
-		first, _ := d.machine(r.Machines[0].Name)
-		return first.Type == m.Type
-	})
-	if i < 0 {
-		i = len(*requests)
-		version, t := d.change.Base+1, d.settings().Catalog.Type(m.Type)
-		*requests = append(*requests, provider.Request{
-			// The random part keeps a cluster that has lost versions from repeating their tokens.
-			Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), i, l.env.Rand().Uint32()),
-			Version: version, Type: plainType(m.Type), Runs: d.settings().runs(m.Type), Spot: t.Preemptible, MaxPrice: m.Price, Membership: *d.membership(),
-		})
-		if l.ledger.Terms().ByInstanceType {
-			(*requests)[i].InstanceTypes, (*requests)[i].Zone = t.InstanceTypes, t.Zone
-			// Such a cloud passes on only the first few addresses, so those of the dispatchers that report go first.
-			silent := func(x config.Dispatcher) int { return count(!l.health.reporting(x.Name, l.env.Now())) }
-			all := &(*requests)[i].Membership.Dispatchers
-			*all = slices.SortedStableFunc(slices.Values(*all), func(x, y config.Dispatcher) int { return silent(x) - silent(y) })
-		}
-		if d.change.Membership != nil {
-			(*requests)[i].Membership.Version = version
-		}
+// newRequest returns a request, as yet without machines, for those of a type at a price.
+func (l *leader) newRequest(d *draft, machineType string, price catalog.Money) provider.Request {
+	version, t := d.change.Base+1, d.settings().Catalog.Type(machineType)
+	r := provider.Request{
+		// The random part keeps a cluster that has lost versions from repeating their tokens.
+		Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), len(d.change.Requests), l.env.Rand().Uint32()),
+		Version: version, Type: plainType(machineType), Runs: d.settings().runs(machineType), Spot: t.Preemptible, MaxPrice: price, Membership: *d.membership(),
 	}
-	return &(*requests)[i]
+	r.Membership.Version = cmp.Or(r.Membership.Version, version) // which is 0 if the draft changes it
+	if l.ledger.Terms().ByInstanceType {
+		r.InstanceTypes, r.Zone = t.InstanceTypes, t.Zone
+		// Such a cloud passes on only the first few addresses, so those of the dispatchers that report go first.
+		silent := func(x config.Dispatcher) int { return count(!l.health.reporting(x.Name, l.env.Now())) }
+		r.Membership.Dispatchers = slices.SortedStableFunc(slices.Values(r.Membership.Dispatchers), func(x, y config.Dispatcher) int { return silent(x) - silent(y) })
+	}
+	return r
 }
 
 // mark names a version of this cluster to the cloud. Each token starts with one.
 func (c *Config) mark(version uint64) string {
-	return fmt.Sprintf("%s:v%d", c.adopt().Cluster, version)
+	return fmt.Sprintf("%s:v%d", c.Cluster, version)
 }
 
 // foreign reports whether a token is another cluster's. Those of earlier releases name none.
 func (c *Config) foreign(token string) bool {
-	cluster, _, named := strings.Cut(token, ":")
-	return named && cluster != c.adopt().Cluster
+	return strings.Contains(token, ":") && ledger.ClusterOf(token) != c.Cluster
 }
 
 // queued returns the draft's queued machines, in order of name.
@@ -213,9 +204,6 @@ func (d *draft) settle(r provider.Request, outcome *provider.Outcome, givenUp bo
 			}
 		case m.Stage == Requested && ledger.WorthRequeuing(outcome.Refusal):
 			requeued++
-			if d.requeued == nil {
-				d.requeued = map[string]bool{}
-			}
 			d.requeued[m.Name] = true
 		default:
 			d.remove(m, "refused: "+string(outcome.Refusal))

@@ -53,7 +53,7 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 		return r, err
 	}
 	r.OtherCluster = own.Version.Number > 0 && own.adopt().Cluster != s.adopt().Cluster
-	if err := s.renumber(max(millis(now), s.Version.Number+1), uint64(now.UnixNano())); err != nil {
+	if err := s.renumber(millis(now), uint64(now.UnixNano())); err != nil {
 		return r, err
 	}
 	d := s.hearFolders([]consensus.Identity{own.identity()})
@@ -65,15 +65,13 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 
 // open returns a state that belongs to no controller.
 func open(snapshot []byte) (*state, error) {
-	s := &state{Config: newConfig(), onSaved: func() {}}
+	s := newState()
 	return s, s.Restore(snapshot)
 }
 
 // renumber saves the version of a restore. It has no rented machines and no requests, and a halt ends.
 func (s *state) renumber(version, id uint64) error {
-	if version <= s.Version.Number {
-		return fmt.Errorf("version %d is not above the backup's, %d", version, s.Version.Number)
-	}
+	version = max(version, s.Version.Number+1)
 	ch := change{
 		Format: latestFormat, Base: s.Version.Number, Skip: version - s.Version.Number - 1, Lineage: s.adopt(),
 		Reason: fmt.Sprintf("restored from version %d", s.Version.Number), Membership: &s.Membership, Retired: s.Retired,
@@ -90,11 +88,12 @@ func (s *state) renumber(version, id uint64) error {
 	ch.Epoch = max(version, s.Epoch+1)
 	ch.Restoration = &restoration{
 		Epoch: ch.Epoch, Version: version, Unheard: true,
-		Restores: append(slices.Clone(s.restoration.Restores), id), Inherits: s.restoration.Inherits,
+		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 	}
 	s.CutUnmet = s.CutPending()
 	s.setRequests(nil)
-	s.restored, s.loss, s.Rebuilding = version, nil, true
+	s.Waits = waits{}
+	s.Restored, s.Loss, s.Rebuilding = version, nil, true
 	err, _ := s.Apply(encode(ch)).(error)
 	return err
 }
@@ -119,11 +118,11 @@ func (s *state) identity() consensus.Identity {
 		used.Cluster = becomes
 		known = append(known, used)
 	}
-	if s.loss != nil {
-		known = append(known, s.loss.Used)
+	if s.Loss != nil {
+		known = append(known, s.Loss.Used)
 	}
 	return consensus.Identity{
-		Cluster: s.Cluster, Becomes: becomes, Epoch: s.Epoch, Restores: s.restoration.Restores, Replaces: s.restoration.Replaces, Notes: encode(known),
+		Cluster: s.Cluster, Becomes: becomes, Epoch: s.Epoch, Restores: s.Restoration.Restores, Replaces: s.Restoration.Replaces, Notes: encode(known),
 	}
 }
 
@@ -135,7 +134,7 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 		return nil, err
 	}
 	d := s.hearFolders(others)
-	r := cmp.Or(d.change.Restoration, &s.restoration)
+	r := cmp.Or(d.change.Restoration, &s.Restoration)
 	for _, name := range r.Replaces {
 		folders := len(r.Replaces) - len(slices.DeleteFunc(slices.Clone(r.Replaces), func(x string) bool { return x == name }))
 		if 2*folders > len(others)+1 && !slices.Contains(r.Inherits, name) { // with fewer, that cluster may live on elsewhere
@@ -153,17 +152,12 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 
 // givenUp reports whether the latest restore was meant to lose a version that the history lacks.
 func (s *state) givenUp(used *uplink.Used) bool {
-	if used.Epoch == 0 {
-		return s.restoration.Unheard || used.Version < s.restoredAbove()
-	}
-	return s.restoration.Unheard || used.Epoch < s.restoration.Epoch
+	return s.Restoration.Unheard || used.Epoch < s.Restoration.Epoch
 }
-
-func (s *state) restoredAbove() uint64 { return max(s.restored, s.restoration.Version) }
 
 func (s *state) editRestoration(d *draft) *restoration {
 	if d.change.Restoration == nil {
-		d.change.Restoration = new(s.restoration)
+		d.change.Restoration = new(s.Restoration)
 	}
 	return d.change.Restoration
 }
@@ -187,7 +181,7 @@ func (c *Controller) afterRestore(serve func(json.RawMessage, func(json.RawMessa
 		overdue := c.env.Now() + rollCallFor + adoptWithin
 		var try func()
 		try = func() {
-			if c.inOffice() && (c.state.owesCut() || c.state.restoration.Unheard) && c.env.Now() < overdue {
+			if c.inOffice() && (c.state.owesCut() || c.state.Restoration.Unheard) && c.env.Now() < overdue {
 				c.env.NewTimer(try).Set(c.env.Now() + roundEvery/5)
 				return
 			}

@@ -93,7 +93,7 @@ func TestAnyRestoresInARowKeepTheOperatorsLatestLimits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(1000) {
 		s := &limitsStory{T: t, Rand: rand.New(rand.NewPCG(seed, 1)), now: time.UnixMilli(1 << 40), budget: 5}
-		s.state = &state{Config: newConfig(), onSaved: func() {}}
+		s.state = newState()
 		d, latest := newDraft(&s.state.Config), seed%2 == 0
 		*d.editSettings() = Settings{Budget: s.budget, Tenants: config.Tenants{{Name: config.DefaultTenant, Weight: 1}, {Name: "web", Weight: 1, TokenHash: tokenHash(1)}}}
 		if latest {

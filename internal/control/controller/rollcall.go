@@ -41,12 +41,12 @@ type loss struct {
 
 // halted says why the controllers have halted, and what to do, or returns "".
 func (s *state) halted() string {
-	if s.loss == nil {
+	if s.Loss == nil {
 		return ""
 	}
-	evidence := fmt.Sprintf("dispatcher %s has used a version %d", s.loss.Dispatcher, s.loss.Version)
-	if s.loss.Dispatcher == "" {
-		evidence = fmt.Sprintf("the cloud has launched or released a machine for a version %d", s.loss.Version)
+	evidence := fmt.Sprintf("dispatcher %s has used a version %d", s.Loss.Dispatcher, s.Loss.Version)
+	if s.Loss.Dispatcher == "" {
+		evidence = fmt.Sprintf("the cloud has launched or released a machine for a version %d", s.Loss.Version)
 	}
 	return fmt.Sprintf("saved versions were lost: %s that the controllers don't have, and their latest is %d. "+
 		"Stop them all, and run 'larkspur restore' with the latest folder or backup", evidence, s.Version.Number)
@@ -62,11 +62,11 @@ func (c *Controller) vet(dispatcher string, used *uplink.Used) bool {
 	news := newDraft(&s.Config)
 	s.hearWitness(news, used)
 	// Anyone with a dispatcher's credentials can name a version. One without a proof is believed only if it may well be lost.
-	believed := s.proven(used) || (c.rollCall != nil && s.restoration.Unheard)
+	believed := s.proven(used) || (c.rollCall != nil && s.Restoration.Unheard)
 	switch {
 	case config.OtherCluster(used.Cluster, s.Cluster):
 		// After a majority has restarted, it may be the controllers who have another cluster's disks.
-		if c.rollCall != nil && !s.restoration.Unheard &&
+		if c.rollCall != nil && !s.Restoration.Unheard &&
 			slices.ContainsFunc(s.Membership.Dispatchers, func(d config.Dispatcher) bool { return d.Name == dispatcher }) {
 			c.rollCall.suspect(loss{dispatcher, *used})
 		}
@@ -104,7 +104,7 @@ func (c *Config) marked(mark string) (version uint64) {
 func (l *leader) traced(version uint64) bool {
 	s, used := &l.state, uplink.Used{Version: version}
 	switch {
-	case version < max(s.restoredAbove(), s.eras[0].First) || s.inEra(0, version):
+	case version < max(s.Restored, s.Restoration.Version, s.Eras[0].First) || s.inEra(0, version):
 		return true
 	case l.resigned:
 	case s.Rebuilding && version > s.Version.Number:
@@ -192,7 +192,8 @@ func (r *rollCall) conclude(silent []string) {
 		s.hearWitness(d, r.witnesses[hash])
 	}
 	if d.empty() {
-		r.pass()
+		c.leader = newLeader(c, c.term)
+		r.close()
 		return
 	}
 	r.saving = true
@@ -219,27 +220,22 @@ func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	}
 	// The clock keeps one old disk from leading to the same numbers twice.
 	switch {
-	case s.restoration.Unheard && len(silent) == 0 && now <= ch.Base: // the restore has just numbered it
-	case (s.restored > 0 || ch.Base > math.MaxUint32) && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
+	case s.Restoration.Unheard && len(silent) == 0 && now <= ch.Base: // the restore has just numbered it
+	case (s.Restored > 0 || ch.Base > math.MaxUint32) && now > ch.Base: // the numbers follow the clock, and the next restore must find them behind it
 		ch.Skip = now - ch.Base
-	case s.Epoch > 0 && s.restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
+	case s.Epoch > 0 && s.Restored == 0 && now > s.Epoch: // a record has 32 bits for a reply's version
 		ch.Skip = skippedVersions + now - s.Epoch
 	default:
 		ch.Skip = skippedVersions
 	}
 	ch.Lineage = s.adopt()
 	ch.Epoch = max(now, s.Epoch+1)
-	if s.key == "" {
+	if s.Key == "" {
 		ch.Key = r.c.newKey()
 	}
-	if s.restoration.Unheard {
+	if s.Restoration.Unheard {
 		s.editRestoration(d).Unheard = false
 	}
-}
-
-func (r *rollCall) pass() {
-	r.c.leader = newLeader(r.c, r.c.term)
-	r.close()
 }
 
 func (r *rollCall) close() {

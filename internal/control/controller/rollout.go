@@ -22,7 +22,7 @@ func (l *leader) advanceRollout(d *draft, name string, ratings map[string]Rating
 	if m.Rollout.Phase != Canary {
 		delete(l.baking, name)
 	}
-	if d.base.rebuilding() && d.base.rentsFor(m) {
+	if d.base.Rebuilding && d.base.rentsFor(m) {
 		l.followMachines(d, m, ratings)
 		m = d.settings().Model(name)
 	}

@@ -99,7 +99,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 	r.awaitPhase(Done, 3*time.Minute)
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 
-	restored := state{onSaved: func() {}}
+	restored := newState()
 	r.must(restored.Restore(r.leader().Snapshot()))
 	r.expect(reflect.DeepEqual(restored.ConfigSnapshot(), r.leader().Config().ConfigSnapshot()), "a snapshot lost part of the models")
 	r.expect(strings.HasPrefix(string(r.leader().Snapshot()), `{"format":6,`), "an earlier release would open the snapshot, and ignore the models")

@@ -34,12 +34,12 @@ type learning struct {
 }
 
 func (s *state) learn(l *learning) {
-	if s.learnt == nil {
-		s.learnt = map[string]scale.Memory{}
+	if s.Learnt == nil {
+		s.Learnt = map[string]scale.Memory{}
 	}
-	memory := s.learnt[l.Stream]
+	memory := s.Learnt[l.Stream]
 	memory.Apply(l.Update)
-	s.learnt[l.Stream] = memory
+	s.Learnt[l.Stream] = memory
 }
 
 // followLoad gives the scaler a sample, and writes its answer into a draft.
@@ -50,7 +50,7 @@ func (l *watcher) followLoad(d *draft, sample observe.Sample) {
 		return
 	}
 	if g.scaler == nil {
-		*g = scaling{g.stream, scale.New(l.state.learnt[g.stream]), map[string]time.Duration{}, map[string][]time.Duration{}}
+		*g = scaling{g.stream, scale.New(l.state.Learnt[g.stream]), map[string]time.Duration{}, map[string][]time.Duration{}}
 	}
 	g.timeBoots(d.base, l.env.Now())
 	now, lead, size := l.opts.Clock(), l.leadTime(d, g), was.PlannedWorkload().MeanSize()

@@ -39,9 +39,9 @@ func TestANewLeaderMeetsABurstThatTheOldOneLearnt(t *testing.T) {
 	f, _ := r.leader().Forecast()
 	r.expect(f.Basis == scale.Season && f.Period == period, "the forecast is %+v", f)
 
-	restored := state{onSaved: func() {}}
+	restored := newState()
 	r.must(restored.Restore(r.leader().Snapshot()))
-	r.expect(len(restored.learnt) == 1 && bytes.Equal(restored.Snapshot(), r.leader().Snapshot()), "a snapshot loses what was learnt")
+	r.expect(len(restored.Learnt) == 1 && bytes.Equal(restored.Snapshot(), r.leader().Snapshot()), "a snapshot loses what was learnt")
 }
 
 func TestAFloorIsServedFromItsStartUnderANewLeader(t *testing.T) {

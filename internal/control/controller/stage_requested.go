@@ -13,13 +13,12 @@ func (l *leader) order(d *draft, t *catalog.Type, n int) {
 	for _, m := range d.find(func(m Machine) bool { return m.Type == t.Name && l.stays(m) }) {
 		taken[m.Seat] = true
 	}
-	cluster := d.base.adopt().Cluster
 	n = min(n, maxMachines-d.base.Version.Machines-d.rented)
 	for seat := 0; n > 0; seat++ {
 		if !taken[seat] {
 			// A version is saved only once, so a name that holds its number is never used again. The last part keeps it
 			// apart from the names of a cluster that was founded on the same cloud, whose machines may still run.
-			name := fmt.Sprintf("m%d-%d-%.4s", d.change.Base+1, d.rented, cluster)
+			name := fmt.Sprintf("m%d-%d-%.4s", d.change.Base+1, d.rented, d.base.Cluster)
 			d.move(Machine{Name: name, Type: t.Name, Seat: seat, Price: t.Price}, Requested, "requested")
 			d.rented++
 			n--

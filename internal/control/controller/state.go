@@ -36,11 +36,9 @@ type change struct {
 	Skip uint64 `json:"skip,omitempty"`
 	// Loss halts the controllers (rollcall.go). A change that has it makes no version.
 	Loss *loss `json:"loss,omitempty"`
-	// Learning makes no version either (scaling.go).
-	Learning *learning `json:"learning,omitempty"`
-	// Nor do Absence (absent.go) and Waits (count.go).
-	Waits      *ledger.Waits      `json:"waits,omitempty"`
-	Absence    *absence           `json:"absence,omitempty"`
+	// Nor do Learning (scaling.go) and Waits (waits.go).
+	Learning   *learning          `json:"learning,omitempty"`
+	Waits      *waits             `json:"waits,omitempty"`
 	Reason     string             `json:"reason"`
 	Settings   *Settings          `json:"settings,omitempty"`
 	Rating     *Rating            `json:"rating,omitempty"`
@@ -67,36 +65,36 @@ type change struct {
 // state is the replicated state machine.
 type state struct {
 	Config
-	// SetIn gives, by setting, the version in which an operator last set it (order.go).
-	SetIn             map[string]uint64
-	history           []Version
-	restored          uint64 // the version that the latest restore made
-	restoration       restoration
-	eras              []era
-	key               string // of the proofs of versions
-	loss              *loss
-	learnt            map[string]scale.Memory // by stream
-	waits             ledger.Waits            // as a leader last gave them
-	onSaved, onHalted func()
-	onAbsence         func(*absence) // may be nil
-	onWaits           func()         // the same
+	annals
+	onSaved, onHalted, onWaits func()
 	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
 }
 
-type snapshot struct {
-	Format      int                     `json:"format"`
-	Config      Config                  `json:"config"`
-	Machines    []Machine               `json:"machines"`
-	History     []Version               `json:"history"`
+// newState returns an empty state that tells nobody of its changes.
+func newState() *state {
+	return &state{Config: newConfig(), onSaved: func() {}, onHalted: func() {}, onWaits: func() {}, onUnreadable: func(error) {}}
+}
+
+// annals is what the state keeps beside the latest version.
+type annals struct {
+	History []Version `json:"history"`
+	// SetIn gives, by setting, the version in which an operator last set it (order.go).
 	SetIn       map[string]uint64       `json:"set_in,omitempty"`
-	Restored    uint64                  `json:"restored,omitempty"`
-	Loss        *loss                   `json:"loss,omitempty"`
-	Learnt      map[string]scale.Memory `json:"learnt,omitempty"`
-	Eras        []era                   `json:"eras,omitempty"`
-	Key         string                  `json:"key,omitempty"`
+	Restored    uint64                  `json:"restored,omitempty"` // the version that the latest restore made
 	Restoration restoration             `json:"restoration,omitzero"`
-	Waits       ledger.Waits            `json:"waits,omitzero"`
+	Loss        *loss                   `json:"loss,omitempty"`
+	Learnt      map[string]scale.Memory `json:"learnt,omitempty"` // by stream
+	Eras        []era                   `json:"eras,omitempty"`
+	Key         string                  `json:"key,omitempty"`  // of the proofs of versions
+	Waits       waits                   `json:"waits,omitzero"` // as a leader last gave them
+}
+
+type snapshot struct {
+	Format   int       `json:"format"`
+	Config   Config    `json:"config"`
+	Machines []Machine `json:"machines"`
+	annals
 }
 
 var errStale = errors.New("another version was saved meanwhile")
@@ -144,22 +142,18 @@ func (s *state) Apply(command []byte) any {
 		s.onUnreadable(err)
 		return err
 	}
-	if s.loss == nil && ch.Loss != nil {
-		s.loss = ch.Loss
+	if s.Loss == nil && ch.Loss != nil {
+		s.Loss = ch.Loss
 		s.onHalted()
 	}
-	if s.loss != nil {
+	switch {
+	case s.Loss != nil:
 		return consensus.ErrNotLeader
-	}
-	if ch.Absence != nil {
-		s.noteAbsence(ch.Absence)
+	case ch.Waits != nil:
+		s.Waits = *ch.Waits
+		s.onWaits()
 		return nil
-	}
-	if ch.Waits != nil {
-		s.noteWaits(*ch.Waits)
-		return nil
-	}
-	if ch.Learning != nil {
+	case ch.Learning != nil:
 		s.learn(ch.Learning)
 		return nil
 	}
@@ -177,8 +171,8 @@ func (s *state) Apply(command []byte) any {
 	v.Hash = hex.EncodeToString(sum[:16])
 	s.Version = v
 	s.format = max(s.format, ch.Format)
-	s.Lineage, s.key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.key, ch.Key)
-	s.restoration = *cmp.Or(ch.Restoration, &s.restoration)
+	s.Lineage, s.Key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.Key, ch.Key)
+	s.Restoration = *cmp.Or(ch.Restoration, &s.Restoration)
 	s.noteEra(s.Epoch, v.Number)
 	s.Rebuilding, s.CountedEpoch = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Predecessors = *cmp.Or(ch.Predecessors, &s.Predecessors)
@@ -192,7 +186,7 @@ func (s *state) Apply(command []byte) any {
 	if ch.Settings != nil {
 		s.noteLimits(&ch)
 		s.Settings = *ch.Settings
-		maps.DeleteFunc(s.learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
+		maps.DeleteFunc(s.Learnt, func(stream string, _ scale.Memory) bool { return stream != "" && s.Settings.Model(stream) == nil })
 	}
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
@@ -213,7 +207,7 @@ func (s *state) Apply(command []byte) any {
 	if len(ch.Requests)+len(ch.Settled) > 0 {
 		s.setRequests(s.requestsAfter(&ch))
 	}
-	s.history = append(s.history[max(0, len(s.history)+1-historyLength):], v)
+	s.History = append(s.History[max(0, len(s.History)+1-historyLength):], v)
 	s.onSaved()
 	return nil
 }
@@ -230,10 +224,7 @@ func (s *state) noteLimits(ch *change) {
 
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	return encode(snapshot{
-		Format: max(protocolFormat, s.format), Config: s.Config, Machines: s.all(), History: s.history, SetIn: s.SetIn, Restored: s.restored,
-		Loss: s.loss, Learnt: s.learnt, Key: s.key, Restoration: s.restoration, Waits: s.waits, Eras: s.eras,
-	})
+	return encode(snapshot{max(protocolFormat, s.format), s.Config, s.all(), s.annals})
 }
 
 // Restore implements consensus.StateMachine.
@@ -242,19 +233,17 @@ func (s *state) Restore(data []byte) error {
 	if err := decode(data, &snap, &snap.Format); err != nil {
 		return err
 	}
-	s.Config, s.history, s.SetIn, s.restored, s.loss = snap.Config, snap.History, snap.SetIn, snap.Restored, snap.Loss
-	s.learnt, s.format = snap.Learnt, snap.Format
-	s.eras, s.key, s.restoration = snap.Eras, snap.Key, snap.Restoration
-	if len(s.eras) == 0 {
-		for _, v := range s.history {
+	s.Config, s.annals = snap.Config, snap.annals
+	s.format = snap.Format
+	if len(s.Eras) == 0 {
+		for _, v := range s.History {
 			s.noteEra(0, v.Number)
 		}
 	}
 	if snap.Format <= oldformat.Latest {
 		s.Limits = oldformat.LimitsOf(data)
 	}
-	s.noteWaits(snap.Waits)
-	s.noteAbsence(&absence{}) // it may have missed the end of one
+	s.onWaits()
 	for _, m := range snap.Machines {
 		s.put(m)
 	}

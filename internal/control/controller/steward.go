@@ -157,7 +157,7 @@ func (l *leader) tidyModels(d *draft, ratings map[string]Rating) {
 	var awake []catalog.ModelID
 	d.settings().eachVersion(func(m *Model, v *ModelVersion) {
 		switch {
-		case v.Retired && !l.awaitsMachines() && d.base.rented(v.Tag) == 0 && !d.keepsMoved(func(t string) bool { return tagOf(t) == v.Tag }):
+		case v.Retired && !l.awaitsMachines() && d.base.rented(v.Tag) == 0:
 			d.unlist(m.Name, v.Version)
 			d.note("%s has been retired", m.ID(v))
 			if d.settings().Model(m.Name) == nil {

@@ -111,7 +111,6 @@ func (l *leader) expendable(d *draft, name string) bool {
 
 // reviewTroubles decides which machines to replace. Its work grows only with the machines that aren't simply serving.
 func (l *leader) reviewTroubles(d *draft, now time.Duration) {
-	l.shareAbsence(d, now)
 	t, h := &l.troubles, l.health
 	suspects := map[string]string{} // their types, by name
 	suspect := func(name string) {

@@ -45,7 +45,7 @@ func TestTheWaitAfterARestoreOutlastsACompactionOfTheLog(t *testing.T) {
 	r.cloudNode.Pause() // so the leader's last word on the wait is that it is over
 	r.RunFor(lag + waitsEvery)
 	for range 600 {
-		r.leader().propose(&change{Absence: &absence{}}, func(any, error) {})
+		r.leader().propose(&change{Learning: &learning{}}, func(any, error) {})
 		r.RunFor(time.Millisecond)
 	}
 	for i := range r.nodes {

@@ -37,7 +37,7 @@ func legacyOf(used *uplink.Used) (l legacy) {
 
 // hearFolders returns a draft with what other logs know, for a state that has just been restored.
 func (s *state) hearFolders(logs []consensus.Identity) *draft {
-	d, r := newDraft(&s.Config), &s.restoration
+	d, r := newDraft(&s.Config), &s.Restoration
 	for _, log := range logs {
 		var known []uplink.Used
 		_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
@@ -62,7 +62,7 @@ func (s *state) hearFolders(logs []consensus.Identity) *draft {
 
 // hearWitness writes into a draft what must be kept of a version, if it is one that the restore gave up.
 func (s *state) hearWitness(d *draft, used *uplink.Used) {
-	if config.OtherCluster(used.Cluster, s.Cluster) || s.has(used) || s.restoration.Epoch == 0 {
+	if config.OtherCluster(used.Cluster, s.Cluster) || s.has(used) || s.Restoration.Epoch == 0 {
 		return
 	}
 	s.goAbove(d, used)
@@ -81,7 +81,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 		d.note("clusters that came later under this one's tag stay uncounted")
 	}
 	for _, cluster := range left.Inherits {
-		if known := cmp.Or(d.change.Restoration, &s.restoration).Inherits; !slices.Contains(known, cluster) {
+		if known := cmp.Or(d.change.Restoration, &s.Restoration).Inherits; !slices.Contains(known, cluster) {
 			s.editRestoration(d).Inherits = append(slices.Clone(known), cluster)
 			d.note("the machines of cluster %s stay this one's", cluster)
 		}
@@ -91,7 +91,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 // keepLimits merges a witness's limits into a draft, and revokes what they call for. The leader makes the cut (keepCut).
 func (s *state) keepLimits(d *draft, heard limits.Limits) {
 	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
-	setSince := func(setting string) bool { return s.SetIn[setting] > s.restored }
+	setSince := func(setting string) bool { return s.SetIn[setting] > s.Restored }
 	if setSince(budgetSetting) {
 		heard.Budget = s.Limits.Budget
 	}
@@ -135,7 +135,7 @@ func (d *draft) keepTypes(types []catalog.Type) {
 // goAbove makes a draft's number and epoch higher than those of a version that was given up.
 func (s *state) goAbove(d *draft, used *uplink.Used) {
 	ch := &d.change
-	if used.Version < ch.Base+ch.Skip && used.Epoch < cmp.Or(ch.Restoration, &s.restoration).Epoch {
+	if used.Version < ch.Base+ch.Skip && used.Epoch < cmp.Or(ch.Restoration, &s.Restoration).Epoch {
 		return
 	}
 	if used.Version >= ch.Base+ch.Skip {

@@ -61,7 +61,7 @@ func (l *Ledger) Rest() {
 	}
 }
 
-// Pick returns the queued machines to request now, as far as the rate limit allows beside the open requests. The money is
+// Pick returns the queued machines to request now, type by type, as far as the rate limit allows beside the open requests. The money is
 // what the next version leaves of the budget without them.
 func (l *Ledger) Pick(queued []Queued, open []provider.Request, money catalog.Money) (picked []Queued) {
 	if !l.listed || !l.launches.due() {

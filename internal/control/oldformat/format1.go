@@ -31,7 +31,7 @@ func CheckChange(change []byte, version uint64, budget catalog.Money) error {
 }
 
 // CheckLoneBudget returns an error unless the budget in a lone controller's log is repeated by its settings file or by a
-// version's reason. A file that is missing has a negative budget.
+// version's reason.
 func CheckLoneBudget(logged, filed catalog.Money, reasons []string) error {
 	if logged == filed || slices.ContainsFunc(reasons, func(reason string) bool { return setsBudget(reason, logged) }) {
 		return nil

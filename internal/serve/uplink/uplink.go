@@ -94,7 +94,6 @@ type Link struct {
 	next    int               // index of the controller to dial next
 	refusal handshake.Refusal // the latest that was logged
 	joined  bool
-	heard   time.Duration // when a leader last spoke
 	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
 	used, fromLeader Used
 	snapshotJSON     []byte
