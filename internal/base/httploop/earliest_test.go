@@ -137,6 +137,25 @@ func TestTheAnswerToAPingProvesNothingOfAClientThatWeHoldBack(t *testing.T) {
 	}
 }
 
+// It uses more than a window between any two regular pings, and yet nothing waits.
+func TestABusyClientThatHasRoomStaysNew(t *testing.T) {
+	t.Parallel()
+	const span, frameBytes = 3 * time.Second, 16 << 10
+	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	id, sent := c.begin("/messages", false), time.Now()
+	c.answerPings(span, func() {
+		if time.Since(sent) > 50*time.Millisecond {
+			for range 4 {
+				_ = c.WriteData(id, false, make([]byte, frameBytes))
+			}
+			sent = time.Now()
+		}
+	})
+	if age := c.age(); age > span/2 {
+		t.Errorf("its next request counts as %v old", age)
+	}
+}
+
 func TestAClientThatReadsSeldomIsOnlyAsOldAsItsLastRead(t *testing.T) {
 	t.Parallel()
 	const still = silence / 2
