@@ -1,5 +1,7 @@
 # A gRPC request that a proxy held up got a second prediction
 
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
 **Found by** an independent test.
 
 **How it showed.** grpcio 1.80 sent 100 queries a second through HAProxy in TCP mode, which was paused for 10 s. Each ID that was sent again to another dispatcher got two predictions.

@@ -1,6 +1,8 @@
 # An idle grpcio channel has its next query refused
 
-This bug is open. It is the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
+This was the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
 
 **Found by** three independent tests.
 

@@ -1,5 +1,7 @@
 # Q13: curl over TLS had every other query refused
 
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
 **Found by** an independent test.
 
 **How it showed.** With 3 s between its queries on one HTTP/2 connection, every other got `unavailable`.

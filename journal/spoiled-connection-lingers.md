@@ -1,5 +1,7 @@
 # After a short pause, a gRPC channel was refused for a whole deadline
 
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
 **Found by** an independent test.
 
 **How it showed.** A dispatcher was paused for 0.6 s while queries with deadlines of 60 s were open. Every new query on those channels got `unavailable` for 20 s, until the last old one was answered.

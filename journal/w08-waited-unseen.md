@@ -1,5 +1,7 @@
 # W8: a repeat that waited unseen was dated as new
 
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
 **Found by** independent tests.
 
 **How it showed.** An ID got two predictions when its repeat waited on a full gRPC stream, behind a pipelined answer or in the socket of a starved gateway, or took 9 s to arrive. After the first fix, it still did when the repeat waited with the end of a TLS handshake, on a congested uplink, or on a path that drops only large packets.

@@ -1,5 +1,7 @@
 # W23: requests were accepted after a partition of under 2 s, and stale predictions were sent
 
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+
 **Found by** a reading of the promises.
 
 **How it showed.** A request that waited up to 1.9 s behind a partition was accepted. A gateway that woke from a pause sent predictions many deadlines late.
