@@ -75,31 +75,17 @@ func (j *judge) leftOut(model int) spans {
 	return union(list)
 }
 
-// withinOwnRating returns, for each of several models, the buckets in which its scheduled load was within its rating. Its
-// share of a fixed demand that is owed counts as within it. It returns nil for one model.
+// withinOwnRating returns, for each of several models, the buckets in which its load was within its rating. It returns nil for
+// one model.
 func (j *judge) withinOwnRating(loads *tenantLoads) [][]int {
 	s, g := j.run.Scenario, j.tally.queues.grid
 	if s.ModelCount() == 1 || len(j.Versions) == 0 {
 		return nil
 	}
-	within, names := make([][]int, s.ModelCount()), make([]string, s.ModelCount())
-	for model := range names {
-		names[model] = s.ModelID(model).Model
-	}
-	first, swaps := s.FirstModelShares(), s.Swaps()
+	within := make([][]int, s.ModelCount())
 	for bucket := range g.buckets {
-		from, to := g.start(bucket), g.start(bucket+1)
-		middle, shares := (from+to)/2, slices.Clone(first)
-		for i := range swaps {
-			swaps[i].Apply(shares, middle)
-		}
-		v, load, floods := j.Versions.At(middle), s.Load.At(middle, j.run.RatedQPS), loads.floodsByModel(from, to)
-		owed := 0.0
-		if loads.owed.has(middle) {
-			owed = s.DemandQPS
-		}
-		for model, share := range shares {
-			if rated := max(v.Models[names[model]].RatedQPS, share*owed); share*load+floods[model] <= rated*(1+1e-9) {
+		for model, m := range loads.ofModels(g.start(bucket), g.start(bucket+1)) {
+			if m.isWithin() {
 				within[model] = append(within[model], bucket)
 			}
 		}
@@ -107,19 +93,56 @@ func (j *judge) withinOwnRating(loads *tenantLoads) [][]int {
 	return within
 }
 
-// floodsByModel returns what the floods that touch a stretch of time add to each model's load. A flood counts as so many
-// queries of the load's own classes as take the same machine time.
-func (l *tenantLoads) floodsByModel(from, to time.Duration) (qps map[int]float64) {
-	for _, f := range l.floods {
-		if f.From >= to || f.To <= from {
-			continue
-		}
-		if qps == nil {
-			qps = map[int]float64{}
-		}
-		qps[f.Model] += l.part(f.QPS, []catalog.Class{f.Class()}) / l.part(1, l.run.ClassesAt(from))
+// modelLoad is one model's scheduled load beside its rating, in queries a second of the load's own classes.
+type modelLoad struct {
+	load float64
+	// A flood counts as so many queries as take the same machine time.
+	floods float64
+	// rated is its share of a fixed demand, if that is owed and more than its rating.
+	rated float64
+}
+
+func (m modelLoad) isWithin() bool { return m.load+m.floods <= m.rated*(1+1e-9) }
+
+// ofModels returns each model's load between two near times.
+func (l *tenantLoads) ofModels(from, to time.Duration) []modelLoad {
+	s, middle := l.run.Scenario, (from+to)/2
+	shares := slices.Clone(l.firstShares)
+	for _, swap := range s.Swaps() {
+		swap.Apply(shares, middle)
 	}
-	return qps
+	v, load, owed := l.Versions.At(middle), s.Load.At(middle, l.run.RatedQPS), 0.0
+	if l.owed.has(middle) {
+		owed = s.DemandQPS
+	}
+	models := make([]modelLoad, len(shares))
+	for i, share := range shares {
+		models[i] = modelLoad{load: share * load, rated: max(v.Models[l.modelNames[i]].RatedQPS, share*owed)}
+	}
+	for _, f := range l.floods {
+		if f.From < to && from < f.To {
+			models[f.Model].floods += l.part(f.QPS, []catalog.Class{f.Class()}) / l.part(1, l.run.ClassesAt(middle))
+		}
+	}
+	return models
+}
+
+// modelFlooded reports whether a flood takes one of several models above its own rating. The pool then counts as above its
+// rating, since the other models' spare capacity is not owed to a flood. Owed is in products a second: the flooded models'
+// ratings, and the whole load of the others.
+func (l *tenantLoads) modelFlooded(from, to time.Duration) (over bool, owed float64) {
+	isOn := func(f scenario.Flooding) bool { return f.From < to && from < f.To }
+	if len(l.modelNames) == 1 || len(l.Versions) == 0 || !slices.ContainsFunc(l.floods, isOn) {
+		return false, 0
+	}
+	for _, m := range l.ofModels(from, to) {
+		if m.floods > 0 && !m.isWithin() {
+			over, owed = true, owed+m.rated
+		} else {
+			owed += m.load + m.floods
+		}
+	}
+	return over, owed * (&catalog.Workload{Classes: l.run.ClassesAt(from)}).MeanSize()
 }
 
 // modelZones judges the clause that each model serves from min_zones zones, or from all that aren't lost. After a fault, and

@@ -91,6 +91,27 @@ func TestEachModelKeepsItsOwnPromise(t *testing.T) {
 	})
 }
 
+// The pool's rating has room for the flood. The flooded model's has not, and the other model's room is not the flood's.
+func TestAFloodedModelIsOwedOnlyItsOwnRating(t *testing.T) {
+	flooded := func(model uint16, every int, how func(*record.Query)) func(*run) {
+		return func(r *run) {
+			all(inModels(2), floodOf(1, 20*s), rateModels(0, 650, 450))(r)
+			r.Facts.Versions[0].RatedQPS = 1100
+			r.Each(every, 20*s, 30*s, func(q *record.Query) {
+				if q.Model == model {
+					how(q)
+				}
+			})
+		}
+	}
+	tryPlants(t, []plant{
+		{"its excess is refused", flooded(1, 11, shed), nil},
+		{"more than that", flooded(1, 5, shed), breaks(Goodput)},
+		{"its excess is late", flooded(1, 11, late), breaks(Shedding)},
+		{"the other model is refused", flooded(0, 11, shed), breaks(ModelShare)},
+	})
+}
+
 func TestARowForAModelThatTheRunLacksIsAMisfit(t *testing.T) {
 	r := recordtest.Clean()
 	r.Rows[5].Model = 1

@@ -186,10 +186,17 @@ type tenantLoads struct {
 	floods []scenario.Flooding
 	pool   plan.Pool
 	limits map[*catalog.Size]float64 // by the mix's first size, which no other mix shares
+
+	modelNames  []string
+	firstShares []float64 // of the models
 }
 
 func (j *judge) tenantLoads() *tenantLoads {
 	l := &tenantLoads{judge: j, owed: j.demandOwed(), floods: j.run.Scenario.Floods(), pool: plan.Pool{}, limits: map[*catalog.Size]float64{}}
+	l.firstShares = j.run.Scenario.FirstModelShares()
+	for index := range l.firstShares {
+		l.modelNames = append(l.modelNames, j.run.Scenario.ModelID(index).Model)
+	}
 	if len(j.Versions) == 0 {
 		return l
 	}

@@ -74,6 +74,9 @@ func (j *judge) timeliness() {
 		if !over {
 			on, over, products = loads.floodOver(t.start(i+1) - 1)
 		}
+		if flooded, ofModels := loads.modelFlooded(t.start(i), t.start(i+1)); flooded && (!over || ofModels < products) {
+			over, products = true, ofModels
+		}
 		if over {
 			above, rated[i] = append(above, i), products*t.step.Seconds()
 			continue

@@ -1,0 +1,23 @@
+package e2e
+
+import (
+	"testing"
+)
+
+// These scenarios are the simulator's too.
+const shopScenarios = "../lab/sim/testdata/shop/"
+
+func TestAZoneIsLostUnderStockCallers(t *testing.T) {
+	r, _ := newUrgentUser(t).benchInTime(shopScenarios+"zones.yaml", "--protocol=grpc")
+	// Over half of the callers are outside the zone that has the machines, and no query can cross more than twice.
+	if r.CrossZoneShare < 0.4 || r.CrossZoneShare > 2 || len(r.Events) != 2 || r.LostWithZone == 0 {
+		t.Errorf("%v crossed a zone, and %d queries went with one, in %+v", r.CrossZoneShare, r.LostWithZone, r.Events)
+	}
+}
+
+func TestStockCallersAskForSeveralModels(t *testing.T) {
+	r, _ := newUrgentUser(t).benchInTime(shopScenarios+"models.yaml", "--protocol=rest-binary")
+	if len(r.Models) != 3 || len(r.ScoredBy) != 6 || r.Rollouts != 3 {
+		t.Errorf("%+v, with %d rollouts, were scored by %v", r.Models, r.Rollouts, r.ScoredBy)
+	}
+}
