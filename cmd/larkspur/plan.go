@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"os"
 	"strings"
 
 	"larkspur/internal/base/chart"
@@ -23,6 +25,9 @@ func (c *planCommand) Run() error {
 	opts, first, err := c.read(scenario.ReadOrIdle)
 	if err != nil {
 		return err
+	}
+	if s := opts.Scenario; s.ModelCount() > 1 || s.ClientZones != nil {
+		fmt.Fprintln(os.Stderr, "This plan takes no account of the keys models and client_zones: it is for one model, whose callers have no zone.")
 	}
 	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first)
 	page := summary.Page()

@@ -36,3 +36,11 @@ func BenchmarkJudgeALargeNoisyRun(b *testing.B) {
 		verdictOf(r)
 	}
 }
+
+func BenchmarkCountARow(b *testing.B) {
+	r := recordtest.Clean()
+	tally := NewTally(&r.Run)
+	for i := 0; b.Loop(); i++ {
+		tally.Add(&r.Rows[i%len(r.Rows)])
+	}
+}
