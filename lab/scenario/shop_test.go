@@ -111,6 +111,8 @@ func TestMistakesInBytesZonesAndModels(t *testing.T) {
 		{"4096", "-1", "s.yaml:5: request_bytes: can't be negative"},
 		{"b: 1, c: 1}", "d: 1}", `s.yaml:7: client_zones: unknown key "d"; the keys here are a, b, c`},
 		{"{a: 2, b: 1, c: 1}", "{a: 0}", "s.yaml:7: client_zones: needs a share above 0"},
+		{"a: 2,", "a: ,", "s.yaml:7: client_zones.a: is empty"},
+		{"for: 5s}", "for: 5s, clients: 2}", "the flood at 1m0s has 2 clients, and needs one in each of the 3 zones"},
 		{"{a: 2, b: 1, c: 1}", "[a, b]", "s.yaml:7: client_zones: must be a set of keys"},
 		{"client_zones: {a: 2, b: 1, c: 1}", "", "s.yaml:20: events[0].client_zones: callers have no zones"},
 		{"count: 20", "count: 2", "s.yaml:7: client_zones: each zone needs a client"},
