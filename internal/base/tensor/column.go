@@ -18,6 +18,10 @@ const (
 
 func holdsParameters(c wire.Column) bool { return len(c.Label) > 0 && c.Label[0] >= ofMessage }
 
+func holdsOutputParameters(c wire.Column) bool {
+	return len(c.Label) > 0 && c.Label[0] == 0 && len(c.Data) > 0
+}
+
 // addTo appends a column for the parameters, unless there are none.
 func (s Parameters) addTo(table wire.Table, code byte, name string) wire.Table {
 	if s.IsZero() {

@@ -3,6 +3,8 @@ package tensor
 import (
 	"errors"
 
+	"github.com/cespare/xxhash/v2"
+
 	"larkspur/internal/base/wire"
 )
 
@@ -108,6 +110,23 @@ func RequestBytes(rows *wire.Rows) []byte {
 		}
 	}
 	return nil
+}
+
+// HashParameters returns a hash of all the parameters of a query of either kind, or 0 if it has none.
+func HashParameters(rows *wire.Rows) (hash uint64) {
+	table, count, ranking := rows.Extras(), 1, !rows.Format.IsColumnar()
+	if !ranking {
+		table, count = rows.Data, rows.Count
+	}
+	if table == nil {
+		return 0
+	}
+	for c := range table.Columns(count) {
+		if (ranking && !isRequestBytes(c)) || (!ranking && (holdsParameters(c) || holdsOutputParameters(c))) {
+			hash = (hash+xxhash.Sum64(c.Label))*xxhash.Sum64(c.Data) | 1
+		}
+	}
+	return hash
 }
 
 func isRequestBytes(c wire.Column) bool { return len(c.Label) == 1 && c.Label[0] == requestBytesLabel }

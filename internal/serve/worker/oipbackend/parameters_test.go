@@ -44,6 +44,8 @@ func hasherQuery(random *rand.Rand, rows int, ranking, onTensors bool) *oip.Requ
 	}
 	r.Inputs = []oip.Tensor{client.NewTensor("shopper", shoppers, len(shoppers)), client.NewTensor("products", products, rows)}
 	switch set := lookAlikes[random.IntN(len(lookAlikes))]; {
+	case random.IntN(2) == 0: // two sets are common enough to be merged
+		r.Parameters = lookAlikes[2+random.IntN(2)]
 	case !onTensors || random.IntN(3) == 0:
 		r.Parameters = set
 	case random.IntN(2) == 0:
