@@ -35,7 +35,7 @@ func (l *leader) replaceCatalog(d *draft, c catalog.Catalog) error {
 			fresh.Start = t.Start
 		}
 		if inUse[t.Name] && c.Type(t.Name) == nil {
-			s.Catalog.Types, s.Retiring = append(s.Catalog.Types, t), append(s.Retiring, t.Name)
+			s.addRetiring(t)
 		}
 	}
 	if len(inUse) > 0 {
@@ -147,4 +147,8 @@ func (s *situation) successor() plan.Plan {
 
 func (s *situation) retiring(i int) bool {
 	return slices.Contains(s.Settings.Retiring, s.Settings.Catalog.Types[i].Name)
+}
+
+func (s *Settings) addRetiring(t catalog.Type) {
+	s.Catalog.Types, s.Retiring = append(slices.Clip(s.Catalog.Types), t), append(slices.Clip(s.Retiring), t.Name)
 }

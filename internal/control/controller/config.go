@@ -266,3 +266,11 @@ func (m Machine) coming() bool  { return m.Stage == Requested || m.Stage == Boot
 
 // lasting reports whether the machine is meant to stay.
 func (m Machine) lasting() bool { return m.coming() || m.Stage == Serving }
+
+// inStage returns how many rented machines are in a stage.
+func (c *Config) inStage(stage Stage) (n int) {
+	for g, t := range c.tallies {
+		n += t.count * count(g.stage == stage)
+	}
+	return n
+}

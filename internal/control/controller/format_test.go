@@ -15,9 +15,6 @@ func inFormat4(snapshot []byte) []byte {
 	if json.Unmarshal(snapshot, &fields) != nil || json.Unmarshal(fields["config"], &config) != nil {
 		panic("not a snapshot")
 	}
-	if name, named := config["cluster"]; named { // as the last release kept it in that format
-		config["retired"] = []byte(`["the cluster was ` + string(name[1:]) + `]`)
-	}
 	for _, later := range []string{"eras", "origins", "limits", "key", "restoration", "waits", "cluster", "adopted", "epoch", "counted_epoch", "predecessors"} {
 		delete(fields, later)
 		delete(config, later)

@@ -26,9 +26,6 @@ func (k keeper) Wake()                { k.l.wake() }
 func (k keeper) Wants(r provider.Request) bool { return k.l.state.wants(r) }
 
 func (k keeper) TypeOf(r provider.Request) *catalog.Type {
-	if len(r.Machines) == 0 {
-		return nil
-	}
 	return k.l.state.Settings.Catalog.Type(k.l.state.machines[r.Machines[0].Name].Type)
 }
 

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -12,7 +11,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/oldformat"
 	"larkspur/internal/serve/uplink"
 )
 
@@ -35,7 +33,7 @@ func (c *Config) adopt() Lineage {
 	if c.Cluster != "" {
 		return c.Lineage
 	}
-	return Lineage{Cluster: cmp.Or(oldformat.FormerName(c.Retired), clusterName(c.Settings.Registrars))}
+	return Lineage{Cluster: clusterName(c.Settings.Registrars)}
 }
 
 func clusterName(from ...any) string { return fmt.Sprintf("%012x", xxhash.Sum64(encode(from))>>16) }

@@ -77,9 +77,7 @@ func (k *link) Frame(_ node.Conn, kind byte, body []byte) {
 // greet checks the version that a joining dispatcher has used, and passes the join on to the leader, if there is one.
 func (c *Controller) greet(k *link) {
 	switch {
-	case !c.inOffice():
-		k.turnAway()
-	case !c.vet(k.join.Name, &k.join.Used) || !c.vet(k.join.Name, &k.join.Passed):
+	case !c.inOffice(), !c.vet(k.join.Name, &k.join.Used) || !c.vet(k.join.Name, &k.join.Passed):
 		k.turnAway()
 	case c.rollCall != nil:
 		c.rollCall.hear(k)

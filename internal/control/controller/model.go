@@ -64,3 +64,6 @@ func (s *Settings) simulates(machineType string) bool {
 	t := s.Catalog.Type(machineType)
 	return t == nil || len(t.Start) == 0
 }
+
+// soleName returns the name of the model that a cluster without a list serves.
+func (s *Settings) soleName() string { return cmp.Or(s.SoleModel, s.Catalog.First().Model) }

@@ -36,11 +36,8 @@ func (l *leader) ration(d *draft, now time.Duration) *ration {
 	if burst == 0 || d.base.Version.Machines == 0 {
 		return nil
 	}
-	tokens, coming := bucket.Tokens(now)-float64(d.rented), d.rented
-	for g, t := range d.base.tallies {
-		tokens -= float64(t.count * count(g.stage == Requested))
-		coming += t.count * count(g.stage == Requested || g.stage == Booting)
-	}
+	requested := d.rented + d.base.inStage(Requested)
+	tokens, coming := bucket.Tokens(now)-float64(requested), requested+d.base.inStage(Booting)
 	spare := tokens - keptLaunches*burst
 	return &ration{max(0, int(spare)), spare >= waveLaunches*burst && coming == 0, -tokens > bucket.PerSecond*maxQueueWait.Seconds()}
 }

@@ -64,8 +64,15 @@ func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) (ready []pr
 	before, id := *s, catalog.ParseModelID(next)
 	if err := l.addVersion(d, id.Model, &RolloutEdit{ModelID: id}); err != nil {
 		*d.editSettings() = before
-	} else {
-		d.note("%s has machines that the backup lacks", next)
+		return append(asleep[""], asleep[next]...)
+	}
+	d.note("%s has machines that the backup lacks", next)
+	for _, got := range asleep[next] { // a new version gets no retiring type
+		if t := before.Catalog.Type(catalog.Tagged(got.Type, before.Model(id.Model).heaviest().Tag)); t != nil && d.settings().typeOf(got) == "" {
+			retagged := *t
+			retagged.Name = catalog.Tagged(got.Type, d.settings().Model(id.Model).Version(id.Version).Tag)
+			d.editSettings().addRetiring(retagged)
+		}
 	}
 	return append(asleep[""], asleep[next]...)
 }
@@ -146,7 +153,7 @@ func (d *draft) machineOf(got provider.Instance, serves bool) (m Machine, usable
 	}
 	if serves {
 		m.Stage = Serving
-		ofSoleModel := len(s.Models) == 0 && got.Runs.Model == cmp.Or(s.SoleModel, s.Catalog.First().Model)
+		ofSoleModel := len(s.Models) == 0 && got.Runs.Model == s.soleName()
 		if m.Type == "" && ofSoleModel && s.Catalog.Type(got.Type) != nil {
 			m.Type, m.Stray = got.Type, true
 		}

@@ -10,7 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/provider"
-	"larkspur/lab/known"
+	"larkspur/lab/long"
 )
 
 // forgetting is a cloud that no longer lists the instances that have ended, as EC2 after about an hour.
@@ -139,8 +139,14 @@ func TestTheSavedStateRefusesARequestInAnEpochThatHasNotCountedTheCloud(t *testi
 	r.must(save(request))
 }
 
-func TestKnownIssueARestoreKeepsMachinesWhoseModelVersionAndTypeItsBackupBothLacks(t *testing.T) {
-	known.Issue(t, "a version that a restore lists again gets the profiles of the backup's, which has none for that type")
+func TestARestoreKeepsMachinesWhoseModelVersionAndTypeItsBackupBothLacks(t *testing.T) {
+	long.Test(t)
+	restoreBesideANewVersionAndType(t, "ranker/1")
+	restoreBesideANewVersionAndType(t, "ranker/2")
+}
+
+// The backup lists no models if it has the first version.
+func restoreBesideANewVersionAndType(t *testing.T, backedUp string) {
 	r := onEC2(t, quick(100, 1500))
 	only := func(i int) {
 		r.change(r.edited(func(c *catalog.Catalog) { c.Types = r.initial.Catalog.Types[i:][:1] }))
@@ -151,11 +157,16 @@ func TestKnownIssueARestoreKeepsMachinesWhoseModelVersionAndTypeItsBackupBothLac
 		r.RunFor(time.Minute)
 	}
 	only(0)
-	rollOut("ranker/2")
+	if backedUp != "ranker/1" {
+		rollOut(backedUp)
+	}
 	backup := r.leader().Snapshot()
 	only(1)
 	rollOut("ranker/3") // the trigger
 	ran := sortedKeys(r.live)
 	r.restoreAll(backup)
-	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
+	r.expect(r.stillRented(ran) == len(ran) && r.latest().RatedQPS >= 1500, "%d of %d machines are left", r.stillRented(ran), len(ran))
+	r.await("the backup's version and type", 10*time.Minute, func() bool {
+		return r.steady() && r.runningAs("ranker/3") == 0 && len(r.rented("cheap"))+len(r.saved().Retiring) == 0
+	})
 }

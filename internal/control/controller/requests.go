@@ -153,11 +153,7 @@ func (c *Config) foreign(token string) bool {
 
 // queued returns the draft's queued machines, in order of name.
 func (d *draft) queued() (queued []Machine) {
-	requested := 0
-	for g, t := range d.base.tallies {
-		requested += t.count * count(g.stage == Requested)
-	}
-	if requested+d.rented == 0 {
+	if d.base.inStage(Requested)+d.rented == 0 {
 		return nil // as in most rounds, which then needn't read the booting machines
 	}
 	for name := range d.base.passing {

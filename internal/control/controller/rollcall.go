@@ -213,10 +213,9 @@ func (r *rollCall) conclude(silent []string) {
 // one. If a silent one has used a lost version, the controllers halt when it joins.
 func (r *rollCall) beginEpoch(d *draft, silent []string) {
 	s, ch, now := &r.c.state, &d.change, millis(r.c.opts.Clock())
+	d.note("numbers skipped: a majority of controllers restarted")
 	if len(silent) > 0 {
-		d.note("numbers skipped: a majority of controllers restarted, and didn't hear which version is in use at %s", strings.Join(silent, ", "))
-	} else {
-		d.note("numbers skipped: a majority of controllers restarted")
+		d.note("they didn't hear which version is in use at %s", strings.Join(silent, ", "))
 	}
 	// The clock keeps one old disk from leading to the same numbers twice.
 	switch {

@@ -38,11 +38,7 @@ func (l *leader) draining(d *draft, m Machine, age time.Duration) {
 
 // releaseEvicted has the machines of a budget cut released. It needs no round, so nothing that holds one up can delay it.
 func (l *leader) releaseEvicted(now time.Duration) {
-	evicted := false
-	for g := range l.state.tallies {
-		evicted = evicted || g.stage == Evicted
-	}
-	if !evicted {
+	if l.state.inStage(Evicted) == 0 {
 		return
 	}
 	timeout := min(drainTimeout(&l.state.Settings), evictWithin)

@@ -53,9 +53,8 @@ type change struct {
 	Settled  []string           `json:"settled,omitempty"`
 	// Rebuilt clears Config.Rebuilding.
 	Rebuilt bool `json:"counted,omitempty"`
-	// Heard is merged into Config.Limits. It comes from a restore's witnesses.
-	Heard *limits.Limits `json:"heard,omitempty"`
-	// These set the Config's fields of the same names.
+	// These set the Config's fields of the same names. Limits come from a restore's witnesses.
+	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
@@ -176,11 +175,9 @@ func (s *state) Apply(command []byte) any {
 	s.noteEra(s.Epoch, v.Number)
 	s.Rebuilding, s.CountedEpoch = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Predecessors = *cmp.Or(ch.Predecessors, &s.Predecessors)
+	s.Limits = *cmp.Or(ch.Limits, &s.Limits)
 	if ch.Format <= oldformat.Latest {
-		ch.Heard = new(oldformat.HeardIn(command))
-	}
-	if ch.Heard != nil {
-		s.Limits.Merge(*ch.Heard)
+		s.Limits.Merge(oldformat.HeardIn(command))
 	}
 	s.noteSet(ch.Set)
 	if ch.Settings != nil {

@@ -37,25 +37,20 @@ func legacyOf(used *uplink.Used) (l legacy) {
 
 // hearFolders returns a draft with what other logs know, for a state that has just been restored.
 func (s *state) hearFolders(logs []consensus.Identity) *draft {
-	d, r := newDraft(&s.Config), &s.Restoration
+	d := newDraft(&s.Config)
 	for _, log := range logs {
 		var known []uplink.Used
 		_ = json.Unmarshal(log.Notes, &known) // an empty folder has none
 		for i := range known {
 			s.hearWitness(d, &known[i])
 		}
+		r := cmp.Or(d.change.Restoration, &s.Restoration) // which needs no version of its own
+		unknown := slices.DeleteFunc(slices.Clone(log.Restores), func(id uint64) bool { return slices.Contains(r.Restores, id) })
+		r.Restores = append(unknown, r.Restores...)
 		if config.OtherCluster(log.Cluster, s.Cluster) {
 			r.Replaces = append(r.Replaces, log.Cluster)
 			s.goAbove(d, &uplink.Used{Epoch: log.Epoch})
 		}
-		for _, id := range log.Restores {
-			if !slices.Contains(r.Restores, id) {
-				r.Restores = slices.Insert(r.Restores, 0, id)
-			}
-		}
-	}
-	if d.change.Restoration != nil {
-		d.change.Restoration.Restores, d.change.Restoration.Replaces = r.Restores, r.Replaces
 	}
 	return d
 }
@@ -72,7 +67,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 	}
 	left := legacyOf(used)
 	s.keepLimits(d, *left.Limits)
-	if s.Rebuilding {
+	if s.Restoration.Unheard {
 		d.keepTypes(used.Limits.Types)
 	}
 	was := *cmp.Or(d.change.Predecessors, &s.Predecessors)
@@ -97,13 +92,13 @@ func (s *state) keepLimits(d *draft, heard limits.Limits) {
 	}
 	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(tenantSetting + name) })
 
-	was := *cmp.Or(d.change.Heard, &s.Limits)
+	was := *cmp.Or(d.change.Limits, &s.Limits)
 	is := was
 	is.Merge(heard)
 	if slices.Equal(encode(is), encode(was)) {
 		return
 	}
-	d.change.Heard = &is
+	d.change.Limits = &is
 	if cut := is.Budget; cut != was.Budget && cut.Amount < s.Settings.Budget {
 		d.note("the budget stays cut to $%.2f an hour, as in version %d", cut.Amount.USD(), cut.Version)
 	}
@@ -120,11 +115,19 @@ func (s *state) keepLimits(d *draft, heard limits.Limits) {
 func (d *draft) keepTypes(types []catalog.Type) {
 	for _, t := range types {
 		s := *d.settings()
-		ofItsVersion := func(other catalog.Type) bool { return tagOf(other.Name) == tagOf(t.Name) }
-		if s.Catalog.Type(t.Name) != nil || !slices.ContainsFunc(s.Catalog.Types, ofItsVersion) {
+		tag := tagOf(t.Name)
+		// The machines of a version that the backup lacks too are rated as those of one that it has.
+		model := catalog.ParseModelID(tag).Model
+		if m := s.Model(model); m != nil && !slices.Contains(m.tags(), tag) {
+			tag = m.heaviest().Tag
+		} else if len(s.Models) == 0 && model == s.soleName() {
+			tag = ""
+		}
+		t.Name = catalog.Tagged(plainType(t.Name), tag)
+		if s.Catalog.Type(t.Name) != nil || len(s.Catalog.Only(tag).Types) == 0 {
 			continue
 		}
-		s.Catalog.Types, s.Retiring = append(slices.Clip(s.Catalog.Types), t), append(slices.Clip(s.Retiring), t.Name)
+		s.addRetiring(t)
 		if s.check() == nil {
 			*d.editSettings() = s
 			d.note("%s isn't in the backup, and stays until any machines of it have been replaced", t.Name)

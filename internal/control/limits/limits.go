@@ -84,11 +84,8 @@ func (l *Limits) NoteTenants(previous, next config.Tenants, at Stamp) {
 }
 
 func (l *Limits) set(name string, word Access) {
-	if old, known := l.Tenants[name]; !known || old != word {
-		tenants := map[string]Access{}
-		maps.Copy(tenants, l.Tenants)
-		tenants[name], l.Tenants = word, tenants
-	}
+	l.Tenants = maps.Collect(maps.All(l.Tenants)) // a copy, even of nil
+	l.Tenants[name] = word
 }
 
 func (l *Limits) void(token string) {

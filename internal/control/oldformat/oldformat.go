@@ -123,13 +123,3 @@ func LimitsOfLoss(at limits.Stamp, budget *catalog.Money, tenants config.Tenants
 	o.addTo(&l, false)
 	return l
 }
-
-// FormerName returns the name of a cluster that was once taken back to format 4 or 2, which kept it among the retired dispatchers.
-func FormerName(retired []string) string {
-	for _, entry := range retired {
-		if name, ok := strings.CutPrefix(entry, "the cluster was "); ok {
-			return name
-		}
-	}
-	return ""
-}
