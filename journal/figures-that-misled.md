@@ -13,6 +13,12 @@ A new leader believes a report of a degraded machine at once, so its last sample
 | Keep each type's last sampled speed | An hour-old speed near 0 would come back with the next slowdown |
 | **With no sample, use what is known: the machine has lost at least half of its speed, and the saved mean if that is lower** | It needs no state. The rating may be too high for one sample, which is a second |
 
+That was not all. With the miss fixed, the test still failed 3 times in 17 on a busy host, and both causes came from the lone worker's move between two dispatchers. They took about 200 logged runs to catch.
+
+- **The rating stuck at exactly half.** The old dispatcher's last summary, with "degraded" and then "gone", came after the new one's "slow". Dispatchers report only changes, so "degraded" stood for good, while the new dispatcher never sampled the machine as degraded.
+  Before the fix above, that was a rating of 0 for good. The leader now keeps each dispatcher's word apart, as it does for attachments, and believes the one that still has the machine. My first guess, that the test had taken a low rating as its baseline, was wrong.
+- **`status` counted no machine as serving** for up to 250 ms between the two dispatchers' reports. A machine that leaves while it serves now counts for 500 ms more, unless another dispatcher reports it. So a dead one shows half a second later.
+
 The other maps of speeds were read for twins. Each already takes a miss for 1. One rating of 0 remains, on purpose: a pool that has never been rehearsed has a provisional 0 until its first rehearsal ends. A guess there would be a promise.
 
 ## Dispatchers planned for queries of no size

@@ -40,3 +40,15 @@ func TestAMachineCountsWhileItIsBetweenTwoDispatchersReports(t *testing.T) {
 		}
 	}
 }
+
+func TestALateReportFromItsOldDispatcherLeavesAMachineWithTheNew(t *testing.T) {
+	m, usage := NewMeter(func() Limits { return Limits{} }), []config.Usage{{Type: "cpu", Machines: 1, Speed: 1}}
+	serving, gone := config.Machine{Name: "w", Type: "cpu", State: config.Serving}, config.Machine{Name: "w", Type: "cpu", State: config.Gone}
+	m.Observe(0, "a", &config.Summary{Types: usage, Machines: []config.Machine{serving}})
+	m.Observe(0, "b", &config.Summary{Types: usage, Machines: []config.Machine{serving}})
+	m.Observe(0, "a", &config.Summary{Machines: []config.Machine{serving, gone}})
+	m.Observe(0, "b", &config.Summary{Types: usage})
+	if w := m.Workers(nil, WorkerFilter{}).Workers[0]; m.Work("cpu").Serving != 1 || w.Dispatcher != "b" || w.State != config.WorkerServing {
+		t.Errorf("%d machines serve, and the worker is %+v", m.Work("cpu").Serving, w)
+	}
+}

@@ -77,7 +77,14 @@ var workerStates = map[config.MachineState]config.WorkerState{
 }
 
 func (m *Meter) sightWorkers(now time.Duration, dispatcher string, src *source, s *config.Summary) {
+	left := map[string]bool{} // by the summary's end
 	for _, changed := range s.Machines {
+		left[changed.Name] = changed.State == config.Gone
+	}
+	for _, changed := range s.Machines {
+		if w := m.workers[changed.Name]; w != nil && left[changed.Name] && w.Dispatcher != dispatcher {
+			continue // its next dispatcher has reported first
+		}
 		if w := m.workers[changed.Name]; w != nil && changed.State == config.Gone && w.Dispatcher == dispatcher {
 			if w.serves() {
 				m.departed[changed.Name] = departure{w.WorkerReport, now}

@@ -62,7 +62,8 @@ type health struct {
 
 type cell struct {
 	machines map[string]struct{}
-	drained  map[string]struct{} // the operator's machines that it holds, and sends no batches
+	drained  map[string]struct{}       // the operator's machines that it holds, and sends no batches
+	ailing   map[string]config.Machine // as in health, by its reports alone
 	heard    time.Duration
 	died     bool // its connection closed while it was reporting, which a partition or a freeze doesn't do
 }
@@ -123,7 +124,7 @@ func (h *health) detachAll(set map[string]struct{}, at time.Duration) {
 func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 	c := h.cells[dispatcher]
 	if c == nil {
-		c = &cell{machines: map[string]struct{}{}, drained: map[string]struct{}{}}
+		c = &cell{machines: map[string]struct{}{}, drained: map[string]struct{}{}, ailing: map[string]config.Machine{}}
 		h.cells[dispatcher] = c
 	}
 	if h.hearing == node.Never || now-h.heard >= silentAfter {
@@ -134,6 +135,7 @@ func (h *health) hear(dispatcher string, s *config.Summary, now time.Duration) {
 	if s.Full {
 		unlisted = maps.Clone(c.machines)
 		clear(c.drained)
+		clear(c.ailing)
 	}
 	for _, m := range s.Machines {
 		delete(unlisted, m.Name)
@@ -162,11 +164,8 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 	switch r, relapsed := h.relapses[m.Name]; m.State {
 	case config.Serving:
 		delete(h.missedBefore, m.Name)
-		if m.Slow || m.Degraded || m.Outlier {
-			h.ailing[m.Name] = m
-		} else {
-			discard(&h.ailing, m.Name)
-		}
+		noteAilment(&c.ailing, m.Name, m)
+		noteAilment(&h.ailing, m.Name, m)
 		if r.silent {
 			r = relapse{trusted: now, workedOff: now + min(h.absence(m.Name, now), deadAfter)}
 			if !h.present(m.Name, now) {
@@ -193,6 +192,32 @@ func (h *health) hearOf(c *cell, m config.Machine, now time.Duration) {
 		h.detach(h.inherited, m.Name, now)
 	case config.Gone:
 		h.detach(c.machines, m.Name, now)
+	}
+	if m.State != config.Serving {
+		discard(&c.ailing, m.Name)
+		h.believeHolder(m.Name)
+	}
+}
+
+func noteAilment(ailing *map[string]config.Machine, name string, report config.Machine) {
+	if report.Slow || report.Degraded || report.Outlier {
+		(*ailing)[name] = report
+	} else {
+		discard(ailing, name)
+	}
+}
+
+// believeHolder goes back to what the dispatcher that still has a machine said of it. Dispatchers report only changes, so
+// the old one's last word, if it came late, would otherwise stand for good.
+func (h *health) believeHolder(name string) {
+	if h.attachments[name] == 0 {
+		return
+	}
+	for _, dispatcher := range sortedKeys(h.cells) {
+		c := h.cells[dispatcher]
+		if _, holds := c.machines[name]; holds {
+			noteAilment(&h.ailing, name, c.ailing[name])
+		}
 	}
 }
 

@@ -52,3 +52,17 @@ func TestTheDispatchersAreRatedForEveryModelsBytes(t *testing.T) {
 	want := 2 / (1/alone(&s.Catalog) + 1/alone(&heavy))
 	r.expect(want < 6000 && math.Abs(r.latest().RatedQPS-want) < 2, "the dispatchers carry %.0f, and the rating is %.0f", want, r.latest().RatedQPS)
 }
+
+// The new dispatcher takes the machine for slow from the start, so it never samples it as degraded.
+func TestALateReportFromItsOldDispatcherDoesNotLeaveAMachineDegraded(t *testing.T) {
+	h := newHealth(new(newConfig()), 0)
+	report := func(dispatcher string, changes ...config.Machine) {
+		h.hear(dispatcher, &config.Summary{Machines: changes}, 0)
+	}
+	report("old", config.Machine{Name: "w", State: config.Serving})
+	report("new", config.Machine{Name: "w", State: config.Serving, Slow: true})
+	report("old", config.Machine{Name: "w", State: config.Serving, Slow: true, Degraded: true}, config.Machine{Name: "w", State: config.Gone})
+	if got := h.ailing["w"]; got.Degraded || !got.Slow {
+		t.Errorf("the leader takes it for %+v", got)
+	}
+}

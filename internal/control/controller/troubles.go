@@ -79,13 +79,14 @@ func (l *leader) meanSpeeds(d *draft, healthy plan.Pool) map[string]float64 {
 	}
 	for name, all := range healthy {
 		if share := min(1, float64(degraded[name])/float64(all)); share > 0 {
-			meanAt := func(speed float64) float64 { return share*speed + (1-share)*cmp.Or(d.settings().Speeds[name], 1) }
+			others := cmp.Or(d.settings().Speeds[name], 1)
+			meanAt := func(speed float64) float64 { return share*speed + (1-share)*others }
 			speed, sampled := t.speeds[name]
 			mean := max(least, meanAt(speed))
 			if !sampled {
 				// The sample may be from before the machines slowed down, or lack their dispatcher. Until the next, all that is
-				// known is that a degraded machine has lost half its speed, and what was saved.
-				mean = min(meanAt(config.DegradedSpeed), cmp.Or(saved[name], math.Inf(1)))
+				// known is that a degraded machine has lost half its speed and is no faster than the others, and what was saved.
+				mean = min(meanAt(min(config.DegradedSpeed, others)), cmp.Or(saved[name], math.Inf(1)))
 			}
 			means[name] = mean
 			if math.Abs(mean-saved[name]) < minChange*mean {
