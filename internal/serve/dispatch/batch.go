@@ -168,6 +168,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	}
 	d, b := w.d, w.batches[i]
 	probe := len(b.parts) == 0
+	boundTimes(&r, now-b.sent)
 	excess := w.timeTrip(now, b.sent, &r)
 	w.timeResult(now, b, &r, excess)
 	w.endSpans(now, b, &r)

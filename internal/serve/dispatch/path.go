@@ -88,6 +88,15 @@ func (w *worker) setLink() {
 	d.usualLink.Hop = min(p.trips.Baseline()/2, d.shortest/4)
 }
 
+// boundTimes puts a result's times in order, and within the time that its batch has been open. They are only the worker's
+// word, and what the policy learns from them holds for other machines too.
+func boundTimes(r *wire.Result, open time.Duration) {
+	atWorker := min(max(r.Finished-r.Arrived, 0), open)
+	r.Started = r.Arrived + min(max(r.Started-r.Arrived, 0), atWorker)
+	r.Finished = r.Arrived + atWorker
+	r.FlushWait = min(max(r.FlushWait, 0), open-atWorker)
+}
+
 // timeTrip learns from a result. It returns by how much the trip was slower than the path's baseline.
 // Results that come together, from coalesced batches or after a stall, met the same delay, and are one sample.
 func (w *worker) timeTrip(now, sent time.Duration, r *wire.Result) (excess time.Duration) {

@@ -91,6 +91,10 @@ func (p *queryPool) put(q *query) {
 // admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being reserved,
 // unless many IDs have been repeats.
 func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in *wire.Query, a assignment, due time.Duration) {
+	// A client's clock and round trip are only its word. Unbounded, they could overflow into a deadline centuries away, and that
+	// query would stay in the queue and have all others refused.
+	due = max(due, now-4*wire.MaxDeadline)
+	margin := min(max(c.margin(in.Deadline), 0), in.Deadline)
 	full := !d.hasMemory(party)
 	q := d.queries.get(d)
 	c.open++
@@ -104,7 +108,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 		d.recent.stock++
 	}
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
-	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-c.margin(in.Deadline), in.Rows.Count, false
+	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
 	q.examine(&in.Rows)

@@ -65,7 +65,7 @@ func (b *backend) run(j *worker.Job, due time.Time, seat *seat) (scores []byte, 
 	merged := len(j.Parts) > 1
 	call := err
 	if merged && status != 0 { // the server's words may quote one query, and the others' callers may be told
-		err = fmt.Errorf("the model server answered %d %s to a batch of several queries", status, http.StatusText(status))
+		err = &modelclient.AnswerError{Status: status, Text: "the batch held several queries"}
 	}
 	switch {
 	case errors.Is(err, errChanged):
