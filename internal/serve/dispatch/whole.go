@@ -13,14 +13,16 @@ import (
 
 // form is what decides whether a query may be divided.
 type form struct {
-	ranking   bool // the version's signature decides
-	undivided bool // no version may divide it
+	ranking    bool // the version's signature decides
+	undivided  bool // no version may divide it
+	parameters parameterSet
 }
 
 // examine notes what must be known of a query's rows before it is admitted to a version.
 func (q *query) examine(rows *wire.Rows) {
 	q.ranking = !rows.Format.IsColumnar()
 	q.undivided = !q.ranking && !wire.Table(rows.Data).HasRows(rows.Count)
+	q.parameters = parameterSet{hash: tensor.HashParameters(rows)}
 }
 
 // keepingWhole returns the version's policy, given the one for the queries that may be divided.
@@ -28,8 +30,10 @@ func (v *version) keepingWhole(p match.Policy, w *catalog.Workload) match.Policy
 	if !v.model.Real {
 		return p
 	}
-	return whole.Beside(p, w, func(q *match.Query) bool {
-		return v.takesWhole(q.Owner.(*query)) || v.keepsApart(q.Owner.(*query))
+	var sets parameterSets
+	return whole.Beside(p, w, func(matched *match.Query) bool {
+		q := matched.Owner.(*query)
+		return v.takesWhole(q) || v.keepsApart(q) || sets.keepApart(v, q)
 	})
 }
 
