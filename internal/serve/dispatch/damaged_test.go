@@ -45,3 +45,35 @@ func TestDamagedFramesLeaveNoCellRefusing(t *testing.T) {
 		}
 	}
 }
+
+// absurdClient reports one round trip, and sends queries that are due at times all over the clock's range.
+type absurdClient struct {
+	env       node.Env
+	roundTrip time.Duration
+}
+
+func (a absurdClient) Opened(c node.Conn) {
+	(&wire.Ping{Now: a.env.Now(), RoundTrip: a.roundTrip}).Send(c)
+	for i := range 64 {
+		due := a.env.Now() + time.Duration(i)<<58
+		(&wire.Query{Tag: uint64(i), Due: due, Deadline: deadline, Generated: true, Rows: wire.Rows{Count: 1}}).Send(c, 0)
+	}
+}
+
+func (absurdClient) Frame(node.Conn, byte, []byte) {}
+func (absurdClient) Closed(node.Conn, error)       {}
+
+func TestAClientsAbsurdTimesLeaveNoQueryInTheQueue(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{0, time.Hour, 1 << 60, 1 << 62, 1<<63 - 1} {
+		r := newRig(t, map[string]int{"mid": 2})
+		env := r.start(node.Client, "absurd")
+		env.Dial(r.dispatchers["a"].Addr(), node.Dispatcher, absurdClient{env, roundTrip})
+		r.world.RunFor(2 * time.Second)
+		i := r.send(0, "sound", 20, deadline, "a")
+		r.world.RunFor(time.Second)
+		if got, open := r.sent[i].result.Outcome, r.summaries["a"].Waiting; got != wire.Predicted || open > 0 {
+			t.Errorf("after a round trip of %v, a sound query ends as %v, and %d are open", roundTrip, got, open)
+		}
+	}
+}
