@@ -56,24 +56,32 @@ func (a absurdClient) Opened(c node.Conn) {
 	(&wire.Ping{Now: a.env.Now(), RoundTrip: a.roundTrip}).Send(c)
 	for i := range 64 {
 		due := a.env.Now() + time.Duration(i)<<58
-		(&wire.Query{Tag: uint64(i), Due: due, Deadline: deadline, Generated: true, Rows: wire.Rows{Count: 1}}).Send(c, 0)
+		(&wire.Query{Tag: uint64(i), Due: due, Deadline: deadline, Generated: true, Rows: wire.Rows{Shopper: noisyShopper, Count: 1}}).Send(c, 0)
 	}
 }
 
 func (absurdClient) Frame(node.Conn, byte, []byte) {}
 func (absurdClient) Closed(node.Conn, error)       {}
 
-func TestAClientsAbsurdTimesLeaveNoQueryInTheQueue(t *testing.T) {
+// No answer could reach such a client in time, so a query of its that is admitted has had its deadline overflow.
+func TestAClientsAbsurdTimesGetNoQueryAdmitted(t *testing.T) {
 	t.Parallel()
-	for _, roundTrip := range []time.Duration{0, time.Hour, 1 << 60, 1 << 62, 1<<63 - 1} {
-		r := newRig(t, map[string]int{"mid": 2})
+	for _, roundTrip := range []time.Duration{time.Hour, 1 << 60, 1 << 62, 1<<63 - 1} {
+		r, admitted := newRig(t, nil), false
+		r.addBackends(map[string]int{"mid": 2}, 0, func(env node.Env, b *machine.Backend) worker.Backend {
+			return picky{b, env, 0, func(shopper uint64) bool {
+				admitted = admitted || shopper == noisyShopper
+				return false
+			}}
+		})
+		r.world.RunFor(2 * time.Second)
 		env := r.start(node.Client, "absurd")
 		env.Dial(r.dispatchers["a"].Addr(), node.Dispatcher, absurdClient{env, roundTrip})
 		r.world.RunFor(2 * time.Second)
 		i := r.send(0, "sound", 20, deadline, "a")
 		r.world.RunFor(time.Second)
-		if got, open := r.sent[i].result.Outcome, r.summaries["a"].Waiting; got != wire.Predicted || open > 0 {
-			t.Errorf("after a round trip of %v, a sound query ends as %v, and %d are open", roundTrip, got, open)
+		if got, open := r.sent[i].result.Outcome, r.summaries["a"].Waiting; got != wire.Predicted || open > 0 || admitted {
+			t.Errorf("after a round trip of %v, a sound query ends as %v, %d are open, and some were admitted: %v", roundTrip, got, open, admitted)
 		}
 	}
 }
