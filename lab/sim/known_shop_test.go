@@ -1,0 +1,49 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"larkspur/lab/check"
+	"larkspur/lab/known"
+	"larkspur/lab/scenario"
+)
+
+func keepsClause(t *testing.T, s *scenario.Scenario, clause check.Clause) {
+	t.Helper()
+	_, r := playShop(t, s, 200)
+	if i := slices.IndexFunc(r.Violations, func(v check.Violation) bool { return v.Clause == clause }); i >= 0 {
+		t.Error(r.Violations[i])
+	}
+}
+
+func TestKnownIssueALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
+	known.Issue(t, "launches that never come up count against no zone, so the replacements go where the machines were lost")
+	s := readScaled(t, "testdata/shop/zones.yaml", 1)
+	s.Load[1].At, s.Events = 2*time.Minute, []scenario.Event{{At: 10 * time.Second, LoseZone: &scenario.LoseZone{Zone: "a", Silent: true}}}
+	keepsClause(t, s, check.InTimeQueries)
+}
+
+func TestKnownIssueQueriesAreShortenedBeforeAnyIsRefused(t *testing.T) {
+	known.Issue(t, "the cluster gives no short answers")
+	s := readScaled(t, "testdata/shop/zones.yaml", 1)
+	s.Load, s.Events = scenario.Load{{Rated: 1.5}, {At: 15 * time.Second, Rated: 1.5}}, nil
+	s.Workload.Classes[0].MayDrop = 0.7
+	keepsClause(t, s, check.ShortenFirst)
+}
+
+func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
+	known.Issue(t, "the planner is not told min_zones")
+	s := readScaled(t, "testdata/shop/models.yaml", 1)
+	s.Models.MinZones = 2
+	keepsClause(t, s, check.ModelZones)
+}
+
+func TestKnownIssueAFixedDemandFollowsTheModelsShares(t *testing.T) {
+	known.Issue(t, "each model has a fixed demand of its own, which a swap of shares doesn't move")
+	s := readScaled(t, "testdata/shop/models.yaml", 1)
+	s.Models.Zipf, s.Models.RefreshEvery, s.Events = 2, 0, s.Events[:1]
+	s.Load = scenario.Load{{QPS: 1400}, {At: time.Minute, QPS: 1400}}
+	keepsClause(t, s, check.ModelShare)
+}
