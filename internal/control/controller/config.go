@@ -130,7 +130,7 @@ type Config struct {
 	CountedEpoch uint64 `json:"counted_epoch,omitempty"`
 	// Rebuilding is set by a restore, until the pool has taken in all that the cloud runs. See rebuild.go.
 	Rebuilding bool `json:"uncounted,omitempty"`
-	// CutUnmet says, for as long, that the backup had a pending cut.
+	// CutUnmet says, for as long, that machines which the pool still lacks may be over a budget cut.
 	CutUnmet     bool                `json:"cut_unmet,omitempty"`
 	Predecessors ledger.Predecessors `json:"predecessors,omitzero"`
 	Limits       limits.Limits       `json:"limits,omitzero"`

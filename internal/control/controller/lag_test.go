@@ -201,7 +201,7 @@ func TestAnOpenRequestWhoseMachinesAreListedWaitsForNoOtherListing(t *testing.T)
 					r.awaitRating(2000, 5*time.Second)
 					r.change(cut)
 				}
-				unknown := cutFirst && name == "a restore" // so the cut is said to be met only once the cloud has been counted
+				unknown := name == "a restore" // so the cut is said to be met only once the cloud has been counted
 				r.await("the cut", 10*time.Second, func() bool { return r.billed == *cut.Budget && (unknown || !r.cutPending) })
 				r.await("the word of it", ec2Like{}.Terms().Lag, func() bool { return !r.cutPending })
 				r.expect(r.count(cloud.Rented) == rented, "more were rented")

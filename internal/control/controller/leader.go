@@ -185,6 +185,7 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 		r.proposed = true
 	}
 	ch, cut := d.finish(), l.cutting()
+	ch.CutUnmet = l.awaitsMachines() && d.settings().Budget < d.base.Settings.Budget
 	l.propose(ch, func(result any, err error) {
 		l.endRound()
 		if err == nil {

@@ -18,7 +18,7 @@ import (
 func (c *Config) Liability() catalog.Money { return c.liabilityAfter(&change{}) }
 
 // CutPending reports whether the budget was cut, and the cloud may still bill more than the new one.
-func (c *Config) CutPending() bool { return c.spare() < 0 || (c.Rebuilding && c.CutUnmet) }
+func (c *Config) CutPending() bool { return c.spare() < 0 || c.CutUnmet }
 
 func (c *Config) spare() catalog.Money {
 	return c.Settings.Budget - c.Predecessors.Bill - c.Liability()

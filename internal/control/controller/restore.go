@@ -74,7 +74,7 @@ func (s *state) renumber(version, id uint64) error {
 	version = max(version, s.Version.Number+1)
 	ch := change{
 		Format: latestFormat, Base: s.Version.Number, Skip: version - s.Version.Number - 1, Lineage: s.adopt(),
-		Reason: fmt.Sprintf("restored from version %d", s.Version.Number), Membership: &s.Membership, Retired: s.Retired,
+		Reason: fmt.Sprintf("restored from version %d", s.Version.Number), Membership: &s.Membership, Retired: s.Retired, CutUnmet: s.CutPending(),
 		Set: []string{budgetSetting, demandSetting, inTimeSetting, protocolSetting, catalogSetting, workloadSetting},
 	}
 	for _, m := range s.Settings.Models {
@@ -90,7 +90,6 @@ func (s *state) renumber(version, id uint64) error {
 		Epoch: ch.Epoch, Version: version, Unheard: true,
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 	}
-	s.CutUnmet = s.CutPending()
 	s.setRequests(nil)
 	s.Waits = waits{}
 	s.Restored, s.Loss, s.Rebuilding = version, nil, true

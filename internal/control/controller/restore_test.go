@@ -258,3 +258,21 @@ func defaultRevoked(list config.Tenants) bool { return len(list) > 0 && list[0].
 func honours(list config.Tenants, tokenHash string) bool {
 	return slices.ContainsFunc(list, func(t config.Tenant) bool { return t.TokenHash == tokenHash })
 }
+
+// The roll call's own skip goes above the version, and the restoration must still say that it was given up.
+func TestAVersionThatOnlyTheCloudKnowsHaltsNothingOnceARestoreHasRebuiltThePool(t *testing.T) {
+	r := ready(t, settings(100, 1000))
+	backup := r.leader().Snapshot()
+	r.killControllers()
+	r.restore(0, backup, time.UnixMilli(1<<40))
+	r.startControllers()
+	r.reclaim(0.5, 0, 0)
+	r.RunFor(time.Minute) // in which they are replaced
+	r.killControllers()
+	r.restartDispatchers(r.dispatchers)
+	r.disks, r.versions = [3]consensus.MemoryDisk{}, r.versions[:1]
+	r.restore(0, backup, time.UnixMilli(1<<40-100))
+	r.startControllers()
+	r.RunFor(time.Minute)
+	r.expect(r.steady(), "the controllers say %q", r.controllers[0].Status().Recovering)
+}

@@ -107,12 +107,10 @@ func (l *leader) traced(version uint64) bool {
 	case version < max(s.Restored, s.Restoration.Version, s.Eras[0].First) || s.inEra(0, version):
 		return true
 	case l.resigned:
-	case s.Rebuilding && version > s.Version.Number:
+	case s.Rebuilding:
 		l.leaveOffice()
 		l.rollCall = newRollCall(l.Controller)
 		l.rollCall.witnesses[used.Hash] = &used
-	case s.Rebuilding:
-		return true
 	default:
 		l.halt(loss{Used: used})
 	}

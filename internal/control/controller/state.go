@@ -51,8 +51,9 @@ type change struct {
 	// Requests are saved so that they may be sent. Settled has the tokens of those whose outcome this change saves.
 	Requests []provider.Request `json:"requests,omitempty"`
 	Settled  []string           `json:"settled,omitempty"`
-	// Rebuilt clears Config.Rebuilding.
-	Rebuilt bool `json:"counted,omitempty"`
+	// Rebuilt clears Config.Rebuilding, and CutUnmet sets Config.CutUnmet.
+	Rebuilt  bool `json:"counted,omitempty"`
+	CutUnmet bool `json:"cut_unmet,omitempty"`
 	// These set the Config's fields of the same names. Limits come from a restore's witnesses.
 	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
@@ -173,8 +174,9 @@ func (s *state) Apply(command []byte) any {
 	s.Lineage, s.Key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.Key, ch.Key)
 	s.Restoration = *cmp.Or(ch.Restoration, &s.Restoration)
 	s.noteEra(s.Epoch, v.Number)
-	s.Rebuilding, s.CountedEpoch = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.CountedEpoch, s.CountedEpoch)
-	s.Predecessors = *cmp.Or(ch.Predecessors, &s.Predecessors)
+	s.Rebuilding = s.Rebuilding && !ch.Rebuilt
+	s.CutUnmet = s.Rebuilding && (s.CutUnmet || ch.CutUnmet)
+	s.Predecessors, s.CountedEpoch = *cmp.Or(ch.Predecessors, &s.Predecessors), cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Limits = *cmp.Or(ch.Limits, &s.Limits)
 	if ch.Format <= oldformat.Latest {
 		s.Limits.Merge(oldformat.HeardIn(command))

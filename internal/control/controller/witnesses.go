@@ -138,7 +138,7 @@ func (d *draft) keepTypes(types []catalog.Type) {
 // goAbove makes a draft's number and epoch higher than those of a version that was given up.
 func (s *state) goAbove(d *draft, used *uplink.Used) {
 	ch := &d.change
-	if used.Version < ch.Base+ch.Skip && used.Epoch < cmp.Or(ch.Restoration, &s.Restoration).Epoch {
+	if r := cmp.Or(ch.Restoration, &s.Restoration); used.Version < r.Version && used.Epoch < r.Epoch {
 		return
 	}
 	if used.Version >= ch.Base+ch.Skip {
