@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/payload"
 )
 
 // RawHandler takes the bytes of a connection that speaks some other protocol than our frames.
@@ -19,6 +20,13 @@ type RawHandler interface {
 	// them reached this host, on the loop's clock. After the end the handler must close the connection, or call StopReading.
 	// The socket is read however much waits to be written, so the handler must bound that.
 	Arrive(at time.Duration, data []byte, end error)
+}
+
+// Lander is a RawHandler that knows where the stream's next bytes belong, as in the middle of a large body.
+type Lander interface {
+	// Landing returns that place, or nil. The next call of Arrive may then bring a prefix of it, with the bytes already there.
+	// It may also bring them elsewhere, so the handler compares the addresses.
+	Landing() []byte
 }
 
 // maxHandshakeBytes is three times what a client's TLS handshake takes. The library would gather 64 KiB for anyone.
@@ -98,6 +106,9 @@ func (r Raw) Write(b []byte) (int, error) {
 	}
 	return len(b), nil
 }
+
+// WriteRef is Write for bytes that ref keeps alive. Many bytes are not copied: the connection takes a reference of its own.
+func (r Raw) WriteRef(_ payload.Ref, part []byte) { _, _ = r.Write(part) }
 
 // Flush writes what the socket will take, and returns how many bytes are left. TLS makes them a little more.
 func (r Raw) Flush() (pending int) {
