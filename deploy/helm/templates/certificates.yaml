@@ -1,0 +1,65 @@
+{{- $name := include "larkspur.name" . }}
+{{- $roles := include "larkspur.roles" . | splitList " " }}
+
+{{- if eq .Values.credentials.certificates "chart" }}
+{{- /* The authority is made once, and outlasts the release. No pod mounts it. */}}
+{{- $kept := (lookup "v1" "Secret" .Release.Namespace (print $name "-authority")).data }}
+{{- $authority := "" }}
+{{- if $kept }}
+  {{- $authority = buildCustomCert (get $kept "tls.crt") (get $kept "tls.key") }}
+{{- else if lookup "v1" "Secret" .Release.Namespace (print $name "-controller-tls") }}
+  {{- fail (printf "the Secret %s-authority is gone, and no caller would trust a new one: restore it, or delete the Secrets %s-*-tls too" $name $name) }}
+{{- else }}
+  {{- $authority = genCAWithKey "larkspur authority" 7300 (genPrivateKey "ecdsa") }}
+{{- end }}
+apiVersion: v1
+kind: Secret
+type: kubernetes.io/tls
+metadata:
+  {{- include "larkspur.metadata" (list $ "authority") | nindent 2 }}
+  annotations: {helm.sh/resource-policy: keep}
+data:
+  tls.crt: {{ b64enc $authority.Cert }}
+  tls.key: {{ b64enc $authority.Key }}
+
+{{- range $role := $roles }}
+{{- /* A certificate is kept for as long as all that it was issued from stays the same. */}}
+{{- $hosts := include "larkspur.hosts" (list $ $role) | fromJson }}
+{{- $issuedFrom := list $authority.Cert $hosts $.Values.credentials.generation | toJson | sha256sum }}
+{{- $old := lookup "v1" "Secret" $.Release.Namespace (printf "%s-%s-tls" $name $role) }}
+{{- $data := $old.data }}
+{{- if ne (dig "metadata" "annotations" "larkspur/issued-from" "" $old) $issuedFrom }}
+  {{- $new := genSignedCertWithKey (print "larkspur " $role) $hosts.ips $hosts.names 730 $authority (genPrivateKey "ecdsa") }}
+  {{- $data = dict "ca.crt" (b64enc $authority.Cert) "tls.crt" (b64enc $new.Cert) "tls.key" (b64enc $new.Key) }}
+{{- end }}
+---
+apiVersion: v1
+kind: Secret
+type: kubernetes.io/tls
+metadata:
+  {{- include "larkspur.metadata" (list $ (print $role "-tls")) | nindent 2 }}
+  annotations: {larkspur/issued-from: {{ quote $issuedFrom }}}
+data: {{ toJson $data }}
+{{- end }}
+
+{{- else if eq .Values.credentials.certificates "cert-manager" }}
+{{- range $role := $roles }}
+{{- $hosts := include "larkspur.hosts" (list $ $role) | fromJson }}
+---
+apiVersion: cert-manager.io/v1
+kind: Certificate
+metadata:
+  {{- include "larkspur.metadata" (list $ $role) | nindent 2 }}
+spec:
+  secretName: {{ $name }}-{{ $role }}-tls
+  issuerRef: {{ required "cert-manager needs credentials.issuerRef" ($.Values.credentials.issuerRef | default nil) | toJson }}
+  commonName: larkspur {{ $role }}
+  subject: {organizationalUnits: [{{ $role }}]}
+  usages: [digital signature, server auth, client auth]
+  privateKey: {algorithm: ECDSA, size: 256, rotationPolicy: Always}
+  {{- if $hosts.names }}
+  dnsNames: {{ toJson $hosts.names }}
+  ipAddresses: {{ toJson $hosts.ips }}
+  {{- end }}
+{{- end }}
+{{- end }}

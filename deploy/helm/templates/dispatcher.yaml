@@ -1,0 +1,31 @@
+{{- /* It advertises its address and not its name, which resolvers may hold on to for half a minute after a restart. */}}
+{{- $args := list
+  (print "--controllers=" (include "larkspur.addresses" (list $ "controller" .Values.controller.replicas 7000)))
+  "--listen=:7100" "--http=:8000" "--grpc=:8001" "--advertise=$(POD_IP)" "--zone=$(POD_ZONE)" }}
+{{- $ports := dict "nodes" 7100 "rest" 8000 "grpc" 8001 }}
+{{ include "larkspur.statefulSet" (list $ "dispatcher" .Values.dispatcher.replicas $ports) }}
+  # Its machines return to it within this time.
+  minReadySeconds: 3
+  {{- include "larkspur.pods" (dict "root" $ "role" "dispatcher" "values" .Values.dispatcher "args" $args "ports" $ports "grace" 180) | nindent 2 }}
+---
+{{ include "larkspur.disruptionBudget" (list $ "dispatcher") }}
+---
+# For callers: the dispatchers that are ready.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ include "larkspur.name" . }}
+  namespace: {{ .Release.Namespace | quote }}
+  labels:
+    {{- include "larkspur.selector" (list $ "dispatcher") | nindent 4 }}
+  annotations: {{ toJson .Values.service.annotations }}
+spec:
+  type: {{ .Values.service.type }}
+  {{- with .Values.service.trafficDistribution }}
+  trafficDistribution: {{ . }}
+  {{- end }}
+  selector:
+    {{- include "larkspur.selector" (list $ "dispatcher") | nindent 4 }}
+  ports:
+    - {name: rest, port: 8000, appProtocol: https}
+    - {name: grpc, port: 8001}

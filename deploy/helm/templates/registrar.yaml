@@ -1,0 +1,5 @@
+{{- $ports := dict "nodes" 7200 }}
+{{ include "larkspur.statefulSet" (list $ "registrar" 3 $ports) }}
+  {{- include "larkspur.pods" (dict "root" $ "role" "registrar" "values" .Values.registrar "args" (list "--listen=:7200") "ports" $ports "grace" 60) | nindent 2 }}
+---
+{{ include "larkspur.disruptionBudget" (list $ "registrar") }}
