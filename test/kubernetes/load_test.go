@@ -1,0 +1,134 @@
+package kubernetes
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	core "k8s.io/api/core/v1"
+
+	"larkspur/test/kubernetes/standin"
+)
+
+// These are the chart's default workload.
+const (
+	deadline         = 500 * time.Millisecond
+	productsPerQuery = 100
+)
+
+// kinds is how many different queries a caller has.
+const kinds = 20
+
+type tensor struct {
+	Name     string    `json:"name"`
+	Datatype string    `json:"datatype"`
+	Shape    []int     `json:"shape"`
+	Data     []float64 `json:"data"`
+}
+
+// caller is a stock client of the Service. It keeps the credentials that it was made with, and never sends a query again.
+type caller struct {
+	*user
+	client     http.Client
+	trust      *tls.Config
+	url, token string
+	// withShopper is for the simulated model, which takes one.
+	withShopper bool
+	want        [kinds][]float64
+}
+
+func (u *user) newCaller(withShopper bool) *caller {
+	c := &caller{user: u, withShopper: withShopper, token: string(u.secret("larkspur-tokens")["client.token"])}
+	c.trust = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "larkspur." + u.namespace + ".svc"}
+	c.trust.RootCAs.AppendCertsFromPEM(u.secret("larkspur-operator-tls")["ca.crt"])
+	c.client.Transport = &http.Transport{TLSClientConfig: c.trust, MaxIdleConnsPerHost: 100}
+	service := must(standin.Get[core.Service](cluster.API, standin.Services, u.namespace, "larkspur"))
+	c.url = "https://" + service.Spec.ClusterIP + ":8000/v2/models/ranker/infer"
+	for kind := range kinds {
+		u.await("a first answer", func() (err error) {
+			c.want[kind], err = c.ask(kind)
+			return err
+		})
+	}
+	return c
+}
+
+func productsOf(kind int) (products []float64) {
+	for i := range productsPerQuery {
+		products = append(products, float64(kind*1000+i))
+	}
+	return products
+}
+
+// ask sends a query with a new ID, and returns its scores if they come in time.
+func (c *caller) ask(kind int) ([]float64, error) {
+	inputs := []tensor{{"products", "UINT64", []int{productsPerQuery}, productsOf(kind)}}
+	if c.withShopper {
+		inputs = append(inputs, tensor{"shopper", "UINT64", []int{1}, []float64{float64(kind)}})
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), deadline)
+	defer cancel()
+	body := must(json.Marshal(map[string]any{"id": rand.Text(), "inputs": inputs}))
+	request := must(http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body)))
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	var answer struct{ Outputs []tensor }
+	if err != nil || json.Unmarshal(text, &answer) != nil || len(answer.Outputs) != 1 || len(answer.Outputs[0].Data) != productsPerQuery {
+		return nil, fmt.Errorf("%s: %.100s (%v)", response.Status, text, err)
+	}
+	return answer.Outputs[0].Data, nil
+}
+
+// keepsAnswering sends queries at a steady rate while something is done. No answer may be wrong, and 99% must be in time.
+func (c *caller) keepsAnswering(what string, qps float64, do func()) {
+	c.Helper()
+	var (
+		mu           sync.Mutex
+		sent, missed int
+		causes       = map[string]int{}
+		open         sync.WaitGroup
+	)
+	began := time.Now()
+	send := func(kind int) {
+		scores, err := c.ask(kind)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			missed++
+			causes[fmt.Sprintf("at %s: %v", time.Now().Format(time.TimeOnly), err)]++
+		} else if !slices.Equal(scores, c.want[kind]) {
+			c.Errorf("during %s, a query got the wrong scores", what)
+		}
+	}
+	ctx, stop := context.WithCancel(c.Context())
+	open.Go(func() {
+		for ; ctx.Err() == nil; sent++ {
+			time.Sleep(time.Until(began.Add(time.Duration(float64(sent) / qps * float64(time.Second)))))
+			kind := sent % kinds
+			open.Go(func() { send(kind) })
+		}
+	})
+	func() {
+		defer open.Wait()
+		defer stop()
+		do()
+	}()
+	c.Logf("%s took %.0f s at %.0f queries a second, and %d of %d missed %v", what, time.Since(began).Seconds(), qps, missed, sent, causes)
+	if missed*100 > sent {
+		c.Errorf("during %s, under 99%% of the queries were in time", what)
+	}
+}

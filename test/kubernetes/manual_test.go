@@ -1,0 +1,208 @@
+package kubernetes
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	core "k8s.io/api/core/v1"
+	discovery "k8s.io/api/discovery/v1"
+
+	"larkspur/test/kubernetes/standin"
+)
+
+const componentLabel = "app.kubernetes.io/component"
+
+// A block that is added to the manual must be added to a test.
+func TestTheTestsKnowEveryStepOfTheManual(t *testing.T) {
+	want := map[string]int{
+		"Install": 2, "Connect": 1, "Query": 1, "Change the pool": 3, "Restart": 1, "Rotate the certificates": 1, "Upgrade": 1,
+		"Uninstall": 2, "Serve your own model": 1,
+	}
+	if !maps.EqualFunc(steps(), want, func(blocks []string, count int) bool { return len(blocks) == count }) {
+		t.Errorf("the manual has %q", steps())
+	}
+}
+
+func TestTheManualFromInstallToUninstall(t *testing.T) {
+	u := newUser(t, "simulated")
+	u.follow("Install", 0)
+	u.follow("Install", 1)
+	u.follow("Connect", 0)
+	scores := u.follow("Query", 0)
+	if !regexp.MustCompile(`^\[( *-?[0-9.e+-]+){3} *\]$`).MatchString(scores) {
+		t.Errorf("tritonclient printed %s", scores)
+	}
+	u.expectSpreadOverZones()
+
+	u.follow("Change the pool", 0)
+	raised := u.awaitStatus("the pool to grow", func(s status) bool { return s.Rated >= 1500 })
+	u.follow("Change the pool", 1)
+	const cut = 0.7
+	if raised.Billed <= cut {
+		t.Fatalf("a budget of $%v is no cut from %+v", cut, raised)
+	}
+	u.awaitStatus("the cut to be billed", func(s status) bool { return s.Budget == cut && s.Billed <= cut })
+	u.follow("Change the pool", 2)
+	settled := u.awaitStatus("the pool to shrink", func(s status) bool { return s.Rated >= 300 && s.Billed <= cut/2 })
+
+	caller, pods := u.newCaller(true), u.pods()
+	caller.keepsAnswering("the restart", settled.Rated, func() {
+		u.follow("Restart", 0)
+		u.awaitReplaced(pods)
+	})
+	caller.keepsAnswering("the rotation", settled.Rated, func() { u.rotate(caller) })
+
+	tokens, certificate, pods := u.secret("larkspur-tokens"), u.secret("larkspur-dispatcher-tls"), u.pods()
+	u.follow("Upgrade", 0)
+	u.awaitReplaced(pods)
+	if !maps.EqualFunc(tokens, u.secret("larkspur-tokens"), bytes.Equal) || !maps.EqualFunc(certificate, u.secret("larkspur-dispatcher-tls"), bytes.Equal) {
+		t.Error("the upgrade changed the credentials")
+	}
+	u.reconnect()
+	upgraded := u.awaitStatus("the pool to serve", func(s status) bool { return s.Rated >= 300 })
+	if upgraded.Budget != cut || upgraded.Demand != 300 || len(upgraded.Dispatchers) != 3 {
+		t.Errorf("after the upgrade, the status is %+v", upgraded)
+	}
+	if again := u.follow("Query", 0); again != scores {
+		t.Errorf("the scores were %s, and after the upgrade are %s", scores, again)
+	}
+
+	u.follow("Uninstall", 0)
+	if left := u.pods(); len(left) > 0 {
+		t.Errorf("%d pods are left, such as %s", len(left), left[0].Name)
+	}
+	u.follow("Uninstall", 1)
+	if left := u.run("kubectl get all,secret,pvc,pdb,configmap --output name"); left != "" {
+		t.Errorf("these are left:\n%s", left)
+	}
+}
+
+// expectSpreadOverZones also checks that the Service tells kube-proxy to keep callers in their zone.
+func (u *user) expectSpreadOverZones() {
+	zones := map[string][]string{}
+	for _, pod := range u.pods() {
+		zones[pod.Labels[componentLabel]] = append(zones[pod.Labels[componentLabel]], pod.Labels[core.LabelTopologyZone])
+	}
+	for _, role := range []string{"controller", "registrar", "dispatcher"} {
+		if !slices.Equal(slices.Sorted(slices.Values(zones[role])), standin.Zones) {
+			u.Errorf("the %ss are in %v", role, zones[role])
+		}
+	}
+	hinted := 0
+	for _, slice := range must(standin.List[discovery.EndpointSlice](cluster.API, standin.EndpointSlices, u.namespace)) {
+		for _, e := range slice.Endpoints {
+			if slice.Labels[discovery.LabelServiceName] == "larkspur" && e.Hints != nil && e.Hints.ForZones[0].Name == *e.Zone {
+				hinted++
+			}
+		}
+	}
+	if hinted != len(standin.Zones) {
+		u.Errorf("%d of the Service's endpoints are hinted for their own zone", hinted)
+	}
+}
+
+// rotate follows the manual, and waits until every pod has loaded its new certificate, with no restart.
+func (u *user) rotate(c *caller) {
+	before, pods := u.secret("larkspur-dispatcher-tls")["tls.crt"], u.pods()
+	u.follow("Rotate the certificates", 0)
+	after := u.secret("larkspur-dispatcher-tls")["tls.crt"]
+	if bytes.Equal(before, after) {
+		u.Fatal("no new certificate was issued")
+	}
+	want, _ := pem.Decode(after)
+	for _, pod := range pods {
+		u.await(pod.Name+" to load its certificate", func() error {
+			// A node reads its folder when it needs its certificate, as it does for a scrape.
+			if response, err := c.client.Get("http://" + pod.Status.PodIP + ":7900/metrics"); err == nil {
+				_ = response.Body.Close()
+			}
+			if log := cluster.Logs(u.namespace)[fmt.Sprintf("%s.%.4s.larkspur", pod.Name, pod.UID)]; !strings.Contains(log, "loaded new certificates") {
+				return errors.New("its log doesn't say so")
+			}
+			return nil
+		})
+		if pod.Labels[componentLabel] == "dispatcher" {
+			conn := must(tls.Dial("tcp", pod.Status.PodIP+":8000", c.trust))
+			if !bytes.Equal(conn.ConnectionState().PeerCertificates[0].Raw, want.Bytes) {
+				u.Errorf("%s still shows its old certificate", pod.Name)
+			}
+			_ = conn.Close()
+		}
+	}
+}
+
+func TestAModelOfYourOwn(t *testing.T) {
+	u := newUser(t, "own-model")
+	u.follow("Serve your own model", 0)
+	caller := u.newCaller(false)
+	for kind, scores := range caller.want {
+		if !slices.EqualFunc(productsOf(kind), scores, func(product, score float64) bool { return score == modelScore(product) }) {
+			t.Fatalf("the scores aren't the model's: %v", scores)
+		}
+	}
+	const qps = 100
+	workers := slices.DeleteFunc(u.pods(), func(pod core.Pod) bool { return pod.Labels[componentLabel] != "worker-ranker" })
+	caller.keepsAnswering("the workers' restart", qps, func() {
+		u.run("kubectl rollout restart deployment && kubectl rollout status deployment")
+		u.awaitReplaced(workers)
+	})
+	const evict = `evict() {
+		kubectl create --raw "/api/v1/namespaces/own-model/pods/$1/eviction" -f - <<<'{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "'"$1"'"}}'
+	}
+	evict larkspur-registrar-0
+	evict larkspur-registrar-1 || true`
+	caller.keepsAnswering("two evictions", qps, func() {
+		if out := u.run(evict); strings.Count(out, "disruption budget") != 1 {
+			t.Errorf("of two registrars, exactly one must be kept from eviction:\n%s", out)
+		}
+		u.run("sleep 3; kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
+	})
+	if out := u.run("helm upgrade larkspur deploy/helm --reuse-values --set controller.replicas=5 || true"); !strings.Contains(out, "only a restore") {
+		t.Errorf("a change to the number of controllers gave:\n%s", out)
+	}
+}
+
+// An hour is made to pass by editing the time that the chart stored.
+func TestAnotherInstallResumesTheClusterAndNeverFoundsASecond(t *testing.T) {
+	u := newUser(t, "reinstalled")
+	const operate = `larkspur "$@" --credentials credentials --admin "$(kubectl get service larkspur-admin -o jsonpath='{.spec.clusterIP}'):7001"`
+	u.run("operate() { " + operate + "; }")
+	u.follow("Install", 0)
+	u.follow("Install", 1)
+	u.run("operate budget 1.25")
+	u.run(`kubectl patch secret larkspur-tokens --patch '{"stringData": {"new-cluster-until": "2001-01-01T00:00:00Z"}}'`)
+
+	u.follow("Uninstall", 0)
+	u.follow("Install", 0)
+	if out := u.run("operate status --json"); !strings.Contains(out, `"budget_usd_per_hour":1.25`) {
+		t.Errorf("after another install, the status is %s", out)
+	}
+
+	u.follow("Uninstall", 0)
+	earlier := cluster.Logs(u.namespace)
+	u.run(`kubectl delete pvc --all && helm install larkspur deploy/helm --set image="$IMAGE"`)
+	u.await("every controller to say that it founds nothing", func() error {
+		waiting := 0
+		for name, log := range cluster.Logs(u.namespace) {
+			if _, old := earlier[name]; !old && strings.Contains(log, `"not ready"`) && strings.Contains(log, "every controller's disk is empty") {
+				waiting++
+			}
+		}
+		if waiting != 3 {
+			return fmt.Errorf("%d say so", waiting)
+		}
+		return nil
+	})
+	u.run(`helm upgrade larkspur deploy/helm --reuse-values --set newClusterUntil="$(date -u -d '10 minutes' +%FT%TZ)" --wait`)
+	if out := u.run("operate status --json"); !strings.Contains(out, `"budget_usd_per_hour":2`) {
+		t.Errorf("once it may found a cluster, the status is %s", out)
+	}
+}
