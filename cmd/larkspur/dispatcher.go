@@ -67,6 +67,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 		flushTraces = flush
 		g, err := gateway.Listen(gateway.Options{
 			HTTP: c.HTTP, GRPC: c.GRPC, Credentials: loop.Credentials(), Version: version(), NotReadyFor: c.NotReadyFor,
+			TakeProbe: c.probes.Take,
 		})
 		if err != nil {
 			return running{}, err
