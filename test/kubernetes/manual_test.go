@@ -80,7 +80,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 		t.Errorf("%d pods are left, such as %s", len(left), left[0].Name)
 	}
 	u.follow("Uninstall", 1)
-	if left := u.run("kubectl get all,secret,pvc,pdb,configmap --output name"); left != "" {
+	if left := u.run("kubectl get all,secret,pvc,pdb,configmap --output name"); left != "configmap/kube-root-ca.crt" {
 		t.Errorf("these are left:\n%s", left)
 	}
 }

@@ -23,6 +23,7 @@ func serveModel() {
 	say := func(text string) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, text) }
 	}
+	http.Handle("GET /v2", say(`{"name": "test", "version": "1", "extensions": []}`))
 	http.Handle("GET /v2/models/ranker/ready", say(""))
 	http.Handle("GET /v2/models/ranker", say(`{"name": "ranker", "versions": ["7"], "platform": "test",
 		"inputs": [{"name": "products", "datatype": "UINT64", "shape": [-1]}], "outputs": [{"name": "scores", "datatype": "FP32", "shape": [-1]}]}`))

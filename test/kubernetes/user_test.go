@@ -66,7 +66,7 @@ func (u *user) showLogs() {
 	logs := cluster.Logs(u.namespace)
 	for _, name := range slices.Sorted(maps.Keys(logs)) {
 		lines := strings.Split(logs[name], "\n")
-		u.Logf("== %s\n%s", name, strings.Join(lines[max(0, len(lines)-25):], "\n"))
+		u.Logf("== %s\n%s", name, strings.Join(lines[max(0, len(lines)-12):], "\n"))
 	}
 }
 

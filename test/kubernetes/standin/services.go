@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 	core "k8s.io/api/core/v1"
@@ -107,7 +108,16 @@ func splice(caller io.ReadWriter, addr string) {
 	_, _ = io.Copy(caller, far)
 }
 
+// nameLife is how long a pod keeps getting the same answer for a name, even that there is none. It is CoreDNS's usual setting.
+const nameLife = 30 * time.Second
+
 func (s *services) serveNames(socket net.PacketConn) {
+	type lookup struct{ pod, name string }
+	type result struct {
+		addresses []netip.Addr
+		at        time.Time
+	}
+	cache := map[lookup]result{}
 	for packet := make([]byte, 1500); ; {
 		n, from, err := socket.ReadFrom(packet)
 		check(err)
@@ -115,7 +125,11 @@ func (s *services) serveNames(socket net.PacketConn) {
 		check(query.Unpack(packet[:n]))
 		question := query.Questions[0]
 		answer := dnsmessage.Message{Header: dnsmessage.Header{ID: query.ID, Response: true, Authoritative: true}, Questions: query.Questions}
-		addresses := s.routes.Load().names[question.Name.String()]
+		key := lookup{from.(*net.UDPAddr).IP.String(), question.Name.String()}
+		if time.Since(cache[key].at) > nameLife {
+			cache[key] = result{s.routes.Load().names[key.name], time.Now()}
+		}
+		addresses := cache[key].addresses
 		if len(addresses) == 0 {
 			answer.RCode = dnsmessage.RCodeNameError
 		}
