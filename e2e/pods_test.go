@@ -96,3 +96,22 @@ func TestAWildcardIsNeverAdvertised(t *testing.T) {
 		t.Errorf("--advertise=0.0.0.0 gave %s", &refused.stderr)
 	}
 }
+
+func TestANodeTakesItsNameFromItsCertificate(t *testing.T) {
+	u := newUser(t)
+	u.start("certs", u.path("certs")).succeed()
+	own := u.path("certs/nodes/dispatcher/east-1")
+	if out := u.start("certs", u.path("certs"), "--node=dispatcher/east-1").succeed(); !strings.Contains(out, own) {
+		t.Errorf("certs said %s", out)
+	}
+	args := []string{"dispatcher", "--controllers", freeAddr(t), "--listen", freeAddr(t), "--credentials", own}
+	if c := u.start(append(args, "--name=west-1")...); c.exit() == 0 || !strings.Contains(c.stderr.String(), `only for the node "east-1"`) {
+		t.Errorf("under another name, it said %s", &c.stderr)
+	}
+	u.startPod(args...).awaitText("node=east-1")
+	for _, bad := range []string{"dispatcher/../x", "dispatcher/..", "dispatcher", "operator/x"} {
+		if u.start("certs", u.path("certs"), "--node", bad).exit() == 0 {
+			t.Errorf("--node %s was taken", bad)
+		}
+	}
+}

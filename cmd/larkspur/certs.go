@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/node"
 )
 
 func init() {
@@ -15,11 +17,15 @@ func init() {
 type certsCommand struct {
 	Dir   string   `arg:"" optional:"" env:"LARKSPUR_CREDENTIALS" help:"The folder to make. Default: ~/.config/larkspur/credentials."`
 	Host  []string `placeholder:"NAME" help:"A name or IP address under which stock TLS clients, such as curl, reach dispatchers or controllers."`
-	Renew bool     `help:"Replace the role certificates, and keep the authority and the tokens."`
+	Node  []string `xor:"renew" placeholder:"ROLE/NAME" help:"In a folder that exists, make credentials that are good for this one node only."`
+	Renew bool     `xor:"renew" help:"Replace the certificates, and keep the authority and the tokens."`
 }
 
 func (c *certsCommand) Run() error {
 	dir, generate := cmp.Or(c.Dir, auth.DefaultDir()), auth.Generate
+	if len(c.Node) > 0 {
+		return c.issueNodes(dir)
+	}
 	if c.Renew {
 		generate = auth.Renew
 	}
@@ -32,7 +38,19 @@ func (c *certsCommand) Run() error {
   a node       ca.crt, ROLE.crt, ROLE.key and *.sha256 (a host also needs the worker's)
   a client     ca.crt and client.token
   an operator  ca.crt and operator.*
-Keep ca.key to yourself: only --renew needs it.
+Keep ca.key to yourself: only --renew and --node need it.
 `, dir)
+	return nil
+}
+
+func (c *certsCommand) issueNodes(dir string) error {
+	for _, n := range c.Node {
+		role, name, _ := strings.Cut(n, "/")
+		own, err := auth.IssueNode(dir, node.Peer{Role: node.Role(role), Name: name}, c.Host...)
+		if err != nil {
+			return fmt.Errorf("--node %s: %w", n, err)
+		}
+		fmt.Printf("Wrote %s. Give that folder to the %s %s.\n", own, role, name)
+	}
 	return nil
 }

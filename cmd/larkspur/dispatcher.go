@@ -44,7 +44,7 @@ type dispatcherCmd struct {
 }
 
 func (c *dispatcherCmd) Run(ctx context.Context) error {
-	c.Name = cmp.Or(c.Name, nameAt(c.Listen))
+	c.usualName = nameAt(c.Listen)
 	if err := catalog.CheckZone(c.Zone); c.Zone != "" && err != nil {
 		return fmt.Errorf("--zone: %w", err)
 	}

@@ -41,7 +41,7 @@ func (f *credentialsFlag) load(role node.Role) (*auth.Credentials, error) {
 type nodeFlags struct {
 	credentialsFlag
 	healthFlag
-	Name         string        `help:"This node's name, unique in its role. Default: the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
+	Name         string        `help:"This node's name, unique in its role. Default: the one in its certificate, or else the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
 	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
 	Datagrams    bool          `env:"LARKSPUR_DATAGRAMS" help:"Send batches and results by UDP, between dispatchers and workers that both say so."`
 	LogLevel     slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
@@ -50,8 +50,9 @@ type nodeFlags struct {
 	ControlPipe  bool          `hidden:"" help:"Obey JSON lines on standard input, and exit when it closes."`
 	WriteCounter string        `hidden:"" placeholder:"FILE" help:"Count socket writes in this file, which a bench's agent reads."`
 
-	writes *atomic.Uint64   // in WriteCounter
-	faults *inject.Injector // nil without ControlPipe
+	usualName string           // a role's own default for Name
+	writes    *atomic.Uint64   // in WriteCounter
+	faults    *inject.Injector // nil without ControlPipe
 }
 
 // running is what a started role gives to nodeFlags.run. Every field is optional.
@@ -73,10 +74,12 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	if err != nil {
 		return err
 	}
-	if f.Name == "" {
-		hostname, _ := os.Hostname() // the process ID alone will do
-		f.Name = fmt.Sprintf("%s-%d", hostname, os.Getpid())
+	f.Name, err = creds.NodeName(f.Name)
+	if err != nil {
+		return fmt.Errorf("--name: %w", err)
 	}
+	hostname, _ := os.Hostname() // the process ID alone will do
+	f.Name = cmp.Or(f.Name, f.usualName, fmt.Sprintf("%s-%d", hostname, os.Getpid()))
 	if f.WriteCounter != "" {
 		f.writes, err = host.OpenWriteCounter(f.WriteCounter)
 		if err != nil {

@@ -1,7 +1,7 @@
 // Package auth makes and checks a cluster's credentials: one authority, a certificate for each role, and two tokens.
 //
-// A certificate proves a role, not a host, so machines can come and go without new ones. Servers hold only the
-// tokens' hashes, so no role's files let it pose as another. Each handshake uses the newest certificates that the folder has
+// A certificate proves a role, not a host, so machines can come and go without new ones. It may name one node too.
+// Servers hold only the tokens' hashes, so no role's files let it pose as another. Each handshake uses the newest certificates that the folder has
 // held and that were valid together.
 package auth
 

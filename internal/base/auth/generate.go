@@ -66,27 +66,43 @@ func Generate(dir string, hosts ...string) (err error) {
 	return Renew(dir, hosts...)
 }
 
-// Renew replaces the role certificates in dir. The authority and tokens stay, so old and new nodes work together.
+// Renew replaces the certificates of the roles and the named nodes in dir. The authority and tokens stay, so old and new
+// nodes work together.
 func Renew(dir string, hosts ...string) error {
-	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	authority, err := readAuthority(dir)
 	if err != nil {
-		return fmt.Errorf("reading the authority: %w", err)
+		return err
 	}
 	for _, role := range certRoles {
-		template := &x509.Certificate{
-			Subject:  pkix.Name{CommonName: commonNamePrefix + string(role), OrganizationalUnit: []string{string(role)}},
-			NotAfter: time.Now().Add(roleLife), KeyUsage: x509.KeyUsageDigitalSignature,
-			ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-		}
-		// A stock client checks only the host name, so a worker whose certificate had one could pose as a dispatcher.
-		if role == node.Dispatcher || role == node.Controller {
-			addHosts(template, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...))
-		}
-		if err := issue(dir, certFile(role), keyFile(role), template, &authority); err != nil {
+		if err := issue(dir, certFile(role), keyFile(role), roleTemplate(role, hosts), authority); err != nil {
 			return err
 		}
 	}
+	if err := renewNodes(dir, hosts); err != nil {
+		return err
+	}
 	return durable.Sync(dir)
+}
+
+func readAuthority(dir string) (*tls.Certificate, error) {
+	authority, err := tls.LoadX509KeyPair(filepath.Join(dir, CAFile), filepath.Join(dir, caKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("reading the authority: %w", err)
+	}
+	return &authority, nil
+}
+
+func roleTemplate(role node.Role, hosts []string) *x509.Certificate {
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: commonNamePrefix + string(role), OrganizationalUnit: []string{string(role)}},
+		NotAfter: time.Now().Add(roleLife), KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	// A stock client checks only the host name, so a worker whose certificate had one could pose as a dispatcher.
+	if role == node.Dispatcher || role == node.Controller {
+		addHosts(template, append([]string{"localhost", "127.0.0.1", "::1"}, hosts...))
+	}
+	return template
 }
 
 func addHosts(template *x509.Certificate, hosts []string) {

@@ -196,6 +196,9 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	if theirs.Role != want {
 		return node.Peer{}, fmt.Errorf("the peer is a %s, not a %s", theirs.Role, want)
 	}
+	if err := h.checkName(theirs.Name); err != nil {
+		return node.Peer{}, err
+	}
 	ours := hello{Peer: h.Self, Datagrams: h.Datagrams}
 	if h.tls != nil && ours.Role == node.Client {
 		ours.Token = h.Credentials.Token()
@@ -258,7 +261,15 @@ func (h *handshake) judge(theirs *hello) (err error) {
 	case h.tls == nil || auth.RoleOf(h.tls.ConnectionState().PeerCertificates) != theirs.Role:
 		return fmt.Errorf("the role %q needs its certificate", theirs.Role)
 	}
-	return nil
+	return h.checkName(theirs.Name)
+}
+
+// checkName refuses a peer whose certificate names another node.
+func (h *handshake) checkName(name string) error {
+	if h.tls == nil {
+		return nil
+	}
+	return auth.CheckName(h.tls.ConnectionState().PeerCertificates, name)
 }
 
 func (h *handshake) claim(ctx context.Context, theirs *hello) error {
