@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -27,6 +28,8 @@ const (
 
 // kinds is how many different queries a caller has.
 const kinds = 20
+
+var queryID = regexp.MustCompile(`[A-Z2-7]{26}`)
 
 type tensor struct {
 	Name     string    `json:"name"`
@@ -88,7 +91,7 @@ func (c *caller) ask(kind int) ([]float64, error) {
 	text, err := io.ReadAll(response.Body)
 	var answer struct{ Outputs []tensor }
 	if err != nil || json.Unmarshal(text, &answer) != nil || len(answer.Outputs) != 1 || len(answer.Outputs[0].Data) != productsPerQuery {
-		return nil, fmt.Errorf("%s: %.100s (%v)", response.Status, text, err)
+		return nil, fmt.Errorf("%s: %.200s (%v)", response.Status, text, err)
 	}
 	return answer.Outputs[0].Data, nil
 }
@@ -109,7 +112,7 @@ func (c *caller) keepsAnswering(what string, qps float64, do func()) {
 		defer mu.Unlock()
 		if err != nil {
 			missed++
-			causes[fmt.Sprintf("at %s: %v", time.Now().Format(time.TimeOnly), err)]++
+			causes[time.Now().Format(time.TimeOnly)+" "+queryID.ReplaceAllString(err.Error(), "ID")]++
 		} else if !slices.Equal(scores, c.want[kind]) {
 			c.Errorf("during %s, a query got the wrong scores", what)
 		}

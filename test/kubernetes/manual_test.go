@@ -59,6 +59,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 		u.awaitReplaced(pods)
 	})
 	caller.keepsAnswering("the rotation", settled.Rated, func() { u.rotate(caller) })
+	caller.expectDashboardMetrics()
 
 	tokens, certificate, pods := u.secret("larkspur-tokens"), u.secret("larkspur-dispatcher-tls"), u.pods()
 	u.follow("Upgrade", 0)

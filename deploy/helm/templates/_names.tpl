@@ -20,17 +20,17 @@ labels:
   {{- include "larkspur.selector" . | nindent 2 }}
 {{- end }}
 
-{{/* The full name of a role's headless Service. It takes (list $ ROLE). */}}
+{{/* The full name of the Service NAME-SUFFIX. It takes (list $ SUFFIX). */}}
 {{- define "larkspur.domain" -}}
 {{- $root := first . -}}
 {{ include "larkspur.name" $root }}-{{ last . }}.{{ $root.Release.Namespace }}.svc.{{ $root.Values.clusterDomain }}
 {{- end }}
 
-{{/* The addresses of a StatefulSet's pods, in order, with commas between. It takes (list $ ROLE COUNT PORT). */}}
+{{/* The addresses of larkspur.podServices, in order, with commas between. It takes (list $ ROLE COUNT PORT). */}}
 {{- define "larkspur.addresses" -}}
 {{- $root := index . 0 }}{{ $role := index . 1 }}{{ $port := index . 3 }}
 {{- range $i := until (int (index . 2)) -}}
-{{ if $i }},{{ end }}{{ include "larkspur.name" $root }}-{{ $role }}-{{ $i }}.{{ include "larkspur.domain" (list $root $role) }}:{{ $port }}
+{{ if $i }},{{ end }}{{ include "larkspur.domain" (list $root (print $role "-" $i)) }}:{{ $port }}
 {{- end }}
 {{- end }}
 

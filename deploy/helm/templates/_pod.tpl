@@ -135,24 +135,31 @@ template:
       {{- end }}
 {{- end }}
 
-{{/* The start of a role's StatefulSet, and the headless Service that names its pods. It takes (list $ ROLE REPLICAS PORTS). */}}
-{{- define "larkspur.statefulSet" -}}
-{{- $who := slice . 0 2 -}}
+{{/*
+A Service for each pod of a StatefulSet, which gives the pod an address that outlasts it. It takes (list $ ROLE COUNT PORT).
+A pod's own name won't do: resolvers keep its old address for 30 s, and the next registrar would be stopped within that time.
+*/}}
+{{- define "larkspur.podServices" -}}
+{{- $root := index . 0 }}{{ $role := index . 1 }}{{ $port := index . 3 }}
+{{- range $i := until (int (index . 2)) }}
+---
 apiVersion: v1
 kind: Service
 metadata:
-  {{- include "larkspur.metadata" $who | nindent 2 }}
+  {{- include "larkspur.metadata" (list $root (print $role "-" $i)) | nindent 2 }}
 spec:
-  clusterIP: None
   # No role turns ready until its peers have reached it.
   publishNotReadyAddresses: true
   selector:
-    {{- include "larkspur.selector" $who | nindent 4 }}
+    statefulset.kubernetes.io/pod-name: {{ include "larkspur.name" $root }}-{{ $role }}-{{ $i }}
   ports:
-    {{- range $port, $number := index . 3 }}
-    - {name: {{ $port }}, port: {{ $number }}}
-    {{- end }}
----
+    - {name: nodes, port: {{ $port }}}
+{{- end }}
+{{- end }}
+
+{{/* The start of a role's StatefulSet. It takes (list $ ROLE REPLICAS). */}}
+{{- define "larkspur.statefulSet" -}}
+{{- $who := slice . 0 2 -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:

@@ -26,9 +26,10 @@
 {{- end }}
 
 {{- $ports := dict "nodes" 7000 "admin" 7001 }}
-{{ include "larkspur.statefulSet" (list $ "controller" $replicas $ports) }}
+{{ include "larkspur.statefulSet" (list $ "controller" $replicas) }}
   {{- include "larkspur.pods" (dict "root" $ "role" "controller" "values" $values "args" $args "ports" $ports "grace" 30 "settings" true "disk" true) | nindent 2 }}
   {{- include "larkspur.claims" .Values.controller.storage | nindent 2 }}
+{{- include "larkspur.podServices" (list $ "controller" $replicas 7000) }}
 ---
 {{ include "larkspur.disruptionBudget" (list $ "controller") }}
 ---

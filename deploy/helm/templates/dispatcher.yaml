@@ -3,14 +3,38 @@
   (print "--controllers=" (include "larkspur.addresses" (list $ "controller" .Values.controller.replicas 7000)))
   "--listen=:7100" "--http=:8000" "--grpc=:8001" "--advertise=$(POD_IP)" "--zone=$(POD_ZONE)" }}
 {{- $ports := dict "nodes" 7100 "rest" 8000 "grpc" 8001 }}
-{{ include "larkspur.statefulSet" (list $ "dispatcher" .Values.dispatcher.replicas $ports) }}
+{{ include "larkspur.statefulSet" (list $ "dispatcher" .Values.dispatcher.replicas) }}
   # Its machines return to it within this time.
   minReadySeconds: 3
   {{- include "larkspur.pods" (dict "root" $ "role" "dispatcher" "values" .Values.dispatcher "args" $args "ports" $ports "grace" 180) | nindent 2 }}
 ---
 {{ include "larkspur.disruptionBudget" (list $ "dispatcher") }}
 ---
-# For callers: the dispatchers that are ready.
+# For workers, the Go client and the proxy: any one dispatcher, which names the rest. None is ready until it has a worker.
+apiVersion: v1
+kind: Service
+metadata:
+  {{- include "larkspur.metadata" (list $ "join") | nindent 2 }}
+spec:
+  publishNotReadyAddresses: true
+  selector:
+    {{- include "larkspur.selector" (list $ "dispatcher") | nindent 4 }}
+  ports:
+    - {name: nodes, port: 7100}
+---
+# For gRPC clients that balance by themselves: a name with the address of each dispatcher that is ready.
+apiVersion: v1
+kind: Service
+metadata:
+  {{- include "larkspur.metadata" (list $ "dispatcher") | nindent 2 }}
+spec:
+  clusterIP: None
+  selector:
+    {{- include "larkspur.selector" (list $ "dispatcher") | nindent 4 }}
+  ports:
+    - {name: grpc, port: 8001}
+---
+# For other callers: any one dispatcher that is ready.
 apiVersion: v1
 kind: Service
 metadata:

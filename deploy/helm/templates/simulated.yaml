@@ -1,9 +1,10 @@
 {{- if not .Values.workers }}
 {{- $args := list "--listen=:7400" "--dir=/var/lib/larkspur/cloud" "--settings=/etc/larkspur/settings/settings.yaml" }}
 {{- $ports := dict "nodes" 7400 }}
-{{ include "larkspur.statefulSet" (list $ "cloud" 1 $ports) }}
+{{ include "larkspur.statefulSet" (list $ "cloud" 1) }}
   {{- include "larkspur.pods" (dict "root" $ "role" "cloud" "values" .Values.cloud "args" $args "ports" $ports "grace" 30 "settings" true "catalog" true "disk" true) | nindent 2 }}
   {{- include "larkspur.claims" .Values.cloud.storage | nindent 2 }}
+{{- include "larkspur.podServices" (list $ "cloud" 1 7400) }}
 ---
 apiVersion: apps/v1
 kind: Deployment

@@ -1,7 +1,7 @@
 {{- range $pool, $values := .Values.workers }}
 {{- $component := print "worker-" $pool }}
 {{- $args := list
-  (print "--dispatchers=" (include "larkspur.domain" (list $ "dispatcher")) ":7100")
+  (print "--dispatchers=" (include "larkspur.domain" (list $ "join")) ":7100")
   "--catalog=/etc/larkspur/settings/catalog.yaml" (print "--model=" $values.model) }}
 {{- with $values.type }}{{ $args = append $args (print "--type=" .) }}{{ end }}
 ---

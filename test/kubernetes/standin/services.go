@@ -43,6 +43,9 @@ func (s *services) sync() error {
 	}
 	r := &routes{names: map[string][]netip.Addr{}, backends: map[string][]string{}}
 	for _, service := range all {
+		if address, err := netip.ParseAddr(service.Spec.ClusterIP); err == nil {
+			r.names[nameOf(&service)] = []netip.Addr{address}
+		}
 		for _, slice := range slices {
 			if slice.Namespace == service.Namespace && slice.Labels[discovery.LabelServiceName] == service.Name {
 				r.add(&service, &slice)
@@ -59,20 +62,22 @@ func (s *services) sync() error {
 	return nil
 }
 
+func nameOf(service *core.Service) string {
+	return fmt.Sprintf("%s.%s.svc.cluster.local.", service.Name, service.Namespace)
+}
+
 // add takes a Service's ports to be its pods' too.
 func (r *routes) add(service *core.Service, slice *discovery.EndpointSlice) {
-	name := fmt.Sprintf("%s.%s.svc.cluster.local.", service.Name, service.Namespace)
 	for _, endpoint := range slice.Endpoints {
 		address := netip.MustParseAddr(endpoint.Addresses[0])
 		switch {
 		case !*endpoint.Conditions.Ready:
 		case service.Spec.ClusterIP == core.ClusterIPNone:
-			r.names[name] = append(r.names[name], address)
+			r.names[nameOf(service)] = append(r.names[nameOf(service)], address)
 			if endpoint.Hostname != nil {
-				r.names[*endpoint.Hostname+"."+name] = []netip.Addr{address}
+				r.names[*endpoint.Hostname+"."+nameOf(service)] = []netip.Addr{address}
 			}
 		default:
-			r.names[name] = []netip.Addr{netip.MustParseAddr(service.Spec.ClusterIP)}
 			for _, port := range slice.Ports {
 				front := fmt.Sprintf("%s:%d", service.Spec.ClusterIP, *port.Port)
 				r.backends[front] = append(r.backends[front], fmt.Sprintf("%s:%d", address, *port.Port))

@@ -1,0 +1,120 @@
+package kubernetes
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+
+	"sigs.k8s.io/yaml"
+)
+
+// render returns the chart's objects, as `helm template` gives them, by KIND/NAME.
+func render(values ...string) (map[string]map[string]any, string) {
+	args := []string{"template", "larkspur", filepath.Join(release, "deploy/helm"), "--set", "image=" + image}
+	for _, value := range values {
+		args = append(args, "--set", value)
+	}
+	var refusal bytes.Buffer
+	helm := exec.Command("helm", args...)
+	helm.Stderr = &refusal
+	out, err := helm.Output()
+	if err != nil {
+		return nil, refusal.String()
+	}
+	objects := map[string]map[string]any{}
+	for _, document := range strings.Split(string(out), "\n---\n") {
+		var object map[string]any
+		check(yaml.UnmarshalStrict([]byte(document), &object))
+		if object != nil {
+			objects[object["kind"].(string)+"/"+object["metadata"].(map[string]any)["name"].(string)] = object
+		}
+	}
+	return objects, ""
+}
+
+func TestAMistakeInTheValuesIsNamed(t *testing.T) {
+	for value, want := range map[string]string{
+		"image=":                                "set image",
+		"controller.replicas=2":                 "replicas",
+		"dispatchers.replicas=2":                "dispatchers",
+		"settings.budget_usd_per_hour=-1":       "budget_usd_per_hour",
+		"workers.ranker.replicas=2":             "model",
+		"newClusterUntil=tomorrow":              "newClusterUntil",
+		"credentials.certificates=cert-manager": "issuerRef",
+	} {
+		if _, refusal := render(value); !strings.Contains(refusal, want) {
+			t.Errorf("%s gave %q", value, refusal)
+		}
+	}
+}
+
+func TestWithCredentialsFromElsewhereEveryRenderingIsTheSameAndFoundsNothing(t *testing.T) {
+	values := []string{"credentials.tokens=existing", "credentials.certificates=cert-manager", "credentials.issuerRef.name=ours"}
+	first, refusal := render(values...)
+	second, _ := render(values...)
+	if refusal != "" || !reflect.DeepEqual(first, second) {
+		t.Fatal("two renderings differ. ", refusal)
+	}
+	if bytes.Contains(must(json.Marshal(first)), []byte("--new-cluster")) {
+		t.Error("the controllers may found a cluster")
+	}
+	for _, role := range []string{"controller", "dispatcher", "registrar", "worker", "cloud", "host", "operator"} {
+		spec := first["Certificate/larkspur-"+role]["spec"].(map[string]any)
+		if hasNames := spec["dnsNames"] != nil; hasNames != (role == "controller" || role == "dispatcher") || spec["secretName"] != "larkspur-"+role+"-tls" {
+			t.Errorf("the %s's certificate is %v", role, spec)
+		}
+	}
+}
+
+func TestTheRulesAreTheAlerts(t *testing.T) {
+	objects, refusal := render("monitoring.rules=true", "monitoring.dashboard=true", "monitoring.podMonitors=true", "monitoring.labels.release=ours")
+	if refusal != "" {
+		t.Fatal(refusal)
+	}
+	var alerts any
+	check(yaml.Unmarshal(must(os.ReadFile(filepath.Join(release, "deploy/alerts.yml"))), &alerts))
+	if !reflect.DeepEqual(objects["PrometheusRule/larkspur-alerts"]["spec"], alerts) {
+		t.Error("the rules differ from deploy/alerts.yml")
+	}
+	dashboard := objects["ConfigMap/larkspur-dashboard"]["data"].(map[string]any)["larkspur.json"].(string)
+	if !json.Valid([]byte(dashboard)) {
+		t.Error("the dashboard isn't JSON")
+	}
+}
+
+var metricName = regexp.MustCompile(`larkspur_\w+`)
+
+// expectDashboardMetrics checks that the running controllers export every metric that the dashboard draws.
+func (c *caller) expectDashboardMetrics() {
+	var exported []byte
+	for _, pod := range c.pods() {
+		if pod.Labels[componentLabel] == "controller" {
+			exported = append(exported, c.scrape(pod.Status.PodIP)...)
+		}
+	}
+	for _, name := range metricName.FindAllString(string(must(os.ReadFile(filepath.Join(release, "deploy/helm/files/dashboard.json")))), -1) {
+		if !bytes.Contains(exported, []byte("\n"+name)) {
+			c.Errorf("no controller exports %s", name)
+		}
+	}
+}
+
+// scrape reads a controller's metrics as the chart's PodMonitor says to.
+func (c *caller) scrape(ip string) []byte {
+	trust := c.trust.Clone()
+	trust.ServerName = "larkspur-admin"
+	request := must(http.NewRequest(http.MethodGet, "https://"+ip+":7001/metrics", nil))
+	request.Header.Set("Authorization", "Bearer "+c.token)
+	response, err := (&http.Transport{TLSClientConfig: trust}).RoundTrip(request)
+	check(err)
+	defer response.Body.Close()
+	return must(io.ReadAll(response.Body))
+}
