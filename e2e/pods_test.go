@@ -10,7 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
 	"larkspur/internal/base/health"
+	"larkspur/internal/serve/oip/inference"
 	"larkspur/lab/mockmodel"
 )
 
@@ -113,5 +120,27 @@ func TestANodeTakesItsNameFromItsCertificate(t *testing.T) {
 		if u.start("certs", u.path("certs"), "--node", bad).exit() == 0 {
 			t.Errorf("--node %s was taken", bad)
 		}
+	}
+}
+
+func TestAPortWithTLSAnswersOnlyProbesWithout(t *testing.T) {
+	u := newUser(t)
+	u.start("certs").succeed()
+	d := u.start("dispatcher", "--controllers", freeAddr(t), "--listen=127.0.0.1:0", "--http=0.0.0.0:0", "--grpc=0.0.0.0:0", "--advertise=127.0.0.1")
+	if !probe(d.addr("http"), health.LivePath) || probe(d.addr("http"), health.ReadyPath) || probe(d.addr("http"), "/v2") {
+		t.Error("by REST, it must be live, not ready, and silent on all else")
+	}
+	conn, err := grpc.NewClient(d.addr("grpc"), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	answer, err := grpc_health_v1.NewHealthClient(conn).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	if answer.GetStatus() != grpc_health_v1.HealthCheckResponse_NOT_SERVING {
+		t.Errorf("a gRPC probe got %v, %v", answer, err)
+	}
+	_, err = inference.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), &inference.ModelInferRequest{})
+	if status.Code(err) != codes.Unimplemented {
+		t.Errorf("a query on the probe's connection got %v", err)
 	}
 }

@@ -35,7 +35,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 	u := newUser(t, "simulated")
 	u.follow("Install", 0)
 	u.follow("Install", 1)
-	u.follow("Connect", 0)
+	u.connect()
 	scores := u.follow("Query", 0)
 	if !regexp.MustCompile(`^\[( *-?[0-9.e+-]+){3} *\]$`).MatchString(scores) {
 		t.Errorf("tritonclient printed %s", scores)
@@ -67,7 +67,7 @@ func TestTheManualFromInstallToUninstall(t *testing.T) {
 	if !maps.EqualFunc(tokens, u.secret("larkspur-tokens"), bytes.Equal) || !maps.EqualFunc(certificate, u.secret("larkspur-dispatcher-tls"), bytes.Equal) {
 		t.Error("the upgrade changed the credentials")
 	}
-	u.reconnect()
+	u.connect()
 	upgraded := u.awaitStatus("the pool to serve", func(s status) bool { return s.Rated >= 300 })
 	if upgraded.Budget != cut || upgraded.Demand != 300 || len(upgraded.Dispatchers) != 3 {
 		t.Errorf("after the upgrade, the status is %+v", upgraded)
@@ -97,17 +97,20 @@ func (u *user) expectSpreadOverZones() {
 			u.Errorf("the %ss are in %v", role, zones[role])
 		}
 	}
-	hinted := 0
-	for _, slice := range must(standin.List[discovery.EndpointSlice](cluster.API, standin.EndpointSlices, u.namespace)) {
-		for _, e := range slice.Endpoints {
-			if slice.Labels[discovery.LabelServiceName] == "larkspur" && e.Hints != nil && e.Hints.ForZones[0].Name == *e.Zone {
-				hinted++
+	u.await("the Service's endpoints to be hinted for their own zones", func() error {
+		hinted := 0
+		for _, slice := range must(standin.List[discovery.EndpointSlice](cluster.API, standin.EndpointSlices, u.namespace)) {
+			for _, e := range slice.Endpoints {
+				if slice.Labels[discovery.LabelServiceName] == "larkspur" && e.Hints != nil && e.Hints.ForZones[0].Name == *e.Zone {
+					hinted++
+				}
 			}
 		}
-	}
-	if hinted != len(standin.Zones) {
-		u.Errorf("%d of the Service's endpoints are hinted for their own zone", hinted)
-	}
+		if hinted != len(standin.Zones) {
+			return fmt.Errorf("%d are", hinted)
+		}
+		return nil
+	})
 }
 
 // rotate follows the manual, and waits until every pod has loaded its new certificate, with no restart.
@@ -160,11 +163,13 @@ func TestAModelOfYourOwn(t *testing.T) {
 	}
 	evict larkspur-registrar-0
 	evict larkspur-registrar-1 || true`
+	evicted := slices.DeleteFunc(u.pods(), func(pod core.Pod) bool { return pod.Name != "larkspur-registrar-0" })
 	caller.keepsAnswering("two evictions", qps, func() {
 		if out := u.run(evict); strings.Count(out, "disruption budget") != 1 {
 			t.Errorf("of two registrars, exactly one must be kept from eviction:\n%s", out)
 		}
-		u.run("sleep 3; kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
+		u.awaitReplaced(evicted)
+		u.run("kubectl wait --for=create pod/larkspur-registrar-0 && kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
 	})
 	if out := u.run("helm upgrade larkspur deploy/helm --reuse-values --set controller.replicas=5 || true"); !strings.Contains(out, "only a restore") {
 		t.Errorf("a change to the number of controllers gave:\n%s", out)

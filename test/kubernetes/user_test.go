@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -113,11 +114,18 @@ func (u *user) follow(heading string, block int) string {
 	return out
 }
 
-// reconnect starts the port forwards again, as the manual says to after a restart.
-func (u *user) reconnect() {
+// connect starts the port forwards, in place of any earlier ones.
+func (u *user) connect() {
 	u.Helper()
 	u.run(`for job in $(jobs -p); do kill "$job" 2>/dev/null || true; done; wait`)
 	u.follow("Connect", 0)
+	u.await("the forward to listen", func() error {
+		conn, err := net.Dial("tcp", "localhost:8001")
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
 }
 
 // await calls try until it returns no error.
