@@ -89,9 +89,12 @@ func (c *caller) ask(kind int) ([]float64, error) {
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, err
+	}
 	var answer struct{ Outputs []tensor }
-	if err != nil || json.Unmarshal(text, &answer) != nil || len(answer.Outputs) != 1 || len(answer.Outputs[0].Data) != productsPerQuery {
-		return nil, fmt.Errorf("%s: %.200s (%v)", response.Status, text, err)
+	if json.Unmarshal(text, &answer) != nil || len(answer.Outputs) != 1 || len(answer.Outputs[0].Data) != productsPerQuery {
+		return nil, fmt.Errorf("%s: %.200s", response.Status, text)
 	}
 	return answer.Outputs[0].Data, nil
 }

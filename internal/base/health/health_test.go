@@ -54,7 +54,10 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) get(path string) (int, string) {
-	response := must(http.Get("http://" + r.addr + path))
+	response, err := http.Get("http://" + r.addr + path)
+	if err != nil {
+		r.Fatal(err)
+	}
 	defer response.Body.Close()
 	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }

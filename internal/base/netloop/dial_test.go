@@ -90,7 +90,7 @@ func TestANodeSaysOnceWhyItCannotConnect(t *testing.T) {
 	worker := start(t, node.Worker, netloop.Options{Log: slog.New(slog.NewTextHandler(log, nil))})
 	fail := func() {
 		_, p := worker.dial(addr)
-		next(t, p.closed)
+		_ = next(t, p.closed)
 	}
 	fail()
 	if len(log) > 0 {
