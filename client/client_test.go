@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"math"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"go.uber.org/goleak"
 
 	"larkspur/client"
@@ -40,6 +42,10 @@ func checkScores(t *testing.T, q client.Query, r client.Result, err error) {
 		return
 	}
 	for i, p := range q.Products {
+		if width := len(q.Features) / len(q.Products); width > 0 {
+			row, _ := binary.Append(nil, binary.LittleEndian, q.Features[i*width:][:width])
+			p ^= xxhash.Sum64(row)
+		}
 		if want := twotower.Score(q.Shopper, p); r.Scores[i] != want {
 			t.Errorf("product %d scored %v, want %v", p, r.Scores[i], want)
 		}

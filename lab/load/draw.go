@@ -1,10 +1,8 @@
 package load
 
 import (
-	"encoding/binary"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -95,21 +93,4 @@ func (z *zipf) draw(r *rand.Rand) uint64 {
 			return uint64(k)
 		}
 	}
-}
-
-// scramble is SplitMix64's output function. It is one to one, so distinct inputs give distinct query IDs.
-func scramble(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
-
-// products returns a query's 32-bit product IDs. They follow from its ID, so none is kept while the query is open.
-func products(buffer []byte, id uint64, count int) []byte {
-	buffer = slices.Grow(buffer[:0], 4*count+4)[:4*count+4]
-	for b := buffer; len(b) >= 8; b = b[8:] {
-		id += 0x9e3779b97f4a7c15
-		binary.LittleEndian.PutUint64(b, scramble(id))
-	}
-	return buffer[:4*count]
 }

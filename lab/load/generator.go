@@ -14,6 +14,7 @@ import (
 	"larkspur/lab/misses"
 	"larkspur/lab/record"
 	"larkspur/lab/reference"
+	"larkspur/lab/sample"
 	"larkspur/lab/scenario"
 )
 
@@ -47,8 +48,8 @@ type Generator struct {
 	env       node.Env
 	realEvery uint64
 	reference *reference.Set
-	features  int      // for each product, without a reference. The simulated model ignores them.
-	targets   []uint64 // that ask for each model
+	shape     sample.Shape // of the latest query, without a reference
+	targets   []uint64     // that ask for each model
 	seats     []seat
 	routers   []sender
 	subsets   bool // there are more dispatchers than a small client uses
@@ -57,7 +58,9 @@ type Generator struct {
 
 	// Queries are numbered from 1 across runs. Salt keeps their IDs apart from those of other generators.
 	numbered, salt uint64
-	rows, scores   []byte
+	drawn          sample.Query
+	rows           wire.Rows
+	scores         []byte
 	query          route.Query
 	run            *playing          // nil between runs
 	misses         *misses.Counter   // of the latest run
@@ -75,7 +78,8 @@ func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *
 		salt: env.Rand().Uint64(), rand: rand.New(rand.NewPCG(o.Scenario.Seed, uint64(o.Share))), misses: misses.NewCounter(),
 		subsets: len(o.Dispatchers) > config.MinSubset,
 	}
-	g.reference, g.features = o.Reference, o.Scenario.Catalog.Features
+	g.reference = o.Reference
+	g.shape = sample.Shape{Features: o.Scenario.Catalog.Features, RequestBytes: o.Scenario.Catalog.Bytes.Request}
 	g.targets = targetsOf(o.Scenario)
 	g.timer = env.NewTimer(g.wake)
 	for _, s := range g.seats {
@@ -116,26 +120,24 @@ func (g *Generator) Stop() {
 	}
 }
 
-func (g *Generator) id(number uint64) uint64 { return scramble(g.salt + number) }
+func (g *Generator) id(number uint64) uint64 { return sample.Scramble(g.salt + number) }
 
 // fill returns a query's rows, which are valid until the next call.
 func (g *Generator) fill(q *open) wire.Rows {
-	if g.reference != nil {
+	switch {
+	case g.reference != nil:
 		return g.reference.Rows(q.row.ID, int(q.row.Size))
+	case q.hollow:
+		return wire.Rows{Shopper: q.shopper, Count: int(q.row.Size)}
 	}
-	rows := wire.Rows{Shopper: q.shopper, Count: int(q.row.Size)}
-	if !q.hollow {
-		g.rows = products(g.rows, q.row.ID, rows.Count)
-		rows.Format.IDBytes, rows.Data = 4, g.rows
-	}
-	if !q.hollow && g.features > 0 {
-		rows.Format.Features = uint16(g.features)
-		rows.Data = make([]byte, rows.Count*rows.Format.RowBytes())
-		for i := range rows.Count {
-			copy(rows.Data[i*rows.Format.RowBytes():], g.rows[4*i:][:4])
-		}
-	}
-	return rows
+	g.draw(q)
+	g.rows = g.drawn.Rows(g.rows, q.shopper)
+	return g.rows
+}
+
+func (g *Generator) draw(q *open) {
+	g.shape.Products = int(q.row.Size)
+	g.drawn.Draw(q.row.ID, g.shape)
 }
 
 func (o *Options) distance() func(key, salt uint64, share float64) float64 {

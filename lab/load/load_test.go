@@ -1,7 +1,6 @@
 package load
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -290,13 +289,6 @@ func TestWhatTheLibraryNeverEndsIsUnanswered(t *testing.T) {
 	r.gen = newGenerator(r.client, Options{Scenario: run.Scenario}, func(route.Options) sender { return &direct{} })
 	if tally, _ := r.play(t, run); tally.Totals.Unanswered != r.gen.numbered || tally.Totals.Resent == 0 {
 		t.Errorf("sent %d, and got %+v", r.gen.numbered, tally.Totals)
-	}
-}
-
-func TestProductsFollowFromTheID(t *testing.T) {
-	odd, even := products(nil, 1, 3), products(nil, 1, 4)
-	if len(odd) != 12 || !bytes.HasPrefix(even, odd) || bytes.Equal(odd, products(nil, 2, 3)) {
-		t.Errorf("got %x and %x", odd, even)
 	}
 }
 

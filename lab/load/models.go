@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/wire"
+	"larkspur/lab/sample"
 	"larkspur/lab/scenario"
 	"larkspur/lab/twotower"
 )
@@ -30,7 +31,7 @@ func newModelMix(s *scenario.Scenario) *modelMix {
 // pick returns the index of the model for a query that is due at t. It follows from the draw alone.
 func (m *modelMix) pick(draw uint64, t time.Duration) uint16 {
 	next := func() float64 {
-		draw = scramble(draw)
+		draw = sample.Scramble(draw)
 		return float64(draw>>11) / (1 << 53)
 	}
 	model, _ := slices.BinarySearch(m.upTo[:len(m.upTo)-1], next())

@@ -12,7 +12,6 @@ import (
 	"larkspur/lab/misses"
 	"larkspur/lab/record"
 	"larkspur/lab/scenario"
-	"larkspur/lab/twotower"
 )
 
 const (
@@ -207,8 +206,8 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		g.scoredBy[r.Model.String()]++
 	}
 	if !q.hollow {
-		rows := g.fill(q)
-		g.scores = twotower.AppendAs(r.Model, g.scores, &rows)
+		g.draw(q)
+		g.scores = g.drawn.AppendScores(r.Model, g.scores, q.shopper)
 		row.Flags |= record.Checked
 	}
 	unscored, right := compareScores(g.scores, r.Body)

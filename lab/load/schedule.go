@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/lab/record"
+	"larkspur/lab/sample"
 	"larkspur/lab/scenario"
 )
 
@@ -75,7 +76,7 @@ func newSchedule(run *record.Run, load scenario.Load, seats []seat, flood int) *
 			continue
 		}
 		c := &s.clients[i]
-		c.source.Seed(scramble(sc.Seed), scramble(uint64(seat.client)+1))
+		c.source.Seed(sample.Scramble(sc.Seed), sample.Scramble(uint64(seat.client)+1))
 		c.rand, c.meanGap, c.others = rand.New(&c.source), 1/seat.Share, seat.parts-1
 		first := s.gap(c)
 		if s.gapCV < 1 {

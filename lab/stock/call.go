@@ -25,15 +25,15 @@ type call struct {
 	handle  uint64
 	giveUp  time.Time
 	request oip.Request
-	inputs  [3]oip.Tensor
-	shapes  [3]int64 // 1, the products, and the features of each
+	inputs  [4]oip.Tensor
+	shapes  [4]int64 // 1, the products, the features of each, and the request bytes
 	own     bool     // the inputs are the model's own tensors
 }
 
 // newCall copies a query into a request with the datatypes that the model's metadata asks for.
 func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
-	c := &call{handle: q.Handle, giveUp: giveUp, shapes: [3]int64{1, int64(rows.Count), int64(rows.Format.Features)}, own: rows.Format.IsColumnar()}
+	c := &call{handle: q.Handle, giveUp: giveUp, shapes: [4]int64{1, int64(rows.Count), int64(rows.Format.Features)}, own: rows.Format.IsColumnar()}
 	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
 	if c.own {
 		part, _ := tensor.ReadPart(rows) // a reference.Set has packed them, and keeps them
@@ -49,10 +49,14 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 		oip.Tensor{Name: "products", Datatype: oip.Uint64, Shape: c.shapes[1:2], Raw: ids[8:]})
 	if rows.Format.Features > 0 {
 		features := make([]byte, 0, len(rows.Data))
-		for row := range slices.Chunk(rows.Data, rows.Format.RowBytes()) {
+		for row := range slices.Chunk(rows.RowData(), rows.Format.RowBytes()) {
 			features = append(features, row[rows.Format.IDBytes:]...)
 		}
-		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:], Raw: features})
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:3], Raw: features})
+	}
+	if request := tensor.RequestBytes(rows); len(request) > 0 {
+		c.shapes[3] = int64(len(request))
+		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "request_bytes", Datatype: tensor.Uint8, Shape: c.shapes[3:], Raw: slices.Clone(request)})
 	}
 	return c
 }

@@ -1,12 +1,12 @@
 // Package twotower is the ranking model that simulated machines run: two hashed embeddings and their dot product.
 //
-// All of it is integer arithmetic, and every score is exact in a float32. docs/model.md gives the formula.
+// A score depends on every byte of its row and of its query's request bytes, so one that is lost, moved or overwritten
+// on the way shows. All of it is integer arithmetic, and every score is exact in a float32. docs/model.md gives the formula.
 package twotower
 
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"larkspur/internal/base/wire"
 )
@@ -62,38 +62,8 @@ func (s Shopper) Score(product uint64) float32 {
 	return float32(int32(dot)-s.offset) * scale
 }
 
-// Score scores one product for one shopper.
+// Score scores one product without features, for a query without request bytes.
 func Score(shopper, product uint64) float32 { return NewShopper(shopper).Score(product) }
-
-// Append appends each row's score as a little-endian float32. It ignores features. Hollow rows have no scores.
-func Append(scores []byte, rows *wire.Rows) []byte {
-	size := rows.Count * rows.Format.ScoreBytes(wire.FP32)
-	if size == 0 {
-		return scores
-	}
-	scores = slices.Grow(scores, size)[:len(scores)+size]
-	out, s, le := scores[len(scores)-size:], NewShopper(rows.Shopper), binary.LittleEndian
-	if rows.Format == (wire.Format{IDBytes: 4}) {
-		done := s.scoreWide(out, rows.Data)
-		s.scoreNarrow(out[done:], rows.Data[done:])
-		return scores
-	}
-	for i := range rows.Count {
-		le.PutUint32(out[4*i:], math.Float32bits(s.Score(rows.Product(i))))
-	}
-	return scores
-}
-
-// AppendAs is Append for any simulated model version. Every version but Model scores as if for another shopper, whose ID
-// is XORed with the hash of its NAME/VERSION. So a score shows which version gave it.
-func AppendAs(m wire.Model, scores []byte, rows *wire.Rows) []byte {
-	if m.Name == Model.Name && m.Version == Model.Version {
-		return Append(scores, rows)
-	}
-	other := *rows
-	other.Shopper ^= wire.Key(m.String())
-	return Append(scores, &other)
-}
 
 // scoreNarrow is the common case, in a function of its own so that everything stays in registers.
 //

@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"pgregory.net/rapid"
 
 	"larkspur/internal/base/wire"
@@ -35,7 +36,11 @@ func TestAppendMatchesThePlainFormula(t *testing.T) {
 			t.Fatalf("got %d bytes that start %q", len(scores), scores[:4])
 		}
 		for i := range rows.Count {
-			got, want := binary.LittleEndian.Uint32(scores[4+4*i:]), naive(rows.Shopper, rows.Product(i))
+			product := rows.Product(i)
+			if features := rows.Slice(i, 1).Data[rows.Format.IDBytes:]; len(features) > 0 {
+				product ^= xxhash.Sum64(features)
+			}
+			got, want := binary.LittleEndian.Uint32(scores[4+4*i:]), naive(rows.Shopper, product)
 			if got != math.Float32bits(want) {
 				t.Fatalf("row %d: got %v, want %v", i, math.Float32frombits(got), want)
 			}

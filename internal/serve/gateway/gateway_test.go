@@ -140,7 +140,7 @@ func TestBadRequestsAreNamedAndSpendNoID(t *testing.T) {
 	huge := strings.Repeat(" ", gateway.MaxBodyBytes+1)
 	expect(t, d, inferPath, huge, 413, "may have", "Expect", "100-continue")
 	expect(t, d, inferPath, compressed(huge), 413, "may have", "Content-Encoding", "gzip")
-	expect(t, d, inferPath, body("a", 0, shopper, products, features), 200, scores)
+	expect(t, d, inferPath, body("a", 0, shopper, products, features), 200, `[0.59765625,-1.240966796875,`) // as docs/model.md has it
 	tiny.Eventually(t, "nothing is held", func() bool { open, held := d.Gateway.Load(); return open == 0 && held == 0 })
 }
 
