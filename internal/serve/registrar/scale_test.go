@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -24,8 +25,9 @@ import (
 	"larkspur/internal/base/node"
 )
 
-// credentialsEnv names the credentials' folder, and makes the test binary run as a registrar.
-const credentialsEnv = "REGISTRAR_BENCH_CREDENTIALS"
+// credentialsEnv names the credentials' folder, and makes the test binary run as a registrar. With restartEnv it
+// is one that has restarted, at that address.
+const credentialsEnv, restartEnv = "REGISTRAR_BENCH_CREDENTIALS", "REGISTRAR_BENCH_RESTART"
 
 func TestMain(m *testing.M) {
 	if dir := os.Getenv(credentialsEnv); dir != "" {
@@ -37,7 +39,7 @@ func TestMain(m *testing.M) {
 
 // BenchmarkRealSockets offers three registrar processes a cluster's IDs over TLS on loopback. Each dispatcher has a
 // gateway, which is idle unless the case is "mixed". In an "overload" every dispatcher is refusing queries, and so hurries
-// its batches. It reports one registrar's cost, and the time from an ID's arrival to its verdict. It needs 8 cores.
+// its batches. In a "restart" another registrar copies this one. It reports one registrar's cost, and the time from an ID's arrival to its verdict. It needs 8 cores.
 func BenchmarkRealSockets(b *testing.B) {
 	for _, size := range []offer{
 		{perSecond: 300_000, dispatchers: 16},
@@ -45,8 +47,8 @@ func BenchmarkRealSockets(b *testing.B) {
 		{perSecond: 2_000_000, dispatchers: 104},
 		{perSecond: 3_000_000, dispatchers: 160},
 	} {
-		for _, name := range []string{"steady", "mixed", "overload"} {
-			size.mixed, size.hurried = name == "mixed", name == "overload"
+		for _, name := range []string{"steady", "mixed", "overload", "restart"} {
+			size.mixed, size.hurried, size.restarts = name == "mixed", name == "overload", name == "restart"
 			b.Run(fmt.Sprintf("%d/%s", size.perSecond, name), func(b *testing.B) {
 				for b.Loop() {
 					size.play(b)
@@ -59,7 +61,7 @@ func BenchmarkRealSockets(b *testing.B) {
 type offer struct {
 	perSecond, dispatchers int
 	mixed                  bool // half of the IDs come through gateways
-	hurried                bool
+	hurried, restarts      bool
 }
 
 const (
@@ -75,7 +77,7 @@ func (o offer) play(b *testing.B) {
 	var registrars []*process
 	var addrs []string
 	for range 3 {
-		p := startProcess(b, dir)
+		p := startProcess(b, dir, "")
 		defer p.stop()
 		registrars, addrs = append(registrars, p), append(addrs, p.usage().Addr)
 	}
@@ -88,7 +90,16 @@ func (o offer) play(b *testing.B) {
 	}
 	time.Sleep(warmUp)
 	before := registrars[0].usage()
-	time.Sleep(measureFor)
+	began := time.Now()
+	if o.restarts {
+		registrars[2].stop()
+		*registrars[2] = *startProcess(b, dir, addrs[2])
+		for !registrars[2].usage().Voting {
+			time.Sleep(heartbeatEvery)
+		}
+		b.ReportMetric(time.Since(began).Seconds(), "s-to-vote")
+	}
+	time.Sleep(measureFor - time.Since(began))
 	after := registrars[0].usage()
 	cancel()
 	running.Wait()
@@ -108,6 +119,7 @@ func (o offer) play(b *testing.B) {
 	b.ReportMetric(lost/seconds, "lost/s")
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
+	b.ReportMetric(waits[len(waits)-1].Seconds()*1e3, "max-ms")
 	b.ReportMetric(0, "ns/op")
 }
 
@@ -174,6 +186,7 @@ type usage struct {
 	Addr    string
 	At, CPU time.Duration
 	PeakKB  int64
+	Voting  bool
 }
 
 // serveBenchmark runs a registrar as its command does, and answers each line of its input with its usage.
@@ -181,7 +194,7 @@ func serveBenchmark(dir string) {
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(10)
 	loop := newLoop(dir, node.Registrar)
-	s := must(New(loop, Options{Listen: "127.0.0.1:0", Fresh: true}))
+	s := must(New(loop, Options{Listen: cmp.Or(os.Getenv(restartEnv), "127.0.0.1:0"), Fresh: os.Getenv(restartEnv) == ""}))
 	must(0, syscall.SetNonblock(syscall.Stdin, true))
 	go func() {
 		defer loop.Stop()
@@ -189,7 +202,7 @@ func serveBenchmark(dir string) {
 			loop.Post(func() {
 				var r syscall.Rusage
 				must(0, syscall.Getrusage(syscall.RUSAGE_SELF, &r))
-				u := usage{loop.Stats(), s.Addr(), loop.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), peakKB()}
+				u := usage{loop.Stats(), s.Addr(), loop.Now(), time.Duration(r.Utime.Nano() + r.Stime.Nano()), peakKB(), s.Voting()}
 				must(0, json.NewEncoder(os.Stdout).Encode(u))
 			})
 		}
@@ -210,9 +223,9 @@ type process struct {
 	out *json.Decoder
 }
 
-func startProcess(b *testing.B, dir string) *process {
+func startProcess(b *testing.B, dir, restartAt string) *process {
 	cmd := exec.CommandContext(b.Context(), os.Args[0])
-	cmd.Env, cmd.Stderr = append(os.Environ(), credentialsEnv+"="+dir), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), credentialsEnv+"="+dir, restartEnv+"="+restartAt), os.Stderr
 	p := &process{cmd, must(cmd.StdinPipe()), json.NewDecoder(must(cmd.StdoutPipe()))}
 	must(0, cmd.Start())
 	return p
