@@ -28,6 +28,9 @@ The wait assumes that the cloud lists a launch within its lag. That is the one b
 
 A test against an emulator founds a cluster under a fixed tag, and can't wait 5 minutes. Nothing that EC2 answers tells that from the dangerous case, so there is a flag, `--ec2-list-lag`, and no guess.
 
+Without the claim, a first pool's requests go out together, and all of them get the simulated cloud's free first launches. `sim real-cloud --scale 0.02` has 83% in time over four seeds, against 79 to 80% at `970dbd39`.
+It now breaks promise 2 from 510 s, as both builds do at scale 0.1, where launches are scarce. `970dbd39` answers fewer queries in that window, and the checker excuses it.
+
 ## The restored pool
 
 We first thought of keeping the backup's machines until the count, and then dropping those that no listing had shown. But their money would still have been evicted and counted in the meantime, which is two of
@@ -66,6 +69,6 @@ but a second cluster with a larger budget could then make the first evict its po
 
 ## Size
 
-`controller` had 11,122 lines without tests at `970dbd39`. With `ledger`, `limits` and `oldformat` it has about as many: 11,114, of which about 270 came from other work meanwhile. We had expected 900 fewer.
+`controller` had 11,122 lines without tests at `970dbd39`. With `ledger`, `limits` and `oldformat` it has about as many, of which about 300 came from other work meanwhile. We had expected 900 fewer.
 About 1,100 lines of special cases went, but the interface between the packages takes about 250, and reading the old formats and keeping unknown types about 250.
 The gain is in what can reach what: `ledger` sees 13 methods of the leader, where the account saw all of it.

@@ -113,7 +113,11 @@ func (p *Player) patience() time.Duration {
 			boot = max(boot, t.Boot)
 		}
 	}
-	return startLimit + setupBoots*boot
+	var count time.Duration // a new cluster rents nothing until the listings must have caught up
+	if h := p.scenario.Cloud; h != nil {
+		count = h.ListLag + h.LateBy
+	}
+	return startLimit + count + setupBoots*boot
 }
 
 // refresh rolls out a model's next version.

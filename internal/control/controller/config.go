@@ -77,7 +77,7 @@ type Settings struct {
 	Retiring []string `json:"retiring,omitempty"`
 	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
 	RealModel bool `json:"real_model,omitempty"`
-	// SoleModel names the one real model of a cluster that lists none. See model.go.
+	// SoleModel names the one real model of a cluster that lists none. See real.go.
 	SoleModel string         `json:"sole_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`
 	// Models is empty until the operator first rolls one out. See models.go.

@@ -155,20 +155,8 @@ func (l *leader) edit(d *draft, e Edit) error {
 			return err
 		}
 	}
-	if e.Drain != "" {
-		if err := l.drainByName(d, e.Drain); err != nil {
-			return err
-		}
-	}
-	if e.Undrain != "" {
-		if err := undrain(d, e.Undrain); err != nil {
-			return err
-		}
-	}
-	if e.RemoveDispatcher != "" {
-		if err := retire(d, e.RemoveDispatcher); err != nil {
-			return err
-		}
+	if err := cmp.Or(l.drainByName(d, e.Drain), undrain(d, e.Undrain), retire(d, e.RemoveDispatcher)); err != nil {
+		return err
 	}
 	if d.empty() {
 		return errors.New("it changes nothing")
@@ -238,6 +226,8 @@ func (l *leader) drainByName(d *draft, name string) error {
 		m, ok = Machine{Name: name, Type: own.Type, Own: true}, true
 	}
 	switch {
+	case name == "":
+		return nil
 	case !ok:
 		return fmt.Errorf("there is no machine %q", name)
 	case m.leaving():
@@ -249,17 +239,21 @@ func (l *leader) drainByName(d *draft, name string) error {
 
 func undrain(d *draft, name string) error {
 	switch m, listed := d.machine(name); {
+	case name == "":
 	case !listed || !m.leaving():
 		return fmt.Errorf("no worker named %q is drained", name)
 	case !m.Own:
 		return fmt.Errorf("machine %q is rented, so it is being released, and will be replaced if it is needed", name)
 	default:
 		d.remove(m, "of the operator's taken back into service")
-		return nil
 	}
+	return nil
 }
 
 func retire(d *draft, name string) error {
+	if name == "" {
+		return nil
+	}
 	r := d.editMembership()
 	i := slices.IndexFunc(r.Dispatchers, func(x config.Dispatcher) bool { return x.Name == name })
 	switch {
