@@ -1,5 +1,7 @@
 # Datagrams for calls and results
 
+**Removed.** The datagram transport was off by default, and never clearly better. It went when the [transport](transport.md) was rebuilt for wide rows. Commit `0b9190b8` is the last that has it, and release 0.4.0 (`970dbd39`) has it too.
+
 **Problem.** Two thirds of a dispatcher's time was in the kernel, mostly one TCP write and one read for each call, and the goal of twice
 HAProxy's work for each core was [just missed](dispatch-cost.md). One UDP socket can hand over a whole turn's results in one system call, and sends no ACKs.
 

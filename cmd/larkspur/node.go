@@ -21,7 +21,6 @@ import (
 	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/wire"
 	"larkspur/lab/bench"
 	"larkspur/lab/cut"
 	"larkspur/lab/host"
@@ -43,7 +42,6 @@ type nodeFlags struct {
 	healthFlag
 	Name         string        `help:"This node's name, unique in its role. Default: the one in its certificate, or else the host's name and the process ID; for a dispatcher with a fixed port, the host's name and its address."`
 	AlwaysTLS    bool          `env:"LARKSPUR_ALWAYS_TLS" help:"Encrypt traffic between nodes on loopback too."`
-	Datagrams    bool          `env:"LARKSPUR_DATAGRAMS" help:"Send batches and results by UDP, between dispatchers and workers that both say so."`
 	LogLevel     slog.Level    `env:"LARKSPUR_LOG_LEVEL" default:"info" help:"debug, info, warn or error."`
 	StopTimeout  time.Duration `default:"3m" help:"The longest that a graceful stop may take. The default covers twice the longest deadline."`
 	CPUProfile   string        `env:"LARKSPUR_CPU_PROFILE" placeholder:"DIR" help:"Write a CPU profile into this folder on exit."`
@@ -90,8 +88,7 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	creds.LogReloads(log)
 	keepToContainer()
 	loop, err := netloop.New(netloop.Options{
-		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, DatagramKind: f.datagramKind(role),
-		Writes: f.writes,
+		Self: node.Peer{Role: role, Name: f.Name}, Credentials: creds, AlwaysTLS: f.AlwaysTLS, Log: log, Pace: pace, Writes: f.writes,
 	})
 	if err != nil {
 		return err
@@ -130,14 +127,6 @@ func (f *nodeFlags) run(ctx context.Context, role node.Role, pace time.Duration,
 	err = loop.Run(context.WithoutCancel(ctx))
 	log.Debug("stopped", "loop", loop.Stats())
 	return err
-}
-
-// datagramKind returns the frames that a role may send by UDP. A dispatcher asks after each that is overdue.
-func (f *nodeFlags) datagramKind(role node.Role) byte {
-	if !f.Datagrams {
-		return 0
-	}
-	return map[node.Role]byte{node.Dispatcher: wire.KindBatch, node.Worker: wire.KindResult}[role]
 }
 
 func (f *nodeFlags) stop(loop *netloop.Loop, r running) {

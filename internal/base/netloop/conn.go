@@ -26,14 +26,12 @@ const (
 )
 
 type conn struct {
-	loop     *Loop
-	link     *link // nil until the handshake is over
-	handler  node.Handler
-	route    *route                          // the link's
-	tap      Tap                             // nil unless an Interceptor has set one
-	meter    func(peer node.Peer, bytes int) // likewise
-	fromLane func([]byte)
-	abort    func() // ends the handshake of a dial
+	loop    *Loop
+	link    *link // nil until the handshake is over
+	handler node.Handler
+	tap     Tap                             // nil unless an Interceptor has set one
+	meter   func(peer node.Peer, bytes int) // likewise
+	abort   func()                          // ends the handshake of a dial
 
 	in    []byte // the start of a frame whose end hasn't arrived
 	out   []byte // frames that wait for the end of the turn, or of their hold
@@ -51,7 +49,6 @@ type conn struct {
 	dozing    bool
 	dozer     bool // it is among the loop's dozers
 	dirty     bool
-	mixed     bool // out has a frame that may not go by datagram
 	full      bool // the socket took no more
 	flooded   bool // the last turn left bytes in it
 	suspended bool // by an Interceptor
@@ -89,7 +86,6 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 	l := c.loop
 	l.stats.FramesOut++
 	c.out, body = frame.Append(l.roomy(c.out, frame.Header+size), kind, size)
-	c.mixed = c.mixed || kind != l.opts.DatagramKind
 	if hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {
@@ -170,19 +166,8 @@ func (c *conn) unacknowledged() int {
 	return n
 }
 
-// flushAll is the last flush, after which nothing could make a lost datagram good.
-func (c *conn) flushAll() {
-	c.mixed = true
-	if c.route != nil {
-		c.route.Resend()
-	}
-	c.flush()
-}
-
 func (c *conn) enqueue() {
 	switch l := c.loop; {
-	case c.route != nil:
-		c.enqueueByLane()
 	case len(c.out) == 0:
 	case c.link.tls != nil:
 		var err error
@@ -251,7 +236,7 @@ func (c *conn) Close() {
 	if c.closed {
 		return
 	}
-	c.flushAll()
+	c.flush()
 	c.closed = true
 	c.loop.timers.Set(&c.alarm, node.Never)
 	switch {
@@ -268,9 +253,6 @@ func (c *conn) release() {
 	// Closing alone would leave it in the epoll set while a child, between fork and exec, shares the descriptor.
 	_ = c.loop.poller.watch(c.link.fd, c.watching, 0)
 	c.loop.conns.remove(c.link.fd)
-	if c.route != nil {
-		c.loop.removeLane(c.route)
-	}
 	c.link.close()
 	c.closed, c.out, c.queue, c.sent = true, nil, nil, 0
 }

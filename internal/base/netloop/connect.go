@@ -18,7 +18,6 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 	if err != nil {
 		return "", err
 	}
-	datagrams := l.opts.DatagramKind != 0 && l.listenForDatagrams(listener.Addr())
 	l.helpers.Go(func() {
 		<-l.ctx.Done()
 		_ = listener.Close()
@@ -37,7 +36,7 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 			default:
 				l.accepted.Add(1)
 				s := l.strangers.add(socket)
-				l.helpers.Go(func() { l.admit(s, datagrams, accept) })
+				l.helpers.Go(func() { l.admit(s, accept) })
 			}
 		}
 	})
@@ -47,10 +46,10 @@ func (l *Loop) Listen(addr string, accept func(node.Conn) node.Handler) (string,
 // Conns returns how many accepted connections are open or in their handshake, and how many may be.
 func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.opts.MaxConns) }
 
-func (l *Loop) admit(s *stranger, datagrams bool, accept func(node.Conn) node.Handler) {
+func (l *Loop) admit(s *stranger, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "", datagrams)
+	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "")
 	l.strangers.remove(s)
 	if err != nil {
 		l.accepted.Add(-1)
@@ -87,7 +86,7 @@ func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h no
 		began := time.Now()
 		socket, err := dialAny(ctx, l.opts.Resolver, addr, role)
 		if err == nil {
-			k, err = l.shakeHands(ctx, socket, creds, role, l.opts.DatagramKind != 0 && l.Self().Role == node.Worker)
+			k, err = l.shakeHands(ctx, socket, creds, role)
 		}
 		if hasOwnName(l.Self().Role) && l.ctx.Err() == nil { // a client's errors go to its caller
 			l.outages.note(l.Log(), node.Peer{Role: role, Name: addr}, began, err)
@@ -125,11 +124,7 @@ func (l *Loop) handOver(k *link, take func()) {
 func (l *Loop) adopt(c *conn, k *link) {
 	c.link = k
 	l.conns.add(k.fd, c)
-	l.poller.makeRoom(l.conns.count + len(l.lanes.ports))
-	c.route = k.route
-	if c.route != nil {
-		l.addLane(c)
-	}
+	l.poller.makeRoom(l.conns.count)
 	if l.interceptor != nil {
 		l.interceptor.Adopt(Socket{c})
 	}
@@ -143,7 +138,7 @@ func (l *Loop) adopt(c *conn, k *link) {
 func (c *conn) open() {
 	if !c.closed {
 		c.handler.Opened(c)
-		c.receive(c.link.early)
+		c.decrypt(c.link.early)
 		c.link.early = nil
 	}
 }

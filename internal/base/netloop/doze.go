@@ -10,12 +10,6 @@ import (
 
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
-	if r := c.route; r != nil && r.own && !c.closed {
-		// Only the socket that brings the batches need doze.
-		r.dozing = on && r.Hearing(c.loop.Now())
-		c.loop.watchPort(r.port, !r.dozing)
-		on = on && !r.dozing
-	}
 	if (c.dozer && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}

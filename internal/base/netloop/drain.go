@@ -20,7 +20,7 @@ func (c *conn) Drain(last bool) {
 		n, errno := c.read(scratch(&l.raw))
 		more = n == readSize || (last && n > 0) || errno == unix.EINTR
 		if n > 0 {
-			c.receive(l.raw[:n])
+			c.decrypt(l.raw[:n])
 		}
 	}
 	if c.tap != nil && !c.closed {

@@ -62,7 +62,7 @@ func (s Socket) Suspend(on bool) {
 	}
 }
 
-// Meter has a function told of the bytes of each read and write of the socket. Datagrams aren't counted.
+// Meter has a function told of the bytes of each read and write of the socket.
 func (s Socket) Meter(count func(peer node.Peer, bytes int)) { s.c.meter = count }
 
 func (c *conn) count(bytes int) {

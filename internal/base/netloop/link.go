@@ -22,7 +22,6 @@ type link struct {
 	peer   node.Peer
 	tls    *tls.Conn // nil if frames travel in the clear
 	stream *stream
-	route  *route // nil if all bytes go by this socket
 	early  []byte // read from the socket behind the handshake
 	closed func()
 	// tenure is the dialer's hold on its name, if it has one. It is set only at the listener's end.
@@ -32,13 +31,13 @@ type link struct {
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, datagrams bool) (_ *link, err error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role) (_ *link, err error) {
 	p := &pass{loop: l, done: ctx.Done()}
 	p.take()
 	defer p.give()
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
-	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token()), Datagrams: datagrams}
+	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token())}
 	if l.interceptor != nil {
 		end.Admit = func(ctx context.Context, peer node.Peer) (err error) {
 			p.without(func() { err = l.interceptor.Admit(ctx, peer) })
@@ -61,18 +60,12 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 	}
 	k.peer, k.tls, k.named = agreed.Peer, agreed.TLS, want != "" && end.Process != nil
 	k.fd, k.early, err = k.stream.detach()
-	if err == nil && agreed.Lane != 0 {
-		k.route = newRoute(agreed.Lane, socket, k.fd, want != "")
-	}
 	return k, err
 }
 
 func (k *link) close() {
 	_ = unix.Close(k.fd)
 	k.fd = -1
-	if k.route != nil && k.route.own {
-		k.route.port.close()
-	}
 	k.tenure.leave()
 	if k.closed != nil {
 		k.closed()

@@ -50,9 +50,6 @@ type Options struct {
 	// MaxPending is how many unwritten bytes a connection may hold. Past it, one whose socket takes nothing for stuckAfter is
 	// closed, and so is one that holds burstFactor times as many.
 	MaxPending int
-	// DatagramKind, if not 0, lets frames of that kind travel by UDP between a worker and a listener that both set one.
-	// A lost frame is delivered ahead of its sender's next, so the roles must ask after a silence.
-	DatagramKind byte
 	// MaxConns is how many accepted connections may be open or in their handshake. More are turned away,
 	// unless handshakes have many of the places. See strangers.
 	MaxConns         int
@@ -69,7 +66,6 @@ type Stats struct {
 	Sleeps    uint64 // times that the loop gave up its core, and so had to be woken
 	Reads     uint64
 	Writes    uint64
-	Datagrams uint64 // the writes that went by UDP
 	Syscalls  uint64 // reads, writes and all others that the loop itself makes
 	FramesIn  uint64
 	FramesOut uint64
@@ -92,7 +88,6 @@ type Loop struct {
 	dirty  []*conn
 	ready  []*conn // those of this turn's events; kept for its capacity
 	dozers []*conn // those that have ever dozed
-	lanes  lanes
 	stats  Stats
 	shared uint64 // the writes that have been added to Options.Writes
 	buffers
@@ -230,13 +225,11 @@ func (l *Loop) Run(ctx context.Context) error {
 		began = l.Now()
 		l.inTurns.Add(-int64(began))
 		l.stats.Turns++
-		l.readPorts(events)
 		l.readAll(events)
 		l.readDozers()
 		if l.interceptor != nil {
 			l.interceptor.AfterReads()
 		}
-		l.reportGaps()
 		l.finishTurn(began)
 		l.polled = polled
 		l.inTurns.Add(int64(l.Now()))
@@ -292,11 +285,8 @@ func (l *Loop) Close() {
 	}
 	l.cancel()
 	for c := range l.conns.all {
-		c.flushAll()
+		c.flush()
 		c.release()
-	}
-	for _, p := range l.lanes.ports {
-		p.close()
 	}
 	l.helpers.Wait()
 	for k := range l.arrivals {

@@ -49,7 +49,6 @@ func (l *Loop) expect() {
 			}
 			if step == 0 {
 				prefetch.Value(c.link)
-				prefetch.Value(c.route)
 			}
 			if h, ok := c.handler.(node.Expecter); ok {
 				h.Expect(step)
@@ -73,7 +72,7 @@ func (c *conn) ready(events uint32) {
 		l.stats.Reads++
 		l.stats.Syscalls++
 		raw := scratch(&l.raw)
-		if c.route == nil && c.link.tls == nil {
+		if c.link.tls == nil {
 			raw = c.landing(raw)
 		}
 		n, errno := c.read(raw)
@@ -81,7 +80,7 @@ func (c *conn) ready(events uint32) {
 		switch {
 		case n > 0:
 			c.readAt = l.Now()
-			c.receive(raw[:n])
+			c.decrypt(raw[:n])
 		case errno == 0:
 			c.arrive(nil, io.EOF)
 		case errno != unix.EAGAIN && errno != unix.EINTR:
@@ -91,17 +90,6 @@ func (c *conn) ready(events uint32) {
 	if more != c.flooded && !c.closed {
 		c.flooded = more
 		c.rewatch()
-	}
-}
-
-// receive takes bytes from the socket.
-func (c *conn) receive(raw []byte) {
-	if c.route == nil {
-		c.decrypt(raw)
-	} else if err := c.route.FromStream(c.loop.Now(), raw, c.fromLane); err != nil {
-		c.fail(err)
-	} else if c.route.Owes() {
-		c.loop.lanes.owing = append(c.loop.lanes.owing, c)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"time"
 
@@ -44,9 +43,6 @@ type hello struct {
 	node.Peer
 	Token   string `json:"token,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
-	// A dialer asks for a lane of Datagrams, and the verdict grants one by giving its token.
-	Datagrams bool   `json:"datagrams,omitempty"`
-	Lane      uint64 `json:"lane,omitempty"`
 	// A dialer gives the public half of End.Process, and its signature of this TLS session.
 	Process []byte `json:"process,omitempty"`
 	Proof   []byte `json:"proof,omitempty"`
@@ -75,8 +71,6 @@ type End struct {
 	Credentials *auth.Credentials
 	// AlwaysTLS encrypts on loopback too, and there too asks clients for their token.
 	AlwaysTLS bool
-	// Datagrams says that this end can send frames by UDP.
-	Datagrams bool
 	// Admit, if set, may hold up the handshake once the peer has named itself.
 	Admit func(ctx context.Context, peer node.Peer) error
 	// Process, if set, tells this run of a node from any other with the same certificate and name.
@@ -90,7 +84,6 @@ type End struct {
 type Agreement struct {
 	Peer node.Peer
 	TLS  *tls.Conn // nil if frames travel in the clear
-	Lane uint64    // the token for datagrams, or 0
 }
 
 type handshake struct {
@@ -99,7 +92,6 @@ type handshake struct {
 	tls    *tls.Conn
 	talk   io.ReadWriter
 	level  security
-	lane   uint64 // the token, once both agree
 }
 
 // Shake blocks until both ends have proved their roles. A dialer names the role that it wants; a listener none.
@@ -117,7 +109,6 @@ func (e End) Shake(ctx context.Context, socket net.Conn, want node.Role) (a Agre
 	if !stop() || (err != nil && ctx.Err() != nil) {
 		return a, fmt.Errorf("no handshake: %w", ctx.Err())
 	}
-	a.Lane = h.lane
 	if h.level == encrypted {
 		a.TLS = h.tls
 	}
@@ -199,7 +190,7 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	if err := h.checkName(theirs.Name); err != nil {
 		return node.Peer{}, err
 	}
-	ours := hello{Peer: h.Self, Datagrams: h.Datagrams}
+	ours := hello{Peer: h.Self}
 	if h.tls != nil && ours.Role == node.Client {
 		ours.Token = h.Credentials.Token()
 	}
@@ -213,7 +204,6 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 		return node.Peer{}, err
 	}
 	verdict, err := h.read()
-	h.lane = verdict.Lane
 	if err == nil && verdict.Refusal != "" {
 		err = fmt.Errorf("%w: %s", ErrRefused, verdict.Refusal)
 	}
@@ -239,10 +229,7 @@ func (h *handshake) asListener(ctx context.Context) (node.Peer, error) {
 		_ = h.write(hello{Refusal: err.Error()}) // it is refused whether or not it hears why
 		return node.Peer{}, Refusal(err.Error())
 	}
-	if h.Datagrams && theirs.Datagrams && theirs.Role == node.Worker {
-		h.lane = rand.Uint64() | 1 // the global generator is ChaCha8, seeded by the system
-	}
-	return theirs.Peer, h.write(hello{Lane: h.lane})
+	return theirs.Peer, h.write(hello{})
 }
 
 // judge checks that a dialer has proved the role that it claims.
