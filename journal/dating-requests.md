@@ -22,7 +22,7 @@ A client that doesn't read and a proxy that stands still send the same bytes at 
 | source | proof | cost |
 | --- | --- | --- |
 | A new connection | its wait in the listen queue, and the resends of our half of TCP's handshake | two system calls, as before |
-| HTTP/1.1 | a request follows the one before it, unless it has been pipelined and is here already | an idle connection is closed after 45 s, not 2 minutes, and a query of over 5 s closes its own |
+| HTTP/1.1 | none but its birth | an answer ends a connection that is 15 to 25 s old, and an idle one is closed at 45 s, not after 2 minutes |
 | HTTP/2 | a ping is answered after all that was written before it was sent. It carries that time, so none needs remembering | one ping a second on an idle connection, where there were four. A client that may have met our limits gets up to three more in 100 ms |
 | A date | the caller's clock, less the 1 s that it may be ahead | a shed query whose body may have a date is decoded first |
 | Our own pause | for 1 s after it, a request on any connection may be from its start | nothing, unless the pause was longer than the registrars' memory |
@@ -47,7 +47,10 @@ It was not built. An independent check tried it on sockets, and found second res
 
 **Dates alone.** They are exact and cheap, but no stock client sends one unasked.
 
-**Closing every HTTP/1.1 connection after 10 s** would make its birth the only time that is needed, and cover any pipelining. It costs a TLS handshake for every few hundred queries, so it was not built.
+**Letting an HTTP/1.1 request prove the next one's time.** We built this first: a request follows the one before it, unless it has been pipelined and is here already. It kept busy connections for ever.
+But a client can pipeline four requests at once, and partitions can deliver each just after the answer before it. The old code refused those, and this rule took them for new.
+So a connection now proves only its birth. At 30 queries a second on a connection, that costs a handshake for every 600 queries. A caller that stands still is sure of 20 s, and not 40.
+After a majority of registrars has restarted, every open connection is too old. So `unavailable` ends a connection too, unless it is under 2.5 s old: a flood's refusals must not become a storm of connections.
 
 ## Holes in this design, and their answers
 
@@ -55,7 +58,9 @@ A second check read the design itself.
 
 - *A ping's answer overtakes the client's own queue.* So a connection has two times. Any answer moves the one for what was *written*. The one for what was *sent* moves only after two spans in a row, from one answer to the next, in which the client can't have met a limit of ours.
   One span isn't enough, since room that we give just before a ping is used after its answer. A date stands in for the second time, and never for the first, since the caller's clock may be wrong.
-- *TCP holds a client back too,* in a partition or our pause. A span of over 0.4 s with over 16 KB proves nothing, and nor do the next 250 ms. A lone call is spared, or a client that reads only during its calls would never get a proof.
+- *TCP holds a client back too,* in a partition or our pause. A span of over 0.4 s with over 16 KB proves nothing, and nor do the next 250 ms. We first spared a lone call, or a client that reads only during its calls would never get a proof.
+  But one large call fills a socket too, and the queue behind it then passed for new. Now nothing is spared, and two round trips in which the client sends nothing show that it has no queue.
+  For those, the end of a lone call's answer waits, at most once in 5 s if the client answers, and for 0.2 s at most. Ending such a connection with GOAWAY was rejected, since the library would bring its queue on a new one.
 - *The idle close could beat the read after a pause,* and curl would replay. So the socket is asked whether it is empty.
 - *Forty unanswered pings would be 4 s on a busy connection.* Only those of the sweeps count, so our own pause adds none.
 - *Behind a balancer that speaks HTTP, the time is always fresh.* So any undated request counts as 3 s old at least, and a registrar's vote counts only with a whole memory while a majority has one.
@@ -72,7 +77,6 @@ The check advised closing idle connections from before a majority's loss of memo
 
 - A caller that keeps our limits full for a minute gets `unavailable` for undated IDs, though its own queue may be short. Before, it was served, and a copy in its queue could be answered twice.
 - A queue in an HTTP/1.1 pool that takes over 1 s to drain, after a pause of about a minute, passes for new. Before, that took 250 ms and a pause of 3 s.
-- So does a pipelined request that we never see waiting, after three partitions in a row that each begin within a round trip of the last one's end.
 - A request that waits for its connection to open, as in a listen queue that overflows, leaves no trace. It is covered for 50 s, like any other undated copy.
 
 **Tests.** `TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError` has the whole rule at the real limits. `httploop/earliest_test.go` has each proof at short ones.

@@ -2,6 +2,7 @@ package httploop
 
 import (
 	"encoding/binary"
+	"net/http"
 	"time"
 )
 
@@ -9,10 +10,11 @@ import (
 // can't say for how long, since it gives merged segments the newest one's stamp. So a connection keeps a time before which its
 // next request can't have been sent. That starts at the connection's birth, and moves only on proof:
 //
-//   - An HTTP/1.1 client sends a request after the one before it. See http1.catchUp.
 //   - An HTTP/2 client answers a ping after all that it had written when the ping was sent. See http2Conn.pingAnswered.
+//   - HTTP/1.1 has no proof. A client may have pipelined all its requests at once, however far apart they arrive. So its
+//     connection is ended with an answer before it is too old. See http1.isOld.
 //
-// Neither proof needs to know the client's habits. journal/dating-requests.md has the designs that did.
+// Neither rule needs to know the client's habits. journal/dating-requests.md has the designs that did.
 
 // Earliest is the times, on the loop's clock, before which a request can't have set out.
 type Earliest struct {
@@ -48,8 +50,12 @@ type pings struct {
 	span       span
 	countsFrom time.Duration // the answer to an earlier ping may have overtaken requests
 	unproven   bool          // so may the answer to the first ping after that
+	emptyTrips int           // round trips in a row in which the client has had room, and has sent nothing
 	followsUp  bool          // the next ping is due at once
 	followUps  int
+
+	lone      *Exchange // whose end waits for a proof, if any
+	loneSince time.Duration
 }
 
 // span is what a client has sent since it last answered a ping.
@@ -74,6 +80,9 @@ func (h *http2Conn) ping() {
 // new connection, where a call that a proxy has held up would pass for new.
 func (h *http2Conn) pingRegularly() {
 	h.followUps = 0
+	if h.server.now-h.loneSince >= sweepEvery {
+		h.endLone()
+	}
 	switch {
 	case h.failed, h.ended, h.server.now-max(h.pingedAt, h.backlogAt) < h.server.limits.pingEvery():
 	case h.unanswered >= pingsPerSilence && !h.raw.Unread():
@@ -104,6 +113,7 @@ func (h *http2Conn) pingIfDue() {
 // A library answers a ping ahead of the requests that it is keeping back. So Sent moves only if the client has had room for
 // two spans in a row. One isn't enough: the room that we give just before a ping is used only after its answer.
 // A busy client fills the room in any long span, so the following pings go at once, and their spans are one round trip each.
+// A queue gets drainWithin to follow a full socket, unless two empty round trips show that there is none.
 func (h *http2Conn) pingAnswered(data [8]byte) {
 	now, sent := h.server.now, time.Duration(binary.BigEndian.Uint64(data[:]))
 	if sent < h.earliest.Written || sent > h.pingedAt { // it is no ping of ours
@@ -114,11 +124,19 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 		h.handler.RoundTrip(now - sent)
 	}
 	h.earliest.Written, h.unanswered = sent, 0
+	lackedRoom := h.mayHaveLackedRoom()
+	if lackedRoom || h.span.begun+h.span.bytes > 0 {
+		h.emptyTrips = 0
+	} else if sent >= h.span.began {
+		h.emptyTrips++
+	}
 	switch {
 	case h.mayHaveFilledItsSocket():
 		h.countsFrom, h.unproven = now+drainWithin, true
-	case h.mayHaveLackedRoom():
+	case lackedRoom:
 		h.countsFrom, h.unproven = max(h.countsFrom, now), true
+	case h.emptyTrips >= 2:
+		h.countsFrom, h.unproven, h.earliest.Sent = sent, false, sent
 	case sent < h.countsFrom:
 	case h.unproven:
 		h.countsFrom, h.unproven = now, false
@@ -130,11 +148,37 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 	for _, x := range h.streams {
 		x.windowUsed = x.unacknowledged
 	}
+	if !h.needsProof() {
+		h.endLone()
+	}
 }
 
-// mayHaveFilledItsSocket spares a lone call, which is all that a client that reads only during its calls ever sends.
 func (h *http2Conn) mayHaveFilledItsSocket() bool {
-	return h.server.now-h.span.began > slowSpan && h.span.bytes > fullSocketBytes && h.span.begun != 1
+	return h.server.now-h.span.began > slowSpan && h.span.bytes > fullSocketBytes
+}
+
+// needsProof reports whether the connection's next request would be too old, if the client now stood still for Limits.Silence.
+func (h *http2Conn) needsProof() bool { return h.server.now-h.earliest.Sent > h.server.limits.slack() }
+
+// holdsForProof reports whether the end of an answer must wait. Some clients, such as httpx, read only while they wait for one.
+// If each of their calls may have filled the socket, no proof would ever be finished. So a lone call stays open for those
+// round trips, but only until the second sweep.
+func (h *http2Conn) holdsForProof(x *Exchange) bool {
+	suspect := h.unproven || h.mayHaveFilledItsSocket()
+	if !suspect || !h.needsProof() || len(h.streams) > 1 || x.sending || h.draining {
+		return false
+	}
+	h.lone, h.loneSince = x, h.server.now
+	return true
+}
+
+// endLone sends the end that holdsForProof has kept back, if there is one.
+func (h *http2Conn) endLone() {
+	x := h.lone
+	h.lone = nil
+	if x != nil && !x.ended {
+		x.endNow(x.trailers)
+	}
 }
 
 // mayHaveLackedRoom reports whether the client can have met one of our limits during the span.
@@ -151,25 +195,28 @@ func (h *http2Conn) mayHaveLackedRoom() bool {
 	return false
 }
 
-// keepWithin is the age up to which an HTTP/1.1 connection's times let it be kept after an answer.
-func (l *Limits) keepWithin() time.Duration { return l.Silence / 8 }
+// slack is how much older than Limits.Silence a connection's times may get before it is closed.
+func (l *Limits) slack() time.Duration { return l.Silence / 8 }
 
-// catchUp comes before an answer. The next request follows this one, unless it has been pipelined and is here already.
-// If that leaves the times old, as after a long query, the answer closes the connection. So a connection that is kept has all of
-// Limits.Silence before it expires.
-func (h *http1) catchUp(x *Exchange) {
-	if x.received && len(h.in)+len(h.waiting) == 0 {
-		h.earliest = Earliest{Written: h.heard, Sent: h.heard}
-	}
-	if h.server.now-h.earliest.Sent > h.server.limits.keepWithin() {
-		h.draining = true
-	}
+// drawLifetime returns the age from which an answer ends an HTTP/1.1 connection. A connection that is kept then has half of
+// Limits.Silence before it expires. Lifetimes differ, or the connections of a pool would all be opened again at once.
+func (s *Server) drawLifetime() time.Duration {
+	longest := s.limits.Silence/2 + s.limits.slack()
+	return longest - time.Duration(s.loop.Rand().Int64N(int64(s.limits.Silence/4)))
+}
+
+// isOld reports whether an answer with that status ends the connection. A request may be unavailable only because its
+// connection is older than what the registrars remember, and then a retry needs a new one. A flood's refusals still end each
+// connection only once in slack/2.
+func (h *http1) isOld(status int) bool {
+	age := h.server.now - h.earliest.Sent
+	return age > h.lifetime || (status == http.StatusServiceUnavailable && age > h.server.limits.slack()/2)
 }
 
 // expired closes an idle connection before its requests would be too old to serve.
 func (h *http1) expired() bool {
 	limits := &h.server.limits
-	return h.server.now-h.earliest.Sent > limits.keepWithin()+limits.Silence
+	return h.server.now-h.earliest.Sent > limits.slack()+limits.Silence
 }
 
 // expired leaves a client that has long been silent to pingRegularly, which sends no GOAWAY.

@@ -244,7 +244,7 @@ func TestLaterBytesDoNotHideHowLongARequestWaitedInOurPause(t *testing.T) {
 
 func TestAnAnswerThatLeavesTheConnectionOldClosesIt(t *testing.T) {
 	t.Parallel()
-	for limit, wantClosed := range map[time.Duration]bool{time.Hour: false, time.Second: true} {
+	for limit, wantClosed := range map[time.Duration]bool{time.Hour: false, time.Second / 2: true} {
 		conn := startWith(t, false, time.Minute, limit).dial(t)
 		_, _ = io.WriteString(conn, request("/slow", ""))
 		r, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -253,5 +253,94 @@ func TestAnAnswerThatLeavesTheConnectionOldClosesIt(t *testing.T) {
 		if r.Close != wantClosed {
 			t.Errorf("with a limit of %v, the answer closes it: %v", limit, r.Close)
 		}
+	}
+}
+
+// All its requests may have been pipelined at once, and each have been held up until the answer before it had left.
+func TestAnHTTP1RequestIsAsOldAsItsConnection(t *testing.T) {
+	t.Parallel()
+	conn := start(t, false, time.Minute).dial(t)
+	answers := bufio.NewReader(conn)
+	_, _ = io.WriteString(conn, request("/", ""))
+	readEcho(t, answers)
+	const gap = 300 * time.Millisecond
+	for gaps := range time.Duration(4) {
+		_, _ = io.WriteString(conn, request("/oldest", ""))
+		if age, _ := time.ParseDuration(readEcho(t, answers)); age < gaps*gap {
+			t.Fatalf("it may have been sent %v ago, and counts as %v old", gaps*gap, age)
+		}
+		time.Sleep(gap)
+	}
+}
+
+func TestAnUnavailableAnswerEndsAConnectionUnlessItIsNew(t *testing.T) {
+	t.Parallel()
+	conn := startWith(t, false, time.Minute, 4*silence).dial(t)
+	answers := bufio.NewReader(conn)
+	for _, wantClosed := range []bool{false, true} {
+		if wantClosed {
+			time.Sleep(silence / 3)
+		}
+		_, _ = io.WriteString(conn, request("/unavailable", ""))
+		r, err := http.ReadResponse(answers, nil)
+		must(t, err)
+		_ = r.Body.Close()
+		if r.Close != wantClosed {
+			t.Errorf("the answer closes it: %v, want %v", r.Close, wantClosed)
+		}
+	}
+}
+
+// sendLarge sends a call that can fill a socket.
+func (c *pinged) sendLarge(path string) uint32 {
+	id := c.begin(path, false)
+	_ = c.WriteData(id, false, make([]byte, 16<<10))
+	_ = c.WriteData(id, true, make([]byte, 16<<10))
+	return id
+}
+
+// One large call fills the client's socket in a partition. Its library then answers the pings ahead of the calls in its queue.
+func TestAQueueBehindALoneLargeCallIsAsOldAsThePartition(t *testing.T) {
+	t.Parallel()
+	const partition = time.Second
+	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	c.answerPings(time.Second/2, nil)
+	time.Sleep(partition)
+	c.sendLarge("/later")
+	for answered := 0; answered < 5; {
+		frame, err := c.ReadFrame()
+		must(t, err)
+		if ping, ok := frame.(*http2.PingFrame); ok {
+			_ = c.WritePing(true, ping.Data)
+			answered++
+		}
+	}
+	if age := c.age(); age < partition {
+		t.Errorf("it has waited for %v, and counts as %v old", partition, age)
+	}
+}
+
+// It is slow to read, so each answer is ready before it has answered a ping.
+func TestAClientThatReadsOnlyDuringItsLargeCallsStaysNew(t *testing.T) {
+	t.Parallel()
+	const gap, calls = 600 * time.Millisecond, 5
+	c := newPinged(t, startWith(t, true, time.Minute, silence))
+	for range calls {
+		time.Sleep(gap)
+		id := c.sendLarge("/oldest")
+		time.Sleep(later)
+		for ended := false; !ended; {
+			frame, err := c.ReadFrame()
+			must(t, err)
+			switch f := frame.(type) {
+			case *http2.PingFrame:
+				_ = c.WritePing(true, f.Data)
+			case *http2.DataFrame:
+				ended = f.StreamID == id && f.StreamEnded()
+			}
+		}
+	}
+	if age := c.age(); age > (calls-1)*gap {
+		t.Errorf("its next request counts as %v old", age)
 	}
 }

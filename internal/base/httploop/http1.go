@@ -33,6 +33,7 @@ type http1 struct {
 	waiting []byte    // pipelined
 	// waitingArrived is when the first of those reached the host.
 	waitingArrived time.Duration
+	lifetime       time.Duration // see isOld
 }
 
 func (h *http1) idle() bool { return h.current == nil && (h.waiting == nil || h.draining) }
@@ -211,8 +212,8 @@ func (h *http1) readBody(x *Exchange, body io.Reader) {
 
 func (h *http1) announce(x *Exchange, status int, header http.Header, length string) {
 	r, b := x.request, &h.server.head
-	h.catchUp(x)
-	if !x.received && (h.unasked || x.length < 0 || x.length > maxDiscardBytes) {
+	losesItsPlace := !x.received && (h.unasked || x.length < 0 || x.length > maxDiscardBytes)
+	if losesItsPlace || h.isOld(status) {
 		h.draining = true
 	}
 	b.Reset()

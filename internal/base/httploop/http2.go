@@ -269,6 +269,7 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 	case len(h.streams) >= h.server.limits.Streams:
 		return streamError(id, http2.ErrCodeRefusedStream)
 	}
+	h.endLone()
 	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id, sending: !last}}
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
 	x.Expect(true)

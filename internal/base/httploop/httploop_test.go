@@ -62,6 +62,9 @@ func (e *echo) Request(x *httploop.Exchange) httploop.Receiver {
 	if c.path == "/early" {
 		x.Respond(http.StatusTeapot, nil, nil)
 	}
+	if c.path == "/unavailable" {
+		x.Respond(http.StatusServiceUnavailable, nil, nil)
+	}
 	return c
 }
 

@@ -82,10 +82,9 @@ func TestARequestIsAsOldAsItsFirstByte(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := start(t, false, time.Minute)
-			conn := e.dial(t)
+			time.Sleep(2 * wait) // the time before its connection doesn't count
+			began, conn := time.Now(), e.dial(t)
 			r := bufio.NewReader(conn)
-			time.Sleep(2 * wait) // the time before its last request doesn't count
-			began := time.Now()
 			_, _ = io.WriteString(conn, request("/", ""))
 			readEcho(t, r)
 			send(t, e, conn, r)

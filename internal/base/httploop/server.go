@@ -28,8 +28,8 @@ type Limits struct {
 	Streams, Window int
 	// Transfer is how long a request may take to arrive, or an answer may make no progress.
 	Transfer time.Duration
-	// Silence is how long a client may stand still, and keep its connection: by HTTP/1.1 with no request, and by HTTP/2 with no
-	// answer to a ping. Idle is how long an HTTP/2 client that does answer may have no request.
+	// Silence is how long a client may stand still, and keep its connection: by HTTP/2 with no answer to a ping, and by HTTP/1.1 with no
+	// request, where it is sure of only half of that. Idle is how long an HTTP/2 client that does answer may have no request.
 	Silence, Idle time.Duration
 	// TimeEvery, unless it is 0, is how often the round trip of an HTTP/2 connection with open requests is timed.
 	TimeEvery time.Duration
@@ -104,7 +104,7 @@ func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler
 	if http2 {
 		c.protocol = newHTTP2(c)
 	} else {
-		c.protocol = &http1{Conn: c}
+		c.protocol = &http1{Conn: c, lifetime: s.drawLifetime()}
 	}
 	return c
 }

@@ -2,6 +2,7 @@ package httploop
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -111,6 +112,14 @@ func (x *Exchange) enqueue(data []byte, w Waiter, copies bool) {
 }
 
 func (x *Exchange) end(trailers []Field) {
+	if x.http2().holdsForProof(x) {
+		x.trailers = slices.Clone(trailers)
+	} else {
+		x.endNow(trailers)
+	}
+}
+
+func (x *Exchange) endNow(trailers []Field) {
 	h := x.http2()
 	if len(trailers) > 0 {
 		x.sendHeaders(trailers, true)
