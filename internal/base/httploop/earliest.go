@@ -146,7 +146,7 @@ func (h *http2Conn) pingAnswered(data [8]byte) {
 	h.followsUp = sent == h.pingedAt && sent-h.earliest.Sent > h.server.limits.pingEvery()
 	h.span = span{began: now, open: len(h.streams)}
 	for _, x := range h.streams {
-		x.windowUsed = x.unacknowledged
+		x.spanRoom = x.room
 	}
 	if !h.needsProof() {
 		h.endLone()
@@ -183,12 +183,11 @@ func (h *http2Conn) endLone() {
 
 // mayHaveLackedRoom reports whether the client can have met one of our limits during the span.
 func (h *http2Conn) mayHaveLackedRoom() bool {
-	limits := &h.server.limits
-	if h.span.open+h.span.begun >= limits.Streams || h.span.bytes >= connWindow/2 || h.raw.Flooded() {
+	if h.span.open+h.span.begun >= h.server.limits.Streams || h.span.bytes >= connWindow/2 || h.raw.Flooded() {
 		return true
 	}
 	for _, x := range h.streams {
-		if x.hasMessages && x.sending && x.windowUsed > limits.Window-frameBytes {
+		if x.hasMessages && x.sending && x.spanRoom < frameBytes {
 			return true
 		}
 	}

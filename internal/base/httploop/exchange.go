@@ -38,7 +38,10 @@ type Exchange struct {
 	answered bool  // or cancelled
 	received bool  // the whole body
 	begun    bool  // an HTTP/1.1 answer has
-	stream         // of HTTP/2
+
+	// These two are for HTTP/2.
+	inflow
+	stream
 }
 
 // ending is an Exchange as the Waiter for its own last byte.

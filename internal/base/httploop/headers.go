@@ -38,7 +38,11 @@ func (h *http2Conn) readBlock(f *http2.HeadersFrame) (*block, error) {
 	const frameHeaderBytes = 9
 	for ended, taken := f.HeadersEnded(), len(encoded); !ended; {
 		h.gathering = taken > lightBytes
-		frame, err := h.framer.ReadFrame()
+		header, err := h.framer.ReadFrameHeader()
+		if err != nil {
+			return nil, errProtocol
+		}
+		frame, err := h.readWhole(header)
 		next, ok := frame.(*http2.ContinuationFrame)
 		if err != nil || !ok {
 			return nil, errProtocol

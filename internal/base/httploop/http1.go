@@ -109,8 +109,8 @@ func (h *http1) serveScanned(length int64) {
 	h.current = x
 	x.receiver = h.handler.Request(x)
 	for length > 0 && (!x.answered || !h.draining) && h.wait() {
-		piece := h.in[:min(int64(len(h.in)), length)]
-		h.in, length = h.in[len(piece):], length-int64(len(piece))
+		piece := h.take(length)
+		length -= int64(len(piece))
 		if x.open() {
 			x.receiver.Body(piece)
 		}

@@ -14,16 +14,14 @@ import (
 )
 
 const (
-	// These three are the protocol's defaults, in bytes. The first two are never raised here.
+	// These three are the protocol's defaults, in bytes.
 	frameBytes, tableBytes, initialWindow = 16 << 10, 4 << 10, 65535
-	// connWindow bounds no memory, since bytes are handed on as they come. It only has to be out of the streams' way.
-	connWindow = 32 << 20
 	// maxUnreadReplies is the most acknowledgements and resets that may be written while the client reads nothing. It has
 	// room to refuse a connection's every stream twice.
 	maxUnreadReplies = 4096
 )
 
-// http2Conn is a connection with many streams (RFC 9113). stream.go has their sending side.
+// http2Conn is a connection with many streams (RFC 9113). inflow.go has their receiving side, and stream.go their sending side.
 type http2Conn struct {
 	*Conn
 	framer  *http2.Framer
@@ -40,6 +38,7 @@ type http2Conn struct {
 
 	sendWindow, streamWindow int64 // the connection's, and the one that each stream starts with
 	unacknowledged           int   // bytes of data that have been read since the last WINDOW_UPDATE
+	firstRoom                int64 // the window that the client starts each stream with
 
 	replies   int // since repliedAt bytes had been written
 	repliedAt int64
@@ -52,18 +51,19 @@ type http2Conn struct {
 func newHTTP2(c *Conn) *http2Conn {
 	limits := &c.server.limits
 	h := &http2Conn{Conn: c, framer: http2.NewFramer(c, c), streams: map[uint32]*Exchange{}, sendWindow: initialWindow, streamWindow: initialWindow}
-	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
+	h.pingedAt, h.span.began, h.firstRoom = c.server.now, c.earliest.Sent, int64(limits.Window)
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
 	h.decoder.SetMaxStringLength(limits.HeaderBytes)
-	h.framer.SetMaxReadFrameSize(frameBytes)
+	h.framer.SetMaxReadFrameSize(maxDataBytes)
 	h.framer.SetReuseFrames()
 	c.due = c.server.now + limits.Transfer
 	// Here and below, the framer's writes fail only on arguments that the protocol forbids.
 	_ = h.framer.WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(limits.Streams)},
 		http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(limits.Window)},
+		http2.Setting{ID: http2.SettingMaxFrameSize, Val: maxDataBytes},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: uint32(limits.HeaderBytes)})
 	_ = h.framer.WriteWindowUpdate(0, connWindow-initialWindow)
 	return h
@@ -111,17 +111,44 @@ func (h *http2Conn) parse(*parser) {
 	}
 	for len(h.in) > 0 && !h.closed && !h.failed {
 		header, err := h.framer.ReadFrameHeader()
-		var frame http2.Frame
 		if err == nil {
-			frame, err = h.framer.ReadFrameForHeader(header)
-		}
-		if err == nil {
-			err = h.frame(frame)
+			err = h.read(header)
 		}
 		if err != nil {
 			h.fault(header, err)
 		}
 	}
+}
+
+// read takes the frame that has that header.
+func (h *http2Conn) read(header http2.FrameHeader) error {
+	if !h.settled {
+		h.settled, h.due = true, 0
+		if header.Type != http2.FrameSettings {
+			return errProtocol
+		}
+	}
+	if header.Type == http2.FrameData {
+		return h.data(header)
+	}
+	frame, err := h.readWhole(header)
+	if err != nil {
+		return err
+	}
+	return h.frame(frame)
+}
+
+// readWhole gathers a frame other than DATA. A Framer keeps its largest buffer, so a large frame gets a Framer of its own.
+func (h *http2Conn) readWhole(header http2.FrameHeader) (http2.Frame, error) {
+	if header.Length <= frameBytes {
+		return h.framer.ReadFrameForHeader(header)
+	}
+	if int(header.Length) > maxBlockFactor*h.server.limits.HeaderBytes {
+		return nil, http2.ErrFrameTooLarge
+	}
+	h.gathering = true
+	defer func() { h.gathering = false }()
+	return http2.NewFramer(nil, h.Conn).ReadFrameForHeader(header)
 }
 
 func (h *http2Conn) fault(frame http2.FrameHeader, err error) {
@@ -146,23 +173,14 @@ func streamError(id uint32, code http2.ErrCode) error {
 }
 
 func (h *http2Conn) frame(frame http2.Frame) error {
-	settings, isSettings := frame.(*http2.SettingsFrame)
-	if !h.settled {
-		h.settled, h.due = true, 0
-		if !isSettings {
-			return errProtocol
-		}
-	}
 	switch f := frame.(type) {
-	case *http2.DataFrame:
-		return h.data(f)
 	case *http2.HeadersFrame:
 		return h.headers(f)
 	case *http2.WindowUpdateFrame:
 		return h.widen(f)
 	case *http2.SettingsFrame:
 		if !f.IsAck() {
-			if err := settings.ForeachSetting(h.set); err != nil {
+			if err := f.ForeachSetting(h.set); err != nil {
 				return err
 			}
 			_ = h.framer.WriteSettingsAck()
@@ -270,55 +288,12 @@ func (h *http2Conn) headers(f *http2.HeadersFrame) error {
 		return streamError(id, http2.ErrCodeRefusedStream)
 	}
 	h.endLone()
-	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id, sending: !last}}
+	x := &Exchange{conn: h.Conn, length: length, stream: stream{id: id}, inflow: h.newInflow(!last)}
 	h.streams[id], h.lastID, h.used = x, id, h.server.now
 	x.Expect(true)
 	x.receiver = h.handler.Request(x)
 	if last && !x.ended {
 		return h.received(x)
-	}
-	return nil
-}
-
-func (h *http2Conn) data(f *http2.DataFrame) error {
-	h.span.bytes += int(f.Length)
-	h.unacknowledged += int(f.Length)
-	if h.unacknowledged >= connWindow/4 {
-		_ = h.framer.WriteWindowUpdate(0, uint32(h.unacknowledged))
-		h.unacknowledged = 0
-	}
-	x, err := h.find(f.StreamID)
-	if x == nil {
-		return err
-	}
-	x.unacknowledged, x.read = x.unacknowledged+int(f.Length), x.read+int64(len(f.Data()))
-	x.windowUsed += int(f.Length)
-	switch {
-	case x.received:
-		return streamError(x.id, http2.ErrCodeStreamClosed)
-	case x.unacknowledged > max(h.server.limits.Window, initialWindow):
-		return streamError(x.id, http2.ErrCodeFlowControl)
-	case x.length >= 0 && x.read > x.length:
-		return streamError(x.id, http2.ErrCodeProtocol)
-	}
-	x.sending = !f.StreamEnded()
-	if len(f.Data()) > 0 && x.open() {
-		x.receiver.Body(f.Data())
-	}
-	x.renewIfDue()
-	if f.StreamEnded() && !x.ended {
-		return h.received(x)
-	}
-	return nil
-}
-
-func (h *http2Conn) received(x *Exchange) error {
-	if x.length >= 0 && x.read != x.length {
-		return streamError(x.id, http2.ErrCodeProtocol)
-	}
-	x.received, x.sending, x.due = true, false, 0
-	if x.open() {
-		x.receiver.BodyEnd()
 	}
 	return nil
 }

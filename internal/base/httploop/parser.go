@@ -88,3 +88,10 @@ func (c *Conn) Read(b []byte) (int, error) {
 	c.in = c.in[n:]
 	return n, nil
 }
+
+// take is for the parser. It takes up to that many of the bytes that have arrived, in place.
+func (c *Conn) take(most int64) []byte {
+	piece := c.in[:min(int64(len(c.in)), most)]
+	c.in = c.in[len(piece):]
+	return piece
+}

@@ -24,7 +24,8 @@ const sweepEvery = 100 * time.Millisecond
 // Limits apply to each connection. All are required.
 type Limits struct {
 	HeaderBytes int
-	// Streams is the most requests that are open on an HTTP/2 connection. Window is the bytes that each may have under way.
+	// Streams is the most requests that are open on an HTTP/2 connection. Window is the bytes that each may have under way,
+	// until it shows larger messages. It is at least the protocol's default.
 	Streams, Window int
 	// Transfer is how long a request may take to arrive, or an answer may make no progress.
 	Transfer time.Duration

@@ -14,16 +14,9 @@ import (
 // answer doesn't wait behind all of it.
 const maxUnsent = 256 << 10
 
-// stream is an exchange's HTTP/2 state.
+// stream is the state of an HTTP/2 exchange's answer.
 type stream struct {
 	id uint32
-
-	read           int64         // bytes of the request's body so far
-	unacknowledged int           // bytes since the last WINDOW_UPDATE
-	due            time.Duration // when it is cancelled, or 0
-	sending, held  bool          // the client is; its window is
-	hasMessages    bool          // its body is many requests, which wait for each other's window
-	windowUsed     int           // bytes, in the connection's span
 
 	credit   int64 // the sending window, less the one that every stream starts with
 	queue    []piece
@@ -42,41 +35,6 @@ type piece struct {
 }
 
 func (x *Exchange) http2() *http2Conn { return x.conn.protocol.(*http2Conn) }
-
-// Expect starts or stops the time within which the request must arrive. It runs from the headers until the body's end,
-// unless it is stopped.
-func (x *Exchange) Expect(on bool) {
-	x.due = 0
-	if on && !x.received {
-		x.due = x.conn.server.now + x.conn.server.limits.Transfer
-	}
-}
-
-// Hold stops or resumes renewing the window of a stream of messages. At most Limits.Window more bytes come while it is held.
-func (x *Exchange) Hold(on bool) {
-	x.held, x.hasMessages = on, true
-	x.renewIfDue()
-}
-
-func (x *Exchange) renewIfDue() {
-	if !x.held && x.sending && !x.answered && x.unacknowledged >= x.conn.server.limits.Window/4 {
-		x.renew(x.unacknowledged)
-	}
-}
-
-// Allow lets that many more bytes come though the window is held, so that a message which has begun can end.
-func (x *Exchange) Allow(bytes int64) {
-	if lacks := min(bytes-int64(x.conn.server.limits.Window-x.unacknowledged), int64(x.unacknowledged)); lacks > 0 && x.sending && !x.answered {
-		x.renew(int(lacks))
-	}
-}
-
-func (x *Exchange) renew(bytes int) {
-	h := x.http2()
-	_ = h.framer.WriteWindowUpdate(x.id, uint32(bytes))
-	x.unacknowledged -= bytes
-	h.replied()
-}
 
 // Refuse resets a stream that has had no effect, which takes no memory however slowly the client reads.
 func (x *Exchange) Refuse() {

@@ -1,0 +1,191 @@
+package httploop
+
+import (
+	"io"
+	"math/bits"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// An HTTP/2 request's body is handed on from where it was read, so neither a frame's size nor a window bounds any memory here.
+// Windows only make a stream of messages wait. They follow the size of the messages, so that none waits for more than one
+// round trip, however long the path.
+const (
+	// maxDataBytes is the largest frame that a client may send.
+	maxDataBytes = 1 << 20
+	// connWindow only has to be out of the streams' way.
+	connWindow = 64 << 20
+	// A window has room for windowMessages, up to maxWindow. A larger message still gets room for itself.
+	windowMessages, maxWindow = 4, 16 << 20
+)
+
+// inflow is the state of an HTTP/2 exchange's request.
+type inflow struct {
+	read          int64         // bytes of the body so far
+	room          int64         // bytes that the client may still send
+	window        int64         // the room that a renewal restores
+	spanRoom      int64         // what is left of the room that it had when the connection's span began
+	due           time.Duration // when it is cancelled, or 0
+	sending, held bool          // the client is; its window is
+	hasMessages   bool          // its body is many requests, which wait for each other's window
+}
+
+// newInflow counts the least room for the span, since the client may have yet to hear of more.
+func (h *http2Conn) newInflow(sending bool) inflow {
+	least := int64(h.server.limits.Window)
+	return inflow{room: h.firstRoom, window: least, spanRoom: least, sending: sending}
+}
+
+// Expect starts or stops the time within which the request must arrive. It runs from the headers until the body's end,
+// unless it is stopped.
+func (x *Exchange) Expect(on bool) {
+	x.due = 0
+	if on && !x.received {
+		x.due = x.conn.server.now + x.conn.server.limits.Transfer
+	}
+}
+
+// Hold stops or resumes renewing the window of a stream of messages. At most one window more comes while it is held.
+func (x *Exchange) Hold(on bool) {
+	x.held, x.hasMessages = on, true
+	x.renewIfDue()
+}
+
+// Fit sizes the window for a message that is about to come. If that is the whole body, the connection's later requests start
+// with as much room. By HTTP/1.1 it does nothing.
+func (x *Exchange) Fit(messageBytes int64) {
+	if x.id == 0 {
+		return
+	}
+	h := x.http2()
+	x.window = min(max(windowMessages*messageBytes, int64(h.server.limits.Window)), maxWindow)
+	if !x.hasMessages {
+		h.raiseFirstRoom(x.window)
+		x.Allow(messageBytes)
+	}
+}
+
+// raiseFirstRoom goes by powers of two, so that a connection changes its settings only a few times.
+func (h *http2Conn) raiseFirstRoom(least int64) {
+	if least <= h.firstRoom {
+		return
+	}
+	raised := int64(1) << bits.Len64(uint64(least-1))
+	_ = h.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(raised)})
+	for _, x := range h.streams {
+		x.room += raised - h.firstRoom
+	}
+	h.firstRoom = raised
+}
+
+// Allow lets that many more bytes come though the window is held, so that a message which has begun can end.
+func (x *Exchange) Allow(bytes int64) { x.renew(min(bytes, connWindow)) }
+
+// renewIfDue leaves a single body alone until half of its window is used, so a message that has been fitted costs no frame.
+func (x *Exchange) renewIfDue() {
+	switch {
+	case !x.hasMessages && x.room <= x.window/2:
+		x.window = min(max(x.window, windowMessages*x.read), maxWindow) // it may have declared no length
+		x.renew(x.window)
+	case x.hasMessages && !x.held && x.room <= x.window*3/4:
+		x.renew(x.window)
+	}
+}
+
+// renew gives the client that much room, unless it has more or needs none.
+func (x *Exchange) renew(room int64) {
+	if room <= x.room || !x.sending || x.answered {
+		return
+	}
+	h := x.http2()
+	_ = h.framer.WriteWindowUpdate(x.id, uint32(room-x.room))
+	x.room = room
+	h.replied()
+}
+
+// data takes a DATA frame, whose bytes may come in many reads. Its stream may end between any two of them.
+func (h *http2Conn) data(header http2.FrameHeader) error {
+	size, padding, err := h.readPadLength(header)
+	if err != nil {
+		return err
+	}
+	x, err := h.charge(header, size)
+	if _, endsOnlyItsStream := err.(http2.StreamError); endsOnlyItsStream { //nolint:errorlint // charge wraps nothing
+		h.fault(header, err)
+	} else if err != nil {
+		return err
+	}
+	for size > 0 && h.wait() {
+		piece := h.take(size)
+		size -= int64(len(piece))
+		if x != nil && x.open() {
+			x.receiver.Body(piece)
+		}
+	}
+	for padding > 0 && h.wait() {
+		padding -= int64(len(h.take(padding)))
+	}
+	switch {
+	case x == nil || x.ended:
+	case header.Flags.Has(http2.FlagDataEndStream):
+		return h.received(x)
+	default:
+		x.renewIfDue()
+	}
+	return nil
+}
+
+// readPadLength returns the bytes of data and of padding that follow.
+func (h *http2Conn) readPadLength(header http2.FrameHeader) (size, padding int64, err error) {
+	size = int64(header.Length)
+	if !header.Flags.Has(http2.FlagDataPadded) {
+		return size, 0, nil
+	}
+	if size == 0 || !h.wait() {
+		return 0, 0, io.ErrUnexpectedEOF
+	}
+	padding = int64(h.take(1)[0])
+	if padding >= size {
+		return 0, 0, errProtocol
+	}
+	return size - 1 - padding, padding, nil
+}
+
+// charge counts a frame with that many bytes of data against the windows. It returns the frame's stream, if that is open.
+func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, error) {
+	h.span.bytes += int(header.Length)
+	h.unacknowledged += int(header.Length)
+	if h.unacknowledged >= connWindow/4 {
+		_ = h.framer.WriteWindowUpdate(0, uint32(h.unacknowledged))
+		h.unacknowledged = 0
+	}
+	x, err := h.find(header.StreamID)
+	if x == nil {
+		return nil, err
+	}
+	x.read += size
+	x.room -= int64(header.Length)
+	x.spanRoom -= int64(header.Length)
+	switch {
+	case x.received:
+		return nil, streamError(x.id, http2.ErrCodeStreamClosed)
+	case x.room < 0:
+		return nil, streamError(x.id, http2.ErrCodeFlowControl)
+	case x.length >= 0 && x.read > x.length:
+		return nil, streamError(x.id, http2.ErrCodeProtocol)
+	}
+	x.sending = !header.Flags.Has(http2.FlagDataEndStream)
+	return x, nil
+}
+
+func (h *http2Conn) received(x *Exchange) error {
+	if x.length >= 0 && x.read != x.length {
+		return streamError(x.id, http2.ErrCodeProtocol)
+	}
+	x.received, x.sending, x.due = true, false, 0
+	if x.open() {
+		x.receiver.BodyEnd()
+	}
+	return nil
+}
