@@ -33,7 +33,7 @@ The package has 2221 lines without its tests, against 2,293. A pin is now a numb
 
 The kernel of a paused gateway can send an answer two minutes late. Commit 40eeb49a kept watching for silence, and prolonged all keys of the owner's last 8 s with one number for each tick. That kept stock keys for 65 s, but the package had 2,421 lines. An owner that stopped again and again kept everyone's keys, and a copy had to guess at silences that its receiver had never seen.
 
-Pinning every stock key for the two minutes needs none of that, and survives a rolling restart, which the old rule didn't. It takes 2.85 times the memory for those keys: 6.3 GB at a million a second. One case is weaker. Silence used to count anew each time that the owner was heard, and now counts from the last grant. So a gateway that is paused for two minutes twice, with too short a waking between to drop the answer, is no longer covered.
+Pinning every stock key for the two minutes needs none of that, and survives a rolling restart, which the old rule didn't. It takes 2.85 times the memory for those keys: 6.3 GB at a million a second. One case is weaker. Silence used to count anew each time that the owner was heard, and now counts from the last grant. So a gateway that was paused for two minutes twice needed a waking of 0.4 s between to drop the answer. Now its first turn does, ahead of any write: an answer whose hold lapsed 0.8 s ago has no more excuse (`TestAnAnswerWhoseHoldLapsedInAPauseIsDroppedOnWaking`). The kernel's own timeout of 20 s was not enough, since a reader that takes a few bytes now and then restarts it. A waking too short for one turn of the front remains uncovered.
 
 ## 3 s of cover, or 10 s of outage
 

@@ -39,6 +39,9 @@ type echo struct {
 
 const later = 20 * time.Millisecond
 
+// fittedBytes is the message that /fitted expects.
+const fittedBytes = 600 << 10
+
 type echoed struct {
 	*echo
 	x        *httploop.Exchange
@@ -61,6 +64,9 @@ func (e *echo) Request(x *httploop.Exchange) httploop.Receiver {
 	}
 	if c.path == "/early" {
 		x.Respond(http.StatusTeapot, nil, nil)
+	}
+	if c.path == "/fitted" {
+		x.Fit(fittedBytes)
 	}
 	if c.path == "/unavailable" {
 		x.Respond(http.StatusServiceUnavailable, nil, nil)

@@ -55,7 +55,7 @@ func (x *Exchange) Hold(on bool) {
 // Fit sizes the window for a message that is about to come. If that is the whole body, the connection's later requests start
 // with as much room. By HTTP/1.1 it does nothing.
 func (x *Exchange) Fit(messageBytes int64) {
-	if x.id == 0 {
+	if x.id == 0 || x.answered {
 		return
 	}
 	h := x.http2()

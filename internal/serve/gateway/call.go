@@ -16,8 +16,8 @@ const (
 	// headerFieldBytes is a map entry and a slice, beside the field's text.
 	headerFieldBytes = 100
 	maxHeaderBytes   = 16 << 10
-	// windowBytes is what a client may send before any of it is read: 32 MB a second at a round trip of 8 ms. A unary
-	// call is read at once, but a streaming call's window can stay full.
+	// windowBytes is what a client may send before any of it is read, until it shows larger messages. A unary call is read at
+	// once, but a streaming call's window can stay full.
 	windowBytes = 256 << 10
 	// maxStreamBytes, enough for 700 streams of all senders, keeps a quarter of the budget for unary calls and probes.
 	maxStreamBytes = MaxCallBytes * 3 / 4

@@ -43,7 +43,7 @@ type front struct {
 	// releases is set only while there are answers to look after. Each time that an idle front wakes, the runtime's monitor
 	// thread goes back to its quickest pace (journal/idle-fronts.md).
 	releases  node.Timer
-	releasing bool
+	releaseAt time.Duration // 0 while it isn't set
 
 	// Only the backend's loop uses these.
 	ended   []*Job // in its turn, for this front
@@ -72,7 +72,8 @@ func (g *Gateway) newFronts() error {
 		}
 		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		loop.EachTurn(f.handOver)
-		f.releases = loop.NewTimer(f.release)
+		loop.EachTurn(f.releaseIfDue)
+		f.releases = loop.NewTimer(func() {})
 		f.server = httploop.New(loop, httploop.Limits{
 			HeaderBytes: maxHeaderBytes, Streams: maxPerConn, Window: windowBytes, Transfer: transferTimeout,
 			Silence: longestSilence, Idle: idleTimeout, TimeEvery: timeEvery,
@@ -160,8 +161,12 @@ func (f *front) handOver() {
 	})
 }
 
-// release has the backend let go of the IDs whose answers have arrived.
-func (f *front) release() {
+// releaseIfDue has the backend let go of the IDs whose answers have arrived. It runs ahead of each turn's writes, and not as a
+// timer: a turn that has been paused skips its timers.
+func (f *front) releaseIfDue() {
+	if f.releaseAt == 0 || f.loop.Now() < f.releaseAt {
+		return
+	}
 	if done := f.outbound.review(f.g.env.Now()); len(done) > 0 {
 		f.g.env.Post(func() {
 			for _, h := range done {
@@ -169,16 +174,16 @@ func (f *front) release() {
 			}
 		})
 	}
-	f.releasing = false
+	f.releaseAt = 0
 	if !f.outbound.empty() {
 		f.releaseLater()
 	}
 }
 
 func (f *front) releaseLater() {
-	if !f.releasing {
-		f.releasing = true
-		f.releases.Set(f.loop.Now() + lookEvery)
+	if f.releaseAt == 0 {
+		f.releaseAt = f.loop.Now() + lookEvery
+		f.releases.Set(f.releaseAt)
 	}
 }
 

@@ -180,6 +180,7 @@ func (c *grpcCall) split(b []byte, to messages) {
 				break
 			}
 			to.begin(c.left)
+			c.exchange.Fit(c.left)
 			if c.exchange.Answered() || !to.takes() {
 				break
 			}

@@ -34,7 +34,24 @@ func (p *padder) expectAge(t *testing.T, least time.Duration) {
 type asker = func(id string) bool
 
 func byHTTP1(conn net.Conn, headers string) asker {
-	answers := bufio.NewReader(conn)
+	ask, _ := untilClosed(conn, headers)
+	return ask
+}
+
+// reconnecting opens another connection only when an answer has told it to, as every HTTP/1.1 client does.
+func reconnecting(t *testing.T, d tiny.Dispatcher) asker {
+	ask, closed := untilClosed(dial(t, d.HTTP), "")
+	return func(id string) bool {
+		if *closed {
+			ask, closed = untilClosed(dial(t, d.HTTP), "")
+		}
+		return ask(id)
+	}
+}
+
+// untilClosed also tells whether the latest answer has ended the connection.
+func untilClosed(conn net.Conn, headers string) (_ asker, closed *bool) {
+	answers, closed := bufio.NewReader(conn), new(bool)
 	return func(id string) bool {
 		_, _ = io.WriteString(conn, strings.Replace(post(body(id, 0)), "Host:", headers+"Host:", 1))
 		r, err := http.ReadResponse(answers, nil)
@@ -43,13 +60,14 @@ func byHTTP1(conn net.Conn, headers string) asker {
 		}
 		defer r.Body.Close()
 		_, _ = io.Copy(io.Discard, r.Body)
+		*closed = r.Close
 		return r.StatusCode != http.StatusConflict && r.StatusCode != http.StatusServiceUnavailable
-	}
+	}, closed
 }
 
 // stockClients each open a connection without TLS.
 var stockClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
-	"HTTP/1.1": func(t *testing.T, d tiny.Dispatcher) asker { return byHTTP1(dial(t, d.HTTP), "") },
+	"HTTP/1.1": reconnecting,
 	"gRPC":     grpcClients["gRPC"],
 	"stream":   grpcClients["stream"],
 	"a client that reads only after it has written": func(t *testing.T, d tiny.Dispatcher) asker {

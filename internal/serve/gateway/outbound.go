@@ -83,7 +83,7 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 	done, o.done = o.done, nil
 	for c, u := range o.sent {
 		u.askAt = cmp.Or(u.askAt, now+askEvery)
-		if now < u.askAt && len(u.holders) < askForMany {
+		if now < u.askAt && len(u.holders) < askForMany && !u.lapsedBy(now) {
 			continue
 		}
 		done, u.askAt = u.review(c, now, done), now+askEvery
@@ -110,11 +110,16 @@ func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Hol
 	}
 	done = append(done, u.holders[:arrived]...)
 	u.holders = slices.Delete(u.holders, 0, arrived)
-	// Those that have only just been marked may be waiting for no more than a delayed acknowledgement.
-	if now-u.since >= askEvery && slices.ContainsFunc(u.holders, func(h Holder) bool { return now > h.Until() }) {
+	// Those that have only just been marked may be waiting for no more than a delayed acknowledgement. That excuse ends soon after
+	// the lapse, so a process that wakes only for one turn still drops them.
+	if (now-u.since >= askEvery && u.lapsedBy(now)) || u.lapsedBy(now-2*askEvery) {
 		c.served.Abort()
 	}
 	return done
+}
+
+func (u *unacknowledged) lapsedBy(at time.Duration) bool {
+	return slices.ContainsFunc(u.holders, func(h Holder) bool { return at > h.Until() })
 }
 
 func (c *call) cancel() { c.exchange.Cancel() }

@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -146,5 +147,29 @@ func TestAnIDIsHeldForACallerThatHasClosedItsHalf(t *testing.T) {
 		if rest, err := io.ReadAll(conn); err != nil || !strings.Contains(string(rest), "outputs") {
 			t.Errorf("%s: its answer has been dropped: %v", id, err)
 		}
+	}
+}
+
+// The registrars keep an ID for a limited time after its hold lapses, so a short waking must be enough to drop its answer.
+func TestAnAnswerWhoseHoldLapsedInAPauseIsDroppedOnWaking(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c := tiny.Start(t, tiny.Options{})
+	d := c.Dispatchers[0]
+	conn := askAndLeaveInTheKernel(t, d.HTTP, "a", 0)
+	if _, err := conn.Read(make([]byte, 1)); err != nil {
+		t.Fatal(err)
+	}
+	thaw := d.Gateway.FreezeFronts()
+	for _, r := range c.Registrars {
+		r.Kill()
+	}
+	time.Sleep(registrar.Window + 3*time.Second)
+	thaw()
+	time.Sleep(10 * time.Millisecond)
+	defer d.Gateway.FreezeFronts()()
+	_ = conn.SetReadDeadline(time.Now().Add(5 * time.Second))
+	if _, err := io.ReadAll(conn); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the connection wasn't reset: %v", err)
 	}
 }

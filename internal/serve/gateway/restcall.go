@@ -118,6 +118,7 @@ func (c *restCall) infer(model, version string) *failure {
 		c.encoding = ""
 	}
 	c.arriving = c.newJob(c)
+	x.Fit(x.Length())
 	if c.arriving.request.failure != nil {
 		c.BodyEnd()
 	}

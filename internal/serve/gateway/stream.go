@@ -21,6 +21,7 @@ func newStreamCall(c grpcCall) *streamCall {
 	c.streaming = true
 	s := &streamCall{inferCall: inferCall{grpcCall: c}}
 	c.conn.front.streams[s] = struct{}{}
+	s.pace()
 	return s
 }
 
