@@ -68,7 +68,7 @@ func TestADatedRequestIsRememberedOrUnavailable(t *testing.T) {
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
 	var proxy tiny.Dispatcher
-	proxy.HTTP, proxy.GRPC = c.AddProxy()
+	proxy.HTTP, proxy.GRPC = readyProxy(t, c)
 	for server, d := range map[string]tiny.Dispatcher{"a dispatcher": c.Dispatchers[0], "a proxy": proxy} {
 		for way, send := range daters(t, d) {
 			id := way + " to " + server
