@@ -171,6 +171,18 @@ func TestAModelOfYourOwn(t *testing.T) {
 		u.awaitReplaced(evicted)
 		u.run("kubectl wait --for=create pod/larkspur-registrar-0 && kubectl wait --for=condition=Ready --timeout=2m pod/larkspur-registrar-0")
 	})
+	caller.keepsAnswering("a node's drain", qps, func() {
+		// The label spares the other tests' pods.
+		u.run(`kubectl label pods --all drained=yes
+			kubectl drain node-zone-a --pod-selector drained=yes
+			kubectl uncordon node-zone-a
+			kubectl rollout status statefulset,deployment`)
+	})
+	pods := u.pods()
+	caller.keepsAnswering("the upgrade", qps, func() {
+		u.follow("Upgrade", 0)
+		u.awaitReplaced(pods)
+	})
 	if out := u.run("helm upgrade larkspur deploy/helm --reuse-values --set controller.replicas=5 || true"); !strings.Contains(out, "only a restore") {
 		t.Errorf("a change to the number of controllers gave:\n%s", out)
 	}

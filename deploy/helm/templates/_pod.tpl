@@ -191,6 +191,8 @@ metadata:
   {{- include "larkspur.metadata" . | nindent 2 }}
 spec:
   maxUnavailable: 1
+  # Or a model that can't load, or a cluster without machines, would block every drain.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels:
       {{- include "larkspur.selector" . | nindent 6 }}
