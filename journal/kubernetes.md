@@ -46,7 +46,8 @@ A dial tries a name's addresses in random order, 50 ms apart. The random order n
 | pod names, cached for 30 s | 35 s | 57 s | 55 of 18,142, some for want of registrars |
 | **a Service for each pod**, cached for 30 s | 10 s | 36 s | 1 of 11,453 |
 
-The few that remain are HTTP/1.1 requests that were written as a stopping dispatcher closed an idle connection. The test's caller never sends a query again. Dispatchers advertise their pod's address, so they need no name at all.
+The few that remain are HTTP/1.1 requests that were written as a stopping dispatcher closed an idle connection. The test's caller never sends a query again. With a model of the user's own at 100 queries a second, a node's drain missed none of 811, and an upgrade of every pod at once missed 1 of 3,113.
+Dispatchers advertise their pod's address, so they need no name at all.
 
 ## Founding once
 
