@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 	"time"
@@ -47,12 +46,6 @@ func (s *sending) readDate(header string) *failure {
 		s.date = time.UnixMicro(int64(microseconds))
 	}
 	return nil
-}
-
-// mayBeDated reports whether a body can have a date, however JSON spells its name. A query that is shed gets a response too, so
-// such a body has to be decoded first.
-func mayBeDated(body []byte) bool {
-	return bytes.Contains(body, []byte("sent_at")) || bytes.Contains(body, []byte(`\u00`))
 }
 
 // addDate takes the date in the job's body, which may be zero. It fails if the job's date is too far ahead.

@@ -104,6 +104,7 @@ type Gateway struct {
 	leaving         atomic.Bool // set by Stop
 	draining        atomic.Bool // it takes no more queries
 	open, held      atomic.Int64
+	advanced        atomic.Int64                 // bytes; see meter
 	unread          atomic.Int64                 // queries that are arriving, or being decoded
 	served          atomic.Int64                 // connections that the fronts have, from before a stop
 	calls           atomic.Int64                 // bytes

@@ -13,6 +13,8 @@ import (
 type caller interface {
 	// decode makes the job the query that a body asks for. It may run on any goroutine.
 	decode(j *Job, body []byte) *failure
+	// text returns how many of a body's bytes are not raw tensors.
+	text(body []byte) int
 	// answer is called once for each job that has been submitted. It must have the job's Left called in the end, once.
 	answer(j *Job)
 	// cancel gives up what has yet to be written of the answers, as far as it can without closing a shared connection.
@@ -38,8 +40,8 @@ type request struct {
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
 var spareJobs = sync.Pool{New: func() any { return new(Job) }}
 
-// newJob admits a query whose body is about to be read. If it isn't admitted, the job has a failure.
-func (c *call) newJob(by caller) *Job {
+// newJob admits a query whose body, of that declared size, is about to be read. If it isn't admitted, the job has a failure.
+func (c *call) newJob(by caller, size int64) *Job {
 	j := spareJobs.Get().(*Job)
 	j.conn, j.tenant, j.parent, j.collector, j.request.caller, j.request.until = c.conn, c.tenant, c.parent, c.conn.front, by, c.until
 	j.Token, j.sending = c.token, c.sending
@@ -49,12 +51,15 @@ func (c *call) newJob(by caller) *Job {
 	} else {
 		j.request.meter, j.request.failure = c.conn.front.g.newMeter(account{c.tenant, c.conn.sender})
 	}
+	if size <= MaxBodyBytes {
+		j.request.meter.expect(size)
+	}
 	return j
 }
 
 // take decodes and submits a job whose whole body has come, that long ago. Its deadline runs from then.
 func (f *front) take(j *Job, encoding string, age time.Duration) {
-	now, m := time.Now(), &j.request.meter
+	now := time.Now()
 	j.arrived, j.trip = now.Add(-age), j.conn.trip()
 	j.request.open = j.request.failure == nil
 	if j.request.open {
@@ -62,7 +67,7 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 	}
 	if j.request.failure != nil {
 		j.fail(j.request.failure)
-	} else if body, small := f.smallBody(m, encoding); small {
+	} else if body, light := f.lightBody(j, encoding); light {
 		j.decode(body, nil)
 	} else {
 		f.loop.Go(func() {
@@ -74,11 +79,17 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 	f.submit(j)
 }
 
-// smallBody returns a body, decompressed, unless that could take long enough to make other queries late. It is valid
+// lightBody returns a body, decompressed, unless decoding it could take long enough to make other queries late. It is valid
 // until the next call.
-func (f *front) smallBody(m *meter, encoding string) (body []byte, small bool) {
-	if encoding == "" || m.rest != nil {
-		return m.first, m.rest == nil
+func (f *front) lightBody(j *Job, encoding string) (body []byte, light bool) {
+	m := &j.request.meter
+	switch {
+	case m.rest != nil, m.length > lightBytes:
+		return nil, false
+	case m.length > pieceBytes:
+		return m.first, encoding == "" && j.request.caller.text(m.first) <= pieceBytes
+	case encoding == "":
+		return m.first, true
 	}
 	f.inflated.Reset()
 	source, err := inflate(bytes.NewReader(m.first), encoding)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"compress/gzip"
 	"compress/zlib"
 	"errors"
@@ -9,14 +10,19 @@ import (
 	"net"
 	"runtime"
 	"slices"
+
+	"larkspur/internal/base/payload"
 )
 
 const (
-	// firstBufferBytes holds a typical query.
-	firstBufferBytes = scratchBytes
-	// pieceBytes holds the IDs of the largest query, and takes a front under a millisecond to decode as JSON. A larger body
-	// is gathered in pieces of this size, and decoded on a goroutine of its own.
+	// firstBufferBytes holds a typical query without features.
+	firstBufferBytes = 4 << 10
+	// pieceBytes holds the IDs of the largest query, and takes a front under a millisecond to decode as JSON.
 	pieceBytes = 128 << 10
+	// lightBytes of raw tensors take a front no longer than that, even if they have to be converted.
+	lightBytes = 2 << 20
+	// maxAdvanceBytes bounds the buffers' room for bytes that have only been declared. It is beside MaxHeldBytes.
+	maxAdvanceBytes = 32 << 20
 	// inflaterBytes is a decompressor's window and tables.
 	inflaterBytes = 64 << 10
 )
@@ -29,15 +35,20 @@ var (
 // meter counts one request's memory against MaxHeldBytes, always before it is allocated: first the body as it arrives,
 // then what decoding it will take, and last its answer. Going by the declared length would miss chunked and compressed bodies, and let a
 // few clients that send only headers shut out all others.
+//
+// A body lands once, in a buffer of its declared size, if there is an advance for that. Those who declare bodies and send none
+// can use up only the advances. Other bodies then grow by copying, and large ones are gathered in pieces.
 type meter struct {
 	gateway *Gateway
 	account
 	bytes int64
 
-	buffer *scratch    // borrowed for the body
-	first  []byte      // the body, or its first piece
-	rest   net.Buffers // its other pieces
-	length int64
+	body     payload.Ref // that first lies in
+	first    []byte      // the body, or its first piece
+	rest     net.Buffers // its other pieces
+	length   int64
+	declared int64 // the size that first may grow to, or 0 for pieceBytes
+	advance  int64 // the part of body that isn't counted yet
 }
 
 // newMeter admits a request, until the meter's release.
@@ -69,8 +80,44 @@ func (m *meter) release() {
 
 // dropBody says that nothing points into the body any more.
 func (m *meter) dropBody() {
-	giveBack(&m.buffer)
+	m.repay(m.advance)
+	m.body.Release()
 	m.first, m.rest = nil, nil
+}
+
+func (m *meter) repay(bytes int64) {
+	if bytes > 0 {
+		m.gateway.advanced.Add(-bytes)
+		m.advance -= bytes
+	}
+}
+
+// expect takes the body's declared size, which is negative if there is none. It does nothing to a meter that is zero.
+func (m *meter) expect(size int64) {
+	if m.gateway == nil || size <= 0 {
+		return
+	}
+	if size <= lightBytes {
+		m.declared = size
+	}
+	if size <= firstBufferBytes {
+		return
+	}
+	m.gateway.advanced.Add(size)
+	m.advance = size
+	if m.gateway.advanced.Load() > maxAdvanceBytes {
+		m.repay(size)
+		return
+	}
+	m.moveTo(int(size))
+}
+
+// moveTo gives first a buffer of that size.
+func (m *meter) moveTo(size int) {
+	outgrown := m.body
+	m.body = payload.New(size)
+	m.first = append(m.body.Bytes()[:0], m.first...)
+	outgrown.Release()
 }
 
 // take reports whether there was room for more bytes.
@@ -110,6 +157,16 @@ func (m *meter) add(b []byte) *failure {
 	if m.length > MaxBodyBytes {
 		return readFailure(errTooLarge)
 	}
+	if m.advance > 0 {
+		due := int64(len(b))
+		m.repay(due)
+		if m.advance == 0 {
+			due += int64(m.body.Footprint() - m.body.Len())
+		}
+		if !m.take(due) {
+			return readFailure(errNoRoom)
+		}
+	}
 	for len(b) > 0 {
 		last := &m.first
 		if m.rest != nil {
@@ -119,19 +176,14 @@ func (m *meter) add(b []byte) *failure {
 			*last, b = append(*last, b[:n]...), b[n:]
 			continue
 		}
-		more := min(max(cap(*last), firstBufferBytes), pieceBytes)
-		switch {
-		case !m.take(int64(more)):
-			return readFailure(errNoRoom)
-		case m.first == nil:
-			m.first = borrow(&m.buffer)
-		case more < pieceBytes:
-			outgrown := m.buffer
-			m.buffer = nil
-			m.first = append(borrowFor(&m.buffer, 2*more), m.first...)
-			giveBack(&outgrown)
-		default:
+		size := min(max(2*cap(m.first), firstBufferBytes), int(cmp.Or(m.declared, pieceBytes)))
+		switch more := size - cap(m.first); {
+		case more > 0 && m.take(int64(more)):
+			m.moveTo(size)
+		case more <= 0 && m.take(pieceBytes):
 			m.rest = append(m.rest, make([]byte, 0, pieceBytes))
+		default:
+			return readFailure(errNoRoom)
 		}
 	}
 	return nil
@@ -139,6 +191,9 @@ func (m *meter) add(b []byte) *failure {
 
 // assemble returns the body in one piece, decompressed. With a failure it returns the start of the body, if it has that.
 func (m *meter) assemble(encoding string) (body []byte, _ *failure) {
+	if encoding == "" && m.rest == nil {
+		return m.first, nil
+	}
 	pieces := append(net.Buffers{m.first}, m.rest...)
 	m.rest = nil // each piece is freed once it has been read
 	var source io.Reader = &pieces

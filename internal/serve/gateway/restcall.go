@@ -117,7 +117,7 @@ func (c *restCall) infer(model, version string) *failure {
 	if c.encoding == "identity" {
 		c.encoding = ""
 	}
-	c.arriving = c.newJob(c)
+	c.arriving = c.newJob(c, x.Length())
 	x.Fit(x.Length())
 	if c.arriving.request.failure != nil {
 		c.BodyEnd()
@@ -142,10 +142,12 @@ func (c *restCall) BodyEnd() {
 	}
 }
 
+func (c *restCall) text(body []byte) int { return len(oip.JSONPart(c.jsonLength, body)) }
+
 func (c *restCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
 	shed := g.sheds(j.tenant, len(body))
-	if shed && !mayBeDated(body) {
+	if shed {
 		if id, sure := oip.PeekJSONID(c.jsonLength, body); sure {
 			return g.shed(j, id, time.Time{})
 		}

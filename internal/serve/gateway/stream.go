@@ -64,7 +64,7 @@ func (s *streamCall) begin(size int64) {
 		s.stop(g.refused(endStream("too many queries are open")).status())
 	}
 	if !s.stopped {
-		s.arriving = s.newJob(s)
+		s.arriving = s.newJob(s, size)
 		s.exchange.Expect(true)
 		if size > MaxBodyBytes {
 			s.arriving.request.failure = readFailure(errTooLarge)

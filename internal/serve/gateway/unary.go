@@ -52,11 +52,13 @@ func (*inferCall) peekID(body []byte) string {
 	return id
 }
 
+func (*inferCall) text(body []byte) int { return oip.ProtoText(body) }
+
 func (c *inferCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
 	// A stream's query has no headers of its own to be turned away on, and is cheap to shed.
 	shed := (c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body))
-	if shed && !mayBeDated(body) {
+	if shed {
 		if id, sure := oip.PeekProtoID(body); sure {
 			return g.shed(j, id, time.Time{})
 		}
@@ -97,7 +99,7 @@ func (c *unaryCall) begin(size int64) {
 	case size > MaxBodyBytes:
 		c.finish(tooLargeStatus(front.g.refused(readFailure(errTooLarge))))
 	default:
-		c.arriving = c.newJob(c)
+		c.arriving = c.newJob(c, size)
 	}
 }
 

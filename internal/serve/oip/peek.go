@@ -8,26 +8,41 @@ import (
 	"larkspur/internal/base/wire"
 )
 
-// To peek at a request is to find its ID without decoding it, for a server that is going to refuse it.
+// To peek at a request is to find its ID without decoding it, for a server that is going to refuse it. A refusal is a response
+// too, and needs the request's date. So a peek is never sure of a request that may have one.
+
+var dateName = []byte("sent_at")
 
 // PeekProtoID returns the ID of an encoded ModelInferRequest, or of its first bytes, since encoders write the ID before
 // the tensors. It is sure if ReadProto can't find another ID. One that is too long is cut to a byte over the limit.
 func PeekProtoID(message []byte) (id string, sure bool) {
 	var last []byte
-	fields := 0
+	fields, dated := 0, false
 	for f := (field{}); fields < maxFields && f.cut(&message); fields++ {
 		if f.is(fieldID) {
 			last = f.bytes
 		}
+		dated = dated || (f.is(fieldParameters) && bytes.Contains(f.bytes, dateName))
 	}
 	last = last[:min(len(last), wire.MaxIDBytes+1)]
-	return string(last), len(message) == 0 && len(last) <= wire.MaxIDBytes && utf8.Valid(last)
+	return string(last), len(message) == 0 && !dated && len(last) <= wire.MaxIDBytes && utf8.Valid(last)
+}
+
+// ProtoText returns how many bytes of an encoded ModelInferRequest lie outside its raw tensors. Only those take time to decode.
+func ProtoText(message []byte) int {
+	text := len(message)
+	for f, fields := (field{}), 0; fields < maxFields && f.cut(&message); fields++ {
+		if f.is(fieldRawInputs) {
+			text -= len(f.bytes)
+		}
+	}
+	return text
 }
 
 // PeekJSONID is PeekProtoID for the body of a REST request, with that value of LengthHeader. It leaves escapes to ReadRequest: they make it unsure.
 func PeekJSONID(length string, body []byte) (id string, sure bool) {
-	body = jsonPart(length, body)
-	if bytes.IndexByte(body, '\\') >= 0 {
+	body = JSONPart(length, body)
+	if bytes.IndexByte(body, '\\') >= 0 || bytes.Contains(body, dateName) {
 		return "", false
 	}
 	// Without escapes, every other quote starts a string, and the text between strings holds all the braces.
@@ -51,8 +66,8 @@ func PeekJSONID(length string, body []byte) (id string, sure bool) {
 	return string(last), true
 }
 
-// jsonPart returns a REST body without the raw tensors that follow its JSON.
-func jsonPart(length string, body []byte) []byte {
+// JSONPart returns a REST body without the raw tensors that follow its JSON.
+func JSONPart(length string, body []byte) []byte {
 	if length != "" {
 		if n, err := strconv.Atoi(length); err == nil && n >= 0 && n <= len(body) {
 			return body[:n]

@@ -148,7 +148,7 @@ func countPacked(run []byte, kind protoreflect.Kind) (n int) {
 // WeighJSON is WeighProto for the body of a REST request, with that value of LengthHeader. It leaves other faults of syntax to ReadRequest.
 func WeighJSON(length string, body []byte) (int64, error) {
 	p := parts{text: len(body)}
-	body = jsonPart(length, body)
+	body = JSONPart(length, body)
 	var open [maxJSONDepth]byte // the brackets around this place
 	var lastString []byte
 	depth, count := 0, &p.fields
