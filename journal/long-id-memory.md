@@ -22,7 +22,7 @@ The package has 2221 lines without its tests, against 2,293. A pin is now a numb
 | --- | --- |
 | A copied key that merges with a loser's grant is given back with it, or lets the loser's client share it | A copied key is *bare*: no one's, and never given back. Only a renewal rests on it |
 | Two registrars that restart together copy each other, and vouch for what both lost | A copy carries its source's horizon |
-| One registrar that has just restarted, and one that missed the key, make a majority for an old copy | The last invariant. "Voting" now means that the copy is done, and SIGTERM waits for a peer's copy |
+| One registrar that has just restarted, and one that missed the key, make a majority for an old copy | The last invariant. "Voting" now means that the copy is done, and SIGTERM waits for a peer's copy. An independent test then rolled all three within 20 ms, before any had dialled a peer, so a stop now also waits 2 s for one to dial |
 | A full registrar failed to grant a pinned key anew, and so forgot it | A renewal changes its entry in place, and needs no room |
 | A hold that counts from the sending has lapsed at birth for a query that may be 45 s old | It counts from the asking. A shared grant must then move the key's end, which it didn't |
 | After a rolling restart no registrar's clock is as old as an idle connection, so none could show a sleep of the gateway's host | A new clock inherits the past of a majority that has answered since. At first that waited for the next heartbeat, and 40% of the runs of a test of racing copies got `unavailable` |

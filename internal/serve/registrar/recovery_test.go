@@ -211,6 +211,31 @@ func TestARegistrarStopsOnlyOnceItsPeerHasCopiedIt(t *testing.T) {
 	}
 }
 
+// A script that restarts each in turn signals the next before the last has been told who its peers are.
+func TestARollThatDoesNotWaitForgetsNothing(t *testing.T) {
+	c := newCluster(t, 1, 3, 2)
+	var servers []*Server
+	for i := range c.registrars {
+		c.registrars[i].Kill()
+		servers = append(servers, c.start(i, true))
+	}
+	c.RunFor(time.Second)
+	c.winWithout(2)
+	for i, s := range servers {
+		stopped := false
+		c.registrars[i].Post(func() { s.Stop(func() { stopped = true }) })
+		c.RunUntil(2*copyAfter, func() bool { return stopped })
+		if !stopped {
+			t.Fatalf("registrar %d doesn't stop", i)
+		}
+		c.restart(i)
+	}
+	c.RunFor(2 * copyAfter)
+	if v := c.verdictOn(7, 0); v != Duplicate {
+		t.Errorf("the key is %v", v)
+	}
+}
+
 // deaf is a peer that reads nothing.
 type deaf struct{}
 

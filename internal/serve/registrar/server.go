@@ -23,6 +23,8 @@ const (
 	remindEvery, remindFor = 500 * time.Millisecond, 8 * time.Second
 	// forgetAfter is how long a silent peer's connection is kept. One whose host lost power never closes it.
 	forgetAfter = time.Minute
+	// introducedWithin is how long a registrar that has just started may take to learn of its peers from a reserver, and dial them.
+	introducedWithin = 2 * time.Second
 	// maxUnread is the most bytes that are kept for a peer that has stopped reading.
 	maxUnread = 8 << 20
 )
@@ -54,6 +56,7 @@ type Server struct {
 	voting   bool
 	votingAt time.Duration // Never until the recovery is complete
 	stop     func()        // set once it is stopping
+	stopping time.Duration // since when
 	scratch  []byte
 	strain   strain
 	warnAt   time.Duration
@@ -92,7 +95,7 @@ func (s *Server) Voting() bool { return s.voting }
 
 // Stop calls done once no other registrar waits to copy from this one. So a rolling restart that is too quick loses nothing.
 func (s *Server) Stop(done func()) {
-	s.stop = done
+	s.stop, s.stopping = done, s.env.Now()
 	s.recovery.stop()
 	s.review()
 }
@@ -109,8 +112,11 @@ func (s *Server) review() {
 			s.opts.OnVoting()
 		}
 	}
-	copies := func(n *session) bool { return n.conn.Peer().Role == node.Registrar && now-n.heard < redialAfter }
-	if s.stop != nil && !slices.ContainsFunc(s.sessions, copies) {
+	delaysStop := func(n *session) bool {
+		copies, mayIntroduce := n.conn.Peer().Role == node.Registrar, now-s.stopping < introducedWithin
+		return now-n.heard < redialAfter && (copies || mayIntroduce)
+	}
+	if s.stop != nil && !slices.ContainsFunc(s.sessions, delaysStop) {
 		s.stop()
 		s.stop = func() {}
 	}
