@@ -264,6 +264,8 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 		return id, err
 	}
 	packed.Due, packed.Generated, packed.Trace = due, q.ID == "", tracing.FromContext(ctx)
+	rows := packed.Rows.Keep() // the caller may change its slices once this returns
+	packed.Rows = rows.Rows
 	model, version := q.Model, q.ModelVersion
 	packed.ModelVersion = wire.Target(model, version)
 	c.loop.Post(func() {
@@ -276,6 +278,7 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 		} else {
 			c.core.send(&packed, id, ended)
 		}
+		rows.Release()
 	})
 	return id, nil
 }

@@ -127,7 +127,7 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 	if routes != nil && len(routes.Models) > 0 {
 		choice.Listed = routes.Model(cmp.Or(model, routes.Models[0].Name))
 	}
-	packed, err := choice.Pack(nil, own)
+	packed, err := choice.Pack(own)
 	if errors.Is(err, route.ErrNotServing) && lacks(routes, model) {
 		err = fmt.Errorf("there is no model %.64q", model)
 	}

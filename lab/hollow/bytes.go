@@ -19,7 +19,7 @@ func LeftOut(s *scenario.Scenario) func(kind byte, body []byte) uint64 {
 		if r.Format.IDBytes == 0 {
 			whole += scenario.ScoreBytes * uint64(r.Count)
 		}
-		return whole - min(whole, uint64(len(r.Data)))
+		return whole - min(whole, uint64(r.PayloadBytes()))
 	}
 	return func(kind byte, body []byte) (bytes uint64) {
 		switch kind {

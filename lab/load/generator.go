@@ -59,7 +59,6 @@ type Generator struct {
 	// Queries are numbered from 1 across runs. Salt keeps their IDs apart from those of other generators.
 	numbered, salt uint64
 	drawn          sample.Query
-	rows           wire.Rows
 	scores         []byte
 	query          route.Query
 	run            *playing          // nil between runs
@@ -131,8 +130,7 @@ func (g *Generator) fill(q *open) wire.Rows {
 		return wire.Rows{Shopper: q.shopper, Count: int(q.row.Size)}
 	}
 	g.draw(q)
-	g.rows = g.drawn.Rows(g.rows, q.shopper)
-	return g.rows
+	return g.drawn.Rows(wire.Rows{}, q.shopper)
 }
 
 func (g *Generator) draw(q *open) {

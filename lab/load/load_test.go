@@ -129,7 +129,7 @@ func (s *server) Frame(c node.Conn, kind byte, body []byte) {
 			r.Outcome, r.Body = wire.Duplicate, nil
 		}
 		s.seen[q.Key] = true
-		if len(q.Rows.Data) > 0 {
+		if len(q.Rows.IDs) > 0 {
 			s.products[q.Rows.Product(q.Rows.Count-1)] = true
 		}
 		if s.spoil != nil && len(s.seen) == 100 {

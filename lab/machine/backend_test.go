@@ -90,7 +90,7 @@ func TestSlowdownStartsAndEnds(t *testing.T) {
 }
 
 func TestMergedBatchScoresEachPartForItsShopper(t *testing.T) {
-	rows := wire.Rows{Shopper: 1, Count: 2, Format: wire.Format{IDBytes: 4}, Data: []byte("abcdefgh")}
+	rows := wire.Rows{Shopper: 1, Count: 2, Format: wire.Format{IDBytes: 4}, IDs: []byte("abcdefgh")}
 	other := rows
 	other.Shopper = 2
 	j := &worker.Job{Parts: []wire.Rows{rows, other}}

@@ -85,9 +85,9 @@ func (s *stopwatch) send() {
 		return
 	}
 	n := s.left[0]
-	s.left, s.rows = s.left[1:], wire.Rows{Shopper: uint64(len(s.left)), Count: n, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*n)}
+	s.left, s.rows = s.left[1:], wire.Rows{Shopper: uint64(len(s.left)), Count: n, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 4*n)}
 	for i := range n {
-		s.rows.Data[4*i] = byte(i)
+		s.rows.IDs[4*i] = byte(i)
 	}
 	s.sent = s.env.Now()
 	(&wire.Batch{Sent: s.sent, StartBy: node.Never, Parts: []wire.Rows{s.rows}}).Send(s.conn)

@@ -110,7 +110,7 @@ func Ask(ctx context.Context, model *oipbackend.Model, features int, sizes []int
 	for _, size := range sizes {
 		for range min(max(1, usualProducts/products), maxVariants) {
 			rows, err := draw(model, features, size, random)
-			used += len(rows.Data)
+			used += rows.PayloadBytes()
 			if used > maxBytes {
 				return nil, fmt.Errorf("a query of each of %d sizes takes over %d MB: give the scenario fewer sizes", len(sizes), maxBytes>>20)
 			}
@@ -156,9 +156,9 @@ func draw(model *oipbackend.Model, features, size int, random *rand.Rand) (wire.
 	precision := model.Precision()
 	rows := wire.Rows{Shopper: 1 + random.Uint64N(largestID), Count: size, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(features)}}
 	for range size {
-		rows.Data = binary.LittleEndian.AppendUint32(rows.Data, random.Uint32N(largestID))
+		rows.IDs = binary.LittleEndian.AppendUint32(rows.IDs, random.Uint32N(largestID))
 		for range features {
-			rows.Data = precision.Append(rows.Data, random.NormFloat64())
+			rows.Features = precision.Append(rows.Features, random.NormFloat64())
 		}
 	}
 	return rows, nil
@@ -184,7 +184,7 @@ func vary(sample wire.Rows, size int, random *rand.Rand) (wire.Rows, error) {
 			t.Raw = varied
 		}
 	}
-	rows := p.Pack(nil)
+	rows := p.Pack()
 	rows.Shopper = 1 + random.Uint64N(largestID)
 	return rows, nil
 }

@@ -48,10 +48,7 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 		oip.Tensor{Name: "shopper", Datatype: oip.Uint64, Shape: c.shapes[:1], Raw: ids[:8]},
 		oip.Tensor{Name: "products", Datatype: oip.Uint64, Shape: c.shapes[1:2], Raw: ids[8:]})
 	if rows.Format.Features > 0 {
-		features := make([]byte, 0, len(rows.Data))
-		for row := range slices.Chunk(rows.RowData(), rows.Format.RowBytes()) {
-			features = append(features, row[rows.Format.IDBytes:]...)
-		}
+		features := slices.Clone(rows.Features)
 		c.request.Inputs = append(c.request.Inputs, oip.Tensor{Name: "features", Datatype: oip.Float(rows.Format.Precision), Shape: c.shapes[1:3], Raw: features})
 	}
 	if request := tensor.RequestBytes(rows); len(request) > 0 {

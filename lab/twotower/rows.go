@@ -13,11 +13,9 @@ func AppendAs(m wire.Model, scores []byte, rows *wire.Rows) []byte {
 	if rows.Format.IDBytes == 0 || rows.Count == 0 {
 		return scores
 	}
-	data, idBytes, rowBytes := rows.RowData(), int(rows.Format.IDBytes), rows.Format.RowBytes()
 	in := Input{
 		Shopper: rows.Shopper, RequestBytes: tensor.RequestBytes(rows), Count: rows.Count,
-		Products: Column{Data: data, Width: idBytes, Stride: rowBytes},
-		Features: Column{Data: data[idBytes:], Width: rowBytes - idBytes, Stride: rowBytes},
+		Products: Packed(rows.IDs, rows.Count), Features: Packed(rows.Features, rows.Count),
 	}
 	return in.AppendScores(m, scores)
 }

@@ -29,15 +29,17 @@ func TestAppendMatchesThePlainFormula(t *testing.T) {
 				Features: rapid.Uint16Max(2).Draw(t, "features"),
 			},
 		}
-		size := rows.Count * rows.Format.RowBytes()
-		rows.Data = rapid.SliceOfN(rapid.Byte(), size, size).Draw(t, "data")
+		size := rows.Count * int(rows.Format.IDBytes)
+		rows.IDs = rapid.SliceOfN(rapid.Byte(), size, size).Draw(t, "IDs")
+		size = rows.Count * rows.Format.FeatureBytes()
+		rows.Features = rapid.SliceOfN(rapid.Byte(), size, size).Draw(t, "values")
 		scores := Append([]byte("kept"), &rows)
 		if string(scores[:4]) != "kept" || len(scores) != 4+4*rows.Count {
 			t.Fatalf("got %d bytes that start %q", len(scores), scores[:4])
 		}
 		for i := range rows.Count {
 			product := rows.Product(i)
-			if features := rows.Slice(i, 1).Data[rows.Format.IDBytes:]; len(features) > 0 {
+			if features := rows.Slice(i, 1).Features; len(features) > 0 {
 				product ^= xxhash.Sum64(features)
 			}
 			got, want := binary.LittleEndian.Uint32(scores[4+4*i:]), naive(rows.Shopper, product)
@@ -64,7 +66,7 @@ func TestDocumentedScores(t *testing.T) {
 }
 
 func BenchmarkAppend(b *testing.B) {
-	rows := wire.Rows{Shopper: 7, Count: 1000, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4000)}
+	rows := wire.Rows{Shopper: 7, Count: 1000, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 4000)}
 	var scores []byte
 	for b.Loop() {
 		scores = Append(scores[:0], &rows)

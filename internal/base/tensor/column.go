@@ -1,8 +1,6 @@
 package tensor
 
 import (
-	"slices"
-
 	"larkspur/internal/base/wire"
 )
 
@@ -27,7 +25,11 @@ func (s Parameters) addTo(table wire.Table, code byte, name string) wire.Table {
 	if s.IsZero() {
 		return table
 	}
-	return table.Add(wire.Column{Label: append([]byte{code}, name...), Data: []byte(s.encoded)})
+	return table.Add(s.column(code, name))
+}
+
+func (s Parameters) column(code byte, name string) wire.Column {
+	return wire.Column{Label: append([]byte{code}, name...), Data: []byte(s.encoded)}
 }
 
 // Column returns a tensor that has passed Check as a column, which points into it, and leaves out its parameters. If
@@ -128,7 +130,7 @@ func (p *Part) SetOptions(o Options) error {
 func ReadPart(rows *wire.Rows) (Part, error) {
 	const usualInputs = 4
 	p := Part{Rows: rows.Count, Inputs: make([]Tensor, 0, usualInputs), ByRow: make([]bool, 0, usualInputs)}
-	for c := range wire.Table(rows.Data).Columns(rows.Count) {
+	for _, c := range rows.Columns {
 		if max(len(p.Inputs), len(p.Outputs)) > MaxTensors {
 			return p, wire.ErrMalformed
 		}
@@ -167,32 +169,29 @@ func (p *Part) read(c wire.Column) error {
 	return err
 }
 
-// Pack is the reverse of ReadPart. It puts the rows in the buffer, if they fit.
-func (p *Part) Pack(buffer []byte) wire.Rows {
-	const usualLabel = 48 // bytes, with the column's header
-	size := usualLabel*(1+len(p.Inputs)+len(p.Outputs)) + len(p.Parameters.encoded)
-	for i := range p.Inputs {
-		size += len(p.Inputs[i].Raw)
-		if t := &p.Inputs[i]; !t.Parameters.IsZero() {
-			size += usualLabel + len(t.Parameters.encoded)
-		}
+// Pack is the reverse of ReadPart. The rows point into the tensors.
+func (p *Part) Pack() wire.Rows {
+	columns := make([]wire.Column, 0, len(p.Inputs)+len(p.Outputs))
+	if !p.Parameters.IsZero() {
+		columns = append(columns, p.Parameters.column(ofMessage, ""))
 	}
-	table := wire.NewTable(slices.Grow(buffer[:0], size))
-	table = p.Parameters.addTo(table, ofMessage, "")
 	for _, name := range p.Outputs {
-		table = table.Add(wanted(name, p.OutputParameters[name]))
+		columns = append(columns, wanted(name, p.OutputParameters[name]))
 	}
 	for i := range p.Inputs {
 		t := &p.Inputs[i]
-		table = table.Add(t.Column(p.ByRow[i]))
-		table = t.Parameters.addTo(table, ofTensor, t.Name)
+		columns = append(columns, t.Column(p.ByRow[i]))
+		if !t.Parameters.IsZero() {
+			columns = append(columns, t.Parameters.column(ofTensor, t.Name))
+		}
 	}
-	return wire.Rows{Count: p.Rows, Format: wire.Columnar, Data: table}
+	return wire.Rows{Count: p.Rows, Format: wire.Columnar, Columns: columns}
 }
 
 // Undivided returns a query's own tensors with none of them marked as having rows, so that it reaches the model as it was sent.
+// The result points into the same bytes.
 func Undivided(rows wire.Rows) wire.Rows {
-	if !wire.Table(rows.Data).HasRows(rows.Count) {
+	if !rows.HasRowColumns() {
 		return rows
 	}
 	p, err := ReadPart(&rows)
@@ -200,7 +199,6 @@ func Undivided(rows wire.Rows) wire.Rows {
 		return rows // its worker will say so
 	}
 	clear(p.ByRow)
-	whole := p.Pack(nil)
-	whole.Shopper = rows.Shopper
-	return whole
+	rows.Columns = p.Pack().Columns
+	return rows
 }

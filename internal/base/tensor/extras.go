@@ -56,35 +56,25 @@ func (e *Extras) OrNil() *Extras {
 	return e
 }
 
-// Size is the most bytes that AppendTo adds.
-func (e *Extras) Size() int {
-	const aroundColumn = 12 // bytes, which also cover the table's own header
-	size := aroundColumn + len(e.RequestBytes)
-	for _, set := range e.Parameters {
-		size += aroundColumn + len(set.encoded)
-	}
-	return size
-}
-
-// AppendTo copies the extras to the end of a whole ranking query that has none.
+// AppendTo gives the extras to a whole ranking query that has none. The rows then point at RequestBytes.
 func (e *Extras) AppendTo(rows *wire.Rows) {
 	if len(e.RequestBytes) > 0 {
-		rows.AddExtra([]byte{requestBytesLabel}, e.RequestBytes)
+		rows.Columns = append(rows.Columns, wire.Column{Label: []byte{requestBytesLabel}, Data: e.RequestBytes})
 	}
 	for place, set := range e.Parameters {
 		if !set.IsZero() {
-			rows.AddExtra([]byte{byte(place)}, []byte(set.encoded))
+			rows.Columns = append(rows.Columns, set.column(byte(place), ""))
 		}
 	}
 }
 
 // ReadExtras returns the extras of a ranking query, or of a slice of one. RequestBytes point into the rows.
 func ReadExtras(rows *wire.Rows) (e Extras, err error) {
-	if rows.Extras() == nil {
+	if len(rows.Columns) == 0 {
 		return e, nil
 	}
 	e.RequestBytes = RequestBytes(rows)
-	for c := range rows.Extras().Columns(1) {
+	for _, c := range rows.Columns {
 		if isRequestBytes(c) {
 			continue
 		}
@@ -101,10 +91,7 @@ func ReadExtras(rows *wire.Rows) (e Extras, err error) {
 
 // RequestBytes returns those of a ranking query, or of a slice of one, or nil. They point into the rows.
 func RequestBytes(rows *wire.Rows) []byte {
-	if rows.Extras() == nil {
-		return nil
-	}
-	for c := range rows.Extras().Columns(1) {
+	for _, c := range rows.Columns {
 		if isRequestBytes(c) {
 			return c.Data
 		}
@@ -114,14 +101,8 @@ func RequestBytes(rows *wire.Rows) []byte {
 
 // HashParameters returns a hash of all the parameters of a query of either kind, or 0 if it has none.
 func HashParameters(rows *wire.Rows) (hash uint64) {
-	table, count, ranking := rows.Extras(), 1, !rows.Format.IsColumnar()
-	if !ranking {
-		table, count = rows.Data, rows.Count
-	}
-	if table == nil {
-		return 0
-	}
-	for c := range table.Columns(count) {
+	ranking := !rows.Format.IsColumnar()
+	for _, c := range rows.Columns {
 		if (ranking && !isRequestBytes(c)) || (!ranking && (holdsParameters(c) || holdsOutputParameters(c))) {
 			hash = (hash+xxhash.Sum64(c.Label))*xxhash.Sum64(c.Data) | 1
 		}

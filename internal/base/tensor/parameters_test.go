@@ -57,7 +57,7 @@ func TestAValueThatIsNotOfItsKindIsRefused(t *testing.T) {
 func TestAWorkerRefusesParametersThatNoCallerMaySend(t *testing.T) {
 	for _, name := range []string{"shared_memory_region", "sequence_id", "timeout", "binary_data_output"} {
 		own := Part{Rows: 1, Options: Options{Parameters: set(t, name, 1)}}
-		_, ownErr := ReadPart(new(own.Pack(nil)))
+		_, ownErr := ReadPart(new(own.Pack()))
 		var ranking wire.Rows
 		(&Extras{Parameters: RankingParameters{OnRequest: own.Parameters}}).AppendTo(&ranking)
 		if _, err := ReadExtras(&ranking); err == nil || ownErr == nil {
@@ -107,24 +107,24 @@ func FuzzTables(f *testing.F) {
 	s, in := set(f, "a", 1.5, "b", []int{1}, "c", "x"), zeros("x", Int8, 1)
 	in.Parameters = s
 	seed := Part{Rows: 1, Inputs: []Tensor{in}, ByRow: []bool{true}, Outputs: []string{"y"}, Options: Options{s, map[string]Parameters{"y": s}}}
-	f.Add(seed.Pack(nil).Data)
+	f.Add([]byte(wire.TableOf(seed.Pack().Columns)))
 	var ranking wire.Rows
 	(&Extras{[]byte("history"), RankingParameters{OnRequest: s, OnScores: s}}).AppendTo(&ranking)
-	f.Add(ranking.Data)
+	f.Add([]byte(wire.TableOf(ranking.Columns)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		table, _, err := wire.CutTable(b, 1)
 		if err != nil {
 			return
 		}
-		if p, err := ReadPart(&wire.Rows{Count: 1, Format: wire.Columnar, Data: table}); err == nil {
-			again, err := ReadPart(new(p.Pack(nil)))
+		if p, err := ReadPart(&wire.Rows{Count: 1, Format: wire.Columnar, Columns: slices.Collect(table.Columns(1))}); err == nil {
+			again, err := ReadPart(new(p.Pack()))
 			if err != nil || !reflect.DeepEqual(again, p) {
 				t.Fatalf("%+v came back as %+v, %v", p, again, err)
 			}
 		}
 		var rows, again wire.Rows
 		for c := range table.Columns(1) {
-			rows.AddExtra(c.Label, c.Data)
+			rows.Columns = append(rows.Columns, wire.Column{Label: c.Label, Data: c.Data})
 		}
 		if extras, err := ReadExtras(&rows); err == nil {
 			extras.AppendTo(&again)

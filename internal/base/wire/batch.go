@@ -79,32 +79,30 @@ func (c *Batch) Send(conn node.Conn) {
 	for i := range c.Parts {
 		size += c.Parts[i].size()
 	}
-	b := conn.Reserve(KindBatch, size, 0)
+	d := node.Begin(conn, KindBatch, size, 0)
+	b := d.Append(batchHeader)
 	le.PutUint64(b, c.ID)
 	putTime(b[8:], c.Sent)
 	putTime(b[16:], c.StartBy)
 	putTime(b[24:], c.FlushDelay)
 	copy(b[32:], c.Notes[:])
 	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)
-	b = b[batchHeader:]
 	for i := range c.Parts {
-		b = c.Parts[i].put(b)
+		c.Parts[i].appendTo(&d)
 	}
 }
 
 // Parse reads a batch in place, reusing Parts.
-func (c *Batch) Parse(b []byte) (err error) {
+func (c *Batch) Parse(b []byte) error {
 	if len(b) < batchHeader || max(b[48], b[49]) > 1 {
 		return ErrMalformed
 	}
 	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:48]), b[48] == 1, b[49] == 1, c.Parts[:0]}
-	for b = b[batchHeader:]; len(b) > 0; {
-		var r Rows
-		b, err = r.parse(b)
-		if err != nil {
+	for from := (reader{piece: b[batchHeader:]}); from.left() > 0; {
+		c.Parts = append(c.Parts, Rows{})
+		if err := c.Parts[len(c.Parts)-1].parse(&from); err != nil {
 			return err
 		}
-		c.Parts = append(c.Parts, r)
 	}
 	return nil
 }

@@ -5,7 +5,7 @@ import "iter"
 // A query that holds a model's own tensors travels as columns, and so does its answer. A column is a label and bytes.
 // Dispatchers read neither: they only cut columns by row. Package tensor gives them their meaning.
 
-// Columnar is the Format of rows whose Data is a table of columns. A table starts with its own length, in 4 bytes.
+// Columnar is the Format of rows that have nothing but Columns.
 var Columnar = Format{IDBytes: columnar}
 
 const (
@@ -13,6 +13,8 @@ const (
 	tableHeader  = 4
 	columnHeader = 7 // its Layout, and the lengths of its Label and its Data
 	pieceHeader  = 8 // From and Count
+	// MaxColumns bounds the columns of a query. It has room for the most inputs and outputs, each with parameters.
+	MaxColumns = 1024
 	// MaxAnswerBytes bounds the columns of a query's answer, and those of a batch's result. It leaves either within a frame.
 	MaxAnswerBytes = 32 << 20
 )
@@ -38,7 +40,7 @@ type Column struct {
 	Data    []byte
 }
 
-// Table is encoded columns. The number of rows is kept beside it.
+// Table is encoded columns, after its own length in 4 bytes. The number of rows is kept beside it.
 type Table []byte
 
 // NewTable returns a table without columns, which takes over the buffer.
@@ -46,14 +48,47 @@ func NewTable(buffer []byte) Table { return le.AppendUint32(buffer[:0], tableHea
 
 // Add appends a column.
 func (t Table) Add(c Column) Table {
-	t = c.append(t)
+	t = append(c.appendHead(t), c.Data...)
 	le.PutUint32(t, uint32(len(t)))
 	return t
 }
 
-func (c Column) append(b []byte) []byte {
+// appendHead appends all of the column but its Data.
+func (c *Column) appendHead(b []byte) []byte {
 	b = le.AppendUint32(le.AppendUint16(append(b, byte(c.Layout)), uint16(len(c.Label))), uint32(len(c.Data)))
-	return append(append(append(b, c.Label...), c.Lengths...), c.Data...)
+	return append(append(b, c.Label...), c.Lengths...)
+}
+
+func (c *Column) headBytes() int { return columnHeader + len(c.Label) + len(c.Lengths) }
+func (c *Column) size() int      { return c.headBytes() + len(c.Data) }
+
+// fits reports whether the column's bytes can be shared among that many rows as its Layout says.
+func (c *Column) fits(rows int) bool {
+	switch c.Layout {
+	case Even:
+		return len(c.Data)%rows == 0
+	case Ragged:
+		return sum(c.Lengths) == len(c.Data)
+	default:
+		return true
+	}
+}
+
+func tableBytes(columns []Column) int {
+	size := tableHeader
+	for i := range columns {
+		size += columns[i].size()
+	}
+	return size
+}
+
+// TableOf copies the columns into a new table.
+func TableOf(columns []Column) Table {
+	t := NewTable(make([]byte, 0, tableBytes(columns)))
+	for _, c := range columns {
+		t = t.Add(c)
+	}
+	return t
 }
 
 // CutTable returns the table at the start of b, which must be well formed for that many rows.
@@ -62,31 +97,12 @@ func CutTable(b []byte, rows int) (t Table, rest []byte, err error) {
 		return nil, nil, ErrMalformed
 	}
 	t, rest = b[:le.Uint32(b)], b[le.Uint32(b):]
-	for columns := []byte(t[tableHeader:]); len(columns) > 0; {
-		c, ok := cutColumn(&columns, rows)
-		if !ok || (c.Layout == Even && len(c.Data)%rows != 0) || (c.Layout == Ragged && sum(c.Lengths) != len(c.Data)) {
+	for from := (reader{piece: t[tableHeader:]}); len(from.piece) > 0; {
+		if c := from.column(rows); from.failed || !c.fits(rows) {
 			return nil, nil, ErrMalformed
 		}
 	}
 	return t, rest, nil
-}
-
-func cutColumn(from *[]byte, rows int) (c Column, ok bool) {
-	b := *from
-	if len(b) < columnHeader || Layout(b[0]) > Ragged {
-		return c, false
-	}
-	label := columnHeader + int(le.Uint16(b[1:]))
-	lengths := label
-	if Layout(b[0]) == Ragged {
-		lengths += 4 * rows
-	}
-	end := lengths + int(le.Uint32(b[3:]))
-	if end > len(b) {
-		return c, false
-	}
-	*from = b[end:]
-	return Column{Layout(b[0]), b[columnHeader:label], b[label:lengths], b[lengths:end:end]}, true
 }
 
 func sum(lengths []byte) (total int) {
@@ -99,22 +115,12 @@ func sum(lengths []byte) (total int) {
 // Columns yields the columns of a table that has that many rows. They point into it.
 func (t Table) Columns(rows int) iter.Seq[Column] {
 	return func(yield func(Column) bool) {
-		for b := []byte(t[tableHeader:]); ; {
-			if c, ok := cutColumn(&b, rows); !ok || !yield(c) {
+		for from := (reader{piece: t[tableHeader:]}); ; {
+			if c := from.column(rows); from.failed || !yield(c) {
 				return
 			}
 		}
 	}
-}
-
-// HasRows reports whether any column of a table that has that many rows can be cut by row.
-func (t Table) HasRows(rows int) bool {
-	for c := range t.Columns(rows) {
-		if c.Layout != Whole {
-			return true
-		}
-	}
-	return false
 }
 
 // Slice returns count of the column's rows, starting at row from.
@@ -130,28 +136,6 @@ func (c Column) Slice(rows, from, count int) Column {
 	case Whole:
 	}
 	return c
-}
-
-// slice copies some rows into a new table. If every column is Whole, the query can't be divided: its first slice holds
-// all of it, and the others hold nothing.
-func (t Table) slice(rows, from, count int) Table {
-	if count == rows {
-		return t
-	}
-	size, divisible := tableHeader, false
-	for c := range t.Columns(rows) {
-		c = c.Slice(rows, from, count)
-		size += columnHeader + len(c.Label) + len(c.Lengths) + len(c.Data)
-		divisible = divisible || c.Layout != Whole
-	}
-	if !divisible && from > 0 {
-		return NewTable(nil)
-	}
-	part := NewTable(make([]byte, 0, size))
-	for c := range t.Columns(rows) {
-		part = part.Add(c.Slice(rows, from, count))
-	}
-	return part
 }
 
 // Piece is the answer for some rows of a Columnar query. The Body of its Reply is a run of pieces, in any order, which

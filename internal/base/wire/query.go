@@ -53,7 +53,8 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	if hasSent {
 		header += 8
 	}
-	b := c.Reserve(KindQuery, header+q.Rows.size()+q.Trace.size(), hold)
+	d := node.Begin(c, KindQuery, header+q.Rows.size()+q.Trace.size(), hold)
+	b := d.Append(header)
 	le.PutUint64(b, q.Tag)
 	le.PutUint64(b[8:], q.Key)
 	putTime(b[16:], q.Due)
@@ -69,13 +70,15 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
 	}
-	if rest := q.Rows.put(b[header:]); len(rest) > 0 {
-		q.Trace.put(rest)
+	q.Rows.appendTo(&d)
+	if size := q.Trace.size(); size > 0 {
+		q.Trace.put(d.Append(size))
 	}
 }
 
 // Parse reads a query in place. It sets Tag whenever the frame is long enough to hold one.
-func (q *Query) Parse(b []byte) error {
+// If the frame has come in pieces, b is the first.
+func (q *Query) Parse(b []byte, later ...[]byte) error {
 	if len(b) >= 8 {
 		q.Tag = le.Uint64(b)
 	}
@@ -97,12 +100,12 @@ func (q *Query) Parse(b []byte) error {
 		}
 		q.Sent, rest = getTime(rest), rest[8:]
 	}
-	rest, err := q.Rows.parse(rest)
+	from := reader{piece: rest, later: later}
 	q.Trace = Trace{}
-	if len(rest) != 0 {
-		return q.Trace.Parse(rest)
+	if err := q.Rows.parse(&from); err != nil || from.left() == 0 {
+		return err
 	}
-	return err
+	return q.Trace.Parse(from.take(from.left()))
 }
 
 // Check names the limit that the query breaks, if any.
@@ -112,8 +115,8 @@ func (q *Query) Check() error {
 		return fmt.Errorf("a query needs 1 to %d products, and this one has %d", MaxProducts, r.Count)
 	case r.Format.Features > MaxFeatures:
 		return fmt.Errorf("a product may have %d features, and these have %d", MaxFeatures, r.Format.Features)
-	case len(r.Data) > MaxRowBytes:
-		return fmt.Errorf("a query's inputs may take %d bytes, and these take %d", MaxRowBytes, len(r.Data))
+	case r.PayloadBytes() > MaxRowBytes:
+		return fmt.Errorf("a query's inputs may take %d bytes, and these take %d", MaxRowBytes, r.PayloadBytes())
 	case q.Deadline < MinDeadline || q.Deadline > MaxDeadline:
 		return fmt.Errorf("the deadline must be from %v to %v, and this one is %v", MinDeadline, MaxDeadline, q.Deadline)
 	}

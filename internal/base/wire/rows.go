@@ -1,6 +1,14 @@
 package wire
 
-// Format describes a row: one product's ID, then its features.
+import (
+	"iter"
+	"slices"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/payload"
+)
+
+// Format describes the rows of a ranking query.
 type Format struct {
 	// IDBytes is 4 or 8. It is 0 for hollow rows, which have a count and no bytes, and get no scores.
 	// Only the simulator sends or accepts those. Columnar has a value of its own, and no IDs or features.
@@ -9,8 +17,8 @@ type Format struct {
 	Features  uint16
 }
 
-// RowBytes is the size of one row.
-func (f Format) RowBytes() int { return int(f.IDBytes) + f.Precision.Bytes()*int(f.Features) }
+// FeatureBytes is the size of one row's features.
+func (f Format) FeatureBytes() int { return f.Precision.Bytes() * int(f.Features) }
 
 // ScoreBytes is the size of one row's score, from a model whose scores have that precision.
 func (f Format) ScoreBytes(p Precision) int {
@@ -22,17 +30,20 @@ func (f Format) ScoreBytes(p Precision) int {
 
 // Rows are the products to score for one shopper: a whole query, or a slice of it.
 //
-// A query's whole payload is the one run of bytes in Data, so whoever copies, counts or hashes Data has all of it. What
-// the query carries only once, such as its parameters, is in columns whose Layout is Whole. A Columnar query has those
-// among its other columns. A ranking query has them in a table after its rows, which is called its extras.
+// Rows only point at their bytes, which are little-endian and in the caller's own datatype. Nobody changes those bytes or
+// the list of columns. Rows that are passed to a function are lent until it returns, and Keep makes them last longer.
 type Rows struct {
 	Shopper uint64
 	Count   int
 	Format  Format
-	// extraBytes is the length of the extras, which end Data, or 0 if there are none.
-	extraBytes uint32
-	// Data starts with the rows. In a slice that has extras, the query's later rows lie between the two, and aren't sent.
-	Data []byte
+	// IDs and Features are a ranking query's. Each has one row after another.
+	IDs, Features []byte
+	// Columns are all of a Columnar query. A ranking query has what it carries only once here, such as its parameters. Those
+	// columns are called its extras, and their Layout is Whole.
+	Columns []Column
+	// Buffer, unless it is empty, is a reference to the buffer that holds some or all of the bytes. Those are then sent and kept
+	// without a copy. It belongs to whoever made the rows, and nobody else releases it.
+	Buffer payload.Ref
 }
 
 const (
@@ -40,98 +51,162 @@ const (
 	hasExtras  = 0x80 // is added to the precision in the header
 )
 
-// RowData returns the rows of a ranking query, without its extras.
-func (r *Rows) RowData() []byte { return r.Data[:len(r.Data)-r.afterRows()] }
-
-func (r *Rows) afterRows() int {
-	if r.extraBytes == 0 {
-		return 0
-	}
-	return len(r.Data) - r.Count*r.Format.RowBytes()
-}
-
-// Extras returns the table of what a ranking query carries once, or nil if it has none. It points into Data.
-func (r *Rows) Extras() Table {
-	if r.extraBytes == 0 {
-		return nil
-	}
-	return r.Data[len(r.Data)-int(r.extraBytes):]
-}
-
-// AddExtra appends a Whole column to the extras of a whole ranking query.
-func (r *Rows) AddExtra(label, data []byte) {
-	if r.extraBytes == 0 {
-		r.Data, r.extraBytes = le.AppendUint32(r.Data, 0), tableHeader
-	}
-	start := len(r.Data) - int(r.extraBytes)
-	r.Data = Column{Label: label, Data: data}.append(r.Data)
-	r.extraBytes = uint32(len(r.Data) - start)
-	le.PutUint32(r.Data[start:], r.extraBytes)
-}
-
-// Slice returns count rows, starting at row from, with all that the query carries once. A ranking query's bytes aren't copied.
+// Slice returns count rows, starting at row from, with all that the query carries once. No bytes are copied.
+// A Columnar query whose every column is Whole can't be divided: its first slice holds all of it, and the others nothing.
 func (r *Rows) Slice(from, count int) Rows {
-	slice, width := *r, r.Format.RowBytes()
+	slice := *r
 	slice.Count = count
 	switch {
-	case r.Format.IsColumnar():
-		slice.Data = Table(r.Data).slice(r.Count, from, count)
-	case r.extraBytes > 0:
-		slice.Data = r.Data[from*width:]
-	default:
-		slice.Data = r.Data[from*width : (from+count)*width]
+	case count == r.Count:
+	case !r.Format.IsColumnar():
+		idBytes, featureBytes := int(r.Format.IDBytes), r.Format.FeatureBytes()
+		slice.IDs = r.IDs[from*idBytes:][:count*idBytes]
+		slice.Features = r.Features[from*featureBytes:][:count*featureBytes]
+	case r.HasRowColumns():
+		slice.Columns = make([]Column, len(r.Columns))
+		for i, c := range r.Columns {
+			slice.Columns[i] = c.Slice(r.Count, from, count)
+		}
+	case from > 0:
+		slice.Columns = nil
 	}
 	return slice
 }
 
-// Product returns the ID in row i.
-func (r *Rows) Product(i int) uint64 {
-	b := r.Data[i*r.Format.RowBytes():]
-	if r.Format.IDBytes == 4 {
-		return uint64(le.Uint32(b))
-	}
-	return le.Uint64(b)
+// Outline returns the rows without their bytes, for one who must remember what was sent.
+func (r *Rows) Outline() Rows { return Rows{Shopper: r.Shopper, Count: r.Count, Format: r.Format} }
+
+// HasRowColumns reports whether any of Columns can be cut by row.
+func (r *Rows) HasRowColumns() bool {
+	return slices.ContainsFunc(r.Columns, func(c Column) bool { return c.Layout != Whole })
 }
 
-// PayloadBytes is how many bytes of Data are sent.
-func (r *Rows) PayloadBytes() int { return len(r.Data) - r.afterRows() + int(r.extraBytes) }
+// Product returns the ID in row i.
+func (r *Rows) Product(i int) uint64 {
+	if r.Format.IDBytes == 4 {
+		return uint64(le.Uint32(r.IDs[4*i:]))
+	}
+	return le.Uint64(r.IDs[8*i:])
+}
+
+// PayloadBytes is how many bytes are sent after the header of the rows.
+func (r *Rows) PayloadBytes() int {
+	size := len(r.IDs) + len(r.Features)
+	if r.hasTable() {
+		size += tableBytes(r.Columns)
+	}
+	return size
+}
+
+// Runs yields every run of bytes that the rows point at, in the order in which they are sent. Some may be empty.
+func (r *Rows) Runs() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		more := yield(r.IDs) && yield(r.Features)
+		for i := 0; more && i < len(r.Columns); i++ {
+			c := &r.Columns[i]
+			more = yield(c.Label) && yield(c.Lengths) && yield(c.Data)
+		}
+	}
+}
+
+func (r *Rows) hasTable() bool { return len(r.Columns) > 0 || r.Format.IsColumnar() }
 
 func (r *Rows) size() int { return rowsHeader + r.PayloadBytes() }
 
-func (r *Rows) put(b []byte) []byte {
+// appendTo writes a header, the IDs, the features, and then any columns as a table.
+func (r *Rows) appendTo(d *node.Draft) {
+	b := d.Append(rowsHeader)
 	le.PutUint64(b, r.Shopper)
 	le.PutUint32(b[8:], uint32(r.Count))
 	le.PutUint16(b[12:], r.Format.Features)
 	b[14], b[15] = r.Format.IDBytes, byte(r.Format.Precision)
-	rest := b[rowsHeader+copy(b[rowsHeader:], r.RowData()):]
-	if r.extraBytes == 0 {
-		return rest
+	if len(r.Columns) > 0 && !r.Format.IsColumnar() {
+		b[15] |= hasExtras
 	}
-	b[15] |= hasExtras
-	return rest[copy(rest, r.Extras()):]
+	r.appendRun(d, r.IDs)
+	r.appendRun(d, r.Features)
+	if !r.hasTable() {
+		return
+	}
+	le.PutUint32(d.Append(tableHeader), uint32(tableBytes(r.Columns)))
+	for i := range r.Columns {
+		c := &r.Columns[i]
+		c.appendHead(d.Append(c.headBytes())[:0])
+		r.appendRun(d, c.Data)
+	}
 }
 
-func (r *Rows) parse(b []byte) (rest []byte, err error) {
-	if len(b) < rowsHeader {
-		return nil, ErrMalformed
+func (r *Rows) appendRun(d *node.Draft, run []byte) {
+	switch {
+	case len(run) == 0:
+	case r.Buffer.Keeps(run):
+		d.AppendRef(r.Buffer, run)
+	default:
+		copy(d.Append(len(run)), run)
 	}
-	r.Shopper, r.Count, r.extraBytes = le.Uint64(b), int(le.Uint32(b[8:])), 0
-	r.Format = Format{Features: le.Uint16(b[12:]), IDBytes: b[14], Precision: Precision(b[15] &^ hasExtras)}
-	if r.Format == Columnar && b[15]&hasExtras == 0 {
-		r.Data, rest, err = CutTable(b[rowsHeader:], r.Count)
-		return rest, err
+}
+
+// parse leaves Buffer empty, and reuses no memory: others may still have the last list of columns.
+func (r *Rows) parse(from *reader) error {
+	b := from.take(rowsHeader)
+	if from.failed {
+		return ErrMalformed
 	}
-	end := rowsHeader + r.Count*r.Format.RowBytes()
-	if f := r.Format; end > len(b) || f.Precision > FP64 || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
-		return nil, ErrMalformed
+	f := Format{Features: le.Uint16(b[12:]), IDBytes: b[14], Precision: Precision(b[15] &^ hasExtras)}
+	*r = Rows{Shopper: le.Uint64(b), Count: int(le.Uint32(b[8:])), Format: f}
+	extras := b[15]&hasExtras != 0
+	if f == Columnar && !extras {
+		return r.parseColumns(from, r.Count)
 	}
-	if b[15]&hasExtras != 0 {
-		extras, _, err := CutTable(b[end:], 1)
-		if err != nil || extras.HasRows(1) {
-			return nil, ErrMalformed
+	if f.Precision > FP64 || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
+		return ErrMalformed
+	}
+	r.IDs = from.take(r.Count * int(f.IDBytes))
+	r.Features = from.take(r.Count * f.FeatureBytes())
+	if from.failed {
+		return ErrMalformed
+	}
+	if extras && (r.parseColumns(from, 1) != nil || len(r.Columns) == 0 || r.HasRowColumns()) {
+		return ErrMalformed
+	}
+	return nil
+}
+
+func (r *Rows) parseColumns(from *reader, rows int) error {
+	const usualColumns = 4
+	header := from.take(tableHeader)
+	if from.failed || rows < 1 {
+		return ErrMalformed
+	}
+	left := int(le.Uint32(header)) - tableHeader
+	r.Columns = make([]Column, 0, usualColumns)
+	for left > 0 && len(r.Columns) < MaxColumns {
+		c := from.column(rows)
+		if from.failed || !c.fits(rows) {
+			return ErrMalformed
 		}
-		r.extraBytes, end = uint32(len(extras)), end+len(extras)
+		r.Columns, left = append(r.Columns, c), left-c.size()
 	}
-	r.Data = b[rowsHeader:end]
-	return b[end:], nil
+	if left != 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Borrow sets Buffer, for rows that have been parsed from the frame that the connection is delivering.
+func (r *Rows) Borrow(c node.Conn) {
+	if r.PayloadBytes() < node.MinShared {
+		return
+	}
+	holder, holds := c.(node.Holder)
+	if !holds {
+		return
+	}
+	var longest []byte
+	for run := range r.Runs() {
+		if len(run) > len(longest) {
+			longest = run
+		}
+	}
+	r.Buffer = holder.Held(longest)
 }

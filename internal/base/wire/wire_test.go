@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,7 +23,7 @@ func (c *capture) Reserve(_ byte, size int, _ time.Duration) []byte {
 
 // FuzzParse checks that no bytes crash a parser, and that whatever parses is written back with the same meaning.
 func FuzzParse(f *testing.F) {
-	rows := wire.Rows{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4, Features: 1}, Data: []byte("0123456789abcdef")}
+	rows := wire.Rows{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4, Features: 1}, IDs: []byte("01234567"), Features: []byte("89abcdef")}
 	var c capture
 	(&wire.Query{Tag: 1, Key: 2, Due: 3, Deadline: time.Second, Rows: rows}).Send(&c, 0)
 	f.Add(c.body)
@@ -30,7 +31,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	(&wire.Result{ID: 1, Arrived: 2, Started: 3, Finished: 4, Body: []byte("abcd")}).Send(&c)
 	f.Add(c.body)
-	wide := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: wire.FP64, Features: 1}, Data: rows.Data}
+	wide := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: wire.FP64, Features: 1}, IDs: rows.IDs, Features: rows.Features}
 	(&wire.Batch{Parts: []wire.Rows{wide}}).Send(&c)
 	f.Add(c.body)
 	(&wire.Reply{Tag: 1, Model: wire.Model{Name: "m", Version: "12", Real: true, Scores: wire.FP64}, Body: []byte("abcdefgh")}).Send(&c, 0)
@@ -43,7 +44,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(c.body)
 	table := wire.NewTable(nil).Add(wire.Column{Label: []byte("w"), Data: []byte("abc")}).Add(wire.Column{Layout: wire.Even, Data: []byte("abcd")})
 	table = table.Add(wire.Column{Layout: wire.Ragged, Lengths: []byte{1, 0, 0, 0, 2, 0, 0, 0}, Data: []byte("abc")})
-	(&wire.Query{Deadline: time.Second, Rows: wire.Rows{Count: 2, Format: wire.Columnar, Data: table}}).Send(&c, 0)
+	(&wire.Query{Deadline: time.Second, Rows: wire.Rows{Count: 2, Format: wire.Columnar, Columns: slices.Collect(table.Columns(2))}}).Send(&c, 0)
 	f.Add(c.body)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var c capture

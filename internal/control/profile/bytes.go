@@ -54,7 +54,7 @@ func weigh(ctx context.Context, score Scorer, query wire.Rows) (weighed, error) 
 	if err != nil {
 		return weighed{}, fmt.Errorf("a query of %d products: %w", query.Count, err)
 	}
-	w := weighed{query.Count, len(query.Data), len(answer)}
+	w := weighed{query.Count, query.PayloadBytes(), len(answer)}
 	if !query.Format.IsColumnar() {
 		w.in -= w.rows * int(query.Format.IDBytes)
 		w.out -= w.rows * scoreBytes

@@ -35,9 +35,9 @@ func Ranking(largest, features int, precision wire.Precision) Batches {
 	rows := wire.Rows{Shopper: 1, Count: largest, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(features)}}
 	random := rand.New(rand.NewPCG(1, 1))
 	for range largest {
-		rows.Data = binary.LittleEndian.AppendUint32(rows.Data, random.Uint32N(1<<20))
+		rows.IDs = binary.LittleEndian.AppendUint32(rows.IDs, random.Uint32N(1<<20))
 		for range features {
-			rows.Data = precision.Append(rows.Data, random.NormFloat64())
+			rows.Features = precision.Append(rows.Features, random.NormFloat64())
 		}
 	}
 	return func(products int) []wire.Rows { return []wire.Rows{rows.Slice(0, products)} }

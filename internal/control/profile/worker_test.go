@@ -17,14 +17,14 @@ func TestBatchesGoThroughAWorkerSideBySide(t *testing.T) {
 	const slots, work = 3, 5 * time.Millisecond
 	var together sync.WaitGroup
 	together.Add(slots)
-	sent := wire.Rows{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, Data: []byte("abcdefgh")}
+	sent := wire.Rows{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, IDs: []byte("abcdefgh")}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	timer, err := profile.ThroughWorker(ctx, func(_ context.Context, parts []wire.Rows) ([]byte, wire.Model, error) {
 		if parts[0].Count == 1 {
 			return nil, wire.Model{}, errors.New("too few rows")
 		}
-		if &parts[0].Data[0] == &sent.Data[0] || !bytes.Equal(parts[0].Data, sent.Data) {
+		if &parts[0].IDs[0] == &sent.IDs[0] || !bytes.Equal(parts[0].IDs, sent.IDs) {
 			t.Error("the rows have not crossed a connection intact")
 		}
 		together.Done()

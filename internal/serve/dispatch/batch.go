@@ -92,7 +92,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	for _, p := range parts {
 		frame.Parts = append(frame.Parts, w.rowsOf(p))
 		rows := &frame.Parts[len(frame.Parts)-1]
-		prefetch.Slice(rows.Data)
+		prefetch.Slice(rows.IDs)
 		b.products, size = b.products+p.Count, size+rows.PayloadBytes()
 		frame.StartBy = max(frame.StartBy, p.Query.Deadline)
 	}

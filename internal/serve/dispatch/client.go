@@ -201,6 +201,7 @@ func (c *client) query(now time.Duration, body []byte) {
 	var a assignment
 	err := q.Parse(body)
 	if err == nil {
+		q.Rows.Borrow(c.conn)
 		a, err = c.check(&q)
 	}
 	switch d, party := c.d, c.partyOf(&q); {

@@ -29,11 +29,11 @@ func (e echo) Start(j *worker.Job) {
 	j.Parts = nil
 	e.Backend.Start(j)
 	for _, p := range parts {
-		for c := range wire.Table(p.Data).Columns(p.Count) {
+		for _, c := range p.Columns {
 			j.Scores = append(j.Scores, wire.NewTable(nil).Add(c)...)
 			break
 		}
-		size += len(p.Data)
+		size += p.PayloadBytes()
 	}
 	j.Parts = parts
 	if size > node.MaxFrame {
@@ -81,7 +81,7 @@ func (c *tensorClient) ask(after, within time.Duration, products int, whole []by
 	c.inputs = append(c.inputs, in)
 	c.client.NewTimer(func() {
 		p := tensor.Part{Rows: products, ByRow: []bool{true, false}, Inputs: []tensor.Tensor{in, {Name: "w", Datatype: tensor.Uint8, Shape: []int64{int64(len(whole))}, Raw: whole}}}
-		c.router.Send(&route.Query{Handle: uint64(handle), Key: uint64(handle + 1), Due: c.client.Now(), Deadline: within, Rows: p.Pack(nil)})
+		c.router.Send(&route.Query{Handle: uint64(handle), Key: uint64(handle + 1), Due: c.client.Now(), Deadline: within, Rows: p.Pack()})
 	}).Set(c.client.Now() + after)
 }
 
@@ -123,7 +123,7 @@ type lateEcho struct {
 
 func (l lateEcho) Start(j *worker.Job) {
 	var extra time.Duration
-	if data := j.Parts[0].Data; bytes.Contains(data, []byte("0/99980001")) {
+	if data := wire.TableOf(j.Parts[0].Columns); bytes.Contains(data, []byte("0/99980001")) {
 		extra = 1900 * ms
 	} else if bytes.Contains(data, []byte("0/0")) && !*l.stalled {
 		extra, *l.stalled = 1500*ms, true

@@ -20,7 +20,7 @@ const (
 )
 
 func (q *query) content(rows *wire.Rows) retry.Content {
-	c := retry.Content{Rows: rows.Data}
+	c := retry.Content{Rows: rows}
 	if q.ranking { // otherwise the model doesn't get the shopper
 		c.Salt = rows.Shopper
 	}
@@ -58,11 +58,11 @@ func (w *worker) noteScored(now time.Duration, q *query) {
 		s.struckOn = nil
 	}
 	if !crashes.Empty() {
-		crashes.Scored(q.content(&q.rows))
+		crashes.Scored(q.content(&q.rows.Rows))
 		w.d.tellCrashesSoon(now)
 	}
 	if len(w.version.machines) <= fewServers {
-		crashes.Sample(now, q.content(&q.rows))
+		crashes.Sample(now, q.content(&q.rows.Rows))
 	}
 }
 

@@ -19,7 +19,7 @@ func TestAFullDispatcherSaysOverloaded(t *testing.T) {
 	r.addMachine(*slow, 0)
 	r.addMachine(*slow, 1)
 	r.connect()
-	x, rows := r.sender("x", table), wire.Rows{Count: 1000, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, 4e6)}
+	x, rows := r.sender("x", table), wire.Rows{Count: 1000, Format: wire.Format{IDBytes: 4, Features: 999}, IDs: make([]byte, 4000), Features: make([]byte, 999*4000)}
 	for i := 0; len(table[fmt.Sprint("q", i-1)]) == 0; i++ {
 		if i == 100 {
 			t.Fatal("it has taken 400 MB")

@@ -34,7 +34,7 @@ func (c callForEachSet) Model() wire.Model {
 func (c callForEachSet) Start(j *worker.Job) {
 	calls, end := map[string]int{}, c.env.Now()
 	for i := range j.Parts {
-		calls[string(j.Parts[i].Extras())] += j.Parts[i].Count
+		calls[string(wire.TableOf(j.Parts[i].Columns))] += j.Parts[i].Count
 		j.Scores = twotower.Append(j.Scores, &j.Parts[i])
 	}
 	for _, rows := range calls {

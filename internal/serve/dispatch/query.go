@@ -26,11 +26,11 @@ type query struct {
 	party   *share.Party
 	tag     uint64
 	limit   time.Duration // the deadline as the client gave it
-	rows    wire.Rows
-	wanted  uint64      // the wire.Target of the model and the version that it names
-	version *version    // the model version that it is admitted to
-	scores  []byte      // nil until the first arrive. If the model rejects the query, they give way to its reason.
-	model   *wire.Model // that gave them
+	rows    wire.Kept     // once it is to be scored here
+	wanted  uint64        // the wire.Target of the model and the version that it names
+	version *version      // the model version that it is admitted to
+	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
+	model   *wire.Model   // that gave them
 	expiry  alarm
 	trace   trace
 	timing  timing
@@ -80,12 +80,18 @@ func (p *queryPool) get(d *Dispatcher) *query {
 func (p *queryPool) put(q *query) {
 	p.open--
 	q.party.Open--
-	q.party.Bytes -= int64(len(q.rows.Data))
-	p.buffers.put(&q.rows.Data)
+	p.charge(q, -q.rows.Footprint())
+	q.rows.Release()
 	p.buffers.put(&q.scores)
 	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	p.free = append(p.free, q)
+}
+
+// charge counts the memory of a query's rows against the dispatcher's limit and its party's.
+func (p *queryPool) charge(q *query, bytes int) {
+	p.bytes += bytes
+	q.party.Bytes += int64(bytes)
 }
 
 // admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being reserved,
@@ -181,10 +187,8 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 }
 
 func (q *query) keep(rows *wire.Rows) {
-	q.rows = *rows
-	q.party.Bytes += int64(len(rows.Data))
-	q.rows.Data = q.d.queries.buffers.get(len(rows.Data))
-	copy(q.rows.Data, rows.Data)
+	q.rows = rows.Keep()
+	q.d.queries.charge(q, q.rows.Footprint())
 }
 
 // score stores a model's scores at an offset among that many bytes of them.

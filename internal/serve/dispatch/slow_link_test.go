@@ -90,7 +90,7 @@ func withASlowClient(t *testing.T) (r *rig, table outcomes, x, y *sender) {
 // upload sends "a" a query with so many kB of rows, of which 100 take a second.
 func (s *sender) upload(id string, kB int) {
 	s.post(id, time.Minute, "a", func(q *route.Query) {
-		q.Rows = wire.Rows{Count: kB / 4, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, kB*1000)}
+		q.Rows = wire.Rows{Count: kB / 4, Format: wire.Format{IDBytes: 4, Features: 999}, IDs: make([]byte, kB), Features: make([]byte, kB*999)}
 	})
 }
 

@@ -21,7 +21,7 @@ type form struct {
 // examine notes what must be known of a query's rows before it is admitted to a version.
 func (q *query) examine(rows *wire.Rows) {
 	q.ranking = !rows.Format.IsColumnar()
-	q.undivided = !q.ranking && !wire.Table(rows.Data).HasRows(rows.Count)
+	q.undivided = !q.ranking && !rows.HasRowColumns()
 	q.parameters = parameterSet{hash: tensor.HashParameters(rows)}
 }
 
@@ -57,5 +57,5 @@ func (w *worker) rowsOf(p match.Part) wire.Rows {
 	if !q.rows.Format.IsColumnar() || !q.undivided || !w.config.Model.Real || p.Count < q.Size {
 		return q.rows.Slice(p.From, p.Count)
 	}
-	return tensor.Undivided(q.rows) // its count is now only a measure of its work
+	return tensor.Undivided(q.rows.Rows) // its count is now only a measure of its work
 }

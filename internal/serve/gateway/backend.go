@@ -59,7 +59,8 @@ type Job struct {
 	tenant    *tenant
 	request   request
 	parent    wire.Trace // as the caller gave it
-	buffer    *scratch   // for its rows until they have been sent, and later for its scores
+	rows      wire.Kept  // owns the rows of Query, until they have been sent
+	buffer    *scratch   // for its scores
 
 	backlog *backlog      // that it counts in, if any
 	work    time.Duration // that it counts for
@@ -87,7 +88,8 @@ type collector interface{ collect(*Job) }
 // Sent says that the backend has no more use for the query's rows.
 func (j *Job) Sent() {
 	j.leave()
-	j.Query.Rows.Data = nil
+	j.rows.Release()
+	j.Query.Rows = j.Query.Rows.Outline()
 	giveBack(&j.buffer)
 }
 

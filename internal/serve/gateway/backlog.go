@@ -26,7 +26,7 @@ const (
 // workOf estimates the time that the backend's loop spends on a query, from its arrival to its result.
 func workOf(rows *wire.Rows) time.Duration {
 	const query, product, bytesPerNanosecond = 6 * time.Microsecond, 28 * time.Nanosecond, 4
-	return query + time.Duration(rows.Count)*product + time.Duration(len(rows.Data)/bytesPerNanosecond)
+	return query + time.Duration(rows.Count)*product + time.Duration(rows.PayloadBytes()/bytesPerNanosecond)
 }
 
 // backlog is the work of the queries that have been decoded, and not yet sent on. Only review and stands must be called on the loop.

@@ -71,6 +71,8 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if f != nil {
 		return f
 	}
+	j.rows = j.Query.Rows.Keep()
+	j.Query.Rows = j.rows.Rows
 	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated
 	return nil
 }

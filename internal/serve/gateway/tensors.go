@@ -63,7 +63,7 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 	var err error
 	if !simulated && (!ranks || r.Model != Model || !isRanking(r) || s.goesAsSent(r, served)) {
 		choice := route.Choice{Model: s.model(), Version: r.Version, Listed: s.listed, Served: served}
-		q, err = choice.Pack(rows, &route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
+		q, err = choice.Pack(&route.Tensors{ID: r.ID, Inputs: r.Inputs, Outputs: r.Outputs, Options: r.Options, Shopper: r.Shopper, Deadline: deadline})
 		ranks = ranks && err != nil && (isRanking(r) || (r.Model == Model && (tensor.Find(r.Inputs, Shopper) != nil || tensor.Find(r.Inputs, Products) != nil)))
 	}
 	if ranks {

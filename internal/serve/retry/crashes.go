@@ -157,7 +157,7 @@ func (c *Crashes) Sample(now time.Duration, content Content) {
 		c.scored = map[uint64]time.Duration{}
 	}
 	c.scored[content.key()] = now
-	c.nextSample = max(c.nextSample, now-sampleBurst) + max(sampleEvery, time.Duration(len(content.Rows))*byteEvery)
+	c.nextSample = max(c.nextSample, now-sampleBurst) + max(sampleEvery, time.Duration(content.Rows.PayloadBytes())*byteEvery)
 }
 
 // Explain clears the contents whose one crash was of those machines, since a culprit has been found for them.

@@ -53,9 +53,9 @@ func crash(c *retry.Crashes, now time.Duration, content retry.Content, how retry
 
 func TestAContentsStandingFadesUntilNoQueryIsRead(t *testing.T) {
 	t.Parallel()
-	content := retry.Content{Rows: make([]byte, 1000)}
-	similar := retry.Content{Rows: bytes.Clone(content.Rows)}
-	similar.Rows[500] = 1
+	content := retry.Content{Rows: &wire.Rows{Features: make([]byte, 1000)}}
+	similar := retry.Content{Rows: &wire.Rows{Features: bytes.Clone(content.Rows.Features)}}
+	similar.Rows.Features[500] = 1
 	ages := []time.Duration{0, 8 * time.Second, 30 * time.Second, time.Minute, time.Hour}
 	for _, c := range []struct {
 		how     retry.Loss
@@ -85,7 +85,7 @@ func TestAContentsStandingFadesUntilNoQueryIsRead(t *testing.T) {
 func TestOtherDispatchersLearnOfACulpritAndOfItsScores(t *testing.T) {
 	t.Parallel()
 	var here, there retry.Crashes
-	content := retry.Content{Rows: []byte("fatal"), Salt: 7}
+	content := retry.Content{Rows: &wire.Rows{Features: []byte("fatal")}, Salt: 7}
 	crash(&here, time.Second, content, retry.Crashed, 2)
 	there.Hear(time.Second, here.Untold())
 	if got, _ := there.Recall(time.Second, content, serves); got != retry.Condemned {
@@ -100,12 +100,12 @@ func TestOtherDispatchersLearnOfACulpritAndOfItsScores(t *testing.T) {
 
 // BenchmarkRecall is what a healthy query of 300 KB costs on its arrival, while so many other contents are remembered.
 func BenchmarkRecall(b *testing.B) {
-	healthy := retry.Content{Rows: make([]byte, 300_000)}
+	healthy := retry.Content{Rows: &wire.Rows{Features: make([]byte, 300_000)}}
 	for _, remembered := range []int{0, 100} {
 		b.Run(fmt.Sprint(remembered), func(b *testing.B) {
 			var crashes retry.Crashes
 			for i := range remembered {
-				crash(&crashes, time.Second, retry.Content{Rows: []byte{byte(i)}}, retry.Crashed, 2)
+				crash(&crashes, time.Second, retry.Content{Rows: &wire.Rows{Features: []byte{byte(i)}}}, retry.Crashed, 2)
 			}
 			for b.Loop() {
 				crashes.Recall(time.Second, healthy, serves)

@@ -32,7 +32,7 @@ func TestAQueryGoesByWeightAmongTheVersionsThatTakeIt(t *testing.T) {
 	} {
 		for shopper := range uint64(40) {
 			query := &Tensors{Shopper: fmt.Sprint(shopper), Deadline: time.Second, Inputs: []tensor.Tensor{{Name: "x", Datatype: tensor.Int8, Shape: []int64{1}, Raw: []byte{1}}}}
-			q, err := (&Choice{Listed: listed, Served: c.served}).Pack(nil, query)
+			q, err := (&Choice{Listed: listed, Served: c.served}).Pack(query)
 			own := listed.VersionFor(shopper).Version
 			want := c.want[own]
 			if errors.Is(err, ErrNotServing) != (want == notServing) || (err != nil) != (want == notServing || want == invalid) ||
@@ -101,7 +101,7 @@ func TestAQueryThatWasPackedForOneVersionKeepsItsTarget(t *testing.T) {
 	}
 	r.versions.spreaders[1].weighted = true
 	part := tensor.Part{Rows: 1}
-	q := &Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack(nil)}
+	q := &Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack()}
 	if target, _ := r.versions.targetOf(q); target != q.ModelVersion {
 		t.Error("it goes as a query of the version that stands in")
 	}

@@ -1,9 +1,10 @@
 package route
 
 import (
-	"bytes"
 	"slices"
 	"time"
+
+	"larkspur/internal/base/wire"
 )
 
 // A client can lose the last dispatcher that it uses while another works: one outside its subset, one that has come
@@ -13,6 +14,12 @@ import (
 
 // maxHeldBytes bounds the rows that are held, and those that wait for any one side connection.
 const maxHeldBytes = 256 << 20
+
+// heldQuery owns the rows of its query.
+type heldQuery struct {
+	Query
+	kept wire.Kept
+}
 
 // dialLost dials, without waiting out their backoffs, the dispatchers that have no connection.
 func (r *Router) dialLost() {
@@ -29,12 +36,9 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 	if named := q.To != "" && q.To != Random; named || now >= q.Due+q.Deadline || (!r.awaitsMembers() && !r.awaitsLink(q, now)) {
 		return false
 	}
-	r.heldBytes += len(q.Rows.Data)
-	kept := *q
-	if !q.copied {
-		kept.Rows.Data, kept.copied = bytes.Clone(q.Rows.Data), true
-	}
-	r.held = append(r.held, kept)
+	h := heldQuery{*q, q.Rows.Keep()}
+	h.Rows = h.kept.Rows
+	r.held, r.heldBytes = append(r.held, h), r.heldBytes+h.kept.Footprint()
 	r.wakeBy(q.Due + q.Deadline)
 	return true
 }
@@ -72,8 +76,9 @@ func (r *Router) sendHeld() {
 			r.held = append(r.held, *q)
 			r.wakeBy(q.Due + q.Deadline)
 		} else {
-			r.heldBytes -= len(q.Rows.Data)
-			r.send(q, now)
+			r.heldBytes -= q.kept.Footprint()
+			r.send(&q.Query, now)
+			q.kept.Release()
 		}
 	}
 }

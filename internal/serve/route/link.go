@@ -309,7 +309,7 @@ func (l *link) drop(err error) {
 	retry := l.band.bulk && l.main.willing() && !r.closed
 	for _, p := range r.open.slots {
 		if retry && p.link == l && p.waiting {
-			l.waitingBytes += len(p.query.Rows.Data)
+			l.waitingBytes += p.query.Rows.PayloadBytes()
 		} else if p.lose(l) {
 			r.lookAt(p, r.env.Now())
 		}

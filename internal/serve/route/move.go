@@ -20,7 +20,7 @@ const (
 
 func (r *Router) noteMovable(p *pending, q *Query) {
 	r.moveCredit = min(r.moveCredit+1, maxMoveCredit)
-	p.movable = q.To == "" && !q.Unpacked && len(q.Rows.Data) <= maxMovableBytes
+	p.movable = q.To == "" && !q.Unpacked && q.Rows.PayloadBytes() <= maxMovableBytes
 }
 
 // move reports whether it has sent a second attempt. That takes a third of the deadline, besides the round trip.

@@ -19,7 +19,8 @@ type pending struct {
 	waiting   bool          // it hasn't been written, since its side connection isn't ready
 	asked     bool          // about its ID
 	lost      bool          // the connection that link had has closed
-	query     wire.Query    // as it was sent; it has its rows only if it is movable or waiting
+	query     wire.Query    // as it was sent; its rows have bytes only while they are kept
+	kept      wire.Kept     // owns the query's rows, if it is movable or waiting
 	sent      time.Duration // when Send had it
 	dated     time.Duration // as Query.dated
 	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
@@ -29,6 +30,11 @@ type pending struct {
 	counted     *link         // whose longBytes has its bytes, if any
 	bytes       int
 	failure     *Result // how an attempt ended, while the other went on
+}
+
+func (p *pending) dropRows() {
+	p.kept.Release()
+	p.query.Rows = p.query.Rows.Outline()
 }
 
 // grant is its ID, and until when a win of that stands.
@@ -80,7 +86,7 @@ func (s *openSet) add(l *link) *pending {
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	*p = pending{link: l, slot: p.slot, query: wire.Query{Rows: wire.Rows{Data: p.query.Rows.Data[:0]}}}
+	*p = pending{link: l, slot: p.slot}
 	l.open++
 	return p
 }
@@ -92,8 +98,6 @@ func (s *openSet) remove(p *pending) {
 		p.counted.longBytes -= p.bytes
 	}
 	p.link, s.lookAt[p.slot] = nil, node.Never
-	if cap(p.query.Rows.Data) > bulkBytes {
-		p.query.Rows.Data = nil
-	}
+	p.dropRows()
 	s.free = append(s.free, p)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -28,8 +29,8 @@ func Pack(id string, shopper uint64, products []uint64, features []float32, dead
 	return r.Pack(nil)
 }
 
-// Pack returns the query to Send, or names the limit that it breaks. It puts the payload in the buffer, if that fits. The
-// caller still sets Handle and Due.
+// Pack returns the query to Send, or names the limit that it breaks. It puts the IDs in the buffer, if they fit. The rows
+// point at the features and the request bytes. The caller still sets Handle and Due.
 func (r *Ranking[F]) Pack(buffer []byte) (Query, error) {
 	id, products, features, precision := r.ID, r.Products, r.Features, wire.FP32
 	if _, wide := any(*new(F)).(float64); wide {
@@ -38,72 +39,59 @@ func (r *Ranking[F]) Pack(buffer []byte) (Query, error) {
 	n := len(products)
 	width := len(features) / max(n, 1)
 	switch {
-	case len(id) > wire.MaxIDBytes:
-		return Query{}, errLongID(id)
 	case n > 0 && width*n != len(features):
 		return Query{}, fmt.Errorf("%d features can't be shared evenly among %d products", len(features), n)
 	case width > wire.MaxFeatures:
 		return Query{}, fmt.Errorf("a product may have %d features, and these have %d", wire.MaxFeatures, width)
 	}
 	rows := wire.Rows{Shopper: r.Shopper, Count: n, Format: wire.Format{IDBytes: 4, Precision: precision, Features: uint16(width)}}
-	var anyBits uint64
-	for _, p := range products {
-		anyBits |= p
-	}
-	if anyBits > math.MaxUint32 {
-		rows.Format.IDBytes = 8
+	rows.Features = littleEndian(features)
+	if n <= wire.MaxProducts {
+		rows.IDs, rows.Format.IDBytes = packIDs(buffer, products)
 	}
 	if r.Extras != nil {
 		if err := r.Extras.Parameters.Check(); err != nil {
 			return Query{}, err
 		}
-	}
-	switch {
-	case n > wire.MaxProducts:
-	case r.Extras == nil:
-		rows.Data = packRows(buffer, products, features, rows.Format)
-	default:
-		buffer = slices.Grow(buffer[:0], n*rows.Format.RowBytes()+r.Extras.Size())
-		rows.Data = packRows(buffer, products, features, rows.Format)
 		r.Extras.AppendTo(&rows)
 	}
-	err := (&wire.Query{Deadline: r.Deadline, Rows: rows}).Check()
+	return NewQuery(id, &rows, r.Deadline)
+}
+
+// NewQuery returns the query to Send for those rows, or names the limit that it breaks. The caller still sets Handle and Due.
+func NewQuery(id string, rows *wire.Rows, deadline time.Duration) (Query, error) {
+	if len(id) > wire.MaxIDBytes {
+		return Query{}, errLongID(id)
+	}
 	q := Identify(id)
-	q.Deadline, q.Rows = r.Deadline, rows
-	return q, err
+	q.Deadline, q.Rows = deadline, *rows
+	return q, (&wire.Query{Deadline: deadline, Rows: *rows}).Check()
 }
 
 // Identify returns a query that has nothing but its ID.
 func Identify(id string) Query { return Query{Key: wire.Key(id), generatedForm: hasGeneratedForm(id)} }
 
-func packRows[F float32 | float64](buffer []byte, products []uint64, features []F, f wire.Format) []byte {
-	b, width := slices.Grow(buffer[:0], len(products)*f.RowBytes()), int(f.Features)
-	if width == 0 && f.IDBytes == 4 { // the usual case, in a third of the time
-		b = b[:4*len(products)]
-		for i, p := range products {
-			binary.LittleEndian.PutUint32(b[4*i:4*i+4:4*i+4], uint32(p))
-		}
-		return b
-	}
+// packIDs gives each ID 4 bytes if they all fit, and otherwise 8.
+func packIDs(buffer []byte, products []uint64) (ids []byte, idBytes uint8) {
+	var anyBits uint64
+	ids = slices.Grow(buffer[:0], 4*len(products))[:4*len(products)]
 	for i, p := range products {
-		if f.IDBytes == 4 {
-			b = binary.LittleEndian.AppendUint32(b, uint32(p))
-		} else {
-			b = binary.LittleEndian.AppendUint64(b, p)
-		}
-		if width == 0 {
-			continue
-		}
-		row := features[i*width : (i+1)*width]
-		if f.Precision == wire.FP32 {
-			for _, v := range row {
-				b = binary.LittleEndian.AppendUint32(b, math.Float32bits(float32(v)))
-			}
-			continue
-		}
-		for _, v := range row {
-			b = binary.LittleEndian.AppendUint64(b, math.Float64bits(float64(v)))
-		}
+		anyBits |= p
+		binary.LittleEndian.PutUint32(ids[4*i:4*i+4:4*i+4], uint32(p))
 	}
+	if anyBits > math.MaxUint32 {
+		return append(ids[:0], littleEndian(products)...), 8
+	}
+	return ids, 4
+}
+
+var hostIsLittleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
+
+// littleEndian returns the values as they are sent. On a little-endian host that is their own memory.
+func littleEndian[T uint64 | float32 | float64](values []T) []byte {
+	if hostIsLittleEndian {
+		return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), len(values)*int(unsafe.Sizeof(T(0))))
+	}
+	b, _ := binary.Append(nil, binary.LittleEndian, values) // it fails only for a type with no fixed size
 	return b
 }

@@ -59,7 +59,7 @@ type Query struct {
 	// clamps move only Due. 0 stands for Due.
 	Sent     time.Duration
 	Deadline time.Duration
-	Rows     wire.Rows // copied by Send
+	Rows     wire.Rows // only lent to Send
 	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
@@ -71,7 +71,6 @@ type Query struct {
 	// Generated says that the ID came from FreshID for this query, and not from the caller.
 	Generated     bool
 	generatedForm bool   // Pack found that the ID looks as if it did
-	copied        bool   // it has been held, and its rows are the router's own
 	ModelVersion  uint64 // the wire.Target of the model and the version that it names
 	Trace         wire.Trace
 }
@@ -130,7 +129,7 @@ type Router struct {
 	closed           bool
 	hungUp           bool // in this pass over the open queries
 	lastSent         time.Duration
-	held             []Query // see held.go
+	held             []heldQuery // see held.go
 	heldBytes        int
 	refused          []Result // ended in Send, and not yet delivered
 	wakeAt           time.Duration
@@ -221,7 +220,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	p := r.open.add(l)
 	p.handle, p.dated = q.Handle, q.dated()
 	if l.main == l && q.Deadline >= bulkDeadline {
-		p.counted, p.bytes = l, len(q.Rows.Data)
+		p.counted, p.bytes = l, q.Rows.PayloadBytes()
 		l.longBytes += p.bytes
 	}
 	w := wire.Query{
@@ -233,11 +232,10 @@ func (r *Router) send(q *Query, now time.Duration) {
 	}
 	p.waiting = !l.greeted || (l.band.bulk && (l.waitingBytes > 0 || l.backedUp()))
 	if p.waiting {
-		l.waitingBytes += len(q.Rows.Data)
+		l.waitingBytes += q.Rows.PayloadBytes()
 	} else {
 		l.write(&w, hold)
 	}
-	w.Rows.Data = p.query.Rows.Data
 	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(now)+registrar.Window
 	if q.Reserved || q.Generated {
 		p.holder, p.heldUntil = wire.ThisAttempt, node.Never
@@ -247,7 +245,10 @@ func (r *Router) send(q *Query, now time.Duration) {
 		r.lookAt(p, p.doubtAt())
 	}
 	if p.movable || p.waiting {
-		p.query.Rows.Data = append(p.query.Rows.Data, q.Rows.Data...)
+		p.kept = q.Rows.Keep()
+		p.query.Rows = p.kept.Rows
+	} else {
+		p.query.Rows = q.Rows.Outline()
 	}
 }
 

@@ -404,7 +404,7 @@ func BenchmarkSend(b *testing.B) {
 	for name, disorder := range map[string]int64{"in order": 1, "in no order": int64(time.Second)} {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(Options{Done: func(*Result) {}}, 1, 1)
-			q := Query{Deadline: time.Minute, Rows: wire.Rows{Count: 244, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*244)}}
+			q := Query{Deadline: time.Minute, Rows: wire.Rows{Count: 244, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 4*244)}}
 			node.Every(r.client, 2*ms, func() {
 				for range 2000 {
 					q.Handle, q.Due = q.Handle+1, r.client.Now()-time.Duration(r.client.Rand().Int64N(disorder))

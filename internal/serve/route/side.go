@@ -27,7 +27,7 @@ const (
 
 // isBulk reports whether a query for this dispatcher goes on a connection for bulk.
 func (l *link) isBulk(q *Query) bool {
-	return q.Deadline >= bulkDeadline && l.longBytes+len(q.Rows.Data) > bulkBytes
+	return q.Deadline >= bulkDeadline && l.longBytes+q.Rows.PayloadBytes() > bulkBytes
 }
 
 // admits reports whether a query with that deadline may go on the main connection, and if so takes it that it will.
@@ -108,7 +108,7 @@ func (l *link) sendWaiting(now time.Duration) {
 			p.lose(l)
 			r.lookAt(p, now)
 		case l.band.bulk && l.backedUp():
-			l.waitingBytes += len(p.query.Rows.Data)
+			l.waitingBytes += p.query.Rows.PayloadBytes()
 		default:
 			p.waiting = false
 			l.write(&p.query, 0)

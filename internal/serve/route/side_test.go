@@ -26,7 +26,7 @@ func TestAShortQueryEndsNoLongOneInEitherOrder(t *testing.T) {
 func TestQueriesWaitForAConnectionThatIsBackedUp(t *testing.T) {
 	for _, size := range []int{bulkBytes, 4 << 20} {
 		r := newRig(Options{}, 1)
-		rows := wire.Rows{Count: size / 4096, Format: wire.Format{IDBytes: 4, Features: 1023}, Data: make([]byte, size)}
+		rows := wire.Rows{Count: size / 4096, Format: wire.Format{IDBytes: 4, Features: 1023}, IDs: make([]byte, size/1024), Features: make([]byte, size/1024*1023)}
 		var handles []uint64
 		for range 2 * maxUnsent / size {
 			handles = append(handles, r.send(Query{Deadline: 10 * time.Second, Rows: rows}))
@@ -65,7 +65,7 @@ func TestARouterFollowsAClusterThatIsFoundedAnew(t *testing.T) {
 
 func TestABulkQueryOutlastsASlowFirstPing(t *testing.T) {
 	r := newRig(Options{}, 1)
-	rows := wire.Rows{Count: 100, Format: wire.Format{IDBytes: 4, Features: 999}, Data: make([]byte, 400_000)}
+	rows := wire.Rows{Count: 100, Format: wire.Format{IDBytes: 4, Features: 999}, IDs: make([]byte, 400), Features: make([]byte, 399_600)}
 	r.stubs[0].holder = wire.ThisAttempt
 	r.SetDelay(func(_, _ node.Peer) time.Duration { return wire.MaxFirstTrip * 3 / 5 })
 	r.RunFor(time.Second)

@@ -63,8 +63,8 @@ type Choice struct {
 
 // Pack is PackTensors, and sets the query's ModelVersion too. A listed version that can't take the tensors of one of its
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
-func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
-	q, fitting, err := PackTensors(buffer, t, c.Served)
+func (c *Choice) Pack(t *Tensors) (Query, error) {
+	q, fitting, err := PackTensors(t, c.Served)
 	if c.Listed == nil || c.Version != "" || (err == nil && fitting == "") {
 		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
 		return q, err
@@ -88,7 +88,7 @@ func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
 		case len(served) == 0:
 			unknown = ErrNotServing // it may take the tensors
 		default:
-			q, _, err = PackTensors(buffer, t, served)
+			q, _, err = PackTensors(t, served)
 			if err == nil {
 				q.ModelVersion = wire.Preferred(c.Listed.Name, v.Version)
 				return q, nil
@@ -99,9 +99,9 @@ func (c *Choice) Pack(buffer []byte, t *Tensors) (Query, error) {
 	return q, cmp.Or(unknown, refusal)
 }
 
-// PackTensors is Ranking.Pack for a model's own tensors. served holds the versions that may score the query. If they don't
+// PackTensors is Ranking.Pack for a model's own tensors, which the rows point at. served holds the versions that may score the query. If they don't
 // all take it, it returns the one that the query must name.
-func PackTensors(buffer []byte, t *Tensors, served []wire.Model) (q Query, version string, err error) {
+func PackTensors(t *Tensors, served []wire.Model) (q Query, version string, err error) {
 	if len(t.ID) > wire.MaxIDBytes {
 		return q, "", errLongID(t.ID)
 	}
@@ -112,7 +112,7 @@ func PackTensors(buffer []byte, t *Tensors, served []wire.Model) (q Query, versi
 	q = Identify(t.ID)
 	q.Deadline, q.Rows.Count = t.Deadline, part.Rows
 	if part.Rows <= wire.MaxProducts {
-		q.Rows = part.Pack(buffer)
+		q.Rows = part.Pack()
 	}
 	q.Rows.Shopper = t.shopper(q.Key)
 	return q, version, (&wire.Query{Deadline: q.Deadline, Rows: q.Rows}).Check()

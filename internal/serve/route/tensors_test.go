@@ -29,7 +29,7 @@ func TestAQueryNamesAVersionOnlyIfOthersCannotTakeIt(t *testing.T) {
 		{served: []wire.Model{{Name: "m", Version: "1"}}, cause: "simulated"},
 		{cause: ErrNotServing.Error()},
 	} {
-		q, named, err := PackTensors(nil, query, c.served)
+		q, named, err := PackTensors(query, c.served)
 		if named != c.named || (err == nil) != (c.cause == "") || (err != nil && !strings.Contains(err.Error(), c.cause)) || (err == nil && q.Rows.Count != 3) {
 			t.Errorf("%v: got %d rows for version %q, %v", c.served, q.Rows.Count, named, err)
 		}
@@ -43,7 +43,7 @@ func TestAQueryGoesWholeIfItsVersionsWouldDivideItDifferently(t *testing.T) {
 	}
 	query := &Tensors{Deadline: time.Second, Inputs: []tensor.Tensor{{Name: "x", Datatype: tensor.Int8, Shape: []int64{3}, Raw: make([]byte, 3)}}}
 	for _, second := range [][]string{{"x"}, nil} {
-		q, named, err := PackTensors(nil, query, []wire.Model{version("1", tensor.Every), version("2", second...)})
+		q, named, err := PackTensors(query, []wire.Model{version("1", tensor.Every), version("2", second...)})
 		if p, _ := tensor.ReadPart(&q.Rows); err != nil || named != "" || p.ByRow[0] != (second != nil) {
 			t.Errorf("with the rows %q: got %+v for version %q, %v", second, p, named, err)
 		}

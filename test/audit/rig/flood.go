@@ -104,7 +104,7 @@ func floodNode(ctx context.Context, addr string, q query) (func() error, error) 
 		}
 	}
 	began, nextPing := time.Now(), time.Duration(0)
-	rows := wire.Rows{Shopper: q.shopper, Count: len(q.products), Format: wire.Format{IDBytes: 8}, Data: rawIDs(q.products...)}
+	rows := wire.Rows{Shopper: q.shopper, Count: len(q.products), Format: wire.Format{IDBytes: 8}, IDs: rawIDs(q.products...)}
 	return func() error {
 		now, id := time.Since(began), rand.Uint64()
 		if now >= nextPing {

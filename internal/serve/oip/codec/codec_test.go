@@ -214,7 +214,7 @@ func (m *model) codec(t rapid.TB, o Options) *Codec {
 func (c *Codec) anyTrial() wire.Rows {
 	for features := range 10 {
 		trial := wire.Rows{Count: 1, Format: wire.Format{IDBytes: 8, Precision: c.Precision(), Features: uint16(features)}}
-		trial.Data = make([]byte, trial.Format.RowBytes())
+		trial.IDs, trial.Features = make([]byte, trial.Format.IDBytes), make([]byte, trial.Format.FeatureBytes())
 		if c.Check([]wire.Rows{trial}) == nil {
 			return trial
 		}
@@ -231,7 +231,7 @@ func (c *Codec) pack(t rapid.TB, r *oip.Request) wire.Rows {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return p.Pack(nil)
+	return p.Pack()
 }
 
 // The test plays the dispatcher: it cuts queries anywhere, scores some rows twice, and shuffles the parts into batches.
@@ -288,7 +288,7 @@ func TestAnyMergeAndSplitGivesTheServersOwnAnswer(t *testing.T) {
 		}
 		for i, r := range requests {
 			_, err := m.infer(r)
-			if whole := !wire.Table(queries[i].Data).HasRows(queries[i].Count); refused[i] != (whole && errors.Is(err, errTooMany)) {
+			if whole := !queries[i].HasRowColumns(); refused[i] != (whole && errors.Is(err, errTooMany)) {
 				t.Fatalf("query %d goes whole: %v; was refused: %v; and by itself gets %v", i, whole, refused[i], err)
 			}
 		}
@@ -403,8 +403,8 @@ func TestRankingQueriesKeepToPerQuery(t *testing.T) {
 		Outputs: []tensor.Spec{spec("scores", oip.Float32, -1)},
 	}
 	parts := []wire.Rows{
-		{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 8)},
-		{Shopper: 8, Count: 1, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4)},
+		{Shopper: 7, Count: 2, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 8)},
+		{Shopper: 8, Count: 1, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 4)},
 	}
 	for name, want := range map[string][]uint64{"shopper": {7, 8}, "products": {7, 7, 8}, "scores": {7, 7, 8}} {
 		c, err := New(metadata, Options{PerQuery: []string{name}, PerRow: []string{tensor.Every}})
@@ -486,7 +486,7 @@ func TestRankingQueriesFitTheServersLimits(t *testing.T) {
 	rank := func(shopper uint64, ids ...byte) wire.Rows {
 		r := wire.Rows{Shopper: shopper, Count: len(ids), Format: wire.Format{IDBytes: 4}}
 		for _, id := range ids {
-			r.Data = append(r.Data, id, 0, 0, 0)
+			r.IDs = append(r.IDs, id, 0, 0, 0)
 		}
 		return r
 	}
@@ -509,7 +509,7 @@ func TestRankingQueriesFitTheServersLimits(t *testing.T) {
 			got = append(got, [2]int{r.Inputs[0].Rows(), r.Inputs[1].Rows()})
 			return &oip.Response{Outputs: []oip.Tensor{{Name: "predict", Datatype: oip.Float32, Shape: r.Inputs[1].Shape, Raw: slices.Clone(r.Inputs[1].Raw)}}}, r.Inputs[0].Check()
 		})
-		if err != nil || !reflect.DeepEqual(got, c.want) || !slices.Equal(body, rank(0, 1, 2, 3, 4, 5).Data) {
+		if err != nil || !reflect.DeepEqual(got, c.want) || !slices.Equal(body, rank(0, 1, 2, 3, 4, 5).IDs) {
 			t.Errorf("%s: requests %v, scores %v, %v", name, got, body, err)
 		}
 	}
@@ -525,13 +525,13 @@ func FuzzRun(f *testing.F) {
 		{Name: "ids", Datatype: tensor.Bytes, Shape: []int64{2, 2}, Raw: fill(m.Inputs[0], []int64{4}, 1)},
 		{Name: "user", Datatype: tensor.Int8, Shape: []int64{1, 3}, Raw: []byte("abc")},
 	}, []string{"click"})
-	f.Add(p.Pack(nil).Data, uint8(2), uint8(1))
+	f.Add([]byte(wire.TableOf(p.Pack().Columns)), uint8(2), uint8(1))
 	f.Fuzz(func(t *testing.T, data []byte, rows, cut uint8) {
 		table, _, err := wire.CutTable(data, int(rows))
 		if err != nil {
 			return
 		}
-		query, from := wire.Rows{Count: int(rows), Format: wire.Columnar, Data: table}, int(cut%rows)
+		query, from := wire.Rows{Count: int(rows), Format: wire.Columnar, Columns: slices.Collect(table.Columns(int(rows)))}, int(cut%rows)
 		parts := []wire.Rows{query, query.Slice(from, query.Count-from)}
 		for _, metadata := range []oip.Metadata{{}, {Inputs: m.Inputs, Outputs: m.Outputs}} {
 			c, _ := New(metadata, Options{PerRow: everyRow.RowInputs, Repeat: []string{"user"}, MaxRows: 3})
@@ -568,7 +568,7 @@ func BenchmarkQuery(b *testing.B) {
 			for n := 0; n < b.N; n += queries {
 				for i := range parts {
 					p, _ := m.Query(request.Inputs, nil)
-					parts[i] = p.Pack(parts[i].Data)
+					parts[i] = p.Pack()
 				}
 				body, err := c.Run(parts, func(*oip.Request) (*oip.Response, error) { return &oip.Response{Outputs: outputs}, nil })
 				for i := 0; i < queries && err == nil; i++ {

@@ -98,7 +98,7 @@ func (c *Codec) repeats(input string) bool {
 // Reshapes reports whether a part that runs by itself would be refused, cut or widened on account of its rows, so that the
 // model's word on it is none on the query as it was sent. ByRow reports whether its answer is cut by row at all.
 func (c *Codec) Reshapes(part *wire.Rows) (reshapes, byRow bool) {
-	if !part.Format.IsColumnar() || !wire.Table(part.Data).HasRows(part.Count) {
+	if !part.Format.IsColumnar() || !part.HasRowColumns() {
 		return false, false
 	}
 	p, err := tensor.ReadPart(part)

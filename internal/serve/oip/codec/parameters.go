@@ -50,7 +50,7 @@ type rankingParameters []tensor.RankingParameters
 
 func readRankingParameters(parts []wire.Rows) (list rankingParameters, err error) {
 	for i := range parts {
-		if parts[i].Extras() == nil {
+		if parts[i].Format.IsColumnar() || len(parts[i].Columns) == 0 {
 			continue
 		}
 		extras, err := tensor.ReadExtras(&parts[i])

@@ -137,7 +137,7 @@ func TestRequestBytesThatTheModelCannotTakeNameTheCause(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		rows := wire.Rows{Count: c.rows, Format: wire.Format{IDBytes: 4}, Data: make([]byte, 4*c.rows)}
+		rows := wire.Rows{Count: c.rows, Format: wire.Format{IDBytes: 4}, IDs: make([]byte, 4*c.rows)}
 		_, err = codec.Run([]wire.Rows{withRequestBytes(rows, make([]byte, c.size))}, nil)
 		if _, refused := errors.AsType[InputError](err); !refused || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want %s", err, cause)
@@ -151,7 +151,7 @@ func TestAModelThatDeclaresNoInputsGetsRequestBytesOnlyIfThereAreAny(t *testing.
 		t.Fatal(err)
 	}
 	row := func() wire.Rows {
-		return wire.Rows{Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}, Data: make([]byte, 8)}
+		return wire.Rows{Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}, IDs: make([]byte, 4), Features: make([]byte, 4)}
 	}
 	var got []string
 	parts := []wire.Rows{row(), withRequestBytes(row(), []byte("a")), withRequestBytes(row(), []byte("b")), withRequestBytes(row(), []byte("a"))}

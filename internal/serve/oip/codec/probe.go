@@ -119,9 +119,9 @@ func (c *Codec) checkRanker(trial wire.Rows, infer Infer) (one tensor.Part, err 
 	}
 	if c.featuresInput().Datatype == asSent && c.scores == wire.FP32 {
 		wide := wire.Rows{Count: 1, Format: wire.Format{IDBytes: trial.Format.IDBytes, Precision: wire.FP64, Features: trial.Format.Features}}
-		wide.Data = slices.Clone(trial.Data[:trial.Format.IDBytes])
-		for value := range slices.Chunk(trial.Data[trial.Format.IDBytes:], trial.Format.Precision.Bytes()) {
-			wide.Data = wire.FP64.Append(wide.Data, trial.Format.Precision.Value(value))
+		wide.IDs = trial.IDs
+		for value := range slices.Chunk(trial.Features, trial.Format.Precision.Bytes()) {
+			wide.Features = wire.FP64.Append(wide.Features, trial.Format.Precision.Value(value))
 		}
 		p, _ := b.rankingInputs([]wire.Rows{wide}, &noParameters) // it has only features, which are taken as they come
 		p = c.asSample(p)

@@ -56,7 +56,7 @@ func sum(values []float64) (total float64) {
 	return total
 }
 
-var trialRow = wire.Rows{Shopper: 1, Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}, Data: make([]byte, 8)}
+var trialRow = wire.Rows{Shopper: 1, Count: 1, Format: wire.Format{IDBytes: 4, Features: 1}, IDs: make([]byte, 4), Features: make([]byte, 4)}
 
 func probed(t *testing.T, m oip.Metadata, o Options, infer Infer) *Codec {
 	t.Helper()
@@ -156,7 +156,7 @@ func TestASqueezedRankerKeepsItsDeclarationForRankingQueriesAlone(t *testing.T) 
 		}
 		return response, err
 	})
-	if rows := codec.pack(t, formulaQuery(rand.New(rand.NewPCG(1, 1)), 1, 1)); codec.Whole() || wire.Table(rows.Data).HasRows(1) {
+	if rows := codec.pack(t, formulaQuery(rand.New(rand.NewPCG(1, 1)), 1, 1)); codec.Whole() || rows.HasRowColumns() {
 		t.Errorf("the signature is %s", codec.Signature())
 	}
 }

@@ -367,19 +367,16 @@ func (in input) features(b *batch, parts []wire.Rows, rows int) (oip.Tensor, err
 	t.Raw = b.buffer(precision.Bytes() * rows * width)
 	for _, p := range parts {
 		sent := p.Format.Precision
-		for row := range slices.Chunk(p.RowData(), p.Format.RowBytes()) {
-			row = row[p.Format.IDBytes:]
-			if sent == precision {
-				t.Raw = append(t.Raw, row...)
-				continue
+		if sent == precision {
+			t.Raw = append(t.Raw, p.Features...)
+			continue
+		}
+		for value := range slices.Chunk(p.Features, sent.Bytes()) {
+			v := sent.Value(value)
+			if precision == wire.FP32 && float64(float32(v)) != v && !math.IsNaN(v) {
+				return t, fmt.Errorf("the FP64 feature %v doesn't fit the model's FP32 input %q; round it, and send FP32", v, in.Name)
 			}
-			for value := range slices.Chunk(row, sent.Bytes()) {
-				v := sent.Value(value)
-				if precision == wire.FP32 && float64(float32(v)) != v && !math.IsNaN(v) {
-					return t, fmt.Errorf("the FP64 feature %v doesn't fit the model's FP32 input %q; round it, and send FP32", v, in.Name)
-				}
-				t.Raw = precision.Append(t.Raw, v)
-			}
+			t.Raw = precision.Append(t.Raw, v)
 		}
 	}
 	return t, nil

@@ -108,7 +108,7 @@ func (c *Codec) Sample(products, querySize int) (parts []wire.Rows) {
 	} else if c.options.Sample == nil && !c.Whole() {
 		p = c.resized(min(products, querySize))
 	}
-	rows := p.Pack(nil)
+	rows := p.Pack()
 	rows.Shopper = sampleShopper
 	if c.Whole() {
 		return slices.Repeat([]wire.Rows{rows}, max(1, (products+rows.Count/2)/rows.Count))
@@ -137,7 +137,7 @@ func (c *Codec) findSizes(largest int, infer Infer) {
 		return
 	}
 	one := c.resized(1)
-	most := max(1, min(c.Largest(largest), wire.MaxRowBytes/max(1, len(one.Pack(nil).Data))))
+	most := max(1, min(c.Largest(largest), wire.MaxRowBytes/max(1, new(one.Pack()).PayloadBytes())))
 	for _, rows := range []int{1, min(most, cmp.Or(c.options.MaxRows, most))} {
 		if _, err := infer(request(c.resized(rows))); err != nil {
 			return

@@ -88,8 +88,8 @@ func floats(b []byte, values ...float32) []byte {
 
 // merged holds two shoppers' products, with IDs of both widths.
 var merged = []wire.Rows{
-	{Shopper: 100, Count: 2, Format: wire.Format{IDBytes: 4, Features: 2}, Data: slices.Concat(floats([]byte{10, 0, 0, 0}, 1, 0.5), floats([]byte{20, 0, 0, 0}, 2, 0.25))},
-	{Shopper: 200, Count: 1, Format: wire.Format{IDBytes: 8, Features: 2}, Data: floats([]byte{30, 0, 0, 0, 0, 0, 0, 0}, 3, 0.125)},
+	{Shopper: 100, Count: 2, Format: wire.Format{IDBytes: 4, Features: 2}, IDs: []byte{10, 0, 0, 0, 20, 0, 0, 0}, Features: floats(nil, 1, 0.5, 2, 0.25)},
+	{Shopper: 200, Count: 1, Format: wire.Format{IDBytes: 8, Features: 2}, IDs: []byte{30, 0, 0, 0, 0, 0, 0, 0}, Features: floats(nil, 3, 0.125)},
 }
 
 func connect(t *testing.T, s *server, names Names) (*Model, error) {

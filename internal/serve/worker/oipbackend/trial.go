@@ -31,12 +31,13 @@ func (t *Trial) rows(products int, model *Model) []wire.Rows {
 
 func (t *Trial) ranking(products int, model *Model) wire.Rows {
 	precision := model.Precision()
-	row := binary.LittleEndian.AppendUint64(nil, t.Product)
+	id := binary.LittleEndian.AppendUint64(nil, t.Product)
+	var row []byte
 	for _, v := range t.Features {
 		row = precision.Append(row, v)
 	}
 	format := wire.Format{IDBytes: 8, Precision: precision, Features: uint16(len(t.Features))}
-	return wire.Rows{Shopper: t.Shopper, Count: products, Format: format, Data: slices.Repeat(row, products)}
+	return wire.Rows{Shopper: t.Shopper, Count: products, Format: format, IDs: slices.Repeat(id, products), Features: slices.Repeat(row, products)}
 }
 
 // A batch that no query waits for is given up after batchGrace plus batchFactor times what the profile says.

@@ -1,0 +1,49 @@
+package wire
+
+// reader takes fields from the front of a frame, which may be in pieces. No field spans two pieces. Once a field is missing,
+// failed stays set.
+type reader struct {
+	piece  []byte
+	later  [][]byte
+	failed bool
+}
+
+func (r *reader) take(n int) []byte {
+	if n == 0 {
+		return nil
+	}
+	if len(r.piece) == 0 && len(r.later) > 0 {
+		r.piece, r.later = r.later[0], r.later[1:]
+	}
+	if n > len(r.piece) {
+		r.failed = true
+		return nil
+	}
+	field := r.piece[:n:n]
+	r.piece = r.piece[n:]
+	return field
+}
+
+func (r *reader) left() int {
+	n := len(r.piece)
+	for _, p := range r.later {
+		n += len(p)
+	}
+	return n
+}
+
+// column reads a column of a table that has that many rows.
+func (r *reader) column(rows int) (c Column) {
+	header := r.take(columnHeader)
+	if r.failed || Layout(header[0]) > Ragged {
+		r.failed = true
+		return c
+	}
+	c.Layout = Layout(header[0])
+	c.Label = r.take(int(le.Uint16(header[1:])))
+	if c.Layout == Ragged {
+		c.Lengths = r.take(4 * rows)
+	}
+	c.Data = r.take(int(le.Uint32(header[3:])))
+	return c
+}
