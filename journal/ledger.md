@@ -47,6 +47,9 @@ An instance without a name is held until the count, since tags lag too. At `970d
 Random schedules of restores, restarts and old disks on a lagging cloud also found an older fault. A restore on a clock that was behind went above a version that only the cloud knew, by the roll call's own skip,
 and didn't note that it had given that version up. The controllers then halted once the pool was rebuilt. The restoration now always says so.
 
+An independent check found that the proof alone wasn't enough. Orphans were only in a leader's memory, so its successor, if it couldn't list, rented with their money: $1.50 on a budget of $0.80.
+The version now says whether there are any, and a leader skips its first listing only if there are none. Holding the proof back instead would let one instance that won't end stop all renting.
+
 ## Limits
 
 The old code asked of each cut whether the source's history had it, and remembered the budgets that had lapsed, the tokens that were valid, and since when its list of void ones was whole.
@@ -56,6 +59,8 @@ The old code asked of each cut whether the source's history had it, and remember
 | A set of void tokens, and every token that a restore gives up is void | Simplest, but restoring Monday's backup by mistake and then Tuesday's would void Tuesday's good tokens. Three tests forbid that |
 | A set of void tokens alone | It misses the known issue: the tenant's new token replaces none in the restored state. It also grows with every rotation |
 | The latest word for each tenant, by epoch and version, and a short set of void tokens beside it | Chosen. Any later word on a tenant voids its earlier tokens, however many there were. The set covers a clock that was behind at a restore that no witness heard |
+
+The same check found that any edit of a tenant since the restore, even of its weight, overruled a late witness's revocation. Now only a word on its access does.
 
 Merging is commutative and idempotent, and a property test checks that. One result changed: an old folder's cut no longer holds if another witness knows that the operator has lifted it.
 

@@ -162,7 +162,7 @@ func (c *Controller) Status() Status {
 	s.LedgerRate = c.state.Liability() + c.state.Predecessors.Bill
 	if l := c.leader; l != nil {
 		s.LedgerRate, s.CloudAnswers = c.state.Liability()+l.ledger.OrphansPrice()+l.ledger.Predecessors().Bill, l.cloudAnswers()
-		if c.opts.Provider != nil && !c.state.Counted() {
+		if knowsBill := c.state.Counted() && l.ledger.Listed(); c.opts.Provider != nil && !knowsBill {
 			s.CountsIn = new(l.ledger.CountsIn())
 		}
 		s.Dispatchers = map[string]uint64{}

@@ -12,12 +12,19 @@ import (
 // names an epoch, so whatever begins another ends it.
 func (c *Config) Counted() bool { return c.CountedEpoch != 0 && c.CountedEpoch == c.Epoch }
 
+// whole reports whether the version itself holds the whole bill, so that a leader may rent before it has read a listing.
+func (c *Config) whole() bool { return c.Counted() && !c.Rebuilding && !c.Orphaned }
+
 // saveCount writes into a draft the proof, once the ledger has it, and the predecessors' bill. It reports whether that bill
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *draft) bool {
 	if !d.base.Counted() && l.ledger.Counted() {
 		d.change.CountedEpoch = d.base.Epoch
 		d.note("the cloud has been counted, so machines may be rented")
+	}
+	if orphaned := l.ledger.OrphansPrice() > 0; orphaned != d.base.Orphaned && l.ledger.Listed() {
+		d.change.Orphaned = &orphaned
+		d.note("instances outside the pool cost $%.2f an hour", l.ledger.OrphansPrice().USD())
 	}
 	was, is := d.base.Predecessors, l.ledger.Predecessors()
 	switch {

@@ -14,7 +14,7 @@ type keeper struct{ l *leader }
 func (k keeper) Saved() ledger.Saved {
 	c := &k.l.state.Config
 	return ledger.Saved{
-		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding,
+		Requests: c.Requests, Counted: c.Counted(), Rebuilding: c.Rebuilding, Whole: c.whole(),
 		Empty: c.Version.Machines == 0, Rated: c.Rating.LimitQPS > 0, Predecessors: c.Predecessors,
 	}
 }

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
+	"larkspur/lab/cut"
 	"larkspur/lab/long"
 )
 
@@ -169,4 +172,54 @@ func restoreBesideANewVersionAndType(t *testing.T, backedUp string) {
 	r.await("the backup's version and type", 10*time.Minute, func() bool {
 		return r.steady() && r.runningAs("ranker/3") == 0 && len(r.rented("cheap"))+len(r.saved().Retiring) == 0
 	})
+}
+
+// The rig fails at a rent beside the orphans.
+func TestALeaderThatCannotListRentsNothingWhileOrphansMayBeBilled(t *testing.T) {
+	for name, orphan := range map[string]func(*ec2Rig){
+		"after a restore": func(r *ec2Rig) {
+			r.wrap = func(env node.Env, p provider.Provider) provider.Provider {
+				return nameless{ec2Like{p, env, r}, time.Hour}
+			}
+			r.protect(sortedKeys(r.live)...)
+			r.restoreAll(r.leader().Snapshot())
+		},
+		"at any time": func(r *ec2Rig) {
+			r.protect("left")
+			r.pool["left"], r.asked["left"] = Machine{}, true
+			left := provider.Request{Token: "v1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Machines: []provider.Machine{{Name: "left"}}}
+			r.stranger().Launch(left, node.Never, func(provider.Outcome, error) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := onEC2(t, quick(20, 500))
+			orphan(r)
+			r.RunFor(2 * time.Minute)
+			r.list = func() error { return errServer }
+			r.newLeader()
+			r.change(Edit{DemandQPS: new(0.0)})
+			r.RunFor(20 * time.Second)
+			left := r.leader().Status().CountsIn
+			r.expect(left != nil && *left == 0, "the operator isn't told that it waits for a listing")
+			r.heal()
+			r.await("the rest of the budget's pool", time.Minute, func() bool { return r.billed == r.initial.Budget })
+		})
+	}
+}
+
+func TestAWeightThatIsSetAfterARestoreLiftsNoRevocation(t *testing.T) {
+	r := ready(t, settings(10, 500))
+	r.change(Edit{Tenant: &TenantEdit{Name: "web", Add: true, TokenHash: tokenHash(1)}})
+	backup := r.leader().Snapshot()
+	r.change(Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Revoke: true}})
+	r.RunFor(time.Second)
+	r.killControllers()
+	r.disks = [3]consensus.MemoryDisk{}
+	r.restartDispatchers(r.dispatchers[1:])
+	r.dispatchers[0].node.Cut(cut.Rule{})
+	r.restoreAll(backup)
+	r.change(Edit{Tenant: &TenantEdit{Name: config.DefaultTenant, Weight: new(2.0)}})
+	r.dispatchers[0].node.Heal(0)
+	r.RunFor(15 * time.Second)
+	r.expect(defaultRevoked(r.saved().Tenants), "the tenants are %+v", r.saved().Tenants)
 }

@@ -57,6 +57,7 @@ type change struct {
 	// These set the Config's fields of the same names. Limits come from a restore's witnesses.
 	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
+	Orphaned     *bool                `json:"orphaned,omitempty"`
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
 	Set []string `json:"set,omitempty"`
@@ -177,7 +178,7 @@ func (s *state) Apply(command []byte) any {
 	s.Rebuilding = s.Rebuilding && !ch.Rebuilt
 	s.CutUnmet = s.Rebuilding && (s.CutUnmet || ch.CutUnmet)
 	s.Predecessors, s.CountedEpoch = *cmp.Or(ch.Predecessors, &s.Predecessors), cmp.Or(ch.CountedEpoch, s.CountedEpoch)
-	s.Limits = *cmp.Or(ch.Limits, &s.Limits)
+	s.Limits, s.Orphaned = *cmp.Or(ch.Limits, &s.Limits), *cmp.Or(ch.Orphaned, &s.Orphaned)
 	if ch.Format <= oldformat.Latest {
 		s.Limits.Merge(oldformat.HeardIn(command))
 	}

@@ -86,11 +86,11 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 // keepLimits merges a witness's limits into a draft, and revokes what they call for. The leader makes the cut (keepCut).
 func (s *state) keepLimits(d *draft, heard limits.Limits) {
 	// What an operator has set since the restore is the later word, even if the restore's clock was behind.
-	setSince := func(setting string) bool { return s.SetIn[setting] > s.Restored }
-	if setSince(budgetSetting) {
+	setSince := func(word limits.Stamp) bool { return word.Version > s.Restored && s.inEra(word.Epoch, word.Version) }
+	if setSince(s.Limits.Budget.Stamp) {
 		heard.Budget = s.Limits.Budget
 	}
-	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(tenantSetting + name) })
+	maps.DeleteFunc(heard.Tenants, func(name string, _ limits.Access) bool { return setSince(s.Limits.Tenants[name].Stamp) })
 
 	was := *cmp.Or(d.change.Limits, &s.Limits)
 	is := was

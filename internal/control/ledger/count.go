@@ -18,7 +18,7 @@ func (l *Ledger) Counted() bool {
 
 // CountsIn returns how long it is until a listing can give the proof. At 0, only the cloud's answer is lacking.
 func (l *Ledger) CountsIn() time.Duration {
-	if l.terms == nil {
+	if l.terms == nil || l.keeper.Saved().Counted {
 		return 0
 	}
 	return max(0, l.countingSince+l.terms.Lag-l.env.Now())

@@ -38,7 +38,8 @@ type Saved struct {
 	// Requests are those that aren't settled, oldest first.
 	Requests []provider.Request
 	// Counted says that the version has the proof. Rebuilding says that it has been restored, and takes orphans into its pool.
-	Counted, Rebuilding bool
+	// Whole says that it has the proof, and knows of no orphans.
+	Counted, Rebuilding, Whole bool
 	// Empty says that the pool has no machines, and Rated that it has a rating.
 	Empty, Rated bool
 	Predecessors Predecessors

@@ -13,8 +13,8 @@ import (
 const (
 	// listEvery is the time between listings. It finds an orphan, or a reclaim that came unannounced, well within 10 s.
 	listEvery = 2 * time.Second
-	// maxFirstListing is how long a new leader waits for the last page of its first listing, if it knows the terms. The saved
-	// version already counts every machine but the orphans, and replacements must be booting 20 s after a fault.
+	// maxFirstListing is how long a new leader waits for the last page of its first listing, if it knows the terms. A version
+	// that is whole already counts every machine, and replacements must be booting 20 s after a fault.
 	maxFirstListing = 3 * time.Second
 )
 
@@ -119,7 +119,7 @@ func (l *Ledger) hearNotice(n provider.Notice) {
 }
 
 func (l *Ledger) callListing(now time.Duration) {
-	if l.terms != nil && now >= l.began+maxFirstListing && l.keeper.Saved().Counted {
+	if l.terms != nil && now >= l.began+maxFirstListing && l.keeper.Saved().Whole {
 		l.listed = true
 	}
 	if l.listing || now < l.listRetry.until {
@@ -186,7 +186,7 @@ func (l *Ledger) readOwn(saved *Saved, got provider.Instance) {
 	case l.keeper.Owns(got):
 		delete(l.orphans, got.ID)
 		return
-	case got.Ended && !orphaned && saved.Counted && !saved.Rebuilding:
+	case got.Ended && !orphaned && saved.Whole:
 		return // an earlier leader held its money for as long as it was billed
 	case l.Billed(got.ID):
 		l.orphans[got.ID] = got
