@@ -128,6 +128,15 @@ func TestRowsThatTradeFeaturesGetWrongScores(t *testing.T) {
 	}
 }
 
+func TestFeaturesThatAreAllZeroScoreAsNoneDo(t *testing.T) {
+	q := drawn(7, Shape{Products: 9, Features: 8})
+	before := served(q)
+	clear(q.Features)
+	if got, want := served(q), served(drawn(7, Shape{Products: 9})); !bytes.Equal(got, want) || bytes.Equal(got, before) {
+		t.Errorf("got %x, want %x", got, want)
+	}
+}
+
 func BenchmarkQuery(b *testing.B) {
 	for _, features := range []int{0, 32, 128, 300} {
 		shape := Shape{Products: 244, Features: features}

@@ -50,7 +50,7 @@ func (in *Input) AppendScores(m wire.Model, scores []byte) []byte {
 		return scores
 	}
 	for i := range in.Count {
-		score := s.Score(in.product(i) ^ digest(in.Features.row(i)))
+		score := s.Score(in.product(i) ^ featureDigest(in.Features.row(i)))
 		binary.LittleEndian.PutUint32(out[scoreBytes*i:], math.Float32bits(score))
 	}
 	return scores
@@ -70,4 +70,13 @@ func digest(b []byte) uint64 {
 		return 0
 	}
 	return xxhash.Sum64(b)
+}
+
+// featureDigest is 0 for features that are all zero bytes too, so that a caller who sends them only as padding can still
+// check its scores from the IDs. No drawn feature is zero, so a row that is wiped on its way still shows.
+func featureDigest(features []byte) uint64 {
+	if !slices.ContainsFunc(features, func(b byte) bool { return b != 0 }) {
+		return 0
+	}
+	return digest(features)
 }
