@@ -1,7 +1,6 @@
-// Command bare-grpc answers every gRPC call with a message of a fixed size, and decodes nothing.
+// Command bare-grpc is the least that a model server can be: it gives the simulated model's scores by gRPC, on grpc-go.
 //
-// It is the server behind HAProxy in tools/haproxy-compare. Called directly, it shows the least that a unary call can
-// cost on grpc-go.
+// In tools/haproxy-compare it stands behind HAProxy, behind the bare relay, and behind larkspur's workers.
 package main
 
 import (
@@ -12,30 +11,45 @@ import (
 	"runtime/debug"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/credentials"
+
+	pb "larkspur/internal/serve/oip/inference"
 )
 
-// fixed is a codec that reads nothing, and always writes its own bytes.
-type fixed []byte
-
-func (fixed) Name() string                           { return "proto" }
-func (fixed) Unmarshal(mem.BufferSlice, any) error   { return nil }
-func (f fixed) Marshal(any) (mem.BufferSlice, error) { return mem.BufferSlice{mem.SliceBuffer(f)}, nil }
+const (
+	windowBytes     = 16 << 20
+	bufferBytes     = 256 << 10
+	maxMessageBytes = 1 << 30
+	// Its heap is tiny, so it collects only when that has grown to garbageBytes.
+	garbageBytes  = 256 << 20
+	streamWorkers = 64
+)
 
 func main() {
+	var m model
 	addr := flag.String("listen", "127.0.0.1:8001", "where to listen")
-	size := flag.Uint("bytes", 1125, "the size of each answer")
+	pem := flag.String("pem", "", "serve TLS, with the certificate and key in this file")
+	flag.IntVar(&m.features, "features", 0, "the features of each product, as its metadata declares them")
+	flag.DurationVar(&m.delay, "delay", 0, "how long each call takes at least")
 	flag.Parse()
-	debug.SetGCPercent(1000) // its heap is tiny, so it would otherwise collect far more often than a dispatcher
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(garbageBytes)
+	options := []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes), grpc.ReadBufferSize(bufferBytes),
+		grpc.MaxRecvMsgSize(maxMessageBytes), grpc.NumStreamWorkers(streamWorkers),
+	}
+	if *pem != "" {
+		security, err := credentials.NewServerTLSFromFile(*pem, *pem)
+		if err != nil {
+			log.Fatal(err)
+		}
+		options = append(options, grpc.Creds(security))
+	}
 	l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", *addr)
 	if err != nil {
 		log.Fatal(err)
 	}
-	answer := func(_ any, call grpc.ServerStream) error {
-		if err := call.RecvMsg(nil); err != nil {
-			return err
-		}
-		return call.SendMsg(nil)
-	}
-	log.Fatal(grpc.NewServer(grpc.ForceServerCodecV2(make(fixed, *size)), grpc.UnknownServiceHandler(answer)).Serve(l))
+	server := grpc.NewServer(options...)
+	pb.RegisterGRPCInferenceServiceServer(server, &m)
+	log.Fatal(server.Serve(l))
 }

@@ -38,7 +38,7 @@ type machine struct {
 }
 
 func newRig(o *options) (*rig, error) {
-	cores, err := ownCores()
+	cores, err := proc.OwnCores()
 	if err != nil {
 		return nil, err
 	}
@@ -73,17 +73,6 @@ func newRig(o *options) (*rig, error) {
 	}
 	runtime.GOMAXPROCS(len(cores) - loadFrom)
 	return r, nil
-}
-
-func ownCores() (cores []int, err error) {
-	var set unix.CPUSet
-	err = unix.SchedGetaffinity(0, &set)
-	for core := 0; len(cores) < set.Count(); core++ {
-		if set.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	return cores, err
 }
 
 func list(cores []int) string {

@@ -1,0 +1,159 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strconv"
+	"sync"
+
+	"larkspur/client"
+)
+
+const (
+	// connections is how many gRPC connections or Go clients share the open queries.
+	connections  = 8
+	lengthHeader = "Inference-Header-Content-Length"
+)
+
+// A caller is a connection.
+type caller interface {
+	// keepOpen keeps that many queries open until next returns nil, and then waits for their answers. It tells ended of each
+	// outcome. Both may be called from several goroutines. It returns an error if the connection breaks.
+	keepOpen(open int, next func() *query, ended func(error)) error
+	io.Closer
+}
+
+func (r *rig) connect(c *contender) (caller, error) {
+	switch c.protocol {
+	case "go":
+		return r.dialGo(c.addr)
+	case "rest":
+		return r.dialREST(c.addr)
+	}
+	return r.dialGRPC(c.addr)
+}
+
+// ask sends one query, and waits for its answer.
+func ask(c caller, q *query) (outcome error) {
+	next := func() (once *query) {
+		once, q = q, nil
+		return once
+	}
+	if err := c.keepOpen(1, next, func(err error) { outcome = err }); err != nil {
+		return err
+	}
+	return outcome
+}
+
+type goCaller struct{ client *client.Client }
+
+func (r *rig) dialGo(addr string) (c goCaller, err error) {
+	config := client.Config{Addrs: []string{addr}, Token: r.token}
+	if r.TLS {
+		config.CA, err = os.ReadFile(r.path("certs/ca.crt"))
+		if err != nil {
+			return c, err
+		}
+	}
+	c.client, err = client.Dial(context.Background(), config)
+	return c, err
+}
+
+func (c goCaller) keepOpen(open int, next func() *query, ended func(error)) error {
+	oneAtATime := func() {
+		var scores []byte
+		for q := next(); q != nil; q = next() {
+			result, err := c.client.Score(context.Background(), q.native)
+			if err == nil {
+				scores, _ = binary.Append(scores[:0], binary.LittleEndian, result.Scores) // floats have a fixed size
+				err = q.check(scores)
+			}
+			ended(err)
+		}
+	}
+	var others sync.WaitGroup
+	for range open - 1 {
+		others.Go(oneAtATime)
+	}
+	oneAtATime()
+	others.Wait()
+	return nil
+}
+
+func (c goCaller) Close() error {
+	c.client.Close()
+	return nil
+}
+
+// restCaller speaks HTTP/1.1, and so has one query open at most.
+type restCaller struct {
+	net.Conn
+	answers *bufio.Reader
+	token   string
+	dial    func() (net.Conn, error)
+}
+
+func (r *rig) dialREST(addr string) (*restCaller, error) {
+	c := &restCaller{token: r.token, dial: func() (net.Conn, error) { return r.dial(addr, "http/1.1") }}
+	return c, c.connect()
+}
+
+func (c *restCaller) connect() error {
+	conn, err := c.dial()
+	if err == nil {
+		c.Conn, c.answers = conn, bufio.NewReader(conn)
+	}
+	return err
+}
+
+func (c *restCaller) keepOpen(_ int, next func() *query, ended func(error)) error {
+	for q := next(); q != nil; q = next() {
+		if err := c.post(q); err != nil {
+			return err
+		}
+		if err := c.read(q, ended); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *restCaller) post(q *query) error {
+	head := fmt.Appendf(nil, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: larkspur\r\nContent-Length: %d\r\n%s: %d\r\n", len(q.restBody), lengthHeader, q.jsonBytes)
+	if c.token != "" {
+		head = fmt.Appendf(head, "Authorization: Bearer %s\r\n", c.token)
+	}
+	request := net.Buffers{append(head, "\r\n"...), q.restBody}
+	_, err := request.WriteTo(c.Conn)
+	return err
+}
+
+func (c *restCaller) read(q *query, ended func(error)) error {
+	response, err := http.ReadResponse(c.answers, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode == http.StatusOK {
+		jsonBytes, _ := strconv.Atoi(response.Header.Get(lengthHeader)) // without it, the scores are wrong
+		ended(q.check(body[min(jsonBytes, len(body)):]))
+	} else {
+		ended(fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body)))
+	}
+	if response.Close {
+		return cmp.Or(c.Close(), c.connect())
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"slices"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	pb "larkspur/internal/serve/oip/inference"
+)
+
+const (
+	frameBytes       = 16 << 10 // as grpc-go and nghttp2 send them, whatever the server allows
+	firstWindowBytes = 1<<16 - 1
+	ownWindowBytes   = 1 << 30
+	writeBufferBytes = 256 << 10
+	readBufferBytes  = 64 << 10
+	headerTableBytes = 4096
+	grpcPrefixBytes  = 5
+)
+
+var errNoTrailers = errors.New("a stream ended without trailers")
+
+// grpcCaller makes unary calls on one HTTP/2 connection, from one goroutine. grpc-go takes over three times HAProxy's CPU for
+// a wide query, so on a few cores it couldn't keep HAProxy busy, and h2load can't check an answer.
+type grpcCaller struct {
+	net.Conn
+	in      *bufio.Reader
+	out     *bufio.Writer
+	framer  *http2.Framer
+	headers []hpack.HeaderField
+	encoder *hpack.Encoder
+	encoded bytes.Buffer
+
+	nextID  uint32
+	calls   map[uint32]*call
+	sending []*call // oldest first
+	// What the server allows.
+	window, streamWindow, maxStreams int
+	received                         int // since our last window update
+}
+
+type call struct {
+	*query
+	id             uint32
+	unsent, answer []byte
+	sent, granted  int // beyond the first window
+}
+
+func (r *rig) dialGRPC(addr string) (*grpcCaller, error) {
+	conn, err := r.dial(addr, "h2")
+	if err != nil {
+		return nil, err
+	}
+	c := &grpcCaller{
+		Conn: conn, in: bufio.NewReaderSize(conn, readBufferBytes), out: bufio.NewWriterSize(conn, writeBufferBytes),
+		nextID: 1, calls: map[uint32]*call{}, window: firstWindowBytes, streamWindow: firstWindowBytes, maxStreams: 1, // until its settings come
+		headers: []hpack.HeaderField{
+			{Name: ":method", Value: "POST"},
+			{Name: ":scheme", Value: "http"},
+			{Name: ":authority", Value: "larkspur"},
+			{Name: ":path", Value: "/inference.GRPCInferenceService/ModelInfer"},
+			{Name: "content-type", Value: "application/grpc"},
+			{Name: "te", Value: "trailers"},
+		},
+	}
+	if r.token != "" {
+		c.headers = append(c.headers, hpack.HeaderField{Name: "authorization", Value: "Bearer " + r.token})
+	}
+	c.encoder, c.framer = hpack.NewEncoder(&c.encoded), http2.NewFramer(c.out, c.in)
+	c.framer.ReadMetaHeaders = hpack.NewDecoder(headerTableBytes, nil)
+	// A write to the buffer fails only if an earlier one has, which Flush reports. That holds for every write below.
+	_, _ = c.out.WriteString(http2.ClientPreface)
+	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: ownWindowBytes})
+	_ = c.framer.WriteWindowUpdate(0, ownWindowBytes)
+	return c, nil
+}
+
+func (c *grpcCaller) keepOpen(open int, next func() *query, ended func(error)) error {
+	for {
+		for len(c.calls) < min(open, c.maxStreams) {
+			q := next()
+			if q == nil {
+				open = 0
+				break
+			}
+			c.begin(q)
+		}
+		if len(c.calls) == 0 {
+			return nil
+		}
+		c.sending = slices.DeleteFunc(c.sending, c.send)
+		err := c.out.Flush()
+		for more := true; more && err == nil; more = c.in.Buffered() > 0 {
+			err = c.readFrame(ended)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *grpcCaller) begin(q *query) {
+	c.encoded.Reset()
+	for _, header := range c.headers {
+		_ = c.encoder.WriteField(header)
+	}
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextID, BlockFragment: c.encoded.Bytes(), EndHeaders: true})
+	begun := &call{query: q, id: c.nextID, unsent: q.message}
+	c.calls[begun.id], c.sending = begun, append(c.sending, begun)
+	c.nextID += 2
+}
+
+// send writes as much of a call as the windows allow, and reports whether that was all.
+func (c *grpcCaller) send(s *call) bool {
+	for {
+		n := min(len(s.unsent), frameBytes, c.window, c.streamWindow+s.granted-s.sent)
+		if n <= 0 {
+			return len(s.unsent) == 0
+		}
+		_ = c.framer.WriteData(s.id, n == len(s.unsent), s.unsent[:n])
+		s.unsent, s.sent, c.window = s.unsent[n:], s.sent+n, c.window-n
+	}
+}
+
+func (c *grpcCaller) readFrame(ended func(error)) error {
+	frame, err := c.framer.ReadFrame()
+	if err != nil {
+		return err
+	}
+	if data, ok := frame.(*http2.DataFrame); ok {
+		c.replenish(int(data.Length))
+	}
+	if frame.Header().StreamID == 0 {
+		return c.connectionFrame(frame)
+	}
+	s := c.calls[frame.Header().StreamID]
+	if s == nil {
+		return nil
+	}
+	if over, outcome := s.take(frame); over {
+		if len(s.unsent) > 0 {
+			s.unsent = nil
+			_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
+		}
+		delete(c.calls, s.id)
+		ended(outcome)
+	}
+	return nil
+}
+
+func (c *grpcCaller) replenish(bytes int) {
+	c.received += bytes
+	if c.received > ownWindowBytes/2 {
+		_ = c.framer.WriteWindowUpdate(0, uint32(c.received))
+		c.received = 0
+	}
+}
+
+func (c *grpcCaller) connectionFrame(frame http2.Frame) error {
+	switch f := frame.(type) {
+	case *http2.WindowUpdateFrame:
+		c.window += int(f.Increment)
+	case *http2.PingFrame:
+		return c.framer.WritePing(true, f.Data)
+	case *http2.GoAwayFrame:
+		return fmt.Errorf("the server sent GOAWAY: %v %s", f.ErrCode, f.DebugData())
+	case *http2.SettingsFrame:
+		if !f.IsAck() {
+			return c.applySettings(f)
+		}
+	}
+	return nil
+}
+
+func (c *grpcCaller) applySettings(f *http2.SettingsFrame) error {
+	if size, ok := f.Value(http2.SettingInitialWindowSize); ok {
+		c.streamWindow = int(size)
+	}
+	streams, _ := f.Value(http2.SettingMaxConcurrentStreams)
+	c.maxStreams = cmp.Or(int(streams), math.MaxInt)
+	return c.framer.WriteSettingsAck()
+}
+
+// take takes a frame of the call's stream.
+func (s *call) take(frame http2.Frame) (over bool, outcome error) {
+	switch f := frame.(type) {
+	case *http2.WindowUpdateFrame:
+		s.granted += int(f.Increment)
+	case *http2.DataFrame:
+		s.answer = append(s.answer, f.Data()...)
+		return f.StreamEnded(), errNoTrailers
+	case *http2.RSTStreamFrame:
+		return true, fmt.Errorf("a stream was reset: %v", f.ErrCode)
+	case *http2.MetaHeadersFrame:
+		if f.StreamEnded() {
+			return true, s.judge(f.Fields)
+		}
+	}
+	return false, nil
+}
+
+func (s *call) judge(trailers []hpack.HeaderField) error {
+	if code := field(trailers, "grpc-status"); code != "0" {
+		return fmt.Errorf("gRPC status %q: %s", code, field(trailers, "grpc-message"))
+	}
+	var answer pb.ModelInferResponse
+	if len(s.answer) < grpcPrefixBytes || proto.Unmarshal(s.answer[grpcPrefixBytes:], &answer) != nil || len(answer.GetRawOutputContents()) != 1 {
+		return errWrong
+	}
+	return s.check(answer.GetRawOutputContents()[0])
+}
+
+func field(fields []hpack.HeaderField, name string) string {
+	for _, f := range fields {
+		if f.Name == name {
+			return f.Value
+		}
+	}
+	return ""
+}
