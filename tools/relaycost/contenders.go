@@ -103,7 +103,7 @@ catalog: catalog.yaml
 budget_usd_per_hour: 1000
 dispatchers: 1
 pool: {big: %d}
-classes: [{name: ranking, share: 1, deadline: 60ms, sizes: [[%d, 1]]}]
+classes: [{name: ranking, share: 1, deadline: %v, sizes: [[%d, 1]]}]
 `
 
 // cluster is one dispatcher, and the roles that it needs.
@@ -121,7 +121,7 @@ func (r *rig) startCluster(p pool) (*cluster, error) {
 	err := cmp.Or(
 		os.RemoveAll(r.path("controller")),
 		os.WriteFile(r.path("catalog.yaml"), fmt.Appendf(nil, catalogFile, p.features, p.slots, ms, ms+0.2), 0o600),
-		os.WriteFile(r.path("settings.yaml"), fmt.Appendf(nil, settingsFile, p.machines, r.Products), 0o600))
+		os.WriteFile(r.path("settings.yaml"), fmt.Appendf(nil, settingsFile, p.machines, deadline, r.Products), 0o600))
 	if err != nil {
 		return nil, err
 	}

@@ -20,12 +20,15 @@ const (
 	// settle is the wait after a cluster's first answer, in which its other workers join.
 	settle = 500 * time.Millisecond
 
-	heading = "features  through         µs/query  /haproxy  /relay  queries/s   GB/s  cores  RSS MB  caller µs  behind µs  refused"
-	row     = "%8d  %-14s %9.1f %9s %7s %10.0f %6.2f %6.2f %7d %10.1f %10.1f %8d\n"
+	maxRefusedShare = 0.02
+
+	heading = "features  through         µs/query  /haproxy  /relay  queries/s   GB/s  cores  RSS MB  caller µs  behind µs  open  refused"
+	row     = "%8d  %-14s %9.1f %9s %7s %10.0f %6.2f %6.2f %7d %10.1f %10.1f %5d %8d\n"
 )
 
 // cost is what a contender took while it was kept busy.
 type cost struct {
+	open                 int
 	answered, refused    int64
 	elapsed              time.Duration
 	cpu, callers, behind time.Duration
@@ -73,7 +76,7 @@ func (c *cost) print(name string, shape sample.Shape, micros map[string]float64)
 	}
 	rate := float64(c.answered) / c.elapsed.Seconds()
 	fmt.Printf(row, shape.Features, name, micros[name], over("haproxy"), over("relay"), rate, rate*float64(payloadBytes(shape))/1e9,
-		c.cpu.Seconds()/c.elapsed.Seconds(), c.resident>>20, c.perQuery(c.callers), c.perQuery(c.behind), c.refused)
+		c.cpu.Seconds()/c.elapsed.Seconds(), c.resident>>20, c.perQuery(c.callers), c.perQuery(c.behind), c.open, c.refused)
 	if c.firstRefusal != nil {
 		fmt.Println("          the first refusal:", c.firstRefusal)
 	}
@@ -87,11 +90,11 @@ func (r *rig) open(c *contender, shape sample.Shape) int {
 	const (
 		openAtOneKB = 320.0
 		// A query waits for its machine too, and the dispatcher must have others to work on meanwhile.
-		forMachines = 2
+		forMachines = 3
 	)
 	open := float64(r.Cores) * openAtOneKB / math.Sqrt(max(4, float64(payloadBytes(shape))/1000))
 	if c.hasMachines {
-		open *= forMachines * 2
+		open *= forMachines
 	}
 	return cmp.Or(r.Open, int(open))
 }
@@ -117,13 +120,23 @@ func (r *rig) firstAnswer(c *contender, q *query) (answered caller, err error) {
 	return answered, err
 }
 
-// measure keeps a contender busy, and fails if a score is wrong.
+// measure keeps a contender busy, and fails if a score is wrong. A refused query is replaced at once, and the work of refusing
+// would hide the cost of an answer. So it starts again with half as many open if many are refused.
 func (r *rig) measure(c *contender, shape sample.Shape) (*cost, error) {
 	all, err := drawQueries(shape, c.idsOnly)
 	if err != nil {
 		return nil, err
 	}
-	open, count := r.open(c, shape), connections
+	for open := r.open(c, shape); ; open /= 2 {
+		cost, err := r.keepBusy(c, all, open)
+		if err != nil || r.Open > 0 || open <= connections || float64(cost.refused) <= maxRefusedShare*float64(cost.answered) {
+			return cost, err
+		}
+	}
+}
+
+func (r *rig) keepBusy(c *contender, all queries, open int) (_ *cost, err error) {
+	count := connections
 	if c.protocol == "rest" || open < count {
 		count = open
 	}
@@ -146,6 +159,7 @@ func (r *rig) measure(c *contender, shape sample.Shape) (*cost, error) {
 	}
 	time.Sleep(warmUp)
 	cost := t.watch(c, r.Time)
+	cost.open = open
 	t.stopped.Store(true)
 	switch err := running.Wait(); {
 	case t.wrong.Load() > 0:

@@ -22,8 +22,8 @@ const (
 	// Queries are encoded in advance, so that callers take little CPU. A buffer that is reused too soon then shows in all
 	// but one of distinctQueries cases. None has an ID, so none waits for a registrar.
 	distinctQueries = 64
-	// deadline is long, since a dispatcher that is kept busy has a queue.
-	deadline = time.Second
+	// deadline is the reference scenarios'. A dispatcher takes longer turns for a longer one, and so less CPU.
+	deadline = 60 * time.Millisecond
 )
 
 var errWrong = errors.New("an answer has wrong scores")
