@@ -99,8 +99,10 @@ type identity struct {
 	denied *failure
 }
 
-// identify goes by an Authorization header. A tenant's token counts on loopback too.
+// identify goes by an Authorization header. A tenant's token counts on loopback too. Nobody is admitted before the first
+// configuration, which may have revoked any token.
 func (g *Gateway) identify(c *conn, header string) identity {
+	s := g.state.Load() // first, so that the table is no older
 	l, who := c.listener, identity{header: header, table: g.tenants.byHash.Load()}
 	var byHash map[string]*tenant
 	if who.table != nil {
@@ -110,14 +112,13 @@ func (g *Gateway) identify(c *conn, header string) identity {
 	if token := auth.Bearer(header); auth.IsTenantToken(token) {
 		who.token = token
 	}
-	s := g.state.Load()
 	if token := who.token; token != "" && s.Uninformed {
 		g.env.Post(func() { g.forwarder.backend.(learner).Learn(token) })
 	}
 	switch {
 	case who.token == "" && s.Refused:
 		who.denied = unauthenticated.because("this proxy's own token is wrong, or has been revoked")
-	case who.token != "" && s.Deadline == 0:
+	case s.Deadline == 0:
 		who.denied = unavailable.because("this server has no configuration yet")
 	case who.token != "" && who.table != nil:
 		t = byHash[auth.Hash(who.token)]

@@ -4,6 +4,9 @@ import (
 	"math"
 	"net"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc/health"
 
 	"larkspur/internal/base/config"
 )
@@ -65,5 +68,18 @@ func TestOneTenantCannotTakeAllTheMemoryOrConnections(t *testing.T) {
 		for i := range meters {
 			meters[i].release()
 		}
+	}
+}
+
+// The first configuration may revoke any token, the default one too, and the cell can have it a moment before the gateway does.
+func TestNobodyIsAdmittedBeforeTheFirstConfiguration(t *testing.T) {
+	g, c := &Gateway{health: health.NewServer()}, &conn{listener: new(listener), sender: new(sender)}
+	g.publish(State{})
+	if who := g.identify(c, ""); who.denied == nil || who.denied.kind != unavailable {
+		t.Errorf("before it, a caller with no tenant's token is denied with %v", who.denied)
+	}
+	g.publish(State{Deadline: time.Second, Tenants: new(config.Tenants)})
+	if who := g.identify(c, ""); who.denied != nil {
+		t.Errorf("after it, the caller is denied with %v", who.denied)
 	}
 }
