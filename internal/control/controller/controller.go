@@ -100,8 +100,7 @@ func New(env node.Env, opts Options) (*Controller, error) {
 	if opts.Clock == nil {
 		opts.Clock = time.Now
 	}
-	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}}
-	c.onDisk = map[string]time.Duration{}
+	c := &Controller{env: env, opts: opts, editedAt: map[uint64]time.Duration{}, onDisk: map[string]time.Duration{}}
 	c.takeoverWatch = newTakeoverWatch(c)
 	c.state = state{Config: newConfig(), onSaved: c.saved, onUnreadable: c.unreadable}
 	c.state.onHalted = func() { env.Log().Error(c.state.halted()) }

@@ -19,10 +19,9 @@ func (k keeper) Saved() ledger.Saved {
 	}
 }
 
-func (k keeper) Spare() catalog.Money { return k.l.state.spare() }
-func (k keeper) Cutting() bool        { return k.l.cutting() }
-func (k keeper) Wake()                { k.l.wake() }
-
+func (k keeper) Spare() catalog.Money          { return k.l.state.spare() }
+func (k keeper) Cutting() bool                 { return k.l.cutting() }
+func (k keeper) Wake()                         { k.l.wake() }
 func (k keeper) Wants(r provider.Request) bool { return k.l.state.wants(r) }
 
 func (k keeper) TypeOf(r provider.Request) *catalog.Type {

@@ -42,9 +42,8 @@ func (l *leader) rebuild(d *draft) {
 
 // wakeVersions lists or wakes a version that orphans run, and returns those that needn't wait for another round. It takes one
 // version a round, since a version keeps its slot and its place in the list only once its machines have been saved.
-func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) (ready []provider.Instance) {
-	s, asleep := d.settings(), map[string][]provider.Instance{}
-	listed := ""
+func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) []provider.Instance {
+	s, asleep, listed := d.settings(), map[string][]provider.Instance{}, ""
 	for _, got := range orphans {
 		m, id := s.Model(got.Runs.Model), ""
 		if name := s.typeOf(got); name != "" {
@@ -61,10 +60,10 @@ func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) (ready []pr
 	if next == "" {
 		return orphans
 	}
-	before, id := *s, catalog.ParseModelID(next)
+	before, id, ready := *s, catalog.ParseModelID(next), append(asleep[""], asleep[next]...)
 	if err := l.addVersion(d, id.Model, &RolloutEdit{ModelID: id}); err != nil {
 		*d.editSettings() = before
-		return append(asleep[""], asleep[next]...)
+		return ready
 	}
 	d.note("%s has machines that the backup lacks", next)
 	for _, got := range asleep[next] { // a new version gets no retiring type
@@ -74,7 +73,7 @@ func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) (ready []pr
 			d.editSettings().addRetiring(retagged)
 		}
 	}
-	return append(asleep[""], asleep[next]...)
+	return ready
 }
 
 // followMachines shares a model's queries by its versions' ratings, if the restored weights leave it short and that holds more.
@@ -153,10 +152,10 @@ func (d *draft) machineOf(got provider.Instance, serves bool) (m Machine, usable
 	}
 	if serves {
 		m.Stage = Serving
-		ofSoleModel := len(s.Models) == 0 && got.Runs.Model == s.soleName()
-		if m.Type == "" && ofSoleModel && s.Catalog.Type(got.Type) != nil {
-			m.Type, m.Stray = got.Type, true
-		}
+	}
+	// A stray may be at no dispatcher just now, since the restored version gives it another type and it must join again.
+	if m.Type == "" && len(s.Models) == 0 && got.Runs.Model == s.soleName() && s.Catalog.Type(got.Type) != nil {
+		m.Type, m.Stray = got.Type, true
 	}
 	_, taken := d.machine(m.Name)
 	return m, m.Name != "" && m.Type != "" && m.Price > 0 && !taken

@@ -223,3 +223,21 @@ func TestAWeightThatIsSetAfterARestoreLiftsNoRevocation(t *testing.T) {
 	r.RunFor(15 * time.Second)
 	r.expect(defaultRevoked(r.saved().Tenants), "the tenants are %+v", r.saved().Tenants)
 }
+
+// The restored version gives them another type, so the dispatchers drop them, and they join again.
+func TestARestoreKeepsMachinesOfALaterVersionThatAreRejoining(t *testing.T) {
+	r := onEC2(t, quick(100, 1500))
+	backup := r.leader().Snapshot()
+	r.change(canaryOf("ranker/2", 0, 0))
+	r.RunFor(time.Minute)
+	ran := sortedKeys(r.live)
+	for _, d := range r.dispatchers {
+		d.node.Cut(fromControllers) // so the leader sees none of them attached
+	}
+	r.restoreAll(backup)
+	for _, d := range r.dispatchers {
+		d.node.Heal(0)
+	}
+	r.awaitRating(1500, 10*time.Second)
+	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
+}
