@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
+	"larkspur/internal/base/payload"
 )
 
 // ErrSlowPeer closes a connection that holds too many unwritten bytes. See Options.MaxPending.
@@ -31,32 +32,33 @@ type conn struct {
 	handler node.Handler
 	tap     Tap                             // nil unless an Interceptor has set one
 	meter   func(peer node.Peer, bytes int) // likewise
-	abort   func()                          // ends the handshake of a dial
+	raw     *rawTap                         // nil if it speaks our frames
 
-	in    []byte // the start of a frame whose end hasn't arrived
-	out   []byte // frames that wait for the end of the turn, or of their hold
-	queue []byte // bytes ready for the socket, of which sent have gone
-	sent  int
-
-	alarm     alarm.Alarm // the end of a hold, or the report of err
-	err       error
 	watching  uint32
-	waited    time.Duration // in the socket, by the frames being delivered
-	stampAge  time.Duration // of the bytes just read, if they were stamped
-	readAt    time.Duration // when bytes last came
-	takenAt   time.Duration // when the socket last took bytes
-	raw       *rawTap       // nil if it speaks our frames
 	dozing    bool
 	dozer     bool // it is among the loop's dozers
 	dirty     bool
-	full      bool // the socket took no more
-	flooded   bool // the last turn left bytes in it
+	full      bool // the socket took no more, and epoll has not reported room since
+	behind    bool // the last write left bytes
+	flooded   bool // the last turn left bytes in the socket
 	suspended bool // by an Interceptor
 	closed    bool
+
+	alarm   alarm.Alarm // the end of a hold, or the report of err
+	err     error
+	waited  time.Duration // in the socket, by the frames being delivered
+	readAt  time.Duration // when bytes last came
+	takenAt time.Duration // when the socket last took bytes
+
+	out   outflow
+	in    inflow
+	abort func() // ends the handshake of a dial
 }
 
 func (l *Loop) newConn() *conn {
 	c := &conn{loop: l, takenAt: l.Now()}
+	c.in.frames.Budget = &l.unfinished
+	c.in.chore.do, c.out.chore.do = c.fetch, c.send
 	c.alarm.Fire = func() {
 		if c.err != nil {
 			if c.loop.Self().Role == node.Client {
@@ -77,15 +79,54 @@ func (c *conn) Peer() node.Peer {
 	return c.link.peer
 }
 
-func (c *conn) Pending() int { return len(c.out) + len(c.queue) - c.sent }
+func (c *conn) Pending() int {
+	c.reclaimOutflow()
+	return c.unsent()
+}
 
-func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
-	if c.closed || c.err != nil {
+// writable reports whether bytes may be added to the outflow, and makes sure that the loop has it.
+func (c *conn) writable() bool {
+	c.reclaimOutflow()
+	return !c.closed && c.err == nil
+}
+
+func (c *conn) Reserve(kind byte, size int, hold time.Duration) []byte {
+	if !c.writable() {
 		return make([]byte, size)
 	}
+	c.noteFrame(hold)
+	return frame.Reserve(&c.out.queue, kind, size)
+}
+
+// BeginFrame implements node.Gatherer.
+func (c *conn) BeginFrame(kind byte, size int, hold time.Duration) {
+	if c.writable() {
+		c.noteFrame(hold)
+		frame.Begin(&c.out.queue, kind, size)
+	}
+}
+
+// AppendBytes implements node.Gatherer.
+func (c *conn) AppendBytes(n int) []byte {
+	if !c.writable() {
+		return make([]byte, n)
+	}
+	return c.out.queue.Extend(n)
+}
+
+// AppendShared implements node.Gatherer.
+func (c *conn) AppendShared(r payload.Ref) {
+	if c.writable() {
+		c.out.queue.Add(r)
+	} else {
+		r.Release()
+	}
+}
+
+// noteFrame books the write of a new frame.
+func (c *conn) noteFrame(hold time.Duration) {
 	l := c.loop
 	l.stats.FramesOut++
-	c.out, body = frame.Append(l.roomy(c.out, frame.Header+size), kind, size)
 	if hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {
@@ -93,7 +134,6 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
 			l.timers.Set(&c.alarm, now+hold)
 		}
 	}
-	return body
 }
 
 func (c *conn) markDirty() {
@@ -103,55 +143,20 @@ func (c *conn) markDirty() {
 	}
 }
 
-// Flush serves node.Flush.
-func (c *conn) Flush() {
-	if c.dirty {
-		c.flush()
-	}
-}
-
-func (c *conn) flush() {
-	c.dirty = false
-	if c.err != nil {
-		return
-	}
-	c.loop.timers.Set(&c.alarm, node.Never)
-	if c.link != nil && c.link.fd >= 0 && !c.suspended {
-		c.enqueue()
-		if c.full {
-			c.rewatch()
-		} else if len(c.queue) > 0 {
-			c.write()
-		}
-	}
-	if most := c.loop.opts.MaxPending; c.Pending() > most {
-		c.checkStuck(most)
-	}
-}
-
-// checkStuck fails a connection whose peer isn't reading. Size alone doesn't show that: a few large frames pass the limit
-// before the peer can have read the first.
-func (c *conn) checkStuck(most int) {
-	if c.link != nil && c.full && c.loop.Now()-c.takenAt >= stuckAfter && !c.suspended {
-		c.write() // epoll reports room only once there is a lot of it
-	}
-	if c.Pending() > burstFactor*most || c.loop.Now()-c.takenAt >= stuckAfter {
-		c.failSoon(ErrSlowPeer)
-	} else if !c.closed {
-		c.loop.timers.Set(&c.alarm, c.takenAt+stuckAfter)
-	}
-}
-
 // Progress returns when bytes last came, and when the socket last took some. If none wait for it, that is now.
 func (c *conn) Progress() (read, taken time.Duration) {
-	if len(c.queue) == 0 {
+	c.reclaimOutflow()
+	if !c.behind {
 		return c.readAt, c.loop.Now()
 	}
 	return c.readAt, c.takenAt
 }
 
 // MidFrame reports whether part of a frame has come.
-func (c *conn) MidFrame() bool { return len(c.in) > 0 }
+func (c *conn) MidFrame() bool {
+	c.awaitInflow()
+	return c.in.frames.MidFrame()
+}
 
 // Undelivered is Pending, with the bytes that the socket has taken and the peer's host has not.
 func (c *conn) Undelivered() int {
@@ -164,48 +169,6 @@ func (c *conn) Undelivered() int {
 func (c *conn) unacknowledged() int {
 	n, _ := unix.IoctlGetInt(c.link.fd, unix.SIOCOUTQ) // 0 once it is closed
 	return n
-}
-
-func (c *conn) enqueue() {
-	switch l := c.loop; {
-	case len(c.out) == 0:
-	case c.link.tls != nil:
-		var err error
-		c.queue, err = c.link.seal(l.roomy(c.queue, len(c.out)), c.out)
-		if err != nil {
-			c.failSoon(err)
-		}
-		l.recycle(&c.out)
-	case c.queue == nil:
-		c.queue, c.out = c.out, nil
-	default:
-		c.queue = append(l.roomy(c.queue, len(c.out)), c.out...)
-		l.recycle(&c.out)
-	}
-}
-
-func (c *conn) write() {
-	l := c.loop
-	l.stats.Writes++
-	l.stats.Syscalls++
-	n, errno := transfer(unix.SYS_SENDTO, c.link.fd, c.queue[c.sent:])
-	c.sent += n
-	if n > 0 {
-		c.takenAt = l.Now()
-		c.count(n)
-	}
-	switch {
-	// After an error the read side reports the end, once it has delivered the peer's last frames.
-	case c.sent == len(c.queue), errno != 0 && errno != unix.EAGAIN && errno != unix.EINTR:
-		c.sent = 0
-		l.recycle(&c.queue)
-	case c.sent > len(c.queue)/2:
-		c.queue, c.sent = c.queue[:copy(c.queue, c.queue[c.sent:])], 0
-		fallthrough
-	default:
-		c.full = true
-	}
-	c.rewatch()
 }
 
 // rewatch tells epoll what the connection now waits for.
@@ -236,30 +199,35 @@ func (c *conn) Close() {
 	if c.closed {
 		return
 	}
-	c.flush()
+	c.awaitInflow()
+	c.flushNow()
 	c.closed = true
 	c.loop.timers.Set(&c.alarm, node.Never)
 	switch {
 	case c.link == nil:
 		c.abort()
-		c.loop.recycle(&c.out)
+		c.dropUnsent()
 	case !c.suspended: // otherwise Suspend releases it, on resuming
 		c.release()
 	}
 }
 
-// release closes the socket. It leaves c.in alone, which a handler may be reading.
+// release closes the socket. The loop must have both halves.
 func (c *conn) release() {
 	// Closing alone would leave it in the epoll set while a child, between fork and exec, shares the descriptor.
 	_ = c.loop.poller.watch(c.link.fd, c.watching, 0)
 	c.loop.conns.remove(c.link.fd)
 	c.link.close()
-	c.closed, c.out, c.queue, c.sent = true, nil, nil, 0
+	c.closed = true
+	c.dropUnsent()
+	c.in.frames.Reset()
 }
 
 // failSoon reports err from a timer, as no handler may be called while the loop writes.
 func (c *conn) failSoon(err error) {
-	c.err, c.out, c.queue, c.sent = err, nil, nil, 0
+	c.reclaimOutflow()
+	c.err = err
+	c.dropUnsent()
 	c.loop.timers.Set(&c.alarm, 0)
 }
 

@@ -138,7 +138,8 @@ func (l *Loop) adopt(c *conn, k *link) {
 func (c *conn) open() {
 	if !c.closed {
 		c.handler.Opened(c)
-		c.decrypt(c.link.early)
+		c.decrypt(&c.loop.space, c.link.early)
+		c.reportUnfinished()
 		c.link.early = nil
 	}
 }

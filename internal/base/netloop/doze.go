@@ -3,7 +3,6 @@ package netloop
 import (
 	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +19,7 @@ func (c *conn) Doze(on bool) {
 		}
 		c.dozer, c.loop.dozers = true, append(c.loop.dozers, c)
 	}
+	c.awaitInflow()
 	c.dozing = on
 	if c.tap != nil {
 		c.tap.DozeChanged()
@@ -48,42 +48,10 @@ func (l *Loop) readDozers() {
 	l.dozers = slices.DeleteFunc(l.dozers, func(c *conn) bool { return c.closed })
 	for _, c := range l.dozers {
 		if c.dozing && !c.suspended {
-			c.ready(unix.EPOLLIN)
+			c.readNow(unix.EPOLLIN)
 			if c.tap != nil {
 				c.tap.Poll()
 			}
 		}
 	}
-}
-
-// read takes what has arrived. On a dozing or tapped connection it also notes how long the last of it has waited.
-func (c *conn) read(b []byte) (int, unix.Errno) {
-	c.waited, c.stampAge = 0, 0
-	if !c.dozing && c.tap == nil {
-		n, errno := transfer(unix.SYS_RECVFROM, c.link.fd, b)
-		c.count(n)
-		return n, errno
-	}
-	r := &c.loop.stampedRead
-	r.data.Base, r.control.Type = &b[0], 0
-	r.data.SetLen(len(b))
-	r.message = unix.Msghdr{Iov: &r.data, Iovlen: 1, Control: r.control.bytes()}
-	r.message.SetControllen(int(unsafe.Sizeof(r.control)))
-	n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(c.link.fd), uintptr(unsafe.Pointer(&r.message)), 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	c.stampAge = r.control.waited()
-	if c.raw != nil {
-		c.stampAge = min(r.control.age(), c.loop.Now()-c.raw.empty)
-	}
-	c.noteWait(c.stampAge)
-	c.count(int(n))
-	return int(n), 0
-}
-
-type stampedRead struct {
-	message unix.Msghdr
-	data    unix.Iovec
-	control stamp
 }

@@ -8,6 +8,7 @@ func (c *conn) Drain(last bool) {
 		return
 	}
 	l := c.loop
+	c.reclaimOutflow()
 	if last {
 		// Linux goes on taking bytes after SHUT_RD alone. After both halves it answers them with a reset, and keeps those
 		// that it had already taken for us to read.
@@ -15,13 +16,8 @@ func (c *conn) Drain(last bool) {
 		_ = unix.Shutdown(c.link.fd, unix.SHUT_RDWR) // it fails only if the connection has ended, which stops them too
 	}
 	for more := true; more && !c.closed; {
-		l.stats.Reads++
-		l.stats.Syscalls++
-		n, errno := c.read(scratch(&l.raw))
-		more = n == readSize || (last && n > 0) || errno == unix.EINTR
-		if n > 0 {
-			c.decrypt(l.raw[:n])
-		}
+		more, _ = c.readOnce(&l.space, last)
+		c.noteReads()
 	}
 	if c.tap != nil && !c.closed {
 		c.tap.Poll()

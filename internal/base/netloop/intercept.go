@@ -52,12 +52,13 @@ func (s Socket) Dozing() bool { return s.c.dozing }
 // Suspend stops or resumes all use of the socket: while suspended it is neither read, written nor closed.
 func (s Socket) Suspend(on bool) {
 	c := s.c
+	c.reclaimOutflow()
 	c.suspended = on
 	if !c.closed {
 		c.rewatch()
 		c.markDirty()
 	} else if !on {
-		c.flush()
+		c.flushNow()
 		c.release()
 	}
 }
@@ -76,6 +77,7 @@ func (s Socket) Tap() Tap { return s.c.tap }
 
 // SetTap diverts the incoming bytes from now on.
 func (s Socket) SetTap(t Tap) {
+	s.c.awaitInflow()
 	s.c.tap = t
 	s.c.askForStamps()
 }
@@ -83,5 +85,6 @@ func (s Socket) SetTap(t Tap) {
 // Deliver hands tapped bytes, or the stream's end, to the role. Waited is how long they have been due.
 func (s Socket) Deliver(data []byte, end error, waited time.Duration) {
 	s.c.noteWait(waited)
-	s.c.deliverOrEnd(data, end)
+	s.c.assemble(data, end)
+	s.c.reportUnfinished()
 }

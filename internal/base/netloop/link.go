@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +15,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/payload"
 )
 
 // link is a socket whose peer has proved who it is.
@@ -72,21 +74,39 @@ func (k *link) close() {
 	}
 }
 
-// seal appends the encrypted form of plain to queue.
-func (k *link) seal(queue, plain []byte) ([]byte, error) {
-	s := k.stream
-	s.out = append(queue, s.out...) //nolint:gocritic // what TLS wrote by itself, such as a key update, goes first
-	_, err := k.tls.Write(plain)
-	queue, s.out = s.out, nil
-	return queue, err
-}
-
 // stream is what crypto/tls takes for the socket. During the handshake it is. Afterwards it is two buffers that the
 // loop fills and empties, so that TLS never blocks and costs no further system call.
 type stream struct {
 	net.Conn
-	reader  *bufio.Reader // nil once detached
-	in, out []byte
+	reader *bufio.Reader // nil once detached
+	in     []byte
+
+	// A read may write too, to answer a key update, and may be on another goroutine than the writes.
+	mu  sync.Mutex
+	out []byte
+
+	sealed payload.Queue // records that the socket has not taken. It is part of the connection's outflow
+}
+
+// seal takes up to sealSize bytes from plain, and appends their records to a buffer.
+func (k *link) seal(records []byte, plain *payload.Queue) (_ []byte, err error) {
+	s, taken := k.stream, 0
+	s.mu.Lock()
+	s.out = append(records, s.out...) //nolint:gocritic // what TLS wrote by itself goes first
+	s.mu.Unlock()
+	for piece := range plain.Pieces {
+		n := min(piece.Len(), sealSize-taken)
+		_, err = k.tls.Write(piece.Bytes()[:n])
+		taken += n
+		if err != nil || taken == sealSize {
+			break
+		}
+	}
+	plain.Discard(taken)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records, s.out = s.out, nil
+	return records, err
 }
 
 func (s *stream) Read(b []byte) (int, error) {
@@ -106,6 +126,8 @@ func (s *stream) Write(b []byte) (int, error) {
 	if s.reader != nil {
 		return s.Conn.Write(b)
 	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.out = append(s.out, b...)
 	return len(b), nil
 }

@@ -1,5 +1,9 @@
-// Package netloop is node.Env on real sockets: one goroutine, one epoll set, one read and one write for each ready
-// connection in a turn.
+// Package netloop is node.Env on real sockets. Every callback runs on one goroutine, in turns, and a turn's frames are all
+// delivered before its timers fire.
+//
+// Small frames cost one read and one write for each ready connection in a turn, on that goroutine. Large ones land in
+// buffers of their own and leave by reference, and the loop shares their reads, writes and TLS with its crew, on the process's
+// other cores. journal/transport.md has the designs that were tried.
 package netloop
 
 import (
@@ -15,7 +19,9 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
+	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/payload"
 )
 
 // Defaults of Options.
@@ -78,26 +84,30 @@ type Loop struct {
 	used    usage        // when Busy was last called
 	beside  []*watched
 
-	opts   Options
-	start  time.Time
-	rand   *rand.Rand
-	poller *poller
-	timers alarm.Queue
-	hooks  []func()
-	conns  table
-	dirty  []*conn
-	ready  []*conn // those of this turn's events; kept for its capacity
-	dozers []*conn // those that have ever dozed
-	stats  Stats
-	shared uint64 // the writes that have been added to Options.Writes
-	buffers
-	stampedRead stampedRead
+	opts        Options
+	start       time.Time
+	rand        *rand.Rand
+	poller      *poller
+	timers      alarm.Queue
+	hooks       []func()
+	conns       table
+	dirty       []*conn
+	ready       []*conn     // those of this turn's events; kept for its capacity
+	bulky       []readyConn // those of them that bring large frames; likewise
+	lent        []*conn     // those whose outflow has been lent since the last turn's reads
+	dozers      []*conn     // those that have ever dozed
+	stats       Stats
+	shared      uint64    // the writes that have been added to Options.Writes
+	space       workspace // for the reads and writes that aren't chores
+	crew        crew
+	unfinished  frame.Budget
 	interceptor Interceptor // nil in a serving process
 
 	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
 	pace       time.Duration // as the role has set it
 	hurried    bool          // the next turn doesn't wait for the pace
-	spareReads int           // in this turn
+	spare      int           // what is left of this turn's spareBytes
+	delivering payload.Ref   // the buffer of the frame that a handler has, if it has one of its own
 	stopping   bool
 	stalled    bool
 	running    []func() // the posted functions of this turn; kept for its capacity
@@ -133,7 +143,8 @@ func New(opts Options) (*Loop, error) {
 		arrivals:  map[*link]struct{}{},
 		turnstile: newTurnstile(),
 	}
-	l.warm()
+	l.space.warm()
+	l.crew.init()
 	l.names.init(&opts)
 	var err error
 	l.poller, err = newPoller(&l.stats)
@@ -208,13 +219,11 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Stop)()
 	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = l.nextTurn() {
-		if pace := max(l.opts.Pace, l.pace); pace > 0 && l.hurried {
-			l.poller.nap(0)
-		} else if pace > 0 {
-			l.poller.nap(began + pace - l.Now())
-		}
-		l.hurried = false
+		l.rest(began)
 		polled := l.Now()
+		if len(l.lent) > 0 {
+			next = polled // the crew doesn't wake the loop, which must see how those writes end
+		}
 		events, err := l.poller.wait(polled, next)
 		if err == nil && l.interceptor != nil && l.interceptor.BeforeReads() {
 			events, err = l.poller.add(events)
@@ -225,16 +234,28 @@ func (l *Loop) Run(ctx context.Context) error {
 		began = l.Now()
 		l.inTurns.Add(-int64(began))
 		l.stats.Turns++
+		l.crew.cores = l.poller.cores
 		l.readAll(events)
 		l.readDozers()
+		l.reclaimOutflows()
 		if l.interceptor != nil {
 			l.interceptor.AfterReads()
 		}
 		l.finishTurn(began)
 		l.polled = polled
-		l.inTurns.Add(int64(l.Now()))
+		l.inTurns.Add(int64(l.Now() - l.crew.takeSpared()))
 	}
 	return nil
+}
+
+// rest waits until the pace allows another turn.
+func (l *Loop) rest(lastBegan time.Duration) {
+	if pace := max(l.opts.Pace, l.pace); pace > 0 && l.hurried {
+		l.poller.nap(0)
+	} else if pace > 0 {
+		l.poller.nap(lastBegan + pace - l.Now())
+	}
+	l.hurried = false
 }
 
 func (l *Loop) nextTurn() time.Duration {
@@ -267,6 +288,9 @@ func (l *Loop) finishTurn(began time.Duration) {
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
+	if len(l.lent) > 0 && l.crew.help() {
+		l.reclaimOutflows()
+	}
 	if l.opts.Writes != nil && l.stats.Writes > l.shared {
 		l.opts.Writes.Add(l.stats.Writes - l.shared)
 		l.shared = l.stats.Writes
@@ -285,10 +309,11 @@ func (l *Loop) Close() {
 	}
 	l.cancel()
 	for c := range l.conns.all {
-		c.flush()
+		c.flushNow()
 		c.release()
 	}
 	l.helpers.Wait()
+	l.crew.running.Wait()
 	for k := range l.arrivals {
 		k.close()
 	}

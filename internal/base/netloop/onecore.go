@@ -25,7 +25,8 @@ type oneCore struct {
 
 // followCores switches between the two ways of waiting.
 func (p *poller) followCores() (err error) {
-	switch one := runtime.GOMAXPROCS(0) == 1; {
+	p.cores = runtime.GOMAXPROCS(0)
+	switch one := p.cores == 1; {
 	case one && p.one == nil:
 		p.one, err = newOneCore(p.epoll)
 	case !one && p.one != nil:

@@ -24,6 +24,7 @@ type poller struct {
 	blocked            bool // since it yielded
 	stats              *Stats
 
+	cores     int      // the Ps at the last wait
 	one       *oneCore // nil with several Ps
 	check     func(uintptr) bool
 	ready     int
@@ -163,7 +164,7 @@ func (p *poller) yield(now time.Duration) {
 		return
 	}
 	// goyield reaches the goroutines that the network has woken only once in 61 times. If loops hold every P, nothing else would.
-	if !p.blocked && int(pollers.Load()) >= runtime.GOMAXPROCS(0) {
+	if !p.blocked && int(pollers.Load()) >= p.cores {
 		runtime.Gosched()
 	} else {
 		goyield()

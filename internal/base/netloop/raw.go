@@ -62,6 +62,7 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 		c.handler, c.tap, c.raw = tap, tap, tap
 		c.askForStamps()
 		tap.RawHandler = open(Raw{c}, alpn)
+		tap.lander, _ = tap.RawHandler.(Lander)
 		c.open()
 	})
 	return nil
@@ -70,9 +71,10 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 // rawTap diverts a connection's bytes, and its failure, to a RawHandler.
 type rawTap struct {
 	RawHandler
-	loop  *Loop
-	ended bool // it is no longer read
-	shut  bool // it is no longer written
+	lander Lander // the handler, if it is one
+	loop   *Loop
+	ended  bool // it is no longer read
+	shut   bool // it is no longer written
 
 	// The socket had no bytes at empty, so a stamp of the kernel's that is older shows only a step of the wall clock.
 	adopted, empty time.Duration
@@ -100,19 +102,28 @@ func (t *rawTap) Closed(_ node.Conn, err error) { t.Arrive(t.loop.Now(), nil, er
 
 // Write queues bytes until Flush, or the end of the turn. It never fails: the handler hears of a broken connection.
 func (r Raw) Write(b []byte) (int, error) {
-	if c := r.c; !c.closed && c.err == nil {
-		c.out = append(c.loop.orSpare(c.out), b...)
+	if c := r.c; c.writable() {
+		copy(c.out.queue.Extend(len(b)), b)
 		c.markDirty()
 	}
 	return len(b), nil
 }
 
 // WriteRef is Write for bytes that ref keeps alive. Many bytes are not copied: the connection takes a reference of its own.
-func (r Raw) WriteRef(_ payload.Ref, part []byte) { _, _ = r.Write(part) }
+func (r Raw) WriteRef(ref payload.Ref, part []byte) {
+	if c := r.c; len(part) < node.MinShared {
+		_, _ = r.Write(part)
+	} else if c.writable() {
+		c.out.queue.Add(ref.Share(part))
+		c.markDirty()
+	}
+}
 
 // Flush writes what the socket will take, and returns how many bytes are left. TLS makes them a little more.
 func (r Raw) Flush() (pending int) {
-	r.c.Flush()
+	if r.c.dirty {
+		r.c.flushNow()
+	}
 	return r.c.Pending()
 }
 
@@ -146,9 +157,9 @@ func (r Raw) CloseWrite() {
 	if c.closed {
 		return
 	}
+	c.reclaimOutflow()
 	if k := c.link; k.tls != nil && k.tls.CloseWrite() == nil {
-		c.queue, k.stream.out = k.stream.out, nil
-		c.flush()
+		c.flushNow()
 	}
 	c.raw.shut = true
 	_ = unix.Shutdown(c.link.fd, unix.SHUT_WR) // it fails only if the connection has ended
@@ -165,6 +176,7 @@ func (r Raw) ResetOnClose(on bool) {
 
 // Abort closes, and sends none of what waits, here or in the kernel.
 func (r Raw) Abort() {
+	r.c.reclaimOutflow()
 	r.ResetOnClose(true)
 	_ = unix.Shutdown(r.FD(), unix.SHUT_WR) // or closing would write first
 	r.Close()

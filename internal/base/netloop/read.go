@@ -1,38 +1,75 @@
 package netloop
 
 import (
-	"errors"
-	"fmt"
-	"io"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/prefetch"
 )
 
-// maxReads is how many reads a turn has beyond each connection's first, so that flooding peers can't starve the others.
-const maxReads = 8
+const (
+	// In a turn each connection may bring readSize bytes, and all together spareBytes more, so that flooding peers can't starve
+	// the others. Each pair of hands has its own spareBytes.
+	spareBytes = 2 << 20
+	// maxLentReads bounds the frames that have been read and not yet delivered.
+	maxLentReads = 64
+)
 
-// readAll serves a turn's events.
+// readyConn is a connection, and what epoll has reported of it.
+type readyConn struct {
+	*conn
+	events uint32
+}
+
+// readAll serves a turn's events. The crew begins on the connections that bring large frames, while the loop reads the others.
 func (l *Loop) readAll(events []unix.EpollEvent) {
 	for _, e := range events {
 		l.ready = append(l.ready, l.conns.at(e.Fd))
 	}
 	l.expect()
-	l.spareReads = maxReads
+	l.spare = spareBytes
 	for i, c := range l.ready {
-		if c != nil && l.conns.at(events[i].Fd) == c {
-			c.ready(events[i].Events)
+		if c != nil && events[i].Events&unix.EPOLLOUT != 0 {
+			c.full = false
+			c.markDirty()
+		}
+		if events[i].Events == unix.EPOLLOUT {
+			l.ready[i] = nil
+		} else if c != nil && l.crew.cores > 1 && c.isBulky() {
+			l.bulky, l.ready[i] = append(l.bulky, readyConn{c, events[i].Events}), nil
 		}
 	}
-	l.clearReady()
+	first := l.bulky[:min(len(l.bulky), maxLentReads)]
+	l.lendReads(first)
+	for i, c := range l.ready {
+		if c != nil && !c.closed {
+			c.readNow(events[i].Events)
+		}
+	}
+	collectReads(first)
+	for group := range slices.Chunk(l.bulky[len(first):], maxLentReads) {
+		l.lendReads(group)
+		collectReads(group)
+	}
+	clear(l.ready)
+	clear(l.bulky)
+	l.ready, l.bulky = l.ready[:0], l.bulky[:0]
 }
 
-func (l *Loop) clearReady() {
-	clear(l.ready)
-	l.ready = l.ready[:0]
+func (l *Loop) lendReads(group []readyConn) {
+	for _, c := range group {
+		if !c.closed {
+			c.lendInflow(c.events, readSize+spareBytes*min(l.crew.cores, len(l.bulky))/len(l.bulky))
+		}
+	}
+}
+
+func collectReads(group []readyConn) {
+	for _, c := range group {
+		c.collect()
+	}
 }
 
 func (l *Loop) expect() {
@@ -57,109 +94,16 @@ func (l *Loop) expect() {
 	}
 }
 
-func (c *conn) ready(events uint32) {
-	if events&unix.EPOLLOUT != 0 {
-		c.full = false
-		c.markDirty()
-	}
-	if events == unix.EPOLLOUT || (c.raw != nil && !c.raw.reads(c)) {
+// readNow reads a connection on the loop, and delivers small frames from where the read put them.
+func (c *conn) readNow(events uint32) {
+	if c.raw != nil && !c.raw.reads(c) {
 		return
 	}
-	// A short read empties the socket, but an end that came with those bytes would cause no further event.
-	l, ending, more := c.loop, events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, true
-	for i := 0; (i == 0 || l.spareReads > 0) && more && !c.closed && (c.raw == nil || !c.raw.ended); i++ {
-		l.spareReads -= min(i, 1)
-		l.stats.Reads++
-		l.stats.Syscalls++
-		raw := scratch(&l.raw)
-		if c.link.tls == nil {
-			raw = c.landing(raw)
-		}
-		n, errno := c.read(raw)
-		more = n == len(raw) || (ending && n > 0) || errno == unix.EINTR
-		switch {
-		case n > 0:
-			c.readAt = l.Now()
-			c.decrypt(raw[:n])
-		case errno == 0:
-			c.arrive(nil, io.EOF)
-		case errno != unix.EAGAIN && errno != unix.EINTR:
-			c.arrive(nil, errno)
-		}
-	}
-	if more != c.flooded && !c.closed {
-		c.flooded = more
-		c.rewatch()
-	}
-}
-
-// decrypt takes the stream's next bytes.
-func (c *conn) decrypt(raw []byte) {
-	k := c.link
-	if k.tls == nil {
-		c.arrive(raw, nil)
-		return
-	}
-	k.stream.in = raw
-	for !c.closed {
-		plain := c.landing(scratch(&c.loop.plain))
-		n, err := k.tls.Read(plain)
-		c.arrive(plain[:n], nil)
-		if err != nil {
-			if !errors.Is(err, unix.EAGAIN) {
-				c.arrive(nil, err)
-			}
-			return
-		}
-	}
-}
-
-// arrive takes the stream's next bytes, decrypted, or its end.
-func (c *conn) arrive(data []byte, end error) {
-	if c.tap == nil {
-		c.deliverOrEnd(data, end)
-	} else if len(data) > 0 || end != nil {
-		c.tap.Arrive(c.loop.Now()-c.stampAge, data, end)
-	}
-}
-
-func (c *conn) deliverOrEnd(data []byte, end error) {
-	c.deliver(data)
-	if end != nil {
-		c.fail(end)
-	}
-}
-
-// deliver hands over whole frames in place, and copies only a frame that spans two reads.
-func (c *conn) deliver(data []byte) {
 	l := c.loop
-	for len(data) > 0 && !c.closed {
-		whole := data
-		if len(c.in) > 0 || frame.Length(data) > len(data) {
-			// The buffer grows with what has arrived, not with what is announced, which costs a peer nothing.
-			n := min(len(data), frame.Length(c.in)-len(c.in))
-			c.extend(data[:n])
-			data = data[n:]
-			if size := frame.Length(c.in) - frame.Header; size > node.MaxFrame {
-				c.fail(fmt.Errorf("a frame of %d bytes is over the limit of %d", size, node.MaxFrame))
-			}
-			if len(c.in) < frame.Length(c.in) {
-				continue
-			}
-			whole = c.in
-		} else {
-			data = data[frame.Length(data):]
-		}
-		kind, body, _ := frame.Cut(whole)
-		l.stats.FramesIn++
-		if kind != kindPresence || len(body) > 0 || c.link == nil || !c.hearPresence() {
-			c.handler.Frame(c, kind, body)
-		}
-		l.recycle(&c.in)
-	}
-	if len(c.in) > 0 && !c.closed {
-		if r, ok := c.handler.(node.Receiver); ok {
-			r.Receiving(c)
-		}
-	}
+	c.in.ending, c.in.allowance = isEnding(events), readSize+max(l.spare, 0)
+	c.fetch(&l.space)
+	l.spare -= max(0, c.in.bytes-readSize)
+	c.finishReads()
 }
+
+func isEnding(events uint32) bool { return events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 }

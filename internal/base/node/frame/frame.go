@@ -14,8 +14,7 @@ func Append(buf []byte, kind byte, size int) (grown, body []byte) {
 	start := len(buf)
 	end := start + Header + size
 	buf = slices.Grow(buf, Header+size)[:end]
-	binary.LittleEndian.PutUint32(buf[start:], uint32(size))
-	buf[start+4] = kind
+	putHeader(buf[start:], kind, size)
 	return buf, buf[start+Header : end : end]
 }
 
