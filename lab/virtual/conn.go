@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
+	"larkspur/internal/base/payload"
 )
 
 // DialTimeout is how long a dial to a frozen or cut-off node hangs.
@@ -29,21 +30,24 @@ const (
 
 // conn is one end of a connection.
 type conn struct {
-	node      *Node
-	other     *conn
-	otherLane int
-	handler   node.Handler
-	out       []byte
-	counted   int         // the bytes of out that Flush has counted a write for
-	held      []packet    // sent to this end, and held back by a cut
-	unread    int         // bytes sent from this end and not yet delivered
-	alarm     alarm.Alarm // the dial's timeout, and afterwards the end of a hold
-	state     state
-	dirty     bool
-	dozing    bool
-	crosses   bool          // its ends are in two zones
-	waited    time.Duration // by the frames being delivered
-	lastRead  uint64        // the lane's turn in which it was last read
+	node       *Node
+	other      *conn
+	otherLane  int
+	handler    node.Handler
+	out        []byte
+	shared     []sharedPiece // of out
+	drafted    int           // the bytes at the end of out that a node.Draft has yet to fill
+	counted    int           // the bytes of out that Flush has counted a write for
+	held       []packet      // sent to this end, and held back by a cut
+	unread     int           // bytes sent from this end and not yet delivered
+	alarm      alarm.Alarm   // the dial's timeout, and afterwards the end of a hold
+	state      state
+	dirty      bool
+	dozing     bool
+	crosses    bool          // its ends are in two zones
+	waited     time.Duration // by the frames being delivered
+	delivering payload.Ref   // the frame that the handler has, if it is large
+	lastRead   uint64        // the lane's turn in which it was last read
 
 	delay        time.Duration // of packets to this end, as of the world's delayVersion
 	delayVersion int
@@ -138,6 +142,7 @@ func (c *conn) flush() {
 	if c.state != open || len(c.out) == 0 {
 		return
 	}
+	c.gather()
 	if !c.alarm.Stopped() {
 		c.node.timers.Set(&c.alarm, node.Never)
 	}
@@ -158,6 +163,7 @@ func (c *conn) Close() {
 
 func (c *conn) hangUp() {
 	n := c.node
+	c.gather()
 	c.state, c.out = closed, nil
 	n.timers.Set(&c.alarm, node.Never)
 	last := n.conns[len(n.conns)-1]
@@ -192,7 +198,7 @@ func (c *conn) receive(p *packet) {
 			if c.crosses {
 				n.lane.countCrossing(kind, body)
 			}
-			c.handler.Frame(c, kind, body)
+			c.deliver(kind, body)
 			rest = after
 		}
 		c.node.lane.recycle(p.data)

@@ -1,6 +1,7 @@
 package connloop
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,13 +13,12 @@ import (
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/payload"
 )
 
 const (
 	// readSize is in bytes, and holds the replies to about 60 usual queries.
 	readSize = 64 << 10
-	// maxKept is the largest buffer, in bytes, that is kept for reuse, so that memory returns after a burst.
-	maxKept = 256 << 10
 	// lastWrite is how long a closed connection may take to hand its last frames to the host.
 	lastWrite = 10 * time.Millisecond
 )
@@ -30,18 +30,20 @@ type conn struct {
 	peer    node.Peer
 	cancel  context.CancelFunc // closes the socket
 	hold    alarm.Alarm
-	partial []byte // read, and not yet delivered
-	out     []byte // frames that wait for the end of the turn, or of their hold
+	out     payload.Queue // frames that wait for the end of the turn, or of their hold
+	arrived payload.Queue // frames that are being delivered
+	walker  frame.Walker
 	dirty   bool
 	closed  bool
 
 	flushed chan struct{} // wakes the writer
 
-	mu      sync.Mutex // guards what the reader and the writer share with the loop
-	inbox   []byte
-	end     error // of the incoming stream
-	outbox  []byte
-	writing int // bytes that the writer has taken
+	mu       sync.Mutex    // guards what the reader and the writer share with the loop
+	inbox    payload.Queue // whole frames
+	midFrame bool          // the last read ended inside a frame, and the handler hasn't been told
+	end      error         // of the incoming stream
+	outbox   payload.Queue
+	writing  int // bytes that the writer has taken
 }
 
 // Dial implements node.Env.
@@ -83,16 +85,17 @@ func (c *conn) serve(ctx context.Context, addr string, role node.Role) error {
 		}
 	})
 	defer context.AfterFunc(ctx, func() { _ = socket.SetWriteDeadline(time.Now().Add(lastWrite)) })()
-	for buffer, last := []byte(nil), false; !last; {
+	var taken payload.Queue
+	for last := false; !last; {
 		select {
 		case <-c.flushed:
 		case <-ctx.Done():
 			last = true
 		}
 		c.mu.Lock()
-		buffer, c.outbox, c.writing = c.outbox, emptied(buffer), len(c.outbox)
+		taken, c.outbox, c.writing = c.outbox, taken, c.outbox.Len()
 		c.mu.Unlock()
-		_, _ = stream.Write(buffer) // after an error the reader reports the end, behind the peer's last frames
+		write(stream, &taken)
 		c.mu.Lock()
 		c.writing = 0
 		c.mu.Unlock()
@@ -100,50 +103,65 @@ func (c *conn) serve(ctx context.Context, addr string, role node.Role) error {
 	return nil
 }
 
-func emptied(b []byte) []byte {
-	if cap(b) > maxKept {
-		return nil
+// write empties a queue. After an error the reader reports the end, behind the peer's last frames.
+func write(stream io.Writer, q *payload.Queue) {
+	var pieces net.Buffers
+	for piece := range q.Pieces {
+		pieces = append(pieces, piece.Bytes())
 	}
-	return b[:0]
+	_, _ = pieces.WriteTo(stream)
+	q.Clear()
 }
 
 func (c *conn) read(stream io.Reader) {
-	buffer := make([]byte, readSize)
-	for {
-		n, err := stream.Read(buffer)
+	frames, scratch := frame.Assembler{Budget: &c.loop.unfinished}, make([]byte, readSize)
+	defer frames.Reset()
+	for err := error(nil); err == nil; signal(c.loop.wake) {
+		to := frames.Landing()
+		if len(to) < node.MinShared {
+			to = scratch
+		}
+		var n int
+		n, err = stream.Read(to)
 		c.mu.Lock()
-		c.inbox, c.end = append(c.inbox, buffer[:n]...), err
+		err = cmp.Or(c.assemble(&frames, to[:n]), err)
+		c.midFrame, c.end = frames.MidFrame(), err
 		c.mu.Unlock()
-		signal(c.loop.wake)
-		if err != nil {
-			return
+	}
+}
+
+// assemble adds the frames that some bytes complete to the inbox.
+func (c *conn) assemble(frames *frame.Assembler, data []byte) (err error) {
+	for len(data) > 0 && err == nil {
+		var f frame.Frame
+		var whole bool
+		data, whole, err = frames.Next(data, &f)
+		if whole {
+			f.MoveTo(&c.inbox)
 		}
 	}
+	return err
 }
 
 // deliver hands over the whole frames that have been read, and returns why the stream has ended, if it has.
 func (c *conn) deliver() (end error) {
 	c.mu.Lock()
-	fresh := len(c.inbox) > 0
-	c.partial, c.inbox, end = append(c.partial, c.inbox...), emptied(c.inbox), c.end
+	midFrame := c.midFrame
+	c.arrived, c.inbox, c.midFrame, end = c.inbox, c.arrived, false, c.end
 	c.mu.Unlock()
-	rest := c.partial
-	for !c.closed && frame.Length(rest) <= len(rest) {
-		kind, body, after := frame.Cut(rest)
-		c.handler.Frame(c, kind, body)
-		rest = after
-	}
-	if len(rest) < len(c.partial) {
-		c.partial = append(emptied(c.partial), rest...)
-	}
-	if size := frame.Length(c.partial) - frame.Header; size > node.MaxFrame {
-		return fmt.Errorf("a frame of %d bytes is over the limit of %d", size, node.MaxFrame)
-	}
-	if r, ok := c.handler.(node.Receiver); ok && fresh && len(c.partial) > 0 && !c.closed {
+	c.walker.Walk(&c.arrived, func(kind byte, pieces [][]byte) {
+		if !c.closed {
+			c.handler.Frame(c, kind, pieces[0])
+		}
+	})
+	if r, ok := c.handler.(node.Receiver); ok && midFrame && !c.closed {
 		r.Receiving(c)
 	}
 	return end
 }
+
+// Held implements node.Holder.
+func (c *conn) Held(part []byte) payload.Ref { return c.walker.Held(part) }
 
 // Drain implements node.Drainer, for the frames that the reader has fetched. One that is still in the host's buffer
 // is lost as if on the network, because macOS and Windows discard that buffer when a socket is shut down.
@@ -151,31 +169,60 @@ func (c *conn) Drain(bool) { _ = c.deliver() } // the next turn reports the end
 
 func (c *conn) Peer() node.Peer { return c.peer }
 
-func (c *conn) Reserve(kind byte, size int, hold time.Duration) (body []byte) {
+func (c *conn) Reserve(kind byte, size int, hold time.Duration) []byte {
 	if c.closed {
 		return make([]byte, size)
 	}
-	c.out, body = frame.Append(c.out, kind, size)
+	c.noteFrame(hold)
+	return frame.Reserve(&c.out, kind, size)
+}
+
+// BeginFrame implements node.Gatherer.
+func (c *conn) BeginFrame(kind byte, size int, hold time.Duration) {
+	if !c.closed {
+		c.noteFrame(hold)
+		frame.Begin(&c.out, kind, size)
+	}
+}
+
+// AppendBytes implements node.Gatherer.
+func (c *conn) AppendBytes(n int) []byte {
+	if c.closed {
+		return make([]byte, n)
+	}
+	return c.out.Extend(n)
+}
+
+// AppendShared implements node.Gatherer.
+func (c *conn) AppendShared(r payload.Ref) {
+	if c.closed {
+		r.Release()
+	} else {
+		c.out.Add(r)
+	}
+}
+
+// noteFrame books the write of a new frame.
+func (c *conn) noteFrame(hold time.Duration) {
 	if timers, now := &c.loop.timers, c.loop.Now(); hold <= 0 {
 		c.dirty = true
 	} else if hold < timers.When(&c.hold)-now {
 		timers.Set(&c.hold, now+hold)
 	}
-	return body
 }
 
 func (c *conn) Pending() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.out) + len(c.outbox) + c.writing
+	return c.out.Len() + c.outbox.Len() + c.writing
 }
 
 func (c *conn) flush() {
 	c.loop.timers.Set(&c.hold, node.Never)
 	c.mu.Lock()
-	c.outbox = append(c.outbox, c.out...)
+	c.out.MoveTo(&c.outbox)
 	c.mu.Unlock()
-	c.out, c.dirty = emptied(c.out), false
+	c.dirty = false
 	signal(c.flushed)
 }
 

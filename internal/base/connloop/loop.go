@@ -14,6 +14,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
+	"larkspur/internal/base/node/frame"
 	"larkspur/internal/base/node/handshake"
 )
 
@@ -28,6 +29,8 @@ const (
 // Loop implements node.Env. Before Run, its methods may be called by the goroutine that will call Run.
 // Now, Post, Stop and Done are safe from any goroutine.
 type Loop struct {
+	unfinished frame.Budget
+
 	end      handshake.End
 	log      *slog.Logger
 	start    time.Time

@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,6 +38,7 @@ type crew struct {
 	cores   int       // that the process could use at the start of this turn
 	own     workspace // for the chores that the loop does, which may be in the middle of another connection's read
 	spared  time.Duration
+	helped  atomic.Uint64
 	running sync.WaitGroup
 
 	mu       sync.Mutex // guards the rest, and each chore's stage
@@ -81,6 +83,7 @@ func (c *crew) work() {
 	c.spaces = c.spaces[:len(c.spaces)-1]
 	for ch := c.first(); ch != nil; ch = c.first() {
 		c.run(ch, space)
+		c.helped.Add(1)
 		c.finished.Signal()
 	}
 	c.spaces = append(c.spaces, space)

@@ -37,7 +37,7 @@ type inflow struct {
 	age                 time.Duration // of the bytes just read, if they were stamped
 
 	chore   chore
-	fetched []frame.Frame // by the chore
+	fetched payload.Queue // by the chore
 	end     error         // likewise
 }
 
@@ -65,11 +65,8 @@ func (c *conn) collect() {
 	}
 	c.awaitInflow()
 	in.chore.lent = false
-	for i := range in.fetched {
-		c.deliver(&in.fetched[i])
-	}
-	clear(in.fetched)
-	in.fetched = in.fetched[:0]
+	walker := &c.loop.walker
+	walker.Walk(&in.fetched, func(kind byte, pieces [][]byte) { c.deliver(kind, pieces[0], walker.Held(pieces[0])) })
 	if in.end != nil {
 		c.fail(in.end)
 	}
@@ -220,24 +217,25 @@ func (c *conn) found(f *frame.Frame) {
 		in.wide = wideReads
 	}
 	if in.chore.lent {
-		f.Own()
-		in.fetched = append(in.fetched, *f)
+		f.MoveTo(&in.fetched)
 	} else {
-		c.deliver(f)
+		c.deliver(f.Kind, f.Body, f.Buffer)
+		f.Buffer.Release()
 	}
 }
 
-// deliver gives a frame to the handler, and then releases it.
-func (c *conn) deliver(f *frame.Frame) {
-	if l := c.loop; !c.closed {
-		l.stats.FramesIn++
-		l.delivering = f.Buffer
-		if f.Kind != kindPresence || len(f.Body) > 0 || !c.hearPresence() {
-			c.handler.Frame(c, f.Kind, f.Body)
-		}
-		l.delivering = payload.Ref{}
+// deliver gives a frame to the handler, which may share the body's buffer, if it has one.
+func (c *conn) deliver(kind byte, body []byte, buffer payload.Ref) {
+	if c.closed {
+		return
 	}
-	f.Buffer.Release()
+	l := c.loop
+	l.stats.FramesIn++
+	l.delivering = buffer
+	if kind != kindPresence || len(body) > 0 || !c.hearPresence() {
+		c.handler.Frame(c, kind, body)
+	}
+	l.delivering = payload.Ref{}
 }
 
 // Held implements node.Holder.

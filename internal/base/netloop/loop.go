@@ -75,6 +75,7 @@ type Stats struct {
 	Syscalls  uint64 // reads, writes and all others that the loop itself makes
 	FramesIn  uint64
 	FramesOut uint64
+	Helped    uint64 // the reads and writes of one connection in one turn that a helper did
 }
 
 // Loop implements node.Env. Before Run, its methods may be called by the goroutine that will call Run.
@@ -100,6 +101,7 @@ type Loop struct {
 	shared      uint64    // the writes that have been added to Options.Writes
 	space       workspace // for the reads and writes that aren't chores
 	crew        crew
+	walker      frame.Walker
 	unfinished  frame.Budget
 	interceptor Interceptor // nil in a serving process
 
@@ -171,7 +173,11 @@ func (l *Loop) Log() *slog.Logger { return l.opts.Log }
 func (l *Loop) Credentials() *auth.Credentials { return l.opts.Credentials }
 
 // Stats returns the counters. Call it on the loop's goroutine, or after Run.
-func (l *Loop) Stats() Stats { return l.stats }
+func (l *Loop) Stats() Stats {
+	stats := l.stats
+	stats.Helped = l.crew.helped.Load()
+	return stats
+}
 
 // Pace implements node.Pacer.
 func (l *Loop) Pace(least time.Duration) { l.pace = least }

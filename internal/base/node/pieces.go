@@ -76,9 +76,9 @@ func (d *Draft) AppendRef(r payload.Ref, part []byte) {
 }
 
 // PieceHandler is a Handler that can take a frame in the pieces that its sender wrote. Between two roles of one process, that
-// saves the copy that would join them. Frames from a socket, and those with no shared piece, still come through Frame.
+// saves the copy that would join them. Frames from a socket, and those that are in one piece, still come through Frame.
 type PieceHandler interface {
-	// Pieces delivers one frame. It is cut only before and after the parts that were given to Draft.AppendRef, and not at all of
-	// those. No piece is empty. The pieces are valid only during the call, and Hold keeps a part of any one of them.
+	// Pieces delivers one frame. What one call of Draft.Append or Draft.AppendRef added is never cut, but any two such
+	// parts may be joined or apart. No piece is empty. The pieces are valid only during the call, and Hold keeps a part of any one of them.
 	Pieces(c Conn, kind byte, pieces [][]byte)
 }

@@ -88,5 +88,18 @@ func (q *Queue) Discard(n int) {
 	}
 }
 
+// MoveTo appends all bytes to another queue, and leaves this one empty. A short piece is copied, so that it doesn't keep a
+// whole buffer alive while the other queue waits.
+func (q *Queue) MoveTo(other *Queue) {
+	for r := range q.Pieces {
+		if r.Len() < chunkSize/2 {
+			copy(other.Extend(r.Len()), r.bytes)
+		} else {
+			other.Add(r.Share(r.bytes))
+		}
+	}
+	q.Clear()
+}
+
 // Clear removes all bytes.
 func (q *Queue) Clear() { q.Discard(q.size) }

@@ -30,12 +30,18 @@ type Frame struct {
 	Buffer payload.Ref
 }
 
-// Own copies the body into a buffer of its own, unless it has one.
-func (f *Frame) Own() {
+// MoveTo adds the frame to a queue, as one piece. A large body gets a buffer of its own, unless it has one.
+func (f *Frame) MoveTo(q *payload.Queue) {
+	if len(f.Body) < node.MinShared {
+		copy(Reserve(q, f.Kind, len(f.Body)), f.Body)
+		f.Buffer.Release()
+		return
+	}
 	if f.Buffer.Len() == 0 {
 		f.Buffer = payload.Copy(f.Body)
-		f.Body = f.Buffer.Bytes()
 	}
+	Begin(q, f.Kind, len(f.Body))
+	q.Add(f.Buffer)
 }
 
 // Assembler finds the frames in a stream, however its reads fall. A frame that spans reads gets a buffer of its own.

@@ -8,10 +8,8 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/frame"
+	"larkspur/internal/base/payload"
 )
-
-// maxSpareBytes is the largest buffer that an end keeps for reuse. It holds a busy turn's frames.
-const maxSpareBytes = 1 << 20
 
 // Env is a node.Env on which one address leads back to the node itself.
 //
@@ -20,10 +18,13 @@ const maxSpareBytes = 1 << 20
 // ignored, as there is no write to save.
 type Env struct {
 	node.Env
-	addr   string
-	accept func(node.Conn) node.Handler
-	ends   []*end
-	due    node.Timer
+	addr      string
+	accept    func(node.Conn) node.Handler
+	ends      []*end
+	due       node.Timer
+	walker    frame.Walker
+	discarded payload.Queue // written to a closed connection
+	joined    payload.Ref   // the frame that is being delivered, if its pieces had to be joined
 }
 
 // New returns env, except that dialling addr calls accept, as if it had been given to Listen.
@@ -58,8 +59,9 @@ func (e *Env) deliver() (again bool) {
 	for _, c := range e.ends {
 		again = (c.receive() && c.listening) || again
 	}
+	e.discarded.Clear()
 	e.ends = slices.DeleteFunc(e.ends, func(c *end) bool { return c.closed })
-	return again || slices.ContainsFunc(e.ends, func(c *end) bool { return !c.opened || c.peer.closed || len(c.in) > 0 })
+	return again || slices.ContainsFunc(e.ends, func(c *end) bool { return !c.opened || c.peer.closed || c.in.Len() > 0 })
 }
 
 // end is one end of a connection.
@@ -67,26 +69,49 @@ type end struct {
 	env                       *Env
 	peer                      *end
 	handler                   node.Handler
-	in, spare                 []byte // the frames that wait for this end, and the buffer that the last ones were in
+	in, spare                 payload.Queue // the frames that wait for this end, and those that are being delivered
 	listening, opened, closed bool
 }
 
 func (c *end) Peer() node.Peer { return c.env.Self() }
-func (c *end) Pending() int    { return len(c.peer.in) }
+func (c *end) Pending() int    { return c.peer.in.Len() }
 
-func (c *end) Reserve(kind byte, size int, _ time.Duration) (body []byte) {
+// outbox returns the queue that takes this end's frames. If either end has closed, it is one that nobody reads.
+func (c *end) outbox() *payload.Queue {
 	if c.closed || c.peer.closed {
-		return make([]byte, size)
+		c.env.discarded.Clear()
+		return &c.env.discarded
 	}
-	if len(c.peer.in) == 0 {
+	if c.peer.in.Len() == 0 {
 		c.env.wake()
 	}
-	c.peer.in, body = frame.Append(c.peer.in, kind, size)
-	return body
+	return &c.peer.in
+}
+
+func (c *end) Reserve(kind byte, size int, _ time.Duration) []byte {
+	return frame.Reserve(c.outbox(), kind, size)
+}
+
+// BeginFrame implements node.Gatherer.
+func (c *end) BeginFrame(kind byte, size int, _ time.Duration) { frame.Begin(c.outbox(), kind, size) }
+
+// AppendBytes implements node.Gatherer.
+func (c *end) AppendBytes(n int) []byte { return c.outbox().Extend(n) }
+
+// AppendShared implements node.Gatherer.
+func (c *end) AppendShared(r payload.Ref) { c.outbox().Add(r) }
+
+// Held implements node.Holder.
+func (c *end) Held(part []byte) payload.Ref {
+	if c.env.joined.Len() > 0 {
+		return c.env.joined
+	}
+	return c.env.walker.Held(part)
 }
 
 func (c *end) Close() {
 	c.closed = true
+	c.in.Clear()
 	c.env.wake()
 }
 
@@ -100,20 +125,28 @@ func (c *end) receive() bool {
 		c.opened = true
 		c.handler.Opened(c)
 	}
-	frames := c.in
-	c.in, c.spare = c.spare[:0], nil
-	for rest := frames; len(rest) > 0 && !c.closed; {
-		var kind byte
-		var body []byte
-		kind, body, rest = frame.Cut(rest)
-		c.handler.Frame(c, kind, body)
-	}
-	if cap(frames) <= maxSpareBytes {
-		c.spare = frames
-	}
+	arrived := c.in.Len() > 0
+	c.in, c.spare = c.spare, c.in
+	c.env.walker.Walk(&c.spare, c.deliver)
 	if c.peer.closed && !c.closed {
 		c.closed = true
+		c.in.Clear()
 		c.handler.Closed(c, io.EOF)
 	}
-	return len(frames) > 0
+	return arrived
+}
+
+func (c *end) deliver(kind byte, pieces [][]byte) {
+	if c.closed {
+		return
+	}
+	if len(pieces) == 1 {
+		c.handler.Frame(c, kind, pieces[0])
+	} else if h, ok := c.handler.(node.PieceHandler); ok {
+		h.Pieces(c, kind, pieces)
+	} else {
+		c.env.joined = frame.Join(pieces)
+		c.handler.Frame(c, kind, c.env.joined.Bytes())
+		c.env.joined.Release()
+	}
 }
