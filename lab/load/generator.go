@@ -130,7 +130,7 @@ func (g *Generator) fill(q *open) wire.Rows {
 		return wire.Rows{Shopper: q.shopper, Count: int(q.row.Size)}
 	}
 	g.draw(q)
-	return g.drawn.Rows(wire.Rows{}, q.shopper)
+	return g.drawn.Rows(q.shopper)
 }
 
 func (g *Generator) draw(q *open) {

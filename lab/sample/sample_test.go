@@ -11,7 +11,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"larkspur/internal/base/wire"
 	"larkspur/lab/twotower"
 )
 
@@ -25,7 +24,7 @@ func drawn(id uint64, s Shape) *Query {
 
 // served returns the scores that a simulated machine gives for the query's rows.
 func served(q *Query) []byte {
-	rows := q.Rows(wire.Rows{}, shopper)
+	rows := q.Rows(shopper)
 	return twotower.Append(nil, &rows)
 }
 
@@ -66,7 +65,7 @@ func TestEverySliceGetsItsPartOfTheScores(t *testing.T) {
 		q := drawn(rapid.Uint64().Draw(t, "id"), s)
 		from := rapid.IntRange(0, s.Products-1).Draw(t, "from")
 		count := rapid.IntRange(1, s.Products-from).Draw(t, "count")
-		rows := q.Rows(wire.Rows{}, shopper)
+		rows := q.Rows(shopper)
 		slice := rows.Slice(from, count)
 		if got, want := twotower.Append(nil, &slice), q.AppendScores(twotower.Model, nil, shopper)[4*from:][:4*count]; !bytes.Equal(got, want) {
 			t.Fatalf("got %x, want %x", got, want)
@@ -141,7 +140,7 @@ func BenchmarkQuery(b *testing.B) {
 	for _, features := range []int{0, 32, 128, 300} {
 		shape := Shape{Products: 244, Features: features}
 		q := drawn(1, shape)
-		rows, scores := q.Rows(wire.Rows{}, shopper), []byte(nil)
+		rows, scores := q.Rows(shopper), []byte(nil)
 		run := func(name string, step func()) {
 			b.Run(fmt.Sprintf("%s/%d", name, features), func(b *testing.B) {
 				b.SetBytes(int64(len(q.Products) + len(q.Features)))
@@ -151,7 +150,6 @@ func BenchmarkQuery(b *testing.B) {
 			})
 		}
 		run("draw", func() { q.Draw(1, shape) })
-		run("lay-out", func() { rows = q.Rows(rows, shopper) })
 		run("score", func() { scores = twotower.Append(scores[:0], &rows) })
 	}
 }

@@ -75,7 +75,7 @@ func TestEveryProtocolCarriesEveryByteToTheScores(t *testing.T) {
 			q.Draw(1, shape)
 			want := q.AppendScores(twotower.Model, nil, 42)
 			spoil(&q)
-			got := score(key, q.Rows(wire.Rows{}, 42))
+			got := score(key, q.Rows(42))
 			if !bytes.Equal(got, q.AppendScores(twotower.Model, nil, 42)) || bytes.Equal(got, want) != (harm == "none") {
 				t.Errorf("by %v, with harm to %s, the scores are not those of what was sent", protocol, harm)
 			}

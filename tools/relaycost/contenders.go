@@ -168,5 +168,5 @@ func (c *cluster) stop() {
 		c.dispatcher.Signal(unix.SIGTERM)
 		c.dispatcher.End(time.Now().Add(startPatience))
 	}
-	append(c.others, c.dispatcher).kill()
+	append(group{c.dispatcher}, c.others...).kill()
 }

@@ -31,7 +31,7 @@ type options struct {
 	Idle         bool          `default:"true" negatable:"" help:"Also measure the latency that an idle cluster adds to a direct call, at the first size."`
 	Bin          string        `type:"path" help:"The larkspur program. Default: this checkout's. The Go client is always this checkout's, and must speak its protocol."`
 	IDsOnly      bool          `name:"ids-only" help:"That program's simulated scores ignore features, as those of release 0.4 do."`
-	Profile      string        `type:"path" placeholder:"DIR" help:"Write the dispatcher's CPU profiles into this folder, one for each size."`
+	Profile      string        `type:"path" placeholder:"DIR" help:"Write the dispatcher's CPU profiles into this folder, one for each size and one when idle."`
 	Dir          string        `type:"path" help:"Keep the settings and logs here. Default: a temporary folder."`
 
 	Server  string `hidden:"" required:"" help:"The program of tools/bare-grpc."`

@@ -25,6 +25,7 @@ import (
 
 const (
 	startPatience = 20 * time.Second
+	shownLogBytes = 1000
 	pollEvery     = 20 * time.Millisecond
 )
 
@@ -47,7 +48,7 @@ func newRig(o *options) (*rig, error) {
 		return nil, fmt.Errorf("--cores %d leaves none of this process's %d for the callers", o.Cores, len(cores))
 	}
 	r := &rig{options: o, measuredCores: cores[:o.Cores], otherCores: cores[o.Cores:], host: "127.0.0.1"}
-	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+	if err := cmp.Or(os.MkdirAll(o.Dir, 0o755), os.MkdirAll(cmp.Or(o.Profile, o.Dir), 0o755)); err != nil {
 		return nil, err
 	}
 	pin := r.start("taskset", r.otherCores, "taskset", "--all-tasks", "--pid", "--cpu-list", list(r.otherCores), strconv.Itoa(os.Getpid()))
@@ -109,7 +110,7 @@ func (r *rig) start(name string, cores []int, command ...string) *process {
 		Exited: func(_ time.Duration, err error) {
 			if err != nil {
 				said, _ := os.ReadFile(log)
-				p.err = fmt.Errorf("%s: %w\n%s", name, err, said)
+				p.err = fmt.Errorf("%s: %w\n%s", name, err, said[max(0, len(said)-shownLogBytes):])
 			}
 		},
 	})
