@@ -127,6 +127,7 @@ func (c *conn) AppendShared(r payload.Ref) {
 func (c *conn) noteFrame(hold time.Duration) {
 	l := c.loop
 	l.stats.FramesOut++
+	l.load.events++
 	if hold <= 0 {
 		c.markDirty()
 	} else if !c.dirty {

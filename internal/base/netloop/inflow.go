@@ -231,6 +231,7 @@ func (c *conn) deliver(kind byte, body []byte, buffer payload.Ref) {
 	}
 	l := c.loop
 	l.stats.FramesIn++
+	l.load.events++
 	l.delivering = buffer
 	if kind != kindPresence || len(body) > 0 || !c.hearPresence() {
 		c.handler.Frame(c, kind, body)

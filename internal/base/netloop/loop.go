@@ -50,8 +50,8 @@ type Options struct {
 	// AlwaysTLS encrypts on loopback too, and there too asks clients for their token.
 	AlwaysTLS bool
 	Log       *slog.Logger
-	// Pace is the least time from the start of one turn to the next. A busy node then handles many frames for each
-	// wake-up and system call. An idle one still reacts at once.
+	// Pace is the least time from the start of one turn to the next, while the loop is busy. It then handles many frames for
+	// each wake-up and system call. A quiet loop doesn't wait. See load.
 	Pace time.Duration
 	// MaxPending is how many unwritten bytes a connection may hold. Past it, one whose socket takes nothing for stuckAfter is
 	// closed, and so is one that holds burstFactor times as many.
@@ -107,9 +107,10 @@ type Loop struct {
 
 	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
 	pace       time.Duration // as the role has set it
-	hurried    bool          // the next turn doesn't wait for the pace
-	spare      int           // what is left of this turn's spareBytes
-	delivering payload.Ref   // the buffer of the frame that a handler has, if it has one of its own
+	load       load
+	hurried    bool        // the next turn doesn't wait for the pace
+	spare      int         // what is left of this turn's spareBytes
+	delivering payload.Ref // the buffer of the frame that a handler has, if it has one of its own
 	stopping   bool
 	stalled    bool
 	running    []func() // the posted functions of this turn; kept for its capacity
@@ -178,12 +179,6 @@ func (l *Loop) Stats() Stats {
 	stats.Helped = l.crew.helped.Load()
 	return stats
 }
-
-// Pace implements node.Pacer.
-func (l *Loop) Pace(least time.Duration) { l.pace = least }
-
-// Hurry has the next turn begin without waiting for the pace. It is for a role that has put work off to keep a turn short.
-func (l *Loop) Hurry() { l.hurried = true }
 
 // EachTurn implements node.Env.
 func (l *Loop) EachTurn(hook func()) { l.hooks = append(l.hooks, hook) }
@@ -254,16 +249,6 @@ func (l *Loop) Run(ctx context.Context) error {
 	return nil
 }
 
-// rest waits until the pace allows another turn.
-func (l *Loop) rest(lastBegan time.Duration) {
-	if pace := max(l.opts.Pace, l.pace); pace > 0 && l.hurried {
-		l.poller.nap(0)
-	} else if pace > 0 {
-		l.poller.nap(lastBegan + pace - l.Now())
-	}
-	l.hurried = false
-}
-
 func (l *Loop) nextTurn() time.Duration {
 	if l.interceptor != nil {
 		return min(l.timers.Next(), l.interceptor.Next())
@@ -278,6 +263,7 @@ func (l *Loop) finishTurn(began time.Duration) {
 	for _, fn := range l.running {
 		fn()
 	}
+	l.load.events += len(l.running)
 	clear(l.running)
 	// A node that was frozen after it polled must poll again before its timers judge the peers silent.
 	// Skipping only every other turn keeps an overloaded node's timers alive.

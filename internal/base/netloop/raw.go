@@ -88,6 +88,7 @@ func (t *rawTap) reads(c *conn) bool {
 		}
 		return false
 	}
+	t.loop.load.events++
 	if !c.flooded && t.loop.polled > t.adopted {
 		t.empty = t.loop.polled
 	}
@@ -105,6 +106,7 @@ func (r Raw) Write(b []byte) (int, error) {
 	if c := r.c; c.writable() {
 		copy(c.out.queue.Extend(len(b)), b)
 		c.markDirty()
+		c.loop.load.events++
 	}
 	return len(b), nil
 }
@@ -116,6 +118,7 @@ func (r Raw) WriteRef(ref payload.Ref, part []byte) {
 	} else if c.writable() {
 		c.out.queue.Add(ref.Share(part))
 		c.markDirty()
+		c.loop.load.events++
 	}
 }
 

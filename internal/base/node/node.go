@@ -131,7 +131,8 @@ func TakenSince(c Conn, t time.Duration) bool {
 
 // Pacer is an Env whose turns can be spaced further apart than it was set up for.
 type Pacer interface {
-	// Pace sets the least time from the start of one turn to the next. 0 restores the Env's own.
+	// Pace sets the least time from the start of one turn to the next. 0 restores the Env's own. An Env that finds itself
+	// nearly idle may wait less.
 	Pace(least time.Duration)
 }
 

@@ -18,6 +18,8 @@ const (
 // turnGap returns how far apart the dispatcher's turns should be, or 0 for the Env's own choice. Each turn costs a sleep,
 // and finds the caches cold, however little it brings. Where hosts are short of CPU the gap is up to twice as long, so
 // that each write to a client or registrar carries more.
+//
+// The gap is what the policy plans for. The loop waits that long only while it measures a load, so an idle cell doesn't wait.
 func turnGap(qps float64, deadline time.Duration, hostLoad float64) time.Duration {
 	gap := min(maxTurnGap, deadline/turnDivisor)
 	if qps*gap.Seconds() < fullTurn {

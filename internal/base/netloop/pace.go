@@ -1,0 +1,45 @@
+package netloop
+
+import "time"
+
+// A pace saves wake-ups, and costs each frame time. Under quietRate events a second, a loop that woke for each would use about
+// 5% of a core, so it doesn't wait at all. From busyRate on it keeps its whole pace. Between them the wait grows with the load,
+// so that no load makes it jump (journal/transport.md).
+const (
+	quietRate, busyRate = 4000, 12000
+	// loadSpan is how long events are counted for. A load that comes suddenly is paced after that long.
+	loadSpan = 10 * time.Millisecond
+)
+
+// load measures a loop's events: frames each way, posted functions, and the reads and writes of raw connections.
+type load struct {
+	events int // since began
+	began  time.Duration
+	share  float64 // of its pace that the loop keeps
+}
+
+// review follows each turn.
+func (l *load) review(now time.Duration) {
+	if span := now - l.began; span >= loadSpan {
+		rate := float64(l.events) / span.Seconds()
+		*l = load{began: now, share: min(max((rate-quietRate)/(busyRate-quietRate), 0), 1)}
+	}
+}
+
+// Pace implements node.Pacer.
+func (l *Loop) Pace(least time.Duration) { l.pace = least }
+
+// Hurry has the next turn begin without waiting for the pace. It is for a role that has put work off to keep a turn short.
+func (l *Loop) Hurry() { l.hurried = true }
+
+// rest waits until the pace allows another turn.
+func (l *Loop) rest(lastBegan time.Duration) {
+	now := l.Now()
+	l.load.review(now)
+	if pace := time.Duration(l.load.share * float64(max(l.opts.Pace, l.pace))); pace > 0 && l.hurried {
+		l.poller.nap(0)
+	} else if pace > 0 {
+		l.poller.nap(lastBegan + pace - now)
+	}
+	l.hurried = false
+}
