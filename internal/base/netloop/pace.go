@@ -11,7 +11,7 @@ const (
 	loadSpan = 10 * time.Millisecond
 )
 
-// load measures a loop's events: frames each way, posted functions, and the reads and writes of raw connections.
+// load measures a loop's events: turns, frames each way, posted functions, and the reads and writes of raw connections.
 type load struct {
 	events int // since began
 	began  time.Duration
@@ -20,6 +20,7 @@ type load struct {
 
 // review follows each turn.
 func (l *load) review(now time.Duration) {
+	l.events++
 	if span := now - l.began; span >= loadSpan {
 		rate := float64(l.events) / span.Seconds()
 		*l = load{began: now, share: min(max((rate-quietRate)/(busyRate-quietRate), 0), 1)}
@@ -36,10 +37,11 @@ func (l *Loop) Hurry() { l.hurried = true }
 func (l *Loop) rest(lastBegan time.Duration) {
 	now := l.Now()
 	l.load.review(now)
-	if pace := time.Duration(l.load.share * float64(max(l.opts.Pace, l.pace))); pace > 0 && l.hurried {
+	// On one core even a nap of no time lets the process's other goroutines run.
+	if pace := max(l.opts.Pace, l.pace); pace > 0 && l.hurried {
 		l.poller.nap(0)
 	} else if pace > 0 {
-		l.poller.nap(lastBegan + pace - now)
+		l.poller.nap(lastBegan + time.Duration(l.load.share*float64(pace)) - now)
 	}
 	l.hurried = false
 }
