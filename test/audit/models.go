@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net/http"
 	"strings"
 	"syscall"
 
@@ -69,9 +68,7 @@ func modelTensors(c *rig.Cluster) {
 func modelRejects(c *rig.Cluster) {
 	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03, Rejected: 0.05})
 	c.Sleep(12)
-	for _, m := range c.Models {
-		m.RejectWith(http.StatusInternalServerError)
-	}
+	c.SetTraffic(rig.Traffic{Rated: 0.5, Resent: 0.03, Rejected: 0.05, Unblamed: true})
 	c.Sleep(12)
 }
 

@@ -12,10 +12,10 @@ import (
 // Never is the end of something that didn't end.
 const Never = time.Duration(math.MaxInt64)
 
-// Outcome is how one attempt of a query ended. The values up to Invalid, and Silence, are those of docs/record.md.
+// Outcome is how one attempt of a query ended. The values up to Silence are those of docs/record.md.
 type Outcome uint8
 
-// The outcomes. The first three are responses.
+// The outcomes. The first three and ModelError are responses.
 const (
 	Predicted Outcome = iota
 	Overloaded
@@ -23,13 +23,17 @@ const (
 	Duplicate
 	Unavailable
 	Invalid
-	Broken // a stock client's connection failed
+	ModelError
 	Silence
+	Broken // a stock client's connection failed
 )
 
 func (o Outcome) String() string {
-	return [...]string{"predicted", "overloaded", "deadline-exceeded", "duplicate", "unavailable", "invalid", "broken", "silence"}[o]
+	return [...]string{"predicted", "overloaded", "deadline-exceeded", "duplicate", "unavailable", "invalid", "model error", "silence", "broken"}[o]
 }
+
+// spendsID reports whether the outcome is its ID's one response.
+func (o Outcome) spendsID() bool { return o <= DeadlineExceeded || o == ModelError }
 
 // Purpose says why an attempt was sent.
 type Purpose uint8
@@ -41,8 +45,10 @@ const (
 	Probe                    // valid, with a deadline too short to be timed on a shared host
 	Malformed                // must be called invalid
 	Stray                    // not an attempt: a reply that nothing was waiting for
-	Rejected                 // the model rejects it, also when it is sent alone
+	Rejected                 // the model rejects it, also when it is sent alone, with a status that blames the request
 	SentBack                 // under the ID that the cluster generated for an earlier query
+	Failing                  // the model fails on it, also when it is sent alone, with any other status
+	Fatal                    // it crashes any model server that gets it
 )
 
 // Attempt is one sending of an ID, and what came back.
@@ -69,7 +75,7 @@ func (c *Attempt) String() string {
 		c.Sent.Seconds(), c.Outcome, (c.Ended - c.Due).Round(100*time.Microsecond), c.Deadline, c.Local, c.Dispatcher, c.Text)
 }
 
-func (c *Attempt) responded() bool { return c.Purpose != Stray && c.Outcome <= DeadlineExceeded }
+func (c *Attempt) responded() bool { return c.Purpose != Stray && c.Outcome.spendsID() }
 
 // departed is when the attempt left its client. A stock request can't leave before a connection is open.
 func (c *Attempt) departed() time.Duration { return max(c.Sent, c.Connected) }

@@ -24,7 +24,7 @@ func (e *Evidence) library(r *Report) {
 				continue
 			}
 			switch {
-			case c.Outcome < DeadlineExceeded:
+			case c.Outcome < DeadlineExceeded || c.Outcome == ModelError:
 				r.Add(Violation, "1.local-outcome", "only a dispatcher can say this: %v", c)
 			case c.Dispatcher == "": // it was never sent, for want of a dispatcher
 				if (c.Outcome == DeadlineExceeded) != c.Generated || !e.stranded(c, true) {

@@ -6,18 +6,54 @@ import (
 	"time"
 )
 
-const idWindow = 5 * time.Second
+const (
+	idWindow = 5 * time.Second
+	// A copy that was sent within the window may be held up for cover, or for leastCover if the registrars have lost their memory.
+	cover, leastCover = 50 * time.Second, 3 * time.Second
+)
 
-// holdsID reports whether an attempt was still open, or within the window, when another left.
-func (c *Attempt) holdsID(other *Attempt) bool {
-	return other.departed() <= max(c.departed()+idWindow, min(c.Ended, c.departed()+2*c.Deadline))
+// holdsID reports whether an attempt's ID had to be remembered when another left. No server can tell an undated request
+// that left late from one that was held up, so the cover counts for it too. A Go client dates its own.
+func (e *Evidence) holdsID(c, other *Attempt) bool {
+	until := max(c.departed()+idWindow, min(c.Ended, c.departed()+2*c.Deadline))
+	if other.Gateway == "" {
+		return other.departed() <= until
+	}
+	held := cover
+	if e.lostMemory(c.Sent, other.Ended) {
+		held = leastCover
+	}
+	return other.departed() <= until || other.Ended <= until+held
+}
+
+// lostMemory reports whether two of the three registrars were down, or had yet to vote again, at one moment of a span.
+// A rolling restart never counts, since each registrar votes before the next one stops.
+func (e *Evidence) lostMemory(from, to time.Duration) bool {
+	away := map[string][]Span{}
+	for i := range e.Faults {
+		f := &e.Faults[i]
+		if f.Role != "registrar" || f.Kind != "restart" && !f.cuts("dispatcher") {
+			continue
+		}
+		for _, node := range f.Nodes {
+			s := Span{max(f.At, from), min(e.back(f, node), to)}
+			for other, spans := range away {
+				overlaps := func(o Span) bool { return max(s.From, o.From) < min(s.To, o.To) }
+				if other != node && slices.ContainsFunc(spans, overlaps) {
+					return true
+				}
+			}
+			away[node] = append(away[node], s)
+		}
+	}
+	return false
 }
 
 // responses checks promise 1, but for the library's own outcomes.
 func (e *Evidence) responses(r *Report) {
 	var rejected []*Attempt
 	for i := range e.Attempts {
-		if e.Attempts[i].Purpose == Rejected {
+		if p := e.Attempts[i].Purpose; p == Rejected || p == Failing {
 			rejected = append(rejected, &e.Attempts[i])
 		}
 	}
@@ -35,7 +71,7 @@ func (e *Evidence) responses(r *Report) {
 			}
 			for j := range i {
 				o := &attempts[j]
-				if c.responded() && o.responded() && (c.holdsID(o) && o.holdsID(c) || c.Purpose == SentBack) {
+				if c.responded() && o.responded() && (e.holdsID(c, o) && e.holdsID(o, c) || c.Purpose == SentBack) {
 					r.Add(Violation, "1.one-response", "%v and %v", o, c)
 				}
 			}
@@ -56,13 +92,7 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 	if c.Misnamed {
 		r.Add(Violation, "1.model-version", "%v", c)
 	}
-	if c.Purpose == Rejected && (c.Outcome == Predicted || c.Outcome == Invalid && !strings.Contains(c.Text, e.Reason)) {
-		r.Add(Violation, "1.rejected", "the model rejects it, saying %q: %v", e.Reason, c)
-	} else if c.Purpose == Rejected && c.responded() && !e.excused(c.Due, c.Ended) {
-		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.rejected", "it didn't get the model's reason: %v", c)
-	} else if c.Purpose != Rejected && c.Outcome == Invalid {
-		r.Add(Violation, "1.accepted", "%v", c)
-	}
+	e.modelsWord(r, c)
 	// An undated request's deadline counts from its arrival, which a partition delays and a pause doesn't.
 	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && held > 2*c.Deadline {
 		r.Add(Violation, "1.held-up", "predicted after %v at a frozen gateway: %v", held, c)
@@ -81,6 +111,23 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 		r.Add(Void, "1.answered", "%v", c)
 	default:
 		r.Add(Violation, "1.answered", "%v", c)
+	}
+}
+
+// modelsWord checks that a query gets the model's reason only if the model fails on it, and is invalid only if it was blamed.
+func (e *Evidence) modelsWord(r *Report, c *Attempt) {
+	want, bad := map[Purpose]Outcome{Rejected: Invalid, Failing: ModelError}[c.Purpose]
+	judged := c.Outcome == Invalid || c.Outcome == ModelError
+	explained := c.Outcome == want && strings.Contains(c.Text, e.Reason)
+	switch {
+	case c.Purpose == Fatal && c.Outcome == ModelError:
+	case !bad && judged:
+		r.Add(Violation, "1.accepted", "%v", c)
+	case !bad || explained:
+	case judged || c.Outcome == Predicted:
+		r.Add(Violation, "1.rejected", "the model fails on it, saying %q, so it should be %v: %v", e.Reason, want, c)
+	case c.responded() && !e.excused(c.Due, c.Ended):
+		r.Add(e.gradeTiming(c.Due, c.Ended, c.Deadline/4), "1.rejected", "it didn't get the model's reason: %v", c)
 	}
 }
 
@@ -128,7 +175,7 @@ func (e *Evidence) duplicate(r *Report, c *Attempt, attempts []Attempt) {
 	}
 	for i := range attempts {
 		// The docs allow a duplicate after "unavailable", which counts as a miss.
-		if o := &attempts[i]; o.Outcome <= DeadlineExceeded || o.Outcome == Unavailable || o.Outcome == Invalid || e.gatewayAway(o, 0) || e.gatewayHit(o, "kill") {
+		if o := &attempts[i]; o.Outcome.spendsID() || o.Outcome == Unavailable || o.Outcome == Invalid || e.gatewayAway(o, 0) || e.gatewayHit(o, "kill") {
 			return
 		}
 	}

@@ -79,6 +79,17 @@ func (e *Evidence) reject(o Outcome, text string) {
 	e.Reason, e.Attempts[9].Purpose, e.Attempts[9].Outcome, e.Attempts[9].Text = "no such shopper", Rejected, o, text
 }
 
+func (e *Evidence) fail(o Outcome, text string) {
+	e.reject(o, text)
+	e.Attempts[9].Purpose = Failing
+}
+
+// lateCopy makes attempt i, which leaves at 5i ms, an undated copy of one of the first.
+func (e *Evidence) lateCopy(i int, faults ...Fault) {
+	c := &e.Attempts[i]
+	c.ID, c.Purpose, c.Gateway, e.Faults = e.Attempts[9].ID, Again, "d0", faults
+}
+
 func (e *Evidence) noise(delay time.Duration, frozen float64) {
 	e.Faults = []Fault{{Kind: "noise", At: 2 * time.Second, Until: Never, Delay: delay, Frozen: frozen}}
 }
@@ -271,6 +282,16 @@ var plants = []struct {
 	{"1.rejected", func(e *Evidence) { e.reject(Invalid, "invalid") }},
 	{"1.rejected", func(e *Evidence) { e.reject(DeadlineExceeded, "") }},
 	{"1.rejected", func(e *Evidence) { e.reject(Predicted, "") }},
+	{"1.rejected", func(e *Evidence) { e.reject(ModelError, "no such shopper") }},
+	{"", func(e *Evidence) { e.fail(ModelError, "no such shopper") }},
+	{"1.rejected", func(e *Evidence) { e.fail(ModelError, "") }},
+	{"1.rejected", func(e *Evidence) { e.fail(Invalid, "no such shopper") }},
+	{"1.accepted", func(e *Evidence) { e.Attempts[9].Outcome = ModelError }},
+	{"1.one-response", func(e *Evidence) { e.fail(ModelError, "no such shopper"); e.resend(9, ModelError) }},
+	{"1.one-response", func(e *Evidence) { e.lateCopy(5000) }},
+	{"1.one-response", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0")) }},
+	{"", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0", "r1")) }},
+	{"1.one-response", func(e *Evidence) { e.lateCopy(1500, kill("registrar", "r0", "r1")) }},
 	{"1.bystander", func(e *Evidence) {
 		e.reject(Invalid, "no such shopper")
 		e.Attempts[8].Outcome, e.Attempts[8].Ended = DeadlineExceeded, time.Second

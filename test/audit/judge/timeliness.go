@@ -38,7 +38,7 @@ type moment struct {
 	rated                       float64 // products
 	capacity                    float64 // the same, where a flood offers fewer than that
 	queries, products, admitted share
-	misses                      [Silence + 1]int
+	misses                      [Broken + 1]int
 	stalled                     float64 // misses that were open while the host stalled
 	stalledAdmitted             float64 // those of them that weren't refused at once
 }
@@ -86,7 +86,7 @@ func (e *Evidence) timeliness(r *Report) {
 		}
 		c := &attempts[i]
 		inTime := slices.ContainsFunc(attempts, func(o Attempt) bool { return o.Outcome == Predicted && !o.Wrong && o.Ended <= c.Due+c.Deadline })
-		if j := slices.IndexFunc(attempts, func(o Attempt) bool { return o.Outcome <= DeadlineExceeded }); j >= 0 && c.Outcome == Duplicate {
+		if j := slices.IndexFunc(attempts, func(o Attempt) bool { return o.Outcome.spendsID() }); j >= 0 && c.Outcome == Duplicate {
 			c = &attempts[j] // a racing attempt took the ID
 		}
 		m := &moments[min(max(int(c.Due/step), 0), len(moments)-1)]

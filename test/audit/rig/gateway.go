@@ -127,7 +127,7 @@ func (g *gateway) ask(ctx context.Context, via string, q *query) reply {
 
 var clientErrors = map[error]judge.Outcome{
 	client.ErrOverloaded: judge.Overloaded, client.ErrDeadlineExceeded: judge.DeadlineExceeded, client.ErrDuplicate: judge.Duplicate,
-	client.ErrUnavailable: judge.Unavailable, client.ErrInvalid: judge.Invalid,
+	client.ErrUnavailable: judge.Unavailable, client.ErrInvalid: judge.Invalid, client.ErrModel: judge.ModelError,
 }
 
 func askLibrary(ctx context.Context, c *client.Client, q *query) reply {

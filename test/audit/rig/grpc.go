@@ -26,6 +26,7 @@ var failures = []struct {
 	{"duplicate ID", codes.AlreadyExists, judge.Duplicate},
 	{"unavailable", codes.Unavailable, judge.Unavailable},
 	{"invalid", codes.InvalidArgument, judge.Invalid},
+	{"model error", codes.Internal, judge.ModelError},
 }
 
 func (q *query) proto() *pb.ModelInferRequest {

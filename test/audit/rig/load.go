@@ -28,6 +28,7 @@ type Traffic struct {
 	Unnamed float64
 	// Rejected is the share of queries with a product that the audit's own model rejects.
 	Rejected float64
+	Unblamed bool // the model says 500 to those, and not 400
 	// Versions are the model's versions that stock requests name, where "" names none.
 	Versions []string
 	// Tensors is the share of queries that hold the own tensors of the audit's model.
@@ -147,7 +148,7 @@ func (l *load) generate() {
 		q := newQuery(id, draw(r, sizes), Deadline, r)
 		purpose, via := judge.Load, draw(r, t.Interfaces)
 		if c.Models != nil {
-			purpose = q.addFeatures(t.Rejected, r)
+			purpose = q.addFeatures(t, r)
 			q.tensors = t.Tensors > 0 && r.Float64() < t.Tensors
 		}
 		if t.Versions != nil && l.libraries[via] == nil {

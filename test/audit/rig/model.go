@@ -19,9 +19,9 @@ import (
 const (
 	modelName = "audited"
 	modelQPS  = 22 // under what one small box is rated at, and over 7/8 of it
-	// poison is the feature that the model rejects, and reason is what it says.
-	poison = -1
-	reason = "a feature may not be negative"
+	// The model says 400 to the feature poison, and 500 to glitch. It gives that reason for both.
+	poison, glitch = -1, -2
+	reason         = "a feature may not be negative"
 	// fatal is the feature that crashes a server, which is back after reboot.
 	fatal, reboot = -7, 4 * time.Second
 )
@@ -33,7 +33,6 @@ type Model struct {
 	crashed         atomic.Bool
 	crashes         atomic.Int64
 	version, factor atomic.Int64
-	status          atomic.Int64 // with which it rejects a batch
 }
 
 // batchTime is, with HTTP, about the catalog's curve for a small box.
@@ -50,14 +49,19 @@ func ownScore(model string, shopper, product uint64, feature float64) float64 {
 	return twoTower(shopper, product) + feature + 100*version
 }
 
-func (q *query) addFeatures(rejected float64, r *rand.Rand) judge.Purpose {
+func (q *query) addFeatures(t Traffic, r *rand.Rand) judge.Purpose {
 	for range q.products {
 		q.features = append(q.features, r.Float64())
 	}
-	if r.Float64() >= rejected {
+	if r.Float64() >= t.Rejected {
 		return judge.Load
 	}
-	q.features[r.IntN(len(q.features))] = poison
+	bad := &q.features[r.IntN(len(q.features))]
+	if t.Unblamed {
+		*bad = glitch
+		return judge.Failing
+	}
+	*bad = poison
 	return judge.Rejected
 }
 
@@ -66,7 +70,6 @@ func (c *Cluster) addModel() {
 	m.Name = fmt.Sprint("own-", len(c.Models))
 	m.version.Store(1)
 	m.factor.Store(1)
-	m.status.Store(http.StatusBadRequest)
 	routes := http.NewServeMux()
 	routes.HandleFunc("POST /v2/models/"+modelName+"/infer", m.infer)
 	routes.HandleFunc("GET /", func(w http.ResponseWriter, _ *http.Request) {
@@ -119,9 +122,11 @@ func (m *Model) infer(w http.ResponseWriter, r *http.Request) {
 		m.crash()
 	}
 	m.dropIfCrashed()
-	if slices.Contains(features, poison) {
-		http.Error(w, fmt.Sprintf(`{"error":%q}`, reason), int(m.status.Load()))
-		return
+	for feature, status := range map[float64]int{poison: http.StatusBadRequest, glitch: http.StatusInternalServerError} {
+		if slices.Contains(features, feature) {
+			http.Error(w, fmt.Sprintf(`{"error":%q}`, reason), status)
+			return
+		}
 	}
 	scores := make([]float64, len(products))
 	for i := range scores {
@@ -160,9 +165,9 @@ func (c *Cluster) SendFatal(burst int) {
 	for i := range burst {
 		id, r := l.fresh()
 		q := newQuery(id, 10, Deadline, r)
-		purpose := q.addFeatures(0, r)
+		purpose := q.addFeatures(Traffic{}, r)
 		if i == burst/2 {
-			q.features[0], purpose = fatal, judge.Again
+			q.features[0], purpose = fatal, judge.Fatal
 		}
 		l.offer(q, purpose, interfaces[0], c.now(), r)
 	}
@@ -181,9 +186,6 @@ func (m *Model) Serve(version int) {
 	m.fault("restart")()
 	m.version.Store(int64(version))
 }
-
-// RejectWith sets the status of a rejected batch.
-func (m *Model) RejectWith(status int) { m.status.Store(int64(status)) }
 
 // Slow multiplies the time of the models' batches.
 func (c *Cluster) Slow(factor int, models ...*Model) (cure func()) {

@@ -19,7 +19,7 @@ const headerLength = "Inference-Header-Content-Length"
 
 var statuses = map[int]judge.Outcome{
 	200: judge.Predicted, 429: judge.Overloaded, 504: judge.DeadlineExceeded, 409: judge.Duplicate,
-	503: judge.Unavailable, 400: judge.Invalid, 413: judge.Invalid,
+	503: judge.Unavailable, 400: judge.Invalid, 413: judge.Invalid, 502: judge.ModelError,
 }
 
 func (q *query) restBody(binary bool) (body []byte, jsonLength int) {
