@@ -180,9 +180,7 @@ func (c *Cluster) boot(o Options) {
 	for range 3 {
 		h, r := c.add("host", &c.Hosts), c.add("registrar", &c.Registrars)
 		h.args, r.args = []string{"--cloud", c.Cloud.addr}, []string{"--listen", r.addr}
-		// Units written for release ae0c69b name a lease file, and whatever it holds must do no harm.
-		check(os.Mkdir(r.dir(), 0o700))
-		r.args = append(r.args, "--lease", filepath.Join(r.dir(), "lease"))
+		check(os.Mkdir(r.dir(), 0o700)) // A registrar keeps nothing there, but cases swap any node's folder.
 		h.start()
 		r.start("--fresh")
 	}
