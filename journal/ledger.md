@@ -49,6 +49,7 @@ and didn't note that it had given that version up. The controllers then halted o
 
 An independent check found that the proof alone wasn't enough. Orphans were only in a leader's memory, so its successor, if it couldn't list, rented with their money: $1.50 on a budget of $0.80.
 The version now says whether there are any, and a leader skips its first listing only if there are none. Holding the proof back instead would let one instance that won't end stop all renting.
+It also found that a proof means nothing under another tag, so the tag is saved, and that a later version's machines were released while they rejoined their dispatchers.
 
 ## Limits
 

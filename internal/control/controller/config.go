@@ -128,6 +128,8 @@ type Config struct {
 	Cutoff  Cutoff   `json:"cutoff,omitzero"`
 	// CountedEpoch is the latest epoch in which the cloud was counted. See Counted.
 	CountedEpoch uint64 `json:"counted_epoch,omitempty"`
+	// Tag is the provider's. A listing under another would lack the cluster's machines, and so prove nothing.
+	Tag string `json:"tag,omitempty"`
 	// Orphaned says that the cloud bills for instances of the cluster's that the version lacks, which each leader must list.
 	Orphaned bool `json:"orphaned,omitempty"`
 	// Rebuilding is set by a restore, until the pool has taken in all that the cloud runs. See rebuild.go.

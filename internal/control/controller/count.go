@@ -15,12 +15,24 @@ func (c *Config) Counted() bool { return c.CountedEpoch != 0 && c.CountedEpoch =
 // whole reports whether the version itself holds the whole bill, so that a leader may rent before it has read a listing.
 func (c *Config) whole() bool { return c.Counted() && !c.Rebuilding && !c.Orphaned }
 
+// tag returns this controller's tag, or the saved one if its provider has none.
+func (c *Controller) tag() string {
+	if p := c.opts.Provider; p != nil && p.Terms() != nil {
+		return cmp.Or(p.Terms().Tag, c.state.Tag)
+	}
+	return c.state.Tag
+}
+
 // saveCount writes into a draft the proof, once the ledger has it, and the predecessors' bill. It reports whether that bill
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *draft) bool {
 	if !d.base.Counted() && l.ledger.Counted() {
 		d.change.CountedEpoch = d.base.Epoch
 		d.note("the cloud has been counted, so machines may be rented")
+	}
+	if tag := l.tag(); tag != d.base.Tag {
+		d.change.Tag = tag
+		d.note("machines are tagged %s", tag)
 	}
 	if orphaned := l.ledger.OrphansPrice() > 0; orphaned != d.base.Orphaned && l.ledger.Listed() {
 		d.change.Orphaned = &orphaned

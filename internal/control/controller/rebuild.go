@@ -34,7 +34,7 @@ func (l *leader) rebuild(d *draft) {
 	}
 	if found := l.ledger.Orphans(); len(found) > 0 {
 		l.adopt(d, l.wakeVersions(d, found))
-	} else if d.base.Counted() && l.ledger.Listed() && l.ledger.OrphansPrice() == 0 {
+	} else if d.base.Counted() && l.ledger.Listed() && (!d.base.CutUnmet || l.ledger.OrphansPrice() <= d.base.spare()) {
 		d.change.Rebuilt = true
 		d.note("all that the cloud ran before the restore is known")
 	}

@@ -241,3 +241,43 @@ func TestARestoreKeepsMachinesOfALaterVersionThatAreRejoining(t *testing.T) {
 	r.awaitRating(1500, 10*time.Second)
 	r.expect(r.stillRented(ran) == len(ran), "%d of %d machines are left", r.stillRented(ran), len(ran))
 }
+
+func TestAnOrphanThatWillNotEndKeepsNoSpareMachine(t *testing.T) {
+	r := onEC2(t, quick(40, 1500))
+	r.protect("left")
+	r.pool["left"], r.asked["left"] = Machine{}, true
+	left := provider.Request{Token: "v1", Type: "dear", MaxPrice: 8 * catalog.Dollar, Runs: &provider.Runs{ModelID: catalog.ParseModelID("ads/1")}}
+	left.Machines = []provider.Machine{{Name: "left"}}
+	r.stranger().Launch(left, node.Never, func(provider.Outcome, error) {})
+	r.RunFor(time.Second)
+	r.restoreAll(r.leader().Snapshot())
+	r.change(Edit{DemandQPS: new(100.0)})
+	r.await("a smaller pool", 2*time.Minute, func() bool { return len(r.pool) < 5 && r.live["left"] != "" })
+}
+
+// tagged is a provider that says which tag it lists.
+type tagged struct {
+	ec2Like
+	tag string
+}
+
+func (p tagged) Terms() *provider.Terms {
+	terms := p.ec2Like.Terms()
+	terms.Tag = p.tag
+	return terms
+}
+
+func TestATagChangesOnlyWhileNothingIsRented(t *testing.T) {
+	r := onEC2(t, quick(40, 1500))
+	leadsUnder := func(tag string) bool {
+		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return tagged{ec2Like{p, env, r}, tag} }
+		r.killControllers()
+		r.startControllers()
+		r.RunFor(10 * time.Second)
+		return r.leading() >= 0
+	}
+	r.expect(leadsUnder("shop") && !leadsUnder("shop-{id}") && leadsUnder("shop"), "the tag isn't kept")
+	r.change(Edit{Budget: new(money(0))})
+	r.RunFor(10 * time.Second)
+	r.expect(leadsUnder("shop-{id}") && r.leader().Config().Tag == "shop-{id}", "the tag can't be changed")
+}

@@ -39,9 +39,8 @@ func (c *Config) wants(r provider.Request) bool {
 }
 
 func (c *Config) setRequests(requests []provider.Request) {
-	c.Requests, c.asked = nil, map[string]struct{}{}
+	c.Requests, c.asked = append([]provider.Request(nil), requests...), map[string]struct{}{}
 	for _, r := range requests {
-		c.Requests = append(c.Requests, r)
 		for _, m := range r.Machines {
 			c.asked[m.Name] = struct{}{}
 		}

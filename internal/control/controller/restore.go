@@ -57,9 +57,8 @@ func Restore(source, folder []byte, now time.Time) (r Restored, err error) {
 		return r, err
 	}
 	d := s.hearFolders([]consensus.Identity{own.identity()})
-	r.Kept = d.notes
 	err = s.apply(d)
-	r.Snapshot, r.Version = s.Snapshot(), s.Version
+	r.Snapshot, r.Version, r.Kept = s.Snapshot(), s.Version, d.notes
 	return r, err
 }
 
@@ -110,18 +109,17 @@ func (s *state) apply(d *draft) error {
 // identity tells the other controllers whose the state is, and what it knows as a witness.
 func (s *state) identity() consensus.Identity {
 	var known []uplink.Used
-	becomes := ""
+	var used uplink.Used
 	if s.Version.Number > 0 {
-		becomes = s.adopt().Cluster
-		used := uplink.UsedOf(s.published())
-		used.Cluster = becomes
+		used = uplink.UsedOf(s.published())
+		used.Cluster = s.adopt().Cluster
 		known = append(known, used)
 	}
 	if s.Loss != nil {
 		known = append(known, s.Loss.Used)
 	}
 	return consensus.Identity{
-		Cluster: s.Cluster, Becomes: becomes, Epoch: s.Epoch, Restores: s.Restoration.Restores, Replaces: s.Restoration.Replaces, Notes: encode(known),
+		Cluster: s.Cluster, Becomes: used.Cluster, Epoch: s.Epoch, Restores: s.Restoration.Restores, Replaces: s.Restoration.Replaces, Notes: encode(known),
 	}
 }
 

@@ -57,6 +57,7 @@ type change struct {
 	// These set the Config's fields of the same names. Limits come from a restore's witnesses.
 	Limits       *limits.Limits       `json:"limits,omitempty"`
 	CountedEpoch uint64               `json:"counted_epoch,omitempty"`
+	Tag          string               `json:"tag,omitempty"`
 	Orphaned     *bool                `json:"orphaned,omitempty"`
 	Predecessors *ledger.Predecessors `json:"predecessors,omitempty"`
 	// Set names the settings that an operator gave.
@@ -175,7 +176,7 @@ func (s *state) Apply(command []byte) any {
 	s.Lineage, s.Key = cmp.Or(ch.Lineage, s.Lineage), cmp.Or(s.Key, ch.Key)
 	s.Restoration = *cmp.Or(ch.Restoration, &s.Restoration)
 	s.noteEra(s.Epoch, v.Number)
-	s.Rebuilding = s.Rebuilding && !ch.Rebuilt
+	s.Rebuilding, s.Tag = s.Rebuilding && !ch.Rebuilt, cmp.Or(ch.Tag, s.Tag)
 	s.CutUnmet = s.Rebuilding && (s.CutUnmet || ch.CutUnmet)
 	s.Predecessors, s.CountedEpoch = *cmp.Or(ch.Predecessors, &s.Predecessors), cmp.Or(ch.CountedEpoch, s.CountedEpoch)
 	s.Limits, s.Orphaned = *cmp.Or(ch.Limits, &s.Limits), *cmp.Or(ch.Orphaned, &s.Orphaned)

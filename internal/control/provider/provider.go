@@ -131,6 +131,8 @@ type Page struct {
 
 // Terms say what a cloud rents, and how it bills.
 type Terms struct {
+	// Tag says which of the account's instances the provider sees, where an operator chooses that.
+	Tag string `json:"-"`
 	// Types names the types that a cloud with a catalog of its own can launch.
 	Types []string `json:"types"`
 	// ByInstanceType says that it has none, and launches any type that has instance types: in one of Zones if the type has

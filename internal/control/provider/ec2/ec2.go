@@ -62,7 +62,7 @@ func (o *Options) TagsByName() bool { return strings.Contains(o.Cluster, idWord)
 
 func (o *Options) terms() provider.Terms {
 	t := provider.Terms{
-		ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: o.ListLag, Doubt: signatureLife + maxLag,
+		Tag: o.Cluster, ByInstanceType: true, Uncapped: true, MinimumBill: minimumBill, Launches: o.Launches, Lag: o.ListLag, Doubt: signatureLife + maxLag,
 	}
 	for _, subnet := range o.Subnets {
 		t.Zones = append(t.Zones, subnet[:max(0, strings.LastIndex(subnet, "="))])
