@@ -25,6 +25,8 @@ type setback struct {
 	// struckOn is the machine that last failed on it alone. It is nil if that was in another cell, if that machine has scored it
 	// since, or if only a slice may have been at fault.
 	struckOn *worker
+	// repeatedOn has failed on it twice, which counted as once. The query then waits for another machine. See lone.go.
+	repeatedOn *worker
 	// failedOn is a machine that failed on it through a fault of its own.
 	failedOn *worker
 	// hedgedFrom is the machine whose batches of it were hedged, and hedgedTo the one that got the copies.
@@ -185,6 +187,9 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	f := retry.Failure{Strike: wire.StrikeErred, AsSent: p.Count == q.Size && !r.Reshaped, Retry: b.alone, Reason: r.Body}
 	if r.End == wire.Rejected {
 		f.Strike = wire.StrikeRejected
+	}
+	if f.Retry && w.repeatsItself(now, s) {
+		f.Retry, s.repeatedOn = false, w
 	}
 	if f.AsSent {
 		s.suspicion.Clear() // the server has survived it

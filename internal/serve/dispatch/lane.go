@@ -29,6 +29,7 @@ type lane struct {
 	telling      bool              // they are about to be
 	confined     map[slotShare]int // open batches
 	awaitingCopy []*worker         // see sick.go
+	sightings    sightings         // see lone.go
 }
 
 func (q *query) inLane() bool {
@@ -88,7 +89,7 @@ func (l *lane) next(now time.Duration) time.Duration {
 }
 
 // sendRetry sends a part that has failed alone to another machine of its version, and reports whether it could. That is one in
-// this cell, or else in another. Only a version with one machine in all has that machine try again.
+// this cell, or else in another. If there is none in reach, the same machine tries again. See lone.go.
 func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	d, v, s := q.d, q.version, q.setback
 	q.apart = q.confined(now)
@@ -102,12 +103,12 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	}
 	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
 	if s.strikes.Last() != wire.NoStrike && !q.hasStandIn() {
-		if to, ok := d.cellWith(now, v); ok {
+		if to, ok := d.cellWith(now, v, d.env.Rand().Uint64()); ok {
 			q.passWith(to, &q.rows.Rows, v.target(), s.strikes.Last())
 			q.release(p.Count)
 			return true
 		}
-		if d.mayHaveAnother(now, v) {
+		if d.mayHaveAnother(now, v) || (s.repeatedOn != nil && !s.repeatedOn.knownAlone(now)) {
 			return false
 		}
 	}
@@ -115,14 +116,14 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 }
 
 // cellWith reports whether another cell has machines of a version, and names its dispatcher unless the relay may pick any.
-func (d *Dispatcher) cellWith(now time.Duration, v *version) (name string, ok bool) {
+func (d *Dispatcher) cellWith(now time.Duration, v *version, key uint64) (name string, ok bool) {
 	if !d.servedElsewhere(now, v) {
 		return "", false
 	}
 	if d.listing.table != nil {
 		return "", true
 	}
-	return d.relay.router.CellFor(v.target(), d.env.Rand().Uint64())
+	return d.relay.router.CellFor(v.target(), key)
 }
 
 // servedElsewhere reports whether another cell is known to have machines that could serve a version's queries.
@@ -141,7 +142,7 @@ func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 
 // hasLoneServer reports whether some real version has just one machine here, so that its retries need the relay.
 func (vs *versions) hasLoneServer() bool {
-	return slices.ContainsFunc(vs.list, func(v *version) bool { return v.model.Real && len(v.machines) == 1 })
+	return slices.ContainsFunc(vs.list, (*version).hasLoneServer)
 }
 
 // peers returns some of the other machines of the worker's version.

@@ -67,6 +67,7 @@ func (d *Dispatcher) review() {
 		d.relayReady(now) // which keeps it open, for the queries that this cell has no machine for
 	}
 	d.relay.closeIfIdle(now)
+	d.policy.reviewSightings(now)
 	d.reviewWaiting(now)
 	d.placeAgain(now)
 	d.policy.tellServed()

@@ -150,6 +150,9 @@ func (vs *versions) Remove(m *match.Machine) {
 	v := w.version
 	v.machines, v.capacity = remove(v.machines, w), v.capacity-w.profiled
 	v.slots -= m.Type.Slots
+	if now := vs.d.env.Now(); v.model.Real && w.credible(now) {
+		vs.lane.sight(now, v.model, w.config.Name)
+	}
 	v.Remove(m)
 	if len(v.machines) == 0 {
 		vs.changed()

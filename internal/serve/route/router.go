@@ -3,7 +3,9 @@ package route
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"larkspur/internal/base/config"
@@ -165,6 +167,17 @@ func (r *Router) Live() int {
 		}
 	}
 	return n
+}
+
+// AccountsForAll reports whether every dispatcher is answering, or is known not to run because its host refuses connections.
+func (r *Router) AccountsForAll() bool {
+	n := 0
+	for _, l := range r.links {
+		if l.live || (l.listed && errors.Is(l.err, syscall.ECONNREFUSED)) {
+			n++
+		}
+	}
+	return n >= len(r.membership.Dispatchers) && n > 0
 }
 
 // Membership is the newest membership that the router has heard. The caller must not change it.
