@@ -4,17 +4,21 @@ import (
 	"math"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/lab/scenario"
 )
 
-const (
-	// generatorQPS is the load for each load generator, which leaves it idle for half of the time.
-	generatorQPS = 60_000
-	// generatorLinks is how many connections it can ping besides. Each client has one to every dispatcher.
-	generatorLinks = 512
-)
+// generatorLinks is how many connections a load generator can ping beside its load. Each client has one to every dispatcher.
+const generatorLinks = 512
 
-// stockGeneratorQPS is generatorQPS for one that uses a stock client library.
-var stockGeneratorQPS = [...]float64{catalog.GRPCStream: 16_000, catalog.GRPC: 7_500, catalog.RESTBinary: 9_000, catalog.REST: 7_000}
+// generatorLoads has, by protocol, the loads that leave a load generator idle for half of the time: either so many queries
+// a second, or so many bytes of features and request bytes. journal/honest-benchmark.md has the measurements.
+var generatorLoads = [...]struct{ queries, bytes float64 }{
+	catalog.Native:     {60_000, 500e6},
+	catalog.GRPC:       {7_500, 200e6},
+	catalog.GRPCStream: {16_000, 200e6},
+	catalog.REST:       {7_000, 16e6},
+	catalog.RESTBinary: {9_000, 300e6},
+}
 
 // Generators returns how many load generators the play needs where each has one core, for a pool with this rating.
 func (o *Options) Generators(ratedQPS float64) int {
@@ -27,14 +31,31 @@ func (o *Options) Generators(ratedQPS float64) int {
 }
 
 func (o *Options) generatorsInOneZone(ratedQPS float64) int {
-	peak := o.Scenario.PeakQPS(ratedQPS)
+	s := o.Scenario
+	queries, bytes := s.PeakQPS(ratedQPS), peakBytes(s, ratedQPS)
 	if o.FindCapacity {
-		peak = ratedQPS
+		queries, bytes = ratedQPS, ratedQPS*s.Catalog.QueryBytes(s.Workload.MeanSize())
 	}
-	if p := o.Scenario.Protocol; p != catalog.Native {
-		return max(1, int(math.Ceil(peak/stockGeneratorQPS[p])))
+	each := generatorLoads[s.Protocol]
+	forLoad := max(1, int(math.Ceil(queries/each.queries+bytes/each.bytes)))
+	if s.Protocol != catalog.Native {
+		return forLoad
 	}
-	clients := len(o.Scenario.AllClients())
+	clients := len(s.AllClients())
 	forPings := min(clients, (clients*o.Dispatchers+generatorLinks-1)/generatorLinks)
-	return max(1, forPings, int(math.Ceil(peak/generatorQPS)))
+	return max(forLoad, forPings)
+}
+
+// peakBytes is at least the most bytes a second that a run's queries carry, with its floods and its changes of classes.
+func peakBytes(s *scenario.Scenario, ratedQPS float64) float64 {
+	size := s.Workload.MeanSize()
+	for _, e := range s.Events {
+		size = max(size, (&catalog.Workload{Classes: e.Classes}).MeanSize())
+	}
+	bytes := s.Load.Peak(ratedQPS) * s.Catalog.QueryBytes(size)
+	for _, f := range s.Floods() {
+		class := f.Class()
+		bytes += f.QPS * s.Catalog.QueryBytes(class.MeanSize())
+	}
+	return bytes
 }
