@@ -68,7 +68,7 @@ func (j *Job) lastChance() time.Time { return j.arrived.Add(2*j.Query.Deadline -
 
 // refuseAfterAll answers a job whose prediction couldn't be encoded.
 func (j *Job) refuseAfterAll(cause []byte) {
-	giveBack(&j.buffer)
+	j.buffer.Release()
 	if j.tenant != nil {
 		j.tenant.refused.Add(1)
 	}
@@ -117,7 +117,7 @@ func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byt
 			j.refuseAfterAll(cause)
 			return
 		}
-		giveBack(&j.buffer)
+		j.buffer.Release()
 		j.result.Body = nil
 		c.frame(message)
 		c.exchange.Lend(message, w)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 )
@@ -58,9 +59,9 @@ type Job struct {
 	conn      *conn
 	tenant    *tenant
 	request   request
-	parent    wire.Trace // as the caller gave it
-	rows      wire.Kept  // owns the rows of Query, until they have been sent
-	buffer    *scratch   // for its scores
+	parent    wire.Trace  // as the caller gave it
+	rows      wire.Kept   // owns the rows of Query, until they have been sent
+	buffer    payload.Ref // holds the body of its result
 
 	backlog *backlog      // that it counts in, if any
 	work    time.Duration // that it counts for
@@ -90,7 +91,6 @@ func (j *Job) Sent() {
 	j.leave()
 	j.rows.Release()
 	j.Query.Rows = j.Query.Rows.Outline()
-	giveBack(&j.buffer)
 }
 
 // Holder keeps a job's ID from its result until its answer has reached the caller's host.
@@ -117,7 +117,10 @@ func (j *Job) keep(r *route.Result) {
 		r = new(route.LocalResult(r.Handle, wire.Overloaded, causeNoRoomForAnswer))
 	}
 	j.result = *r
-	j.result.Body = append(borrowFor(&j.buffer, len(r.Body)), r.Body...)
+	earlier := j.buffer
+	j.buffer = payload.Copy(r.Body)
+	j.result.Body = j.buffer.Bytes()
+	earlier.Release()
 }
 
 // Refuse ends the job with an outcome that no dispatcher gave.

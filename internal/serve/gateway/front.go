@@ -15,11 +15,9 @@ import (
 )
 
 const (
-	// spareCores are left to the backend's loop, and to everything else: the collector, handshakes and large bodies.
-	spareCores = 2
-	// maxFronts keep up with a flood of JSON at three times what the backend's loop can answer.
-	maxFronts = 6
-	// frontPace is the least time between a front's turns. It is also about what a front adds to a query's time.
+	// maxFronts read about 20 GB a second. Each one more makes all their turns smaller, and so costs CPU.
+	maxFronts = 8
+	// frontPace is the least time between a busy front's turns. It is also about what such a front adds to a query's time.
 	frontPace = time.Millisecond
 )
 
@@ -65,7 +63,7 @@ func (g *Gateway) newFronts() error {
 		pace = 0 // it then takes turns with the backend's loop, and has that one's pace
 	}
 	shared := &encoders{free: min(max(cores-1, 1), maxEncoders)}
-	for range min(max(cores-spareCores, 1), maxFronts) {
+	for range min(max(cores-1, 1), maxFronts) { // one core is the backend's
 		loop, err := netloop.New(netloop.Options{Pace: pace, MaxPending: MaxHeldBytes + MaxCallBytes})
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)

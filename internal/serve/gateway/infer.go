@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	pb "larkspur/internal/serve/oip/inference"
@@ -45,7 +46,7 @@ func (g *Gateway) shed(j *Job, id string, date time.Time) *failure {
 	return j.addDate(date)
 }
 
-// prepare makes the job the query that a request asks for. Nothing in the job then points into the request's body.
+// prepare makes the job the query that a request asks for. The job then has its own reference to what it needs of the body.
 func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	s, f := g.state.Load().resolve(r.Model, r.Version) // again, since the models may have changed while the body came
 	j.request.id, j.request.binary, j.request.plain, j.request.model = r.ID, r.Binary, r.Plain, r.Model
@@ -57,9 +58,6 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 		return f
 	}
 	deadline := cmp.Or(r.Timeout, s.Deadline)
-	if deadline == 0 {
-		return unavailable.because("this server has no configuration yet")
-	}
 	if until := j.request.until; !until.IsZero() {
 		deadline = min(deadline, max(until.Sub(j.arrived), wire.MinDeadline))
 	}
@@ -67,12 +65,17 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if generated {
 		r.ID = route.FreshID()
 	}
-	j.Query, f = s.readQuery(borrowFor(&j.buffer, int(j.request.meter.length)/2), r, deadline)
+	m := &j.request.meter
+	ids := payload.New(firstBufferBytes)
+	defer ids.Release()
+	j.Query, f = s.readQuery(ids.Bytes(), r, deadline)
 	if f != nil {
 		return f
 	}
+	j.Query.Rows.Buffer = m.body
 	j.rows = j.Query.Rows.Keep()
 	j.Query.Rows = j.rows.Rows
+	m.shrink(j.rows.Footprint() + maxHeaderBytes + 8*j.rows.Count) // with its names, and room for its scores
 	j.request.id, j.request.guessed, j.Query.Generated = r.ID, len(s.candidates(r.Version)) == 0, generated
 	return nil
 }

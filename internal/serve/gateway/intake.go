@@ -160,7 +160,8 @@ func (j *Job) Left() {
 		j.conn.front.outbound.left(j)
 	}
 	j.request.meter.release()
-	giveBack(&j.buffer)
+	j.rows.Release()
+	j.buffer.Release()
 	*j = Job{}
 	spareJobs.Put(j)
 }

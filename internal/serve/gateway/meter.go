@@ -145,10 +145,21 @@ func (m *meter) spare(bytes int) bool {
 // force is cover whether or not there is room.
 func (m *meter) force(bytes int) {
 	if more := int64(bytes) - m.bytes; more > 0 && m.gateway != nil {
-		m.gateway.held.Add(more)
-		m.account.add(heldBytes, more)
-		m.bytes += more
+		m.count(more)
 	}
+}
+
+// shrink gives back what decoding has not used, so that the meter counts no more than that many bytes.
+func (m *meter) shrink(bytes int) {
+	if less := m.bytes - int64(bytes); less > 0 {
+		m.count(-less)
+	}
+}
+
+func (m *meter) count(more int64) {
+	m.gateway.held.Add(more)
+	m.account.add(heldBytes, more)
+	m.bytes += more
 }
 
 // add gathers the body's next bytes.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"larkspur/internal/base/tensor"
@@ -139,24 +138,17 @@ func (g *Gateway) modelMetadata(name, version string) *pb.ModelMetadataResponse 
 	}
 }
 
-// usualProducts is the most products whose IDs are decoded without an allocation. Nearly every query has fewer.
-const usualProducts = 1024
-
-var productBuffers = sync.Pool{New: func() any { return new([usualProducts]uint64) }}
-
 // toQuery reads a request's tensors as a ranking query, for a model that needs width features for each product.
-// It packs the query into rows, if it fits.
-func toQuery(rows []byte, r *oip.Request, width int, deadline time.Duration) (q route.Query, err error) {
+// The query points at the tensors, and at ids if that is large enough for the products.
+func toQuery(ids []byte, r *oip.Request, width int, deadline time.Duration) (q route.Query, err error) {
 	for _, name := range r.Outputs {
 		if name != Scores {
 			return q, fmt.Errorf("there is no output %.64q; the only one is %q", name, Scores)
 		}
 	}
-	buffer := productBuffers.Get().(*[usualProducts]uint64)
-	defer productBuffers.Put(buffer)
-	shopper, products := make([]uint64, 0, 1), buffer[:0]
+	shopper := make([]uint64, 0, 1)
+	var rows wire.Rows
 	var features oip.Tensor
-	var precision wire.Precision
 	var extras tensor.Extras
 	parameters := &extras.Parameters
 	parameters[tensor.OnRequest], parameters[tensor.OnScores] = r.Parameters, r.OutputParameters[Scores]
@@ -170,10 +162,11 @@ func toQuery(rows []byte, r *oip.Request, width int, deadline time.Duration) (q 
 			shopper, err = t.AppendUint64s(shopper)
 		case t.Name == Products:
 			parameters[tensor.OnProducts] = t.Parameters
-			products, err = t.AppendUint64s(products)
+			rows.Count = t.Len()
+			rows.IDs, rows.Format.IDBytes, err = oip.PackIDs(ids, t)
 		case t.Name == Features:
 			features, parameters[tensor.OnFeatures] = *t, t.Parameters
-			precision, err = t.Precision()
+			rows.Format.Precision, err = t.Precision()
 		case t.Name == RequestBytes:
 			parameters[tensor.OnRequestBytes] = t.Parameters
 			extras.RequestBytes, err = requestBytes(t)
@@ -184,26 +177,28 @@ func toQuery(rows []byte, r *oip.Request, width int, deadline time.Duration) (q 
 			return q, err
 		}
 	}
-	switch n := len(products); {
+	switch n := rows.Count; {
 	case tensor.Find(r.Inputs, Shopper) == nil || tensor.Find(r.Inputs, Products) == nil:
 		return q, fmt.Errorf("inputs %q and %q are both needed", Shopper, Products)
 	case len(shopper) != 1:
 		return q, fmt.Errorf("input %q must hold one ID, and holds %d", Shopper, len(shopper))
 	case features.Name != "" && (len(features.Shape) != 2 || features.Shape[0] != int64(n)):
 		return q, fmt.Errorf("input %q must have a row for each of the %d products, and has shape %v", Features, n, features.Shape)
-	case width > 0 && len(features.Raw) != width*n*precision.Bytes():
+	case width > 0 && len(features.Raw) != width*n*rows.Format.Precision.Bytes():
 		return q, fmt.Errorf("the model needs input %q with shape [%d %d]", Features, n, width)
+	case len(features.Raw) > 0 && features.Shape[1] > wire.MaxFeatures:
+		return q, fmt.Errorf("a product may have %d features, and these have %d", wire.MaxFeatures, features.Shape[1])
+	case len(features.Raw) > 0:
+		rows.Features, rows.Format.Features = features.Raw, uint16(features.Shape[1])
 	}
-	if precision == wire.FP64 {
-		wide := route.Ranking[float64]{
-			ID: r.ID, Shopper: shopper[0], Products: products, Features: wire.Float64s(features.Raw), Extras: extras.OrNil(), Deadline: deadline,
+	if extras.OrNil() != nil {
+		if err := parameters.Check(); err != nil {
+			return q, err
 		}
-		return wide.Pack(rows)
+		extras.AppendTo(&rows)
 	}
-	ranking := route.Ranking[float32]{
-		ID: r.ID, Shopper: shopper[0], Products: products, Features: wire.Float32s(features.Raw), Extras: extras.OrNil(), Deadline: deadline,
-	}
-	return ranking.Pack(rows)
+	rows.Shopper = shopper[0]
+	return route.NewQuery(r.ID, &rows, deadline)
 }
 
 // requestBytes returns the content of that input, which it points into.

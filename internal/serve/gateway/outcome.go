@@ -54,7 +54,7 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 		}, nil
 	}
 	g.statisticsOf(j.request.model).note("", j.arrived, now)
-	defer giveBack(&j.buffer)
+	defer j.buffer.Release()
 	if f == nil {
 		f = j.conn.front.parts.failureOf(r)
 	}

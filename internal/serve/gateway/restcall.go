@@ -186,7 +186,7 @@ func (c *restCall) answer(j *Job) {
 		c.respond(http.StatusOK, body)
 		front.keep(body)
 	}
-	giveBack(&j.buffer)
+	j.buffer.Release()
 }
 
 func (c *restCall) Deaf() { c.exchange.Cancel() }

@@ -116,7 +116,7 @@ func (s *streamCall) answer(j *Job) {
 		message := response.AppendStreamed(s.newMessage(), j.request.binary, "")
 		j.request.meter.force(len(message))
 		s.send(message, (*streamed)(j))
-		giveBack(&j.buffer)
+		j.buffer.Release()
 	default:
 		if j.request.failure != nil { // it may have no meter, and each stream that isn't read could hold thousands
 			s.refusals++

@@ -54,9 +54,9 @@ func isOtherInput(t oip.Tensor) bool {
 	return t.Name != Shopper && t.Name != Products && t.Name != Features
 }
 
-// readQuery packs a request into rows, if it fits. A request that could be of either kind is a ranking query if it names
+// readQuery returns a query that points at the request's tensors, and at ids. A request that could be of either kind is a ranking query if it names
 // "ranker", unless that is the model's own name.
-func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
+func (s *State) readQuery(ids []byte, r *oip.Request, deadline time.Duration) (q route.Query, f *failure) {
 	served := s.candidates(r.Version)
 	ranks := len(served) == 0 || slices.ContainsFunc(served, takesRanking)
 	simulated := len(served) > 0 && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Signature != "" })
@@ -68,7 +68,7 @@ func (s *State) readQuery(rows []byte, r *oip.Request, deadline time.Duration) (
 	}
 	if ranks {
 		mayBeOwn := len(served) == 0 || errors.Is(err, route.ErrNotServing)
-		q, err = toQuery(rows, r, s.Features, deadline)
+		q, err = toQuery(ids, r, s.Features, deadline)
 		if err != nil && mayBeOwn {
 			err = route.ErrNotServing
 		}

@@ -126,7 +126,7 @@ func (c *unaryCall) answer(j *Job) {
 		j.request.meter.force(len(message))
 		c.send(message, j)
 		c.finish(nil)
-		giveBack(&j.buffer)
+		j.buffer.Release()
 		return
 	case f.kind == tooLarge:
 		c.finish(tooLargeStatus(f))
