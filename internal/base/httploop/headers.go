@@ -1,6 +1,7 @@
 package httploop
 
 import (
+	"bytes"
 	"slices"
 	"strconv"
 	"strings"
@@ -105,4 +106,40 @@ func (b *block) check() (length int64, ok bool) {
 		}
 	}
 	return length, seen == 0 || given&needed == needed
+}
+
+// indexed is a block of an answer whose fields were all in HPACK's tables. Until those change, the same fields have the same
+// bytes. Nearly all answers repeat the one before, and this spares them the encoder's look-ups.
+type indexed struct {
+	fields  []Field
+	encoded []byte
+}
+
+// encode returns an answer's headers or trailers, in a buffer that is valid until the server's next block.
+func (h *http2Conn) encode(fields []Field, trailers bool) *bytes.Buffer {
+	block, latest := &h.server.head, &h.indexed[0]
+	if trailers {
+		latest = &h.indexed[1]
+	}
+	block.Reset()
+	if slices.Equal(fields, latest.fields) {
+		block.Write(latest.encoded)
+		return block
+	}
+	for _, f := range fields {
+		_ = h.encoder.WriteField(f) // a buffer takes everything
+	}
+	if block.Len() == len(fields) { // any field that isn't in the tables takes two bytes at least
+		latest.fields, latest.encoded = append(latest.fields[:0], fields...), append(latest.encoded[:0], block.Bytes()...)
+	} else {
+		h.forgetIndexed()
+	}
+	return block
+}
+
+func (h *http2Conn) forgetIndexed() {
+	for i := range h.indexed {
+		latest := &h.indexed[i]
+		latest.fields, latest.encoded = latest.fields[:0], latest.encoded[:0]
+	}
 }

@@ -27,6 +27,7 @@ type http2Conn struct {
 	framer  *http2.Framer
 	encoder *hpack.Encoder
 	decoder *hpack.Decoder
+	indexed [2]indexed // the latest headers, and the latest trailers
 
 	streams map[uint32]*Exchange
 	blocked []*Exchange // with bytes that wait for a window or for the host, in turn
@@ -235,6 +236,7 @@ func (h *http2Conn) set(s http2.Setting) error {
 	switch s.ID {
 	case http2.SettingHeaderTableSize:
 		h.encoder.SetMaxDynamicTableSize(s.Val)
+		h.forgetIndexed()
 	case http2.SettingInitialWindowSize:
 		h.streamWindow, h.widened = int64(s.Val), true
 	}

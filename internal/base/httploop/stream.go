@@ -93,11 +93,7 @@ func (x *Exchange) endNow(trailers []Field) {
 
 func (x *Exchange) sendHeaders(fields []Field, last bool) {
 	h := x.http2()
-	block := &h.server.head
-	block.Reset()
-	for _, f := range fields {
-		_ = h.encoder.WriteField(f) // a buffer takes everything
-	}
+	block := h.encode(fields, last)
 	fragment := block.Next(frameBytes)
 	_ = h.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: x.id, BlockFragment: fragment, EndStream: last, EndHeaders: block.Len() == 0})
 	for block.Len() > 0 {

@@ -65,7 +65,7 @@ type conn struct {
 	late       bool    // it came during a stop, so it can only probe
 	owner      *tenant // of its latest request that was let in
 	http1      bool
-	nextTiming time.Duration // of its round trip, by HTTP/1.1
+	nextTiming time.Time // of its round trip, by HTTP/1.1
 }
 
 // accept gives each new connection to the next front, until the listener is closed.

@@ -63,13 +63,14 @@ func (j *Job) addDate(date time.Time) *failure {
 	return nil
 }
 
-// oldest is the most that a request's age can be, at that time on its front's clock. A date covers the wait in the caller's
-// own library. It counts as maxAhead earlier, since a first attempt may have been accepted so long before its date.
-func (s *sending) oldest(now time.Duration) time.Duration {
+// after returns the earliest that a request can have been sent, if its front's clock began at origin. A date covers the wait in
+// the caller's own library. It counts as maxAhead earlier, since a first attempt may have been accepted so long before its date.
+func (s *sending) after(origin time.Time) time.Time {
 	if s.date.IsZero() {
-		return now - s.earliest.Sent
+		return origin.Add(s.earliest.Sent)
 	}
-	return max(now-s.earliest.Written, time.Since(s.date.Add(-maxAhead)))
+	now := time.Now()
+	return now.Add(-max(now.Sub(origin)-s.earliest.Written, now.Sub(s.date)+maxAhead))
 }
 
 // pauses notices when the backend's loop has stood still. A client that has queued requests meanwhile brings them on any

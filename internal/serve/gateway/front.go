@@ -27,6 +27,7 @@ const (
 type front struct {
 	g       *Gateway
 	loop    *netloop.Loop
+	origin  time.Time // no later than 0 on the loop's clock
 	server  *httploop.Server
 	streams map[interface{ drain() }]struct{} // the calls that wouldn't end by themselves
 
@@ -69,6 +70,7 @@ func (g *Gateway) newFronts() error {
 			return fmt.Errorf("gateway: %w", err)
 		}
 		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
+		f.origin = time.Now().Add(-loop.Now())
 		loop.EachTurn(f.handOver)
 		loop.EachTurn(f.releaseIfDue)
 		f.releases = loop.NewTimer(func() {})
@@ -134,7 +136,7 @@ func (f *front) submit(j *Job) {
 	s := f.g.state.Load()
 	j.modelKey = s.of(j.request.model).key
 	j.sign()
-	j.sentAfter = time.Now().Add(-j.sending.oldest(f.loop.Now()))
+	j.sentAfter = j.sending.after(f.origin)
 	if j.Shed == nil {
 		f.g.forwarder.shedder.backlog.join(j, s.Deadline)
 	}

@@ -60,7 +60,7 @@ func (c *call) newJob(by caller, size int64) *Job {
 // take decodes and submits a job whose whole body has come, that long ago. Its deadline runs from then.
 func (f *front) take(j *Job, encoding string, age time.Duration) {
 	now := time.Now()
-	j.arrived, j.trip = now.Add(-age), j.conn.trip()
+	j.arrived, j.trip = now.Add(-age), j.conn.trip(now)
 	j.request.open = j.request.failure == nil
 	if j.request.open {
 		j.conn.open.Add(1)

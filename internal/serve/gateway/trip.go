@@ -24,9 +24,9 @@ func (c *conn) RoundTrip(d time.Duration) { c.trips.Observe(d) }
 type trip struct{ median, spread time.Duration }
 
 // trip is asked for with each query.
-func (c *conn) trip() trip {
-	if now := c.front.loop.Now(); c.http1 && now >= c.nextTiming {
-		c.nextTiming = now + askTCPEvery
+func (c *conn) trip(now time.Time) trip {
+	if c.http1 && now.After(c.nextTiming) {
+		c.nextTiming = now.Add(askTCPEvery)
 		if info := tcpInfo(c.served.FD()); info != nil {
 			c.RoundTrip(time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond)
 		}
