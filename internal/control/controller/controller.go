@@ -199,8 +199,8 @@ func (c *Controller) takeOffice() {
 	case !c.member.Status().Leading || c.inOffice() || c.halting || c.state.Loss != nil:
 	case c.state.Version.Number == 0 && c.opts.NoInitial != nil:
 		c.unreadable(c.opts.NoInitial)
-	case c.state.Tag != "" && c.state.Tag != c.tag() && c.state.Settings.Budget+c.state.Liability() > 0:
-		c.unreadable(fmt.Errorf("the cluster's machines are tagged %s, and not %s. To change that, first set its budget to 0", c.state.Tag, c.tag()))
+	case c.changesTag() && c.state.Settings.Budget+c.state.Liability() > 0:
+		c.unreadable(fmt.Errorf("the cluster's machines are tagged %s, and not %s. To change that, first set its budget to 0", cmp.Or(c.state.Tag, "without {id}"), c.tag()))
 	case c.member.MayHaveLostCommands():
 		c.rollCall = newRollCall(c)
 	default:

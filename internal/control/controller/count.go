@@ -23,6 +23,11 @@ func (c *Controller) tag() string {
 	return c.state.Tag
 }
 
+// changesTag reports whether that isn't the cluster's. One that has saved none wasn't founded under a new tag.
+func (c *Controller) changesTag() bool {
+	return c.tag() != c.state.Tag && (c.state.Tag != "" || c.opts.NewTag)
+}
+
 // saveCount writes into a draft the proof, once the ledger has it, and the predecessors' bill. It reports whether that bill
 // has risen, which is as urgent as a cut.
 func (l *leader) saveCount(d *draft) bool {

@@ -165,7 +165,7 @@ func (l *leader) found(d *draft) {
 	*d.editSettings() = l.opts.Initial
 	now := l.opts.Clock()
 	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
-	d.change.Epoch, d.change.Key = max(1, millis(now)), l.newKey()
+	d.change.Epoch, d.change.Key, d.change.Tag = max(1, millis(now)), l.newKey(), l.tag()
 	if l.opts.NewTag {
 		d.change.CountedEpoch = d.change.Epoch
 	}

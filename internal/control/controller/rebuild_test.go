@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -271,11 +272,13 @@ func TestATagChangesOnlyWhileNothingIsRented(t *testing.T) {
 	r := onEC2(t, quick(40, 1500))
 	leadsUnder := func(tag string) bool {
 		r.wrap = func(env node.Env, p provider.Provider) provider.Provider { return tagged{ec2Like{p, env, r}, tag} }
+		r.newTag = strings.Contains(tag, "{id}")
 		r.killControllers()
 		r.startControllers()
 		r.RunFor(10 * time.Second)
 		return r.leading() >= 0
 	}
+	r.expect(!leadsUnder("shop-{id}"), "a state that has saved no tag, as an earlier release's, took a new one")
 	r.expect(leadsUnder("shop") && !leadsUnder("shop-{id}") && leadsUnder("shop"), "the tag isn't kept")
 	r.change(Edit{Budget: new(money(0))})
 	r.RunFor(10 * time.Second)

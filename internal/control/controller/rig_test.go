@@ -61,6 +61,7 @@ type rig struct {
 	disks       [3]consensus.MemoryDisk
 	// givenTag makes the first founding wait for the listings. Otherwise its tag is new, as the cloud is.
 	givenTag bool
+	newTag   bool // the controllers say so, whatever the cloud has seen
 	// slowness is added to the planner's time.
 	slowness time.Duration
 	// around, if set, is put around every rent call.
@@ -122,7 +123,7 @@ func (r *rig) start(i int) {
 	c, err := New(slowed{n, r}, Options{
 		Consensus: consensus.Options{Peers: peers, Index: i, Disk: &r.disks[i], NewCluster: true},
 		Provider:  p,
-		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: len(r.store.Entries) == 0 && !r.givenTag,
+		Initial:   r.initial, Dispatchers: len(r.dispatchers), OnSaved: r.onSaved, NewTag: r.newTag || (len(r.store.Entries) == 0 && !r.givenTag),
 		Clock: func() time.Time { return time.Unix(0, 0).Add(r.Now()) },
 	})
 	r.must(err)
