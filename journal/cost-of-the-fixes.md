@@ -1,7 +1,7 @@
 # What the fixes since `c2b517d` cost
 
 Each comparison ran the two commits in turn, on a 32-core virtual machine with no other work. The fixes were measured together, so nothing here says which one costs what.
-[Performance](../docs/performance.md#on-one-host) has the latest runs. The pool's price and the share in time are unchanged, and the dispatchers took 17% more CPU at the peak, until [that was traced](idle-fronts.md).
+[Performance](../docs/performance.md#on-one-host) has the latest runs. The pool's price and the share in time are unchanged, and the dispatchers took 17% more CPU at the peak, until [that was traced](bugs/idle-fronts.md).
 
 ## An earlier set at the peak
 
@@ -46,7 +46,7 @@ On a quiet host of 32 cores, three runs each, in turn with `c2b517d`. The fixes 
 | `overload`, not in turn | `13aec04` | One kept every promise. Two, with 0.1 and 0.6 cores withheld, fell to about 66% in one clause | |
 | `faults`, not in turn | `13aec04` | Each broke only `1.local-outcome`, for 114 to 420 queries, as the cut from the workers healed | One run, on a starved host, which shows nothing |
 
-The dispatchers' extra CPU came from [idle fronts](idle-fronts.md), and `overload` failed by [slow refusals](slow-refusals.md).
+The dispatchers' extra CPU came from [idle fronts](bugs/idle-fronts.md), and `overload` failed by [slow refusals](bugs/slow-refusals.md).
 
 ## After the fixes to refusals and heals
 
@@ -56,7 +56,7 @@ On the same kind of host, three runs each. Cores that the hypervisor withheld ar
 | --- | --- | --- | --- |
 | `overload` | `e61a05b2` | Each kept every promise, on 4.18, 4.33 and 4.10 dispatcher cores | One broke `2.shedding`, with 96.6% (0.4). One gave no result, and its error wasn't kept. One broke promises 1 and 2 (0.3) |
 | `faults --duration 90s` | `e61a05b2` | 99.854, 99.889 and 99.845%. The first broke `1.local-outcome` for 709 queries, and promise 2, at the heal | 99.927, 99.746 (0.3) and 99.949%. The second broke promises 1 and 2, before the cut |
-| the same, not in turn | with the [fix to heals](every-cell-dials-every-other.md) | 99.828 (0.2), 99.918 (0.3) and 99.931%. Each kept every promise | |
+| the same, not in turn | with the [fix to heals](bugs/every-cell-dials-every-other.md) | 99.828 (0.2), 99.918 (0.3) and 99.931%. Each kept every promise | |
 | `overload`, not in turn | the same | Each kept every promise, on 4.22, 4.05 and 4.41 dispatcher cores | |
 | `reclaim --duration 160s` | the same | 99.974, 99.989 and 99.992%, for $529.68, $529.05 and $532.98. Each kept every promise | 99.924, 99.955 and 99.954%, for $541.48, $528.09 and $528.11. The first broke `1.local-outcome`, for 699 queries |
 
@@ -73,7 +73,7 @@ In the first two rows the CPUs waited 19 to 27 s for the host's during `c2b517d`
 | `d699b106` | 99.974, 99.999 and 99.999% | 498.10, 498.78 and 498.72 | 3.45, 3.56 and 3.51 |
 | `c2b517d` | 99.997, 99.999 and 99.990% | 497.94, 497.93 and 497.97 | 3.83, 3.83 and 3.86 |
 
-By gRPC on 8 cores, those two commits broke promise 2 in five runs of six, with 84 to 98.6% in time, since they had [six dispatchers](six-cells-for-stock-callers.md).
+By gRPC on 8 cores, those two commits broke promise 2 in five runs of six, with 84 to 98.6% in time, since they had [six dispatchers](bugs/six-cells-for-stock-callers.md).
 
 ## Faults at full scale
 

@@ -8,7 +8,7 @@ Stock requests carry no time, so the gateway guessed one: from silences, TCP's c
 | case | what happened |
 | --- | --- |
 | A grpc-js client stood still for 2.2 s | 5 of its next 10 queries were `unavailable` |
-| grpcio before 1.68 was idle for 2 s | about half of its queries were `unavailable` ([idle-grpcio.md](idle-grpcio.md)) |
+| grpcio before 1.68 was idle for 2 s | about half of its queries were `unavailable` ([idle-grpcio.md](bugs/idle-grpcio.md)) |
 | The supplied HAProxy file was paused for 9 s | one ID got two predictions |
 | A TCP proxy held up curl's or httpx's request by HTTP/2 | two predictions, since such clients were excused their silence |
 | The gateway paused for 0.4 s with a long query open | that connection refused everything until the query had ended |

@@ -63,7 +63,7 @@ spread can simply be allowed for. It pays when machines change. [Past runs](past
 
 **Problem.** `profile` took the first half second of slow batches for a knee. On a shared host that is often a neighbour: the LightGBM example failed when a later drive contradicted the first,
 and where none did, the catalog got a knee that the machine doesn't have. **Choice.** A knee must come three times after the same work, and a search that meets a contradiction starts again, three times at most.
-That still gave one to 5 of 300 simulated hosts without a knee: see [Z3](z03-spell-taken-for-a-knee.md). The five real knees of the tests are found as before.
+That still gave one to 5 of 300 simulated hosts without a knee: see [Z3](bugs/z03-spell-taken-for-a-knee.md). The five real knees of the tests are found as before.
 Dispatchers still learn a missed knee.
 
 ## No cooldown for a noisy machine without a knee
@@ -77,4 +77,4 @@ A spell that ended meanwhile counted as a cure, and one machine was held to 23% 
 | remember a failed test, or wait until the slowdown has lasted | Reasoned. Each machine would still pause now and then, and one pause costs a pool of four its 99% |
 | **test for an unlisted knee only while the machine's noise is 5% or less** | built. These machines have 7 to 18%, and they were then 93 to 100% busy at the highest rate that held |
 
-A noisy machine is now [tested once a slowdown has lasted](t11-noisy-knee.md). `profile` looks for a knee, and a listed one is always tested.
+A noisy machine is now [tested once a slowdown has lasted](bugs/t11-noisy-knee.md). `profile` looks for a knee, and a listed one is always tested.

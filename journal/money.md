@@ -57,4 +57,4 @@ so it knows when the call is dead without hearing anything. The expiry is fixed 
 before any successor's term began. A successor that can't reach the cloud therefore waits 2.5 s from the start of its term, which
 closes the second gap, of a leader frozen between confirming and renting.
 
-A provider whose clock was set back, or that stalled in its write, could still rent late. [That was fixed later](v11-stalled-write.md).
+A provider whose clock was set back, or that stalled in its write, could still rent late. [That was fixed later](bugs/v11-stalled-write.md).

@@ -33,7 +33,7 @@ The planned workload follows the rated one by these rules. Each stops one kind o
   1.15 times its queries and twice its products, doesn't wait. The rating falls as early as before.
 - A real, lighter mix no longer makes the pool cheaper under a fixed demand, until the operator runs `larkspur workload --accept-mix`.
 - A change in very few queries can't be told from one odd client. If the load then steps up to the demand, the pool is short
-  until more machines have booted. [T16](t16-mix-of-a-light-load.md) narrowed that to 1% of the demand.
+  until more machines have booted. [T16](bugs/t16-mix-of-a-light-load.md) narrowed that to 1% of the demand.
 
 ## What I had wrong
 

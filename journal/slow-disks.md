@@ -33,7 +33,7 @@ Three real controllers on one host, with `strace` delaying every sync. The delay
 | the leader's alone, 60 s | 1.3 s, and then 2.0 s | 1 |
 
 That is the floor for two saves in a row, the leader's and a follower's. A sudden jump from quick disks cost elections first:
-the first change took 2.1 s at 500 ms a sync, 23 s at 1 s, and 45 s at 2 s. [That was fixed later](v18-cut-slow-to-be-saved.md).
+the first change took 2.1 s at 500 ms a sync, 23 s at 1 s, and 45 s at 2 s. [That was fixed later](bugs/v18-cut-slow-to-be-saved.md).
 
 In virtual time, `TestChangesAreSavedOnSlowDisks` jumps straight to
 as much as 4 s a sync, with three and five members. The price is that a frozen leader is replaced later by the slack, for a minute or two after slow saves.

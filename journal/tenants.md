@@ -50,7 +50,7 @@ It costs 7 ns a query, and allocates nothing (`go test ./internal/serve/share -b
 
 On quiet hosts `Slack` gains nothing. The price has a cost too: during such a flood fewer products are scored, 87% of the rating against 91%.
 
-[Mild floods](t05-mild-floods.md) has the later changes to the rule, which replace what this entry says of bursts.
+[Mild floods](bugs/t05-mild-floods.md) has the later changes to the rule, which replace what this entry says of bursts.
 
 ## What failed
 

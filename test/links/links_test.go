@@ -19,8 +19,8 @@ var (
 	link        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
 	heading     = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	notInAnchor = regexp.MustCompile(`[^\pL\pN _-]`)
-	// mention is a page of the manual that a comment, script or alert names by its path from the repository's root.
-	mention = regexp.MustCompile(`(?:^|[^\w/:])(docs/[\w-]+\.md(?:#[\w-]+)?)`)
+	// mention is a page of the manual or the journal that a comment, script or alert names by its path from the repository's root.
+	mention = regexp.MustCompile(`(?:^|[^\w/:])((?:docs|journal|journal/bugs)/[\w-]+\.md(?:#[\w-]+)?)`)
 )
 
 // anchors returns the anchors that GitHub gives a page's headings. A repeated heading gets a number.

@@ -20,7 +20,7 @@ const (
 	// load on model servers. A burst may hedge as many products as the cell scores in hedgeWithin of a deadline.
 	hedgeShare = 0.03
 	// Hosts that are busier than hedgeBusy get no hedges. With so little time left, the copy of one long batch takes dozens of
-	// short ones, whose CPU would make the next batches overdue (journal/hedge-storms.md).
+	// short ones, whose CPU would make the next batches overdue (journal/bugs/hedge-storms.md).
 	hedgeBusy = 0.5
 )
 

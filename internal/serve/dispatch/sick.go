@@ -10,7 +10,7 @@ import (
 
 // A server that has lost a store or a device may fail callers' queries, and still score its trial batch. Such a machine is
 // sick. The only proof is that it fails rows which another machine scores, which overrules it. That comes from a query's retry,
-// or else from a copy: a probe with rows that another machine has just scored. See journal/one-sick-machine.md.
+// or else from a copy: a probe with rows that another machine has just scored. See journal/bugs/one-sick-machine.md.
 const (
 	// overruledFor is how long retries go to other machines first.
 	overruledFor = time.Minute

@@ -40,7 +40,7 @@ type front struct {
 	outbound outbound
 
 	// releases is set only while there are answers to look after. Each time that an idle front wakes, the runtime's monitor
-	// thread goes back to its quickest pace (journal/idle-fronts.md).
+	// thread goes back to its quickest pace (journal/bugs/idle-fronts.md).
 	releases  node.Timer
 	releaseAt time.Duration // 0 while it isn't set
 

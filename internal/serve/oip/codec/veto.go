@@ -13,7 +13,7 @@ import (
 
 // No experiment can show that a model's rows are independent, but one can show that they aren't. It changes half of a
 // request's rows at a time, and sees whether the others' outputs follow. Then it scores some rows alone, and all of them
-// in other places. See journal/w01-merging-needs-a-declaration.md.
+// in other places. See journal/bugs/w01-merging-needs-a-declaration.md.
 
 // These are the gaps between two answers for one row that disprove nothing, as shares of its value, or of the output's
 // usual one if that is larger. Libraries pick their kernels by a batch's size, and some of those round to 16 bits inside.

@@ -10,7 +10,7 @@ import (
 
 // Nothing can prove that two servers have the same weights, so where nobody names a version each query keeps to one machine.
 // Where only the operator does, the model's answer to a fixed request is a veto: only machines with equal answers share a
-// query, and each checks its own after every batch that holds part of one. See journal/w13-unnamed-weights.md.
+// query, and each checks its own after every batch that holds part of one. See journal/bugs/w13-unnamed-weights.md.
 
 const nameAdvice = "have the server name its version, or end the model's URL with /versions/VERSION"
 

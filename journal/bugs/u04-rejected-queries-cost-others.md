@@ -1,6 +1,6 @@
 # U4: rejected queries took other callers' capacity
 
-**Found by** an independent test, and admitted in [rejections.md](rejections.md). In virtual time, a tenant whose rejected queries were under 1% of its share by products left another 8% in time.
+**Found by** an independent test, and admitted in [rejections.md](../rejections.md). In virtual time, a tenant whose rejected queries were under 1% of its share by products left another 8% in time.
 
 **Cause.** The batches that find a bad query were charged to nobody, and held up the queries that had shared the first.
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestALateAnswerIsNeverTakenForTheNextCalls`.
 
-**Cost.** Two more goroutines and a copy of the body for each REST call (see [worker.md](worker.md)), and a new connection after each error.
+**Cost.** Two more goroutines and a copy of the body for each REST call (see [worker.md](../worker.md)), and a new connection after each error.

@@ -2,7 +2,7 @@
 
 **Found by** `bench peak --scale 0.25 --pack 200 --dispatchers 1 --protocol P --rated 3`.
 
-**Cause.** A refusal has its ID reserved, so it crosses the same full loops as an answer, and by HTTP/1.1 it costs over half as much. See [the earlier work](stock-floods.md).
+**Cause.** A refusal has its ID reserved, so it crosses the same full loops as an answer, and by HTTP/1.1 it costs over half as much. See [the earlier work](../stock-floods.md).
 
 **Not fixed.** The one fault in the shedder's logic that was found is [mended](t05-light-tenant-shed.md). It makes no difference here: with and without it, 85 to 95% of the queries that weren't refused at once were in time, where 99% are needed. What is left to try is to win refused IDs on the fronts, or to rate dispatchers lower.
 

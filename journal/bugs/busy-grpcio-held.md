@@ -1,6 +1,6 @@
 # A gRPC request that a proxy held up got a second prediction
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 **Found by** an independent test.
 

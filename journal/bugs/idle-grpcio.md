@@ -1,6 +1,6 @@
 # An idle grpcio channel has its next query refused
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 This was the twin, for gRPC, of [httpx's case](q13-idle-curl.md).
 

@@ -1,6 +1,6 @@
 # After a short pause, a gRPC channel was refused for a whole deadline
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 **Found by** an independent test.
 

@@ -1,6 +1,6 @@
 # W23: requests were accepted after a partition of under 2 s, and stale predictions were sent
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 **Found by** a reading of the promises.
 

@@ -1,6 +1,6 @@
 # H27: registrars past their limit lost nearly every ID
 
-**Found by** a benchmark, at 4,000,000 IDs a second ([registrars-at-scale.md](registrars-at-scale.md)).
+**Found by** a benchmark, at 4,000,000 IDs a second ([registrars-at-scale.md](../registrars-at-scale.md)).
 
 **Cause.** Nothing bounded the queue. Once every vote came too late, every grant was also given back, so the registrars stayed behind even at 80% of their limit.
 

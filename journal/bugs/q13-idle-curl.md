@@ -1,6 +1,6 @@
 # Q13: curl over TLS had every other query refused
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 **Found by** an independent test.
 

@@ -1,6 +1,6 @@
 # W8: a repeat that waited unseen was dated as new
 
-The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](dating-requests.md).
+The rules here have since been replaced, and the cases that were open are closed: see [dating-requests.md](../dating-requests.md).
 
 **Found by** independent tests.
 

@@ -2,7 +2,7 @@
 
 - **Found by:** a reading of the code.
 - **How it showed:** It stayed throttled for as long as it was busy, at half its speed where 0.7 could be had.
-- **Cause:** Only a steady machine was tested, since [a neighbour's spells](learning.md#no-cooldown-for-a-noisy-machine-without-a-knee) look like a knee.
+- **Cause:** Only a steady machine was tested, since [a neighbour's spells](../learning.md#no-cooldown-for-a-noisy-machine-without-a-knee) look like a knee.
 - **Fix:** A spell ends by itself, and throttling doesn't. So a busy machine whose last few batches have taken 1.5 times as long for 5 s is tested. Once two such tests in a row have shown a knee, it is tested at once.
 - **Cost:** A noisy machine that really slows for over 5 s is paused once, for about a second.
 - **Tests:** `TestANoisyMachineLearnsAKneeThatItsProfileLacks`, with noise of 6 to 15% and four shares. `TestAMachineWithNoisyNeighborsIsNeverPaused` still passes.

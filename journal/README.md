@@ -1,0 +1,169 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and what was chosen. An entry describes the code as it was when the entry was written,
+so check its status below before you rely on it. The [manual](../README.md#the-manual) describes the product as it is today.
+
+A status of *stands* means that the code still follows the decision, though its names and constants may have changed. [bugs/](bugs) has a short report on each bug that was found.
+Entries name the releases by their commits: `ea6c255` is 0.1.0, `ae0c69b` is 0.2.0, `c2b517d` is 0.3.0 and `970dbd39` is 0.4.0.
+
+To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md), [two-policies](two-policies.md), [long-id-memory](long-id-memory.md) and [ledger](ledger.md), in that order.
+
+## The job, and measurements
+
+| entry | decision | status |
+| --- | --- | --- |
+| [job-and-target](job-and-target.md) | The figure to lower is dollars per billion in-time answers | stands |
+| [first-version](first-version.md) | KAIROS on a real cluster is the first baseline | history |
+| [stalls](stalls.md) | What it took to go from 30,000 to 300,000 queries a second on one host | history |
+| [separate-hosts](separate-hosts.md) | The peak on separate hosts, and past it | history |
+| [ordinary-hosts](ordinary-hosts.md) | The handling of delay, tried on shared hosts | history |
+| [past-runs](past-runs.md) | The measurements of earlier releases | history |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes of 0.4.0 cost in CPU and money | history |
+
+## Cells and routing
+
+| entry | decision | status |
+| --- | --- | --- |
+| [cells](cells.md) | Each worker belongs to one dispatcher, which knows it exactly | stands |
+| [routing](routing.md) | Clients spread products by the cells' announced weights | stands |
+| [subsets](subsets.md) | With over 8 cells, a client uses a subset of them | stands |
+| [control-at-scale](control-at-scale.md) | Work off the query path must not grow with the square of the cluster | stands |
+| [stalled-dispatchers](stalled-dispatchers.md) | The Go client moves a query whose dispatcher stalls | stands |
+| [starved-dispatchers](starved-dispatchers.md) | What clients do about a dispatcher that seldom runs | stands |
+| [hang-ups](hang-ups.md) | A client that ends a query closes the connection first | stands |
+| [portable-client](portable-client.md) | The Go client builds on other systems, and in other modules | stands |
+
+## Matching queries to machines
+
+| entry | decision | status |
+| --- | --- | --- |
+| [matching](matching.md) | Batches merge and split queries to fit their deadlines | its policy is now `pack-by-load`: see [two-policies](two-policies.md) |
+| [two-policies](two-policies.md) | The default policy keeps no estimate of the load | stands |
+| [pack-mechanisms](pack-mechanisms.md) | Which of the first policy's mechanisms earned their place | superseded by [admission](admission.md) and [two-policies](two-policies.md) |
+| [other-workloads](other-workloads.md) | Mixed deadlines, and other workloads that the policy wasn't tuned to | its workloads stand, and [two-policies](two-policies.md) has today's policy |
+| [admission](admission.md) | Admission goes by what is observed, and not by past misses | stands |
+| [learning](learning.md) | A dispatcher learns each machine's speed, noise and knee | stands |
+| [erratic-models](erratic-models.md) | The model of a machine allows for throttled and erratic servers | stands |
+| [whole-queries](whole-queries.md) | Queries that can't be split have a queue of their own | stands |
+| [tenants](tenants.md) | Tenants share whatever is short by their weights | stands |
+| [baselines](baselines.md) | The policies that larkspur is compared with are tuned | stands |
+
+## Delay and overload
+
+| entry | decision | status |
+| --- | --- | --- |
+| [slowness](slowness.md) | Four mechanisms deal with every kind of delay | stands, as [protections](protections.md) amends it |
+| [protections](protections.md) | Ejection, hedging and the concurrency limit must each earn their place | stands |
+| [margin](margin.md) | Spare capacity buys margin against stalls | the idea stands, and [two-policies](two-policies.md) has today's rule |
+| [margin-and-cpu](margin-and-cpu.md) | Short batches cost CPU, so margin gives way when CPU is short | stands |
+| [short-stalls](short-stalls.md) | Short stalls and starved hosts | reworked in [slowness](slowness.md) |
+| [strain](strain.md) | A dispatcher whose host can't keep up | reworked in [slowness](slowness.md) |
+| [falling-behind](falling-behind.md) | Why a cluster that fell behind stayed behind | reworked in [slowness](slowness.md) |
+| [lasting-stalls](lasting-stalls.md) | A small cell on stalling hosts leaves time to hedge | stands |
+| [deaf-clients](deaf-clients.md) | A client that never reads is no longer read | stands |
+| [input-limits](input-limits.md) | Every input is counted before it is decoded | stands |
+
+## Query IDs
+
+| entry | decision | status |
+| --- | --- | --- |
+| [registrars](registrars.md) | A majority of registrars grants each ID to one attempt | stands, as [one-response](one-response.md) and [long-id-memory](long-id-memory.md) amend it |
+| [one-response](one-response.md) | No fault allows a second response | stands, but for its lease file ([registrar-restarts](registrar-restarts.md)) and its times ([long-id-memory](long-id-memory.md)) |
+| [registrar-restarts](registrar-restarts.md) | A registrar keeps nothing on disk, and abstains after a start | stands, and [long-id-memory](long-id-memory.md) adds the copy |
+| [registrars-at-scale](registrars-at-scale.md) | One group of three registrars is enough | stands, with the figures of [long-id-memory](long-id-memory.md) |
+| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands |
+| [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands |
+
+## Transport and stock protocols
+
+| entry | decision | status |
+| --- | --- | --- |
+| [event-loop](event-loop.md) | Every role is a state machine on an event loop | stands, and [transport](transport.md) adds wide frames and more cores |
+| [transport](transport.md) | A payload lands once, and leaves by reference | stands |
+| [dispatch-cost](dispatch-cost.md) | Where a dispatcher's CPU goes on small queries | stands, but for its pacing ([transport](transport.md)) |
+| [fewer-writes](fewer-writes.md) | Replies and reservations share writes | stands |
+| [runtime-tricks](runtime-tricks.md) | Which tricks below the language pay for themselves | stands |
+| [datagrams](datagrams.md) | Batches could travel by UDP | removed: see [transport](transport.md) |
+| [gateway](gateway.md) | Any dispatcher takes stock queries for the whole pool | stands, but for its servers ([stock-path](stock-path.md)) |
+| [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands |
+| [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands |
+| [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands |
+| [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
+| [damaged-frames](damaged-frames.md) | No signal or damaged frame may make a role panic | stands |
+
+## Workers and real models
+
+| entry | decision | status |
+| --- | --- | --- |
+| [worker](worker.md) | A worker obeys one dispatcher at a time, and finds the next by itself | stands |
+| [worker-processes](worker-processes.md) | Thousands of worker processes fit on one host | stands |
+| [own-tensors](own-tensors.md) | A query may hold the model's own tensors | stands, but merging now [needs a declaration](bugs/w01-merging-needs-a-declaration.md) |
+| [parameters](parameters.md) | Parameters and request bytes reach the model, and its own come back | stands |
+| [model-versions](model-versions.md) | One model version scores all of a query, and nothing is rounded | stands |
+| [rejections](rejections.md) | A failed batch is split until the bad query is alone | stands, but [two-strikes](two-strikes.md) decides whose fault it is |
+| [two-strikes](two-strikes.md) | A query is judged by two tries, and a model's failure is a `model error` | stands |
+| [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
+| [rollouts](rollouts.md) | Several models and versions share one budget | stands |
+| [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
+
+## Planning and rating
+
+| entry | decision | status |
+| --- | --- | --- |
+| [planner](planner.md) | The planner searches for the cheapest mix, and doesn't list them all | stands |
+| [rating](rating.md) | A pool is rated by a rehearsal of one cell | stands |
+| [huge-queries](huge-queries.md) | A pool with rare huge queries is rated by long trials | stands |
+| [planned-workload](planned-workload.md) | The rating follows the measured mix, and the plan keeps room for the declared one | stands |
+| [delay-in-the-plan](delay-in-the-plan.md) | Lasting delay changes the rating and the plan | stands, but for its fitted allowance ([reserve](reserve.md)) |
+| [reserve](reserve.md) | Spare capacity follows the measured misses | stands |
+| [scaler](scaler.md) | The demand follows a forecast of the load | stands |
+| [zones](zones.md) | Spot machines are spread so that any one pool may run dry | stands |
+| [reclaims](reclaims.md) | How the leader moves from one pool to the next | stands |
+| [replacing-machines](replacing-machines.md) | What may be released, and when | stands |
+| [slow-machines](slow-machines.md) | A slow machine is rated lower, and isn't taken for dead | stands |
+| [lost-zones](lost-zones.md) | The leader rebuilds its view after losing dispatchers and machines together | stands |
+| [figures-that-misled](figures-that-misled.md) | No figure may stand for something that nobody measured | stands |
+
+## Saved state and the budget
+
+| entry | decision | status |
+| --- | --- | --- |
+| [raft-library](raft-library.md) | The controllers use etcd's Raft, with our own log and transport | stands |
+| [lost-disks](lost-disks.md) | A controller that has restarted recovers before it votes | stands |
+| [damaged-disks](damaged-disks.md) | A damaged log counts as a lost one | stands |
+| [slow-disks](slow-disks.md) | Timeouts stretch with the time that a save takes | stands |
+| [lost-versions](lost-versions.md) | Controllers that lack a used version halt | the halt stands, and [ledger](ledger.md) has the renting and the restores |
+| [order-of-changes](order-of-changes.md) | A change names its base version, so it can't undo a later one | stands |
+| [money](money.md) | The budget is kept by fences and expiring requests | superseded by [real-cloud](real-cloud.md) |
+| [real-cloud](real-cloud.md) | The budget is kept by saved requests, tokens and price caps | stands, and [ledger](ledger.md) replaces its rules for recovery |
+| [unsettled-requests](unsettled-requests.md) | A request with no outcome keeps its money | stands, but a restore now drops the requests ([ledger](ledger.md)) |
+| [ledger](ledger.md) | A leader rents only on saved proof, and a restore keeps the operator's latest words | stands |
+
+## Running it
+
+| entry | decision | status |
+| --- | --- | --- |
+| [ec2-provider](ec2-provider.md) | How the EC2 provider launches, names and ends instances | stands |
+| [ec2-tags-and-zones](ec2-tags-and-zones.md) | EC2's limit on tags, and types that a zone lacks | stands |
+| [kubernetes](kubernetes.md) | The roles run as pods, from a Helm chart | stands |
+| [misses](misses.md) | Each miss is counted by its cause | stands |
+| [tracing](tracing.md) | Traces, and the list of the slowest queries | stands |
+
+## Testing
+
+| entry | decision | status |
+| --- | --- | --- |
+| [simulator](simulator.md) | The simulator runs the product's own code in virtual time | stands |
+| [simulated-cpu](simulated-cpu.md) | The simulator can charge for CPU | stands |
+| [noise](noise.md) | Scenarios can play stalls and delay | stands |
+| [witness](witness.md) | A witness measures the hosts' own stalls | stands |
+| [checker](checker.md) | Every run is judged from a record | stands |
+| [excuses](excuses.md) | The checker excuses only what the promises excuse | stands |
+| [checker-clauses](checker-clauses.md) | Four clauses are read strictly | stands |
+| [judging-zones-and-models](judging-zones-and-models.md) | The checker judges bytes, zones and many models | stands |
+| [edges-and-known-issues](edges-and-known-issues.md) | A miss is an edge only if no design removes it | stands |
+| [audit](audit.md) | A second, independent checker plays faults on real processes | stands |
+| [audit-rerun](audit-rerun.md) | The audit, run again | history |
+| [audit-subsets](audit-subsets.md) | The audit, with subsets and tenants | history |
+| [audit-rollouts](audit-rollouts.md) | The audit, with rollouts, the proxy and a cloud with habits | history |
+| [audit-probe](audit-probe.md) | A check of the probe, and the audit before 0.4.0 | history |
