@@ -115,7 +115,7 @@ The judge and the product's checker agreed on whether each of 17 records from `s
 ## What earlier checks found
 
 Up to release `ea6c255` the judge let two things pass: a second response after a Go client that could ask no one had ended the query, and a
-miss while the host was starved. Each allowance had been added after a failure, and a later reviewer judged the first to be a loosening.
+miss while the host was starved. Each allowance had been added after a failure, and a later independent check judged the first to be a loosening.
 Promise 1 now lets such a client say `unavailable`, so both are gone.
 
 | commit | seed | cases | violations | second responses that were let pass | edges |
