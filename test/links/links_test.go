@@ -1,4 +1,4 @@
-// Package links_test checks the links in and into the Markdown files.
+// Package links_test checks the links in and into the Markdown files, and that the page of known issues matches their tests.
 package links_test
 
 import (
@@ -69,9 +69,9 @@ func targets(name, text string) []string {
 	return all
 }
 
-func brokenLinks(t *testing.T, root fs.FS) []string {
+// eachFile visits the project's pages, source files and configuration.
+func eachFile(t *testing.T, root fs.FS, visit func(name, text string)) {
 	t.Helper()
-	var broken []string
 	err := fs.WalkDir(root, ".", func(name string, d fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -84,16 +84,24 @@ func brokenLinks(t *testing.T, root fs.FS) []string {
 			return nil
 		}
 		text, err := fs.ReadFile(root, name)
-		for _, target := range targets(name, string(text)) {
-			if !resolves(root, target) {
-				broken = append(broken, name+" -> "+target)
-			}
-		}
+		visit(name, string(text))
 		return err
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+}
+
+func brokenLinks(t *testing.T, root fs.FS) []string {
+	t.Helper()
+	var broken []string
+	eachFile(t, root, func(name, text string) {
+		for _, target := range targets(name, text) {
+			if !resolves(root, target) {
+				broken = append(broken, name+" -> "+target)
+			}
+		}
+	})
 	return broken
 }
 
