@@ -146,6 +146,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [ec2-provider](ec2-provider.md) | How the EC2 provider launches, names and ends instances | stands |
 | [ec2-tags-and-zones](ec2-tags-and-zones.md) | EC2's limit on tags, and types that a zone lacks | stands |
 | [kubernetes](kubernetes.md) | The roles run as pods, from a Helm chart | stands |
+| [thresholds](thresholds.md) | The manual gives the rules, and leaves the control loops' thresholds to this entry | stands |
 | [misses](misses.md) | Each miss is counted by its cause | stands |
 | [tracing](tracing.md) | Traces, and the list of the slowest queries | stands |
 
