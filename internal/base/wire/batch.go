@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/payload"
 )
 
 // Hello introduces a worker. Its name is the connection's peer name.
@@ -87,24 +88,23 @@ func (c *Batch) Send(conn node.Conn) {
 	putTime(b[24:], c.FlushDelay)
 	copy(b[32:], c.Notes[:])
 	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)
-	for i := range c.Parts {
-		c.Parts[i].appendTo(&d)
-	}
+	appendParts(&d, c.Parts)
 }
 
 // Parse reads a batch in place, reusing Parts.
-func (c *Batch) Parse(b []byte) error {
+func (c *Batch) Parse(b []byte) (err error) {
 	if len(b) < batchHeader || max(b[48], b[49]) > 1 {
 		return ErrMalformed
 	}
 	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:48]), b[48] == 1, b[49] == 1, c.Parts[:0]}
-	for from := (reader{piece: b[batchHeader:]}); from.left() > 0; {
-		c.Parts = append(c.Parts, Rows{})
-		if err := c.Parts[len(c.Parts)-1].parse(&from); err != nil {
-			return err
-		}
+	from := reader{piece: b[batchHeader:]}
+	if from.left() > 0 {
+		c.Parts, err = parseParts(&from, c.Parts, node.MaxFrame)
 	}
-	return nil
+	if from.left() > 0 {
+		return ErrMalformed
+	}
+	return err
 }
 
 // BatchEnd is how a batch ended.
@@ -135,28 +135,37 @@ type Result struct {
 	End                        BatchEnd
 	Reshaped                   bool   // the model didn't get the batch's one part in one call and in its own shape
 	Body                       []byte // every part's scores in order if Scored; otherwise the cause as text, or nothing
+	// Buffer is as in Rows, for Body.
+	Buffer payload.Ref
 }
 
 const resultHeader = 42
 
 // Send writes the result.
 func (r *Result) Send(c node.Conn) {
-	b := c.Reserve(KindResult, resultHeader+len(r.Body), 0)
+	d := node.Begin(c, KindResult, resultHeader+len(r.Body), 0)
+	b := d.Append(resultHeader)
 	le.PutUint64(b, r.ID)
 	putTime(b[8:], r.Arrived)
 	putTime(b[16:], r.Started)
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
 	b[40], b[41] = byte(r.End), flag(r.Reshaped)
-	copy(b[resultHeader:], r.Body)
+	appendBytes(&d, &r.Buffer, r.Body)
 }
+
+// Borrow is as for Rows.
+func (r *Result) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a result in place.
 func (r *Result) Parse(b []byte) error {
 	if len(b) < resultHeader || BatchEnd(b[40]) > TurnedAway || b[41] > 1 {
 		return ErrMalformed
 	}
-	*r = Result{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), getTime(b[32:]), BatchEnd(b[40]), b[41] == 1, b[resultHeader:]}
+	*r = Result{
+		ID: le.Uint64(b), Arrived: getTime(b[8:]), Started: getTime(b[16:]), Finished: getTime(b[24:]), FlushWait: getTime(b[32:]),
+		End: BatchEnd(b[40]), Reshaped: b[41] == 1, Body: b[resultHeader:],
+	}
 	return nil
 }
 

@@ -1,6 +1,10 @@
 package wire
 
-import "iter"
+import (
+	"iter"
+
+	"larkspur/internal/base/payload"
+)
 
 // A query that holds a model's own tensors travels as columns, and so does its answer. A column is a label and bytes.
 // Dispatchers read neither: they only cut columns by row. Package tensor gives them their meaning.
@@ -154,6 +158,17 @@ func (p Piece) Put(b []byte) {
 	le.PutUint32(b, uint32(p.From))
 	le.PutUint32(b[4:], uint32(p.Count))
 	copy(b[pieceHeader:], p.Table)
+}
+
+// Keep appends references to a list, whose bytes are together what Put writes. The buffer is as in KeepBytes.
+func (p Piece) Keep(list []payload.Ref, buffer payload.Ref) []payload.Ref {
+	var table payload.Ref
+	if buffer.Keeps(p.Table) && worthSharing(buffer, len(p.Table)) {
+		table, p.Table = buffer.Share(p.Table), nil
+	}
+	start := payload.New(p.Size())
+	p.Put(start.Bytes())
+	return append(list, start, table)
 }
 
 // CutPiece reads the piece at the start of b, in place.

@@ -14,8 +14,43 @@ type Kept struct {
 	copied payload.Ref // holds the bytes that lay outside a Buffer which is shared
 }
 
-// Keep makes lent rows last. It shares their Buffer if they fill a good part of it, and copies any bytes that lie outside it.
-// So a small query never keeps a large buffer alive.
+// worthSharing reports whether so many bytes fill a good part of their buffer. Others are copied, so that a small query never
+// keeps a large buffer alive.
+func worthSharing(buffer payload.Ref, bytes int) bool {
+	const leastFill = 4 // they take one part in this many
+	return bytes >= node.MinShared && bytes*leastFill >= buffer.Footprint()
+}
+
+// KeepBytes makes lent bytes last until the caller releases them. It shares the buffer, which may be empty, or copies them.
+func KeepBytes(buffer payload.Ref, b []byte) payload.Ref {
+	if buffer.Keeps(b) && worthSharing(buffer, len(b)) {
+		return buffer.Share(b)
+	}
+	return payload.Copy(b)
+}
+
+// bufferOf lends the buffer that holds a part of the frame which is being delivered. It is empty if there is none to share.
+func bufferOf(c node.Conn, part []byte) payload.Ref {
+	if len(part) >= node.MinShared {
+		if holder, holds := c.(node.Holder); holds {
+			return holder.Held(part)
+		}
+	}
+	return payload.Ref{}
+}
+
+// appendBytes adds bytes to a frame, by reference if they lie in the buffer.
+func appendBytes(d *node.Draft, buffer *payload.Ref, b []byte) {
+	switch {
+	case len(b) == 0:
+	case buffer.Keeps(b):
+		d.AppendRef(*buffer, b)
+	default:
+		copy(d.Append(len(b)), b)
+	}
+}
+
+// Keep makes lent rows last. It shares their Buffer if that is worth it, and copies any bytes that lie outside it.
 func (r *Rows) Keep() (k Kept) {
 	k.Rows, k.Buffer = *r, payload.Ref{}
 	inside, outside := 0, 0
@@ -26,10 +61,9 @@ func (r *Rows) Keep() (k Kept) {
 			outside += len(run)
 		}
 	}
-	const leastFill = 4 // the rows take one part in this many
 	var memory []byte
 	var shared payload.Ref
-	if inside >= node.MinShared && inside*leastFill >= r.Buffer.Footprint() {
+	if worthSharing(r.Buffer, inside) {
 		shared = r.Buffer.Share(r.Buffer.Bytes())
 		k.Buffer, k.copied = shared, payload.New(outside)
 		memory = k.copied.Bytes()

@@ -70,7 +70,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
 	}
-	q.Rows.appendTo(&d)
+	appendParts(&d, []Rows{q.Rows})
 	if size := q.Trace.size(); size > 0 {
 		q.Trace.put(d.Append(size))
 	}

@@ -32,18 +32,24 @@ func (r *reader) left() int {
 	return n
 }
 
-// column reads a column of a table that has that many rows.
-func (r *reader) column(rows int) (c Column) {
+// columnHead reads all of a column but its Data, whose size it returns. The column has that many rows.
+func (r *reader) columnHead(rows int) (c Column, size int) {
 	header := r.take(columnHeader)
 	if r.failed || Layout(header[0]) > Ragged {
 		r.failed = true
-		return c
+		return c, 0
 	}
 	c.Layout = Layout(header[0])
 	c.Label = r.take(int(le.Uint16(header[1:])))
 	if c.Layout == Ragged {
 		c.Lengths = r.take(4 * rows)
 	}
-	c.Data = r.take(int(le.Uint32(header[3:])))
+	return c, int(le.Uint32(header[3:]))
+}
+
+// column reads a column of a table that has that many rows.
+func (r *reader) column(rows int) Column {
+	c, size := r.columnHead(rows)
+	c.Data = r.take(size)
 	return c
 }

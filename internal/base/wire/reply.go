@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/payload"
 )
 
 // Outcome is how a query ended. Records store these numbers, so a new outcome goes at the end.
@@ -41,22 +42,37 @@ type Reply struct {
 	Outcome Outcome
 	Model   Model  // that gave the scores, or failed on the query. Otherwise it is zero.
 	Body    []byte // a score for each row if Predicted, with the precision Model.Scores; otherwise the cause as text, or nothing
+	// Buffer is as in Rows, for Body.
+	Buffer payload.Ref
 }
 
 const replyHeader = 17
 
-// Send writes the reply, which may wait up to hold to share a write.
-func (r *Reply) Send(c node.Conn, hold time.Duration) {
+// Send writes the reply, which may wait up to hold to share a write. The bytes of more arrive as the end of Body.
+func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
 	body := r.Body
 	if r.Outcome != Predicted && len(body) > MaxErrorBytes {
 		body = []byte(ErrorText(string(body)))
 	}
-	b := c.Reserve(KindReply, replyHeader+r.Model.size()+len(body), hold)
+	header := replyHeader + r.Model.size()
+	size := header + len(body)
+	for i := range more {
+		size += more[i].Len()
+	}
+	d := node.Begin(c, KindReply, size, hold)
+	b := d.Append(header)
 	le.PutUint64(b, r.Tag)
 	le.PutUint64(b[8:], r.Version)
 	b[16] = byte(r.Outcome)
-	copy(r.Model.put(b[replyHeader:]), body)
+	r.Model.put(b[replyHeader:])
+	appendBytes(&d, &r.Buffer, body)
+	for i := range more {
+		appendBytes(&d, &more[i], more[i].Bytes())
+	}
 }
+
+// Borrow is as for Rows.
+func (r *Reply) Borrow(c node.Conn) { r.Buffer = bufferOf(c, r.Body) }
 
 // Parse reads a reply in place. Model stays valid afterwards. It allocates nothing if r last held the same model.
 func (r *Reply) Parse(b []byte) (err error) {
@@ -64,6 +80,7 @@ func (r *Reply) Parse(b []byte) (err error) {
 		return ErrMalformed
 	}
 	r.Tag, r.Version, r.Outcome = le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16])
+	r.Buffer = payload.Ref{}
 	r.Body, err = r.Model.parse(b[replyHeader:])
 	return err
 }

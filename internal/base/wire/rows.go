@@ -46,11 +46,6 @@ type Rows struct {
 	Buffer payload.Ref
 }
 
-const (
-	rowsHeader = 16
-	hasExtras  = 0x80 // is added to the precision in the header
-)
-
 // Slice returns count rows, starting at row from, with all that the query carries once. No bytes are copied.
 // A Columnar query whose every column is Whole can't be divided: its first slice holds all of it, and the others nothing.
 func (r *Rows) Slice(from, count int) Rows {
@@ -98,7 +93,7 @@ func (r *Rows) PayloadBytes() int {
 	return size
 }
 
-// Runs yields every run of bytes that the rows point at, in the order in which they are sent. Some may be empty.
+// Runs yields every run of bytes that the rows point at, always in the same order. Some may be empty.
 func (r *Rows) Runs() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		more := yield(r.IDs) && yield(r.Features)
@@ -111,102 +106,13 @@ func (r *Rows) Runs() iter.Seq[[]byte] {
 
 func (r *Rows) hasTable() bool { return len(r.Columns) > 0 || r.Format.IsColumnar() }
 
-func (r *Rows) size() int { return rowsHeader + r.PayloadBytes() }
-
-// appendTo writes a header, the IDs, the features, and then any columns as a table.
-func (r *Rows) appendTo(d *node.Draft) {
-	b := d.Append(rowsHeader)
-	le.PutUint64(b, r.Shopper)
-	le.PutUint32(b[8:], uint32(r.Count))
-	le.PutUint16(b[12:], r.Format.Features)
-	b[14], b[15] = r.Format.IDBytes, byte(r.Format.Precision)
-	if len(r.Columns) > 0 && !r.Format.IsColumnar() {
-		b[15] |= hasExtras
-	}
-	r.appendRun(d, r.IDs)
-	r.appendRun(d, r.Features)
-	if !r.hasTable() {
-		return
-	}
-	le.PutUint32(d.Append(tableHeader), uint32(tableBytes(r.Columns)))
-	for i := range r.Columns {
-		c := &r.Columns[i]
-		c.appendHead(d.Append(c.headBytes())[:0])
-		r.appendRun(d, c.Data)
-	}
-}
-
-func (r *Rows) appendRun(d *node.Draft, run []byte) {
-	switch {
-	case len(run) == 0:
-	case r.Buffer.Keeps(run):
-		d.AppendRef(r.Buffer, run)
-	default:
-		copy(d.Append(len(run)), run)
-	}
-}
-
-// parse leaves Buffer empty, and reuses no memory: others may still have the last list of columns.
-func (r *Rows) parse(from *reader) error {
-	b := from.take(rowsHeader)
-	if from.failed {
-		return ErrMalformed
-	}
-	f := Format{Features: le.Uint16(b[12:]), IDBytes: b[14], Precision: Precision(b[15] &^ hasExtras)}
-	*r = Rows{Shopper: le.Uint64(b), Count: int(le.Uint32(b[8:])), Format: f}
-	extras := b[15]&hasExtras != 0
-	if f == Columnar && !extras {
-		return r.parseColumns(from, r.Count)
-	}
-	if f.Precision > FP64 || (f.IDBytes != 4 && f.IDBytes != 8 && f != Format{}) {
-		return ErrMalformed
-	}
-	r.IDs = from.take(r.Count * int(f.IDBytes))
-	r.Features = from.take(r.Count * f.FeatureBytes())
-	if from.failed {
-		return ErrMalformed
-	}
-	if extras && (r.parseColumns(from, 1) != nil || len(r.Columns) == 0 || r.HasRowColumns()) {
-		return ErrMalformed
-	}
-	return nil
-}
-
-func (r *Rows) parseColumns(from *reader, rows int) error {
-	const usualColumns = 4
-	header := from.take(tableHeader)
-	if from.failed || rows < 1 {
-		return ErrMalformed
-	}
-	left := int(le.Uint32(header)) - tableHeader
-	r.Columns = make([]Column, 0, usualColumns)
-	for left > 0 && len(r.Columns) < MaxColumns {
-		c := from.column(rows)
-		if from.failed || !c.fits(rows) {
-			return ErrMalformed
-		}
-		r.Columns, left = append(r.Columns, c), left-c.size()
-	}
-	if left != 0 {
-		return ErrMalformed
-	}
-	return nil
-}
-
 // Borrow sets Buffer, for rows that have been parsed from the frame that the connection is delivering.
 func (r *Rows) Borrow(c node.Conn) {
-	if r.PayloadBytes() < node.MinShared {
-		return
-	}
-	holder, holds := c.(node.Holder)
-	if !holds {
-		return
-	}
 	var longest []byte
 	for run := range r.Runs() {
 		if len(run) > len(longest) {
 			longest = run
 		}
 	}
-	r.Buffer = holder.Held(longest)
+	r.Buffer = bufferOf(c, longest)
 }

@@ -47,7 +47,7 @@ func (g *gatherer) Held(part []byte) payload.Ref {
 func sent(r Rows) []byte {
 	var g gatherer
 	d := node.Begin(&g, KindQuery, r.size(), 0)
-	r.appendTo(&d)
+	appendParts(&d, []Rows{r})
 	return slices.Concat(g.pieces...)
 }
 

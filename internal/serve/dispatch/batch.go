@@ -182,7 +182,8 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	case probe:
 		b.machine.FinishProbe(b.ticket, started, finished)
 	default:
-		if err := w.deliver(now, b, r.Body); err != nil {
+		r.Borrow(w.conn)
+		if err := w.deliver(now, b, &r); err != nil {
 			return err
 		}
 		b.machine.Finish(b.ticket, started, finished)
@@ -203,9 +204,9 @@ func (w *worker) result(now time.Duration, body []byte) error {
 	return nil
 }
 
-// deliver copies each part's scores into its query.
-func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
-	want, model := 0, &w.version.model
+// deliver gives each part's scores to its query.
+func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
+	want, model, scores := 0, &w.version.model, r.Body
 	for _, p := range b.parts {
 		if format := owner(p).rows.Format; !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
@@ -222,7 +223,7 @@ func (w *worker) deliver(now time.Duration, b *batch, scores []byte) error {
 	for _, p := range b.parts {
 		q := owner(p)
 		if q.rows.Format.IsColumnar() {
-			scores = q.collect(now, model, p, scores)
+			scores = q.collect(now, model, p, scores, r.Buffer)
 		} else {
 			by := tensor.Scoring(model, q.rows.Format)
 			width := q.rows.Format.ScoreBytes(by.Scores)

@@ -83,7 +83,19 @@ func (c *client) Closed(_ node.Conn, err error) {
 	c.d.clients = remove(c.d.clients, c)
 }
 
-func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
+func (c *client) Frame(_ node.Conn, kind byte, body []byte) { c.handle(kind, body, nil) }
+
+// Pieces implements node.PieceHandler, so that a query from this process's own gateway keeps the buffer that it landed in.
+func (c *client) Pieces(_ node.Conn, kind byte, pieces [][]byte) {
+	if kind == wire.KindQuery {
+		c.handle(kind, pieces[0], pieces[1:])
+	} else {
+		c.handle(kind, slices.Concat(pieces...), nil)
+	}
+}
+
+// handle takes a frame. Only a query's may have later pieces.
+func (c *client) handle(kind byte, body []byte, later [][]byte) {
 	now := c.d.env.Now()
 	c.heard = now
 	if c.fromBeforeSleep() {
@@ -93,7 +105,7 @@ func (c *client) Frame(_ node.Conn, kind byte, body []byte) {
 	var err error
 	switch kind {
 	case wire.KindQuery:
-		c.query(now, body)
+		c.query(now, body, later)
 	case wire.KindShares:
 		if c.gateway {
 			err = c.d.listing.intake.Parse(body)
@@ -196,10 +208,10 @@ func (c *client) hasRoomFor(size int) bool {
 // local turns a time on the client's clock into one on ours.
 func (c *client) local(t time.Duration) time.Duration { return c.skew.Local(t) - c.skewHop.Local(0) }
 
-func (c *client) query(now time.Duration, body []byte) {
+func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 	var q wire.Query
 	var a assignment
-	err := q.Parse(body)
+	err := q.Parse(body, later...)
 	if err == nil {
 		q.Rows.Borrow(c.conn)
 		a, err = c.check(&q)

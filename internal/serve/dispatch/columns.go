@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"time"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 )
@@ -15,7 +15,8 @@ import (
 // of each part as it comes, and whoever asked joins them.
 
 // collect moves a part's table from the start of a result's body, which has been checked, to the query's answer.
-func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte) (rest []byte) {
+// The buffer is the result's.
+func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body []byte, buffer payload.Ref) (rest []byte) {
 	table, rest, _ := wire.CutTable(body, p.Count)
 	for from, count := range q.unscoredRuns(p) {
 		piece := wire.Piece{From: from, Count: count, Table: table}
@@ -25,7 +26,7 @@ func (q *query) collect(now time.Duration, model *wire.Model, p match.Part, body
 				piece.Table = piece.Table.Add(c.Slice(p.Count, from-p.From, count))
 			}
 		}
-		q.addPiece(now, model, piece)
+		q.addPiece(now, model, piece, buffer)
 	}
 	return rest
 }
@@ -57,7 +58,7 @@ func (q *query) collectParameters(now time.Duration, model *wire.Model, p match.
 	if len(tables) == 0 {
 		return nil
 	}
-	return q.collect(now, model, p, tables)
+	return q.collect(now, model, p, tables, payload.Ref{})
 }
 
 // unscoredRuns yields the start and the length of each run of a part's rows that the query still needs. A hedge brings some twice.
@@ -81,27 +82,21 @@ func (q *query) unscoredRuns(p match.Part) iter.Seq2[int, int] {
 	}
 }
 
-func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece) {
-	switch had := len(q.scores); {
+func (q *query) addPiece(now time.Duration, model *wire.Model, piece wire.Piece, buffer payload.Ref) {
+	switch {
 	case q.Ended:
-	case had+piece.Size() > wire.MaxAnswerBytes:
+	case q.answerBytes()+piece.Size() > wire.MaxAnswerBytes:
 		q.reject(now, model, fmt.Appendf(nil, "a query's outputs may take %d bytes, and these take more", wire.MaxAnswerBytes))
 	default:
-		q.d.queries.extend(&q.scores, piece.Size())
-		piece.Put(q.scores[had:])
-		q.model = model
+		var refs [2]payload.Ref
+		q.extendAnswer(model, piece.Keep(refs[:0], buffer)...)
 	}
 }
 
-// extend makes a buffer that get returned, or nil, longer by so many bytes.
-func (p *buffers) extend(b *[]byte, by int) {
-	if len(*b) > 1<<largestShift {
-		p.bytes += by
-		*b = slices.Grow(*b, by)[:len(*b)+by]
-		return
+// extendAnswer takes the references over.
+func (q *query) extendAnswer(model *wire.Model, refs ...payload.Ref) {
+	for i := range refs {
+		q.d.queries.bytes += refs[i].Footprint()
 	}
-	longer := p.get(len(*b) + by)
-	copy(longer, *b)
-	p.put(b)
-	*b = longer
+	q.pieces, q.model = append(q.pieces, refs...), model
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node/prefetch"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/share"
@@ -31,6 +32,7 @@ type query struct {
 	version *version      // the model version that it is admitted to
 	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
 	model   *wire.Model   // that gave them
+	pieces  []payload.Ref // the rest of its answer, which is opaque here. See columns.go.
 	expiry  alarm
 	trace   trace
 	timing  timing
@@ -82,7 +84,7 @@ func (p *queryPool) put(q *query) {
 	q.party.Open--
 	p.charge(q, -q.rows.Footprint())
 	q.rows.Release()
-	p.buffers.put(&q.scores)
+	q.dropAnswer()
 	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	p.free = append(p.free, q)
@@ -199,9 +201,28 @@ func (q *query) score(model *wire.Model, offset, total int, scores []byte) {
 	copy(q.scores[offset:], scores)
 }
 
+// answerBytes is the size of the answer so far.
+func (q *query) answerBytes() int {
+	size := len(q.scores)
+	for i := range q.pieces {
+		size += q.pieces[i].Len()
+	}
+	return size
+}
+
+func (q *query) dropAnswer() {
+	pool := &q.d.queries
+	pool.buffers.put(&q.scores)
+	for i := range q.pieces {
+		pool.bytes -= q.pieces[i].Footprint()
+		q.pieces[i].Release()
+	}
+	q.pieces = q.pieces[:0]
+}
+
 // forgetScores makes way for those of another version.
 func (q *query) forgetScores() {
-	q.d.queries.buffers.put(&q.scores)
+	q.dropAnswer()
 	q.unscored, q.hasScore = q.Size, nil
 }
 

@@ -69,7 +69,7 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 	case r.Outcome == wire.Predicted && !q.Ended:
 		why = scored
 		q.forgetScores()
-		q.score(new(r.Model), 0, len(r.Body), r.Body)
+		q.extendAnswer(new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)
 	case r.Outcome == wire.ModelError && !q.Ended:
@@ -137,7 +137,7 @@ func (q *query) tooLateToRespond(now time.Duration) bool {
 }
 
 func (q *query) write(now time.Duration) {
-	if q.cause == scored && !q.client.hasRoomFor(len(q.scores)) {
+	if q.cause == scored && !q.client.hasRoomFor(q.answerBytes()) {
 		q.cause = unread
 	}
 	d, c, why := q.d, q.client, &causes[q.cause]
@@ -164,10 +164,11 @@ func (q *query) write(now time.Duration) {
 		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome}
 		if q.cause == scored || q.cause == rejected {
 			r.Model, r.Body = *q.model, q.scores
+			r.Send(c.conn, 0, q.pieces...)
 		} else {
 			r.Body = q.errorText()
+			r.Send(c.conn, 0)
 		}
-		r.Send(c.conn, 0)
 	}
 	q.releaseID()
 	q.release(1)

@@ -1,7 +1,7 @@
 package route
 
 import (
-	"crypto/rand"
+	"math/rand/v2"
 	"strings"
 )
 
@@ -13,7 +13,20 @@ const (
 )
 
 // FreshID returns an ID that no other query has. The query that gets it must be marked Generated.
-func FreshID() string { return rand.Text()[:randomChars] + generatedSuffix }
+// Its 130 bits come from the runtime's ChaCha8, which the operating system seeds.
+func FreshID() string {
+	const alphabet, charBits, charsPerDraw = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", 5, 12
+	var id [randomChars + len(generatedSuffix)]byte
+	var bits uint64
+	for i := range randomChars {
+		if i%charsPerDraw == 0 {
+			bits = rand.Uint64()
+		}
+		id[i], bits = alphabet[bits%uint64(len(alphabet))], bits>>charBits
+	}
+	copy(id[randomChars:], generatedSuffix)
+	return string(id[:])
+}
 
 func hasGeneratedForm(id string) bool {
 	return len(id) == randomChars+len(generatedSuffix) && strings.HasSuffix(id, generatedSuffix)

@@ -353,6 +353,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindReply:
 		err = l.reply.Parse(body)
 		if err == nil {
+			l.reply.Borrow(l.conn)
 			l.router.reply(l, &l.reply)
 		}
 	case wire.KindTiming:

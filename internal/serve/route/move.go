@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"time"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 )
 
@@ -56,7 +57,7 @@ func (r *Router) attemptFailed(p *pending, l *link) {
 		return
 	}
 	failure := r.result
-	failure.Body, p.failure = bytes.Clone(failure.Body), &failure
+	failure.Body, failure.Buffer, p.failure = bytes.Clone(failure.Body), payload.Ref{}, &failure
 	if l == p.link {
 		p.keepOnly(p.second)
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 )
 
@@ -23,7 +24,8 @@ type Backend interface {
 
 var errSize = errors.New("wrong size")
 
-// Job is one batch, from its arrival to its result. The backend owns it from Start to Finish.
+// Job is one batch, from its arrival to its result. The backend owns it from Start to Finish, and reads none
+// of its rows afterwards.
 type Job struct {
 	Parts    []wire.Rows
 	Products int  // in all parts
@@ -45,7 +47,7 @@ type Job struct {
 	id               uint64
 	unsplit          bool
 	arrived, startBy time.Duration
-	frame            []byte // holds the parts' data
+	frame            payload.Ref // holds the parts' data
 	result           wire.Result
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 )
 
@@ -16,9 +17,9 @@ const (
 	// jobCost is the bytes that a job counts for against maxHeld, on top of its frame, so that tiny batches are bounded
 	// too.
 	jobCost = 16 << 10
-	// At most maxSpares jobs are kept for reuse, so that one burst doesn't leave the process large. Those with frames of
-	// over maxSpareFrame bytes are kept only as far as steady load needs them: one running and one waiting for each slot.
-	maxSpares, maxSpareFrame = 16, 256 << 10
+	// At most maxSpares jobs are kept for reuse, so that one burst doesn't leave the process large. Each keeps up to
+	// maxSpareScores bytes of room for scores.
+	maxSpares, maxSpareScores = 16, 64 << 10
 	// maxFlushDelay caps how long a result is held, so that it arrives before the dispatcher would send a heartbeat.
 	maxFlushDelay = wire.HeartbeatEvery / 2
 )
@@ -38,14 +39,14 @@ type queue struct {
 func (q *queue) warm(products int) {
 	const usualRow, usualParts = 4, 32 // bytes in a row, and parts in a batch
 	for range min(2*q.backend.Slots(), maxSpares) {
-		size := min(maxSpareFrame/4, usualRow*products+1024)
-		j := &Job{Done: q.finish, frame: slices.Repeat([]byte{1}, size), Scores: slices.Repeat([]byte{1}, size)}
+		size := min(maxSpareScores, usualRow*products+1024)
+		j := &Job{Done: q.finish, Scores: slices.Repeat([]byte{1}, size)}
 		j.Parts = slices.Repeat([]wire.Rows{{Count: 1}}, usualParts)
 		q.spares = append(q.spares, j)
 	}
 }
 
-// newJob takes a batch out of the connection's buffer, and parses it.
+// newJob keeps the frame that is being delivered, and parses it. The job owns the frame until its result has been sent.
 func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	var j *Job
 	if n := len(q.spares); n > 0 {
@@ -53,12 +54,16 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	} else {
 		j = &Job{Done: q.finish}
 	}
-	frame, batch := node.Keep(from.conn, body, j.frame), wire.Batch{Parts: j.Parts}
-	err := batch.Parse(frame)
+	frame, batch := node.Hold(from.conn, body), wire.Batch{Parts: j.Parts}
+	err := batch.Parse(frame.Bytes())
 	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, from: from, id: batch.ID, frame: frame}
 	j.Alone, j.unsplit = batch.Alone, batch.Unsplit
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
+		j.Parts[i].Buffer = frame
+	}
+	if err != nil {
+		q.recycle(j)
 	}
 	return j, batch, err
 }
@@ -75,7 +80,7 @@ func (q *queue) add(j *Job) {
 		q.fail(j, j.arrived, j.arrived, errFull)
 	default:
 		q.waiting = append(q.waiting, j)
-		q.held += jobCost + len(j.frame)
+		q.held += jobCost + j.frame.Footprint()
 	}
 }
 
@@ -95,7 +100,11 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 	if err != nil {
 		q.fail(j, j.Started, at, err)
 	} else {
-		q.end(j, j.Started, at, wire.Result{End: wire.Scored, Body: j.Scores})
+		result := wire.Result{End: wire.Scored, Body: j.Scores}
+		if cap(j.Scores) > maxSpareScores { // so nobody will write there again
+			result.Buffer = payload.Of(j.Scores)
+		}
+		q.end(j, j.Started, at, result)
 	}
 	// The next batch starts when the slot freed, not now: a late timer must not cost the machine capacity.
 	for len(q.waiting) > 0 && len(q.running) < q.backend.Slots() {
@@ -107,7 +116,7 @@ func (q *queue) finish(j *Job, at time.Duration, err error) {
 func (q *queue) take(i int) *Job {
 	j := q.waiting[i]
 	q.waiting = slices.Delete(q.waiting, i, i+1)
-	q.held -= jobCost + len(j.frame)
+	q.held -= jobCost + j.frame.Footprint()
 	return j
 }
 
@@ -137,7 +146,12 @@ func (q *queue) end(j *Job, started, finished time.Duration, r wire.Result) {
 }
 
 func (q *queue) recycle(j *Job) {
-	if len(q.spares) < maxSpares && (cap(j.frame) <= maxSpareFrame || len(q.spares) < 2*q.backend.Slots()) {
+	j.frame.Release()
+	clear(j.Parts)
+	if cap(j.Scores) > maxSpareScores {
+		j.Scores, j.result = nil, wire.Result{}
+	}
+	if len(q.spares) < maxSpares {
 		q.spares = append(q.spares, j)
 	}
 }

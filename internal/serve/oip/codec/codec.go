@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
@@ -170,6 +171,9 @@ func (c *Codec) run(parts []wire.Rows, unsplit bool, infer Infer) (body []byte, 
 	b := batches.Get().(*batch)
 	defer b.release()
 	b.unsplit = unsplit
+	if len(parts) > 0 {
+		b.frame = parts[0].Buffer
+	}
 	b.codec, b.infer, b.results = c, infer, slices.Grow(b.results, len(parts))[:len(parts)]
 	groups, err := b.group(parts)
 	if err != nil {
@@ -193,6 +197,7 @@ func (c *Codec) run(parts []wire.Rows, unsplit bool, infer Infer) (body []byte, 
 type batch struct {
 	codec   *Codec
 	infer   Infer
+	frame   payload.Ref  // that the parts came in, if any. It is only lent.
 	unsplit bool         // each part is a whole query
 	results [][]byte     // for each part
 	said    []wire.Table // the response parameters for each ranking part, or nil if none has any
@@ -215,6 +220,25 @@ func (b *batch) buffer(size int) []byte {
 	start := len(b.arena)
 	b.arena = b.arena[:start+size]
 	return b.arena[start : start : start+size]
+}
+
+// join returns that many runs of bytes as one. It copies them only if they don't already follow each other, as a frame's do.
+func (b *batch) join(count int, run func(i int) []byte) []byte {
+	joined, size, inPlace := run(0), len(run(0)), true
+	for i := 1; i < count; i++ {
+		size += len(run(i))
+		if inPlace {
+			joined, inPlace = b.frame.Join(joined, run(i))
+		}
+	}
+	if inPlace {
+		return joined
+	}
+	joined = b.buffer(size)
+	for i := range count {
+		joined = append(joined, run(i)...)
+	}
+	return joined
 }
 
 // taker picks the outputs from a response for that many rows.

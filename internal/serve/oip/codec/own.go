@@ -149,14 +149,9 @@ func (b *batch) merge(group []member) tensor.Part {
 		if !p.ByRow[i] {
 			continue
 		}
-		t, size := &p.Inputs[i], 0
-		for _, m := range group {
-			size += len(m.Inputs[i].Raw)
-		}
-		t.Shape, t.Raw = append([]int64{int64(p.Rows)}, t.Shape[1:]...), b.buffer(size)
-		for _, m := range group {
-			t.Raw = append(t.Raw, m.Inputs[i].Raw...)
-		}
+		t := &p.Inputs[i]
+		t.Shape = append([]int64{int64(p.Rows)}, t.Shape[1:]...)
+		t.Raw = b.join(len(group), func(k int) []byte { return group[k].Inputs[i].Raw })
 	}
 	return p
 }

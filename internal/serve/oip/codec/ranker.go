@@ -364,6 +364,10 @@ func (in input) features(b *batch, parts []wire.Rows, rows int) (oip.Tensor, err
 		precision = parts[0].Format.Precision
 	}
 	t := oip.Tensor{Name: in.Name, Datatype: oip.Float(precision), Shape: []int64{int64(rows), int64(width)}}
+	if !slices.ContainsFunc(parts, func(p wire.Rows) bool { return p.Format.Precision != precision }) {
+		t.Raw = b.join(len(parts), func(i int) []byte { return parts[i].Features })
+		return t, nil
+	}
 	t.Raw = b.buffer(precision.Bytes() * rows * width)
 	for _, p := range parts {
 		sent := p.Format.Precision

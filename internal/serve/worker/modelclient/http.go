@@ -34,7 +34,7 @@ type caller struct {
 type message struct {
 	method, path string
 	header       http.Header
-	body         []byte
+	body         [][]byte // in pieces, which are only lent to the call
 }
 
 type answer struct {
@@ -72,7 +72,7 @@ func (c *caller) take() (t *http.Transport) {
 	return &http.Transport{
 		DialContext:     func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
 		TLSClientConfig: c.tls, TLSHandshakeTimeout: dialTimeout, DisableCompression: true, ReadBufferSize: readBufferBytes,
-		MaxIdleConnsPerHost: 1,
+		WriteBufferSize: writeBytes, MaxIdleConnsPerHost: 1,
 	}
 }
 
@@ -106,7 +106,7 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 	// The transport would itself send again only a message that it has written whole, or not at all.
 	for again := true; again; again = err != nil && stale.Swap(false) && ctx.Err() == nil {
 		var request *http.Request
-		request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, bytes.NewReader(m.body))
+		request, err = http.NewRequestWithContext(traced, m.method, c.origin+m.path, nil)
 		if err != nil {
 			return a, unanswered(err, false)
 		}
@@ -116,7 +116,9 @@ func (c *caller) exchange(ctx context.Context, t *http.Transport, m *message) (a
 		if value := *c.authorization.Load(); value != "" {
 			request.Header.Set("Authorization", value)
 		}
+		returned := lend(request, m.body)
 		a, err = read(t, request)
+		returned()
 	}
 	switch {
 	case !connected.Load():

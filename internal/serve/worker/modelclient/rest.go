@@ -74,7 +74,7 @@ func (r *rest) infer(ctx context.Context, request *oip.Request, traceparent stri
 	if err := request.CheckJSON(); err != nil {
 		return nil, err
 	}
-	m.body = request.Write(m.header)
+	m.body = request.WriteParts(m.header)
 	var response *oip.Response
 	err := r.do(ctx, &m, func(a answer) (err error) {
 		response, err = oip.ReadResponse(a.header, a.body)

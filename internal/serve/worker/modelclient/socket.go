@@ -50,6 +50,18 @@ func (s *socket) Read(b []byte) (n int, err error) {
 
 func (s *socket) Write(b []byte) (int, error) { return s.writeParts([][]byte{b}) }
 
+// ReadFrom implements io.ReaderFrom. The transport gives it each large body, whose pieces it then writes without a copy.
+func (s *socket) ReadFrom(r io.Reader) (int64, error) {
+	if limited, ok := r.(*io.LimitedReader); ok {
+		if body, ok := limited.R.(*lentBody); ok && body.size() == limited.N {
+			n, err := s.writeParts(body.pieces)
+			limited.N -= int64(n)
+			return int64(n), err
+		}
+	}
+	return io.Copy(struct{ io.Writer }{s}, r)
+}
+
 // writeParts writes the parts in order, with one system call if the socket has room. It alters the list.
 func (s *socket) writeParts(parts [][]byte) (written int, err error) {
 	var errno syscall.Errno
