@@ -82,5 +82,8 @@ func (r *Reply) Parse(b []byte) (err error) {
 	r.Tag, r.Version, r.Outcome = le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16])
 	r.Buffer = payload.Ref{}
 	r.Body, err = r.Model.parse(b[replyHeader:])
+	if r.Outcome != Predicted && len(r.Body) > MaxErrorBytes {
+		return ErrMalformed
+	}
 	return err
 }
