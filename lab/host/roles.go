@@ -34,9 +34,9 @@ func (a *Agent) start(s *Start) error {
 		return err
 	}
 	spec := proc.Spec{Args: args, Log: h.log(), Line: a.relay(s.Node), Prepare: func() error { return h.prepare(s.Disk, s.Cluster.Scenario) }}
-	if p := s.Cluster.Scenario.Protocol; s.Node.Role == node.Dispatcher && p != catalog.Native {
+	if s.Node.Role == node.Dispatcher && s.Cluster.Scenario.Protocol != catalog.Native {
 		// A gateway would spread over every core of its host, and the cost counts only those that are planned.
-		spec.Env = []string{"GOMAXPROCS=" + strconv.Itoa(min(plan.DispatcherCores(p), runtime.GOMAXPROCS(0)))}
+		spec.Env = []string{"GOMAXPROCS=" + strconv.Itoa(min(s.Cluster.Scenario.DispatcherCores(), runtime.GOMAXPROCS(0)))}
 	}
 	a.spawn(s.Node, spec)
 	return nil

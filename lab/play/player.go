@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/plan"
 	"larkspur/lab/check"
 	"larkspur/lab/load"
 	"larkspur/lab/noise"
@@ -48,7 +47,7 @@ const Registrars = 3
 
 // PlannedCores counts the cores of dispatchers, registrars and controllers. The last two are given one each.
 func (o *Options) PlannedCores() int {
-	return o.Dispatchers*plan.DispatcherCores(o.Scenario.Protocol) + Registrars + o.Scenario.Controllers
+	return o.Dispatchers*o.Scenario.DispatcherCores() + Registrars + o.Scenario.Controllers
 }
 
 // Player plays one scenario. Its methods are for the stage, which passes on what the roles report.

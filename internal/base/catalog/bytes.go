@@ -36,3 +36,16 @@ func (c *Catalog) RowBytes() int { return max(c.Bytes.Row, featureBytes*c.Featur
 func (c *Catalog) QueryBytes(rows float64) float64 {
 	return float64(c.Bytes.Request) + rows*float64(c.RowBytes())
 }
+
+// Gbits is a network's speed, in gigabits a second.
+type Gbits float64
+
+// BytesPerSecond converts it.
+func (g Gbits) BytesPerSecond() float64 { return float64(g) * 1e9 / 8 }
+
+func readGbits(v input.Value) Gbits {
+	if !v.Given() {
+		return 0
+	}
+	return Gbits(v.Float(0.001, 100_000))
+}

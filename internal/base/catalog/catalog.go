@@ -29,6 +29,8 @@ type Catalog struct {
 	// Real says that it describes a real model, so no simulated machine may serve in its cluster.
 	Real  bool   `json:"real,omitempty"`
 	Types []Type `json:"types"`
+	// DispatcherNetwork is what the host of each dispatcher can send, and receive, for good. 0 means no limit.
+	DispatcherNetwork Gbits `json:"dispatcher_network,omitempty"`
 	// ZoneTraffic is the price of a gigabyte between two zones. It is set only if a type has a zone.
 	ZoneTraffic Money `json:"zone_traffic,omitempty"`
 }
@@ -67,6 +69,8 @@ type Type struct {
 	Burst       *Burst        `json:"burst,omitempty"`
 	// MemoryGB is its room for models. With 0 it holds one version of one model, of any size.
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Network is what it can receive for good. 0 means no limit.
+	Network Gbits `json:"network,omitempty"`
 	// Whole says that its model's rows aren't declared independent, so that each query is a batch of its own.
 	Whole bool `json:"whole,omitempty"`
 	// Zone is where its machines run. Empty leaves that to the cloud. See zones.go.

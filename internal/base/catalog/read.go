@@ -81,11 +81,13 @@ func (c *Catalog) TypeNames() []string {
 }
 
 func (c *Catalog) read(v input.Value) {
-	v.Keys("name", "model", "version", "types", "features", "row_bytes", "request_bytes", "real", "usd_per_gb_between_zones")
+	v.Keys("name", "model", "version", "types", "features", "row_bytes", "request_bytes", "real", "usd_per_gb_between_zones",
+		"dispatcher_network_gbit_s")
 	c.Name = v.Get("name").Name()
 	c.readFirst(v)
 	c.Features = v.Get("features").Or("0").Int(0, wire.MaxFeatures)
 	c.Bytes = readBytes(v)
+	c.DispatcherNetwork = readGbits(v.Get("dispatcher_network_gbit_s"))
 	c.Real = v.Get("real").Or("false").Bool()
 	for _, item := range v.Get("types").List(1, MaxTypes, "types") {
 		for _, t := range inZones(readType(item), item.Get("zones")) {
@@ -144,7 +146,7 @@ func (c *Catalog) readFirst(v input.Value) {
 
 func readType(v input.Value) Type {
 	v.Keys("name", "usd_per_hour", "preemptible", "max_count", "boot", "slots", "curve", "noise_cv", "speed_spread", "burst", "whole",
-		"memory_gb", "instance_types", "start", "zones")
+		"memory_gb", "network_gbit_s", "instance_types", "start", "zones")
 	t := Type{
 		Name:        v.Get("name").Name(),
 		Price:       ReadPrice(v.Get("usd_per_hour")),
@@ -154,6 +156,7 @@ func readType(v input.Value) Type {
 		Curve:       readCurve(v.Get("curve")),
 		NoiseCV:     v.Get("noise_cv").Or("0").Float(0, 10),
 		SpeedSpread: v.Get("speed_spread").Or("0").Float(0, 0.99),
+		Network:     readGbits(v.Get("network_gbit_s")),
 		Whole:       v.Get("whole").Or("false").Bool(),
 	}
 	if _, tag := Untagged(t.Name); tag != "" {

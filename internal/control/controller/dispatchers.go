@@ -3,8 +3,11 @@ package controller
 import (
 	"cmp"
 	"math"
+	"net/netip"
+	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/plan"
 )
 
@@ -19,22 +22,34 @@ func (l *leader) dispatchersRating(d *draft) float64 {
 		reporting += count(!l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter)
 	}
 	s, layout := d.settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}
-	return l.gauges.dispatchers.Speed(s.Protocol) * s.overModels(layout.Rating)
+	relay := d.relay()
+	relay.Speed = l.gauges.dispatchers.Speed(s.Protocol)
+	return s.overModels(func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
+}
+
+// relay returns what is assumed of the dispatchers. They use TLS unless all of them are on loopback.
+func (d *draft) relay() plan.Relay {
+	usesTLS := func(member config.Dispatcher) bool {
+		addr, err := netip.ParseAddrPort(member.Addr)
+		return err != nil || !addr.Addr().IsLoopback()
+	}
+	members := d.membership().Dispatchers
+	return plan.Relay{Protocol: d.settings().Protocol, Plaintext: len(members) > 0 && !slices.ContainsFunc(members, usesTLS)}
 }
 
 // overModels returns a rate of the dispatchers', for the models' queries in the mix of their demands. Each model's queries
 // take the time that its own sizes and bytes do.
-func (s *Settings) overModels(rate func(catalog.Protocol, *catalog.Catalog, *catalog.Workload) float64) float64 {
+func (s *Settings) overModels(rate func(*catalog.Catalog, *catalog.Workload) float64) float64 {
 	var queries, seconds float64
 	for i := range s.Models {
 		m := &s.Models[i]
 		if t := s.TrafficOf(m); t.DemandQPS > 0 {
 			queries += t.DemandQPS
-			seconds += t.DemandQPS / rate(s.Protocol, &catalog.Catalog{Features: m.Features, Bytes: m.Bytes}, &t.Workload)
+			seconds += t.DemandQPS / rate(&catalog.Catalog{Features: m.Features, Bytes: m.Bytes, DispatcherNetwork: s.Catalog.DispatcherNetwork}, &t.Workload)
 		}
 	}
 	if len(s.Models) <= 1 || queries == 0 {
-		return rate(s.Protocol, &s.Catalog, &s.Workload)
+		return rate(&s.Catalog, &s.Workload)
 	}
 	return math.Floor(queries / seconds)
 }

@@ -26,7 +26,7 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	r.expect(machines.RatedQPS >= demand, "rated for %v by the native protocol", machines.RatedQPS)
 
 	byJSON := func(dispatchers int) float64 {
-		return plan.Layout{Dispatchers: dispatchers}.Rating(catalog.REST, &s.Catalog, &s.Workload)
+		return plan.Relay{Protocol: catalog.REST}.Rating(plan.Layout{Dispatchers: dispatchers}, &s.Catalog, &s.Workload)
 	}
 	o := r.change(Edit{Protocol: new(catalog.REST)})
 	r.expect(o.Version.RatedQPS == byJSON(3) && o.Plan.RatedQPS == byJSON(3), "by JSON: %+v", o)
@@ -36,7 +36,7 @@ func TestTheRatingIsTheLesserOfTheMachinesAndTheDispatchers(t *testing.T) {
 	r.dispatchers[2].boot()
 	expectRating("its return", byJSON(3))
 
-	capacity := plan.DispatcherCapacity(catalog.REST, &s.Catalog, &s.Workload)
+	capacity := plan.Relay{Protocol: catalog.REST}.Capacity(&s.Catalog, &s.Workload)
 	r.edit = func(s *config.Summary) {
 		assumed := capacity * s.Span.Seconds()
 		s.Busy, s.Outcomes[wire.Predicted], s.Outcomes[wire.Overloaded] = 1, uint64(0.4*assumed), uint64(0.2*assumed)

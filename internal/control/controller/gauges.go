@@ -80,7 +80,7 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 		l.watcherOf(m).followSpread(d, m, samples[l.watcherOf(m)])
 	}
 	was := *d.settings()
-	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, was.overModels(plan.DispatcherCapacity))
+	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, was.overModels(d.relay().Capacity))
 	observe.DiscountLuck(sample.Speeds, &was.Catalog, d.base.Rating.Healthy)
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds

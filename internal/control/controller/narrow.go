@@ -80,6 +80,7 @@ func (d *draft) withModel(m *Model, tags []string, edit func()) {
 		s.setTraffic(after.traffic())
 		s.Catalog.Name, s.Pool = after.Catalog.Name, after.Pool
 		s.Catalog.Features, s.Catalog.Bytes = m.Features, m.Bytes
+		s.Catalog.DispatcherNetwork = after.Catalog.DispatcherNetwork
 	}
 	s.replaceTypes(tags, after)
 }

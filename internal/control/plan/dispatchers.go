@@ -1,27 +1,23 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"time"
 
 	"larkspur/internal/base/catalog"
 )
 
-// Dispatchers have a capacity of their own, apart from their machines'. It depends on the protocol and on the size of the
-// queries and their rows. A first plan takes it from the table below. A running cluster corrects that by what it measures
-// (observe.DispatcherSpeed). See journal/protocols.md.
+// Dispatchers have a capacity of their own, apart from their machines'. It depends on the protocol, on TLS, on the size of
+// the queries and their rows, and on their hosts' network. A first plan takes it from dispatcherCosts. A running cluster
+// corrects that by what it measures (observe.DispatcherSpeed).
 const (
-	// These are the cores of a dispatcher that serves stock clients. Its own loop limits what it answers. The rest are for
-	// its gateway, enough to refuse the excess of three times the rating. HTTP/1.1 has a read and a write for each query.
-	grpcCores, restCores = 6, 8
 	// dispatcherRatedShare is the share of their capacity that dispatchers are rated for, which is the least that promise 2
 	// allows. The rest pays for the refusals of a flood, and keeps their queues short.
 	dispatcherRatedShare = 0.8
 	// dispatcherPlannedShare is how busy the planner's dispatchers are at the pool's limit. Once one is lost, the rest
 	// must still be within their rating.
 	dispatcherPlannedShare = 0.6
-	// byteTime is how long a dispatcher takes to pass on one byte of a query or its answer. That is 0.5 GB a second.
-	byteTime = 2 * time.Nanosecond
 )
 
 // StockDelay returns the delay to plan for where none is declared. A stock request and its answer spend about 4 ms more
@@ -34,54 +30,94 @@ func StockDelay(p catalog.Protocol, w *catalog.Workload) catalog.Delay {
 	return catalog.Delay{Path: min(stockPath, w.ShortestDeadline()/deadlineDivisor)}
 }
 
-// dispatcherTimes says, by protocol, how long a dispatcher with all its cores busy takes for a query and for each product in it.
-var dispatcherTimes = [...]struct{ query, product time.Duration }{
-	catalog.Native:     {7 * time.Microsecond, 36 * time.Nanosecond},
-	catalog.GRPC:       {11 * time.Microsecond, 36 * time.Nanosecond},
-	catalog.GRPCStream: {11 * time.Microsecond, 36 * time.Nanosecond},
-	catalog.REST:       {12 * time.Microsecond, 50 * time.Nanosecond},
-	catalog.RESTBinary: {15 * time.Microsecond, 36 * time.Nanosecond},
+// Relay says how dispatchers pass queries on.
+type Relay struct {
+	Protocol catalog.Protocol
+	// Plaintext says that they are all on loopback, where there is no TLS. The planner never chooses dispatchers for that.
+	Plaintext bool
+	// Speed is their CPU's measured capacity, as a multiple of the assumed one. 0 means 1.
+	Speed float64
 }
 
-// DispatcherCores returns the cores that are planned for each dispatcher.
-func DispatcherCores(p catalog.Protocol) int {
-	switch {
-	case p == catalog.Native:
-		return 1
-	case p.IsREST():
-		return restCores
+// queryTime returns the seconds that a dispatcher takes for the mean query, apart from its bytes.
+func (y Relay) queryTime(w *catalog.Workload) float64 {
+	cost := &dispatcherCosts[y.Protocol]
+	return cost.query.Seconds() + cost.product.Seconds()*w.MeanSize()
+}
+
+// byteWork returns the seconds of one core that the mean query's bytes take.
+func (y Relay) byteWork(c *catalog.Catalog, w *catalog.Workload) float64 {
+	nanoseconds := dispatcherCosts[y.Protocol].tlsByte
+	if y.Plaintext {
+		nanoseconds = dispatcherCosts[y.Protocol].plainByte
 	}
-	return grpcCores
+	return nanoseconds * time.Nanosecond.Seconds() * c.QueryBytes(w.MeanSize())
 }
 
-// DispatcherCapacity returns the most queries a second that one dispatcher is assumed to answer.
-func DispatcherCapacity(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workload) float64 {
-	t := dispatcherTimes[p]
-	return 1 / (t.query.Seconds() + t.product.Seconds()*w.MeanSize() + relayTime(c, w))
+// byteTime returns the seconds that a dispatcher takes to pass on the mean query's bytes.
+func (y Relay) byteTime(c *catalog.Catalog, w *catalog.Workload) float64 {
+	return y.byteWork(c, w) / float64(y.byteCores(c, w))
 }
 
-// relayTime returns the seconds that a dispatcher takes to pass on the mean query's bytes.
-func relayTime(c *catalog.Catalog, w *catalog.Workload) float64 {
-	return byteTime.Seconds() * c.QueryBytes(w.MeanSize())
+// byteCores returns how many cores work on the bytes: one more while they would take longer than the rest of a query, as far
+// as the protocol allows. It counts TLS, since a dispatcher's cores don't change with its address.
+func (y Relay) byteCores(c *catalog.Catalog, w *catalog.Workload) int {
+	wanted := math.Ceil(Relay{Protocol: y.Protocol}.byteWork(c, w) / y.queryTime(w))
+	return max(1, min(int(wanted), dispatcherCosts[y.Protocol].byteCores))
 }
 
-// Rating returns the queries a second that the dispatchers are rated for, at the assumed capacity. A cluster's rating is
-// the lesser of this and its machines' Rating.
-func (l Layout) Rating(p catalog.Protocol, c *catalog.Catalog, w *catalog.Workload) float64 {
-	capacity := float64(l.Dispatchers) * DispatcherCapacity(p, c, w)
-	if relay := relayTime(c, w); l.Cells > 0 && relay > 0 { // whichever dispatcher reads a query, its bytes go through one that has machines
-		capacity = min(capacity, float64(l.Cells)/relay)
+// Cores returns the cores that are planned for each dispatcher.
+func (y Relay) Cores(c *catalog.Catalog, w *catalog.Workload) int {
+	return max(dispatcherCosts[y.Protocol].cores, y.byteCores(c, w))
+}
+
+// Capacity returns the most queries a second that one dispatcher's CPU answers.
+func (y Relay) Capacity(c *catalog.Catalog, w *catalog.Workload) float64 {
+	return cmp.Or(y.Speed, 1) / (y.queryTime(w) + y.byteTime(c, w))
+}
+
+// perDispatcher is Capacity, or what the dispatcher's network carries if that is less.
+func (y Relay) perDispatcher(c *catalog.Catalog, w *catalog.Workload) float64 {
+	return min(y.Capacity(c, w), networkQPS(c.DispatcherNetwork, c, w))
+}
+
+// perCell returns the most queries a second whose bytes can go through a dispatcher that has machines. Whichever dispatcher
+// reads a query passes it on by the native protocol.
+func (y Relay) perCell(c *catalog.Catalog, w *catalog.Workload) float64 {
+	y.Protocol = catalog.Native
+	return min(cmp.Or(y.Speed, 1)/y.byteTime(c, w), networkQPS(c.DispatcherNetwork, c, w))
+}
+
+// Rating returns the queries a second that a layout's dispatchers are rated for. A cluster's rating is the lesser of this
+// and its machines' Rating.
+func (y Relay) Rating(l Layout, c *catalog.Catalog, w *catalog.Workload) float64 {
+	capacity := float64(l.Dispatchers) * y.perDispatcher(c, w)
+	if l.Cells > 0 {
+		capacity = min(capacity, float64(l.Cells)*y.perCell(c, w))
 	}
 	return math.Floor(dispatcherRatedShare * capacity)
 }
 
-// gateways returns how many dispatchers it takes to read and answer a pool's queries. Any dispatcher can do that for
-// stock clients, with machines or without. Native queries go straight to a cell, and cost nothing more.
-func (r *Request) gateways(n counts) int {
+// Relay returns what the planner assumes of the dispatchers.
+func (r *Request) Relay() Relay { return Relay{Protocol: r.Protocol} }
+
+// leastCells returns the fewest cells whose dispatchers are rated for a load. Native queries go straight to a cell, so one
+// without machines is of no use to them.
+func (r *Request) leastCells(qps float64) int {
+	each := r.Relay().perCell(r.Catalog, r.Workload)
+	if r.Protocol == catalog.Native {
+		each = r.Relay().perDispatcher(r.Catalog, r.Workload)
+	}
+	return int(math.Ceil(qps / each / dispatcherRatedShare))
+}
+
+// gateways returns how many dispatchers it takes to read and answer a load. Any dispatcher can do that for stock clients,
+// with machines or without.
+func (r *Request) gateways(qps float64) int {
 	if r.Protocol == catalog.Native {
 		return 0
 	}
-	full := r.ideal().estimate(n) / DispatcherCapacity(r.Protocol, r.Catalog, r.Workload)
+	full := qps / r.Relay().perDispatcher(r.Catalog, r.Workload)
 	return int(math.Ceil(max(full/dispatcherPlannedShare, 1+full/dispatcherRatedShare)))
 }
 

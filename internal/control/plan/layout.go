@@ -44,7 +44,7 @@ func (r *Request) arrange(n counts) Layout {
 	}
 	limit := r.ideal().estimate(n)
 	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
-	cells := int(math.Ceil(cores/maxBusy + limit*relayTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
+	cells := int(math.Ceil(cores/maxBusy + limit*Relay{}.byteTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
 	if r.Protocol != catalog.Native {
 		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
@@ -57,8 +57,9 @@ func (r *Request) arrange(n counts) Layout {
 			cells = base / int(math.Round(float64(base)/float64(cells)))
 		}
 	}
+	cells = max(cells, r.leastCells(limit))
 	most := max(1, min(anchors, max(cells, min(n.machines()/minCellMachines, int(r.maxCuts(n))))))
-	dispatchers, zones := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(n)), max(1, r.zoneCount)
+	dispatchers, zones := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(limit)), max(1, r.zoneCount)
 	// Each zone gets as many cells as the next, if the pool is large enough.
 	dispatchers = cmp.Or(r.Dispatchers, max(dispatchers, min(most, (dispatchers+zones-1)/zones*zones)))
 	most = min(most, dispatchers)

@@ -49,7 +49,7 @@ func (r *Request) flow(rate func(typeIndex int, deadline time.Duration) float64)
 		if !slices.Contains(deadlines, c.Deadline) {
 			s := stream{rates: make([]float64, len(r.Catalog.Types))}
 			for t := range s.rates {
-				s.rates[t] = rate(t, c.Deadline)
+				s.rates[t] = min(rate(t, c.Deadline), r.networkRate(t))
 			}
 			deadlines, streams = append(deadlines, c.Deadline), append(streams, s)
 		}

@@ -160,7 +160,11 @@ func (r *Request) efficiency(cell counts, effort int, sparesOne bool) finding {
 	}
 	workload := *r.Workload
 	workload.Delay.Jitter = 0 // a rehearsal has no stalls, so a new jitter needs none either
-	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries, sparesOne})
+	var queryBytes float64    // which matter only to the limit of a type whose network has one
+	if slices.ContainsFunc(profiles.Types, func(t catalog.Type) bool { return t.Network > 0 }) {
+		queryBytes = r.Catalog.QueryBytes(workload.MeanSize())
+	}
+	text, err := json.Marshal([]any{r.policy(), profiles, workload, cell, effort, r.byQueries, sparesOne, queryBytes})
 	if err != nil {
 		return holdsNothing // a profile with a number that isn't finite
 	}

@@ -44,7 +44,7 @@ func (r *Request) wholeStreams(longest func(t int, deadline time.Duration) (shou
 				seconds, most = seconds+size.Weight*takes.Seconds(), max(most, takes)
 			}
 			if should, may := longest(t, k.deadline); most <= may && seconds > 0 {
-				slow[t] = rate(t, s.products/seconds)
+				slow[t] = min(rate(t, s.products/seconds), r.networkRate(t))
 				if most <= should {
 					s.rates[t] = slow[t]
 				}

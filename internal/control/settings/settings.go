@@ -62,7 +62,7 @@ func (s *Cluster) Plan(policy string) (plan.Plan, error) {
 	if errors.Is(err, plan.ErrNoPool) {
 		err = fmt.Errorf("%s: %w", s.Origin, err)
 	}
-	p.LimitTo(p.Rating(s.Protocol, &s.Catalog, &s.Workload))
+	p.LimitTo(plan.Relay{Protocol: s.Protocol}.Rating(p.Layout, &s.Catalog, &s.Workload))
 	return p, err
 }
 
@@ -111,4 +111,9 @@ func scaleCount(n int, f float64) int {
 		return 0
 	}
 	return max(1, int(math.Round(float64(n)*f)))
+}
+
+// DispatcherCores returns the cores that are planned for each dispatcher.
+func (s *Cluster) DispatcherCores() int {
+	return plan.Relay{Protocol: s.Protocol}.Cores(&s.Catalog, &s.Workload)
 }

@@ -69,8 +69,8 @@ func New(name string, r plan.Request, p plan.Plan) *Summary {
 		BudgetUSD: r.Budget.USD(), BudgetLimitQPS: plan.BudgetLimit(r.Catalog, r.Workload, r.Budget),
 		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p,
 	}
-	s.Protocol, s.DispatcherCores = r.Protocol, plan.DispatcherCores(r.Protocol)
-	s.DispatchersQPS = p.Rating(r.Protocol, r.Catalog, r.Workload)
+	s.Protocol, s.DispatcherCores = r.Protocol, r.Relay().Cores(r.Catalog, r.Workload)
+	s.DispatchersQPS = r.Relay().Rating(p.Layout, r.Catalog, r.Workload)
 	s.TrafficUSD = p.Traffic.USD()
 	s.MeanSize = r.Workload.MeanSize()
 	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()
@@ -107,7 +107,7 @@ func (s *Summary) Page() *chart.Page {
 			{Value: format("%.1f", s.MeanSize), Label: "products in the mean query"},
 			{Value: format("%g ms", s.DelayMS), Label: s.delayLabel()},
 			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, %d of them with machines", s.Cells)},
-			{Value: format("%d", s.Dispatchers*s.DispatcherCores), Label: format("cores for them, rated for %.0f queries a second by %v", s.DispatchersQPS, s.Protocol)},
+			{Value: format("%d", s.Dispatchers*s.DispatcherCores), Label: format("cores for them, rated for %.0f queries a second by %v with TLS", s.DispatchersQPS, s.Protocol)},
 		},
 		Sections: []chart.Section{{Title: "Why", Table: s.types(), Text: s.reasons(), Plots: []chart.Plot{s.costPlot()}}},
 	}
