@@ -37,3 +37,42 @@ func TestCallersThatResetDuringAPauseAreSkipped(t *testing.T) {
 		}
 	}
 }
+
+// Callers that give up after two deadlines and retry keep a queue standing. Served in order, every one of them is late.
+func TestOnceConnectionsHaveWaitedTheNewestGoFirst(t *testing.T) {
+	l, err := listen(nil, "127.0.0.1:0", 100)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer l.Close()
+	dial := func() string {
+		client, err := new(net.Dialer).DialContext(t.Context(), "tcp", l.addr())
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = client.Close() })
+		return client.LocalAddr().String()
+	}
+	next := func() string {
+		c, err := l.next()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.close()
+		return c.socket.RemoteAddr().String()
+	}
+	const waiting = 20
+	for range waiting {
+		dial()
+	}
+	time.Sleep(2 * minDeadline)
+	next()
+	for range 5 {
+		if newest := dial(); next() != newest {
+			t.Fatal("a new connection waited behind the late ones")
+		}
+	}
+	for range waiting - 1 { // and none is lost
+		next()
+	}
+}

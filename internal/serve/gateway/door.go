@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"fmt"
-	"io"
 	"math"
-	"net"
 	"sync"
 	"time"
 
@@ -71,9 +69,12 @@ func (d *door) admits(hosts uint64, waited time.Duration, ended bool) bool {
 	return true
 }
 
-func hostGroup(socket net.Conn) uint64 {
-	if addr, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
-		return xxhash.Sum64(addr.IP) % senderGroups
+func hostGroup(fd int) uint64 {
+	switch addr, _ := unix.Getpeername(fd); addr := addr.(type) {
+	case *unix.SockaddrInet4:
+		return xxhash.Sum64(addr.Addr[:]) % senderGroups
+	case *unix.SockaddrInet6:
+		return xxhash.Sum64(addr.Addr[:]) % senderGroups
 	}
 	return 0
 }
@@ -149,16 +150,16 @@ func shareOut(total int, asked []int) int {
 	return max(total/max(heavy, 1), 2)
 }
 
-var turnedAway = func() string {
+var turnedAway = func() []byte {
 	body := fmt.Sprintf("{\"error\":%q}\n", unavailable.because(string(causeNoCPU)).Error())
-	return fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	return fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 }()
 
 // discarded is never written: TCP drops the bytes that are read with MSG_TRUNC.
 var discarded [64 << 10]byte
 
 // turnAway answers a plain REST connection without parsing it. Unread bytes would have its close reset it.
-func turnAway(socket *net.TCPConn) {
-	control(socket, func(fd int) { _, _, _ = unix.Recvfrom(fd, discarded[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT) })
-	_, _ = io.WriteString(socket, turnedAway) // a new socket's buffer always has room
+func turnAway(fd int) {
+	_, _, _ = unix.Recvfrom(fd, discarded[:], unix.MSG_TRUNC|unix.MSG_DONTWAIT)
+	_ = unix.Send(fd, turnedAway, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL|unix.MSG_MORE) // it leaves in one packet with the close
 }

@@ -30,7 +30,7 @@ type listener struct {
 	tls        *tls.Config // nil on loopback
 	limit      int
 	door       door
-	arrears    arrears
+	arrears    []int // descriptors, oldest first; only the goroutine that accepts uses them
 	plainREST  bool
 	turnedAway *atomic.Uint64 // the gateway's count of unavailable
 
@@ -82,20 +82,14 @@ func (l *listener) authorize(header string) *failure {
 // next returns the next connection that there is room for.
 func (l *listener) next() (*conn, error) {
 	for {
-		socket, err := l.Accept()
+		socket, waited, err := l.admitted()
 		if err != nil {
 			return nil, err
 		}
 		now := time.Now()
-		if waited, ended := backlogged(socket); l.door.admits(hostGroup(socket), waited, ended) {
-			if c := (&conn{socket: socket, listener: l, accepted: now, born: now.Add(-waited)}); l.add(c) {
-				return c, nil
-			}
-		} else if !ended {
-			l.turnedAway.Add(1)
-			if l.plainREST {
-				turnAway(socket.(*net.TCPConn))
-			}
+		c := &conn{socket: socket, listener: l, accepted: now, born: now.Add(-waited)}
+		if l.add(c) {
+			return c, nil
 		}
 		_ = socket.Close()
 	}
@@ -181,17 +175,6 @@ func (l *listener) open() []*conn {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Collect(maps.Keys(l.conns))
-}
-
-// backlogged is how long a socket waited to be accepted, and whether its client has closed it. The kernel completes
-// connections for a frozen process too, and counts the time since data was last sent from then.
-func backlogged(socket net.Conn) (waited time.Duration, ended bool) {
-	control(socket.(*net.TCPConn), func(fd int) {
-		if info := tcpInfo(fd); info != nil {
-			waited, ended = time.Duration(info.Last_data_sent)*time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
-		}
-	})
-	return waited, ended
 }
 
 // tcpInfo returns nil once the socket is closed.
