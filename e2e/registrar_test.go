@@ -9,12 +9,11 @@ import (
 	"larkspur/internal/serve/registrar"
 )
 
-// The file of the first run stands for an old disk: the registrar may have granted IDs since, in a run that didn't use it.
-func TestNoFileShortensARegistrarsWait(t *testing.T) {
+func TestARestartedRegistrarWaitsBeforeItVotes(t *testing.T) {
 	u := newUser(t)
 	u.start("certs").succeed()
 	addr := freeAddr(t)
-	args := []string{"registrar", "--listen", addr, "--lease", u.path("lease")}
+	args := []string{"registrar", "--listen", addr}
 	first := u.start(append(args, "--fresh")...)
 	u.clusterOn(addr)("d")
 	first.awaitText(`{"voting":true}`)
@@ -27,7 +26,6 @@ func TestNoFileShortensARegistrarsWait(t *testing.T) {
 	if waited := time.Since(started); waited < registrar.LookBack {
 		t.Fatalf("it voted after %v, and may have forgotten grants that stand for %v", waited, registrar.Window)
 	}
-	second.awaitText("--lease is ignored")
 }
 
 // The second is told to stop long before the first can have copied it, as by a tool that waits for no signal.

@@ -21,7 +21,6 @@ type registrarCmd struct {
 	nodeFlags
 	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers and the other registrars."`
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
-	Lease   string `hidden:"" help:"Ignored, so that command lines which name a lease file keep working."`
 	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in a quarter of the host's memory, or three quarters of the container's."`
 }
 
@@ -36,9 +35,6 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	runtime.GOMAXPROCS(1)  // it has one goroutine, and the loop waits more cheaply without spare threads
 	debug.SetGCPercent(10) // its heap is nearly all keys, which the collector needn't read
 	return c.run(ctx, node.Registrar, 0, func(loop *netloop.Loop) (running, error) {
-		if c.Lease != "" {
-			loop.Log().Warn("--lease is ignored, and its file may be deleted: a registrar waits the same time after every start", "file", c.Lease)
-		}
 		s, err := registrar.New(loop, options)
 		if err != nil {
 			return running{}, err
