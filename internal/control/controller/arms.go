@@ -28,6 +28,9 @@ func (m *Model) places() []shoppers.Places { return m.split().At(m.weights()) }
 
 // setWeights gives the versions those weights, and the places that go with them.
 func (m *Model) setWeights(weights []int) {
+	if unsaved := m.heaviest().Places == (shoppers.Places{}); unsaved && m.Seed == 0 && len(m.Versions) > 2 && !m.Rollout.active() {
+		m.markGoals() // formats 1 to 5 saved no places, so nothing else would lead several arms back to theirs
+	}
 	for i, places := range m.split().At(weights) {
 		m.Versions[i].Weight, m.Versions[i].Places = weights[i], places
 	}
