@@ -95,3 +95,147 @@ Every batch costs the hosts CPU and packets. A stall delays some trips, but a sh
 A cell that keeps refusing queries lowers its weight, so that clients send more to the others.
 
 A dispatcher reserves an ID before it runs the query while repeats are common, so that they take no machine time. That starts at 1% of IDs, or at more where the wait is much of the deadline.
+
+## The probe, and servers that name no version
+
+Before it joins the pool, a worker tests `per_row` with about twenty calls. In a request of 16 rows, it changes half of the rows at a time, and sees whether the others' outputs follow.
+Then it scores two rows alone, and all of them in other places and in the largest batch. The values come from the `sample_file`. Without one they are numbers from 0 to 1, and the strings `"0"` and `"01"`.
+If the model refuses those, it gets copies of its trial's row.
+
+If a row's outputs change, an output lacks a row for each product, or the model refuses those copies, the declaration is false. The worker joins all the same, its queries go whole, and its log and `profile` say why.
+A change of under 0.01%, or 0.2% between batches of two sizes, or 2% in 16-bit numbers, disproves nothing. Nor does a model that gives one request two different answers.
+
+The probe is only a veto. It misses a dependence that only other values bring out, such as a penalty on two products of one real seller, or only a query larger than the largest batch, such as a cut to the top 1,000.
+Declare `per_row` for such a model, and its scores are wrong.
+
+| under `per_row`, a server that names no version | then |
+| --- | --- |
+| has your word | only machines with equal answers share a query. Each asks again after every batch that holds part of a query, which is one more call. Weights that it doesn't touch, such as other products' embeddings, aren't seen |
+| gives answers that are random, all the same, or blind to an input's IDs | each query keeps to one machine, and has a batch of its own. A `sample_file` with real IDs cures the last |
+| goes down, and comes back with another answer | its worker stays out until it is restarted, since the old version's name may be false |
+| changes its answer while it runs | one row of the request is asked every 3 s, in turn. It keeps its name. After two changes in a minute, each query keeps to one machine |
+
+## Model servers' habits
+
+Early releases of OpenVINO Model Server write dimensions as strings, and answer a readiness check with 200 whatever the state. The worker reads the strings, and believes `"ready": false`.
+
+## The gateway
+
+**Deadline.** The parameter `timeout` gives it in microseconds. Without one, it is that of the workload's largest class. A
+gRPC call's own deadline can shorten it. It runs from when the whole request has reached the dispatcher's host, as far as the kernel can tell.
+Since the caller's clock runs longer, the gateway aims to answer sooner by the connection's round trip, and by a quarter of the deadline at most. It times HTTP/2 with a ping every 100 ms, and HTTP/1.1 by TCP's quickest trip.
+The answer starts to leave within two deadlines, unless the dispatcher itself fails or gets no CPU. A gateway that has no reply
+from the pool after 1.2 deadlines says `deadline exceeded`, or `unavailable` if the registrars haven't answered.
+
+While over 0.2% of a higher priority's queries are `overloaded`, a gateway refuses enough of the lower ones to stop that, as `overloaded: … queries of a higher priority need the room`. That ends a second after the last such refusal.
+
+A gateway bounds the work that waits for its dispatcher's loop, and sheds a query that finds no room as it arrives. There is room for a third of the usual deadline, or a quarter for a tenant or sender that is over its share.
+In a flood that falls to a fifteenth, after 30 ms.
+
+It also measures its *scheduling lag*: how long queries wait for CPU on its host. The target is a twelfth of the workload's usual deadline, and 4 ms at least.
+After 40 ms over it, with one of its loops full, the gateway sheds a share of the queries, and any that has waited for a sixth of its deadline. That ends within a second of its cause.
+
+| share to shed | those queries get | their IDs are |
+| --- | --- | --- |
+| up to four fifths, and any share on a stream | `overloaded`, before their tensors are decoded, so a bad query may get it too | spent |
+| more, by REST or unary gRPC | more and more often `unavailable`, on their headers alone | not spent |
+
+An HTTP/1.1 connection is also closed with an answer if 32 KiB of pipelined requests wait behind that.
+
+When a flood has many clients give up their connections before the gateway can read them, it lets new ones in only as fast as it keeps up, and equally by host.
+The others are closed as they are accepted, after `unavailable` if they are plain REST.
+
+Three quarters of the limits on queries, memory and calls go to whoever asks. After that a sender may hold an eighth of what is still free, so one that never reads can't shut the others out. A host's connections share the next eighth in the same way, for callers behind a balancer.
+Where there are tenants, that applies to each tenant's senders within three quarters of the limit.
+
+Peers that have shown no token have room of their own, in which the newest takes the place of the oldest. For each of up to six event loops, that is 256 calls, and 64 connections
+that send over 4 KiB at once or stop in the middle of a request. So give the token to health watches if there are hundreds. At the limit on connections, such peers make way first once they have a sixteenth of them.
+
+## Which changes conflict
+
+A change returns once a majority of controllers has it on disk. If the leader is lost in the middle, the command sends the change again. If it still fails, it says either that **nothing was saved**, or that the change
+**may or may not be saved**. `larkspur versions` then tells you which, since it waits for the changes that have reached the leader. A command keeps trying for 10 s while no controller answers, and gives up on any one request after 2 minutes.
+
+A change is saved within about 2 s of its turn, even if the planner needs longer. The command then waits for the plan, unless it cuts the budget. A dry run is planned beside the leader's work, and changes nothing.
+
+A command never undoes a later change, and nor does an API call that names its base version. If another operator has changed the same setting since your command began, your command fails and saves nothing. The settings are the budget, the target, the protocol, each type's price, each tenant, each worker's drain and each dispatcher's removal,
+and each model's weights, demand, floors, workload and catalog, under whichever name. A catalog holds its types' prices, and a retirement all that was set for what it retires. Where a type has instance types, a rollout's catalog holds its price too, and its price fails after any model's rollout, rollback or retirement. A rollout or a rollback fails after a later catalog of its model. One that is sent afterwards uses its version's own types and saved prices, so check those first. Running a command again makes a new change. So a script that retries should read `version` from `larkspur status --json` once, and pass it to every try as `--base-version`.
+
+## Rollouts
+
+**A canary passes** once its time is up, it has answered 20 queries, and its shoppers were answered in time as often as the others, within 1 point and chance. Otherwise it stays a canary, and `larkspur models` says why.
+After refusals or a short outage it is compared again, for up to a minute at a time. So a canary waits while the model has no traffic, and may wait through an overload: `--canary 0` goes on without it.
+
+**The leader rolls a canary back by itself,** as with `rollback --now`, if any of these holds:
+
+- The share of its queries that are late, lost or rejected by the model is over the other versions' by 1 point, beyond chance, and there are 20 of them.
+- The same is true of the queries that other versions took in its place, because it was down or doesn't take their inputs, and that happened in more than 10 separate seconds.
+- On three occasions its rented machines went missing for 2 s, ended without notice or never came up, and it has lost as many as it has.
+
+A canary's time stands still while its version has no weight, and a new leader loses at most 10 s or a tenth of it.
+
+A rise in an `auto` demand takes no machine from a fixed demand that is met. One that asks for over twice what it holds, as in a flood, takes none from an `auto` demand that doesn't. Each model keeps one machine while the budget has one for each. A model gives a machine up only if the money buys one for another, so not for a type that is sold out, at its quota or not for rent. Where the cloud shows a shortage only by refusing, the others give up at most the price of one such machine, to find out whether it has ended.
+
+If the old workers go while the new ones can't yet carry the demand, the weight moves ahead of them, once none has been seen for 30 s. If the old ones come back before the new ones carry the demand, they get that weight back, and a rollout that was `done` is `shifting` again. The same holds in a rollback.
+
+## The planner
+
+A linear model estimates a pool's capacity, and branch and bound finds the best pool by that model in whole machines, within the budget and the quotas.
+The planner then rates that pool, and corrects the model's target until it has the cheapest pool that is rated for the demand. It pays more only for insurance, or to spread over zones.
+
+| policy | the model | what else the planner tries |
+| --- | --- | --- |
+| `pack` | the limit, for deadlines that are shortened by the network's delay, the machines' noise and a margin | single types that could be cheaper, and models with shorter batches if the pool rehearses poorly |
+| the baselines | KAIROS's own estimate, and its pick among the top ten | estimates that keep its base machines less busy with large queries, and single types |
+
+Without a demand, of two pools whose ratings are within 3%, the planner takes the one with more capacity for a dollar. It chooses a baseline's mix as the KAIROS paper counts, by 99% of the queries in a whole run.
+`plan` shows that figure beside the rating. The two can be far apart, because KAIROS spends its 1% on the largest queries.
+
+Under 500 queries a second, or where twelve of the largest queries are over 1% of a window's products, one burst can break a window. Such a pool must also hold in eight more trials, of up to 20 minutes each.
+That can lower its rating by a third, and chance still breaks a window once in some hours of load at the rating. For a real model in one cell, a rehearsal keeps each query off one server, as the dispatcher does.
+
+The allowances never take a pool of 30 machines or more under 80% of its limit. One that rehearses a little under that is rated at 80% if three trials of four keep the promise there. A pool can rehearse under 80% if one large query needs much of it at once, or if its batches
+are noisy and take most of a deadline. `plan` then says so. A rehearsal leaves a batch about 5.5 ms less than its deadline, so deadlines under about 30 ms are the likeliest to fall short.
+
+The planner rehearses a cut-down copy of a large cell, and remembers the result, so most plans take a few seconds and a small change takes none. Traffic with a `gap_cv` above 2 needs trials up to four times longer.
+
+A query is *huge* if it has over a tenth of the products that the pool's limit allows in its deadline. Rare huge queries come in bursts that a short trial may not meet, so the planner rates such a pool by its mean share
+of misses in long trials. That plan takes 30 to 60 s, and its rating is 65 to 100% of what `--find-capacity` finds.
+
+Unless the settings say how many, the plan has enough dispatchers to be at most 40% busy at the pool's limit, counting 4 µs for a query and 18 µs for a batch. It adds one for each 0.3 GB a second that queries and their answers carry, by the catalog's `features`, `row_bytes` and `request_bytes`, which `profile` measures. A running cluster rates its dispatchers for its models' queries in the mix of their demands. Those costs are for the Go client: for REST and gRPC
+it has enough to be at most 60% busy by their own costs. It adds one spare, and has two at least. Too few dispatchers lower the rating.
+
+A dispatcher that freezes loses its cell's load meanwhile: 200 ms is over 1% of a window if there are two cells. So a pool for the Go client gets six cells, or as many as its size allows. Stock callers don't steer between cells, so theirs gets only the dispatchers that it needs. With fewer than six, use hosts that don't freeze.
+
+With zones, it rounds the dispatchers up so that each zone has as many cells as the next. Some dispatchers stand by without machines if the cells would otherwise have under 30 machines, be too small for the largest queries, or lack a type that carries much of the load.
+The baselines get a cell for about every 50 slots, each with a machine that can serve any query.
+
+## The Go client
+
+**The client avoids a dispatcher that stalls.** It pings each dispatcher that it uses every 50 to 100 ms, and sooner when replies pause. If an answer is overdue, it sends that dispatcher nothing until it hears from it again.
+Overdue means the usual round trip plus a sixth to a third of the deadline, and at least 5 ms. It avoids at most 30% of the capacity, or one cell, and never the only cell. It gives a silent dispatcher up within 225 ms.
+
+**It retries some open queries.** It sends a query again through a second dispatcher, if the first hasn't said that it reserved the ID and a third of the deadline is left. The registrars grant the ID to one
+of the two attempts, so only one dispatcher responds, and the other counts a duplicate. About 3% of queries may be retried. One with a generated ID, or with over 64 KiB of products and features, never is.
+
+**It ends the others itself.** If a query's connection breaks, or there is no reply after 1.8 deadlines, the client ends the query, with `Local` set. If it doesn't know who holds the ID, it first tries to reserve it through the other dispatchers.
+
+An ID is held for as long as its query is open, so a repeat that is sent meanwhile is a duplicate. An answer becomes `ErrUnavailable` if it waited out a pause of over 5 s, or comes after both two deadlines and 5 s.
+A query's age counts from the call, and includes any time for which the process
+was paused or its host suspended. One that is about a minute old before its ID is reserved ends `ErrUnavailable`, since the registrars may have forgotten an earlier attempt.
+
+Before it ends a query, the client stops the connection and delivers every reply that has arrived, so that none can follow. Off Linux, a reply that is still in the host's socket buffer is lost, and the query still ends once.
+The client then dials again, at most twice in 50 ms. A dispatcher likewise closes the connection, and doesn't write a response that would arrive after 1.7 deadlines.
+
+Closing ends every query on a connection, so two deadlines share one only if they are within a factor of 4/3. The first queries that need another connection wait for its handshake and one ping.
+Queries with deadlines of 1 s or more go on a connection for bulk, past the first 256 KiB that are open at a dispatcher. Their IDs are reserved and held while they upload, and a link on which bytes move is never taken for dead.
+
+A query waits in the client while 32 MiB are unsent on each connection that could take it, or while the dispatchers have been silent for less than half its deadline and under 1.5 s. Up to 256 MiB of rows wait so.
+Otherwise a query that no connection can take ends `ErrUnavailable`, or `ErrDeadlineExceeded` if its ID is generated.
+
+The first ping on a connection must be answered within 300 ms, so use REST or gRPC across a longer round trip.
+
+- With over 8 cells, it sends to a subset of the dispatchers, but must be able to reach them all. If it loses its whole subset, it dials every dispatcher, and holds
+  queries until one answers, for one deadline at most.
+- `Dial` tries 8 of `Addrs` at once, and 8 more every 50 ms. It returns when the subset has answered.
+- If it reaches only dispatchers that have no machines, they pass its queries on to the others.
