@@ -18,7 +18,7 @@ import (
 // Stage is where a machine is in its life.
 type Stage string
 
-// The stages. requests.go and the files stage_*.go say how a machine leaves each.
+// The stages. requests.go, stages.go and draining.go say how a machine leaves each.
 const (
 	Requested Stage = "requested" // saved, and not known to be rented
 	Booting   Stage = "booting"

@@ -1,6 +1,6 @@
 // Package controller is the controller role: the versioned configuration, and the leader that keeps the pool true to it.
 //
-// The leader works in rounds (leader.go). It notes what happened to each machine (stage_*.go), chooses what to rent and to
+// The leader works in rounds (leader.go). It notes what happened to each machine (stages.go), chooses what to rent and to
 // drop (moves.go), rates what is healthy (rating.go), and saves all that before it calls the cloud (package ledger).
 //
 // These words recur:

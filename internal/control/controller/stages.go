@@ -67,3 +67,103 @@ func (l *leader) unsettled() []string {
 	slices.Sort(names)
 	return slices.Compact(names)
 }
+
+// bootGrace is how long past its boot time a machine may take to reach a dispatcher.
+const bootGrace = time.Minute
+
+// booting waits for a dispatcher to report the machine. The wait stands still while the cloud or the dispatchers are out of reach.
+func (l *leader) booting(d *draft, m Machine, e *entry) {
+	if l.cloudAnswers() {
+		e.waited += l.health.watched(e.asOf)
+	}
+	e.asOf = max(e.asOf, l.health.heard)
+	_, warned := l.ledger.ReclaimAt(m.id())
+	switch t := d.settings().Catalog.Type(m.Type); {
+	case l.ended(m):
+		l.reclaimed(d, m)
+	case l.health.attached(m.Name):
+		d.move(m, Serving, "up")
+	case warned:
+		d.move(m, Draining, "warned while booting")
+	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
+		d.move(m, Draining, "booting with no address that a dispatcher still has")
+	case t == nil || e.waited > t.Boot+bootGrace:
+		d.move(m, Draining, "never came up")
+	}
+}
+
+// sharesAddress reports whether a machine that was given one list of dispatchers, if any, can find one of another.
+func sharesAddress(given, present []config.Dispatcher) bool {
+	return len(given) == 0 || slices.ContainsFunc(given, func(g config.Dispatcher) bool {
+		return slices.ContainsFunc(present, func(p config.Dispatcher) bool { return p.Addr == g.Addr })
+	})
+}
+
+// deadAfter is how long a machine is at no dispatcher before it is given up. A shorter freeze costs less than a boot.
+const deadAfter = 8 * time.Second
+
+// serving watches for the end of a machine, announced or not.
+func (l *leader) serving(d *draft, m Machine) {
+	switch _, warned := l.reclaimAt(m.Name); {
+	case l.ended(m):
+		l.reclaimed(d, m)
+	case warned:
+		d.move(m, Warned, "warned")
+	case l.dead(m):
+		d.move(m, Draining, "dead")
+	default:
+		discard(&l.news, m.Name)
+		discard(&l.entered, m.Name)
+	}
+}
+
+// dead reports whether a machine has answered no dispatcher for so long that it should be released at once. While the cloud
+// doesn't answer it can't be replaced, so it keeps its chance to come back. So it does while most machines are unwell, when
+// the fault is likelier to be the network's: see troubles.go.
+func (l *leader) dead(m Machine) bool {
+	return l.cloudAnswers() && !l.troubles.shared && l.health.unseen(m.Name) > deadAfter
+}
+
+// reclaimMargin is how long before its reclaim a machine leaves the rating: time to rehearse the smaller pool, and to save.
+const reclaimMargin = 3 * time.Second
+
+// warned lets a machine serve until the cloud takes it. Moves may drain it sooner, once its replacement is up.
+func (l *leader) warned(d *draft, m Machine) {
+	switch at, known := l.reclaimAt(m.Name); {
+	case l.ended(m):
+		l.reclaimed(d, m)
+	case known && l.env.Now() >= at && !l.health.attached(m.Name):
+		d.move(m, Draining, "reclaimed") // a release confirms the end sooner than a listing that lags
+	case l.dead(m):
+		d.move(m, Draining, "dead")
+	}
+}
+
+// reclaimed deals with a machine that the cloud has ended. It keeps its place in the budget until its minimum bill is over.
+func (l *leader) reclaimed(d *draft, m Machine) {
+	if l.ledger.Billed(m.id()) {
+		d.move(m, Draining, "reclaimed")
+	} else {
+		d.remove(m, "reclaimed")
+	}
+}
+
+// reclaimAt returns when a machine's notice ends, if the cloud or the machine's own dispatcher has told this leader of one.
+func (l *leader) reclaimAt(name string) (at time.Duration, known bool) {
+	if m, ok := l.state.machines[name]; ok {
+		if at, warned := l.ledger.ReclaimAt(m.id()); warned {
+			return at, true
+		}
+	}
+	at, known = l.health.notices[name]
+	return at, known
+}
+
+// noticeLeft returns how much longer a warned machine may be counted on.
+func (l *leader) noticeLeft(name string, now time.Duration) time.Duration {
+	if at, known := l.reclaimAt(name); known {
+		return at - reclaimMargin - now
+	}
+	// A new leader doesn't know yet. It waits a moment to be told, and then assumes the worst.
+	return l.health.began + reclaimMargin - now
+}
