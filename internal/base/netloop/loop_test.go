@@ -28,6 +28,10 @@ func TestMain(m *testing.M) {
 		beWorker(design, os.Getenv(addrEnv))
 		return
 	}
+	if settings := os.Getenv(relayPeerEnv); settings != "" {
+		beRelayPeer(settings)
+		return
+	}
 	goleak.VerifyTestMain(m)
 }
 
