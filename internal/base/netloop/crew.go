@@ -7,6 +7,8 @@ import (
 )
 
 const (
+	// bytesPerHelper is how much work must wait for each helper that is woken. It takes about 100 µs, and a wake-up about 20.
+	bytesPerHelper = 256 << 10
 	// tlsWeight is how many bytes in the clear cost as much as one under TLS.
 	tlsWeight = 2
 )
@@ -36,7 +38,6 @@ type crew struct {
 	cores   int       // that the process could use at the start of this turn
 	own     workspace // for the chores that the loop does, which may be in the middle of another connection's read
 	spared  time.Duration
-	changes atomic.Uint64
 	helped  atomic.Uint64
 	running sync.WaitGroup
 
@@ -61,11 +62,7 @@ func (c *crew) lend(ch *chore, k *link, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	ch.stage = waiting
-	if trialAll {
-		ch.cost += 24 << 10 // what a system call is worth
-	}
 	c.queue = append(c.queue, ch)
-	c.changes.Add(1)
 	c.backlog += ch.cost
 	c.undone++
 	// The loop counts as one pair of hands, and takes one of the chores.
@@ -84,35 +81,13 @@ func (c *crew) work() {
 	}
 	space := c.spaces[len(c.spaces)-1]
 	c.spaces = c.spaces[:len(c.spaces)-1]
-	for ch := c.linger(); ch != nil; ch = c.linger() {
+	for ch := c.first(); ch != nil; ch = c.first() {
 		c.run(ch, space)
-		c.changes.Add(1)
 		c.helped.Add(1)
 		c.finished.Signal()
 	}
 	c.spaces = append(c.spaces, space)
 	c.helpers--
-}
-
-func (c *crew) linger() *chore {
-	for until := time.Now().Add(trialLinger); c.first() == nil && time.Now().Before(until); {
-		c.spin(time.Until(until))
-	}
-	return c.first()
-}
-
-func (c *crew) spin(d time.Duration) {
-	seen := c.changes.Load()
-	c.mu.Unlock()
-	for began := time.Now(); c.changes.Load() == seen && time.Since(began) < d; {
-	}
-	c.mu.Lock()
-}
-
-func (c *crew) isDone(ch *chore) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return ch.stage == done
 }
 
 // first returns the chore that has waited longest, or nil.
@@ -147,8 +122,6 @@ func (c *crew) await(ch *chore) {
 			c.runOwn(ch)
 		} else if other := c.first(); other != nil {
 			c.runOwn(other)
-		} else if trialSpin {
-			c.spin(time.Millisecond)
 		} else {
 			c.finished.Wait()
 		}

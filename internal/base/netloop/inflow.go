@@ -29,7 +29,6 @@ type inflow struct {
 
 	// What fetch is to do.
 	allowance int
-	again     bool
 	ending    bool // the peer has closed its end
 
 	// What it did, until the loop has seen it.
@@ -43,9 +42,7 @@ type inflow struct {
 }
 
 // isBulky reports whether a connection's reads are worth making a chore of.
-func (c *conn) isBulky() bool {
-	return (trialAll || c.in.bulk >= node.MinShared) && c.tap == nil && !c.dozing
-}
+func (c *conn) isBulky() bool { return c.in.bulk >= node.MinShared && c.tap == nil && !c.dozing }
 
 func (c *conn) lendInflow(events uint32, allowance int) {
 	c.in.ending, c.in.allowance = isEnding(events), allowance

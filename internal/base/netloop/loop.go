@@ -96,8 +96,7 @@ type Loop struct {
 	ready       []*conn     // those of this turn's events; kept for its capacity
 	bulky       []readyConn // those of them that bring large frames; likewise
 	lent        []*conn     // those whose outflow has been lent since the last turn's reads
-	reading     []*conn
-	dozers      []*conn // those that have ever dozed
+	dozers      []*conn     // those that have ever dozed
 	stats       Stats
 	shared      uint64    // the writes that have been added to Options.Writes
 	space       workspace // for the reads and writes that aren't chores
@@ -221,11 +220,9 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer l.Close()
 	defer context.AfterFunc(ctx, l.Stop)()
 	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = l.nextTurn() {
-		if len(l.lent)+len(l.reading) == 0 || !trialOverlap {
-			l.rest(began)
-		}
+		l.rest(began)
 		polled := l.Now()
-		if len(l.lent)+len(l.reading) > 0 {
+		if len(l.lent) > 0 {
 			next = polled // the crew doesn't wake the loop, which must see how those writes end
 		}
 		events, err := l.poller.wait(polled, next)
@@ -241,11 +238,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		l.crew.cores = l.poller.cores
 		l.readAll(events)
 		l.readDozers()
-		if trialAhead {
-			l.reclaimDone()
-		} else {
-			l.reclaimOutflows()
-		}
+		l.reclaimOutflows()
 		if l.interceptor != nil {
 			l.interceptor.AfterReads()
 		}
@@ -287,7 +280,7 @@ func (l *Loop) finishTurn(began time.Duration) {
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
-	if len(l.lent) > 0 && (trialJoin || (!trialOverlap && l.crew.help())) {
+	if len(l.lent) > 0 && l.crew.help() {
 		l.reclaimOutflows()
 	}
 	if l.opts.Writes != nil && l.stats.Writes > l.shared {
@@ -308,7 +301,6 @@ func (l *Loop) Close() {
 	}
 	l.cancel()
 	for c := range l.conns.all {
-		c.awaitInflow()
 		c.flushNow()
 		c.release()
 	}

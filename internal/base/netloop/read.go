@@ -12,6 +12,7 @@ import (
 const (
 	// In a turn each connection may bring readSize bytes, and all together spareBytes more, so that flooding peers can't starve
 	// the others. Each pair of hands has its own spareBytes.
+	spareBytes = 2 << 20
 	// maxLentReads bounds the frames that have been read and not yet delivered.
 	maxLentReads = 64
 )
@@ -40,10 +41,6 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 			l.bulky, l.ready[i] = append(l.bulky, readyConn{c, events[i].Events}), nil
 		}
 	}
-	if trialAhead {
-		l.readAhead(events)
-		return
-	}
 	first := l.bulky[:min(len(l.bulky), maxLentReads)]
 	l.lendReads(first)
 	for i, c := range l.ready {
@@ -58,45 +55,6 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 	}
 	clear(l.ready)
 	clear(l.bulky)
-	l.ready, l.bulky = l.ready[:0], l.bulky[:0]
-}
-
-// readAhead lets reads outlast the turn, as they would on I/O loops. Frames then no longer come before timers.
-func (l *Loop) readAhead(events []unix.EpollEvent) {
-	for _, c := range l.bulky {
-		if c.in.chore.lent {
-			c.in.again = true
-		} else if !c.closed {
-			c.lendInflow(c.events, readSize+spareBytes/4)
-			l.reading = append(l.reading, c.conn)
-		}
-	}
-	for i, c := range l.ready {
-		if c != nil && c.in.chore.lent {
-			c.in.again = true
-		} else if c != nil && !c.closed {
-			c.readNow(events[i].Events)
-		}
-	}
-	if len(l.reading) > 0 {
-		l.reading[0].awaitInflow()
-	}
-	reading := l.reading
-	l.reading = nil
-	var again []*conn
-	for _, c := range reading {
-		if !l.crew.isDone(&c.in.chore) {
-			l.reading = append(l.reading, c)
-			continue
-		}
-		c.collect()
-		if c.in.again && !c.closed {
-			c.in.again = false
-			c.lendInflow(0, readSize+spareBytes/4)
-			again = append(again, c)
-		}
-	}
-	l.reading = append(l.reading, again...)
 	l.ready, l.bulky = l.ready[:0], l.bulky[:0]
 }
 

@@ -1,8 +1,6 @@
 package netloop
 
 import (
-	"slices"
-
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/node"
@@ -24,7 +22,7 @@ func (c *conn) Flush() {
 	if !c.dirty || !c.beginFlush() {
 		return
 	}
-	if l := c.loop; (trialAll || c.out.queue.HasShared()) && l.crew.cores > 1 {
+	if l := c.loop; c.out.queue.HasShared() && l.crew.cores > 1 {
 		l.lent = append(l.lent, c)
 		l.crew.lend(&c.out.chore, c.link, c.unsent())
 	} else {
@@ -75,19 +73,6 @@ func (l *Loop) reclaimOutflows() {
 	}
 	clear(l.lent)
 	l.lent = l.lent[:0]
-}
-
-func (l *Loop) reclaimDone() {
-	l.lent = slices.DeleteFunc(l.lent, func(c *conn) bool {
-		done := l.crew.isDone(&c.out.chore)
-		if done {
-			c.reclaimOutflow()
-		}
-		return done
-	})
-	if len(l.reading) == 0 && len(l.lent) > 0 {
-		l.lent[0].reclaimOutflow()
-	}
 }
 
 func (c *conn) unsent() int {
