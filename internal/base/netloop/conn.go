@@ -58,7 +58,7 @@ type conn struct {
 func (l *Loop) newConn() *conn {
 	c := &conn{loop: l, takenAt: l.Now()}
 	c.in.frames.Budget = &l.unfinished
-	c.in.chore.do, c.out.chore.do = c.fetch, c.send
+	c.in.chore.do, c.out.chore.do = c.fetch, c.sendSome
 	c.alarm.Fire = func() {
 		if c.err != nil {
 			if c.loop.Self().Role == node.Client {
@@ -84,25 +84,21 @@ func (c *conn) Pending() int {
 	return c.unsent()
 }
 
-// writable reports whether bytes may be added to the outflow, and makes sure that the loop has it.
-func (c *conn) writable() bool {
-	c.reclaimOutflow()
-	return !c.closed && c.err == nil
-}
+func (c *conn) writable() bool { return !c.closed && c.err == nil }
 
 func (c *conn) Reserve(kind byte, size int, hold time.Duration) []byte {
 	if !c.writable() {
 		return make([]byte, size)
 	}
 	c.noteFrame(hold)
-	return frame.Reserve(&c.out.queue, kind, size)
+	return frame.Reserve(c.out.tail(), kind, size)
 }
 
 // BeginFrame implements node.Gatherer.
 func (c *conn) BeginFrame(kind byte, size int, hold time.Duration) {
 	if c.writable() {
 		c.noteFrame(hold)
-		frame.Begin(&c.out.queue, kind, size)
+		frame.Begin(c.out.tail(), kind, size)
 	}
 }
 
@@ -111,13 +107,13 @@ func (c *conn) AppendBytes(n int) []byte {
 	if !c.writable() {
 		return make([]byte, n)
 	}
-	return c.out.queue.Extend(n)
+	return c.out.tail().Extend(n)
 }
 
 // AppendShared implements node.Gatherer.
 func (c *conn) AppendShared(r payload.Ref) {
 	if c.writable() {
-		c.out.queue.Add(r)
+		c.out.tail().Add(r)
 	} else {
 		r.Release()
 	}
@@ -229,6 +225,7 @@ func (c *conn) failSoon(err error) {
 	c.reclaimOutflow()
 	c.err = err
 	c.dropUnsent()
+	c.out.staged.Clear()
 	c.loop.timers.Set(&c.alarm, 0)
 }
 

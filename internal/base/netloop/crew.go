@@ -7,21 +7,30 @@ import (
 )
 
 const (
-	// bytesPerHelper is how much work must wait for each helper that is woken. It takes about 100 µs, and a wake-up about 20.
-	bytesPerHelper = 256 << 10
+	// bytesPerHelper is how much work must wait for each helper that is woken. It takes about 150 µs. A wake-up takes about 20
+	// of CPU, and the helper starts about 80 later.
+	bytesPerHelper = 384 << 10
 	// tlsWeight is how many bytes in the clear cost as much as one under TLS.
 	tlsWeight = 2
 )
 
-// chore is one connection's reads, or its writes, in one turn. It calls no handler.
+// chore is the reading or the writing of one connection. It calls no handler.
 //
-// From lend until await has returned, that half of the connection belongs to the chore, and the loop doesn't touch it. So
-// the halves need no locks, and a role sees the same order of events whichever goroutine did the work.
+// From lend until the loop has seen it done, that half of the connection belongs to the chore, and the loop doesn't touch it. So
+// a role sees the same order of events whichever goroutine did the work.
 type chore struct {
-	do    func(*workspace)
-	lent  bool // only the loop changes it
+	// do does the work, or a part of it that takes well under a millisecond.
+	do   func(*workspace) outcome
+	lent bool // only the loop changes it
+
 	stage stage
-	cost  int
+	cost  int // of the work that nobody has begun
+}
+
+// outcome is what one call of a chore has left to do.
+type outcome struct {
+	cost      int  // of the work for another call, if there is any
+	needsLoop bool // the loop must hear of it soon, even if it is asleep
 }
 
 type stage uint8
@@ -32,42 +41,51 @@ const (
 	begun
 )
 
+// costOf returns the cost of moving that many of a link's bytes.
+func costOf(k *link, bytes int) int {
+	if k.tls != nil {
+		return bytes * tlsWeight
+	}
+	return bytes
+}
+
 // crew does a loop's chores on the process's other cores. Helpers start only when enough work waits, and end when none does.
-// The loop does chores too, whenever it needs one that isn't done. So it never depends on a helper getting a core.
+// The loop does chores too, when it needs one or has nothing else to do. So it never depends on a helper getting a core.
 type crew struct {
 	cores   int       // that the process could use at the start of this turn
+	wake    func()    // wakes the loop
 	own     workspace // for the chores that the loop does, which may be in the middle of another connection's read
 	spared  time.Duration
 	helped  atomic.Uint64
 	running sync.WaitGroup
 
-	mu       sync.Mutex // guards the rest, and each chore's stage
-	finished sync.Cond  // a helper has done a chore
+	mu       sync.Mutex // guards the rest, and each chore's stage and cost
+	finished sync.Cond  // a helper has returned from a chore
 	queue    []*chore   // from next on. It may also list chores that the loop has taken out of turn
 	next     int
-	backlog  int // the cost of those that wait
+	backlog  int // the sum of the chores' costs
 	undone   int
 	helpers  int
 	spaces   []*workspace // that no helper has
 }
 
-func (c *crew) init() { c.finished.L = &c.mu }
+func (c *crew) init(wake func()) { c.finished.L, c.wake = &c.mu, wake }
 
-// lend queues a chore that will move about that many bytes.
-func (c *crew) lend(ch *chore, k *link, bytes int) {
-	ch.lent, ch.cost = true, bytes
-	if k.tls != nil {
-		ch.cost *= tlsWeight
-	}
+// lend gives a chore more work, whatever its stage. Awaited says that the loop is about to wait for its chores, and so will do
+// one of them itself.
+func (c *crew) lend(ch *chore, cost int, awaited bool) {
+	ch.lent = true
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ch.stage = waiting
-	c.queue = append(c.queue, ch)
-	c.backlog += ch.cost
-	c.undone++
-	// The loop counts as one pair of hands, and takes one of the chores.
-	hands := min(c.cores, c.undone, 1+c.backlog/bytesPerHelper)
-	for ; 1+c.helpers < hands; c.helpers++ {
+	if ch.stage == done {
+		ch.stage, c.queue = waiting, append(c.queue, ch)
+		c.undone++
+	}
+	ch.cost += cost
+	c.backlog += cost
+	wanted := min(c.cores-1, c.undone, c.helpers+1, c.backlog/bytesPerHelper)
+	if wanted > c.helpers && (wanted < c.undone || !awaited) {
+		c.helpers++
 		c.running.Go(c.work)
 	}
 }
@@ -92,28 +110,41 @@ func (c *crew) work() {
 
 // first returns the chore that has waited longest, or nil.
 func (c *crew) first() *chore {
-	for ; c.next < len(c.queue); c.next++ {
-		if ch := c.queue[c.next]; ch.stage == waiting {
-			return ch
-		}
+	for c.next < len(c.queue) && c.queue[c.next].stage != waiting {
+		c.next++
 	}
-	clear(c.queue)
-	c.queue, c.next = c.queue[:0], 0
-	return nil
+	if c.next > len(c.queue)/2 {
+		left := copy(c.queue, c.queue[c.next:])
+		clear(c.queue[left:])
+		c.queue, c.next = c.queue[:left], 0
+	}
+	if len(c.queue) == 0 {
+		return nil
+	}
+	return c.queue[c.next]
 }
 
-// run does a chore that waits. The caller holds the lock, which is given up meanwhile.
+// run calls a chore that waits. The caller holds the lock, which is given up meanwhile.
 func (c *crew) run(ch *chore, space *workspace) {
-	ch.stage = begun
 	c.backlog -= ch.cost
+	ch.stage, ch.cost = begun, 0
 	c.mu.Unlock()
-	ch.do(space)
+	left := ch.do(space)
 	c.mu.Lock()
+	ch.cost += left.cost
+	c.backlog += left.cost
+	if ch.cost > 0 {
+		ch.stage, c.queue = waiting, append(c.queue, ch)
+		return
+	}
 	ch.stage = done
 	c.undone--
+	if left.needsLoop {
+		c.wake()
+	}
 }
 
-// await returns once a chore that was lent is done.
+// await returns once a chore is done.
 func (c *crew) await(ch *chore) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -126,17 +157,31 @@ func (c *crew) await(ch *chore) {
 			c.finished.Wait()
 		}
 	}
-	c.first() // it empties the queue, if this was the last
 }
 
-// help does the chores that no helper has begun, and reports whether all are then done.
-func (c *crew) help() (allDone bool) {
+// stageOf returns a chore's stage. Only the loop moves one on from done.
+func (c *crew) stageOf(ch *chore) stage {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for ch := c.first(); ch != nil; ch = c.first() {
+	return ch.stage
+}
+
+// state reports whether any chore waits, and whether any helper is at work.
+func (c *crew) state() (waits, helped bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.first() != nil, c.helpers > 0
+}
+
+// help does a chore that waits, and reports whether there was one.
+func (c *crew) help() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ch := c.first()
+	if ch != nil {
 		c.runOwn(ch)
 	}
-	return c.undone == 0
+	return ch != nil
 }
 
 // runOwn does a chore on the loop, and notes how much of that time more hands could have saved.

@@ -47,7 +47,7 @@ func (c *conn) isBulky() bool { return c.in.bulk >= node.MinShared && c.tap == n
 func (c *conn) lendInflow(events uint32, allowance int) {
 	c.in.ending, c.in.allowance = isEnding(events), allowance
 	c.waited = 0
-	c.loop.crew.lend(&c.in.chore, c.link, c.in.bulk)
+	c.loop.crew.lend(&c.in.chore, costOf(c.link, c.in.bulk), true)
 }
 
 // awaitInflow waits until no helper is reading the connection. What one has read is still delivered in its turn.
@@ -74,7 +74,7 @@ func (c *conn) collect() {
 }
 
 // fetch reads until the socket is empty, or the allowance is used.
-func (c *conn) fetch(w *workspace) {
+func (c *conn) fetch(w *workspace) outcome {
 	in := &c.in
 	for in.more = true; in.more && in.bytes < in.allowance && c.wantsBytes(); {
 		var end error
@@ -83,6 +83,7 @@ func (c *conn) fetch(w *workspace) {
 			c.arrive(nil, end)
 		}
 	}
+	return outcome{}
 }
 
 func (c *conn) wantsBytes() bool {

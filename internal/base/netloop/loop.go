@@ -95,7 +95,7 @@ type Loop struct {
 	dirty       []*conn
 	ready       []*conn     // those of this turn's events; kept for its capacity
 	bulky       []readyConn // those of them that bring large frames; likewise
-	lent        []*conn     // those whose outflow has been lent since the last turn's reads
+	lent        []*conn     // those whose outflow may still be lent
 	dozers      []*conn     // those that have ever dozed
 	stats       Stats
 	shared      uint64    // the writes that have been added to Options.Writes
@@ -147,13 +147,13 @@ func New(opts Options) (*Loop, error) {
 		turnstile: newTurnstile(),
 	}
 	l.space.warm()
-	l.crew.init()
 	l.names.init(&opts)
 	var err error
 	l.poller, err = newPoller(&l.stats)
 	if err != nil {
 		return nil, err
 	}
+	l.crew.init(l.poller.interrupt)
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	return l, nil
 }
@@ -222,8 +222,8 @@ func (l *Loop) Run(ctx context.Context) error {
 	for began, next := time.Duration(0), time.Duration(0); !l.stopping; next = l.nextTurn() {
 		l.rest(began)
 		polled := l.Now()
-		if len(l.lent) > 0 {
-			next = polled // the crew doesn't wake the loop, which must see how those writes end
+		if l.choresWait() {
+			next = polled
 		}
 		events, err := l.poller.wait(polled, next)
 		if err == nil && l.interceptor != nil && l.interceptor.BeforeReads() {
@@ -242,7 +242,7 @@ func (l *Loop) Run(ctx context.Context) error {
 		if l.interceptor != nil {
 			l.interceptor.AfterReads()
 		}
-		l.finishTurn(began)
+		l.finishTurn(began, len(events) == 0)
 		l.polled = polled
 		l.inTurns.Add(int64(l.Now() - l.crew.takeSpared()))
 	}
@@ -256,7 +256,7 @@ func (l *Loop) nextTurn() time.Duration {
 	return l.timers.Next()
 }
 
-func (l *Loop) finishTurn(began time.Duration) {
+func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	l.mu.Lock()
 	l.running, l.posted = l.posted, l.running[:0]
 	l.mu.Unlock()
@@ -280,9 +280,7 @@ func (l *Loop) finishTurn(began time.Duration) {
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
-	if len(l.lent) > 0 && l.crew.help() {
-		l.reclaimOutflows()
-	}
+	l.finishWrites(idle)
 	if l.opts.Writes != nil && l.stats.Writes > l.shared {
 		l.opts.Writes.Add(l.stats.Writes - l.shared)
 		l.shared = l.stats.Writes

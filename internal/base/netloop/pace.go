@@ -35,13 +35,16 @@ func (l *Loop) Hurry() { l.hurried = true }
 
 // rest waits until the pace allows another turn.
 func (l *Loop) rest(lastBegan time.Duration) {
-	now := l.Now()
-	l.load.review(now)
-	// On one core even a nap of no time lets the process's other goroutines run.
-	if pace := max(l.opts.Pace, l.pace); pace > 0 && l.hurried {
-		l.poller.nap(0)
-	} else if pace > 0 {
-		l.poller.nap(lastBegan + time.Duration(l.load.share*float64(pace)) - now)
+	l.load.review(l.Now())
+	pace, due := max(l.opts.Pace, l.pace), lastBegan
+	if !l.hurried {
+		due += time.Duration(l.load.share * float64(pace))
+	}
+	for len(l.lent) > 0 && l.Now() < due && l.crew.help() {
+	}
+	l.crew.takeSpared() // that was not in a turn
+	if pace > 0 {
+		l.poller.nap(due - l.Now()) // on one core even a nap of no time lets the process's other goroutines run
 	}
 	l.hurried = false
 }

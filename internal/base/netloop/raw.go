@@ -104,7 +104,7 @@ func (t *rawTap) Closed(_ node.Conn, err error) { t.Arrive(t.loop.Now(), nil, er
 // Write queues bytes until Flush, or the end of the turn. It never fails: the handler hears of a broken connection.
 func (r Raw) Write(b []byte) (int, error) {
 	if c := r.c; c.writable() {
-		copy(c.out.queue.Extend(len(b)), b)
+		copy(c.out.tail().Extend(len(b)), b)
 		c.markDirty()
 		c.loop.load.events++
 	}
@@ -116,7 +116,7 @@ func (r Raw) WriteRef(ref payload.Ref, part []byte) {
 	if c := r.c; len(part) < node.MinShared {
 		_, _ = r.Write(part)
 	} else if c.writable() {
-		c.out.queue.Add(ref.Share(part))
+		c.out.tail().Add(ref.Share(part))
 		c.markDirty()
 		c.loop.load.events++
 	}

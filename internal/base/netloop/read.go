@@ -48,10 +48,10 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 			c.readNow(events[i].Events)
 		}
 	}
-	collectReads(first)
+	l.collectReads(first)
 	for group := range slices.Chunk(l.bulky[len(first):], maxLentReads) {
 		l.lendReads(group)
-		collectReads(group)
+		l.collectReads(group)
 	}
 	clear(l.ready)
 	clear(l.bulky)
@@ -66,9 +66,18 @@ func (l *Loop) lendReads(group []readyConn) {
 	}
 }
 
-func collectReads(group []readyConn) {
-	for _, c := range group {
-		c.collect()
+// collectReads does the reads that no helper has begun. Helpers take them from the front, so the loop takes them from the back.
+// Between two of them it delivers what the helpers have read, so that they have work meanwhile.
+func (l *Loop) collectReads(group []readyConn) {
+	for len(group) > 0 {
+		first, last := group[0], group[len(group)-1]
+		if l.crew.stageOf(&first.in.chore) == done || l.crew.stageOf(&last.in.chore) != waiting {
+			first.collect()
+			group = group[1:]
+		} else {
+			last.collect()
+			group = group[:len(group)-1]
+		}
 	}
 }
 

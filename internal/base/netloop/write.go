@@ -1,40 +1,93 @@
 package netloop
 
 import (
+	"math"
+	"slices"
+	"sync"
+
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/payload"
 )
 
-// outflow is the writing half of a connection. While its chore is lent, only send and what that calls may touch it.
+// choreBytes is the most that one call of a writing chore sends, so that a long batch holds up neither the loop nor other chores.
+const choreBytes = 1 << 20
+
+// outflow is the writing half of a connection. While its chore is lent, only sendSome and what that calls may touch queue and the
+// counts. The loop then writes frames into staged, and passes them on through handed. So a long write goes on across turns.
 type outflow struct {
 	chore chore
 	queue payload.Queue
 
-	// What the last send did, until noteWrites has seen it.
+	// What the writes have done, until noteWrites has seen it.
 	writes, taken int
 	err           error
+
+	staged payload.Queue
+	mu     sync.Mutex // guards handed
+	handed payload.Queue
+}
+
+// tail returns the queue that takes the loop's next bytes.
+func (o *outflow) tail() *payload.Queue {
+	if o.chore.lent {
+		return &o.staged
+	}
+	return &o.queue
 }
 
 // Flush serves node.Flush. Frames with shared pieces become a chore, which a helper may begin at once.
 func (c *conn) Flush() {
-	if !c.dirty || !c.beginFlush() {
+	l := c.loop
+	if !c.dirty {
 		return
 	}
-	if l := c.loop; c.out.queue.HasShared() && l.crew.cores > 1 {
+	if c.out.chore.lent && l.crew.stageOf(&c.out.chore) != done {
+		c.handOverStaged()
+		return
+	}
+	if !c.beginFlush() {
+		return
+	}
+	if c.out.queue.HasShared() && l.crew.cores > 1 {
 		l.lent = append(l.lent, c)
-		l.crew.lend(&c.out.chore, c.link, c.unsent())
+		l.crew.lend(&c.out.chore, costOf(c.link, c.unsent()), false)
 	} else {
-		c.send(&l.space)
+		c.send(&l.space, math.MaxInt)
 		c.noteWrites()
 	}
+}
+
+// handOverStaged adds to the work of a chore that is under way.
+func (c *conn) handOverStaged() {
+	out, cost := &c.out, costOf(c.link, c.out.staged.Len())
+	c.dirty = false
+	c.loop.timers.Set(&c.alarm, node.Never)
+	if cost > 0 {
+		out.mu.Lock()
+		out.staged.MoveTo(&out.handed)
+		out.mu.Unlock()
+		c.loop.crew.lend(&out.chore, cost, false)
+	}
+}
+
+// sendSome is the writing chore.
+func (c *conn) sendSome(w *workspace) outcome {
+	out := &c.out
+	out.mu.Lock()
+	out.handed.MoveTo(&out.queue)
+	out.mu.Unlock()
+	if refused := c.send(w, choreBytes); refused {
+		return outcome{needsLoop: true}
+	}
+	return outcome{cost: costOf(c.link, c.unsent())}
 }
 
 // flushNow writes what the socket will take, before it returns.
 func (c *conn) flushNow() {
 	if c.beginFlush() {
-		c.send(&c.loop.space)
+		c.send(&c.loop.space, math.MaxInt)
 		c.noteWrites()
 	}
 }
@@ -58,21 +111,50 @@ func (c *conn) beginFlush() bool {
 	return false
 }
 
-// reclaimOutflow takes the writing half back from the crew. The loop calls it before every use of that half.
+// reclaimOutflow takes the writing half back from the crew. The loop calls it before it writes to the socket, or
+// asks what has been written.
 func (c *conn) reclaimOutflow() {
 	if c.out.chore.lent {
 		c.loop.crew.await(&c.out.chore)
 		c.out.chore.lent = false
 		c.noteWrites()
+		if c.err == nil {
+			c.out.staged.MoveTo(&c.out.queue)
+		}
 	}
 }
 
+// reclaimOutflows takes back those whose chores are done.
 func (l *Loop) reclaimOutflows() {
-	for _, c := range l.lent {
-		c.reclaimOutflow()
+	l.lent = slices.DeleteFunc(l.lent, func(c *conn) bool {
+		if c.out.chore.lent && l.crew.stageOf(&c.out.chore) == done {
+			c.reclaimOutflow()
+		}
+		return !c.out.chore.lent
+	})
+}
+
+// finishWrites ends a turn. The loop leaves its chores to the helpers if there are any, and goes on to its next reads. But if
+// this turn found nothing to read, it does one first.
+func (l *Loop) finishWrites(idle bool) {
+	if len(l.lent) == 0 {
+		return
 	}
-	clear(l.lent)
-	l.lent = l.lent[:0]
+	if _, helped := l.crew.state(); !helped {
+		for l.crew.help() {
+		}
+	} else if idle {
+		l.crew.help()
+	}
+	l.reclaimOutflows()
+}
+
+// choresWait reports whether some chore has nobody working on it, so that the loop must not sleep.
+func (l *Loop) choresWait() (waits bool) {
+	if len(l.lent) > 0 {
+		waits, _ = l.crew.state()
+	}
+	return waits
 }
 
 func (c *conn) unsent() int {
@@ -89,36 +171,37 @@ func (c *conn) dropUnsent() {
 	}
 }
 
-// send writes until nothing waits, or the socket takes no more.
-func (c *conn) send(w *workspace) {
+// send writes until nothing waits, or about limit bytes have gone. It reports whether the socket or TLS refused any first.
+func (c *conn) send(w *workspace, limit int) (refused bool) {
 	k := c.link
 	if k.tls == nil {
-		c.writeQueue(w, &c.out.queue)
-		return
+		return c.writeQueue(w, &c.out.queue, limit)
 	}
-	for more := c.writeQueue(w, &k.stream.sealed); more; {
+	refused = c.writeQueue(w, &k.stream.sealed, math.MaxInt)
+	for more := !refused && c.out.err == nil; more; more = !refused && limit > 0 && c.out.queue.Len() > 0 {
 		w.records, c.out.err = k.seal(w.records[:0], &c.out.queue)
 		if c.out.err != nil || len(w.records) == 0 {
-			return
+			break
 		}
 		n, alive := c.wrote(transfer(unix.SYS_SENDTO, k.fd, w.records))
-		if rest := w.records[n:]; alive && len(rest) > 0 {
-			copy(k.stream.sealed.Extend(len(rest)), rest)
+		refused, limit = n < len(w.records), limit-costOf(k, n)
+		if alive && refused {
+			copy(k.stream.sealed.Extend(len(w.records)-n), w.records[n:])
 		}
-		more = n == len(w.records) && c.out.queue.Len() > 0
 	}
+	return refused || c.out.err != nil
 }
 
-// writeQueue reports whether the socket took all of a queue.
-func (c *conn) writeQueue(w *workspace, q *payload.Queue) bool {
-	for q.Len() > 0 {
+// writeQueue is send for bytes that are ready for the socket.
+func (c *conn) writeQueue(w *workspace, q *payload.Queue, limit int) (refused bool) {
+	for q.Len() > 0 && limit > 0 {
 		var last []byte
 		count, offered := 0, 0
 		for piece := range q.Pieces {
 			last = piece.Bytes()
 			w.point(count, last)
 			count, offered = count+1, offered+len(last)
-			if count == maxVectors {
+			if count == maxVectors || offered >= limit {
 				break
 			}
 		}
@@ -133,10 +216,11 @@ func (c *conn) writeQueue(w *workspace, q *payload.Queue) bool {
 			q.Discard(n)
 		}
 		if n < offered {
-			return false
+			return true
 		}
+		limit -= n
 	}
-	return true
+	return false
 }
 
 // wrote counts a write. After an error it drops all that waits. The read side reports the end, once it has delivered the peer's
@@ -182,7 +266,7 @@ func (c *conn) checkStuck() {
 		return
 	}
 	if c.link != nil && c.full && l.Now()-c.takenAt >= stuckAfter && !c.suspended {
-		c.send(&l.space) // epoll reports room only once there is a lot of it
+		c.send(&l.space, math.MaxInt) // epoll reports room only once there is a lot of it
 		c.countWrites()
 	}
 	if c.unsent() > burstFactor*l.opts.MaxPending || l.Now()-c.takenAt >= stuckAfter {
