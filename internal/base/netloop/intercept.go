@@ -66,8 +66,10 @@ func (s Socket) Suspend(on bool) {
 // Meter has a function told of the bytes of each read and write of the socket.
 func (s Socket) Meter(count func(peer node.Peer, bytes int)) { s.c.meter = count }
 
+// count notes bytes that the socket has given or taken.
 func (c *conn) count(bytes int) {
-	if c.meter != nil && bytes > 0 {
+	c.loop.load.bytes += bytes
+	if c.meter != nil {
 		c.meter(c.link.peer, bytes)
 	}
 }

@@ -9,13 +9,17 @@ const (
 	quietRate, busyRate = 4000, 12000
 	// loadSpan is how long events are counted for. A load that comes suddenly is paced after that long.
 	loadSpan = 10 * time.Millisecond
+	// A loop waits no longer than it takes for turnBytes to be read and written. Beside so many a wake-up costs nothing, and more
+	// would fill the sockets' buffers and leave the cache.
+	turnBytes = 1 << 20
 )
 
 // load measures a loop's events: turns, frames each way, posted functions, and the reads and writes of raw connections.
 type load struct {
-	events int // since began
-	began  time.Duration
-	share  float64 // of its pace that the loop keeps
+	events, bytes int // since began
+	began         time.Duration
+	share         float64       // of its pace that the loop keeps
+	longest       time.Duration // that it waits
 }
 
 // review follows each turn.
@@ -23,7 +27,8 @@ func (l *load) review(now time.Duration) {
 	l.events++
 	if span := now - l.began; span >= loadSpan {
 		rate := float64(l.events) / span.Seconds()
-		*l = load{began: now, share: min(max((rate-quietRate)/(busyRate-quietRate), 0), 1)}
+		longest := time.Duration(float64(span) * turnBytes / float64(max(l.bytes, turnBytes/1000)))
+		*l = load{began: now, share: min(max((rate-quietRate)/(busyRate-quietRate), 0), 1), longest: longest}
 	}
 }
 
@@ -38,7 +43,7 @@ func (l *Loop) rest(lastBegan time.Duration) {
 	l.load.review(l.Now())
 	pace, due := max(l.opts.Pace, l.pace), lastBegan
 	if !l.hurried {
-		due += time.Duration(l.load.share * float64(pace))
+		due += min(time.Duration(l.load.share*float64(pace)), l.load.longest)
 	}
 	for len(l.lent) > 0 && l.Now() < due && l.crew.help() {
 	}

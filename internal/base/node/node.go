@@ -97,17 +97,6 @@ type Dozer interface {
 	Waited() time.Duration
 }
 
-// Keep returns the body of the frame that is being delivered, for the caller to keep. It takes over the buffer: it copies
-// the body there, or, if the Env can, gives up its own memory in exchange.
-func Keep(c Conn, body, buffer []byte) []byte {
-	if k, ok := c.(interface {
-		Keep(body, buffer []byte) []byte
-	}); ok {
-		return k.Keep(body, buffer)
-	}
-	return append(buffer[:0], body...)
-}
-
 // Flush writes a connection's frames now, if the Env can, instead of at the end of the turn.
 // A node that writes to many peers then fills one buffer again and again, which stays in the cache.
 func Flush(c Conn) {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"testing"
 )
 
 // PoisonVariable is the environment variable that, if it is 1, has a buffer overwritten as it returns to the pool. Bytes that
@@ -22,10 +22,16 @@ const Poison = 0x7f
 var poisoning = wantsPoison()
 
 func wantsPoison() bool {
-	if _, set := os.LookupEnv(PoisonVariable); !set && testing.Testing() {
+	if _, set := os.LookupEnv(PoisonVariable); !set && isTest() {
 		_ = os.Setenv(PoisonVariable, "1") // it fails only for a bad name
 	}
 	return os.Getenv(PoisonVariable) == "1"
+}
+
+// isTest stands in for testing.Testing, whose package the product doesn't link.
+func isTest() bool {
+	info, ok := debug.ReadBuildInfo()
+	return ok && strings.HasSuffix(info.Path, ".test")
 }
 
 func poison(b []byte) {
