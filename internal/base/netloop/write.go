@@ -24,6 +24,7 @@ type outflow struct {
 	writes, taken int
 	err           error
 
+	listed bool // the connection is in Loop.lent
 	staged payload.Queue
 	mu     sync.Mutex // guards handed
 	handed payload.Queue
@@ -51,12 +52,23 @@ func (c *conn) Flush() {
 		return
 	}
 	if c.out.queue.HasShared() && l.crew.cores > 1 {
-		l.lent = append(l.lent, c)
-		l.crew.lend(&c.out.chore, costOf(c.link, c.unsent()), false)
+		c.lendOutflow()
 	} else {
 		c.send(&l.space, math.MaxInt)
 		c.noteWrites()
 	}
+}
+
+func (c *conn) lendOutflow() {
+	l := c.loop
+	c.rewatch() // or epoll would report room in every turn until the chore is done
+	if c.err != nil {
+		return
+	}
+	if !c.out.listed {
+		c.out.listed, l.lent = true, append(l.lent, c)
+	}
+	l.crew.lend(&c.out.chore, costOf(c.link, c.unsent()), false)
 }
 
 // handOverStaged adds to the work of a chore that is under way.
@@ -130,7 +142,8 @@ func (l *Loop) reclaimOutflows() {
 		if c.out.chore.lent && l.crew.stageOf(&c.out.chore) == done {
 			c.reclaimOutflow()
 		}
-		return !c.out.chore.lent
+		c.out.listed = c.out.chore.lent
+		return !c.out.listed
 	})
 }
 
