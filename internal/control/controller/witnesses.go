@@ -27,10 +27,9 @@ type legacy struct {
 }
 
 func legacyOf(used *uplink.Used) (l legacy) {
-	known := used.Limits
-	_ = json.Unmarshal(known.Origins, &l) // what can't be read leaves nothing
+	_ = json.Unmarshal(used.Limits.Origins, &l) // what can't be read leaves nothing
 	if l.Limits == nil {
-		l.Limits = new(oldformat.LimitsOfLoss(limits.Stamp{Epoch: used.Epoch, Version: used.Version}, known.Budget, known.Tenants, known.Origins))
+		l.Limits = new(oldformat.LimitsOfLoss(limits.Stamp{Epoch: used.Epoch, Version: used.Version}, used.Limits.Budget, used.Limits.Tenants, used.Limits.Origins))
 	}
 	return l
 }

@@ -199,8 +199,7 @@ func (l *Ledger) readOutcome(r provider.Request, outcome *provider.Outcome) {
 	l.launches.faults[r.Type]++
 	if outcome.Refusal != provider.ErrFault {
 		delete(l.launches.faults, r.Type)
-	}
-	if l.launches.faults[r.Type] >= maxFaults {
+	} else if l.launches.faults[r.Type] >= maxFaults {
 		outcome.Refusal = provider.ErrSoldOut
 	}
 	switch {
