@@ -71,7 +71,9 @@ func (c goCaller) keepOpen(open int, next func() *query, ended func(error)) erro
 	oneAtATime := func() {
 		var scores []byte
 		for q := next(); q != nil; q = next() {
-			result, err := c.client.Score(context.Background(), q.native)
+			sent := q.native
+			sent.ID = q.newID()
+			result, err := c.client.Score(context.Background(), sent)
 			if err == nil {
 				scores, _ = binary.Append(scores[:0], binary.LittleEndian, result.Scores) // floats have a fixed size
 				err = q.check(scores)
@@ -127,11 +129,17 @@ func (c *restCaller) keepOpen(_ int, next func() *query, ended func(error)) erro
 }
 
 func (c *restCaller) post(q *query) error {
-	head := fmt.Appendf(nil, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: larkspur\r\nContent-Length: %d\r\n%s: %d\r\n", len(q.restBody), lengthHeader, q.jsonBytes)
+	opening := "{"
+	if id := q.newID(); id != "" {
+		opening = `{"id":"` + id + `",`
+	}
+	added := len(opening) - len("{")
+	head := fmt.Appendf(nil, "POST /v2/models/ranker/infer HTTP/1.1\r\nHost: larkspur\r\nContent-Length: %d\r\n%s: %d\r\n",
+		added+len(q.restBody), lengthHeader, added+q.jsonBytes)
 	if c.token != "" {
 		head = fmt.Appendf(head, "Authorization: Bearer %s\r\n", c.token)
 	}
-	request := net.Buffers{append(head, "\r\n"...), q.restBody}
+	request := net.Buffers{append(head, "\r\n"+opening...), q.restBody[len("{"):]}
 	_, err := request.WriteTo(c.Conn)
 	return err
 }

@@ -30,8 +30,8 @@ type contender struct {
 	measured *process
 	behind   group
 	// hasMachines says that a query waits for a machine's time too.
-	hasMachines bool
-	idsOnly     bool
+	hasMachines     bool
+	ignoresFeatures bool
 }
 
 // haproxyConfig has the buffers, windows and frames that take a quarter of the default's CPU with wide rows.
@@ -157,7 +157,7 @@ func (c *cluster) contenders() (all []contender) {
 	for _, protocol := range c.Protocol {
 		all = append(all, contender{
 			name: "larkspur " + protocol, protocol: protocol, addr: c.addr(ports[protocol]), measured: c.dispatcher, behind: c.others,
-			hasMachines: true, idsOnly: c.IDsOnly && c.simulated,
+			hasMachines: true, ignoresFeatures: c.IgnoresFeatures && c.simulated,
 		})
 	}
 	return all

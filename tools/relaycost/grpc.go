@@ -39,6 +39,7 @@ type grpcCaller struct {
 	headers []hpack.HeaderField
 	encoder *hpack.Encoder
 	encoded bytes.Buffer
+	patched []byte // the frame that holds a query's ID
 
 	nextID  uint32
 	calls   map[uint32]*call
@@ -50,7 +51,8 @@ type grpcCaller struct {
 
 type call struct {
 	*query
-	id             uint32
+	id             uint32 // of its stream
+	queryID        string
 	unsent, answer []byte
 	sent, granted  int // beyond the first window
 }
@@ -114,7 +116,7 @@ func (c *grpcCaller) begin(q *query) {
 		_ = c.encoder.WriteField(header)
 	}
 	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextID, BlockFragment: c.encoded.Bytes(), EndHeaders: true})
-	begun := &call{query: q, id: c.nextID, unsent: q.message}
+	begun := &call{query: q, id: c.nextID, queryID: q.newID(), unsent: q.message}
 	c.calls[begun.id], c.sending = begun, append(c.sending, begun)
 	c.nextID += 2
 }
@@ -126,9 +128,20 @@ func (c *grpcCaller) send(s *call) bool {
 		if n <= 0 {
 			return len(s.unsent) == 0
 		}
-		_ = c.framer.WriteData(s.id, n == len(s.unsent), s.unsent[:n])
+		_ = c.framer.WriteData(s.id, n == len(s.unsent), c.withID(s, s.unsent[:n]))
 		s.unsent, s.sent, c.window = s.unsent[n:], s.sent+n, c.window-n
 	}
+}
+
+// withID returns the call's next bytes, with its own ID in place of the blank one.
+func (c *grpcCaller) withID(s *call, next []byte) []byte {
+	from, to := max(s.sent, s.idAt), min(s.sent+len(next), s.idAt+len(s.queryID))
+	if from >= to {
+		return next
+	}
+	c.patched = append(c.patched[:0], next...)
+	copy(c.patched[from-s.sent:], s.queryID[from-s.idAt:to-s.idAt])
+	return c.patched
 }
 
 func (c *grpcCaller) readFrame(ended func(error)) error {
@@ -214,6 +227,9 @@ func (s *call) judge(trailers []hpack.HeaderField) error {
 	}
 	var answer pb.ModelInferResponse
 	if len(s.answer) < grpcPrefixBytes || proto.Unmarshal(s.answer[grpcPrefixBytes:], &answer) != nil || len(answer.GetRawOutputContents()) != 1 {
+		return errWrong
+	}
+	if s.queryID != "" && answer.GetId() != s.queryID {
 		return errWrong
 	}
 	return s.check(answer.GetRawOutputContents()[0])

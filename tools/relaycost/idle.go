@@ -22,7 +22,7 @@ func (r *rig) compareIdle(features int) error {
 		return err
 	}
 	defer cluster.stop()
-	all, err := drawQueries(sample.Shape{Products: r.Products, Features: features}, false)
+	all, err := r.drawQueries(sample.Shape{Products: r.Products, Features: features}, false)
 	if err != nil {
 		return err
 	}

@@ -15,24 +15,25 @@ import (
 )
 
 type options struct {
-	Features     []int         `default:"0,32,128,300" help:"The features of each product. Each size is compared by itself."`
-	Products     int           `default:"244" help:"The products in a query."`
-	RequestBytes int           `help:"What each query carries once."`
-	Protocol     []string      `default:"grpc,go" enum:"grpc,rest,go" help:"How larkspur is called: unary gRPC, REST with binary tensors, or the Go client. Its peers are called by gRPC."`
-	Peers        []string      `default:"haproxy,relay" enum:"haproxy,relay,none" help:"What to compare with. The relay copies bytes between connections, on crypto/tls if that is on."`
-	TLS          bool          `help:"Use TLS on both sides."`
-	Cores        int           `default:"1" help:"The cores for the dispatcher or its peer. Callers, workers and servers share the others."`
-	Machines     int           `default:"4" help:"The machines behind the dispatcher. Each takes 1 ms a call."`
-	Slots        int           `default:"4" help:"The slots of each."`
-	Real         bool          `help:"Put a gRPC model server behind the workers, in place of simulated machines."`
-	Open         int           `help:"How many queries to keep open. Default: enough to keep the cores busy."`
-	Time         time.Duration `default:"1500ms" help:"How long each measurement takes."`
-	Runs         int           `default:"1" help:"How often to measure each."`
-	Idle         bool          `default:"true" negatable:"" help:"Also measure the latency that an idle cluster adds to a direct call, at the first size."`
-	Bin          string        `type:"path" help:"The larkspur program. Default: this checkout's. The Go client is always this checkout's, and must speak its protocol."`
-	IDsOnly      bool          `name:"ids-only" help:"That program's simulated scores ignore features, as those of release 0.4 do."`
-	Profile      string        `type:"path" placeholder:"DIR" help:"Write the dispatcher's CPU profiles into this folder, one for each size and one when idle."`
-	Dir          string        `type:"path" help:"Keep the settings and logs here. Default: a temporary folder."`
+	Features        []int         `default:"0,32,128,300" help:"The features of each product. Each size is compared by itself."`
+	Products        int           `default:"244" help:"The products in a query."`
+	RequestBytes    int           `help:"What each query carries once."`
+	Protocol        []string      `default:"grpc,go" enum:"grpc,rest,go" help:"How larkspur is called: unary gRPC, REST with binary tensors, or the Go client. Its peers are called by gRPC."`
+	Peers           []string      `default:"haproxy,relay" enum:"haproxy,relay,none" help:"What to compare with. The relay copies bytes between connections, on crypto/tls if that is on."`
+	IDs             bool          `name:"ids" default:"true" negatable:"" help:"Give each query an ID of its own, which the registrars must grant. Without one, larkspur generates it."`
+	TLS             bool          `help:"Use TLS on both sides."`
+	Cores           int           `default:"1" help:"The cores for the dispatcher or its peer. Callers, workers and servers share the others."`
+	Machines        int           `default:"4" help:"The machines behind the dispatcher. Each takes 1 ms a call."`
+	Slots           int           `default:"4" help:"The slots of each."`
+	Real            bool          `help:"Put a gRPC model server behind the workers, in place of simulated machines."`
+	Open            int           `help:"How many queries to keep open. Default: enough to keep the cores busy."`
+	Time            time.Duration `default:"1500ms" help:"How long each measurement takes."`
+	Runs            int           `default:"1" help:"How often to measure each."`
+	Idle            bool          `default:"true" negatable:"" help:"Also measure the latency that an idle cluster adds to a direct call, at the first size."`
+	Bin             string        `type:"path" help:"The larkspur program. Default: this checkout's. The Go client is always this checkout's, and must speak its protocol."`
+	IgnoresFeatures bool          `help:"That program's simulated scores ignore features, as those of release 0.4 do."`
+	Profile         string        `type:"path" placeholder:"DIR" help:"Write the dispatcher's CPU profiles into this folder, one for each size and one when idle."`
+	Dir             string        `type:"path" help:"Keep the settings and logs here. Default: a temporary folder."`
 
 	Server  string `hidden:"" required:"" help:"The program of tools/bare-grpc."`
 	TLSHost string `hidden:"" required:"" help:"An address of this host outside 127/8."`
@@ -72,7 +73,8 @@ func (o *options) run() (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%d products a query; TLS %v; measured on cores %s, with the rest on %s\n", o.Products, o.TLS, list(r.measuredCores), list(r.otherCores))
+	fmt.Printf("%d products a query; IDs %v; TLS %v; measured on cores %s, with the rest on %s\n",
+		o.Products, o.IDs, o.TLS, list(r.measuredCores), list(r.otherCores))
 	fmt.Println(heading)
 	for _, features := range o.Features {
 		if err := r.compare(features); err != nil {

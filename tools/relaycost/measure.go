@@ -123,7 +123,7 @@ func (r *rig) firstAnswer(c *contender, q *query) (answered caller, err error) {
 // measure keeps a contender busy, and fails if a score is wrong. A refused query is replaced at once, and the work of refusing
 // would hide the cost of an answer. So it starts again with half as many open if many are refused.
 func (r *rig) measure(c *contender, shape sample.Shape) (*cost, error) {
-	all, err := drawQueries(shape, c.idsOnly)
+	all, err := r.drawQueries(shape, c.ignoresFeatures)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +163,7 @@ func (r *rig) keepBusy(c *contender, all queries, open int) (_ *cost, err error)
 	t.stopped.Store(true)
 	switch err := running.Wait(); {
 	case t.wrong.Load() > 0:
-		return nil, fmt.Errorf("%d answers have wrong scores, and %d right ones", t.wrong.Load(), t.right.Load())
+		return nil, fmt.Errorf("%d answers were wrong, and %d right", t.wrong.Load(), t.right.Load())
 	case err != nil:
 		return nil, cmp.Or(append(group{c.measured}, c.behind...).ended(), err)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -20,20 +21,34 @@ import (
 
 const (
 	// Queries are encoded in advance, so that callers take little CPU. A buffer that is reused too soon then shows in all
-	// but one of distinctQueries cases. None has an ID, so none waits for a registrar.
+	// but one of distinctQueries cases. Only the ID is new in each call.
 	distinctQueries = 64
 	// deadline is the reference scenarios'. A dispatcher takes longer turns for a longer one, and so less CPU.
 	deadline = 60 * time.Millisecond
 )
 
-var errWrong = errors.New("an answer has wrong scores")
+var errWrong = errors.New("an answer has wrong scores, or another query's ID")
+
+// blankID holds the place of a call's ID in an encoded query.
+const blankID = "################"
+
+var lastID atomic.Uint64
+
+// newID returns an ID for one call of the query, or "" if it has no place for one.
+func (q *query) newID() string {
+	if q.native.ID == "" {
+		return ""
+	}
+	return fmt.Sprintf("%016x", lastID.Add(1))
+}
 
 // query is one query in each protocol's form, with its right answer.
 type query struct {
 	native    client.Query
 	message   []byte // with gRPC's prefix
-	restBody  []byte
-	jsonBytes int // at the start of restBody
+	idAt      int    // in message
+	restBody  []byte // without an ID
+	jsonBytes int    // at the start of restBody
 	scores    []byte
 }
 
@@ -48,7 +63,7 @@ func (q *query) check(scores []byte) error {
 	return nil
 }
 
-func drawQueries(shape sample.Shape, idsOnly bool) (queries, error) {
+func (o *options) drawQueries(shape sample.Shape, ignoresFeatures bool) (queries, error) {
 	all := make(queries, distinctQueries)
 	for i := range all {
 		var drawn sample.Query
@@ -56,6 +71,9 @@ func drawQueries(shape sample.Shape, idsOnly bool) (queries, error) {
 		q := &all[i]
 		q.native = client.Query{
 			Shopper: uint64(1 + i), Features: make([]float32, shape.Products*shape.Features), RequestBytes: drawn.RequestBytes, Deadline: deadline,
+		}
+		if o.IDs {
+			q.native.ID = blankID
 		}
 		for id := range slices.Chunk(drawn.Products, 4) {
 			q.native.Products = append(q.native.Products, uint64(binary.LittleEndian.Uint32(id)))
@@ -65,7 +83,7 @@ func drawQueries(shape sample.Shape, idsOnly bool) (queries, error) {
 		if err := errors.Join(err, q.encodeGRPC(inputs), q.encodeREST(inputs)); err != nil {
 			return nil, fmt.Errorf("encoding a query: %w", err)
 		}
-		if idsOnly {
+		if ignoresFeatures {
 			drawn.Features, drawn.RequestBytes = nil, nil
 		}
 		q.scores = drawn.AppendScores(twotower.Model, nil, q.native.Shopper)
@@ -95,7 +113,7 @@ func inputsOf(q *client.Query, drawn *sample.Query) []input {
 }
 
 func (q *query) encodeGRPC(inputs []input) (err error) {
-	request := &pb.ModelInferRequest{ModelName: "ranker", Parameters: map[string]*pb.InferParameter{
+	request := &pb.ModelInferRequest{ModelName: "ranker", Id: q.native.ID, Parameters: map[string]*pb.InferParameter{
 		"timeout": {ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: deadline.Microseconds()}},
 	}}
 	for _, in := range inputs {
@@ -104,6 +122,7 @@ func (q *query) encodeGRPC(inputs []input) (err error) {
 	}
 	prefix := binary.BigEndian.AppendUint32([]byte{0}, uint32(proto.Size(request)))
 	q.message, err = proto.MarshalOptions{}.MarshalAppend(prefix, request)
+	q.idAt = bytes.Index(q.message, []byte(q.native.ID))
 	return err
 }
 

@@ -10,7 +10,7 @@ import (
 
 func TestWideRowsAreRatedWithinWhatTheDispatchersCanRelay(t *testing.T) {
 	long.Test(t)
-	const relayed = 0.5e9 // bytes a second, as docs/model-servers.md gives it
+	const relayed = 0.5e9 // bytes a second, which one core passes on with TLS
 	for name, c := range map[string]struct {
 		scale                 float64
 		features, dispatchers int
