@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -118,10 +117,13 @@ func (c *restCaller) connect() error {
 
 func (c *restCaller) keepOpen(_ int, next func() *query, ended func(error)) error {
 	for q := next(); q != nil; q = next() {
-		if err := c.post(q); err != nil {
-			return err
+		reusable, outcome := c.exchange(q)
+		ended(outcome)
+		if reusable {
+			continue
 		}
-		if err := c.read(q, ended); err != nil {
+		_ = c.Close() // the server may have reset it, as it may when it refuses a body unread
+		if err := c.connect(); err != nil {
 			return err
 		}
 	}
@@ -144,24 +146,22 @@ func (c *restCaller) post(q *query) error {
 	return err
 }
 
-func (c *restCaller) read(q *query, ended func(error)) error {
+func (c *restCaller) exchange(q *query) (reusable bool, outcome error) {
+	if err := c.post(q); err != nil {
+		return false, err
+	}
 	response, err := http.ReadResponse(c.answers, nil)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if response.StatusCode == http.StatusOK {
-		jsonBytes, _ := strconv.Atoi(response.Header.Get(lengthHeader)) // without it, the scores are wrong
-		ended(q.check(body[min(jsonBytes, len(body)):]))
-	} else {
-		ended(fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body)))
+	if response.StatusCode != http.StatusOK {
+		return !response.Close, fmt.Errorf("%s: %.200s", response.Status, bytes.TrimSpace(body))
 	}
-	if response.Close {
-		return cmp.Or(c.Close(), c.connect())
-	}
-	return nil
+	jsonBytes, _ := strconv.Atoi(response.Header.Get(lengthHeader)) // without it, the scores are wrong
+	return !response.Close, q.check(body[min(jsonBytes, len(body)):])
 }
