@@ -157,6 +157,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [simulator](simulator.md) | The simulator runs the product's own code in virtual time | stands |
 | [simulated-cpu](simulated-cpu.md) | The simulator can charge for CPU | stands |
 | [noise](noise.md) | Scenarios can play stalls and delay | stands |
+| [honest-benchmark](honest-benchmark.md) | Simulated scores depend on every byte, and the peers are tuned | stands |
 | [witness](witness.md) | A witness measures the hosts' own stalls | stands |
 | [checker](checker.md) | Every run is judged from a record | stands |
 | [excuses](excuses.md) | The checker excuses only what the promises excuse | stands |

@@ -1,12 +1,12 @@
 # Making the baselines strong
 
-**Problem.** Every saving is quoted against KAIROS, so a weak or slow KAIROS would flatter the product. The design gives a
+**Problem.** Every saving is quoted against KAIROS, so a weak or slow KAIROS would flatter the product. The starting design gave a
 figure for each baseline from an independent rough simulation. Ours had to reach those, and run in real time.
 
 All figures are from the rig in `lab/policies/baseline`: one cell, Poisson arrivals, 0.5 ms a hop, no processing cost, and
 a bisection for 99% of queries in time over 10,000 to 20,000 queries. They are good to a few percent. The unit is queries a
 second for each dollar an hour. Mixes were picked by hand from 4 to 10 tried, and the KAIROS figures are from before the warm
-start below; a test holds the three peak figures at or above the design's.
+start below; a test holds the three peak figures at or above that design's.
 
 | scenario | `kairos` (design) | `kairos-guarded` (design) | `least-request` (design) |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # The wire protocol and the event loop
 
-**Problem.** The peak is about 90,000 calls a second over 3,700 worker processes. The design's own measurement put a
+**Problem.** The peak is about 90,000 calls a second over 3,700 worker processes. An early measurement put a
 plain Go worker at 160 to 200 µs of CPU a call, which would be half of a 32-core host before any dispatching. The cost is
 wake-ups, not bytes. The same role code also has to run in virtual time.
 

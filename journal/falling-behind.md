@@ -29,7 +29,7 @@ On 16 cores of the busy host, in runs of 4 to 5 s. Each row adds to the one abov
 That is too noisy to rank the steps. On 28 cores, in turns, the first second went from 94.8, 93.5 and 97.6% to 99.96, 99.87 and 99.85%.
 In virtual time, a stall of 55 ms is followed by about 1,000 calls with the budget and 7,500 without, and a late cell sends 200 beats for 2,500.
 
-**The budget was wrong twice**, as a review by someone else showed in virtual time. A client 20 ms away always looked stale, and lost 34 to 83% of its queries.
+**The budget was wrong twice**, as an independent check showed in virtual time. A client 20 ms away always looked stale, and lost 34 to 83% of its queries.
 And the budget was earned by the mean deadline, so beside a class of seconds the urgent one got a hundredth of it. It still costs 2.7% of the rating in one
 scenario with deadlines of 30 ms and 1 s.
 

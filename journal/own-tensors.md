@@ -55,9 +55,9 @@ Milliseconds for a batch of 1,000 products on `examples/dlrm`, by `profile` with
 | repeat once a few batches have given equal answers both ways | Reasoned, not built. Equal answers prove little, as when outputs saturate, and some libraries' last bits differ with the batch's size anyway |
 | **send it untouched, unless the operator sets `repeat`** | built. The gain of 8 times costs one word in the model's URL |
 
-A query of one product hides the difference, since its one row may be either. The first design merged such queries until the worker had seen the input broadcast. A review gave the property test a model that reads only the first row, and it got another shopper's scores.
+A query of one product hides the difference, since its one row may be either. The first design merged such queries until the worker had seen the input broadcast. An independent check gave the property test a model that reads only the first row, and it got another shopper's scores.
 So nothing is learnt from traffic now. Such a query is merged on the inputs that the probe has shown to have rows, and `repeat` is ignored for an input that it has shown not to.
-The same review found that ranking queries ignored `per_query`.
+The same check found that ranking queries ignored `per_query`.
 
 The same table showed that a profile of one large query would rate such a model up to 10 times too high. So `profile` times batches of queries of the usual size, and keeps them from sharing a request.
 

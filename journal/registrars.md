@@ -142,7 +142,7 @@ Waiting for every verdict would cost each query 2 to 4 ms of its deadline. So a 
 claims are duplicates. On 13 machines in virtual time, with half of the IDs resent, 6.6% of first copies were missed before, and under 0.5% after.
 
 **The first version gave wrong scores.** A dispatcher with no machines both passed such a query on and queued it, without its rows. My test
-and the random schedules had no standby under many repeats. A review by someone else found it, and the audit then crashed two dispatchers on it.
+and the random schedules had no standby under many repeats. An independent check found it, and the audit then crashed two dispatchers on it.
 
 ## Marks that met another copy
 

@@ -76,7 +76,7 @@ Two mistakes followed.
 
 - **A slow worker host looked like a slow dispatcher**, once cells kept to a few hosts ([separate-hosts.md](separate-hosts.md)). At a million a second
   16 dispatchers gave machines away, which only spread them. A dispatcher now counts as behind only if its clients' pings are late too, and in the next run 2 did.
-- **A closed dispatcher turned away machines that had nowhere else**, when the one that held them was stopped or cut off. A review by someone else found that
+- **A closed dispatcher turned away machines that had nowhere else**, when the one that held them was stopped or cut off. An independent check found that
   all load was then lost, for up to 16 s in virtual time. A dispatcher that can't use a machine now says so, and such a machine gets in.
 
 ## One way to leave a host

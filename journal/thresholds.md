@@ -239,3 +239,166 @@ The first ping on a connection must be answered within 300 ms, so use REST or gR
   queries until one answers, for one deadline at most.
 - `Dial` tries 8 of `Addrs` at once, and 8 more every 50 ms. It returns when the subset has answered.
 - If it reaches only dispatchers that have no machines, they pass its queries on to the others.
+
+## The pool
+
+| event | what happens |
+| --- | --- |
+| The cloud throttles a call | The leader halves the number of machines in the next, and backs off for up to 1.5 s, with jitter. The dearest machines go first. Releases don't wait for launches |
+
+A machine that still returns scores has not failed, however slow it is.
+
+| a machine that | gets | counts in the rating |
+| --- | --- | --- |
+| is *degraded*: it was well, and now runs at under half its profile's speed | the batches that it can finish in time | at its measured speed, after 2 s |
+| is *too slow*: through its speed or its network, no batch would be back in time | only probes, eight a second. One good probe brings it back | no, after 2 s |
+| is an outlier | batches only when the load needs it | yes |
+| answers nothing | nothing | no, after 2 s |
+
+After 8 s of any such trouble in all, the leader rents a replacement, and releases the machine once the replacement serves. That holds for a fixed pool too. The exceptions are these:
+
+- If over half of the machines are well, one that answers nothing is released at once. So is a slow one, if the budget has no room for both, and an outlier likewise if there is no demand.
+- An outlier isn't replaced for 90 s while the reserve is large enough to stand in for it, since most bad spells of a host end sooner.
+- If a type's quota is full, the leader rents another type. A fixed pool keeps the machine.
+- If over half of the machines share the trouble, new ones would probably share it too, so the leader replaces nothing at first. After 13 s it replaces slow machines one for one if there is a demand, and replaces those that answer nothing.
+  It keeps the old ones while the new ones boot, as far as the budget allows.
+- No machine is given up while every call to the cloud fails, or while no dispatcher is heard.
+
+A machine that is slow from its first batch, or that changes dispatcher while it is slow, only lowers its type's measured speed.
+
+Every 10 s, the leader takes the share of queries that were missed in the median second. The median leaves out rare long freezes, which more machines don't cure, so the overall share in time can be under the target.
+At low rates it waits longer, for about 20 misses or 20,000 queries.
+
+| misses | what the leader does |
+| --- | --- |
+| over what the target allows for 30 s, or three times that in six of the last 10 s | It rents one step more, sized from the misses. Once those machines serve, it measures again, and keeps them only if they cured enough misses. Otherwise it gives them back, and tries again after 10 minutes, or sooner if the misses rise by half |
+| under half of what the target allows | It gives back 0.5% every 10 s, after a wait of up to 5 minutes since the last change. It releases machines once that saves 1% of the price. Under a light load it gives back only if the jitter has halved, and only down to the starting size |
+
+Some misses never count: those of load above the demand, or over a tenth above what the pool can serve, unless over 0.5% of the admitted queries are late while the dispatchers have CPU to spare; those in the 10 s after a lost dispatcher, lost registrars, the loss of machines that the rating needs, or a change of mix or speeds; those of a few queries that are larger or more urgent than
+any declared; and those with the cause `impossible`, `model_failed`, `id` or `dispatcher_full`.
+
+Jitter lowers the rating even before any query is missed, because batches must end earlier. That cost and the starting reserve add up, while a larger reserve covers both. On very rough hosts that moves the mix from accelerators to types that run short batches well.
+
+### Other events
+
+### Lost contact
+
+| event | what happens |
+| --- | --- |
+| A machine isn't up a minute after its boot time | The leader releases and replaces it |
+| A dispatcher can't reach the leader | It sends its summaries through another dispatcher, so its machines stay in the rating. It gets no new version meanwhile. If it reaches no other dispatcher for 2 s either, it sends its machines away |
+| A dispatcher is silent for 3 s, while others are heard | The leader takes its machines out of the rating and replaces them, unless they show up at another dispatcher. A new leader does the same for a dispatcher that never reports to it |
+| Every dispatcher is silent | The leader keeps the pool. It also keeps the rating, unless their connections closed, because a partition from the controllers looks the same |
+| The leader can't reach the cloud for 2 s, or any dispatcher for 3 s | It saves a version that says so. A controller that can reach them takes over within about 2 s. If none can, the leader stays. The cloud comes first: none takes over for the dispatchers if that loses the cloud |
+| The planner takes over 400 ms, or 2 s after a change of settings | The leader goes by the pool's limit in the meantime: it rents a stopgap, and saves a provisional rating |
+
+### Reclaims, prices and quotas
+
+A *stand-in* is a machine that the leader rents in place of a type that is sold out.
+
+| event | what the leader does |
+| --- | --- |
+| The cloud gives notice of a reclaim | It rents replacements from the types that boot in time, or else from the quickest that can do the work. It drains the warned machines once those are up. Dispatchers pass notices on too, so a new leader knows of them without the cloud |
+| The same, with no money or quota for the overlap | It swaps the machines in waves, and lowers the rating before each |
+| A plan for a demand would leave under half of the cloud's bucket of launches | It rents larger machines, so that fewer do. It swaps them for cheaper ones in waves, each once another fifth of the bucket is spare. It digs into that half only as far as the demand needs |
+| Queued machines would wait over 30 s for the rate limit | It replaces them with fewer, larger ones |
+| The cloud refuses a type | It doesn't ask for that type again for 30 s. For five minutes more it tries the type only with money that is free |
+| A cheaper type is available again | It rents that type, and releases the dearer machines once it serves, in waves if need be. If no wave can start, it first lets the rating dip, but only to gain 2% or to meet a fixed demand. It never does so by giving up a type that is sold out, and for a fixed demand that would still not be met only to gain a quarter |
+| A fixed demand is out of reach, because a type is sold out | It spends the budget on stand-ins, but keeps the price of one machine, so that it can start the first wave back |
+| A better type returns while stand-ins that would not meet the demand are booting | It releases them at once to pay for that type, unless the cloud has refused the type in the last five minutes |
+| The plan needs fewer machines of a type | It first releases those that do no work, and then those under 75% of their profile's speed. It waits while machines that must stay, or their dispatcher, have just fallen silent |
+
+### Speeds and models
+
+| event | what the leader does |
+| --- | --- |
+| A type runs 2% or more off its profile for 3 s | It rates and plans by the measured speed. A rise must last 6 s, and a speed above the profile's counts only from 10%, and beyond what `speed_spread` explains in so few machines |
+| A type with a measured speed has had no machines for 2 minutes | It forgets that speed, and waits twice as long the next time, up to an hour. If it rents the type again, it keeps the old machines 10 s longer, until it has measured the new ones |
+| 2% or more of a type is parked for 3 s | It lowers the rating until 6 s after that ends, and rents nothing for it |
+| A worker with a real model appears, or the catalog is marked `real` | It releases the simulated machines, and from then on rents only types with a `start` command |
+
+| event | what the leader does |
+| --- | --- |
+| The measured sizes or deadlines differ from the rated ones, in two windows of 2 s and 100 queries (20, if they are far larger than declared) | It rates the pool for the measured mix, and again if three times the queries show their mean size to be over 1% larger. While over 5% of queries are refused, it puts off a lighter mix if the rated one still arrives beneath it, so that a flood of small queries can't raise the rating. A deadline under half of the shortest counts from 0.2% of the queries. After 30 s without a query, it goes back to the declared mix |
+| Queries arrive with a shorter deadline than this pool, or the one planned for them, can hold | It leaves that class out of the mix, logs a warning, and looks again after a minute. It also leaves out a class with under 5% of the products that would take the rating under 80% of the limit |
+| The rated mix needs more machines | It rents them within 7 s, if the change covers a tenth of the demand or more and is within 1.15 times the demand's queries and twice its products. Otherwise it waits 6 s more, so that a flood of up to 8 s rents nothing |
+| Under a tenth of the demand is unlike the declared mix | With a fixed demand, it rents for the measured mix at the whole demand if those queries are 1% of the demand and have taken the declared ones' place: they are most of the load, and under a tenth of it is the declared mix. Otherwise it rents for them at their own rate, and for the rest as declared. They can raise the price to at most 1.75 times the declared pool's, or a third more than the growth in work if that is more |
+| The rated mix needs fewer machines for 60 s, and the load is at most a tenth over the demand | It releases them. With a fixed demand, it keeps those that the declared workload needs |
+| The path is longer for 4 s, or the jitter higher for 6 s, in over a quarter of the cells and at least two | It lowers the rating, and rents 6 s later. The change must exceed a thirtieth of the shortest deadline, and 10% of the path or 15% of the jitter. It leaves out of the rating a class for which the delay leaves no time |
+| The path is shorter for 6 s, or the jitter lower for 30 s | It raises the rating, and releases machines 60 s later, or after 5 minutes if it rented them for jitter. After 30 s with nothing measured, it goes back to the expected delay |
+| Other types would serve more, but the budget can't pay for both at once | It swaps them only if, within 5 minutes, the gain is twice what is lost while the new ones boot |
+| Another type would be cheaper for the measured path or mix | It swaps them only if that repays the overlap within 5 minutes |
+
+The **lead time** is how long new machines take to serve. It is the longest boot among the types in use, or among all types once those in use are past half their quota. A type's boot is the catalog's or, if longer, the median of its last 15, from order to service.
+
+The **headroom** would have covered nine in ten of the forecast's errors in the last 15 minutes. It is 3% at first, and ranges from 1% for an even load to 25%.
+
+So a burst that comes every few minutes is missed once, and served from then on. With a period of over 10 minutes it is missed twice. Its third coming may be early or late by 15% of the period. Bursts that keep no time are treated as surges. A lone spike is paid for during 10 minutes.
+
+Every 10 s, the leader replicates what it has learnt, without making a version: 15 days of load, the trend, the headroom and the surges. A new leader and a restored backup carry on from that.
+Seasons and floors go by the leader's time of day, so keep the controllers' clocks within a few seconds of each other. A clock that goes back by over 10 minutes erases the load's history.
+
+## Calls to EC2
+
+| to | it calls | and |
+| --- | --- | --- |
+| launch | `CreateFleet`, of type `instant` | The client token, the market, the instance types and the zone come from the saved request, so a repeat launches nothing more. A fleet has at most 1,000 instances. Spot uses `price-capacity-optimized` over the type's instance types and subnets |
+| confirm a launch | `DescribeFleets` | Only if a reply lacks instances and gives no reason |
+| name the instances | `CreateTags` | One call names 24 instances. Each finds its own name under `larkspur:machine:` and its ID |
+| list | `DescribeInstances`, every 2 s | It filters by the cluster's tag, in pages of 1,000. That fails while any zone is disrupted. The leader then rents and releases without it, and asks about instances by ID |
+| release | `TerminateInstances` | It ends only instances that it has seen with the cluster's tag. One that EC2 has denied knowing for 10 minutes counts as ended. One that EC2 refuses to end keeps its money, and holds up no other |
+| hear notices | `ReceiveMessage`, `DeleteMessageBatch` | Only the leader polls |
+
+The SDK's retries are off. The controller backs off itself, and holds a request's money until it knows what the request launched. It logs EC2's words for each failure.
+
+| a launch that | is |
+| --- | --- |
+| EC2 throttles or rejects, such as for a missing permission or a misspelt instance type | settled at once, if no earlier copy of it can have launched. A rejected type is tried again after 30 s, and others stand in |
+| draws errors for 10 s after a copy that may have launched: one without a reply, one that got a server error, or another leader's | given up. Others stand in, and its instances are released as they are listed, unless a repeat launches them and they are still needed. Its money is free once EC2 answers a repeat, or all its machines have been listed and have ended, or at the latest 50 minutes after the first such copy |
+| is for on-demand machines whose price you have raised since | not sent again, and given up |
+| comes back with EC2's internal error among its pools' errors | asked for again. After three in a row, the type counts as sold out |
+
+The 50 minutes are 25 of repeats, and 25 for the last one's signature to lapse and its instances to be listed. A new leader starts them again.
+
+## Tenants
+
+- **Machine time** is counted in products. A product whose deadline is shorter than any in the workload counts for more, as far as it forces shorter batches.
+- **A long deadline** lets a query wait longer. Its batches are no longer than the workload's, so it can't keep others from the slots. A query that must go whole, and takes longer, gets only the slots that the others don't need.
+- **When the queue is full,** the tenant that is furthest over its share is refused first. A flood of queries that each take the whole cell gets only as many as leave the others in time.
+- **Queries that are larger than declared** can take a small pool's rating near 0. The tenants then share half of the machines' time, if that is more than the rating.
+
+## Recovery
+
+A change takes four syncs in a row, so about 4 s on disks that need 1 s for each. Controllers lengthen their timeouts by three times what the quickest majority needs for a save, up to 30 s. Saves under 100 ms add nothing.
+A frozen leader is replaced that much later, until a minute or two after the last slow save. If the leader's disk stays quick and the others' slow down, the next change costs an election: up to 16 s at 1 s a sync.
+One slow disk among quick ones lengthens no timeout, and its controller loses the leadership.
+
+After a majority has restarted, the new leader first listens to the dispatchers for 0.5 s, or up to 4 s if one in the membership is silent, and saves a version that says so.
+Over 1,000,000 version numbers are skipped, so that none is used twice. In a cluster that has been restored, the number jumps to the time in milliseconds instead. Should a dispatcher turn up later with a lost version, the halt comes then.
+Dispatchers keep nothing on disk. So a loss goes unnoticed if all of them restart as well, and the lost versions left no trace in the cloud.
+
+A dispatcher that has served another cluster is turned away until it restarts. It halts the controllers only if it answers their roll call under a member's name while no other
+vouches for them, or finds them founding a new cluster. So stop the dispatchers before you found one.
+
+## The benchmark
+
+A host starts each machine's process at some time during its `boot`, since a start takes CPU from the workers beside it.
+The process does nothing until the boot is over. A worker then waits a millisecond for each seat, up to a second, before it first dials.
+
+### Threads
+
+A worker process takes 5 to 7 threads, packed or not, and any other role 6 to 10 (`bench peak --scale 0.02`, on 4 cores).
+Before they start anything, `bench` and `up` count 6 for each worker process of the first pool and 10 for each other role.
+They refuse if one of these limits has less than that free. The error names it, and the least `--pack` that fits.
+
+| limit | what shares it |
+| --- | --- |
+| `kernel.pid_max`, `kernel.threads-max` | every thread on the host |
+| `pids.max` of the process's cgroup, and of each one above it | that cgroup's threads. It is systemd's `TasksMax` and Docker's `--pids-limit` |
+| `RLIMIT_NPROC` (`ulimit -u`) | the user's threads. It doesn't hold for root |
+
+`peak` needs about 22,600 threads at scale 1 and 33,900 at 1.5. A `kernel.pid_max` of 32,768 allows about 5,300 worker processes on an idle host.
+Machines that are rented later aren't counted, and with `--listen` no host is checked.
+
+When the cloud ends a machine, its worker closes its connections at once. The process exits later, at most 200 a second on a host, so that
+a wave of exits doesn't stall the host.
