@@ -36,7 +36,7 @@ func (s *Service) change(c Change, resent bool, done func(reply)) {
 		limits := telemetry.Limits{RatedQPS: o.Plan.RatedQPS, BudgetUSD: o.Version.Budget.USD(), CommittedUSD: o.Plan.Price.USD()}
 		done(value(Result{
 			Saved: !c.DryRun, Version: brief(o.Version), Before: before, After: Pool{limits, o.Plan.Pool},
-			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.Config().CutPending(),
+			Token: token, Short: o.Plan.Short, NoCloud: s.noCloud, CutPending: !c.DryRun && s.cutPending(),
 		}))
 	})
 }

@@ -18,13 +18,20 @@ func (s *Service) self() telemetry.Controller {
 	return telemetry.Controller{Name: s.env.Self().Name, Term: m.Term, Leading: m.Leading, Recovering: m.Recovering}
 }
 
+// cutPending reports whether the cloud may still bill more than the budget: for the pool and its requests, or for instances outside it.
+func (s *Service) cutPending() bool {
+	c := s.Config()
+	outsidePool := c.Rebuilding || c.Orphaned
+	return c.CutPending() || (outsidePool && s.Status().LedgerRate > c.Version.Budget)
+}
+
 func (s *Service) status(withHistory bool) telemetry.Status {
 	s.meter.Advance(s.env.Now())
 	c, live, history := s.Config(), s.Status(), s.meter.History(s.env.Now())
 	status := telemetry.Status{
 		Controller: s.self(), Version: c.Version.Number, Hash: c.Version.Hash, Policy: c.Settings.Policy, Ready: live.Ready,
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
-		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: c.CutPending() || ((c.Rebuilding || c.Orphaned) && live.LedgerRate > c.Version.Budget),
+		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.cutPending(),
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
 		DemandQPS: c.Settings.DemandQPS, AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,

@@ -145,7 +145,7 @@ func (s *Server) remind() {
 func (s *Server) unused() {
 	if s.opts.MayBeFresh && s.recovery.remembers() < Keep {
 		s.env.Log().Info("the cluster is new, so there is nothing to have forgotten")
-		s.recovery.horizon = s.started - Keep
+		s.recovery.horizon, s.votingAt = s.started-Keep, s.env.Now() // no other has restarted, so no reserver need hear of it first
 		s.review()
 	}
 }
