@@ -402,3 +402,11 @@ Machines that are rented later aren't counted, and with `--listen` no host is ch
 
 When the cloud ends a machine, its worker closes its connections at once. The process exits later, at most 200 a second on a host, so that
 a wave of exits doesn't stall the host.
+
+## Halts and forged versions
+
+A dispatcher can halt the controllers only with a version that they have signed. A made-up one is believed just in the roll call after a restore, or in one for which no running dispatcher vouches.
+
+## Parameters
+
+A dispatcher merges only a version's common sets: those that one in k of its last 256 queries with parameters have, where k is as many calls as fit in a third of the deadline, from 2 to 8. Any other query is a batch of its own, unless it needs splitting. The rating counts one call for a batch, so leave room for each further set that is common.
