@@ -59,6 +59,21 @@ The tool was built in that release's tree, for its Go client, and run with `--no
 
 At 128 features one core passed 0.38 GB a second by gRPC and 1.0 by the Go client, against HAProxy's 1.2 to 1.3 and the relay's 1.7 to 2.2. An idle cluster added 3.3 ms by gRPC, 3.9 by REST and 2.2 by the Go client to a call of 1.7 ms.
 
+Those queries had no IDs, as in the earlier measurement. By default each now has its own, which the registrars must grant, as in `bench`. That changes little:
+
+| the same, with IDs | 0 features | 32 | 128 | 300 |
+| --- | --- | --- | --- | --- |
+| HAProxy, in µs | 16–20 | 35–38 | 89–93 | 213–224 |
+| the bare relay | 0.59–0.69 | 0.67–0.77 | 0.62–0.74 | 0.53–0.60 |
+| unary gRPC | 0.70–0.85 | 2.09–2.61 | 3.28–3.62 | 3.12–3.34 |
+| the Go client | 0.20–0.26 | 0.60–0.73 | 0.96–1.06 | 0.80–1.07 |
+| with TLS: HAProxy, in µs | 18–22 | 76–100 | 191–258 | 412–564 |
+| with TLS: the bare relay | 0.65–0.82 | 0.64–0.73 | 0.62–0.72 | 0.59–0.72 |
+| with TLS: unary gRPC | 0.54–0.83 | 1.15–1.43 | 1.30–1.69 | 1.62–1.92 |
+| with TLS: the Go client | 0.21–0.28 | 0.53–0.64 | 0.51–0.75 | 0.86–0.96 |
+
+Without `--ignores-features`, that release fails at its first answer, which shows that the tool checks the scores.
+
 ## Generators
 
 One generator's CPU for each query in `bench`, in µs, from single runs of 3 s:
@@ -75,7 +90,7 @@ One generator's CPU for each query in `bench`, in µs, from single runs of 3 s:
 
 ## The planner
 
-It charged 2 ns for every byte. At `c447dd64` a byte took 0.55 ns by the Go client and 1.2 by gRPC or binary REST, and 1.4, 2.3 and 2.6 with TLS. `plan/costs.go` has those plus a quarter.
+It charged 2 ns for every byte. Soon after `c447dd64`, partway through the redesign, a byte took 0.55 ns by the Go client and 1.2 by gRPC or binary REST, and 1.4, 2.3 and 2.6 with TLS. `plan/costs.go` has those plus a quarter.
 JSON took 85 to 100 ns for each byte of features in two runs of `bench`, so it had been rated some ten times too high even on four cores.
 
 - **Dispatchers and cells are always chosen for TLS.** If they followed the addresses, then `plan`, a founding controller and `bench` could each want another number. Only a running cluster's rating uses the cheaper figure, when every dispatcher is on loopback.
