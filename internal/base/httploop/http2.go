@@ -39,7 +39,10 @@ type http2Conn struct {
 
 	sendWindow, streamWindow int64 // the connection's, and the one that each stream starts with
 	unacknowledged           int   // bytes of data that have been read since the last WINDOW_UPDATE
-	firstRoom                int64 // the window that the client starts each stream with
+
+	// Each stream starts with firstRoom to send in. The client has acknowledged knownFirstRoom.
+	firstRoom, knownFirstRoom int64
+	settingsUnderWay          int
 
 	replies   int // since repliedAt bytes had been written
 	repliedAt int64
@@ -52,7 +55,8 @@ type http2Conn struct {
 func newHTTP2(c *Conn) *http2Conn {
 	limits := &c.server.limits
 	h := &http2Conn{Conn: c, framer: http2.NewFramer(c, c), streams: map[uint32]*Exchange{}, sendWindow: initialWindow, streamWindow: initialWindow}
-	h.pingedAt, h.span.began, h.firstRoom = c.server.now, c.earliest.Sent, int64(limits.Window)
+	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
+	h.firstRoom, h.knownFirstRoom, h.settingsUnderWay = int64(limits.Window), int64(limits.Window), 1
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)
@@ -180,7 +184,9 @@ func (h *http2Conn) frame(frame http2.Frame) error {
 	case *http2.WindowUpdateFrame:
 		return h.widen(f)
 	case *http2.SettingsFrame:
-		if !f.IsAck() {
+		if f.IsAck() {
+			h.settingsAcknowledged()
+		} else {
 			if err := f.ForeachSetting(h.set); err != nil {
 				return err
 			}

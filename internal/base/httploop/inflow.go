@@ -23,18 +23,19 @@ const (
 // inflow is the state of an HTTP/2 exchange's request.
 type inflow struct {
 	read          int64         // bytes of the body so far
-	room          int64         // bytes that the client may still send
+	room          int64         // bytes that the client may still send, beside what firstRoom has gained since
+	firstRoom     int64         // the connection's, as the client had acknowledged it when the stream began
 	window        int64         // the room that a renewal restores
 	spanRoom      int64         // what is left of the room that it had when the connection's span began
 	due           time.Duration // when it is cancelled, or 0
 	sending, held bool          // the client is; its window is
+	fitted        bool          // its one message has been given room
 	hasMessages   bool          // its body is many requests, which wait for each other's window
 }
 
-// newInflow counts the least room for the span, since the client may have yet to hear of more.
 func (h *http2Conn) newInflow(sending bool) inflow {
-	least := int64(h.server.limits.Window)
-	return inflow{room: h.firstRoom, window: least, spanRoom: least, sending: sending}
+	known := h.knownFirstRoom
+	return inflow{room: known, firstRoom: known, spanRoom: known, window: int64(h.server.limits.Window), sending: sending}
 }
 
 // Expect starts or stops the time within which the request must arrive. It runs from the headers until the body's end,
@@ -62,30 +63,37 @@ func (x *Exchange) Fit(messageBytes int64) {
 	x.window = min(max(windowMessages*messageBytes, int64(h.server.limits.Window)), maxWindow)
 	if !x.hasMessages {
 		h.raiseFirstRoom(x.window)
-		x.Allow(messageBytes)
+		x.Allow(messageBytes + frameBytes) // with room for some padding
+		x.fitted = messageBytes >= 0
 	}
 }
 
-// raiseFirstRoom goes by powers of two, so that a connection changes its settings only a few times.
+// raiseFirstRoom goes by powers of two, so that a connection changes its settings only a few times. Open streams don't rely on
+// what that adds to their windows, since a simple client applies the setting only to new ones.
 func (h *http2Conn) raiseFirstRoom(least int64) {
 	if least <= h.firstRoom {
 		return
 	}
 	raised := int64(1) << bits.Len64(uint64(least-1))
 	_ = h.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(raised)})
-	for _, x := range h.streams {
-		x.room += raised - h.firstRoom
-	}
 	h.firstRoom = raised
+	h.settingsUnderWay++
+}
+
+func (h *http2Conn) settingsAcknowledged() {
+	h.settingsUnderWay = max(h.settingsUnderWay-1, 0)
+	if h.settingsUnderWay == 0 {
+		h.knownFirstRoom = h.firstRoom
+	}
 }
 
 // Allow lets that many more bytes come though the window is held, so that a message which has begun can end.
 func (x *Exchange) Allow(bytes int64) { x.renew(min(bytes, connWindow)) }
 
-// renewIfDue leaves a single body alone until half of its window is used, so a message that has been fitted costs no frame.
+// renewIfDue costs a fitted message no frame, unless padding has used up its room.
 func (x *Exchange) renewIfDue() {
 	switch {
-	case !x.hasMessages && x.room <= x.window/2:
+	case !x.hasMessages && x.room <= x.window/2 && (!x.fitted || x.room <= 0):
 		x.window = min(max(x.window, windowMessages*x.read), maxWindow) // it may have declared no length
 		x.renew(x.window)
 	case x.hasMessages && !x.held && x.room <= x.window*3/4:
@@ -170,7 +178,7 @@ func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, err
 	switch {
 	case x.received:
 		return nil, streamError(x.id, http2.ErrCodeStreamClosed)
-	case x.room < 0:
+	case x.room+h.firstRoom-x.firstRoom < 0:
 		return nil, streamError(x.id, http2.ErrCodeFlowControl)
 	case x.length >= 0 && x.read > x.length:
 		return nil, streamError(x.id, http2.ErrCodeProtocol)

@@ -39,6 +39,9 @@ func TestDataInFramesOfAnySizeAndPaddingComesWhole(t *testing.T) {
 		source := rand.NewChaCha8([32]byte{seed})
 		r, body := rand.New(source), make([]byte, 500<<10)
 		_, _ = source.Read(body)
+		if seed == 1 { // its first SETTINGS, and those that the first message has caused
+			_, _ = c.WriteSettingsAck(), c.WriteSettingsAck()
+		}
 		id := c.begin("/fitted", false)
 		for rest := body; len(rest) > 0; {
 			var padding []byte
@@ -53,8 +56,8 @@ func TestDataInFramesOfAnySizeAndPaddingComesWhole(t *testing.T) {
 		if !bytes.Equal(got, body) {
 			t.Fatalf("seed %d: the body has changed", seed)
 		}
-		if renewals > 0 {
-			t.Errorf("seed %d: a message that had been fitted needed %d renewals", seed, renewals)
+		if seed > 0 && renewals > 0 {
+			t.Errorf("seed %d: a message of the same size as the first needed %d renewals", seed, renewals)
 		}
 	}
 }
@@ -62,12 +65,15 @@ func TestDataInFramesOfAnySizeAndPaddingComesWhole(t *testing.T) {
 // Each wait for room is a round trip, which on a long path is most of a query's time.
 func TestALargeMessageWaitsForRoomOnlyOnce(t *testing.T) {
 	c := newPinged(t, start(t, true, time.Minute))
-	c.begin("/fitted", false)
-	for room := uint32(0); room < fittedBytes; {
+	id := c.begin("/fitted", false)
+	for {
 		frame, err := c.ReadFrame()
 		must(t, err)
-		if settings, ok := frame.(*http2.SettingsFrame); ok && !settings.IsAck() {
-			room, _ = settings.Value(http2.SettingInitialWindowSize)
+		if f, ok := frame.(*http2.WindowUpdateFrame); ok && f.StreamID == id {
+			if room := 64<<10 + f.Increment; room < fittedBytes {
+				t.Errorf("a message of %d bytes has room for %d", fittedBytes, room)
+			}
+			return
 		}
 	}
 }

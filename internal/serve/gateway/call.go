@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"time"
 
 	"larkspur/internal/base/httploop"
@@ -43,8 +42,10 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 	g, base, authorization, bytes := c.front.g, &call{exchange: x, conn: c}, "", int64(callBytes)
 	for _, f := range x.Fields() {
 		bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value))
-		if f.Name == "authorization" && (authorization == "" || c.listener == g.grpc) {
-			authorization = strings.TrimPrefix(authorization+","+f.Value, ",")
+		if f.Name == "authorization" && authorization == "" {
+			authorization = f.Value
+		} else if f.Name == "authorization" && c.listener == g.grpc {
+			authorization += "," + f.Value
 		}
 	}
 	base.sending.earliest = x.Earliest()

@@ -20,20 +20,29 @@ func PackIDs(room []byte, t *Tensor) (ids []byte, idBytes uint8, err error) {
 			return nil, 0, err
 		}
 	}
-	var anyBits uint64
 	ids = slices.Grow(room[:0], len(wide)/2)[:len(wide)/2]
-	for from, to := wide, ids; len(from) >= 8 && len(to) >= 4; from, to = from[8:], to[4:] {
-		id := le.Uint64(from)
-		anyBits |= id
-		le.PutUint32(to, uint32(id))
-	}
-	switch {
+	switch anyBits := lowHalves(ids, wide); {
 	case anyBits <= math.MaxUint32:
 		return ids, 4, nil
 	case anyBits > math.MaxInt64 && t.Datatype == Int64:
 		_, err = widen(t) // which names the negative one
 	}
 	return wide, 8, err
+}
+
+// lowHalves copies the low half of each ID, and returns all their bits together. The copy is right only if those fit in it.
+func lowHalves(to, from []byte) (anyBits uint64) {
+	for ; len(from) >= 32 && len(to) >= 16; from, to = from[32:], to[16:] {
+		a, b, c, d := le.Uint64(from), le.Uint64(from[8:]), le.Uint64(from[16:]), le.Uint64(from[24:])
+		anyBits |= a | b | c | d
+		le.PutUint64(to, a|b<<32)
+		le.PutUint64(to[8:], c|d<<32)
+	}
+	for ; len(from) >= 8; from, to = from[8:], to[4:] {
+		anyBits |= le.Uint64(from)
+		le.PutUint32(to, le.Uint32(from))
+	}
+	return anyBits
 }
 
 func widen(t *Tensor) ([]byte, error) {

@@ -33,3 +33,10 @@ func TestPackedIDsAreTheTensorsValues(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkPackIDs(b *testing.B) {
+	in, room := Tensor{Datatype: Uint64, Shape: []int64{244}, Raw: make([]byte, 8*244)}, make([]byte, 4<<10)
+	for b.Loop() {
+		_, _, _ = PackIDs(room, &in)
+	}
+}
