@@ -50,6 +50,8 @@ type conn struct {
 	readAt  time.Duration // when bytes last came
 	takenAt time.Duration // when the socket last took bytes
 
+	wakefulUntil time.Duration // it doesn't doze until bytes come after that
+
 	out   outflow
 	in    inflow
 	abort func() // ends the handshake of a dial

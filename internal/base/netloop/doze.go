@@ -7,8 +7,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const (
+	// A connection that brings heavyBytes in one turn doesn't doze for the next wakefulFor. Its frames may not fit in the socket,
+	// so their sender would stand still until the node's next turn. Beside so many bytes a wake-up costs nothing.
+	heavyBytes = 128 << 10
+	wakefulFor = time.Second
+)
+
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
+	on = on && c.readAt >= c.wakefulUntil
 	if (c.dozer && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}
@@ -25,6 +33,14 @@ func (c *conn) Doze(on bool) {
 		c.tap.DozeChanged()
 	}
 	c.rewatch()
+}
+
+// stayAwakeIfHeavy follows a turn's reads of a connection that may doze.
+func (c *conn) stayAwakeIfHeavy(bytes int) {
+	if c.dozer && (bytes >= heavyBytes || c.in.frames.Held() >= heavyBytes) {
+		c.wakefulUntil = c.readAt + wakefulFor
+		c.Doze(false)
+	}
 }
 
 // askForStamps has the kernel note when the socket's bytes arrive, and reports whether it will.

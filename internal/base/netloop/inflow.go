@@ -25,16 +25,17 @@ const (
 type inflow struct {
 	frames frame.Assembler
 	wide   int // reads for which wide frames are still expected
-	bulk   int // the bytes of large frames that a turn has lately brought
+	bulk   int // the bytes that a turn has lately brought, if most were in large frames
 
 	// What fetch is to do.
 	allowance int
 	ending    bool // the peer has closed its end
 
 	// What it did, until the loop has seen it.
-	reads, bytes, large int
-	more                bool          // bytes may be left in the socket
-	age                 time.Duration // of the bytes just read, if they were stamped
+	reads, bytes int
+	small        int           // the bytes that were in small frames
+	more         bool          // bytes may be left in the socket
+	age          time.Duration // of the bytes just read, if they were stamped
 
 	chore   chore
 	fetched payload.Queue // by the chore
@@ -42,7 +43,7 @@ type inflow struct {
 }
 
 // isBulky reports whether a connection's reads are worth making a chore of.
-func (c *conn) isBulky() bool { return c.in.bulk >= node.MinShared && c.tap == nil && !c.dozing }
+func (c *conn) isBulky() bool { return c.in.bulk >= leastChore && c.tap == nil && !c.dozing }
 
 func (c *conn) lendInflow(events uint32, allowance int) {
 	c.in.ending, c.in.allowance = isEnding(events), allowance
@@ -211,10 +212,9 @@ func (c *conn) assemble(data []byte, end error) {
 
 func (c *conn) found(f *frame.Frame) {
 	in := &c.in
-	if len(f.Body) >= node.MinShared {
-		in.large += len(f.Body)
-	}
-	if len(f.Body) >= wideFrame {
+	if len(f.Body) < node.MinShared {
+		in.small += len(f.Body)
+	} else if len(f.Body) >= wideFrame {
 		in.wide = wideReads
 	}
 	if in.chore.lent {
@@ -246,7 +246,11 @@ func (c *conn) Held([]byte) payload.Ref { return c.loop.delivering }
 // finishReads acts, on the loop, on what a turn's fetch did.
 func (c *conn) finishReads() {
 	in := &c.in
-	in.bulk, in.large = (in.bulk+in.large)/2, 0
+	in.bulk /= 2
+	if in.small < in.bytes/2 {
+		in.bulk += in.bytes / 2
+	}
+	in.small = 0
 	c.noteReads()
 	if in.more != c.flooded && !c.closed {
 		c.flooded = in.more
@@ -262,6 +266,7 @@ func (c *conn) noteReads() {
 	if bytes > 0 {
 		c.readAt = l.Now()
 		c.count(bytes)
+		c.stayAwakeIfHeavy(bytes)
 	}
 	if bytes > 0 && c.tap == nil {
 		c.reportUnfinished()

@@ -51,7 +51,7 @@ func (c *conn) Flush() {
 	if !c.beginFlush() {
 		return
 	}
-	if c.out.queue.HasShared() && l.crew.cores > 1 {
+	if c.out.queue.HasShared() && c.out.queue.Len() >= leastChore && l.crew.cores > 1 {
 		c.lendOutflow()
 	} else {
 		c.send(&l.space, math.MaxInt)
