@@ -52,7 +52,7 @@ func appendBytes(d *node.Draft, buffer *payload.Ref, b []byte) {
 
 // Keep makes lent rows last. It shares their Buffer if that is worth it, and copies any bytes that lie outside it.
 func (r *Rows) Keep() (k Kept) {
-	k.Rows, k.Buffer = *r, payload.Ref{}
+	k.Rows = *r
 	inside, outside := 0, 0
 	for run := range r.Runs() {
 		if r.Buffer.Keeps(run) {
@@ -61,34 +61,46 @@ func (r *Rows) Keep() (k Kept) {
 			outside += len(run)
 		}
 	}
-	var memory []byte
-	var shared payload.Ref
 	if worthSharing(r.Buffer, inside) {
-		shared = r.Buffer.Share(r.Buffer.Bytes())
-		k.Buffer, k.copied = shared, payload.New(outside)
-		memory = k.copied.Bytes()
-	} else {
-		k.Buffer = payload.New(inside + outside)
-		memory = k.Buffer.Bytes()
+		k.Buffer, k.copied = r.Buffer.Share(r.Buffer.Bytes()), payload.New(outside)
+		k.moveTo(k.copied.Bytes())
+		return k
 	}
-	keep := func(run *[]byte) {
+	buffer := payload.New(inside + outside)
+	k.MoveTo(buffer.Bytes())
+	k.Buffer = buffer
+	return k
+}
+
+// IsSmall reports whether the rows are too small ever to be shared, and have no list of columns. A hot path then does better
+// with MoveTo than with Keep, whose counts cost two cache misses.
+func (r *Rows) IsSmall() bool { return len(r.IDs)+len(r.Features) < node.MinShared && !r.hasTable() }
+
+// MoveTo copies all the bytes to memory that has room for PayloadBytes, and points the rows there.
+func (r *Rows) MoveTo(memory []byte) {
+	r.Buffer = payload.Ref{}
+	r.moveTo(memory)
+}
+
+// moveTo moves the bytes that lie outside Buffer.
+func (r *Rows) moveTo(memory []byte) {
+	move := func(run *[]byte) {
 		if n := len(*run); n == 0 {
 			*run = nil
-		} else if !shared.Keeps(*run) {
+		} else if !r.Buffer.Keeps(*run) {
 			copy(memory, *run)
 			*run, memory = memory[:n:n], memory[n:]
 		}
 	}
-	keep(&k.IDs)
-	keep(&k.Features)
-	k.Columns = slices.Clone(r.Columns)
-	for i := range k.Columns {
-		c := &k.Columns[i]
-		keep(&c.Label)
-		keep(&c.Lengths)
-		keep(&c.Data)
+	move(&r.IDs)
+	move(&r.Features)
+	r.Columns = slices.Clone(r.Columns)
+	for i := range r.Columns {
+		c := &r.Columns[i]
+		move(&c.Label)
+		move(&c.Lengths)
+		move(&c.Data)
 	}
-	return k
 }
 
 // Footprint is the memory that the rows keep alive.

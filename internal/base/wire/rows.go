@@ -108,6 +108,9 @@ func (r *Rows) hasTable() bool { return len(r.Columns) > 0 || r.Format.IsColumna
 
 // Borrow sets Buffer, for rows that have been parsed from the frame that the connection is delivering.
 func (r *Rows) Borrow(c node.Conn) {
+	if r.IsSmall() {
+		return
+	}
 	var longest []byte
 	for run := range r.Runs() {
 		if len(run) > len(longest) {

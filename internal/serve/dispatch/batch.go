@@ -90,7 +90,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	*frame = wire.Batch{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
 	size := 0
 	for _, p := range parts {
-		frame.Parts = append(frame.Parts, w.rowsOf(p))
+		frame.Parts = w.appendRows(frame.Parts, p)
 		rows := &frame.Parts[len(frame.Parts)-1]
 		prefetch.Slice(rows.IDs)
 		b.products, size = b.products+p.Count, size+rows.PayloadBytes()
@@ -208,7 +208,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	want, model, scores := 0, &w.version.model, r.Body
 	for _, p := range b.parts {
-		if format := owner(p).rows.Format; !format.IsColumnar() {
+		if format := owner(p).format; !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
 		} else if table, _, err := wire.CutTable(scores[min(want, len(scores)):], p.Count); err == nil {
 			want += len(table)
@@ -222,11 +222,11 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 	}
 	for _, p := range b.parts {
 		q := owner(p)
-		if q.rows.Format.IsColumnar() {
+		if q.format.IsColumnar() {
 			scores = q.collect(now, model, p, scores, r.Buffer)
 		} else {
-			by := tensor.Scoring(model, q.rows.Format)
-			width := q.rows.Format.ScoreBytes(by.Scores)
+			by := tensor.Scoring(model, q.format)
+			width := q.format.ScoreBytes(by.Scores)
 			if !q.Ended && !superseded(p) {
 				q.score(by, p.From*width, q.Size*width, scores[:p.Count*width])
 			}

@@ -13,7 +13,7 @@ const (
 	maxSpareBytes = 32 << 20
 )
 
-// buffers reuses the memory of scores, the latest first, as it may still be in a cache.
+// buffers reuses the memory of small rows and of scores, the latest first, as it may still be in a cache.
 //
 // They are kept by size. If each query kept its own, all would grow to the largest query's size, which costs a dispatcher
 // a thousand page faults a second for its first half minute at the peak.

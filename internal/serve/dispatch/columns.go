@@ -41,7 +41,7 @@ func cutParameters(parts []match.Part, body []byte, scores int) (tables []byte, 
 	}
 	rest := body[scores:]
 	for i := 0; i < len(parts) && err == nil; i++ {
-		if !owner(parts[i]).rows.Format.IsColumnar() {
+		if !owner(parts[i]).format.IsColumnar() {
 			_, rest, err = wire.CutTable(rest, parts[i].Count)
 		}
 	}

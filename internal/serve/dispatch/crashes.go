@@ -58,11 +58,11 @@ func (w *worker) noteScored(now time.Duration, q *query) {
 		s.struckOn = nil
 	}
 	if !crashes.Empty() {
-		crashes.Scored(q.content(&q.rows.Rows))
+		crashes.Scored(q.content(q.rows()))
 		w.d.tellCrashesSoon(now)
 	}
 	if len(w.version.machines) <= fewServers {
-		crashes.Sample(now, q.content(&q.rows.Rows))
+		crashes.Sample(now, q.content(q.rows()))
 	}
 }
 

@@ -33,7 +33,7 @@ func (d *Dispatcher) reviewWaiting(now time.Duration) {
 		s.lastRetired = false
 		for _, q := range d.waiting() {
 			if ready {
-				q.passOn(&q.rows.Rows)
+				q.passOn(q.rows())
 			} else {
 				q.end(now, noMachines)
 			}

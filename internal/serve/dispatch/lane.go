@@ -104,7 +104,7 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
 	if s.strikes.Last() != wire.NoStrike && !q.hasStandIn() {
 		if to, ok := d.cellWith(now, v, d.env.Rand().Uint64()); ok {
-			q.passWith(to, &q.rows.Rows, v.target(), s.strikes.Last())
+			q.passWith(to, q.rows(), v.target(), s.strikes.Last())
 			q.release(p.Count)
 			return true
 		}

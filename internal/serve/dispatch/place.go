@@ -70,7 +70,7 @@ func (d *Dispatcher) placeAgain(now time.Duration) {
 	for _, q := range waiting {
 		q.unplaced = false
 		if !q.Ended && !q.passedOn {
-			q.place(now, &q.rows.Rows, q.client.relay)
+			q.place(now, q.rows(), q.client.relay)
 			if !q.Ended {
 				q.setExpiry()
 			}

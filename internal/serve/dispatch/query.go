@@ -27,7 +27,6 @@ type query struct {
 	party   *share.Party
 	tag     uint64
 	limit   time.Duration // the deadline as the client gave it
-	rows    wire.Kept     // once it is to be scored here
 	wanted  uint64        // the wire.Target of the model and the version that it names
 	version *version      // the model version that it is admitted to
 	scores  []byte        // nil until the first arrive. If the model rejects the query, they give way to its reason.
@@ -38,6 +37,7 @@ type query struct {
 	timing  timing
 	span    *tracing.Span // nil unless it is recorded
 	parent  wire.Trace    // for the cell that it may be passed on to
+	ownRows
 	assignment
 	idState
 	form
@@ -82,18 +82,11 @@ func (p *queryPool) get(d *Dispatcher) *query {
 func (p *queryPool) put(q *query) {
 	p.open--
 	q.party.Open--
-	p.charge(q, -q.rows.Footprint())
-	q.rows.Release()
+	q.dropRows()
 	q.dropAnswer()
 	q.client, q.version, q.model, q.hasScore, q.hedged = nil, nil, nil, nil, false
 	q.setback, q.exposure, q.apart, q.refusal = nil, exposure{}, false, undecided
 	p.free = append(p.free, q)
-}
-
-// charge counts the memory of a query's rows against the dispatcher's limit and its party's.
-func (p *queryPool) charge(q *query, bytes int) {
-	p.bytes += bytes
-	q.party.Bytes += int64(bytes)
 }
 
 // admit takes a valid query whose deadline began to run at due. Scoring starts at once, while its ID is being reserved,
@@ -186,11 +179,6 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 	q.charge()
 	q.held, q.d.rematch = q.held+q.Size, true
 	return true
-}
-
-func (q *query) keep(rows *wire.Rows) {
-	q.rows = rows.Keep()
-	q.d.queries.charge(q, q.rows.Footprint())
 }
 
 // score stores a model's scores at an offset among that many bytes of them.

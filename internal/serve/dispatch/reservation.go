@@ -136,7 +136,7 @@ func (d *Dispatcher) verdict(handle uint64, v registrar.Verdict) {
 	}
 	q.client.won.Add(q.tag)
 	if q.awaitsID {
-		q.place(d.env.Now(), &q.rows.Rows, false)
+		q.place(d.env.Now(), q.rows(), false)
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *stop) step() {
 		// What still waits has a long deadline, and may be too much for the last few machines.
 		if elapsed >= clientGracePeriod && d.relayReady(now) {
 			for _, q := range d.waiting() {
-				q.passOn(&q.rows.Rows)
+				q.passOn(q.rows())
 			}
 		}
 		if elapsed >= clientGracePeriod && !s.owesAnswers(now) {

@@ -63,7 +63,7 @@ func (q *query) suspect(now time.Duration, w *worker, how retry.Loss, verdict ca
 	if !counts {
 		return
 	}
-	crashes, content := &d.policy.lane.crashes, q.content(&q.rows.Rows)
+	crashes, content := &d.policy.lane.crashes, q.content(q.rows())
 	crashes.Note(now, retry.Crash{Content: content, Arrived: q.Arrived, On: lost, First: first, How: how, Silent: now - w.heard})
 	d.tellCrashesSoon(now)
 	if first == (retry.Machine{}) {

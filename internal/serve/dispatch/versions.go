@@ -361,7 +361,7 @@ func (vs *versions) restart(now time.Duration, v *version) {
 		case len(v.machines) > 0:
 			vs.Retry(now, p)
 		case products[q] == q.held && (vs.d.listing.split || vs.d.readiness.serving > 0) && !q.passedOn && q.elsewhere(now):
-			q.passOn(&q.rows.Rows)
+			q.passOn(q.rows())
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:
 			q.forgetScores()

@@ -51,11 +51,13 @@ func superseded(p match.Part) bool {
 	return s != nil && s.recalled && p.Count < p.Query.Size
 }
 
-// rowsOf returns a part as a worker gets it.
-func (w *worker) rowsOf(p match.Part) wire.Rows {
-	q := owner(p)
-	if !q.rows.Format.IsColumnar() || !q.undivided || !w.config.Model.Real || p.Count < q.Size {
-		return q.rows.Slice(p.From, p.Count)
+// appendRows appends a part as a worker gets it.
+func (w *worker) appendRows(list []wire.Rows, p match.Part) []wire.Rows {
+	list = append(list, wire.Rows{})
+	q, rows := owner(p), &list[len(list)-1]
+	q.slice(rows, p.From, p.Count)
+	if q.format.IsColumnar() && q.undivided && w.config.Model.Real && p.Count == q.Size {
+		*rows = tensor.Undivided(*rows) // its count is now only a measure of its work
 	}
-	return tensor.Undivided(q.rows.Rows) // its count is now only a measure of its work
+	return list
 }

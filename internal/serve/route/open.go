@@ -1,9 +1,11 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/wire"
 )
 
@@ -20,7 +22,8 @@ type pending struct {
 	asked     bool          // about its ID
 	lost      bool          // the connection that link had has closed
 	query     wire.Query    // as it was sent; its rows have bytes only while they are kept
-	kept      wire.Kept     // owns the query's rows, if it is movable or waiting
+	small     []byte        // holds small rows, and is kept for the slot's next query
+	large     *wire.Kept    // owns any others
 	sent      time.Duration // when Send had it
 	dated     time.Duration // as Query.dated
 	// heldUntil is the stamp at which a win of its ID lapses, unless the dispatcher says that it has been renewed.
@@ -32,9 +35,23 @@ type pending struct {
 	failure     *Result // how an attempt ended, while the other went on
 }
 
+// keepRows makes the rows that its query has been lent last until it ends.
+func (p *pending) keepRows() {
+	rows := &p.query.Rows
+	if rows.IsSmall() {
+		p.small = slices.Grow(p.small[:0], rows.PayloadBytes())[:rows.PayloadBytes()]
+		rows.MoveTo(p.small)
+		return
+	}
+	p.large = new(rows.Keep())
+	*rows = p.large.Rows
+}
+
 func (p *pending) dropRows() {
-	p.kept.Release()
-	p.query.Rows = p.query.Rows.Outline()
+	if p.large != nil {
+		p.large.Release()
+		p.large, p.query.Rows = nil, p.query.Rows.Outline()
+	}
 }
 
 // grant is its ID, and until when a win of that stands.
@@ -86,7 +103,10 @@ func (s *openSet) add(l *link) *pending {
 	}
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	*p = pending{link: l, slot: p.slot}
+	if n := len(s.free); n >= 2 {
+		prefetch.Value(s.free[n-2])
+	}
+	*p = pending{link: l, slot: p.slot, small: p.small}
 	l.open++
 	return p
 }

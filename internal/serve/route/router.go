@@ -236,7 +236,8 @@ func (r *Router) send(q *Query, now time.Duration) {
 		p.counted, p.bytes = l, q.Rows.PayloadBytes()
 		l.longBytes += p.bytes
 	}
-	w := wire.Query{
+	w := &p.query
+	*w = wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
@@ -247,9 +248,9 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if p.waiting {
 		l.waitingBytes += q.Rows.PayloadBytes()
 	} else {
-		l.write(&w, hold)
+		l.write(w, hold)
 	}
-	p.query, p.sent, p.heldUntil = w, now, r.sleep.Stamp(now)+registrar.Window
+	p.sent, p.heldUntil = now, r.sleep.Stamp(now)+registrar.Window
 	if q.Reserved || q.Generated {
 		p.holder, p.heldUntil = wire.ThisAttempt, node.Never
 		r.lookAt(p, p.giveUp())
@@ -258,8 +259,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		r.lookAt(p, p.doubtAt())
 	}
 	if p.movable || p.waiting {
-		p.kept = q.Rows.Keep()
-		p.query.Rows = p.kept.Rows
+		p.keepRows()
 	} else {
 		p.query.Rows = q.Rows.Outline()
 	}

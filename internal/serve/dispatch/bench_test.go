@@ -1,0 +1,36 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
+)
+
+// BenchmarkQuery is the CPU of a query of 244 IDs in its router, its dispatcher and its worker, with no kernel.
+// Set LARKSPUR_POISON=0.
+func BenchmarkQuery(b *testing.B) {
+	const perMillisecond, products = 50, 244
+	r := newRig(new(testing.T), map[string]int{"mid": 300})
+	predicted, sent := 0, uint64(0)
+	router := route.New(r.client, route.Options{Seeds: []string{r.dispatchers["a"].Addr()}, Done: func(res *route.Result) {
+		if res.Outcome == wire.Predicted {
+			predicted++
+		}
+	}})
+	r.world.RunFor(2 * time.Second)
+	q, _ := route.Pack(route.FreshID(), 1, make([]uint64, products), nil, deadline)
+	node.Every(r.client, ms, func() {
+		for range perMillisecond {
+			sent++
+			q.Handle, q.Key, q.Due, q.Generated = sent, sent, r.client.Now(), true
+			router.Send(&q)
+		}
+	})
+	r.world.RunFor(time.Second)
+	b.ResetTimer()
+	r.world.RunFor(time.Duration(b.N) * ms / perMillisecond)
+	b.ReportMetric(float64(predicted)/float64(sent), "predicted")
+}
