@@ -18,6 +18,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
@@ -144,12 +145,40 @@ func (result *Result) read(c call, r *route.Result) error {
 	return err
 }
 
-// pack returns the rows of a ranking query, or else the tensors of one with Inputs.
-func (q *Query) pack(id string, deadline time.Duration) (packed route.Query, own *route.Tensors, err error) {
-	if len(q.Inputs) > 0 {
-		own, err = q.own(id, deadline)
-		return packed, own, err
+// outgoing is a query on its way to the client's loop. It owns the one copy that is made of the caller's bytes.
+type outgoing struct {
+	route.Query
+	kept wire.Kept      // the rows of a ranking query
+	own  *route.Tensors // or else its tensors
+}
+
+func (o *outgoing) release() {
+	o.kept.Release()
+	if o.own != nil {
+		o.own.Buffer.Release()
 	}
+}
+
+// copy returns a query that points at nothing of the caller's.
+func (q *Query) copy(id string, deadline time.Duration) (o *outgoing, err error) {
+	o = new(outgoing)
+	if len(q.Inputs) > 0 {
+		o.own, err = q.own(id, deadline)
+		return o, err
+	}
+	const idBytes = 8
+	ids := payload.New(idBytes * min(len(q.Products), wire.MaxProducts))
+	defer ids.Release()
+	o.Query, err = q.pack(ids.Bytes(), id, deadline)
+	if err == nil {
+		o.kept = o.Rows.Keep()
+		o.Rows = o.kept.Rows
+	}
+	return o, err
+}
+
+// pack returns a ranking query, whose rows point at the caller's slices and at the buffer.
+func (q *Query) pack(buffer []byte, id string, deadline time.Duration) (packed route.Query, err error) {
 	extras := tensor.Extras{RequestBytes: q.RequestBytes}
 	extras.Parameters[tensor.OnRequest], err = q.forModel()
 	switch {
@@ -158,14 +187,14 @@ func (q *Query) pack(id string, deadline time.Duration) (packed route.Query, own
 		err = errors.New("only a query with Inputs may name Outputs")
 	case len(q.Features64) == 0:
 		ranking := route.Ranking[float32]{ID: id, Shopper: q.Shopper, Products: q.Products, Features: q.Features, Extras: extras.OrNil(), Deadline: deadline}
-		packed, err = ranking.Pack(nil)
+		packed, err = ranking.Pack(buffer)
 	case len(q.Features) > 0:
 		err = errors.New("a query may have Features or Features64, and this one has both")
 	default:
 		ranking := route.Ranking[float64]{ID: id, Shopper: q.Shopper, Products: q.Products, Features: q.Features64, Extras: extras.OrNil(), Deadline: deadline}
-		packed, err = ranking.Pack(nil)
+		packed, err = ranking.Pack(buffer)
 	}
-	return packed, nil, err
+	return packed, err
 }
 
 // Client is a connection to a cluster.
@@ -256,16 +285,15 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 	if at, ok := ctx.Deadline(); ok {
 		deadline = min(deadline, max(time.Until(at), MinDeadline))
 	}
-	packed, own, err := q.pack(id, deadline)
+	packed, err := q.copy(id, deadline)
 	if err != nil {
 		return id, &Error{Kind: ErrInvalid, ID: id, Cause: err.Error(), Local: true}
 	}
 	if err := c.enter(q.ID); err != nil {
+		packed.release()
 		return id, err
 	}
 	packed.Due, packed.Generated, packed.Trace = due, q.ID == "", tracing.FromContext(ctx)
-	rows := packed.Rows.Keep() // the caller may change its slices once this returns
-	packed.Rows = rows.Rows
 	model, version := q.Model, q.ModelVersion
 	packed.ModelVersion = wire.Target(model, version)
 	c.loop.Post(func() {
@@ -273,12 +301,12 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 			c.leave()
 			done(r, err)
 		}
-		if own != nil {
-			c.core.sendTensors(&packed, own, model, version, ended)
+		if packed.own != nil {
+			c.core.sendTensors(&packed.Query, packed.own, model, version, ended)
 		} else {
-			c.core.send(&packed, id, ended)
+			c.core.send(&packed.Query, id, ended)
 		}
-		rows.Release()
+		packed.release()
 	})
 	return id, nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
@@ -69,7 +70,8 @@ func Values[T Element](tensors []Tensor, name string) ([]T, error) {
 	return values, err
 }
 
-// own copies the tensors of a query that has Inputs. They are packed on the loop, which knows what the model takes.
+// own copies the tensors of a query that has Inputs, into a Buffer that the caller must release.
+// They are packed on the loop, which knows what the model takes.
 func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 	if len(q.Products)+len(q.Features)+len(q.Features64) > 0 {
 		return nil, errors.New("a query may have Inputs, or Products and their features, and this one has both")
@@ -85,6 +87,7 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 	if q.Shopper != 0 || q.HasShopper {
 		own.Shopper = strconv.FormatUint(q.Shopper, 10)
 	}
+	size := 0
 	for i := range own.Inputs {
 		t := &own.Inputs[i]
 		if err := t.Check(); err != nil {
@@ -94,7 +97,14 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 		if err != nil {
 			return nil, fmt.Errorf("tensor %.64q: %w", t.Name, err)
 		}
-		t.Shape, t.Raw = slices.Clone(t.Shape), slices.Clone(t.Raw)
+		t.Shape, size = slices.Clone(t.Shape), size+len(t.Raw)
+	}
+	own.Buffer = payload.New(size)
+	room := own.Buffer.Bytes()
+	for i := range own.Inputs {
+		t := &own.Inputs[i]
+		n := copy(room, t.Raw)
+		t.Raw, room = room[:n:n], room[n:]
 	}
 	return own, nil
 }

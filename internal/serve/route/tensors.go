@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
@@ -22,6 +23,7 @@ type Tensors struct {
 	// Shopper keeps queries with one version of the model. If it is empty, an input named "shopper" does, or nothing.
 	Shopper  string
 	Deadline time.Duration
+	Buffer   payload.Ref // as in wire.Rows, for the Inputs
 }
 
 // ErrNotServing is PackTensors' error while no machine has said what the model takes.
@@ -114,7 +116,7 @@ func PackTensors(t *Tensors, served []wire.Model) (q Query, version string, err 
 	if part.Rows <= wire.MaxProducts {
 		q.Rows = part.Pack()
 	}
-	q.Rows.Shopper = t.shopper(q.Key)
+	q.Rows.Shopper, q.Rows.Buffer = t.shopper(q.Key), t.Buffer
 	return q, version, (&wire.Query{Deadline: q.Deadline, Rows: q.Rows}).Check()
 }
 
