@@ -73,6 +73,19 @@ The check advised closing idle connections from before a majority's loss of memo
 - We first began a span at each ping. In a starved gateway every such span is empty, since the client's backlog falls between an answer and the next ping.
 - Without spoiled connections, a request that had waited out our pause got a prediction many deadlines late: the kernel gives merged segments the newest stamp. Bytes that come by HTTP/2 in a pause now arrive at its start.
 
+## A close is an invitation to send again
+
+An independent test lost a client's large packets for 35 to 65 s. Its copy waited on a kept-alive connection, which we closed as idle at 45 s. curl sent it again on a new one, where it looked new. It won if the registrars had restarted together, or if the first attempt had come by the Go client over 65 s before. 0.4.0 gave one response there.
+
+| option | why not |
+| --- | --- |
+| Keep the Go client's IDs for 185 s too | 1.8 GB in place of 0.7 at the peak, and no help after a restart |
+| Let a new connection inherit the age of one that we have just closed to the same host | A guess again. It refuses that host's other callers, and a balancer defeats it |
+| Never close an idle connection | A caller that stands still for a minute would get `unavailable` |
+| **End it with a 408** | Chosen. curl sends again only if it has read no byte. Some pools take an unasked 408 for their next answer, so every answer says `Keep-Alive: timeout=20` |
+
+A whole partition keeps the 408 from the client too. Its library then sends again when the partition heals, as it did with 0.4.0. Only a date covers that.
+
 ## What is left
 
 - A caller that keeps our limits full for a minute gets `unavailable` for undated IDs, though its own queue may be short. Before, it was served, and a copy in its queue could be answered twice.

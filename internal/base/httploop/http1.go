@@ -37,10 +37,17 @@ type http1 struct {
 }
 
 func (h *http1) idle() bool { return h.current == nil && (h.waiting == nil || h.draining) }
-func (h *http1) drain()     {}
 func (h *http1) refill()    {}
 func (h *http1) lastByte()  {}
 func (h *http1) sweep()     {}
+
+// drain ends an expired connection with a status. The client may have written a request that the network is holding up. If the
+// connection just closed, curl would send that again on a new one, where it would pass for new. An idle client ignores a 408.
+func (h *http1) drain() {
+	if h.current == nil && h.waiting == nil && h.expired() {
+		_, _ = h.Write([]byte("HTTP/1.1 408 Request Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"))
+	}
+}
 
 func (h *http1) wants() bool {
 	if h.current != nil || h.waiting != nil || h.draining {
@@ -222,8 +229,14 @@ func (h *http1) announce(x *Exchange, status int, header http.Header, length str
 	}
 	if h.draining {
 		b.WriteString("Connection: close\r\n")
-	} else if r != nil && r.ProtoMinor == 0 {
-		b.WriteString("Connection: keep-alive\r\n")
+	} else {
+		// A pool that heeds this closes an idle connection first, so it can't take the 408 of drain for its next answer.
+		b.WriteString("Keep-Alive: timeout=")
+		b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(h.server.limits.Silence/2/time.Second), 10))
+		b.WriteString("\r\n")
+		if r != nil && r.ProtoMinor == 0 {
+			b.WriteString("Connection: keep-alive\r\n")
+		}
 	}
 	for name, values := range header {
 		for _, v := range values {

@@ -61,7 +61,8 @@ func untilClosed(conn net.Conn, headers string) (_ asker, closed *bool) {
 		defer r.Body.Close()
 		_, _ = io.Copy(io.Discard, r.Body)
 		*closed = r.Close
-		return r.StatusCode != http.StatusConflict && r.StatusCode != http.StatusServiceUnavailable
+		hungUp := r.StatusCode == http.StatusRequestTimeout
+		return !hungUp && r.StatusCode != http.StatusConflict && r.StatusCode != http.StatusServiceUnavailable
 	}, closed
 }
 
