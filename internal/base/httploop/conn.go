@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/payload"
 )
 
 const (
@@ -107,6 +108,17 @@ func (c *Conn) Write(b []byte) (int, error) {
 	c.written += int64(len(b))
 	c.list()
 	return c.raw.Write(b)
+}
+
+// writeFrom is Write for bytes that may lie in that buffer, and then go by reference.
+func (c *Conn) writeFrom(buffer payload.Ref, b []byte) {
+	if !buffer.Keeps(b) {
+		_, _ = c.Write(b)
+		return
+	}
+	c.written += int64(len(b))
+	c.list()
+	c.raw.WriteRef(buffer, b)
 }
 
 // list has flush called at the end of the turn.

@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"larkspur/internal/base/payload"
 )
 
 // Field is a header or trailer. Its name is in lower case.
@@ -136,21 +138,27 @@ func (x *Exchange) Announce(status int, header http.Header, length int) {
 }
 
 // Write sends a piece of the answer, and copies what has to wait. The waiter may be nil. If not, it is told once, later.
-func (x *Exchange) Write(data []byte, w Waiter) { x.write(data, w, true) }
+func (x *Exchange) Write(data []byte, w Waiter) { x.write(piece{data: data, waiter: w}) }
 
-// Lend is Write for bytes that the caller leaves alone until the waiter is told. By HTTP/2, no turn copies many of them.
-func (x *Exchange) Lend(data []byte, w Waiter) { x.write(data, w, false) }
+// Lend is Write for one piece in several parts, which the caller leaves alone until the waiter is told. By HTTP/2, no turn copies
+// many of them. Those that lie in the buffer aren't copied at all, and the caller keeps its reference until then too.
+func (x *Exchange) Lend(buffer payload.Ref, w Waiter, first []byte, more ...[]byte) {
+	x.write(piece{data: first, more: more, buffer: buffer, lent: true, waiter: w})
+}
 
-func (x *Exchange) write(data []byte, w Waiter, copies bool) {
+func (x *Exchange) write(p piece) {
 	if x.answered || (x.request != nil && x.request.Method == http.MethodHead) {
-		data = nil
+		p.data, p.more = nil, nil
 	}
 	if x.id != 0 {
-		x.enqueue(data, w, copies)
+		x.enqueue(p)
 		return
 	}
-	_, _ = x.conn.Write(data)
-	x.conn.await(w)
+	for p.advance() {
+		x.conn.writeFrom(p.buffer, p.data)
+		p.data = nil
+	}
+	x.conn.await(p.waiter)
 }
 
 // Finish ends the answer. Only HTTP/2 takes trailers, and without Begin they are its headers.

@@ -38,6 +38,7 @@ type http2Conn struct {
 	lastID  uint32
 
 	sendWindow, streamWindow int64 // the connection's, and the one that each stream starts with
+	largestFrame             int64 // that is sent
 	unacknowledged           int   // bytes of data that have been read since the last WINDOW_UPDATE
 
 	// Each stream starts with firstRoom to send in. The client has acknowledged knownFirstRoom.
@@ -55,6 +56,7 @@ type http2Conn struct {
 func newHTTP2(c *Conn) *http2Conn {
 	limits := &c.server.limits
 	h := &http2Conn{Conn: c, framer: http2.NewFramer(c, c), streams: map[uint32]*Exchange{}, sendWindow: initialWindow, streamWindow: initialWindow}
+	h.largestFrame = frameBytes
 	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
 	h.firstRoom, h.knownFirstRoom, h.settingsUnderWay = int64(limits.Window), int64(limits.Window), 1
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
@@ -243,6 +245,8 @@ func (h *http2Conn) set(s http2.Setting) error {
 	case http2.SettingHeaderTableSize:
 		h.encoder.SetMaxDynamicTableSize(s.Val)
 		h.forgetIndexed()
+	case http2.SettingMaxFrameSize:
+		h.largestFrame = min(int64(s.Val), maxUnsent)
 	case http2.SettingInitialWindowSize:
 		h.streamWindow, h.widened = int64(s.Val), true
 	}

@@ -1,11 +1,13 @@
 package httploop
 
 import (
-	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"larkspur/internal/base/payload"
 )
 
 // The methods here are only for an HTTP/2 exchange.
@@ -29,9 +31,33 @@ type stream struct {
 // piece is what is left of one Write, while it waits for a window or for the host.
 type piece struct {
 	data    []byte
+	more    [][]byte    // the parts after data
+	buffer  payload.Ref // that some of them may lie in; it stays the caller's
+	lent    bool        // it may wait without being copied
 	waiter  Waiter
 	since   time.Duration
 	started bool
+}
+
+// advance moves on to a part that has bytes left, and reports whether there is one.
+func (p *piece) advance() bool {
+	for len(p.data) == 0 && len(p.more) > 0 {
+		p.data, p.more = p.more[0], p.more[1:]
+	}
+	return len(p.data) > 0
+}
+
+func (p *piece) size() int {
+	size := len(p.data)
+	for _, part := range p.more {
+		size += len(part)
+	}
+	return size
+}
+
+// own copies what is left, so that the caller's bytes are no longer needed.
+func (p *piece) own() {
+	p.data, p.more, p.buffer = slices.Concat(append([][]byte{p.data}, p.more...)...), nil, payload.Ref{}
 }
 
 func (x *Exchange) http2() *http2Conn { return x.conn.protocol.(*http2Conn) }
@@ -51,19 +77,20 @@ func (x *Exchange) Begin(fields []Field) {
 	}
 }
 
-func (x *Exchange) enqueue(data []byte, w Waiter, copies bool) {
-	h, size := x.http2(), len(data)
+func (x *Exchange) enqueue(p piece) {
+	h := x.http2()
 	if len(x.queue) == 0 {
-		data = x.send(data)
+		x.send(&p)
 	}
-	if len(data) == 0 {
-		h.await(w)
+	if !p.advance() {
+		h.await(p.waiter)
 		return
 	}
-	if copies {
-		data = bytes.Clone(data)
+	if !p.lent {
+		p.own()
 	}
-	x.queue = append(x.queue, piece{data, w, h.server.now, len(data) < size})
+	p.since = h.server.now
+	x.queue = append(x.queue, p)
 	if !x.blocked {
 		x.blocked, h.blocked = true, append(h.blocked, x)
 	}
@@ -102,24 +129,26 @@ func (x *Exchange) sendHeaders(fields []Field, last bool) {
 	}
 }
 
-// send writes as much as the windows and maxUnsent allow, and returns the rest.
-func (x *Exchange) send(data []byte) []byte {
-	for h := x.http2(); ; {
-		n := min(int64(len(data)), frameBytes, h.sendWindow, h.streamWindow+x.credit)
+// send writes as much of a piece as the windows and maxUnsent allow. The Framer would copy it, so it is framed here.
+func (x *Exchange) send(p *piece) {
+	for h := x.http2(); p.advance(); {
+		n := min(int64(len(p.data)), h.largestFrame, h.sendWindow, h.streamWindow+x.credit)
 		if n <= 0 || !h.hasRoom() {
-			return data
+			return
 		}
-		x.moved, h.sentAt = h.server.now, h.server.now
-		_ = h.framer.WriteData(x.id, false, data[:n])
-		data, h.sendWindow, x.credit = data[n:], h.sendWindow-n, x.credit-n
+		x.moved, h.sentAt, p.started = h.server.now, h.server.now, true
+		header := append(h.server.head.AvailableBuffer(), byte(n>>16), byte(n>>8), byte(n), byte(http2.FrameData), 0)
+		_, _ = h.Write(binary.BigEndian.AppendUint32(header, x.id))
+		h.writeFrom(p.buffer, p.data[:n])
+		p.data, h.sendWindow, x.credit = p.data[n:], h.sendWindow-n, x.credit-n
 	}
 }
 
 func (x *Exchange) sendQueued() {
 	for len(x.queue) > 0 {
 		p := &x.queue[0]
-		if rest := x.send(p.data); len(rest) > 0 {
-			p.data, p.started = rest, p.started || len(rest) < len(p.data)
+		x.send(p)
+		if p.advance() {
 			return
 		}
 		x.conn.await(p.waiter)
@@ -152,9 +181,10 @@ func (x *Exchange) dropQueued() {
 	x.queue = nil
 	if dropped[0].started {
 		x.queue, dropped = []piece{dropped[0]}, dropped[1:]
-		if p := &x.queue[0]; len(p.data) <= maxUnsent { // a large one must go on counting
+		if p := &x.queue[0]; p.size() <= maxUnsent { // a large one must go on counting
 			x.conn.await(p.waiter)
-			p.data, p.waiter = bytes.Clone(p.data), nil
+			p.own()
+			p.waiter = nil
 		}
 		x.queue[0].since = x.conn.server.now
 	}

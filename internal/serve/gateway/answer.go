@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
@@ -94,8 +95,17 @@ func detach(r oip.Response) *oip.Response {
 	return &r
 }
 
-// sendLarge sends a large answer as the message that encode appends, and then calls sent. The waiter is the job's.
+// sendLarge sends a large answer, and then calls sent. The waiter is the job's. Raw outputs leave from the job's own buffer.
+// Typed ones go as the message that encode appends.
 func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byte, w interface{ Left() }, sent func()) {
+	if j.request.binary {
+		parts, size := r.ProtoParts(c.streaming)
+		prefix := make([]byte, prefixBytes)
+		c.frame(prefix, size)
+		c.exchange.Lend(j.buffer, w, prefix, parts...)
+		sent()
+		return
+	}
 	size := len(j.result.Body)
 	var message []byte
 	cause := causeNoEncoder
@@ -106,7 +116,7 @@ func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byt
 			return
 		}
 		defer c.conn.front.encoders.give()
-		room := prefixBytes + r.ProtoSize(j.request.binary)
+		room := prefixBytes + r.ProtoSize(false)
 		if !c.conn.front.encoders.findRoom(&j.request.meter, room) {
 			cause = causeNoRoomForAnswer
 			return
@@ -119,8 +129,8 @@ func (c *inferCall) sendLarge(j *Job, r *oip.Response, encode func([]byte) []byt
 		}
 		j.buffer.Release()
 		j.result.Body = nil
-		c.frame(message)
-		c.exchange.Lend(message, w)
+		c.frame(message, len(message)-prefixBytes)
+		c.exchange.Lend(payload.Of(message), w, message)
 		sent()
 	})
 }
@@ -268,7 +278,7 @@ func (a *largeAnswer) begin(header http.Header, length int) {
 
 // send returns once the piece has left, and reports whether more may follow.
 func (a *largeAnswer) send(piece []byte) bool {
-	a.call.conn.front.loop.Post(func() { a.call.exchange.Lend(piece, a) })
+	a.call.conn.front.loop.Post(func() { a.call.exchange.Lend(a.job.buffer, a, piece) })
 	return a.await()
 }
 

@@ -4,12 +4,15 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -50,14 +53,14 @@ func (*padder) State() gateway.State {
 
 func (*padder) Close() {}
 
-func beforeAPadder(t *testing.T, bytes int64) (*padder, tiny.Dispatcher) {
+func beforeAPadder(t testing.TB, bytes int64) (*padder, tiny.Dispatcher) {
 	p := new(padder)
 	p.bytes.Store(bytes)
 	return p, before(t, func(loop *netloop.Loop) gateway.Backend { p.loop = loop; return p })
 }
 
 // before starts a gateway in front of a backend.
-func before(t *testing.T, backend func(*netloop.Loop) gateway.Backend) tiny.Dispatcher {
+func before(t testing.TB, backend func(*netloop.Loop) gateway.Backend) tiny.Dispatcher {
 	g, err := gateway.Listen(gateway.Options{HTTP: "127.0.0.1:0", GRPC: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)
@@ -317,4 +320,59 @@ func TestEveryBackendIsToldOfTheSilenceBeforeARequest(t *testing.T) {
 	if time.Duration(p.age.Load()) < silence*9/10 {
 		t.Errorf("it was sent %v before", time.Duration(p.age.Load()))
 	}
+}
+
+func rawMessage() *pb.ModelInferRequest {
+	request := &pb.ModelInferRequest{ModelName: "ranker", RawInputContents: [][]byte{make([]byte, 8), make([]byte, 8)}}
+	for _, name := range []string{"shopper", "products"} {
+		request.Inputs = append(request.Inputs, &pb.ModelInferRequest_InferInputTensor{Name: name, Datatype: "UINT64", Shape: []int64{1}})
+	}
+	return request
+}
+
+// counter answers each query with scores that count up from its shopper.
+type counter struct{ padder }
+
+func counted(from uint64, size int) (scores []byte) {
+	for i := range uint64(size / 8) {
+		scores = binary.LittleEndian.AppendUint64(scores, from<<32+i)
+	}
+	return scores
+}
+
+func (*counter) Start(j *gateway.Job) {
+	shopper := j.Query.Rows.Shopper
+	j.Sent()
+	j.End(&route.Result{Reply: wire.Reply{Outcome: wire.Predicted, Model: padderModel, Body: counted(shopper, int(shopper))}, Dispatcher: "d"})
+}
+
+// They leave from pooled buffers, which tests poison once they are released, and wait for the client's small window meanwhile.
+func TestRawAnswersThatLeaveByReferenceKeepTheirBytes(t *testing.T) {
+	d := before(t, func(*netloop.Loop) gateway.Backend { return new(counter) })
+	service := dialGRPC(t, d, insecure.NewCredentials())
+	var all sync.WaitGroup
+	for seed := range uint64(8) {
+		all.Go(func() {
+			r := rand.New(rand.NewPCG(seed, 1))
+			stream, _ := service.ModelStreamInfer(t.Context())
+			for range 20 {
+				size, request := 8+8*r.IntN(1<<r.IntN(19)), rawMessage()
+				binary.LittleEndian.PutUint64(request.RawInputContents[0], uint64(size))
+				abandoned, cancel := context.WithTimeout(t.Context(), time.Duration(r.IntN(3000))*time.Microsecond)
+				_, _ = service.ModelInfer(abandoned, request)
+				cancel()
+				_ = stream.Send(request)
+				unary, _ := service.ModelInfer(t.Context(), request)
+				streamed, _ := stream.Recv()
+				for _, got := range [][][]byte{unary.GetRawOutputContents(), streamed.GetInferResponse().GetRawOutputContents()} {
+					if len(got) != 1 || !bytes.Equal(got[0], counted(uint64(size), size)) {
+						t.Errorf("seed %d: an answer of %d bytes is missing, or has changed", seed, size)
+					}
+				}
+			}
+			_ = stream.CloseSend()
+		})
+	}
+	all.Wait()
+	awaitIdle(t, d.Gateway)
 }

@@ -82,13 +82,17 @@ func TestQueriesThatReachAFullStreamDoNotWaitUnseen(t *testing.T) {
 }
 
 func writeCall(framer *http2.Framer, stream uint32, id string) {
+	writeMessage(framer, stream, message(id))
+}
+
+func writeMessage(framer *http2.Framer, stream uint32, request *pb.ModelInferRequest) {
 	var block bytes.Buffer
 	fields := hpack.NewEncoder(&block)
 	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", pb.GRPCInferenceService_ModelInfer_FullMethodName}, {"content-type", "application/grpc"}} {
 		_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
 	}
 	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
-	_ = framer.WriteData(stream, true, framed(0, message(id)))
+	_ = framer.WriteData(stream, true, framed(0, request))
 }
 
 // lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.

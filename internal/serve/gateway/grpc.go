@@ -207,18 +207,18 @@ func (c *grpcCall) compression() string {
 func (c *grpcCall) newMessage() []byte { return append(c.conn.front.out, 0, 0, 0, 0, 0) }
 
 func (c *grpcCall) send(message []byte, w httploop.Waiter) {
-	c.frame(message)
+	c.frame(message, len(message)-prefixBytes)
 	c.exchange.Write(message, w)
 	c.conn.front.keep(message)
 }
 
-// frame fills in a message's prefix, and sends what must come before it.
-func (c *grpcCall) frame(message []byte) {
+// frame fills in the prefix of a message of that size, and sends what must come before it.
+func (c *grpcCall) frame(prefix []byte, size int) {
 	if !c.begun {
 		c.begun = true
 		c.exchange.Begin(grpcHeaders)
 	}
-	binary.BigEndian.PutUint32(message[1:], uint32(len(message)-prefixBytes))
+	binary.BigEndian.PutUint32(prefix[1:], uint32(size))
 }
 
 // finish ends the call with a status, which is OK if err is nil.

@@ -111,7 +111,7 @@ func (s *streamCall) answer(j *Job) {
 	switch {
 	case f == nil && j.large():
 		r := detach(response)
-		s.sendLarge(j, r, func(b []byte) []byte { return r.AppendStreamed(b, j.request.binary, "") }, (*streamed)(j), func() {})
+		s.sendLarge(j, r, func(b []byte) []byte { return r.AppendStreamed(b, false, "") }, (*streamed)(j), func() {})
 	case f == nil:
 		message := response.AppendStreamed(s.newMessage(), j.request.binary, "")
 		j.request.meter.force(len(message))

@@ -119,7 +119,7 @@ func (c *unaryCall) answer(j *Job) {
 	switch {
 	case f == nil && j.large():
 		r := detach(response)
-		c.sendLarge(j, r, func(b []byte) []byte { return r.AppendProto(b, j.request.binary) }, j, func() { c.finish(nil) })
+		c.sendLarge(j, r, func(b []byte) []byte { return r.AppendProto(b, false) }, j, func() { c.finish(nil) })
 		return
 	case f == nil:
 		message := response.AppendProto(c.newMessage(), j.request.binary)

@@ -247,11 +247,36 @@ func appendVarints(values []int64, run []byte) ([]int64, error) {
 
 // AppendProto appends the response as a ModelInferResponse. Unless raw is set, the outputs go as typed contents.
 func (r *Response) AppendProto(b []byte, raw bool) []byte {
+	raw = raw || needRaw(r.Outputs)
+	b = r.appendProtoHead(b, raw)
+	for i := 0; raw && i < len(r.Outputs); i++ {
+		b = appendField(b, fieldRawOutputs, r.Outputs[i].Raw)
+	}
+	return b
+}
+
+// appendProtoHead appends all of the response but its raw contents.
+func (r *Response) appendProtoHead(b []byte, raw bool) []byte {
 	b = appendField(appendField(appendField(b, fieldModel, r.Model), fieldVersion, r.Version), fieldID, r.ID)
 	for i := range r.Parameters {
 		b = appendProtoParameter(b, &r.Parameters[i])
 	}
 	return appendProtoOutputs(b, r.Outputs, raw)
+}
+
+// ProtoParts returns the bytes that AppendProto, or AppendStreamed, would append for raw outputs, and their number.
+// The outputs' own bytes are among the parts, and aren't copied.
+func (r *Response) ProtoParts(streamed bool) (parts [][]byte, size int) {
+	head := r.appendProtoHead(nil, true)
+	parts, size = [][]byte{head}, len(head)
+	for i := range r.Outputs {
+		raw := r.Outputs[i].Raw
+		parts, size = append(parts, openField(nil, fieldRawOutputs, len(raw)), raw), size+fieldSize(len(raw))
+	}
+	if streamed {
+		parts[0], size = append(openField(nil, fieldStreamResponse, size), head...), fieldSize(size)
+	}
+	return parts, size
 }
 
 // AppendStreamed appends the response as a ModelStreamInferResponse, with an error's text unless that is empty.
@@ -290,7 +315,6 @@ func needRaw(tensors []Tensor) bool {
 }
 
 func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
-	raw = raw || needRaw(tensors)
 	for i := range tensors {
 		t, shape := &tensors[i], make([]byte, 0, tensor.MaxRank*binary.MaxVarintLen64)
 		for _, d := range t.Shape {
@@ -309,9 +333,7 @@ func appendProtoOutputs(b []byte, tensors []Tensor, raw bool) []byte {
 		b = appendField(openField(b, fieldOutputs, size), fieldName, t.Name)
 		b = appendField(appendField(b, fieldDatatype, t.Datatype), fieldShape, shape)
 		b = append(b, parameters...)
-		if raw {
-			b = appendField(b, fieldRawOutputs, t.Raw)
-		} else {
+		if !raw {
 			b = contents.append(openField(b, fieldContents, contents.size()))
 		}
 	}
