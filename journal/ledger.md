@@ -24,7 +24,7 @@ The wait assumes that the cloud lists a launch within its lag. That is the one b
 | The first launch takes a client token that all clusters with the tag share (`claim.go` at `970dbd39`) | No proof. EC2 doesn't say how long it keeps a token, and `c2b517d` never took it. A free token then looks like a first start |
 | A shared token for each hour, of which a new cluster takes the last two | Not built. It needs the same unstated memory, clocks that agree, and launches that only take tokens |
 | Dispatchers vouch that they heard every version (`witness.go` at `970dbd39`) | It held, at the price of a wait of up to 90 s before any launch while no dispatcher was in reach, and a list of newcomers. Deleted, which also closed the known issue of a dispatcher that replaces all others |
-| The tag holds the cluster's random name: `--ec2-cluster shop-{id}` | A proof, since nothing can have had that tag. Kept. It is not the default, because a cluster that is founded anew then can't see what the lost one left |
+| The tag holds the cluster's random name: `--ec2-cluster shop-{id}` | A proof, since nothing can have had that tag. Kept. It is not the default, because a cluster that is founded anew then can't see what the lost one left. An independent test founded one by mistake and then restored the old one, whose listings missed the other's machines for good. Listings now cover the tags of the clusters that a restore inherits |
 
 A test against an emulator founds a cluster under a fixed tag, and can't wait 5 minutes. Nothing that EC2 answers tells that from the dangerous case, so there is a flag, `--ec2-list-lag`, and no guess.
 

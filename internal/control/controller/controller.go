@@ -222,7 +222,7 @@ func (c *Controller) saved() {
 	c.takeoverWatch.arm()
 	c.timeEdits()
 	if p := c.opts.Provider; p != nil {
-		p.Sign(c.state.mark(c.state.Version.Number))
+		p.Sign(c.state.mark(c.state.Version.Number), c.state.Restoration.Inherits...)
 	}
 	if c.opts.OnSaved != nil {
 		c.opts.OnSaved(&c.state.Config)

@@ -106,7 +106,7 @@ func (c *Client) Release(ids []string, done func([]string, error)) {
 }
 
 // Sign implements Provider.
-func (c *Client) Sign(mark string) { c.mark = mark }
+func (c *Client) Sign(mark string, _ ...string) { c.mark = mark }
 
 // List implements Provider.
 func (c *Client) List(page string, done func(Page, error)) {

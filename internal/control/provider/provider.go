@@ -30,7 +30,8 @@ type Provider interface {
 	Release(ids []string, done func(ended []string, err error))
 	// Sign sets the mark that later releases leave on their instances, on a cloud that can keep one. It has the form of a token,
 	// and so names the cluster. A controller signs each version, and makes no call before the first.
-	Sign(mark string)
+	// Inherited names the clusters whose instances a restore has made this one's, and which List must therefore show too.
+	Sign(mark string, inherited ...string)
 	// List returns one page of the cluster's instances. The first page's name is empty.
 	List(page string, done func(Page, error))
 	// Ping tells whether the cloud works. It has no effect, so a follower may call it. The IDs are of instances that are

@@ -114,6 +114,7 @@ type Provider struct {
 	unnamed map[string]fleet
 	// mark is the latest from Sign, and marked the latest that was put in a tag.
 	mark, marked string
+	inherited    []string // as given to Sign
 }
 
 // New returns a provider whose calls end with ctx. It finds the region, the credentials and the endpoint as the AWS

@@ -48,15 +48,16 @@ func (p *Provider) Ping(done func(error), ids ...string) {
 }
 
 func (p *Provider) listInput(size int32) *ec2.DescribeInstancesInput {
-	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: []types.Filter{{Name: new("tag:" + tagCluster), Values: []string{p.clusterTag()}}}}
+	return &ec2.DescribeInstancesInput{MaxResults: &size, Filters: []types.Filter{{Name: new("tag:" + tagCluster), Values: p.listedTags()}}}
 }
 
 // read returns the cluster's instances in a reply, and remembers them.
 func (p *Provider) read(reply *ec2.DescribeInstancesOutput) (instances []provider.Instance) {
 	now, dated := middleware.GetServerTime(reply.ResultMetadata) // this host's clock may be ahead of EC2's
+	tags := p.listedTags()
 	for _, reservation := range reply.Reservations {
 		for _, i := range reservation.Instances {
-			if tagValue(i.Tags, tagCluster) != p.clusterTag() {
+			if !slices.Contains(tags, tagValue(i.Tags, tagCluster)) {
 				continue
 			}
 			price, _ := strconv.ParseUint(tagValue(i.Tags, tagMaxPrice), 10, 40) // 0 if someone removed the tag

@@ -36,10 +36,10 @@ func (p *Provider) Release(ids []string, done func([]string, error)) {
 }
 
 // Sign implements provider.Provider. EC2 keeps nothing of a release, so the mark becomes a tag.
-func (p *Provider) Sign(mark string) {
+func (p *Provider) Sign(mark string, inherited ...string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.mark = mark
+	p.mark, p.inherited = mark, slices.Clone(inherited)
 }
 
 // leaveMark tags one of the instances that are being released, unless another has this mark already. The release neither

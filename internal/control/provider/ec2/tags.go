@@ -2,6 +2,7 @@ package ec2
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -45,6 +46,17 @@ func (p *Provider) clusterTag() string {
 		return ""
 	}
 	return strings.ReplaceAll(p.opts.Cluster, idWord, name)
+}
+
+// listedTags returns the values of tagCluster that the cluster's instances may have: its own, and those of the clusters that it inherited.
+func (p *Provider) listedTags() []string {
+	tags := []string{p.clusterTag()}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, name := range p.inherited {
+		tags = append(tags, strings.ReplaceAll(p.opts.Cluster, idWord, name))
+	}
+	return slices.Compact(tags)
 }
 
 func tag(key, value string) types.Tag { return types.Tag{Key: &key, Value: &value} }

@@ -92,4 +92,8 @@ func TestATagWithAnIDWaitsForTheClustersName(t *testing.T) {
 	if _, err := result(list); err != nil || filter != "shop-k3x" {
 		t.Errorf("it listed %q: %v", filter, err)
 	}
+	p.Sign("k3x:v8", "m9q")
+	if _, err := result(list); err != nil || filter != "shop-k3x,shop-m9q" {
+		t.Errorf("after a restore over another cluster, it listed %q: %v", filter, err)
+	}
 }
