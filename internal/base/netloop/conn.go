@@ -27,12 +27,14 @@ const (
 )
 
 type conn struct {
-	loop    *Loop
-	link    *link // nil until the handshake is over
-	handler node.Handler
-	tap     Tap                             // nil unless an Interceptor has set one
-	meter   func(peer node.Peer, bytes int) // likewise
-	raw     *rawTap                         // nil if it speaks our frames
+	loop     *Loop
+	link     *link // nil until the handshake is over
+	handler  node.Handler
+	tap      Tap                             // nil unless an Interceptor has set one
+	meter    func(peer node.Peer, bytes int) // likewise
+	braid    *braid                          // nil if it has no strands
+	mayBraid *inflowMeter                    // nil unless a worker has dialled it, and has yet to ask for strands
+	raw      *rawTap                         // nil if it speaks our frames
 
 	watching  uint32
 	dozing    bool
@@ -83,7 +85,11 @@ func (c *conn) Peer() node.Peer {
 
 func (c *conn) Pending() int {
 	c.reclaimOutflow()
-	return c.unsent()
+	pending := c.unsent()
+	for strand := range c.braid.open {
+		pending += strand.Pending()
+	}
+	return pending
 }
 
 func (c *conn) writable() bool { return !c.closed && c.err == nil }
@@ -98,24 +104,35 @@ func (c *conn) Reserve(kind byte, size int, hold time.Duration) []byte {
 
 // BeginFrame implements node.Gatherer.
 func (c *conn) BeginFrame(kind byte, size int, hold time.Duration) {
+	if c.braid.isSending() {
+		c = c.braid.route(size, hold)
+	}
 	if c.writable() {
 		c.noteFrame(hold)
 		frame.Begin(c.out.tail(), kind, size)
 	}
 }
 
+// drafting returns the connection, or the strand, that has the frame which BeginFrame began.
+func (c *conn) drafting() *conn {
+	if c.braid.isSending() {
+		return c.braid.drafting
+	}
+	return c
+}
+
 // AppendBytes implements node.Gatherer.
 func (c *conn) AppendBytes(n int) []byte {
-	if !c.writable() {
-		return make([]byte, n)
+	if to := c.drafting(); to.writable() {
+		return to.out.tail().Extend(n)
 	}
-	return c.out.tail().Extend(n)
+	return make([]byte, n)
 }
 
 // AppendShared implements node.Gatherer.
 func (c *conn) AppendShared(r payload.Ref) {
-	if c.writable() {
-		c.out.tail().Add(r)
+	if to := c.drafting(); to.writable() {
+		to.out.tail().Add(r)
 	} else {
 		r.Release()
 	}
@@ -201,6 +218,7 @@ func (c *conn) Close() {
 	c.awaitInflow()
 	c.flushNow()
 	c.closed = true
+	c.braid.unravel()
 	c.loop.timers.Set(&c.alarm, node.Never)
 	switch {
 	case c.link == nil:
@@ -220,6 +238,7 @@ func (c *conn) release() {
 	c.closed = true
 	c.dropUnsent()
 	c.in.frames.Reset()
+	c.braid.unravel()
 }
 
 // failSoon reports err from a timer, as no handler may be called while the loop writes.
@@ -229,6 +248,15 @@ func (c *conn) failSoon(err error) {
 	c.dropUnsent()
 	c.out.staged.Clear()
 	c.loop.timers.Set(&c.alarm, 0)
+}
+
+// endInflow reports the end of the incoming stream, once the frames before it have been delivered.
+func (c *conn) endInflow(err error) {
+	if c.braid != nil && len(c.braid.behind) > 0 {
+		c.braid.end = err
+	} else {
+		c.fail(err)
+	}
 }
 
 func (c *conn) fail(err error) {

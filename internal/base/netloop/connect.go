@@ -49,7 +49,7 @@ func (l *Loop) Conns() (open, limit int64) { return l.accepted.Load(), int64(l.o
 func (l *Loop) admit(s *stranger, accept func(node.Conn) node.Handler) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	defer cancel()
-	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "")
+	k, err := l.shakeHands(ctx, s.socket, l.opts.Credentials, "", "")
 	l.strangers.remove(s)
 	if err != nil {
 		l.accepted.Add(-1)
@@ -62,7 +62,11 @@ func (l *Loop) admit(s *stranger, accept func(node.Conn) node.Handler) {
 	l.handOver(k, func() {
 		c := l.newConn()
 		l.adopt(c, k)
-		c.handler = accept(c)
+		if k.ticket == "" {
+			c.handler = accept(c)
+		} else {
+			c.handler = l.acceptStrand(c, k.ticket)
+		}
 		if c.handler == nil {
 			c.Close()
 		}
@@ -77,6 +81,15 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 
 // DialAs is Dial with other credentials than the loop's.
 func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h node.Handler) node.Conn {
+	c := l.dial(creds, addr, role, "", h)
+	if l.Self().Role == node.Worker {
+		c.mayBraid = &inflowMeter{}
+	}
+	return c
+}
+
+// dial opens a connection, or a strand if it has a ticket.
+func (l *Loop) dial(creds *auth.Credentials, addr string, role node.Role, ticket string, h node.Handler) *conn {
 	ctx, cancel := context.WithTimeout(l.ctx, l.opts.HandshakeTimeout)
 	c := l.newConn()
 	c.handler, c.abort = h, cancel
@@ -86,7 +99,7 @@ func (l *Loop) DialAs(creds *auth.Credentials, addr string, role node.Role, h no
 		began := time.Now()
 		socket, err := dialAny(ctx, l.opts.Resolver, addr, role)
 		if err == nil {
-			k, err = l.shakeHands(ctx, socket, creds, role)
+			k, err = l.shakeHands(ctx, socket, creds, role, ticket)
 		}
 		if hasOwnName(l.Self().Role) && l.ctx.Err() == nil { // a client's errors go to its caller
 			l.outages.note(l.Log(), node.Peer{Role: role, Name: addr}, began, err)
@@ -129,7 +142,7 @@ func (l *Loop) adopt(c *conn, k *link) {
 		l.interceptor.Adopt(Socket{c})
 	}
 	if k.tenure.inQuestion() { // it was still in its handshake when the others were asked
-		c.Reserve(kindPresence, 0, 0)
+		c.Reserve(kindLink, 0, 0)
 	}
 	c.rewatch()
 }

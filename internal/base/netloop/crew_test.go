@@ -69,7 +69,7 @@ func TestWideFramesCrossARelayWholeAndInOrder(t *testing.T) {
 		relay, peers := start(t, node.Dispatcher, server), start(t, node.Worker, client)
 		random, conns := rand.New(rand.NewPCG(1, 1)), map[byte]node.Conn{}
 		addr := relay.listen(t, frames(func(c node.Conn, kind byte, body []byte) {
-			conns[kind] = c
+			conns[kind-1] = c
 			forward(c, c, kind, body)
 			which := byte(random.IntN(steady + doomed))
 			switch other := conns[which]; {
@@ -92,12 +92,12 @@ func TestWideFramesCrossARelayWholeAndInOrder(t *testing.T) {
 						t.Errorf("frame %d of connection %d came as frame %d, and intact is %v", heard[kind], kind, offset, intact)
 					}
 					heard[kind]++
-					if heard[kind] == each && kind < steady {
+					if heard[kind] == each && kind <= steady {
 						finished <- struct{}{}
 					}
 				}))
 				for i := range each {
-					sendNoise(c, kind, i, sizes.IntN(400<<10)>>(5*sizes.IntN(3)))
+					sendNoise(c, kind+1, i, sizes.IntN(400<<10)>>(5*sizes.IntN(3)))
 				}
 			}
 		})

@@ -16,7 +16,7 @@ const (
 
 // Doze implements node.Dozer.
 func (c *conn) Doze(on bool) {
-	on = on && c.readAt >= c.wakefulUntil
+	on = on && c.readAt >= c.wakefulUntil && c.braid == nil
 	if (c.dozer && on == c.dozing) || c.closed || c.link == nil || c.link.fd < 0 {
 		return
 	}

@@ -69,7 +69,7 @@ func (c *conn) collect() {
 	walker := &c.loop.walker
 	walker.Walk(&in.fetched, func(kind byte, pieces [][]byte) { c.deliver(kind, pieces[0], walker.Held(pieces[0])) })
 	if in.end != nil {
-		c.fail(in.end)
+		c.endInflow(in.end)
 	}
 	c.finishReads()
 }
@@ -204,7 +204,7 @@ func (c *conn) assemble(data []byte, end error) {
 		data = rest
 	}
 	if end != nil && !in.chore.lent {
-		c.fail(end)
+		c.endInflow(end)
 	} else if in.end == nil {
 		in.end = end
 	}
@@ -225,7 +225,7 @@ func (c *conn) found(f *frame.Frame) {
 	}
 }
 
-// deliver gives a frame to the handler, which may share the body's buffer, if it has one.
+// deliver takes the socket's next frame, and the buffer of its body, if it has one.
 func (c *conn) deliver(kind byte, body []byte, buffer payload.Ref) {
 	if c.closed {
 		return
@@ -234,10 +234,21 @@ func (c *conn) deliver(kind byte, body []byte, buffer payload.Ref) {
 	l.stats.FramesIn++
 	l.load.events++
 	l.delivering = buffer
-	if kind != kindPresence || len(body) > 0 || !c.hearPresence() {
-		c.handler.Frame(c, kind, body)
+	if b := c.braid; b == nil || b.isSending() || !b.take(kind, body) {
+		c.hand(kind, body, buffer)
 	}
 	l.delivering = payload.Ref{}
+}
+
+// hand gives a frame to the handler, which may share its buffer, unless the frame is for the loop itself.
+func (c *conn) hand(kind byte, body []byte, buffer payload.Ref) {
+	c.loop.delivering = buffer
+	switch {
+	case kind == kindLink && len(body) == 0 && c.hearPresence():
+	case kind == kindLink && len(body) > 0 && c.hearOfStrands(body):
+	default:
+		c.handler.Frame(c, kind, body)
+	}
 }
 
 // Held implements node.Holder.
@@ -267,6 +278,9 @@ func (c *conn) noteReads() {
 		c.readAt = l.Now()
 		c.count(bytes)
 		c.stayAwakeIfHeavy(bytes)
+	}
+	if bytes > 0 && c.mayBraid != nil {
+		c.braidIfBusy(bytes)
 	}
 	if bytes > 0 && c.tap == nil {
 		c.reportUnfinished()

@@ -29,17 +29,23 @@ type link struct {
 	// tenure is the dialer's hold on its name, if it has one. It is set only at the listener's end.
 	tenure *tenure
 	named  bool // this end has dialled as a process that can hold a name
+
+	// The listener's end of a strand has its ticket. The dialer's end of any link has what it would dial strands with.
+	ticket      string
+	remote      string
+	credentials *auth.Credentials
 }
 
 // shakeHands turns a socket into a link, and closes the socket. A dialer names the role that it wants; a listener none.
 // It runs on a goroutine of its own, so neither name look-ups nor signatures hold up the loop.
-func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role) (_ *link, err error) {
+func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Credentials, want node.Role, ticket string) (_ *link, err error) {
 	p := &pass{loop: l, done: ctx.Done()}
 	p.take()
 	defer p.give()
 	defer func() { _ = socket.Close() }()
 	// A token is shown only under TLS, and a tenant's counts on loopback too.
 	end := handshake.End{Self: l.Self(), Credentials: creds, AlwaysTLS: l.opts.AlwaysTLS || auth.IsTenantToken(creds.Token())}
+	end.Ticket = ticket
 	if l.interceptor != nil {
 		end.Admit = func(ctx context.Context, peer node.Peer) (err error) {
 			p.without(func() { err = l.interceptor.Admit(ctx, peer) })
@@ -61,6 +67,10 @@ func (l *Loop) shakeHands(ctx context.Context, socket net.Conn, creds *auth.Cred
 		return nil, err
 	}
 	k.peer, k.tls, k.named = agreed.Peer, agreed.TLS, want != "" && end.Process != nil
+	k.ticket = agreed.Ticket
+	if want != "" {
+		k.remote, k.credentials = socket.RemoteAddr().String(), creds
+	}
 	k.fd, k.early, err = k.stream.detach()
 	return k, err
 }

@@ -93,10 +93,11 @@ type Loop struct {
 	hooks       []func()
 	conns       table
 	dirty       []*conn
-	ready       []*conn     // those of this turn's events; kept for its capacity
-	bulky       []readyConn // those of them that bring large frames; likewise
-	lent        []*conn     // those whose outflow may still be lent
-	dozers      []*conn     // those that have ever dozed
+	ready       []*conn           // those of this turn's events; kept for its capacity
+	bulky       []readyConn       // those of them that bring large frames; likewise
+	lent        []*conn           // those whose outflow may still be lent
+	braids      map[string]*braid // by their tokens, at the listener's end
+	dozers      []*conn           // those that have ever dozed
 	stats       Stats
 	shared      uint64    // the writes that have been added to Options.Writes
 	space       workspace // for the reads and writes that aren't chores
@@ -143,6 +144,7 @@ func New(opts Options) (*Loop, error) {
 		opts:      opts,
 		start:     time.Now().Add(-time.Hour), // so that a zero time in a role's state lies long in the past
 		rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		braids:    map[string]*braid{},
 		arrivals:  map[*link]struct{}{},
 		turnstile: newTurnstile(),
 	}

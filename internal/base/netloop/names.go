@@ -16,8 +16,9 @@ import (
 // doesn't is taken for the newcomer's earlier run, and loses its connections.
 
 const (
-	// kindPresence, with no body, is the listener's question and the dialer's answer. The roles' kinds start at 1.
-	kindPresence = 0
+	// kindLink is that of the frames between two loops, since the roles' kinds start at 1. With no body it is the listener's
+	// question and the dialer's answer. For the others, see braid.
+	kindLink = 0
 	// answerWithin is how long a node that restarts may wait, if its host went without closing its connections.
 	answerWithin = time.Second
 )
@@ -96,7 +97,7 @@ func (l *Loop) askAfter(t *tenure, question chan struct{}) {
 			}
 		}
 	}
-	each(func(c *conn) { c.Reserve(kindPresence, 0, 0) })
+	each(func(c *conn) { c.Reserve(kindLink, 0, 0) })
 	l.NewTimer(func() {
 		t.names.mu.Lock()
 		silent := t.asked == question
@@ -110,11 +111,11 @@ func (l *Loop) askAfter(t *tenure, question chan struct{}) {
 	}).Set(l.Now() + answerWithin)
 }
 
-// hearPresence takes a kindPresence, and reports whether the connection is one that has them.
+// hearPresence takes an empty frame of kindLink, and reports whether the connection is one that has them.
 func (c *conn) hearPresence() bool {
 	switch t := c.link.tenure; {
 	case c.link.named:
-		c.Reserve(kindPresence, 0, 0)
+		c.Reserve(kindLink, 0, 0)
 	case t != nil:
 		t.names.mu.Lock()
 		defer t.names.mu.Unlock()

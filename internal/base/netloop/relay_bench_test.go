@@ -71,15 +71,15 @@ func relayQueries(b *testing.B, dir string, encrypted bool, size int) {
 		if c.Peer().Role == node.Worker {
 			machines = append(machines, c)
 			return frames(func(c node.Conn, caller byte, body []byte) {
-				forward(c, callers[caller], 0, body)
+				forward(c, callers[caller-1], 1, body)
 				answered++
 				if answered == wanted {
 					relayed <- struct{}{}
 				}
 			})
 		}
-		caller := byte(len(callers))
 		callers = append(callers, c)
+		caller := byte(len(callers))
 		return frames(func(c node.Conn, _ byte, body []byte) {
 			for began := l.Now(); l.Now()-began < matching; {
 			}
@@ -145,7 +145,7 @@ func beRelayPeer(settings string) {
 		}
 		sendNoise(c, caller, 0, replyBytes)
 	}
-	ask := func(c node.Conn, _ byte, _ []byte) { sendNoise(c, 0, rand.N(size), size/2+rand.N(size)) }
+	ask := func(c node.Conn, _ byte, _ []byte) { sendNoise(c, 1, rand.N(size), size/2+rand.N(size)) }
 	if role == node.Worker {
 		l.Dial(addr, node.Dispatcher, frames(answer))
 	} else {

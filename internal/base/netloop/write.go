@@ -41,6 +41,9 @@ func (o *outflow) tail() *payload.Queue {
 // Flush serves node.Flush. Frames with shared pieces become a chore, which a helper may begin at once.
 func (c *conn) Flush() {
 	l := c.loop
+	for strand := range c.braid.open {
+		strand.Flush()
+	}
 	if !c.dirty {
 		return
 	}

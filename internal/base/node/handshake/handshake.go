@@ -43,6 +43,7 @@ type hello struct {
 	node.Peer
 	Token   string `json:"token,omitempty"`
 	Refusal string `json:"refusal,omitempty"`
+	Ticket  string `json:"ticket,omitempty"`
 	// A dialer gives the public half of End.Process, and its signature of this TLS session.
 	Process []byte `json:"process,omitempty"`
 	Proof   []byte `json:"proof,omitempty"`
@@ -71,6 +72,8 @@ type End struct {
 	Credentials *auth.Credentials
 	// AlwaysTLS encrypts on loopback too, and there too asks clients for their token.
 	AlwaysTLS bool
+	// Ticket, if a dialer has one, asks for this socket to join a connection that it has already.
+	Ticket string
 	// Admit, if set, may hold up the handshake once the peer has named itself.
 	Admit func(ctx context.Context, peer node.Peer) error
 	// Process, if set, tells this run of a node from any other with the same certificate and name.
@@ -82,8 +85,9 @@ type End struct {
 
 // Agreement is the outcome of a handshake.
 type Agreement struct {
-	Peer node.Peer
-	TLS  *tls.Conn // nil if frames travel in the clear
+	Peer   node.Peer
+	TLS    *tls.Conn // nil if frames travel in the clear
+	Ticket string    // the dialer's, at the listener's end
 }
 
 type handshake struct {
@@ -92,6 +96,7 @@ type handshake struct {
 	tls    *tls.Conn
 	talk   io.ReadWriter
 	level  security
+	shown  string // the dialer's ticket
 }
 
 // Shake blocks until both ends have proved their roles. A dialer names the role that it wants; a listener none.
@@ -109,6 +114,7 @@ func (e End) Shake(ctx context.Context, socket net.Conn, want node.Role) (a Agre
 	if !stop() || (err != nil && ctx.Err() != nil) {
 		return a, fmt.Errorf("no handshake: %w", ctx.Err())
 	}
+	a.Ticket = h.shown
 	if h.level == encrypted {
 		a.TLS = h.tls
 	}
@@ -190,7 +196,7 @@ func (h *handshake) asDialer(ctx context.Context, want node.Role) (node.Peer, er
 	if err := h.checkName(theirs.Name); err != nil {
 		return node.Peer{}, err
 	}
-	ours := hello{Peer: h.Self}
+	ours := hello{Peer: h.Self, Ticket: h.Ticket}
 	if h.tls != nil && ours.Role == node.Client {
 		ours.Token = h.Credentials.Token()
 	}
@@ -229,6 +235,7 @@ func (h *handshake) asListener(ctx context.Context) (node.Peer, error) {
 		_ = h.write(hello{Refusal: err.Error()}) // it is refused whether or not it hears why
 		return node.Peer{}, Refusal(err.Error())
 	}
+	h.shown = theirs.Ticket
 	return theirs.Peer, h.write(hello{})
 }
 
