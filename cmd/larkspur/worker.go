@@ -130,6 +130,7 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 			c.ModelVersion = cmp.Or(s.Runs.Version, c.ModelVersion)
 			booted, stop = true, c.startServer(ctx, loop, &s.Type, s.Features, worker.Options{Seat: s.Seat, Membership: s.Membership, LargestBatch: s.Type.Curve.Max()})
 		default:
+			addThreadsForBytes(o.Boot)
 			m = machine.New(loop, *o.Boot)
 			booted, stop = true, m.Stop
 		}
@@ -219,6 +220,16 @@ func (c *workerCmd) seat() int {
 func limitThreads(slots int) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(slots, runtime.GOMAXPROCS(0)))
+	}
+}
+
+// addThreadsForBytes gives a simulated machine, which starts with one thread, another for each 2 GB of features that it can score
+// in a second. One thread reads no more than that, and a real machine of that speed has the cores.
+func addThreadsForBytes(s *machine.Spec) {
+	const bytesPerThread, featureBytes = 2e9, 4
+	threads := 1 + int(s.Type.Limit(time.Second)*float64(featureBytes*s.Features)/bytesPerThread)
+	if threads > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(min(threads, runtime.NumCPU()))
 	}
 }
 

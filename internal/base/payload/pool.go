@@ -15,7 +15,9 @@ const (
 	largestBits = 25
 
 	smallClasses = (smallBits-smallestBits)<<stepBits + 1
-	classes      = (largestBits-smallestBits)<<stepBits + 1
+	// From this class on, which is a megabyte, a buffer of up to twice the size will do. The pool holds too few to have every size.
+	hugeClass = (20-smallestBits)<<stepBits + 1
+	classes   = (largestBits-smallestBits)<<stepBits + 1
 )
 
 // MaxIdleBytes bounds the large buffers that wait in the pool, so that memory returns after a burst.
@@ -75,7 +77,13 @@ func (s *shelves) take(class int) *buffer {
 	defer s.mu.Unlock()
 	s.takes++
 	s.takenAt[class] = s.takes
-	return s.pop(class)
+	b := s.pop(class)
+	if class >= hugeClass {
+		for larger := class + 1; b == nil && larger <= min(class+1<<stepBits, classes-1); larger++ {
+			b = s.pop(larger)
+		}
+	}
+	return b
 }
 
 func (s *shelves) pop(class int) (b *buffer) {
