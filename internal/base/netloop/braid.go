@@ -26,9 +26,9 @@ const (
 
 // These are the first byte of the body of a frame of kindLink.
 const (
-	askForStrands = iota // from the worker
-	offerStrands         // the answer, followed by a token. A strand's ticket is that token and its number
-	markFrame            // followed by the number of the strand whose next frame belongs here
+	askForStrands = iota + 1 // from the worker
+	offerStrands             // the answer, followed by a token. A strand's ticket is that token and its number
+	markFrame                // followed by the number of the strand whose next frame belongs here
 )
 
 var errBadMarker = errors.New("the peer has marked a frame on a strand that doesn't exist")
@@ -249,7 +249,7 @@ func releaseAll(frames *[]heldFrame) {
 // hearOfStrands takes a frame of kindLink that has a body, and reports whether the connection expected it.
 func (c *conn) hearOfStrands(body []byte) bool {
 	switch dialled := c.link.remote != ""; {
-	case body[0] == askForStrands && !dialled && c.braid == nil && c.Peer().Role == node.Worker:
+	case len(body) == 1 && body[0] == askForStrands && !dialled && c.braid == nil && c.Peer().Role == node.Worker:
 		c.loop.offerStrandsTo(c)
 	case body[0] == offerStrands && dialled && c.braid != nil:
 		c.braid.dialStrands(string(body[1:]))

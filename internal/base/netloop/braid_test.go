@@ -110,8 +110,8 @@ func TestABrokenStrandEndsTheConnectionAndLeavesNoGap(t *testing.T) {
 		want := b.sent
 		b.dispatcher.do(func() { _ = unix.Shutdown(netloop.StrandFD(b.conn), unix.SHUT_WR) })
 		b.send(100)
-		next(t, b.closed)
-		next(t, b.listener.closed)
+		_ = next(t, b.closed)
+		_ = next(t, b.listener.closed)
 		for ; len(b.heard) > 0; want++ {
 			if got := <-b.heard; got != want {
 				t.Fatalf("frame %d came in the place of frame %d", got, want)
