@@ -106,7 +106,6 @@ func (r Raw) Write(b []byte) (int, error) {
 	if c := r.c; c.writable() {
 		copy(c.out.tail().Extend(len(b)), b)
 		c.markDirty()
-		c.loop.load.events++
 	}
 	return len(b), nil
 }
@@ -118,13 +117,13 @@ func (r Raw) WriteRef(ref payload.Ref, part []byte) {
 	} else if c.writable() {
 		c.out.tail().Add(ref.Share(part))
 		c.markDirty()
-		c.loop.load.events++
 	}
 }
 
 // Flush writes what the socket will take, and returns how many bytes are left. TLS makes them a little more.
 func (r Raw) Flush() (pending int) {
 	if r.c.dirty {
+		r.c.loop.load.events++ // once for all its writes, or one large answer would look like a load
 		r.c.flushNow()
 	}
 	return r.c.Pending()
