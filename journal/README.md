@@ -56,9 +56,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [protections](protections.md) | Ejection, hedging and the concurrency limit must each earn their place | stands |
 | [margin](margin.md) | Spare capacity buys margin against stalls | the idea stands, and [two-policies](two-policies.md) has today's rule |
 | [margin-and-cpu](margin-and-cpu.md) | Short batches cost CPU, so margin gives way when CPU is short | stands |
-| [short-stalls](short-stalls.md) | Short stalls and starved hosts | reworked in [slowness](slowness.md) |
-| [strain](strain.md) | A dispatcher whose host can't keep up | reworked in [slowness](slowness.md) |
-| [falling-behind](falling-behind.md) | Why a cluster that fell behind stayed behind | reworked in [slowness](slowness.md) |
+| [short-stalls](short-stalls.md) | Short stalls and starved hosts | history: [slowness](slowness.md) has today's mechanisms |
+| [strain](strain.md) | A dispatcher whose host can't keep up | superseded by [slowness](slowness.md) |
+| [falling-behind](falling-behind.md) | Why a cluster that fell behind stayed behind | history: [slowness](slowness.md) has today's mechanisms |
 | [lasting-stalls](lasting-stalls.md) | A small cell on stalling hosts leaves time to hedge | stands |
 | [deaf-clients](deaf-clients.md) | A client that never reads is no longer read | stands |
 | [input-limits](input-limits.md) | Every input is counted before it is decoded | stands |

@@ -347,3 +347,14 @@ busy with other work. A range covers two to five runs. Each command printed the 
 A million a second takes a large pool and about 8 cores. A run that peaks under 15,000 queries a second uses one core.
 
 The KAIROS policies are far slower on large pools, because they solve an assignment for each match: 12,000 a second on `peak` at scale 0.1.
+
+## Stock protocols at a tenth of the peak
+
+`larkspur bench peak --scale 0.1 --pack 200 --duration 10s --protocol NAME` gave these on 16 cores of a busy AMD EPYC virtual machine, with two dispatchers. Each figure is one run, at `701850a`.
+
+| protocol | in time | $ a billion, all in | cores that the dispatchers used | violations |
+| --- | --- | --- | --- | --- |
+| `grpc` | 100% | 511 | 1.3 | none |
+| `grpc-stream` | 100% | 511 | 0.9 | none |
+| `rest` | 99.99% | 511 | 2.7 | none |
+| `rest-binary` | 100% | 512 | 2.2 | none |

@@ -410,3 +410,23 @@ A dispatcher can halt the controllers only with a version that they have signed.
 ## Parameters
 
 A dispatcher merges only a version's common sets: those that one in k of its last 256 queries with parameters have, where k is as many calls as fit in a third of the deadline, from 2 to 8. Any other query is a batch of its own, unless it needs splitting. The rating counts one call for a batch, so leave room for each further set that is common.
+
+## Stock clients
+
+The leader corrects the assumed capacity from the dispatchers' use of CPU. Three seconds at 50% busy or more can raise it. Three seconds at 80% or more, with over 1% of queries missed, can lower it.
+A lowered figure expires after a minute, and a new leader starts from the assumed one.
+
+- Each load generator is one caller on one core, with one connection, stream or pool for each dispatcher. It spreads its queries over about two of them, and the generators together cover all alike.
+  It probes their readiness every 50 ms, gives the share of one that isn't ready to all the others, and never retries.
+
+## Queries that crash a server
+
+Every dispatcher remembers a suspect's content. Sent again within 30 s of a crash, or 8 s of a lost worker, it is still a suspect. After two crashes it is refused for a minute, which doubles with each further crash,
+and is then a suspect for up to an hour. Workers can be lost together, so those lost under one query have it refused for only 8 s. Where a version has three machines or fewer in a cell, a content that it has just scored is allowed one crash.
+
+A server that says 503 and isn't ready may only be draining, so a query's first such loss is just retried, even on the last server. It counts as a crash if the next call's 503 has other words, as a proxy's may, and a third call's repeats those.
+A server that stops answering may only be busy. After those two kinds of loss, a query is refused only while both servers are away.
+
+Until its first part is scored, a split query keeps to half of its cell's machines, or two if it fits in one batch or the cell has three, if that can't make it late.
+
+A tenant whose queries often fail holds no more than its share of the slots, or one slot, second tries included. So does a new tenant until a query of its own is scored. Its queries whose deadlines differ twofold count apart.
