@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 )
@@ -61,6 +62,8 @@ type Request struct {
 	Shopper string
 	// Traceparent is the gRPC parameter of that name, for a query on a stream, which has no headers of its own.
 	Traceparent []byte
+	// Buffer, in a request for a model server, is as in wire.Rows, for the Inputs.
+	Buffer payload.Ref
 }
 
 // Response is a successful inference.

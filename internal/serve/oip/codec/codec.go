@@ -153,7 +153,7 @@ func (c *Codec) Check(parts []wire.Rows) error {
 	return nil
 }
 
-// Infer makes one call to the model. It keeps none of the request's tensors.
+// Infer makes one call to the model. It keeps none of the request's tensors, but by a reference of its own.
 type Infer func(*oip.Request) (*oip.Response, error)
 
 // Run scores parts that have passed Check, with as few calls as it can, one after another. It returns the Body of a
@@ -253,7 +253,9 @@ func (b *batch) call(p *tensor.Part, fixed int, oneWholeQuery bool, take taker) 
 	}
 	for from := 0; from < p.Rows; from += most {
 		count := min(most, p.Rows-from)
-		response, err := b.infer(request(p.Slice(from, count).Pad(fixed)))
+		r := request(p.Slice(from, count).Pad(fixed))
+		r.Buffer = b.frame
+		response, err := b.infer(r)
 		if errors.Is(err, oip.ErrNotText) || errors.Is(err, oip.ErrNoForm) {
 			return answer, InputError{err}
 		} else if err != nil {

@@ -138,7 +138,7 @@ func (ch *channel) infer(ctx context.Context, request *oip.Request, traceparent 
 	if traceparent != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, "traceparent", traceparent)
 	}
-	message, err := ch.service.ModelInfer(ctx, request.Proto())
+	message, err := ch.service.ModelInfer(ctx, nil, grpc.ForceCodecV2(gather(request)))
 	if err != nil {
 		return nil, err
 	}
