@@ -60,7 +60,7 @@ func (x *ending) Left() {
 }
 
 // open reports whether the receiver should hear of the body.
-func (x *Exchange) open() bool { return !x.answered && x.receiver != nil }
+func (x *Exchange) open() bool { return !x.answered && !x.declined && x.receiver != nil }
 
 // Answered reports whether the answer is complete, or the exchange has been cancelled.
 func (x *Exchange) Answered() bool { return x.answered }

@@ -41,9 +41,10 @@ type http2Conn struct {
 	largestFrame             int64 // that is sent
 	unacknowledged           int   // bytes of data that have been read since the last WINDOW_UPDATE
 
-	// Each stream starts with firstRoom to send in. The client has acknowledged knownFirstRoom.
-	firstRoom, knownFirstRoom int64
-	settingsUnderWay          int
+	// Each stream starts with firstRoom to send in. The client surely counts knownFirstRoom, and may count mostFirstRoom.
+	firstRoom, knownFirstRoom, mostFirstRoom int64
+	rationedUntil                            time.Duration
+	settingsUnderWay                         int
 
 	replies   int // since repliedAt bytes had been written
 	repliedAt int64
@@ -59,6 +60,7 @@ func newHTTP2(c *Conn) *http2Conn {
 	h.largestFrame = frameBytes
 	h.pingedAt, h.span.began = c.server.now, c.earliest.Sent
 	h.firstRoom, h.knownFirstRoom, h.settingsUnderWay = int64(limits.Window), int64(limits.Window), 1
+	h.mostFirstRoom = h.firstRoom
 	h.resume = c.server.loop.NewTimer(h.sendBlocked)
 	h.encoder = hpack.NewEncoder(&c.server.head)
 	h.decoder = hpack.NewDecoder(tableBytes, c.server.block.add)

@@ -18,6 +18,8 @@ const (
 	connWindow = 64 << 20
 	// A window has room for windowMessages, up to maxWindow. A larger message still gets room for itself.
 	windowMessages, maxWindow = 4, 16 << 20
+	// For rationFor after Exchange.Decline, a connection's requests start with room for only rationBytes.
+	rationBytes, rationFor = frameBytes, time.Second
 )
 
 // inflow is the state of an HTTP/2 exchange's request.
@@ -30,6 +32,7 @@ type inflow struct {
 	due           time.Duration // when it is cancelled, or 0
 	sending, held bool          // the client is; its window is
 	fitted        bool          // its one message has been given room
+	declined      bool          // the rest of its body isn't wanted
 	hasMessages   bool          // its body is many requests, which wait for each other's window
 }
 
@@ -61,22 +64,46 @@ func (x *Exchange) Fit(messageBytes int64) {
 	}
 	h := x.http2()
 	x.window = min(max(windowMessages*messageBytes, int64(h.server.limits.Window)), maxWindow)
-	if !x.hasMessages {
+	if x.hasMessages {
+		return
+	}
+	x.fitted = messageBytes >= 0
+	if h.server.now >= h.rationedUntil {
 		h.raiseFirstRoom(x.window)
 		x.Allow(messageBytes + frameBytes) // with room for some padding
-		x.fitted = messageBytes >= 0
+	}
+}
+
+// Decline says that the request will be refused on what has come of it. The receiver gets no more of its body.
+//
+// Merely reading large bodies takes a third of what serving them does, so a flood of them could leave nothing for answers.
+// Therefore the connection's next requests get room only for their start, and the rest is asked for unless they are declined too.
+func (x *Exchange) Decline() {
+	h := x.http2()
+	x.declined, x.due, h.rationedUntil = true, 0, h.server.now+rationFor
+	if h.firstRoom == rationBytes {
+		return
+	}
+	h.setFirstRoom(rationBytes)
+	h.knownFirstRoom = rationBytes
+	for _, open := range h.streams { // the setting takes room from them, which is given back
+		room := open.room
+		open.room, open.firstRoom = room-(open.firstRoom-rationBytes), rationBytes
+		open.renew(room)
 	}
 }
 
 // raiseFirstRoom goes by powers of two, so that a connection changes its settings only a few times. Open streams don't rely on
 // what that adds to their windows, since a simple client applies the setting only to new ones.
 func (h *http2Conn) raiseFirstRoom(least int64) {
-	if least <= h.firstRoom {
-		return
+	if least > h.firstRoom {
+		h.setFirstRoom(1 << bits.Len64(uint64(least-1)))
 	}
-	raised := int64(1) << bits.Len64(uint64(least-1))
-	_ = h.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(raised)})
-	h.firstRoom = raised
+}
+
+func (h *http2Conn) setFirstRoom(room int64) {
+	_ = h.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: uint32(room)})
+	h.firstRoom, h.mostFirstRoom = room, max(h.mostFirstRoom, room)
 	h.settingsUnderWay++
 }
 
@@ -90,7 +117,7 @@ func (h *http2Conn) settingsAcknowledged() {
 // Allow lets that many more bytes come though the window is held, so that a message which has begun can end.
 func (x *Exchange) Allow(bytes int64) { x.renew(min(bytes, connWindow)) }
 
-// renewIfDue costs a fitted message no frame, unless padding has used up its room.
+// renewIfDue costs a fitted message no frame, unless it has used up its room: by padding, or because that is rationed.
 func (x *Exchange) renewIfDue() {
 	switch {
 	case !x.hasMessages && x.room <= x.window/2 && (!x.fitted || x.room <= 0):
@@ -103,7 +130,7 @@ func (x *Exchange) renewIfDue() {
 
 // renew gives the client that much room, unless it has more or needs none.
 func (x *Exchange) renew(room int64) {
-	if room <= x.room || !x.sending || x.answered {
+	if room <= x.room || !x.sending || x.answered || x.declined {
 		return
 	}
 	h := x.http2()
@@ -178,7 +205,7 @@ func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, err
 	switch {
 	case x.received:
 		return nil, streamError(x.id, http2.ErrCodeStreamClosed)
-	case x.room+h.firstRoom-x.firstRoom < 0:
+	case x.room+h.mostFirstRoom-x.firstRoom < 0:
 		return nil, streamError(x.id, http2.ErrCodeFlowControl)
 	case x.length >= 0 && x.read > x.length:
 		return nil, streamError(x.id, http2.ErrCodeProtocol)

@@ -78,7 +78,7 @@ func (g *Gateway) openGRPC(base *call) httploop.Receiver {
 			c.finish(g.refused(f).status())
 			return base
 		}
-		return &unaryCall{inferCall{grpcCall: c}}
+		return &unaryCall{inferCall: inferCall{grpcCall: c}}
 	case pb.GRPCInferenceService_ModelStreamInfer_FullMethodName:
 		return newStreamCall(c)
 	}

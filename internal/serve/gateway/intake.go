@@ -23,18 +23,19 @@ type caller interface {
 
 // request is what a job's front keeps of the request, for the answer. The backend's loop touches only its meter.
 type request struct {
-	caller  caller
-	meter   meter
-	span    *tracing.Span // nil unless it is recorded
-	until   time.Time     // the call's own deadline, if it has one
-	id      string
-	binary  bool     // the scores are wanted as raw bytes
-	plain   []string // except these outputs
-	rest    bool
-	open    bool     // it counts among its connection's open queries
-	model   string   // as it named it
-	guessed bool     // it was read with no signature to go by
-	failure *failure // if set, the job never goes to the loop
+	caller   caller
+	meter    meter
+	span     *tracing.Span // nil unless it is recorded
+	until    time.Time     // the call's own deadline, if it has one
+	id       string
+	binary   bool     // the scores are wanted as raw bytes
+	plain    []string // except these outputs
+	rest     bool
+	open     bool     // it counts among its connection's open queries
+	model    string   // as it named it
+	guessed  bool     // it was read with no signature to go by
+	admitted bool     // on its start, so the fronts no longer shed it
+	failure  *failure // if set, the job never goes to the loop
 }
 
 // spareJobs are empty. A flood's garbage would have the collector slow every loop several times a second.
@@ -65,7 +66,7 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 	if j.request.open {
 		j.conn.open.Add(1)
 	}
-	if j.request.failure != nil {
+	if j.request.failure != nil || j.Shed != nil {
 		j.fail(j.request.failure)
 	} else if body, light := f.lightBody(j, encoding); light {
 		j.decode(body, nil)

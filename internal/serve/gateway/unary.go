@@ -57,7 +57,7 @@ func (*inferCall) text(body []byte) int { return oip.ProtoText(body) }
 func (c *inferCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
 	// A stream's query has no headers of its own to be turned away on, and is cheap to shed.
-	shed := (c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body))
+	shed := !j.request.admitted && ((c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body)))
 	if shed {
 		if id, sure := oip.PeekProtoID(body); sure {
 			return g.shed(j, id, time.Time{})
@@ -86,11 +86,38 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 }
 
 // unaryCall is one ModelInfer call.
-type unaryCall struct{ inferCall }
+type unaryCall struct {
+	inferCall
+	judged bool // by its start
+}
 
-func (c *unaryCall) Body(b []byte) { c.split(b, c) }
-func (*unaryCall) takes() bool     { return true }
-func (*unaryCall) end()            {}
+func (*unaryCall) takes() bool { return true }
+func (*unaryCall) end()        {}
+
+// Body refuses a large call on its start if it can, which spares reading the rest. See httploop.Exchange.Decline.
+func (c *unaryCall) Body(b []byte) {
+	const startBytes = 12 << 10 // over the IDs of nearly every query, and within the first frame
+	c.split(b, c)
+	j, g := c.arriving, c.conn.front.g
+	if j == nil || c.left < startBytes || c.exchange.Answered() {
+		return
+	}
+	r := &j.request
+	if r.failure == nil && !c.judged && r.meter.length >= startBytes && c.compression() == "" {
+		c.judged = true
+		size := r.meter.length + c.left
+		id, sure := oip.PeekProtoStart(r.meter.first, size)
+		r.admitted = sure && !g.sheds(j.tenant, int(size))
+		if sure && !r.admitted {
+			r.failure = g.shed(j, id, time.Time{})
+		}
+	}
+	if r.failure != nil || j.Shed != nil {
+		r.meter.dropBody()
+		c.exchange.Decline()
+		c.take()
+	}
+}
 
 func (c *unaryCall) begin(size int64) {
 	switch front := c.conn.front; {

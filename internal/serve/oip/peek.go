@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"unicode/utf8"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"larkspur/internal/base/wire"
 )
 
@@ -26,6 +28,24 @@ func PeekProtoID(message []byte) (id string, sure bool) {
 	}
 	last = last[:min(len(last), wire.MaxIDBytes+1)]
 	return string(last), len(message) == 0 && !dated && len(last) <= wire.MaxIDBytes && utf8.Valid(last)
+}
+
+// PeekProtoStart is PeekProtoID for the start of a message of that size. It is sure only if all the rest is one raw tensor.
+func PeekProtoStart(start []byte, size int64) (id string, sure bool) {
+	rest := start
+	for f, fields := (field{}), 0; fields < maxFields && f.cut(&rest); {
+		fields++
+	}
+	before := start[:len(start)-len(rest)]
+	number, wireType, tagBytes := protowire.ConsumeTag(rest)
+	if tagBytes < 0 || number != fieldRawInputs || wireType != protowire.BytesType {
+		return "", false
+	}
+	length, lengthBytes := protowire.ConsumeVarint(rest[tagBytes:])
+	if lengthBytes < 0 || length != uint64(size)-uint64(len(before)+tagBytes+lengthBytes) {
+		return "", false
+	}
+	return PeekProtoID(before)
 }
 
 // ProtoText returns how many bytes of an encoded ModelInferRequest lie outside its raw tensors. Only those take time to decode.

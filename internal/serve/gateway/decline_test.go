@@ -1,0 +1,80 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/lab/tiny"
+)
+
+type countedConn struct {
+	net.Conn
+	written *atomic.Int64
+}
+
+func (c countedConn) Write(b []byte) (int, error) {
+	c.written.Add(int64(len(b)))
+	return c.Conn.Write(b)
+}
+
+func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
+	const size, calls = 200 << 10, 20
+	c := tiny.Start(t, tiny.Options{})
+	d, written := c.Dispatchers[0], new(atomic.Int64)
+	conn, err := grpc.NewClient(d.GRPC, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(
+		func(context.Context, string) (net.Conn, error) { return countedConn{dial(t, d.GRPC), written}, nil }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	service := pb.NewGRPCInferenceServiceClient(conn)
+	large := func(id string) *pb.ModelInferRequest {
+		r := rawMessage()
+		r.Id, r.RawInputContents = id, append(r.RawInputContents, make([]byte, size))
+		r.Inputs = append(r.Inputs, &pb.ModelInferRequest_InferInputTensor{Name: "request_bytes", Datatype: "UINT8", Shape: []int64{size}})
+		return r
+	}
+	ask := func(id, want string) {
+		if _, err := service.ModelInfer(t.Context(), large(id)); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: got %v, want %s", id, err, want)
+		}
+	}
+	stream, _ := service.ModelStreamInfer(t.Context())
+	ask("before", "<nil>")
+
+	release := d.Gateway.FillBacklog()
+	ask("first", "overloaded")
+	before := written.Load()
+	for i := range calls {
+		ask(fmt.Sprint("shed", i), "overloaded")
+	}
+	if each := (written.Load() - before) / calls; each > size/10 {
+		t.Errorf("the caller sent %d bytes of each call that was shed", each)
+	}
+	release()
+
+	// The connection is still rationed.
+	var all sync.WaitGroup
+	for i := range calls {
+		all.Go(func() {
+			ask(fmt.Sprint("shed", i), "duplicate")
+			ask(fmt.Sprint("after", i), "<nil>")
+		})
+	}
+	all.Wait()
+	_ = stream.Send(large("streamed"))
+	if r, err := stream.Recv(); err != nil || r.GetErrorMessage() != "" {
+		t.Errorf("a stream that was open meanwhile got %v %s", err, r.GetErrorMessage())
+	}
+	_ = stream.CloseSend()
+	awaitIdle(t, d.Gateway)
+}
