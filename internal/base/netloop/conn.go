@@ -246,7 +246,6 @@ func (c *conn) failSoon(err error) {
 	c.reclaimOutflow()
 	c.err = err
 	c.dropUnsent()
-	c.out.staged.Clear()
 	c.loop.timers.Set(&c.alarm, 0)
 }
 

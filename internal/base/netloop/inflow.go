@@ -38,8 +38,8 @@ type inflow struct {
 	age          time.Duration // of the bytes just read, if they were stamped
 
 	chore   chore
-	fetched payload.Queue // by the chore
-	end     error         // likewise
+	fetched *payload.Queue // by the chore, and nil until that is first lent
+	end     error          // likewise
 }
 
 // isBulky reports whether a connection's reads are worth making a chore of.
@@ -48,6 +48,9 @@ func (c *conn) isBulky() bool { return c.in.bulk >= leastChore && c.tap == nil &
 func (c *conn) lendInflow(events uint32, allowance int) {
 	c.in.ending, c.in.allowance = isEnding(events), allowance
 	c.waited = 0
+	if c.in.fetched == nil {
+		c.in.fetched = &payload.Queue{}
+	}
 	c.loop.crew.lend(&c.in.chore, costOf(c.link, c.in.bulk), true)
 }
 
@@ -67,7 +70,7 @@ func (c *conn) collect() {
 	c.awaitInflow()
 	in.chore.lent = false
 	walker := &c.loop.walker
-	walker.Walk(&in.fetched, func(kind byte, pieces [][]byte) { c.deliver(kind, pieces[0], walker.Held(pieces[0])) })
+	walker.Walk(in.fetched, func(kind byte, pieces [][]byte) { c.deliver(kind, pieces[0], walker.Held(pieces[0])) })
 	if in.end != nil {
 		c.endInflow(in.end)
 	}
@@ -218,7 +221,7 @@ func (c *conn) found(f *frame.Frame) {
 		in.wide = wideReads
 	}
 	if in.chore.lent {
-		f.MoveTo(&in.fetched)
+		f.MoveTo(in.fetched)
 	} else {
 		c.deliver(f.Kind, f.Body, f.Buffer)
 		f.Buffer.Release()

@@ -25,6 +25,12 @@ type outflow struct {
 	err           error
 
 	listed bool // the connection is in Loop.lent
+	// It is nil until the chore is first lent. Most connections never have one, and a small conn misses the cache less.
+	*passage
+}
+
+// passage takes the loop's frames to a chore that is under way.
+type passage struct {
 	staged payload.Queue
 	mu     sync.Mutex // guards handed
 	handed payload.Queue
@@ -67,6 +73,9 @@ func (c *conn) lendOutflow() {
 	c.rewatch() // or epoll would report room in every turn until the chore is done
 	if c.err != nil {
 		return
+	}
+	if c.out.passage == nil {
+		c.out.passage = &passage{}
 	}
 	if !c.out.listed {
 		c.out.listed, l.lent = true, append(l.lent, c)
@@ -136,6 +145,7 @@ func (c *conn) reclaimOutflow() {
 		if c.err == nil {
 			c.out.staged.MoveTo(&c.out.queue)
 		}
+		c.out.staged.Clear()
 	}
 }
 

@@ -23,7 +23,10 @@ type Ref struct {
 type buffer struct {
 	// state has the number of references in its low half. Its high half is the buffer's life, which counts its returns to the
 	// pool, so that a released reference is caught even after the buffer has found a new owner.
-	state  atomic.Uint64
+	//
+	// Whoever has the only reference changes it with a plain store. A locked instruction would wait for the cache misses of the
+	// copy before it, which cost a dispatcher about 1% with small queries.
+	state  uint64
 	memory []byte
 	class  int
 }
@@ -36,7 +39,8 @@ func New(size int) Ref {
 		return Ref{}
 	}
 	b := take(size)
-	life := uint32(b.state.Add(1) >> lifeShift)
+	b.state++
+	life := uint32(b.state >> lifeShift)
 	if w := watcher.Load(); w != nil {
 		w.taken(b)
 	}
@@ -84,7 +88,7 @@ func (r Ref) Share(part []byte) Ref {
 		if !within(r.buffer.memory, part) {
 			panic("payload: shared bytes that are outside the buffer")
 		}
-		r.mustBeLive(r.buffer.state.Add(1) - 1)
+		r.mustBeLive(atomic.AddUint64(&r.buffer.state, 1) - 1)
 	}
 	r.bytes = part[:len(part):len(part)]
 	return r
@@ -100,12 +104,12 @@ func (r *Ref) Release() {
 
 func (r *Ref) release() {
 	b := r.buffer
-	before := b.state.Add(^uint64(0)) + 1
+	before := atomic.LoadUint64(&b.state)
 	r.mustBeLive(before)
-	if uint32(before) > 1 {
+	if uint32(before) > 1 && uint32(atomic.AddUint64(&b.state, ^uint64(0))) > 0 {
 		return
 	}
-	b.state.Add(1 << lifeShift)
+	b.state = uint64(r.life+1) << lifeShift
 	if w := watcher.Load(); w != nil {
 		w.returned(b)
 	}
