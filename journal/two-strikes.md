@@ -60,3 +60,15 @@ A first try hashed one query in each 100 ms, and missed the repeated content whe
 
 **That the test of two machines which fall sick together now passed.** It did, by its seed. Over 20 seeds, 5 queries are invalid, each on two machines' word, which no rule of two strikes can prevent. Its replacement checks every verdict
 against the machines' own record, and that both are out within a second.
+
+## When a machine is alone
+
+An independent check paused the well machine of two, and the sick one called 310 good queries invalid in 8 s. With the two in cells that were cut off from each other, it was 153. A machine that couldn't be reached had counted as absent.
+
+The same machine's second failure now counts only if it is known to be alone: every other dispatcher answers or refuses connections, and no other machine of the version has been seen for a minute. A machine that has been overruled doesn't count.
+Otherwise the query still has its second try there, which mends a passing failure, and then waits for another machine until its deadline. So for a minute after a pool shrinks to one machine, a bad query is a miss.
+
+| option | why not |
+| --- | --- |
+| judge by the saved pool | A dispatcher's configuration has no list of machines |
+| need an answer from every dispatcher | With a standby down, a pool of one could call no query invalid |
