@@ -29,11 +29,12 @@ type ration struct {
 	Backlog bool
 }
 
-// ration returns nil if the cloud has told of no limit, or if there is no pool yet.
+// ration returns nil if the cloud has told of no limit. It also does until a first pool serves or is throttled, since a cloud
+// may exempt that pool. Its machines are queued for the count of the cloud, and would otherwise look like a backlog.
 func (l *leader) ration(d *draft, now time.Duration) *ration {
 	bucket := l.ledger.Bucket()
 	burst := float64(bucket.Burst)
-	if burst == 0 || d.base.Version.Machines == 0 {
+	if burst == 0 || (d.base.Rating.LimitQPS == 0 && bucket.Tokens(now) == burst) {
 		return nil
 	}
 	requested := d.rented + d.base.inStage(Requested)
