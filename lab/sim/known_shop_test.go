@@ -7,6 +7,7 @@ import (
 
 	"larkspur/lab/check"
 	"larkspur/lab/known"
+	"larkspur/lab/long"
 	"larkspur/lab/scenario"
 )
 
@@ -18,8 +19,8 @@ func keepsClause(t *testing.T, s *scenario.Scenario, clause check.Clause) {
 	}
 }
 
-func TestKnownIssueALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
-	known.Issue(t, "launches that never come up count against no zone, so the replacements go where the machines were lost")
+func TestALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
+	long.Test(t)
 	s := readScaled(t, "testdata/shop/zones.yaml", 1)
 	s.Load[1].At, s.Events = 2*time.Minute, []scenario.Event{{At: 10 * time.Second, LoseZone: &scenario.LoseZone{Zone: "a", Silent: true}}}
 	keepsClause(t, s, check.InTimeQueries)

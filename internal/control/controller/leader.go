@@ -48,6 +48,7 @@ type leader struct {
 	retrials    map[string]*retrial // by type
 	profiles    catalog.Catalog     // as of the previous round
 	troubles    troubles
+	outages     plan.Outages
 	sharedWaits time.Duration       // see shareWaits
 	stewards    map[string]*steward // by tag
 	watchers    map[string]*watcher // by listed model

@@ -64,6 +64,7 @@ func choose(s *situation, previous *moves) *moves {
 	m.dropSpare()
 	m.dropStuck()
 	leaving := m.any(func(k stock) bool { return k.Leaving > 0 }) // so room is about to come free
+	leaving = m.probe(paid, blocked) || leaving
 	leaving = m.dropUnwell(paid, blocked, leaving) || leaving
 	if blocked > 0 && !leaving && !m.any(func(k stock) bool { return k.OnTrial && k.Serving > 0 }) {
 		m.makeRoom(paid, blocked)
@@ -78,6 +79,20 @@ func choose(s *situation, previous *moves) *moves {
 		m.fillUp()
 	}
 	return m
+}
+
+// probe rents a machine to test an outage with, from money that the target leaves. If the target lacks money, it gives up
+// such machines instead, and reports whether any go.
+func (m *moves) probe(paid, blocked catalog.Money) (dropped bool) {
+	for i, k := range m.Stock {
+		if t := &m.Settings.Catalog.Types[i]; blocked > 0 {
+			m.dropIdle[i] += k.Probing
+			dropped = dropped || k.Probing > 0
+		} else if k.Probe && k.room(t, m.Free-paid) > 0 {
+			m.rent[i], paid = 1, paid+t.Price
+		}
+	}
+	return dropped
 }
 
 // stalled reports whether a pool that is short of a fixed demand waits for a swap which won't be made, and for nothing else.

@@ -1,7 +1,7 @@
 package controller
 
 import (
-	"cmp"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -64,15 +64,23 @@ type stock struct {
 	// money is short. Failed ones, which are expendable too, answer nothing, and may also go to free the quota.
 	Unwell, Expendable, Failed int
 	UnwellRated                int // those that are in the rating, the operator's own too
+	Probing                    int // they boot during an outage, so they are in none of the counts above
 
 	SoldOut bool // none can be rented, for whatever reason
 	Scarce  bool // it is sold out only for now
 	Refused bool // the cloud has refused it lately
+	Probe   bool // one is to be rented, to find out whether an outage is over
 	Slow    bool // it boots too slowly to replace the warned machines
 	OnTrial bool // its speed is still to be measured, after it expired or the profile changed
 }
 
 func (s stock) held() int { return s.Coming + s.Serving + s.Missing }
+
+// forgetComing stops counting on the machines that are still to come up.
+func (s *stock) forgetComing(price catalog.Money) {
+	s.HeldPrice = max(0, s.HeldPrice-money(s.Coming)*price)
+	s.Coming, s.Requested = 0, 0
+}
 
 // answering counts the machines that serve, and can be relied on to take the place of others.
 func (s stock) answering() int { return s.Serving - s.Quiet }
@@ -100,7 +108,7 @@ func (l *leader) survey(d *draft) *situation {
 	if d.scope == nil || d.scope.version == "" {
 		s.Settings.Budget = d.spendable()
 	}
-	s.Settings.Catalog = bounded(settings.Catalog, s.Settings.Budget)
+	s.Settings.Catalog = plan.Bounded(settings.Catalog, s.Settings.Budget, maxOfType)
 	s.Zones, s.Ration = dispatcherZones(d), l.ration(d, now)
 	of := func(machineType string) *stock {
 		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {
@@ -177,21 +185,11 @@ func (l *leader) survey(d *draft) *situation {
 			k.Warned, k.Leaving = k.Warned-1, k.Leaving+1
 		}
 	}
+	s.heedOutages(&l.outages, now)
 	if notice != node.Never {
 		s.fit(notice)
 	}
 	return s
-}
-
-// bounded returns a catalog in which no type has a quota of over maxOfType, if the budget pays for more.
-func bounded(c catalog.Catalog, budget catalog.Money) catalog.Catalog {
-	for i, t := range c.Types {
-		if budget/max(1, t.Price) > maxOfType && (t.MaxCount == 0 || t.MaxCount > maxOfType) {
-			c.Types = slices.Clone(c.Types)
-			c.Types[i].MaxCount = maxOfType
-		}
-	}
-	return c
 }
 
 func count(is bool) int {
@@ -204,19 +202,31 @@ func count(is bool) int {
 // exceptions returns the names of the machines that the tally of serving ones doesn't describe.
 func (l *leader) exceptions(d *draft) map[string]struct{} {
 	names := maps.Clone(d.base.passing)
-	for name := range d.moved {
-		names[name] = struct{}{}
-	}
-	for name := range l.health.lost {
-		names[name] = struct{}{}
-	}
-	for name := range l.health.relapses {
-		names[name] = struct{}{}
-	}
-	for name := range l.troubles.machines {
-		names[name] = struct{}{}
-	}
+	include(names, maps.Keys(d.moved), maps.Keys(l.health.lost), maps.Keys(l.health.relapses), maps.Keys(l.troubles.machines))
 	return names
+}
+
+func include(set map[string]struct{}, lists ...iter.Seq[string]) {
+	for _, names := range lists {
+		for name := range names {
+			set[name] = struct{}{}
+		}
+	}
+}
+
+// heedOutages treats the types whose launches wouldn't come up as refused, and stops counting on those that boot.
+func (s *situation) heedOutages(outages *plan.Outages, now time.Duration) {
+	present := make([]plan.Presence, len(s.Stock))
+	for i, k := range s.Stock {
+		present[i] = plan.Presence{Rentable: !k.SoldOut, Answering: k.answering()+k.Warned+k.UnwellRated > 0, Booting: k.Coming > 0}
+	}
+	for i, verdict := range outages.Judge(&s.Settings.Catalog, present, now) {
+		if k := &s.Stock[i]; verdict.Avoid {
+			k.SoldOut, k.Scarce, k.Refused = true, true, true
+			k.Probe, k.Probing = verdict.Probe, k.Coming
+			k.forgetComing(s.Settings.Catalog.Types[i].Price)
+		}
+	}
 }
 
 // fit works out what there is time for within a notice.
@@ -285,15 +295,8 @@ func (s *situation) healthy() plan.Pool {
 	return s.pool(func(_ int, k stock) int { return k.Serving + k.Warned + k.Own + k.UnwellRated })
 }
 
-// dearFirst returns the indexes of the types, from the highest price for a product served to the lowest.
 func (s *situation) dearFirst() []int {
-	order, value := make([]int, len(s.Stock)), make([]float64, len(s.Stock))
-	for i, t := range s.Settings.Catalog.Types {
-		order[i] = i
-		value[i] = s.limit(plan.Pool{t.Name: 1}) / float64(max(1, t.Price))
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(value[a], value[b]) })
-	return order
+	return plan.DearFirst(&s.Settings.Catalog, &s.Settings.Workload)
 }
 
 // request returns the planner's request, as if nothing were rented yet.

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -56,16 +55,9 @@ func (l *leader) advance(d *draft, now time.Duration) {
 
 // unsettled returns the names of the machines that may need a move, in order.
 func (l *leader) unsettled() []string {
-	names := slices.Collect(maps.Keys(l.state.passing))
-	for _, others := range []iter.Seq[string]{maps.Keys(l.entered), maps.Keys(l.health.lost), maps.Keys(l.news), maps.Keys(l.health.notices)} {
-		for name := range others {
-			if _, listed := l.state.passing[name]; !listed { // a warned machine is in four of them, and sorting is most of the cost
-				names = append(names, name)
-			}
-		}
-	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	names := maps.Clone(l.state.passing)
+	include(names, maps.Keys(l.entered), maps.Keys(l.health.lost), maps.Keys(l.news), maps.Keys(l.health.notices))
+	return sortedKeys(names)
 }
 
 // bootGrace is how long past its boot time a machine may take to reach a dispatcher.
@@ -83,12 +75,14 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 		l.reclaimed(d, m)
 	case l.health.attached(m.Name):
 		d.move(m, Serving, "up")
+		l.outages.CameUp(m.Type, l.env.Now())
 	case warned:
 		d.move(m, Draining, "warned while booting")
 	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
 		d.move(m, Draining, "booting with no address that a dispatcher still has")
 	case t == nil || e.waited > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
+		l.outages.NeverUp(m.Type, e.at, l.env.Now())
 	}
 }
 
@@ -104,6 +98,9 @@ const deadAfter = 8 * time.Second
 
 // serving watches for the end of a machine, announced or not.
 func (l *leader) serving(d *draft, m Machine) {
+	if l.health.unseen(m.Name) > deadAfter {
+		l.outages.Died(m.Type, l.env.Now())
+	}
 	switch _, warned := l.reclaimAt(m.Name); {
 	case l.ended(m):
 		l.reclaimed(d, m)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -70,8 +69,7 @@ func (s *situation) withoutLateComers() *situation {
 	up := *s
 	up.Stock = slices.Clone(s.Stock)
 	for i := range up.Stock {
-		k := &up.Stock[i]
-		k.HeldPrice, k.Coming = max(0, k.HeldPrice-money(k.Coming)*s.Settings.Catalog.Types[i].Price), 0
+		up.Stock[i].forgetComing(s.Settings.Catalog.Types[i].Price)
 	}
 	if up.held().Short {
 		return s
@@ -169,21 +167,14 @@ const ownSuffix = "\x00own"
 const maxMarkup = 1.75
 
 func (s *situation) solve(lim obstacles) (plan.Plan, error) {
-	r, c := s.request(), s.Settings.Catalog
+	r, c := s.holding(lim), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
 	r.Catalog, r.Declared, r.MayShrink = &c, s.Settings.Declared, s.Settings.Auto
 	if r.Declared != nil && !observe.Widespread(r.Workload, r.Declared) {
 		r.MaxMarkup = maxMarkup
 	}
 	for i, t := range s.Settings.Catalog.Types {
-		k, speed := s.Stock[i], s.Settings.Speeds[t.Name]
-		supply := plan.Supply{Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: speed}
-		supply.Leaving = k.Unwell - k.Failed + k.Others
-		if lim.quota {
-			supply.Leaving += k.Warned
-		}
-		r.Supply[t.Name] = supply
-		if k.Own > 0 {
+		if k, speed := s.Stock[i], s.Settings.Speeds[t.Name]; k.Own > 0 {
 			// They get the least price there is, because the planner compares types by what they do for a dollar.
 			t.Name, t.Price, t.MaxCount, t.Preemptible = t.Name+ownSuffix, 1, k.Own, false
 			c.Types = append(c.Types, t)
@@ -248,34 +239,22 @@ func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	return kept
 }
 
-// affordable returns as much of a pool as the budget pays for. Machines that are held keep their price.
-//
-// It adds one machine at a time, of the type that has least of its number, and among equals of the dearest. So the pool
-// shrinks in proportion, and no money is left that would pay for another of its machines. Those that are held come first.
+// affordable returns as much of a pool as the budget pays for.
 func (s *situation) affordable(whole plan.Pool) plan.Pool {
-	types, has, left := s.Settings.Catalog.Types, make([]int, len(s.Stock)), s.Settings.Budget
-	wanted := func(i int) int { return whole[types[i].Name] }
-	price := func(i int) catalog.Money {
-		if k := s.Stock[i]; has[i] < k.held() {
-			return min(types[i].Price, k.HeldPrice/money(k.held()))
+	return plan.Afford(s.holding(obstacles{}), whole)
+}
+
+// holding returns the planner's request, with the machines that are rented.
+func (s *situation) holding(lim obstacles) plan.Request {
+	r := s.request()
+	for i, t := range s.Settings.Catalog.Types {
+		k := s.Stock[i]
+		r.Supply[t.Name] = plan.Supply{
+			Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: s.Settings.Speeds[t.Name],
+			Leaving: k.Unwell - k.Failed + k.Others + k.Warned*count(lim.quota),
 		}
-		return types[i].Price
 	}
-	fresh := func(i int) int { return count(has[i] >= s.Stock[i].held()) }
-	for {
-		next := -1
-		for i := range types {
-			if has[i] < wanted(i) && price(i) <= left &&
-				(next < 0 || cmp.Or(fresh(i)-fresh(next), has[i]*wanted(next)-has[next]*wanted(i), cmp.Compare(types[next].Price, types[i].Price)) < 0) {
-				next = i
-			}
-		}
-		if next < 0 {
-			return s.pool(func(i int, _ stock) int { return has[i] })
-		}
-		left -= price(next)
-		has[next]++
-	}
+	return r
 }
 
 // describe returns a plan for a pool that the planner didn't choose.

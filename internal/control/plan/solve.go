@@ -46,7 +46,11 @@ func Solve(r Request) (Plan, error) {
 		return r.describe(candidate{mix: mix{counts: n}, method: method{name: "a fixed pool"}, rated: r.rating(n)})
 	}
 	r.Launches = r.enoughLaunches()
-	return r.grouped().solve()
+	p, err := r.grouped().solve()
+	if err != nil {
+		return p, err
+	}
+	return r.keepingSpot(p), nil
 }
 
 func (r *Request) solve() (Plan, error) {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -107,12 +108,15 @@ func (r *Request) groupedFor(cells int) *Request {
 	for _, zone := range r.cellZones(cells) {
 		g.cells[zone]++
 	}
+	// Losing the only zone that has dispatchers ends the service, so machines elsewhere would bring nothing but traffic.
+	// Otherwise the zones are alike, even those in which a small pool has no cell, so that deal uses them all.
+	oneZone := len(slices.Compact(slices.Clone(r.Zones))) == 1
 	// A difference in speed within the type's spread is luck, and says nothing of new machines.
 	var merged *Request
 	merged, g.members = r.merge(func(a, b int) bool {
 		x, y := &r.Catalog.Types[a], &r.Catalog.Types[b]
 		return x.Price == y.Price && math.Abs(r.speed(a)/r.speed(b)-1) <= x.SpeedSpread && r.Supply[x.Name].Late == r.Supply[y.Name].Late &&
-			(x.Zone == "") == (y.Zone == "") && (g.cells[x.Zone] == 0) == (g.cells[y.Zone] == 0)
+			(x.Zone == "") == (y.Zone == "") && (!oneZone || g.cells[x.Zone] == g.cells[y.Zone])
 	})
 	merged.grouping = g
 	for i, set := range g.members {
@@ -230,6 +234,35 @@ func (r *Request) diversify(plain candidate) candidate {
 	return plain
 }
 
+// keepingSpot returns the plan, or one that costs about the same and keeps the machines of a family that has run dry in another
+// zone. A plan that replaces the dry pool comes in whole machines, so it would often trade a few healthy ones for one larger
+// machine, just when they may not be had again. A plan that only releases machines stands.
+func (r *Request) keepingSpot(p Plan) Plan {
+	dry, rents := map[string]bool{}, false
+	for i, t := range r.Catalog.Types {
+		dry[t.Family()] = dry[t.Family()] || (r.canRunDry(i) && r.Supply[t.Name].SoldOut)
+		rents = rents || p.Pool[t.Name] > r.Supply[t.Name].Held
+	}
+	keeping, releases := *r, false
+	keeping.AtLeast = Pool{}
+	maps.Copy(keeping.AtLeast, r.AtLeast)
+	for _, t := range r.Catalog.Types {
+		if held := r.Supply[t.Name].Held; dry[t.Family()] {
+			keeping.AtLeast[t.Name] = max(held, r.AtLeast[t.Name])
+			releases = releases || p.Pool[t.Name] < held
+		}
+	}
+	if !rents || !releases || r.DemandQPS == 0 {
+		return p
+	}
+	kept, err := keeping.grouped().solve()
+	asGood := kept.RatedQPS >= min(p.RatedQPS, r.DemandQPS) && (kept.Insurance.Covered || !p.Insurance.Covered)
+	if err == nil && asGood && kept.Price.USD() <= (1+2*spreadCost)*p.Price.USD() {
+		return kept
+	}
+	return p
+}
+
 // mixing returns the method, or the usual one if that would keep a pool to one group.
 func (r *Request) mixing(m method) method {
 	if r.grouping != nil && m.replacing != nil {
@@ -280,16 +313,22 @@ func (r *Request) deal(n counts) counts {
 	source, kinds := g.source, g.source.kinds()
 	dealt, least, most := make(counts, len(kinds)), source.AtLeast.counts(source.Catalog), make(counts, len(kinds))
 	each, loads, places := make([]float64, len(kinds)), map[place]float64{}, make([]place, len(kinds))
+	inZone := map[string]int{}
 	add := func(i, machines int) {
 		dealt[i] += machines
 		loads[places[i]] += float64(machines) * each[i]
+		inZone[places[i].zone] += machines
 	}
 	for i := range dealt {
 		o := source.offer(i)
 		most[i], each[i], places[i] = o.most(), max(1, source.products(i)), place{kinds[i], source.Catalog.Types[i].Zone}
 		add(i, min(max(o.held, least[i]), most[i]))
 	}
-	fullness := func(i int) float64 { return (float64(dealt[i])*each[i] + loads[places[i]]) / g.weight(i) }
+	// Among equals the zone with fewest machines is emptiest, or one machine of each kind would all go to the first zone.
+	const tieBreak = 1e-6
+	fullness := func(i int) float64 {
+		return (float64(dealt[i])*each[i]+loads[places[i]])/g.weight(i) + tieBreak*float64(inZone[places[i].zone])
+	}
 	for t, set := range g.members {
 		lack := n[t]
 		for _, i := range set {

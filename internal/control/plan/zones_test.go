@@ -157,3 +157,37 @@ func TestHomesKeepTheCellsAlike(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallPoolIsInEveryZone(t *testing.T) {
+	t.Parallel()
+	for _, scale := range []float64{0.002, 0.005, 0.02} {
+		r := request(t, "../../../scenarios/dark-zone.yaml", scale)
+		r.DemandQPS = 300_000 * scale
+		for _, dispatchers := range [][]string{nil, {"a", "b", "c"}, {"b", "c"}} {
+			r.Zones, r.Dispatchers = dispatchers, len(dispatchers)
+			p, zones := solve(t, r), map[string]int{}
+			for name, n := range p.Pool {
+				zones[r.Catalog.Type(name).Zone] += n
+			}
+			if len(zones) < min(3, p.Pool.Machines()) {
+				t.Errorf("with dispatchers in %v, the pool is %v", dispatchers, p.Pool)
+			}
+		}
+	}
+}
+
+func TestADrySpotPoolCostsItsOtherZonesNoMachine(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, scale := range []float64{0.005, 0.1} {
+		r := request(t, "../../../scenarios/dark-zone.yaml", scale)
+		r.DemandQPS = 300_000 * scale
+		calm := solve(t, r)
+		r = holding(r, calm.Pool)
+		r.Supply["small/a"] = plan.Supply{SoldOut: true}
+		p := solve(t, r)
+		if p.Short || !p.Insurance.Covered || p.Pool["small/b"] < calm.Pool["small/b"] || p.Pool["small/c"] < calm.Pool["small/c"] {
+			t.Errorf("%v became %+v", calm.Pool, p)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"larkspur/internal/base/catalog"
+)
+
+// A cloud may go on accepting launches in a zone that is lost, or of a type that can't start. It refuses nothing, so the
+// only sign is what becomes of the machines. journal/lost-zones.md has the runs.
+
+// outageMemory is how long a failure counts. A pool that has no money left for a probe tries again after that.
+const outageMemory = 5 * time.Minute
+
+// Outages remembers which types' machines have lately died or never come up. The zero value is ready. Unlike the rest of
+// the package, it isn't safe for concurrent use.
+type Outages struct {
+	up, died, neverUp map[string]time.Duration // the latest time of each, by the type's name
+}
+
+func mark(times *map[string]time.Duration, machineType string, now time.Duration) {
+	if *times == nil {
+		*times = map[string]time.Duration{}
+	}
+	(*times)[machineType] = now
+}
+
+// CameUp notes that a new machine serves, which clears its type.
+func (o *Outages) CameUp(machineType string, now time.Duration) {
+	mark(&o.up, machineType, now)
+	delete(o.died, machineType)
+	delete(o.neverUp, machineType)
+}
+
+// Died notes that a machine has stopped answering with no notice.
+func (o *Outages) Died(machineType string, now time.Duration) { mark(&o.died, machineType, now) }
+
+// NeverUp notes that a machine has been given up while booting. If another of its type has come up since it was launched,
+// the fault was its own.
+func (o *Outages) NeverUp(machineType string, launched, now time.Duration) {
+	if up, ok := o.up[machineType]; !ok || up <= launched {
+		mark(&o.neverUp, machineType, now)
+	}
+}
+
+// Presence is what a cluster has of one type just now.
+type Presence struct {
+	// Rentable says that the cloud would accept a launch. Answering says that some machine answers, and Booting that one boots.
+	Rentable, Answering, Booting bool
+}
+
+// Verdict says what to do about one type.
+type Verdict struct {
+	// Avoid says that a launch probably wouldn't come up, so that no plan should count on one.
+	Avoid bool
+	// Probe asks for one machine all the same, to find out. A zone has one such machine at a time.
+	Probe bool
+}
+
+// Judge returns a verdict for each type of a catalog. It avoids a type whose launch never came up, and every type of a zone
+// that is out. It drops either rule if that would leave nothing to rent, since waiting for a probe then only costs a boot.
+func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duration) []Verdict {
+	verdicts, out := make([]Verdict, len(c.Types)), o.zonesOut(c, present, now)
+	avoid := func(matches func(*catalog.Type) bool) {
+		next, left := slices.Clone(verdicts), false
+		for i := range c.Types {
+			next[i].Avoid = present[i].Rentable && (next[i].Avoid || matches(&c.Types[i]))
+			left = left || (present[i].Rentable && !next[i].Avoid)
+		}
+		if left {
+			verdicts = next
+		}
+	}
+	avoid(func(t *catalog.Type) bool { return lately(o.neverUp, t.Name, now) })
+	avoid(func(t *catalog.Type) bool { return out[t.Zone] })
+	o.chooseProbes(c, present, verdicts, now)
+	return verdicts
+}
+
+func lately(times map[string]time.Duration, machineType string, now time.Duration) bool {
+	at, ok := times[machineType]
+	return ok && now < at+outageMemory
+}
+
+// zonesOut returns the zones in which a machine has died and none answers, and those in which a launch never came up and none has since.
+func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) map[string]bool {
+	out := map[string]bool{}
+	for _, t := range c.Types {
+		died, neverUp := lately(o.died, t.Name, now), lately(o.neverUp, t.Name, now)
+		for i, other := range c.Types {
+			if other.Zone == t.Zone {
+				up, cameUp := o.up[other.Name]
+				died = died && !present[i].Answering && (!cameUp || up <= o.died[t.Name])
+				neverUp = neverUp && (!cameUp || up <= o.neverUp[t.Name])
+			}
+		}
+		if t.Zone != "" && (died || neverUp) {
+			out[t.Zone] = true
+		}
+	}
+	return out
+}
+
+// chooseProbes picks the cheapest avoided type of each zone in which none boots. Those that have failed to come up go last,
+// so that one broken type can't keep a zone out.
+func (o *Outages) chooseProbes(c *catalog.Catalog, present []Presence, verdicts []Verdict, now time.Duration) {
+	var avoided []int
+	probed := map[string]bool{}
+	for i, t := range c.Types {
+		if verdicts[i].Avoid {
+			avoided = append(avoided, i)
+			probed[t.Zone] = probed[t.Zone] || present[i].Booting
+		}
+	}
+	counts := func(i int) time.Duration { // for how much longer its failure does
+		if name := c.Types[i].Name; lately(o.neverUp, name, now) {
+			return o.neverUp[name] + outageMemory - now
+		}
+		return 0
+	}
+	slices.SortStableFunc(avoided, func(a, b int) int {
+		return cmp.Or(cmp.Compare(counts(a), counts(b)), cmp.Compare(c.Types[a].Price, c.Types[b].Price))
+	})
+	for _, i := range avoided {
+		zone := c.Types[i].Zone
+		verdicts[i].Probe, probed[zone] = !probed[zone], true
+	}
+}
