@@ -9,7 +9,7 @@ import (
 )
 
 // A cloud may go on accepting launches in a zone that is lost, or of a type that can't start. It refuses nothing, so the
-// only sign is what becomes of the machines. journal/lost-zones.md has the runs.
+// only sign is what becomes of the machines. journal/outages.md has the runs.
 
 // outageMemory is how long a failure counts. A pool that has no money left for a probe tries again after that.
 const outageMemory = 5 * time.Minute
