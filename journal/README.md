@@ -80,12 +80,14 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | --- | --- | --- |
 | [event-loop](event-loop.md) | Every role is a state machine on an event loop | stands, and [transport](transport.md) adds wide frames and more cores |
 | [transport](transport.md) | A payload lands once, and leaves by reference | stands |
+| [rows-by-reference](rows-by-reference.md) | Rows point at their bytes, and a batch is sent column by column | stands |
 | [dispatch-cost](dispatch-cost.md) | Where a dispatcher's CPU goes on small queries | stands, but for its pacing ([transport](transport.md)) |
 | [fewer-writes](fewer-writes.md) | Replies and reservations share writes | stands |
 | [runtime-tricks](runtime-tricks.md) | Which tricks below the language pay for themselves | stands |
 | [datagrams](datagrams.md) | Batches could travel by UDP | removed: see [transport](transport.md) |
 | [gateway](gateway.md) | Any dispatcher takes stock queries for the whole pool | stands, but for its servers ([stock-path](stock-path.md)) |
 | [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands |
+| [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands |
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands |
 | [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
@@ -122,6 +124,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [replacing-machines](replacing-machines.md) | What may be released, and when | stands |
 | [slow-machines](slow-machines.md) | A slow machine is rated lower, and isn't taken for dead | stands |
 | [lost-zones](lost-zones.md) | The leader rebuilds its view after losing dispatchers and machines together | stands |
+| [outages](outages.md) | The leader rents away from a zone or a type whose machines don't come up | stands |
 | [figures-that-misled](figures-that-misled.md) | No figure may stand for something that nobody measured | stands |
 
 ## Saved state and the budget
