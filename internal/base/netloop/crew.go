@@ -58,7 +58,6 @@ type crew struct {
 	wake    func()    // wakes the loop
 	own     workspace // for the chores that the loop does, which may be in the middle of another connection's read
 	spared  time.Duration
-	lends   atomic.Uint64
 	helped  atomic.Uint64
 	running sync.WaitGroup
 
@@ -85,7 +84,6 @@ func (c *crew) lend(ch *chore, cost int, awaited bool) {
 		c.undone++
 	}
 	ch.cost += cost
-	c.lends.Add(1)
 	c.backlog += cost
 	wanted := min(c.cores-1, c.undone, c.helpers+1, c.backlog/bytesPerHelper)
 	if wanted > c.helpers && (wanted < c.undone || !awaited) {
@@ -103,26 +101,13 @@ func (c *crew) work() {
 	}
 	space := c.spaces[len(c.spaces)-1]
 	c.spaces = c.spaces[:len(c.spaces)-1]
-	for ch := c.first(); ch != nil; ch = c.linger() {
+	for ch := c.first(); ch != nil; ch = c.first() {
 		c.run(ch, space)
 		c.helped.Add(1)
 		c.finished.Signal()
 	}
 	c.spaces = append(c.spaces, space)
 	c.helpers--
-}
-
-// linger is first, for a helper that spins a while for more work.
-func (c *crew) linger() *chore {
-	const longest = 300 * time.Microsecond
-	for began := time.Now(); c.first() == nil && time.Since(began) < longest; {
-		seen := c.lends.Load()
-		c.mu.Unlock()
-		for c.lends.Load() == seen && time.Since(began) < longest {
-		}
-		c.mu.Lock()
-	}
-	return c.first()
 }
 
 // first returns the chore that has waited longest, or nil.
