@@ -90,8 +90,11 @@ func (c *conn) braidIfBusy(bytes int) {
 	}
 }
 
-// offerStrandsTo answers a worker that has asked.
+// offerStrandsTo answers a worker that has asked. With one core it could write no faster, and the markers would only cost.
 func (l *Loop) offerStrandsTo(c *conn) {
+	if l.crew.cores == 1 {
+		return
+	}
 	b := newBraid(c)
 	b.token, b.drafting = rand.Text(), c
 	l.braids[b.token] = b

@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -121,6 +122,7 @@ func TestABrokenStrandEndsTheConnectionAndLeavesNoGap(t *testing.T) {
 }
 
 func TestATicketIsGoodOnlyForItsOwnConnection(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	b := newBraided(t, netloop.Options{}, netloop.Options{})
 	var token string
 	b.dispatcher.do(func() { token = netloop.StrandToken(b.conn) })
