@@ -84,21 +84,25 @@ and 0.365, 0.336 and 0.370 now. The last change was to count a sole reference wi
 | three more sockets, each taking whole frames | 84%; 97% at real-time priority |
 | three threads for the simulated machine, whose one was 90% busy | 91%; 98% at real-time priority |
 
-Other runs of the last gave 77 to 94%. These had 16 cores, of which the cluster used 11 to 13, and shared them. **The target of 99% was not shown.** Dozing was my first guess, and gained nothing that I could measure. The rule stays, since a dozing socket can't take a frame that is larger than its buffer.
+Other runs of the last gave 60 to 94%, the worst with the host's load over 70. There, helpers that spin for 300 µs before they end gave 51, 63 and 65% against 73, 60 and 77%; the commit "Try helpers that spin for more work before they end" has them.
+All these had 16 cores, of which the cluster used 11 to 13, and shared them. **The target of 99% was not shown.** Dozing was my first guess, and gained nothing that I could measure. The rule stays, since a dozing socket can't take a frame that is larger than its buffer.
 
-Strands belong to `netloop`, so the roles and the simulator see one connection. A worker asks for them once it has had 32 MiB in 100 ms, and so most never do.
+Strands belong to `netloop`, so the roles and the simulator see one connection. A worker asks for them once it has had 32 MiB in 100 ms, and so most never do. A dispatcher with one core offers none, since the markers would only cost it writes.
 
 ## The pace
 
 A loop waited out its pace whatever its load, and a dispatcher chose that pace by its cell's capacity. The dispatcher still tells the policy of that gap, so the margins are unchanged. But the loop counts its own events every 10 ms,
-and keeps none of the pace under 4,000 a second, and all of it from 12,000. The median that an idle cluster adds to a direct call, in ms, three runs:
+and keeps none of the pace under 5,000 a second, and all of it from 8,000. The median that an idle cluster adds to a direct call, in ms, three runs:
 
 | | Go client | gRPC |
 | --- | --- | --- |
 | old loop | 1.53, 2.17, 1.58 | 1.96, 2.42, 1.93 |
 | now | 0.87, 1.62, 0.82 | 1.06, 1.86, 1.06 |
 
-The goal of 0.4 is missed. What is left wasn't profiled; a query wakes at least four more threads than a direct call does. The simulator keeps the whole pace at every load, so it overstates a quiet cluster's latency.
+Those runs had a ramp from 4,000 to 12,000. That cost dispatchers of 3,000 queries a second 13% more turns and 4% more CPU than the old loop; the steeper one costs them 1 to 2%.
+On a busier host the steeper one added 1.20, 0.84 and 1.06 by the Go client, and a loop that never waits 1.02, 1.07 and 1.11. So the pace is no longer the cause.
+
+**The target of 1 ms is met only at quiet moments, and not by gRPC.** What is left wasn't profiled; a query wakes at least four more threads than a direct call does. The simulator keeps the whole pace at every load, so it overstates a quiet cluster's latency.
 
 ## Measuring on a busy host
 

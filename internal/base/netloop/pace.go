@@ -6,7 +6,7 @@ import "time"
 // 5% of a core, so it doesn't wait at all. From busyRate on it keeps its whole pace. Between them the wait grows with the load,
 // so that no load makes it jump (journal/transport.md).
 const (
-	quietRate, busyRate = 4000, 12000
+	quietRate, busyRate = 5000, 8000
 	// loadSpan is how long events are counted for. A load that comes suddenly is paced after that long.
 	loadSpan = 10 * time.Millisecond
 	// A loop waits no longer than it takes for turnBytes to be read and written. Beside so many a wake-up costs nothing, and more
