@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/frame"
+	"larkspur/lab/cut"
 )
 
 // braided is a dispatcher that feeds one worker. Each frame's offset is its number.
@@ -148,4 +149,29 @@ func TestATicketIsGoodOnlyForItsOwnConnection(t *testing.T) {
 	}
 	b.send(20)
 	b.expect(t, 20)
+}
+
+// slowPath is noise that only delays.
+type slowPath time.Duration
+
+func (d slowPath) Delay(node.Peer) time.Duration      { return time.Duration(d) }
+func (slowPath) Thaw(now time.Duration) time.Duration { return now }
+
+func TestStrandsKeepTheirOrderThroughCutsAndDelays(t *testing.T) {
+	inClearAndUnderTLS(t, func(t *testing.T, server, client netloop.Options) {
+		b := newBraided(t, server, client)
+		for _, victim := range []testLoop{b.dispatcher, b.worker, b.dispatcher, b.worker} {
+			b.send(40) // the cut comes while these are on their way
+			victim.Cut(cut.Rule{ID: 1})
+			victim.do(func() {})
+			b.send(20)
+			time.Sleep(20 * time.Millisecond)
+			if heard := len(b.heard); heard > 40 {
+				t.Fatalf("%d frames crossed the cut", heard-40)
+			}
+			victim.Heal(1)
+			b.expect(t, 60)
+			victim.SetNoise(slowPath(2 * time.Millisecond))
+		}
+	})
 }
