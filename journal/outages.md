@@ -23,7 +23,14 @@ Counting only the launches that never come up was the first idea, and arithmetic
 | a zone without a cell is like the others, unless all dispatchers share a zone | pools of 4 and 12 lie in one zone, and one of 63 in two | all lie in three |
 | keep a dry family's machines in the other zones | 4 of 237 healthy spot machines are released, and 1 of 12 | none is |
 
-Spreading costs a pool of one cell the traffic to two thirds of its machines: about $37 a billion queries of 244 products, by arithmetic.
+| `sim dark-zone`, seed 1, all changes together | before | after |
+| --- | --- | --- |
+| scale 0.05: in time, and the worst 10 s | 87.0%, 68% | 96.1%, 75% |
+| scale 0.05: a billion answers, for machines and all in | $545, $1,030 | $520, $1,037 |
+| scale 0.01: in time | 97.5% | 96.0% |
+| scale 0.01: a billion answers, for machines and all in | $577, $1,020 | $547, $1,349 |
+
+Spreading has a price, which scale 0.01 shows. That pool used to start wholly in zone a, so losing zone b cost it nothing, where losing zone a would have cost it everything. Now two thirds of a one-cell pool's batches cross, with 32 features each. Both builds break only `2.shorten-first`. `sim peak --scale 0.01` has the same pool and bill as before.
 
 The dry pool's fault didn't show on a catalog with two types whose sizes divide evenly. It needs a mix, in which the planner trades a few small machines for one large one. The plan is now made again with those machines kept, and that one is taken if it is insured as well and at most 3% dearer.
 
