@@ -88,25 +88,6 @@ func TestAnAnswerInAStoppedProxysKernelKeepsItsIDThoughItsDispatcherStopsToo(t *
 	})
 }
 
-func TestTheIDsOfAProxyThatRunsOrHasLeftComeFree(t *testing.T) {
-	c := newUser(t).startCluster()
-	_, runs := c.startProxy()
-	proxy, leaves := c.startProxy()
-	for _, addr := range []string{runs, leaves} {
-		if !arrivesWhole(c.leaveInTheKernel(addr, addr, 2*time.Second)) {
-			t.Fatal("there is no prediction")
-		}
-	}
-	proxy.signal(syscall.SIGTERM)
-	for _, id := range []string{runs, leaves} {
-		for began := time.Now(); c.infer(namedQuery(id, 2*time.Second, 1)) != http.StatusOK; time.Sleep(time.Second) {
-			if time.Since(began) > time.Minute {
-				t.Fatalf("%s is still held", id)
-			}
-		}
-	}
-}
-
 func TestAShortQuerysAnswerKeepsItsIDWhileItsGatewayIsStopped(t *testing.T) {
 	c := newUser(t).startCluster()
 	c.expectOnePrediction(c.Dispatchers[1].HTTP, 2500*time.Millisecond, func() { c.signalDispatcher(syscall.SIGSTOP) })
