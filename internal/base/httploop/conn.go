@@ -67,6 +67,7 @@ type Conn struct {
 	weight
 
 	awaitsDelivery bool
+	parting        bool // only a last status is undelivered, and the connection is kept for as long as the kernel tries to send it
 }
 
 // mark is a place in the outgoing stream that someone waits for.
@@ -208,7 +209,7 @@ func (c *Conn) sweep() {
 		}
 	}
 	switch {
-	case c.lingering && c.delivered < c.written && !c.stranger && !c.server.overdue(c.used, c.moved):
+	case c.lingering && c.delivered < c.written && !c.stranger && (c.parting || !c.server.overdue(c.used, c.moved)):
 		c.due = max(c.due, now+linger)
 		if h != nil && c.moved == now {
 			c.due = now + limits.Transfer

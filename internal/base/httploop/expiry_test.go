@@ -4,8 +4,13 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"larkspur/lab/long"
 )
 
 // The client may have written a request that the network is holding up. Were its connection closed in silence, it would send that again.
@@ -27,4 +32,29 @@ func TestAnIdleConnectionEndsWithAStatus(t *testing.T) {
 	if rest, err := io.ReadAll(answers); last.StatusCode != http.StatusRequestTimeout || !last.Close || len(rest) > 0 || err != nil {
 		t.Errorf("it ends with %s, then %q and %v", last.Status, rest, err)
 	}
+}
+
+// Were the connection gone when the partition heals, the client's host would get a reset, and its library would send again.
+func TestAnExpiredConnectionOutlastsAPartition(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	e := startWith(t, false, time.Second, silence)
+	conn := e.dial(t)
+	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
+	await(t, "connections", &e.conns, 1)
+	socket, err := conn.SyscallConn()
+	must(t, err)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	must(t, socket.Control(func(fd uintptr) {
+		must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	time.Sleep(2 * silence)
+	if e.conns.Load() != 1 {
+		t.Error("the connection was closed before the client's host had its status")
+	}
+	must(t, socket.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) }))
+	if got, err := io.ReadAll(conn); !strings.HasPrefix(string(got), "HTTP/1.1 408") || err != nil {
+		t.Errorf("it ends with %q and %v", got, err)
+	}
+	await(t, "connections", &e.conns, 0)
 }

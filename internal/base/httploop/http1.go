@@ -20,6 +20,8 @@ const (
 	maxDiscardBytes = 256 << 10
 	// maxPipelinedBytes may wait behind an open request: a dozen usual ones. Past it, the connection closes with that answer.
 	maxPipelinedBytes = 32 << 10
+	// longestPartition is over the 15 minutes for which a client's kernel goes on sending a request.
+	longestPartition = 20 * time.Minute
 )
 
 var errHeaderTooLarge = errors.New("the headers are too large")
@@ -43,10 +45,17 @@ func (h *http1) sweep()     {}
 
 // drain ends an expired connection with a status. The client may have written a request that the network is holding up. If the
 // connection just closed, curl would send that again on a new one, where it would pass for new. An idle client ignores a 408.
+// A reset has the same effect as a silent close, so the status must outlast a partition. An answer must not, since its ID is let go.
 func (h *http1) drain() {
-	if h.current == nil && h.waiting == nil && h.expired() {
-		_, _ = h.Write([]byte("HTTP/1.1 408 Request Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"))
+	if h.current != nil || h.waiting != nil || !h.expired() {
+		return
 	}
+	h.delivering()
+	h.parting = h.delivered >= h.written
+	if h.parting {
+		h.raw.RetryFor(longestPartition)
+	}
+	_, _ = h.Write([]byte("HTTP/1.1 408 Request Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"))
 }
 
 func (h *http1) wants() bool {

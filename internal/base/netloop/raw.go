@@ -176,6 +176,11 @@ func (r Raw) ResetOnClose(on bool) {
 	_ = unix.SetsockoptLinger(r.FD(), unix.SOL_SOCKET, unix.SO_LINGER, &linger) // it fails only once the socket is closed
 }
 
+// RetryFor sets how long the kernel goes on sending bytes that the peer's host doesn't acknowledge, before it resets the connection.
+func (r Raw) RetryFor(longest time.Duration) {
+	_ = unix.SetsockoptInt(r.FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(longest.Milliseconds())) // as above
+}
+
 // Abort closes, and sends none of what waits, here or in the kernel.
 func (r Raw) Abort() {
 	r.c.reclaimOutflow()

@@ -23,8 +23,8 @@ const (
 	// longestSilence is how long a client may stand still and keep its connection. With the time that a request may take to
 	// arrive and be decoded, it is within what the registrars remember.
 	longestSilence = 40 * time.Second
-	// The kernel probes an idle connection every keepAliveEvery, and resets one whose peer has been out of reach for unreachableFor.
-	keepAliveEvery, unreachableFor = 5 * time.Second, 20 * time.Second
+	// The kernel resets a connection whose peer has acknowledged nothing of an answer or a ping for unreachableFor.
+	unreachableFor = 20 * time.Second
 )
 
 // tcpLongestRetry is TCP_RTO_MAX_MS. At longestRetry, an answer leaves soon after a partition has ended.
@@ -100,7 +100,7 @@ func (f *front) adopt(c *conn) {
 			opened = opened.Add(-longestHandshake(fd))
 		}
 	})
-	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepAliveEvery, Interval: keepAliveEvery})
+	_ = socket.SetKeepAlive(false) // a failed probe would reset an idle connection, and its client would send a held-up request again
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
 	if f.g.divertProbe(ctx, c) {
