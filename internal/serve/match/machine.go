@@ -63,10 +63,10 @@ type booking struct {
 
 // NewMachine returns an idle machine with full credit, which is expected to match its profile.
 func NewMachine(t *catalog.Type, link *Link, now time.Duration) *Machine {
-	listed := newCredit(t, now)
+	listed, pace := newCredit(t, now), newPace(t)
 	return &Machine{
-		Type: t, Link: link, pace: newPace(t), credit: listed, knee: knee{listed: listed, recent: 1, settled: 1, seen: now, cooldownUntil: now},
-		free: now, inherited: now,
+		Type: t, Link: link, pace: pace, credit: listed, free: now, inherited: now,
+		knee: knee{listed: listed, recent: 1, settled: 1, seen: now, cooldownUntil: now, quickAt: now, quickNoise: pace.noise},
 	}
 }
 
