@@ -358,3 +358,120 @@ The KAIROS policies are far slower on large pools, because they solve an assignm
 | `grpc-stream` | 100% | 511 | 0.9 | none |
 | `rest` | 99.99% | 511 | 2.7 | none |
 | `rest-binary` | 100% | 512 | 2.2 | none |
+
+## Release 0.4.0
+
+The HAProxy here had its default settings, and relayed empty answers.
+
+### On one host
+
+The host is an AMD EPYC virtual machine with 32 cores and no other work, though its hypervisor sometimes withholds CPU. **The simulated workers run at a lower priority** than the other roles, since they share this host with them.
+
+These have three runs each, in turn with release `c2b517d`, after one to warm the host up. Every run kept every promise, except one of `c2b517d`'s by gRPC. The hypervisor withheld up to 0.2 cores, more of it from `b211ab1d`.
+
+| `larkspur bench` | commit | in time | $ a billion | all-in | dispatchers' cores |
+| --- | --- | --- | --- | --- | --- |
+| `peak --duration 20s` | `b211ab1d` | 99.992% (99.939) | 499.7 (500.0) | 500.3 | 3.80 (3.81) |
+| | `c2b517d` | 99.998% (99.998) | 498.0 (498.8) | 498.6 | 3.77 (4.00) |
+| `peak --scale 0.1 --duration 20s --protocol grpc`, under `taskset -c 0-7` | `b211ab1d` | 99.875% (99.782) | 504.3 (504.4) | 511.4 | 1.35 (1.42) |
+| | `c2b517d` | 99.997% (99.438) | 502.8 (506.3) | 509.9 | 1.28 (1.29) |
+
+These have three runs each at `b211ab1d`. The first runs of `faults` and `reclaim` were [invalid](cost-of-the-fixes.md#faults-at-full-scale), on a host that withheld CPU, and the table has the others. Each valid run kept every promise.
+
+| `larkspur bench` | in time | $ a billion |
+| --- | --- | --- |
+| `faults`, with the excused windows | 98.44 and 98.42% | 517.7 and 519.6 |
+| `reclaim --duration 160s` | 99.991 and 99.983% | 531.8 and 529.6 |
+| `overload`, which offers up to three times the rating, with refusals as misses | 75.2% (75.1) | 484.5 (484.9) |
+
+The other figures on this page are from before this release's fixes, whose [costs](cost-of-the-fixes.md) are in the journal. Rows with `N` have three runs, in turn with release `ae0c69b`.
+
+| `larkspur bench` | commit | in time | $ a billion | all-in | promises | `ae0c69b`: in time, $ |
+| --- | --- | --- | --- | --- | --- | --- |
+| `peak --scale 0.1 --duration 10s --seed N`, 301 to 303 | `715b613` | 100% | 499.3 (499.9) | | kept | 100%, 496.3 |
+| `peak --scale 0.4 --duration 10s --seed N`, 210 to 212, with too few cores: under `taskset -c 0-3` | shortly before `3ff3766` | 54.6% (49.5) | 912 (1,006) | | all kept 1, and broke 2 | 49.9% (45.3), 1,004; two broke 1 |
+| `peak --scale 0.1 --duration 20s --protocol grpc-stream` | `f8cd0d2` | 100% | 502.4 | 509.5 | kept | |
+| the same by `rest-binary` | `f8cd0d2` | 99.88% | 503.0 | 511.7 | kept | |
+| the same by `rest` | `f8cd0d2` | 99.95% | 502.6 | 511.3 | kept | |
+
+**The peak needs about 14 cores, and a hypervisor that gives them.** With 1.5 or more withheld, this build's predecessors and `ae0c69b` both had 94% in time or less. The [journal](margin-and-cpu.md) has those runs, and runs on 16 cores.
+
+### A real model beside HAProxy
+
+[`tools/leastconn`](../docs/model-servers.md) finds the rate at which each answers 99% in 60 ms, from the same LightGBM servers of unequal speeds. These are three runs at `79194a7`, with `--runs 1 --trial 4s --maxconn 2,4`
+and seeds 31 to 33, on a busy host whose speed drifted. The last row had `--maxconn 2`. There the dispatcher seems to be the limit, at about 0.5 GB a second.
+
+| products in a query | larkspur's rate, as a multiple of HAProxy's | runs in which the planned rating held |
+| --- | --- | --- |
+| 15 | 1.55, 1.60, 1.89 | 2 |
+| 250 | 1.15, 1.04, 1.04 | 3 |
+| 250, with 301 features each | 0.65, 0.57, 0.70 | 0 |
+
+### On separate hosts
+
+    larkspur bench SCENARIO --dispatchers 16 --generators 8 --listen ADDR --hosts 49 --credentials DIR
+
+The [49 hosts](../docs/benchmarking.md) are shared virtual machines with 8 cores each: 16 for dispatchers, 8 for load generators, 22 for workers, and 3 for controllers, registrars and the cloud. They are joined by tunnels in user space,
+every link uses TLS, and no host is left out. Their hypervisors now and then [starve](../docs/benchmarking.md) a few of them, so two runs of one build can differ by more than two builds do.
+The first two rows are six pairs of runs in alternating order, with commit `ca32e42`. The others are one run each, unless they say otherwise.
+
+| SCENARIO | in time | without starved clients | $ a billion | all-in | busy cores | withheld cores | main cause of misses | promises |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `peak --duration 20s` | 99.61% (98.83) | 99.61% (98.93) | 502.6 (506.9) | 503.5 | 71 (77) | 7 (12) | trip | kept in four; one broke 2, and one was invalid and broke 1 and 2 |
+| the same, by release `ae0c69b` | 99.74% (99.37) | | 499.5 (502.0) | | 78 (81) | 7 (13) | | kept in four; two broke 1, and one of those 2 |
+| `peak --duration 20s` at `b4fe138`, seeds 402 and 403. The results of one more, and of `ae0c69b` beside it, were lost | 99.71%, 99.57% | 99.57% in the second | 505.1 in the second | 504.5, 506.0 | 72, 74 | 8, 9 | trip | the first kept them; the second broke `2.group` |
+| `lost-zone --duration 100s --from 20s` | 84.83% | 84.88% over the whole run | 623.7 | 624.8 | 69 | 7 | backlog | broke 1 and 2 |
+| `faults` | 97.83% | 98.29% | 525.8 | 526.7 | 74 | 8 | backlog | broke 1 and 2 |
+| `reclaim --duration 160s` | 99.68% | 99.68% | 547.1 | 547.9 | 71 | 8 | trip | broke 2 |
+| `peak --duration 20s --protocol grpc`, with 32 generators on 12 hosts | 49.7% | 49.7% | 1,035 | 1,043 | 136 | 8 | way back | invalid; broke 1 and 2 |
+| `peak --scale 3.33 --duration 30s` on 153 hosts (52, 26, 72 and 3), three runs at `5dad823` | 98.16% (95.35) | 98.63% (97.25) | 513.8 (532.1) | 514.5 | 247 (249) | 29 (30) | way back | two were invalid; all broke 1 and 2 |
+
+No answer was wrong. `lost-zone` and `faults` offer more than the rating for part of the run, and those refusals count as misses. In `lost-zone`, 100% of the rating was answered in time.
+
+**Unary gRPC doesn't hold the peak on these hosts.** Each call takes a packet of its own, which fills their tunnels: a tenth of the witness's pings took over 10 ms. On such a network, use the Go client or the [proxy](../docs/stock-clients.md).
+
+### Dispatcher CPU
+
+Each row is three runs on the one host above, with about 250 products in a query. **Compare within a protocol:** the Go client's protocol puts many queries in one write, which HTTP doesn't.
+The stock rows are from `larkspur bench peak --scale 0.25 --pack 200 --dispatchers 1 --protocol P --qps Q --duration 5s` at `76dafb2`, in turn with `tools/haproxy-compare --grpc`, which needs `haproxy`, `nghttp2-client` and Go.
+The last column is from `--rated 3 --duration 10s`. Memory stayed under 330 MB.
+
+| server and protocol | Q, in thousands | queries for each second of CPU | share of HAProxy's by gRPC | at three times its rating: the share of the rating that is in time |
+| --- | --- | --- | --- | --- |
+| the Go client's, in `bench peak --duration 20s` | 300 | 75,400 to 78,900; `ae0c69b` has 76,300 to 80,600 | | |
+| unary gRPC | 50 | 33,000 to 37,100 | 0.70 to 0.81 | 169 to 183% |
+| a gRPC stream | 55 | 42,800 to 53,600 | 0.91 to 1.14 | 178 to 183% |
+| REST with binary tensors | 42 | 16,400 to 19,300 | 0.35 to 0.41 | 207 to 213% |
+| REST with JSON | 35 | 12,500 to 13,500 | 0.28 to 0.29 | 191 to 205% |
+| HAProxy, gRPC | | 44,600 to 47,300 | | |
+| HAProxy, HTTP/1.1, by `tools/haproxy-compare`, on another day | | 36,300 to 42,700 | | |
+
+Each Q is above the first rating, and four of those twelve runs broke promise 2. **Every flood broke `2.shedding`, and eight of twelve broke promise 1**, by outcomes that came late or from the client. The first rating is only 47 to 59% of what a flood carried.
+The journal has the [roofline](stock-path.md) and the [floods](stock-floods.md).
+In the Go client's `bench`, each query took 0.11 socket writes by clients, 0.35 by dispatchers, 0.26 by workers and 0.006 by registrars (`writes_per_query`).
+
+`go test -run - -bench Interfaces ./internal/serve/gateway` prints the latency that each interface adds.
+
+### Registrars
+
+`go test -run - -bench RealSockets -benchtime 1x ./internal/serve/registrar` runs three registrar processes over TLS on loopback, and takes 9 minutes. These are one registrar's figures on a 32-core AMD EPYC virtual machine, from the worst of three runs. The hop includes up to 16 ms of batching, which passes while the query is scored.
+
+| IDs a second | dispatchers, each with an idle gateway | cores | memory | writes a second | hop: median, p99 |
+| --- | --- | --- | --- | --- | --- |
+| 300,000 | 16 | 0.10 | 125 MB | 1,150 | 9, 18 ms |
+| 1,000,000 | 52 | 0.25 | 225 MB | 3,700 | 10, 21 ms |
+| 3,000,000 | 160 | 0.70 | 515 MB | 11,500 | 10, 22 ms |
+| 3,000,000 | 160, all refusing queries | 1 | 554 MB | 31,000 | 10, 18 ms |
+
+A steady 4,000,000 a second is carried too, and is all that the default `--max-keys` holds. Past the registrars' limit, the excess is `unavailable` at once. Generated IDs don't count. The journal has the rooflines of the [registrars](registrars-at-scale.md), and of the [controllers, workers and planner](control-at-scale.md).
+
+### Fan-out
+
+`larkspur sim peak --scale F --duration 10s --seed 7`, and the same with 300 clients for each unit of scale. Every run had 100% in time for $497 to $498 a billion.
+No client that sends under a tenth of a cell's load used more than 8 dispatchers. Each cell is the socket writes for each query, by clients, dispatchers, workers and registrars.
+
+| F | 32 clients | 300 × F clients |
+| --- | --- | --- |
+| 1 | 0.12, 0.42, 0.32, 0.006 | 0.45, 0.69, 0.31, 0.006 |
+| 3.33 | 0.08, 0.41, 0.31, 0.005 | 0.43, 0.68, 0.31, 0.005 |
+| 10 | 0.07, 0.42, 0.31, 0.005 | 0.41, 0.69, 0.31, 0.005 |
