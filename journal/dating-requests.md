@@ -84,7 +84,7 @@ An independent test lost a client's large packets for 35 to 65 s. Its copy waite
 | Never close an idle connection | A caller that stands still for a minute would get `unavailable` |
 | **End it with a 408** | Chosen. curl sends again only if it has read no byte. Some pools take an unasked 408 for their next answer, so every answer says `Keep-Alive: timeout=20` |
 
-A whole partition keeps the 408 from the client too, and the kernel's reset after 20 s had the same effect as a silent close: 12 of 28 cases with real curl still gave two responses, as they did with 0.4.0. So an idle connection gets no keep-alive probes, and its 408 is sent for up to 20 minutes. A dead client's socket stays that long, unless its place is needed. HTTP/2 has no status without a stream, so there only a date covers a library that sends again.
+A whole partition keeps the 408 from the client too, and the kernel's reset after 20 s had the same effect as a silent close: 12 of 28 cases with real curl still gave two responses, as they did with 0.4.0. So an idle connection gets no keep-alive probes, and its 408 is sent for up to 20 minutes. A dead client's socket stays that long, unless its place is needed. HTTP/2 has no status without a stream, so there only a date covers a library that sends again. With real curl over TLS and a majority's restart, HTTP/1.1 then gave two responses in 0 of 15 cases, against 6 with 0.4.0, and HTTP/2 in 6, against 7.
 
 ## What is left
 

@@ -53,3 +53,7 @@ A model that lists no places has them in runs, and its salt is 0, which is exact
 | building the table for 1,000 models | 1.7 to 3.4 ms, 1.07 MB | 2.5 to 4.6 ms, 1.28 MB |
 
 A look-up is now an index into an array, where it was a search of the weights.
+
+## Weights that leave their goals and return
+
+An independent record restored a three-armed test while only one arm had machines. The weights came back in two steps, and 47 of 120 shoppers ended in another arm. A canary of 0.4.0 that lost its machines in the upgrade was drawn anew too. Drawing depends on the way that the weights take, so a model now saves its places whenever the weights leave the operator's goals. The same weights give those places again. That replaced a special case for old formats.

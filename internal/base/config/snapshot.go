@@ -18,7 +18,7 @@ type Snapshot struct {
 	RatedQPS   float64          `json:"rated_qps"`
 	Membership Membership       `json:"roster"`
 	Registrars []string         `json:"registrars"` // addresses
-	// Deadline is that of a stock request which names none, by the declared workload. An earlier release leaves it out.
+	// Deadline is that of a stock request which names none, by the declared workload.
 	Deadline time.Duration `json:"deadline,omitempty"`
 	// Cluster tells this cluster from any other that is founded on the same hosts. It is empty until every controller can
 	// store it. Epoch rises at each restore.

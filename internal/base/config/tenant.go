@@ -63,7 +63,7 @@ func (t *Tenant) Space() Space {
 	return Space(t.Sender()) | 1<<31
 }
 
-// Space says whose a key is. 0 stands for anyone: a dispatcher of revision 0 names no spaces.
+// Space says whose a key is. 0 stands for anyone.
 type Space uint32
 
 // Meets reports whether equal keys in the two spaces may be the same ID.

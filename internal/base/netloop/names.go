@@ -51,7 +51,7 @@ func (n *names) init(opts *Options) {
 // hasOwnName reports whether a role's names must be unique.
 func hasOwnName(role node.Role) bool { return role != node.Client && role != node.Operator }
 
-// claimName runs in a handshake. A process of revision 0 has no key, so it gets no tenure, but must respect another's.
+// claimName runs in a handshake. A process without a key gets no tenure, but must respect another's.
 func (l *Loop) claimName(ctx context.Context, peer node.Peer, process string) (*tenure, error) {
 	n, name := &l.names, node.Peer{Role: peer.Role, Name: peer.Name}
 	if !hasOwnName(peer.Role) {

@@ -6,6 +6,9 @@ import "slices"
 type Split struct {
 	// Now has each version's places, and Before those from before the latest rollout.
 	Now, Before []Places
+	// Settled has the places from when the weights were last at the operator's goals, if they have left those since, as when a
+	// version loses its machines. The same weights then give the same places again, by whatever way they return.
+	Settled []Places
 	// Control is the index of the version that experiments take their shoppers from.
 	Control int
 	// Seed sets the order in which the latest rollout draws places.
@@ -42,6 +45,8 @@ func (s *Split) At(weights []int) []Places {
 		return s.Now
 	case fits(s.Before, weights):
 		return s.Before
+	case fits(s.Settled, weights):
+		return s.Settled
 	}
 	d := newDeal(s, weights)
 	d.giveBack(func(to int) bool { return d.excess[to] < 0 })

@@ -31,7 +31,7 @@ type Move byte
 
 // The moves, weakest first.
 const (
-	Stay  Move = iota // an earlier request is withdrawn. It came with revision 1.
+	Stay  Move = iota // an earlier request is withdrawn
 	Offer             // it would be of more use elsewhere
 	Evict             // it is of no use here
 )

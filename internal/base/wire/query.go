@@ -15,7 +15,7 @@ type Query struct {
 	Attempt uint32        // tells it from other queries with that ID. It is even, unless SecondAttempt is added
 	Due     time.Duration // when its deadline started to run, on the client's clock
 	// Sent is the earliest that its caller may have sent it, on the same clock. Its ID is judged by this, so no hop moves it
-	// as it may move Due. 0 stands for Due. It may differ from Due only for a dispatcher that speaks revision 1.
+	// as it may move Due. 0 stands for Due.
 	Sent     time.Duration
 	Deadline time.Duration
 	Reserved bool   // the sender, which must be a dispatcher, reserves the ID itself
@@ -23,7 +23,7 @@ type Query struct {
 	// Generated says that the sender made the ID up. No other attempt can exist, so the ID needs no reservation.
 	Generated bool
 	// Unpacked says that it has no rows, since no machine has told its sender what the model takes. It is only to be refused, by a
-	// dispatcher that speaks revision 1.
+	// dispatcher.
 	Unpacked     bool
 	ModelVersion uint64 // the Target of the model and the version that it names
 	// Sender says whose query it is, if it is Reserved: a tenant's, or where there are none, a stock client's.

@@ -14,12 +14,12 @@ import (
 
 // split returns how the model's places are divided.
 func (m *Model) split() *shoppers.Split {
-	var now, was []shoppers.Places
+	var now, was, settled []shoppers.Places
 	for _, v := range m.Versions {
-		now, was = append(now, v.Places), append(was, v.PlacesBefore)
+		now, was, settled = append(now, v.Places), append(was, v.PlacesBefore), append(settled, v.PlacesSettled)
 	}
 	return &shoppers.Split{
-		Now: shoppers.Held(now, m.weights()), Before: shoppers.Held(was, m.each(before)), Control: m.control(), Seed: m.Seed,
+		Now: shoppers.Held(now, m.weights()), Before: shoppers.Held(was, m.each(before)), Settled: settled, Control: m.control(), Seed: m.Seed,
 	}
 }
 
@@ -28,10 +28,11 @@ func (m *Model) places() []shoppers.Places { return m.split().At(m.weights()) }
 
 // setWeights gives the versions those weights, and the places that go with them.
 func (m *Model) setWeights(weights []int) {
-	if unsaved := m.heaviest().Places == (shoppers.Places{}); unsaved && m.Seed == 0 && len(m.Versions) > 2 && !m.Rollout.active() {
-		m.markGoals() // formats 1 to 5 saved no places, so nothing else would lead several arms back to theirs
-	}
-	for i, places := range m.split().At(weights) {
+	split, leavesGoals := m.split(), slices.Equal(m.weights(), m.each(goal))
+	for i, places := range split.At(weights) {
+		if leavesGoals {
+			m.Versions[i].PlacesSettled = split.Now[i]
+		}
 		m.Versions[i].Weight, m.Versions[i].Places = weights[i], places
 	}
 }
@@ -51,7 +52,7 @@ func (m *Model) control() int {
 func (m *Model) markStart() {
 	for i, places := range m.places() {
 		v := &m.Versions[i]
-		v.Before, v.PlacesBefore = v.Weight, places
+		v.Before, v.PlacesBefore, v.PlacesSettled = v.Weight, places, shoppers.Places{}
 	}
 	m.Control = m.Versions[m.control()].Version
 }

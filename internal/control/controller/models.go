@@ -75,9 +75,10 @@ type ModelVersion struct {
 	Weight int `json:"weight,omitempty"`
 	Goal   int `json:"goal,omitempty"`
 	Before int `json:"before,omitempty"`
-	// Places and PlacesBefore go with Weight and Before. Read them with Model.split, and move them with Model.setWeights.
-	Places       shoppers.Places `json:"places,omitzero"`
-	PlacesBefore shoppers.Places `json:"places_before,omitzero"`
+	// Places and PlacesBefore go with Weight and Before, and PlacesSettled is as in shoppers.Split. Read them with Model.split, and move them with Model.setWeights.
+	Places        shoppers.Places `json:"places,omitzero"`
+	PlacesBefore  shoppers.Places `json:"places_before,omitzero"`
+	PlacesSettled shoppers.Places `json:"places_settled,omitzero"`
 	// Ahead is the weight that it gained, or lost if negative, only because the versions that lose were short of machines.
 	// That move is undone if their machines come back.
 	Ahead int `json:"ahead,omitempty"`

@@ -23,13 +23,20 @@ func TestWeightsThatFollowMachinesGiveShoppersBack(t *testing.T) {
 			}
 		} else {
 			m.markStart()
+			m.drawFor("3")
 			m.setWeights(c.weights)
 		}
 		had := m.places()
 		m.setWeights(c.followed)
 		m.setWeights(c.weights)
 		if !reflect.DeepEqual(had, m.places()) {
-			t.Errorf("%s: the weights are back, and the shoppers aren't", name)
+			t.Errorf("%s: the weights are back at once, and the shoppers aren't", name)
+		}
+		m.setWeights(c.followed)
+		m.setWeights([]int{0, 200 - c.weights[2], c.weights[2]}) // the control's machines come up last
+		m.setWeights(c.weights)
+		if !reflect.DeepEqual(had, m.places()) {
+			t.Errorf("%s: the weights are back in two steps, and the shoppers aren't", name)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (r *relay) missesSome() bool {
 	return r.router.Live() < max(1, len(r.router.Membership().Dispatchers))
 }
 
-// kindRelaying is empty, and is the first frame that a relay sends to a dispatcher of revision 1 or later.
+// kindRelaying is empty, and is the first frame that a relay sends to a dispatcher.
 const kindRelaying byte = 91
 
 // relayEnv is the Env of a relay's router. It makes each connection known as a relay's.

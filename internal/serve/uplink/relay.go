@@ -18,7 +18,7 @@ import (
 // Frame kinds of the second path. The dispatcher that lacks a leader dials its peers where clients do.
 const (
 	// KindRelay goes from one dispatcher to another. If empty it asks whether the peer has a leader, and the answer is
-	// KindAck or KindNotLeader. Otherwise it holds a config.Summary as JSON: a full one for that leader, or from revision 1
+	// KindAck or KindNotLeader. Otherwise it holds a config.Summary as JSON: a full one for that leader, or
 	// on, one with only a version. From then on too, a peer that has a later version answers either with KindPassed.
 	KindRelay byte = iota + 62
 	// KindRelayed goes from a dispatcher to the leader, and holds a Relayed as JSON.
