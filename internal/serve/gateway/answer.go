@@ -155,28 +155,26 @@ type largeAnswer struct {
 	left  chan bool // whether the exchange is still open, after each piece
 	begun bool      // its headers have been written
 	stuck bool      // the rest of its text got no encoder
+	owed  int       // bytes of its body that the exchange has yet to be given
 }
 
 func (c *restCall) respondLarge(j *Job, r *oip.Response) {
 	a := &largeAnswer{call: c, job: j, began: time.Now(), left: make(chan bool, 1)}
 	j.request.meter.force(len(j.result.Body) + 2*answerPieceBytes)
-	whole := false
-	c.conn.front.loop.Go(func() { whole = a.write(r) }, func() {
-		switch {
-		case !a.begun:
+	c.conn.front.loop.Go(func() { a.write(r) }, func() {
+		if !a.begun {
 			j.refuseAfterAll(causeNoEncoder)
 			return
-		case whole:
-			c.exchange.Finish(nil)
-		default:
+		}
+		if a.owed > 0 {
 			c.exchange.Cancel()
 		}
 		j.Left()
 	})
 }
 
-// write reports whether all of the answer has left.
-func (a *largeAnswer) write(r *oip.Response) bool {
+// write returns once all of the answer has left, or no more of it can.
+func (a *largeAnswer) write(r *oip.Response) {
 	c, header, binary := a.call, http.Header{}, a.job.request.binary
 	text, raw := r.Pieces(header, binary, answerPieceBytes)
 	rawBytes := 0
@@ -185,31 +183,30 @@ func (a *largeAnswer) write(r *oip.Response) bool {
 	}
 	text, length := a.measure(text, max(0, len(a.job.result.Body)-rawBytes))
 	if text == nil {
-		return false
+		return
 	}
 	if binary {
 		header[oip.LengthHeader] = []string{strconv.Itoa(length)}
 	}
 	c.conn.front.loop.Post(func() { a.begin(header, length+rawBytes) })
 	if !a.await() {
-		return false
+		return
 	}
 	for piece := range text {
 		if !a.send(piece) {
-			return false
+			return
 		}
 	}
 	if a.stuck {
-		return false
+		return
 	}
 	for _, part := range raw {
 		for piece := range slices.Chunk(part, 2*answerPieceBytes) {
 			if !a.send(piece) {
-				return false
+				return
 			}
 		}
 	}
-	return true
 }
 
 // paced has each piece encoded in an encoder's turn. The answer has begun, so those that haven't must wait.
@@ -268,7 +265,7 @@ func (a *largeAnswer) measure(text iter.Seq[[]byte], tensorBytes int) (again ite
 
 // begin runs on the front. It sends the headers, unless the answer has become too late.
 func (a *largeAnswer) begin(header http.Header, length int) {
-	a.begun = !a.job.stale(time.Now())
+	a.begun, a.owed = !a.job.stale(time.Now()), length
 	if a.begun {
 		maps.Copy(a.call.Header(), header)
 		a.call.announce(http.StatusOK, length)
@@ -278,8 +275,18 @@ func (a *largeAnswer) begin(header http.Header, length int) {
 
 // send returns once the piece has left, and reports whether more may follow.
 func (a *largeAnswer) send(piece []byte) bool {
-	a.call.conn.front.loop.Post(func() { a.call.exchange.Lend(a.job.buffer, a, piece) })
+	a.call.conn.front.loop.Post(func() { a.lend(piece) })
 	return a.await()
+}
+
+// lend runs on the front. The last piece ends the exchange in the same turn: a client sends its next request as soon as it has
+// that piece, and behind an open exchange a large request would count as pipelined, and be dropped with the connection.
+func (a *largeAnswer) lend(piece []byte) {
+	a.call.exchange.Lend(a.job.buffer, a, piece)
+	a.owed -= len(piece)
+	if a.owed == 0 {
+		a.call.exchange.Finish(nil)
+	}
 }
 
 func (a *largeAnswer) await() bool {
