@@ -179,22 +179,24 @@ type Status struct {
 	Leaving bool          // it is stopping: send nothing more, even if no other dispatcher has a weight
 	// NoRegistrars says that it reaches no majority of the registrars, and so can answer only IDs that need no reservation.
 	NoRegistrars bool
+	// GatewayReady says that stock clients should be sent to the gateway in its process.
+	GatewayReady bool
 }
 
 // Send writes the status.
 func (s *Status) Send(c node.Conn) {
-	b := c.Reserve(KindStatus, 18, 0)
+	b := c.Reserve(KindStatus, 19, 0)
 	putTime(b, s.Echo)
 	le.PutUint64(b[8:], math.Float64bits(s.Weight))
-	b[16], b[17] = flag(s.Leaving), flag(s.NoRegistrars)
+	b[16], b[17], b[18] = flag(s.Leaving), flag(s.NoRegistrars), flag(s.GatewayReady)
 }
 
 // Parse reads a status.
 func (s *Status) Parse(b []byte) error {
-	if len(b) != 18 || b[17] > 1 {
+	if len(b) != 19 || b[17] > 1 || b[18] > 1 {
 		return ErrMalformed
 	}
-	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0}
+	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0, b[18] != 0}
 	if !(s.Weight >= 0) || math.IsInf(s.Weight, 0) {
 		return ErrMalformed
 	}

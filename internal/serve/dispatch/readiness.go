@@ -37,6 +37,7 @@ type readiness struct {
 	load, refused float64
 	offered       offered
 	intake        wire.Intake // of the gateway in this process
+	gatewayReady  bool
 
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
@@ -96,6 +97,7 @@ func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: d.snapshot == nil || !d.reserver.Reachable()}
+	s.GatewayReady = d.readiness.gatewayReady
 	if s.Weight > route.LastResort {
 		s.Weight /= 1 + refusalRelief*d.readiness.refused
 	}

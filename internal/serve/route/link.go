@@ -99,6 +99,7 @@ type link struct {
 	live, leaving bool
 	everLive      bool
 	noRegistrars  bool
+	gatewayReady  bool
 	stalled       bool // passed over until its next frame
 	level
 	outlet                     // for the whole cell
@@ -199,6 +200,8 @@ func (r *Router) retire() {
 func (l *link) needsPing() bool {
 	r, now, gap := l.router, l.router.env.Now(), time.Duration(0)
 	switch {
+	case r.watchesClosely && (l.resting() || r.idleGateway()):
+		gap = pingGap
 	case l.resting():
 		gap = sparePingGap
 	case r.idleGateway():
@@ -429,6 +432,7 @@ func (l *link) status(s *wire.Status) error {
 	}
 	changed := !l.live || l.weight != s.Weight || l.noRegistrars != s.NoRegistrars
 	l.live, l.everLive, l.weight, l.noRegistrars = true, true, s.Weight, s.NoRegistrars
+	l.gatewayReady = s.GatewayReady
 	if leaving := s.Leaving || (!l.wanted() && r.memberLive()); changed || l.leaving != leaving {
 		l.leaving = leaving
 		r.reselect()

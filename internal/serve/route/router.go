@@ -129,6 +129,7 @@ type Router struct {
 	attempts       uint32 // the last query's number; it starts at random, so as to differ from other clients'
 
 	closed           bool
+	watchesClosely   bool // see WatchClosely
 	hungUp           bool // in this pass over the open queries
 	lastSent         time.Duration
 	held             []heldQuery // see held.go
