@@ -17,7 +17,10 @@ type Snapshot struct {
 	Workload   catalog.Workload `json:"workload"`
 	RatedQPS   float64          `json:"rated_qps"`
 	Membership Membership       `json:"roster"`
-	Registrars []string         `json:"registrars"` // addresses
+	Registrars []string         `json:"registrars"`        // addresses
+	Handover   Handover         `json:"handover,omitzero"` // of the registrars
+	// Controllers has their addresses, those that are joining too. It is empty until an operator has changed them.
+	Controllers []string `json:"controllers,omitempty"`
 	// Deadline is that of a stock request which names none, by the declared workload.
 	Deadline time.Duration `json:"deadline,omitempty"`
 	// Cluster tells this cluster from any other that is founded on the same hosts. It is empty until every controller can

@@ -1,0 +1,66 @@
+package config
+
+import "slices"
+
+// Lineup says which registrars grant IDs. An ID is won by a majority of the voters, whose memory shows that it is new, together
+// with a majority of the recorders, who need only record it. Outside a handover the two are the same.
+type Lineup struct {
+	Addrs []string `json:"addrs"`
+	Handover
+}
+
+// Handover is how far a change of the registrars has come. See journal/changing-members.md.
+type Handover struct {
+	// Number rises with each step, so that of two lineups anyone can tell the later.
+	Number uint64 `json:"number,omitempty"`
+	// Restored is the Number that the latest restore gave. A restore may name other registrars, and hands nothing over.
+	Restored uint64 `json:"restored,omitempty"`
+	// Step and Next, the registrars to come, are empty unless a handover is under way.
+	Step Step     `json:"step,omitempty"`
+	Next []string `json:"next,omitempty"`
+}
+
+// Step is one step of a handover.
+type Step string
+
+// The steps, in order. An ID that is won in one step can't be won again in the step before it or after it.
+const (
+	Connecting Step = "connecting" // dispatchers connect to the next registrars, and don't count on them yet
+	Copying    Step = "copying"    // the next registrars record, and copy the older IDs
+	Switching  Step = "switching"  // the next registrars vote, and the old ones record
+)
+
+// Lineup returns the registrars of this version.
+func (s *Snapshot) Lineup() Lineup { return Lineup{s.Registrars, s.Handover} }
+
+// Voters returns the registrars of which a majority has every ID that is still kept.
+func (l Lineup) Voters() []string {
+	if l.Step == Switching {
+		return l.Next
+	}
+	return l.Addrs
+}
+
+// Recorders returns the registrars of which a majority must record an ID too.
+func (l Lineup) Recorders() []string {
+	if l.Step == Copying {
+		return l.Next
+	}
+	return l.Addrs
+}
+
+// All returns the old registrars, and then the newcomers.
+func (l Lineup) All() []string { return slices.Concat(l.Addrs, l.newcomers()) }
+
+// Copiers returns the registrars that must copy the older IDs, for each of those to be at a majority of the next ones. A newcomer
+// makes up for one that leaves. If the list shrinks, nobody does, so all that stay copy.
+func (l Lineup) Copiers() []string {
+	if len(l.Next) < len(l.Addrs) {
+		return l.Next
+	}
+	return l.newcomers()
+}
+
+func (l Lineup) newcomers() []string {
+	return slices.DeleteFunc(slices.Clone(l.Next), func(addr string) bool { return slices.Contains(l.Addrs, addr) })
+}
