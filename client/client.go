@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/handshake"
 	"larkspur/internal/base/payload"
@@ -46,6 +47,9 @@ const (
 type Config struct {
 	// Addrs are the host:port addresses of some dispatchers. One that answers is enough to learn the others.
 	Addrs []string
+	// Zone is the zone that this host is in, as the dispatchers' --zone names it. Queries then stay in that zone while it has
+	// room for them. Without it they go to all zones alike.
+	Zone string
 	// CA and Token are the contents of ca.crt and client.token, from `larkspur certs`. With them, connections use TLS.
 	// Without them, only loopback can be reached.
 	CA    []byte
@@ -214,6 +218,9 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if len(config.Addrs) == 0 {
 		return nil, errors.New("no dispatcher's address is given")
 	}
+	if err := catalog.CheckZone(config.Zone); config.Zone != "" && err != nil {
+		return nil, err
+	}
 	end := handshake.End{Self: node.Peer{Role: node.Client, Name: cmp.Or(config.Name, "client-"+route.FreshID()[:8])}}
 	var err error
 	if config.CA != nil || config.Token != "" {
@@ -227,7 +234,7 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{config: config, loop: loop, core: newCore(loop, config.Addrs)}
+	c := &Client{config: config, loop: loop, core: newCore(loop, config.Addrs, config.Zone)}
 	c.idle.L = &c.mu
 	connected := c.core.connected(ctx)
 	go func() {

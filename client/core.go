@@ -26,9 +26,9 @@ type call struct {
 	hasInputs bool // it is no ranking query
 }
 
-func newCore(env node.Env, seeds []string) *core {
+func newCore(env node.Env, seeds []string, zone string) *core {
 	c := &core{env: env, calls: map[uint64]call{}}
-	c.router = route.New(env, route.Options{Seeds: seeds, Done: c.ended})
+	c.router = route.New(env, route.Options{Seeds: seeds, Zone: zone, Done: c.ended})
 	return c
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/health"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
@@ -27,6 +28,7 @@ const proxyWarnEvery = 5 * time.Second
 type proxyCmd struct {
 	nodeFlags
 	Dispatchers []string `env:"LARKSPUR_DISPATCHERS" placeholder:"ADDR" help:"Some dispatchers' addresses for the Go client. Default: those of the running 'larkspur up'."`
+	Zone        string   `env:"LARKSPUR_ZONE" placeholder:"NAME" help:"The zone that this host is in, as the dispatchers name it. Queries stay there while it has room."`
 	HTTP        string   `default:"127.0.0.1:8000" help:"Where to serve REST, on loopback. Empty turns it off."`
 	GRPC        string   `default:"127.0.0.1:8001" help:"Where to serve gRPC, on loopback. Empty turns it off."`
 }
@@ -34,6 +36,9 @@ type proxyCmd struct {
 func (c *proxyCmd) Run(ctx context.Context) error {
 	if c.HTTP == "" && c.GRPC == "" {
 		return errors.New("--http and --grpc can't both be empty")
+	}
+	if err := catalog.CheckZone(c.Zone); c.Zone != "" && err != nil {
+		return fmt.Errorf("--zone: %w", err)
 	}
 	for _, addr := range []string{c.HTTP, c.GRPC} {
 		if tcp, err := net.ResolveTCPAddr("tcp", addr); addr != "" && err == nil && !auth.IsLoopback(tcp) {
@@ -56,7 +61,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return running{}, err
 		}
-		backend := proxy.New(loop, c.Dispatchers)
+		backend := proxy.New(loop, c.Dispatchers, c.Zone)
 		g.ServeBackend(loop, backend, gateway.Hooks{})
 		node.Every(loop, proxyWarnEvery, func() {
 			if err := backend.Err(); err != nil {

@@ -83,7 +83,7 @@ func newGenerator(env node.Env, o Options, connect func(route.Options) sender) *
 	g.timer = env.NewTimer(g.wake)
 	for _, s := range g.seats {
 		g.routers = append(g.routers, connect(route.Options{
-			Token: o.Scenario.Token(o.Secret, s.Tenant),
+			Token: o.Scenario.Token(o.Secret, s.Tenant), Zone: s.Zone,
 			Seeds: o.Dispatchers, Distance: o.distance(), Done: g.ended, Timing: func(t *wire.Timing) { g.misses.Timing(t) },
 			Stray: func(r *route.Result) { g.stray(s.client, r) },
 		}))

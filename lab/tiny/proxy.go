@@ -23,7 +23,7 @@ func (c *Cluster) addProxy(o netloop.Options) (rest, grpc string) {
 	c.check(err)
 	c.t.Cleanup(g.Close)
 	c.run(o, func(loop *netloop.Loop) {
-		g.ServeBackend(loop, proxy.New(loop, []string{c.Dispatchers[0].Addr}), gateway.Hooks{})
+		g.ServeBackend(loop, proxy.New(loop, []string{c.Dispatchers[0].Addr}, ""), gateway.Hooks{})
 	})
 	return g.Addrs()
 }

@@ -191,7 +191,7 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		c.check(err)
 		g.Serve(loop, gateway.Dispatcher{
 			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, Ejected: role.Ejected,
-			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}) },
+			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}, "") },
 			Hooks:  gateway.Hooks{Explain: role.Explain, Refused: role.CountRefused},
 		})
 		rest, grpc := g.Addrs()

@@ -21,6 +21,8 @@ type Summary struct {
 	Lent     Lent           `json:"lent,omitzero"`
 	Tenants  []TenantUsage  `json:"tenants,omitempty"`
 	Versions []VersionUsage `json:"versions,omitempty"`
+	// Zones counts the queries that arrived, by their origin.
+	Zones []ZoneLoad `json:"zones,omitempty"`
 	// Places has, by model, the products offered at each shopper's place. It is sent while machines run several versions.
 	Places map[string][]uint32 `json:"places,omitempty"`
 	// Outcomes counts replies, indexed by wire.Outcome. Late counts the predictions among them that missed the deadline.

@@ -33,6 +33,8 @@ type client struct {
 	conn         node.Conn
 	gateway      bool   // it is another dispatcher's router, or this one's own
 	relay        bool   // it is the router of a relay, so its queries have been passed on
+	zone         string // that it is in, if it has said
+	foreign      bool   // that is another zone than this dispatcher's
 	tokenHash    string // of its tenant's token, if it showed one
 	party        *share.Party
 	skew         node.Skew
@@ -112,6 +114,8 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		}
 	case wire.KindToken:
 		err = c.claim(body)
+	case wire.KindZone:
+		err = c.hearZone(body)
 	case wire.KindProxy:
 		c.proxy = true
 	case wire.KindPing:
@@ -231,6 +235,7 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 			q.Key = party.Key(q.Key)
 		}
 		d.readiness.offered.add(c, q.Rows.Count)
+		c.countOrigin(q.Rows.Count)
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
 		d.admit(now, c, party, &q, a, min(now, c.local(q.Due)))
 	}

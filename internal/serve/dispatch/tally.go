@@ -31,6 +31,7 @@ type tally struct {
 	withdrawn               withdrawn
 	latency                 []uint32
 	offered                 offers // while no models are listed
+	origins                 origins
 	lent                    config.Lent
 	usage                   []*config.Usage
 	changed                 []config.Machine
@@ -149,7 +150,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 	t.outcomes[wire.Predicted] -= t.withdrawn.take(now, t.outcomes[wire.Predicted]-t.late)
 	s := config.Summary{
 		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Latency: t.latency,
-		Lent: t.lent, Tenants: d.tenants.usage(),
+		Lent: t.lent, Zones: t.origins, Tenants: d.tenants.usage(),
 		Waiting: d.queries.open, InFlight: d.batches.open,
 		Misses: t.misses, WorstMachines: t.worstMachines(), Hops: t.hops, Slowest: d.slowQueries(now),
 		Delay: d.measuredDelay(), Hedged: t.hedged, Ejections: t.ejections, BatchLimit: d.congestion.Share(), Busy: d.congestion.own,

@@ -31,7 +31,7 @@ func TestAGatewayThatLacksTheRegistrarsServesIDsThroughItsPeers(t *testing.T) {
 	snapshot := &config.Snapshot{Registrars: []string{peer.Addr}, Tenants: tenants, Workload: catalog.Workload{Classes: []catalog.Class{{Deadline: tiny.Deadline}}}}
 	g.Serve(loop, gateway.Dispatcher{
 		Addr: peer.Addr, ConfigSnapshot: func() *config.Snapshot { return snapshot },
-		Detour: func() gateway.Backend { return proxy.New(loop, []string{peer.Addr}) },
+		Detour: func() gateway.Backend { return proxy.New(loop, []string{peer.Addr}, "") },
 	})
 	go func() { _ = loop.Run(context.Background()) }()
 	t.Cleanup(tiny.Node{Loop: loop}.Kill)

@@ -16,6 +16,7 @@ import (
 type Backend struct {
 	env             node.Env
 	seeds           []string
+	zone            string
 	sleep           *node.Sleep
 	own             *session
 	informed        *session            // whose news of the cluster the callers go by
@@ -29,8 +30,9 @@ type Backend struct {
 }
 
 // New starts to connect. Seeds are addresses of dispatchers: one that answers is enough to learn the others.
-func New(env node.Env, seeds []string) *Backend {
-	b := &Backend{env: env, seeds: seeds, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
+// Zone is as in route.Options.
+func New(env node.Env, seeds []string, zone string) *Backend {
+	b := &Backend{env: env, seeds: seeds, zone: zone, sleep: new(node.Sleep), others: map[string]*session{}, refused: map[string]bool{}, jobs: map[uint64]*gateway.Job{}}
 	b.own, b.reviews, b.sweeps = b.newSession("", seeds), env.NewTimer(b.review), node.Every(env, sweepEvery, b.sweep)
 	b.informed = b.own
 	return b

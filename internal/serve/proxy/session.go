@@ -46,7 +46,7 @@ type session struct {
 
 func (b *Backend) newSession(token string, seeds []string) *session {
 	s := &session{backend: b, token: token, began: b.env.Now(), settled: token == ""}
-	o := route.Options{Seeds: seeds, Done: s.ended, Sleep: b.sleep}
+	o := route.Options{Seeds: seeds, Zone: b.zone, Done: s.ended, Sleep: b.sleep}
 	if b.env.Self().Role != node.Client { // whose handshake has a certificate, and no token
 		o.Token = token
 	}

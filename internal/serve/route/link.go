@@ -325,6 +325,7 @@ func (l *link) Opened(c node.Conn) {
 	if token := l.router.opts.Token; token != "" {
 		wire.SendToken(c, token)
 	}
+	l.tellZone()
 	l.ping()
 }
 
@@ -489,6 +490,7 @@ func (r *Router) readMembership(body []byte) error {
 func (r *Router) learn(membership config.Membership) {
 	if membership.Supersedes(&r.membership) || len(r.membership.Dispatchers) == 0 {
 		r.membership = membership
+		r.learnZone()
 		r.subset.rank(&membership)
 		for _, l := range r.links {
 			i := slices.IndexFunc(r.subset.ranked, func(c candidate) bool { return c.addr == l.addr })

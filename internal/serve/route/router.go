@@ -31,6 +31,9 @@ const Random = "*"
 type Options struct {
 	// Seeds are addresses of dispatchers. One that answers is enough to learn the others.
 	Seeds []string
+	// Zone is where the router runs. Without one it takes every cell for one of its own zone. A router in a dispatcher's
+	// process needs none, since it reads that dispatcher's zone in the membership.
+	Zone string
 	// Token, if set, is that of the tenant whose queries these are. See wire.KindToken.
 	Token string
 	// Done is called once for each query, and never inside Send.
