@@ -12,8 +12,10 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"time"
 
 	"larkspur/client"
+	pb "larkspur/internal/serve/oip/inference"
 )
 
 const (
@@ -27,6 +29,8 @@ type caller interface {
 	// keepOpen keeps that many queries open until next returns nil, and then waits for their answers. It tells ended of each
 	// outcome. Both may be called from several goroutines. It returns an error if the connection breaks.
 	keepOpen(open int, next func() *query, ended func(error)) error
+	// follow sends each of the schedule's queries as it falls due, and waits for their outcomes.
+	follow(*schedule) error
 	io.Closer
 }
 
@@ -36,8 +40,10 @@ func (r *rig) connect(c *contender) (caller, error) {
 		return r.dialGo(c.addr)
 	case "rest":
 		return r.dialREST(c.addr)
+	case "stream":
+		return r.dialGRPC(c.addr, pb.GRPCInferenceService_ModelStreamInfer_FullMethodName)
 	}
-	return r.dialGRPC(c.addr)
+	return r.dialGRPC(c.addr, pb.GRPCInferenceService_ModelInfer_FullMethodName)
 }
 
 // ask sends one query, and waits for its answer.
@@ -89,6 +95,11 @@ func (c goCaller) keepOpen(open int, next func() *query, ended func(error)) erro
 	return nil
 }
 
+func (c goCaller) follow(s *schedule) error {
+	s.eachOnAGoroutine(func(q *query, _ time.Time) error { return ask(c, q) })
+	return nil
+}
+
 func (c goCaller) Close() error {
 	c.client.Close()
 	return nil
@@ -126,6 +137,38 @@ func (c *restCaller) keepOpen(_ int, next func() *query, ended func(error)) erro
 		if err := c.connect(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// follow keeps a pool of further connections, as a stock library does. It closes one whose answer is overdue.
+func (c *restCaller) follow(s *schedule) error {
+	const maxIdle = 256
+	idle := make(chan *restCaller, maxIdle)
+	s.eachOnAGoroutine(func(q *query, giveUp time.Time) error {
+		var own *restCaller
+		select {
+		case own = <-idle:
+		default:
+			own = &restCaller{token: c.token, dial: c.dial}
+			if err := own.connect(); err != nil {
+				return err
+			}
+		}
+		_ = own.SetDeadline(giveUp) // if it is closed, the exchange says so
+		reusable, outcome := own.exchange(q)
+		if reusable {
+			select {
+			case idle <- own:
+				return outcome
+			default:
+			}
+		}
+		_ = own.Close() // as in keepOpen
+		return outcome
+	})
+	for len(idle) > 0 {
+		_ = (<-idle).Close()
 	}
 	return nil
 }

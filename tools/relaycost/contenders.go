@@ -153,7 +153,7 @@ func (c *cluster) startRole(role string, flags ...string) {
 
 // contenders returns the dispatcher once for each protocol that was asked for.
 func (c *cluster) contenders() (all []contender) {
-	ports := map[string]int{"grpc": grpcPort, "rest": restPort, "go": nativePort}
+	ports := map[string]int{"grpc": grpcPort, "stream": grpcPort, "rest": restPort, "go": nativePort}
 	for _, protocol := range c.Protocol {
 		all = append(all, contender{
 			name: "larkspur " + protocol, protocol: protocol, addr: c.addr(ports[protocol]), measured: c.dispatcher, behind: c.others,

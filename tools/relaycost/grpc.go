@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -29,8 +31,8 @@ const (
 
 var errNoTrailers = errors.New("a stream ended without trailers")
 
-// grpcCaller makes unary calls on one HTTP/2 connection, from one goroutine. grpc-go takes over three times HAProxy's CPU for
-// a wide query, so on a few cores it couldn't keep HAProxy busy, and h2load can't check an answer.
+// grpcCaller makes unary calls, or one streaming call, on one HTTP/2 connection and from one goroutine. grpc-go takes over three
+// times HAProxy's CPU for a wide query, so on a few cores it couldn't keep HAProxy busy, and h2load can't check an answer.
 type grpcCaller struct {
 	net.Conn
 	in      *bufio.Reader
@@ -43,21 +45,31 @@ type grpcCaller struct {
 
 	nextID  uint32
 	calls   map[uint32]*call
-	sending []*call // oldest first
+	sending []*call       // oldest first
+	shared  *sharedStream // nil for unary calls
 	// What the server allows.
 	window, streamWindow, maxStreams int
 	received                         int // since our last window update
 }
 
-type call struct {
-	*query
-	id             uint32 // of its stream
-	queryID        string
-	unsent, answer []byte
-	sent, granted  int // beyond the first window
+// h2Stream is the sending side of an HTTP/2 stream.
+type h2Stream struct {
+	id   uint32
+	room int // beside the first window
 }
 
-func (r *rig) dialGRPC(addr string) (*grpcCaller, error) {
+// call is one query on its way.
+type call struct {
+	*query
+	key            uint32 // in calls; for a unary call, the ID of its stream
+	stream         *h2Stream
+	due            time.Time // in a flood
+	queryID        string
+	unsent, answer []byte
+	sent           int
+}
+
+func (r *rig) dialGRPC(addr, method string) (*grpcCaller, error) {
 	conn, err := r.dial(addr, "h2")
 	if err != nil {
 		return nil, err
@@ -69,7 +81,7 @@ func (r *rig) dialGRPC(addr string) (*grpcCaller, error) {
 			{Name: ":method", Value: "POST"},
 			{Name: ":scheme", Value: "http"},
 			{Name: ":authority", Value: "larkspur"},
-			{Name: ":path", Value: "/inference.GRPCInferenceService/ModelInfer"},
+			{Name: ":path", Value: method},
 			{Name: "content-type", Value: "application/grpc"},
 			{Name: "te", Value: "trailers"},
 		},
@@ -83,12 +95,15 @@ func (r *rig) dialGRPC(addr string) (*grpcCaller, error) {
 	_, _ = c.out.WriteString(http2.ClientPreface)
 	_ = c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: ownWindowBytes})
 	_ = c.framer.WriteWindowUpdate(0, ownWindowBytes)
+	if method == pb.GRPCInferenceService_ModelStreamInfer_FullMethodName {
+		c.shared = &sharedStream{h2Stream: c.newStream(1), byQueryID: map[string]*call{}}
+	}
 	return c, nil
 }
 
 func (c *grpcCaller) keepOpen(open int, next func() *query, ended func(error)) error {
 	for {
-		for len(c.calls) < min(open, c.maxStreams) {
+		for len(c.calls) < open && c.hasRoom() {
 			q := next()
 			if q == nil {
 				open = 0
@@ -99,37 +114,112 @@ func (c *grpcCaller) keepOpen(open int, next func() *query, ended func(error)) e
 		if len(c.calls) == 0 {
 			return nil
 		}
-		c.sending = slices.DeleteFunc(c.sending, c.send)
-		err := c.out.Flush()
-		for more := true; more && err == nil; more = c.in.Buffered() > 0 {
-			err = c.readFrame(ended)
-		}
-		if err != nil {
+		if err := c.exchange(time.Time{}, func(_ *call, outcome error) { ended(outcome) }); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *grpcCaller) begin(q *query) {
+func (c *grpcCaller) follow(s *schedule) error {
+	var begun []*call // oldest first
+	ended := func(c *call, outcome error) { s.ended(c.due, outcome) }
+	for !s.over() || len(c.calls) > 0 {
+		for ; len(begun) > 0 && time.Since(begun[0].due) > patience; begun = begun[1:] {
+			if oldest := begun[0]; c.calls[oldest.key] != nil {
+				c.cancel(oldest)
+				c.forget(oldest)
+				ended(oldest, errGivenUp)
+			}
+		}
+		if c.hasRoom() {
+			s.due(func(at time.Time) bool {
+				next := c.begin(s.queries.pick())
+				next.due = at
+				begun = append(begun, next)
+				return c.hasRoom()
+			})
+		}
+		if err := c.exchange(time.Now().Add(floodTick), ended); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *grpcCaller) hasRoom() bool { return c.shared != nil || len(c.calls) < c.maxStreams }
+
+// exchange writes what the windows allow, and reads what has come. It waits for a frame until then, or for ever if that is zero.
+func (c *grpcCaller) exchange(until time.Time, ended func(*call, error)) error {
+	if c.shared == nil {
+		c.sending = slices.DeleteFunc(c.sending, c.send)
+	}
+	for c.shared != nil && len(c.sending) > 0 && c.send(c.sending[0]) {
+		c.sending = c.sending[1:]
+	}
+	if err := cmp.Or(c.out.Flush(), c.SetReadDeadline(until)); err != nil {
+		return err
+	}
+	if _, err := c.in.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil
+	}
+	err := c.SetReadDeadline(time.Time{})
+	for more := true; more && err == nil; more = c.in.Buffered() > 0 {
+		err = c.readFrame(ended)
+	}
+	return err
+}
+
+// newStream sends the headers of a stream with that ID.
+func (c *grpcCaller) newStream(id uint32) h2Stream {
 	c.encoded.Reset()
 	for _, header := range c.headers {
 		_ = c.encoder.WriteField(header)
 	}
-	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: c.nextID, BlockFragment: c.encoded.Bytes(), EndHeaders: true})
-	begun := &call{query: q, id: c.nextID, queryID: q.newID(), unsent: q.message}
-	c.calls[begun.id], c.sending = begun, append(c.sending, begun)
+	_ = c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: c.encoded.Bytes(), EndHeaders: true})
+	return h2Stream{id: id}
+}
+
+func (c *grpcCaller) begin(q *query) *call {
+	begun := &call{query: q, key: c.nextID, queryID: q.newID(), unsent: q.message}
 	c.nextID += 2
+	if c.shared != nil {
+		begun.stream = &c.shared.h2Stream
+		c.shared.byQueryID[begun.queryID] = begun
+	} else {
+		begun.stream = new(c.newStream(begun.key))
+	}
+	c.calls[begun.key], c.sending = begun, append(c.sending, begun)
+	return begun
+}
+
+func (c *grpcCaller) forget(s *call) {
+	delete(c.calls, s.key)
+	if c.shared != nil {
+		delete(c.shared.byQueryID, s.queryID)
+	}
+}
+
+// cancel sends no more of a call, unless it is in the middle of its message on the shared stream.
+func (c *grpcCaller) cancel(s *call) {
+	if c.shared == nil {
+		_ = c.framer.WriteRSTStream(s.stream.id, http2.ErrCodeCancel)
+	}
+	if c.shared == nil || s.sent == 0 {
+		s.unsent = nil
+	}
 }
 
 // send writes as much of a call as the windows allow, and reports whether that was all.
 func (c *grpcCaller) send(s *call) bool {
 	for {
-		n := min(len(s.unsent), frameBytes, c.window, c.streamWindow+s.granted-s.sent)
+		n := min(len(s.unsent), frameBytes, c.window, c.streamWindow+s.stream.room)
 		if n <= 0 {
 			return len(s.unsent) == 0
 		}
-		_ = c.framer.WriteData(s.id, n == len(s.unsent), c.withID(s, s.unsent[:n]))
+		endsStream := n == len(s.unsent) && c.shared == nil
+		_ = c.framer.WriteData(s.stream.id, endsStream, c.withID(s, s.unsent[:n]))
 		s.unsent, s.sent, c.window = s.unsent[n:], s.sent+n, c.window-n
+		s.stream.room -= n
 	}
 }
 
@@ -144,7 +234,7 @@ func (c *grpcCaller) withID(s *call, next []byte) []byte {
 	return c.patched
 }
 
-func (c *grpcCaller) readFrame(ended func(error)) error {
+func (c *grpcCaller) readFrame(ended func(*call, error)) error {
 	frame, err := c.framer.ReadFrame()
 	if err != nil {
 		return err
@@ -155,17 +245,19 @@ func (c *grpcCaller) readFrame(ended func(error)) error {
 	if frame.Header().StreamID == 0 {
 		return c.connectionFrame(frame)
 	}
+	if c.shared != nil {
+		return c.takeShared(frame, ended)
+	}
 	s := c.calls[frame.Header().StreamID]
 	if s == nil {
 		return nil
 	}
 	if over, outcome := s.take(frame); over {
 		if len(s.unsent) > 0 {
-			s.unsent = nil
-			_ = c.framer.WriteRSTStream(s.id, http2.ErrCodeCancel)
+			c.cancel(s)
 		}
-		delete(c.calls, s.id)
-		ended(outcome)
+		c.forget(s)
+		ended(s, outcome)
 	}
 	return nil
 }
@@ -207,7 +299,7 @@ func (c *grpcCaller) applySettings(f *http2.SettingsFrame) error {
 func (s *call) take(frame http2.Frame) (over bool, outcome error) {
 	switch f := frame.(type) {
 	case *http2.WindowUpdateFrame:
-		s.granted += int(f.Increment)
+		s.stream.room += int(f.Increment)
 	case *http2.DataFrame:
 		s.answer = append(s.answer, f.Data()...)
 		return f.StreamEnded(), errNoTrailers
@@ -226,10 +318,14 @@ func (s *call) judge(trailers []hpack.HeaderField) error {
 		return fmt.Errorf("gRPC status %q: %s", code, field(trailers, "grpc-message"))
 	}
 	var answer pb.ModelInferResponse
-	if len(s.answer) < grpcPrefixBytes || proto.Unmarshal(s.answer[grpcPrefixBytes:], &answer) != nil || len(answer.GetRawOutputContents()) != 1 {
+	if len(s.answer) < grpcPrefixBytes || proto.Unmarshal(s.answer[grpcPrefixBytes:], &answer) != nil {
 		return errWrong
 	}
-	if s.queryID != "" && answer.GetId() != s.queryID {
+	return s.checkAnswer(&answer)
+}
+
+func (s *call) checkAnswer(answer *pb.ModelInferResponse) error {
+	if len(answer.GetRawOutputContents()) != 1 || (s.queryID != "" && answer.GetId() != s.queryID) {
 		return errWrong
 	}
 	return s.check(answer.GetRawOutputContents()[0])

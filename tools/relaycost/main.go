@@ -18,7 +18,7 @@ type options struct {
 	Features        []int         `default:"0,32,128,300" help:"The features of each product. Each size is compared by itself."`
 	Products        int           `default:"244" help:"The products in a query."`
 	RequestBytes    int           `help:"What each query carries once."`
-	Protocol        []string      `default:"grpc,go" enum:"grpc,rest,go" help:"How larkspur is called: unary gRPC, REST with binary tensors, or the Go client. Its peers are called by gRPC."`
+	Protocol        []string      `default:"grpc,go" enum:"grpc,stream,rest,go" help:"How larkspur is called: unary gRPC, a gRPC stream, REST with binary tensors, or the Go client. Its peers are called by gRPC."`
 	Peers           []string      `default:"haproxy,relay" enum:"haproxy,relay,none" help:"What to compare with. The relay copies bytes between connections, on crypto/tls if that is on."`
 	IDs             bool          `name:"ids" default:"true" negatable:"" help:"Give each query an ID of its own, which the registrars must grant. Without one, larkspur generates it."`
 	TLS             bool          `help:"Use TLS on both sides."`
@@ -29,6 +29,8 @@ type options struct {
 	Open            int           `help:"How many queries to keep open. Default: enough to keep the cores busy."`
 	Time            time.Duration `default:"1500ms" help:"How long each measurement takes."`
 	Runs            int           `default:"1" help:"How often to measure each."`
+	Flood           []float64     `placeholder:"TIMES,..." help:"Then offer larkspur these multiples of what its cores carried, whatever it answers, and count the outcomes."`
+	Carried         float64       `placeholder:"RATE" help:"The queries a second that --flood multiplies. Default: as measured."`
 	Idle            bool          `default:"true" negatable:"" help:"Also measure the latency that an idle cluster adds to a direct call, at the first size."`
 	Bin             string        `type:"path" help:"The larkspur program. Default: this checkout's. The Go client is always this checkout's, and must speak its protocol."`
 	IgnoresFeatures bool          `help:"That program's simulated scores ignore features, as those of release 0.4 do."`
@@ -55,6 +57,10 @@ func (o *options) Validate() error {
 		return errors.New("--features, --request-bytes and --open need numbers of 0 or more")
 	case min(o.Products, o.Cores, o.Machines, o.Slots, o.Runs) < 1 || o.Time <= 0:
 		return errors.New("--products, --cores, --machines, --slots, --runs and --time must be over 0")
+	case o.Carried < 0 || (len(o.Flood) > 0 && slices.Min(o.Flood) <= 0):
+		return errors.New("--flood and --carried need numbers over 0")
+	case !o.IDs && slices.Contains(o.Protocol, "stream"):
+		return errors.New("a stream's answers are told apart by their IDs, so leave out --no-ids")
 	case o.Real && o.RequestBytes > 0:
 		return errors.New("the model server of --real declares no request bytes, so leave out --request-bytes")
 	}

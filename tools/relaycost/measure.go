@@ -40,6 +40,8 @@ func (c *cost) perQuery(cpu time.Duration) float64 {
 	return float64(cpu.Microseconds()) / float64(c.answered)
 }
 
+func (c *cost) cores(cpu time.Duration) float64 { return cpu.Seconds() / c.elapsed.Seconds() }
+
 // compare measures every contender at one size, in turn.
 func (r *rig) compare(features int) error {
 	peers, started, err := r.startPeers()
@@ -62,6 +64,13 @@ func (r *rig) compare(features int) error {
 			}
 			micros[c.name] = cost.perQuery(cost.cpu)
 			cost.print(c.name, shape, micros)
+			if !c.hasMachines || len(r.Flood) == 0 {
+				continue
+			}
+			carried := float64(r.Cores) * float64(cost.answered) / cost.cpu.Seconds()
+			if err := r.floodAll(&c, shape, cmp.Or(r.Carried, carried)); err != nil {
+				return fmt.Errorf("flooding %s, at %d features: %w", c.name, features, err)
+			}
 		}
 	}
 	return nil
@@ -76,7 +85,7 @@ func (c *cost) print(name string, shape sample.Shape, micros map[string]float64)
 	}
 	rate := float64(c.answered) / c.elapsed.Seconds()
 	fmt.Printf(row, shape.Features, name, micros[name], over("haproxy"), over("relay"), rate, rate*float64(payloadBytes(shape))/1e9,
-		c.cpu.Seconds()/c.elapsed.Seconds(), c.resident>>20, c.perQuery(c.callers), c.perQuery(c.behind), c.open, c.refused)
+		c.cores(c.cpu), c.resident>>20, c.perQuery(c.callers), c.perQuery(c.behind), c.open, c.refused)
 	if c.firstRefusal != nil {
 		fmt.Println("          the first refusal:", c.firstRefusal)
 	}
