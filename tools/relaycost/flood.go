@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"net"
+	"regexp"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +33,9 @@ const (
 	floodRow     = "%15.2f %10.0f %10.0f %10.0f%% %15.1f%% %12.1f%% %13.1f%% %8.1f%% %9.1f%% %6.2f %8.2f %7d\n"
 )
 
+// bystanderHost makes the bystander another sender than the flood, where senders are told apart by their hosts.
+var bystanderHost = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}
+
 var errGivenUp = errors.New("no outcome came within two deadlines")
 
 // schedule is one connection's part of a flood: queries that fall due at random, whatever becomes of the earlier ones. Each is
@@ -45,7 +51,25 @@ type schedule struct {
 }
 
 // outcomes counts what became of a flood's queries.
-type outcomes struct{ inTime, refusedAtOnce, refusedLate, answeredLate, givenUp, wrong int }
+type outcomes struct {
+	inTime, refusedAtOnce, refusedLate, answeredLate, givenUp, wrong int
+	refusals                                                         []error // a sample
+}
+
+var quotedID = regexp.MustCompile(`query "\w*": `)
+
+// printCauses shows why queries were refused.
+func (o *outcomes) printCauses(whose string) {
+	counts := map[string]int{}
+	for _, err := range o.refusals {
+		counts[quotedID.ReplaceAllString(err.Error(), "")]++
+	}
+	for _, cause := range slices.Sorted(maps.Keys(counts)) {
+		if percent := 100 * counts[cause] / len(o.refusals); percent > 0 {
+			fmt.Printf("%22d%% of %s refusals: %.120s\n", percent, whose, cause)
+		}
+	}
+}
 
 func (o *outcomes) add(more outcomes) {
 	o.inTime += more.inTime
@@ -54,6 +78,7 @@ func (o *outcomes) add(more outcomes) {
 	o.answeredLate += more.answeredLate
 	o.givenUp += more.givenUp
 	o.wrong += more.wrong
+	o.refusals = append(o.refusals, more.refusals...)
 }
 
 func (o *outcomes) total() int {
@@ -93,8 +118,17 @@ func (s *schedule) ended(due time.Time, outcome error) {
 		s.answeredLate++
 	case took <= atOnce:
 		s.refusedAtOnce++
+		s.sample(outcome)
 	default:
 		s.refusedLate++
+		s.sample(outcome)
+	}
+}
+
+// sample keeps the refusals of about bystanderRate queries a second.
+func (s *schedule) sample(refusal error) {
+	if rand.Float64()*s.rate < bystanderRate {
+		s.refusals = append(s.refusals, refusal)
 	}
 }
 
@@ -129,6 +163,10 @@ func (r *rig) floodAll(c *contender, shape sample.Shape, carried float64) error 
 		fmt.Printf(floodRow, times, times*carried, goodput, 100*goodput/carried,
 			flood.percent(flood.refusedAtOnce), flood.percent(flood.refusedLate), flood.percent(flood.answeredLate), flood.percent(flood.givenUp),
 			bystander.percent(bystander.inTime), used.cores(used.cpu), used.cores(used.callers), used.resident>>20)
+		if r.Causes {
+			flood.printCauses("the flood's")
+			bystander.printCauses("the bystander's")
+		}
 	}
 	return nil
 }
@@ -138,7 +176,11 @@ func (r *rig) flood(c *contender, all queries, rate float64) (flood, bystander o
 	rates := append([]float64{bystanderRate}, slices.Repeat([]float64{rate / connections}, connections)...)
 	callers := make([]caller, len(rates))
 	for i := range callers {
-		callers[i], err = r.firstAnswer(c, all.pick())
+		from := *r
+		if i == 0 {
+			from.source = bystanderHost
+		}
+		callers[i], err = from.firstAnswer(c, all.pick())
 		if err != nil {
 			return flood, bystander, nil, err
 		}

@@ -31,6 +31,7 @@ type options struct {
 	Runs            int           `default:"1" help:"How often to measure each."`
 	Flood           []float64     `placeholder:"TIMES,..." help:"Then offer larkspur these multiples of what its cores carried, whatever it answers, and count the outcomes."`
 	Carried         float64       `placeholder:"RATE" help:"The queries a second that --flood multiplies. Default: as measured."`
+	Causes          bool          `help:"Show why each flood's queries were refused."`
 	Idle            bool          `default:"true" negatable:"" help:"Also measure the latency that an idle cluster adds to a direct call, at the first size."`
 	Bin             string        `type:"path" help:"The larkspur program. Default: this checkout's. The Go client is always this checkout's, and must speak its protocol."`
 	IgnoresFeatures bool          `help:"That program's simulated scores ignore features, as those of release 0.4 do."`

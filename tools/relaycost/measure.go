@@ -58,22 +58,30 @@ func (r *rig) compare(features int) error {
 	for range r.Runs {
 		micros := map[string]float64{}
 		for _, c := range slices.Concat(peers, cluster.contenders()) {
-			cost, err := r.measure(&c, shape)
-			if err != nil {
+			if err := r.try(&c, shape, micros); err != nil {
 				return fmt.Errorf("%s, at %d features: %w", c.name, features, err)
-			}
-			micros[c.name] = cost.perQuery(cost.cpu)
-			cost.print(c.name, shape, micros)
-			if !c.hasMachines || len(r.Flood) == 0 {
-				continue
-			}
-			carried := float64(r.Cores) * float64(cost.answered) / cost.cpu.Seconds()
-			if err := r.floodAll(&c, shape, cmp.Or(r.Carried, carried)); err != nil {
-				return fmt.Errorf("flooding %s, at %d features: %w", c.name, features, err)
 			}
 		}
 	}
 	return nil
+}
+
+// try measures one contender, adds its CPU for a query to micros, and floods it if that was asked for.
+func (r *rig) try(c *contender, shape sample.Shape, micros map[string]float64) error {
+	floods := c.hasMachines && len(r.Flood) > 0
+	if floods && r.Carried > 0 {
+		return r.floodAll(c, shape, r.Carried)
+	}
+	cost, err := r.measure(c, shape)
+	if err != nil {
+		return err
+	}
+	micros[c.name] = cost.perQuery(cost.cpu)
+	cost.print(c.name, shape, micros)
+	if !floods {
+		return nil
+	}
+	return r.floodAll(c, shape, float64(r.Cores)*float64(cost.answered)/cost.cpu.Seconds())
 }
 
 func (c *cost) print(name string, shape sample.Shape, micros map[string]float64) {

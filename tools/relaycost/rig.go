@@ -34,6 +34,7 @@ type rig struct {
 	*options
 	measuredCores, otherCores []int
 	host                      string
+	source                    net.Addr // that callers dial from, or nil for any
 	// These are empty without TLS.
 	clientTLS  *tls.Config
 	token, pem string
@@ -92,7 +93,7 @@ func (r *rig) dial(addr, protocol string) (net.Conn, error) {
 	}
 	config := r.clientTLS.Clone()
 	config.NextProtos = []string{protocol}
-	return (&tls.Dialer{Config: config}).DialContext(context.Background(), "tcp", addr)
+	return (&tls.Dialer{NetDialer: &net.Dialer{LocalAddr: r.source}, Config: config}).DialContext(context.Background(), "tcp", addr)
 }
 
 // process is a child, which ends when this program does.

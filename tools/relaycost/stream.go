@@ -26,6 +26,10 @@ func (c *grpcCaller) takeShared(frame http2.Frame, ended func(*call, error)) err
 		return nil
 	case *http2.DataFrame:
 		return c.takeAnswers(f.Data(), ended)
+	case *http2.MetaHeadersFrame:
+		if !f.StreamEnded() {
+			return nil
+		}
 	}
 	return fmt.Errorf("the stream has ended: %v", frame)
 }
