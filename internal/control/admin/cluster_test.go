@@ -75,7 +75,7 @@ func startCluster(t *testing.T) *cluster {
 	class := catalog.Class{Name: "all", Share: 1, Deadline: 60 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}}
 	c.initial = controller.Settings{
 		Budget: 4 * catalog.Dollar, Catalog: *must(catalog.Parse("test", []byte(testCatalog))), Policy: "kairos-guarded",
-		Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1},
+		Traffic: controller.Traffic{Workload: catalog.Workload{Classes: []catalog.Class{class}, GapCV: 1}},
 	}
 	for range 3 {
 		c.peers, c.dirs = append(c.peers, freeAddr()), append(c.dirs, t.TempDir())

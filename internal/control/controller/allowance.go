@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 )
 
 // All versions share one budget, and each is planned within an allowance. While the budget is enough for all, a version
@@ -45,8 +46,8 @@ func (l *leader) claimOf(d *draft, m *Model, v *ModelVersion) claim {
 	c.allowance = allowanceOf(v.Tag, l.stakes(d), budget)
 	c.budget = c.allowance
 	// A new budget makes the planner choose again, so a target that still fits keeps the one that it was chosen for.
-	if p := l.stewardOf(v.Tag).previous; c.allowance < budget && p != nil && !p.target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
-		p.Settings.DemandQPS == s.planned(m, v) && max(p.target.Price, spent[v.Tag]) <= min(c.allowance, p.Settings.Budget) && d.spend() <= budget {
+	if p := l.stewardOf(v.Tag).previous; c.allowance < budget && p != nil && !p.Target.Short && p.Settings.DemandQPS > 0 && p.Settings.Budget > 0 &&
+		p.Settings.DemandQPS == s.planned(m, v) && max(p.Target.Price, spent[v.Tag]) <= min(c.allowance, p.Settings.Budget) && d.spend() <= budget {
 		c.budget = p.Settings.Budget
 	}
 	return c
@@ -57,12 +58,12 @@ func (l *steward) price(qps float64, limit catalog.Money) catalog.Money {
 	switch p := l.previous; {
 	case qps == 0:
 		return 0
-	case p == nil || p.target.RatedQPS == 0:
+	case p == nil || p.Target.RatedQPS == 0:
 		return limit
-	case !p.target.Short && qps >= p.Settings.DemandQPS:
-		return min(limit, p.target.Price)
+	case !p.Target.Short && qps >= p.Settings.DemandQPS:
+		return min(limit, p.Target.Price)
 	default:
-		return catalog.Money(min(float64(limit), float64(p.target.Price)*qps/p.target.RatedQPS))
+		return catalog.Money(min(float64(limit), float64(p.Target.Price)*qps/p.Target.RatedQPS))
 	}
 }
 
@@ -114,7 +115,7 @@ func (l *leader) stakes(d *draft) (all []*stake) {
 				last := cmp.Or(up[t.Name], has)
 				k.each = least(k.each, (last.price+money(last.count-1))/money(last.count))
 			}
-			room := stock{Serving: has.count}.room(&t, budget)
+			room := pool.Stock{Serving: has.count}.Room(&t, budget)
 			if supply := l.ledger.Supply(t.Name); !l.rents(s, t.Name) || supply.Scarce || supply.Lately || limit == 0 {
 				room = 0
 			} else if supply.Refused {
@@ -247,7 +248,7 @@ func allowanceOf(tag string, all []*stake, budget catalog.Money) catalog.Money {
 		if k == mine {
 			return max(k.entitled*money(count(k.yields == 0)), k.kept-gives, spare)
 		}
-		lacking -= k.each * money(machinesFor(gives, k.each))
+		lacking -= k.each * money(pool.MachinesFor(gives, k.each))
 	}
 	return 0
 }

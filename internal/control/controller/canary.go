@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/pool"
 )
 
 // A canary passes only on good news: its own shoppers were answered, as often as the others' were. It is rolled back on
@@ -178,7 +179,7 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 		b.baked += l.health.watched(b.asOf)
 	}
 	moves := l.stewardOf(v.Tag).previous
-	growing := moves == nil || !moves.target.Short || !moves.none() || moves.any(func(k stock) bool { return k.Coming > 0 })
+	growing := moves == nil || !moves.Target.Short || !moves.None() || moves.Any(func(k pool.Stock) bool { return k.Coming > 0 })
 	weighted := v.Weight > v.Before || v.Weight >= v.Goal
 	b.running, b.counting = weighted && (b.running || v.Weight >= v.Goal || !growing), b.counting || weighted
 	b.asOf = max(b.asOf, l.health.heard)

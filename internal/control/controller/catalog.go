@@ -124,31 +124,6 @@ func (l *leader) dropRetired(d *draft) {
 	}
 }
 
-// successor returns the target, without the retiring types. They stay in it while the cloud is short of what would
-// replace them, or while a fixed demand that they meet can't be met without them.
-func (s *situation) successor() plan.Plan {
-	if len(s.Settings.Retiring) == 0 {
-		return s.target()
-	}
-	without := *s
-	without.Stock = slices.Clone(s.Stock)
-	for i, k := range s.Stock {
-		if s.retiring(i) {
-			without.Stock[i] = stock{Own: k.Own, SoldOut: true}
-		}
-	}
-	p := without.target()
-	if (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k stock) bool { return k.Scarce }) ||
-		p.Short && s.Settings.keepsDeclared() && s.MeetsDemand {
-		return s.target()
-	}
-	return p
-}
-
-func (s *situation) retiring(i int) bool {
-	return slices.Contains(s.Settings.Retiring, s.Settings.Catalog.Types[i].Name)
-}
-
 func (s *Settings) addRetiring(t catalog.Type) {
 	s.Catalog.Types, s.Retiring = append(slices.Clip(s.Catalog.Types), t), append(slices.Clip(s.Retiring), t.Name)
 }

@@ -7,12 +7,11 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/limits"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
-	"larkspur/internal/control/reserve"
 )
 
 // Stage is where a machine is in its life.
@@ -50,24 +49,13 @@ func (m Machine) id() string { return cmp.Or(m.ID, m.Name) }
 type Settings struct {
 	Budget  catalog.Money   `json:"budget"`
 	Catalog catalog.Catalog `json:"catalog"`
-	// Workload is the mix that the rating assumes. The leader replaces it when the measured mix differs.
-	Workload catalog.Workload `json:"workload"`
-	// Declared is the workload that the operator stated, and Planned is the one that machines are rented for.
-	// Each is nil until the leader first replaces Workload, which stands for both until then. See workloads.go.
-	Declared *catalog.Workload `json:"declared,omitempty"`
-	Planned  *catalog.Workload `json:"planned,omitempty"`
-	Policy   string            `json:"policy"`
+	// Traffic is the default model's.
+	Traffic
+	Policy string `json:"policy"`
 	// Protocol is how most queries arrive, which decides what a dispatcher is assumed to carry.
 	Protocol catalog.Protocol `json:"protocol,omitempty"`
-	// DemandQPS is the rate to rent for; 0 asks for the most that the budget buys. With Auto it follows the load.
-	DemandQPS float64 `json:"demand_qps,omitempty"`
-	Auto      bool    `json:"auto,omitempty"`
-	// Floors are the least that an automatic demand may be at the times that they name.
-	Floors schedule.Floors `json:"floors,omitempty"`
-	// InTime is the share of queries in time to aim for, or 0 for the default. Reserve is what the leader keeps spare
-	// for that. Read them with InTimeTarget and ReserveState.
-	InTime  float64        `json:"in_time,omitempty"`
-	Reserve *reserve.State `json:"reserve,omitempty"`
+	// InTime is the share of queries in time to aim for, or 0 for the default. Read it with InTimeTarget.
+	InTime float64 `json:"in_time,omitempty"`
 	// Pool, if set, is rented instead of the planner's choice.
 	Pool       plan.Pool `json:"pool,omitempty"`
 	Registrars []string  `json:"registrars"` // addresses
@@ -85,24 +73,7 @@ type Settings struct {
 }
 
 // Rating is the load that a version promises to answer in time.
-type Rating struct {
-	QPS      float64 `json:"qps"`
-	LimitQPS float64 `json:"limit_qps"`
-	// MachinesQPS is set while the dispatchers carry less than the machines do. It is what QPS would be with enough of them.
-	MachinesQPS float64 `json:"machines_qps,omitempty"`
-	// UnreservedQPS is what QPS would be without the reserve. A provisional rating has none.
-	UnreservedQPS float64 `json:"unreserved_qps,omitempty"`
-	// Healthy counts the machines that it is based on, the operator's own too.
-	Healthy plan.Pool `json:"healthy,omitempty"`
-	// Degraded has the mean speed of each type that has degraded machines at work. Settings.Speeds leaves those machines out,
-	// because it is what the planner expects of new ones.
-	Degraded map[string]float64 `json:"degraded,omitempty"`
-	// Provisional marks a rating that had to be saved before the planner had rehearsed its pool. A final one follows.
-	Provisional bool `json:"provisional,omitempty"`
-	// Versions has the rating of each listed model version's machines, by NAME/VERSION. QPS is then the sum over the
-	// models of the load at which the first of a model's versions is full.
-	Versions map[string]Rating `json:"versions,omitempty"`
-}
+type Rating = pool.Rating
 
 // Version sums up one saved version.
 type Version struct {

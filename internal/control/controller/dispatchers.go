@@ -11,9 +11,6 @@ import (
 	"larkspur/internal/control/plan"
 )
 
-// machinesQPS returns the rating of the machines alone.
-func (r *Rating) machinesQPS() float64 { return cmp.Or(r.MachinesQPS, r.QPS) }
-
 // dispatchersRating returns the queries a second that the dispatchers which still report are rated for.
 func (l *leader) dispatchersRating(d *draft) float64 {
 	reporting := 0
@@ -60,7 +57,7 @@ func (l *leader) limitToDispatchers(d *draft, dispatchersQPS float64) {
 	if d.change.Rating == nil && !l.health.informed(l.env.Now()) {
 		return // the previous leader knew more
 	}
-	r.QPS, r.MachinesQPS = r.machinesQPS(), 0
+	r.QPS, r.MachinesQPS = r.OfMachines(), 0
 	if dispatchersQPS < r.QPS {
 		r.QPS, r.MachinesQPS = dispatchersQPS, r.QPS
 	}

@@ -158,3 +158,10 @@ func discard[V any](m *map[string]V, name string) {
 }
 
 func money(n int) catalog.Money { return catalog.Money(n) }
+
+func count(is bool) int {
+	if is {
+		return 1
+	}
+	return 0
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/pool"
 )
 
 const (
@@ -105,7 +106,7 @@ func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 
 // evict brings the pool under a budget that was cut. It takes what is going anyway, then what the target has no place
 // for, dear types first, and then whatever it must.
-func (l *leader) evict(d *draft, s *situation, target map[string]int) {
+func (l *leader) evict(d *draft, s *pool.Situation, target map[string]int) {
 	over := -d.free()
 	take := func(most int, match func(Machine) bool) {
 		if over <= 0 || most <= 0 {
@@ -123,9 +124,9 @@ func (l *leader) evict(d *draft, s *situation, target map[string]int) {
 	take(all, func(m Machine) bool { return m.inPool() && m.Stage == Draining })
 	take(all, func(m Machine) bool { return m.Stage == Warned })
 	take(all, l.troubles.replacing)
-	for _, i := range s.dearFirst() {
+	for _, i := range s.DearFirst() {
 		name := s.Settings.Catalog.Types[i].Name
-		take(s.Stock[i].held()-target[name], func(m Machine) bool { return m.Type == name && m.lasting() })
+		take(s.Stock[i].Held()-target[name], func(m Machine) bool { return m.Type == name && m.lasting() })
 	}
 	take(all, Machine.inPool)
 }

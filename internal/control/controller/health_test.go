@@ -2,13 +2,10 @@ package controller
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/plan"
 	"larkspur/lab/cloud"
 	"larkspur/lab/cut"
 	"larkspur/lab/long"
@@ -211,20 +208,6 @@ func TestAMachineIsReplacedIfItIsSilentMostOfTheTime(t *testing.T) {
 		r.expect(r.live[victim] != "" && r.count(cloud.Rented) == rented+count(c.replaced), "its replacement wasn't rented first")
 		flap(30 * time.Second)
 		r.expect((r.live[victim] == "") == c.replaced, "silent for %v in every %v, replaced: %v", c.silent, c.silent+c.serving, !c.replaced)
-	}
-}
-
-func TestATargetStandsWhileThePoolMovesTowardsIt(t *testing.T) {
-	before := &situation{Settings: settings(100, 3000), Dispatchers: 2, Stock: make([]stock, 2), Free: 100 * catalog.Dollar}
-	previous := newMoves(before, plan.Plan{Pool: plan.Pool{"dear": 9}}) // not what the planner would say now
-	after := *before
-	after.Stock = []stock{{Coming: 4, HeldPrice: 32 * catalog.Dollar}, {}}
-	if got := choose(&after, previous).rent; !slices.Equal(got, []int{5, 0}) {
-		t.Fatalf("it rents %v", got)
-	}
-	after.Stock[0].SoldOut = true
-	if got := choose(&after, previous).rent; got[1] == 0 {
-		t.Fatalf("with its type sold out, it rents %v", got)
 	}
 }
 

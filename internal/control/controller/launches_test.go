@@ -82,7 +82,7 @@ func TestARejectedRepeatFreesNoMoneyUntilItsMachinesHaveEnded(t *testing.T) {
 	r.change(Edit{DemandQPS: new(0.0)})
 	r.RunFor(time.Second)
 	r.newLeader()
-	r.await("the request to be settled", 30*time.Second, func() bool { _, open := r.leader().Config().request(launched); return !open })
+	r.await("the request to be settled", 30*time.Second, func() bool { _, open := r.leader().Config().Request(launched); return !open })
 	r.expect(launched != "" && r.count(cloud.Released) > 0, "nothing was released")
 	r.await("the pool", 10*time.Minute, func() bool { return r.steady() && r.billed > 22*catalog.Dollar })
 }
@@ -172,8 +172,8 @@ func TestAMachineThatIsQueuedAgainAndDroppedInOneVersionIsGone(t *testing.T) {
 	}
 }
 
-// request returns the request with a token, unless it is settled.
-func (c *Config) request(token string) (r provider.Request, open bool) {
+// Request returns the request with a token, unless it is settled.
+func (c *Config) Request(token string) (r provider.Request, open bool) {
 	i := slices.IndexFunc(c.Requests, func(r provider.Request) bool { return r.Token == token })
 	if i < 0 {
 		return r, false

@@ -7,10 +7,9 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/schedule"
 	"larkspur/internal/base/shoppers"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
-	"larkspur/internal/control/reserve"
 )
 
 // A machine runs one version of one model. The settings list no models until the operator first rolls one out. From then
@@ -47,23 +46,13 @@ type Model struct {
 }
 
 // Traffic has the Settings that each model has for itself.
-type Traffic struct {
-	Workload  catalog.Workload  `json:"workload"`
-	Declared  *catalog.Workload `json:"declared,omitempty"`
-	Planned   *catalog.Workload `json:"planned,omitempty"`
-	DemandQPS float64           `json:"demand_qps,omitempty"`
-	Auto      bool              `json:"auto,omitempty"`
-	Floors    schedule.Floors   `json:"floors,omitempty"`
-	Reserve   *reserve.State    `json:"reserve,omitempty"`
-}
+type Traffic = pool.Traffic
 
-func (s *Settings) traffic() *Traffic {
-	return &Traffic{s.Workload, s.Declared, s.Planned, s.DemandQPS, s.Auto, s.Floors, s.Reserve}
-}
+func (s *Settings) traffic() *Traffic     { return new(s.Traffic) }
+func (s *Settings) setTraffic(t *Traffic) { s.Traffic = *t }
 
-func (s *Settings) setTraffic(t *Traffic) {
-	s.Workload, s.Declared, s.Planned = t.Workload, t.Declared, t.Planned
-	s.DemandQPS, s.Auto, s.Floors, s.Reserve = t.DemandQPS, t.Auto, t.Floors, t.Reserve
+func (s *Settings) asPool() *pool.Settings {
+	return &pool.Settings{Traffic: s.Traffic, Budget: s.Budget, Catalog: s.Catalog, Policy: s.Policy, InTime: s.InTime, Pool: s.Pool, Speeds: s.Speeds, Retiring: s.Retiring}
 }
 
 // ModelVersion is one version of a Model. Its weights are parts of config.WholeWeight.
@@ -268,7 +257,7 @@ func (c *Config) dormant(m *Model, v *ModelVersion) bool {
 func (c *Config) VersionRating(m *Model, v *ModelVersion) Rating {
 	if c.Rating.Versions == nil && v.Tag == "" { // the models are only now being listed
 		r := c.Rating
-		r.QPS, r.MachinesQPS = r.machinesQPS(), 0
+		r.QPS, r.MachinesQPS = r.OfMachines(), 0
 		return r
 	}
 	return c.Rating.Versions[m.ID(v)]

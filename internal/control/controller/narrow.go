@@ -8,7 +8,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/plan"
 )
 
 // The rules that steer, rate and measure a pool are written for a cluster with one model. A narrowed draft reads as such
@@ -160,7 +159,7 @@ func (d *draft) setLayout(m *Model, version string, layout config.Layout) {
 func combine(m *Model, of func(*ModelVersion) Rating) Rating {
 	var all Rating
 	for i := range m.Versions {
-		all.add(of(&m.Versions[i]))
+		all.Add(of(&m.Versions[i]))
 	}
 	all.QPS = m.rating(of, func(r Rating) float64 { return r.QPS })
 	all.UnreservedQPS = m.rating(of, func(r Rating) float64 { return r.UnreservedQPS })
@@ -168,15 +167,4 @@ func combine(m *Model, of func(*ModelVersion) Rating) Rating {
 		all.QPS += min(m.Versions[i].DemandQPS, of(&m.Versions[i]).QPS)
 	}
 	return all
-}
-
-// add counts another pool's machines and loads in the rating.
-func (r *Rating) add(other Rating) {
-	if r.Healthy == nil {
-		r.Healthy, r.Degraded = plan.Pool{}, map[string]float64{}
-	}
-	maps.Copy(r.Healthy, other.Healthy)
-	maps.Copy(r.Degraded, other.Degraded)
-	r.QPS, r.LimitQPS, r.UnreservedQPS = r.QPS+other.QPS, r.LimitQPS+other.LimitQPS, r.UnreservedQPS+other.UnreservedQPS
-	r.Provisional = r.Provisional || other.Provisional
 }

@@ -164,7 +164,7 @@ func TestNoMixIsDeclaredThatOnlyARetiringTypeServes(t *testing.T) {
 	s.Catalog.Type("cheap").Curve = catalog.Curve{{Products: 1, Time: 50 * time.Millisecond}, {Products: 100, Time: 60 * time.Millisecond}}
 	urgent := settings(100, 1000).Workload
 	urgent.Classes[0].Deadline, s.Retiring = 20*time.Millisecond, []string{"dear"}
-	s.setRated(urgent)
+	s.SetRated(urgent)
 	if err := declare(d, s, &Declaration{AcceptMix: true}); err == nil {
 		t.Error("it was declared")
 	}

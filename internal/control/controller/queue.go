@@ -21,7 +21,7 @@ const maxWaiting = 256
 // ErrBusy is the error of an edit that found the queue full. Nothing was saved.
 var ErrBusy = errors.New("too many changes are waiting for the leader, so nothing was saved")
 
-// request is an edit that waits for its turn. One without an edit only waits for those ahead of it.
+// Request is an edit that waits for its turn. One without an edit only waits for those ahead of it.
 type request struct {
 	edit *Edit
 	done func(Outcome, error)

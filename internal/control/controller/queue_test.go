@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/control/pool"
 	"larkspur/lab/long"
 )
 
@@ -101,7 +102,7 @@ func TestDryRunsChangeNothing(t *testing.T) {
 	before, released := r.latest(), len(r.store.Entries)
 	for _, e := range []Edit{{Budget: new(catalog.Money(0))}, {Retire: "ads"}, {Model: "ads", DemandQPS: new(2000.0)}} {
 		l := r.leader().leader
-		chosen := []*moves{l.stewards[""].previous, l.stewards["ads/1"].previous}
+		chosen := []*pool.Moves{l.stewards[""].previous, l.stewards["ads/1"].previous}
 		_, err := r.try(e, true)
 		r.must(err)
 		r.expect(l.stewards[""].previous == chosen[0] && l.stewards["ads/1"].previous == chosen[1], "%s left its moves behind", encode(e))

@@ -2,8 +2,9 @@ package controller
 
 import (
 	"maps"
-	"reflect"
 	"time"
+
+	"larkspur/internal/control/pool"
 )
 
 // rater is a steward's memory of its ratings.
@@ -24,7 +25,7 @@ const maxOverdue = 2
 
 func (r *rater) learnEfficiency(of Rating) {
 	if of.LimitQPS > 0 && (!of.Provisional || r.efficiency == 0) {
-		r.efficiency = of.machinesQPS() / of.LimitQPS
+		r.efficiency = of.OfMachines() / of.LimitQPS
 	}
 }
 
@@ -36,21 +37,21 @@ func (l *steward) rate(d *draft, next func()) {
 		return
 	}
 	s, old := l.survey(d), d.base.Rating
-	old.QPS = old.machinesQPS()
-	r := &Rating{Healthy: l.gauges.unparked(s.healthy()), Degraded: l.meanSpeeds(d, s.healthy())}
+	old.QPS = old.OfMachines()
+	r := &Rating{Healthy: l.gauges.unparked(s.Healthy()), Degraded: l.meanSpeeds(d, s.Healthy())}
 	s.Settings.Speeds = map[string]float64{}
 	maps.Copy(s.Settings.Speeds, d.settings().Speeds)
 	maps.Copy(s.Settings.Speeds, r.Degraded)
 	blank := *r // a rehearsal writes to r on another goroutine
-	rehearse := func() { s.rehearse(r) }
+	rehearse := func() { s.Rehearse(r) }
 	adopt := func(r *Rating) {
 		// A version's weight rests on its rating with nothing to spare. Rehearsals are a little noisy, and a provisional
 		// rating is cautious, so neither may rate a pool under a part of it that has been rehearsed.
 		own := r.QPS
 		if s.Shifting && len(r.Degraded) == 0 {
-			r.QPS = max(r.QPS, l.previous.vouchesFor(s, r))
+			r.QPS = max(r.QPS, l.previous.VouchesFor(s, r))
 		}
-		if s.Shifting && d.change.Settings == nil && d.change.Membership == nil && !old.Provisional && r.includes(&old) {
+		if s.Shifting && d.change.Settings == nil && d.change.Membership == nil && !old.Provisional && r.Includes(&old) {
 			r.QPS = max(r.QPS, old.QPS)
 		}
 		l.propped = r.Provisional || own < old.QPS
@@ -60,7 +61,7 @@ func (l *steward) rate(d *draft, next func()) {
 		l.setRating(d, r)
 		next()
 	}
-	guess := func() { adopt(provisional(s, blank, old, l.efficiency)) }
+	guess := func() { adopt(pool.Provisional(s, blank, old, l.efficiency)) }
 
 	// The last efficiency says nothing of a pool with other settings or speeds.
 	unlike := d.change.Settings != nil || !maps.Equal(r.Degraded, old.Degraded)
@@ -93,32 +94,6 @@ func (l *steward) rate(d *draft, next func()) {
 				}
 			})
 	}
-}
-
-// vouchesFor returns the rating of the moves' target if a pool includes that, and its work is no harder. Otherwise it
-// returns 0. The moves may be nil.
-func (m *moves) vouchesFor(s *situation, r *Rating) float64 {
-	if m == nil {
-		return 0
-	}
-	was, is := &m.Settings, &s.Settings
-	target := Rating{Healthy: m.pool(func(i int, k stock) int { return m.wanted(i) + k.Own })}
-	if r.includes(&target) && maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share &&
-		was.Workload.Delay.AtLeast(is.Workload.Delay) == was.Workload.Delay && m.Dispatchers == s.Dispatchers &&
-		reflect.DeepEqual(was.Workload.Classes, is.Workload.Classes) && reflect.DeepEqual(was.Catalog, is.Catalog) {
-		return m.target.RatedQPS
-	}
-	return 0
-}
-
-// includes reports whether a rating has all of another's machines, at the same speeds.
-func (r *Rating) includes(other *Rating) bool {
-	for name, n := range other.Healthy {
-		if r.Healthy[name] < n {
-			return false
-		}
-	}
-	return maps.Equal(r.Degraded, other.Degraded)
 }
 
 func (l *leader) setRating(d *draft, r *Rating) {

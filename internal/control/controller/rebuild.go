@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
 )
 
@@ -166,7 +167,7 @@ func (l *leader) replaceStrays(d *draft) {
 	t, strays := &l.troubles, sortedKeys(d.base.strays)
 	for i, name := range strays {
 		m := t.machines[name]
-		m.replace, m.inWave = true, i <= d.base.Version.Machines/dipWaves && d.base.Counted() && len(d.base.passing) == 0
+		m.replace, m.inWave = true, i <= d.base.Version.Machines/pool.DipWaves && d.base.Counted() && len(d.base.passing) == 0
 		t.machines[name] = m
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/pool"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -65,7 +66,7 @@ func TestTightBudgetReturnsToCheapMachines(t *testing.T) {
 	r.reclaim(0.5, 0, time.Minute)
 	r.RunFor(55 * time.Second)
 	r.expect(len(r.rented("dear")) > 0, "no other type was rented")
-	r.await("the first rating", 5*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/minDipGain })
+	r.await("the first rating", 5*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/pool.MinDipGain })
 }
 
 func TestNewLeaderKnowsWhenANoticeEnds(t *testing.T) {
@@ -118,7 +119,7 @@ func TestAFixedDemandThatIsShortLosesNoMachineBeforeItsReplacement(t *testing.T)
 		r.reclaim(share, 0, time.Minute)
 		r.RunFor(time.Second)
 		since := len(r.versions)
-		r.await("the first pool again", 6*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/minDipGain })
+		r.await("the first pool again", 6*time.Minute, func() bool { return r.latest().RatedQPS >= before.RatedQPS/pool.MinDipGain })
 		lowest := 0.0 // since the previous release
 		for i, v := range r.versions[since:] {
 			if was := r.versions[since+i-1].RatedQPS; lowest == 0 && v.RatedQPS > was {

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/reserve"
 )
 
@@ -27,26 +28,7 @@ const (
 	overloadLate = 0.005
 	// shortOfCPU is how busy a dispatcher must be for that to explain late answers. It is what the planner allows one at most.
 	shortOfCPU = 0.4
-	// inheritedReserve is the reserve, as a share of the rating, of settings that an older release saved on hosts with
-	// jitter. It is no less than their pool has, so that an upgrade releases nothing before it has measured.
-	inheritedReserve = 0.06
 )
-
-// InTimeTarget returns the share of queries in time that the reserve aims for.
-func (s *Settings) InTimeTarget() float64 { return cmp.Or(s.InTime, reserve.DefaultInTime) }
-
-// ReserveState returns the reserve in force. The baseline policies keep none.
-func (s *Settings) ReserveState() reserve.State {
-	switch {
-	case plan.FirstReserve(s.Policy) == 0:
-		return reserve.State{Phase: reserve.Holding}
-	case s.Reserve != nil:
-		return *s.Reserve
-	case s.PlannedWorkload().Delay.Jitter > 0:
-		return reserve.State{Share: inheritedReserve, Phase: reserve.Starting}
-	}
-	return reserve.Initial()
-}
 
 // setInTime writes an operator's target into a draft. What was found for the old one no longer holds.
 func setInTime(d *draft, share float64) error {
@@ -73,7 +55,7 @@ type reserving struct {
 	refused, late float64
 	// As of the previous sample.
 	serving  plan.Pool
-	settings Settings
+	settings pool.Settings
 	// efficiency is the latest rehearsed rating without the reserve, as a share of its limit.
 	efficiency float64
 }
@@ -93,7 +75,7 @@ func (r *reserving) hear(s *config.Summary) {
 // followMisses gives the law a sample, and writes its answer into a draft.
 func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	r, s, rating := &l.gauges.reserving, l.survey(d), d.base.Rating
-	settings, serving, fault, curable, refused, late := &s.Settings, s.healthy(), r.fault, r.curable, r.refused, r.late
+	settings, serving, fault, curable, refused, late := &s.Settings, s.Healthy(), r.fault, r.curable, r.refused, r.late
 	r.fault, r.curable, r.refused, r.late = false, 0, 0, 0
 	if rating.UnreservedQPS > 0 {
 		r.efficiency = rating.UnreservedQPS / rating.LimitQPS
@@ -104,7 +86,7 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 		return
 	}
 	// Loads are in products a second, so that they compare whatever the mix.
-	size, limit := settings.Workload.MeanSize(), s.limit(serving)
+	size, limit := settings.Workload.MeanSize(), s.Limit(serving)
 	meant, target := settings.DemandQPS*settings.PlannedWorkload().MeanSize(), 1-settings.InTimeTarget()
 	if settings.DemandQPS == 0 || len(settings.Pool) > 0 {
 		// Nothing more will be rented, so the reserve only lowers the rating. That needs only to keep its promise, with room.
@@ -117,7 +99,7 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	spare := r.efficiency*limit*size/max(1, load) - 1
 	// To release machines that a demand doesn't need is no fault, and must not hide the hosts' turning bad meanwhile.
 	enough := settings.DemandQPS > 0 && len(settings.Pool) == 0 && r.efficiency*limit*size >= (1+settings.ReserveState().Share-loadTolerance)*meant
-	lost := !enough && limit < (1-faultShare)*s.limit(r.serving)
+	lost := !enough && limit < (1-faultShare)*s.Limit(r.serving)
 	next := reserve.Sample{
 		Queries: misses.Queries, Missed: max(0, min(misses.Missed, curable)),
 		Target: target, Spare: spare, Jitter: settings.Workload.Delay.Jitter,
@@ -144,24 +126,12 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 }
 
 // workChanged reports whether the mix or the machines' speeds have changed since the previous sample.
-func (r *reserving) workChanged(s *Settings) bool {
+func (r *reserving) workChanged(s *pool.Settings) bool {
 	return r.serving != nil && (!maps.Equal(s.Speeds, r.settings.Speeds) || !reflect.DeepEqual(s.Workload.Classes, r.settings.Workload.Classes))
 }
 
-// withoutReserve returns the situation as if the hosts never stalled, and no reserve were kept.
-func (s *situation) withoutReserve() *situation {
-	bare := *s
-	bare.Settings.Reserve, bare.Settings.Workload.Delay.Jitter = new(reserve.State), 0
-	return &bare
-}
+// InTimeTarget returns the share of queries in time that the reserve aims for.
+func (s *Settings) InTimeTarget() float64 { return s.asPool().InTimeTarget() }
 
-// rehearse fills in the rating of its healthy machines.
-//
-// Machines that are ejected or parked aren't among those, and the reserve is what stands in for them. So it never takes
-// the rating under plan.MinShare of the limit of all that serve.
-func (s *situation) rehearse(r *Rating) {
-	r.QPS, r.UnreservedQPS, r.LimitQPS = s.rating(r.Healthy), s.withoutReserve().rating(r.Healthy), s.limit(r.Healthy)
-	if all := s.healthy(); !maps.Equal(all, r.Healthy) {
-		r.QPS = min(r.UnreservedQPS, s.rating(all))
-	}
-}
+// ReserveState returns the default model's reserve.
+func (s *Settings) ReserveState() reserve.State { return s.asPool().ReserveState() }

@@ -27,7 +27,7 @@ func settings(budget catalog.Money, demand float64) Settings {
 		return catalog.Curve{{Products: 1, Time: time.Millisecond}, {Products: 1000, Time: time.Millisecond + 10*perHundred}}
 	}
 	return Settings{
-		Budget: budget * catalog.Dollar, DemandQPS: demand, Policy: "pack",
+		Budget: budget * catalog.Dollar, Policy: "pack",
 		Catalog: catalog.Catalog{Name: "test", Types: []catalog.Type{
 			{Name: "dear", Price: 8 * catalog.Dollar, Boot: 40 * time.Second, Slots: 1, Curve: line(2 * time.Millisecond)},
 			{
@@ -35,9 +35,9 @@ func settings(budget catalog.Money, demand float64) Settings {
 				Preemptible: true, MaxCount: 60,
 			},
 		}},
-		Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{
+		Traffic: Traffic{DemandQPS: demand, Workload: catalog.Workload{GapCV: 1, Classes: []catalog.Class{
 			{Name: "only", Share: 1, Deadline: 100 * time.Millisecond, Sizes: []catalog.Size{{Products: 100, Weight: 1}}},
-		}},
+		}}},
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/pool"
 )
 
 // A rollout only sets each version's goal. The rest follows from two rules that hold in every round:
@@ -76,11 +77,11 @@ func (c *Controller) RolloutDetail(m *Model) string {
 		v := &m.Versions[i]
 		switch moves := l.stewardOf(v.Tag).previous; {
 		case v.Goal <= v.Weight || moves == nil:
-		case !moves.any(func(k stock) bool { return !k.SoldOut || k.Scarce }):
+		case !moves.Any(func(k pool.Stock) bool { return !k.SoldOut || k.Scarce }):
 			return "waiting for more of your workers to run " + m.ID(v) + ", or for those of the other versions to stop"
-		case moves.any(func(k stock) bool { return k.Coming > 0 }) || !moves.none():
+		case moves.Any(func(k pool.Stock) bool { return k.Coming > 0 }) || !moves.None():
 			return "waiting for machines of " + m.ID(v) + " to boot"
-		case moves.target.Short:
+		case moves.Target.Short:
 			return "waiting for room in the budget or the quotas for more machines of " + m.ID(v)
 		}
 	}

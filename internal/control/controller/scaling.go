@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/internal/control/observe"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/control/scale"
 )
 
@@ -122,9 +123,9 @@ func (l *leader) leadTime(d *draft, g *scaling) time.Duration {
 		}
 	}
 	if roomy {
-		return inUse + bootMargin
+		return inUse + pool.BootMargin
 	}
-	return all + bootMargin
+	return all + pool.BootMargin
 }
 
 // Forecast returns the leader's forecast, in queries a second. It reports false if there is none.

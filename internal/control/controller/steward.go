@@ -127,7 +127,7 @@ func (l *leader) concludeVersions(d *draft, ratings map[string]Rating, rerated b
 	whole := Rating{Versions: map[string]Rating{}}
 	for i := range d.settings().Models {
 		m := &d.settings().Models[i]
-		whole.add(combine(m, func(v *ModelVersion) Rating {
+		whole.Add(combine(m, func(v *ModelVersion) Rating {
 			whole.Versions[m.ID(v)] = ratings[m.ID(v)]
 			return ratings[m.ID(v)]
 		}))

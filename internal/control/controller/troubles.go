@@ -13,7 +13,7 @@ import (
 //
 // A machine that stays in trouble is replaced: the plan stops counting on it, so another is rented, and it is released once
 // that one serves. Until then it is rated for what it can do. It goes sooner only if it has failed, or if the budget has no
-// room for both and most machines are well.
+// Room for both and most machines are well.
 //
 // A trouble that most machines share probably has a cause that new ones would meet too, so it replaces none. There are two
 // exceptions: machines that answer nothing, and slow machines under a demand, which must be met all the same.

@@ -47,8 +47,8 @@ func (l *leader) scalesOf(d *draft, m *Model, ratings map[string]Rating) scales 
 	for i := range m.Versions {
 		v := &m.Versions[i]
 		r := ratings[m.ID(v)]
-		if p := l.stewardOf(v.Tag).previous; p != nil && p.declaredQPS != nil && d.settings().TrafficOf(m).Declared != nil && d.base.rentsFor(m) {
-			r.QPS = min(r.QPS, *p.declaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
+		if p := l.stewardOf(v.Tag).previous; p != nil && p.DeclaredQPS != nil && d.settings().TrafficOf(m).Declared != nil && d.base.rentsFor(m) {
+			r.QPS = min(r.QPS, *p.DeclaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
 		}
 		s.ratings, s.away = append(s.ratings, r), append(s.away, l.away(d, v, r))
 	}

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 	"larkspur/internal/serve/uplink"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
@@ -287,5 +288,5 @@ func TestAFewUrgentLargeQueriesCannotMultiplyAnAutomaticPool(t *testing.T) {
 	before := r.billed
 	r.odd = extra(12, 2000, 12*time.Millisecond) // a sixth more products
 	r.RunFor(25 * time.Second)
-	r.expect(r.billed > before && r.billed.USD() <= 1.25*maxMarkup*before.USD(), "the spend went from %d to %d", before, r.billed)
+	r.expect(r.billed > before && r.billed.USD() <= 1.25*pool.MaxMarkup*before.USD(), "the spend went from %d to %d", before, r.billed)
 }

@@ -2,11 +2,9 @@ package controller
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/plan"
 )
 
 // alternateZones orders dispatchers so that the zones take turns. However many of the first hold machines, they then cover
@@ -31,16 +29,4 @@ func dispatcherZones(d *draft) (zones []string) {
 		zones = append(zones, member.Zone)
 	}
 	return zones
-}
-
-// setHomes tells the target's machines which cells they belong to.
-func (m *moves) setHomes(d *draft) {
-	if len(m.target.Pool) == 0 {
-		return // as for a stopgap
-	}
-	pool := m.pool(func(i int, k stock) int { return m.wanted(i) + k.Own })
-	if homes := config.Homes(plan.Homes(m.request(), pool, d.membership().CellCount())); !reflect.DeepEqual(homes, d.membership().Homes) {
-		d.editMembership().Homes = homes
-		d.note("zones dealt out to the cells")
-	}
 }

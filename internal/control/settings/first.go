@@ -8,8 +8,9 @@ import (
 // FirstVersion returns what the settings put in a cluster's first version.
 func (s *Cluster) FirstVersion(policy string, registrars []string) controller.Settings {
 	return controller.Settings{
-		Budget: s.Budget, Catalog: s.Catalog, Workload: s.Workload, Policy: policy, Protocol: s.Protocol,
-		DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Pool: s.Pool, Registrars: registrars,
-		Tenants: s.Tenants, InTime: s.InTime, Reserve: new(reserve.Initial()),
+		Budget: s.Budget, Catalog: s.Catalog, Policy: policy, Protocol: s.Protocol,
+		Pool: s.Pool, Registrars: registrars,
+		Tenants: s.Tenants, InTime: s.InTime,
+		Traffic: controller.Traffic{Workload: s.Workload, DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Reserve: new(reserve.Initial())},
 	}
 }

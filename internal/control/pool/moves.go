@@ -1,4 +1,4 @@
-package controller
+package pool
 
 import (
 	"cmp"
@@ -12,50 +12,50 @@ import (
 
 const (
 	// When the budget can't pay for a machine and its replacement together, the old one must go first, and capacity dips
-	// while the new one boots. minDipGain is the least factor by which capacity must then rise for that to be worth it.
-	minDipGain = 1.02
+	// while the new one boots. MinDipGain is the least factor by which capacity must then rise for that to be worth it.
+	MinDipGain = 1.02
 	// farGain is that factor for a fixed demand that would still not be met.
 	farGain = 1.25
-	// dipWaves is how many waves such a swap of the whole pool takes. Each releases at most 1/dipWaves of the budget,
+	// DipWaves is how many waves such a swap of the whole pool takes. Each releases at most 1/DipWaves of the budget,
 	// which bounds the dip.
-	dipWaves = 20
+	DipWaves = 20
 )
 
-// moves are the next steps from a situation towards its target. Each slice is in the catalog's order.
-type moves struct {
-	*situation
-	target plan.Plan
+// Moves are the next steps from a situation towards its target. Each slice is in the catalog's order.
+type Moves struct {
+	*Situation
+	Target plan.Plan
 	// floor is the result of baseline when the target was chosen, or after the latest release towards it. Whatever
 	// capacity has come up since then may be released in turn, so that each wave of new machines pays for the next.
 	floor float64
-	// declaredQPS is what the machines that serve are rated for in the declared workload, if a version's weight must wait for that too.
-	declaredQPS *float64
+	// DeclaredQPS is what the machines that serve are rated for in the declared workload, if a version's weight must wait for that too.
+	DeclaredQPS *float64
 
-	rent []int
+	Rent []int
 	// What to give up: lasting machines that aren't serving, those that are, and warned ones.
-	dropIdle, dropServing, dropWarned []int
+	DropIdle, DropServing, DropWarned []int
 	// The unwell machines to give up: those whose replacements serve, and those that must make room for them.
-	dropReplaced, dropExpendable []int
+	DropReplaced, DropExpendable []int
 }
 
-func newMoves(s *situation, target plan.Plan) *moves {
+func newMoves(s *Situation, target plan.Plan) *Moves {
 	none := func() []int { return make([]int, len(s.Stock)) }
-	return &moves{s, target, 0, nil, none(), none(), none(), none(), none(), none()}
+	return &Moves{s, target, 0, nil, none(), none(), none(), none(), none(), none()}
 }
 
-// choose works out the moves. It rents new machines before it releases old ones, unless money or a quota leaves no room
+// Choose works out the moves. It rents new machines before it releases old ones, unless money or a quota leaves no room
 // for both. It keeps the target of the previous moves, which may be nil, if nothing that the target depends on has
 // changed.
-func choose(s *situation, previous *moves) *moves {
+func Choose(s *Situation, previous *Moves) *Moves {
 	m := newMoves(s, plan.Plan{})
 	if previous.settles(s) {
-		m.target, m.floor = previous.target, previous.floor
+		m.Target, m.floor = previous.Target, previous.floor
 	} else {
-		m.target = s.withoutLateComers().successor()
+		m.Target = s.withoutLateComers().successor()
 		m.floor = m.baseline()
 	}
-	if s.Shifting && s.Settings.keepsDeclared() {
-		m.declaredQPS = new(cmp.Or(s.alsoDeclared(), s).rating(s.pool(func(_ int, k stock) int { return k.Serving + k.Warned + k.Own })))
+	if s.Shifting && s.Settings.KeepsDeclared() {
+		m.DeclaredQPS = new(cmp.Or(s.alsoDeclared(), s).rating(s.Count(func(_ int, k Stock) int { return k.Serving + k.Warned + k.Own })))
 	}
 	if s.Free < 0 {
 		return m // evict comes first
@@ -63,16 +63,16 @@ func choose(s *situation, previous *moves) *moves {
 	paid, blocked := m.rentWhatFits()
 	m.dropSpare()
 	m.dropStuck()
-	leaving := m.any(func(k stock) bool { return k.Leaving > 0 }) // so room is about to come free
+	leaving := m.Any(func(k Stock) bool { return k.Leaving > 0 }) // so room is about to come free
 	leaving = m.probe(paid, blocked) || leaving
 	leaving = m.dropUnwell(paid, blocked, leaving) || leaving
-	if blocked > 0 && !leaving && !m.any(func(k stock) bool { return k.OnTrial && k.Serving > 0 }) {
+	if blocked > 0 && !leaving && !m.Any(func(k Stock) bool { return k.OnTrial && k.Serving > 0 }) {
 		m.makeRoom(paid, blocked)
 	}
-	if m.Growing && slices.Max(m.dropServing) > 0 && m.held().Price <= m.Settings.Budget && m.ratingLeft() < m.CarriesQPS {
-		clear(m.dropServing)
+	if m.Growing && slices.Max(m.DropServing) > 0 && m.held().Price <= m.Settings.Budget && m.ratingLeft() < m.CarriesQPS {
+		clear(m.DropServing)
 	}
-	if slices.Max(m.dropServing)+slices.Max(m.dropIdle) > 0 {
+	if slices.Max(m.DropServing)+slices.Max(m.DropIdle) > 0 {
 		m.floor = m.baseline()
 	}
 	if blocked > 0 && m.stalled() {
@@ -83,64 +83,64 @@ func choose(s *situation, previous *moves) *moves {
 
 // probe rents a machine to test an outage with, from money that the target leaves. If the target lacks money, it gives up
 // such machines instead, and reports whether any go.
-func (m *moves) probe(paid, blocked catalog.Money) (dropped bool) {
+func (m *Moves) probe(paid, blocked catalog.Money) (dropped bool) {
 	for i, k := range m.Stock {
 		if t := &m.Settings.Catalog.Types[i]; blocked > 0 {
-			m.dropIdle[i] += k.Probing
+			m.DropIdle[i] += k.Probing
 			dropped = dropped || k.Probing > 0
-		} else if k.Probe && k.room(t, m.Free-paid) > 0 {
-			m.rent[i], paid = 1, paid+t.Price
+		} else if k.Probe && k.Room(t, m.Free-paid) > 0 {
+			m.Rent[i], paid = 1, paid+t.Price
 		}
 	}
 	return dropped
 }
 
 // stalled reports whether a pool that is short of a fixed demand waits for a swap which won't be made, and for nothing else.
-func (m *moves) stalled() bool {
-	return m.keepsAll() && m.none() && m.Free > 0 && !m.Shifting && !m.Unsure && len(m.Settings.Retiring) == 0 &&
-		!m.any(func(k stock) bool {
+func (m *Moves) stalled() bool {
+	return m.keepsAll() && m.None() && m.Free > 0 && !m.Shifting && !m.Unsure && len(m.Settings.Retiring) == 0 &&
+		!m.Any(func(k Stock) bool {
 			return k.Coming+k.Missing+k.Warned+k.Leaving+k.Unwell > 0 || k.Scarce || k.Refused || k.OnTrial
 		})
 }
 
 // fillUp spends what is left on the best pool that keeps every machine, if that is any larger.
-func (m *moves) fillUp() {
-	keeping := *m.situation
+func (m *Moves) fillUp() {
+	keeping := *m.Situation
 	keeping.KeepsHeld = true
-	more := newMoves(m.situation, keeping.target())
-	if paid, _ := more.rentWhatFits(); paid > 0 && m.onlyAdds(more.target.Pool) {
-		m.target, m.rent = more.target, more.rent
+	more := newMoves(m.Situation, keeping.target())
+	if paid, _ := more.rentWhatFits(); paid > 0 && m.onlyAdds(more.Target.Pool) {
+		m.Target, m.Rent = more.Target, more.Rent
 	}
 }
 
 // settles reports whether the target of the moves, which may be nil, still holds in a later situation.
-func (m *moves) settles(s *situation) bool {
+func (m *Moves) settles(s *Situation) bool {
 	// A target from before an eviction priced the machines that stay at the mean of all, and the dearest have gone.
-	if m == nil || (m.Free < 0 && s.Free >= 0) || (m.target.Rationed && s.Ration != nil && s.Ration.NextWave) {
+	if m == nil || (m.Free < 0 && s.Free >= 0) || (m.Target.Rationed && s.Ration != nil && s.Ration.NextWave) {
 		return false
 	}
 	return (m.backlogged() || !s.backlogged()) && reflect.DeepEqual(s.question(), m.question())
 }
 
-func (m *moves) wanted(i int) int { return m.target.Pool[m.Settings.Catalog.Types[i].Name] }
+func (m *Moves) wanted(i int) int { return m.Target.Pool[m.Settings.Catalog.Types[i].Name] }
 
-func (m *moves) any(is func(stock) bool) bool { return slices.ContainsFunc(m.Stock, is) }
+func (m *Moves) Any(is func(Stock) bool) bool { return slices.ContainsFunc(m.Stock, is) }
 
-func (m *moves) none() bool {
-	return !slices.ContainsFunc(slices.Concat(m.rent, m.dropIdle, m.dropServing, m.dropWarned, m.dropReplaced, m.dropExpendable),
+func (m *Moves) None() bool {
+	return !slices.ContainsFunc(slices.Concat(m.Rent, m.DropIdle, m.DropServing, m.DropWarned, m.DropReplaced, m.DropExpendable),
 		func(n int) bool { return n > 0 })
 }
 
 // keepsAll reports whether a fixed demand needs every machine that serves, and even the target falls short of it.
 // None is then given up before its replacement is serving, unless the pool is far from the best.
-func (m *moves) keepsAll() bool { return m.Settings.keepsDeclared() && m.target.Short }
+func (m *Moves) keepsAll() bool { return m.Settings.KeepsDeclared() && m.Target.Short }
 
 // rentWhatFits returns the price of what it rents, and of what the target needs beyond that.
-func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
+func (m *Moves) rentWhatFits() (paid, blocked catalog.Money) {
 	standIn := false // a type that does more for its price is scarce
-	for _, i := range slices.Backward(m.dearFirst()) {
+	for _, i := range slices.Backward(m.DearFirst()) {
 		t, k := &m.Settings.Catalog.Types[i], m.Stock[i]
-		lack := m.wanted(i) - k.held()
+		lack := m.wanted(i) - k.Held()
 		standIn = standIn || k.Scarce
 		if lack <= 0 || k.SoldOut {
 			continue
@@ -149,12 +149,12 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 		if standIn && m.keepsAll() && free >= t.Price {
 			// One machine's price stays unspent, so that the first of these can be replaced once the better type is back.
 			free -= t.Price
-			if paid == 0 && len(m.pool(func(_ int, k stock) int { return k.held() })) == 0 {
+			if paid == 0 && len(m.Count(func(_ int, k Stock) int { return k.Held() })) == 0 {
 				free = max(free, t.Price) // but not at the cost of having none
 			}
 		}
-		n := min(lack, k.room(t, free))
-		m.rent[i] = n
+		n := min(lack, k.Room(t, free))
+		m.Rent[i] = n
 		paid += t.Price * money(n)
 		blocked += t.Price * money(lack-n)
 	}
@@ -163,7 +163,7 @@ func (m *moves) rentWhatFits() (paid, blocked catalog.Money) {
 
 // dropSpare gives up the machines that the target has no place for, once the target itself is serving. Until then they
 // carry the load, and even one that is still booting stays: it may be up sooner than its cheaper successor.
-func (m *moves) dropSpare() {
+func (m *Moves) dropSpare() {
 	if m.Unsure || m.Unheard {
 		return // what looks spare may be the previous leader's replacements for unwell machines, or be needed for lost ones
 	}
@@ -174,55 +174,55 @@ func (m *moves) dropSpare() {
 		}
 	}
 	for i, k := range m.Stock {
-		spare := max(0, k.held()-m.wanted(i))
+		spare := max(0, k.Held()-m.wanted(i))
 		if behind == 0 || (behind == 1 && k.Serving < m.wanted(i)) {
-			m.dropIdle[i] = min(spare, k.Coming+k.Missing)
-			m.dropServing[i] = spare - m.dropIdle[i]
+			m.DropIdle[i] = min(spare, k.Coming+k.Missing)
+			m.DropServing[i] = spare - m.DropIdle[i]
 		}
-		if behind == 0 && m.Settings.DemandQPS > 0 && !m.target.Short {
-			m.dropWarned[i] = k.Warned
+		if behind == 0 && m.Settings.DemandQPS > 0 && !m.Target.Short {
+			m.DropWarned[i] = k.Warned
 		}
 	}
 }
 
 // dropUnwell gives up the unwell machines whose replacements serve. If there are none, it gives up those that must go for
 // their replacements to be rented, as far as they may (see stock). It reports whether any go.
-func (m *moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
-	if !m.any(func(k stock) bool { return k.Unwell > 0 }) {
+func (m *Moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
+	if !m.Any(func(k Stock) bool { return k.Unwell > 0 }) {
 		return false
 	}
 	// A target that the quotas hold down has no replacements in it, so the unwell machines stay beside it.
-	heldDown := blocked == 0 && len(m.Settings.Pool) == 0 && (m.target.Short || m.Settings.DemandQPS == 0)
-	waiting := paid > 0 || m.any(func(k stock) bool { return k.Coming > 0 })
+	heldDown := blocked == 0 && len(m.Settings.Pool) == 0 && (m.Target.Short || m.Settings.DemandQPS == 0)
+	waiting := paid > 0 || m.Any(func(k Stock) bool { return k.Coming > 0 })
 	if (!waiting || blocked > 0) && !heldDown { // if their money is needed, don't wait for a slower type to boot
-		needed := m.limit(m.target.Pool)
-		for _, i := range m.dearFirst() {
-			m.dropReplaced[i] = sort.Search(m.Stock[i].Unwell, func(n int) bool {
-				m.dropReplaced[i] = n + 1
-				return m.limit(m.pool(func(i int, k stock) int {
-					return k.answering() + k.Unwell - m.dropServing[i] - m.dropReplaced[i]
+		needed := m.Limit(m.Target.Pool)
+		for _, i := range m.DearFirst() {
+			m.DropReplaced[i] = sort.Search(m.Stock[i].Unwell, func(n int) bool {
+				m.DropReplaced[i] = n + 1
+				return m.Limit(m.Count(func(i int, k Stock) int {
+					return k.answering() + k.Unwell - m.DropServing[i] - m.DropReplaced[i]
 				})) < needed
 			})
 		}
 	}
-	if replaced := slices.Max(m.dropReplaced) > 0; replaced || leaving {
+	if replaced := slices.Max(m.DropReplaced) > 0; replaced || leaving {
 		return replaced
 	}
 	unpaid := paid + blocked - m.Free
-	for _, i := range m.dearFirst() {
+	for _, i := range m.DearFirst() {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
-		lack := m.wanted(i) - k.held() - m.rent[i]
+		lack := m.wanted(i) - k.Held() - m.Rent[i]
 		if !waiting || m.Free-paid < price { // or only the quota calls for a dearer replacement, and the next swap frees it
-			m.dropExpendable[i] = min(k.Expendable, machinesFor(unpaid, price))
+			m.DropExpendable[i] = min(k.Expendable, MachinesFor(unpaid, price))
 		}
 		if heldDown {
-			m.dropExpendable[i] = k.Failed
-		} else if k.room(&m.Settings.Catalog.Types[i], m.Settings.Budget) < lack+m.rent[i] {
-			m.dropExpendable[i] = max(m.dropExpendable[i], min(k.Failed, lack))
+			m.DropExpendable[i] = k.Failed
+		} else if k.Room(&m.Settings.Catalog.Types[i], m.Settings.Budget) < lack+m.Rent[i] {
+			m.DropExpendable[i] = max(m.DropExpendable[i], min(k.Failed, lack))
 		}
-		unpaid -= price * money(m.dropExpendable[i])
+		unpaid -= price * money(m.DropExpendable[i])
 	}
-	return slices.Max(m.dropExpendable) > 0
+	return slices.Max(m.DropExpendable) > 0
 }
 
 // lot is a group of like machines that could be given up to make room.
@@ -237,21 +237,21 @@ type lot struct {
 
 // makeRoom gives up machines so that blocked rentals can go ahead. It starts with those that the demand doesn't need,
 // or that have been replaced. If there are none, it lets the rating dip, one wave at a time.
-func (m *moves) makeRoom(paid, blocked catalog.Money) {
+func (m *Moves) makeRoom(paid, blocked catalog.Money) {
 	var warned, spare []lot
-	for _, i := range m.dearFirst() {
+	for _, i := range m.DearFirst() {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
-		warned = append(warned, lot{i, &m.dropWarned[i], k.Warned, price, true, k.Scarce})
-		spare = append(spare, lot{i, &m.dropServing[i], max(0, k.Serving-m.wanted(i)), price, false, k.Scarce})
+		warned = append(warned, lot{i, &m.DropWarned[i], k.Warned, price, true, k.Scarce})
+		spare = append(spare, lot{i, &m.DropServing[i], max(0, k.Serving-m.wanted(i)), price, false, k.Scarce})
 	}
-	goal := m.target.RatedQPS
+	goal := m.Target.RatedQPS
 	if m.Settings.DemandQPS > 0 {
 		goal = min(goal, m.Settings.DemandQPS)
 	}
-	waiting := m.any(func(k stock) bool { return k.Coming > 0 }) // the last wave is still on its way
+	waiting := m.Any(func(k Stock) bool { return k.Coming > 0 }) // the last wave is still on its way
 	freed, short := money(0), m.Waves == 0 && !waiting && m.ratingLeft() < goal
 	for _, l := range slices.Concat(warned, spare) {
-		most := min(l.count, machinesFor(blocked-freed, l.price))
+		most := min(l.count, MachinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
 			*l.drop = n + 1
 			return m.ratingLeft() < goal && (!short || m.baseline() < m.floor)
@@ -267,8 +267,8 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			spare[i].count = *spare[i].drop
 		}
 		if !m.wouldBuy(slices.Concat(warned, spare), paid) {
-			clear(m.dropWarned)
-			clear(m.dropServing)
+			clear(m.DropWarned)
+			clear(m.DropServing)
 			return
 		}
 	}
@@ -280,29 +280,29 @@ func (m *moves) makeRoom(paid, blocked catalog.Money) {
 			dip(warned, (paid+blocked)/money(m.Waves)-m.Free-freed, paid+freed == 0)
 		}
 	case m.Shifting: // the next wave of the rollout brings money without a dip
-	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.keepsDeclared()):
+	case m.Waves > 0 || paid+freed > 0 || ((!m.MostWell || m.MeetsDemand) && m.Settings.KeepsDeclared()):
 	case len(m.Settings.Retiring) > 0 || (m.fallsShort(m.ratingLeft(), goal) && (!m.keepsAll() || m.farFrom(goal)) && !m.wantsRefused()):
 		spare = slices.DeleteFunc(spare, func(l lot) bool { return l.scarce })
 		if !m.wouldBuy(spare, paid) {
 			break
 		}
 		served := m.ratingLeft() > 0
-		dip(spare, min(blocked, m.Settings.Budget/dipWaves), true)
+		dip(spare, min(blocked, m.Settings.Budget/DipWaves), true)
 		if served && m.ratingLeft() == 0 {
-			clear(m.dropServing) // no swap is worth an outage
+			clear(m.DropServing) // no swap is worth an outage
 		}
 	}
 }
 
 // farFrom reports whether the pool is so far under a goal that a swap is worth its dip, even if the demand stays out of reach.
 // A pool that waits for a scarce type isn't.
-func (m *moves) farFrom(goal float64) bool {
-	return goal > farGain*m.ratingLeft() && !m.any(func(k stock) bool { return k.Scarce || k.Refused })
+func (m *Moves) farFrom(goal float64) bool {
+	return goal > farGain*m.ratingLeft() && !m.Any(func(k Stock) bool { return k.Scarce || k.Refused })
 }
 
 // wouldBuy reports whether more than is paid for could be rented, once all of some lots had gone.
-func (m *moves) wouldBuy(lots []lot, paid catalog.Money) bool {
-	after := *m.situation
+func (m *Moves) wouldBuy(lots []lot, paid catalog.Money) bool {
+	after := *m.Situation
 	after.Stock = slices.Clone(m.Stock)
 	for _, l := range lots {
 		after.Free += l.price * money(l.count)
@@ -310,15 +310,15 @@ func (m *moves) wouldBuy(lots []lot, paid catalog.Money) bool {
 			after.Stock[l.index].Warned = 0 // which frees their quota
 		}
 	}
-	more, _ := newMoves(&after, m.target).rentWhatFits()
+	more, _ := newMoves(&after, m.Target).rentWhatFits()
 	return more > paid
 }
 
 // wantsRefused reports whether the target needs more of a type that the cloud has refused lately. Money that is free is
 // still tried on that type, but no machine is given up for it.
-func (m *moves) wantsRefused() bool {
+func (m *Moves) wantsRefused() bool {
 	for i, k := range m.Stock {
-		if k.Refused && k.held() < m.wanted(i) {
+		if k.Refused && k.Held() < m.wanted(i) {
 			return true
 		}
 	}
@@ -327,22 +327,22 @@ func (m *moves) wantsRefused() bool {
 
 // fallsShort reports whether a rating is far enough under the goal to give machines up for. Under a fixed demand that
 // can be met, any shortfall is.
-func (m *moves) fallsShort(rating, goal float64) bool {
-	return goal > minDipGain*rating || (goal > rating && m.Settings.keepsDeclared() && !m.target.Short)
+func (m *Moves) fallsShort(rating, goal float64) bool {
+	return goal > MinDipGain*rating || (goal > rating && m.Settings.KeepsDeclared() && !m.Target.Short)
 }
 
 // cancelBoots frees up to an amount by giving up machines that are still booting, and that the target has no place for.
 // They stay if the goal would be met once they are up. They also stay if the cloud may refuse what is to replace them: a
 // type that is refused again and again could otherwise keep every other from ever coming up.
-func (m *moves) cancelBoots(goal float64, amount catalog.Money) {
-	once := m.pool(func(i int, k stock) int { return k.held() + k.Own + m.rent[i] - m.dropServing[i] })
+func (m *Moves) cancelBoots(goal float64, amount catalog.Money) {
+	once := m.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] - m.DropServing[i] })
 	if m.Waves > 0 || m.wantsRefused() || !m.fallsShort(m.rating(once), goal) {
 		return
 	}
-	for _, i := range m.dearFirst() {
+	for _, i := range m.DearFirst() {
 		if k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price; !k.Scarce {
-			m.dropIdle[i] = max(m.dropIdle[i], min(k.Coming, k.held()-m.dropServing[i]-m.wanted(i), machinesFor(amount, price)))
-			amount -= price * money(m.dropIdle[i])
+			m.DropIdle[i] = max(m.DropIdle[i], min(k.Coming, k.Held()-m.DropServing[i]-m.wanted(i), MachinesFor(amount, price)))
+			amount -= price * money(m.DropIdle[i])
 		}
 	}
 }
@@ -362,16 +362,16 @@ func dip(lots []lot, amount catalog.Money, stuck bool) {
 	}
 }
 
-// machinesFor returns how many machines of a price it takes to free an amount.
-func machinesFor(amount, price catalog.Money) int {
+// MachinesFor returns how many machines of a price it takes to free an amount.
+func MachinesFor(amount, price catalog.Money) int {
 	price = max(1, price)
 	return int(max(0, amount+price-1) / price)
 }
 
 // ratingLeft is the rating once the moves so far are made. Where the pool must hold the declared workload too, it is the
 // lower of the two.
-func (m *moves) ratingLeft() float64 {
-	left := m.pool(func(i int, k stock) int { return k.Serving + k.Warned + k.Own - m.dropServing[i] - m.dropWarned[i] })
+func (m *Moves) ratingLeft() float64 {
+	left := m.Count(func(i int, k Stock) int { return k.Serving + k.Warned + k.Own - m.DropServing[i] - m.DropWarned[i] })
 	if declared := m.alsoDeclared(); declared != nil {
 		return min(m.rating(left), declared.rating(left))
 	}
@@ -380,9 +380,9 @@ func (m *moves) ratingLeft() float64 {
 
 // baseline is the limit of the lasting machines once the moves so far are made. Of those that are booting it counts the
 // spare ones, because their arrival replaces nothing.
-func (m *moves) baseline() float64 {
-	return m.limit(m.pool(func(i int, k stock) int {
-		spare := min(k.Coming, k.held()-m.dropServing[i]-m.wanted(i)) - m.dropIdle[i]
-		return k.Serving + k.Own - m.dropServing[i] + max(0, spare)
+func (m *Moves) baseline() float64 {
+	return m.Limit(m.Count(func(i int, k Stock) int {
+		spare := min(k.Coming, k.Held()-m.DropServing[i]-m.wanted(i)) - m.DropIdle[i]
+		return k.Serving + k.Own - m.DropServing[i] + max(0, spare)
 	}))
 }

@@ -1,4 +1,4 @@
-package controller
+package pool
 
 import (
 	"maps"
@@ -22,13 +22,13 @@ type obstacles struct {
 // The planner favours what is held, and its ratings have some noise. If it were asked again after each move, it could want
 // one machine more whenever there are n, and one fewer whenever there are n+1, and that machine would be rented over and
 // over.
-func (s *situation) question() *situation {
-	q := &situation{Settings: s.Settings, Dispatchers: s.Dispatchers, Zones: s.Zones, Waves: min(s.Waves, 1), Brief: s.Brief, Shifting: s.Shifting, Growing: s.Growing}
+func (s *Situation) question() *Situation {
+	q := &Situation{Settings: s.Settings, Dispatchers: s.Dispatchers, Zones: s.Zones, Waves: min(s.Waves, 1), Brief: s.Brief, Shifting: s.Shifting, Growing: s.Growing}
 	for i, k := range s.Stock {
-		kept := stock{Warned: k.Warned, Own: k.Own, Others: k.Others, SoldOut: k.SoldOut, Slow: k.Slow, Unwell: k.Unwell - k.Failed}
-		kept.HeldPrice = k.HeldPrice - money(k.held())*s.Settings.Catalog.Types[i].Price
+		kept := Stock{Warned: k.Warned, Own: k.Own, Others: k.Others, SoldOut: k.SoldOut, Slow: k.Slow, Unwell: k.Unwell - k.Failed}
+		kept.HeldPrice = k.HeldPrice - money(k.Held())*s.Settings.Catalog.Types[i].Price
 		if k.SoldOut {
-			kept.Serving = k.held() // they can't be replaced like for like
+			kept.Serving = k.Held() // they can't be replaced like for like
 		}
 		q.Stock = append(q.Stock, kept)
 	}
@@ -39,9 +39,9 @@ func (s *situation) question() *situation {
 //
 // During a notice it prefers a pool that can be up before the warned machines go. If none meets the demand, it takes
 // the pool that is best once they have gone.
-func (s *situation) target() plan.Plan {
+func (s *Situation) target() plan.Plan {
 	if len(s.Settings.Pool) > 0 {
-		return s.describe(s.affordable(s.Settings.Pool))
+		return s.describe(s.Affordable(s.Settings.Pool))
 	}
 	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
 		for _, lim := range []obstacles{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
@@ -62,7 +62,7 @@ func (s *situation) target() plan.Plan {
 
 // withoutLateComers returns the situation without the machines that are still coming, if it is that of a model version which
 // is losing weight and can do without them. Their money is better spent on the version that gains.
-func (s *situation) withoutLateComers() *situation {
+func (s *Situation) withoutLateComers() *Situation {
 	if !s.Shifting || s.Growing {
 		return s
 	}
@@ -81,7 +81,7 @@ func (s *situation) withoutLateComers() *situation {
 const minSwapGain = 0.01
 
 // steady returns the plan, or the pool that is held if that is about as good.
-func (s *situation) steady(p plan.Plan) plan.Plan {
+func (s *Situation) steady(p plan.Plan) plan.Plan {
 	held := s.held()
 	switch demand := s.Settings.DemandQPS; {
 	case held.Price > s.Settings.Budget || s.starvesDeclared():
@@ -102,23 +102,23 @@ func (s *situation) steady(p plan.Plan) plan.Plan {
 // repaysItsDip reports whether a plan gains enough over the held one, when machines must go before the budget can pay for
 // their successors. Within payback, the gain must serve dipOdds times the queries that are lost while those boot. The loss
 // is sure and the gain is not: a machine that has yet to be rented may turn out as slow as the one that it replaces.
-func (s *situation) repaysItsDip(p, held plan.Plan) bool {
+func (s *Situation) repaysItsDip(p, held plan.Plan) bool {
 	const dipOdds = 2
 	added, _, boot := s.swap(p.Pool)
 	unpaid := added - (s.Settings.Budget - held.Price)
 	if unpaid <= 0 || s.Waves > 0 || len(s.Settings.Retiring) > 0 {
 		return true
 	}
-	kept := s.describe(s.pool(func(i int, k stock) int { return min(k.held(), p.Pool[s.Settings.Catalog.Types[i].Name]) }))
+	kept := s.describe(s.Count(func(i int, k Stock) int { return min(k.Held(), p.Pool[s.Settings.Catalog.Types[i].Name]) }))
 	lost := (held.RatedQPS - kept.RatedQPS) * unpaid.USD() / added.USD()
 	return (p.RatedQPS-held.RatedQPS)*payback.Seconds() > dipOdds*lost*boot.Seconds()
 }
 
 // swap returns the prices of the machines that a pool adds to those held and drops from them, and how long the added take to serve.
-func (s *situation) swap(p plan.Pool) (added, dropped catalog.Money, boot time.Duration) {
+func (s *Situation) swap(p plan.Pool) (added, dropped catalog.Money, boot time.Duration) {
 	for i, t := range s.Settings.Catalog.Types {
-		if more := p[t.Name] - s.Stock[i].held(); more > 0 {
-			added, boot = added+money(more)*t.Price, max(boot, t.Boot+bootMargin)
+		if more := p[t.Name] - s.Stock[i].Held(); more > 0 {
+			added, boot = added+money(more)*t.Price, max(boot, t.Boot+BootMargin)
 		} else {
 			dropped -= money(more) * t.Price
 		}
@@ -128,8 +128,8 @@ func (s *situation) swap(p plan.Pool) (added, dropped catalog.Money, boot time.D
 
 // alsoDeclared returns the situation with the declared workload, if the pool must hold that beside the planned one.
 // Otherwise it returns nil.
-func (s *situation) alsoDeclared() *situation {
-	if s.Settings.Declared == nil || !s.Settings.keepsDeclared() {
+func (s *Situation) alsoDeclared() *Situation {
+	if s.Settings.Declared == nil || !s.Settings.KeepsDeclared() {
 		return nil
 	}
 	declared := *s
@@ -138,18 +138,18 @@ func (s *situation) alsoDeclared() *situation {
 }
 
 // starvesDeclared reports whether the machines that are held fall short of a declared workload that they must hold too.
-func (s *situation) starvesDeclared() bool {
+func (s *Situation) starvesDeclared() bool {
 	declared := s.alsoDeclared()
 	return declared != nil && declared.held().Short
 }
 
-func (s *situation) onlyAdds(p plan.Pool) bool {
-	return len(s.pool(func(i int, k stock) int { return k.held() - p[s.Settings.Catalog.Types[i].Name] })) == 0
+func (s *Situation) onlyAdds(p plan.Pool) bool {
+	return len(s.Count(func(i int, k Stock) int { return k.Held() - p[s.Settings.Catalog.Types[i].Name] })) == 0
 }
 
 // held returns the plan of keeping things as they are.
-func (s *situation) held() plan.Plan {
-	p := s.describe(s.pool(func(_ int, k stock) int { return k.held() }))
+func (s *Situation) held() plan.Plan {
+	p := s.describe(s.Count(func(_ int, k Stock) int { return k.Held() }))
 	p.Price = 0
 	for _, k := range s.Stock {
 		p.Price += k.HeldPrice
@@ -160,18 +160,18 @@ func (s *situation) held() plan.Plan {
 // ownSuffix makes the name of the type that stands for an operator's machines while planning. No file can hold it.
 const ownSuffix = "\x00own"
 
-// maxMarkup is the factor by which a few odd queries may make the pool dearer than the declared workload does. Queries
+// MaxMarkup is the factor by which a few odd queries may make the pool dearer than the declared workload does. Queries
 // that are both huge and urgent need many idle machines, and any client can send them: without a cap, ten a second
 // quadruple the spend. Rare huge queries with the usual deadline cost a factor of about 1.5 on a pool of 30 machines, and
 // must be served.
-const maxMarkup = 1.75
+const MaxMarkup = 1.75
 
-func (s *situation) solve(lim obstacles) (plan.Plan, error) {
+func (s *Situation) solve(lim obstacles) (plan.Plan, error) {
 	r, c := s.holding(lim), s.Settings.Catalog
 	c.Types = slices.Clone(c.Types)
 	r.Catalog, r.Declared, r.MayShrink = &c, s.Settings.Declared, s.Settings.Auto
 	if r.Declared != nil && !observe.Widespread(r.Workload, r.Declared) {
-		r.MaxMarkup = maxMarkup
+		r.MaxMarkup = MaxMarkup
 	}
 	for i, t := range s.Settings.Catalog.Types {
 		if k, speed := s.Stock[i], s.Settings.Speeds[t.Name]; k.Own > 0 {
@@ -203,7 +203,7 @@ func (s *situation) solve(lim obstacles) (plan.Plan, error) {
 }
 
 // withoutOwn takes the operator's machines out of a plan.
-func (s *situation) withoutOwn(r plan.Request, p plan.Plan) plan.Plan {
+func (s *Situation) withoutOwn(r plan.Request, p plan.Plan) plan.Plan {
 	for _, t := range r.Catalog.Types[len(s.Stock):] {
 		p.Price -= money(p.Pool[t.Name])
 		delete(p.Pool, t.Name)
@@ -218,13 +218,13 @@ const payback = 5 * time.Minute
 // withoutSwap returns a plan that only rents or only releases, unless the given one does both and would soon repay the
 // time for which the old machines and their replacements are billed together. In a rollout no swap repays the money
 // that it would keep from the next wave.
-func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
+func (s *Situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	_, dropped, boot := s.swap(p.Pool)
 	if dropped == 0 || boot == 0 {
 		return p
 	}
 	if s.held().Short {
-		r.AtLeast = s.pool(func(_ int, k stock) int { return k.held() })
+		r.AtLeast = s.Count(func(_ int, k Stock) int { return k.Held() })
 	} else {
 		r.Supply = maps.Clone(r.Supply)
 		for name, supply := range r.Supply {
@@ -239,18 +239,18 @@ func (s *situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	return kept
 }
 
-// affordable returns as much of a pool as the budget pays for.
-func (s *situation) affordable(whole plan.Pool) plan.Pool {
+// Affordable returns as much of a pool as the budget pays for.
+func (s *Situation) Affordable(whole plan.Pool) plan.Pool {
 	return plan.Afford(s.holding(obstacles{}), whole)
 }
 
 // holding returns the planner's request, with the machines that are rented.
-func (s *situation) holding(lim obstacles) plan.Request {
-	r := s.request()
+func (s *Situation) holding(lim obstacles) plan.Request {
+	r := s.Request()
 	for i, t := range s.Settings.Catalog.Types {
 		k := s.Stock[i]
 		r.Supply[t.Name] = plan.Supply{
-			Held: k.held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: s.Settings.Speeds[t.Name],
+			Held: k.Held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: s.Settings.Speeds[t.Name],
 			Leaving: k.Unwell - k.Failed + k.Others + k.Warned*count(lim.quota),
 		}
 	}
@@ -258,12 +258,37 @@ func (s *situation) holding(lim obstacles) plan.Request {
 }
 
 // describe returns a plan for a pool that the planner didn't choose.
-func (s *situation) describe(rented plan.Pool) plan.Plan {
+func (s *Situation) describe(rented plan.Pool) plan.Plan {
 	c := &s.Settings.Catalog
 	p := plan.Plan{Policy: s.Settings.Policy, Pool: rented, Price: rented.Price(c)}
-	if all := s.pool(func(i int, k stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
-		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.request(), all), s.rating(all), s.limit(all)
+	if all := s.Count(func(i int, k Stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
+		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.Request(), all), s.rating(all), s.Limit(all)
 	}
 	p.Short = p.RatedQPS < s.Settings.DemandQPS
 	return p
+}
+
+// successor returns the target, without the retiring types. They stay in it while the cloud is short of what would
+// replace them, or while a fixed demand that they meet can't be met without them.
+func (s *Situation) successor() plan.Plan {
+	if len(s.Settings.Retiring) == 0 {
+		return s.target()
+	}
+	without := *s
+	without.Stock = slices.Clone(s.Stock)
+	for i, k := range s.Stock {
+		if s.retiring(i) {
+			without.Stock[i] = Stock{Own: k.Own, SoldOut: true}
+		}
+	}
+	p := without.target()
+	if (p.Short || s.Settings.DemandQPS == 0) && slices.ContainsFunc(s.Stock, func(k Stock) bool { return k.Scarce }) ||
+		p.Short && s.Settings.KeepsDeclared() && s.MeetsDemand {
+		return s.target()
+	}
+	return p
+}
+
+func (s *Situation) retiring(i int) bool {
+	return slices.Contains(s.Settings.Retiring, s.Settings.Catalog.Types[i].Name)
 }

@@ -1,10 +1,11 @@
-package controller
+package pool
 
 import (
 	"maps"
 	"time"
 
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/provider"
 )
 
 // A cloud limits how many machines start, whatever their size. Small machines are often the cheapest, so a pool that
@@ -21,45 +22,31 @@ const (
 	maxQueueWait = 30 * time.Second
 )
 
-// ration is how many machines may be launched without touching the part of the bucket that is kept.
-type ration struct {
+// Ration is how many machines may be launched without touching the part of the bucket that is kept.
+type Ration struct {
 	Launches int
 	NextWave bool // that is enough for a wave, and the last one is up
 	// Backlog says that the queued machines would wait too long, as when a new leader finds the bucket emptier than it thought.
 	Backlog bool
 }
 
-// ration returns nil if the cloud has told of no limit. It also does until a first pool serves or is throttled, since a cloud
-// may exempt that pool. Its machines are queued for the count of the cloud, and would otherwise look like a backlog.
-func (l *leader) ration(d *draft, now time.Duration) *ration {
-	bucket := l.ledger.Bucket()
-	burst := float64(bucket.Burst)
-	if burst == 0 || (d.base.Rating.LimitQPS == 0 && bucket.Tokens(now) == burst) {
-		return nil
-	}
-	requested := d.rented + d.base.inStage(Requested)
-	tokens, coming := bucket.Tokens(now)-float64(requested), requested+d.base.inStage(Booting)
-	spare := tokens - keptLaunches*burst
-	return &ration{max(0, int(spare)), spare >= waveLaunches*burst && coming == 0, -tokens > bucket.PerSecond*maxQueueWait.Seconds()}
-}
-
-func (s *situation) backlogged() bool { return s.Ration != nil && s.Ration.Backlog }
+func (s *Situation) backlogged() bool { return s.Ration != nil && s.Ration.Backlog }
 
 // launches returns how many machines a pool still has to get from the cloud.
-func (s *situation) launches(p plan.Pool) int {
-	return s.pool(func(i int, k stock) int { return p[s.Settings.Catalog.Types[i].Name] - k.held() + s.stuck(k) }).Machines()
+func (s *Situation) launches(p plan.Pool) int {
+	return s.Count(func(i int, k Stock) int { return p[s.Settings.Catalog.Types[i].Name] - k.Held() + s.stuck(k) }).Machines()
 }
 
 // stuck counts the queued machines that a plan may replace with larger ones.
-func (s *situation) stuck(k stock) int { return k.Requested * count(s.backlogged()) }
+func (s *Situation) stuck(k Stock) int { return k.Requested * count(s.backlogged()) }
 
 // exceeds reports whether a pool needs more launches than the ration.
-func (s *situation) exceeds(p plan.Pool) bool {
+func (s *Situation) exceeds(p plan.Pool) bool {
 	return s.Ration != nil && s.launches(p) > s.Ration.Launches
 }
 
 // rationed returns the plan, or one that meets the demand with fewer launches if it exceeds the ration.
-func (s *situation) rationed(r plan.Request, p plan.Plan) plan.Plan {
+func (s *Situation) rationed(r plan.Request, p plan.Plan) plan.Plan {
 	if r.DemandQPS == 0 || p.Short || !s.exceeds(p.Pool) {
 		return p
 	}
@@ -76,10 +63,17 @@ func (s *situation) rationed(r plan.Request, p plan.Plan) plan.Plan {
 }
 
 // dropStuck gives up the queued machines that a rationed target has no place for. They hold money that it needs.
-func (m *moves) dropStuck() {
+func (m *Moves) dropStuck() {
 	for i, k := range m.Stock {
-		if m.target.Rationed {
-			m.dropIdle[i] = max(m.dropIdle[i], min(k.Requested, k.held()-m.wanted(i)))
+		if m.Target.Rationed {
+			m.DropIdle[i] = max(m.DropIdle[i], min(k.Requested, k.Held()-m.wanted(i)))
 		}
 	}
+}
+
+// NewRation returns the ration, given the cloud's bucket and how many machines are requested and booting.
+func NewRation(bucket *provider.Bucket, requested, booting int, now time.Duration) *Ration {
+	burst, tokens := float64(bucket.Burst), bucket.Tokens(now)-float64(requested)
+	spare := tokens - keptLaunches*burst
+	return &Ration{max(0, int(spare)), spare >= waveLaunches*burst && requested+booting == 0, -tokens > bucket.PerSecond*maxQueueWait.Seconds()}
 }

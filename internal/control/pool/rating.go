@@ -1,0 +1,101 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"reflect"
+
+	"larkspur/internal/control/plan"
+	"larkspur/internal/control/reserve"
+)
+
+// Rating is the load that a version promises to answer in time.
+type Rating struct {
+	QPS      float64 `json:"qps"`
+	LimitQPS float64 `json:"limit_qps"`
+	// MachinesQPS is set while the dispatchers carry less than the machines do. It is what QPS would be with enough of them.
+	MachinesQPS float64 `json:"machines_qps,omitempty"`
+	// UnreservedQPS is what QPS would be without the reserve. A provisional rating has none.
+	UnreservedQPS float64 `json:"unreserved_qps,omitempty"`
+	// Healthy counts the machines that it is based on, the operator's own too.
+	Healthy plan.Pool `json:"healthy,omitempty"`
+	// Degraded has the mean speed of each type that has degraded machines at work. Settings.Speeds leaves those machines out,
+	// because it is what the planner expects of new ones.
+	Degraded map[string]float64 `json:"degraded,omitempty"`
+	// Provisional marks a rating that had to be saved before the planner had rehearsed its pool. A final one follows.
+	Provisional bool `json:"provisional,omitempty"`
+	// Versions has the rating of each listed model version's machines, by NAME/VERSION. QPS is then the sum over the
+	// models of the load at which the first of a model's versions is full.
+	Versions map[string]Rating `json:"versions,omitempty"`
+}
+
+// OfMachines returns the rating of the machines alone.
+func (r *Rating) OfMachines() float64 { return cmp.Or(r.MachinesQPS, r.QPS) }
+
+// Add counts another pool's machines and loads in the rating.
+func (r *Rating) Add(other Rating) {
+	if r.Healthy == nil {
+		r.Healthy, r.Degraded = plan.Pool{}, map[string]float64{}
+	}
+	maps.Copy(r.Healthy, other.Healthy)
+	maps.Copy(r.Degraded, other.Degraded)
+	r.QPS, r.LimitQPS, r.UnreservedQPS = r.QPS+other.QPS, r.LimitQPS+other.LimitQPS, r.UnreservedQPS+other.UnreservedQPS
+	r.Provisional = r.Provisional || other.Provisional
+}
+
+// Includes reports whether a rating has all of another's machines, at the same speeds.
+func (r *Rating) Includes(other *Rating) bool {
+	for name, n := range other.Healthy {
+		if r.Healthy[name] < n {
+			return false
+		}
+	}
+	return maps.Equal(r.Degraded, other.Degraded)
+}
+
+// VouchesFor returns the rating of the moves' target if a pool includes that, and its work is no harder. Otherwise it
+// returns 0. The moves may be nil.
+func (m *Moves) VouchesFor(s *Situation, r *Rating) float64 {
+	if m == nil {
+		return 0
+	}
+	was, is := &m.Settings, &s.Settings
+	target := Rating{Healthy: m.Count(func(i int, k Stock) int { return m.wanted(i) + k.Own })}
+	if r.Includes(&target) && maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share &&
+		was.Workload.Delay.AtLeast(is.Workload.Delay) == was.Workload.Delay && m.Dispatchers == s.Dispatchers &&
+		reflect.DeepEqual(was.Workload.Classes, is.Workload.Classes) && reflect.DeepEqual(was.Catalog, is.Catalog) {
+		return m.Target.RatedQPS
+	}
+	return 0
+}
+
+// withoutReserve returns the situation as if the hosts never stalled, and no reserve were kept.
+func (s *Situation) withoutReserve() *Situation {
+	bare := *s
+	bare.Settings.Reserve, bare.Settings.Workload.Delay.Jitter = new(reserve.State), 0
+	return &bare
+}
+
+// Rehearse fills in the rating of its healthy machines.
+//
+// Machines that are ejected or parked aren't among those, and the reserve is what stands in for them. So it never takes
+// the rating under plan.MinShare of the limit of all that serve.
+func (s *Situation) Rehearse(r *Rating) {
+	r.QPS, r.UnreservedQPS, r.LimitQPS = s.rating(r.Healthy), s.withoutReserve().rating(r.Healthy), s.Limit(r.Healthy)
+	if all := s.Healthy(); !maps.Equal(all, r.Healthy) {
+		r.QPS = min(r.UnreservedQPS, s.rating(all))
+	}
+}
+
+// provisionalShare is the share of the last rehearsed efficiency that a provisional rating counts on.
+const provisionalShare = 0.97
+
+// Provisional rates a pool without a rehearsal. More capacity never lowers the rating.
+func Provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
+	r.Provisional, r.LimitQPS = true, s.Limit(r.Healthy)
+	r.QPS = provisionalShare * efficiency * r.LimitQPS
+	if r.LimitQPS >= old.LimitQPS {
+		r.QPS = max(r.QPS, old.QPS)
+	}
+	return &r
+}

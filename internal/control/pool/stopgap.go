@@ -1,0 +1,56 @@
+package pool
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"larkspur/internal/control/plan"
+)
+
+// Stopgap returns moves that only rent: enough to meet the demand at an efficiency, from the types that boot in time
+// if they can. It takes the cheapest first, or the largest if that would exceed the ration of launches.
+func Stopgap(s *Situation, efficiency float64) *Moves {
+	order := s.DearFirst()
+	m := stopgapFrom(s, efficiency, order)
+	if !s.exceeds(s.Count(func(i int, k Stock) int { return k.Held() + m.Rent[i] })) {
+		return m
+	}
+	size := func(i int) float64 { return s.Limit(plan.Pool{s.Settings.Catalog.Types[i].Name: 1}) }
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(size(a), size(b)) })
+	return stopgapFrom(s, efficiency, order)
+}
+
+// Within cuts a stopgap down to the target of the previous moves, if the next choice will keep that. Otherwise a machine
+// that the target has no place for would be rented, released and rented again for as long as the planner is slow.
+func (m *Moves) Within(previous *Moves) *Moves {
+	if previous.settles(m.Situation) {
+		for i, k := range m.Stock {
+			m.Rent[i] = min(m.Rent[i], max(0, previous.wanted(i)-k.Held()))
+		}
+	}
+	return m
+}
+
+// stopgapFrom takes the types from the last of an order to its first.
+func stopgapFrom(s *Situation, efficiency float64, order []int) *Moves {
+	m := newMoves(s, plan.Plan{})
+	if efficiency == 0 || s.Settings.DemandQPS == 0 || len(s.Settings.Pool) > 0 {
+		return m
+	}
+	limit := func() float64 {
+		return s.Limit(s.Count(func(i int, k Stock) int { return k.Held() + k.Own + m.Rent[i] }))
+	}
+	needed, free := s.Settings.DemandQPS/efficiency, s.Free
+	for _, slow := range []bool{false, true} {
+		for _, i := range slices.Backward(order) {
+			t, k := &s.Settings.Catalog.Types[i], s.Stock[i]
+			lack, each := needed-limit(), s.Limit(plan.Pool{t.Name: 1})
+			if lack > minSwapGain*needed && each > 0 && k.Slow == slow && !k.SoldOut {
+				m.Rent[i] = int(min(math.Ceil(lack/each), float64(k.Room(t, free))))
+				free -= t.Price * money(m.Rent[i])
+			}
+		}
+	}
+	return m
+}
