@@ -31,6 +31,8 @@ type protocol interface {
 	idle() bool
 	// expired reports whether an idle connection should be closed.
 	expired() bool
+	// timeOut ends a connection whose request, or greeting, is overdue.
+	timeOut()
 	sweep()
 	// refill writes more of the answers that wait, now that the host has taken some bytes.
 	refill()
@@ -64,10 +66,10 @@ type Conn struct {
 
 	ended                       bool // the client will send no more
 	draining, lingering, closed bool
+	dismissed                   bool  // the server needs its place, or is stopping, or the client has broken the protocol
+	stalledTo                   int64 // see Stalled
 	weight
-
-	awaitsDelivery bool
-	parting        bool // only a last status is undelivered, and the connection is kept for as long as the kernel tries to send it
+	delivery
 }
 
 // mark is a place in the outgoing stream that someone waits for.
@@ -133,6 +135,7 @@ func (c *Conn) list() {
 func (c *Conn) await(w Waiter) {
 	if w != nil {
 		c.leaving = append(c.leaving, mark{c.written, c.server.now, w})
+		c.noteAnswer()
 		c.list()
 	}
 }
@@ -145,7 +148,8 @@ func (c *Conn) flush() {
 		if !c.closed {
 			c.taken -= int64(c.raw.Flush())
 		}
-		for ; left < len(c.leaving) && c.leaving[left].offset <= c.taken; left++ {
+		c.noteTaken()
+		for ; left < len(c.leaving) && c.leaving[left].offset <= max(c.taken, c.stalledTo); left++ {
 			c.leaving[left].waiter.Left()
 		}
 		c.leaving = slices.Delete(c.leaving, 0, left)
@@ -199,23 +203,48 @@ func (s *Server) overdue(since, moved time.Duration) bool {
 	return s.now-max(since, moved) > s.limits.Transfer || s.now-since > slowFactor*s.limits.Transfer
 }
 
+// noteProgress notes the time, if the client's host has taken more of a backlog.
+func (c *Conn) noteProgress() {
+	if !c.delivering() {
+		return
+	}
+	c.moved = c.server.now
+	if h, ok := c.protocol.(*http2Conn); ok {
+		h.backlogAt = c.moved
+	}
+}
+
+// owesLastBytes reports whether a connection that is closing still waits for the client's host to take what was written.
+func (c *Conn) owesLastBytes() bool {
+	if !c.lingering || c.stranger || c.delivered >= c.written {
+		return false
+	}
+	if c.deservesPatience() {
+		return c.server.now-c.used < c.server.limits.longestPartition()
+	}
+	return !c.server.overdue(c.used, c.moved)
+}
+
 func (c *Conn) sweep() {
 	now, limits := c.server.now, &c.server.limits
 	h, _ := c.protocol.(*http2Conn)
-	if (c.listed || c.lingering || (h != nil && h.unanswered > 0)) && c.delivering() {
-		c.moved = now
-		if h != nil {
-			h.backlogAt = now
-		}
+	if c.listed || c.lingering || (h != nil && h.unanswered > 0) {
+		c.noteProgress()
 	}
+	c.attend()
+	late := c.due != 0 && now > c.due
 	switch {
-	case c.lingering && c.delivered < c.written && !c.stranger && (c.parting || !c.server.overdue(c.used, c.moved)):
+	case c.owesLastBytes():
 		c.due = max(c.due, now+linger)
 		if h != nil && c.moved == now {
 			c.due = now + limits.Transfer
 		}
-	case c.lingering && c.ended, c.due != 0 && now > c.due, len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
+	case c.lingering && (c.ended || late), c.Stalled() && !c.deservesPatience():
 		c.Close()
+	case late:
+		c.protocol.timeOut()
+	case len(c.leaving) > 0 && c.server.overdue(c.leaving[0].since, c.moved):
+		c.stall()
 	case c.ended && now-c.heard > 2*slowFactor*limits.Transfer: // nothing else would tell that the client has gone
 		c.Close()
 	case !c.draining && c.protocol.idle() && c.protocol.expired() && !c.raw.Unread():
@@ -237,6 +266,7 @@ func (c *Conn) Drain() {
 // End gives up the open requests without a word, and closes the connection once the client can have read what has been
 // written. Unlike Drain, it doesn't invite the client's library to send them again.
 func (c *Conn) End() {
+	c.dismissed = true
 	c.delivering()
 	if c.stranger || (c.delivered >= c.written && !c.mayYetRead()) {
 		c.Close()
@@ -247,22 +277,9 @@ func (c *Conn) End() {
 	}
 }
 
-// AwaitDelivery has nothing reach the client after the connection is closed, even by this process's death: no one could tell when
-// it had. So a connection whose client has closed its half is kept until its host has all that was written.
-func (c *Conn) AwaitDelivery() {
-	if !c.awaitsDelivery {
-		c.awaitsDelivery = true
-		c.raw.ResetOnClose(true)
-	}
-}
-
-func (c *Conn) undelivered() bool {
-	return c.awaitsDelivery && (c.delivering() || c.delivered < c.written)
-}
-
 // Abort closes the connection, and sends none of what waits, here or in the kernel.
 func (c *Conn) Abort() {
-	c.awaitsDelivery = false
+	c.unattended = 0
 	c.raw.Abort()
 	c.Close()
 }
@@ -272,7 +289,9 @@ func (c *Conn) Close() {
 	if c.closed {
 		return
 	}
-	if c.awaitsDelivery && !c.undelivered() {
+	if c.unattended == 0 {
+		c.raw.RetryFor(2 * c.server.limits.Transfer) // no limit of ours counts a closed socket, so the kernel must not keep it long
+	} else if !c.undelivered() {
 		c.raw.ResetOnClose(false)
 	}
 	c.closed = true

@@ -2,8 +2,11 @@ package httploop
 
 import (
 	"encoding/binary"
+	"math"
 	"net/http"
 	"time"
+
+	"golang.org/x/net/http2"
 )
 
 // A request can wait for any length of time on its way: behind a partition, in a TCP proxy, or in our own socket. The kernel
@@ -76,16 +79,22 @@ func (h *http2Conn) ping() {
 
 // pingRegularly is part of each sweep. It sends nothing behind a backlog that is moving, so a slow link isn't taken for a dead one.
 //
-// A client that has answered no ping for Limits.Silence gets no GOAWAY. On that, gRPC's libraries send their calls again on a
-// new connection, where a call that a proxy has held up would pass for new.
+// A client that has answered none for Limits.Silence gets fewer, until they add up to the longest partition. It gets no GOAWAY. On
+// that, gRPC's libraries bring their queued calls on a new connection, where they would pass for new.
 func (h *http2Conn) pingRegularly() {
 	h.followUps = 0
 	if h.server.now-h.loneSince >= sweepEvery {
 		h.endLone()
 	}
+	limits := &h.server.limits
+	every, most := limits.pingEvery(), pingsPerSilence
+	if h.unanswered >= pingsPerSilence && h.deservesPatience() {
+		every = limits.slack()
+		most += int(limits.longestPartition() / every)
+	}
 	switch {
-	case h.failed, h.ended, h.server.now-max(h.pingedAt, h.backlogAt) < h.server.limits.pingEvery():
-	case h.unanswered >= pingsPerSilence && !h.raw.Unread():
+	case h.failed, h.ended, h.server.now-max(h.pingedAt, h.backlogAt) < every:
+	case h.unanswered >= most && !h.raw.Unread():
 		h.Close()
 	default:
 		h.unanswered++
@@ -218,7 +227,15 @@ func (h *http1) expired() bool {
 	return h.server.now-h.earliest.Sent > limits.slack()+limits.Silence
 }
 
-// expired leaves a client that has long been silent to pingRegularly, which sends no GOAWAY.
-func (h *http2Conn) expired() bool {
-	return h.server.now-h.used > h.server.limits.Idle && h.unanswered < pingsPerSilence/4
+// warnIfIdle asks an idle client to open no more streams, with a GOAWAY that disowns none. One that named the last stream would have
+// the client send again a request that is held up on its way. A client that has long been silent is left to pingRegularly.
+func (h *http2Conn) warnIfIdle() {
+	unused := h.idle() && h.server.now-h.used > h.server.limits.Idle
+	if unused && h.warnedAt == 0 && !h.draining && h.unanswered < pingsPerSilence/4 {
+		h.warnedAt = h.server.now
+		_ = h.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
+	}
 }
+
+// expired waits for the answer to a ping that followed the warning. No request can come after that.
+func (h *http2Conn) expired() bool { return h.warnedAt > 0 && h.earliest.Written > h.warnedAt }

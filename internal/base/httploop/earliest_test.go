@@ -180,26 +180,13 @@ func TestAnAnswerToAPingThatWasNeverSentProvesNothing(t *testing.T) {
 	}
 }
 
-func TestASilentClientKeepsItsConnectionForTheLimitAndGetsNoGOAWAY(t *testing.T) {
+func TestASilentHTTP1ClientKeepsItsConnectionForTheLimit(t *testing.T) {
 	long.Test(t)
-	for name, byHTTP2 := range map[string]bool{"HTTP/1.1": false, "HTTP/2": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			e, began := startWith(t, byHTTP2, time.Minute, silence), time.Now()
-			if byHTTP2 {
-				c := newPinged(t, e)
-				for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
-					if frame.Header().Type == http2.FrameGoAway {
-						t.Error("it was invited to send its calls again")
-					}
-				}
-			} else {
-				_, _ = io.Copy(io.Discard, e.dial(t))
-			}
-			if kept := time.Since(began); kept < silence || kept > 4*silence {
-				t.Errorf("it was kept for %v", kept)
-			}
-		})
+	t.Parallel()
+	e, began := startWith(t, false, time.Minute, silence), time.Now()
+	_, _ = io.Copy(io.Discard, e.dial(t))
+	if kept := time.Since(began); kept < silence || kept > 4*silence {
+		t.Errorf("it was kept for %v", kept)
 	}
 }
 

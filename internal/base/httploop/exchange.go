@@ -28,7 +28,7 @@ type Receiver interface {
 	Done()
 }
 
-// Waiter is told when bytes have left, or never will.
+// Waiter is told when bytes have left, or never will, or have stalled (see Conn.Stalled).
 type Waiter interface{ Left() }
 
 // Exchange is one request and its answer. Answering one that has ended does nothing.

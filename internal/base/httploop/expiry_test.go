@@ -8,8 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"larkspur/lab/long"
 )
 
@@ -42,17 +40,12 @@ func TestAnExpiredConnectionOutlastsAPartition(t *testing.T) {
 	conn := e.dial(t)
 	must(t, conn.SetDeadline(time.Now().Add(time.Minute)))
 	await(t, "connections", &e.conns, 1)
-	socket, err := conn.SyscallConn()
-	must(t, err)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	must(t, socket.Control(func(fd uintptr) {
-		must(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
-	}))
+	heal := cutOff(t, conn)
 	time.Sleep(2 * silence)
 	if e.conns.Load() != 1 {
 		t.Error("the connection was closed before the client's host had its status")
 	}
-	must(t, socket.Control(func(fd uintptr) { must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0)) }))
+	heal()
 	if got, err := io.ReadAll(conn); !strings.HasPrefix(string(got), "HTTP/1.1 408") || err != nil {
 		t.Errorf("it ends with %q and %v", got, err)
 	}

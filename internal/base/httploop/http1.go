@@ -20,8 +20,6 @@ const (
 	maxDiscardBytes = 256 << 10
 	// maxPipelinedBytes may wait behind an open request: a dozen usual ones. Past it, the connection closes with that answer.
 	maxPipelinedBytes = 32 << 10
-	// longestPartition is over the 15 minutes for which a client's kernel goes on sending a request.
-	longestPartition = 20 * time.Minute
 )
 
 var errHeaderTooLarge = errors.New("the headers are too large")
@@ -43,19 +41,21 @@ func (h *http1) refill()    {}
 func (h *http1) lastByte()  {}
 func (h *http1) sweep()     {}
 
-// drain ends an expired connection with a status. The client may have written a request that the network is holding up. If the
-// connection just closed, curl would send that again on a new one, where it would pass for new. An idle client ignores a 408.
-// A reset has the same effect as a silent close, so the status must outlast a partition. An answer must not, since its ID is let go.
 func (h *http1) drain() {
-	if h.current != nil || h.waiting != nil || !h.expired() {
-		return
+	if h.current == nil && h.waiting == nil && h.expired() {
+		h.timeOut()
 	}
-	h.delivering()
-	h.parting = h.delivered >= h.written
-	if h.parting {
-		h.raw.RetryFor(longestPartition)
+}
+
+// timeOut ends the connection with a status. The network may be holding up a request, or the rest of one. If the connection just
+// closed, curl would send that again on a new one, where it would pass for new. An idle client ignores a 408.
+func (h *http1) timeOut() {
+	if h.current == nil || !h.current.begun {
+		_, _ = h.Write([]byte("HTTP/1.1 408 Request Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"))
 	}
-	_, _ = h.Write([]byte("HTTP/1.1 408 Request Timeout\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"))
+	h.draining, h.due = true, 0
+	h.abort()
+	h.list()
 }
 
 func (h *http1) wants() bool {

@@ -51,6 +51,7 @@ type http2Conn struct {
 
 	greeted, settled bool // the preface has come, and the SETTINGS after it
 	failed           bool
+	warnedAt         time.Duration // see warnIfIdle
 	pings
 }
 
@@ -81,6 +82,9 @@ func newHTTP2(c *Conn) *http2Conn {
 func (h *http2Conn) wants() bool { return !h.failed }
 func (h *http2Conn) idle() bool  { return len(h.streams) == 0 }
 
+// timeOut can lose no request: the client has yet to greet, or has broken the protocol.
+func (h *http2Conn) timeOut() { h.Close() }
+
 func (h *http2Conn) drain() {
 	if !h.failed {
 		_ = h.framer.WriteGoAway(h.lastID, http2.ErrCodeNo, nil)
@@ -105,7 +109,8 @@ func (h *http2Conn) abort() {
 // fail ends the connection for a fault of the client's.
 func (h *http2Conn) fail(code http2.ErrCode) {
 	_ = h.framer.WriteGoAway(h.lastID, code, nil)
-	h.failed, h.due = true, h.server.now+h.server.limits.Transfer
+	h.failed, h.dismissed = true, true
+	h.due = h.server.now + h.server.limits.Transfer
 	h.abort()
 	h.Drain()
 }
@@ -366,6 +371,7 @@ func (h *http2Conn) sweep() {
 		}
 	}
 	h.forgetUnblocked()
+	h.warnIfIdle()
 	h.pingRegularly()
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/netloop"
@@ -35,6 +36,10 @@ type echo struct {
 
 	conns, open atomic.Int64
 	mute        atomic.Bool // it answers nothing
+
+	// Unless they are 0, each connection awaits delivery with that bound, and has a socket of that size.
+	unattended, socketBytes atomic.Int64
+	latest                  *httploop.Conn // only the loop uses it
 }
 
 const later = 20 * time.Millisecond
@@ -101,12 +106,15 @@ func start(t testing.TB, http2 bool, transfer time.Duration) *echo {
 }
 
 func startWith(t testing.TB, http2 bool, transfer, silence time.Duration) *echo {
+	return startLimited(t, http2, httploop.Limits{Transfer: transfer, Silence: silence, Idle: time.Minute})
+}
+
+// startLimited takes the limits on time.
+func startLimited(t testing.TB, http2 bool, limits httploop.Limits) *echo {
+	limits.HeaderBytes, limits.Streams, limits.Window = 16<<10, 100, 64<<10
 	loop, err := netloop.New(netloop.Options{})
 	must(t, err)
-	e := &echo{loop: loop, server: httploop.New(loop, httploop.Limits{
-		HeaderBytes: 16 << 10, Streams: 100, Window: 64 << 10, Transfer: transfer, Idle: time.Minute,
-		Silence: silence,
-	})}
+	e := &echo{loop: loop, server: httploop.New(loop, limits)}
 	l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
 	e.addr = l.Addr().String()
@@ -114,7 +122,7 @@ func startWith(t testing.TB, http2 bool, transfer, silence time.Duration) *echo 
 	go func() {
 		for socket, err := l.Accept(); err == nil; socket, err = l.Accept() {
 			e.conns.Add(1)
-			_ = loop.Adopt(context.Background(), socket, nil, func(raw netloop.Raw, _ string) netloop.RawHandler { return e.server.Serve(raw, http2, 0, e) })
+			_ = loop.Adopt(context.Background(), socket, nil, func(raw netloop.Raw, _ string) netloop.RawHandler { return e.serve(raw, http2) })
 		}
 	}()
 	t.Cleanup(func() {
@@ -123,6 +131,17 @@ func startWith(t testing.TB, http2 bool, transfer, silence time.Duration) *echo 
 		loop.Stop()
 	})
 	return e
+}
+
+func (e *echo) serve(raw netloop.Raw, http2 bool) *httploop.Conn {
+	e.latest = e.server.Serve(raw, http2, 0, e)
+	if bound := e.unattended.Load(); bound > 0 {
+		e.latest.AwaitDelivery(time.Duration(bound))
+	}
+	if size := e.socketBytes.Load(); size > 0 {
+		_ = unix.SetsockoptInt(raw.FD(), unix.SOL_SOCKET, unix.SO_SNDBUF, int(size))
+	}
+	return e.latest
 }
 
 func must(t testing.TB, err error) {

@@ -29,8 +29,9 @@ type Limits struct {
 	Streams, Window int
 	// Transfer is how long a request may take to arrive, or an answer may make no progress.
 	Transfer time.Duration
-	// Silence is how long a client may stand still, and keep its connection: by HTTP/2 with no answer to a ping, and by HTTP/1.1 with no
-	// request, where it is sure of only half of that. Idle is how long an HTTP/2 client that does answer may have no request.
+	// Silence is how long a client may stand still before its requests count as much older than that: by HTTP/2 with no answer to a
+	// ping, and by HTTP/1.1 with no request, where its connection ends after half of that or more. Idle is how long an HTTP/2 client
+	// that does answer may have no request.
 	Silence, Idle time.Duration
 	// TimeEvery, unless it is 0, is how often the round trip of an HTTP/2 connection with open requests is timed.
 	TimeEvery time.Duration
@@ -54,6 +55,7 @@ type Server struct {
 	unsent  []*Conn // those with bytes that the host has not taken
 	parsers []*parser
 	heavy   []*Conn       // see weigh
+	stalled int           // connections; see Conn.stall
 	now     time.Duration // the time of the last sweep, or of the last read since
 	sweeps  node.Timer
 	pause   pause
@@ -102,6 +104,7 @@ func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler
 	c := &Conn{server: s, raw: raw, handler: h, heard: s.now, used: s.now}
 	c.earliest = Earliest{Written: s.now - age, Sent: s.now - age}
 	s.conns[c] = struct{}{}
+	raw.RetryFor(s.limits.longestPartition())
 	if http2 {
 		c.protocol = newHTTP2(c)
 	} else {
@@ -113,6 +116,7 @@ func (s *Server) Serve(raw netloop.Raw, http2 bool, age time.Duration, h Handler
 // Drain has every connection close once it has answered its open requests.
 func (s *Server) Drain() {
 	for c := range s.conns {
+		c.dismissed = true
 		c.Drain()
 	}
 }

@@ -20,11 +20,11 @@ import (
 const acceptAgainAfter = 100 * time.Millisecond
 
 const (
-	// longestSilence is how long a client may stand still and keep its connection. With the time that a request may take to
+	// longestSilence is how long a client may stand still and be sure of service. With the time that a request may take to
 	// arrive and be decoded, it is within what the registrars remember.
 	longestSilence = 40 * time.Second
-	// The kernel resets a connection whose peer has acknowledged nothing of an answer or a ping for unreachableFor.
-	unreachableFor = 20 * time.Second
+	// If this process stands still, its kernel drops an unacknowledged answer after unattendedFor. The registrars allow for longer.
+	unattendedFor = 100 * time.Second
 )
 
 // tcpLongestRetry is TCP_RTO_MAX_MS. At longestRetry, an answer leaves soon after a partition has ended.
@@ -65,7 +65,8 @@ type conn struct {
 	late       bool    // it came during a stop, so it can only probe
 	owner      *tenant // of its latest request that was let in
 	http1      bool
-	nextTiming time.Time // of its round trip, by HTTP/1.1
+	nextTiming time.Time       // of its round trip, by HTTP/1.1
+	loadReport *httploop.Field // the latest that it was sent; see steering.go
 }
 
 // accept gives each new connection to the next front, until the listener is closed.
@@ -93,7 +94,6 @@ func (f *front) adopt(c *conn) {
 	socket, isGRPC := c.socket.(*net.TCPConn), c.listener == f.g.grpc
 	opened := c.born
 	control(socket, func(fd int) { // these fail only once the socket is closed
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unreachableFor.Milliseconds()))
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpLongestRetry, int(longestRetry.Milliseconds())) // and before Linux 6.15
 		retrySoon(fd, f.g.state.Load().Deadline)
 		if c.listener.tls == nil {

@@ -121,7 +121,7 @@ func TestConnectionPastTheLimitTakesOnlyAnIdleOnesPlace(t *testing.T) {
 	}
 }
 
-func TestAGRPCSocketGivesUpOnAPeerThatAcknowledgesNothing(t *testing.T) {
+func TestAGRPCSocketGivesUpOnASilentPeerOnlyAfterThePeersKernelWould(t *testing.T) {
 	g, err := Listen(Options{GRPC: "127.0.0.1:0"})
 	if err != nil {
 		t.Fatal(err)
@@ -143,7 +143,7 @@ func TestAGRPCSocketGivesUpOnAPeerThatAcknowledgesNothing(t *testing.T) {
 		ms, _ := unix.GetsockoptInt(c.served.FD(), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
 		timeout <- ms
 	})
-	if got := time.Duration(<-timeout) * time.Millisecond; got != unreachableFor {
+	if got := time.Duration(<-timeout) * time.Millisecond; got != 20*time.Minute {
 		t.Errorf("TCP_USER_TIMEOUT is %v", got)
 	}
 }

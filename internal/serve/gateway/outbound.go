@@ -44,7 +44,7 @@ func (o *outbound) add(j *Job) {
 	case !j.result.Outcome.IsResponse():
 		o.done, j.holder = append(o.done, j.holder), nil
 	default:
-		j.conn.served.AwaitDelivery()
+		j.conn.served.AwaitDelivery(unattendedFor)
 		j.waitsAt, o.unsent = len(o.unsent), append(o.unsent, j)
 	}
 }
@@ -98,10 +98,10 @@ func (o *outbound) review(now time.Duration) (done []Holder) {
 
 // review moves to done the holders whose answers have arrived, or never will.
 func (u *unacknowledged) review(c *conn, now time.Duration, done []Holder) []Holder {
-	arrived := len(u.holders)
-	if info := tcpInfo(c.served.FD()); info != nil && (info.Unacked > 0 || info.Notsent_bytes > 0) {
+	arrived, stalled := len(u.holders), c.served.Stalled()
+	if info := tcpInfo(c.served.FD()); info != nil && (stalled || info.Unacked > 0 || info.Notsent_bytes > 0) {
 		arrived = 0
-		if info.Bytes_acked >= u.mark || u.marked == 0 {
+		if !stalled && (info.Bytes_acked >= u.mark || u.marked == 0) {
 			arrived, u.marked = u.marked, len(u.holders)-u.marked
 			u.mark, u.since = info.Bytes_sent-info.Bytes_retrans+uint64(info.Notsent_bytes), now
 		}
