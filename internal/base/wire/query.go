@@ -30,6 +30,8 @@ type Query struct {
 	// It has 31 bits, and is 0 for the default tenant. It travels in place of Attempt, which such a query doesn't need.
 	Sender uint32
 	Rows   Rows
+	// Least is the fewest rows, from the first on, whose scores the caller takes in place of a refusal. 0 stands for all.
+	Least int
 	// Trace may be set only for a dispatcher that has sent KindTrace.
 	Trace Trace
 }
@@ -38,7 +40,7 @@ type Query struct {
 // The registrars grant the ID to one attempt at most, so only one dispatcher responds.
 const SecondAttempt = 1
 
-const queryHeader = 46
+const queryHeader = 48
 
 // The flags in a query's header.
 const (
@@ -66,6 +68,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	}
 	b[37] = flag(q.Generated) | flag(q.Unpacked)*queryUnpacked
 	le.PutUint64(b[38:], q.ModelVersion)
+	le.PutUint16(b[46:], uint16(q.Least))
 	if hasSent {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
@@ -88,7 +91,7 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	q.Key, q.Due, q.Deadline, q.Reserved = le.Uint64(b[8:]), getTime(b[16:]), getTime(b[24:]), b[32] != 0
 	q.Strike, q.Unpacked = Strike(max(b[32], 1)-1), b[37]&queryUnpacked != 0
 	q.Attempt, q.Generated, q.ModelVersion = le.Uint32(b[33:]), b[37]&queryGenerated != 0, le.Uint64(b[38:])
-	q.Sender = 0
+	q.Sender, q.Least = 0, int(le.Uint16(b[46:]))
 	if q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
 	}
@@ -113,6 +116,8 @@ func (q *Query) Check() error {
 	switch r := &q.Rows; {
 	case (r.Count < 1 && !q.Unpacked) || r.Count > MaxProducts:
 		return fmt.Errorf("a query needs 1 to %d products, and this one has %d", MaxProducts, r.Count)
+	case q.Least > r.Count:
+		return fmt.Errorf("a query of %d products can't ask for the scores of at least %d", r.Count, q.Least)
 	case r.Format.Features > MaxFeatures:
 		return fmt.Errorf("a product may have %d features, and these have %d", MaxFeatures, r.Format.Features)
 	case r.PayloadBytes() > MaxRowBytes:

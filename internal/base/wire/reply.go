@@ -42,11 +42,13 @@ type Reply struct {
 	Outcome Outcome
 	Model   Model  // that gave the scores, or failed on the query. Otherwise it is zero.
 	Body    []byte // a score for each row if Predicted, with the precision Model.Scores; otherwise the cause as text, or nothing
+	// Scored is how many of the query's rows a short answer has scored, from the first on. It is 0 in any other reply.
+	Scored int
 	// Buffer is as in Rows, for Body.
 	Buffer payload.Ref
 }
 
-const replyHeader = 17
+const replyHeader = 19
 
 // Send writes the reply, which may wait up to hold to share a write. The bytes of more arrive as the end of Body.
 func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
@@ -64,6 +66,7 @@ func (r *Reply) Send(c node.Conn, hold time.Duration, more ...payload.Ref) {
 	le.PutUint64(b, r.Tag)
 	le.PutUint64(b[8:], r.Version)
 	b[16] = byte(r.Outcome)
+	le.PutUint16(b[17:], uint16(r.Scored))
 	r.Model.put(b[replyHeader:])
 	appendBytes(&d, &r.Buffer, body)
 	for i := range more {
@@ -80,7 +83,7 @@ func (r *Reply) Parse(b []byte) (err error) {
 		return ErrMalformed
 	}
 	r.Tag, r.Version, r.Outcome = le.Uint64(b), le.Uint64(b[8:]), Outcome(b[16])
-	r.Buffer = payload.Ref{}
+	r.Scored, r.Buffer = int(le.Uint16(b[17:])), payload.Ref{}
 	r.Body, err = r.Model.parse(b[replyHeader:])
 	if r.Outcome != Predicted && len(r.Body) > MaxErrorBytes {
 		return ErrMalformed
