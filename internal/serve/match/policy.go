@@ -18,13 +18,22 @@ type Query struct {
 	Way      time.Duration // the one-way network time from its client, when nothing delays it
 	// Slack is the part of its time in which it may only wait. Its batches are as short as if it lacked that time.
 	Slack time.Duration
-	Size  int
+	// Size is how many products are to be scored, from the start of its list. Cut is how many more the list has, which
+	// a short answer leaves out.
+	Size, Cut int
+	// Least is the smallest Size that its caller takes, or 0 if it takes only the whole list.
+	Least int
+	// Tenant tells the queries of one tenant from those of the others.
+	Tenant uint32
 	// Standing says who should bear the refusals of an overload.
 	Standing Standing
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool
 	Owner any
 }
+
+// Listed is how many products the query's list has.
+func (q *Query) Listed() int { return q.Size + q.Cut }
 
 // Standing is a query's claim to a place in the queue.
 type Standing uint8
