@@ -73,6 +73,8 @@ type Dispatcher struct {
 	Accept func(node.Conn) node.Handler
 	// SetIntake, if set, is told how much stock clients bring here, for the other gateways to balance by.
 	SetIntake func(wire.Intake)
+	// SetReady, if set, is told whether stock clients should be sent here, for the other gateways to steer by.
+	SetReady func(bool)
 	// Ejected, if set, says that the host is unwell, and that stock clients would do better elsewhere.
 	Ejected func() bool
 	// Detour, if set, opens a backend that has other dispatchers reserve IDs, for when this host can't reach the registrars.
@@ -99,6 +101,7 @@ type Gateway struct {
 	tenants         tenants
 	senders         senders
 	probes          probes
+	steering        steering
 	statistics      statistics  // of the default model
 	otherStatistics sync.Map    // *statistics, by name
 	leaving         atomic.Bool // set by Stop
@@ -141,7 +144,9 @@ func (g *Gateway) Addrs() (rest, grpc string) { return g.rest.addr(), g.grpc.add
 // Serve starts to answer, from the pool that the dispatcher belongs to. Call it on the dispatcher's loop.
 func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 	if g.rest != nil || g.grpc != nil {
-		g.ServeBackend(env, newPool(env, d), d.Hooks)
+		p := newPool(env, d)
+		g.ServeBackend(env, p, d.Hooks)
+		g.steer(d, p.router)
 	}
 }
 
@@ -189,9 +194,7 @@ func (g *Gateway) StopWith(stopDispatcher func(done func()), done func()) {
 	g.health.Shutdown()
 	go func() {
 		probed := g.probes.any()
-		if probed {
-			time.Sleep(g.opts.NotReadyFor)
-		}
+		time.Sleep(g.noticeTime(probed))
 		g.draining.Store(true)
 		for _, l := range g.listeners() {
 			// A balancer whose probes were refused would take the server for dead, and cut its streams.

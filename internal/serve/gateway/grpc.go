@@ -16,6 +16,7 @@ import (
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/tracing"
+	"larkspur/internal/serve/xds"
 )
 
 // This file is gRPC's mapping onto HTTP/2: a call's headers, its length-prefixed messages, and its status.
@@ -81,6 +82,13 @@ func (g *Gateway) openGRPC(base *call) httploop.Receiver {
 		return &unaryCall{inferCall: inferCall{grpcCall: c}}
 	case pb.GRPCInferenceService_ModelStreamInfer_FullMethodName:
 		return newStreamCall(c)
+	case xds.Method:
+		discovery, err := newDiscoveryCall(c)
+		if err != nil {
+			c.finish(err)
+			return base
+		}
+		return discovery
 	}
 	return newServiceCall(c, m)
 }
@@ -113,7 +121,7 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	switch {
 	case f != nil:
 		return f.status()
-	case m == nil:
+	case m == nil && r.path != xds.Method:
 		return status.Errorf(codes.Unimplemented, "there is no method %.128q", r.path)
 	case c.encoding != "" && c.encoding != "identity" && c.encoding != "gzip" && c.encoding != "deflate":
 		return status.Errorf(codes.Unimplemented, "the compression is %.32q; use gzip, deflate or none", c.encoding)
@@ -127,18 +135,18 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 	if r.timeout != "" {
 		c.until = time.Now().Add(timeout - c.exchange.Age())
 	}
-	if m.stream != nil && m.stream.ClientStreams {
+	if m != nil && m.stream != nil && m.stream.ClientStreams {
 		c.exchange.Expect(false) // it may be idle for as long as it likes
 		return c.grow(windowBytes, maxStreamBytes).status()
 	}
 	return nil
 }
 
-// authorizeCall lets probes in without a token.
+// authorizeCall lets probes and xDS in without a token.
 func (c *grpcCall) authorizeCall(r *grpcRequest) *failure {
 	switch r.path {
 	case grpc_health_v1.Health_Check_FullMethodName, grpc_health_v1.Health_Watch_FullMethodName, grpc_health_v1.Health_List_FullMethodName,
-		pb.GRPCInferenceService_ServerLive_FullMethodName, pb.GRPCInferenceService_ServerReady_FullMethodName:
+		pb.GRPCInferenceService_ServerLive_FullMethodName, pb.GRPCInferenceService_ServerReady_FullMethodName, xds.Method:
 		return nil
 	}
 	if strings.HasSuffix(r.path, "Infer") {
@@ -232,7 +240,7 @@ func (c *grpcCall) finish(err error) {
 }
 
 func (c *grpcCall) finishWith(code codes.Code, text string) {
-	fields := make([]httploop.Field, 0, 5)
+	fields := make([]httploop.Field, 0, 6)
 	if !c.begun {
 		fields = append(fields, grpcHeaders...)
 	}
@@ -241,7 +249,7 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(wire.ErrorText(text)), Sensitive: true})
 	}
-	c.exchange.Finish(fields)
+	c.exchange.Finish(c.conn.appendLoadReport(fields))
 }
 
 // percentEncode is gRPC's own, which leaves printable ASCII alone.

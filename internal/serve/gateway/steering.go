@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/httploop"
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/route"
+	"larkspur/internal/serve/xds"
+)
+
+// steerAwayWithin is time enough for the other dispatchers to hear that a gateway isn't ready, and for their callers to act on it.
+const steerAwayWithin = 5 * lookEvery
+
+// steering tells stock gRPC callers where to send their queries: by xDS, and by ORCA's trailer.
+type steering struct {
+	server    xds.Server
+	addresses xds.Addresses
+	// loadReport is a new one every lookEvery, and each connection is sent each at most once. A trailer on every answer
+	// would tell the caller no more, and cost it a parse.
+	loadReport atomic.Pointer[httploop.Field]
+	// othersReady says that callers have another gateway to go to.
+	othersReady atomic.Bool
+}
+
+// steer follows the cluster through the gateway's router, which is connected to every dispatcher. Call it on their loop.
+func (g *Gateway) steer(d Dispatcher, router *route.Router) {
+	s := &g.steering
+	node.Every(g.env, lookEvery, func() {
+		if d.SetReady != nil {
+			d.SetReady(g.Ready())
+		}
+		if snapshot := d.ConfigSnapshot(); snapshot != nil {
+			s.update(g.env.Self().Name, snapshot, router.Heard())
+		}
+		steers := s.server.HasSessions()
+		router.WatchClosely(steers)
+		if steers {
+			// The heartbeats start from this loop, so they stop if it hangs while the fronts still run.
+			for _, f := range g.fronts {
+				f.loop.Post(f.pollDiscoveries)
+			}
+		}
+	})
+}
+
+func (s *steering) update(self string, snapshot *config.Snapshot, heard map[string]route.Heard) {
+	view := &xds.View{Self: self, Snapshot: snapshot}
+	now := time.Now()
+	places := map[netip.AddrPort]int{} // in view.Gateways
+	othersReady := false
+	for _, d := range snapshot.Membership.Dispatchers {
+		addr, ok := s.addresses.Resolve(d.GRPC, now)
+		if !ok {
+			continue
+		}
+		w := describeGateway(d, addr, heard)
+		othersReady = othersReady || (d.Name != self && w.Health == xds.Ready)
+		// A new dispatcher may have the address of a dead one that is still listed. A library rejects a list that repeats one.
+		if i, taken := places[addr]; !taken {
+			places[addr] = len(view.Gateways)
+			view.Gateways = append(view.Gateways, w)
+		} else if w.Health != xds.Silent {
+			view.Gateways[i] = w
+		}
+	}
+	s.othersReady.Store(othersReady)
+	if len(view.Gateways) > 0 {
+		s.server.Update(view, now)
+	}
+	if report := s.server.LoadReport(); report != "" {
+		// It is kept out of HPACK's table, where its changing values would push out the fields of every answer.
+		s.loadReport.Store(&httploop.Field{Name: xds.LoadTrailer, Value: report, Sensitive: true})
+	}
+}
+
+func describeGateway(d config.Dispatcher, addr netip.AddrPort, heard map[string]route.Heard) xds.Gateway {
+	w := xds.Gateway{Name: d.Name, Zone: d.Zone, Addr: addr}
+	said, answers := heard[d.Name]
+	switch {
+	case !answers:
+		w.Health = xds.Silent
+	case !said.GatewayReady:
+		w.Health = xds.NotReady
+	}
+	if said.Weight > route.LastResort {
+		w.Weight = said.Weight
+	}
+	return w
+}
+
+// noticeTime is how long a stopping gateway goes on serving once it has turned not ready. It can't tell which of its gRPC
+// callers another dispatcher steers.
+func (g *Gateway) noticeTime(probed bool) (wait time.Duration) {
+	if g.steering.othersReady.Load() && len(g.grpc.open()) > 0 {
+		wait = steerAwayWithin
+	}
+	if probed {
+		wait = max(wait, g.opts.NotReadyFor)
+	}
+	return wait
+}
+
+// appendLoadReport adds ORCA's trailer to a call's, unless its connection has had the latest.
+func (c *conn) appendLoadReport(trailers []httploop.Field) []httploop.Field {
+	latest := c.front.g.steering.loadReport.Load()
+	if latest == c.loadReport {
+		return trailers
+	}
+	c.loadReport = latest
+	return append(trailers, *latest)
+}

@@ -1,0 +1,78 @@
+// Package xds tells stock gRPC callers which gateways to call, by the discovery protocol that their libraries have built in.
+//
+// Its invariant is that exactly one party judges a caller's gateways. While the caller hears its xDS server, that server does:
+// it pings every dispatcher, and lists only gateways that are ready. So no refusal or error makes the caller drop one. Once the
+// server falls silent, the caller judges for itself, and ejects a gateway at which every call fails. See Session.heartbeat.
+//
+// The package does no I/O. A gateway gives a Server what it sees, and carries each Session's messages. journal/xds.md has the
+// designs that lost.
+package xds
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// reweighEvery is the least time between two views that differ only in their weights.
+const reweighEvery = 250 * time.Millisecond
+
+// Server is what one dispatcher's sessions share. Its zero value has no view. It is safe on any goroutine.
+type Server struct {
+	view     atomic.Pointer[View]
+	changes  atomic.Uint64 // counts those of view and of groups
+	sessions atomic.Int64
+
+	mu      sync.Mutex
+	updated time.Time
+	groups  map[group][]*Session // in the order that they joined
+}
+
+// group is the callers that choose among the same gateways.
+type group struct{ zone, target string }
+
+// Update takes what the dispatcher sees now, and keeps it if callers should hear of it. The caller must not change it afterwards.
+func (s *Server) Update(v *View, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.view.Load(); old != nil && old.sameButForWeights(v) {
+		if now.Sub(s.updated) < reweighEvery || old.weighsAlike(v) {
+			return
+		}
+	}
+	s.updated = now
+	s.view.Store(v)
+	s.changes.Add(1)
+}
+
+// HasSessions reports whether any caller is being steered.
+func (s *Server) HasSessions() bool { return s.sessions.Load() > 0 }
+
+func (s *Server) join(g group, caller *Session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.groups == nil {
+		s.groups = map[group][]*Session{}
+	}
+	s.groups[g] = append(s.groups[g], caller)
+	s.changes.Add(1)
+}
+
+func (s *Server) leave(g group, caller *Session) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.groups[g] = slices.DeleteFunc(s.groups[g], func(member *Session) bool { return member == caller })
+	if len(s.groups[g]) == 0 {
+		delete(s.groups, g)
+	}
+	s.changes.Add(1)
+}
+
+// seatOf returns the place of a caller in a group that it has joined. Node IDs play no part, since all the pods that mount one
+// bootstrap file have the same.
+func (s *Server) seatOf(g group, caller *Session) seat {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return seat{index: slices.Index(s.groups[g], caller), of: len(s.groups[g])}
+}

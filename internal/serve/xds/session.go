@@ -1,0 +1,228 @@
+package xds
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	discovery "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/anypb"
+)
+
+// Method is the path of the gRPC stream that a Session serves.
+const Method = discovery.AggregatedDiscoveryService_StreamAggregatedResources_FullMethodName
+
+// Callers need no token, so these limits bound what a session takes whatever it is sent.
+const (
+	// MaxTargets is how many targets one caller may have channels to.
+	MaxTargets = 16
+	// SessionBytes is about the most that a session holds, with messages that wait to leave, if no request has over 4 KiB.
+	SessionBytes = 96 << 10
+	// answersPerBeat is how often between two heartbeats a caller is answered at once. A new target takes four answers.
+	answersPerBeat = 16
+)
+
+const (
+	// beatEvery is the least time between heartbeats. A gateway polls every 50 ms, so they are 250 ms apart.
+	beatEvery = 225 * time.Millisecond
+	// judgeAfter is how long after the last heartbeat a caller judges its gateways, and then how often. The first round has
+	// calls from before the fault, so a frozen gateway is ejected in the second.
+	judgeAfter = 350 * time.Millisecond
+	// ejectFor outlasts the 320 s in which a library's keepalive gives up a silent server, and finds another. A gateway
+	// that came back any sooner would cost its share again. Any heartbeat ends an ejection.
+	ejectFor = 6 * time.Minute
+)
+
+// Session is one caller's stream of requests and responses. Use it on one goroutine.
+type Session struct {
+	server *Server
+	zone   string
+	named  bool // the first request has come, which alone names the zone
+
+	listeners, clusters, endpoints subscription
+
+	groups  []group            // that it has joined
+	shares  map[string][]share // as last sent, by cluster
+	changes uint64             // the server's count when those were worked out
+	nonce   uint64
+
+	beaten       time.Time
+	answers      int    // since then
+	awaitedNonce string // of a heartbeat that the caller has yet to acknowledge
+}
+
+// subscription is the resources of one type that a caller has asked for.
+type subscription struct {
+	names []string // sorted
+	owed  bool     // they have changed since the last response
+}
+
+// Open starts a session, which must be closed. It fails while the server has no view, so that the caller tries another.
+func (s *Server) Open() (*Session, error) {
+	if s.view.Load() == nil {
+		return nil, status.Error(codes.Unavailable, "this server knows of no gateway; only a dispatcher that has its configuration serves xDS")
+	}
+	s.sessions.Add(1)
+	return &Session{server: s}, nil
+}
+
+// Close gives the caller's seats to the others.
+func (s *Session) Close() {
+	s.regroup(nil)
+	s.server.sessions.Add(-1)
+}
+
+// Receive takes a request. An error is a gRPC status, with which the stream must end.
+func (s *Session) Receive(message []byte) error {
+	var request discovery.DiscoveryRequest
+	if err := proto.Unmarshal(message, &request); err != nil {
+		return status.Error(codes.InvalidArgument, "a discovery request can't be decoded: "+err.Error())
+	}
+	if !s.named {
+		s.named, s.zone = true, request.GetNode().GetLocality().GetZone()
+	}
+	names := request.GetResourceNames()
+	switch request.GetTypeUrl() {
+	case listenerType:
+		return s.listeners.set(names, MaxTargets)
+	case clusterType:
+		if request.GetResponseNonce() == s.awaitedNonce {
+			s.awaitedNonce = ""
+		}
+		return s.clusters.set(names, 3*MaxTargets)
+	case endpointsType:
+		return s.endpoints.set(names, 2*MaxTargets)
+	}
+	return nil // the protocol has a server ignore the types that it doesn't serve
+}
+
+func (s *subscription) set(names []string, limit int) error {
+	if len(names) > limit {
+		return status.Errorf(codes.ResourceExhausted, "a caller may use %d xDS targets; one that names no model reaches them all", MaxTargets)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	if !slices.Equal(names, s.names) {
+		s.names, s.owed = names, true
+	}
+	return nil
+}
+
+// Poll returns the responses that are due, which must be written all at once. Call it after each request and every 50 ms, but
+// not while the last responses wait to leave.
+func (s *Session) Poll(now time.Time) (responses [][]byte) {
+	beatDue := now.Sub(s.beaten) >= beatEvery
+	if beatDue {
+		s.beaten, s.answers = now, 0
+	}
+	if s.answers >= answersPerBeat {
+		return nil
+	}
+	if s.listeners.owed {
+		responses = append(responses, s.listenersResponse())
+	}
+	// A caller that is paused would otherwise wake to a long queue of heartbeats.
+	listening := len(s.clusters.names) > 0 && s.awaitedNonce == ""
+	if s.clusters.owed || (beatDue && listening) {
+		responses = append(responses, s.heartbeat()...)
+	}
+	if s.endpoints.owed {
+		s.regroup(s.endpoints.names)
+	}
+	if s.reshare() {
+		responses = append(responses, s.endpointsResponse())
+	}
+	s.listeners.owed, s.clusters.owed, s.endpoints.owed = false, false, false
+	if len(responses) > 0 {
+		s.answers++
+	}
+	return responses
+}
+
+// heartbeat turns the caller's ejection off and on again, which starts its timer anew and forgets what it has counted. So
+// the timer runs out only when this server is silent. A library counts every status but OK as a failure, and would otherwise
+// eject a sound gateway for refusing a flood. Were the two written apart, a freeze between them would leave ejection off.
+func (s *Session) heartbeat() [][]byte {
+	pair := [][]byte{s.clustersResponse(false), s.clustersResponse(true)}
+	s.awaitedNonce = s.lastNonce()
+	return pair
+}
+
+// regroup joins the groups whose subsets are among those clusters, and leaves the others.
+func (s *Session) regroup(clusters []string) {
+	var wanted []group
+	for _, name := range clusters {
+		if target, ok := strings.CutPrefix(name, subsetPrefix); ok {
+			wanted = append(wanted, group{s.zone, target})
+		}
+	}
+	for _, g := range s.groups {
+		if !slices.Contains(wanted, g) {
+			s.server.leave(g, s)
+		}
+	}
+	for _, g := range wanted {
+		if !slices.Contains(s.groups, g) {
+			s.server.join(g, s)
+		}
+	}
+	s.groups = wanted
+}
+
+// reshare brings the shares up to date, and reports whether the caller must be sent them.
+func (s *Session) reshare() bool {
+	changes := s.server.changes.Load()
+	if changes == s.changes && !s.endpoints.owed {
+		return false
+	}
+	view := s.server.view.Load()
+	shares := map[string][]share{}
+	for _, g := range s.groups {
+		seat := s.server.seatOf(g, s)
+		shares[subsetPrefix+g.target] = subset(view.candidates(g), seat, view.Self)
+		shares[sparesPrefix+g.target] = subset(view.spares(g.zone), seat, view.Self)
+	}
+	changed := !maps.EqualFunc(shares, s.shares, slices.Equal)
+	s.shares, s.changes = shares, changes
+	return changed || s.endpoints.owed
+}
+
+func (s *Session) listenersResponse() []byte {
+	resources := make([]*anypb.Any, len(s.listeners.names))
+	for i, target := range s.listeners.names {
+		resources[i] = pack(newListener(target))
+	}
+	return s.response(listenerType, resources)
+}
+
+func (s *Session) clustersResponse(ejects bool) []byte {
+	var resources []*anypb.Any
+	for _, name := range s.clusters.names {
+		if c := newCluster(name, ejects); c != nil {
+			resources = append(resources, pack(c))
+		}
+	}
+	return s.response(clusterType, resources)
+}
+
+func (s *Session) endpointsResponse() []byte {
+	var resources []*anypb.Any
+	for _, name := range s.endpoints.names {
+		if shares, ok := s.shares[name]; ok {
+			resources = append(resources, pack(newEndpoints(name, shares)))
+		}
+	}
+	return s.response(endpointsType, resources)
+}
+
+func (s *Session) response(typeURL string, resources []*anypb.Any) []byte {
+	s.nonce++
+	return encode(&discovery.DiscoveryResponse{TypeUrl: typeURL, Resources: resources, VersionInfo: s.lastNonce(), Nonce: s.lastNonce()})
+}
+
+func (s *Session) lastNonce() string { return strconv.FormatUint(s.nonce, 10) }
