@@ -29,7 +29,7 @@ func NewStock(env node.Env, o Options, so stock.Options) (*Generator, error) {
 	so.Stray = func(r *route.Result) { g.stray(0, r) }
 	callers := map[string]sender{} // by token
 	for _, seat := range seatsFor(s, o.Share, max(1, o.Shares)) {
-		so.Token = s.Token(o.Secret, seat.Tenant)
+		so.Token, so.Zone = s.Token(o.Secret, seat.Tenant), seat.Zone
 		if callers[so.Token] == nil {
 			caller, err := stock.New(env, so)
 			if err != nil {

@@ -28,6 +28,8 @@ type call struct {
 	inputs  [4]oip.Tensor
 	shapes  [4]int64 // 1, the products, the features of each, and the request bytes
 	own     bool     // the inputs are the model's own tensors
+	// anywhere says that it is a second copy of its ID, which is as likely to go to any gateway.
+	anywhere bool
 }
 
 // newCall copies a query into a request with the datatypes that the model's metadata asks for.

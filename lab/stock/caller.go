@@ -1,12 +1,13 @@
 // Package stock sends load as a service without our Go client would: by grpc-go or net/http, to the dispatchers' gateways.
 //
-// A Caller stands for one calling process. It has one gRPC connection, or one pool of HTTP/1.1 connections, to each
-// dispatcher. It spreads its queries over a subset of them, and skips those that fail their readiness probes. It never retries.
+// A Caller stands for one calling process, and never retries. By gRPC it has one channel, which the dispatchers steer through
+// grpc-go's own xDS. By REST it has a pool of HTTP/1.1 connections to each dispatcher, and plays the balancer in front of them.
 package stock
 
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"maps"
 	"net"
@@ -28,6 +29,8 @@ type Options struct {
 	Gateways map[string]string
 	// Index says which of Callers callers with like loads this is, from 0. With Callers 0 it is the only one.
 	Index, Callers int
+	// Zone is the caller's, or empty.
+	Zone string
 	// Models names each model by the route.Query.ModelVersion that asks for it. Any other query is for the default model.
 	Models map[uint64]string
 	// Credentials are a client's. They are used off loopback, where gateways need TLS and a token.
@@ -47,12 +50,12 @@ type Options struct {
 	Done, Stray func(*route.Result)
 }
 
-// transport is one protocol's client for one gateway. Its methods may be called from any goroutine.
+// transport is one protocol's client for the whole cluster.
 type transport interface {
 	// start sends a query without blocking, and later passes its one result to endpoint.finish.
 	start(*call)
-	// probe asks whether the gateway is ready, and returns nil if it says so.
-	probe(context.Context) error
+	// settled reports whether the load may begin.
+	settled() bool
 	close()
 }
 
@@ -64,8 +67,9 @@ type Caller struct {
 	cancel    func()
 	workers   workers
 	endpoints []*endpoint // by name
-	subset    subset
-	turn      int
+	tls       *tls.Config // nil on loopback
+	bearer    string      // the Authorization header, or ""
+	transport transport
 }
 
 // New starts to connect.
@@ -73,18 +77,33 @@ func New(env node.Env, o Options) (*Caller, error) {
 	if len(o.Gateways) == 0 {
 		return nil, errors.New("no gateway's address is given")
 	}
-	c := &Caller{env: env, opts: o, turn: env.Rand().IntN(len(o.Gateways))}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
-	c.workers = make(workers)
-	c.subset = newSubset(o.Index, max(o.Callers, 1), len(o.Gateways))
-	for i, name := range slices.Sorted(maps.Keys(o.Gateways)) {
-		e := &endpoint{caller: c, name: name, addr: o.Gateways[name]}
-		if err := e.connect(int(float64(o.WarmConns) * c.subset.share(i))); err != nil {
-			c.Close()
+	c := &Caller{env: env, opts: o, workers: make(workers)}
+	for _, name := range slices.Sorted(maps.Keys(o.Gateways)) {
+		addr, err := net.ResolveTCPAddr("tcp", o.Gateways[name])
+		if err != nil {
 			return nil, err
 		}
-		c.endpoints = append(c.endpoints, e)
-		go e.watch()
+		if !auth.IsLoopback(addr) {
+			c.tls, c.bearer = o.Credentials.ClientTLS(node.Dispatcher), "Bearer "+o.Credentials.Token()
+		}
+		c.endpoints = append(c.endpoints, &endpoint{caller: c, name: name, addr: addr.String()})
+	}
+	if o.Token != "" {
+		c.bearer = "Bearer " + o.Token
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	var err error
+	switch o.Protocol {
+	case catalog.GRPC:
+		c.transport, err = newUnary(c)
+	case catalog.GRPCStream:
+		c.transport, err = newStreaming(c)
+	default:
+		c.transport = newBalancer(c)
+	}
+	if err != nil {
+		c.cancel()
+		return nil, err
 	}
 	return c, nil
 }
@@ -93,44 +112,16 @@ func New(env node.Env, o Options) (*Caller, error) {
 func (c *Caller) Close() {
 	c.cancel()
 	close(c.workers)
-	for _, e := range c.endpoints {
-		e.transport.close()
-	}
+	c.transport.close()
 }
 
-// Settled reports whether every gateway is ready.
-func (c *Caller) Settled() bool {
-	return !slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.ready.Load() })
-}
+// Settled reports whether the gateways are ready for the load.
+func (c *Caller) Settled() bool { return c.transport.settled() }
 
 // Send sends a query, whose ID is its key in hexadecimal. It ends by wire.GiveUpAfter its deadline, as the Go client's do.
 func (c *Caller) Send(q *route.Query) {
-	e := c.pick(q.To == route.Random)
 	timeout := max(q.Due+wire.GiveUpAfter(q.Deadline)-c.env.Now(), 0)
-	e.transport.start(newCall(q, cmp.Or(c.opts.Models[q.ModelVersion], modelName), time.Now().Add(timeout)))
-}
-
-// pick returns the subset's next gateway. One that isn't ready has its queries shared by all that are. If none is, it
-// takes them all in turn, as balancers do.
-func (c *Caller) pick(random bool) *endpoint {
-	n := len(c.endpoints)
-	turn := &c.turn
-	if random {
-		turn = new(c.env.Rand().IntN(n))
-	} else if e := c.endpoints[c.subset.next()]; e.ready.Load() {
-		return e
-	}
-	for range n + 1 {
-		*turn = (*turn + 1) % n
-		if c.endpoints[*turn].ready.Load() {
-			break
-		}
-	}
-	return c.endpoints[*turn]
-}
-
-// offLoopback reports whether the gateway at an address needs TLS and a token.
-func offLoopback(addr string) (bool, error) {
-	tcp, err := net.ResolveTCPAddr("tcp", addr)
-	return err == nil && !auth.IsLoopback(tcp), err
+	call := newCall(q, cmp.Or(c.opts.Models[q.ModelVersion], modelName), time.Now().Add(timeout))
+	call.anywhere = q.To == route.Random
+	c.transport.start(call)
 }

@@ -2,75 +2,22 @@ package stock
 
 import (
 	"context"
-	"crypto/tls"
-	"errors"
 	"net"
 	"sync/atomic"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/route"
 )
 
-// A gateway is skipped while it says that it isn't ready, or once it has been silent for a whole probe. The two times
-// add up to less than the 250 ms within which promise 1 wants a client to stop sending to a lost dispatcher.
-const (
-	probeEvery   = 50 * time.Millisecond
-	probeTimeout = 150 * time.Millisecond
-	// dialTimeout allows for a TLS handshake on a busy host.
-	dialTimeout = 5 * time.Second
-)
-
-var errNotReady = errors.New("the gateway is not ready")
+// dialTimeout allows for a TLS handshake on a busy host.
+const dialTimeout = 5 * time.Second
 
 // endpoint is one dispatcher's gateway.
 type endpoint struct {
 	caller     *Caller
 	name, addr string
-	tls        *tls.Config // nil on loopback
-	bearer     string      // the Authorization header, or ""
-	transport  transport
-	ready      atomic.Bool
 	heard      atomic.Bool // bytes have come since the latest probe began
-}
-
-func (e *endpoint) connect(warmConns int) error {
-	o := &e.caller.opts
-	remote, err := offLoopback(e.addr)
-	if err != nil {
-		return err
-	}
-	if remote {
-		e.tls, e.bearer = o.Credentials.ClientTLS(node.Dispatcher), "Bearer "+o.Credentials.Token()
-	}
-	if o.Token != "" {
-		e.bearer = "Bearer " + o.Token
-	}
-	switch o.Protocol {
-	case catalog.GRPC:
-		e.transport, err = newUnary(e)
-	case catalog.GRPCStream:
-		e.transport, err = newStreaming(e)
-	default:
-		e.transport = newREST(e, o.Protocol == catalog.RESTBinary, warmConns)
-	}
-	return err
-}
-
-// watch probes the gateway until the caller is closed.
-func (e *endpoint) watch() {
-	for ticks := time.Tick(probeEvery); e.caller.ctx.Err() == nil; <-ticks {
-		e.heard.Store(false)
-		deadline := time.Now().Add(probeTimeout)
-		ctx, cancel := context.WithDeadline(e.caller.ctx, deadline)
-		err := e.transport.probe(ctx)
-		cancel()
-		// One that is slow and still answers stays as it is. Skipping it would only overload the next.
-		if slow := !time.Now().Before(deadline) && e.heard.Load(); !slow {
-			e.ready.Store(err == nil)
-		}
-	}
 }
 
 // finish delivers a call's result.
@@ -94,9 +41,13 @@ func (e *endpoint) dial(ctx context.Context) (net.Conn, error) {
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		_ = tcp.SetLinger(0) // it fails only if the socket is closed
 	}
+	return e.wrap(socket), nil
+}
+
+func (e *endpoint) wrap(socket net.Conn) net.Conn {
 	c := &conn{Conn: socket, endpoint: e}
 	c.open, c.cancel = context.WithCancel(e.caller.ctx)
-	return c, nil
+	return c
 }
 
 // conn notes that the gateway was heard, and holds bytes back during a played partition.

@@ -2,14 +2,9 @@ package stock
 
 import (
 	"context"
-	"net"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"larkspur/internal/serve/oip"
@@ -17,67 +12,26 @@ import (
 	"larkspur/internal/serve/route"
 )
 
-const (
-	// windowBytes is HTTP/2's flow-control window. A fixed one spares the pings with which grpc-go would size it.
-	windowBytes = 16 << 20
-	// maxRedial bounds the wait between tries to connect. grpc-go's own two minutes would outlast any restart.
-	maxRedial = 250 * time.Millisecond
-)
-
-// channel is what the two gRPC transports share.
-type channel struct {
-	*endpoint
-	conn   *grpc.ClientConn
-	client pb.GRPCInferenceServiceClient
-	ctx    context.Context // has the token
-}
-
-func newChannel(e *endpoint) (channel, error) {
-	// Nothing may wait on a parent, which would put every call of the process through one lock.
-	security, ctx := insecure.NewCredentials(), context.Background()
-	if e.tls != nil {
-		security = credentials.NewTLS(e.tls)
-	}
-	if e.bearer != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", e.bearer)
-	}
-	redial := backoff.DefaultConfig
-	redial.BaseDelay, redial.MaxDelay = maxRedial/4, maxRedial
-	conn, err := grpc.NewClient("passthrough:///"+e.addr, grpc.WithTransportCredentials(security), grpc.WithDisableRetry(),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return e.dial(ctx) }),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: redial, MinConnectTimeout: dialTimeout}),
-		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes))
-	return channel{e, conn, pb.NewGRPCInferenceServiceClient(conn), ctx}, err
-}
-
-func (ch *channel) probe(ctx context.Context) error {
-	r, err := ch.client.ServerReady(ctx, &pb.ServerReadyRequest{})
-	if err == nil && !r.GetReady() {
-		return errNotReady
-	}
-	return err
-}
-
-func (ch *channel) close() { _ = ch.conn.Close() } // it fails only if it is closed already
-
 // unary makes a call for each query.
-type unary struct{ channel }
+type unary struct{ *channel }
 
-func newUnary(e *endpoint) (*unary, error) {
-	ch, err := newChannel(e)
+func newUnary(c *Caller) (*unary, error) {
+	ch, err := newChannel(c)
 	return &unary{ch}, err
 }
 
-func (u *unary) start(c *call) { u.caller.workers.run(func() { u.finish(c, u.infer(c)) }) }
+func (u *unary) start(c *call) { u.caller.workers.run(func() { u.infer(c) }) }
 
-func (u *unary) infer(c *call) *route.Result {
+func (u *unary) infer(c *call) {
 	ctx, cancel := context.WithDeadline(u.ctx, c.giveUp)
 	defer cancel()
-	answer, err := u.client.ModelInfer(ctx, c.proto())
+	var picked peer.Peer
+	answer, err := u.client.ModelInfer(ctx, c.proto(), grpc.Peer(&picked))
 	if err != nil {
-		return failedRPC(err)
+		u.endpointOf(&picked).finish(c, failedRPC(err))
+	} else {
+		u.endpointOf(&picked).finish(c, c.fromProto(answer))
 	}
-	return c.fromProto(answer)
 }
 
 // proto returns the request as tritonclient sends it, with raw tensors.

@@ -156,8 +156,8 @@ func (p *pool) dial() *line {
 		return nil
 	}
 	l := &line{Conn: socket, timeout: time.AfterFunc(dialTimeout, func() { _ = socket.Close() })}
-	if e.tls != nil {
-		config := e.tls.Clone()
+	if e.caller.tls != nil {
+		config := e.caller.tls.Clone()
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(e.addr) // it has been dialled
 		}

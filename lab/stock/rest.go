@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/route"
@@ -15,6 +16,7 @@ type rest struct {
 	*endpoint
 	pool   pool
 	binary bool
+	ready  atomic.Bool
 	cold   int // connections that are still to be opened in advance
 }
 
@@ -27,8 +29,8 @@ func (r *rest) close() { r.pool.close() }
 func (r *rest) start(c *call) {
 	r.caller.workers.run(func() {
 		header := http.Header{}
-		if r.bearer != "" {
-			header.Set("Authorization", r.bearer)
+		if r.caller.bearer != "" {
+			header.Set("Authorization", r.caller.bearer)
 		}
 		c.request.Binary = r.binary
 		r.pool.do(&exchange{

@@ -6,51 +6,74 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/peer"
+
 	"larkspur/internal/base/wire"
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/internal/serve/route"
 )
 
-// streaming keeps one ModelStreamInfer stream open, and opens another for the next query once that has ended.
+// A channel picks a gateway only as a stream opens. So the caller deals its queries to several streams, and replaces each soon.
+const openStreams, streamLife = 8, 50 * time.Millisecond
+
+// strayWait is how long a stream is still read once its last call has timed out, for answers that shouldn't come.
+const strayWait = 5 * time.Second
+
+// streaming sends queries on ModelStreamInfer streams.
 type streaming struct {
-	channel
+	*channel
 	mu      sync.Mutex // also guards each stream's fields, and its calls'
-	current *stream
+	current [openStreams]*stream
+	turn    int
 }
 
 // stream is the queries of one gRPC stream.
 type stream struct {
-	unsent []*streamed
-	wake   chan struct{}
+	endpoint *endpoint
+	retired  bool      // it takes no more queries
+	giveUp   time.Time // the latest of its calls'
+	unsent   []*streamed
+	wake     chan struct{}
 	// waiting has the calls that the gateway has yet to answer, by ID, oldest first. Those that timed out are still there.
 	waiting map[string][]*streamed
 }
 
 type streamed struct {
 	*call
+	stream  *stream
 	timeout *time.Timer
 	ended   bool
 }
 
-func newStreaming(e *endpoint) (*streaming, error) {
-	ch, err := newChannel(e)
+func newStreaming(c *Caller) (*streaming, error) {
+	ch, err := newChannel(c)
 	return &streaming{channel: ch}, err
 }
 
 func (t *streaming) start(c *call) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.current == nil {
-		t.current = &stream{wake: make(chan struct{}, 1), waiting: map[string][]*streamed{}}
-		go t.run(t.current)
+	t.turn = (t.turn + 1) % openStreams
+	s := t.current[t.turn]
+	if s == nil || s.retired {
+		s = &stream{endpoint: t.nowhere, wake: make(chan struct{}, 1), waiting: map[string][]*streamed{}}
+		t.current[t.turn] = s
+		go t.run(s)
 	}
-	s, sc := t.current, &streamed{call: c}
+	if c.giveUp.After(s.giveUp) {
+		s.giveUp = c.giveUp
+	}
+	sc := &streamed{call: c, stream: s}
 	sc.timeout = time.AfterFunc(time.Until(c.giveUp), func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.end(sc, lost())
 	})
 	s.unsent = append(s.unsent, sc)
+	s.wakeWriter()
+}
+
+func (s *stream) wakeWriter() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
@@ -62,7 +85,7 @@ func (t *streaming) end(sc *streamed, r *route.Result) {
 	if !sc.ended {
 		sc.ended = true
 		sc.timeout.Stop()
-		t.finish(sc.call, r)
+		sc.stream.endpoint.finish(sc.call, r)
 	}
 }
 
@@ -70,8 +93,13 @@ func (t *streaming) end(sc *streamed, r *route.Result) {
 func (t *streaming) run(s *stream) {
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
+	time.AfterFunc(streamLife, func() { t.retire(s, cancel) })
 	rpc, err := t.client.ModelStreamInfer(ctx)
 	if err == nil {
+		picked, _ := peer.FromContext(rpc.Context())
+		t.mu.Lock()
+		s.endpoint = t.endpointOf(picked)
+		t.mu.Unlock()
 		go t.write(ctx, s, rpc)
 	}
 	for err == nil {
@@ -83,7 +111,7 @@ func (t *streaming) run(s *stream) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.current = nil
+	s.retired = true
 	for _, calls := range s.waiting {
 		s.unsent = append(s.unsent, calls...)
 	}
@@ -92,13 +120,27 @@ func (t *streaming) run(s *stream) {
 	}
 }
 
+// retire has a stream end once its queries are answered. A frozen gateway would never end it.
+func (t *streaming) retire(s *stream, cancel func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s.retired = true
+	s.wakeWriter()
+	time.AfterFunc(time.Until(s.giveUp)+strayWait, cancel)
+}
+
 func (t *streaming) write(ctx context.Context, s *stream, rpc pb.GRPCInferenceService_ModelStreamInferClient) {
 	for {
-		if sc := t.next(s); sc != nil {
+		sc, retired := t.next(s)
+		if sc != nil {
 			if rpc.Send(sc.proto()) != nil {
 				return // Recv has the cause
 			}
 			continue
+		}
+		if retired {
+			_ = rpc.CloseSend() // it never fails
+			return
 		}
 		select {
 		case <-s.wake:
@@ -108,8 +150,8 @@ func (t *streaming) write(ctx context.Context, s *stream, rpc pb.GRPCInferenceSe
 	}
 }
 
-// next takes the oldest unsent call that hasn't timed out, or returns nil.
-func (t *streaming) next(s *stream) *streamed {
+// next takes the oldest unsent call that hasn't timed out, or returns nil and whether the stream is retired.
+func (t *streaming) next(s *stream) (_ *streamed, retired bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for len(s.unsent) > 0 {
@@ -117,10 +159,10 @@ func (t *streaming) next(s *stream) *streamed {
 		s.unsent[0], s.unsent = nil, s.unsent[1:]
 		if !sc.ended {
 			s.waiting[sc.request.ID] = append(s.waiting[sc.request.ID], sc)
-			return sc
+			return sc, false
 		}
 	}
-	return nil
+	return nil, s.retired
 }
 
 // answered matches an answer to its call by ID. Where two copies of an ID wait, "duplicate ID" is taken to be for the later.
@@ -136,7 +178,7 @@ func (t *streaming) answered(s *stream, answer *pb.ModelStreamInferResponse) {
 	defer t.mu.Unlock()
 	calls, i := s.waiting[id], 0
 	if len(calls) == 0 {
-		t.deliver(&call{}, result(&call{}), t.caller.opts.Stray)
+		s.endpoint.deliver(&call{}, result(&call{}), t.caller.opts.Stray)
 		return
 	}
 	r := result(calls[0].call)

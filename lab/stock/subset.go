@@ -2,7 +2,7 @@ package stock
 
 import "math"
 
-// subsetSize is about how many gateways a caller uses. With few, its calls and their answers come close enough together on
+// subsetSize is about how many gateways a REST caller uses. With few, its calls and their answers come close enough together on
 // each connection to share packets (journal/stock-path.md).
 const subsetSize = 2
 

@@ -55,6 +55,13 @@ def free_address() -> str:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def child_named(parent: int, name: str) -> int:
+    threads = Path(f"/proc/{parent}/task").glob("*/children")
+    children = [int(pid) for thread in threads for pid in thread.read_text().split()]
+    (pid,) = (pid for pid in children if f"--name={name}" in Path(f"/proc/{pid}/cmdline").read_text().split("\0"))
+    return pid
+
+
 class Failover(unittest.TestCase):
     def setUp(self) -> None:
         self.up = self.enterContext(larkspur("up", str(HERE / "failover.yaml"), "--json"))
@@ -66,11 +73,7 @@ class Failover(unittest.TestCase):
         """The process, among this cluster's, of the dispatcher that holds the machines."""
         with triton_http.InferenceServerClient(self.dispatchers[0]["http"]) as client:
             result = client.infer(MODEL, triton_inputs(triton_http, fresh()))
-        flag = "--name=" + result.get_response()["parameters"]["dispatcher"]
-        threads = Path(f"/proc/{self.up.pid}/task").glob("*/children")
-        children = [int(pid) for thread in threads for pid in thread.read_text().split()]
-        (pid,) = (pid for pid in children if flag in Path(f"/proc/{pid}/cmdline").read_text().split("\0"))
-        return pid
+        return child_named(self.up.pid, result.get_response()["parameters"]["dispatcher"])
 
     def freeze(self, pid: int) -> None:
         os.kill(pid, signal.SIGSTOP)
