@@ -2,6 +2,7 @@ package xds
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	cluster "github.com/envoyproxy/go-control-plane/envoy/config/cluster/v3"
@@ -57,31 +58,40 @@ func newListener(target string) *listener.Listener {
 	})}}
 }
 
-// newCluster returns nil if no cluster has that name. Ejects says whether the caller's own ejection is on.
-func newCluster(name string, ejects bool) *cluster.Cluster {
-	if target, ok := strings.CutPrefix(name, listPrefix); ok {
-		list := &cluster.Cluster_CustomClusterType{
-			Name:        "envoy.clusters.aggregate",
-			TypedConfig: pack(&aggregate.ClusterConfig{Clusters: []string{subsetPrefix + target, sparesPrefix + target}}),
+// targetsOf returns the targets that some clusters belong to, each once.
+func targetsOf(clusters []string) (targets []string) {
+	for _, name := range clusters {
+		if _, target, ok := strings.Cut(name, ":"); ok {
+			targets = append(targets, target)
 		}
-		return &cluster.Cluster{Name: name, ClusterDiscoveryType: &cluster.Cluster_ClusterType{ClusterType: list}}
 	}
-	isSubset := strings.HasPrefix(name, subsetPrefix)
-	if !isSubset && !strings.HasPrefix(name, sparesPrefix) {
-		return nil
+	slices.Sort(targets)
+	return slices.Compact(targets)
+}
+
+// newClusters returns a target's three. Ejects says whether the caller's own ejection is on.
+func newClusters(target string, ejects bool) []*anypb.Any {
+	own, spares := newCluster(subsetPrefix+target), newCluster(sparesPrefix+target)
+	if ejects {
+		own.OutlierDetection = ejection
 	}
+	inOrder := &cluster.Cluster_CustomClusterType{
+		Name:        "envoy.clusters.aggregate",
+		TypedConfig: pack(&aggregate.ClusterConfig{Clusters: []string{own.GetName(), spares.GetName()}}),
+	}
+	list := &cluster.Cluster{Name: listPrefix + target, ClusterDiscoveryType: &cluster.Cluster_ClusterType{ClusterType: inOrder}}
+	return []*anypb.Any{pack(own), pack(spares), pack(list)}
+}
+
+func newCluster(name string) *cluster.Cluster {
 	thisStream := &core.ConfigSource{ConfigSourceSpecifier: &core.ConfigSource_Ads{Ads: &core.AggregatedConfigSource{}}}
-	c := &cluster.Cluster{
+	return &cluster.Cluster{
 		Name:                 name,
 		ClusterDiscoveryType: &cluster.Cluster_Type{Type: cluster.Cluster_EDS},
 		EdsClusterConfig:     &cluster.Cluster_EdsClusterConfig{EdsConfig: thisStream},
 		// By default a library fails calls by itself once 1,024 are open. Only the gateways know whether there is room.
 		CircuitBreakers: &cluster.CircuitBreakers{Thresholds: []*cluster.CircuitBreakers_Thresholds{{MaxRequests: wrapperspb.UInt32(math.MaxInt32)}}},
 	}
-	if isSubset && ejects {
-		c.OutlierDetection = ejection
-	}
-	return c
 }
 
 // ejection has a caller drop each gateway at which every call of one judgeAfter has failed (gRFC A50).

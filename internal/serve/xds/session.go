@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	discovery "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
@@ -19,7 +18,7 @@ const Method = discovery.AggregatedDiscoveryService_StreamAggregatedResources_Fu
 
 // Callers need no token, so these limits bound what a session takes whatever it is sent.
 const (
-	// MaxTargets is how many targets one caller may have channels to.
+	// MaxTargets is how many targets one stream may ask for.
 	MaxTargets = 16
 	// SessionBytes is about the most that a session holds, with messages that wait to leave, if no request has over 4 KiB.
 	SessionBytes = 96 << 10
@@ -89,21 +88,21 @@ func (s *Session) Receive(message []byte) error {
 	names := request.GetResourceNames()
 	switch request.GetTypeUrl() {
 	case listenerType:
-		return s.listeners.set(names, MaxTargets)
+		return s.listeners.set(names, len(names))
 	case clusterType:
 		if request.GetResponseNonce() == s.awaitedNonce {
 			s.awaitedNonce = ""
 		}
-		return s.clusters.set(names, 3*MaxTargets)
+		return s.clusters.set(names, len(targetsOf(names)))
 	case endpointsType:
-		return s.endpoints.set(names, 2*MaxTargets)
+		return s.endpoints.set(names, len(targetsOf(names)))
 	}
 	return nil // the protocol has a server ignore the types that it doesn't serve
 }
 
-func (s *subscription) set(names []string, limit int) error {
-	if len(names) > limit {
-		return status.Errorf(codes.ResourceExhausted, "a caller may use %d xDS targets; one that names no model reaches them all", MaxTargets)
+func (s *subscription) set(names []string, targets int) error {
+	if targets > MaxTargets || len(names) > 3*MaxTargets {
+		return status.Errorf(codes.ResourceExhausted, "a stream may ask for %d xDS targets; one that names no model reaches them all", MaxTargets)
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
@@ -153,13 +152,11 @@ func (s *Session) heartbeat() [][]byte {
 	return pair
 }
 
-// regroup joins the groups whose subsets are among those clusters, and leaves the others.
+// regroup joins the groups that those clusters belong to, and leaves the others.
 func (s *Session) regroup(clusters []string) {
 	var wanted []group
-	for _, name := range clusters {
-		if target, ok := strings.CutPrefix(name, subsetPrefix); ok {
-			wanted = append(wanted, group{s.zone, target})
-		}
+	for _, target := range targetsOf(clusters) {
+		wanted = append(wanted, group{s.zone, target})
 	}
 	for _, g := range s.groups {
 		if !slices.Contains(wanted, g) {
@@ -200,12 +197,12 @@ func (s *Session) listenersResponse() []byte {
 	return s.response(listenerType, resources)
 }
 
+// clustersResponse has all of a target's clusters if any was asked for. grpc-go may send an older list of names after a newer
+// one, and would take a cluster that the response to it lacks for deleted.
 func (s *Session) clustersResponse(ejects bool) []byte {
 	var resources []*anypb.Any
-	for _, name := range s.clusters.names {
-		if c := newCluster(name, ejects); c != nil {
-			resources = append(resources, pack(c))
-		}
+	for _, target := range targetsOf(s.clusters.names) {
+		resources = append(resources, newClusters(target, ejects)...)
 	}
 	return s.response(clusterType, resources)
 }

@@ -63,10 +63,10 @@ func decode[M proto.Message](t rapid.TB, b []byte, m M) M {
 	return m
 }
 
-// sharesOf returns each gateway's part of the load, in each cluster of the one response that is due.
+// sharesOf returns each gateway's part of the load, in each cluster of the response that is due, if one is.
 func sharesOf(t rapid.TB, s *Session) map[string]map[string]float64 {
 	all := map[string]map[string]float64{}
-	for _, r := range decode(t, s.Poll(start)[0], new(discovery.DiscoveryResponse)).GetResources() {
+	for _, r := range decode(t, slices.Concat(s.Poll(start)...), new(discovery.DiscoveryResponse)).GetResources() {
 		list, shares := decode(t, r.GetValue(), new(endpoint.ClusterLoadAssignment)), map[string]float64{}
 		for _, l := range list.GetEndpoints() {
 			shares[l.GetLocality().GetSubZone()] = float64(l.GetLoadBalancingWeight().GetValue()) / wholeShare
@@ -119,13 +119,16 @@ func TestCallersLoadTheGatewaysByWeightOverFewConnections(t *testing.T) {
 		}
 		server := serverOf(v)
 		var sessions []*Session
+		told := map[*Session]map[string]map[string]float64{}
 		for range callers + 1 {
-			sessions = append(sessions, subscribe(t, server, "", endpointsType, subsetPrefix))
+			s := subscribe(t, server, "", endpointsType, subsetPrefix)
+			sessions, told[s] = append(sessions, s), sharesOf(t, s)
 		}
 		sessions[0].Close()
 		loads, connections := map[string]float64{}, 0
 		for _, s := range sessions[1:] {
-			for name, share := range sharesOf(t, s)[subsetPrefix] {
+			maps.Copy(told[s], sharesOf(t, s))
+			for name, share := range told[s][subsetPrefix] {
 				loads[name] += share / float64(callers)
 				connections++
 			}
@@ -190,6 +193,13 @@ func TestAHeartbeatEndsWithEjectionOnAndWaitsForItsAcknowledgement(t *testing.T)
 		if err := s.Receive(request("", clusterType, response.GetNonce(), subsetPrefix)); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestAnOlderListOfNamesDeletesNoCluster(t *testing.T) {
+	s := subscribe(t, serverOf(viewOf("")), "", clusterType, "list:x", "subset:x")
+	if got := decode(t, s.Poll(start)[0], new(discovery.DiscoveryResponse)).GetResources(); len(got) != 3 {
+		t.Errorf("the response has %d clusters", len(got))
 	}
 }
 

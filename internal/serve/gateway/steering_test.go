@@ -1,0 +1,153 @@
+package gateway_test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	orca "github.com/cncf/xds/go/xds/data/orca/v3"
+	discovery "github.com/envoyproxy/go-control-plane/envoy/service/discovery/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
+	"google.golang.org/grpc/status"
+	grpcxds "google.golang.org/grpc/xds"
+	"google.golang.org/protobuf/proto"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/node"
+	pb "larkspur/internal/serve/oip/inference"
+	"larkspur/internal/serve/xds"
+	"larkspur/lab/tiny"
+)
+
+func orPanic[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func openChannel(t *testing.T, target string, options ...grpc.DialOption) *grpc.ClientConn {
+	conn := orPanic(grpc.NewClient(target, options...))
+	t.Cleanup(func() { _ = conn.Close() })
+	return conn
+}
+
+// startSecured returns a cluster that asks for TLS and tokens, the folder of its credentials, and a caller's TLS.
+func startSecured(t *testing.T) (*tiny.Cluster, string, grpc.DialOption) {
+	dir := t.TempDir()
+	if err := auth.Generate(dir, "shop.example"); err != nil {
+		t.Fatal(err)
+	}
+	security := orPanic(credentials.NewClientTLSFromFile(filepath.Join(dir, auth.CAFile), ""))
+	return tiny.Start(t, tiny.Options{Credentials: dir}), dir, grpc.WithTransportCredentials(security)
+}
+
+func TestACallerWhoseEveryCallFailsEjectsNoGateway(t *testing.T) {
+	c, dir, security := startSecured(t)
+	server := c.Dispatchers[0].GRPC
+	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.TLS(filepath.Join(dir, auth.CAFile)), server)))
+	steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "xds:///shop.example", steered, security))
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "authorization", "Bearer "+orPanic(auth.Load(dir, node.Client)).Token())
+	if _, err := service.ModelInfer(ctx, message("first")); err != nil {
+		t.Fatal(err)
+	}
+	// A caller that had ejected its gateways would go to its spares, and the server is not among those.
+	reachesServer := func() bool {
+		var picked peer.Peer
+		if _, err := service.ModelInfer(t.Context(), message(""), grpc.Peer(&picked)); status.Code(err) != codes.Unauthenticated {
+			t.Fatalf("a call with no token got %v", err)
+		}
+		return picked.Addr.String() == server
+	}
+	const calls = 600
+	reached := 0
+	for range calls {
+		time.Sleep(3 * time.Millisecond)
+		if reachesServer() {
+			reached++
+		}
+	}
+	if reached < calls*4/10 || reached > calls*7/10 {
+		t.Errorf("one of two gateways got %d of %d calls", reached, calls)
+	}
+}
+
+func TestANewChannelsFirstCallIsAnswered(t *testing.T) {
+	c := tiny.Start(t, tiny.Options{})
+	bootstrap := orPanic(json.Marshal(xds.NewBootstrap("", xds.Plaintext(), c.Dispatchers[0].GRPC)))
+	for range 100 {
+		steered := grpc.WithResolvers(orPanic(grpcxds.NewXDSResolverWithConfigForTesting(bootstrap)))
+		conn := openChannel(t, "xds:///shop", steered, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		if _, err := pb.NewGRPCInferenceServiceClient(conn).ModelInfer(t.Context(), message("")); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestTheLoadTrailerSteersWeightedRoundRobinAwayFromAStoppingGateway(t *testing.T) {
+	c := tiny.Start(t, tiny.Options{NotReadyFor: time.Minute})
+	stopping := c.Dispatchers[0]
+	both := manual.NewBuilderWithScheme("both")
+	both.InitialState(resolver.State{Addresses: []resolver.Address{{Addr: stopping.GRPC}, {Addr: c.Dispatchers[1].GRPC}}})
+	policy := grpc.WithDefaultServiceConfig(`{"loadBalancingConfig": [{"weighted_round_robin": {"blackoutPeriod": "0s", "weightUpdatePeriod": "0.1s"}}]}`)
+	service := pb.NewGRPCInferenceServiceClient(openChannel(t, "both:///", grpc.WithResolvers(both), policy, grpc.WithTransportCredentials(insecure.NewCredentials())))
+	calls, reports := 0, 0
+	percent := func() (reached int) {
+		for range 100 {
+			var picked peer.Peer
+			var trailer metadata.MD
+			orPanic(service.ServerReady(t.Context(), &pb.ServerReadyRequest{}, grpc.Peer(&picked), grpc.Trailer(&trailer)))
+			calls++
+			for _, value := range trailer.Get(xds.LoadTrailer) {
+				var report orca.OrcaLoadReport
+				if err := proto.Unmarshal([]byte(value), &report); err != nil || report.GetRpsFractional() <= 0 {
+					t.Fatalf("the report is %v: %v", &report, err)
+				}
+				reports++
+			}
+			if picked.Addr.String() == stopping.GRPC {
+				reached++
+			}
+		}
+		return reached
+	}
+	began := time.Now()
+	tiny.Eventually(t, "equal cells get equal shares", func() bool { p := percent(); return p > 40 && p < 60 })
+	stopping.Post(func() { stopping.Gateway.Stop(func() {}) })
+	tiny.Eventually(t, "the stopping gateway gets next to nothing", func() bool { return percent() <= 1 })
+	if most := 2 * (2 + int(time.Since(began)/(50*time.Millisecond))); reports > most {
+		t.Errorf("%d of %d answers had a report, and %d would do", reports, calls, most)
+	}
+}
+
+func TestDiscoveryWithoutATokenIsBounded(t *testing.T) {
+	c, _, security := startSecured(t)
+	service := discovery.NewAggregatedDiscoveryServiceClient(openChannel(t, c.Dispatchers[0].GRPC, security))
+	ask := func(name string) (discovery.AggregatedDiscoveryService_StreamAggregatedResourcesClient, error) {
+		stream := orPanic(service.StreamAggregatedResources(t.Context()))
+		// If this fails, Recv has the cause.
+		_ = stream.Send(&discovery.DiscoveryRequest{TypeUrl: "type.googleapis.com/envoy.config.listener.v3.Listener", ResourceNames: []string{name}})
+		_, err := stream.Recv()
+		return stream, err
+	}
+	if _, err := ask(strings.Repeat("n", 5000)); status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("a large request got %v", err)
+	}
+	oldest := orPanic(ask("shop"))
+	for range 256 {
+		orPanic(ask("shop"))
+	}
+	if _, err := oldest.Recv(); status.Code(err) != codes.Canceled {
+		t.Errorf("the oldest stream got %v", err)
+	}
+}
