@@ -141,6 +141,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [real-cloud](real-cloud.md) | The budget is kept by saved requests, tokens and price caps | stands, and [ledger](ledger.md) replaces its rules for recovery |
 | [unsettled-requests](unsettled-requests.md) | A request with no outcome keeps its money | stands, but a restore now drops the requests ([ledger](ledger.md)) |
 | [ledger](ledger.md) | A leader rents only on saved proof, and a restore keeps the operator's latest words | stands |
+| [changing-members](changing-members.md) | Controllers and registrars are added, removed and moved by saved steps, while the cluster serves | stands |
 
 ## Running it
 

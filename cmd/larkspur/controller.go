@@ -30,7 +30,7 @@ func init() {
 
 type controllerCommand struct {
 	nodeFlags
-	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere."`
+	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere. After 'larkspur members' has changed them, only its own must be right."`
 	Index           int       `required:"" help:"This controller's place in that list, from 0."`
 	Listen          string    `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
 	Admin           string    `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`
@@ -38,6 +38,7 @@ type controllerCommand struct {
 	Cloud           string    `xor:"cloud" placeholder:"ADDR" help:"The simulated cloud's address. Without it or --ec2-cluster, nothing is rented."`
 	NewCluster      bool      `help:"Start a new cluster if every controller's folder is empty. Pass it at the first start only."`
 	NewClusterUntil time.Time `placeholder:"TIME" help:"Act as with --new-cluster if started before this time, such as 2030-01-31T12:00:00Z. It is safe to leave in place."`
+	memberZoneFlag
 	ec2Flags
 
 	// These make version 1, and are ignored once there is one, but for the registrars after a restore.
@@ -61,7 +62,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 	if err := checkDialable("--registrars", c.Registrars); err != nil {
 		return err
 	}
-	if err := c.check(); err != nil {
+	if err := cmp.Or(c.check(), c.checkZone()); err != nil {
 		return err
 	}
 	// The settings' files may have been edited since they made version 1, so only a founder stops for a mistake in them.
@@ -124,6 +125,7 @@ func (c *controllerCommand) Run(ctx context.Context) (err error) {
 		if err != nil {
 			return running{}, err
 		}
+		service.Member().Describe(c.Zone, onHostOf(c.Controllers[c.Index], server.Addr()))
 		return running{
 			Addrs: map[string]string{"addr": service.Addr(), "admin": server.Addr()}, Stop: service.Stop,
 			Health: health.Role{Obstacle: service.Obstacle},

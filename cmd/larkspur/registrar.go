@@ -19,7 +19,8 @@ func init() {
 
 type registrarCmd struct {
 	nodeFlags
-	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers and the other registrars."`
+	memberZoneFlag
+	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
 	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in a quarter of the host's memory, or three quarters of the container's."`
 }
@@ -28,8 +29,12 @@ func (c *registrarCmd) Run(ctx context.Context) error {
 	if c.MaxKeys > registrar.MaxKeys {
 		return fmt.Errorf("--max-keys may be at most %d", registrar.MaxKeys)
 	}
+	if err := c.checkZone(); err != nil {
+		return err
+	}
 	options := registrar.Options{
-		Listen: c.Listen, MayBeFresh: c.Fresh, MaxKeys: cmp.Or(int(c.MaxKeys), min(int(memoryShare()/registrar.BytesPerKey), registrar.MaxKeys)),
+		Listen: c.Listen, Zone: c.Zone, MayBeFresh: c.Fresh,
+		MaxKeys:  cmp.Or(int(c.MaxKeys), min(int(memoryShare()/registrar.BytesPerKey), registrar.MaxKeys)),
 		OnVoting: func() { _, _ = fmt.Fprintln(roleOut, `{"voting":true}`) },
 	}
 	runtime.GOMAXPROCS(1)  // it has one goroutine, and the loop waits more cheaply without spare threads

@@ -48,6 +48,7 @@ func showStatus(t table, s telemetry.Status) {
 	if s.CutPending {
 		t.row("budget cut\tpending: earlier machines or requests may still be billed, and nothing more is asked for until they fit")
 	}
+	showMembersChange(t, s.MembersChange)
 	t.row("demand\t%s", demand)
 	showForecast(t, &s)
 	t.row("reserve\t%.1f%% of the rating, for a target of %.6g%% in time; %s",
@@ -115,10 +116,9 @@ func showTroubles(t table, s *telemetry.Status) {
 		t.row("")
 		showWorkers(t, &s.Workers)
 	}
-	t.row("\nREGISTRAR\tADDRESS\tSTATE\tANSWERS\tSLOWEST IN %d S", s.Recent.Seconds)
-	for _, r := range s.Registrars {
-		t.row("%s\t%s\t%s\t%d of %d dispatchers\t%.1f ms", r.Name, r.Addr, r.State, r.Answers, r.Asking, r.SlowestMS)
-	}
+	t.row("")
+	showControllers(t, s.Controllers)
+	showRegistrars(t, s.Registrars)
 	if !slices.ContainsFunc(slices.Collect(maps.Values(s.Recent.Hops)), func(p telemetry.Percentiles) bool { return p.P999 > 0 }) {
 		return // no query was timed, and zeros would read as measurements
 	}

@@ -61,6 +61,11 @@ func (l Lineup) Copiers() []string {
 	return l.newcomers()
 }
 
+// BreaksWith reports whether a restore has come since an earlier lineup, and the voters aren't that one's.
+func (l Lineup) BreaksWith(earlier Lineup) bool {
+	return l.Restored != earlier.Restored && !slices.Equal(l.Voters(), earlier.Voters())
+}
+
 func (l Lineup) newcomers() []string {
 	return slices.DeleteFunc(slices.Clone(l.Next), func(addr string) bool { return slices.Contains(l.Addrs, addr) })
 }

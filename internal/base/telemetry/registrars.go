@@ -16,6 +16,7 @@ const (
 	RegistrarVoting     = "voting"     // all is well
 	RegistrarSilent     = "silent"     // some dispatcher gets no answer from it
 	RegistrarRecovering = "recovering" // it has restarted, and its answers don't count yet
+	RegistrarJoining    = "joining"    // it is being added, and has no vote yet
 	RegistrarStalling   = "stalling"   // it answers now, but took stalledAnswer or more in the last RecentSeconds
 )
 
@@ -23,6 +24,7 @@ const (
 type Registrar struct {
 	Name  string `json:"name"` // its address, if no dispatcher has heard from it
 	Addr  string `json:"addr"`
+	Zone  string `json:"zone,omitempty"`
 	State string `json:"state"`
 	// Answers is how many dispatchers it answers now, of the Asking that use it.
 	Answers int `json:"answers"`

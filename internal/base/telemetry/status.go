@@ -37,13 +37,16 @@ type Status struct {
 	Protocol         string  `json:"protocol"`
 	MachinesRatedQPS float64 `json:"machines_rated_qps,omitempty"`
 
-	Traffic     Sample       `json:"traffic"` // the last second's
-	Types       []Type       `json:"types"`
-	Dispatchers []Dispatcher `json:"dispatchers"`
-	Models      []Model      `json:"models"` // empty until one has been rolled out
-	Tenants     []Tenant     `json:"tenants"`
-	Recent      Recent       `json:"recent"`
-	Registrars  []Registrar  `json:"registrars"`
+	Traffic     Sample             `json:"traffic"` // the last second's
+	Types       []Type             `json:"types"`
+	Dispatchers []Dispatcher       `json:"dispatchers"`
+	Models      []Model            `json:"models"` // empty until one has been rolled out
+	Tenants     []Tenant           `json:"tenants"`
+	Recent      Recent             `json:"recent"`
+	Registrars  []Registrar        `json:"registrars"`
+	Controllers []ControllerMember `json:"controllers"`
+	// MembersChange is set while the controllers or the registrars are being changed.
+	MembersChange *MembersChange `json:"members_change,omitempty"`
 	// Workers counts all workers by state, and lists the first few that are troubled.
 	Workers Workers `json:"workers"`
 	// History and Versions are the last minutes' samples and the last versions, oldest first, if they were asked for.

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/members"
 )
 
 // Change is an operator's request. All that it sets is saved as one version. Prices are in dollars an hour.
@@ -42,6 +43,8 @@ type Change struct {
 	// Undrain names a drained worker of the operator's own, to take back into service.
 	Undrain          string `json:"undrain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
+	// Members begins a change of the controllers or the registrars, or withdraws one.
+	Members *members.Edit `json:"members,omitempty"`
 	// BaseVersion is the latest version at the time that the change was first sent. The change is refused, with 409, if
 	// an operator has set any of the same settings since. Client.Change fills it in.
 	BaseVersion *uint64 `json:"base_version,omitempty"`
@@ -94,6 +97,8 @@ type Error struct {
 	Message string `json:"error"`
 	// SlackSeconds is how much longer than usual the controllers wait for each other, because their disks are slow.
 	SlackSeconds float64 `json:"slack_s,omitempty"`
+	// Controllers is set by a controller that has been removed, and has the operator addresses of the present ones.
+	Controllers []string `json:"controllers,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

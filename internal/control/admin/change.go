@@ -46,7 +46,10 @@ func (c *Change) Edit() (controller.Edit, error) {
 	e := controller.Edit{
 		Base: c.BaseVersion, DemandQPS: c.DemandQPS, Auto: c.AutoDemand, InTime: c.InTimeTarget, Protocol: c.Protocol,
 		Drain: c.Drain, Undrain: c.Undrain, RemoveDispatcher: c.RemoveDispatcher, Floor: c.Floor, RemoveFloor: c.RemoveFloor,
-		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire,
+		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, Members: c.Members,
+	}
+	if err := checkNewcomer(c.Members); err != nil {
+		return e, err
 	}
 	if err := c.Rollout.edit(&e); err != nil {
 		return e, err

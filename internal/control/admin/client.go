@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,7 @@ const (
 
 // Client calls a cluster's controllers. It is safe for concurrent use.
 type Client struct {
+	mu          sync.Mutex // guards controllers, which grows as the client learns of others
 	controllers []string
 	operator    *auth.Operator
 	http        http.Client
@@ -124,7 +126,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 	for since := time.Now(); ; time.Sleep(retryPause) {
 		var reasons []error
 		var answered, silent bool
-		for _, addr := range c.controllers {
+		for _, addr := range c.addrs() {
 			self, err := c.probe(ctx, addr)
 			sent := err == nil
 			if sent {
@@ -141,6 +143,7 @@ func (c *Client) do(ctx context.Context, path string, body []byte, reply any) er
 				x.maybeSaved, since = err, time.Now()
 			}
 			if refused {
+				c.learn(refusal.Controllers...)
 				slack = max(slack, time.Duration(refusal.SlackSeconds*float64(time.Second)))
 			}
 			answered, silent = answered || refused, silent || absent(err)
@@ -189,7 +192,7 @@ func (c *Client) probe(ctx context.Context, addr string) (self telemetry.Control
 func (c *Client) sendUntilDeposed(ctx context.Context, addr string, term uint64, x exchange) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	for _, other := range c.controllers {
+	for _, other := range c.addrs() {
 		if other == addr {
 			continue
 		}

@@ -97,7 +97,7 @@ func (s *Server) routes(loopback bool) http.Handler {
 	mux.Handle("GET /", read(dashboard.Handler(), node.Operator))
 	// A scraper shouldn't have to hold the token that changes the budget.
 	mux.Handle("GET /metrics", read(metrics.Handler(s.reading, health.CertificateGauges(s.credentials)...), node.Client))
-	for _, path := range []string{statusPath, versionsPath, machinesPath, basePath} {
+	for _, path := range []string{statusPath, versionsPath, machinesPath, membersPath, basePath} {
 		mux.Handle("GET "+path, read(http.HandlerFunc(s.get), node.Operator))
 	}
 	mux.Handle("GET "+workersPath, read(http.HandlerFunc(s.workers), node.Operator))

@@ -18,7 +18,6 @@ import (
 type Service struct {
 	*controller.Controller
 	env     node.Env
-	members int
 	meter   *telemetry.Meter
 	noCloud bool
 	disk    *watchedDisk
@@ -41,7 +40,7 @@ type reply struct {
 
 // NewService starts a controller. It sets the options' OnSummary and Consensus.Serve.
 func NewService(env node.Env, opts controller.Options) (*Service, error) {
-	s := &Service{env: env, members: len(opts.Consensus.Peers), noCloud: opts.Provider == nil}
+	s := &Service{env: env, noCloud: opts.Provider == nil}
 	s.meter = telemetry.NewMeter(s.limits)
 	opts.OnSummary = func(dispatcher string, summary *config.Summary) { s.meter.Observe(env.Now(), dispatcher, summary) }
 	opts.Consensus.Serve = func(body json.RawMessage, done func(json.RawMessage)) {
@@ -108,13 +107,15 @@ func (s *Service) serve(body json.RawMessage, done func(reply)) {
 			afterEdits(func() any { return s.versions() }) // so that it settles whether a change that got no answer was saved
 		case q.Path == machinesPath:
 			done(value(s.machines()))
+		case q.Path == membersPath:
+			afterEdits(func() any { return s.members() })
 		case q.Path == workersPath:
 			done(value(s.workers(q.Workers)))
 		case q.Path == slowestPath:
 			done(value(s.meter.Slowest(s.env.Now(), q.Slowest)))
 		case q.Path == backupPath:
 			afterEdits(func() any { // and so after a roll call, which may find that this state is an old one
-				return newBackup(s.members, s.Config().Version.Number, s.Snapshot())
+				return newBackup(len(s.Member().Roster().Voters()), s.Config().Version.Number, s.Snapshot())
 			})
 		default:
 			done(reply{Error: errorf(http.StatusNotFound, "the leader doesn't know %s", q.Path)})
@@ -147,7 +148,11 @@ func (s *Service) failure(err error) reply {
 			text = "nothing was saved, as this controller is recovering: " + why
 		}
 	}
-	return reply{Error: &Error{Code: code, Message: text, SlackSeconds: s.Member().Slack().Seconds()}}
+	refusal := &Error{Code: code, Message: text, SlackSeconds: s.Member().Slack().Seconds()}
+	if s.Member().Removed() {
+		refusal.Controllers = s.operatorAddrs()
+	}
+	return reply{Error: refusal}
 }
 
 func value(v any) reply {

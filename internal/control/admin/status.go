@@ -39,8 +39,10 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		Forecast: s.forecast(), Floors: s.floors(),
 		Models:  s.models(),
 		Tenants: s.meter.Tenants(c.Settings.Tenants),
-		Recent:  s.meter.Recent(), Registrars: s.meter.Registrars(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
+		Recent:  s.meter.Recent(), Workers: s.workers(telemetry.WorkerFilter{Troubled: true, Limit: maxTroubled}),
 	}
+	m := s.members()
+	status.Controllers, status.Registrars, status.MembersChange = m.Controllers, m.Registrars, m.Change
 	if left := live.CountsIn; left != nil {
 		status.CountsInSeconds = new(math.Ceil(left.Seconds()))
 	}

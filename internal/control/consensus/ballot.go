@@ -45,11 +45,15 @@ func (m *Member) countVote(vote *pb.Message) {
 		return
 	}
 	b.votes[vote.GetFrom()] = vote
-	if withOwn := len(b.votes) + 1; withOwn > len(m.opts.Peers)/2 {
-		for peer := range m.opts.Peers {
-			if v := b.votes[raftID(peer)]; v != nil {
-				m.stepRaft(v)
-			}
+	var counted []*pb.Message
+	for _, id := range m.conf.GetVoters() {
+		if v := b.votes[id]; v != nil {
+			counted = append(counted, v)
+		}
+	}
+	if withOwn := len(counted) + 1; withOwn > len(m.conf.GetVoters())/2 {
+		for _, v := range counted {
+			m.stepRaft(v)
 		}
 	}
 }

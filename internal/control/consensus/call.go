@@ -23,18 +23,21 @@ type envelope struct {
 func (m *Member) CallLeader(request json.RawMessage, done func(reply json.RawMessage, err error)) {
 	leader := m.status.Leader // the caller may have checked what this one understands
 	m.env.Post(func() {
-		switch {
+		switch addr := m.leaderAddr(); {
 		case leader != m.status.Leader:
 			done(nil, ErrNotLeader)
-		case leader == m.opts.Index:
+		case addr == m.about.Addr:
 			m.opts.Serve(request, func(reply json.RawMessage) { done(reply, nil) })
-		case leader == NoLeader || m.mesh.conn(leader) == nil:
+		case m.mesh.conn(addr) == nil:
 			done(nil, ErrNotLeader)
 		default:
-			m.mesh.out[leader].call(request, done)
+			m.mesh.link(addr).call(request, done)
 		}
 	})
 }
+
+// leaderAddr returns the address of the leader, or "".
+func (m *Member) leaderAddr() string { return m.Roster().withID(raftID(m.status.Leader)).Addr }
 
 // call is a request that waits for its reply.
 type call struct {

@@ -1,7 +1,8 @@
 // Package consensus keeps a replicated log that survives members returning with an empty, old or damaged disk.
 //
 // It drives etcd's Raft on a node.Env. Raft alone trusts every disk, so each start begins with a recovery (see
-// recovery.go), during which the member neither votes nor counts towards a majority.
+// recovery.go), during which the member neither votes nor counts towards a majority. Members are added and removed by Raft's
+// own membership changes (see Approach), and a recovery takes its list of members from the best log (see electorate).
 package consensus
 
 import (
@@ -25,7 +26,8 @@ type StateMachine interface {
 
 // Options configures one member.
 type Options struct {
-	// Peers are the addresses of all members, this one included, in the same order everywhere.
+	// Peers are the addresses of all members, this one included, in the same order everywhere. Once the log has a Roster, they
+	// are only this member's address, and those that it asks first.
 	Peers []string
 	// Index is this member's place in Peers.
 	Index int
@@ -69,7 +71,7 @@ const NoLeader = -1
 type Status struct {
 	// Term only goes up, and has at most one leader, so it can fence a deposed one.
 	Term uint64 `json:"term"`
-	// Leader is an index in Peers, or NoLeader.
+	// Leader is NoLeader, or the leader's ID less 1. For a member that the cluster began with, that is its index in Peers.
 	Leader int `json:"leader"`
 	// Leading says that this member leads Term, and has applied every command of the earlier terms.
 	Leading bool `json:"leading"`

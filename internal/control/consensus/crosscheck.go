@@ -27,8 +27,15 @@ func newCrossCheck(m *Member, own State) *crossCheck {
 	return c
 }
 
+func (c *crossCheck) lacks(peer int) bool {
+	return c != nil && peer < len(c.logs) && c.logs[peer] == nil
+}
+
 // hear takes a peer's answer. first says that it is the first of its round, so that the peer may have restarted.
 func (c *crossCheck) hear(peer int, a *answer, first bool) {
+	if peer >= len(c.logs) {
+		return
+	}
 	if old := c.logs[peer]; a.Log != nil && old == nil {
 		log := *a.Log
 		log.Unverified = a.Unverified
@@ -40,6 +47,9 @@ func (c *crossCheck) hear(peer int, a *answer, first bool) {
 
 // verdict returns what the member's disk is now known to hold, or nil.
 func (c *crossCheck) verdict() (*State, error) {
+	if c.m.latest.saved() { // the members to compare it with may be gone, and the cluster has long had a checked log
+		return &State{}, nil
+	}
 	if !c.changed || slices.Contains(c.logs, nil) {
 		return nil, nil
 	}

@@ -107,18 +107,17 @@ func (d *MemoryDisk) Copy() *MemoryDisk {
 // Replay gives a machine the snapshot and every entry, those not known to be committed too. It is for the last
 // survivor of a cluster, who can no longer learn which of them were.
 func (s *State) Replay(machine StateMachine) error {
-	if data := s.Snapshot.GetData(); len(data) > 0 {
-		if err := machine.Restore(data); err != nil {
-			return err
-		}
+	_, data, err := splitSnapshot(s.Snapshot)
+	if err == nil && len(data) > 0 {
+		err = machine.Restore(data)
+	}
+	if err != nil {
+		return err
 	}
 	for _, e := range s.Entries {
-		if len(e.GetData()) > 0 {
+		if len(e.GetData()) > 0 && !changesRoster(e) {
 			machine.Apply(e.GetData())
 		}
 	}
 	return nil
 }
-
-// Members is the size of the cluster that the state belongs to, or 0 if it is empty.
-func (s *State) Members() int { return len(s.Snapshot.GetMetadata().GetConfState().GetVoters()) }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -37,6 +38,8 @@ func (m *Member) onPulse() {
 		if m.raft.BasicStatus().RaftState != raft.StateLeader {
 			m.electSoon() // its followers may only be in a slow save, and would then wait for it
 		}
+	case !slices.Contains(m.conf.GetVoters(), m.id): // a learner
+		m.electAfter(electionTimeout)
 	case slack > 0 && now < due:
 		m.pulse.Set(due + m.jitter())
 	case m.suspectsDisks && m.slowSave.at(now) == 0:
@@ -65,8 +68,8 @@ func (m *Member) electSoon() {
 }
 
 // peerLost is told when a peer's connection closes, which is how a crash shows long before any timeout.
-func (m *Member) peerLost(peer int) {
-	if m.raft != nil && peer == m.status.Leader {
+func (m *Member) peerLost(addr string) {
+	if m.raft != nil && addr == m.leaderAddr() {
 		m.electSoon()
 	}
 }
@@ -119,10 +122,11 @@ func (m *Member) Yield() {
 	// The longest log wins, and among equals the next in the list. Two members that both yield would otherwise pass
 	// the leadership back and forth, and never try the third.
 	progress, successor := m.raft.Status().Progress, raft.None
-	for step := range m.opts.Peers {
-		peer := (m.opts.Index + step) % len(m.opts.Peers)
-		if m.mesh.alive(peer) && (successor == raft.None || progress[raftID(peer)].Match > progress[successor].Match) {
-			successor = raftID(peer)
+	voters := m.conf.GetVoters()
+	own := max(slices.Index(voters, m.id), 0)
+	for _, id := range slices.Concat(voters[own:], voters[:own]) {
+		if m.mesh.alive(m.Roster().withID(id).Addr) && (successor == raft.None || progress[id].Match > progress[successor].Match) {
+			successor = id
 		}
 	}
 	if successor != raft.None {

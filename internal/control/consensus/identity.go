@@ -118,15 +118,15 @@ func (s survey) within(cluster string) survey {
 }
 
 // strangerObstacle says why another cluster keeps the member from joining, or returns "".
-func (r *recovery) strangerObstacle(cluster string, ours survey) string {
+func (r *recovery) strangerObstacle(cluster string, ours survey, e electorate) string {
 	stranger := r.answers.strangers(cluster)
 	switch self := r.answers[r.m.opts.Index]; {
 	case r.answers.count(stranger) == 0:
 	case stranger(self):
 		return fmt.Sprintf("this controller's folder is from another cluster (%s) than the others'. "+
 			"Empty it if theirs is the right one, and otherwise run 'larkspur restore' on it", self.Cluster)
-	case ours.vouched(ours.term()):
-	case ours.majority(func(a *answer) bool { return a.Empty }), r.answers.count(func(a *answer) bool { return stranger(a) && !a.Recovering }) > 0:
+	case e.vouched(ours.term()):
+	case e.mostlyEmpty() != nil, r.answers.count(func(a *answer) bool { return stranger(a) && !a.Recovering }) > 0:
 		return fmt.Sprintf("the folder of %s is from another cluster than %s. Restore a backup, or the folder that is right", r.names(stranger), cluster)
 	}
 	return ""

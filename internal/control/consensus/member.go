@@ -18,14 +18,25 @@ type Member struct {
 	addr string
 	mesh *mesh
 
+	about About
+	id    uint64 // in Raft, since it last joined
+	// given is the roster by Options.Peers. latest is the latest saved one that is known to be committed, from the log or from a peer.
+	given, latest Roster
+	// appliedRoster is the saved one as of the applied entries, and conf is Raft's list as of those.
+	appliedRoster Roster
+	conf          *pb.ConfState
+	changing      bool // it has proposed a change of the roster
+
 	recovery *recovery     // nil once the member takes part
 	raft     *raft.RawNode // nil until then, and after a stop
 	log      *raft.MemoryStorage
 	stored   State // the term, vote, commit index and founding mark; the rest is in log
 	applied  position
-	status   Status
-	named    string // the cluster, once the disk is known to be its
-	logBytes int    // in the entries applied since the last snapshot
+	// machineAt is the index that the machine has reached. A member that is removed and added again goes over entries twice.
+	machineAt uint64
+	status    Status
+	named     string // the cluster, once the disk is known to be its
+	logBytes  int    // in the entries applied since the last snapshot
 	// lossTerm is the latest term in which a majority is known to have been recovering, and commandTerm that of the
 	// latest command applied (lossterm.go).
 	lossTerm, commandTerm uint64
@@ -48,9 +59,10 @@ type Member struct {
 	stopping  func()
 }
 
-// request is a call of Propose, or of Confirm if it has no command.
+// request is a call of Propose, a change of the roster, or with neither a call of Confirm.
 type request struct {
 	command []byte
+	change  *rosterChange
 	term    uint64
 	id      uint64 // a proposal's log index, or a read's number
 	done    func(any, error)
@@ -65,26 +77,32 @@ func New(env node.Env, opts Options) (*Member, error) {
 		opts.Listen = opts.Peers[opts.Index]
 	}
 	m := &Member{env: env, opts: opts, status: Status{Leader: NoLeader, Recovering: "starting"}}
+	m.about, m.given = About{Addr: opts.Peers[opts.Index], Name: env.Self().Name}, givenRoster(opts.Peers)
 	state, err := m.load()
 	if err != nil {
 		return nil, err
 	}
-	if n := state.Members(); !state.Empty() && n != len(opts.Peers) {
-		return nil, fmt.Errorf("the disk belongs to a cluster of %d controllers, but %d are listed", n, len(opts.Peers))
+	if state.Restoring && state.Members() != len(opts.Peers) {
+		return nil, errors.New(miscounted(state.Members(), len(opts.Peers)))
 	}
+	m.latest = state.rostersFrom(state.Commit)[0]
 	m.addr, err = env.Listen(opts.Listen, m.accept)
 	if err != nil {
 		return nil, err
 	}
 	m.pulse, m.work = env.NewTimer(m.onPulse), env.NewTimer(m.advance)
-	m.mesh = newMesh(m)
+	m.mesh = &mesh{m: m, in: map[string]*inbound{}}
 	m.recovery = newRecovery(m, state)
 	return m, nil
 }
 
+func miscounted(saved, listed int) string {
+	return fmt.Sprintf("the log belongs to a cluster of %d controllers, but %d are listed", saved, listed)
+}
+
 func (m *Member) accept(c node.Conn) node.Handler {
 	if c.Peer().Role == node.Controller {
-		return &inbound{mesh: m.mesh}
+		return &inbound{mesh: m.mesh, conn: c}
 	}
 	if m.opts.Accept == nil {
 		return nil
@@ -101,9 +119,11 @@ func (m *Member) Status() Status { return m.status }
 // AllRead returns the lowest Options.Reads among the members. One that is out of touch counts as 0.
 func (m *Member) AllRead() int {
 	lowest := m.opts.Reads
-	for peer, reads := range m.mesh.reads {
-		if peer != m.opts.Index {
-			lowest = min(lowest, reads)
+	for _, p := range m.Roster().Peers {
+		if in := m.mesh.in[p.Addr]; in != nil {
+			lowest = min(lowest, in.reads)
+		} else if p.Addr != m.about.Addr {
+			return 0
 		}
 	}
 	return lowest
@@ -115,17 +135,16 @@ func (m *Member) Propose(command []byte, done func(result any, err error)) {
 	if len(command) == 0 {
 		panic("consensus: empty command")
 	}
-	m.submit(command, done)
+	m.submit(&request{command: command, done: done})
 }
 
 // Confirm calls done with nil once a majority has confirmed, after this call, that this member leads. The state machine
 // then holds everything that was saved before the call. Otherwise done gets ErrNotLeader, within about two seconds.
 func (m *Member) Confirm(done func(error)) {
-	m.submit(nil, func(_ any, err error) { done(err) })
+	m.submit(&request{done: func(_ any, err error) { done(err) }})
 }
 
-func (m *Member) submit(command []byte, done func(any, error)) {
-	r := &request{command: command, done: done}
+func (m *Member) submit(r *request) {
 	if m.status.Leading {
 		r.term = m.status.Term
 	}
@@ -174,7 +193,7 @@ func (m *Member) join(s State) error {
 		return err
 	}
 	m.raft, err = raft.NewRawNode(&raft.Config{
-		ID:                        raftID(m.opts.Index),
+		ID:                        m.id,
 		HeartbeatTick:             1,
 		ElectionTick:              int(quorumCheck / heartbeat),
 		Storage:                   m.log,
@@ -182,6 +201,7 @@ func (m *Member) join(s State) error {
 		MaxSizePerMsg:             1 << 20,
 		MaxInflightMsgs:           64,
 		CheckQuorum:               true,
+		StepDownOnRemoval:         true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		Logger:                    raftLogger{m.env.Log()},

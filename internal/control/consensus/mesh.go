@@ -3,6 +3,8 @@ package consensus
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -23,6 +25,7 @@ const (
 	kindAnswer                  // answer: answer as JSON
 	kindCall                    // envelope as JSON
 	kindReply                   // answer: envelope as JSON
+	kindNews                    // news as JSON, when it changes. It also answers a hello
 )
 
 const (
@@ -37,47 +40,70 @@ const (
 )
 
 type hello struct {
+	news
+	// From and To are places in the dialer's Options.Peers, Members is their number, and Dialed is the address at To. They say who
+	// the dialer is until a roster has been saved.
 	From    int    `json:"from"`
 	To      int    `json:"to"`
 	Members int    `json:"members"`
+	Dialed  string `json:"dialed,omitempty"`
 	Reads   int    `json:"reads,omitempty"`
-	Cluster string `json:"cluster,omitempty"`
+	// Probe says that the dialer only wants the news.
+	Probe bool `json:"probe,omitempty"`
 }
 
 // mesh is a member's connections to the others.
 type mesh struct {
 	m      *Member
-	out    []*link     // by peer; nil for the member itself
-	in     []node.Conn // by peer
-	reads  []int       // by peer, as the hello on its inbound connection said
+	out    []*link
+	in     map[string]*inbound // by the peer's address
 	closed bool
 }
 
-func newMesh(m *Member) *mesh {
-	h := &mesh{m: m, out: make([]*link, len(m.opts.Peers)), in: make([]node.Conn, len(m.opts.Peers)), reads: make([]int, len(m.opts.Peers))}
-	for peer := range h.out {
-		if peer != m.opts.Index {
-			l := &link{mesh: h, peer: peer}
-			l.timer = m.env.NewTimer(l.check)
-			l.timer.Set(m.env.Now())
-			h.out[peer] = l
+// keep makes the links those to some addresses, of which it skips the member's own.
+func (h *mesh) keep(addrs []string) {
+	for _, addr := range addrs {
+		if addr != h.m.about.Addr && h.link(addr) == nil {
+			l := &link{mesh: h, addr: addr}
+			l.timer = h.m.env.NewTimer(l.check)
+			l.timer.Set(h.m.env.Now())
+			h.out = append(h.out, l)
 		}
 	}
-	return h
+	for i, l := range slices.Backward(h.out) {
+		if !slices.Contains(addrs, l.addr) {
+			h.out = slices.Delete(h.out, i, i+1)
+			l.timer.Set(node.Never)
+			l.hangUp()
+		}
+	}
 }
 
-func (h *mesh) alive(peer int) bool { return h.out[peer] != nil && h.out[peer].welcomed }
+// link returns the link to an address, or nil.
+func (h *mesh) link(addr string) *link {
+	for _, l := range h.out {
+		if l.addr == addr {
+			return l
+		}
+	}
+	return nil
+}
+
+func (h *mesh) alive(addr string) bool {
+	l := h.link(addr)
+	return l != nil && l.welcomed
+}
 
 // conn returns the connection to write to a peer on, or nil.
-func (h *mesh) conn(peer int) node.Conn {
-	if !h.alive(peer) || h.out[peer].conn.Pending() > maxPending {
-		return nil
+func (h *mesh) conn(addr string) node.Conn {
+	if l := h.link(addr); l != nil && l.welcomed && l.conn.Pending() <= maxPending {
+		return l.conn
 	}
-	return h.out[peer].conn
+	return nil
 }
 
 func (h *mesh) sendRaft(msg *pb.Message) {
-	if c := h.conn(peerIndex(msg.GetTo())); c != nil {
+	if c := h.conn(h.m.Roster().withID(msg.GetTo()).Addr); c != nil {
 		payload, err := proto.Marshal(msg)
 		if err != nil {
 			panic(err) // a Raft message has no field that can be invalid
@@ -87,31 +113,35 @@ func (h *mesh) sendRaft(msg *pb.Message) {
 }
 
 func (h *mesh) pingAll() {
-	for peer := range h.out {
-		if c := h.conn(peer); c != nil {
+	for _, l := range h.out {
+		if c := h.conn(l.addr); c != nil {
 			checked.Send(c, kindPing, h.m.saveTimeReport())
+		}
+	}
+}
+
+func (h *mesh) sendNews() {
+	for _, l := range h.out {
+		if l.conn != nil {
+			checked.SendJSON(l.conn, kindNews, h.m.news())
 		}
 	}
 }
 
 func (h *mesh) close() {
 	h.closed = true
-	for peer, l := range h.out {
-		if l != nil {
-			l.hangUp()
-			l.timer.Set(node.Never)
-		}
-		if c := h.in[peer]; c != nil {
-			c.Close()
-			h.in[peer] = nil
-		}
+	h.keep(nil)
+	for _, addr := range slices.Sorted(maps.Keys(h.in)) {
+		h.in[addr].conn.Close()
 	}
+	clear(h.in)
 }
 
 // link is the connection that a member keeps dialed to one peer.
 type link struct {
 	mesh     *mesh
-	peer     int
+	addr     string
+	about    About // as the peer last said
 	timer    node.Timer
 	conn     node.Conn
 	welcomed bool
@@ -121,6 +151,8 @@ type link struct {
 	failures int      // dials in a row that weren't welcomed
 	calls    []call
 	lastCall uint64
+	// takesPartUntil is a while after the last Raft message from the peer.
+	takesPartUntil time.Duration
 }
 
 func (l *link) check() {
@@ -136,8 +168,10 @@ func (l *link) check() {
 		return
 	}
 	l.hangUp()
-	l.conn = m.env.Dial(m.opts.Peers[l.peer], node.Controller, l)
-	checked.SendJSON(l.conn, kindHello, hello{From: m.opts.Index, To: l.peer, Members: len(m.opts.Peers), Reads: m.opts.Reads, Cluster: m.cluster()})
+	l.conn = m.env.Dial(l.addr, node.Controller, l)
+	checked.SendJSON(l.conn, kindHello, hello{
+		news: m.news(), From: m.opts.Index, To: slices.Index(m.opts.Peers, l.addr), Members: len(m.opts.Peers), Dialed: l.addr, Reads: m.opts.Reads,
+	})
 }
 
 func (l *link) hangUp() {
@@ -152,7 +186,7 @@ func (l *link) Opened(node.Conn) {}
 
 func (l *link) Frame(c node.Conn, kind byte, body []byte) {
 	if err := l.frame(kind, body); err != nil {
-		l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.peer, "err", err)
+		l.mesh.m.env.Log().Warn("bad answer from a controller", "peer", l.addr, "err", err)
 		c.Close()
 		l.Closed(c, err)
 	}
@@ -175,6 +209,8 @@ func (l *link) frame(kind byte, body []byte) error {
 		if err == nil {
 			l.onReply(e)
 		}
+	case kind == kindNews:
+		l.about, err = l.mesh.m.readNews(body)
 	case r != nil && first:
 		r.newRound()
 	case r != nil && kind == kindAnswer:
@@ -182,7 +218,7 @@ func (l *link) frame(kind byte, body []byte) error {
 		l.asking = false
 		err = json.Unmarshal(body, &a)
 		if err == nil {
-			r.onAnswer(l.peer, a)
+			r.onAnswer(r.include(l.addr), a)
 		}
 	}
 	return err
@@ -198,7 +234,9 @@ func (l *link) Closed(node.Conn, error) {
 // inbound handles a connection that a peer dialed.
 type inbound struct {
 	mesh    *mesh
-	peer    int
+	conn    node.Conn
+	addr    string // the peer's
+	reads   int    // as in Options
 	greeted bool
 	// cluster is the peer's, as it dialed. One of another cluster is told whose this member is, and is never obeyed.
 	cluster  string
@@ -224,17 +262,22 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 		return err
 	case !in.greeted:
 		return in.greet(c, body)
+	case kind == kindNews:
+		_, err = m.readNews(body)
+		return err
 	case kind != kindPing && kind != kindAsk && (in.stranger || otherCluster(in.cluster, m.named)):
 		return fmt.Errorf("it belongs to another cluster, %s", in.cluster)
 	case kind == kindPing:
-		in.mesh.out[in.peer].readSaveTime(body)
+		if back := in.mesh.link(in.addr); back != nil {
+			back.readSaveTime(body)
+		}
 		checked.Send(c, kindWelcome, m.saveTimeReport())
 	case kind == kindRaft:
 		msg := new(pb.Message)
 		if err := proto.Unmarshal(body, msg); err != nil {
 			return err
 		}
-		m.step(msg)
+		in.step(msg)
 	case kind == kindAsk:
 		var a ask
 		if err := json.Unmarshal(body, &a); err != nil {
@@ -253,36 +296,70 @@ func (in *inbound) frame(c node.Conn, kind byte, body []byte) error {
 	return nil
 }
 
+// step passes on a Raft message, unless it is from or for an ID that has been removed.
+func (in *inbound) step(msg *pb.Message) {
+	m := in.mesh.m
+	if m.Roster().at(in.addr).ID != msg.GetFrom() || msg.GetTo() != m.id {
+		return
+	}
+	if back := in.mesh.link(in.addr); back != nil && m.status.Leader == peerIndex(m.id) {
+		back.takesPartUntil = m.env.Now() + quorumCheck + m.Slack()
+	}
+	m.step(msg)
+}
+
 func (in *inbound) greet(c node.Conn, body []byte) error {
 	var h hello
 	if err := json.Unmarshal(body, &h); err != nil {
 		return err
 	}
-	mesh, opts := in.mesh, &in.mesh.m.opts
-	if h.Members != len(opts.Peers) || h.To != opts.Index || h.From < 0 || h.From >= h.Members || h.From == h.To {
-		return fmt.Errorf("the lists of controllers differ: number %d of %d took number %d of %d for number %d",
-			h.From, h.Members, opts.Index, len(opts.Peers), h.To)
+	mesh, m := in.mesh, in.mesh.m
+	if h.Probe {
+		checked.SendJSON(c, kindNews, m.news())
+		return nil
 	}
-	in.peer, in.greeted, in.cluster, in.stranger = h.From, true, h.Cluster, otherCluster(h.Cluster, mesh.m.named)
-	checked.Send(c, kindWelcome, mesh.m.saveTimeReport())
+	m.hear(h.Roster)
+	addr, err := m.dialerOf(&h)
+	if err != nil {
+		return err
+	}
+	in.addr, in.reads, in.greeted = addr, h.Reads, true
+	in.cluster, in.stranger = h.Cluster, otherCluster(h.Cluster, m.named)
+	checked.Send(c, kindWelcome, m.saveTimeReport())
+	checked.SendJSON(c, kindNews, m.news())
 	if in.stranger {
 		return nil
 	}
 	// The old connection may still hold a vote or an acknowledgement from the peer's previous life. Read after our
 	// answer to its recovery, that would be a promise which the peer doesn't know that it made.
-	if old := mesh.in[h.From]; old != nil {
-		old.Close()
+	if old := mesh.in[addr]; old != nil {
+		old.conn.Close()
 	}
-	mesh.in[h.From], mesh.reads[h.From] = c, h.Reads
-	if back := mesh.out[h.From]; back.conn == nil {
-		back.timer.Set(mesh.m.env.Now())
+	mesh.in[addr] = in
+	if back := mesh.link(addr); back != nil && back.conn == nil {
+		back.timer.Set(m.env.Now())
 	}
 	return nil
 }
 
+// dialerOf returns the address of the member that sent a hello.
+func (m *Member) dialerOf(h *hello) (string, error) {
+	if h.Roster.saved() || m.latest.saved() {
+		return h.Addr, nil
+	}
+	peers := m.opts.Peers
+	fits := h.Members == len(peers) && h.To == m.opts.Index && h.From >= 0 && h.From < h.Members && h.From != h.To
+	// A newcomer may list itself in the place of the member that it is to replace. It must not pass for that one.
+	if !fits || (h.Dialed == m.about.Addr && h.Addr != peers[h.From]) {
+		return "", fmt.Errorf("the lists of controllers differ: %s, number %d of %d, took number %d of %d for number %d. "+
+			"If it is new, add it with 'larkspur members'", h.Addr, h.From, h.Members, m.opts.Index, len(peers), h.To)
+	}
+	return peers[h.From], nil
+}
+
 func (in *inbound) Closed(node.Conn, error) {
-	if in.greeted && !in.stranger {
-		in.mesh.in[in.peer], in.mesh.reads[in.peer] = nil, 0
-		in.mesh.m.peerLost(in.peer)
+	if in.mesh.in[in.addr] == in {
+		delete(in.mesh.in, in.addr)
+		in.mesh.m.peerLost(in.addr)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,7 @@ func (m *Member) advance() {
 			m.fail(err)
 		}
 	}
+	m.followRoster()
 	// A leader that is handing over stays until its successor has won, which may take its vote.
 	if m.stopping != nil && !m.status.Leading && (m.raft == nil || m.status.Leader != NoLeader) {
 		m.halt()
@@ -47,10 +49,10 @@ func (m *Member) sendRequests() {
 		switch {
 		case !m.status.Leading || r.term != m.status.Term:
 			r.done(nil, ErrNotLeader)
-		case r.command == nil:
+		case r.command == nil && r.change == nil:
 			r.id, reading = m.lastRead+1, true
 			m.reads = append(m.reads, r)
-		case m.raft.Propose(r.command) != nil: // the leadership is being handed over
+		case m.propose(r, m.lastIndex()+appended+1) != nil: // the leadership is being handed over
 			r.done(nil, ErrNotLeader)
 		default:
 			appended++
@@ -65,6 +67,16 @@ func (m *Member) sendRequests() {
 	if len(m.unsent) > 0 {
 		m.work.Set(m.env.Now())
 	}
+}
+
+// propose hands Raft a command or a change of the roster, which will have that index.
+func (m *Member) propose(r *request, index uint64) error {
+	c := r.change
+	if c == nil {
+		return m.raft.Propose(r.command)
+	}
+	c.next.Index = index
+	return m.raft.ProposeConfChange(&pb.ConfChange{Type: &c.kind, NodeId: &c.id, Context: c.next.encode()})
 }
 
 func (m *Member) handle(rd raft.Ready) error {
@@ -102,7 +114,9 @@ func (m *Member) handle(rd raft.Ready) error {
 	}
 	m.noteLeadership()
 	for _, e := range rd.CommittedEntries {
-		m.apply(e)
+		if err := m.apply(e); err != nil {
+			return err
+		}
 	}
 	for _, read := range rd.ReadStates {
 		for id := binary.BigEndian.Uint64(read.RequestCtx); len(m.reads) > 0 && m.reads[0].id <= id; {
@@ -122,6 +136,8 @@ func (m *Member) persist(rd raft.Ready) error {
 	if founded {
 		m.stored.Founding = false
 	}
+	// After a restart of all, a removal that no disk shows as committed would leave them waiting for the removed member.
+	mustSaveCommit := founded || slices.ContainsFunc(rd.CommittedEntries, changesRoster)
 	change := m.stored
 	change.Entries = rd.Entries
 	if !raft.IsEmptySnap(rd.Snapshot) {
@@ -129,7 +145,7 @@ func (m *Member) persist(rd raft.Ready) error {
 		if err := m.log.ApplySnapshot(rd.Snapshot); err != nil {
 			return err
 		}
-	} else if !rd.MustSync && !founded {
+	} else if !rd.MustSync && !mustSaveCommit {
 		return nil
 	}
 	return errors.Join(m.save(change), m.log.Append(rd.Entries))
@@ -144,30 +160,48 @@ func (m *Member) noteLeadership() {
 	})
 }
 
-func (m *Member) apply(e *pb.Entry) {
+func (m *Member) apply(e *pb.Entry) error {
 	m.applied = position{e.GetTerm(), e.GetIndex()}
-	if len(e.GetData()) == 0 { // the entry that opens a term
+	m.logBytes += len(e.GetData())
+	var result any
+	switch {
+	case len(e.GetData()) == 0: // the entry that opens a term
 		m.noteLeadership()
-		return
+	case changesRoster(e):
+		roster, change, err := rosterIn(e)
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
+		}
+		m.conf, m.appliedRoster = m.raft.ApplyConfChange(change), roster
+		m.learn(roster)
+	default:
+		m.commandTerm = e.GetTerm()
+		if e.GetIndex() > m.machineAt {
+			m.machineAt = e.GetIndex()
+			result = m.opts.Machine.Apply(e.GetData())
+		}
 	}
-	m.commandTerm, m.logBytes = e.GetTerm(), m.logBytes+len(e.GetData())
-	result := m.opts.Machine.Apply(e.GetData())
 	if len(m.proposals) > 0 && m.proposals[0].id == e.GetIndex() {
 		r := m.proposals[0]
 		m.proposals = m.proposals[1:]
 		r.done(result, nil)
 	}
+	return nil
 }
 
 func (m *Member) restore(s *pb.Snapshot) error {
 	m.applied = position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}
 	m.logBytes = 0
-	if len(s.GetData()) == 0 {
-		return nil
+	roster, data, err := splitSnapshot(s)
+	if err == nil && len(data) > 0 {
+		m.machineAt = m.applied.Index
+		err = m.opts.Machine.Restore(data)
 	}
-	if err := m.opts.Machine.Restore(s.GetData()); err != nil {
+	if err != nil {
 		return fmt.Errorf("restoring the snapshot at index %d: %w", m.applied.Index, err)
 	}
+	m.conf, m.appliedRoster = s.GetMetadata().GetConfState(), roster
+	m.learn(roster)
 	return nil
 }
 
@@ -176,16 +210,8 @@ func (m *Member) compact() error {
 		return nil
 	}
 	m.logBytes = 0
-	if _, err := m.log.CreateSnapshot(m.applied.Index, voters(len(m.opts.Peers)), m.opts.Machine.Snapshot()); err != nil {
+	if _, err := m.log.CreateSnapshot(m.applied.Index, m.conf, joinSnapshot(m.appliedRoster, m.opts.Machine.Snapshot())); err != nil {
 		return err
 	}
 	return errors.Join(m.log.Compact(m.applied.Index), m.save(m.state()))
-}
-
-func voters(members int) *pb.ConfState {
-	c := &pb.ConfState{AutoLeave: new(false)}
-	for i := range members {
-		c.Voters = append(c.Voters, raftID(i))
-	}
-	return c
 }

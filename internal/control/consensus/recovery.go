@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 
 const (
 	askEvery = heartbeat
+	// unlistedAskEvery is for one that isn't in the roster. The leader dials it when it is added.
+	unlistedAskEvery = 5 * time.Second
 	// ballotWait outlasts every election that was open when the member started, with room for clocks that run apart.
 	ballotWait = ballotLife + ballotLife/4
 )
@@ -22,6 +25,8 @@ const (
 //
 //   - every other member has answered, recovering or not; or
 //   - a majority has answered, all of it taking part, with the leader of the highest term among it.
+//
+// The members are those of the electorate.
 //
 // The answers must be of one round, and a new round begins whenever a connection to a peer is made. A connection lasts
 // no longer than the process at its other end, so all who answer were running when the round began, and have lost
@@ -37,9 +42,11 @@ type recovery struct {
 	disk     State
 	identity Identity // of the disk
 	round    uint64
-	answers  survey
+	addrs    []string    // Options.Peers, and then any others that it has learned of
+	answers  survey      // by place in addrs
 	check    *crossCheck // nil unless the disk is unverified
 	started  time.Duration
+	askedAt  time.Duration
 	timer    node.Timer
 }
 
@@ -55,12 +62,16 @@ type ask struct {
 func newRecovery(m *Member, disk State) *recovery {
 	r := &recovery{m: m, answers: make(survey, len(m.opts.Peers)), started: m.env.Now()}
 	r.disk, r.identity = disk, m.identify(&disk)
+	r.addrs = slices.Clone(m.opts.Peers)
+	m.mesh.keep(r.addrs)
 	if disk.Unverified {
 		r.check = newCrossCheck(m, disk)
 	}
 	r.timer = m.env.NewTimer(func() {
 		r.timer.Set(m.env.Now() + askEvery)
-		r.ask()
+		if !m.Removed() || m.env.Now()-r.askedAt >= unlistedAskEvery {
+			r.ask()
+		}
 		r.decide()
 	})
 	r.timer.Set(m.env.Now())
@@ -80,9 +91,10 @@ func (r *recovery) ask() {
 	_, ours := r.survey()
 	best := ours.best()
 	q := ask{Round: r.round, Have: best.end(), Settled: r.m.env.Now()-r.started >= ballotWait}
-	for peer, l := range r.m.mesh.out {
-		if c := r.m.mesh.conn(peer); c != nil && !l.asking {
-			l.asking, q.Compare = true, r.check != nil && r.check.logs[peer] == nil
+	r.askedAt = r.m.env.Now()
+	for peer, addr := range r.addrs {
+		if c, l := r.m.mesh.conn(addr), r.m.mesh.link(addr); c != nil && !l.asking {
+			l.asking, q.Compare = true, r.check.lacks(peer)
 			checked.SendJSON(c, kindAsk, q)
 		}
 	}
@@ -107,7 +119,7 @@ func (m *Member) answer(q ask) answer {
 	a := answer{
 		Round: q.Round, Settled: q.Settled, Term: s.Term, Recovering: m.recovery != nil, Leading: m.status.Leading,
 		Empty: s.Empty(), Damaged: s.Damaged, Unverified: s.Unverified, Founding: s.Founding, LossTerm: m.lossTerm,
-		Restoring: s.Restoring, End: s.end(), Identity: id,
+		Restoring: s.Restoring, Rostered: m.latest.saved(), End: s.end(), Identity: id,
 	}
 	if m.recovery != nil {
 		a.Idle = m.env.Now() - m.recovery.started + m.opts.DiskIdle
@@ -123,6 +135,9 @@ func (r *recovery) onAnswer(peer int, a answer) {
 		r.ask()
 		return
 	}
+	if r.isOutsider(peer, &a) {
+		return
+	}
 	old := r.answers[peer]
 	if r.check != nil {
 		r.check.hear(peer, &a, old == nil)
@@ -134,31 +149,42 @@ func (r *recovery) onAnswer(peer int, a answer) {
 	r.decide()
 }
 
+// isOutsider reports whether an answer comes from another cluster, which now has the address of a former member.
+func (r *recovery) isOutsider(peer int, a *answer) bool {
+	roster, own := r.m.latest, r.identity.name()
+	return roster.has(r.m.about.Addr) && !roster.has(r.addrs[peer]) && otherCluster(a.name(), own) && !slices.Contains(a.Replaces, own)
+}
+
 // obstacle says why the member can't join yet, or returns "". s is the answers as the cluster to join takes them.
-func (r *recovery) obstacle(s survey) string {
-	best, empty := s.best(), func(a *answer) bool { return a.Empty }
-	silent := r.names(func(a *answer) bool { return a == nil })
+func (r *recovery) obstacle(s survey, e electorate) string {
+	best, committed, mostlyEmpty := s.best(), e.rosters[0], e.mostlyEmpty()
 	unverified := r.names(func(a *answer) bool { return a != nil && a.Unverified })
 	restoring := r.names(func(a *answer) bool { return a != nil && a.Restoring })
 	switch {
 	case r.check != nil && r.check.dispute != "":
 		return r.check.dispute
+	case !committed.has(r.m.about.Addr):
+		return notListed(r.m.about.Addr, committed)
+	case !committed.saved() && !best.Empty() && len(best.Snapshot.GetMetadata().GetConfState().GetVoters()) != len(committed.Peers):
+		return miscounted(best.Members(), len(committed.Peers))
 	case s.count(func(a *answer) bool { return !a.Unverified && !a.Restoring && a.End.after(best.end()) }) > 0:
 		return "copying the log"
-	case r.check == nil && s.vouched(s.term()), r.m.opts.unguarded && !best.Empty():
+	case r.check == nil && e.vouched(s.term()), r.m.opts.unguarded && !best.Empty():
 		return ""
-	case !s.complete():
-		return "waiting to hear from " + silent
+	case !e.complete():
+		return "waiting to hear from " + r.silent(e)
 	case restoring != "":
 		return "waiting for " + restoring + " to finish its restore"
 	case unverified != "":
 		return "waiting for " + unverified + " to check a log of format 1 against the others'"
+	case e.unshown:
+		return "no controller's disk has the latest change of the controllers: restore a backup"
 	case best.Empty() && s.count(func(a *answer) bool { return a.Damaged }) > 0:
 		return "every controller's disk is empty or damaged: restore a backup"
 	case best.Empty() && !r.m.opts.NewCluster:
 		return "every controller's disk is empty: restore a backup, or start one of them as a new cluster"
-	case !best.Empty() && !best.Founding && s.majority(empty):
-		return fmt.Sprintf("%d of %d disks are empty or damaged, so saved versions may be gone: restore a backup", s.count(empty), len(s))
+	case !best.Empty() && !best.Founding && mostlyEmpty != nil:
+		return fmt.Sprintf("%d of %d disks are empty or damaged, so saved versions may be gone: restore a backup", mostlyEmpty.count(isEmpty), len(mostlyEmpty))
 	}
 	return ""
 }
@@ -168,7 +194,18 @@ func (r *recovery) names(match func(*answer) bool) string {
 	var names []string
 	for peer, a := range r.answers {
 		if match(a) {
-			names = append(names, r.m.opts.Peers[peer])
+			names = append(names, r.addrs[peer])
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+// silent lists the addresses of the voters that haven't answered.
+func (r *recovery) silent(e electorate) string {
+	var names []string
+	for peer, addr := range r.addrs {
+		if r.answers[peer] == nil && e.has(addr) {
+			names = append(names, addr)
 		}
 	}
 	return strings.Join(names, ", ")
@@ -199,19 +236,28 @@ func (r *recovery) tryToJoin() error {
 		return err
 	}
 	cluster, ours := r.survey()
-	why = cmp.Or(why, r.strangerObstacle(cluster, ours), r.obstacle(ours))
+	e := r.electorate(cluster, ours)
+	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e))
 	if why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
 	}
+	return r.join(cluster, ours, e)
+}
+
+// join ends the recovery with the best of the logs.
+func (r *recovery) join(cluster string, ours survey, e electorate) error {
+	m, s, committed := r.m, ours.best(), e.rosters[0]
 	r.timer.Set(node.Never)
-	s := ours.best()
 	if s.Empty() {
-		s = Found(len(r.answers), 1, nil)
+		s = Found(len(committed.Peers), 1, nil)
 	}
+	s.Commit = max(s.Commit, committed.Index)
+	m.id, m.latest = committed.at(m.about.Addr).ID, Roster{} // what it was told may have been another cluster's, or given up
+	m.learn(committed)
 	// The member may have voted in this term. A vote for itself, which it never asks for, keeps it from voting again.
-	s.Term, s.Vote = max(s.Term, ours.term()), raftID(m.opts.Index)
-	m.lossTerm = ours.lossTerm(s.Term)
+	s.Term, s.Vote = max(s.Term, ours.term()), m.id
+	m.lossTerm = e.lossTerm(s.Term)
 	s.Restoring = false
 	if ours.count(func(a *answer) bool { return a.Log != nil && a.End == s.end() && a.name() != "" }) > 0 {
 		m.named = cluster

@@ -54,7 +54,7 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 	epoch, others := r.disk.Term, []Identity(nil)
 	for peer, a := range s {
 		if a.Restoring && (a.Term > r.disk.Term || a.Term == r.disk.Term && peer < m.opts.Index) {
-			return "waiting for " + m.opts.Peers[peer] + ", which was restored later", nil
+			return "waiting for " + r.addrs[peer] + ", which was restored later", nil
 		}
 		if peer != m.opts.Index {
 			epoch, others = max(epoch, a.Term+1, a.End.Index+1), append(others, a.Identity)
@@ -67,7 +67,17 @@ func (r *recovery) finishRestore() (obstacle string, err error) {
 			return "", err
 		}
 	}
-	r.disk = Found(len(s), epoch, snapshot)
+	// The members are those that this one was given. If others know of a saved roster, only a later one can replace it.
+	var roster Roster
+	if s.count(func(a *answer) bool { return a.Rostered }) > 0 {
+		roster = m.given
+		roster.Index, roster.Cluster = epoch, r.identity.Cluster
+	}
+	r.disk = Found(len(m.given.Peers), epoch, joinSnapshot(roster, snapshot))
 	r.identity = m.identify(&r.disk)
-	return "", m.save(r.disk)
+	if err := m.save(r.disk); err != nil {
+		return "", err
+	}
+	m.learn(roster)
+	return "", nil
 }

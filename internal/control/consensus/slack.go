@@ -78,11 +78,12 @@ func (l *link) readSaveTime(report []byte) {
 func (m *Member) Slack() time.Duration {
 	now := m.env.Now()
 	times := []time.Duration{m.slowSave.at(now)}
-	for _, l := range m.mesh.out {
-		if l != nil && (l.welcomed || l.slowSave.at(now) > 0) { // a peer that is slow may be too busy to answer a dial
+	voters := m.Roster().Voters()
+	for _, addr := range voters {
+		if l := m.mesh.link(addr); l != nil && (l.welcomed || l.slowSave.at(now) > 0) { // a peer that is slow may be too busy to answer a dial
 			times = append(times, l.slowSave.at(now))
 		}
 	}
 	slices.Sort(times)
-	return min(savesPerWait*times[min(len(m.opts.Peers)/2, len(times)-1)], maxSlack)
+	return min(savesPerWait*times[min(len(voters)/2, len(times)-1)], maxSlack)
 }

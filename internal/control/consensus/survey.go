@@ -15,6 +15,7 @@ type answer struct {
 	Founding   bool     `json:"founding"`
 	LossTerm   uint64   `json:"doubt"`
 	Restoring  bool     `json:"restoring,omitempty"`
+	Rostered   bool     `json:"rostered,omitempty"` // it knows of a saved roster
 	End        position `json:"end"`
 	// Idle is how long a recovering member's log has been as it is, at the least.
 	Idle time.Duration `json:"idle,omitempty"`
@@ -25,6 +26,14 @@ type answer struct {
 // survey is the answers to one round of a recovering member's questions, by member. The asker's own is among them, and a
 // silent member's is nil.
 type survey []*answer
+
+// of returns the answer at a place, or nil if that place was added after the survey.
+func (s survey) of(place int) *answer {
+	if place >= len(s) {
+		return nil
+	}
+	return s[place]
+}
 
 func (s survey) count(match func(*answer) bool) (n int) {
 	for _, a := range s {

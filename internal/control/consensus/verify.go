@@ -18,11 +18,11 @@ func (s *State) check() error {
 	}
 	meta := s.Snapshot.GetMetadata()
 	last := position{meta.GetTerm(), meta.GetIndex()}
-	if s.Members() == 0 || meta.GetConfState().Equivalent(voters(s.Members())) != nil || last.Index == 0 || last.Term == 0 {
+	if !listsMembers(s.Snapshot) || last.Index == 0 || last.Term == 0 {
 		return errors.New("its snapshot is unreadable")
 	}
 	for _, e := range s.Entries {
-		if e.GetIndex() != last.Index+1 || e.GetTerm() < last.Term || e.GetType() != pb.EntryNormal {
+		if e.GetIndex() != last.Index+1 || e.GetTerm() < last.Term || !readable(e) {
 			return fmt.Errorf("entry %d is missing or unreadable", last.Index+1)
 		}
 		last = position{e.GetTerm(), e.GetIndex()}
@@ -31,6 +31,25 @@ func (s *State) check() error {
 		return errors.New("its term or commit index doesn't fit its entries")
 	}
 	return nil
+}
+
+// listsMembers reports whether Raft's list of members in a snapshot is the one that goes with its roster.
+func listsMembers(s *pb.Snapshot) bool {
+	roster, _, err := splitSnapshot(s)
+	listed := s.GetMetadata().GetConfState()
+	want := voters(len(listed.GetVoters()))
+	if roster.saved() {
+		want = roster.confState()
+	}
+	return err == nil && len(listed.GetVoters()) > 0 && listed.Equivalent(want) == nil
+}
+
+func readable(e *pb.Entry) bool {
+	if !changesRoster(e) {
+		return e.GetType() == pb.EntryNormal
+	}
+	roster, _, err := rosterIn(e)
+	return err == nil && roster.Index == e.GetIndex()
 }
 
 // load reads the disk. One that is damaged is set aside, and is then a lost disk like any other.
@@ -52,9 +71,8 @@ func (m *Member) load() (State, error) {
 func (m *Member) shorten(log *State, index uint64) (State, error) {
 	short, start := *log, log.upTo(index)
 	data, err := m.audit(&start)
-	end := start.end()
-	short.Snapshot = &pb.Snapshot{Data: data, Metadata: &pb.SnapshotMetadata{Term: &end.Term, Index: &end.Index, ConfState: voters(log.Members())}}
-	short.Commit, short.Entries = end.Index, slices.Clone(log.Entries[len(start.Entries):])
+	short.Snapshot = log.snapshotAt(index, data)
+	short.Commit, short.Entries = index, slices.Clone(log.Entries[len(start.Entries):])
 	return short, err
 }
 

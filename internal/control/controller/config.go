@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/limits"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
@@ -57,8 +58,9 @@ type Settings struct {
 	// InTime is the share of queries in time to aim for, or 0 for the default. Read it with InTimeTarget.
 	InTime float64 `json:"in_time,omitempty"`
 	// Pool, if set, is rented instead of the planner's choice.
-	Pool       plan.Pool `json:"pool,omitempty"`
-	Registrars []string  `json:"registrars"` // addresses
+	Pool       plan.Pool     `json:"pool,omitempty"`
+	Registrars []string      `json:"registrars"` // addresses
+	Members    members.State `json:"members,omitzero"`
 	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
 	Speeds map[string]float64 `json:"speeds,omitempty"`
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
@@ -175,6 +177,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
 		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(), Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
 	}
+	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
 	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart()
 	for name := range c.passing {
 		if c.machines[name].leaving() {

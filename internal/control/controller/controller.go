@@ -229,6 +229,7 @@ func (c *Controller) saved() {
 	}
 	if c.leader != nil {
 		c.leader.learnEfficiencies()
+		c.leader.members.Saved()
 		c.leader.publish()
 	}
 }

@@ -28,7 +28,7 @@ type Cutoff struct {
 	Term        uint64 `json:"term"`
 	Cloud       bool   `json:"cloud,omitempty"`
 	Dispatchers bool   `json:"dispatchers,omitempty"`
-	// Controllers goes with Cloud. It has a bit for each controller, by index, that can't be told so by this leader.
+	// Controllers goes with Cloud. It has a bit for each controller that can't be told so by this leader.
 	Controllers uint64 `json:"controllers,omitempty"`
 }
 
@@ -141,7 +141,7 @@ func (u *takeoverWatch) pingCloud() {
 // the cloud. If none has, the leadership could go round, so it takes a pending cut unless this controller reaches them all.
 func (u *takeoverWatch) reachesMore() bool {
 	missing := u.c.member.OutOfTouch()
-	return u.lacks().Controllers&^missing&^(1<<u.c.opts.Consensus.Index) != 0 && (missing == 0 || u.c.state.CutPending())
+	return u.lacks().Controllers&^missing&^u.c.member.Bit() != 0 && (missing == 0 || u.c.state.CutPending())
 }
 
 // dialedByDispatcher notes that a dispatcher reaches this controller. That is no gain if it would lose the leader's cloud.

@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/ledger"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
 )
 
@@ -29,6 +30,7 @@ type leader struct {
 	links     []*link
 	health    *health
 	ledger    *ledger.Ledger
+	members   *members.Driver
 	gauges    *gauges
 	published published
 	// requests are the edits that wait to be saved, and dryRuns those that aren't to be (queue.go).
@@ -67,6 +69,7 @@ func newLeader(c *Controller, term uint64) *leader {
 	l.health = newHealth(&c.state.Config, c.env.Now())
 	l.news, l.firstVersion = map[string]struct{}{}, c.state.Version.Number
 	l.ledger = ledger.New(c.env, c.opts.Provider, keeper{l}, l.firstVersion)
+	l.members = members.NewDriver(c.env, c.member, savedMembers{&c.state.Config})
 	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
@@ -86,6 +89,7 @@ func (l *leader) wake() {
 func (l *leader) resign() {
 	l.resigned = true
 	l.ledger.Close()
+	l.members.Close()
 	l.timer.Set(node.Never)
 	l.plannerTimer.Set(node.Never)
 	for _, link := range l.links {
@@ -126,6 +130,7 @@ func (l *leader) round() {
 		}
 	} else {
 		l.enrol(d)
+		l.stepMembers(d)
 		l.health.judge(&l.state.Membership, now)
 		l.reviewTroubles(d, now)
 		l.replaceStrays(d)
@@ -167,6 +172,7 @@ func (l *leader) found(d *draft) {
 	now := l.opts.Clock()
 	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
 	d.change.Epoch, d.change.Key, d.change.Tag = max(1, millis(now)), l.newKey(), l.tag()
+	d.editSettings().Members = members.Founded(d.change.Epoch)
 	if l.opts.NewTag {
 		d.change.CountedEpoch = d.change.Epoch
 	}

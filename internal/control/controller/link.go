@@ -45,7 +45,7 @@ func (k *link) leave() {
 }
 
 func (k *link) turnAway() {
-	k.conn.Reserve(uplink.KindNotLeader, 0, 0)
+	uplink.SendNotLeader(k.conn, k.controller.member.Referral())
 	k.conn.Close()
 	k.leave()
 }
@@ -166,6 +166,7 @@ const maxBacklog = 4 << 20
 // hear takes one dispatcher's summary, by whichever path it came.
 func (l *leader) hear(dispatcher string, s *config.Summary) {
 	l.health.hear(dispatcher, s, l.env.Now())
+	l.members.Hear(dispatcher, s)
 	l.hearTraffic(dispatcher, s)
 	l.hearVersions(s)
 	if l.opts.OnSummary != nil {

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
 )
 
@@ -53,6 +54,9 @@ type Edit struct {
 	// Undrain names a drained worker of the operator's own, to take back into service.
 	Undrain          string `json:"undrain,omitempty"`
 	RemoveDispatcher string `json:"remove_dispatcher,omitempty"`
+	// Members changes the controllers or the registrars. The leader sets vetted before it queues the edit.
+	Members *members.Edit `json:"members,omitempty"`
+	vetted  *members.Vetted
 }
 
 // Outcome is what an edit led to, or in a dry run would lead to.
@@ -155,7 +159,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 			return err
 		}
 	}
-	if err := cmp.Or(l.drainByName(d, e.Drain), undrain(d, e.Undrain), retire(d, e.RemoveDispatcher)); err != nil {
+	if err := cmp.Or(l.drainByName(d, e.Drain), undrain(d, e.Undrain), retire(d, e.RemoveDispatcher), l.editMembers(d, e.vetted)); err != nil {
 		return err
 	}
 	if d.empty() {
@@ -250,6 +254,9 @@ func undrain(d *draft, name string) error {
 	return nil
 }
 
+// maxRetired bounds Config.Retired, since pods bring new names without end.
+const maxRetired = 64
+
 func retire(d *draft, name string) error {
 	if name == "" {
 		return nil
@@ -266,7 +273,7 @@ func retire(d *draft, name string) error {
 	last := len(r.Dispatchers) - 1
 	r.Dispatchers[i] = r.Dispatchers[last]
 	r.Dispatchers = r.Dispatchers[:last]
-	d.change.Retired = append(d.change.Retired, name)
+	d.change.Retired = append(d.change.Retired[max(0, len(d.change.Retired)+1-maxRetired):], name)
 	d.note("dispatcher %s removed", name)
 	return nil
 }

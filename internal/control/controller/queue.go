@@ -53,6 +53,8 @@ func (c *Controller) enqueue(r *request, dryRun bool) {
 		refuse(consensus.ErrNotLeader)
 	case (dryRun && len(l.dryRuns) >= maxWaiting) || (!dryRun && len(l.requests) >= maxWaiting):
 		refuse(ErrBusy)
+	case r.edit != nil && r.edit.Members != nil && r.edit.vetted == nil:
+		l.vetMembers(r, dryRun)
 	case dryRun:
 		l.dryRuns = append(l.dryRuns, r)
 		l.wake()

@@ -130,6 +130,7 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 	if err != nil {
 		return nil, err
 	}
+	s.Settings.setMemberLists(s.Settings.memberLists().Restored(s.Version.Number))
 	d := s.hearFolders(others)
 	r := cmp.Or(d.change.Restoration, &s.Restoration)
 	for _, name := range r.Replaces {
@@ -139,7 +140,7 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 		}
 	}
 	given := c.opts.Initial.Registrars
-	if len(given) > 0 && !slices.Equal(slices.Sorted(slices.Values(given)), slices.Sorted(slices.Values(s.Settings.Registrars))) {
+	if s.Settings.memberLists().YieldTo(given) {
 		d.editSettings().Registrars = given
 		d.note("the registrars are now %s", strings.Join(given, ", "))
 	}

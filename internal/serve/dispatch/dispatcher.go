@@ -194,7 +194,7 @@ func (d *Dispatcher) turn() {
 	d.lastTurn = now
 }
 
-// use switches to a newer version. The policy and the registrars are fixed for the process's life.
+// use switches to a newer version. The policy is fixed for the process's life.
 func (d *Dispatcher) use(v *config.Snapshot) {
 	if d.snapshot == nil {
 		factory, err := policy.Lookup(v.Policy)
@@ -206,11 +206,11 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		d.readiness.graceUntil = d.env.Now() + settleAfter
 		d.policy = &versions{d: d, factory: factory}
 		d.reserver = registrar.NewReserver(d.env, v.Registrars, d.verdict)
-		d.reserver.Peers, d.reserver.WritesAtOnce = d.peerAddrs, true
+		d.reserver.Peers, d.reserver.Config, d.reserver.WritesAtOnce = d.peerAddrs, d.ConfigSnapshot, true
 		if at, first := d.uplink.UnusedAt(); first {
 			d.reserver.UnusedAt(at)
 		}
-	} else if !slices.Equal(v.Registrars, d.snapshot.Registrars) && d.opts.MustRestart != nil {
+	} else if v.Lineup().BreaksWith(d.snapshot.Lineup()) && d.opts.MustRestart != nil {
 		d.opts.MustRestart(fmt.Errorf("the cluster's registrars are now %v, and this dispatcher has used %v: start it again", v.Registrars, d.snapshot.Registrars))
 		return
 	}

@@ -86,6 +86,7 @@ func (p *pool) State() State {
 	}
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
+		p.reserver.Config = d.ConfigSnapshot
 		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+registrarsStartWithin
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
 	}

@@ -75,9 +75,9 @@ func (c *Reserver) reviewExcess() {
 		}
 	}
 	c.excess = 0
-	if len(shares) >= c.majority {
+	if len(shares) >= c.voters.majority {
 		slices.Sort(shares)
-		c.excess = shares[c.majority-1]
+		c.excess = shares[c.voters.majority-1]
 	}
 }
 

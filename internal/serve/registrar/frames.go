@@ -7,6 +7,8 @@
 //   - A registrar keeps a key for a minute after its response can last arrive. See table, and Request.Stock.
 //   - Each vote says how far back its registrar remembers, and counts only for a query that was sent late enough. See link.record.
 //     A registrar that has restarted gets its memory back from the others. See recovery.
+//
+// The registrars can be changed while they serve. See config.Lineup, and lineup.go and briefing.go for the two ends.
 package registrar
 
 import (
@@ -41,7 +43,7 @@ const (
 
 // Frame kinds. Numbers are little-endian.
 const (
-	// kindHello, from a reserver, holds a hello.
+	// kindHello, from a reserver or a registrar that copies, holds a hello.
 	kindHello byte = iota + 1
 	// kindReservation, from a reserver: its clock (8 bytes), its report (12), then for each reservation its key (8) and its
 	// holder (4). With none it is a heartbeat.
@@ -60,29 +62,38 @@ const (
 	// kindReminder holds the registrar's uptime (8 bytes), and goes to a reserver that has fallen silent. If its host is suspended,
 	// it then finds the time in its socket, beside the results that it would otherwise send on.
 	kindReminder
-	// kindCopy, from a registrar that has restarted, names the next shard that it wants (4 bytes), or is empty to want none.
+	// kindCopy, from a registrar that copies, names the next shard that it wants (4 bytes), or is empty to want none.
 	kindCopy
-	// kindKeys answers it: how far back the source remembers (8 bytes), the next shard or 0 after the last (4), and for each key its
-	// hash (8), its space (4) and the ticks that it has left (2).
+	// kindKeys answers it: how far back the source remembers (8 bytes), the next shard or 0 after the last (4), whether it has
+	// known its lineup for settledTicks (1), and for each key its hash (8), its space (4) and the ticks that it has left (2).
 	kindKeys
+	// kindLineup holds a config.Lineup as JSON. It goes ahead of the votes to a reserver that uses an earlier one.
+	kindLineup
+	// KindInquiry holds an Inquiry as JSON, and KindAccount the Account that answers it.
+	KindInquiry
+	KindAccount
 )
 
 const (
 	reservationHeader = 8 + reportBytes
-	votesHeader       = 24 + reportBytes
+	votesHeader       = 25 + reportBytes
 	reportBytes       = 12
 	refusalBytes      = 9
 	giveBackHeader    = 4
 	keyBytes          = 8
 	numberBytes       = 4
 	reservationBytes  = keyBytes + numberBytes
-	keysHeader        = 8 + numberBytes
+	keysHeader        = 8 + numberBytes + 1
 	copiedBytes       = keyBytes + numberBytes + 2
 )
 
-// hello is what a reserver tells a registrar as their connection opens.
+// hello is what a reserver tells a registrar as their connection opens, and again when any of it changes.
 type hello struct {
-	Others []string `json:"others"` // the other registrars' addresses
+	Lineup config.Lineup `json:"lineup"`
+	You    string        `json:"you"` // the registrar's address
+	// Dispatcher names the sender, which a tunnel would hide, and Dispatchers is the size of its membership. See briefing.
+	Dispatcher  string `json:"dispatcher,omitempty"`
+	Dispatchers int    `json:"dispatchers,omitempty"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
 }
@@ -95,6 +106,7 @@ type standing struct {
 	excess    uint16        // see excess.go
 	stranded  bool          // as recovery.stranded
 	ready     bool          // as Server.Voting
+	briefed   bool          // see briefing
 	survey    report
 }
 
@@ -103,12 +115,12 @@ func (s *standing) put(b []byte) {
 	le.PutUint64(b[8:], uint64(s.remembers))
 	le.PutUint32(b[16:], s.tick)
 	le.PutUint16(b[20:], s.excess)
-	b[22], b[23] = flag(s.stranded), flag(s.ready)
-	s.survey.put(b[24:])
+	b[22], b[23], b[24] = flag(s.stranded), flag(s.ready), flag(s.briefed)
+	s.survey.put(b[25:])
 }
 
 func readStanding(b []byte) standing {
-	return standing{readTime(b), readTime(b[8:]), le.Uint32(b[16:]), le.Uint16(b[20:]), b[22] != 0, b[23] != 0, readReport(b[24:])}
+	return standing{readTime(b), readTime(b[8:]), le.Uint32(b[16:]), le.Uint16(b[20:]), b[22] != 0, b[23] != 0, b[24] != 0, readReport(b[25:])}
 }
 
 func readTime(b []byte) time.Duration { return time.Duration(le.Uint64(b)) }

@@ -2,9 +2,11 @@ package registrar
 
 import (
 	"cmp"
+	"encoding/json"
 	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 )
 
@@ -24,7 +26,8 @@ type link struct {
 	index     int
 	bit       voters
 	conn      node.Conn // nil between attempts
-	owed      []*batch  // sent and not answered, oldest first
+	opened    bool
+	owed      []*batch // sent and not answered, oldest first
 	lastSent  time.Duration
 	standing  standing      // as of its last votes
 	horizon   time.Duration // the earliest time of sending that those counted for
@@ -98,6 +101,7 @@ func (l *link) sendGivenBack(b *batch) {
 // checkLinks renews grants, redials, notices silence and sends heartbeats.
 func (c *Reserver) checkLinks() {
 	now := c.env.Now()
+	c.followConfig()
 	c.reviewTunnels(now)
 	c.renew(now)
 	for _, l := range c.links {
@@ -142,7 +146,7 @@ func (l *link) drop() {
 	}
 	c := l.reserver
 	l.conn.Close()
-	l.conn = nil
+	l.conn, l.opened = nil, false
 	l.lose()
 	// The next connection may reach a restarted registrar, whose ticks start again: nothing may be given back there.
 	for _, b := range c.sent {
@@ -158,13 +162,11 @@ func (l *link) drop() {
 func (l *link) Opened(conn node.Conn) {
 	c := l.reserver
 	l.answers.name, l.clock = conn.Peer().Name, c.sleep.Connected(l.addr, c.env.Now())
-	h := hello{Remind: l.index == 0 && c.majority < len(c.links)}
-	for _, other := range c.links {
-		if other != l {
-			h.Others = append(h.Others, other.addr)
-		}
+	c.followConfig()
+	if l.conn != nil { // or else the registrar has just been dismissed
+		l.opened = true
+		l.greet()
 	}
-	node.SendJSON(conn, kindHello, h)
 }
 
 func (l *link) Closed(node.Conn, error) { l.drop() }
@@ -173,6 +175,9 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	c := l.reserver
 	if kind == kindReminder && len(f) == 8 {
 		cmp.Or(c.direct, c).suspect(c.sleep.AtLeast(l.clock, readTime(f), c.env.Now()))
+		return
+	}
+	if kind == kindLineup && l.hearLineup(f) {
 		return
 	}
 	if kind != kindVotes || len(l.owed) == 0 || !l.record(l.owed[0], f) {
@@ -199,13 +204,23 @@ func (l *link) Frame(_ node.Conn, kind byte, f []byte) {
 	}
 	l.sendGivenBack(b)
 	// A first answer that refuses nothing decides nothing, and needs no pass over the reservations.
-	undecided := len(f) == votesHeader && b.answered == l.bit && c.majority > 1 && (b.awaited&c.live).count() >= c.majority-1
+	undecided := len(f) == votesHeader && b.answered == l.bit && c.voters.majority > 1 && c.voters.metBy(b.awaited&c.live|l.bit)
 	if b.open > 0 && !undecided {
 		const memory = 16 // batches
 		c.trip += (c.env.Now() - b.sent - c.trip) / memory
 		c.settle(b)
 	}
 	c.recycle(b)
+}
+
+// hearLineup reports whether the frame was well formed.
+func (l *link) hearLineup(f []byte) bool {
+	var lineup config.Lineup
+	if json.Unmarshal(f, &lineup) != nil {
+		return false
+	}
+	l.reserver.use(lineup)
+	return true
 }
 
 // hearUptime comes before the votes that it goes with, so none is counted by a clock that has stood still.
@@ -223,7 +238,7 @@ func (l *link) hearUptime(uptime time.Duration) {
 	for _, other := range c.links {
 		clocks = append(clocks, other.clock)
 	}
-	node.Inherit(clocks, c.majority)
+	node.Inherit(clocks, c.voters.majority)
 	if l.standing.remembers < Keep && now-uptime+uptime>>10 <= c.sleep.Earliest(c.unusedAt) {
 		l.conn.Reserve(kindUnused, 0, 0)
 	}
@@ -252,6 +267,8 @@ func (l *link) record(b *batch, f []byte) bool {
 	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-remembers+remembers/driftDivisor+Window
 	b.awaited &^= l.bit
 	b.answered |= l.bit
+	c.briefed = c.briefed.with(l.bit, l.standing.briefed)
+	b.briefed |= c.briefed & l.bit
 	c.whole = c.whole.with(l.bit, remembers >= Keep)
 	c.stranded = c.stranded.with(l.bit, remembers >= LookBack && l.standing.stranded)
 	// For a renewal its memory doesn't matter. If its clock shows that the ID is still held, no other attempt can have won it.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 )
 
@@ -101,6 +102,8 @@ type batch struct {
 	awaited         voters
 	answered        voters // on a connection that is still open
 	whole, stranded voters // answered, and were so
+	briefed         voters // the same
+	voters          quorum // as it was sent
 	ticks           [MaxRegistrars]uint32
 	sentAfter       time.Duration // the earliest of its reservations'
 }
@@ -118,15 +121,20 @@ type Reserver struct {
 	WritesAtOnce bool
 	// Peers, if set, lists the other dispatchers' addresses, through which it may reach the registrars. See tunnel.go.
 	Peers func() []string
+	// Config, if set, returns the version that the dispatcher uses, whose lineup the reserver follows. See lineup.go.
+	Config func() *config.Snapshot
 
-	env             node.Env
-	verdict         func(handle uint64, v Verdict)
-	links           []*link
-	majority        int
-	live            voters // answering promptly
-	whole, stranded voters // as of their last votes
-	report          report
-	trip            time.Duration // from sending a batch to its verdicts: a moving average
+	env               node.Env
+	verdict           func(handle uint64, v Verdict)
+	links             []*link
+	lineup            config.Lineup
+	voters, recorders quorum // of the lineup
+	dispatchers       int    // in the membership
+	live              voters // answering promptly
+	whole, stranded   voters // as of their last votes
+	briefed           voters // the same
+	report            report
+	trip              time.Duration // from sending a batch to its verdicts: a moving average
 
 	gap, lastAdded time.Duration // the mean time between reservations, and when the last came
 
@@ -164,17 +172,13 @@ type Reserver struct {
 
 // NewReserver connects to the registrars. It calls verdict once for each reservation, and never inside Reserve.
 func NewReserver(env node.Env, addrs []string, verdict func(handle uint64, v Verdict)) *Reserver {
-	c := &Reserver{env: env, verdict: verdict, majority: len(addrs)/2 + 1, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
+	c := &Reserver{env: env, verdict: verdict, flushAt: node.Never, expireAt: node.Never, firstReached: node.Never}
 	c.started, c.reachedAt, c.unusedAt, c.sleep = env.Now(), env.Now(), -node.Never/2, new(node.Sleep)
 	c.filling, c.lastSent = c.newBatch(), env.Now()-batchEvery
 	c.flush, c.expire = env.NewTimer(c.send), env.NewTimer(c.settleDue)
 	c.flushConfirmations, c.refusals = env.NewTimer(c.flushRenewals), env.NewTimer(c.endRefused)
 	c.beat = node.Every(env, heartbeatEvery, c.checkLinks)
-	for i, addr := range addrs[:min(len(addrs), MaxRegistrars)] {
-		l := &link{reserver: c, addr: addr, index: i, bit: 1 << i}
-		c.links = append(c.links, l)
-		l.dial()
-	}
+	c.connect(config.Lineup{Addrs: addrs})
 	return c
 }
 
@@ -208,13 +212,13 @@ func (c *Reserver) UnusedAt(t time.Duration) { c.unusedAt = t }
 // client that has slept too would otherwise see this clock run on with its own.
 func (c *Reserver) Uptime() time.Duration { return c.env.Now() - c.started }
 
-// Uptimes returns each registrar's uptime, or node.Never. It is nil unless a majority is reached.
+// Uptimes returns each voter's uptime, or node.Never. It is nil unless a majority is reached.
 func (c *Reserver) Uptimes() (uptimes []time.Duration) {
 	c = c.way()
 	if c.Reached() {
-		for _, l := range c.links {
+		for _, addr := range c.lineup.Voters() {
 			uptime := node.Never
-			if c.live&l.bit != 0 {
+			if l := c.linkTo(addr); l != nil && c.live&l.bit != 0 {
 				uptime = c.sleep.Uptime(l.clock, c.env.Now())
 			}
 			uptimes = append(uptimes, uptime)
@@ -278,18 +282,20 @@ func (c *Reserver) Reachable() bool {
 	return c.Reached() && now-c.sleep.Earliest(now) <= MaxAge
 }
 
-// Reached reports whether a majority of registrars is answering and voting.
-func (c *Reserver) Reached() bool { return c.voting().count() >= c.majority }
+// Reached reports whether a majority of registrars is answering and voting, and in a handover, recording too.
+func (c *Reserver) Reached() bool {
+	return c.voters.metBy(c.voting()) && c.recorders.metBy(c.live&c.briefed)
+}
 
-func (c *Reserver) voting() voters { return c.live & c.counting(c.whole, c.stranded) }
+func (c *Reserver) voting() voters { return c.live & c.briefed & c.counting(c.whole, c.stranded) }
 
-// counting returns those whose votes count. A request may have waited unseen, so one that isn't whole counts only when it and this
+// counting returns the voters whose votes count. A request may have waited unseen, so one that isn't whole counts only when it and this
 // reserver both see no whole majority. Otherwise one that has just restarted, and one that missed a key, would grant that again.
 func (c *Reserver) counting(whole, stranded voters) voters {
-	if (c.live & c.whole).count() >= c.majority {
-		return whole
+	if c.voters.metBy(c.live & c.briefed & c.whole) {
+		return whole & c.voters.members
 	}
-	return whole | stranded
+	return (whole | stranded) & c.voters.members
 }
 
 // Close disconnects. Open and later reservations end Unknown.
@@ -355,6 +361,7 @@ func (c *Reserver) send() {
 // that abstains keeps their keys.
 func (c *Reserver) sendBatch(b *batch) {
 	c.stamp(b)
+	b.voters = c.voters
 	for _, l := range c.links {
 		if c.live&l.bit != 0 && (b.renews || c.Reached()) {
 			l.send(b)

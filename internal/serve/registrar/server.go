@@ -32,6 +32,7 @@ const (
 // Options configure a registrar.
 type Options struct {
 	Listen string
+	Zone   string // where it runs, if that is known
 	// Fresh has the registrar vote at once. It is for a process that makes a whole cluster, and so knows that there is nothing
 	// to have forgotten.
 	Fresh bool
@@ -52,6 +53,8 @@ type Server struct {
 	started  time.Duration
 	keys     *table
 	recovery recovery
+	briefing briefing
+	run      uint64 // as in Account
 	sessions []*session
 	voting   bool
 	votingAt time.Duration // Never until the recovery is complete
@@ -77,6 +80,7 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.addr, s.started, s.surveyed = addr, env.Now(), env.Now()
 	s.keys = newTable(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand())
 	s.recovery = recovery{env: env, keys: s.keys, started: s.started, horizon: s.started}
+	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]int{}}, env.Rand().Uint64()
 	review := node.Every(env, heartbeatEvery, s.review)
 	if o.Fresh {
 		s.recovery.horizon, s.votingAt = s.started-Keep, s.started
@@ -113,7 +117,8 @@ func (s *Server) review() {
 		}
 	}
 	delaysStop := func(n *session) bool {
-		copies, mayIntroduce := n.conn.Peer().Role == node.Registrar, now-s.stopping < introducedWithin
+		role := n.conn.Peer().Role
+		copies, mayIntroduce := role == node.Registrar, role == node.Dispatcher && now-s.stopping < introducedWithin
 		return now-n.heard < redialAfter && (copies || mayIntroduce)
 	}
 	if s.stop != nil && !slices.ContainsFunc(s.sessions, delaysStop) {
@@ -159,8 +164,8 @@ func (s *Server) warn(now time.Duration, trouble string) {
 }
 
 func (s *Server) accept(c node.Conn) node.Handler {
-	if role := c.Peer().Role; role != node.Dispatcher && role != node.Registrar {
-		s.env.Log().Warn("turned away a peer that is neither a dispatcher nor a registrar", "peer", c.Peer())
+	if role := c.Peer().Role; role != node.Dispatcher && role != node.Registrar && role != node.Controller {
+		s.env.Log().Warn("turned away a peer that is no dispatcher, registrar or controller", "peer", c.Peer())
 		return nil
 	}
 	n := &session{server: s, conn: c, heard: s.env.Now()}

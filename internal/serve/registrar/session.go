@@ -12,13 +12,14 @@ import (
 // warmKeys is how many keys' slots are fetched together. More would push the first out of the cache.
 const warmKeys = 64
 
-// session is a registrar's connection from a reserver, or from a registrar that copies.
+// session is a registrar's connection from a reserver, a registrar that copies, or the leading controller.
 type session struct {
 	server  *Server
 	conn    node.Conn
 	skew    node.Skew
 	heard   time.Duration
 	reminds bool
+	lineup  uint64 // the number of the latest that the peer knows
 	report  report
 	columns [kindPins - kindSpaces + 1][]byte // of the next frame's keys
 }
@@ -32,13 +33,16 @@ func (n *session) Closed(node.Conn, error) {
 func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	s, now := n.server, n.server.advance()
 	n.heard = now
-	var h hello
-	switch copies := c.Peer().Role == node.Registrar; {
-	case copies != (kind == kindCopy):
-		n.drop(kind)
-	case copies:
-		s.scratch = s.recovery.piece(s.scratch, b)
+	switch role := c.Peer().Role; {
+	case kind == kindHello && role != node.Controller:
+		n.greet(b)
+	case kind == KindInquiry && role == node.Controller:
+		n.answerInquiry(b)
+	case kind == kindCopy && role == node.Registrar:
+		s.scratch = s.recovery.piece(s.scratch, b, s.briefing.since)
 		copy(c.Reserve(kindKeys, len(s.scratch), 0), s.scratch)
+	case role != node.Dispatcher:
+		n.drop(kind)
 	case kind == kindSpaces || kind == kindPins:
 		n.columns[kind-kindSpaces] = append(n.columns[kind-kindSpaces][:0], b...)
 		return
@@ -46,11 +50,6 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 		n.reserve(now, readTime(b), readReport(b[8:]), b[reservationHeader:])
 	case kind == kindGiveBack && len(b)%keyBytes == giveBackHeader:
 		n.eachKey(b[giveBackHeader:], keyBytes, func(_ int, key Key) { s.keys.giveBack(key, le.Uint32(b)) })
-	case kind == kindHello && json.Unmarshal(b, &h) == nil && len(h.Others) < MaxRegistrars:
-		n.reminds = h.Remind
-		if s.stop == nil {
-			s.recovery.from(h.Others)
-		}
 	case kind == kindUnused && len(b) == 0:
 		s.unused()
 	default:
@@ -59,6 +58,28 @@ func (n *session) Frame(c node.Conn, kind byte, b []byte) {
 	for i := range n.columns {
 		n.columns[i] = n.columns[i][:0]
 	}
+}
+
+func (n *session) greet(body []byte) {
+	var h hello
+	if json.Unmarshal(body, &h) != nil || len(h.Lineup.All()) > MaxRegistrars {
+		n.drop(kindHello)
+		return
+	}
+	n.reminds, n.lineup = h.Remind, max(n.lineup, h.Lineup.Number)
+	n.server.learn(h.Lineup, h.You)
+	if n.conn.Peer().Role == node.Dispatcher {
+		n.server.briefing.hearDispatcher(h.Dispatcher, h.Dispatchers)
+	}
+}
+
+func (n *session) answerInquiry(body []byte) {
+	var q Inquiry
+	if json.Unmarshal(body, &q) != nil {
+		n.drop(KindInquiry)
+		return
+	}
+	node.SendJSON(n.conn, KindAccount, n.server.account(q))
 }
 
 func (n *session) drop(kind byte) {
@@ -89,6 +110,10 @@ func (n *session) eachKey(records []byte, stride int, visit func(i int, key Key)
 // reserve votes on a batch. A registrar that abstains still records keys, so that it can name duplicates once it votes.
 func (n *session) reserve(now, sent time.Duration, r report, reservations []byte) {
 	s := n.server
+	if latest := &s.briefing.lineup; n.lineup < latest.Number {
+		n.lineup = latest.Number
+		node.SendJSON(n.conn, kindLineup, latest)
+	}
 	n.skew.Observe(sent, now)
 	waited := now - n.skew.Local(sent)
 	s.noteLag(now, min(waited, Patience), len(reservations)/reservationBytes)
@@ -110,7 +135,10 @@ func (n *session) reserve(now, sent time.Duration, r report, reservations []byte
 	})
 	s.scratch = refusals
 	b := n.conn.Reserve(kindVotes, votesHeader+len(refusals), 0)
-	own := standing{now - s.started, s.recovery.remembers(), s.keys.now, uint16(s.strain.excess * wholeShare), s.recovery.stranded(), s.voting, s.overall}
+	own := standing{
+		uptime: now - s.started, remembers: s.recovery.remembers(), tick: s.keys.now, excess: uint16(s.strain.excess * wholeShare),
+		stranded: s.recovery.stranded(), ready: s.voting, briefed: s.briefing.briefed, survey: s.overall,
+	}
 	own.put(b)
 	copy(b[votesHeader:], refusals)
 }

@@ -3,7 +3,6 @@ package registrar
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -35,11 +34,7 @@ func (c *Reserver) reviewTunnels(now time.Duration) {
 			c.indirect = nil
 		}
 	case c.indirect == nil && now-c.reachedAt >= tunnelAfter && len(c.Peers()) > 0:
-		var addrs []string
-		for _, l := range c.links {
-			addrs = append(addrs, l.addr)
-		}
-		c.indirect = NewReserver(&tunnels{c.env, c.Peers, map[string]int{}}, addrs, c.verdict)
+		c.indirect = NewReserver(&tunnels{c.env, c.Peers, map[string]int{}}, c.lineup.Addrs, c.verdict)
 		c.indirect.direct, c.indirect.sleep = c, c.sleep
 	}
 }
@@ -119,7 +114,7 @@ type Tunnel struct {
 // Tunnel takes the first frame of a tunnel. It calls ended if the registrar's connection ends.
 func (c *Reserver) Tunnel(from node.Conn, first []byte, ended func()) (*Tunnel, error) {
 	addr := string(first)
-	if from.Peer().Role != node.Dispatcher || !slices.ContainsFunc(c.links, func(l *link) bool { return l.addr == addr }) {
+	if from.Peer().Role != node.Dispatcher || c.linkTo(addr) == nil {
 		return nil, fmt.Errorf("a tunnel may lead only from a dispatcher to one of the cluster's registrars, and not to %q", addr)
 	}
 	t := &Tunnel{from: from, ended: ended}

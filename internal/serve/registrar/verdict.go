@@ -29,32 +29,43 @@ const (
 func (c *Reserver) judge(b *batch, cl *reservation, counted voters, now time.Duration) Verdict {
 	counted &^= cl.forgetful
 	grants, hoped, inTime := counted&^cl.refused, b.awaited&c.live, now < cl.by
-	first := counted & -counted
 	switch {
-	case grants.count() >= c.majority && now <= cl.by:
+	case c.suffice(b, cl, grants) && now <= cl.by:
 		// A reserver that wakes from a pause reads grants that may have expired, and been won by another since.
 		return Won
-	case cl.rivalled.count() >= c.majority:
+	case c.voters.metBy(cl.rivalled):
 		return Duplicate
-	case hoped != 0:
-		if inTime && (grants|cl.held|hoped).count() >= c.majority {
+	case hoped&(c.voters.members|c.recorders.members) != 0:
+		if inTime && c.voters.metBy(grants|cl.held|hoped) {
 			return wait
 		}
 		return Unknown
-	case grants&first != 0 && b.sent < cl.contestEnds && !b.renews:
-		if inTime && (grants|cl.held&counted).count() >= c.majority {
+	case grants&c.firstOf(counted) != 0 && b.sent < cl.contestEnds && !b.renews:
+		if inTime && c.voters.metBy(grants|cl.held&counted) {
 			return askAgain
 		}
 		return Unknown
-	case cl.held.count() >= c.majority && (grants == 0 || now-b.sent <= yieldWithin):
+	case c.voters.metBy(cl.held) && (grants == 0 || now-b.sent <= yieldWithin):
 		return Duplicate
 	}
 	return Unknown
 }
 
+// suffice reports whether those grants by voters win a reservation.
+//
+// If the voters have changed since it was sent, it needs the earlier ones too. A newcomer may have granted it before its copy was
+// done, and so have missed a winner.
+func (c *Reserver) suffice(b *batch, cl *reservation, grants voters) bool {
+	if !c.voters.metBy(grants) {
+		return false
+	}
+	recorded := b.briefed &^ cl.refused
+	return c.recorders.metBy(recorded) && (b.voters == c.voters || b.voters.metBy(recorded&b.whole&^cl.forgetful))
+}
+
 // settle gives every verdict that can be given in a batch that has open reservations.
 func (c *Reserver) settle(b *batch) {
-	now, counted := c.env.Now(), c.counting(b.whole, b.stranded)
+	now, counted := c.env.Now(), b.briefed&c.counting(b.whole, b.stranded)
 	b.soonest = node.Never
 	for i := range b.reservations {
 		cl := &b.reservations[i]

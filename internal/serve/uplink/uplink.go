@@ -24,7 +24,7 @@ const (
 	// than the Join, that it still leads. So a restarted dispatcher never gets an older version than it used before.
 	KindSnapshot
 	KindAck       // controller, empty: answers each summary
-	KindNotLeader // controller, empty: try another
+	KindNotLeader // controller: try another. See SendNotLeader
 )
 
 // Join asks for a place in the membership.
@@ -78,7 +78,7 @@ const (
 
 // Options configure a Link.
 type Options struct {
-	Controllers []string // addresses
+	Controllers []string // addresses, which are only seeds
 	Self        config.Dispatcher
 	// OnSnapshot gets each new version, in rising order. It may keep the config snapshot.
 	OnSnapshot func(*config.Snapshot)
@@ -100,6 +100,10 @@ type Link struct {
 	// silence gives up on the connection, or if there is none, dials.
 	silence, report node.Timer
 	relay           *relay
+
+	// saved has the controllers by the version in use, and referred by the last that turned this dispatcher away.
+	saved, referred []string
+	ackedAt         time.Duration
 
 	dialed, unusedAt time.Duration
 	first            bool // a leader has said that this is the cluster's first dispatcher
@@ -139,8 +143,10 @@ func (l *Link) hangUp() {
 
 func (l *Link) dial() {
 	l.hangUp()
-	l.conn = l.env.Dial(l.opts.Controllers[l.next], node.Controller, l)
-	l.next, l.dialed = (l.next+1)%len(l.opts.Controllers), l.env.Now()
+	addrs := l.controllers()
+	l.next %= len(addrs)
+	l.conn = l.env.Dial(addrs[l.next], node.Controller, l)
+	l.next, l.dialed = l.next+1, l.env.Now()
 	checked.SendJSON(l.conn, KindJoin, Join{l.opts.Self, l.fromLeader, l.passed()})
 	l.silence.Set(l.env.Now() + patience)
 }
@@ -177,7 +183,10 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	l.silence.Set(l.env.Now() + patience)
 	switch {
 	case kind == KindAck && len(body) == 0: // with a body it is a config snapshot whose kind was damaged
-		l.relay.led = l.env.Now()
+		l.relay.led, l.ackedAt = l.env.Now(), l.env.Now()
+	case kind == KindNotLeader:
+		l.readNotLeader(body)
+		l.hangUp()
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
@@ -198,7 +207,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	l.fromLeader = offered
+	l.fromLeader, l.referred = offered, nil
 	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
@@ -222,6 +231,7 @@ func (l *Link) adopt(kind byte, body []byte) (Used, error) {
 		return offered, fmt.Errorf("version %d is in use with another content", v.Version)
 	case v.Version > l.used.Version:
 		l.used, l.snapshotJSON, l.relay.membership = offered, bytes.Clone(payload), v.Membership.Dispatchers
+		l.saved = v.Controllers
 		l.opts.OnSnapshot(v)
 	}
 	return offered, nil

@@ -1,0 +1,191 @@
+package members
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/registrar"
+)
+
+// The leader asks each registrar once in askEvery, or during a handover once in hurriedAskEvery.
+const askEvery, hurriedAskEvery = time.Second, 200 * time.Millisecond
+
+// contact is the leader's connection to one registrar. It has one inquiry open at a time.
+type contact struct {
+	driver *Driver
+	addr   string
+	conn   node.Conn // nil between attempts
+	timer  node.Timer
+	asking bool
+	// spreadAsked is the number of the lineup that had spread when the last inquiry was sent, or 0. spreadKnown is the latest such
+	// number that the registrar has answered to.
+	spreadAsked, spreadKnown uint64
+	// account is the last answer. heard says that it came on this connection, and mayBrief that a majority of controllers has
+	// confirmed the leader since the first.
+	account         registrar.Account
+	heard, mayBrief bool
+}
+
+// keepContacts makes the contacts those to some addresses.
+func (d *Driver) keepContacts(addrs []string) {
+	var kept []*contact
+	for _, c := range d.contacts {
+		if !slices.Contains(addrs, c.addr) {
+			c.hangUp(node.Never)
+		}
+	}
+	for _, addr := range addrs {
+		c := d.contact(addr)
+		if c == nil {
+			c = &contact{driver: d, addr: addr}
+			c.timer = d.env.NewTimer(c.ask)
+		}
+		c.hurry()
+		kept = append(kept, c)
+	}
+	d.contacts = kept
+}
+
+// contact returns the contact to an address, or nil.
+func (d *Driver) contact(addr string) *contact {
+	for _, c := range d.contacts {
+		if c.addr == addr {
+			return c
+		}
+	}
+	return nil
+}
+
+func (c *contact) answers() bool { return c.heard }
+
+func (c *contact) counts() bool { return c.heard && c.account.Briefed }
+
+func (c *contact) canVote() bool { return c.counts() && c.account.Whole }
+
+func (c *contact) knowsLineup() bool { return c.spreadKnown == c.driver.lineup.Number }
+
+func (c *contact) hasCopied() bool {
+	return c.heard && c.account.Copied && c.account.Lineup.Number == c.driver.lineup.Number
+}
+
+func (c *contact) hurry() {
+	if !c.asking {
+		c.timer.Set(c.driver.env.Now())
+	}
+}
+
+// ask sends an inquiry, on a new connection if the last is still unanswered.
+func (c *contact) ask() {
+	d := c.driver
+	if c.asking {
+		c.hangUp(node.Never)
+	}
+	if c.conn == nil {
+		c.conn = d.env.Dial(c.addr, node.Registrar, c)
+	}
+	c.asking, c.spreadAsked = true, 0
+	if d.spread {
+		c.spreadAsked = d.lineup.Number
+	}
+	// A copy must wait for the spread too. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
+	copies := d.spread && d.lineup.Step == config.Copying && slices.Contains(d.lineup.Copiers(), c.addr)
+	node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies})
+	c.timer.Set(d.env.Now() + silentAfter)
+}
+
+func (c *contact) hangUp(redialAt time.Duration) {
+	if c.conn != nil {
+		c.conn.Close()
+	}
+	c.conn, c.asking, c.heard, c.mayBrief = nil, false, false, false
+	c.timer.Set(redialAt)
+}
+
+func (c *contact) nextAskAt() time.Duration {
+	if c.driver.lineup.Step != "" {
+		return c.driver.env.Now() + hurriedAskEvery
+	}
+	return c.driver.env.Now() + askEvery
+}
+
+func (*contact) Opened(node.Conn) {}
+
+func (c *contact) Closed(node.Conn, error) { c.hangUp(c.nextAskAt()) }
+
+func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
+	account, err := readAccount(kind, body)
+	if err != nil {
+		c.Closed(conn, err)
+		return
+	}
+	c.account, c.heard, c.asking = account, true, false
+	if account.Lineup.Number == c.spreadAsked {
+		c.spreadKnown = c.spreadAsked
+	}
+	c.timer.Set(c.nextAskAt())
+	if !account.Briefed {
+		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.
+		c.driver.member.Confirm(func(err error) {
+			if err == nil && c.conn == conn {
+				c.mayBrief = true
+				c.hurry()
+			}
+		})
+	}
+}
+
+func readAccount(kind byte, body []byte) (a registrar.Account, err error) {
+	if kind != registrar.KindAccount {
+		return a, fmt.Errorf("it answered with a frame of kind %d", kind)
+	}
+	err = json.Unmarshal(body, &a)
+	return a, err
+}
+
+// probe asks a registrar that is to be added about itself.
+type probe struct {
+	driver *Driver
+	addr   string
+	conn   node.Conn
+	timer  node.Timer
+	done   func(error)
+}
+
+func (d *Driver) probeRegistrar(addr string, done func(error)) {
+	p := &probe{driver: d, addr: addr, done: done}
+	p.timer = d.env.NewTimer(func() { p.end(fmt.Errorf("no registrar has answered there in %v", silentAfter)) })
+	p.timer.Set(d.env.Now() + silentAfter)
+	p.conn = d.env.Dial(addr, node.Registrar, p)
+	node.SendJSON(p.conn, registrar.KindInquiry, registrar.Inquiry{})
+}
+
+func (p *probe) end(err error) {
+	p.conn.Close()
+	p.timer.Set(node.Never)
+	p.done(err)
+}
+
+func (*probe) Opened(node.Conn) {}
+
+func (p *probe) Closed(_ node.Conn, err error) {
+	p.end(fmt.Errorf("no registrar answers there: %w", err))
+}
+
+func (p *probe) Frame(_ node.Conn, kind byte, body []byte) {
+	a, err := readAccount(kind, body)
+	contacts := p.driver.contacts
+	twin := slices.IndexFunc(contacts, func(c *contact) bool { return c.addr != p.addr && c.account.Run == a.Run })
+	switch {
+	case err != nil:
+	case twin >= 0:
+		err = fmt.Errorf("it is the same registrar as %s", contacts[twin].addr)
+	case a.Lineup.Number > p.driver.lineup.Number:
+		err = errors.New("it serves another cluster, or has since it was started")
+	}
+	p.end(err)
+}

@@ -1,0 +1,109 @@
+package members
+
+import (
+	"strings"
+	"time"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
+	"larkspur/internal/control/consensus"
+)
+
+// Cluster is what a Driver reads of the latest saved version.
+type Cluster interface {
+	Version() uint64
+	Lists() Lists
+	Dispatchers() []config.Dispatcher
+}
+
+// silentAfter is when a dispatcher or a registrar that says nothing counts as silent.
+const silentAfter = 2 * time.Second
+
+// Driver carries out changes of the members for one term of leadership. The next leader's learns all that it holds afresh.
+type Driver struct {
+	env     node.Env
+	member  *consensus.Member
+	cluster Cluster
+	began   time.Duration
+	closed  bool
+
+	contacts []*contact        // one for each registrar of the lineup
+	reports  map[string]report // by dispatcher
+	// lineup is the saved one, since is a version that has it, and spread says that half of the dispatchers have had it.
+	lineup config.Lineup
+	since  uint64
+	spread bool
+	// waitsFor says what holds up the change that is under way.
+	waitsFor string
+}
+
+// report is what a dispatcher last said.
+type report struct {
+	at         time.Duration
+	version    uint64
+	registrars []config.RegistrarReport
+	cutOff     bool // from a majority of them
+}
+
+// NewDriver starts a leader's driver.
+func NewDriver(env node.Env, member *consensus.Member, cluster Cluster) *Driver {
+	d := &Driver{env: env, member: member, cluster: cluster, began: env.Now(), reports: map[string]report{}}
+	d.Saved()
+	return d
+}
+
+// Close ends the driver, with its term.
+func (d *Driver) Close() {
+	d.closed = true
+	d.keepContacts(nil)
+}
+
+// Saved is told of each new version.
+func (d *Driver) Saved() {
+	lineup := d.cluster.Lists().lineup()
+	if d.closed || (d.since > 0 && lineup.Number == d.lineup.Number) {
+		return
+	}
+	d.lineup, d.since, d.spread = lineup, d.cluster.Version(), false
+	d.keepContacts(lineup.All())
+}
+
+// Hear takes a dispatcher's summary.
+func (d *Driver) Hear(dispatcher string, s *config.Summary) {
+	d.reports[dispatcher] = report{d.env.Now(), s.Version, s.Registrars, s.NoRegistrars}
+}
+
+// Forget drops a dispatcher that has left the membership.
+func (d *Driver) Forget(dispatcher string) { delete(d.reports, dispatcher) }
+
+// Step returns the lists that are to be saved next, with a note for the version. The note is empty if there are none.
+func (d *Driver) Step() (next Lists, note string) {
+	l := d.cluster.Lists()
+	switch {
+	case l.NextControllers != nil:
+		d.waitsFor = d.member.Approach(l.NextControllers)
+	case l.Handover.Step != "":
+		d.waitsFor = d.handoverWaitsFor()
+	default:
+		d.waitsFor = ""
+		return l, ""
+	}
+	if d.waitsFor != "" {
+		return l, ""
+	}
+	return l.stepped()
+}
+
+// stepped returns the lists after the step that is under way.
+func (l Lists) stepped() (next Lists, note string) {
+	switch {
+	case l.NextControllers != nil:
+		l.Controllers, l.NextControllers = l.NextControllers, nil
+		return l, "the controllers are now " + strings.Join(l.Controllers, ", ")
+	case l.Handover.Step == config.Connecting:
+		return l.atStep(config.Copying), "the next registrars record IDs, and copy the older ones"
+	case l.Handover.Step == config.Copying:
+		return l.atStep(config.Switching), "the next registrars vote"
+	}
+	return l.endedWith(l.Handover.Next), "the registrars are now " + strings.Join(l.Handover.Next, ", ")
+}

@@ -1,0 +1,52 @@
+package members
+
+import (
+	"cmp"
+	"slices"
+
+	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/consensus"
+)
+
+// Status describes the controllers, and any change that is under way.
+func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *telemetry.MembersChange) {
+	for _, p := range d.member.Roster().Peers {
+		s := d.member.Standing(p.Addr)
+		controllers = append(controllers, telemetry.ControllerMember{Name: s.Name, Addr: p.Addr, Admin: s.Admin, Zone: s.Zone, State: stateOf(p, s)})
+	}
+	if l := d.cluster.Lists(); l.changing() {
+		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: cmp.Or(d.waitsFor, "its next step")}
+	}
+	return controllers, change
+}
+
+func stateOf(p consensus.Peer, s consensus.Standing) string {
+	switch {
+	case s.Leads:
+		return telemetry.ControllerLeading
+	case !s.Answers:
+		return telemetry.ControllerSilent
+	case p.Learner:
+		return telemetry.ControllerJoining
+	case !s.TakesPart:
+		return telemetry.ControllerRecovering
+	}
+	return telemetry.ControllerVoting
+}
+
+// Registrars returns those of the lineup, given how dispatchers see them.
+func (d *Driver) Registrars(seen []telemetry.Registrar) []telemetry.Registrar {
+	all := []telemetry.Registrar{}
+	for _, addr := range slices.Sorted(slices.Values(d.lineup.All())) {
+		r := telemetry.Registrar{Name: addr, Addr: addr, State: telemetry.RegistrarSilent}
+		if i := slices.IndexFunc(seen, func(r telemetry.Registrar) bool { return r.Addr == addr }); i >= 0 {
+			r = seen[i]
+		}
+		if r.State != telemetry.RegistrarSilent && !slices.Contains(d.lineup.Voters(), addr) {
+			r.State = telemetry.RegistrarJoining
+		}
+		r.Zone = d.contact(addr).account.Zone
+		all = append(all, r)
+	}
+	return all
+}

@@ -1,0 +1,79 @@
+package registrar
+
+import (
+	"maps"
+	"slices"
+
+	"larkspur/internal/base/config"
+)
+
+// briefing is what a registrar knows of the lineup. Its invariant is that a briefed registrar knows every lineup that the leader has
+// counted on its address to know. The grants of one that isn't briefed count for nothing.
+//
+// A restart loses the lineup. If the first dispatcher to connect could give it back, one that was paused through a handover would
+// revive the old lineup, and win IDs beside the new one. So it takes the word of a leader that has just proved that it leads, or of
+// over half of the dispatchers. The leader counts on a lineup only once half of them have it, and a dispatcher never goes back to an
+// earlier version, even by a restart.
+type briefing struct {
+	lineup  config.Lineup
+	addr    string // this registrar's, as the lineup spells it
+	since   uint32 // the tick in which it learned the lineup
+	briefed bool
+	// heard has the size of the membership by each dispatcher's word, until the registrar is briefed.
+	heard map[string]int
+}
+
+// learn takes a lineup from anyone, since only saved ones are ever passed on.
+func (s *Server) learn(lineup config.Lineup, addr string) {
+	isNews := s.briefing.addr == "" || lineup.Number > s.briefing.lineup.Number
+	if !isNews || len(lineup.Addrs) == 0 {
+		return
+	}
+	s.briefing.lineup, s.briefing.addr, s.briefing.since = lineup, addr, s.keys.now
+	if s.stop == nil {
+		s.recovery.follow(lineup, addr)
+	}
+}
+
+// hearDispatcher counts the word of a dispatcher whose lineup has been learned.
+func (s *briefing) hearDispatcher(name string, dispatchers int) {
+	if s.briefed {
+		return
+	}
+	s.heard[name] = dispatchers
+	s.briefed = len(s.heard) >= majorityOf(slices.Max(slices.Collect(maps.Values(s.heard))))
+}
+
+// Inquiry is what the leading controller sends a registrar, which answers with an Account. The zero Inquiry only asks.
+type Inquiry struct {
+	Lineup config.Lineup `json:"lineup"`
+	You    string        `json:"you"` // the registrar's address
+	// Brief says that a majority of controllers has confirmed the leader since this connection's first Account.
+	Brief bool `json:"briefing,omitempty"`
+	// Copy tells one of the lineup's copiers to begin.
+	Copy bool `json:"copy,omitempty"`
+}
+
+// Account is what a registrar says of itself.
+type Account struct {
+	// Run is drawn by each process, so that one registrar can't be listed under two addresses.
+	Run  uint64 `json:"run"`
+	Zone string `json:"zone,omitempty"`
+	// Lineup is the latest that it knows, and Copied says that it has made the copy for that one.
+	Lineup  config.Lineup `json:"lineup"`
+	Copied  bool          `json:"copied,omitempty"`
+	Briefed bool          `json:"briefed,omitempty"`
+	Whole   bool          `json:"whole,omitempty"`
+}
+
+func (s *Server) account(q Inquiry) Account {
+	s.learn(q.Lineup, q.You)
+	s.briefing.briefed = s.briefing.briefed || q.Brief
+	if q.Copy && q.Lineup.Number == s.briefing.lineup.Number && s.stop == nil {
+		s.recovery.takeOver(s.briefing.lineup, s.briefing.addr)
+	}
+	return Account{
+		Run: s.run, Zone: s.opts.Zone, Lineup: s.briefing.lineup,
+		Copied: s.recovery.tookOver(), Briefed: s.briefing.briefed, Whole: s.recovery.whole(),
+	}
+}

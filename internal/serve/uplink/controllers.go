@@ -1,0 +1,44 @@
+package uplink
+
+import (
+	"slices"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/base/node/checked"
+)
+
+// seedsAfter is how long a dispatcher looks for the leader only among the controllers that it has been told of. Each of its seeds
+// that has been removed may cost it a timeout. But a restore may have put the controllers back there.
+const seedsAfter = 10 * time.Second
+
+// controllers returns the addresses at which to look for the leader.
+func (l *Link) controllers() []string {
+	addrs := slices.Concat(l.saved, l.referred)
+	if len(l.saved) == 0 || l.env.Now()-l.ackedAt >= seedsAfter {
+		addrs = slices.Concat(l.opts.Controllers, addrs)
+	}
+	var distinct []string
+	for _, addr := range addrs {
+		if !slices.Contains(distinct, addr) {
+			distinct = append(distinct, addr)
+		}
+	}
+	return distinct
+}
+
+// SendNotLeader turns a dispatcher away. It names the controllers if they have been changed, so that one seed which still runs is enough.
+func SendNotLeader(c node.Conn, controllers []string) {
+	if len(controllers) == 0 {
+		c.Reserve(KindNotLeader, 0, 0)
+		return
+	}
+	checked.SendJSON(c, KindNotLeader, controllers)
+}
+
+func (l *Link) readNotLeader(body []byte) {
+	var addrs []string
+	if checked.ReadJSON(KindNotLeader, body, &addrs) == nil {
+		l.referred = addrs
+	}
+}
