@@ -29,6 +29,7 @@ type Query struct {
 	// Sender says whose query it is, if it is Reserved: a tenant's, or where there are none, a stock client's.
 	// It has 31 bits, and is 0 for the default tenant. It travels in place of Attempt, which such a query doesn't need.
 	Sender uint32
+	Spill  Spill
 	Rows   Rows
 	// Least is the fewest rows, from the first on, whose scores the caller takes in place of a refusal. 0 stands for all.
 	Least int
@@ -40,7 +41,7 @@ type Query struct {
 // The registrars grant the ID to one attempt at most, so only one dispatcher responds.
 const SecondAttempt = 1
 
-const queryHeader = 48
+const queryHeader = 49
 
 // The flags in a query's header.
 const (
@@ -69,6 +70,7 @@ func (q *Query) Send(c node.Conn, hold time.Duration) {
 	b[37] = flag(q.Generated) | flag(q.Unpacked)*queryUnpacked
 	le.PutUint64(b[38:], q.ModelVersion)
 	le.PutUint16(b[46:], uint16(q.Least))
+	b[48] = byte(q.Spill)
 	if hasSent {
 		b[37] |= queryHasSent
 		putTime(b[queryHeader:], q.Sent)
@@ -94,6 +96,10 @@ func (q *Query) Parse(b []byte, later ...[]byte) error {
 	q.Sender, q.Least = 0, int(le.Uint16(b[46:]))
 	if q.Reserved && q.Attempt&SecondAttempt != 0 && q.Attempt != SecondAttempt {
 		q.Sender, q.Attempt = q.Attempt>>1, 0
+	}
+	q.Spill = Spill(b[48])
+	if q.Spill > MaxSpill && q.Spill != Guest {
+		return ErrMalformed
 	}
 	rest := b[queryHeader:]
 	q.Sent = q.Due

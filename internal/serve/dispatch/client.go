@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/bulletin"
 	"larkspur/internal/serve/delay"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/share"
@@ -31,11 +32,12 @@ const (
 type client struct {
 	d            *Dispatcher
 	conn         node.Conn
-	gateway      bool   // it is another dispatcher's router, or this one's own
-	relay        bool   // it is the router of a relay, so its queries have been passed on
-	zone         string // that it is in, if it has said
-	foreign      bool   // that is another zone than this dispatcher's
-	tokenHash    string // of its tenant's token, if it showed one
+	gateway      bool             // it is another dispatcher's router, or this one's own
+	relay        bool             // it is the router of a relay, so its queries have been passed on
+	zone         string           // that it is in, if it has said
+	foreign      bool             // that is another zone than this dispatcher's
+	tokenHash    string           // of its tenant's token, if it showed one
+	edition      bulletin.Edition // of the shares that it has been told
 	party        *share.Party
 	skew         node.Skew
 	skewHop      node.Skew     // the network time that skew includes. Like skew, it falls at once, and rises only as fast as clocks drift
@@ -110,7 +112,7 @@ func (c *client) handle(kind byte, body []byte, later [][]byte) {
 		c.query(now, body, later)
 	case wire.KindShares:
 		if c.gateway {
-			err = c.d.listing.intake.Parse(body)
+			err = c.d.shares.intake.Parse(body)
 		}
 	case wire.KindToken:
 		err = c.claim(body)
@@ -234,7 +236,7 @@ func (c *client) query(now time.Duration, body []byte, later [][]byte) {
 		if !q.Reserved { // or else the gateway has done this
 			q.Key = party.Key(q.Key)
 		}
-		d.readiness.offered.add(c, q.Rows.Count)
+		d.noteOffered(c, &q, a.track)
 		c.countOrigin(q.Rows.Count)
 		// The client's clock tells how long the query has been on its way, in a buffer or behind a pause.
 		d.admit(now, c, party, &q, a, min(now, c.local(q.Due)))

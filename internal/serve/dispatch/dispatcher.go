@@ -75,6 +75,7 @@ type Dispatcher struct {
 	shortest, longest time.Duration // of the workload's deadlines
 
 	listing listing
+	shares  shares
 	tenants tenants
 	clients []*client
 	workers []*worker // attached or not
@@ -173,6 +174,7 @@ func (d *Dispatcher) turn() {
 	now := d.env.Now()
 	if s := &d.readiness; d.relay.changed(now) || s.regrouped {
 		s.regrouped, s.reweigh, d.rematch = false, true, true
+		d.shares.sorted = false
 		d.releaseLast(now)
 		d.reviewWaiting(now)
 		d.placeAgain(now)
@@ -239,6 +241,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
 		s := &d.readiness
 		s.removed, s.capacityWhenRemoved = !slices.ContainsFunc(v.Membership.Dispatchers, self), s.capacity
+		d.shares.sorted = false
 		if !s.removed && !s.stopping {
 			s.leaving, s.reweigh = false, true
 		}

@@ -17,33 +17,79 @@ const (
 	spillShare = 0.005
 	// busyCell is the part of a cell's capacity that only dozens of clients, or one that uses every cell, would fill.
 	busyCell = 0.5
+	// Demand is averaged over demandQueries queries, which leaves about 2% of noise, and for no less than wire.DemandMemory and
+	// no more than longestDemandMemory. Noise makes a zone that is nearly full spill for nothing.
+	longestDemandMemory = 2 * time.Second
 )
 
-// offered measures the load that reaches the cell, for clients that use a subset of the dispatchers.
+var demandQueries = route.Envf("ZDQ", 2000)
+var relaySpill = route.Envf("ZRELAY", 1)
+
+// offered measures the load that reaches some machines: the whole cell's, or those of one model version.
 type offered struct {
 	products int           // not yet in work
 	work     time.Duration // as in wire.Load
-	direct   int           // products from the client library since the last review
+
+	queries int     // since the last review
+	wanted  float64 // the products that those stand for
+	demand  float64 // as in wire.Share
 }
 
-func (o *offered) add(c *client, products int) {
-	o.products += products
+func (o *offered) add(q *wire.Query) {
+	o.products += q.Rows.Count
+	o.queries++
+	o.wanted += q.Spill.Demand(q.Rows.Count)
+}
+
+// workAt returns the work so far. It takes the weight that the machines have lately asked for.
+func (o *offered) workAt(weight float64) time.Duration {
+	if weight > route.LastResort {
+		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
+	}
+	o.products = 0
+	return o.work
+}
+
+// review updates the demand. Where there are no machines, queries are passed on, and count at the cell that gets them.
+func (o *offered) review(span time.Duration, hasMachines bool) {
+	if !hasMachines {
+		o.wanted, o.products = 0, 0
+	}
+	memory := min(max(span*time.Duration(demandQueries)/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
+	if !hasMachines {
+		memory = wire.DemandMemory
+	}
+	o.demand = (o.demand*memory.Seconds() + o.wanted) / (memory + span).Seconds()
+	o.queries, o.wanted = 0, 0
+}
+
+// noteOffered measures a query that has just arrived. Its track is nil while no models are listed.
+func (d *Dispatcher) noteOffered(c *client, q *wire.Query, t *track) {
+	d.readiness.offered.add(q)
+	if t != nil {
+		t.offered.add(q)
+	}
 	if !c.gateway {
-		o.direct += products
+		d.readiness.direct += q.Rows.Count
 	}
 }
 
 // sendLoad goes with the answer to a ping. It takes the weight that the cell asks for.
 func (d *Dispatcher) sendLoad(c *client, echo time.Duration, weight float64) {
-	o := &d.readiness.offered
-	if weight > route.LastResort {
-		o.work += time.Duration(float64(o.products) / weight * float64(time.Second))
+	s := &d.readiness
+	load := wire.Load{Echo: echo, Work: s.offered.workAt(weight)}
+	leveled := echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()
+	if !leveled && !c.relay {
+		return
 	}
-	o.products = 0
-	if c.relay || (echo != -1 && d.snapshot != nil && d.snapshot.Membership.Subsetted()) {
-		full := c.relay && (d.readiness.excess > refusingShare || d.congestion.strained())
-		(&wire.Load{Echo: echo, Work: o.work, Refusing: full || d.readiness.refused > refusingShare}).Send(c.conn)
+	full := c.relay && (s.excess > refusingShare || d.congestion.strained())
+	load.Refusing = full || s.refused > refusingShare
+	for _, t := range d.shares.held {
+		if t.leveled {
+			load.Versions = append(load.Versions, wire.VersionWork{Target: t.target, Work: t.offered.workAt(d.weightOf(t))})
+		}
 	}
+	load.Send(c.conn)
 }
 
 // reviewSpill decides whether the cell passes on what it has no room for. That would only add to a shortage of CPU.
@@ -51,7 +97,7 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
 	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
-	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && !d.snapshot.Membership.Subsetted() && d.peers() > 0
+	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && relaySpill > 0 && d.peers() > 0
 	if s.spills {
 		d.relayReady(now)
 	}
@@ -68,7 +114,7 @@ func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 		if d.listing.split && q.track != nil {
 			target = q.track.target
 		}
-		to = d.relay.router.CellWithRoom(target, q.wanted)
+		to = d.relay.router.CellWithRoom(target, q.wanted, q.client.foreign)
 	}
 	if to == "" {
 		q.end(now, why)
@@ -83,8 +129,8 @@ func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 // most dispatchers unused. So there they count only if they keep the cell busy, and idle machines would be missed.
 func (d *Dispatcher) clientsToReport(heard int, span time.Duration) int {
 	s := &d.readiness
-	busy := float64(s.offered.direct) > busyCell*s.capacity*span.Seconds() && s.serving > 0
-	s.offered.direct = 0
+	busy := float64(s.direct) > busyCell*s.capacity*span.Seconds() && s.serving > 0
+	s.direct = 0
 	if d.snapshot.Membership.Subsetted() && !busy {
 		return 0
 	}

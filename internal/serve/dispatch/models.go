@@ -24,8 +24,6 @@ type listing struct {
 	split  bool
 	table  *config.Table[*track]
 	tracks []*track
-	shares wire.Shares // as last worked out
-	intake wire.Shares // of the gateway in this process
 }
 
 // listedModel is one model.
@@ -44,6 +42,8 @@ type track struct {
 	target uint64 // the wire.Target that names it
 	usage  config.VersionUsage
 	division
+	offered offered
+	leveled bool // it has more cells than a client's subset, so clients level them
 
 	queries, refused int           // since the last review
 	openedAt         time.Duration // when the cell got its first machine for it
@@ -55,7 +55,7 @@ type track struct {
 // Clients may have their routes, so they need these under the new number even if nothing has changed here.
 func (d *Dispatcher) adoptModels(skipped bool) {
 	l, routes := &d.listing, d.snapshot.Routes()
-	unchanged, old, wasSplit := l.routes, l.tracks, l.split
+	unchanged, old := l.routes, l.tracks
 	unchanged.Version = routes.Version
 	changed := skipped || !reflect.DeepEqual(routes, unchanged)
 	l.table, l.tracks = nil, nil
@@ -71,12 +71,11 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 		})
 	}
 	d.policy.relabel()
+	d.sortTracks(d.env.Now())
+	d.postShares()
 	if changed {
 		for _, c := range d.clients {
 			d.sendRoutes(c.conn)
-			if wasSplit && !l.split {
-				wire.Shares(nil).Send(c.conn)
-			}
 			d.sendStatus(c, -1)
 		}
 	}
@@ -224,19 +223,6 @@ func (q *query) elsewhere(now time.Duration) bool {
 // weightOf is the load that the cell asks for one version, as weight is for all of them.
 func (d *Dispatcher) weightOf(t *track) float64 {
 	return d.weigh(t.target, d.policy.machinesOf(t), d.policy.capacityOf(t), t.openedAt, t.closingUntil)
-}
-
-// sendShares goes before each Status.
-func (d *Dispatcher) sendShares(c node.Conn) {
-	l := &d.listing
-	if !l.split {
-		return
-	}
-	l.shares = l.shares[:0]
-	for _, t := range l.tracks {
-		l.shares = append(l.shares, wire.Share{Target: t.target, Weight: d.weightOf(t), Intake: l.intake.Of(t.target).Intake})
-	}
-	l.shares.Send(c)
 }
 
 // count notes a query that has ended, under the version that was given it.

@@ -50,6 +50,7 @@ type query struct {
 	refusal  cause  // why this cell had no room for it, if it was passed on for that
 	hasScore []bool // for each product, from its first hedge on
 	hedged   bool
+	guest    bool // another zone or cell has spilled it here
 	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
 	retried  bool // after a failed batch
 	unplaced bool // it waits for a machine. See place.go.
@@ -112,6 +113,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
+	q.guest = in.Spill == wire.Guest
 	q.examine(&in.Rows)
 	if in.Strike != wire.NoStrike {
 		q.inherit(in.Strike)

@@ -36,6 +36,7 @@ type readiness struct {
 	// These are running averages: of the products offered in a second, and of the share of queries that the policy refused.
 	load, refused float64
 	offered       offered
+	direct        int         // products from the client library since the last review
 	intake        wire.Intake // of the gateway in this process
 	gatewayReady  bool
 
@@ -102,7 +103,7 @@ func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 		s.Weight /= 1 + refusalRelief*d.readiness.refused
 	}
 	d.sendLoad(c, echo, s.Weight)
-	d.sendShares(c.conn)
+	d.sendShares(c)
 	s.Send(c.conn)
 	if c.gateway {
 		d.readiness.intake.Send(c.conn)
@@ -112,15 +113,15 @@ func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 // announce tells every client of a weight that has really moved.
 func (d *Dispatcher) announce() {
 	s, now, weight := &d.readiness, d.env.Now(), d.weight()
-	var tracks []*track
-	if d.listing.split {
-		tracks = d.listing.tracks
-	}
+	regrouped := !d.shares.sorted && d.sortTracks(now)
+	d.postShares()
+	tracks := d.shares.held
 	worth, due := worthAnnouncing(weight, s.announced, now-s.announcedAt)
 	for _, t := range tracks {
 		alsoWorth, alsoDue := worthAnnouncing(d.weightOf(t), t.announced, now-s.announcedAt)
 		worth, due = worth || alsoWorth, due || alsoDue
 	}
+	due = due || regrouped
 	s.reweigh = worth && !due
 	if !due {
 		return

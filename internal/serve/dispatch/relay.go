@@ -28,7 +28,7 @@ func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r := &d.relay
 	r.used = now
 	if r.router == nil {
-		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Except: d.env.Self().Name, Done: d.passedBack})
+		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Zone: d.opts.Zone, Except: d.env.Self().Name, Done: d.passedBack})
 		r.opened, r.seen = now, relayState{connecting: true}
 	}
 	return d.relayServes(nil)
@@ -84,12 +84,15 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
-		Sender: q.party.Sender(), Trace: q.parent,
+		Spilled: q.refusal != undecided || q.guest, Sender: q.party.Sender(), Trace: q.parent,
 	})
 }
 
 func (d *Dispatcher) passedBack(r *route.Result) {
 	q := d.queries.all[r.Handle]
+	if c := q.client; r.Crossed && !c.foreign && !c.relay {
+		d.tally.origins.of(c.zone).Crossed += uint64(q.Size)
+	}
 	if r.Outcome == wire.Overloaded && q.refusal != undecided {
 		q.end(d.env.Now(), q.refusal)
 	}

@@ -74,6 +74,7 @@ func (d *Dispatcher) review() {
 	d.policy.lane.crashes.Sweep(now)
 	d.reviewWariness(span)
 	d.reviewCongestion()
+	d.reviewDemand(span)
 	d.reviewSpill(now)
 	d.reviewTenants(now)
 	d.reviewHost(now, d.reviewOutliers())

@@ -84,6 +84,7 @@ func TestAReplyIsJudgedByTheNewestRoutes(t *testing.T) {
 
 func TestRoutesOfAClusterThatWasFoundedAnewReplaceHigherNumbers(t *testing.T) {
 	r := &Router{closed: true}
+	r.spread.router = r
 	for _, c := range []struct {
 		routes string
 		want   uint64
@@ -96,10 +97,13 @@ func TestRoutesOfAClusterThatWasFoundedAnewReplaceHigherNumbers(t *testing.T) {
 
 func TestAQueryThatWasPackedForOneVersionKeepsItsTarget(t *testing.T) {
 	r := &Router{env: virtual.NewWorld(1).Start(node.Peer{Role: node.Client, Name: "client"}), closed: true}
+	r.spread.router = r
 	if err := r.readRoutes([]byte(`{"version":1,"models":[{"name":"m","versions":[{"version":"1","weight":100},{"version":"2","weight":100}]}]}`)); err != nil {
 		t.Fatal(err)
 	}
-	r.versions.spreaders[1].weighted = true
+	standIn := r.spreaderOf(wire.Target("m", "2"))
+	standIn.refresh()
+	standIn.weighted = true
 	part := tensor.Part{Rows: 1}
 	q := &Query{ModelVersion: wire.Preferred("m", "1"), Rows: part.Pack()}
 	if target, _ := r.versions.targetOf(q); target != q.ModelVersion {

@@ -46,7 +46,7 @@ func (r *Router) hold(q *Query, now time.Duration) bool {
 // awaitsMembers reports whether no dispatcher takes queries, and one soon may.
 func (r *Router) awaitsMembers() bool {
 	maySoon := func(l *link) bool { return l.joining() || (l.willing() && l.stalled) }
-	return len(r.spread.members) == 0 && !r.closed && slices.ContainsFunc(r.links, maySoon)
+	return len(r.spread.first.members) == 0 && !r.closed && slices.ContainsFunc(r.links, maySoon)
 }
 
 // awaitsLink reports whether some connection may take the query soon: one that is backed up, or whose silence is still

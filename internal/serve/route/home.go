@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"larkspur/internal/base/wire"
@@ -8,7 +9,8 @@ import (
 
 // A gateway's router has a home: the cell of the dispatcher in its own process, which it reaches without a socket.
 // It keeps queries there as far as balance allows. Dispatchers tell gateways their intake, the rate at which stock
-// clients reach them. A cell's fair rate is all the intake together, times its share of the weights.
+// clients reach them. A cell's fair rate is all the intake of its zone, times its share of that zone's weights. What a
+// gateway spills to other zones is no part of its intake.
 //
 // A token bucket keeps up to the fair rate at home. The overflow is spread as any client's queries are, but in
 // proportion to what each cell lacks of its own fair rate. So evenly spread stock clients cause next to no second hops,
@@ -55,34 +57,59 @@ func (h *home) keeps(q *Query, now time.Duration) bool {
 	return true
 }
 
-// rebalance measures the intake, and works out the fair rates again.
-func (s *spreader) rebalance(r *Router) {
-	h, now := &s.home, r.env.Now()
+// rebalance measures the intake, and works out the fair rates of the zone's cells again. Own is the home cell. If that is
+// nil, no other gateway hears of this one's intake, which is therefore spread by weight.
+func (s *spreader) rebalance(own *outlet) {
+	h, now := &s.home, s.router.env.Now()
 	h.intake = wire.Intake((float64(h.intake)*intakeMemory.Seconds() + float64(h.products)) / (intakeMemory + now - h.measured).Seconds())
-	h.outlet, h.products, h.measured = nil, 0, now
+	h.outlet, h.products, h.measured = own, 0, now
+	for _, o := range s.outlets {
+		o.filled = 0
+	}
+	if own == nil {
+		return
+	}
+	own.intake = h.intake
 	var intake, weight float64
-	for _, l := range r.links {
-		o := s.outlet(l)
-		if l.addr == r.opts.Home {
-			h.outlet, o.intake = o, h.intake
-		}
-		if l.live {
+	for _, o := range s.outlets {
+		l := o.link
+		if l.live && !l.far {
 			intake += float64(o.intake)
 		}
-		if o.share > 0 || (l.spare && l.usable()) {
+		if !l.far && (o.share > 0 || (l.spare && l.usable())) {
 			weight += o.weight
 		}
 	}
 	load := intake / max(weight, 1) // of every cell, as a share of its capacity
-	for _, l := range r.links {
-		o := s.outlet(l)
-		o.filled = min(float64(o.intake)/max(load*o.weight, 1), 1-minLack)
+	for _, o := range s.outlets {
+		if !o.link.far {
+			o.filled = min(float64(o.intake)/max(load*o.weight, 1), 1-minLack)
+		}
 	}
-	if h.outlet != nil {
-		h.rate = (load + homeSlack) * h.outlet.weight
-	}
-	s.reweigh(r.links)
+	h.rate = (load + homeSlack) * own.weight
 }
 
-// wants is the outlet's weight for the spreader. It is the cell's leveled weight, unless the router has a home.
-func (o *outlet) wants() float64 { return o.link.leveled(o.weight) * (1 - o.filled) }
+// rebalance has every spreader in use measure its intake, and has the home dispatcher tell the other gateways that of each
+// version which it has machines for.
+func (r *Router) rebalance() {
+	i := slices.IndexFunc(r.links, func(l *link) bool { return l.addr == r.opts.Home })
+	if i < 0 {
+		r.spread.rebalance(nil)
+		for _, s := range r.versions.inUse {
+			s.rebalance(nil)
+		}
+		return
+	}
+	home, intakes := r.links[i], wire.Shares{Whole: true}
+	r.spread.rebalance(&home.outlet)
+	for _, s := range r.versions.inUse {
+		own := home.outlets[s.target]
+		s.rebalance(own)
+		if own != nil {
+			intakes.List = append(intakes.List, wire.Share{Target: s.target, Intake: s.home.intake})
+		}
+	}
+	if r.versions.split && home.greeted {
+		intakes.Send(home.conn)
+	}
+}

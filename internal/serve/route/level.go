@@ -15,7 +15,9 @@ import (
 //
 // All routers see the same work, so they move the same way, until every cell is equally busy. The signal is offered
 // load, which a shift changes at once and in proportion. Latency would jump as a cell fills up. And since the members
-// are compared over the same span, a change in the total load moves nothing. See journal/subsets.md.
+// are compared over the same span, a change in the total load moves nothing. Each
+// spreader levels its own first cells, and a version with few cells needs no leveling, since its routers use them all.
+// See journal/subsets.md.
 const (
 	// roundEvery is every other tick, the pace at which an idle link is pinged anyway. A router that uses every cell causes
 	// no imbalance, and its links are seldom idle, so it helps at the slower pace of wideRoundEvery.
@@ -31,14 +33,11 @@ const (
 	maxBias = 1.0
 )
 
-// level is what a router keeps of one dispatcher for leveling.
+// level is what a spreader keeps of one dispatcher for leveling.
 type level struct {
-	bias float64
-	// roundPing is when it was pinged for the latest round. Answers holds its work in that round and the one before.
-	roundPing time.Duration
-	answers   [2]answer
-	refusing  bool
-	disturbed bool // it got no queries for some of this round, so its work says nothing of its share
+	bias      float64
+	answers   [2]answer // its work in the latest round and the one before
+	disturbed bool      // it got no queries for some of this round, so its work says nothing of its share
 }
 
 // answer is a dispatcher's work, as of the round that started at a time.
@@ -51,10 +50,15 @@ type rounds struct {
 }
 
 // load takes a dispatcher's report.
-func (l *link) load(report wire.Load) {
+func (l *link) load(report *wire.Load) {
 	r := l.router
 	if report.Echo == l.roundPing && l.roundPing >= r.rounds.latest && l.answers[0].round != r.rounds.latest {
-		l.answers = [2]answer{{r.rounds.latest, report.Work}, l.answers[0]}
+		l.record(r.rounds.latest, report.Work)
+		for _, v := range report.Versions {
+			if o := l.outlets[v.Target]; o != nil {
+				o.record(r.rounds.latest, v.Work)
+			}
+		}
 	}
 	if l.refusing != report.Refusing {
 		l.refusing = report.Refusing
@@ -62,40 +66,47 @@ func (l *link) load(report wire.Load) {
 	}
 }
 
+func (l *level) record(round, work time.Duration) { l.answers = [2]answer{{round, work}, l.answers[0]} }
+
 // tickRounds acts on the last round's answers, or else reports whether this tick starts a round.
 func (r *Router) tickRounds() (starts bool) {
 	now, s := r.env.Now(), &r.rounds
 	if !s.applied {
 		s.applied = true
-		r.levelShares(s.latest - s.previous)
+		r.spread.levelShares(s)
+		for _, version := range r.versions.inUse {
+			version.levelShares(s)
+		}
 	}
 	every := roundEvery
-	if r.subset.width() >= r.membership.CellCount() {
+	if r.spread.subset.width() >= r.membership.CellCount() {
 		every = wideRoundEvery
 	}
-	if now-s.latest < every || !r.membership.Subsetted() || r.idleGateway() || r.versions.split {
+	if now-s.latest < every || !r.membership.Subsetted() || r.idleGateway() {
 		return false
 	}
 	*s = rounds{latest: now, previous: s.latest}
 	return true
 }
 
-// levelShares moves the bias of each member that has answered both of the last two rounds, which were span apart.
-func (r *Router) levelShares(span time.Duration) {
-	measured := func(l *link) bool {
-		return l.share > 0 && !l.disturbed && l.answers[0].round == r.rounds.latest && l.answers[1].round == r.rounds.previous && r.rounds.previous != 0
+// levelShares moves the bias of each first cell that has answered both of the last two rounds.
+func (s *spreader) levelShares(rounds *rounds) {
+	measured := func(o *outlet) bool {
+		answered := o.answers[0].round == rounds.latest && o.answers[1].round == rounds.previous && rounds.previous != 0
+		return answered && o.wheel == &s.first && !o.disturbed
 	}
 	var work, weight float64
-	for _, l := range r.links {
-		if measured(l) {
-			work, weight = work+l.weight*l.roundWork(), weight+l.weight
+	for _, o := range s.outlets {
+		if measured(o) {
+			work, weight = work+o.weight*o.roundWork(), weight+o.weight
 		}
 	}
-	for _, l := range r.links {
-		if weight > 0 && measured(l) {
-			l.bias += levelGain * min(max((work/weight-l.roundWork())/span.Seconds(), -maxRoundError), maxRoundError)
+	span := (rounds.latest - rounds.previous).Seconds()
+	for _, o := range s.outlets {
+		if weight > 0 && measured(o) {
+			o.bias += levelGain * min(max((work/weight-o.roundWork())/span, -maxRoundError), maxRoundError)
 		}
-		l.bias, l.disturbed = min(max(l.bias*biasKept, -maxBias), maxBias), l.share == 0
+		o.bias, o.disturbed = min(max(o.bias*biasKept, -maxBias), maxBias), o.wheel != &s.first
 	}
 }
 
@@ -103,7 +114,7 @@ func (r *Router) levelShares(span time.Duration) {
 func (l *level) roundWork() float64 { return (l.answers[0].work - l.answers[1].work).Seconds() }
 
 // leveled returns the weight by which the dispatcher gets its share.
-func (l *link) leveled(weight float64) float64 {
+func (l *level) leveled(weight float64) float64 {
 	if l.bias == 0 {
 		return weight
 	}

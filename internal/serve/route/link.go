@@ -47,6 +47,8 @@ type link struct {
 	addr   string
 	name   string
 	salt   uint64
+	zone   string    // as the membership last gave it
+	far    bool      // that is another zone than the router's
 	listed bool      // in the membership; otherwise a seed, or on its way out
 	spare  bool      // outside the subset
 	conn   node.Conn // nil between attempts
@@ -101,10 +103,14 @@ type link struct {
 	noRegistrars  bool
 	gatewayReady  bool
 	stalled       bool // passed over until its next frame
-	level
-	outlet                     // for the whole cell
-	outlets map[uint64]*outlet // for each model version, by wire.Target
-	shares  wire.Shares
+	refusing      bool
+	roundPing     time.Duration // when it was pinged for the latest round of leveling
+	condition     condition     // when the router last looked
+
+	outlet                           // for the whole cell
+	outlets       map[uint64]*outlet // for each model version that it names, by wire.Target
+	byVersion     bool               // it gives each version a weight
+	otherVersions float64            // the weight of those that it doesn't name
 }
 
 func (l *link) willing() bool  { return l.live && !l.leaving }
@@ -134,6 +140,7 @@ func (r *Router) linkTo(addr string) *link {
 	l.link = l
 	l.overdue, l.probeDue = r.env.NewTimer(l.stall), r.env.NewTimer(l.sendProbe)
 	l.main, r.links = l, append(r.links, l)
+	r.spread.outlets = append(r.spread.outlets, &l.outlet)
 	l.dial()
 	return l
 }
@@ -150,16 +157,16 @@ func (r *Router) housekeep() {
 	if len(r.held) > 0 {
 		r.wakeBy(r.env.Now())
 	}
-	if r.membership.Subsetted() {
-		r.subset.age(r.env.Now())
+	r.spread.subset.age(r.env.Now())
+	r.versions.retireIdle(r.env.Now())
+	if r.opts.Home != "" {
+		r.rebalance()
+	}
+	if sharesDrift := r.membership.Subsetted() || r.opts.Home != "" || r.opts.Zone != ""; sharesDrift {
 		r.reselect()
 	}
-	if r.opts.Home != "" {
-		r.spread.rebalance(r)
-		r.rebalanceVersions()
-	}
 	if r.memberLive() {
-		r.subset.seedsTried = 0
+		r.roster.seedsTried = 0
 		r.retire()
 	} else {
 		r.dialSeeds()
@@ -189,7 +196,8 @@ func (r *Router) retire() {
 		r.reweigh()
 		if !l.busy() {
 			r.links = slices.Delete(r.links, i, i+1)
-			r.subset.forget(l)
+			r.spread.outlets = slices.Delete(r.spread.outlets, i, i+1)
+			r.roster.forget(l)
 			l.close()
 		}
 	}
@@ -305,6 +313,10 @@ func (l *link) drop(err error) {
 	r := l.router
 	l.conn.Close()
 	l.conn, l.err, l.opened, l.greeted, l.live, l.quiet, l.verdictsOwed = nil, err, false, false, false, 0, 0
+	l.refusing, l.roundPing = false, 0
+	for _, o := range l.outlets {
+		o.level = level{}
+	}
 	l.level, l.traces, l.lastResort, l.waitingBytes, l.read = level{}, false, false, 0, 0
 	l.dials.Eject(r.env.Now(), redialRule, r.env.Rand())
 	r.reselect()
@@ -367,6 +379,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindModels:
 		l.models = nil // Models may have handed out the old list
 		err = json.Unmarshal(body, &l.models)
+		l.wholeCellChanged()
 	case wire.KindStatus:
 		var s wire.Status
 		err = s.Parse(body)
@@ -374,7 +387,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 			err = l.status(&s)
 		}
 	case wire.KindLoad:
-		var report wire.Load
+		report := &l.router.report
 		err = report.Parse(body)
 		if err == nil && l.main == l {
 			report.Echo = l.router.sleep.Local(report.Echo)
@@ -436,6 +449,7 @@ func (l *link) status(s *wire.Status) error {
 	l.gatewayReady = s.GatewayReady
 	if leaving := s.Leaving || (!l.wanted() && r.memberLive()); changed || l.leaving != leaving {
 		l.leaving = leaving
+		l.wholeCellChanged()
 		r.reselect()
 	}
 	return nil
@@ -491,14 +505,18 @@ func (r *Router) learn(membership config.Membership) {
 	if membership.Supersedes(&r.membership) || len(r.membership.Dispatchers) == 0 {
 		r.membership = membership
 		r.learnZone()
-		r.subset.rank(&membership)
+		r.roster.list(&membership, r.opts.Zone, r.opts.Home)
 		for _, l := range r.links {
-			i := slices.IndexFunc(r.subset.ranked, func(c candidate) bool { return c.addr == l.addr })
-			l.listed = i >= 0
-			if l.listed {
-				r.subset.ranked[i].link = l
+			l.listed = false
+			if c := r.roster.byAddr[l.addr]; c != nil {
+				c.attach(l)
 			}
 		}
+		r.spread.subset.rank(&r.roster, &membership)
+		for _, s := range r.versions.byTarget {
+			s.ranked = false
+		}
+		r.changes++
 		r.reselect()
 	}
 }

@@ -31,7 +31,8 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	if !p.movable || !useful || (from.usable() && !p.lost) || r.moveCredit < moveCost {
 		return false
 	}
-	to, hold := r.place(&Query{Key: w.Key, Sent: p.dated, Deadline: w.Deadline, ModelVersion: w.ModelVersion, Rows: w.Rows}, now)
+	placed := r.place(&Query{Key: w.Key, Sent: p.dated, Deadline: w.Deadline, ModelVersion: w.ModelVersion, Rows: w.Rows}, now)
+	to := placed.link
 	if to == nil || to.main == from || !to.greeted {
 		return false
 	}
@@ -42,7 +43,8 @@ func (r *Router) move(p *pending, now time.Duration) bool {
 	p.second, p.movable = to, false
 	to.open++
 	w.Attempt += wire.SecondAttempt
-	to.write(&w, hold)
+	w.Spill = placed.spill
+	to.write(&w, placed.hold)
 	return true
 }
 

@@ -69,6 +69,9 @@ type Query struct {
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
 	Reserved bool
+	// Spilled says that it has left the cell or the zone that it was first meant for. It is then sent as a wire.Guest, and
+	// leaves the router's zone only if that has no cell for it, or if To says so.
+	Spilled bool
 	// Strike, Unpacked and Sender are as in wire.Query.
 	Strike   wire.Strike
 	Unpacked bool
@@ -87,6 +90,7 @@ type Result struct {
 	// Local says that the router gave this outcome, and no dispatcher did.
 	Local      bool
 	Dispatcher string // the name of the one that it was sent to, if any
+	Crossed    bool   // that dispatcher is in another zone than the router
 	grant      grant  // zero unless a dispatcher reserved its ID
 }
 
@@ -115,10 +119,14 @@ type Router struct {
 	membership     config.Membership
 	links          []*link
 	membershipJSON []byte // the last that was parsed
-	subset         subset
+	roster         roster
 	rounds         rounds
 	spread         spreader
 	versions       versions
+	changes        uint64 // counts those that may bear on which dispatchers a spreader can use
+	survey         survey // this and the next two are scratch
+	news           wire.Shares
+	report         wire.Load
 	open           openSet
 	doubts         map[uint32]*pending // those that have been asked about, by attempt
 	holds          []*Hold
@@ -145,8 +153,9 @@ type Router struct {
 // New starts to connect.
 func New(env node.Env, o Options) *Router {
 	r := &Router{env: env, opts: o, wakeAt: node.Never, doubts: map[uint32]*pending{}, renewing: map[uint32]*Hold{}, sleep: cmp.Or(o.Sleep, new(node.Sleep))}
-	r.spread.rand, r.attempts = env.Rand(), env.Rand().Uint32()&^wire.SecondAttempt
-	r.subset.init(r.attempts, o.Seeds, env.Now())
+	r.attempts = env.Rand().Uint32() &^ wire.SecondAttempt
+	r.spread = spreader{router: r, subset: subset{periodStart: env.Now()}}
+	r.roster.init(r.attempts, o.Seeds)
 	r.wake = env.NewTimer(r.endDue)
 	r.housekeeps = node.Every(env, wire.PingEvery, r.housekeep)
 	r.dialSeeds()
@@ -214,14 +223,15 @@ func (r *Router) Send(q *Query) {
 	}
 	now := r.env.Now()
 	r.lastSent = now
-	if r.subset.note(q.Rows.Count, now) {
-		r.reselect()
+	if s := r.spreaderFor(q); s.subset.note(q.Rows.Count, now) {
+		s.widen(now)
 	}
 	r.send(q, now)
 }
 
 func (r *Router) send(q *Query, now time.Duration) {
-	l, hold := r.place(q, now)
+	placed := r.place(q, now)
+	l := placed.link
 	if l == nil {
 		if !r.hold(q, now) {
 			r.refuse(q, wire.Unavailable, causeNoDispatcher)
@@ -245,6 +255,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
 		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
 	}
+	w.Spill = placed.spill
 	if r.versions.split && q.To == "" {
 		w.ModelVersion, p.preferred = r.versions.targetOf(q)
 	}
@@ -252,7 +263,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	if p.waiting {
 		l.waitingBytes += q.Rows.PayloadBytes()
 	} else {
-		l.write(w, hold)
+		l.write(w, placed.hold)
 	}
 	p.sent, p.heldUntil = now, r.sleep.Stamp(now)+registrar.Window
 	if q.Reserved || q.Generated {
@@ -278,20 +289,21 @@ func (r *Router) number(q *Query) uint64 {
 	return r.sends
 }
 
-// place returns the connection for a query, or nil, and how long its frame may wait.
-func (r *Router) place(q *Query, now time.Duration) (*link, time.Duration) {
-	l, hold := r.choose(q, now)
-	if l != nil && !l.vouches(q.dated()) {
-		l = r.vouching(q)
+// place chooses the connection for a query.
+func (r *Router) place(q *Query, now time.Duration) placing {
+	p := r.choose(q, now)
+	if p.link != nil && !p.link.vouches(q.dated()) {
+		p.link = r.vouching(q)
 	}
+	l := p.link
 	if l == nil {
-		return nil, 0
+		return placing{}
 	}
-	l.probe(q.Deadline, now, hold)
+	l.probe(q.Deadline, now, p.hold)
 	if !q.Reserved && (l.isBulk(q) || !l.admits(q.Deadline)) {
-		l = r.sideFor(l, q, now)
+		p.link = r.sideFor(l, q, now)
 	}
-	return l, hold
+	return p
 }
 
 // dated is when this host's clock gave the query its age, or Never if that age doesn't matter.
@@ -326,29 +338,21 @@ func (r *Router) Close() {
 	r.endDue()
 }
 
-func (r *Router) choose(q *Query, now time.Duration) (l *link, hold time.Duration) {
-	s := &r.spread
-	if r.versions.split {
-		s = r.spreaderFor(q)
-	}
-	s.serial++
-	if r.open.count() > 0 {
-		s.serial = 0
-	}
-	switch {
-	case r.opts.Home != "" && q.To == "" && s.home.keeps(q, now):
-		return s.home.outlet.link, 0
-	case q.To == Random:
-		return r.randomLink(), 0
-	case q.To != "":
+func (r *Router) choose(q *Query, now time.Duration) (p placing) {
+	switch q.To {
+	case "":
+		p = r.spreaderFor(q).next(q, now, r.open.count() == 0)
+	case Random:
+		p.link = r.randomLink()
+	default:
 		if i := slices.IndexFunc(r.links, func(l *link) bool { return l.name == q.To && l.willing() }); i >= 0 {
-			return r.links[i], 0
+			p.link = r.links[i]
 		}
-		return nil, 0
-	case r.opts.Distance != nil:
-		return s.byKey(q, now, r.opts.Distance)
 	}
-	return s.next(q, now)
+	if q.Spilled {
+		p.spill = wire.Guest
+	}
+	return p
 }
 
 // randomLink picks a usable link, if there is one.
@@ -416,7 +420,7 @@ func (r *Router) endDue() {
 // end gives a query a local outcome.
 func (r *Router) end(p *pending, o wire.Outcome, cause []byte) {
 	r.result = LocalResult(p.handle, o, cause)
-	r.result.Dispatcher = p.link.name
+	r.result.Dispatcher, r.result.Crossed = p.link.name, p.link.main.far
 	r.finish(p)
 }
 
@@ -436,7 +440,7 @@ func (r *Router) finish(p *pending) {
 }
 
 func (r *Router) reply(l *link, w *wire.Reply) {
-	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name}
+	r.result = Result{Reply: *w, Handle: w.Tag >> slotBits, Dispatcher: l.name, Crossed: l.main.far}
 	p := r.tagged(l, w.Tag)
 	if p == nil {
 		// The attempt that lost the ID says so, whenever it can.

@@ -51,7 +51,7 @@ func (r *Router) sideFor(chosen *link, q *Query, now time.Duration) *link {
 	spread := r.spreaderFor(q)
 	for i := 0; (side == nil || !side.live) && (q.To == "" || q.To == Random) && i < len(r.links); i++ {
 		l := r.links[(i+int(r.attempts/2))%len(r.links)]
-		if ready := l.side(band); spread.outlet(l).share > 0 && l.vouches(q.dated()) && (side == nil || (ready != nil && ready.live)) {
+		if ready := l.side(band); spread.uses(l) && l.vouches(q.dated()) && (side == nil || (ready != nil && ready.live)) {
 			side = cmp.Or(l.sideFor(band, q.Deadline, now), side)
 		}
 	}

@@ -65,7 +65,7 @@ func TestAMemberInTroubleIsReplacedAtOnce(t *testing.T) {
 		before := r.used()
 		c.harm(r.stubs[before[0]])
 		r.RunFor(c.within)
-		members := len(r.spread.members)
+		members := len(r.spread.first.members)
 		if after := r.used(); members != config.MinSubset || !slices.Equal(without(before, after), before[:1]) {
 			t.Errorf("%s: %d members after %v; it went from %v to %v", name, members, c.within, before, after)
 		}
@@ -264,8 +264,8 @@ func TestCellsGetLoadInProportionToTheirCapacity(t *testing.T) {
 func BenchmarkSpread(b *testing.B) {
 	eachSize(b, func(r *rig) {
 		q := Query{Deadline: deadline, Rows: wire.Rows{Count: 244}}
-		r.subset.note(q.Rows.Count, r.client.Now())
-		r.spread.next(&q, r.client.Now())
+		r.spread.subset.note(q.Rows.Count, r.client.Now())
+		r.spread.next(&q, r.client.Now(), false)
 	})
 }
 
@@ -276,7 +276,7 @@ func eachSize(b *testing.B, step func(*rig)) {
 	for _, cells := range []int{8, 74, 740} {
 		b.Run(fmt.Sprint(cells, " cells"), func(b *testing.B) {
 			r := manyCells(cells)
-			r.subset.needed = cells
+			r.spread.subset.needed = cells
 			r.RunFor(time.Second)
 			for b.Loop() {
 				step(r)

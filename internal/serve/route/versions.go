@@ -11,16 +11,17 @@ import (
 )
 
 // While machines run several model versions, each version has cells of its own, which may be few. The router then works
-// out each query's version, and spreads each version's queries by the cells' weights for it. It
-// uses every dispatcher meanwhile, since a subset could lack a version. With one version none of this runs.
+// out each query's version, and spreads each version's queries by the cells' weights for it. With one version,
+// those are the weights of the whole cells.
 
 // versions is what a router knows of the cluster's models.
 type versions struct {
-	routes    *config.Routes       // nil until a dispatcher has sent some
-	vetted    map[scoring]struct{} // that routes.Answers has passed
-	split     bool
-	table     *config.Table[*track]
-	spreaders []*spreader
+	routes   *config.Routes       // nil until a dispatcher has sent some
+	vetted   map[scoring]struct{} // that routes.Answers has passed
+	split    bool
+	table    *config.Table[*track]
+	byTarget map[uint64]*spreader
+	inUse    []*spreader // those that have had a query within enlistFor
 }
 
 // scoring is a query's target, and what scored it.
@@ -57,12 +58,12 @@ func (r *Router) readRoutes(body []byte) error {
 	if v.routes != nil && routes.Version <= v.routes.Version && !config.OtherCluster(routes.Cluster, v.routes.Cluster) {
 		return nil
 	}
-	old, siblings := v.spreaders, map[string]*[]*track{}
+	old, siblings := v.byTarget, map[string]*[]*track{}
 	*v = versions{routes: routes, split: routes.Split(), vetted: map[scoring]struct{}{}}
 	if v.split {
+		v.byTarget = map[uint64]*spreader{}
 		v.table = config.NewTable(routes, func(m *config.Model, version *config.ModelVersion) *track {
-			s := r.spreaderOf(old, wire.Target(m.Name, version.Version))
-			v.spreaders = append(v.spreaders, s)
+			s := r.keptSpreader(old, m, version)
 			if siblings[m.Name] == nil {
 				siblings[m.Name] = new([]*track)
 			}
@@ -72,16 +73,7 @@ func (r *Router) readRoutes(body []byte) error {
 			return t
 		})
 	}
-	for _, l := range r.links {
-		kept := map[uint64]*outlet{}
-		for _, s := range v.spreaders {
-			kept[s.target] = s.outlet(l)
-		}
-		l.outlets = kept
-		if v.split {
-			l.bias = 0 // leveling compares whole cells
-		}
-	}
+	r.changes++
 	r.reselect()
 	return nil
 }
@@ -120,101 +112,17 @@ func (v *versions) answers(s scoring) bool {
 	return true
 }
 
-// spreaderOf returns a version's spreader from a list, or a new one.
-func (r *Router) spreaderOf(list []*spreader, target uint64) *spreader {
-	for _, s := range list {
-		if s.target == target {
-			return s
-		}
-	}
-	return &spreader{rand: r.spread.rand, target: target, home: home{measured: r.env.Now()}}
-}
-
-// outlet returns the spreader's view of a main link.
-func (s *spreader) outlet(l *link) *outlet {
-	if s.target == 0 {
-		return &l.outlet
-	}
-	o := l.outlets[s.target]
-	if o == nil {
-		if l.outlets == nil {
-			l.outlets = map[uint64]*outlet{}
-		}
-		o = &outlet{link: l}
-		l.outlets[s.target] = o
-	}
-	return o
-}
-
-// shareOf returns what a dispatcher asks for one version. One that doesn't know of several versions gives only its cell's
-// weight, which is then for the version that its machines run.
-func (l *link) shareOf(target uint64) wire.Share {
-	if len(l.shares) > 0 {
-		return l.shares.Of(target)
-	}
-	routes := l.router.versions.routes
-	for _, m := range l.models {
-		if listed := routes.RunBy(m); listed != nil && wire.Target(listed.Name, m.Version) == target {
-			return wire.Share{Weight: l.weight}
-		}
-	}
-	return wire.Share{}
-}
-
-// takeShares brings a version's outlets up to date with what the dispatchers have said, and reports whether a weight has changed.
-func (s *spreader) takeShares(links ...*link) (changed bool) {
-	for _, l := range links {
-		o, share := s.outlet(l), l.shareOf(s.target)
-		changed = changed || o.weight != share.Weight
-		o.weight, o.intake = share.Weight, share.Intake
-	}
-	return changed
-}
-
-func (l *link) readShares(body []byte) error {
-	if err := l.shares.Parse(body); err != nil || l.main != l {
-		return err
-	}
-	for _, s := range l.router.versions.spreaders {
-		if s.takeShares(l) {
-			s.reweigh(l.router.links)
-		}
-	}
-	return nil
-}
-
-// reweigh has every spreader work out its shares again.
-func (r *Router) reweigh() {
-	r.spread.reweigh(r.links)
-	for _, s := range r.versions.spreaders {
-		s.takeShares(r.links...)
-		s.reweigh(r.links)
-	}
-}
-
-// rebalanceVersions measures each version's intake, and has the home dispatcher tell the other gateways.
-func (r *Router) rebalanceVersions() {
-	var intakes wire.Shares
-	for _, s := range r.versions.spreaders {
-		s.rebalance(r)
-		intakes = append(intakes, wire.Share{Target: s.target, Intake: s.home.intake})
-	}
-	if home := r.spread.home.outlet; len(intakes) > 0 && home != nil && home.link.greeted {
-		intakes.Send(home.link.conn)
-	}
-}
-
 // trackFor returns the query's version, and whether it names that. If no cell has it, a query that doesn't name it gets
 // another version of its model. The result is nil if nothing can score the query, and any dispatcher will then say why.
 func (v *versions) trackFor(q *Query) (t *track, named bool) {
 	t, place, ok := v.table.Find(q.ModelVersion, q.Rows.Shopper)
 	named = place == config.Named
-	if ok && t.own.weighted {
+	if ok && t.own.leadsToMachines() {
 		return t, named
 	}
 	if ok && !named {
 		for _, other := range *t.siblings {
-			if other.own.weighted {
+			if other.own.leadsToMachines() {
 				return other, false
 			}
 		}
@@ -250,25 +158,24 @@ func (r *Router) Serves(target uint64) bool { return r.Best(target) >= LastResor
 // Best returns the highest weight in use if that is LastResort or less, and otherwise 1. It is for whole cells if the
 // target is 0, and otherwise for that version.
 func (r *Router) Best(target uint64) float64 {
-	if target == 0 {
-		return r.spread.best
+	s := r.spreaderOf(target)
+	if s == nil {
+		return 0
 	}
-	if r.versions.split {
-		if t, _, ok := r.versions.table.Find(target, 0); ok {
-			return t.own.best
-		}
-	}
-	return 0
+	s.refresh()
+	return s.best
 }
 
-// Changes returns a number that changes when the results of Best do.
-func (r *Router) Changes() uint64 {
-	n := r.spread.changes
-	for _, s := range r.versions.spreaders {
-		n += s.changes
+// spreaderOf returns the spreader for a target of Best, or nil.
+func (r *Router) spreaderOf(target uint64) *spreader {
+	if target == 0 {
+		return &r.spread
 	}
-	return n
+	return r.versions.byTarget[target]
 }
+
+// Changes returns a number that changes whenever the results of Best do.
+func (r *Router) Changes() uint64 { return r.changes }
 
 // CellModels returns the versions that machines run in the cells which the router reaches, with some more, in a fixed order.
 func (r *Router) CellModels(more []wire.Model) []wire.Model {
@@ -287,14 +194,27 @@ func (r *Router) CellModels(more []wire.Model) []wire.Model {
 // CellFor finds a cell for a query where no models are listed, and cells may run different versions. It reports whether
 // any that is in use can score it. The dispatcher's name is empty if all can.
 func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
-	var having []string
-	for _, o := range r.spread.members {
-		if o.link.canScore(target) {
-			having = append(having, o.link.name)
+	s := &r.spread
+	var having, near []string
+	inUse := 0
+	for _, o := range s.outlets {
+		l := o.link
+		if o.share == 0 && !(l.far && s.able(l) && grade(o.weight) == s.best) {
+			continue
+		}
+		inUse++
+		if l.canScore(target) {
+			having = append(having, l.name)
+			if !l.far {
+				near = append(near, l.name)
+			}
 		}
 	}
-	if len(having) == 0 || len(having) == len(r.spread.members) {
+	if len(having) == 0 || len(having) == inUse {
 		return "", len(having) > 0
+	}
+	if len(near) > 0 {
+		having = near
 	}
 	return having[key%uint64(len(having))], true
 }
@@ -306,26 +226,4 @@ func (l *link) canScore(target uint64) bool {
 		m.Signature = "" // it is long, and plays no part
 		return v.routes == nil || v.answers(scoring{target, m})
 	})
-}
-
-// CellWithRoom picks by weight among the cells that can score a query with the target wanted, and don't say that they are
-// refusing. Version is as Best's target. It returns the dispatcher's name, or nothing.
-func (r *Router) CellWithRoom(version, wanted uint64) (name string) {
-	s, sum := &r.spread, 0.0
-	if version != 0 {
-		i := slices.IndexFunc(r.versions.spreaders, func(s *spreader) bool { return s.target == version })
-		if i < 0 {
-			return ""
-		}
-		s = r.versions.spreaders[i]
-	}
-	for _, o := range s.members {
-		if o.weight > LastResort && !o.link.refusing && o.link.canScore(wanted) {
-			sum += o.weight
-			if s.rand.Float64()*sum < o.weight {
-				name = o.link.name
-			}
-		}
-	}
-	return name
 }

@@ -10,7 +10,7 @@ import (
 
 func TestAProbeGoesInItsQueriesWrite(t *testing.T) {
 	r := newRig(Options{}, slices.Repeat([]float64{1e7}, 16)...)
-	r.subset.needed = 16
+	r.spread.subset.needed = 16
 	for _, s := range r.stubs {
 		s.delay = func() time.Duration { return 40 * ms }
 	}
