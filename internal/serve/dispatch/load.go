@@ -11,19 +11,17 @@ import (
 const (
 	// A cell is refusing while it has refused over refusingShare of the last second's queries. One burst stays under that.
 	refusingShare = 0.05
-	// Without subsets, nothing levels cells that a partition has loaded unevenly, or left with too few machines for a large
-	// query. So a cell that refuses over spillShare, which is half of what promise 2 allows, passes the excess to those that aren't
-	// refusing. A query is passed on for that only once.
+	// Routers take some tenths of a second to follow a step in one zone's load, and nothing levels cells that a partition has
+	// loaded unevenly. So a cell that has no room for over spillShare of its queries, which is half of what promise 2 allows,
+	// passes the excess to those that aren't refusing. A query is passed on for that only once.
 	spillShare = 0.005
 	// busyCell is the part of a cell's capacity that only dozens of clients, or one that uses every cell, would fill.
 	busyCell = 0.5
 	// Demand is averaged over demandQueries queries, which leaves about 2% of noise, and for no less than wire.DemandMemory and
 	// no more than longestDemandMemory. Noise makes a zone that is nearly full spill for nothing.
+	demandQueries       = 2000
 	longestDemandMemory = 2 * time.Second
 )
-
-var demandQueries = route.Envf("ZDQ", 2000)
-var relaySpill = route.Envf("ZRELAY", 1)
 
 // offered measures the load that reaches some machines: the whole cell's, or those of one model version.
 type offered struct {
@@ -55,7 +53,7 @@ func (o *offered) review(span time.Duration, hasMachines bool) {
 	if !hasMachines {
 		o.wanted, o.products = 0, 0
 	}
-	memory := min(max(span*time.Duration(demandQueries)/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
+	memory := min(max(span*demandQueries/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
 	if !hasMachines {
 		memory = wire.DemandMemory
 	}
@@ -97,7 +95,7 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
 	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
-	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && relaySpill > 0 && d.peers() > 0
+	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && d.peers() > 0
 	if s.spills {
 		d.relayReady(now)
 	}
@@ -108,20 +106,29 @@ func (c *congestion) strained() bool { return c.hosts.Load >= 1 }
 
 // spill passes a query that this cell has no room for to one that has, or else refuses it.
 func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
-	d, to, target := q.d, "", uint64(0)
-	d.recent.excess++
-	if d.readiness.spills && now < q.placeBy() && !q.suspected() && !q.client.relay {
-		if d.listing.split && q.track != nil {
-			target = q.track.target
-		}
-		to = d.relay.router.CellWithRoom(target, q.wanted, q.client.foreign)
-	}
-	if to == "" {
+	if !q.passToRoom(now, rows, why) {
 		q.end(now, why)
-	} else {
-		q.refusal = why
-		q.passTo(to, rows)
 	}
+}
+
+// passToRoom counts a query that this cell has no room for, and reports whether it has passed it to a cell that has. One that
+// has come from another zone stays in this one.
+func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause) bool {
+	d, target := q.d, uint64(0)
+	d.recent.excess++
+	if !d.readiness.spills || now >= q.placeBy() || q.suspected() || q.client.relay {
+		return false
+	}
+	if d.listing.split && q.track != nil {
+		target = q.track.target
+	}
+	to := d.relay.router.CellWithRoom(target, q.wanted, q.client.foreign)
+	if to == "" {
+		return false
+	}
+	q.refusal = why
+	q.passTo(to, rows)
+	return true
 }
 
 // clientsToReport returns how many of the clients that it hears the dispatcher tells the others of, at a review. Any that

@@ -15,9 +15,10 @@ import (
 // So a pool that has room for its load takes no zone past Full. One that hasn't is equally short in every zone, as it would be
 // without zones. Spilling doesn't change what is measured, so nothing feeds back, and a spill ends with its cause.
 // See journal/spilling-between-zones.md.
-var (
-	// Full is the load, as a share of its weight, up to which a zone keeps its queries.
-	Full = envf("ZFULL", 0.97)
+const (
+	// Full is the load, as a share of its weight, up to which a zone keeps its queries. Its cells pass on the bursts that
+	// they then have no room for.
+	Full = 0.99
 	// overloadSlack is how much more overloaded than the mean a zone must be before it spills. Less is likely to be noise.
 	overloadSlack = 1.02
 )
