@@ -84,7 +84,7 @@ func (q *query) passWith(to string, rows *wire.Rows, target uint64, strike wire.
 	q.d.relay.router.Send(&route.Query{
 		To:     to,
 		Handle: q.handle, Key: q.trace.key, Due: due, Deadline: q.limit, ModelVersion: target, Rows: *rows, Reserved: true, Strike: strike,
-		Spilled: q.refusal != undecided || q.guest, Sender: q.party.Sender(), Trace: q.parent,
+		Least: q.Least, Spilled: q.refusal != undecided || q.guest, Sender: q.party.Sender(), Trace: q.parent,
 	})
 }
 

@@ -65,6 +65,7 @@ type Query struct {
 	Sent     time.Duration
 	Deadline time.Duration
 	Rows     wire.Rows // only lent to Send
+	Least    int       // as in wire.Query
 	// To is a dispatcher's name, or Random. If it is empty, the router chooses.
 	To string
 	// Reserved says that the sender, which must be a dispatcher, reserves the ID itself.
@@ -253,7 +254,7 @@ func (r *Router) send(q *Query, now time.Duration) {
 	w := &p.query
 	*w = wire.Query{
 		Tag: r.number(q)<<slotBits | uint64(p.slot), Key: q.Key, Attempt: r.attempts, Due: due, Sent: cmp.Or(q.Sent, q.Due), Deadline: q.Deadline, Reserved: q.Reserved, Strike: q.Strike,
-		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Trace: q.Trace,
+		Unpacked: q.Unpacked, Sender: q.Sender, Generated: q.Generated, ModelVersion: q.ModelVersion, Rows: q.Rows, Least: q.Least, Trace: q.Trace,
 	}
 	w.Spill = placed.spill
 	if r.versions.split && q.To == "" {
