@@ -24,11 +24,15 @@ func (t *Tally) noteForgotten(q *record.Query) {
 }
 
 // forgottenIDs allows such a response only if a majority of the registrars was lost between the two attempts. A graceful
-// restart never counts.
+// restart never counts. Registrars that are paused or cut off forget nothing, so they count only beside one that was killed.
 func (j *judge) forgottenIDs() {
-	lost := j.reach.noMajority(node.Registrar, func(r node.Peer) spans {
+	away := j.reach.noMajority(node.Registrar, func(r node.Peer) spans {
 		return j.reach.during(r, func(f *record.Fault) bool { return f.Cuts(node.Dispatcher) })
 	})
+	killed := atLeast(1, j.reach.each(node.Registrar, func(r node.Peer) spans {
+		return j.reach.during(r, func(f *record.Fault) bool { return f.Kind == record.Kill })
+	}))
+	lost := atLeast(2, []spans{away, killed})
 	var all Offence
 	for _, key := range slices.Sorted(maps.Keys(j.tally.Forgotten)) {
 		o := j.tally.Forgotten[key]

@@ -26,6 +26,9 @@ func TestIDsAreRememberedPastTheWindow(t *testing.T) {
 		{"which doesn't shorten the window", all(amnesia, answered(IDWindow)), breaks(OneResponse)},
 		{"before it was", all(hit(record.Kill, 21*s, "r0", "r1"), answered(20*s)), breaks(OneResponse)},
 		{"after two were down in turn", all(hit(record.Kill, s, "r0"), hit(record.Kill, 9*s, "r1"), answered(20*s)), breaks(OneResponse)},
+		{"after a majority was paused", all(hit(record.Pause, s, "r0", "r1"), answered(20*s)), breaks(OneResponse)},
+		{"or cut off", all(hit(record.Partition, s, "r0", "r1"), answered(20*s)), breaks(OneResponse)},
+		{"after one was paused while one was down", all(hit(record.Pause, s, "r0"), hit(record.Kill, s, "r1"), answered(20*s)), nil},
 		{"after a rolling restart", all(hit(record.Restart, s, "r0", "r1", "r2"), answered(20*s)), breaks(OneResponse)},
 	})
 }

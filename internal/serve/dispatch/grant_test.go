@@ -44,11 +44,23 @@ func expectKinds(t *testing.T, got []route.Result, want ...wire.Outcome) {
 }
 
 func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
-	r, table, y := longQuery(t)
-	y.send(9*time.Second, "same", time.Minute, "b")
-	y.send(18*time.Second, "same", time.Minute, "a")
-	r.world.RunFor(time.Minute)
-	expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate, wire.Predicted)
+	t.Run("it waits for a machine", func(t *testing.T) {
+		r, table, y := longQuery(t)
+		y.send(9*time.Second, "same", time.Minute, "b")
+		y.send(18*time.Second, "same", time.Minute, "a")
+		r.world.RunFor(time.Minute)
+		expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate, wire.Predicted)
+	})
+	// The repeats come when a grant from the query's start, and then one from its scoring, would have been forgotten.
+	t.Run("its answer waits for a paused client", func(t *testing.T) {
+		r, table, y := longQuery(t)
+		y.send(registrar.Keep+5*time.Second, "same", time.Minute, "b")
+		y.send(registrar.Keep+35*time.Second, "same", time.Minute, "a")
+		r.world.RunFor(19 * time.Second)
+		r.nodes["x"].Pause()
+		r.world.RunFor(2 * time.Minute)
+		expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate)
+	})
 }
 
 func TestNoResponseLeavesOnALapsedGrant(t *testing.T) {

@@ -47,6 +47,7 @@ func TestASlowBodyIsAnsweredUnlessItsIDHasBeen(t *testing.T) {
 	}
 }
 
+// Only a renewed hold lets the first attempt be answered after the ID window. Package dispatch has repeats that come past all memory.
 func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
@@ -97,27 +98,18 @@ func writeMessage(framer *http2.Framer, stream uint32, request *pb.ModelInferReq
 
 // lazyClient reads its HTTP/2 connection only during a call, as libcurl does. It first reads what has come meanwhile.
 // With no ID it only does that, as libcurl does when it uses another connection.
-func lazyClient(conn net.Conn) (answered func(id string) bool) {
+func lazyClient(conn net.Conn) (ask asker) {
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
-	read := func(within time.Duration) (data bool) {
+	read := func(within time.Duration) reply {
 		_ = conn.SetReadDeadline(time.Now().Add(within))
-		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-			if ping, ok := frame.(*http2.PingFrame); ok {
-				_ = framer.WritePing(true, ping.Data)
-			}
-			if headers, ok := frame.(*http2.HeadersFrame); ok && headers.StreamEnded() {
-				break
-			}
-			data = data || frame.Header().Type == http2.FrameData
-		}
-		return data
+		return readReply(framer, 1000)
 	}
-	return func(id string) bool {
+	return func(id string) reply {
 		read(50 * time.Millisecond)
 		if id == "" {
-			return true
+			return gotNoResponse
 		}
 		writeCall(framer, stream, id)
 		stream += 2
@@ -128,16 +120,16 @@ func lazyClient(conn net.Conn) (answered func(id string) bool) {
 func TestAClientThatReadsOnlyDuringItsCallsIsServed(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	answered := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
+	ask := lazyClient(dial(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC))
 	for i, idle := range []time.Duration{0, time.Second, 2500 * time.Millisecond} {
 		time.Sleep(idle)
-		if !answered(fmt.Sprint(i)) {
+		if ask(fmt.Sprint(i)) != gotPrediction {
 			t.Errorf("no answer after %v", idle)
 		}
 	}
 	for _, id := range []string{"", "", "", "last"} {
 		time.Sleep(900 * time.Millisecond)
-		if !answered(id) {
+		if got := ask(id); id != "" && got != gotPrediction {
 			t.Error("no answer after it had read between its calls")
 		}
 	}
@@ -153,7 +145,7 @@ func TestAClientThatIsBusyForAMomentIsServed(t *testing.T) {
 	time.Sleep(time.Second)
 	p.Lock()
 	time.AfterFunc(900*time.Millisecond, p.Unlock)
-	if !send("second") {
+	if send("second") != gotPrediction {
 		t.Error("it was refused")
 	}
 }

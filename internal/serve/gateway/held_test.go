@@ -14,6 +14,8 @@ import (
 
 	"google.golang.org/grpc/credentials/insecure"
 
+	"larkspur/client"
+	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
@@ -30,8 +32,8 @@ func (p *padder) expectAge(t *testing.T, least time.Duration) {
 	}
 }
 
-// asker sends an ID on its one connection, and reports whether it got a response.
-type asker = func(id string) bool
+// asker sends an ID on its one connection.
+type asker = func(id string) reply
 
 func byHTTP1(conn net.Conn, headers string) asker {
 	ask, _ := untilClosed(conn, headers)
@@ -41,7 +43,7 @@ func byHTTP1(conn net.Conn, headers string) asker {
 // reconnecting opens another connection only when an answer has told it to, as every HTTP/1.1 client does.
 func reconnecting(t *testing.T, d tiny.Dispatcher) asker {
 	ask, closed := untilClosed(dial(t, d.HTTP), "")
-	return func(id string) bool {
+	return func(id string) reply {
 		if *closed {
 			ask, closed = untilClosed(dial(t, d.HTTP), "")
 		}
@@ -52,17 +54,16 @@ func reconnecting(t *testing.T, d tiny.Dispatcher) asker {
 // untilClosed also tells whether the latest answer has ended the connection.
 func untilClosed(conn net.Conn, headers string) (_ asker, closed *bool) {
 	answers, closed := bufio.NewReader(conn), new(bool)
-	return func(id string) bool {
+	return func(id string) reply {
 		_, _ = io.WriteString(conn, strings.Replace(post(body(id, 0)), "Host:", headers+"Host:", 1))
 		r, err := http.ReadResponse(answers, nil)
 		if err != nil {
-			return false
+			return gotNoResponse
 		}
 		defer r.Body.Close()
 		_, _ = io.Copy(io.Discard, r.Body)
 		*closed = r.Close
-		hungUp := r.StatusCode == http.StatusRequestTimeout
-		return !hungUp && r.StatusCode != http.StatusConflict && r.StatusCode != http.StatusServiceUnavailable
+		return replyByStatus(r.StatusCode)
 	}, closed
 }
 
@@ -72,8 +73,8 @@ var stockClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
 	"gRPC":     grpcClients["gRPC"],
 	"stream":   grpcClients["stream"],
 	"a client that reads only after it has written": func(t *testing.T, d tiny.Dispatcher) asker {
-		predicted, _ := cCore(t, d.GRPC)
-		return predicted
+		ask, _ := cCore(t, d.GRPC)
+		return ask
 	},
 	"a client that reads only before it writes": func(t *testing.T, d tiny.Dispatcher) asker { return lazyClient(dial(t, d.GRPC)) },
 }
@@ -108,7 +109,7 @@ func TestARequestIsAsOldAsItsWaitInATCPProxy(t *testing.T) {
 				time.Sleep(idle)
 				p.Lock()
 				time.AfterFunc(heldFor+100*time.Millisecond, p.Unlock)
-				if !ask("held") {
+				if ask("held") != gotPrediction {
 					t.Error("it got no response, though the registrars remember that far back")
 				}
 				backend.expectAge(t, heldFor)
@@ -144,12 +145,12 @@ func TestAnUndatedRequestIsNeverTakenForANewOne(t *testing.T) {
 // grpc-js answers no ping while its event loop is busy, and then writes its request before it reads.
 func TestAClientThatHasStoodStillIsServed(t *testing.T) {
 	t.Parallel()
-	predicted, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
-	predicted("first")
+	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask("first")
 	read(1000, 500*time.Millisecond)
 	time.Sleep(2200 * time.Millisecond)
 	for i := range 10 {
-		if !predicted(fmt.Sprint(i)) {
+		if ask(fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -179,23 +180,72 @@ func (c *lateFinish) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// byGoClient is the first attempt whose ID the registrars forget soonest.
+func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
+	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return func(id string) reply {
+		if _, err := c.Score(t.Context(), client.Query{ID: id, Products: []uint64{1}}); err != nil {
+			return gotOther
+		}
+		return gotPrediction
+	}
+}
+
 // heldCopy has an ID answered directly while a copy of it waits. Its unlock is called once the registrars have forgotten the ID.
 func heldCopy(t *testing.T, held, direct asker, lock func() (unlock func())) {
 	id := t.Name()[max(len(t.Name())-100, 0):]
-	if !held("1" + id) {
+	if held("1"+id) != gotPrediction {
 		t.Fatal("no response before the wait")
 	}
 	time.Sleep(100 * time.Millisecond)
-	if !direct(id) {
+	if direct(id) != gotPrediction {
 		t.Fatal("the first attempt got no response")
 	}
 	unlock := lock()
-	second := make(chan bool, 1)
+	second := make(chan reply, 1)
 	go func() { second <- held(id) }()
 	time.Sleep(70 * time.Second)
 	unlock()
-	if <-second {
-		t.Error("the copy got a second response")
+	expectRefusedForItsAge(t, id, <-second, direct)
+}
+
+// expectRefusedForItsAge checks that a copy got no response, though its ID is free for a new query.
+func expectRefusedForItsAge(t *testing.T, id string, got reply, direct asker) {
+	t.Helper()
+	if got != gotNoResponse {
+		t.Errorf("the copy got %s", got)
+	} else if got := direct(id); got != gotPrediction {
+		t.Errorf("the case shows nothing, since a new query with the ID got %s", got)
+	}
+}
+
+// resending sends a request again on a new connection if the old one has broken, as curl does.
+func resending(t *testing.T, addr string, creds *auth.Credentials) asker {
+	ask, broken := restByHTTP2(t, addr, creds)
+	return func(id string) reply {
+		got := ask(id)
+		if got == gotNoResponse && broken() {
+			ask, broken = restByHTTP2(t, addr, creds)
+			return ask(id)
+		}
+		return got
+	}
+}
+
+// heldByHTTP2 has the registrars restart while a REST copy waits behind that fault.
+func heldByHTTP2(fault func(*partition) (heal func())) func(*testing.T) {
+	return func(t *testing.T) {
+		c, creds := withTLS(t, 0)
+		p := new(partition)
+		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
+		heldCopy(t, resending(t, p.before(t, c.Dispatchers[0].HTTP), creds), direct, func() func() {
+			c.RestartRegistrars()
+			return fault(p)
+		})
 	}
 }
 
@@ -209,26 +259,28 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 	long.Test(t)
 	t.Parallel()
 	c := tiny.Start(t, tiny.Options{})
-	secure, creds := withTLS(t, 0)
 	d, other := c.Dispatchers[0], c.Dispatchers[1]
 	cases := map[string]func(*testing.T){
-		"REST by HTTP/2 in a TCP proxy": func(t *testing.T) {
-			p := new(partition)
-			held, _ := restByHTTP2(t, p.before(t, secure.Dispatchers[0].HTTP), creds)
-			direct, _ := restByHTTP2(t, secure.Dispatchers[1].HTTP, creds)
-			heldCopy(t, held, direct, p.cut)
-		},
+		"REST by HTTP/2 in a TCP proxy": heldByHTTP2((*partition).cut),
+		"REST by HTTP/2 in a partition": heldByHTTP2((*partition).losePackets),
+		// A handshake may take only 10 s. So the registrars restart, and are back in time to serve a request that passes for new.
 		"with the end of a TLS handshake": func(t *testing.T) {
-			direct, _ := restByHTTP2(t, secure.Dispatchers[1].HTTP, creds)
-			conn := tls.Client(&lateFinish{Conn: dial(t, secure.Dispatchers[0].HTTP)}, creds.ClientTLS(node.Dispatcher))
-			if !direct("handshake") || byHTTP1(conn, "Authorization: Bearer "+creds.Token()+"\r\n")("handshake") {
-				t.Error("the first attempt should get the one response")
+			own, creds := withTLS(t, 0)
+			direct := func(id string) reply { return resending(t, own.Dispatchers[1].HTTP, creds)(id) }
+			if got := direct("handshake"); got != gotPrediction {
+				t.Fatalf("the first attempt got %s", got)
 			}
+			own.RestartRegistrars()
+			conn := tls.Client(&lateFinish{Conn: dial(t, own.Dispatchers[0].HTTP)}, creds.ClientTLS(node.Dispatcher))
+			held := byHTTP1(conn, "Authorization: Bearer "+creds.Token()+"\r\n")
+			expectRefusedForItsAge(t, "handshake", held("handshake"), direct)
 		},
 		"undated, in a balancer for 50 s": func(t *testing.T) {
-			expect(t, other, inferPath, body("undated", 0), 200, scores)
+			if got := byGoClient(t, other)("undated"); got != gotPrediction {
+				t.Fatalf("the first attempt got %s", got)
+			}
 			time.Sleep(55 * time.Second) // it was sent at the end of the ID window
-			if byHTTP1(dial(t, d.HTTP), "")("undated") {
+			if byHTTP1(dial(t, d.HTTP), "")("undated") != gotNoResponse {
 				t.Error("the copy got a second response")
 			}
 		},
@@ -251,18 +303,18 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 	for name, connect := range stockClients {
 		cases[name+" in a TCP proxy"] = func(t *testing.T) {
 			p := new(partition)
-			heldCopy(t, connect(t, p.relay(t, d)), connect(t, other), p.cut)
+			heldCopy(t, connect(t, p.relay(t, d)), byGoClient(t, other), p.cut)
 		}
 		cases[name+" before a paused gateway"] = func(t *testing.T) {
 			own := tiny.Start(t, tiny.Options{}).Dispatchers
-			heldCopy(t, connect(t, own[0]), connect(t, own[1]), own[0].Gateway.FreezeFronts)
+			heldCopy(t, connect(t, own[0]), byGoClient(t, own[1]), own[0].Gateway.FreezeFronts)
 		}
 		cases[name+" stands still"] = func(t *testing.T) {
 			ask := connect(t, d)
 			for i, still := range []time.Duration{0, 38 * time.Second, 32 * time.Second} {
 				time.Sleep(still)
-				if !ask(fmt.Sprint(name, " stands still ", i)) {
-					t.Fatalf("no response after %v", still)
+				if ask(fmt.Sprint(name, " stands still ", i)) != gotPrediction {
+					t.Fatalf("no prediction after %v", still)
 				}
 			}
 		}

@@ -17,34 +17,16 @@ import (
 
 // cCore returns what calls as gRPC's C core does before 1.68: it writes, and then reads until the call has ended. It also
 // returns what reads for a while, as that library does every 5 s.
-func cCore(t *testing.T, addr string) (predicted func(id string) bool, read func(frames int, within time.Duration) bool) {
+func cCore(t *testing.T, addr string) (ask asker, read func(frames int, within time.Duration) reply) {
 	conn := dial(t, addr)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
-	read = func(frames int, within time.Duration) (scored bool) {
+	read = func(frames int, within time.Duration) reply {
 		_ = conn.SetReadDeadline(time.Now().Add(within))
-		for range frames {
-			frame, err := framer.ReadFrame()
-			if err != nil {
-				break
-			}
-			switch f := frame.(type) {
-			case *http2.PingFrame:
-				_ = framer.WritePing(true, f.Data)
-			case *http2.SettingsFrame:
-				_ = framer.WriteSettingsAck()
-			case *http2.DataFrame:
-				scored = true
-			case *http2.HeadersFrame:
-				if f.StreamEnded() {
-					return scored
-				}
-			}
-		}
-		return false
+		return readReply(framer, frames)
 	}
-	return func(id string) bool {
+	return func(id string) reply {
 		var block bytes.Buffer
 		fields := hpack.NewEncoder(&block)
 		for _, f := range [][2]string{
@@ -72,14 +54,14 @@ func TestAGRPCClientThatSeldomReadsIsServedAfterEachIdleTimeIfItGivesNoIDs(t *te
 
 func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 	t.Parallel()
-	predicted, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	for i, polls := range []int{0, 0, 3} {
 		for range polls {
 			time.Sleep(1500 * time.Millisecond)
 			read(2, 50*time.Millisecond) // the pings that have waited
 		}
 		time.Sleep(2500 * time.Millisecond)
-		if !predicted(id(i)) {
+		if ask(id(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction", i)
 		}
 	}
@@ -88,13 +70,13 @@ func servedAfterEachIdleTime(t *testing.T, id func(int) string) {
 func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for name, connect := range map[string]func(t *testing.T, predicted func(string) bool, read func(int, time.Duration) bool){
-		"after a call": func(t *testing.T, predicted func(string) bool, _ func(int, time.Duration) bool) {
-			if !predicted("first") {
+	for name, connect := range map[string]func(t *testing.T, ask asker, read func(int, time.Duration) reply){
+		"after a call": func(t *testing.T, ask asker, _ func(int, time.Duration) reply) {
+			if ask("first") != gotPrediction {
 				t.Fatal("no prediction before the partition")
 			}
 		},
-		"as the first call": func(_ *testing.T, _ func(string) bool, read func(int, time.Duration) bool) {
+		"as the first call": func(_ *testing.T, _ asker, read func(int, time.Duration) reply) {
 			read(1, 10*time.Second) // the settings
 		},
 	} {
@@ -102,13 +84,13 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 			t.Parallel()
 			p := new(partition)
 			backend, d := beforeAPadder(t, 4)
-			predicted, read := cCore(t, p.before(t, d.GRPC))
-			connect(t, predicted, read)
+			ask, read := cCore(t, p.before(t, d.GRPC))
+			connect(t, ask, read)
 			time.Sleep(1500 * time.Millisecond) // a ping reaches the client's host
 			p.Lock()
 			time.AfterFunc(heldFor, p.Unlock)
 			read(1000, 50*time.Millisecond)
-			predicted("held")
+			ask("held")
 			backend.expectAge(t, heldFor-50*time.Millisecond)
 		})
 	}
@@ -116,10 +98,10 @@ func TestAGRPCRequestThatIsHeldUpBehindTheAnswerToAPingIsAsOldAsItsWait(t *testi
 
 func TestAGRPCClientThatSeldomReadsIsServedWhenItHasOnlyConnected(t *testing.T) {
 	t.Parallel()
-	predicted, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
+	ask, read := cCore(t, tiny.Start(t, tiny.Options{}).Dispatchers[0].GRPC)
 	read(1, 10*time.Second) // the settings
 	time.Sleep(2500 * time.Millisecond)
-	if !predicted("first") {
+	if ask("first") != gotPrediction {
 		t.Error("it got no prediction")
 	}
 }

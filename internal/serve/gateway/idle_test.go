@@ -3,10 +3,12 @@ package gateway_test
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 	"unsafe"
@@ -38,32 +40,21 @@ func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 	t.Error("it got no prediction")
 }
 
-// restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what reads for a while.
-func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (predicted func(id string) bool, read func(time.Duration) bool) {
+// restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what tells whether the
+// connection has broken.
+func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (ask asker, broken func() bool) {
 	config := creds.ClientTLS(node.Dispatcher)
 	config.NextProtos = []string{"h2"}
 	conn := tls.Client(dial(t, addr), config)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
 	framer, stream := http2.NewFramer(conn, conn), uint32(1)
 	_ = framer.WriteSettings()
-	read = func(within time.Duration) (scored bool) {
-		_ = conn.SetReadDeadline(time.Now().Add(within))
-		for frame, err := framer.ReadFrame(); err == nil; frame, err = framer.ReadFrame() {
-			switch f := frame.(type) {
-			case *http2.PingFrame:
-				_ = framer.WritePing(true, f.Data)
-			case *http2.SettingsFrame:
-				_ = framer.WriteSettingsAck()
-			case *http2.DataFrame:
-				scored = scored || bytes.Contains(f.Data(), []byte("outputs"))
-				if f.StreamEnded() {
-					return scored
-				}
-			}
-		}
-		return false
+	broken = func() bool {
+		_ = conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+		_, err := framer.ReadFrame()
+		return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	}
-	return func(id string) bool {
+	return func(id string) reply {
 		var block bytes.Buffer
 		fields := hpack.NewEncoder(&block)
 		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + creds.Token()}} {
@@ -72,8 +63,9 @@ func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (predicted 
 		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
 		_ = framer.WriteData(stream, true, []byte(body(id, 0)))
 		stream += 2
-		return read(2 * time.Minute)
-	}, read
+		_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute))
+		return readReply(framer, 1000)
+	}, broken
 }
 
 // withTLS starts a cluster whose gateways offer REST by HTTP/2.
@@ -90,10 +82,10 @@ func TestARESTClientThatWritesBeforeItReadsIsServedAfterEachIdleTime(t *testing.
 	long.Test(t)
 	t.Parallel()
 	c, creds := withTLS(t, 0)
-	predicted, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
+	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 0, 0, 0, 2500 * time.Millisecond, 0, 4 * time.Second} {
 		time.Sleep(idle)
-		if !predicted(fmt.Sprint(i)) {
+		if ask(fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}
@@ -103,10 +95,10 @@ func TestAnsweringPingsDuringASlowCallShowsNothingOfAnIdleClient(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	c, creds := withTLS(t, 1200*time.Millisecond)
-	predicted, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
+	ask, _ := restByHTTP2(t, c.Dispatchers[0].HTTP, creds)
 	for i, idle := range []time.Duration{0, 2500 * time.Millisecond} {
 		time.Sleep(idle)
-		if !predicted(fmt.Sprint(i)) {
+		if ask(fmt.Sprint(i)) != gotPrediction {
 			t.Fatalf("query %d got no prediction after %v", i, idle)
 		}
 	}

@@ -6,10 +6,11 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"google.golang.org/grpc/codes"
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
@@ -19,7 +20,8 @@ import (
 // partition relays connections to an address, and holds their bytes and closes up while it is locked.
 type partition struct {
 	sync.RWMutex
-	delay time.Duration // of each write
+	delay time.Duration               // of each write
+	far   atomic.Pointer[net.TCPConn] // its latest connection to the address
 }
 
 type heldWriter struct {
@@ -50,6 +52,7 @@ func (p *partition) before(t *testing.T, addr string) string {
 	go func() {
 		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
 			if far, err := new(net.Dialer).DialContext(t.Context(), "tcp", addr); err == nil {
+				p.far.Store(far.(*net.TCPConn))
 				go relay(near, far)
 				go relay(far, near)
 			}
@@ -58,24 +61,41 @@ func (p *partition) before(t *testing.T, addr string) string {
 	return l.Addr().String()
 }
 
-// grpcClients each open a connection, and return what sends an ID on it and reports whether it got a response.
-var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) func(id string) bool{
-	"gRPC": func(t *testing.T, d tiny.Dispatcher) func(string) bool {
+// losePackets is a cut in which the server's packets aren't acknowledged either.
+func (p *partition) losePackets() (heal func()) {
+	p.Lock()
+	socket, _ := p.far.Load().SyscallConn()
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	_ = socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll)
+	})
+	return func() {
+		_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
+		p.Unlock()
+	}
+}
+
+// grpcClients each open a connection.
+var grpcClients = map[string]func(*testing.T, tiny.Dispatcher) asker{
+	"gRPC": func(t *testing.T, d tiny.Dispatcher) asker {
 		service := dialGRPC(t, d, insecure.NewCredentials())
-		return func(id string) bool {
+		return func(id string) reply {
 			_, err := service.ModelInfer(t.Context(), message(id))
-			return status.Code(err) != codes.Unavailable && status.Code(err) != codes.AlreadyExists
+			return replyByCode(status.Code(err))
 		}
 	},
-	"stream": func(t *testing.T, d tiny.Dispatcher) func(string) bool {
+	"stream": func(t *testing.T, d tiny.Dispatcher) asker {
 		stream, err := dialGRPC(t, d, insecure.NewCredentials()).ModelStreamInfer(t.Context())
 		if err != nil {
 			t.Fatal(err)
 		}
-		return func(id string) bool {
+		return func(id string) reply {
 			_ = stream.Send(message(id))
 			r, err := stream.Recv()
-			return err == nil && r.GetErrorMessage() == ""
+			if err != nil {
+				return replyByCode(status.Code(err))
+			}
+			return replyByText(r.GetErrorMessage())
 		}
 	},
 }

@@ -28,22 +28,28 @@ func (e *Evidence) holdsID(c, other *Attempt) bool {
 
 // lostMemory reports whether two of the three registrars were down, or had yet to vote again, at one moment of a span.
 // A rolling restart never counts, since each registrar votes before the next one stops.
+// One that is paused or cut off forgets nothing. It counts only beside one that has restarted, which can't tell it from a dead one.
 func (e *Evidence) lostMemory(from, to time.Duration) bool {
-	away := map[string][]Span{}
+	type absence struct {
+		Span
+		node    string
+		forgets bool
+	}
+	var away []absence
 	for i := range e.Faults {
 		f := &e.Faults[i]
 		if f.Role != "registrar" || f.Kind != "restart" && !f.cuts("dispatcher") {
 			continue
 		}
 		for _, node := range f.Nodes {
-			s := Span{max(f.At, from), min(e.back(f, node), to)}
-			for other, spans := range away {
-				overlaps := func(o Span) bool { return max(s.From, o.From) < min(s.To, o.To) }
-				if other != node && slices.ContainsFunc(spans, overlaps) {
+			a := absence{Span{max(f.At, from), min(e.back(f, node), to)}, node, f.Kind == "kill" || f.Kind == "restart"}
+			for _, o := range away {
+				overlaps := max(a.From, o.From) < min(a.To, o.To)
+				if overlaps && o.node != node && (a.forgets || o.forgets) {
 					return true
 				}
 			}
-			away[node] = append(away[node], s)
+			away = append(away, a)
 		}
 	}
 	return false
@@ -93,8 +99,8 @@ func (e *Evidence) oneAttempt(r *Report, c *Attempt) {
 		r.Add(Violation, "1.model-version", "%v", c)
 	}
 	e.modelsWord(r, c)
-	// An undated request's deadline counts from its arrival, which a partition delays and a pause doesn't.
-	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && held > 2*c.Deadline {
+	// An undated request's deadline counts from its arrival, which a partition or a full window delays, and a pause doesn't.
+	if held := e.waited(c, (*Fault).pausesGateway); c.Outcome == Predicted && !c.PastWindow && held > 2*c.Deadline {
 		r.Add(Violation, "1.held-up", "predicted after %v at a frozen gateway: %v", held, c)
 	}
 	if c.Purpose == Probe {

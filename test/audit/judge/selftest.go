@@ -291,6 +291,12 @@ var plants = []struct {
 	{"1.one-response", func(e *Evidence) { e.lateCopy(5000) }},
 	{"1.one-response", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0")) }},
 	{"", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0", "r1")) }},
+	{"1.one-response", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0", "r1")); e.Faults[0].Kind = "pause" }},
+	{"1.one-response", func(e *Evidence) { e.lateCopy(5000, kill("registrar", "r0", "r1")); e.Faults[0].Kind = "partition" }},
+	{"", func(e *Evidence) {
+		e.lateCopy(5000, kill("registrar", "r0"), kill("registrar", "r1"))
+		e.Faults[0].Kind = "pause"
+	}},
 	{"1.one-response", func(e *Evidence) { e.lateCopy(1500, kill("registrar", "r0", "r1")) }},
 	{"1.bystander", func(e *Evidence) {
 		e.reject(Invalid, "no such shopper")
@@ -391,6 +397,7 @@ var plants = []struct {
 	{"", func(e *Evidence) { e.whileOpen(6 * time.Second) }},
 	{"1.one-response", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[501].ID = e.Attempts[500].ID }},
 	{"1.one-response", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Attempts[501].ID = e.Attempts[500].ID }},
+	{"", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind, e.Attempts[500].PastWindow = "pause", true }},
 	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
 	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},
 	{"1.unavailable", func(e *Evidence) {

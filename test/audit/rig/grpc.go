@@ -6,10 +6,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "larkspur/internal/serve/oip/inference"
 	"larkspur/test/audit/judge"
@@ -93,12 +95,16 @@ func (g *gateway) unary(ctx context.Context, q *query) reply {
 	return fromFailure(status.Convert(err).Message(), status.Code(err))
 }
 
+// surelyInWindow is the bytes that a stream has room for once the gateway has read it all. It renews 256 KiB when a quarter is used.
+const surelyInWindow = 192 << 10
+
 // stream is one ModelStreamInfer call. Attempts of one ID on it are alike, so any may take any reply.
 type stream struct {
-	call    pb.GRPCInferenceService_ModelStreamInferClient
-	sending sync.Mutex
-	mu      sync.Mutex
-	waiting map[string][]chan reply // nil once the stream has ended
+	call       pb.GRPCInferenceService_ModelStreamInferClient
+	sending    sync.Mutex
+	unanswered atomic.Int64 // bytes
+	mu         sync.Mutex
+	waiting    map[string][]chan reply // nil once the stream has ended
 }
 
 func (g *gateway) openStream() (*stream, error) {
@@ -129,11 +135,17 @@ func (g *gateway) streamed(ctx context.Context, q *query) reply {
 	}
 	s.waiting[q.name()] = append(s.waiting[q.name()], answer)
 	s.mu.Unlock()
+	const prefixBytes = 5
+	request := q.proto()
+	size := int64(prefixBytes + proto.Size(request))
 	s.sending.Lock()
-	_ = s.call.Send(q.proto()) // Recv tells why
+	pastWindow := s.unanswered.Add(size) > surelyInWindow
+	_ = s.call.Send(request) // Recv tells why
 	s.sending.Unlock()
+	defer s.unanswered.Add(-size)
 	select {
 	case r := <-answer:
+		r.pastWindow = pastWindow
 		return r
 	case <-ctx.Done():
 		return broken(ctx, nil)

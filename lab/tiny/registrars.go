@@ -1,0 +1,20 @@
+package tiny
+
+import (
+	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/registrar"
+)
+
+// RestartRegistrars kills them all together, so that every ID is forgotten, and starts them again at their addresses.
+func (c *Cluster) RestartRegistrars() {
+	for _, r := range c.Registrars {
+		r.Kill()
+	}
+	for i, addr := range c.snapshot.Registrars {
+		c.Registrars[i] = c.start(node.Registrar, i, func(loop *netloop.Loop) {
+			_, err := registrar.New(loop, registrar.Options{Listen: addr})
+			c.check(err)
+		})
+	}
+}
