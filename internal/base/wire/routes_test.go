@@ -22,3 +22,14 @@ func FuzzShares(f *testing.F) {
 		}
 	})
 }
+
+func FuzzLoad(f *testing.F) {
+	f.Add(make([]byte, loadHeader+2*versionWorkBytes))
+	f.Add(make([]byte, 1))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var load Load
+		if load.Parse(b) == nil && loadHeader+len(load.Versions)*versionWorkBytes != len(b) {
+			t.Fatalf("%d bytes were read as %v", len(b), load)
+		}
+	})
+}

@@ -198,6 +198,7 @@ func (r *Router) retire() {
 			r.links = slices.Delete(r.links, i, i+1)
 			r.spread.outlets = slices.Delete(r.spread.outlets, i, i+1)
 			r.roster.forget(l)
+			r.changes++
 			l.close()
 		}
 	}
@@ -379,7 +380,7 @@ func (l *link) Frame(_ node.Conn, kind byte, body []byte) {
 	case wire.KindModels:
 		l.models = nil // Models may have handed out the old list
 		err = json.Unmarshal(body, &l.models)
-		l.wholeCellChanged()
+		l.router.changes++
 	case wire.KindStatus:
 		var s wire.Status
 		err = s.Parse(body)

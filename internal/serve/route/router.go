@@ -120,6 +120,7 @@ type Router struct {
 	membership     config.Membership
 	links          []*link
 	membershipJSON []byte // the last that was parsed
+	routesJSON     []byte // likewise
 	roster         roster
 	rounds         rounds
 	spread         spreader

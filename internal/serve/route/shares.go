@@ -30,7 +30,7 @@ type freshness struct {
 }
 
 // condition is all of a link's state that decides whether it may get queries.
-type condition struct{ usable, spare, dormant, noRegistrars bool }
+type condition struct{ live, usable, spare, dormant, noRegistrars, hasMachines bool }
 
 // reweigh works out the shares of whole cells again, and leaves those of the versions to be.
 func (r *Router) reweigh() {
@@ -43,7 +43,7 @@ func (r *Router) reweigh() {
 		return
 	}
 	for _, l := range r.links {
-		if now := (condition{l.usable(), l.spare, l.dormant, l.noRegistrars}); now != l.condition {
+		if now := (condition{l.live, l.usable(), l.spare, l.dormant, l.noRegistrars, l.weight >= LastResort}); now != l.condition {
 			l.condition = now
 			r.changes++
 		}
@@ -75,7 +75,8 @@ func (l *link) readShares(body []byte) error {
 	}
 	old := l.outlets
 	if news.Whole || old == nil {
-		l.outlets, l.byVersion, l.otherVersions = map[uint64]*outlet{}, false, 0
+		l.outlets, l.told = map[uint64]*outlet{}, wire.Share{}
+		l.byVersion, l.otherVersions = false, 0
 		r.changes++
 	}
 	for _, share := range news.List {
@@ -108,7 +109,7 @@ func (l *link) takeShare(share wire.Share, o *outlet) {
 	}
 }
 
-// wholeCellChanged notes a new weight or list of models, which matter to the versions if the dispatcher gives them none.
+// wholeCellChanged notes a new weight, which matters to the versions if the dispatcher gives them none.
 func (l *link) wholeCellChanged() {
 	if l.router.versions.split && !l.byVersion && l.main == l {
 		l.router.changes++

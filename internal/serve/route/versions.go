@@ -16,12 +16,13 @@ import (
 
 // versions is what a router knows of the cluster's models.
 type versions struct {
-	routes   *config.Routes       // nil until a dispatcher has sent some
-	vetted   map[scoring]struct{} // that routes.Answers has passed
-	split    bool
-	table    *config.Table[*track]
-	byTarget map[uint64]*spreader
-	inUse    []*spreader // those that have had a query within enlistFor
+	routes     *config.Routes       // nil until a dispatcher has sent some
+	vetted     map[scoring]struct{} // that routes.Answers has passed
+	split      bool
+	table      *config.Table[*track]
+	byTarget   map[uint64]*spreader
+	cellModels cellModels
+	inUse      []*spreader // those that have had a query within enlistFor
 }
 
 // scoring is a query's target, and what scored it.
@@ -51,10 +52,14 @@ type track struct {
 func (r *Router) Routes() *config.Routes { return r.versions.routes }
 
 func (r *Router) readRoutes(body []byte) error {
+	if len(body) > 0 && bytes.Equal(body, r.routesJSON) {
+		return nil // every dispatcher sends them
+	}
 	routes, v := new(config.Routes), &r.versions
 	if err := json.Unmarshal(body, routes); err != nil {
 		return err
 	}
+	r.routesJSON = append(r.routesJSON[:0], body...)
 	if v.routes != nil && routes.Version <= v.routes.Version && !config.OtherCluster(routes.Cluster, v.routes.Cluster) {
 		return nil
 	}
@@ -178,7 +183,22 @@ func (r *Router) spreaderOf(target uint64) *spreader {
 func (r *Router) Changes() uint64 { return r.changes }
 
 // CellModels returns the versions that machines run in the cells which the router reaches, with some more, in a fixed order.
+// The caller must not change the result.
 func (r *Router) CellModels(more []wire.Model) []wire.Model {
+	last := &r.versions.cellModels
+	if stands := r.versions.split && last.changes == r.changes && slices.Equal(last.more, more); !stands {
+		*last = cellModels{r.changes, slices.Clone(more), r.listCellModels(more)}
+	}
+	return last.all
+}
+
+// cellModels is the last result of CellModels, which is asked for ten times a second, and may list a thousand versions.
+type cellModels struct {
+	changes   uint64
+	more, all []wire.Model
+}
+
+func (r *Router) listCellModels(more []wire.Model) []wire.Model {
 	models := slices.Clone(more)
 	for _, l := range r.links {
 		if l.live && l.weight >= LastResort && !l.excepted() {
