@@ -125,6 +125,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [slow-machines](slow-machines.md) | A slow machine is rated lower, and isn't taken for dead | stands |
 | [lost-zones](lost-zones.md) | The leader rebuilds its view after losing dispatchers and machines together | stands |
 | [outages](outages.md) | The leader rents away from a zone or a type whose machines don't come up | stands |
+| [renting-by-zone](renting-by-zone.md) | The leader rents where the load is, and one setting insures a zone | stands |
 | [figures-that-misled](figures-that-misled.md) | No figure may stand for something that nobody measured | stands |
 
 ## Saved state and the budget

@@ -26,8 +26,8 @@ func (c *planCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if s := opts.Scenario; s.ModelCount() > 1 || s.ClientZones != nil {
-		fmt.Fprintln(os.Stderr, "This plan takes no account of the keys models and client_zones: it is for one model, whose callers have no zone.")
+	if opts.Scenario.ModelCount() > 1 {
+		fmt.Fprintln(os.Stderr, "This plan takes no account of the key models: it is for one model.")
 	}
 	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first)
 	page := summary.Page()

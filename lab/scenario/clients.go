@@ -53,7 +53,7 @@ func (s *Scenario) homesOf(tenant string, traffic float64) (homes []*home) {
 	if len(zones) == 0 {
 		return []*home{{tenant: tenant, traffic: traffic, want: traffic}}
 	}
-	shares.scaleTo(1, zones)
+	shares.ScaleTo(1, zones)
 	for _, zone := range zones {
 		homes = append(homes, &home{tenant: tenant, zone: zone, traffic: traffic, want: traffic * shares[zone]})
 	}

@@ -60,9 +60,6 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 	s.Clients = readPopulation(v.Get("clients"), "8", "0", maxClients)
 	s.Shoppers = readPopulation(v.Get("shoppers"), "40000000", "1", maxShoppers)
 	s.Models = s.readModels(v.Get("models"))
-	if zones := v.Get("client_zones"); zones.Given() {
-		s.ClientZones = s.readZoneShares(zones)
-	}
 	load, events := v.Get("load"), v.Get("events")
 	if !needLoad && !load.Given() && !events.Given() {
 		s.Load = Load{{At: time.Second}}

@@ -19,8 +19,6 @@ type Scenario struct {
 	Actual   catalog.Catalog `json:"actual"`
 	Clients  Population      `json:"clients"`
 	Shoppers Population      `json:"shoppers"`
-	// ClientZones has the callers' shares at time 0, or is nil if callers have no zones.
-	ClientZones ZoneShares `json:"client_zones,omitempty"`
 	// Models is nil for one model.
 	Models *Models `json:"models,omitempty"`
 	// Cloud has the habits of a real cloud, or is nil for a cloud without any.

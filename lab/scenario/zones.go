@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
 	"larkspur/internal/base/node"
 )
@@ -13,11 +14,8 @@ import (
 // ReturnTime is how long the load takes to move back to a zone that was lost.
 const ReturnTime = 30 * time.Second
 
-// maxZoneShare bounds a share as a file writes it, so that their sum stays finite.
-const maxZoneShare = 1e15
-
 // ZoneShares gives each zone's share of the load. The shares sum to 1, and a zone that is left out has none.
-type ZoneShares map[string]float64
+type ZoneShares = catalog.ZoneShares
 
 // ZoneShift moves the load to new shares, linearly and unannounced.
 type ZoneShift struct {
@@ -106,7 +104,7 @@ func (s *Scenario) ZoneSharesAt(t time.Duration) ZoneShares {
 			whole = slices.DeleteFunc(whole, func(other string) bool { return other == zone })
 		}
 	}
-	shares.scaleTo(shares.sum(whole)+moved, whole)
+	shares.ScaleTo(shares.Sum(whole)+moved, whole)
 	return shares
 }
 
@@ -204,65 +202,17 @@ func (s *Scenario) keptIn(zone string, t time.Duration) float64 {
 	return kept
 }
 
-func (z ZoneShares) sum(zones []string) (total float64) {
-	for _, zone := range zones {
-		total += z[zone]
-	}
-	return total
-}
-
-// scaleTo makes some zones' shares sum to a total. Zones that all have none get equal parts.
-func (z ZoneShares) scaleTo(total float64, zones []string) {
-	sum := z.sum(zones)
-	for _, zone := range zones {
-		if sum == 0 {
-			z[zone] = total / float64(len(zones))
-		} else {
-			z[zone] *= total / sum
-		}
-	}
-}
-
-// readZoneShares reads a share for each of the catalog's zones. The mapping may also hold other keys.
-func (s *Scenario) readZoneShares(v input.Value, otherKeys ...string) ZoneShares {
-	zones := s.catalogZones(v)
-	v.Keys(slices.Concat(zones, otherKeys)...)
-	shares := ZoneShares{}
-	for _, zone := range zones {
-		if v.Get(zone).Blank() {
-			v.Get(zone).Failf("is empty; give it a share, or leave the zone out")
-		}
-		if share := v.Get(zone).Or("0").Float(0, maxZoneShare); share > 0 {
-			shares[zone] = share
-		}
-	}
-	if len(shares) == 0 {
-		v.Failf("needs a share above 0 for at least one zone")
-	}
-	shares.scaleTo(1, slices.Sorted(maps.Keys(shares)))
-	return shares
-}
-
-// catalogZones returns the zones that a key may name, and fails it if there are none.
-func (s *Scenario) catalogZones(v input.Value) []string {
-	zones := s.Catalog.Zones()
-	if len(zones) == 0 {
-		v.Failf("needs a catalog whose types have zones, and %s has none", s.Catalog.Name)
-	}
-	return zones
-}
-
 func (s *Scenario) readZoneShift(v input.Value) *ZoneShift {
 	if s.ClientZones == nil {
 		v.Failf("callers have no zones to move between; give the scenario the key client_zones")
 		return nil
 	}
-	return &ZoneShift{s.readZoneShares(v, "over"), readTime(v.Get("over").Or("0s"))}
+	return &ZoneShift{s.Catalog.ReadZoneShares(v, "over"), readTime(v.Get("over").Or("0s"))}
 }
 
 func (s *Scenario) readLoseZone(v input.Value) *LoseZone {
 	v.Keys("zone", "silent", "for")
-	e := &LoseZone{Zone: v.Get("zone").Choice(s.catalogZones(v)...), Silent: v.Get("silent").Or("false").Bool()}
+	e := &LoseZone{Zone: v.Get("zone").Choice(s.Catalog.ZonesFor(v)...), Silent: v.Get("silent").Or("false").Bool()}
 	if lasts := v.Get("for"); lasts.Given() {
 		e.For = new(readTime(lasts))
 	}

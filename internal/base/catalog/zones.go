@@ -46,6 +46,12 @@ func (t *Type) Family() string {
 	return strings.TrimSuffix(t.Name, zoneSeparator+t.Zone)
 }
 
+// InZone reports whether the type with a name is in a zone. No type is in the zone without a name.
+func InZone(typeName, zone string) bool {
+	family, ok := strings.CutSuffix(typeName, zone)
+	return ok && zone != "" && strings.HasSuffix(family, zoneSeparator)
+}
+
 // Zones lists the zones that the types name, in alphabetical order.
 func (c *Catalog) Zones() (zones []string) {
 	for i := range c.Types {

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"larkspur/internal/base/catalog"
 )
 
 // Dispatcher says where one dispatcher listens.
@@ -83,7 +85,8 @@ func (r *Membership) Subsetted() bool { return r.CellCount() > MinSubset }
 
 // Preference orders the dispatchers for the machine in a seat, its number within its type. Consecutive seats have
 // different first choices, and seats that share a first choice have different second ones, so every cell gets a like
-// share of each type, and a lost cell spreads over all the others. Homes may set the first choice.
+// share of each type, and a lost cell spreads over all the others. Homes may set the first choice. After that one, the
+// dispatchers in the machine's own zone come first, those that stand by too, since the zone's load stays where it is.
 func (r *Membership) Preference(machineType string, seat int) []Dispatcher {
 	cells := r.CellCount()
 	left := slices.Clone(r.Dispatchers[:cells])
@@ -102,5 +105,17 @@ func (r *Membership) Preference(machineType string, seat int) []Dispatcher {
 		order = append(order, left[i])
 		left = slices.Delete(left, i, i+1)
 	}
-	return append(order, r.Dispatchers[cells:]...)
+	order = append(order, r.Dispatchers[cells:]...)
+	slices.SortStableFunc(order[min(1, len(order)):], func(a, b Dispatcher) int {
+		return a.distanceTo(machineType) - b.distanceTo(machineType)
+	})
+	return order
+}
+
+// distanceTo is 0 if a type's machines are in the dispatcher's zone, and otherwise 1.
+func (d *Dispatcher) distanceTo(machineType string) int {
+	if catalog.InZone(machineType, d.Zone) {
+		return 0
+	}
+	return 1
 }

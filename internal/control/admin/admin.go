@@ -26,6 +26,8 @@ type Change struct {
 	InTimeTarget *float64 `json:"in_time_target,omitempty"`
 	// Protocol is how most queries arrive, by its name.
 	Protocol *catalog.Protocol `json:"protocol,omitempty"`
+	// InsureZone says whether to keep enough machines to meet the demand without any one zone.
+	InsureZone *bool `json:"insure_zone,omitempty"`
 	// Catalog is the text of a catalog file.
 	Catalog  string        `json:"catalog,omitempty"`
 	Price    *Price        `json:"price,omitempty"`

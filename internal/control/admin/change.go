@@ -46,7 +46,7 @@ func (c *Change) Edit() (controller.Edit, error) {
 	e := controller.Edit{
 		Base: c.BaseVersion, DemandQPS: c.DemandQPS, Auto: c.AutoDemand, InTime: c.InTimeTarget, Protocol: c.Protocol,
 		Drain: c.Drain, Undrain: c.Undrain, RemoveDispatcher: c.RemoveDispatcher, Floor: c.Floor, RemoveFloor: c.RemoveFloor,
-		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, Members: c.Members,
+		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, InsureZone: c.InsureZone, Members: c.Members,
 	}
 	if err := checkNewcomer(c.Members); err != nil {
 		return e, err

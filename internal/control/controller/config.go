@@ -63,6 +63,10 @@ type Settings struct {
 	Members    members.State `json:"members,omitzero"`
 	// Speeds holds the measured capacity of each type that differs from its profile, as a multiple of it.
 	Speeds map[string]float64 `json:"speeds,omitempty"`
+	// ClientZones has the share of the load that each zone is rented for. It starts as declared, and then follows what the leader measures.
+	ClientZones catalog.ZoneShares `json:"client_zones,omitempty"`
+	// InsureZone is as in plan.Request.
+	InsureZone bool `json:"insure_zone,omitempty"`
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
 	Retiring []string `json:"retiring,omitempty"`
 	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.

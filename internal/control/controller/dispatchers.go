@@ -15,13 +15,18 @@ import (
 func (l *leader) dispatchersRating(d *draft) float64 {
 	reporting := 0
 	for _, member := range d.membership().Dispatchers {
-		c := l.health.cells[member.Name]
-		reporting += count(!l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter)
+		reporting += count(l.stillReports(member.Name))
 	}
 	s, layout := d.settings(), plan.Layout{Dispatchers: max(1, reporting), Cells: d.membership().Cells}
 	relay := d.relay()
 	relay.Speed = l.gauges.dispatchers.Speed(s.Protocol)
 	return s.overModels(func(c *catalog.Catalog, w *catalog.Workload) float64 { return relay.Rating(layout, c, w) })
+}
+
+// stillReports reports whether a dispatcher counts as working. A leader that is too new to know takes it to be.
+func (l *leader) stillReports(dispatcher string) bool {
+	c := l.health.cells[dispatcher]
+	return !l.health.informed(l.env.Now()) || c != nil && l.health.heard-c.heard < lostAfter
 }
 
 // relay returns what is assumed of the dispatchers. They use TLS unless all of them are on loopback.

@@ -29,6 +29,7 @@ type gauges struct {
 	provision   observe.Provision
 	reserving   reserving
 	dispatchers observe.DispatcherSpeed
+	origins     observe.Origins
 	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
@@ -64,6 +65,7 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
 	sample := g.meter.Take()
 	l.troubles.speeds = sample.Degraded
+	l.followZones(d, sample)
 	samples := map[*watcher]observe.Sample{}
 	l.eachModel(d, func(w *watcher) {
 		samples[w] = sample

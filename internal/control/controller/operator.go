@@ -32,6 +32,8 @@ type Edit struct {
 	InTime *float64 `json:"in_time,omitempty"`
 	// Protocol is how most queries arrive.
 	Protocol *catalog.Protocol `json:"protocol,omitempty"`
+	// InsureZone turns the insurance against a lost zone on or off.
+	InsureZone *bool `json:"insure_zone,omitempty"`
 	// Catalog replaces the catalog. Machines of a type that it lacks are replaced, and then drained.
 	Catalog *catalog.Catalog `json:"catalog,omitempty"`
 	// Prices sets the price of new rentals, by type.
@@ -134,6 +136,9 @@ func (l *leader) edit(d *draft, e Edit) error {
 		return err
 	}
 	if err := l.editOneModel(d, &e); err != nil {
+		return err
+	}
+	if err := insureZone(d, e.InsureZone); err != nil {
 		return err
 	}
 	d.change.Set = e.settings(s)

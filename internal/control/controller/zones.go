@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/observe"
+	"larkspur/internal/control/plan"
 )
 
 // alternateZones orders dispatchers so that the zones take turns. However many of the first hold machines, they then cover
@@ -29,4 +32,47 @@ func dispatcherZones(d *draft) (zones []string) {
 		zones = append(zones, member.Zone)
 	}
 	return zones
+}
+
+// followZones notes which zones' dispatchers are silent, and writes into a draft where the load comes from, if that has moved.
+func (l *leader) followZones(d *draft, sample observe.Sample) {
+	now, s := l.env.Now(), d.settings()
+	zones := s.Catalog.Zones()
+	if len(zones) == 0 || !l.health.informed(now) {
+		return
+	}
+	l.outages.SetSilent(&s.Catalog, l.silentZones(d), now)
+	slowest := slices.MaxFunc(s.Catalog.Types, func(a, b catalog.Type) int { return cmp.Compare(a.Boot, b.Boot) })
+	if shares, changed := l.gauges.origins.Observe(sample, zones, slowest.Boot, s.ClientZones); changed {
+		d.editSettings().ClientZones = shares
+		d.note("the load has moved between zones")
+	}
+}
+
+// silentZones says, of each zone that has dispatchers, whether all of them have stopped reporting.
+func (l *leader) silentZones(d *draft) map[string]bool {
+	silent := map[string]bool{}
+	for _, member := range d.membership().Dispatchers {
+		if soFar, seen := silent[member.Zone]; soFar || !seen {
+			silent[member.Zone] = !l.stillReports(member.Name)
+		}
+	}
+	return silent
+}
+
+const insureZoneSetting = "insurance against a lost zone"
+
+// insureZone writes an operator's choice into a draft, unless it is nil.
+func insureZone(d *draft, on *bool) error {
+	if on == nil {
+		return nil
+	}
+	s := d.editSettings()
+	s.InsureZone = *on
+	if !*on {
+		d.note("%s turned off", insureZoneSetting)
+		return nil
+	}
+	d.note("%s turned on", insureZoneSetting)
+	return plan.CheckZoneInsurance(&s.Catalog, s.DemandQPS)
 }

@@ -32,6 +32,7 @@ type Sample struct {
 	Degraded    map[string]float64 // by type, the speed of its degraded machines that are at work
 	InUse       map[string]float64 // by type, the share of its machines that aren't parked
 	Dispatchers DispatcherLoad
+	Origins     map[string]float64 // products offered a second, by the zone where they entered
 }
 
 // Meter adds up summaries. Its zero value is ready.
@@ -47,6 +48,7 @@ type reading struct {
 	queries  uint64
 	delay    catalog.Delay
 	types    []config.Usage
+	zones    []config.ZoneLoad
 
 	inTime, ended uint64
 	busy          float64 // seconds
@@ -71,6 +73,7 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 	for _, o := range s.Offered {
 		r.products, r.queries = r.products+o.Products, r.queries+o.Queries
 	}
+	r.zones = append(r.zones, s.Zones...)
 	r.products += s.Lent.Products
 	m.offered = append(m.offered, s.Offered...)
 	m.refused += s.Outcomes[wire.Overloaded]
@@ -80,6 +83,7 @@ func (m *Meter) Add(dispatcher string, s *config.Summary) {
 // Take returns the sample since the last one.
 func (m *Meter) Take() Sample {
 	s := Sample{Offered: m.offered, Speeds: map[string]float64{}, Degraded: map[string]float64{}, InUse: map[string]float64{}}
+	s.Origins = map[string]float64{}
 	s.Refusing = float64(m.refused) > refusingShare*float64(m.answered)
 	types := map[string]config.Usage{} // with sums in place of the mean speeds
 	var delays []catalog.Delay
@@ -90,6 +94,9 @@ func (m *Meter) Take() Sample {
 			s.Heard = true
 			s.Products += float64(r.products) / r.span.Seconds()
 			s.Queries += float64(r.queries) / r.span.Seconds()
+			for _, z := range r.zones {
+				s.Origins[z.Zone] += float64(z.Products) / r.span.Seconds()
+			}
 			d, all := &s.Dispatchers, r.span.Seconds()*float64(len(m.readings))
 			d.InTime, d.Missed = d.InTime+float64(r.inTime)/all, d.Missed+float64(r.ended-r.inTime)/all
 			d.MeanBusy, d.MaxBusy = d.MeanBusy+r.busy/all, max(d.MaxBusy, r.busy/r.span.Seconds())

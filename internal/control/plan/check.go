@@ -86,3 +86,14 @@ func CheckPool(c *catalog.Catalog, w *catalog.Workload, budget catalog.Money, po
 func meets(t *catalog.Type, deadline time.Duration, delay catalog.Delay) bool {
 	return t.Curve.Quickest().Time+rehearsal.Overhead(delay) <= deadline
 }
+
+// CheckZoneInsurance fails if there is nothing that Request.InsureZone could do.
+func CheckZoneInsurance(c *catalog.Catalog, demandQPS float64) error {
+	if zones := len(c.Zones()); zones < 2 {
+		return fmt.Errorf("insurance against a lost zone needs a catalog with two zones or more, and %s has %d", c.Name, zones)
+	}
+	if demandQPS == 0 {
+		return errors.New("insurance against a lost zone needs a demand: a fixed pool, or one that spends the whole budget, can't be made larger")
+	}
+	return nil
+}

@@ -18,6 +18,7 @@ const outageMemory = 5 * time.Minute
 // the package, it isn't safe for concurrent use.
 type Outages struct {
 	up, died, neverUp map[string]time.Duration // the latest time of each, by the type's name
+	silent            map[string]bool          // by zone: all of its dispatchers have stopped reporting
 }
 
 func mark(times *map[string]time.Duration, machineType string, now time.Duration) {
@@ -45,10 +46,30 @@ func (o *Outages) NeverUp(machineType string, launched, now time.Duration) {
 	}
 }
 
+// SetSilent says in which zones all dispatchers have stopped reporting. A zone whose machines died while they were silent is
+// cleared when they report again: its callers are coming back, and a probe that was launched in the dark would take minutes to fail.
+func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, now time.Duration) {
+	back := map[string]bool{}
+	for _, t := range c.Types {
+		if _, died := o.died[t.Name]; died && o.silent[t.Zone] {
+			stillSilent, hasDispatchers := silent[t.Zone]
+			back[t.Zone] = hasDispatchers && !stillSilent
+		}
+	}
+	for _, t := range c.Types {
+		if back[t.Zone] && t.Zone != "" {
+			o.CameUp(t.Name, now)
+		}
+	}
+	o.silent = silent
+}
+
 // Presence is what a cluster has of one type just now.
 type Presence struct {
 	// Rentable says that the cloud would accept a launch. Answering says that some machine answers, and Booting that one boots.
 	Rentable, Answering, Booting bool
+	// Missing says that some machine should be serving, and is at no dispatcher.
+	Missing bool
 }
 
 // Verdict says what to do about one type.
@@ -57,6 +78,8 @@ type Verdict struct {
 	Avoid bool
 	// Probe asks for one machine all the same, to find out. A zone has one such machine at a time.
 	Probe bool
+	// ZoneLost says that its whole zone is out, so that its missing machines aren't worth waiting for.
+	ZoneLost bool
 }
 
 // Judge returns a verdict for each type of a catalog. It avoids a type whose launch never came up, and every type of a zone
@@ -75,6 +98,9 @@ func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duratio
 	}
 	avoid(func(t *catalog.Type) bool { return lately(o.neverUp, t.Name, now) })
 	avoid(func(t *catalog.Type) bool { return out[t.Zone] })
+	for i, t := range c.Types {
+		verdicts[i].ZoneLost = out[t.Zone] && (verdicts[i].Avoid || !present[i].Rentable)
+	}
 	o.chooseProbes(c, present, verdicts, now)
 	return verdicts
 }
@@ -85,18 +111,21 @@ func lately(times map[string]time.Duration, machineType string, now time.Duratio
 }
 
 // zonesOut returns the zones in which a machine has died and none answers, and those in which a launch never came up and none has since.
+// Where the dispatchers are silent too, a missing machine counts as dead at once, which starts the replacements 6 s sooner.
 func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) map[string]bool {
 	out := map[string]bool{}
-	for _, t := range c.Types {
+	for index, t := range c.Types {
 		died, neverUp := lately(o.died, t.Name, now), lately(o.neverUp, t.Name, now)
+		dark := o.silent[t.Zone] && present[index].Missing
 		for i, other := range c.Types {
 			if other.Zone == t.Zone {
 				up, cameUp := o.up[other.Name]
 				died = died && !present[i].Answering && (!cameUp || up <= o.died[t.Name])
+				dark = dark && !present[i].Answering
 				neverUp = neverUp && (!cameUp || up <= o.neverUp[t.Name])
 			}
 		}
-		if t.Zone != "" && (died || neverUp) {
+		if t.Zone != "" && (died || dark || neverUp) {
 			out[t.Zone] = true
 		}
 	}

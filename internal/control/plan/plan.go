@@ -111,6 +111,16 @@ type Request struct {
 	Dispatchers int
 	// Zones has each dispatcher's zone, in the membership's order. Without it, they are where DispatcherZone says.
 	Zones []string
+	// ClientZones has each zone's share of the load, or is nil if callers have no zones. While the load moves, the shares add
+	// up to more than 1.
+	ClientZones catalog.ZoneShares
+	// InsureZone asks for enough machines to meet the demand without any one zone, so that its loss shortens or refuses no
+	// query while the replacements boot. It is off by default, since over three zones it takes half as many machines again, all
+	// the time, to save about a minute of a third of the load. Turn it on if callers can't take short answers, and that minute
+	// costs more. See journal/renting-by-zone.md.
+	InsureZone bool
+	// Grows says that the demand will follow the load. The planner then chooses dispatchers for the most that the budget buys.
+	Grows bool
 	// Protocol is how the queries arrive. It matters only if the planner chooses the dispatchers.
 	Protocol catalog.Protocol
 	// Supply says, by type, how a running cluster differs from the catalog. It may be nil.
@@ -137,6 +147,8 @@ type Supply struct {
 	// SoldOut says that no new machine can be rented. Late says that a new one would boot too late for this plan, though not
 	// for a later reclaim that the plan insures against.
 	SoldOut, Late bool
+	// ZoneLost says that the type's whole zone is out.
+	ZoneLost bool
 	// Speed is the type's measured capacity as a multiple of its profile's. 0 means 1.
 	Speed float64
 }

@@ -26,6 +26,9 @@ type Settings struct {
 	Speeds map[string]float64
 	// Retiring names the types of which no more are rented.
 	Retiring []string
+	// ClientZones and InsureZone are as in plan.Request.
+	ClientZones catalog.ZoneShares
+	InsureZone  bool
 }
 
 func count(is bool) int {

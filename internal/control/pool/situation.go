@@ -61,12 +61,13 @@ type Stock struct {
 	UnwellRated                int // those that are in the rating, the operator's own too
 	Probing                    int // they boot during an outage, so they are in none of the counts above
 
-	SoldOut bool // none can be rented, for whatever reason
-	Scarce  bool // it is sold out only for now
-	Refused bool // the cloud has refused it lately
-	Probe   bool // one is to be rented, to find out whether an outage is over
-	Slow    bool // it boots too slowly to replace the warned machines
-	OnTrial bool // its speed is still to be measured, after it expired or the profile changed
+	SoldOut  bool // none can be rented, for whatever reason
+	Scarce   bool // it is sold out only for now
+	Refused  bool // the cloud has refused it lately
+	Probe    bool // one is to be rented, to find out whether an outage is over
+	ZoneLost bool // its whole zone is out
+	Slow     bool // it boots too slowly to replace the warned machines
+	OnTrial  bool // its speed is still to be measured, after it expired or the profile changed
 }
 
 func (s Stock) Held() int { return s.Coming + s.Serving + s.Missing }
@@ -75,6 +76,13 @@ func (s Stock) Held() int { return s.Coming + s.Serving + s.Missing }
 func (s *Stock) forgetComing(price catalog.Money) {
 	s.HeldPrice = max(0, s.HeldPrice-money(s.Coming)*price)
 	s.Coming, s.Requested = 0, 0
+}
+
+// forgetMissing counts the machines that are at no dispatcher as leaving.
+func (s *Stock) forgetMissing(price catalog.Money) {
+	s.HeldPrice = max(0, s.HeldPrice-money(s.Missing)*price)
+	s.Leaving += s.Missing
+	s.Missing = 0
 }
 
 // answering counts the machines that serve, and can be relied on to take the place of others.
@@ -93,16 +101,24 @@ func (s Stock) Room(t *catalog.Type, free catalog.Money) int {
 }
 
 // HeedOutages treats the types whose launches wouldn't come up as refused, and stops counting on those that boot.
+// In a zone that is lost, it also stops waiting for the machines that are missing.
 func (s *Situation) HeedOutages(outages *plan.Outages, now time.Duration) {
 	present := make([]plan.Presence, len(s.Stock))
 	for i, k := range s.Stock {
-		present[i] = plan.Presence{Rentable: !k.SoldOut, Answering: k.answering()+k.Warned+k.UnwellRated > 0, Booting: k.Coming > 0}
+		present[i] = plan.Presence{
+			Rentable: !k.SoldOut, Answering: k.answering()+k.Warned+k.UnwellRated > 0, Booting: k.Coming > 0, Missing: k.Missing > 0,
+		}
 	}
 	for i, verdict := range outages.Judge(&s.Settings.Catalog, present, now) {
-		if k := &s.Stock[i]; verdict.Avoid {
+		k, price := &s.Stock[i], s.Settings.Catalog.Types[i].Price
+		if verdict.ZoneLost {
+			k.ZoneLost = true
+			k.forgetMissing(price)
+		}
+		if verdict.Avoid {
 			k.SoldOut, k.Scarce, k.Refused = true, true, true
 			k.Probe, k.Probing = verdict.Probe, k.Coming
-			k.forgetComing(s.Settings.Catalog.Types[i].Price)
+			k.forgetComing(price)
 		}
 	}
 }
@@ -183,9 +199,10 @@ func (s *Situation) Request() plan.Request {
 		Catalog: &s.Settings.Catalog, Workload: &s.Settings.Workload, Policy: s.Settings.Policy,
 		Budget: s.Settings.Budget, DemandQPS: s.Settings.DemandQPS, Dispatchers: s.Dispatchers, Zones: s.Zones,
 		Reserve: s.Settings.ReserveState().Share, Supply: map[string]plan.Supply{}, Uninsured: s.Shifting,
+		ClientZones: s.Settings.ClientZones, InsureZone: s.Settings.InsureZone,
 	}
-	for name, speed := range s.Settings.Speeds {
-		r.Supply[name] = plan.Supply{Speed: speed}
+	for i, t := range s.Settings.Catalog.Types {
+		r.Supply[t.Name] = plan.Supply{Speed: s.Settings.Speeds[t.Name], ZoneLost: i < len(s.Stock) && s.Stock[i].ZoneLost}
 	}
 	return r
 }

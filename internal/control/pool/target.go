@@ -25,7 +25,7 @@ type obstacles struct {
 func (s *Situation) question() *Situation {
 	q := &Situation{Settings: s.Settings, Dispatchers: s.Dispatchers, Zones: s.Zones, Waves: min(s.Waves, 1), Brief: s.Brief, Shifting: s.Shifting, Growing: s.Growing}
 	for i, k := range s.Stock {
-		kept := Stock{Warned: k.Warned, Own: k.Own, Others: k.Others, SoldOut: k.SoldOut, Slow: k.Slow, Unwell: k.Unwell - k.Failed}
+		kept := Stock{Warned: k.Warned, Own: k.Own, Others: k.Others, SoldOut: k.SoldOut, Slow: k.Slow, Unwell: k.Unwell - k.Failed, ZoneLost: k.ZoneLost}
 		kept.HeldPrice = k.HeldPrice - money(k.Held())*s.Settings.Catalog.Types[i].Price
 		if k.SoldOut {
 			kept.Serving = k.Held() // they can't be replaced like for like
@@ -251,7 +251,7 @@ func (s *Situation) holding(lim obstacles) plan.Request {
 		k := s.Stock[i]
 		r.Supply[t.Name] = plan.Supply{
 			Held: k.Held(), HeldPrice: k.HeldPrice, SoldOut: k.SoldOut, Late: lim.inTime && k.Slow, Speed: s.Settings.Speeds[t.Name],
-			Leaving: k.Unwell - k.Failed + k.Others + k.Warned*count(lim.quota),
+			Leaving: k.Unwell - k.Failed + k.Others + k.Warned*count(lim.quota), ZoneLost: k.ZoneLost,
 		}
 	}
 	return r

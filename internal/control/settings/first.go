@@ -10,7 +10,7 @@ func (s *Cluster) FirstVersion(policy string, registrars []string) controller.Se
 	return controller.Settings{
 		Budget: s.Budget, Catalog: s.Catalog, Policy: policy, Protocol: s.Protocol,
 		Pool: s.Pool, Registrars: registrars,
-		Tenants: s.Tenants, InTime: s.InTime,
+		Tenants: s.Tenants, InTime: s.InTime, ClientZones: s.ClientZones, InsureZone: s.InsureZone,
 		Traffic: controller.Traffic{Workload: s.Workload, DemandQPS: s.DemandQPS, Auto: s.AutoDemand, Floors: s.Floors, Reserve: new(reserve.Initial())},
 	}
 }

@@ -34,8 +34,8 @@ func Read(path string) (*Cluster, error) {
 // ReadValue reads the settings from the top of a file. It lets the keys that a scenario adds pass unchecked.
 func (s *Cluster) ReadValue(v input.Value) {
 	v.Keys("name", "catalog", "budget_usd_per_hour", "demand_qps", "first_demand_qps", "floors", "in_time_target", "pool",
-		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants", "request_bytes",
-		"actual_catalog", "cloud", "seed", "clients", "client_zones", "shoppers", "models", "load", "events")
+		"controllers", "dispatchers", "protocol", "classes", "gap_cv", "expected_delay", "tenants", "request_bytes", "client_zones", "insure_zone",
+		"actual_catalog", "cloud", "seed", "clients", "shoppers", "models", "load", "events")
 	s.Name = v.Get("name").Name()
 	s.Catalog = ReadCatalog(v.Get("catalog"))
 	if target := v.Get("in_time_target"); target.Given() {
@@ -57,6 +57,7 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readDemand(v.Get("demand_qps"), v.Get("first_demand_qps"), v.Get("load"))
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
+	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
 	for _, key := range []string{"demand_qps", "pool"} {
 		if v.Get(key).Blank() && !v.Get("demand_qps").Given() && !v.Get("pool").Given() {
 			v.Get(key).Failf("is empty; give it a value, or write demand_qps: max to spend the whole budget")
@@ -159,5 +160,15 @@ func (s *Cluster) readPool(v input.Value) {
 	}
 	if err := plan.CheckPool(&s.Catalog, &s.Workload, s.Budget, s.Pool); err != nil {
 		v.Failf("%w", err)
+	}
+}
+
+func (s *Cluster) readZones(shares, insure input.Value) {
+	if shares.Given() {
+		s.ClientZones = s.Catalog.ReadZoneShares(shares)
+	}
+	s.InsureZone = insure.Or("false").Bool()
+	if err := plan.CheckZoneInsurance(&s.Catalog, s.DemandQPS); s.InsureZone && err != nil {
+		insure.Failf("%w", err)
 	}
 }

@@ -33,6 +33,10 @@ type Cluster struct {
 	// Protocol is how most queries arrive. The plan has dispatchers enough for it.
 	Protocol catalog.Protocol `json:"protocol,omitempty"`
 	Tenants  config.Tenants   `json:"tenants,omitempty"`
+	// ClientZones has each zone's share of the load at the start, or is nil if callers have no zones.
+	ClientZones catalog.ZoneShares `json:"client_zones,omitempty"`
+	// InsureZone is as in plan.Request.
+	InsureZone bool `json:"insure_zone,omitempty"`
 	// Origin is the place in the file that decides the pool, for messages.
 	Origin string `json:"origin,omitempty"`
 }
@@ -42,7 +46,8 @@ func (s *Cluster) Request(policy string) plan.Request {
 	return plan.Request{
 		Reserve: plan.FirstReserve(policy),
 		Catalog: &s.Catalog, Workload: &s.Workload, Policy: policy, Dispatchers: s.Dispatchers, Protocol: s.Protocol,
-		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool,
+		Budget: s.Budget, DemandQPS: s.DemandQPS, Pool: s.Pool, Grows: s.AutoDemand,
+		ClientZones: s.ClientZones, InsureZone: s.InsureZone,
 	}
 }
 
