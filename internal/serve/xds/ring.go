@@ -38,7 +38,8 @@ func subset(gateways []Gateway, s seat, server string) []share {
 		ring += w.Weight
 	}
 	gap := ring / float64(s.of)
-	gaps := min((subsetSize*s.of+len(gateways)-1)/len(gateways), s.of)
+	gaps := int(math.Round(subsetSize * float64(s.of) / float64(len(gateways))))
+	gaps = min(max(gaps, 1), s.of)
 	start, length := float64(s.index)*gap, float64(gaps)*gap
 	if longest := ring * (maxSubset - 1) / float64(len(gateways)); length > longest {
 		// These few callers leave parts of the ring bare. Each server turns it its own way, so that those parts differ.
