@@ -86,7 +86,7 @@ func (c *dispatcherCmd) Run(ctx context.Context) error {
 			return running{}, err
 		}
 		g.Serve(loop, gateway.Dispatcher{
-			Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, SetReady: d.SetGatewayReady, Ejected: d.Ejected,
+			Addr: d.Addr(), ConfigSnapshot: d.ConfigSnapshot, Accept: d.Accept, SetIntake: d.SetIntake, SetState: d.SetGatewayState, Ejected: d.Ejected,
 			Detour: func() gateway.Backend { return proxy.New(loop, []string{d.Addr()}, "") },
 			Hooks:  gateway.Hooks{Tracer: tracer, Refused: d.CountRefused, TenantRefused: d.CountTenantRefused, Explain: d.Explain},
 		})

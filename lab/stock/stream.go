@@ -16,9 +16,6 @@ import (
 // A channel picks a gateway only as a stream opens. So the caller deals its queries to several streams, and replaces each soon.
 const openStreams, streamLife = 8, 50 * time.Millisecond
 
-// strayWait is how long a stream is still read once its last call has timed out, for answers that shouldn't come.
-const strayWait = 5 * time.Second
-
 // streaming sends queries on ModelStreamInfer streams.
 type streaming struct {
 	*channel
@@ -120,13 +117,14 @@ func (t *streaming) run(s *stream) {
 	}
 }
 
-// retire has a stream end once its queries are answered. A frozen gateway would never end it.
+// retire has a stream end once its queries are answered. A frozen gateway would never end it, and the channel counts a
+// failure only once it has ended.
 func (t *streaming) retire(s *stream, cancel func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s.retired = true
 	s.wakeWriter()
-	time.AfterFunc(time.Until(s.giveUp)+strayWait, cancel)
+	time.AfterFunc(max(time.Until(s.giveUp), streamLife), cancel)
 }
 
 func (t *streaming) write(ctx context.Context, s *stream, rpc pb.GRPCInferenceService_ModelStreamInferClient) {

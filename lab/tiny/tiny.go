@@ -190,7 +190,7 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 		role, err := dispatch.New(loop, dispatch.Options{Listen: listen, Advertise: loopback, Controllers: []string{controller}})
 		c.check(err)
 		g.Serve(loop, gateway.Dispatcher{
-			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, SetReady: role.SetGatewayReady, Ejected: role.Ejected,
+			Addr: role.Addr(), ConfigSnapshot: role.ConfigSnapshot, Accept: role.Accept, SetIntake: role.SetIntake, SetState: role.SetGatewayState, Ejected: role.Ejected,
 			Detour: func() gateway.Backend { return proxy.New(loop, []string{role.Addr()}, "") },
 			Hooks:  gateway.Hooks{Explain: role.Explain, Refused: role.CountRefused},
 		})

@@ -190,24 +190,31 @@ type Status struct {
 	Leaving bool          // it is stopping: send nothing more, even if no other dispatcher has a weight
 	// NoRegistrars says that it reaches no majority of the registrars, and so can answer only IDs that need no reservation.
 	NoRegistrars bool
-	// GatewayReady says that stock clients should be sent to the gateway in its process.
-	GatewayReady bool
+	Gateway      GatewayState
+}
+
+// GatewayState is what other dispatchers steer stock clients by.
+type GatewayState struct {
+	Ready bool // stock clients should be sent to it
+	// Erring says that it has lately ended several calls in a row of one gRPC caller with refusals or errors.
+	Erring bool
 }
 
 // Send writes the status.
 func (s *Status) Send(c node.Conn) {
-	b := c.Reserve(KindStatus, 19, 0)
+	b := c.Reserve(KindStatus, 20, 0)
 	putTime(b, s.Echo)
 	le.PutUint64(b[8:], math.Float64bits(s.Weight))
-	b[16], b[17], b[18] = flag(s.Leaving), flag(s.NoRegistrars), flag(s.GatewayReady)
+	b[16], b[17] = flag(s.Leaving), flag(s.NoRegistrars)
+	b[18], b[19] = flag(s.Gateway.Ready), flag(s.Gateway.Erring)
 }
 
 // Parse reads a status.
 func (s *Status) Parse(b []byte) error {
-	if len(b) != 19 || b[17] > 1 || b[18] > 1 {
+	if len(b) != 20 || max(b[17], b[18], b[19]) > 1 {
 		return ErrMalformed
 	}
-	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0, b[18] != 0}
+	*s = Status{getTime(b), math.Float64frombits(le.Uint64(b[8:])), b[16] != 0, b[17] != 0, GatewayState{b[18] != 0, b[19] != 0}}
 	if !(s.Weight >= 0) || math.IsInf(s.Weight, 0) {
 		return ErrMalformed
 	}

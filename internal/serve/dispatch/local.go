@@ -11,12 +11,12 @@ func (d *Dispatcher) Accept(c node.Conn) node.Handler { return d.accept(c) }
 // SetIntake takes the rate at which stock clients reach the gateway in this process, to tell the other gateways.
 func (d *Dispatcher) SetIntake(in wire.Intake) { d.readiness.intake = in }
 
-// SetGatewayReady takes whether stock clients should be sent to the gateway in this process, to tell the other gateways.
-func (d *Dispatcher) SetGatewayReady(ready bool) {
-	if d.readiness.gatewayReady == ready {
+// SetGatewayState takes the state of the gateway in this process, to tell the other gateways.
+func (d *Dispatcher) SetGatewayState(state wire.GatewayState) {
+	if d.readiness.gateway == state {
 		return
 	}
-	d.readiness.gatewayReady = ready
+	d.readiness.gateway = state
 	for _, c := range d.clients {
 		if c.gateway {
 			d.sendStatus(c, -1)

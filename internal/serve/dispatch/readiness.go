@@ -38,7 +38,7 @@ type readiness struct {
 	offered       offered
 	direct        int         // products from the client library since the last review
 	intake        wire.Intake // of the gateway in this process
-	gatewayReady  bool
+	gateway       wire.GatewayState
 
 	openedAt     time.Duration // when the cell got its first machine
 	closingUntil time.Duration // when the cell's last machine goes
@@ -98,7 +98,7 @@ func (d *Dispatcher) opening(openedAt time.Duration, capacity float64) bool {
 
 func (d *Dispatcher) sendStatus(c *client, echo time.Duration) {
 	s := wire.Status{Echo: echo, Weight: d.weight(), Leaving: d.readiness.leaving, NoRegistrars: d.snapshot == nil || !d.reserver.Reachable()}
-	s.GatewayReady = d.readiness.gatewayReady
+	s.Gateway = d.readiness.gateway
 	if s.Weight > route.LastResort {
 		s.Weight /= 1 + refusalRelief*d.readiness.refused
 	}

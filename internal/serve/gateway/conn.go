@@ -59,14 +59,15 @@ type conn struct {
 	loop           atomic.Pointer[netloop.Loop] // its front's
 
 	// Only its front uses these.
-	front      *front
-	served     *httploop.Conn
-	trips      delay.Path
-	late       bool    // it came during a stop, so it can only probe
-	owner      *tenant // of its latest request that was let in
-	http1      bool
-	nextTiming time.Time       // of its round trip, by HTTP/1.1
-	loadReport *httploop.Field // the latest that it was sent; see steering.go
+	front       *front
+	served      *httploop.Conn
+	trips       delay.Path
+	late        bool    // it came during a stop, so it can only probe
+	owner       *tenant // of its latest request that was let in
+	http1       bool
+	nextTiming  time.Time       // of its round trip, by HTTP/1.1
+	loadReport  *httploop.Field // the latest that it was sent; see steering.go
+	failedInRow int             // gRPC calls; see steering.go
 }
 
 // accept gives each new connection to the next front, until the listener is closed.

@@ -73,8 +73,8 @@ type Dispatcher struct {
 	Accept func(node.Conn) node.Handler
 	// SetIntake, if set, is told how much stock clients bring here, for the other gateways to balance by.
 	SetIntake func(wire.Intake)
-	// SetReady, if set, is told whether stock clients should be sent here, for the other gateways to steer by.
-	SetReady func(bool)
+	// SetState, if set, is told what the other gateways steer stock clients by.
+	SetState func(wire.GatewayState)
 	// Ejected, if set, says that the host is unwell, and that stock clients would do better elsewhere.
 	Ejected func() bool
 	// Detour, if set, opens a backend that has other dispatchers reserve IDs, for when this host can't reach the registrars.

@@ -249,6 +249,7 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(wire.ErrorText(text)), Sensitive: true})
 	}
+	c.conn.noteStatus(code)
 	c.exchange.Finish(c.conn.appendLoadReport(fields))
 }
 

@@ -5,15 +5,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/route"
 	"larkspur/internal/serve/xds"
 )
 
 // steerAwayWithin is time enough for the other dispatchers to hear that a gateway isn't ready, and for their callers to act on it.
 const steerAwayWithin = 5 * lookEvery
+
+// erringFor is how long a gateway says that it is erring after the last such failure. It covers several heartbeats.
+const erringFor = time.Second
 
 // steering tells stock gRPC callers where to send their queries: by xDS, and by ORCA's trailer.
 type steering struct {
@@ -24,14 +30,20 @@ type steering struct {
 	loadReport atomic.Pointer[httploop.Field]
 	// othersReady says that callers have another gateway to go to.
 	othersReady atomic.Bool
+	// erred says that a caller has had enough failures in a row to eject this gateway, since the last look.
+	erred atomic.Bool
 }
 
 // steer follows the cluster through the gateway's router, which is connected to every dispatcher. Call it on their loop.
 func (g *Gateway) steer(d Dispatcher, router *route.Router) {
 	s := &g.steering
+	var erringUntil time.Duration
 	node.Every(g.env, lookEvery, func() {
-		if d.SetReady != nil {
-			d.SetReady(g.Ready())
+		if s.erred.Swap(false) {
+			erringUntil = g.env.Now() + erringFor
+		}
+		if d.SetState != nil {
+			d.SetState(wire.GatewayState{Ready: g.Ready(), Erring: g.env.Now() < erringUntil})
 		}
 		if snapshot := d.ConfigSnapshot(); snapshot != nil {
 			s.update(g.env.Self().Name, snapshot, router.Heard())
@@ -80,10 +92,11 @@ func (s *steering) update(self string, snapshot *config.Snapshot, heard map[stri
 func describeGateway(d config.Dispatcher, addr netip.AddrPort, heard map[string]route.Heard) xds.Gateway {
 	w := xds.Gateway{Name: d.Name, Zone: d.Zone, Addr: addr}
 	said, answers := heard[d.Name]
+	w.Erring = said.Gateway.Erring
 	switch {
 	case !answers:
 		w.Health = xds.Silent
-	case !said.GatewayReady:
+	case !said.Gateway.Ready:
 		w.Health = xds.NotReady
 	}
 	if said.Weight > route.LastResort {
@@ -102,6 +115,18 @@ func (g *Gateway) noticeTime(probed bool) (wait time.Duration) {
 		wait = max(wait, g.opts.NotReadyFor)
 	}
 	return wait
+}
+
+// noteStatus takes the status that a gRPC call ends with.
+func (c *conn) noteStatus(code codes.Code) {
+	if code == codes.OK {
+		c.failedInRow = 0
+		return
+	}
+	c.failedInRow++
+	if erred := &c.front.g.steering.erred; c.failedInRow >= xds.FailuresToEject && !erred.Load() {
+		erred.Store(true)
+	}
 }
 
 // appendLoadReport adds ORCA's trailer to a call's, unless its connection has had the latest.

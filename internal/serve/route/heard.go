@@ -1,9 +1,11 @@
 package route
 
+import "larkspur/internal/base/wire"
+
 // Heard is what a dispatcher that is answering last said of itself.
 type Heard struct {
-	Weight       float64 // as in wire.Status
-	GatewayReady bool
+	Weight  float64 // as in wire.Status
+	Gateway wire.GatewayState
 }
 
 // Heard returns what each dispatcher that is answering has said, by its name.
@@ -11,7 +13,7 @@ func (r *Router) Heard() map[string]Heard {
 	heard := make(map[string]Heard, len(r.links))
 	for _, l := range r.links {
 		if l.live {
-			heard[l.name] = Heard{Weight: l.weight, GatewayReady: l.gatewayReady && !l.leaving}
+			heard[l.name] = Heard{Weight: l.weight, Gateway: l.gateway}
 		}
 	}
 	return heard

@@ -101,7 +101,7 @@ type link struct {
 	live, leaving bool
 	everLive      bool
 	noRegistrars  bool
-	gatewayReady  bool
+	gateway       wire.GatewayState
 	stalled       bool // passed over until its next frame
 	refusing      bool
 	roundPing     time.Duration // when it was pinged for the latest round of leveling
@@ -447,7 +447,7 @@ func (l *link) status(s *wire.Status) error {
 	}
 	changed := !l.live || l.weight != s.Weight || l.noRegistrars != s.NoRegistrars
 	l.live, l.everLive, l.weight, l.noRegistrars = true, true, s.Weight, s.NoRegistrars
-	l.gatewayReady = s.GatewayReady
+	l.gateway = s.Gateway
 	if leaving := s.Leaving || (!l.wanted() && r.memberLive()); changed || l.leaving != leaving {
 		l.leaving = leaving
 		l.wholeCellChanged()

@@ -104,7 +104,7 @@ var ejection = &cluster.OutlierDetection{
 	EnforcingFailurePercentage:     wrapperspb.UInt32(100),
 	FailurePercentageThreshold:     wrapperspb.UInt32(99),
 	FailurePercentageMinimumHosts:  wrapperspb.UInt32(1),
-	FailurePercentageRequestVolume: wrapperspb.UInt32(1),
+	FailurePercentageRequestVolume: wrapperspb.UInt32(FailuresToEject),
 }
 
 // newEndpoints makes each gateway a locality, since gRPC weighs those and not endpoints.

@@ -1,8 +1,9 @@
 // Package xds tells stock gRPC callers which gateways to call, by the discovery protocol that their libraries have built in.
 //
-// Its invariant is that exactly one party judges a caller's gateways. While the caller hears its xDS server, that server does:
-// it pings every dispatcher, and lists only gateways that are ready. So no refusal or error makes the caller drop one. Once the
-// server falls silent, the caller judges for itself, and ejects a gateway at which every call fails. See Session.heartbeat.
+// Its invariant is that a caller leaves a gateway for its silence, and never for its answers. The caller's xDS server pings every
+// dispatcher, and lists only gateways that are ready. It can't report its own silence, or a broken path from the caller, so the
+// caller also ejects a gateway at which every call fails. A library counts refusals as failures too, so the server holds that
+// ejection off while a gateway says that it is giving them. See Session.heartbeat.
 //
 // The package does no I/O. A gateway gives a Server what it sees, and carries each Session's messages. journal/xds.md has the
 // designs that lost.

@@ -22,13 +22,18 @@ const (
 	MaxTargets = 16
 	// SessionBytes is about the most that a session holds, with messages that wait to leave, if no request has over 4 KiB.
 	SessionBytes = 96 << 10
-	// answersPerBeat is how often between two heartbeats a caller is answered at once. A new target takes four answers.
+	// answersPerBeat is how often in a beatEvery a caller is answered at once. A new target takes four answers.
 	answersPerBeat = 16
 )
+
+// FailuresToEject is the fewest failures in a row for which a caller ejects a gateway.
+const FailuresToEject = 2
 
 const (
 	// beatEvery is the least time between heartbeats. A gateway polls every 50 ms, so they are 250 ms apart.
 	beatEvery = 225 * time.Millisecond
+	// retryEvery is the most, and so how often a caller tries a gateway again that it alone can't reach.
+	retryEvery = 10 * time.Second
 	// judgeAfter is how long after the last heartbeat a caller judges its gateways, and then how often. The first round has
 	// calls from before the fault, so a frozen gateway is ejected in the second.
 	judgeAfter = 350 * time.Millisecond
@@ -50,8 +55,11 @@ type Session struct {
 	changes uint64             // the server's count when those were worked out
 	nonce   uint64
 
+	erring       bool // some gateway of its subsets is
 	beaten       time.Time
-	answers      int    // since then
+	polled       time.Time
+	allowed      time.Time // when answers was last reset
+	answers      int
 	awaitedNonce string // of a heartbeat that the caller has yet to acknowledge
 }
 
@@ -115,9 +123,14 @@ func (s *subscription) set(names []string, targets int) error {
 // Poll returns the responses that are due, which must be written all at once. Call it after each request and every 50 ms, but
 // not while the last responses wait to leave.
 func (s *Session) Poll(now time.Time) (responses [][]byte) {
-	beatDue := now.Sub(s.beaten) >= beatEvery
-	if beatDue {
-		s.beaten, s.answers = now, 0
+	// After a pause of this server, the caller has most likely ejected its gateway.
+	if now.Sub(s.polled) > judgeAfter {
+		s.beaten = time.Time{}
+	}
+	s.polled = now
+	beatDue := now.Sub(s.beaten) >= s.beatGap()
+	if now.Sub(s.allowed) >= beatEvery {
+		s.allowed, s.answers = now, 0
 	}
 	if s.answers >= answersPerBeat {
 		return nil
@@ -128,6 +141,7 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	// A caller that is paused would otherwise wake to a long queue of heartbeats.
 	listening := len(s.clusters.names) > 0 && s.awaitedNonce == ""
 	if s.clusters.owed || (beatDue && listening) {
+		s.beaten = now
 		responses = append(responses, s.heartbeat()...)
 	}
 	if s.endpoints.owed {
@@ -143,9 +157,16 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	return responses
 }
 
-// heartbeat turns the caller's ejection off and on again, which starts its timer anew and forgets what it has counted. So
-// the timer runs out only when this server is silent. A library counts every status but OK as a failure, and would otherwise
-// eject a sound gateway for refusing a flood. Were the two written apart, a freeze between them would leave ejection off.
+func (s *Session) beatGap() time.Duration {
+	if s.erring {
+		return beatEvery
+	}
+	return retryEvery
+}
+
+// heartbeat turns the caller's ejection off and on again. That brings back what it has ejected, forgets what it has counted, and
+// starts its timer anew, so quick heartbeats keep it from ejecting anything. Were the two responses written apart, a freeze
+// between them would leave ejection off.
 func (s *Session) heartbeat() [][]byte {
 	pair := [][]byte{s.clustersResponse(false), s.clustersResponse(true)}
 	s.awaitedNonce = s.lastNonce()
@@ -178,12 +199,16 @@ func (s *Session) reshare() bool {
 		return false
 	}
 	view := s.server.view.Load()
-	shares := map[string][]share{}
+	shares, used := map[string][]share{}, map[string]bool{}
 	for _, g := range s.groups {
 		seat := s.server.seatOf(g, s)
 		shares[subsetPrefix+g.target] = subset(view.candidates(g), seat, view.Self)
 		shares[sparesPrefix+g.target] = subset(view.spares(g.zone), seat, view.Self)
+		for _, own := range shares[subsetPrefix+g.target] {
+			used[own.name] = true
+		}
 	}
+	s.erring = slices.ContainsFunc(view.Gateways, func(w Gateway) bool { return w.Erring && used[w.Name] })
 	changed := !maps.EqualFunc(shares, s.shares, slices.Equal)
 	s.shares, s.changes = shares, changes
 	return changed || s.endpoints.owed

@@ -28,6 +28,7 @@ type Gateway struct {
 	Name, Zone string
 	Addr       netip.AddrPort
 	Health     Health
+	Erring     bool    // as in wire.GatewayState
 	Weight     float64 // of its cell, or 0 if it has no machines
 }
 

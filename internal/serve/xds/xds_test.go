@@ -196,6 +196,23 @@ func TestAHeartbeatEndsWithEjectionOnAndWaitsForItsAcknowledgement(t *testing.T)
 	}
 }
 
+func TestHeartbeatsAreQuickOnlyWhileOneOfTheCallersGatewaysErrs(t *testing.T) {
+	for erring, want := range []int{80, 2} {
+		v := viewOf("a", "b")
+		v.Gateways[erring].Erring = true
+		s, beats := subscribe(t, serverOf(v), "a", endpointsType, subsetPrefix), 0
+		for now := start; now.Sub(start) < 2*retryEvery; now = now.Add(50 * time.Millisecond) {
+			if err := s.Receive(request("", clusterType, s.awaitedNonce, subsetPrefix)); err != nil {
+				t.Fatal(err)
+			}
+			beats += len(s.Poll(now)) / 2
+		}
+		if beats != want {
+			t.Errorf("with gateway %d erring, there were %d heartbeats, want %d", erring, beats, want)
+		}
+	}
+}
+
 func TestAnOlderListOfNamesDeletesNoCluster(t *testing.T) {
 	s := subscribe(t, serverOf(viewOf("")), "", clusterType, "list:x", "subset:x")
 	if got := decode(t, s.Poll(start)[0], new(discovery.DiscoveryResponse)).GetResources(); len(got) != 3 {
