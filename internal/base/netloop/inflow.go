@@ -91,7 +91,7 @@ func (c *conn) fetch(w *workspace) outcome {
 }
 
 func (c *conn) wantsBytes() bool {
-	return !c.closed && c.in.end == nil && (c.raw == nil || !c.raw.ended)
+	return !c.closed && c.in.end == nil && (c.raw == nil || c.raw.wantsBytes())
 }
 
 // readOnce passes on what one read brings. It returns whether another may bring more, or else why the stream has ended.

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
@@ -104,6 +106,8 @@ type Loop struct {
 	crew        crew
 	walker      frame.Walker
 	unfinished  frame.Budget
+	host        *Loop // whose guest it is, or is about to be; see guest.go
+	guests      []guest
 	interceptor Interceptor // nil in a serving process
 
 	polled     time.Duration // before the last turn's wait: a socket that the wait didn't report had no bytes then
@@ -128,6 +132,7 @@ type Loop struct {
 	mu       sync.Mutex
 	posted   []func()
 	arrivals map[*link]struct{} // handshakes on their way to the loop
+	awake    bool               // it is about to run what has been posted
 	ended    bool
 }
 
@@ -206,7 +211,7 @@ func (l *Loop) Post(fn func()) {
 		return
 	}
 	l.posted = append(l.posted, fn)
-	if len(l.posted) == 1 {
+	if len(l.posted) == 1 && !l.awake {
 		l.poller.interrupt()
 	}
 }
@@ -234,21 +239,29 @@ func (l *Loop) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		began = l.Now()
-		l.inTurns.Add(-int64(began))
-		l.stats.Turns++
-		l.crew.cores = l.poller.cores
-		l.readAll(events)
-		l.readDozers()
-		l.reclaimOutflows()
-		if l.interceptor != nil {
-			l.interceptor.AfterReads()
-		}
-		l.finishTurn(began, len(events) == 0)
-		l.polled = polled
-		l.inTurns.Add(int64(l.Now() - l.crew.takeSpared()))
+		began = l.turn(polled, events)
+		l.visitHosts()
 	}
 	return nil
+}
+
+// turn serves the events of a wait that began at polled, and returns when the turn began.
+func (l *Loop) turn(polled time.Duration, events []unix.EpollEvent) (began time.Duration) {
+	began = l.Now()
+	l.inTurns.Add(-int64(began))
+	l.stats.Turns++
+	l.crew.cores = l.poller.cores
+	l.readAll(events)
+	l.readDozers()
+	l.reclaimOutflows()
+	if l.interceptor != nil {
+		l.interceptor.AfterReads()
+	}
+	l.serveGuests(events)
+	l.finishTurn(began, len(events) == 0)
+	l.polled = polled
+	l.inTurns.Add(int64(l.Now() - l.crew.takeSpared()))
+	return began
 }
 
 func (l *Loop) nextTurn() time.Duration {
@@ -261,6 +274,7 @@ func (l *Loop) nextTurn() time.Duration {
 func (l *Loop) finishTurn(began time.Duration, idle bool) {
 	l.mu.Lock()
 	l.running, l.posted = l.posted, l.running[:0]
+	l.awake = false
 	l.mu.Unlock()
 	for _, fn := range l.running {
 		fn()

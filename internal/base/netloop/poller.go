@@ -20,6 +20,7 @@ import (
 type poller struct {
 	epoll, timer, wake int
 	events             []unix.EpollEvent
+	guests             int // other loops' epoll sets that are watched
 	armed, yielded     time.Duration
 	blocked            bool // since it yielded
 	stats              *Stats
@@ -89,8 +90,8 @@ func (p *poller) watch(fd int, old, events uint32) error {
 
 // makeRoom lets one wait report every one of so many sockets.
 func (p *poller) makeRoom(sockets int) {
-	if len(p.events) < sockets+2 {
-		p.events = make([]unix.EpollEvent, 2*sockets+2)
+	if len(p.events) < sockets+p.guests+2 {
+		p.events = make([]unix.EpollEvent, 2*sockets+p.guests+2)
 	}
 }
 

@@ -29,6 +29,12 @@ type Lander interface {
 	Landing() []byte
 }
 
+// Deferrer is a RawHandler that may leave its socket's bytes for a later turn.
+type Deferrer interface {
+	// Defers is asked before each read. While it says so, the connection counts as flooded, and the loop goes on turning.
+	Defers() bool
+}
+
 // maxHandshakeBytes is three times what a client's TLS handshake takes. The library would gather 64 KiB for anyone.
 const maxHandshakeBytes = 8 << 10
 
@@ -63,6 +69,7 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 		c.askForStamps()
 		tap.RawHandler = open(Raw{c}, alpn)
 		tap.lander, _ = tap.RawHandler.(Lander)
+		tap.deferrer, _ = tap.RawHandler.(Deferrer)
 		c.open()
 	})
 	return nil
@@ -71,10 +78,11 @@ func (l *Loop) Adopt(ctx context.Context, socket net.Conn, config *tls.Config, o
 // rawTap diverts a connection's bytes, and its failure, to a RawHandler.
 type rawTap struct {
 	RawHandler
-	lander Lander // the handler, if it is one
-	loop   *Loop
-	ended  bool // it is no longer read
-	shut   bool // it is no longer written
+	lander   Lander   // the handler, if it is one
+	deferrer Deferrer // likewise
+	loop     *Loop
+	ended    bool // it is no longer read
+	shut     bool // it is no longer written
 
 	// The socket had no bytes at empty, so a stamp of the kernel's that is older shows only a step of the wall clock.
 	adopted, empty time.Duration
@@ -94,6 +102,8 @@ func (t *rawTap) reads(c *conn) bool {
 	}
 	return true
 }
+
+func (t *rawTap) wantsBytes() bool { return !t.ended && (t.deferrer == nil || !t.deferrer.Defers()) }
 
 func (*rawTap) Poll()                           {}
 func (*rawTap) DozeChanged()                    {}
