@@ -57,6 +57,8 @@ type Conn struct {
 	leaving                   []mark
 	listed                    bool // in the server's unsent
 
+	filledInTurn int64 // the latest in which a stream brought about its whole window, or 0
+
 	earliest Earliest // of its next request
 	// On the loop's clock: when the latest bytes reached the host, and when they were read.
 	arrived, heard time.Duration

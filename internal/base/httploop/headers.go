@@ -2,6 +2,7 @@ package httploop
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strconv"
 	"strings"
@@ -109,37 +110,56 @@ func (b *block) check() (length int64, ok bool) {
 }
 
 // indexed is a block of an answer whose fields were all in HPACK's tables. Until those change, the same fields have the same
-// bytes. Nearly all answers repeat the one before, and this spares them the encoder's look-ups.
+// bytes. Nearly all answers repeat one of a few blocks, and this spares them the encoder's look-ups.
 type indexed struct {
 	fields  []Field
 	encoded []byte
 }
 
+// maxIndexed covers an answer's headers and trailers, and the refusals of an overload.
+const maxIndexed = 6
+
 // encode returns an answer's headers or trailers, in a buffer that is valid until the server's next block.
-func (h *http2Conn) encode(fields []Field, trailers bool) *bytes.Buffer {
-	block, latest := &h.server.head, &h.indexed[0]
-	if trailers {
-		latest = &h.indexed[1]
+func (h *http2Conn) encode(fields []Field) *bytes.Buffer {
+	block := &h.server.head
+	if last := len(fields) - 1; last >= 0 && fields[last].Sensitive {
+		h.encode(fields[:last])
+		block.Write(appendNeverIndexed(block.AvailableBuffer(), fields[last]))
+		return block
 	}
 	block.Reset()
-	if slices.Equal(fields, latest.fields) {
-		block.Write(latest.encoded)
-		return block
+	for _, known := range h.indexed {
+		if slices.Equal(fields, known.fields) {
+			block.Write(known.encoded)
+			return block
+		}
 	}
 	for _, f := range fields {
 		_ = h.encoder.WriteField(f) // a buffer takes everything
 	}
-	if block.Len() == len(fields) { // any field that isn't in the tables takes two bytes at least
-		latest.fields, latest.encoded = append(latest.fields[:0], fields...), append(latest.encoded[:0], block.Bytes()...)
-	} else {
+	allInTables := block.Len() == len(fields) // any other field takes two bytes at least
+	if !allInTables || len(h.indexed) == maxIndexed {
 		h.forgetIndexed()
+	}
+	if allInTables {
+		h.indexed = append(h.indexed, indexed{slices.Clone(fields), bytes.Clone(block.Bytes())})
 	}
 	return block
 }
 
-func (h *http2Conn) forgetIndexed() {
-	for i := range h.indexed {
-		latest := &h.indexed[i]
-		latest.fields, latest.encoded = latest.fields[:0], latest.encoded[:0]
+func (h *http2Conn) forgetIndexed() { h.indexed = h.indexed[:0] }
+
+// appendNeverIndexed appends a field as a literal that changes no table (RFC 7541, 6.2.3). The encoder would search its tables
+// and compress the text, which was a tenth of a refusal's cost.
+func appendNeverIndexed(b []byte, f Field) []byte {
+	const neverIndexed, longLength = 0x10, 0x7f
+	b = append(b, neverIndexed)
+	for _, text := range [...]string{f.Name, f.Value} {
+		b = append(b, byte(min(len(text), longLength)))
+		if len(text) >= longLength {
+			b = binary.AppendUvarint(b, uint64(len(text)-longLength))
+		}
+		b = append(b, text...)
 	}
+	return b
 }

@@ -27,7 +27,7 @@ type http2Conn struct {
 	framer  *http2.Framer
 	encoder *hpack.Encoder
 	decoder *hpack.Decoder
-	indexed [2]indexed // the latest headers, and the latest trailers
+	indexed []indexed
 
 	streams map[uint32]*Exchange
 	blocked []*Exchange // with bytes that wait for a window or for the host, in turn

@@ -16,24 +16,29 @@ const (
 	maxDataBytes = 1 << 20
 	// connWindow only has to be out of the streams' way.
 	connWindow = 64 << 20
-	// A window has room for windowMessages, up to maxWindow. A larger message still gets room for itself.
-	windowMessages, maxWindow = 4, 16 << 20
+	// A window has room for windowMessages, up to maxWindow. A larger message still gets room for itself. A stream has room for
+	// streamMessages, which is more than a turn brings unless the loop has fallen behind.
+	windowMessages, streamMessages, maxWindow = 4, 16, 16 << 20
 	// For rationFor after Exchange.Decline, a connection's requests start with room for only rationBytes.
-	rationBytes, rationFor = frameBytes, time.Second
+	// A request that needs more to be judged gets room up to StartBytes, and only then for the rest.
+	rationBytes, rationFor = 4 << 10, time.Second
+	// StartBytes is the most of a request that is asked for before the rest.
+	StartBytes = frameBytes
 )
 
 // inflow is the state of an HTTP/2 exchange's request.
 type inflow struct {
-	read          int64         // bytes of the body so far
-	room          int64         // bytes that the client may still send, beside what firstRoom has gained since
-	firstRoom     int64         // the connection's, as the client had acknowledged it when the stream began
-	window        int64         // the room that a renewal restores
-	spanRoom      int64         // what is left of the room that it had when the connection's span began
-	due           time.Duration // when it is cancelled, or 0
-	sending, held bool          // the client is; its window is
-	fitted        bool          // its one message has been given room
-	declined      bool          // the rest of its body isn't wanted
-	hasMessages   bool          // its body is many requests, which wait for each other's window
+	read             int64         // bytes of the body so far
+	turn, readInTurn int64         // the latest turn that brought some, and how many
+	room             int64         // bytes that the client may still send, beside what firstRoom has gained since
+	firstRoom        int64         // the connection's, as the client had acknowledged it when the stream began
+	window           int64         // the room that a renewal restores
+	spanRoom         int64         // what is left of the room that it had when the connection's span began
+	due              time.Duration // when it is cancelled, or 0
+	sending, held    bool          // the client is; its window is
+	fitted           bool          // its one message has been given room
+	declined         bool          // the rest of its body isn't wanted
+	hasMessages      bool          // its body is many requests, which wait for each other's window
 }
 
 func (h *http2Conn) newInflow(sending bool) inflow {
@@ -63,10 +68,11 @@ func (x *Exchange) Fit(messageBytes int64) {
 		return
 	}
 	h := x.http2()
-	x.window = min(max(windowMessages*messageBytes, int64(h.server.limits.Window)), maxWindow)
 	if x.hasMessages {
+		x.window = h.windowFor(streamMessages * messageBytes)
 		return
 	}
+	x.window = h.windowFor(windowMessages * messageBytes)
 	x.fitted = messageBytes >= 0
 	if h.server.now >= h.rationedUntil {
 		h.raiseFirstRoom(x.window)
@@ -74,13 +80,21 @@ func (x *Exchange) Fit(messageBytes int64) {
 	}
 }
 
+func (h *http2Conn) windowFor(bytes int64) int64 {
+	return min(max(bytes, int64(h.server.limits.Window)), maxWindow)
+}
+
 // Decline says that the request will be refused on what has come of it. The receiver gets no more of its body.
 //
 // Merely reading large bodies takes a third of what serving them does, so a flood of them could leave nothing for answers.
 // Therefore the connection's next requests get room only for their start, and the rest is asked for unless they are declined too.
 func (x *Exchange) Decline() {
-	h := x.http2()
-	x.declined, x.due, h.rationedUntil = true, 0, h.server.now+rationFor
+	x.declined, x.due = true, 0
+	x.http2().ration()
+}
+
+func (h *http2Conn) ration() {
+	h.rationedUntil = h.server.now + rationFor
 	if h.firstRoom == rationBytes {
 		return
 	}
@@ -120,6 +134,8 @@ func (x *Exchange) Allow(bytes int64) { x.renew(min(bytes, connWindow)) }
 // renewIfDue costs a fitted message no frame, unless it has used up its room: by padding, or because that is rationed.
 func (x *Exchange) renewIfDue() {
 	switch {
+	case x.fitted && x.room <= 0 && x.read < StartBytes:
+		x.renew(StartBytes - x.read)
 	case !x.hasMessages && x.room <= x.window/2 && (!x.fitted || x.room <= 0):
 		x.window = min(max(x.window, windowMessages*x.read), maxWindow) // it may have declared no length
 		x.renew(x.window)
@@ -200,6 +216,7 @@ func (h *http2Conn) charge(header http2.FrameHeader, size int64) (*Exchange, err
 		return nil, err
 	}
 	x.read += size
+	x.noteBytes(size)
 	x.room -= int64(header.Length)
 	x.spanRoom -= int64(header.Length)
 	switch {

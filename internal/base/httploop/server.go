@@ -57,6 +57,7 @@ type Server struct {
 	heavy   []*Conn       // see weigh
 	stalled int           // connections; see Conn.stall
 	now     time.Duration // the time of the last sweep, or of the last read since
+	turn    int64         // counts from 1
 	sweeps  node.Timer
 	pause   pause
 
@@ -88,7 +89,7 @@ func (p *pause) arrival(stamp time.Duration) time.Duration {
 
 // New returns a server with no connections. Its EachTurn hook writes, so add those that answer first.
 func New(loop *netloop.Loop, limits Limits) *Server {
-	s := &Server{loop: loop, limits: limits, conns: map[*Conn]struct{}{}}
+	s := &Server{loop: loop, limits: limits, turn: 1, conns: map[*Conn]struct{}{}}
 	s.sweeps = loop.NewTimer(s.sweep)
 	loop.EachTurn(s.flush)
 	return s
@@ -149,6 +150,7 @@ func (s *Server) prepareSweep() {
 }
 
 func (s *Server) flush() {
+	s.turn++
 	kept := 0
 	for i := 0; i < len(s.unsent); i++ { // a flush may add to them
 		c := s.unsent[i]

@@ -70,6 +70,13 @@ func (x *Exchange) Refuse() {
 	}
 }
 
+// TurnAway is Refuse with trailers for an answer. Like Decline, it rations the connection's next requests.
+func (x *Exchange) TurnAway(trailers []Field) {
+	x.Finish(trailers)
+	x.http2().ration()
+	x.http2().replied()
+}
+
 // Begin sends the answer's headers.
 func (x *Exchange) Begin(fields []Field) {
 	if !x.answered {
@@ -120,7 +127,7 @@ func (x *Exchange) endNow(trailers []Field) {
 
 func (x *Exchange) sendHeaders(fields []Field, last bool) {
 	h := x.http2()
-	block := h.encode(fields, last)
+	block := h.encode(fields)
 	fragment := block.Next(frameBytes)
 	_ = h.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: x.id, BlockFragment: fragment, EndStream: last, EndHeaders: block.Len() == 0})
 	for block.Len() > 0 {

@@ -77,7 +77,6 @@ type Job struct {
 	holder    Holder        // of its ID, if any
 	waitsAt   int           // its place in its front's outbound.unsent, if it has a holder
 	denied    bool          // its Token is no good
-	lag       time.Duration // its part of the scheduling lag, when it reached the loop
 	decoding  time.Duration // that it spent away from its front, if it was large
 	trip      trip          // to its client and back
 	result    route.Result

@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/wire"
+	pb "larkspur/internal/serve/oip/inference"
 )
 
 // A call is one REST request or gRPC call, of any kind. It takes memory whatever its body holds, and HTTP/2 lets each
@@ -39,7 +43,7 @@ type call struct {
 
 // Request implements httploop.Handler.
 func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
-	g, base, authorization, bytes := c.front.g, &call{exchange: x, conn: c}, "", int64(callBytes)
+	g, authorization, bytes := c.front.g, "", int64(callBytes)
 	for _, f := range x.Fields() {
 		bytes += int64(headerFieldBytes + len(f.Name) + len(f.Value))
 		if f.Name == "authorization" && authorization == "" {
@@ -48,11 +52,19 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 			authorization += "," + f.Value
 		}
 	}
-	base.sending.earliest = x.Earliest()
-	base.identity = g.identify(c, authorization)
-	if base.denied == nil {
-		c.know(base.tenant)
+	who := c.identify(authorization)
+	if who.denied == nil {
+		c.know(who.tenant)
+		isUnaryQuery := c.listener == g.grpc && x.Field(":path") == pb.GRPCInferenceService_ModelInfer_FullMethodName
+		if isUnaryQuery && c.turnsAway(who.tenant) {
+			g.refusals[wire.Unavailable].Add(1)
+			c.noteStatus(codes.Unavailable)
+			x.TurnAway(c.appendLoadReport(slices.Clip(grpcTurnedAway)))
+			return nil
+		}
 	}
+	base := &call{exchange: x, conn: c, identity: *who}
+	base.sending.earliest = x.Earliest()
 	if !c.http1 { // which has one request at a time, so that MaxRESTConns bounds them
 		if (base.denied == nil && !base.chargeTo(base.tenant, bytes)) || (base.denied != nil && !c.front.lodge(base)) {
 			g.refusals[wire.Unavailable].Add(1)

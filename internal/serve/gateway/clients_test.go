@@ -44,44 +44,36 @@ func TestAShedQueryIsRefusedOnceAndSpendsItsID(t *testing.T) {
 			return r.GetErrorMessage()
 		},
 	} {
-		// A review may end the shedding at any moment, so each case is tried until it has been shed.
-		for _, suffix := range []string{"", `"quoted"`} {
-			id := name
-			tiny.Eventually(t, name+" is shed", func() bool {
-				id += "+"
-				d.Gateway.Shed(1)
-				return strings.Contains(send(id+suffix), "overloaded: query")
-			})
-			expect(t, c.Dispatchers[1], inferPath, body(id+suffix, 0), 409, "duplicate")
-		}
-		for range 5 {
-			d.Gateway.Shed(1)
-			if !strings.Contains(send("answered"), "duplicate ID") {
-				t.Errorf("%s: an ID that has been answered got a second response", name)
+		release := d.Gateway.FillBacklog()
+		for _, id := range []string{name, name + `"quoted"`} {
+			if got := send(id); !strings.Contains(got, "overloaded: query") {
+				t.Errorf("%s: got %q", id, got)
 			}
+			expect(t, c.Dispatchers[1], inferPath, body(id, 0), 409, "duplicate")
 		}
+		if !strings.Contains(send("answered"), "duplicate ID") {
+			t.Errorf("%s: an ID that has been answered got a second response", name)
+		}
+		release()
 	}
 }
 
 func TestAFloodIsTurnedAwayWithItsIDsUnspentButIsShedOnAStream(t *testing.T) {
 	c := tiny.Start(t, tiny.Options{})
-	d, id := c.Dispatchers[0], ""
+	d := c.Dispatchers[0]
 	service := dialGRPC(t, d, insecure.NewCredentials())
 	stream, _ := service.ModelStreamInfer(t.Context())
-	tiny.Eventually(t, "a call is turned away", func() bool {
-		id += "+"
-		d.Gateway.TurnAway(1)
-		_, err := service.ModelInfer(t.Context(), message(id))
-		return status.Code(err) == codes.Unavailable
-	})
-	expect(t, c.Dispatchers[1], inferPath, body(id, 0), 200, scores)
-	tiny.Eventually(t, "a streamed query is shed", func() bool {
-		id += "+"
-		d.Gateway.TurnAway(1)
-		_ = stream.Send(message(id))
-		r, _ := stream.Recv()
-		return strings.HasPrefix(r.GetErrorMessage(), "overloaded")
-	})
+	defer d.Gateway.FillBacklog()()
+	d.Gateway.UseUpSheds()
+	if _, err := service.ModelInfer(t.Context(), message("a")); status.Code(err) != codes.Unavailable {
+		t.Errorf("a unary call got %v", err)
+	}
+	expect(t, d, inferPath, body("a", 0), 503, "short of CPU")
+	expect(t, c.Dispatchers[1], inferPath, body("a", 0), 200, scores)
+	_ = stream.Send(message("b"))
+	if r, err := stream.Recv(); !strings.HasPrefix(r.GetErrorMessage(), "overloaded") {
+		t.Errorf("a streamed query got %v %v", r, err)
+	}
 }
 
 // deflate is the compression that gRPC's C core offers beside gzip.

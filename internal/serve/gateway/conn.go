@@ -64,6 +64,8 @@ type conn struct {
 	trips       delay.Path
 	late        bool    // it came during a stop, so it can only probe
 	owner       *tenant // of its latest request that was let in
+	flooding    flooding
+	identity    identity // of its latest request
 	http1       bool
 	nextTiming  time.Time       // of its round trip, by HTTP/1.1
 	loadReport  *httploop.Field // the latest that it was sent; see steering.go

@@ -99,12 +99,10 @@ func TestADatedRequestIsRememberedOrUnavailable(t *testing.T) {
 func TestAQueryWhoseDateIsTooOldIsNotShedAsOverloaded(t *testing.T) {
 	t.Parallel()
 	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	defer d.Gateway.FillBacklog()()
 	for way, send := range daters(t, d) {
-		for i := range 10 { // a review may end the shedding at any moment
-			d.Gateway.Shed(1)
-			if got := send(fmt.Sprint(way, i), time.Now().Add(-time.Hour)); !strings.Contains(got, "its date") {
-				t.Fatalf("%s: got %q", way, got)
-			}
+		if got := send(way, time.Now().Add(-time.Hour)); !strings.Contains(got, "its date") {
+			t.Errorf("%s: got %q", way, got)
 		}
 	}
 }

@@ -25,12 +25,17 @@ type forwarder struct {
 	publish    func(State)
 	looks      node.Timer
 	pauses     pauses
-	shedder    shedder
+	usual      time.Duration // see State.usualDeadline
+	backlog    backlog
+	nextTurn   node.Timer
+	lag        lag
+	doors      []*door
 	priorities rankings // of all callers, where there are no tenants
 }
 
 func newForwarder(env node.Env, b Backend, publish func(State)) *forwarder {
-	f := &forwarder{env: env, backend: b, publish: publish}
+	f := &forwarder{env: env, backend: b, publish: publish, usual: minDeadline, nextTurn: env.NewTimer(func() {})}
+	env.EachTurn(f.endTurn)
 	f.pauses.looked = env.Now()
 	f.looks = node.Every(env, lookEvery, f.look)
 	return f
@@ -45,17 +50,41 @@ func (f *forwarder) close() {
 func (f *forwarder) look() {
 	f.pauses.notice(f.env.Now())
 	s := f.backend.State()
-	f.shedder.deadline = s.Deadline
-	f.shedder.review(f.env.Now())
+	f.usual = s.usualDeadline()
+	f.review(f.env.Now())
 	f.publish(s)
+}
+
+func (f *forwarder) review(now time.Duration) {
+	if latest, due := f.lag.review(now, f.usual); due {
+		for _, d := range f.doors {
+			d.review(now, f.usual, latest)
+		}
+	}
+}
+
+// endTurn has the loop go on turning while much is owed to it.
+func (f *forwarder) endTurn() {
+	if now := f.env.Now(); f.backlog.endTurn(now, f.usual) {
+		f.nextTurn.Set(now + frontPace)
+		hurry(f.env)
+	}
+}
+
+// hurry has the loop's next turn begin without waiting for its pace.
+func hurry(env node.Env) {
+	if loop, paced := env.(interface{ Hurry() }); paced {
+		loop.Hurry()
+	}
 }
 
 // start passes a job of that age to the backend, unless it isn't accepted.
 func (f *forwarder) start(j *Job, age time.Duration) {
 	q, now, dated := &j.Query, f.env.Now(), !j.sending.date.IsZero()
 	f.pauses.notice(now)
-	f.shedder.review(now)
-	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.shedder.margin(q.Deadline), q.Deadline)
+	f.lag.queries++
+	f.review(now)
+	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.lag.margin(q.Deadline), q.Deadline)
 	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)
 	if !dated {
 		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))

@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"bytes"
 	"fmt"
-	"math"
 	"testing"
 	"time"
 
@@ -134,30 +132,6 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 	}
 }
 
-func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
-	const deadline = 60 * time.Millisecond
-	w, n, f := beforeARefuser(t, nil, func(State) {})
-	for i, c := range []struct {
-		level  float64
-		waited time.Duration
-		bias   float64
-		shed   bool
-	}{{0, deadline / 3, 0, false}, {0.5, deadline / 10, 0, false}, {0.5, deadline / 3, 0, true}, {0.5, deadline / 3, -1, false}} {
-		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, deadline)
-		j := newJob(q, &conn{})
-		j.tenant, j.lag = new(tenant), c.waited
-		j.tenant.shedBias.Store(math.Float64bits(c.bias))
-		n.Post(func() {
-			f.shedder.level = c.level
-			f.start(j.Job, c.waited)
-		})
-		w.RunFor(time.Second)
-		if len(j.answer) == 0 || bytes.Equal(j.result.Body, causeNoCPU) != c.shed {
-			t.Errorf("%+v: it ended %v: %s", c, j.result.Outcome, j.result.Body)
-		}
-	}
-}
-
 // A client brings the requests that it has queued during a pause on a new connection, which proves nothing of their age.
 func TestANewConnectionsRequestIsAsOldAsThePauseJustBeforeIt(t *testing.T) {
 	const served = wire.Overloaded
@@ -230,11 +204,11 @@ func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
 	w.RunFor(registrar.Keep)
 	for i, c := range []struct {
 		age, onItsWay time.Duration
-		shedding      float64
+		lag           time.Duration
 		want          wire.Outcome
 	}{
 		{2 * time.Second, oldest - 2*time.Second, 0, wire.Overloaded}, // a slow decode
-		{0, oldest, 0.5, wire.Overloaded},                             // a margin of a sixth of the deadline
+		{0, oldest, 10 * time.Second, wire.Overloaded},                // a margin of a sixth of the deadline
 		{0, oldest + 2*time.Second, 0, wire.Unavailable},
 		{2 * time.Second, oldest, 0, wire.Unavailable},
 	} {
@@ -243,7 +217,7 @@ func TestAnIDIsJudgedByWhenItCanHaveBeenSentAndByNoMargin(t *testing.T) {
 		j.sentAfter = time.Now()
 		j.arrived = j.sentAfter.Add(c.onItsWay)
 		n.Post(func() {
-			f.shedder.level = c.shedding
+			f.lag.smooth = c.lag
 			f.start(j.Job, c.age)
 		})
 		w.RunFor(time.Second)

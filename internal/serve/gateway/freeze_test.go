@@ -4,6 +4,14 @@ import "sync"
 
 // FreezeFronts has no socket read until thaw is called.
 func (g *Gateway) FreezeFronts() (thaw func()) {
+	apart := make(chan struct{})
+	g.env.Post(func() { // each front keeps a thread of its own from now on
+		g.threads.set(len(g.fronts))
+		g.threads.loops = g.threads.loops[:1]
+		close(apart)
+	})
+	<-apart
+	g.onFronts(func(*front) {})
 	var frozen sync.WaitGroup
 	thawed := make(chan struct{})
 	for _, f := range g.fronts {

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/gateway/debt"
 )
 
 const (
@@ -36,6 +37,11 @@ type front struct {
 	lodgers []*call // strangers' calls, oldest first
 	strange int     // those, and the ones that have made way and are yet to end
 
+	refusing  debt.Book // see flood.go
+	debts     debt.Book // see shed.go
+	shedsLeft float64
+	nextTurn  node.Timer
+
 	read     []*Job // in this turn, for the backend
 	outbound outbound
 
@@ -59,19 +65,18 @@ type front struct {
 
 // newFronts returns fronts that aren't running yet.
 func (g *Gateway) newFronts() error {
-	cores, pace := runtime.GOMAXPROCS(0), frontPace
-	if cores == 1 {
-		pace = 0 // it then takes turns with the backend's loop, and has that one's pace
-	}
+	cores := runtime.GOMAXPROCS(0)
 	shared := &encoders{free: min(max(cores-1, 1), maxEncoders)}
 	for range min(max(cores-1, 1), maxFronts) { // one core is the backend's
-		loop, err := netloop.New(netloop.Options{Pace: pace, MaxPending: MaxHeldBytes + MaxCallBytes})
+		loop, err := netloop.New(netloop.Options{Pace: frontPace, MaxPending: MaxHeldBytes + MaxCallBytes})
 		if err != nil {
 			return fmt.Errorf("gateway: %w", err)
 		}
 		f := &front{g: g, loop: loop, encoders: shared, streams: map[interface{ drain() }]struct{}{}, header: http.Header{}}
 		f.origin = time.Now().Add(-loop.Now())
 		loop.EachTurn(f.handOver)
+		loop.EachTurn(f.writeOff)
+		f.shedsLeft, f.nextTurn = maxSheds, loop.NewTimer(func() {})
 		loop.EachTurn(f.releaseIfDue)
 		f.releases = loop.NewTimer(func() {})
 		f.server = httploop.New(loop, httploop.Limits{
@@ -86,21 +91,23 @@ func (g *Gateway) newFronts() error {
 
 // startFronts runs on the backend's loop.
 func (g *Gateway) startFronts() {
-	shedder := &g.forwarder.shedder
-	shedder.decoders = g.decoders
-	backend, metered := g.env.(*netloop.Loop)
-	if metered {
-		shedder.watch(backend)
-	}
 	for _, f := range g.fronts {
-		shedder.watch(f.loop)
-		if metered {
-			backend.ServedBy(f.loop)
-		}
 		f.hurry = g.env.NewTimer(f.handBack)
 		g.env.EachTurn(f.handBack)
 		go f.run()
 	}
+	backend, isReal := g.env.(*netloop.Loop)
+	if !isReal {
+		return
+	}
+	g.threads.loops = []*netloop.Loop{backend}
+	for _, f := range g.fronts {
+		backend.ServedBy(f.loop)
+		g.threads.loops = append(g.threads.loops, f.loop)
+	}
+	g.threads.most = min(len(g.fronts), runtime.GOMAXPROCS(0)-1)
+	g.threads.set(0)
+	backend.EachTurn(g.threads.review)
 }
 
 func (f *front) run() {
@@ -138,7 +145,10 @@ func (f *front) submit(j *Job) {
 	j.sign()
 	j.sentAfter = j.sending.after(f.origin)
 	if j.Shed == nil {
-		f.g.forwarder.shedder.backlog.join(j, s.Deadline)
+		f.g.forwarder.backlog.join(j, s.usualDeadline())
+	}
+	if j.Shed == nil && !j.request.admitted {
+		j.conn.charge(j.tenant, j.conn.workOf(j.request.meter.length, j.request.text), j.Query.Deadline)
 	}
 	f.g.startSpan(j)
 	f.read = append(f.read, j)
@@ -151,11 +161,14 @@ func (f *front) handOver() {
 		return
 	}
 	f.read = make([]*Job, 0, len(jobs))
+	turnEnd := f.loop.Now()
+	for _, j := range jobs {
+		f.noteWait(j, at.Sub(j.arrived), turnEnd)
+	}
 	g.env.Post(func() {
 		now := time.Now()
 		for _, j := range jobs {
-			j.lag = (at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at)
-			g.forwarder.shedder.took(j.lag, j.decoding, j.Query.Deadline)
+			g.forwarder.lag.waited(now.Sub(j.arrived) - j.decoding)
 			g.forwarder.start(j, now.Sub(j.arrived))
 		}
 	})
@@ -206,7 +219,7 @@ func (f *front) handBack() {
 	f.ended, f.hurried = make([]*Job, 0, len(jobs)), false
 	f.hurry.Set(node.Never)
 	f.loop.Post(func() {
-		f.g.forwarder.shedder.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
+		f.g.forwarder.lag.waited(time.Since(at) * time.Duration(len(jobs)))
 		f.releaseLater() // first, so that it is due after any pause that their reviews miss
 		for _, j := range jobs {
 			j.review(at, time.Now())

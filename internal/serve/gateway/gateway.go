@@ -87,6 +87,7 @@ type Gateway struct {
 	opts       Options
 	rest, grpc *listener // nil if turned off
 	fronts     []*front
+	threads    threads
 	decoders   chan struct{} // holds one for each large body that is being decoded
 	running    sync.Once     // the fronts are started, or never will be
 
@@ -154,9 +155,8 @@ func (g *Gateway) Serve(env node.Env, d Dispatcher) {
 func (g *Gateway) ServeBackend(env node.Env, b Backend, h Hooks) {
 	g.env, g.hooks = env, h
 	g.forwarder = newForwarder(env, b, g.publish)
-	g.forwarder.shedder.spread = g.tenants.spread
 	for _, l := range g.listeners() {
-		g.forwarder.shedder.doors, l.turnedAway = append(g.forwarder.shedder.doors, &l.door), &g.refusals[wire.Unavailable]
+		g.forwarder.doors, l.turnedAway = append(g.forwarder.doors, &l.door), &g.refusals[wire.Unavailable]
 	}
 	g.routes, g.services = g.newRoutes(), g.newServices()
 	node.Every(env, reportEvery, g.reportRefusals)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -29,9 +30,9 @@ var (
 	grpcHeaders = []httploop.Field{
 		{Name: ":status", Value: "200"}, {Name: "content-type", Value: "application/grpc"}, {Name: "grpc-accept-encoding", Value: "identity,deflate,gzip"},
 	}
-	errTurnedAway = unavailable.because(string(causeNoCPU)).status()
-	errNotOne     = status.Error(codes.Internal, "a unary call takes exactly one message")
-	errCutShort   = status.Error(codes.Internal, "the call ended in the middle of a message")
+	grpcTurnedAway = appendStatus(slices.Clip(grpcHeaders), codes.Unavailable, unavailable.because(string(causeNoCPU)).Error())
+	errNotOne      = status.Error(codes.Internal, "a unary call takes exactly one message")
+	errCutShort    = status.Error(codes.Internal, "the call ended in the middle of a message")
 )
 
 // grpcCall is what all gRPC calls share.
@@ -115,7 +116,6 @@ func (c *grpcCall) readHeaders() (r grpcRequest) {
 
 // admit runs before any of a call's body is read. The method is nil if there is none with that name.
 func (c *grpcCall) admit(r *grpcRequest, m *method) error {
-	g := c.conn.front.g
 	f := c.authorizeCall(r)
 	timeout, timely := parseTimeout(r.timeout)
 	switch {
@@ -127,9 +127,6 @@ func (c *grpcCall) admit(r *grpcRequest, m *method) error {
 		return status.Errorf(codes.Unimplemented, "the compression is %.32q; use gzip, deflate or none", c.encoding)
 	case !timely:
 		return status.Errorf(codes.Internal, "grpc-timeout can't be %.32q", r.timeout)
-	case r.path == pb.GRPCInferenceService_ModelInfer_FullMethodName && g.turnsAway(c.tenant):
-		g.refusals[wire.Unavailable].Add(1)
-		return errTurnedAway
 	}
 	c.parent = tracing.FromHeader(r.traceparent)
 	if r.timeout != "" {
@@ -244,13 +241,17 @@ func (c *grpcCall) finishWith(code codes.Code, text string) {
 	if !c.begun {
 		fields = append(fields, grpcHeaders...)
 	}
+	c.conn.noteStatus(code)
+	c.exchange.Finish(c.conn.appendLoadReport(appendStatus(fields, code, text)))
+}
+
+func appendStatus(fields []httploop.Field, code codes.Code, text string) []httploop.Field {
 	fields = append(fields, httploop.Field{Name: "grpc-status", Value: strconv.Itoa(int(code))})
 	if text != "" {
 		// Each text is new, so it is kept out of the table of headers.
 		fields = append(fields, httploop.Field{Name: "grpc-message", Value: percentEncode(wire.ErrorText(text)), Sensitive: true})
 	}
-	c.conn.noteStatus(code)
-	c.exchange.Finish(c.conn.appendLoadReport(fields))
+	return fields
 }
 
 // percentEncode is gRPC's own, which leaves printable ASCII alone.

@@ -35,6 +35,8 @@ type request struct {
 	model    string   // as it named it
 	guessed  bool     // it was read with no signature to go by
 	admitted bool     // on its start, so the fronts no longer shed it
+	shed     bool     // its front has no CPU for it, so decoding need only find its ID
+	text     int64    // the bytes of its body that are not raw tensors
 	failure  *failure // if set, the job never goes to the loop
 }
 
@@ -68,16 +70,39 @@ func (f *front) take(j *Job, encoding string, age time.Duration) {
 	}
 	if j.request.failure != nil || j.Shed != nil {
 		j.fail(j.request.failure)
-	} else if body, light := f.lightBody(j, encoding); light {
+		f.submit(j)
+		return
+	}
+	j.request.shed = !j.request.admitted && j.conn.sheds(j.tenant, j.request.meter.length)
+	switch body, light := f.lightBody(j, encoding); {
+	case light:
 		j.decode(body, nil)
-	} else {
-		f.loop.Go(func() {
-			f.g.decodeLarge(j, encoding)
-			j.decoding = time.Since(now)
-		}, func() { f.submit(j) })
+	case j.tenant.decodedLate.Load() && int(j.tenant.undecoded.Load()) > cap(f.g.decoders):
+		j.tenant.refused.Add(1)
+		j.refuseUndecoded(encoding)
+	default:
+		f.decodeElsewhere(j, encoding, now)
 		return
 	}
 	f.submit(j)
+}
+
+// decodeElsewhere submits a job once a goroutine has decoded its body. While a tenant's bodies take over 1/burstDivisor of their
+// deadlines for that, take lets only one of them wait for a decoder.
+func (f *front) decodeElsewhere(j *Job, encoding string, since time.Time) {
+	j.tenant.undecoded.Add(1)
+	f.loop.Go(func() {
+		f.g.decodeLarge(j, encoding)
+		j.decoding = time.Since(since)
+		j.tenant.undecoded.Add(-1)
+		if j.request.failure == nil && j.Shed == nil {
+			j.tenant.decodedLate.Store(j.decoding > j.Query.Deadline/burstDivisor)
+		}
+	}, func() { f.submit(j) })
+}
+
+func (j *Job) refuseUndecoded(encoding string) {
+	j.decode(startOf(j.request.meter.first, encoding), unavailable.because("too many large requests wait to be decoded"))
 }
 
 // lightBody returns a body, decompressed, unless decoding it could take long enough to make other queries late. It is valid
@@ -115,7 +140,7 @@ func (g *Gateway) decodeLarge(j *Job, encoding string) {
 		j.decode(body, f)
 		<-g.decoders
 	case <-time.After(maxDecoderWait):
-		j.decode(startOf(j.request.meter.first, encoding), unavailable.because("too many large requests wait to be decoded"))
+		j.refuseUndecoded(encoding)
 	}
 }
 
@@ -136,6 +161,9 @@ func startOf(first []byte, encoding string) []byte {
 func (j *Job) decode(body []byte, f *failure) {
 	if f == nil {
 		f = j.request.caller.decode(j, body)
+	}
+	if f == nil && j.Shed == nil && !j.request.admitted {
+		j.request.text = int64(j.request.caller.text(body))
 	}
 	if f != nil {
 		j.peekID(body)

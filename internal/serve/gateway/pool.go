@@ -51,7 +51,6 @@ type pool struct {
 type pooled struct {
 	*Job
 	due      time.Duration // when its deadline ends
-	queued   time.Duration // when it joined unsent
 	won, got bool          // its ID, and its result
 	waiting  bool          // it is in unsent
 	vetting  bool          // it is not sent until its ID is won
@@ -164,11 +163,11 @@ func (p *pool) Start(job *Job) {
 
 // send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
 func (p *pool) send(j *pooled) {
-	if len(p.unsent) == 0 && p.turnWork < maxTurnWork && !j.forwarder.shedder.dropsAfter(j.lag, j.Query.Deadline) {
+	if len(p.unsent) == 0 && p.turnWork < maxTurnWork {
 		p.sendNow(j)
 		return
 	}
-	j.queued, j.waiting = p.env.Now(), true
+	j.waiting = true
 	i := sort.Search(len(p.unsent), func(i int) bool { return p.unsent[i].due > j.due })
 	p.unsent = slices.Insert(p.unsent, i, j)
 }
@@ -179,33 +178,19 @@ func (p *pool) sendNow(j *pooled) {
 	j.Sent()
 }
 
-// sendSome runs at the end of each turn. A queue that stands is kept short: sent late, its queries would take the cell
-// more work than the others, and be missed all the same.
+// sendSome runs at the end of each turn.
 func (p *pool) sendSome() {
-	for now := p.env.Now(); len(p.unsent) > 0; p.unsent = p.unsent[1:] {
+	for ; len(p.unsent) > 0 && p.turnWork < maxTurnWork; p.unsent = p.unsent[1:] {
 		if j := p.unsent[0]; j.Job != nil { // or else its reservation has failed
-			shedder, waited := &j.forwarder.shedder, now-j.queued
-			stale := shedder.dropsAfter(waited+j.lag, j.Query.Deadline) && j.tenant.overShare()
-			if !stale && p.turnWork >= maxTurnWork {
-				break
-			}
 			j.waiting = false
-			shedder.queued(max(waited-shedder.target(), 0), j.Query.Deadline)
-			if stale {
-				j.tenant.refused.Add(1)
-				p.shed(j, causeNoCPU)
-			} else {
-				p.sendNow(j)
-			}
+			p.sendNow(j)
 		}
 		p.unsent[0] = nil
 	}
 	p.turnWork = 0
 	if len(p.unsent) > 0 {
 		p.nextTurn.Set(p.env.Now())
-		if loop, paced := p.env.(interface{ Hurry() }); paced {
-			loop.Hurry()
-		}
+		hurry(p.env)
 	}
 }
 

@@ -98,7 +98,7 @@ func (c *restCall) infer(model, version string) *failure {
 	switch f := c.admit(model, version); {
 	case f != nil:
 		return g.refused(f)
-	case g.turnsAway(c.tenant):
+	case c.conn.turnsAway(c.tenant):
 		return g.refused(unavailable.because(string(causeNoCPU)))
 	case x.Length() > MaxBodyBytes:
 		return g.refused(readFailure(errTooLarge))
@@ -146,7 +146,7 @@ func (c *restCall) text(body []byte) int { return len(oip.JSONPart(c.jsonLength,
 
 func (c *restCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
-	shed := g.sheds(j.tenant, len(body))
+	shed := j.request.shed
 	if shed {
 		if id, sure := oip.PeekJSONID(c.jsonLength, body); sure {
 			return g.shed(j, id, time.Time{})

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/tls"
-	"math"
 	"net"
 	"testing"
 	"time"
@@ -20,22 +19,6 @@ func (g *Gateway) HasIdleConnection() bool {
 	g.rest.mu.Lock()
 	defer g.rest.mu.Unlock()
 	return g.rest.idlest() != nil
-}
-
-func TestATenantWithinItsShareIsSparedInTheWorstFlood(t *testing.T) {
-	g, web, partner := withTenants()
-	s := &g.forwarder.shedder
-	s.spread, s.level, s.backlog.share = g.tenants.spread, 0.9, 0.9
-	for range 50 {
-		g.sheds(web, 0)
-		for range 4000 {
-			g.sheds(partner, 0)
-		}
-		s.adjust(time.Second, reviewEvery, 1)
-	}
-	if web.overShare() || !partner.overShare() {
-		t.Errorf("web is shed %.2f times as much as the mean", 1+math.Float64frombits(web.shedBias.Load()))
-	}
 }
 
 func TestRefusalsOfOneModelMakeNoOtherYield(t *testing.T) {

@@ -3,97 +3,98 @@ package gateway
 import (
 	"testing"
 	"time"
+
+	"larkspur/internal/base/wire"
+	"larkspur/internal/serve/route"
 )
 
-// Shed sets the share of queries that are shed, until the next review.
-func (g *Gateway) Shed(share float64) {
-	g.forwarder.shedder.threshold.Store(uint32(share * (1<<32 - 1)))
+// onFronts returns once each front has run do.
+func (g *Gateway) onFronts(do func(*front)) {
+	for _, f := range g.fronts {
+		done := make(chan struct{})
+		f.loop.Post(func() {
+			do(f)
+			close(done)
+		})
+		<-done
+	}
 }
 
-// TurnAway is Shed for the share that is turned away.
-func (g *Gateway) TurnAway(share float64) {
-	g.forwarder.shedder.awayThreshold.Store(uint32(share * (1<<32 - 1)))
+// FillBacklog has every query shed until release is called.
+func (g *Gateway) FillBacklog() (release func()) {
+	b := &g.forwarder.backlog
+	b.work.Add(int64(time.Hour))
+	for i := range g.tenants.groups {
+		b.debts.Charge(&g.tenants.groups[i], time.Hour)
+	}
+	return func() {
+		b.work.Add(-int64(time.Hour))
+		b.debts.WriteOff(0, 2*senderGroups*time.Hour)
+	}
 }
 
-func TestATenantWithinItsShareIsNotTurnedAway(t *testing.T) {
-	s := new(shedder)
-	s.awayThreshold.Store(1 << 31)
-	for range 100 {
-		if s.turnsAway(0) || !s.turnsAway(2) {
-			t.Fatal("the share isn't scaled")
+// UseUpSheds has the queries that find no room turned away.
+func (g *Gateway) UseUpSheds() { g.onFronts(func(f *front) { f.shedsLeft = -maxSheds }) }
+
+// backendTurns plays a backend's loop that sends on maxTurnWork in each turn. It returns the longest queue in the second half.
+func backendTurns(b *backlog, turns int, perTurn map[*tenant]int, deadline time.Duration) (refused map[*tenant]int, longest time.Duration) {
+	refused = map[*tenant]int{}
+	for turn := range turns {
+		for t, queries := range perTurn {
+			for range queries {
+				if b.debts.HasRoom(t, usualDeadline/burstDivisor) {
+					b.join(&Job{tenant: t, Query: route.Query{Deadline: deadline, Rows: wire.Rows{Count: 250}}}, usualDeadline)
+				} else {
+					refused[t]++
+				}
+			}
+		}
+		b.work.Store(max(b.work.Load()-int64(maxTurnWork), 0))
+		b.endTurn(0, usualDeadline)
+		if turn >= turns/2 {
+			longest = max(longest, time.Duration(b.work.Load()))
 		}
 	}
+	return refused, longest
 }
 
-func (s *shedder) share() float64 { return s.away() + (1-s.away())*float64(s.threshold.Load())/(1<<32) }
-func (s *shedder) away() float64  { return float64(s.awayThreshold.Load()) / (1 << 32) }
-
-func TestAFloodThatRefusalsAloneWouldFillTheCPUWithIsTurnedAway(t *testing.T) {
-	s, backlog := &shedder{deadline: 60 * time.Millisecond}, time.Duration(0)
-	play(s, &backlog, 5, 3*time.Second)
-	if got := play(s, &backlog, 5, 3*time.Second); got < 0.4 {
-		t.Errorf("goodput is %.2f", got)
-	}
-}
-
-// play offers that multiple of what the CPU can answer, where a refusal costs a quarter of an answer, or a tenth if it is turned away.
-// It returns the
-// share of the CPU that went to answers which lagged by under a quarter of the deadline.
-func play(s *shedder, backlog *time.Duration, load float64, length time.Duration) (goodput float64) {
-	for range length / reviewEvery {
-		answers := load * (1 - s.share())
-		work := answers + load*(s.share()-s.away())/4 + load*s.away()/10
-		busy := min(work+float64(*backlog)/float64(reviewEvery), 1)
-		*backlog = max(*backlog+time.Duration((work-1)*float64(reviewEvery)), 0)
-		if *backlog < s.deadline/4 {
-			goodput += answers * float64(reviewEvery) / float64(length)
-		}
-		s.adjust(time.Millisecond+*backlog, reviewEvery, busy)
-	}
-	return goodput
-}
-
-func TestSheddingKeepsTheCPUBusyWithAnswersAndEndsWithItsCause(t *testing.T) {
-	for _, load := range []float64{1.1, 1.8, 2.5} {
-		s, backlog := &shedder{deadline: 60 * time.Millisecond}, time.Duration(0)
-		play(s, &backlog, load, 2*time.Second)
-		best := (1 - load/4) / (1 - 1.0/4)
-		if got := play(s, &backlog, load, 3*time.Second); got < 0.95*best {
-			t.Errorf("at a load of %v, goodput is %.2f, and could be %.2f", load, got, best)
-		}
-		play(s, &backlog, 0.6, 700*time.Millisecond)
-		if s.share() > 0 {
-			t.Errorf("after a load of %v, %.2f is still shed", load, s.share())
+func TestTheBacklogTakesABurstAndKeepsAStandingQueueShort(t *testing.T) {
+	_, web, partner := withTenants()
+	burst := int(15 * time.Millisecond / workOf(&wire.Rows{Count: 250}))
+	for _, c := range []struct {
+		queries  int
+		deadline time.Duration
+		fits     bool
+	}{{burst, usualDeadline, true}, {burst + 2, usualDeadline, false}, {10 * burst, 10 * usualDeadline, true}} {
+		if refused, _ := backendTurns(new(backlog), 1, map[*tenant]int{partner: c.queries}, c.deadline); (refused[partner] == 0) != c.fits {
+			t.Errorf("%+v: %d were refused", c, refused[partner])
 		}
 	}
+	refused, longest := backendTurns(new(backlog), 200, map[*tenant]int{partner: 4000, web: 50}, usualDeadline)
+	if refused[web] > 0 || longest > 5*time.Millisecond || longest < maxTurnWork {
+		t.Errorf("in a flood, the queue was %v long, and a tenant within its share had %d refused", longest, refused[web])
+	}
 }
 
-func TestTheBurstAfterAStallIsNotShed(t *testing.T) {
-	s, backlog := &shedder{deadline: 60 * time.Millisecond}, 20*time.Millisecond
-	for range 10 {
-		play(s, &backlog, 0.5, reviewEvery)
-		if s.share() > 0 {
-			t.Fatalf("%.2f is shed", s.share())
+func TestRefusalsWinTheirIDsUpToThreeTimesWhatIsAdmitted(t *testing.T) {
+	for refusalsEach, wantAway := range map[int]bool{2: false, 3: true} {
+		g, _, partner := withTenants()
+		g.state.Store(&State{Deadline: usualDeadline})
+		c := &conn{front: &front{g: g, shedsLeft: maxSheds}, http1: true}
+		c.front.debts.Charge(partner, time.Hour)
+		away := 0
+		for range 2 * maxSheds {
+			c.charge(partner, smallQueryWork, usualDeadline)
+			for range refusalsEach {
+				if c.turnsAway(partner) {
+					away++
+				} else if !c.sheds(partner, 0) {
+					t.Fatal("a query was admitted with no room")
+				}
+			}
 		}
-	}
-}
-
-func TestLagWithCPUToSpareIsNotShed(t *testing.T) {
-	s := &shedder{deadline: 60 * time.Millisecond}
-	for range 100 {
-		s.adjust(3*s.target(), reviewEvery, 0.7)
-		if s.share() > 0 || s.dropsAfter(s.deadline/2, s.deadline) {
-			t.Fatalf("%.2f is shed", s.share())
+		if (away > 0) != wantAway {
+			t.Errorf("with %d refusals for each answer, %d were turned away", refusalsEach, away)
 		}
-	}
-}
-
-func TestAStarvedProcessShedsThoughItLooksIdle(t *testing.T) {
-	s := &shedder{deadline: 60 * time.Millisecond}
-	for range 20 {
-		s.adjust(s.deadline, reviewEvery, 0.3)
-	}
-	if s.share() < 0.5 {
-		t.Errorf("%.2f is shed", s.share())
 	}
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/subtle"
 	"math"
 	"net"
 	"net/http"
@@ -19,12 +20,6 @@ const (
 	// Without tenants, senders are hashed into senderGroups that share the CPU equally. So a light sender is shed with a
 	// heavy one once in that many cases.
 	senderGroups = 64
-	// demandGain makes a tenant's demand a mean over about four reviews of the shedder.
-	demandGain = 0.25
-	// Reading and decoding bytesPerQuery of a body takes about as much CPU as the rest of a query.
-	bytesPerQuery = 8 << 10
-	// minShedShare stands in for a share of 0, so that it is known whom to shed before the shedding starts.
-	minShedShare = 0.01
 )
 
 // tenant is what a gateway keeps for one tenant's token, or for one group of senders. The cell that scores a query shares
@@ -37,17 +32,22 @@ type tenant struct {
 	holdings
 	conns atomic.Int64
 
-	arrived     atomic.Int64  // queries since the shedder's last review
-	read, bytes atomic.Int64  // those of them whose bodies were read, and the bodies
-	size        float64       // the mean body
-	demand      float64       // the mean CPU that it asks for in a review, in small queries
-	shedBias    atomic.Uint64 // how many times more it is shed than the mean query, less 1, as the bits of a float64
 	refused     atomic.Uint64 // since the last report
+	undecoded   atomic.Int64  // bodies; see front.decodeElsewhere
+	decodedLate atomic.Bool
 }
 
 // fits reports whether the tenant, which holds that much, may have more of a limit. Without tenants anyone may.
 func (t *tenant) fits(held *atomic.Int64, total, limit int64) bool {
 	return t.Name == "" || share.Fits(held.Load(), total, limit, math.Float64frombits(t.part.Load()))
+}
+
+// Share implements debt.Party.
+func (t *tenant) Share() float64 {
+	if t.Name == "" {
+		return 1.0 / senderGroups
+	}
+	return math.Float64frombits(t.part.Load())
 }
 
 // tenants is the table that the fronts read. Only the loop changes it.
@@ -56,8 +56,6 @@ type tenants struct {
 	all    []*tenant
 	byHash atomic.Pointer[map[string]*tenant] // nil in front of a backend that knows no tenants
 	groups [senderGroups]tenant
-
-	demands, weights []float64 // scratch
 }
 
 // adopt follows the backend's list. A tenant keeps its counts for as long as it keeps its token.
@@ -81,7 +79,6 @@ func (ts *tenants) adopt(list config.Tenants) {
 		ts.all, byHash[c.TokenHash] = append(ts.all, t), t
 	}
 	for i := 0; len(list) == 0 && i < senderGroups; i++ {
-		ts.groups[i].Weight = 1
 		ts.all = append(ts.all, &ts.groups[i])
 	}
 	if len(list) > 0 && byHash[""] == nil {
@@ -94,6 +91,7 @@ func (ts *tenants) adopt(list config.Tenants) {
 type identity struct {
 	header string              // Authorization
 	table  *map[string]*tenant // that it was looked up in
+	state  *State              // likewise
 	tenant *tenant             // nil if it is denied
 	token  string              // if it is a tenant's
 	denied *failure
@@ -103,7 +101,7 @@ type identity struct {
 // configuration, which may have revoked any token.
 func (g *Gateway) identify(c *conn, header string) identity {
 	s := g.state.Load() // first, so that the table is no older
-	l, who := c.listener, identity{header: header, table: g.tenants.byHash.Load()}
+	l, who := c.listener, identity{header: header, state: s, table: g.tenants.byHash.Load()}
 	var byHash map[string]*tenant
 	if who.table != nil {
 		byHash = *who.table
@@ -138,6 +136,17 @@ func (g *Gateway) identify(c *conn, header string) identity {
 		who.tenant = t
 	}
 	return who
+}
+
+// identify is Gateway.identify, which hashes a token, unless the connection's last request was let in with the same header and
+// nothing has changed since. The result is valid until the next call.
+func (c *conn) identify(header string) *identity {
+	g, last := c.front.g, &c.identity
+	unchanged := last.state == g.state.Load() && last.table == g.tenants.byHash.Load()
+	if !unchanged || last.denied != nil || subtle.ConstantTimeCompare([]byte(last.header), []byte(header)) == 0 {
+		c.identity = g.identify(c, header)
+	}
+	return last
 }
 
 // authorizeAgain is authorize for a call that may have outlasted the tenants that it began with.
@@ -221,53 +230,6 @@ func (g *Gateway) askedAbout(own *tenant, r *http.Request) (*tenant, *failure) {
 		}
 	}
 	return nil, notFound.because("there is no such tenant")
-}
-
-// sheds reports whether the tenant's query, with a body of that size, should be refused for want of CPU.
-func (g *Gateway) sheds(t *tenant, bytes int) bool {
-	t.read.Add(1)
-	t.bytes.Add(int64(bytes))
-	t.arrived.Add(1)
-	shedder := &g.forwarder.shedder
-	shed := shedder.sheds(1+math.Float64frombits(t.shedBias.Load())) || shedder.backlog.refuses(t)
-	if shed {
-		t.refused.Add(1)
-	}
-	return shed
-}
-
-// overShare reports whether the tenant is among those that bear any shedding.
-func (t *tenant) overShare() bool { return t != nil && math.Float64frombits(t.shedBias.Load()) > -1 }
-
-// turnsAway reports whether the tenant's next query should be refused before its body is read. If not, sheds follows.
-func (g *Gateway) turnsAway(t *tenant) bool {
-	away := g.forwarder.shedder.turnsAway(1 + math.Float64frombits(t.shedBias.Load()))
-	if away {
-		t.arrived.Add(1)
-		t.refused.Add(1)
-	}
-	return away
-}
-
-// spread decides who bears the shedding of that share of all the work: those that send most for their weight.
-func (ts *tenants) spread(shed float64) {
-	shed, ts.demands, ts.weights = max(shed, minShedShare), ts.demands[:0], ts.weights[:0]
-	total := 0.0
-	for _, t := range ts.all {
-		if read := t.read.Swap(0); read > 0 {
-			t.size += demandGain * (float64(t.bytes.Swap(0))/float64(read) - t.size)
-		}
-		t.demand += demandGain * (float64(t.arrived.Swap(0))*(1+t.size/bytesPerQuery) - t.demand)
-		total, ts.demands, ts.weights = total+t.demand, append(ts.demands, t.demand), append(ts.weights, t.Weight)
-	}
-	level := share.Level((1-shed)*total, ts.demands, ts.weights)
-	for _, t := range ts.all {
-		own := 0.0
-		if allowed := share.Allowance(t.Weight, level); t.demand > allowed {
-			own = 1 - allowed/t.demand
-		}
-		t.shedBias.Store(math.Float64bits(own/shed - 1))
-	}
 }
 
 // reportTenants adds each tenant's refusals to the dispatcher's own counts. It runs on the loop.

@@ -21,20 +21,25 @@ func withTenants() (g *Gateway, web, partner *tenant) {
 }
 
 func TestTheTenantOverItsShareOfCPUIsShed(t *testing.T) {
-	for name, flood := range map[string]struct{ queries, bytes int }{"many small": {300, 0}, "a few large": {10, 29 * bytesPerQuery}} {
+	const turns = 2000
+	for name, flood := range map[string]struct{ queries, bytes int64 }{"many small": {300, 0}, "a few large": {10, 580_000}} {
 		g, web, partner := withTenants()
-		for range 50 {
-			for range 100 {
-				g.sheds(web, 0)
+		g.state.Store(&State{Deadline: usualDeadline})
+		c := &conn{front: &front{g: g}, listener: new(listener), http1: true}
+		offer := func(owner *tenant, queries, bytes int64) {
+			for range queries {
+				if !c.sheds(owner, bytes) {
+					c.charge(owner, smallQueryWork+2*c.workOfReading(bytes), usualDeadline)
+				}
 			}
-			for range flood.queries {
-				g.sheds(partner, flood.bytes)
-			}
-			g.tenants.spread(0.5)
 		}
-		shed := func(t *tenant) float64 { return 0.5 * (1 + math.Float64frombits(t.shedBias.Load())) }
-		if shed(web) != 0 || math.Abs(shed(partner)-2.0/3) > 0.01 {
-			t.Errorf("with %s queries, web has %.2f shed and partner %.2f", name, shed(web), shed(partner))
+		for range turns {
+			offer(partner, flood.queries, flood.bytes)
+			offer(web, 100, 0)
+			c.front.debts.WriteOff(0, 200*smallQueryWork) // half of what they ask for
+		}
+		if shed := float64(partner.refused.Load()) / float64(turns*flood.queries); web.refused.Load() != 0 || math.Abs(shed-2.0/3) > 0.01 {
+			t.Errorf("with %s queries, web has %d shed and partner %.2f", name, web.refused.Load(), shed)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/oip"
 	"larkspur/internal/serve/tracing"
@@ -56,8 +57,7 @@ func (*inferCall) text(body []byte) int { return oip.ProtoText(body) }
 
 func (c *inferCall) decode(j *Job, body []byte) *failure {
 	g := c.conn.front.g
-	// A stream's query has no headers of its own to be turned away on, and is cheap to shed.
-	shed := !j.request.admitted && ((c.streaming && g.turnsAway(j.tenant)) || g.sheds(j.tenant, len(body)))
+	shed := j.request.shed
 	if shed {
 		if id, sure := oip.PeekProtoID(body); sure {
 			return g.shed(j, id, time.Time{})
@@ -89,33 +89,48 @@ func (c *inferCall) decode(j *Job, body []byte) *failure {
 type unaryCall struct {
 	inferCall
 	judged bool // by its start
+	peeks  int
 }
+
+// maxPeeks bounds the work of a start that comes a byte at a time.
+const maxPeeks = 6
 
 func (*unaryCall) takes() bool { return true }
 func (*unaryCall) end()        {}
 
 // Body refuses a large call on its start if it can, which spares reading the rest. See httploop.Exchange.Decline.
 func (c *unaryCall) Body(b []byte) {
-	const startBytes = 12 << 10 // over the IDs of nearly every query, and within the first frame
+	const worthSparing = 8 << 10
 	c.split(b, c)
-	j, g := c.arriving, c.conn.front.g
-	if j == nil || c.left < startBytes || c.exchange.Answered() {
+	j := c.arriving
+	if j == nil || c.left < worthSparing || c.exchange.Answered() {
 		return
 	}
 	r := &j.request
-	if r.failure == nil && !c.judged && r.meter.length >= startBytes && c.compression() == "" {
-		c.judged = true
-		size := r.meter.length + c.left
-		id, sure := oip.PeekProtoStart(r.meter.first, size)
-		r.admitted = sure && !g.sheds(j.tenant, int(size))
-		if sure && !r.admitted {
-			r.failure = g.shed(j, id, time.Time{})
-		}
+	if r.failure == nil && !c.judged && c.compression() == "" {
+		c.judge(j)
 	}
 	if r.failure != nil || j.Shed != nil {
 		r.meter.dropBody()
 		c.exchange.Decline()
 		c.take()
+	}
+}
+
+// judge admits or sheds a call, if what has come of it shows its ID.
+func (c *unaryCall) judge(j *Job) {
+	r := &j.request
+	size := r.meter.length + c.left
+	id, sure := oip.PeekProtoStart(r.meter.first, size)
+	c.peeks++
+	c.judged = sure || r.meter.length >= httploop.StartBytes || c.peeks == maxPeeks
+	switch {
+	case !sure:
+	case c.conn.sheds(j.tenant, r.meter.length):
+		r.failure = c.conn.front.g.shed(j, id, time.Time{})
+	default:
+		r.admitted = true
+		c.conn.charge(j.tenant, c.conn.workOf(size, 0), oip.PeekProtoTimeout(r.meter.first))
 	}
 }
 

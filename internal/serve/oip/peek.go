@@ -3,6 +3,7 @@ package oip
 import (
 	"bytes"
 	"strconv"
+	"time"
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -46,6 +47,19 @@ func PeekProtoStart(start []byte, size int64) (id string, sure bool) {
 		return "", false
 	}
 	return PeekProtoID(before)
+}
+
+// PeekProtoTimeout returns the timeout that an encoded ModelInferRequest, or its start, asks for. It is 0 if there is no valid one.
+func PeekProtoTimeout(message []byte) (asked time.Duration) {
+	for f, fields := (field{}), 0; fields < maxFields && f.cut(&message); fields++ {
+		if !f.is(fieldParameters) {
+			continue
+		}
+		if p := readParameter(f.bytes); p.name == "timeout" {
+			asked, _ = timeout(p.number) // ReadProto reports a wrong one
+		}
+	}
+	return asked
 }
 
 // ProtoText returns how many bytes of an encoded ModelInferRequest lie outside its raw tensors. Only those take time to decode.

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"math"
+	"time"
+
+	"larkspur/internal/base/netloop"
+)
+
+// A thread costs a wake-up and cold caches for each of its turns, however little they bring. So fronts get only as many threads as
+// their work needs, and the others are those threads' guests. While there is little work, or only one core, all are guests of the
+// backend's loop, and a query wakes no second thread. journal/front-threads.md has the gain.
+const (
+	// Threads are given up once those that remain would have been at work for under easyShare of the last calmSpan.
+	easyShare, calmSpan = 0.35, 500 * time.Millisecond
+	// One is added once any is at work for busyShare of a review, and every front gets its own at fullShare.
+	busyShare, fullShare = 0.7, 0.95
+)
+
+// threads decides which threads take the fronts' turns. It belongs to the backend's loop.
+type threads struct {
+	loops   []*netloop.Loop // the backend's, and then the fronts'
+	count   int             // of the fronts' own, which are those of the first fronts
+	most    int
+	recent  usage // at the last review
+	settled usage // at the start of this calmSpan
+}
+
+// usage is each loop's time in turns, at some time.
+type usage struct {
+	at      time.Duration
+	inTurns [1 + maxFronts]time.Duration
+}
+
+// sharesSince returns the share of the time for which each loop has been at work.
+func (u *usage) sharesSince(before *usage) (shares [1 + maxFronts]float64) {
+	for i := range shares {
+		shares[i] = float64(u.inTurns[i]-before.inTurns[i]) / float64(u.at-before.at)
+	}
+	return shares
+}
+
+// threadOf returns the loop whose thread takes that loop's turns.
+func (t *threads) threadOf(loop int) int {
+	if t.count == 0 || loop == 0 {
+		return 0
+	}
+	return 1 + (loop-1)%t.count
+}
+
+// review follows each of the backend's turns.
+func (t *threads) review() {
+	now := usage{at: t.loops[0].Now()}
+	if now.at-t.recent.at < reviewEvery {
+		return
+	}
+	for i, l := range t.loops {
+		now.inTurns[i] = l.InTurns()
+	}
+	if needed := t.needed(&now); needed != t.count {
+		t.set(needed)
+	}
+}
+
+// needed takes the latest usage, and returns how many threads the fronts should have.
+func (t *threads) needed(now *usage) int {
+	var byThread [1 + maxFronts]float64
+	busiest := 0.0
+	for loop, share := range now.sharesSince(&t.recent) {
+		byThread[t.threadOf(loop)] += share
+		busiest = max(busiest, byThread[t.threadOf(loop)])
+	}
+	t.recent = *now
+	count := t.count
+	switch {
+	case busiest > fullShare:
+		count = t.most
+	case busiest > busyShare:
+		count = min(count+1, t.most)
+	case now.at-t.settled.at >= calmSpan:
+		count = min(count, enoughFor(now.sharesSince(&t.settled)))
+	default:
+		return count
+	}
+	t.settled = *now
+	return count
+}
+
+func enoughFor(shares [1 + maxFronts]float64) (threads int) {
+	backend, fronts := shares[0], 0.0
+	for _, share := range shares[1:] {
+		fronts += share
+	}
+	if backend+fronts < easyShare {
+		return 0
+	}
+	return int(math.Ceil(fronts / easyShare))
+}
+
+func (t *threads) set(count int) {
+	t.count = count
+	for i := 1; i < len(t.loops); i++ {
+		if host := t.threadOf(i); host == i {
+			t.loops[i].MoveTo(nil)
+		} else {
+			t.loops[i].MoveTo(t.loops[host])
+		}
+	}
+}
