@@ -87,6 +87,9 @@ func (l *watcher) provision(d *draft, sample observe.Sample) {
 		Declared: was.Declared, Rated: &was.Workload, Planned: was.Planned, Load: sample.Queries, Demand: was.DemandQPS,
 		Floor: was.KeepsDeclared(), Stale: l.gauges.mix.Stale(), Partial: l.health.blind || !sample.Heard,
 	}
+	if sample.Queries > 0 {
+		e.Size = sample.Products / sample.Queries
+	}
 	if e.Demand == 0 {
 		e.Demand = plan.Limit(&was.Catalog, was.Declared, d.base.Rating.Healthy)
 	}

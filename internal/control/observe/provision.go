@@ -39,6 +39,7 @@ const (
 // are shared by every client, so the planned one follows only what lasts, and only as far as the evidence goes.
 type Provision struct {
 	loads      []float64
+	sizes      []float64 // the latest samples' Evidence.Size
 	mix, delay trend
 }
 
@@ -47,6 +48,8 @@ type Evidence struct {
 	Declared, Rated, Planned *catalog.Workload
 	// Load is the queries a second that are offered, and Demand is those that the pool is meant for.
 	Load, Demand float64
+	// Size is the mean products of the sample's queries, or 0 if it has none.
+	Size float64
 	// Floor says that the pool must hold the declared workload whatever arrives.
 	Floor bool
 	// Stale says that the latest traffic no longer looks like the rated mix. Partial says that some of it may be unseen.
@@ -57,6 +60,9 @@ type Evidence struct {
 func (p *Provision) Observe(e Evidence) catalog.Workload {
 	p.loads = append(stats.Last(p.loads, loadSamples-1), e.Load)
 	next, load := *e.Planned, stats.Median(p.loads)
+	if e.Size > 0 {
+		p.sizes = append(stats.Last(p.sizes, rentSamples-1), e.Size)
+	}
 
 	wanted := e.wantedMix(load)
 	lighter := covers(&next, &wanted)
@@ -68,6 +74,7 @@ func (p *Provision) Observe(e Evidence) catalog.Workload {
 	case !lighter && !e.Partial && p.mix.samples == 0 && e.general(slices.Max(p.loads)): // not the tail of a flood
 		next.Classes, p.mix = wanted.Classes, trend{}
 	case e.Stale || e.Partial:
+	case !lighter && p.mix.samples >= rentSamples-1 && p.belies(&e):
 	case p.mix.lasts(!lighter, releaseSamples):
 		next.Classes = wanted.Classes
 	}
@@ -83,6 +90,17 @@ func (p *Provision) Observe(e Evidence) catalog.Workload {
 		next.Delay = delay
 	}
 	return next
+}
+
+// belies reports whether the latest queries are nearer to the planned size than to a larger rated one. Large queries are refused
+// most, so a short storm of retries raises the measured size. At a light load it then takes longer to prove that size wrong than
+// to rent for it.
+func (p *Provision) belies(e *Evidence) bool {
+	rated, planned, sum := e.Rated.MeanSize(), e.Planned.MeanSize(), 0.0
+	for _, size := range p.sizes {
+		sum += size
+	}
+	return rated > (1+meanTolerance)*planned && sum < float64(len(p.sizes))*(rated+planned)/2
 }
 
 // wantedMix returns the mix that the whole demand would have. A change in many queries is taken to be general. A change

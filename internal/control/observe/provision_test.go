@@ -48,6 +48,21 @@ func TestAnOddClientBesideALightLoadIsNeverMultiplied(t *testing.T) {
 	})
 }
 
+func TestALargerMixIsRentedForOnlyIfTheLatestQueriesBearItOut(t *testing.T) {
+	const demand, deadline = 600, 60 * time.Millisecond
+	declared, rated := workload(class(deadline, 0.9, 100), class(deadline, 0.1, 1500)), workload(class(deadline, 0.86, 100), class(deadline, 0.14, 1500))
+	for size, want := range map[float64]*catalog.Workload{declared.MeanSize(): &declared, rated.MeanSize(): &rated} {
+		var p Provision
+		planned := declared
+		for range rentSamples {
+			planned = p.Observe(Evidence{Declared: &declared, Rated: &rated, Planned: new(planned), Load: demand, Demand: demand, Size: size, Floor: true})
+		}
+		if !reflect.DeepEqual(&planned, want) {
+			t.Errorf("with %.0f products in the latest queries, it plans for %.0f", size, planned.MeanSize())
+		}
+	}
+}
+
 func TestADelayThatWandersIsSavedOnce(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rated := workload(class(60*time.Millisecond, 1, 100))
