@@ -68,7 +68,7 @@ func (c *cluster) zoneOf(role node.Role, index int) string {
 	case node.Client:
 		return c.opts.Play.Scenario.GeneratorZones(c.shared.Generators)[index]
 	}
-	return c.opts.Play.ZoneOf(index)
+	return c.opts.Play.Scenario.ZoneOf(role, index)
 }
 
 func (c *cluster) zoneOfType(name string) string {

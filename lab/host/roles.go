@@ -10,7 +10,6 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/plan"
 	"larkspur/lab/proc"
 )
 
@@ -80,7 +79,7 @@ func (a *Agent) arguments(s *Start, h home) ([]string, error) {
 	case node.Dispatcher:
 		return []string{
 			"dispatcher", "--listen=" + listen[0], "--http=" + listen[1], "--grpc=" + listen[2], "--advertise=" + a.opts.Advertise, controllers,
-			"--zone=" + plan.DispatcherZone(&c.Scenario.Catalog, s.Index),
+			"--zone=" + c.Scenario.ZoneOf(node.Dispatcher, s.Index),
 		}, nil
 	case node.Client:
 		args := []string{

@@ -24,7 +24,7 @@ type Stage interface {
 	Start(p *Player)
 	// Alive names, in any order, the running nodes of a role. A type, if given, picks among workers.
 	Alive(role node.Role, machineType string) []string
-	// InZone lists, in any order, the running nodes and load generators in a zone. Each role is placed by Options.ZoneOf.
+	// InZone lists, in any order, the running nodes and load generators in a zone. Each role is placed by the scenario's ZoneOf.
 	InZone(zone string) []node.Peer
 	// Crossed counts the bytes that have gone from one zone to another so far.
 	Crossed() uint64

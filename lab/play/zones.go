@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
-	"larkspur/internal/control/plan"
 	"larkspur/lab/cut"
 	"larkspur/lab/record"
 	"larkspur/lab/scenario"
@@ -14,10 +13,6 @@ import (
 
 // sweepEvery is how often a lost zone is searched for nodes that have started since, as another event's victims may.
 const sweepEvery = 250 * time.Millisecond
-
-// ZoneOf returns the zone of the dispatcher, registrar or controller with an index. Each role takes the catalog's zones in
-// turn, as a plan assumes of dispatchers.
-func (o *Options) ZoneOf(index int) string { return plan.DispatcherZone(&o.Scenario.Catalog, index) }
 
 // zoneLoss is one lose_zone event as it is played.
 //

@@ -37,15 +37,15 @@ func (s *stage) Start(player *play.Player) {
 	controllers, dispatchers := names(node.Controller, sc.Controllers), names(node.Dispatcher, s.opts.Dispatchers)
 	s.add(s.world.Main(), cloudPeer, "", s.bootCloud)
 	for i, name := range names(node.Registrar, registrars) {
-		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, s.opts.ZoneOf(i), s.bootRegistrar)
+		s.add(pick(s.lanes.registrars, i), node.Peer{Role: node.Registrar, Name: name}, sc.ZoneOf(node.Registrar, i), s.bootRegistrar)
 	}
 	for i, name := range controllers {
 		c := &controllerHost{stage: s, peers: controllers, index: i, disk: &consensus.MemoryDisk{}}
 		s.controllers[name] = c
-		s.add(s.world.Main(), node.Peer{Role: node.Controller, Name: name}, s.opts.ZoneOf(i), c.boot)
+		s.add(s.world.Main(), node.Peer{Role: node.Controller, Name: name}, sc.ZoneOf(node.Controller, i), c.boot)
 	}
 	for i, name := range dispatchers {
-		s.add(pick(s.lanes.dispatchers, i), node.Peer{Role: node.Dispatcher, Name: name}, s.opts.ZoneOf(i), s.bootDispatcher)
+		s.add(pick(s.lanes.dispatchers, i), node.Peer{Role: node.Dispatcher, Name: name}, sc.ZoneOf(node.Dispatcher, i), s.bootDispatcher)
 	}
 	s.startGenerators(dispatchers)
 }

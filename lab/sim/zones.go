@@ -14,7 +14,7 @@ type zoneMeter struct{ all, crossing atomic.Int64 }
 
 // zoneOf returns the zone that a dispatcher runs in.
 func (s *stage) zoneOf(dispatcher string) string {
-	return s.opts.ZoneOf(slices.Index(names(node.Dispatcher, s.opts.Dispatchers), dispatcher))
+	return s.opts.Scenario.ZoneOf(node.Dispatcher, slices.Index(names(node.Dispatcher, s.opts.Dispatchers), dispatcher))
 }
 
 func (z *zoneMeter) watch(s *stage, r *rented) {

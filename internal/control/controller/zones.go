@@ -1,26 +1,17 @@
 package controller
 
 import (
-	"cmp"
-	"slices"
+	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 )
 
-// alternateZones orders dispatchers so that the zones take turns. However many of the first hold machines, they then cover
-// the zones evenly. Each zone's own order stays as it is.
+// alternateZones puts dispatchers in the order that plans assume, in which the zones take turns.
 func alternateZones(dispatchers []config.Dispatcher) {
-	turns, seen := map[string]int{}, map[string]int{}
-	for _, d := range dispatchers {
-		turns[d.Name] = seen[d.Zone]
-		seen[d.Zone]++
-	}
-	slices.SortStableFunc(dispatchers, func(a, b config.Dispatcher) int {
-		return cmp.Or(turns[a.Name]-turns[b.Name], cmp.Compare(a.Zone, b.Zone))
-	})
+	plan.TakeTurns(dispatchers, func(d config.Dispatcher) string { return d.Zone })
 }
 
 // dispatcherZones returns each dispatcher's zone, or nil if the catalog has none.
@@ -42,8 +33,13 @@ func (l *leader) followZones(d *draft, sample observe.Sample) {
 		return
 	}
 	l.outages.SetSilent(&s.Catalog, l.silentZones(d), now)
-	slowest := slices.MaxFunc(s.Catalog.Types, func(a, b catalog.Type) int { return cmp.Compare(a.Boot, b.Boot) })
-	if shares, changed := l.gauges.origins.Observe(sample, zones, slowest.Boot, s.ClientZones); changed {
+	var boot time.Duration
+	for _, t := range s.Catalog.Types {
+		if d.base.Rating.Healthy[t.Name] > 0 {
+			boot = max(boot, t.Boot)
+		}
+	}
+	if shares, changed := l.gauges.origins.Observe(sample, zones, boot+pool.BootMargin, s.ClientZones); changed {
 		d.editSettings().ClientZones = shares
 		d.note("the load has moved between zones")
 	}

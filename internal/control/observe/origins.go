@@ -22,7 +22,9 @@ const (
 	// A share falls only to the highest that was expected in fallReadings readings, since load returns sooner than machines do.
 	fallReadings = 30
 	// minShift is the least change of a share that is worth a new plan. It must also be shiftErrors standard errors.
-	minShift, shiftErrors = 0.01, 3
+	minShift, shiftErrors = 0.01, 5
+	// The noise of a share is judged over noiseReadings readings.
+	noiseReadings = 120
 	// maxClimb bounds what a climb is expected to add to a share. A steep one ends soon, as when a zone returns.
 	maxClimb = 0.1
 )
@@ -41,6 +43,7 @@ type Origins struct {
 // origin is one zone's recent past.
 type origin struct {
 	readings, expected []float64
+	steps              []float64 // the differences between one reading and the next
 }
 
 // Observe takes a sample, the catalog's zones, the time that new machines take to serve, and the shares in force, which are nil
@@ -112,6 +115,9 @@ func (z *origin) follow(reading, ahead, inForce float64) (float64, bool) {
 
 // add notes a reading. After a jump it forgets those from before, which would pass for a steep climb.
 func (z *origin) add(reading float64) {
+	if n := len(z.readings); n > 0 {
+		z.steps = append(stats.Last(z.steps, noiseReadings-1), math.Abs(reading-z.readings[n-1]))
+	}
 	z.readings = append(stats.Last(z.readings, 3*levelReadings-1), reading)
 	if len(z.readings) <= jumpReadings {
 		return
@@ -128,16 +134,12 @@ func (z *origin) level() float64 { return stats.Median(stats.Last(z.readings, le
 // levelError is the level's standard error. It goes by the steps between readings, which a climb hardly adds to.
 func (z *origin) levelError() float64 {
 	const errorsInStep = 1.3 // for normal noise, a median's error is this times the median step, over the root of the count
-	steps := make([]float64, len(z.readings)-1)
-	for i := range steps {
-		steps[i] = math.Abs(z.readings[i+1] - z.readings[i])
-	}
-	return errorsInStep * stats.Median(steps) / math.Sqrt(float64(min(levelReadings, len(z.readings))))
+	return errorsInStep * stats.Median(z.steps) / math.Sqrt(float64(min(levelReadings, len(z.readings))))
 }
 
 // slope returns how much the share climbs with each reading, or 0 unless it has climbed clearly in each of the last two stretches.
 func (z *origin) slope() float64 {
-	const clearErrors = 2
+	const clearErrors = 3
 	if len(z.readings) < 3*levelReadings {
 		return 0
 	}

@@ -13,8 +13,8 @@ import (
 // and add a quarter, since a dispatcher that isn't kept busy has fewer bytes in each read. Then raise --cores: byteCores
 // is the most GB/s, over that of one core.
 var dispatcherCosts = [...]dispatcherCost{
-	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 0.7, tlsByte: 1.7, byteCores: 1},
-	catalog.GRPC:       {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.5, tlsByte: 2.9, byteCores: 2},
+	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 0.7, tlsByte: 1.7, byteCores: 4},
+	catalog.GRPC:       {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.1, tlsByte: 1.9, byteCores: 4},
 	catalog.GRPCStream: {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.5, tlsByte: 2.9, byteCores: 2},
 	catalog.REST:       {query: 12 * time.Microsecond, product: 50, cores: 8, plainByte: 90, tlsByte: 95, byteCores: 4},
 	catalog.RESTBinary: {query: 15 * time.Microsecond, product: 36, cores: 8, plainByte: 1.5, tlsByte: 3.2, byteCores: 2},

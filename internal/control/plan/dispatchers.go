@@ -101,14 +101,16 @@ func (y Relay) Rating(l Layout, c *catalog.Catalog, w *catalog.Workload) float64
 // Relay returns what the planner assumes of the dispatchers.
 func (r *Request) Relay() Relay { return Relay{Protocol: r.Protocol} }
 
-// leastCells returns the fewest cells whose dispatchers are rated for a load. Native queries go straight to a cell, so one
-// without machines is of no use to them.
-func (r *Request) leastCells(qps float64) int {
-	each := r.Relay().perCell(r.Catalog, r.Workload)
+// leastCells returns the fewest cells whose dispatchers are rated for a load.
+func (r *Request) leastCells(qps float64) int { return int(math.Ceil(qps / r.cellRating())) }
+
+// cellRating returns the queries a second that a cell's dispatcher is rated for. Native queries go straight to a cell, so a
+// dispatcher without machines is of no use to them.
+func (r *Request) cellRating() float64 {
 	if r.Protocol == catalog.Native {
-		each = r.Relay().perDispatcher(r.Catalog, r.Workload)
+		return dispatcherRatedShare * r.Relay().perDispatcher(r.Catalog, r.Workload)
 	}
-	return int(math.Ceil(qps / each / dispatcherRatedShare))
+	return dispatcherRatedShare * r.Relay().perCell(r.Catalog, r.Workload)
 }
 
 // gateways returns how many dispatchers it takes to read and answer a load. Any dispatcher can do that for stock clients,

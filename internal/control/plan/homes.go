@@ -1,15 +1,17 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	"larkspur/internal/base/catalog"
 )
 
-// A machine belongs to a cell in its own zone, unless that would make the cells too unlike. A rating assumes that every
-// cell has a like share of each kind of machine, and a dispatcher has CPU for only so many.
+// A machine belongs to a cell in its own zone, unless that would put a cell too far from its due part of the pool. Where callers
+// have no zones, the parts are equal. Where they have, a zone's cells share that zone's machines, as far as their dispatchers
+// have the CPU.
 const (
-	// maxCellLoad and minCellLoad bound what a cell has of one kind, as multiples of an equal share. At the most, a dispatcher
+	// maxCellLoad and minCellLoad bound what a cell has of one kind, as multiples of its due part. At the most, a dispatcher
 	// that was planned to be maxBusy stays under half busy. At the least, a cell of minCellMachines still absorbs most bursts.
 	maxCellLoad, minCellLoad = 1.2, 0.6
 	// A type's list of homes has at least minTurns entries, and minCellTurns for each cell. Seats move an entry
@@ -21,41 +23,24 @@ const (
 
 // Homes returns where a pool's machines belong among so many cells, as a config.Homes, or nil if no type is in a cell's zone.
 func Homes(r Request, pool Pool, cells int) map[string][]int {
-	homes, _ := r.homes(pool.counts(r.Catalog), cells)
-	return homes
+	return r.seat(pool.counts(r.Catalog), cells).homes
 }
 
-// DispatcherZone returns the zone that a plan assumes for the dispatcher with that index, if the request doesn't say. They
-// take the catalog's zones in turn.
-func DispatcherZone(c *catalog.Catalog, index int) string {
-	if zones := c.Zones(); len(zones) > 0 {
-		return zones[index%len(zones)]
-	}
-	return ""
-}
-
-func (r *Request) cellZones(cells int) []string {
-	if len(r.Zones) > 0 {
-		return r.Zones[:min(cells, len(r.Zones))]
-	}
-	zones := make([]string, cells)
-	for i := range zones {
-		zones[i] = DispatcherZone(r.Catalog, i)
-	}
-	return zones
-}
-
-// kinds numbers each type by the first one that can stand in for it: one that meets the same deadlines, with batches of
-// about the same size.
-func (r *Request) kinds() []int {
+// kinds numbers each type by the first one that can stand in for it: one that meets the same deadlines and, if byBatches is
+// set, does so with batches of about the same size.
+func (r *Request) kinds(byBatches bool) []int {
 	types, kinds := r.Catalog.Types, make([]int, len(r.Catalog.Types))
+	differ := func(x, y *catalog.Type) bool {
+		return slices.ContainsFunc(r.Workload.Classes, func(c catalog.Class) bool {
+			a, b := x.Curve.Largest(c.Deadline), y.Curve.Largest(c.Deadline)
+			unlikeBatches := max(a, b) > likeBatches*min(a, b)
+			return (byBatches && unlikeBatches) || meets(x, c.Deadline, r.Workload.Delay) != meets(y, c.Deadline, r.Workload.Delay)
+		})
+	}
 	for i := range types {
 		kinds[i] = i
 		for j := range i {
-			if kinds[j] == j && !slices.ContainsFunc(r.Workload.Classes, func(c catalog.Class) bool {
-				a, b := types[i].Curve.Largest(c.Deadline), types[j].Curve.Largest(c.Deadline)
-				return max(a, b) > likeBatches*min(a, b) || meets(&types[i], c.Deadline, r.Workload.Delay) != meets(&types[j], c.Deadline, r.Workload.Delay)
-			}) {
+			if kinds[j] == j && !differ(&types[i], &types[j]) {
 				kinds[i] = j
 				break
 			}
@@ -71,78 +56,156 @@ type turn struct {
 	products float64 // a second, of the seats that take this entry
 }
 
-// homes also returns the share of the pool's capacity that is known to be in another zone than its cell.
-func (r *Request) homes(n counts, cells int) (homes map[string][]int, crossing float64) {
-	zones, kinds := r.cellZones(cells), r.kinds()
-	turns, everywhere, total := make([][]turn, len(n)), make([]float64, len(n)), 0.0 // by kind
+// seating says how a pool lies in its cells.
+type seating struct {
+	homes map[string][]int
+	// capacity has the share of the pool that each zone's cells hold. crossing is the share that is known to be in another
+	// zone than its cell.
+	capacity catalog.ZoneShares
+	crossing float64
+}
+
+func (r *Request) seat(n counts, cells int) seating {
+	zones, local := r.cellZones(cells), r.localShares(cells) != nil
+	kinds, dues := r.kinds(!local), r.dues(n, zones, local)
+	s := seating{capacity: catalog.ZoneShares{}}
+	turns, everywhere := make([][]turn, len(n)), make([]float64, len(n)) // by kind
 	for i, t := range r.Catalog.Types {
-		products := float64(n[i]) * r.products(i)
-		total += products
-		var local []int
-		for cell, zone := range zones {
-			if zone == t.Zone && zone != "" {
-				local = append(local, cell)
-			}
-		}
-		if len(local) == 0 {
+		list := firstHomes(i, t.Zone, zones, dues)
+		if list == nil {
+			products := float64(n[i]) * r.products(i)
 			everywhere[kinds[i]] += products
-			if t.Zone != "" && !slices.Contains(zones, "") {
-				crossing += products
+			for _, zone := range zones {
+				s.count(t.Zone, zone, products/float64(len(zones)))
 			}
 			continue
 		}
-		// Each type starts at another cell, so that the odd machines of many don't add up in the first.
-		first := i % len(local)
-		list := slices.Repeat(slices.Concat(local[first:], local[:first]), (max(minTurns, minCellTurns*len(zones))+len(local)-1)/len(local))
 		for j := range min(len(list), n[i]) {
 			seats := (n[i] - j + len(list) - 1) / len(list)
 			turns[kinds[i]] = append(turns[kinds[i]], turn{&list[j], t.Zone, float64(seats) * r.products(i)})
 		}
-		if homes == nil {
-			homes = map[string][]int{}
+		if s.homes == nil {
+			s.homes = map[string][]int{}
 		}
-		homes[t.Name] = list
+		s.homes[t.Name] = list
 	}
 	for kind, list := range turns {
-		level(list, zones, everywhere[kind])
+		level(list, zones, dues, everywhere[kind])
 		for _, t := range list {
-			if zones[*t.cell] != t.zone {
-				crossing += t.products
-			}
+			s.count(t.zone, zones[*t.cell], t.products)
 		}
 	}
-	for name, list := range homes {
-		homes[name] = shortestCycle(list)
+	for name, list := range s.homes {
+		s.homes[name] = shortestCycle(list)
 	}
-	return homes, crossing / max(1, total)
+	s.crossing /= max(1, s.capacity.Total())
+	s.capacity.ScaleTo(1, s.capacity.Zones())
+	return s
+}
+
+func (s *seating) count(machinesZone, cellsZone string, products float64) {
+	s.capacity[cellsZone] += products
+	if machinesZone != cellsZone && machinesZone != "" && cellsZone != "" {
+		s.crossing += products
+	}
+}
+
+// dues returns each cell's due part of a pool, as a multiple of an equal one. A lost zone's cells have none. If local is set,
+// the parts follow the machines, and a cell with too few to be worth having has none either.
+func (r *Request) dues(n counts, zones []string, local bool) []float64 {
+	cells, lost := float64(len(zones)), r.lostZones()
+	dues, inZone := make([]float64, len(zones)), map[string]float64{}
+	for _, zone := range zones {
+		inZone[zone]++
+	}
+	capacity, depth := r.capacityShares(n), r.depth(n)
+	most := max(maxCellLoad, cells*r.cellRating()/r.ideal().estimate(n))
+	open, left := 0.0, cells
+	for cell, zone := range zones {
+		share := capacity[zone] / inZone[zone]
+		tooSmall := share*cells < minCellLoad && share*depth < idleDepth
+		switch {
+		case lost[zone] || (local && tooSmall):
+			continue
+		case local:
+			dues[cell] = min(most, share*cells)
+		default:
+			dues[cell] = 1
+		}
+		open++
+		left -= dues[cell]
+	}
+	if open == 0 {
+		return slices.Repeat([]float64{1}, len(zones))
+	}
+	for cell, due := range dues {
+		if due > 0 {
+			dues[cell] += left / open
+		}
+	}
+	return dues
+}
+
+// firstHomes returns a type's list of homes before any is moved: the cells in its zone that have a part of the pool, or
+// else all that do. It is nil if the type can simply be spread over every cell.
+func firstHomes(typeIndex int, zone string, zones []string, dues []float64) []int {
+	var open, near []int
+	for cell, due := range dues {
+		if due == 0 {
+			continue
+		}
+		open = append(open, cell)
+		if zones[cell] == zone && zone != "" {
+			near = append(near, cell)
+		}
+	}
+	if near == nil && len(open) == len(zones) {
+		return nil
+	}
+	if near == nil {
+		near = open
+	}
+	// Each type starts at another cell, so that the odd machines of many don't add up in the first.
+	first, entries := typeIndex%len(near), max(minTurns, minCellTurns*len(zones))
+	return slices.Repeat(slices.Concat(near[first:], near[:first]), (entries+len(near)-1)/len(near))
 }
 
 // level moves turns from the fullest cell until all cells are within bounds, or no move helps. It keeps them in their
 // zone where it can. Besides the turns, the cells share so many products a second equally.
-func level(turns []turn, zones []string, shared float64) {
-	loads, equal := slices.Repeat([]float64{shared / float64(len(zones))}, len(zones)), shared/float64(len(zones))
+func level(turns []turn, zones []string, dues []float64, shared float64) {
+	cells := float64(len(zones))
+	excess, equal := slices.Repeat([]float64{shared / cells}, len(zones)), shared/cells
 	for _, t := range turns {
-		loads[*t.cell] += t.products
-		equal += t.products / float64(len(zones))
+		excess[*t.cell] += t.products
+		equal += t.products / cells
+	}
+	var open []int
+	for cell, due := range dues {
+		excess[cell] -= due * equal
+		if due > 0 {
+			open = append(open, cell)
+		}
 	}
 	move := func(from, to int) bool {
 		for _, t := range slices.Backward(turns) {
-			if *t.cell == from && t.products > 0 && 1.001*t.products < loads[from]-loads[to] { // by more than a rounding error
-				*t.cell, loads[from], loads[to] = to, loads[from]-t.products, loads[to]+t.products
+			if *t.cell == from && t.products > 0 && 1.001*t.products < excess[from]-excess[to] { // by more than a rounding error
+				*t.cell = to
+				excess[from] -= t.products
+				excess[to] += t.products
 				return true
 			}
 		}
 		return false
 	}
-	for len(turns) > 0 && (slices.Max(loads) > maxCellLoad*equal || slices.Min(loads) < minCellLoad*equal) {
-		from := slices.Index(loads, slices.Max(loads))
-		near := from
-		for cell, zone := range zones {
-			if zone == zones[from] && loads[cell] < loads[near] {
-				near = cell
-			}
-		}
-		if !move(from, near) && !move(from, slices.Index(loads, slices.Min(loads))) {
+	outOfBounds := func(cell int) bool {
+		due := dues[cell] * equal
+		return due+excess[cell] > maxCellLoad*due || due+excess[cell] < minCellLoad*due
+	}
+	byExcess := func(a, b int) int { return cmp.Compare(excess[a], excess[b]) }
+	for len(turns) > 0 && slices.ContainsFunc(open, outOfBounds) {
+		from := slices.MaxFunc(open, byExcess)
+		near := slices.DeleteFunc(slices.Clone(open), func(cell int) bool { return zones[cell] != zones[from] })
+		if !move(from, slices.MinFunc(near, byExcess)) && !move(from, slices.MinFunc(open, byExcess)) {
 			return
 		}
 	}

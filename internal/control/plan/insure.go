@@ -77,7 +77,7 @@ func (r *Request) insure(plain candidate) (candidate, Insurance) {
 		worst := rated
 		if uncovered == nil && reserve == 0 { // nothing is to be rented, so the pool that a reclaim leaves is known, and can be rehearsed
 			left := r.afterWorstLoss(found)
-			worst = min(rated, r.rating(left))
+			worst = min(rated, r.rating(left)*r.DemandQPS/r.ownDemand())
 			target = max(target, found.model.estimate(left)*(1+1/float64(max(1, left.machines())))/nudge) // or the next may leave the same
 		}
 		if uncovered == nil && worst >= r.DemandQPS {
@@ -129,6 +129,7 @@ func (r *Request) reserve(estimate model, n counts, target float64) (most catalo
 // waves, the second paid for in part by releasing warned machines that the first has replaced. Without that, a budget
 // a dollar short of one wave would buy a far dearer pool to insure against nothing.
 func (m *market) insure(estimate model, target float64, l loss) (reserve ilp.Sum) {
+	target *= m.request.ownDemand() / m.request.DemandQPS // the machines that insure a zone also stand in for reclaimed ones
 	between, after := slices.Clone(m.favoured), slices.Clone(m.favoured)
 	count := func(most int) ilp.Sum { return m.Whole(0, most).Times(1) }
 	if target > manyMachines*estimate.at(len(after), func(int) float64 { return 1 }) {

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +25,9 @@ const (
 	spreadCells = 6
 	// minCellDepth is the same in work: how many of the largest queries a cell should serve within one deadline.
 	minCellDepth = 40
+	// A shallower cell keeps the capacity for about idleDepth of those queries idle, to absorb bursts. A zone gets such a cell
+	// if that costs less than the traffic. Under minZoneDepth it would be rated for under MinShare of its limit, as only a small pool may be.
+	idleDepth, minZoneDepth = 1.5, 5.5
 	// A type matters to the layout if it holds majorShare of the capacity. A cell's traffic should fill its best batch
 	// within gatherShare of a deadline, since the time that a batch spends filling is lost to running it.
 	majorShare, gatherShare = 0.05, 0.125
@@ -46,7 +51,7 @@ func (r *Request) arrange(n counts) Layout {
 	cores := limit*queryCost.Seconds() + r.batches(n)*batchCost.Seconds()
 	cells := int(math.Ceil(cores/maxBusy + limit*Relay{}.byteTime(r.Catalog, r.Workload)/dispatcherPlannedShare))
 	spare, spread := 1, spreadCells // one spare, so that the others can carry the load of one that is lost
-	if r.Protocol != catalog.Native {
+	if r.Protocol != catalog.Native || r.unspread {
 		spread = 0 // stock callers don't steer by what a cell has to spare, so small cells refuse more of their queries
 	}
 	if r.isBaseline() {
@@ -59,14 +64,76 @@ func (r *Request) arrange(n counts) Layout {
 	}
 	cells = max(cells, r.leastCells(limit))
 	most := max(1, min(anchors, max(cells, min(n.machines()/minCellMachines, int(r.maxCuts(n))))))
-	dispatchers, zones := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(limit)), max(1, r.zoneCount)
-	// Each zone gets as many cells as the next, if the pool is large enough.
-	dispatchers = cmp.Or(r.Dispatchers, max(dispatchers, min(most, (dispatchers+zones-1)/zones*zones)))
-	most = min(most, dispatchers)
-	if most/zones*zones >= max(1, cells) {
-		most = most / zones * zones
+	dispatchers := max(2, min(cells+spare, anchors), min(spread, most), r.gateways(limit))
+	if r.zoned != nil {
+		return r.arrangeInZones(n, Layout{dispatchers, most}, cells, anchors)
 	}
-	return Layout{dispatchers, most}
+	dispatchers = cmp.Or(r.Dispatchers, dispatchers)
+	return Layout{dispatchers, min(most, dispatchers)}
+}
+
+// arrangeInZones adapts to the zones a layout that has the most cells which cost no capacity. The dispatchers need at least
+// fewest cells, and the machines allow at most anchors.
+func (r *Request) arrangeInZones(n counts, l Layout, fewest, anchors int) Layout {
+	zones, limit := len(r.zoned.Catalog.Zones()), r.ideal().estimate(n)
+	if r.Dispatchers > 0 {
+		l.Dispatchers = r.Dispatchers
+	} else {
+		evenly := min(l.Cells, (l.Dispatchers+zones-1)/zones*zones)
+		l.Dispatchers = max(l.Dispatchers, evenly, r.zoned.dispatchersToLoseAZone(limit))
+	}
+	l.Cells = min(l.Cells, l.Dispatchers)
+	if r.ClientZones != nil {
+		// Zones take turns at the cells, so each gets as many as the busiest needs.
+		zones = len(r.zoned.dispatcherZones())
+		busiest := slices.Max(slices.Collect(maps.Values(r.ClientZones))) / r.ClientZones.Total()
+		if wanted := zones * int(math.Ceil(busiest*float64(fewest))); l.Cells >= zones || r.repaysCells(n, zones) {
+			l.Cells = max(l.Cells, min(wanted, l.Dispatchers, anchors))
+		}
+	} else if even := l.Cells / zones * zones; even >= max(1, fewest) {
+		l.Cells = even // each zone gets as many as the next, if the pool is large enough
+	}
+	return l
+}
+
+// repaysCells reports whether a cell in each zone saves a small pool more in traffic than it costs in capacity.
+func (r *Request) repaysCells(n counts, zones int) bool {
+	depth := r.depth(n) / float64(zones)
+	tooShallow := depth < 2*idleDepth || (n.machines() >= minMachines && depth < minZoneDepth)
+	// A rehearsal leaves out the types that some cell lacks, so those must be the lesser part.
+	inEveryCell := slices.Clone(n)
+	for t, count := range n {
+		if count < zones {
+			inEveryCell[t] = 0
+		}
+	}
+	if tooShallow || 2*r.profileLimit(inEveryCell) < r.profileLimit(n) {
+		return false
+	}
+	traffic := r.profileLimit(n) * r.Workload.MeanSize() * r.usdPerProductRate()
+	return traffic > n.pool(r.Catalog).Price(r.Catalog).USD()*idleDepth/depth
+}
+
+// depth returns how many of its largest queries a pool serves within their deadline, for arrivals as even as Poisson's.
+func (r *Request) depth(n counts) float64 {
+	products, burstiness := r.profileLimit(n)*r.Workload.MeanSize(), max(1, r.Workload.GapCV*r.Workload.GapCV)
+	depth := unlimited
+	for _, c := range r.Workload.Classes {
+		largest := float64(c.Sizes[len(c.Sizes)-1].Products)
+		depth = min(depth, products*c.Deadline.Seconds()/(largest*burstiness))
+	}
+	return depth
+}
+
+// majorTypes lists the types that hold majorShare of a pool's capacity.
+func (r *Request) majorTypes(n counts) (types []int) {
+	products := r.profileLimit(n) * r.Workload.MeanSize()
+	for t, count := range n {
+		if count > 0 && float64(count)*r.Catalog.Types[t].Limit(r.Workload.ShortestDeadline()) > majorShare*products {
+			types = append(types, t)
+		}
+	}
+	return types
 }
 
 // batches returns how many batches a second the machines make at their limit.
@@ -89,20 +156,16 @@ func (r *Request) batches(n counts) (batches float64) {
 
 // maxCuts returns into how many parts a pool can be cut before its largest queries, batches or machines are too big for a part.
 func (r *Request) maxCuts(n counts) float64 {
-	products, burstiness := r.profileLimit(n)*r.Workload.MeanSize(), max(1, r.Workload.GapCV*r.Workload.GapCV)
-	cuts := float64(n.machines())
-	for _, c := range r.Workload.Classes {
-		largest := float64(c.Sizes[len(c.Sizes)-1].Products)
-		cuts = min(cuts, products*c.Deadline.Seconds()/(largest*minCellDepth*burstiness))
+	cuts := min(float64(n.machines()), r.depth(n)/minCellDepth)
+	if r.isBaseline() {
+		return cuts
 	}
-	deadline := r.Workload.ShortestDeadline()
-	for i, count := range n {
-		if t := &r.Catalog.Types[i]; count > 0 && float64(count)*t.Limit(deadline) > majorShare*products && !r.isBaseline() {
-			// A part that lacked the type would be rehearsed without it, however much of the pool it is.
-			cuts = min(cuts, float64(count))
-			if !r.Catalog.Whole() {
-				cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(t.Curve.Best(deadline)))
-			}
+	products, deadline := r.profileLimit(n)*r.Workload.MeanSize(), r.Workload.ShortestDeadline()
+	for _, t := range r.majorTypes(n) {
+		// A part that lacked the type would be rehearsed without it, however much of the pool it is.
+		cuts = min(cuts, float64(n[t]))
+		if !r.Catalog.Whole() {
+			cuts = min(cuts, products*deadline.Seconds()*gatherShare/float64(r.Catalog.Types[t].Curve.Best(deadline)))
 		}
 	}
 	return cuts

@@ -163,6 +163,7 @@ func (r *Request) cheapest(estimate model, target float64, losses []loss) []mix 
 	m := r.market()
 	qps := estimate(&m.Problem, m.favoured)
 	m.AtLeast(qps.Times(1), target)
+	m.priceShortfalls(estimate, target)
 	for _, l := range losses {
 		m.insure(estimate, target, l)
 	}

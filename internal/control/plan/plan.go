@@ -109,7 +109,7 @@ type Request struct {
 	Launches *int
 	// Dispatchers is how many there are. 0 lets the planner choose.
 	Dispatchers int
-	// Zones has each dispatcher's zone, in the membership's order. Without it, they are where DispatcherZone says.
+	// Zones has each dispatcher's zone, in the membership's order. Without it, they are where DispatcherZones says.
 	Zones []string
 	// ClientZones has each zone's share of the load, or is nil if callers have no zones. While the load moves, the shares add
 	// up to more than 1.
@@ -127,11 +127,13 @@ type Request struct {
 	Supply map[string]Supply
 
 	byQueries bool // rate as ByQueries does
+	unspread  bool // arrange only the dispatchers that the load needs, without spreadCells
 	// These are for a catalog with zones. See zones.go.
 	grouping  *grouping // set if the types are groups
 	caps      counts    // the most machines of each group, or nil
 	dryOnly   bool      // insure against dry capacity pools only
-	zoneCount int       // set if the types are families
+	zoned     *Request  // if the types are families: the request whose types have zones
+	zoneCover float64   // while a zone is being insured: DemandQPS as a multiple of the operator's
 }
 
 // Supply is what a running cluster knows about one type.
@@ -165,7 +167,7 @@ type Plan struct {
 	Policy string        `json:"policy"`
 	Pool   Pool          `json:"pool"` // has no zero counts
 	Price  catalog.Money `json:"price"`
-	// Traffic is what the batches that cross between zones cost an hour. It is outside Price and the budget.
+	// Traffic is what the queries and batches that cross between zones cost an hour. It is outside Price and the budget.
 	Traffic catalog.Money `json:"traffic,omitempty"`
 	Layout
 	RatedQPS float64 `json:"rated_qps"`
@@ -195,6 +197,10 @@ type Insurance struct {
 	// zone, but not after that of ReclaimShare.
 	Covered   bool `json:"covered"`
 	OnlyPools bool `json:"only_pools,omitempty"`
+	// ZoneCovered says that the request asked to insure a zone, and that the demand is met without any one. ZoneCost is what that
+	// adds to the price and the traffic.
+	ZoneCovered bool          `json:"zone_covered,omitempty"`
+	ZoneCost    catalog.Money `json:"zone_cost,omitempty"`
 }
 
 // ReclaimShare is the share of preemptible machines whose loss a plan for a demand provides for.

@@ -39,7 +39,10 @@ const (
 // Rating returns the queries a second that a pool holds at 99% in time, or 0 if it can't serve the workload.
 // It uses the request's catalog, workload, policy, dispatchers and speeds. The first call for a shape of cell rehearses
 // it, which takes some tenths of a second. Later ones take a fraction of a millisecond.
-func Rating(r Request, pool Pool) float64 { return r.rating(pool.counts(r.Catalog)) }
+func Rating(r Request, pool Pool) float64 {
+	r.placeDispatchers()
+	return r.rating(pool.counts(r.Catalog))
+}
 
 func (r *Request) rating(n counts) float64 {
 	r, n = r.byFamily(n)

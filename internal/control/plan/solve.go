@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/serve/policy"
 )
 
@@ -41,16 +40,61 @@ func Solve(r Request) (Plan, error) {
 	if err := r.check(); err != nil {
 		return Plan{}, err
 	}
+	r.placeDispatchers()
 	if r.Pool != nil {
 		n := r.Pool.counts(r.Catalog)
 		return r.describe(candidate{mix: mix{counts: n}, method: method{name: "a fixed pool"}, rated: r.rating(n)})
 	}
+	p, err := r.choosePool()
+	if err == nil && r.insuresZone() && !p.Short {
+		p = r.insuringZone(p)
+	}
+	return p, err
+}
+
+// placeDispatchers settles the dispatchers ahead of the pool, if they are for more than that pool, or decide where machines are of use.
+func (r *Request) placeDispatchers() {
+	comeFirst := r.Grows || r.ClientZones != nil || r.InsureZone
+	if r.Dispatchers > 0 || !comeFirst {
+		return
+	}
+	layout := r.roughLayout()
+	if r.Grows {
+		largest := *r
+		largest.DemandQPS, largest.unspread = 0, true
+		layout.Dispatchers = max(layout.Dispatchers, largest.roughLayout().Dispatchers)
+	}
+	r.Dispatchers = layout.Dispatchers
+	if r.hasZones() {
+		r.Zones = r.cellZones(r.Dispatchers)
+	}
+}
+
+// roughLayout returns the layout of a pool that the model proposes, without a rehearsal. It is zero if there is no pool.
+func (r *Request) roughLayout() Layout {
+	if r.Pool != nil {
+		return r.arrange(r.Pool.counts(r.Catalog))
+	}
+	if r.hasZones() {
+		r = r.groupedFor(cmp.Or(len(r.Zones), len(r.Catalog.Zones())))
+	}
+	found, ok := r.firstMethod().cheapest(r, r.DemandQPS/likelyShare, nil)
+	if !ok {
+		found, ok = r.firstMethod().most(r)
+	}
+	if !ok {
+		return Layout{}
+	}
+	return r.arrange(found.counts)
+}
+
+func (r Request) choosePool() (Plan, error) {
 	r.Launches = r.enoughLaunches()
 	p, err := r.grouped().solve()
 	if err != nil {
 		return p, err
 	}
-	return r.keepingSpot(p), nil
+	return r.inEveryZone(r.keepingSpot(p)), nil
 }
 
 func (r *Request) solve() (Plan, error) {
@@ -223,8 +267,7 @@ func (r *Request) describe(c candidate) (Plan, error) {
 		Policy: r.policy(), Pool: pool, Price: r.price(c.counts), Layout: r.arrange(c.counts), Method: c.method.name,
 		RatedQPS: c.rated, LimitQPS: Limit(o.Catalog, r.Workload, pool), Short: c.rated < r.DemandQPS, Rationed: r.Launches != nil,
 	}
-	_, crossing := o.homes(dealt, p.Cells)
-	p.Traffic = catalog.FromUSD(crossing * min(c.rated, cmp.Or(r.DemandQPS, unlimited)) * r.Workload.MeanSize() * r.usdPerProductRate())
+	p.Traffic = Traffic(*o, p)
 	return p, nil
 }
 

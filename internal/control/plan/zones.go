@@ -14,7 +14,7 @@ import (
 //
 //  1. merges the capacity pools that are alike into groups, and chooses how many machines each group gets (grouped),
 //  2. bounds the largest preemptible capacity pool, if that costs little (diversify),
-//  3. deals each group's machines out to its capacity pools (deal), and those to the cells (homes.go).
+//  3. deals each group's machines out to its capacity pools (deal.go), and those to the cells (homes.go).
 //
 // A rating is by family, whatever the zones. journal/zones.md has the designs that were tried.
 const (
@@ -32,6 +32,8 @@ type grouping struct {
 	source  *Request
 	members [][]int        // by group: its types in the source
 	cells   map[string]int // by zone
+	// shares is the result of localShares. If it is nil, the load goes wherever the cells have room, and crossings prices the rest.
+	shares catalog.ZoneShares
 	// crossings has a row for each zone, with a term for each group. For a pool, a row's sum is what it costs an hour to
 	// reach the zone's machines that its own cells have no room for, if that is above 0.
 	crossings [][]float64
@@ -67,7 +69,7 @@ func (r *Request) byFamily(n counts) (*Request, counts) {
 	}
 	r, n = r.original(), r.deal(n)
 	merged, members := r.merge(func(int, int) bool { return true })
-	merged.zoneCount = len(r.Catalog.Zones())
+	merged.zoned = r
 	sums := make(counts, len(members))
 	for i, set := range members {
 		t, excess := &merged.Catalog.Types[i], 0.0
@@ -92,25 +94,16 @@ func (r *Request) grouped() *Request {
 		return r
 	}
 	// Where the cells are decides what a zone costs, and their number depends on the pool. A rough pool will do for that.
-	rough := r.groupedFor(cmp.Or(len(r.Zones), len(r.Catalog.Zones())))
-	found, ok := rough.firstMethod().cheapest(rough, r.DemandQPS/likelyShare, nil)
-	if !ok {
-		found, ok = rough.firstMethod().most(rough)
-	}
-	if !ok {
-		return rough
-	}
-	return r.groupedFor(rough.arrange(found.counts).Cells)
+	return r.groupedFor(cmp.Or(r.roughLayout().Cells, len(r.Zones), len(r.Catalog.Zones())))
 }
 
 func (r *Request) groupedFor(cells int) *Request {
-	g := &grouping{source: r, cells: map[string]int{}}
+	g := &grouping{source: r, cells: map[string]int{}, shares: r.localShares(cells)}
 	for _, zone := range r.cellZones(cells) {
 		g.cells[zone]++
 	}
-	// Losing the only zone that has dispatchers ends the service, so machines elsewhere would bring nothing but traffic.
-	// Otherwise the zones are alike, even those in which a small pool has no cell, so that deal uses them all.
-	oneZone := len(slices.Compact(slices.Clone(r.Zones))) == 1
+	// The zones are alike, even those in which a small pool has no cell, so that deal uses them all.
+	oneZone := r.inOneZone()
 	// A difference in speed within the type's spread is luck, and says nothing of new machines.
 	var merged *Request
 	merged, g.members = r.merge(func(a, b int) bool {
@@ -134,7 +127,7 @@ func (r *Request) groupedFor(cells int) *Request {
 		s.Speed /= float64(len(set) + s.Held)
 		merged.Supply[t.Name] = s
 	}
-	if g.cells[""] == 0 { // or nobody knows what crosses
+	if g.shares == nil && g.cells[""] == 0 { // or nobody knows what crosses
 		for _, zone := range r.Catalog.Zones() {
 			g.crossings = append(g.crossings, g.crossing(zone, maxCellLoad*float64(g.cells[zone])/float64(cells)))
 		}
@@ -180,7 +173,7 @@ func (r *Request) usdPerProductRate() float64 {
 
 // cost is what the planner minimises: a pool's price, and the model's estimate of its traffic between zones.
 func (r *Request) cost(n counts) catalog.Money {
-	cost := r.price(n)
+	cost := r.price(n) + r.shortfallCost(n)
 	for _, row := range r.crossings() {
 		usd := 0.0
 		for t, each := range row {
@@ -257,7 +250,10 @@ func (r *Request) keepingSpot(p Plan) Plan {
 	}
 	kept, err := keeping.grouped().solve()
 	asGood := kept.RatedQPS >= min(p.RatedQPS, r.DemandQPS) && (kept.Insurance.Covered || !p.Insurance.Covered)
-	if err == nil && asGood && kept.Price.USD() <= (1+2*spreadCost)*p.Price.USD() {
+	// Machines come whole, so a small pool may need one more than a few percent pay for.
+	dearest := slices.MaxFunc(r.Catalog.Types, func(a, b catalog.Type) int { return cmp.Compare(a.Price, b.Price) }).Price
+	extra := kept.Price + kept.Traffic - p.Price - p.Traffic
+	if err == nil && asGood && extra.USD() <= max(2*spreadCost*p.Price.USD(), dearest.USD()) {
 		return kept
 	}
 	return p
@@ -297,56 +293,4 @@ func (n counts) within(caps counts) bool {
 		}
 	}
 	return true
-}
-
-// deal turns a pool of groups into one of the original types. It starts from the machines that are held, and adds or takes
-// one at a time, so as to level both the capacity pools of a group and the zones.
-func (r *Request) deal(n counts) counts {
-	g := r.grouping
-	if g == nil {
-		return n
-	}
-	type place struct {
-		kind int
-		zone string
-	}
-	source, kinds := g.source, g.source.kinds()
-	dealt, least, most := make(counts, len(kinds)), source.AtLeast.counts(source.Catalog), make(counts, len(kinds))
-	each, loads, places := make([]float64, len(kinds)), map[place]float64{}, make([]place, len(kinds))
-	inZone := map[string]int{}
-	add := func(i, machines int) {
-		dealt[i] += machines
-		loads[places[i]] += float64(machines) * each[i]
-		inZone[places[i].zone] += machines
-	}
-	for i := range dealt {
-		o := source.offer(i)
-		most[i], each[i], places[i] = o.most(), max(1, source.products(i)), place{kinds[i], source.Catalog.Types[i].Zone}
-		add(i, min(max(o.held, least[i]), most[i]))
-	}
-	// Among equals the zone with fewest machines is emptiest, or one machine of each kind would all go to the first zone.
-	const tieBreak = 1e-6
-	fullness := func(i int) float64 {
-		return (float64(dealt[i])*each[i]+loads[places[i]])/g.weight(i) + tieBreak*float64(inZone[places[i].zone])
-	}
-	for t, set := range g.members {
-		lack := n[t]
-		for _, i := range set {
-			lack -= dealt[i]
-		}
-		for step := cmp.Compare(lack, 0); lack != 0; lack -= step {
-			best := -1
-			for _, i := range set {
-				if can := (step > 0 && dealt[i] < most[i]) || (step < 0 && dealt[i] > least[i]); can &&
-					(best < 0 || float64(step)*(fullness(best)-fullness(i)) > 0) {
-					best = i
-				}
-			}
-			if best < 0 {
-				break // the market allows no such pool
-			}
-			add(best, step)
-		}
-	}
-	return dealt
 }

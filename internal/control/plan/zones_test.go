@@ -123,7 +123,7 @@ func TestHomesKeepTheCellsAlike(t *testing.T) {
 		var m config.Membership
 		cells := 3 * rapid.IntRange(1, 4).Draw(t, "cells in a zone")
 		for i := range cells {
-			zone := plan.DispatcherZone(r.Catalog, i)
+			zone := plan.DispatcherZones(r.Catalog, nil, cells)[i]
 			if !even {
 				zone = rapid.SampledFrom(r.Catalog.Zones()).Draw(t, "zone")
 			}

@@ -89,7 +89,8 @@ func (s *Situation) steady(p plan.Plan) plan.Plan {
 	case p.Short && s.Settings.Auto && s.Settings.Declared != nil:
 		return p // odd queries may leave both rated at 0, and the pool must follow the others' load all the same
 	case demand > 0 && !p.Short:
-		if held.Short || p.Price.USD() < (1-minSwapGain)*held.Price.USD() || p.Insurance.Cost > 0 {
+		cheaper := (p.Price + p.Traffic).USD() < (1-minSwapGain)*(held.Price+s.traffic(held)).USD()
+		if held.Short || cheaper || p.Insurance.Cost > 0 || s.insuresBetter(p, held) {
 			return p
 		}
 	case (p.RatedQPS > (1+minSwapGain)*held.RatedQPS && s.repaysItsDip(p, held)) || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
@@ -97,6 +98,26 @@ func (s *Situation) steady(p plan.Plan) plan.Plan {
 	}
 	held.Insurance = p.Insurance
 	return held
+}
+
+// withOwn returns rented machines together with the operator's.
+func (s *Situation) withOwn(rented plan.Pool) plan.Pool {
+	return s.Count(func(i int, k Stock) int { return rented[s.Settings.Catalog.Types[i].Name] + k.Own })
+}
+
+// traffic returns what a plan's bytes between zones cost an hour.
+func (s *Situation) traffic(p plan.Plan) catalog.Money {
+	p.Pool = s.withOwn(p.Pool)
+	return plan.Traffic(s.Request(), p)
+}
+
+// insuresBetter reports whether the held pool lacks the insurance against a lost zone, and a plan gives it or comes clearly nearer.
+func (s *Situation) insuresBetter(p, held plan.Plan) bool {
+	r, was, is := s.Request(), s.withOwn(held.Pool), s.withOwn(p.Pool)
+	if !plan.LacksZoneInsurance(r, was) {
+		return false
+	}
+	return p.Insurance.ZoneCovered || plan.RatingWithoutZone(r, is) > (1+minSwapGain)*plan.RatingWithoutZone(r, was)
 }
 
 // repaysItsDip reports whether a plan gains enough over the held one, when machines must go before the budget can pay for
@@ -233,7 +254,9 @@ func (s *Situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 		}
 	}
 	kept, err := plan.Solve(r)
-	if err != nil || kept.Short || (!s.Shifting && (kept.Price-p.Price).USD()*payback.Seconds() > dropped.USD()*boot.Seconds()) {
+	saving := kept.Price + kept.Traffic - p.Price - p.Traffic
+	worse := err != nil || kept.Short || (p.Insurance.ZoneCovered && !kept.Insurance.ZoneCovered)
+	if worse || (!s.Shifting && saving.USD()*payback.Seconds() > dropped.USD()*boot.Seconds()) {
 		return p
 	}
 	return kept
@@ -261,7 +284,7 @@ func (s *Situation) holding(lim obstacles) plan.Request {
 func (s *Situation) describe(rented plan.Pool) plan.Plan {
 	c := &s.Settings.Catalog
 	p := plan.Plan{Policy: s.Settings.Policy, Pool: rented, Price: rented.Price(c)}
-	if all := s.Count(func(i int, k Stock) int { return rented[c.Types[i].Name] + k.Own }); len(all) > 0 {
+	if all := s.withOwn(rented); len(all) > 0 {
 		p.Layout, p.RatedQPS, p.LimitQPS = plan.Arrange(s.Request(), all), s.rating(all), s.Limit(all)
 	}
 	p.Short = p.RatedQPS < s.Settings.DemandQPS

@@ -10,6 +10,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/plan"
 )
@@ -121,4 +122,12 @@ func scaleCount(n int, f float64) int {
 // DispatcherCores returns the cores that are planned for each dispatcher.
 func (s *Cluster) DispatcherCores() int {
 	return plan.Relay{Protocol: s.Protocol}.Cores(&s.Catalog, &s.Workload)
+}
+
+// ZoneOf returns the zone in which the plan puts the dispatcher, registrar or controller with an index.
+func (s *Cluster) ZoneOf(role node.Role, index int) string {
+	if role == node.Dispatcher {
+		return plan.DispatcherZones(&s.Catalog, s.ClientZones, index+1)[index]
+	}
+	return plan.QuorumZone(&s.Catalog, index)
 }
