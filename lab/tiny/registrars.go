@@ -13,8 +13,10 @@ func (c *Cluster) RestartRegistrars() {
 	}
 	for i, addr := range c.snapshot.Registrars {
 		c.Registrars[i] = c.start(node.Registrar, i, func(loop *netloop.Loop) {
-			_, err := registrar.New(loop, registrar.Options{Listen: addr})
-			c.check(err)
+			Eventually(c.t, "the registrar's address is free", func() bool {
+				_, err := registrar.New(loop, registrar.Options{Listen: addr})
+				return err == nil
+			})
 		})
 	}
 }

@@ -50,6 +50,8 @@ type pings struct {
 	unanswered int           // pings that sweeps have sent since the last answer. No pause of ours adds to them.
 	backlogAt  time.Duration // when the client's host last took some of a backlog of answers, and left more
 
+	quiet bool // see Conn.KeepQuiet
+
 	span       span
 	countsFrom time.Duration // the answer to an earlier ping may have overtaken requests
 	unproven   bool          // so may the answer to the first ping after that
@@ -69,6 +71,16 @@ type span struct {
 }
 
 func (l *Limits) pingEvery() time.Duration { return l.Silence / pingsPerSilence }
+
+// KeepQuiet has an HTTP/2 connection get no pings between its requests, and be warned off before it is too old to serve. curl reads
+// only one TLS record before it uses an idle connection again. Behind a ping, it would see the warning too late.
+func (c *Conn) KeepQuiet() {
+	if h, ok := c.protocol.(*http2Conn); ok {
+		h.quiet = true
+	}
+}
+
+func (h *http2Conn) isQuiet() bool { return h.quiet && h.idle() && h.warnedAt == 0 }
 
 func (h *http2Conn) ping() {
 	var data [8]byte
@@ -93,7 +105,7 @@ func (h *http2Conn) pingRegularly() {
 		most += int(limits.longestPartition() / every)
 	}
 	switch {
-	case h.failed, h.ended, h.server.now-max(h.pingedAt, h.backlogAt) < every:
+	case h.failed, h.ended, h.isQuiet(), h.server.now-max(h.pingedAt, h.backlogAt) < every:
 	case h.unanswered >= most && !h.raw.Unread():
 		h.Close()
 	default:
@@ -106,12 +118,14 @@ func (h *http2Conn) pingRegularly() {
 func (h *http2Conn) pingIfDue() {
 	now, every := h.server.now, h.server.limits.TimeEvery
 	switch {
-	case h.failed:
+	case h.failed, h.isQuiet():
 	case every > 0 && len(h.streams) > 0 && !h.timing && (h.timedAt == 0 || now-h.timedAt >= every):
 		h.timedAt, h.timing = now, true
 		h.ping()
 	case h.followsUp && h.followUps < maxFollowUps:
 		h.followUps++
+		h.ping()
+	case h.quiet && now-h.pingedAt >= h.server.limits.pingEvery(): // its request may end before the next sweep
 		h.ping()
 	}
 	h.followsUp = false
@@ -222,16 +236,21 @@ func (h *http1) isOld(status int) bool {
 }
 
 // expired closes an idle connection before its requests would be too old to serve.
-func (h *http1) expired() bool {
-	limits := &h.server.limits
-	return h.server.now-h.earliest.Sent > limits.slack()+limits.Silence
+func (h *http1) expired() bool { return h.isNearlyTooOld() }
+
+func (c *Conn) isNearlyTooOld() bool {
+	limits := &c.server.limits
+	return c.server.now-c.earliest.Sent > limits.slack()+limits.Silence
 }
 
 // warnIfIdle asks an idle client to open no more streams, with a GOAWAY that disowns none. One that named the last stream would have
 // the client send again a request that is held up on its way. A client that has long been silent is left to pingRegularly.
 func (h *http2Conn) warnIfIdle() {
-	unused := h.idle() && h.server.now-h.used > h.server.limits.Idle
-	if unused && h.warnedAt == 0 && !h.draining && h.unanswered < pingsPerSilence/4 {
+	if !h.idle() || h.warnedAt > 0 || h.draining {
+		return
+	}
+	unused := h.server.now-h.used > h.server.limits.Idle && h.unanswered < pingsPerSilence/4
+	if unused || (h.quiet && h.isNearlyTooOld()) {
 		h.warnedAt = h.server.now
 		_ = h.framer.WriteGoAway(math.MaxInt32, http2.ErrCodeNo, nil)
 	}

@@ -112,6 +112,9 @@ func (f *front) adopt(c *conn) {
 	err := f.loop.Adopt(ctx, socket, c.listener.tls, func(raw netloop.Raw, alpn string) netloop.RawHandler {
 		c.http1 = !isGRPC && alpn != "h2"
 		c.front, c.served = f, f.server.Serve(raw, !c.http1, time.Since(opened), c)
+		if !isGRPC { // gRPC's libraries answer pings while they are idle
+			c.served.KeepQuiet()
+		}
 		c.sender = f.g.senders.join(sender)
 		c.listener.door.served(c.waitedHere())
 		c.late = f.g.draining.Load()

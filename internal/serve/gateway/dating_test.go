@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -100,7 +101,7 @@ func writeMessage(framer *http2.Framer, stream uint32, request *pb.ModelInferReq
 // With no ID it only does that, as libcurl does when it uses another connection.
 func lazyClient(conn net.Conn) (ask asker) {
 	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer, stream := http2.NewFramer(conn, conn), uint32(1)
+	framer, stream := http2.NewFramer(conn, bufio.NewReader(conn)), uint32(1) // or a short deadline could fall inside a frame
 	_ = framer.WriteSettings()
 	read := func(within time.Duration) reply {
 		_ = conn.SetReadDeadline(time.Now().Add(within))

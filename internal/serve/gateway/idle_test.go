@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -43,29 +42,29 @@ func TestAClientThatWritesBeforeItReadsIsServedAfterIdling(t *testing.T) {
 // restByHTTP2 returns what posts a query and reads until its answer has ended, as httpx does, and what tells whether the
 // connection has broken.
 func restByHTTP2(t *testing.T, addr string, creds *auth.Credentials) (ask asker, broken func() bool) {
-	config := creds.ClientTLS(node.Dispatcher)
-	config.NextProtos = []string{"h2"}
-	conn := tls.Client(dial(t, addr), config)
-	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer, stream := http2.NewFramer(conn, conn), uint32(1)
-	_ = framer.WriteSettings()
+	conn, framer := dialHTTP2(t, addr, creds)
+	stream := uint32(1)
 	broken = func() bool {
 		_ = conn.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 		_, err := framer.ReadFrame()
 		return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	}
 	return func(id string) reply {
-		var block bytes.Buffer
-		fields := hpack.NewEncoder(&block)
-		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + creds.Token()}} {
-			_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
-		}
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
-		_ = framer.WriteData(stream, true, []byte(body(id, 0)))
+		writePost(framer, stream, id, creds)
 		stream += 2
 		_ = conn.SetReadDeadline(time.Now().Add(2 * time.Minute))
 		return readReply(framer, 1000)
 	}, broken
+}
+
+func writePost(framer *http2.Framer, stream uint32, id string, creds *auth.Credentials) {
+	var block bytes.Buffer
+	fields := hpack.NewEncoder(&block)
+	for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":path", inferPath}, {"authorization", "Bearer " + creds.Token()}} {
+		_ = fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1], Sensitive: true})
+	}
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true})
+	_ = framer.WriteData(stream, true, []byte(body(id, 0)))
 }
 
 // withTLS starts a cluster whose gateways offer REST by HTTP/2.

@@ -138,11 +138,11 @@ func (g *gateway) streamed(ctx context.Context, q *query) reply {
 	const prefixBytes = 5
 	request := q.proto()
 	size := int64(prefixBytes + proto.Size(request))
-	s.sending.Lock()
 	pastWindow := s.unanswered.Add(size) > surelyInWindow
+	defer s.unanswered.Add(-size)
+	s.sending.Lock()
 	_ = s.call.Send(request) // Recv tells why
 	s.sending.Unlock()
-	defer s.unanswered.Add(-size)
 	select {
 	case r := <-answer:
 		r.pastWindow = pastWindow

@@ -1,0 +1,72 @@
+package gateway_test
+
+import (
+	"crypto/tls"
+	"io"
+	"math"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"larkspur/internal/base/auth"
+	"larkspur/internal/base/node"
+	"larkspur/lab/known"
+	"larkspur/lab/long"
+)
+
+func dialHTTP2(t *testing.T, addr string, creds *auth.Credentials) (*tls.Conn, *http2.Framer) {
+	config := creds.ClientTLS(node.Dispatcher)
+	config.NextProtos = []string{"h2"}
+	conn := tls.Client(dial(t, addr), config)
+	_, _ = io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	_ = framer.WriteSettings()
+	return conn, framer
+}
+
+// curl reads one record before it uses an idle connection again. If that isn't a GOAWAY, its request is refused as too old.
+func TestAnIdleRESTConnectionsFirstFrameIsAGOAWAYThatDisownsNoRequest(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c, creds := withTLS(t, 0)
+	_, framer := dialHTTP2(t, c.Dispatchers[0].HTTP, creds)
+	writePost(framer, 1, "a", creds)
+	if got := readReply(framer, 1000); got != gotPrediction {
+		t.Fatalf("got %s", got)
+	}
+	answered := time.Now()
+	frame, err := framer.ReadFrame()
+	if goAway, ok := frame.(*http2.GoAwayFrame); !ok || goAway.LastStreamID != math.MaxInt32 {
+		t.Fatalf("got %v, %v", frame, err)
+	}
+	if idle := time.Since(answered); idle < 40*time.Second || idle > 55*time.Second {
+		t.Errorf("it came after %v", idle)
+	}
+}
+
+func TestKnownIssueACopyBehindAnAnswerWhoseHoldLapsesGetsNoSecondResponse(t *testing.T) {
+	known.Issue(t, "only a reset takes that answer out of the kernel, and the caller's library then sends the copy again")
+	c, creds := withTLS(t, time.Second/2)
+	p := new(partition)
+	addr := p.before(t, c.Dispatchers[0].HTTP)
+	_, framer := dialHTTP2(t, addr, creds)
+	if got := resending(t, c.Dispatchers[1].HTTP, creds)("a"); got != gotPrediction {
+		t.Fatalf("the first attempt got %s", got)
+	}
+	writePost(framer, 1, "ahead", creds)
+	time.Sleep(time.Second / 4)
+	heal := p.losePackets()
+	writePost(framer, 3, "a", creds)
+	time.Sleep(time.Second)
+	c.RestartRegistrars()
+	time.Sleep(10 * time.Second)
+	heal()
+	_, err := framer.ReadFrame()
+	for frames := 0; err == nil && frames < 8; frames++ { // those from before the partition come first
+		_, err = framer.ReadFrame()
+	}
+	if err != nil && resending(t, addr, creds)("a") != gotNoResponse {
+		t.Error("the connection broke, and the copy got a second response on the next")
+	}
+}
