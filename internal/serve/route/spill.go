@@ -127,8 +127,9 @@ func (s *spreader) spills(products int) bool {
 
 // CellWithRoom finds a cell for a query that another had no room for, and returns its dispatcher's name, or nothing. It picks by
 // weight among those that can score the target wanted and don't say that they are refusing. It prefers those whose own callers
-// leave room, and of those, the own zone's. With inZone it takes no other zone's. Version is as Best's target.
-func (r *Router) CellWithRoom(version, wanted uint64, inZone bool) (name string) {
+// leave room, and of those, the own zone's. For a query that has crossed already, the zone comes first, so it
+// crosses again only where it would otherwise be refused. Version is as Best's target.
+func (r *Router) CellWithRoom(version, wanted uint64, crossed bool) (name string) {
 	s := r.spreaderOf(version)
 	if s == nil {
 		return ""
@@ -138,11 +139,12 @@ func (r *Router) CellWithRoom(version, wanted uint64, inZone bool) (name string)
 	for _, o := range s.outlets {
 		l := o.link
 		takes := o.weight > LastResort && s.able(l) && l.awakeMember() && !l.refusing && l.canScore(wanted)
-		if !takes || (inZone && l.far) || o.appeal() < best {
+		appeal := o.appeal(crossed)
+		if !takes || appeal < best {
 			continue
 		}
-		if o.appeal() > best {
-			best, sum = o.appeal(), 0
+		if appeal > best {
+			best, sum = appeal, 0
 		}
 		sum += o.weight
 		if r.env.Rand().Float64()*sum < o.weight {
@@ -153,7 +155,10 @@ func (r *Router) CellWithRoom(version, wanted uint64, inZone bool) (name string)
 }
 
 // appeal ranks cells for CellWithRoom.
-func (o *outlet) appeal() (appeal int) {
+func (o *outlet) appeal(crossed bool) (appeal int) {
+	if crossed && !o.link.far {
+		appeal += 4
+	}
 	if o.told.Demand <= Full*o.told.Weight {
 		appeal += 2
 	}
