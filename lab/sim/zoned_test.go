@@ -62,13 +62,22 @@ func (s *schedule) zoneShares() string {
 
 func TestZonesKeepEveryPromiseUnderOneFaultAtATime(t *testing.T) {
 	long.Test(t)
-	eachSeed(t, func(t *testing.T, seed uint64) {
-		text, _ := zonedScenario(seed, false)
-		r, _ := playText(t, text, 1)
-		for _, v := range r.Violations {
-			t.Error(v)
-		}
-	})
+	eachSeed(t, wantZonesKept)
+}
+
+// In this schedule one zone has no cell, so all its queries cross, and the cell that takes them is full.
+func TestAQueryCrossesAgainRatherThanBeRefused(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	wantZonesKept(t, 21)
+}
+
+func wantZonesKept(t *testing.T, seed uint64) {
+	text, _ := zonedScenario(seed, false)
+	r, _ := playText(t, text, 1)
+	for _, v := range r.Violations {
+		t.Error(v)
+	}
 }
 
 func TestStormsOverZonesAreSafeAndEndInRecovery(t *testing.T) {

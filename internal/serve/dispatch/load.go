@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/route"
@@ -11,8 +13,8 @@ import (
 const (
 	// A cell is refusing while it has refused over refusingShare of the last second's queries. One burst stays under that.
 	refusingShare = 0.05
-	// Routers take some tenths of a second to follow a step in one zone's load, and nothing levels cells that a partition has
-	// loaded unevenly. So a cell that has no room for over spillShare of its queries, which is half of what promise 2 allows,
+	// Nothing levels cells that a partition has loaded unevenly, or left with too few machines for a large query.
+	// So a cell that has no room for over spillShare of its queries, which is half of what promise 2 allows,
 	// passes the excess to those that aren't refusing. A query is passed on for that only once.
 	spillShare = 0.005
 	// busyCell is the part of a cell's capacity that only dozens of clients, or one that uses every cell, would fill.
@@ -95,10 +97,17 @@ func (d *Dispatcher) reviewSpill(now time.Duration) {
 	s, adaptive := &d.readiness, false
 	d.policy.adapt(func(match.Adaptive) { adaptive = true }) // the baselines are left as they were published
 	s.excess += fastGain * (float64(d.recent.excess)/float64(max(d.recent.queries, 1)) - s.excess)
-	s.spills = adaptive && s.excess > spillShare && !d.congestion.strained() && d.peers() > 0
+	mayNeedTo := s.excess > spillShare || d.amongZones()
+	s.spills = adaptive && mayNeedTo && !d.congestion.strained() && d.peers() > 0
 	if s.spills {
 		d.relayReady(now)
 	}
+}
+
+// amongZones reports whether some other dispatcher is in another zone. All of a zone's load can then fall on one cell at once,
+// as when that gets its first machines back after a restart, so the cell stays ready to pass it on.
+func (d *Dispatcher) amongZones() bool {
+	return slices.ContainsFunc(d.snapshot.Membership.Dispatchers, func(peer config.Dispatcher) bool { return peer.Zone != d.opts.Zone })
 }
 
 // strained reports whether the hosts are wholly busy.
@@ -112,7 +121,7 @@ func (q *query) spill(now time.Duration, rows *wire.Rows, why cause) {
 }
 
 // passToRoom counts a query that this cell has no room for, and reports whether it has passed it to a cell that has. One that
-// has come from another zone stays in this one.
+// has come from another zone stays in this one if it can.
 func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause) bool {
 	d, target := q.d, uint64(0)
 	d.recent.excess++

@@ -191,6 +191,9 @@ func TestAZoneSpillsJustItsExcessWhileItHasOne(t *testing.T) {
 		r.load(time.Second)
 		r.expect("with room", 0, 0, 0)
 		r.load(3*time.Second, 1.5, 0.85, 0.2)
+		if a := r.callers[0]; a.share(a.inTime) < 0.995 {
+			t.Errorf("as its load steps up, zone a has %.4f in time", a.share(a.inTime))
+		}
 		r.load(2 * time.Second)
 		r.expect("at 1.5 times its limit", 1./3, 0, 0)
 		origins := r.origins()

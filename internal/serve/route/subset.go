@@ -83,8 +83,7 @@ func (r *Router) watchesAll() bool { return r.env.Self().Role == node.Dispatcher
 // pick passes the spreader's members to take, which must connect them. The router's own zone gives as many as the width, if it
 // has that many cells. The other zones make up least sound cells in all, and give enough for the own zone's excess.
 func (s *spreader) pick(least int, take func(*candidate)) {
-	var weight, sound float64
-	weighted := 0
+	weight, weighted, sound := 0.0, 0, 0
 	fill := func(from *ranking, wanted int) {
 		lacking := float64(min(wanted, from.cells))
 		for _, c := range from.candidates {
@@ -94,7 +93,7 @@ func (s *spreader) pick(least int, take func(*candidate)) {
 			take(c)
 			l, w := c.link, s.weightAt(c.link)
 			lacking -= l.worth(w)
-			if l.worth(w) > idleWorth {
+			if l.worth(w) == 1 {
 				sound++
 			}
 			if l.live && w > LastResort {
@@ -110,7 +109,7 @@ func (s *spreader) pick(least int, take func(*candidate)) {
 	if sub.excess > 0 {
 		sub.neededFar = max(sub.neededFar, membersPerZone*len(sub.cellsIn), int(sub.excess*float64(sub.width())))
 	}
-	fill(&sub.far, max(least-int(sound), sub.neededFar, sub.neededFarBefore))
+	fill(&sub.far, max(least-sound, sub.neededFar, sub.neededFarBefore))
 	sub.cellWeight = weight / float64(max(weighted, 1))
 }
 
