@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ const (
 	// no more than longestDemandMemory. Noise makes a zone that is nearly full spill for nothing.
 	demandQueries       = 2000
 	longestDemandMemory = 2 * time.Second
+	// A review that is off by stepNoises times the noise of counting its queries shows a step in the load, which is followed at once.
+	// Uneven sizes make that three standard deviations or more.
+	stepNoises = 5
 )
 
 // offered measures the load that reaches some machines: the whole cell's, or those of one model version.
@@ -52,15 +56,22 @@ func (o *offered) workAt(weight float64) time.Duration {
 
 // review updates the demand. Where there are no machines, queries are passed on, and count at the cell that gets them.
 func (o *offered) review(span time.Duration, hasMachines bool) {
+	memory := o.memory(span)
 	if !hasMachines {
-		o.wanted, o.products = 0, 0
-	}
-	memory := min(max(span*demandQueries/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
-	if !hasMachines {
-		memory = wire.DemandMemory
+		o.wanted, o.products, memory = 0, 0, wire.DemandMemory
 	}
 	o.demand = (o.demand*memory.Seconds() + o.wanted) / (memory + span).Seconds()
 	o.queries, o.wanted = 0, 0
+}
+
+// memory returns the time over which to average the demand, after a review that spans that long.
+func (o *offered) memory(span time.Duration) time.Duration {
+	expected := o.demand * span.Seconds()
+	noise := max(o.wanted, expected) / math.Sqrt(float64(max(o.queries, 1)))
+	if math.Abs(o.wanted-expected) > stepNoises*noise {
+		return span
+	}
+	return min(max(span*demandQueries/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
 }
 
 // noteOffered measures a query that has just arrived. Its track is nil while no models are listed.

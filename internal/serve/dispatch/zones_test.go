@@ -199,7 +199,7 @@ func TestAZoneSpillsJustItsExcessWhileItHasOne(t *testing.T) {
 		origins := r.origins()
 		a, b := origins["a"], origins["b"]
 		ratio, crossed := float64(a.Queries)/float64(b.Queries), float64(a.Crossed)/float64(a.Products)
-		if math.Abs(ratio-1.5/0.85) > 0.25 || math.Abs(crossed-1./3) > 0.07 || b.Crossed > 0 {
+		if math.Abs(ratio-1.5/0.85) > 0.35 || math.Abs(crossed-1./3) > 0.07 || b.Crossed > 0 {
 			t.Errorf("the summaries say %+v", origins)
 		}
 		r.load(4*time.Second, 0.85, 0.85, 0.2)

@@ -104,6 +104,7 @@ type link struct {
 	gateway       wire.GatewayState
 	stalled       bool // passed over until its next frame
 	refusing      bool
+	fullUntil     time.Duration // see fullFor
 	roundPing     time.Duration // when it was pinged for the latest round of leveling
 	condition     condition     // when the router last looked
 

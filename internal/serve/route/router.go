@@ -455,6 +455,9 @@ func (r *Router) reply(l *link, w *wire.Reply) {
 		r.end(p, wire.Unavailable, causeUnread) // the query has been open all this while, and a repeat may have had a response
 		return
 	}
+	if w.Outcome == wire.Overloaded {
+		l.main.fullUntil = l.heard + fullFor
+	}
 	r.versions.vet(p, &r.result.Reply)
 	r.result.Handle = p.handle
 	if r.result.Outcome.IsResponse() {

@@ -21,6 +21,8 @@ const (
 	Full = 0.99
 	// overloadSlack is how much more overloaded than the mean a zone must be before it spills. Less is likely to be noise.
 	overloadSlack = 1.02
+	// fullFor is how long a cell counts as having no room after it has refused a query. By then a ping has asked it.
+	fullFor = 2 * wire.PingEvery
 )
 
 // zoneView is what a router's members in one zone say of it.
@@ -159,7 +161,8 @@ func (o *outlet) appeal(crossed bool) (appeal int) {
 	if crossed && !o.link.far {
 		appeal += 4
 	}
-	if o.told.Demand <= Full*o.told.Weight {
+	justRefused := o.link.router.env.Now() < o.link.fullUntil
+	if o.told.Demand <= Full*o.told.Weight && !justRefused {
 		appeal += 2
 	}
 	if !o.link.far {
