@@ -3,6 +3,7 @@ package xds
 import (
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	cluster "github.com/envoyproxy/go-control-plane/envoy/config/cluster/v3"
@@ -107,14 +108,14 @@ var ejection = &cluster.OutlierDetection{
 	FailurePercentageRequestVolume: wrapperspb.UInt32(FailuresToEject),
 }
 
-// newEndpoints makes each gateway a locality, since gRPC weighs those and not endpoints.
-func newEndpoints(name string, shares []share) *endpoint.ClusterLoadAssignment {
+// newEndpoints makes each gateway a locality, since gRPC weighs those and not endpoints. See Session.renew for the generation.
+func newEndpoints(name string, generation int, shares []share) *endpoint.ClusterLoadAssignment {
 	all := &endpoint.ClusterLoadAssignment{ClusterName: name}
 	for _, s := range shares {
 		socket := &core.SocketAddress{Address: s.addr.Addr().String(), PortSpecifier: &core.SocketAddress_PortValue{PortValue: uint32(s.addr.Port())}}
 		gateway := &endpoint.Endpoint{Address: &core.Address{Address: &core.Address_SocketAddress{SocketAddress: socket}}}
 		all.Endpoints = append(all.Endpoints, &endpoint.LocalityLbEndpoints{
-			Locality:            &core.Locality{Zone: s.zone, SubZone: s.name},
+			Locality:            &core.Locality{Region: strconv.Itoa(generation), Zone: s.zone, SubZone: s.name},
 			LoadBalancingWeight: wrapperspb.UInt32(s.parts),
 			LbEndpoints:         []*endpoint.LbEndpoint{{HostIdentifier: &endpoint.LbEndpoint_Endpoint{Endpoint: gateway}}},
 		})

@@ -34,6 +34,8 @@ const (
 	beatEvery = 225 * time.Millisecond
 	// retryEvery is the most, and so how often a caller tries a gateway again that it alone can't reach.
 	retryEvery = 10 * time.Second
+	// renewEvery is how often a caller builds a new balancer, which in grpc-go opens new connections.
+	renewEvery = 10 * time.Minute
 	// judgeAfter is how long after the last heartbeat a caller judges its gateways, and then how often. The first round has
 	// calls from before the fault, so a frozen gateway is ejected in the second.
 	judgeAfter = 350 * time.Millisecond
@@ -54,6 +56,9 @@ type Session struct {
 	shares  map[string][]share // as last sent, by cluster
 	changes uint64             // the server's count when those were worked out
 	nonce   uint64
+
+	generation int // see renew
+	renewed    time.Time
 
 	erring       bool // some gateway of its subsets is
 	beaten       time.Time
@@ -124,8 +129,9 @@ func (s *subscription) set(names []string, targets int) error {
 // not while the last responses wait to leave.
 func (s *Session) Poll(now time.Time) (responses [][]byte) {
 	// After a pause of this server, the caller has most likely ejected its gateway.
-	if now.Sub(s.polled) > judgeAfter {
-		s.beaten = time.Time{}
+	wasPaused := now.Sub(s.polled) > judgeAfter
+	if wasPaused || now.Sub(s.renewed) >= renewEvery {
+		s.renew(now)
 	}
 	s.polled = now
 	beatDue := now.Sub(s.beaten) >= s.beatGap()
@@ -155,6 +161,16 @@ func (s *Session) Poll(now time.Time) (responses [][]byte) {
 		s.answers++
 	}
 	return responses
+}
+
+// renew renames the caller's localities, for which its library builds a new balancer. grpc-go 1.86 counts a gateway as ejected
+// a second time when the calls that were open there fail, and takes only one off when it returns. So after a few ejections a
+// balancer has room for only one at a time, and could not leave a whole zone.
+func (s *Session) renew(now time.Time) {
+	s.generation++
+	s.renewed = now
+	s.beaten = time.Time{}
+	s.endpoints.owed = s.endpoints.owed || len(s.groups) > 0
 }
 
 func (s *Session) beatGap() time.Duration {
@@ -236,7 +252,7 @@ func (s *Session) endpointsResponse() []byte {
 	var resources []*anypb.Any
 	for _, name := range s.endpoints.names {
 		if shares, ok := s.shares[name]; ok {
-			resources = append(resources, pack(newEndpoints(name, shares)))
+			resources = append(resources, pack(newEndpoints(name, s.generation, shares)))
 		}
 	}
 	return s.response(endpointsType, resources)

@@ -162,8 +162,8 @@ func TestALostGatewayIsToldAtOnceAndANewWeightLater(t *testing.T) {
 		told   bool
 	}{
 		"silent":         {1, Silent, 0, true},
-		"a small change": {1.02, Ready, time.Second, false},
-		"a large one":    {2, Ready, time.Second, true},
+		"a small change": {1.02, Ready, reweighEvery, false},
+		"a large one":    {2, Ready, reweighEvery, true},
 		"too soon":       {2, Ready, 0, false},
 	} {
 		server := serverOf(first)
@@ -210,6 +210,24 @@ func TestHeartbeatsAreQuickOnlyWhileOneOfTheCallersGatewaysErrs(t *testing.T) {
 		if beats != want {
 			t.Errorf("with gateway %d erring, there were %d heartbeats, want %d", erring, beats, want)
 		}
+	}
+}
+
+func TestAServerThatWakesEndsEjectionsAndHasTheBalancerRebuilt(t *testing.T) {
+	s := subscribe(t, serverOf(viewOf("")), "", endpointsType, subsetPrefix)
+	regionAt := func(now time.Time) string {
+		if err := s.Receive(request("", clusterType, s.awaitedNonce, subsetPrefix)); err != nil {
+			t.Fatal(err)
+		}
+		responses := s.Poll(now)
+		if len(responses) != 3 {
+			t.Fatalf("%d responses are not a heartbeat and the endpoints", len(responses))
+		}
+		list := decode(t, responses[2], new(discovery.DiscoveryResponse)).GetResources()[0]
+		return decode(t, list.GetValue(), new(endpoint.ClusterLoadAssignment)).GetEndpoints()[0].GetLocality().GetRegion()
+	}
+	if before, after := regionAt(start), regionAt(start.Add(time.Second)); before == after {
+		t.Errorf("the locality is still in %q", after)
 	}
 }
 

@@ -1,0 +1,99 @@
+package stock
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/netloop"
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/route"
+	"larkspur/lab/long"
+	"larkspur/lab/sample"
+	"larkspur/lab/tiny"
+)
+
+// cutCaller is a caller of two gateways. The first is its xDS server, and its path to the second can be cut.
+type cutCaller struct {
+	*Caller
+	cut            atomic.Bool
+	lost, answered atomic.Int64 // at the second
+	keys           uint64
+}
+
+func newCutCaller(t *testing.T, protocol catalog.Protocol) *cutCaller {
+	loop, err := netloop.New(netloop.Options{Self: node.Peer{Role: node.Client, Name: "caller"}, Log: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, d := new(cutCaller), tiny.Start(t, tiny.Options{}).Dispatchers
+	c.Caller, err = New(loop, Options{
+		Protocol: protocol, Gateways: map[string]string{d[0].Name: d[0].GRPC, d[1].Name: d[1].GRPC},
+		Reach: func(ctx context.Context, p node.Peer) error {
+			for p.Name == d[1].Name && c.cut.Load() && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+			return ctx.Err()
+		},
+		Stray: func(*route.Result) {},
+		Done: func(r *route.Result) {
+			if r.Dispatcher == d[1].Name && r.Local {
+				c.lost.Add(1)
+			} else if r.Dispatcher == d[1].Name {
+				c.answered.Add(1)
+			}
+		},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	go func() { _ = loop.Run(context.Background()) }() // a failed loop fails the test
+	t.Cleanup(tiny.Node{Loop: loop}.Kill)
+	tiny.Eventually(t, "the caller is ready", c.Settled)
+	return c
+}
+
+// sendFor sends 200 queries a second, and returns how many ended meanwhile at the second gateway.
+func (c *cutCaller) sendFor(span time.Duration) (lost, answered int64) {
+	var q sample.Query
+	q.Draw(1, sample.Shape{Products: 1})
+	for began := time.Now(); time.Since(began) < span; time.Sleep(5 * time.Millisecond) {
+		c.env.Post(func() {
+			c.keys++
+			c.Send(&route.Query{Key: c.keys, Due: c.env.Now(), Deadline: 100 * time.Millisecond, Rows: q.Rows(1)})
+		})
+	}
+	return c.lost.Swap(0), c.answered.Swap(0)
+}
+
+// rideOutACut requires that the caller leaves the second gateway while it is cut off, and then comes back.
+func (c *cutCaller) rideOutACut(t *testing.T) {
+	c.cut.Store(true)
+	first, _ := c.sendFor(1200 * time.Millisecond) // a second, and the last call's timeout
+	if later, _ := c.sendFor(time.Second / 2); first == 0 || later > 0 {
+		t.Fatalf("%d calls were lost at first, and %d later", first, later)
+	}
+	c.cut.Store(false)
+	for range 15 {
+		if _, answered := c.sendFor(time.Second); answered > 0 {
+			return
+		}
+	}
+	t.Error("the caller did not come back")
+}
+
+func TestACallerLeavesAGatewayThatItAloneCannotReach(t *testing.T) {
+	long.Test(t)
+	for _, protocol := range []catalog.Protocol{catalog.GRPC, catalog.GRPCStream} {
+		t.Run(protocol.String(), func(t *testing.T) {
+			t.Parallel()
+			c := newCutCaller(t, protocol)
+			c.sendFor(time.Second / 2)
+			c.rideOutACut(t)
+		})
+	}
+}
