@@ -89,6 +89,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands |
 | [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands |
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands |
+| [xds](xds.md) | Dispatchers steer stock gRPC callers, and hold their ejection off while gateways refuse | stands |
 | [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
 | [damaged-frames](damaged-frames.md) | No signal or damaged frame may make a role panic | stands |
