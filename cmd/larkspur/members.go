@@ -24,6 +24,7 @@ type membersCommand struct {
 	Remove   membersRemove   `cmd:"" help:"Remove one, running or not. Stop it afterwards."`
 	Move     membersMove     `cmd:"" help:"Replace one, running or not, by one that you have started at another address."`
 	Withdraw membersWithdraw `cmd:"" help:"Turn back the change that is under way."`
+	Forget   membersForget   `cmd:"" help:"Say that every dispatcher which has left the membership has stopped, so that no change waits for it."`
 }
 
 // memberZoneFlag is embedded by the roles that this command lists.
@@ -38,11 +39,17 @@ func (f *memberZoneFlag) checkZone() error {
 	return nil
 }
 
-// onHostOf returns a bound address as others can dial it, given another address that they have of this host.
+// onHostOf returns a bound address as others can dial it, given another address that they have of this host. It returns "" if they
+// can't: an operator who was told of this host's loopback port would send the token to a port of their own host.
 func onHostOf(known, bound string) string {
 	host, port, _ := net.SplitHostPort(bound)
-	if knownHost, _, err := net.SplitHostPort(known); err == nil && isWildcard(host) {
+	knownHost, _, _ := net.SplitHostPort(known)
+	isLoopback := func(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+	switch {
+	case isWildcard(host):
 		return net.JoinHostPort(knownHost, port)
+	case isLoopback(host) && !isLoopback(knownHost):
+		return ""
 	}
 	return bound
 }
@@ -78,7 +85,7 @@ func showRegistrars(t table, registrars []telemetry.Registrar) {
 
 func showMembersChange(t table, c *telemetry.MembersChange) {
 	if c != nil {
-		t.row("members\t%s, which waits for %s", c.Doing, c.WaitsFor)
+		t.row("members\t%s, which waits for %s", c.Doing, cmp.Or(c.WaitsFor, "its next step"))
 	}
 }
 
@@ -130,6 +137,12 @@ type membersMove struct {
 
 func (c *membersMove) Run(ctx context.Context) error {
 	return c.change(ctx, members.Edit{Role: c.Role, Remove: c.From, Add: c.To})
+}
+
+type membersForget struct{ changeFlags }
+
+func (c *membersForget) Run(ctx context.Context) error {
+	return c.sendBriefly(ctx, admin.Change{Members: &members.Edit{Forget: true}})
 }
 
 type membersWithdraw struct{ membersFlags }

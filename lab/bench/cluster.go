@@ -50,6 +50,7 @@ type member struct {
 	machineType string
 	zone        string
 	alive       bool
+	successor   bool          // it replaced another, so no copy of its disk was taken
 	fallen      bool          // it ended unasked
 	born        time.Duration // when a worker first started
 

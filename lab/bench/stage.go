@@ -66,6 +66,9 @@ func (c *cluster) Revive(n node.Peer, disk scenario.Disk, done func()) {
 	if n.Role == node.Cloud {
 		disk = scenario.DiskKept
 	}
+	if disk == scenario.DiskOld && c.members[n.Name].successor {
+		disk = scenario.DiskEmpty
+	}
 	c.start(c.members[n.Name], false, disk, done)
 }
 
@@ -139,15 +142,16 @@ func (c *cluster) askToWarn(o order, done func([]string, error)) {
 }
 
 // operate makes an operator's call, as the operator's own commands would.
-func (c *cluster) operate(call func(context.Context) error, done func(error)) {
+func (c *cluster) operate(call func(context.Context, *admin.Client) error, done func(error)) {
 	var err error
-	c.env.Go(func() { err = call(c.ctx) }, func() { done(err) })
+	operator := c.admin
+	c.env.Go(func() { err = call(c.ctx, operator) }, func() { done(err) })
 }
 
 // Change implements play.Stage.
 func (c *cluster) Change(change admin.Change, done func(error)) {
-	c.operate(func(ctx context.Context) error {
-		_, err := c.admin.Change(ctx, change)
+	c.operate(func(ctx context.Context, operator *admin.Client) error {
+		_, err := operator.Change(ctx, change)
 		return err
 	}, done)
 }
@@ -159,8 +163,8 @@ func (c *cluster) SetPrice(machineType string, price catalog.Money, base uint64,
 			done(err)
 			return
 		}
-		c.operate(func(ctx context.Context) error {
-			_, err := c.admin.Change(ctx, admin.Change{BaseVersion: &base, Price: &admin.Price{Type: machineType, USD: price.USD()}})
+		c.operate(func(ctx context.Context, operator *admin.Client) error {
+			_, err := operator.Change(ctx, admin.Change{BaseVersion: &base, Price: &admin.Price{Type: machineType, USD: price.USD()}})
 			return err
 		}, done)
 	})

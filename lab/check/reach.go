@@ -14,13 +14,14 @@ const registrars = 3
 // reach says when the played kills, pauses and partitions kept the nodes other than workers from each other.
 type reach struct {
 	faults  []*record.Fault
-	members map[node.Role][]node.Peer
+	members map[node.Role][]node.Peer // by place
+	places  places
 }
 
 func newReach(run *record.Run, tally *Tally, facts *record.Facts) *reach {
-	r := &reach{members: map[node.Role][]node.Peer{}}
+	r := &reach{members: map[node.Role][]node.Peer{}, places: facts.Replacements}
 	add := func(role node.Role, name string) {
-		if p := (node.Peer{Role: role, Name: name}); name != "" && !slices.Contains(r.members[role], p) {
+		if p := (node.Peer{Role: role, Name: r.places.of(name)}); name != "" && !slices.Contains(r.members[role], p) {
 			r.members[role] = append(r.members[role], p)
 		}
 	}
@@ -67,8 +68,8 @@ func newReach(run *record.Run, tally *Tally, facts *record.Facts) *reach {
 func (r *reach) during(victim node.Peer, matches func(*record.Fault) bool) spans {
 	var list []Span
 	for _, f := range r.faults {
-		if f.Role == victim.Role && slices.Contains(f.Nodes, victim.Name) && matches(f) {
-			list = append(list, Span{f.At, f.Until})
+		if hit := r.places.hit(f, victim); len(hit) > 0 && matches(f) {
+			list = append(list, hit...)
 		}
 	}
 	return union(list)
@@ -84,7 +85,7 @@ func (r *reach) apart(a, b node.Peer) spans {
 	from := func(other node.Peer) func(*record.Fault) bool {
 		return func(f *record.Fault) bool {
 			together := r.sameSide(f, other)
-			spared := other.Role == node.Controller && f.Leader != "" && f.Leader != other.Name
+			spared := other.Role == node.Controller && f.Leader != "" && r.places.of(f.Leader) != other.Name
 			return f.Cuts(other.Role) && (f.Kind != record.Partition || !together && !spared)
 		}
 	}
@@ -93,7 +94,7 @@ func (r *reach) apart(a, b node.Peer) spans {
 
 // sameSide reports whether a node is among a fault's victims, or was lost with them in their zone.
 func (r *reach) sameSide(f *record.Fault, n node.Peer) bool {
-	hits := func(g *record.Fault) bool { return g.Role == n.Role && slices.Contains(g.Nodes, n.Name) }
+	hits := func(g *record.Fault) bool { return len(r.places.hit(g, n)) > 0 }
 	if f.Zone == "" {
 		return hits(f)
 	}

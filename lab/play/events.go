@@ -43,6 +43,8 @@ func (p *Player) perform(i int) {
 	case e.Restart != nil:
 		victims := p.alive(e.Restart.Role, e.Restart.Type)
 		p.restart(p.note(record.Fault{Kind: record.Restart}, victims), victims)
+	case e.Replace != nil:
+		p.replace(e.Replace)
 	case e.Reclaim != nil:
 		p.reclaim(e.Reclaim, draw.Uint64())
 	case e.SpotPrice != nil:
@@ -105,7 +107,7 @@ func (p *Player) alive(role node.Role, machineType string) []node.Peer {
 	for _, name := range slices.Sorted(slices.Values(p.stage.Alive(role, machineType))) {
 		peers = append(peers, node.Peer{Role: role, Name: name})
 	}
-	return peers
+	return slices.DeleteFunc(peers, p.replacements.hasLeft)
 }
 
 func (p *Player) victims(v scenario.Victims, draw *rand.Rand) []node.Peer {

@@ -121,7 +121,11 @@ func (p *Player) ended(n node.Peer) {
 
 // revive starts a node again. Cuts and slowdowns belong to its machine, so they still hold.
 func (p *Player) revive(n node.Peer, disk scenario.Disk, done func()) {
-	p.stage.Revive(n, disk, done)
+	p.replacements.reviving[n] = append(p.replacements.reviving[n], done)
+	p.stage.Revive(n, disk, func() { p.replacements.revived(n) })
+	if p.replacements.hasLeft(n) {
+		p.replacements.revived(n)
+	}
 	h := p.harmOf(n)
 	for _, rule := range h.cuts {
 		p.stage.Cut(n, rule)

@@ -15,11 +15,12 @@ import (
 
 // history is what the roles have reported, with times on the player's clock.
 type history struct {
-	facts  record.Facts
-	known  map[content]int // its place in facts.Versions
-	newest int
-	ready  bool              // the newest version's pool
-	inUse  map[string]uint64 // by dispatcher
+	facts   record.Facts
+	known   map[content]int // its place in facts.Versions
+	newest  int
+	ready   bool              // the newest version's pool
+	members Members           // the newest version's
+	inUse   map[string]uint64 // by dispatcher
 }
 
 // content is a digest of all that a controller reported of a version. The version's own hash would not do: a damaged
@@ -38,7 +39,8 @@ func newHistory() history { return history{known: map[content]int{}, inUse: map[
 type Saving struct {
 	record.Version
 	// Ready says that the whole pool is up, and in the rating.
-	Ready bool `json:"ready"`
+	Ready   bool    `json:"ready"`
+	Members Members `json:"members,omitzero"`
 }
 
 // Describe turns what controller.Options.OnSaved gets into a report.
@@ -62,7 +64,7 @@ func Describe(c *controller.Config) Saving {
 	}
 	v.CutPending = c.CutPending()
 	describeModels(&v, c)
-	return Saving{v, c.Ready()}
+	return Saving{v, c.Ready(), describeMembers(&c.Settings)}
 }
 
 // Saved notes that a controller learned of a saved version, at a time on the player's clock.
@@ -78,7 +80,7 @@ func (h *history) Saved(controller string, at time.Duration, s Saving) {
 	h.known[content] = len(h.facts.Versions)
 	h.facts.Versions = append(h.facts.Versions, v)
 	if v.Version >= h.latest().Version {
-		h.newest, h.ready = len(h.facts.Versions)-1, s.Ready
+		h.newest, h.ready, h.members = len(h.facts.Versions)-1, s.Ready, s.Members
 	}
 }
 
@@ -153,6 +155,7 @@ func (p *Player) conclude(o *Outcome) {
 			m.At, m.Until = spanSince(o.Zero, m.command)
 			o.Facts.Moves = append(o.Facts.Moves, m.Move)
 		}
+		o.Facts.Replacements = p.replacements.since(o.Zero)
 		p.finish(o, nil)
 	})
 }

@@ -42,7 +42,7 @@ func (d *diary) later(by time.Duration, fn func()) { d.env.NewTimer(fn).Set(d.en
 
 func (d *diary) Start(p *Player) {
 	d.player = p
-	p.Saved("controller-1", d.env.Now(), Saving{record.Version{Version: 1, RatedQPS: 10}, true})
+	p.Saved("controller-1", d.env.Now(), Saving{Version: record.Version{Version: 1, RatedQPS: 10}, Ready: true})
 	p.Leads("controller-2", 1, true)
 	p.ClientsReady()
 }

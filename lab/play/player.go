@@ -60,6 +60,8 @@ type Player struct {
 	begun, over bool
 
 	history
+	replacements replacements
+
 	leader      string
 	term        uint64
 	clientsUp   bool
@@ -79,6 +81,7 @@ func Play(env node.Env, stage Stage, opts Options, done func(*Outcome, error)) *
 		env: env, stage: stage, opts: opts, scenario: opts.Scenario, done: done,
 		wanted: map[string]*record.Fault{}, harms: map[node.Peer]*harm{}, history: newHistory(), zero: node.Never,
 	}
+	p.replacements.reviving = map[node.Peer][]func(){}
 	p.after(0, func() {
 		if err := checkModels(opts.Scenario, opts.Simulated); err != nil {
 			p.Fail(err)

@@ -39,6 +39,8 @@ type Stage interface {
 	// has recovered, a dispatcher serves, a registrar votes. The cloud always keeps its disk, and a worker that the
 	// cloud has ended stays dead.
 	Revive(n node.Peer, disk scenario.Disk, done func())
+	// StartSuccessor starts a controller or a registrar that is no member yet, at a new address in the old one's zone.
+	StartSuccessor(old, next node.Peer, done func(oldAddr, newAddr string))
 	Pause(n node.Peer)
 	Resume(n node.Peer)
 	Cut(n node.Peer, r cut.Rule)

@@ -115,6 +115,8 @@ type Facts struct {
 	Ledger []Rental   `json:"ledger,omitempty"`
 	Faults []Fault    `json:"faults,omitempty"`
 	Moves  []Move     `json:"moves,omitempty"`
+	// Replacements are of controllers and registrars.
+	Replacements []Replacement `json:"replacements,omitempty"`
 	// Stalls has those that could make the client library end a query: see Notable.
 	Stalls []Stall `json:"stalls,omitempty"`
 	Hosts  []Host  `json:"hosts,omitempty"`
@@ -130,6 +132,7 @@ func (f *Facts) Append(more *Facts) {
 	f.Ledger = append(f.Ledger, more.Ledger...)
 	f.Faults = append(f.Faults, more.Faults...)
 	f.Moves = append(f.Moves, more.Moves...)
+	f.Replacements = append(f.Replacements, more.Replacements...)
 	f.Stalls = append(f.Stalls, more.Stalls...)
 	f.Hosts = append(f.Hosts, more.Hosts...)
 	f.Crossings = append(f.Crossings, more.Crossings...)

@@ -39,8 +39,8 @@ const (
 	firstCalm = 500 * time.Millisecond
 )
 
-func events(run *record.Run, t *check.Tally, faults []record.Fault, versions check.History) []Event {
-	list := []Event{}
+func events(run *record.Run, t *check.Tally, facts *record.Facts, versions check.History) []Event {
+	list, faults := []Event{}, facts.Faults
 	add := func(at, until time.Duration, what string) {
 		if at >= 0 && at < run.End() {
 			list = append(list, Event{At: at.Seconds(), What: what, from: at, until: max(at, min(until, run.End()))})
@@ -64,6 +64,9 @@ func events(run *record.Run, t *check.Tally, faults []record.Fault, versions che
 		default:
 			add(f.At, f.At, what)
 		}
+	}
+	for _, r := range facts.Replacements {
+		add(r.At, r.Until, "replace "+r.Old)
 	}
 	for _, loss := range run.Scenario.Losses() {
 		add(loss.To, min(loss.To, run.End())+scenario.ReturnTime, "zone "+loss.Zone+" returns")

@@ -186,7 +186,7 @@ func New(run *record.Run, tally *check.Tally, facts *record.Facts) *Result {
 		SecondsExcused: max(0, run.End()-verdict.AtRating-verdict.AboveRating).Seconds(),
 		P50:            quantile(50), P99: quantile(99), P999: quantile(99.9), Max: ms(tally.Slowest), MaxLag: ms(tally.MaxLag),
 		USDBilled: billed, PeakUSDPerHour: peak.USD(), USDPerBillion: perBillion(billed, all.InTime),
-		Events: events(run, tally, facts.Faults, verdict.Versions), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
+		Events: events(run, tally, facts, verdict.Versions), Series: series(run, tally, verdict.Versions, spend), excused: verdict.Excused,
 		Tenants: verdict.Tenants, FanOut: fanOut(tally.Traffic), end: run.End(), tally: tally, spend: spend,
 		ScoredShare: check.Share(all.ScoredProducts, all.Products), LowestAnsweredShare: verdict.LowestAnsweredShare,
 		LowestModelShare: verdict.LowestModelShare, Models: verdict.Models, traffic: traffic{facts.Crossings, s.Catalog.ZoneTraffic},

@@ -31,6 +31,7 @@ type Event struct {
 	ClientZones *ZoneShift  `json:"client_zones,omitempty"`
 	LoseZone    *LoseZone   `json:"lose_zone,omitempty"`
 	SwapShares  *SwapShares `json:"swap_shares,omitempty"`
+	Replace     *Replace    `json:"replace,omitempty"`
 }
 
 // Leader stands for the controller that leads when an event happens. Events name other nodes by their node.Role.

@@ -23,7 +23,7 @@ const (
 var (
 	eventKinds = []string{
 		"reclaim", "slow", "kill", "pause", "partition", "restart", "budget", "price", "spot_price",
-		"classes", "resend", "noise", "flood", "rollout", "rollback", "client_zones", "lose_zone", "swap_shares",
+		"classes", "resend", "noise", "flood", "rollout", "rollback", "client_zones", "lose_zone", "swap_shares", "replace",
 	}
 	victimRoles = []string{
 		string(node.Worker), string(node.Dispatcher), string(node.Controller), string(Leader), string(node.Cloud), string(node.Registrar),
@@ -78,6 +78,8 @@ func (s *Scenario) readEvent(item input.Value) Event {
 		e.ClientZones = s.readZoneShift(v)
 	case "lose_zone":
 		e.LoseZone = s.readLoseZone(v)
+	case "replace":
+		e.Replace = readReplace(v)
 	case "swap_shares":
 		e.SwapShares = s.readSwap(v)
 	}

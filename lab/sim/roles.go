@@ -60,7 +60,7 @@ func (s *stage) bootCloud(p *process, _ scenario.Disk) (err error) {
 }
 
 func (s *stage) bootRegistrar(p *process, _ scenario.Disk) error {
-	_, err := registrar.New(p.Node, registrar.Options{Listen: p.Self().Name, Fresh: p.first(), MaxKeys: s.opts.MaxKeys, OnVoting: func() { s.becomeReady(p) }})
+	_, err := registrar.New(p.Node, registrar.Options{Listen: p.Self().Name, Fresh: s.founds(p), MaxKeys: s.opts.MaxKeys, OnVoting: func() { s.becomeReady(p) }})
 	return err
 }
 
@@ -72,7 +72,7 @@ func (s *stage) bootDispatcher(p *process, _ scenario.Disk) error {
 		env = virtual.Paced{Node: p.Node}
 	}
 	d, err := dispatch.New(env, dispatch.Options{
-		Zone: p.zone, Listen: name, Controllers: names(node.Controller, s.opts.Scenario.Controllers), CheckFormat: hollow.CheckFormat, SendTimings: true,
+		Zone: p.zone, Listen: name, Controllers: names(node.Controller, len(s.controllers)), CheckFormat: hollow.CheckFormat, SendTimings: true,
 		OnVersion: func(version uint64, hash string) {
 			at := s.env.Origin() + p.TrueTime()
 			p.Report(func() { s.player.Used(name, at, version, hash) })
@@ -106,7 +106,7 @@ func (c *controllerHost) boot(p *process, disk scenario.Disk) (err error) {
 	}
 	c.Controller, err = controller.New(p.Node, controller.Options{
 		Consensus: consensus.Options{
-			Peers: c.peers, Index: c.index, Disk: c.disk, NewCluster: p.first(), OnFailure: s.player.Fail,
+			Peers: c.peers, Index: c.index, Disk: c.disk, NewCluster: s.founds(p), OnFailure: s.player.Fail,
 			OnChange: func(status consensus.Status) {
 				s.player.Leads(name, status.Term, status.Leading)
 				if status.Recovering == "" {

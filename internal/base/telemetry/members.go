@@ -21,5 +21,5 @@ type ControllerMember struct {
 // MembersChange is a change of the controllers or the registrars that is under way.
 type MembersChange struct {
 	Doing    string `json:"doing"`
-	WaitsFor string `json:"waits_for"`
+	WaitsFor string `json:"waits_for,omitempty"` // empty between two steps
 }

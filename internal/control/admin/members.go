@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"larkspur/internal/base/node"
@@ -46,14 +47,14 @@ func (s *Service) operatorAddrs() (addrs []string) {
 	return addrs
 }
 
-// checkNewcomer refuses an address that no other host could dial.
+// checkNewcomer refuses an address that the leader might reach on its own host, and no other node could.
 func checkNewcomer(e *members.Edit) error {
-	if e == nil || e.Add == "" {
+	if e == nil {
 		return nil
 	}
-	host, port, err := net.SplitHostPort(e.Add)
-	if ip, _ := netip.ParseAddr(host); err != nil || host == "" || ip.IsUnspecified() || port == "" || port == "0" {
-		return fmt.Errorf("%q isn't a host and a port that other nodes could dial", e.Add)
+	host, _, err := net.SplitHostPort(e.Add)
+	if ip, _ := netip.ParseAddr(host); err == nil && (host == "" || ip.IsUnspecified()) {
+		return fmt.Errorf("other hosts can't dial %q; give a host's name or address", e.Add)
 	}
 	return nil
 }
@@ -82,7 +83,7 @@ func (c *Client) ChangeMembers(ctx context.Context, change Change, progress func
 			return m, errors.New("the change was saved, but has since been withdrawn or reversed")
 		case m.Change == nil:
 			return m, nil
-		case m.Change.WaitsFor != shown:
+		case m.Change.WaitsFor != shown && m.Change.WaitsFor != "":
 			shown = m.Change.WaitsFor
 			progress(*m.Change)
 		}
@@ -107,10 +108,14 @@ func (c *Client) addrs() []string {
 	return slices.Clone(c.controllers)
 }
 
+// learn adds operator addresses. If the operator insisted on TLS, that goes for these too.
 func (c *Client) learn(addrs ...string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, addr := range addrs {
+		if addr != "" && strings.HasPrefix(c.controllers[0], "https://") {
+			addr = "https://" + addr
+		}
 		if addr != "" && !slices.Contains(c.controllers, addr) {
 			c.controllers = append(slices.Clip(c.controllers), addr)
 		}

@@ -34,6 +34,7 @@ type seat struct {
 	disk     *MemoryDisk
 	versions *versions
 	saveTime time.Duration
+	flags    []string // its Options.Peers
 }
 
 // versions is a state machine in which each command is the content of the next version.
@@ -80,6 +81,9 @@ func newCluster(t testing.TB, seed uint64, members int) *cluster {
 		c.peers = append(c.peers, fmt.Sprintf("controller-%d", i))
 		c.seats = append(c.seats, &seat{disk: new(MemoryDisk)})
 	}
+	for _, s := range c.seats {
+		s.flags = c.peers
+	}
 	t.Cleanup(func() {
 		if len(c.violations) > 0 {
 			t.Errorf("seed %d: %q", seed, c.violations)
@@ -113,7 +117,8 @@ func (c *cluster) launch(i int, newCluster bool) {
 	}
 	var err error
 	s.Member, err = New(env, Options{
-		Peers: c.peers, Index: i, Disk: slowDisk{s.disk, s}, Machine: s.versions, NewCluster: newCluster, unguarded: c.unguarded,
+		Peers: s.flags, Index: slices.Index(s.flags, c.peers[i]),
+		Disk: slowDisk{s.disk, s}, Machine: s.versions, NewCluster: newCluster, unguarded: c.unguarded,
 		Serve:     func(_ json.RawMessage, reply func(json.RawMessage)) { reply(fmt.Append(nil, i)) },
 		OnFailure: func(err error) { c.violate("member %d failed: %v", i, err) },
 		OnChange: func(st Status) {

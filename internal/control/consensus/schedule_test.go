@@ -20,15 +20,16 @@ var schedules = flag.Uint64("schedules", 80, "how many random fault schedules to
 // chaos plays one random schedule, in which fewer than half of the members have lost data at any one time.
 type chaos struct {
 	*cluster
-	rand    *rand.Rand
-	copies  [][]*MemoryDisk // by member, the first one empty
-	damaged []bool
-	refused []string
+	rand     *rand.Rand
+	copies   [][]*MemoryDisk // by member, the first one empty
+	damaged  []bool
+	mostLost int // how many may be damaged at once
+	refused  []string
 }
 
 func playSchedule(t testing.TB, seed uint64, unguarded bool) *cluster {
 	members := 3 + 2*int(seed%2)
-	c := &chaos{cluster: boot(t, seed, members), rand: rand.New(rand.NewPCG(seed, 0)), damaged: make([]bool, members)}
+	c := &chaos{cluster: boot(t, seed, members), rand: rand.New(rand.NewPCG(seed, 0)), damaged: make([]bool, members), mostLost: members / 2}
 	c.awaitAgreement()
 	c.unguarded = unguarded
 	for range members {
@@ -40,6 +41,12 @@ func playSchedule(t testing.TB, seed uint64, unguarded bool) *cluster {
 		c.world.RunFor(100 * time.Microsecond << c.rand.IntN(15))
 		c.disturb(step)
 	}
+	c.heal()
+	c.judge()
+	return c.cluster
+}
+
+func (c *chaos) heal() {
 	c.world.RunFor(longestFault)
 	for i, s := range c.seats {
 		if !s.up() {
@@ -47,6 +54,9 @@ func playSchedule(t testing.TB, seed uint64, unguarded bool) *cluster {
 		}
 	}
 	c.world.RunFor(5 * time.Second)
+}
+
+func (c *chaos) judge() {
 	c.mustSave(1)
 	c.awaitAgreement()
 	for _, content := range c.refused {
@@ -54,7 +64,6 @@ func playSchedule(t testing.TB, seed uint64, unguarded bool) *cluster {
 			c.violate("%q was saved, though its proposer was told otherwise", content)
 		}
 	}
-	return c.cluster
 }
 
 // work has everyone who claims to lead propose and confirm.
@@ -93,7 +102,7 @@ func (c *chaos) disturb(id int) {
 	i := c.rand.IntN(len(c.seats))
 	s, end := c.seats[i], c.world.Now()+longestFault>>c.rand.IntN(8)
 	if !s.up() {
-		if c.rand.IntN(2) == 0 && (c.damaged[i] || lost < len(c.seats)/2) {
+		if c.rand.IntN(2) == 0 && (c.damaged[i] || lost < c.mostLost) {
 			s.disk, c.damaged[i] = c.copies[i][c.rand.IntN(len(c.copies[i]))].Copy(), true
 		}
 		c.start(i)

@@ -191,6 +191,7 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 	if r != nil {
 		r.proposed = true
 	}
+	l.notePastMemberships(d)
 	ch, cut := d.finish(), l.cutting()
 	ch.CutUnmet = l.awaitsMachines() && d.settings().Budget < d.base.Settings.Budget
 	l.propose(ch, func(result any, err error) {

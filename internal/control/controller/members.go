@@ -38,7 +38,9 @@ func (c *Controller) Members() *members.Driver {
 // vetMembers has an edit of the members vetted, and then queues it. That may take seconds, for which a budget cut must not wait.
 func (l *leader) vetMembers(r *request, dryRun bool) {
 	l.members.Vet(*r.edit.Members, func(v members.Vetted) {
-		r.edit.vetted = &v
+		if !l.resigned { // or else it has compared the newcomer with nothing, and any next leader starts again
+			r.edit.vetted = &v
+		}
 		l.enqueue(r, dryRun)
 	})
 }
@@ -66,8 +68,14 @@ func (l *leader) stepMembers(d *draft) {
 	for _, x := range slices.Clone(d.membership().Dispatchers) {
 		if l.silenceOf(x.Name) >= retireAfter && retire(d, x.Name) == nil {
 			delete(l.health.cells, x.Name)
-			l.members.Forget(x.Name)
 		}
+	}
+}
+
+// notePastMemberships adds those to a draft that is about to be saved. They never make a version by themselves.
+func (l *leader) notePastMemberships(d *draft) {
+	if past, changed := l.members.PastMemberships(d.settings().Members.PastMemberships, d.membership().Dispatchers); changed {
+		d.editSettings().Members.PastMemberships = past
 	}
 }
 

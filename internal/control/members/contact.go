@@ -22,9 +22,6 @@ type contact struct {
 	conn   node.Conn // nil between attempts
 	timer  node.Timer
 	asking bool
-	// spreadAsked is the number of the lineup that had spread when the last inquiry was sent, or 0. spreadKnown is the latest such
-	// number that the registrar has answered to.
-	spreadAsked, spreadKnown uint64
 	// account is the last answer. heard says that it came on this connection, and mayBrief that a majority of controllers has
 	// confirmed the leader since the first.
 	account         registrar.Account
@@ -67,8 +64,6 @@ func (c *contact) counts() bool { return c.heard && c.account.Briefed }
 
 func (c *contact) canVote() bool { return c.counts() && c.account.Whole }
 
-func (c *contact) knowsLineup() bool { return c.spreadKnown == c.driver.lineup.Number }
-
 func (c *contact) hasCopied() bool {
 	return c.heard && c.account.Copied && c.account.Lineup.Number == c.driver.lineup.Number
 }
@@ -88,11 +83,8 @@ func (c *contact) ask() {
 	if c.conn == nil {
 		c.conn = d.env.Dial(c.addr, node.Registrar, c)
 	}
-	c.asking, c.spreadAsked = true, 0
-	if d.spread {
-		c.spreadAsked = d.lineup.Number
-	}
-	// A copy must wait for the spread too. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
+	c.asking = true
+	// A copy must wait until the lineup has spread. Its source could otherwise restart afterwards, and grant IDs by the last lineup.
 	copies := d.spread && d.lineup.Step == config.Copying && slices.Contains(d.lineup.Copiers(), c.addr)
 	node.SendJSON(c.conn, registrar.KindInquiry, registrar.Inquiry{Lineup: d.lineup, You: c.addr, Brief: c.mayBrief, Copy: copies})
 	c.timer.Set(d.env.Now() + silentAfter)
@@ -124,9 +116,6 @@ func (c *contact) Frame(conn node.Conn, kind byte, body []byte) {
 		return
 	}
 	c.account, c.heard, c.asking = account, true, false
-	if account.Lineup.Number == c.spreadAsked {
-		c.spreadKnown = c.spreadAsked
-	}
 	c.timer.Set(c.nextAskAt())
 	if !account.Briefed {
 		// A deposed leader could hold a lineup from before one that this registrar knew in its last run.

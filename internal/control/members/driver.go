@@ -1,6 +1,7 @@
 package members
 
 import (
+	"maps"
 	"strings"
 	"time"
 
@@ -18,6 +19,9 @@ type Cluster interface {
 
 // silentAfter is when a dispatcher or a registrar that says nothing counts as silent.
 const silentAfter = 2 * time.Second
+
+// reportsKeptFor outlasts a silent dispatcher's stay in the membership.
+const reportsKeptFor = time.Hour
 
 // Driver carries out changes of the members for one term of leadership. The next leader's learns all that it holds afresh.
 type Driver struct {
@@ -60,6 +64,7 @@ func (d *Driver) Close() {
 
 // Saved is told of each new version.
 func (d *Driver) Saved() {
+	maps.DeleteFunc(d.reports, func(_ string, r report) bool { return d.env.Now()-r.at > reportsKeptFor })
 	lineup := d.cluster.Lists().lineup()
 	if d.closed || (d.since > 0 && lineup.Number == d.lineup.Number) {
 		return
@@ -72,9 +77,6 @@ func (d *Driver) Saved() {
 func (d *Driver) Hear(dispatcher string, s *config.Summary) {
 	d.reports[dispatcher] = report{d.env.Now(), s.Version, s.Registrars, s.NoRegistrars}
 }
-
-// Forget drops a dispatcher that has left the membership.
-func (d *Driver) Forget(dispatcher string) { delete(d.reports, dispatcher) }
 
 // Step returns the lists that are to be saved next, with a note for the version. The note is empty if there are none.
 func (d *Driver) Step() (next Lists, note string) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -20,6 +21,8 @@ type Edit struct {
 	Remove string    `json:"remove,omitempty"`
 	// Withdraw turns back the change that is under way. It goes alone.
 	Withdraw bool `json:"withdraw,omitempty"`
+	// Forget is the operator's word that every dispatcher which has left the membership has stopped. It goes alone too.
+	Forget bool `json:"forget,omitempty"`
 }
 
 // Vetted is an edit whose newcomer has been asked whether it can join.
@@ -30,9 +33,9 @@ type Vetted struct {
 
 func (e Edit) check() error {
 	switch {
-	case e.Withdraw && e != Edit{Withdraw: true}:
-		return errors.New("a withdrawal names no role and no address")
-	case e.Withdraw:
+	case e.Withdraw && e != Edit{Withdraw: true}, e.Forget && e != Edit{Forget: true}:
+		return errors.New("withdraw and forget each go alone, with no role and no address")
+	case e.Withdraw, e.Forget:
 	case e.Role != node.Controller && e.Role != node.Registrar:
 		return fmt.Errorf("the role must be controller or registrar, not %q", e.Role)
 	case e.Add == "" && e.Remove == "":
@@ -81,22 +84,32 @@ func (e Edit) after(addrs []string) ([]string, error) {
 
 // Vet asks an edit's newcomer, if it has one, whether it can join. It may call done at once.
 func (d *Driver) Vet(e Edit, done func(Vetted)) {
-	answered := func(err error) {
-		if err != nil {
-			err = fmt.Errorf("%s can't be added: %w", e.Add, err)
-		}
-		done(Vetted{e, err})
-	}
 	switch err := e.check(); {
 	case e.Role == node.Registrar && d.env.Now() < d.began+askEvery: // it has yet to find out which registrars answer
 		d.env.NewTimer(func() { d.Vet(e, done) }).Set(d.began + askEvery)
 	case err != nil || e.Add == "":
 		done(Vetted{e, err})
-	case e.Role == node.Controller:
-		d.member.Probe(e.Add, answered)
 	default:
-		d.probeRegistrar(e.Add, answered)
+		d.askNewcomer(e, d.env.Now()+silentAfter, done)
 	}
+}
+
+// askNewcomer tries again until a time, since a script gives its command just after it has started the newcomer.
+func (d *Driver) askNewcomer(e Edit, until time.Duration, done func(Vetted)) {
+	probe := d.probeRegistrar
+	if e.Role == node.Controller {
+		probe = d.member.Probe
+	}
+	probe(e.Add, func(err error) {
+		switch now := d.env.Now(); {
+		case err == nil:
+			done(Vetted{edit: e})
+		case now < until:
+			d.env.NewTimer(func() { d.askNewcomer(e, until, done) }).Set(now + hurriedAskEvery)
+		default:
+			done(Vetted{e, fmt.Errorf("%s can't be added: %w", e.Add, err)})
+		}
+	})
 }
 
 // Begin returns the lists that start an edit and a note for the version, or why it is refused. It changes nothing itself.
@@ -107,7 +120,10 @@ func (d *Driver) Begin(v Vetted) (next Lists, note string, err error) {
 		return l, "", err
 	case e.Withdraw:
 		return d.withdraw(l)
-	case l.changing():
+	case e.Forget:
+		l.PastMemberships = d.withoutLeavers(l.PastMemberships)
+		return l, "the dispatchers that have left are known to have stopped", nil
+	case l.Changing():
 		return l, "", fmt.Errorf("the cluster is still %s: wait for that, or withdraw it", l.underWay())
 	case e.Role == node.Controller:
 		next, err = d.beginControllers(l, v)
@@ -154,7 +170,7 @@ func (d *Driver) beginRegistrars(l Lists, v Vetted) (Lists, error) {
 func (d *Driver) withdraw(l Lists) (next Lists, note string, err error) {
 	note = "no longer " + l.underWay().String()
 	switch voters := d.member.Roster().Voters(); {
-	case !l.changing():
+	case !l.Changing():
 		return l, "", errors.New("no change of the members is under way")
 	case l.NextControllers != nil && len(without(l.Controllers, voters)) == 0:
 		l.NextControllers = l.Controllers

@@ -7,29 +7,16 @@ import (
 	"larkspur/internal/base/config"
 )
 
-// A lineup is safe only beside the one before it and the one after it. So the leader saves the next once nobody can win an ID by
-// the last, which is when
-//
-//  1. half of the dispatchers have had the present one, and after that
-//  2. a majority of its voters has said that it knows it.
-//
-// Each of those registrars tells every dispatcher that asks it for a grant. If it restarts, it counts again only on the word of the
-// leader or of most dispatchers, and by 1 that is no older. In the other order, it could restart in between and be told the last.
-
 // handoverWaitsFor says what the next step of the handover waits for, or returns "".
 func (d *Driver) handoverWaitsFor() string {
 	if !d.spread {
-		behind := d.dispatchersNot(func(r report) bool { return r.version >= d.since })
-		if 2*len(behind) > len(d.cluster.Dispatchers()) {
-			return "half of the dispatchers to hear of it. These haven't: " + strings.Join(behind, ", ")
+		if behind := d.uninformed(); len(behind) > 0 {
+			return strings.Join(behind, ", ") + " to hear of it" + d.advice(behind)
 		}
 		d.spread = true
 		for _, c := range d.contacts {
 			c.hurry()
 		}
-	}
-	if late := d.shortOfMajority(d.lineup.Voters(), (*contact).knowsLineup); late != "" {
-		return late + " to hear of it"
 	}
 	switch d.lineup.Step {
 	case config.Connecting:
@@ -39,6 +26,15 @@ func (d *Driver) handoverWaitsFor() string {
 	default:
 		return ""
 	}
+}
+
+// advice says what to do about dispatchers that hold a handover up, though they have left the membership.
+func (d *Driver) advice(behind []string) string {
+	gone := without(behind, namesOf(d.cluster.Dispatchers()))
+	if len(gone) == 0 {
+		return ""
+	}
+	return ". If " + strings.Join(gone, ", ") + " can never run on, as a paused one could, say so with 'larkspur members forget'"
 }
 
 // connectingWaitsFor holds the handover up until it would cost no dispatcher its majority.

@@ -18,7 +18,8 @@ type State struct {
 	NextControllers []string        `json:"next_controllers,omitempty"`
 	Handover        config.Handover `json:"handover,omitzero"`
 	// PastRegistrars has the latest addresses that have been in a handover, on either side.
-	PastRegistrars []string `json:"past_registrars,omitempty"`
+	PastRegistrars  []string         `json:"past_registrars,omitempty"`
+	PastMemberships []PastMembership `json:"past_memberships,omitempty"`
 }
 
 // maxPastRegistrars bounds State.PastRegistrars.
@@ -37,7 +38,8 @@ func Founded(epoch uint64) State { return State{Handover: config.Handover{Number
 // ControllerAddrs returns where dispatchers should look for the leader, or nil if only their flags say.
 func (s State) ControllerAddrs() []string { return union(s.Controllers, s.NextControllers) }
 
-func (s State) changing() bool { return s.NextControllers != nil || s.Handover.Step != "" }
+// Changing reports whether a change is under way.
+func (s State) Changing() bool { return s.NextControllers != nil || s.Handover.Step != "" }
 
 func (l Lists) lineup() config.Lineup {
 	return config.Lineup{Addrs: l.Registrars, Handover: l.Handover}
@@ -47,7 +49,9 @@ func (l Lists) lineup() config.Lineup {
 // restored one is started with.
 func (l Lists) Restored(version uint64) Lists {
 	number := max(version, l.Handover.Number+1)
-	return Lists{l.lineup().Voters(), State{Handover: config.Handover{Number: number, Restored: number}, PastRegistrars: l.PastRegistrars}}
+	l.Registrars, l.Handover = l.lineup().Voters(), config.Handover{Number: number, Restored: number}
+	l.Controllers, l.NextControllers = nil, nil
+	return l
 }
 
 // YieldTo reports whether the registrars in a restored controller's flags replace the saved ones. Flags that name only registrars

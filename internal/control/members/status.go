@@ -1,7 +1,6 @@
 package members
 
 import (
-	"cmp"
 	"slices"
 
 	"larkspur/internal/base/telemetry"
@@ -14,8 +13,8 @@ func (d *Driver) Status() (controllers []telemetry.ControllerMember, change *tel
 		s := d.member.Standing(p.Addr)
 		controllers = append(controllers, telemetry.ControllerMember{Name: s.Name, Addr: p.Addr, Admin: s.Admin, Zone: s.Zone, State: stateOf(p, s)})
 	}
-	if l := d.cluster.Lists(); l.changing() {
-		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: cmp.Or(d.waitsFor, "its next step")}
+	if l := d.cluster.Lists(); l.Changing() {
+		change = &telemetry.MembersChange{Doing: l.underWay().String(), WaitsFor: d.waitsFor}
 	}
 	return controllers, change
 }

@@ -1,9 +1,6 @@
 package registrar
 
 import (
-	"maps"
-	"slices"
-
 	"larkspur/internal/base/config"
 )
 
@@ -12,15 +9,22 @@ import (
 //
 // A restart loses the lineup. If the first dispatcher to connect could give it back, one that was paused through a handover would
 // revive the old lineup, and win IDs beside the new one. So it takes the word of a leader that has just proved that it leads, or of
-// over half of the dispatchers. The leader counts on a lineup only once half of them have it, and a dispatcher never goes back to an
-// earlier version, even by a restart.
+// most dispatchers of one membership. The leader counts on a lineup only once no such majority can have an older one, and a
+// dispatcher never goes back to an earlier version, even by a restart.
 type briefing struct {
 	lineup  config.Lineup
 	addr    string // this registrar's, as the lineup spells it
 	since   uint32 // the tick in which it learned the lineup
 	briefed bool
-	// heard has the size of the membership by each dispatcher's word, until the registrar is briefed.
-	heard map[string]int
+	// heard has the version of each dispatcher's membership, until the registrar is briefed.
+	heard map[string]uint64
+}
+
+// membership sums up the one that a dispatcher knows.
+type membership struct {
+	Version  uint64 `json:"version"`
+	Size     int    `json:"size"`
+	Unlisted bool   `json:"unlisted,omitempty"` // the dispatcher isn't in it
 }
 
 // learn takes a lineup from anyone, since only saved ones are ever passed on.
@@ -36,12 +40,16 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 }
 
 // hearDispatcher counts the word of a dispatcher whose lineup has been learned.
-func (s *briefing) hearDispatcher(name string, dispatchers int) {
-	if s.briefed {
+func (b *briefing) hearDispatcher(name string, m membership) {
+	if b.briefed || m.Unlisted {
 		return
 	}
-	s.heard[name] = dispatchers
-	s.briefed = len(s.heard) >= majorityOf(slices.Max(slices.Collect(maps.Values(s.heard))))
+	b.heard[name] = m.Version
+	alike := 0
+	for _, version := range b.heard {
+		alike += int(flag(version == m.Version))
+	}
+	b.briefed = alike >= majorityOf(m.Size)
 }
 
 // Inquiry is what the leading controller sends a registrar, which answers with an Account. The zero Inquiry only asks.

@@ -91,9 +91,9 @@ const (
 type hello struct {
 	Lineup config.Lineup `json:"lineup"`
 	You    string        `json:"you"` // the registrar's address
-	// Dispatcher names the sender, which a tunnel would hide, and Dispatchers is the size of its membership. See briefing.
-	Dispatcher  string `json:"dispatcher,omitempty"`
-	Dispatchers int    `json:"dispatchers,omitempty"`
+	// Dispatcher names the sender, which a tunnel would hide.
+	Dispatcher string     `json:"dispatcher,omitempty"`
+	Membership membership `json:"membership,omitzero"`
 	// Remind is asked of only one registrar. If its reminders are lost, TCP holds up that connection's next votes for seconds.
 	Remind bool `json:"remind"`
 }

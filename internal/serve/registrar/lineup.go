@@ -51,8 +51,9 @@ func (c *Reserver) followConfig() {
 	}
 	v := latest()
 	c.use(v.Lineup())
-	if n := len(v.Membership.Dispatchers); n != c.dispatchers {
-		c.dispatchers = n
+	if m := &v.Membership; m.Version != c.membership.Version {
+		isSelf := func(d config.Dispatcher) bool { return d.Name == c.env.Self().Name }
+		c.membership = membership{m.Version, len(m.Dispatchers), !slices.ContainsFunc(m.Dispatchers, isSelf)}
 		c.greetAll()
 	}
 }
@@ -118,7 +119,7 @@ func (c *Reserver) greetAll() {
 func (l *link) greet() {
 	c := l.reserver
 	remind := l == c.links[0] && c.voters.majority < c.voters.members.count()
-	node.SendJSON(l.conn, kindHello, hello{Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Dispatchers: c.dispatchers, Remind: remind})
+	node.SendJSON(l.conn, kindHello, hello{Lineup: c.lineup, You: l.addr, Dispatcher: c.env.Self().Name, Membership: c.membership, Remind: remind})
 }
 
 // firstOf returns the one that comes first in the lineup. Bits won't do, since reservers that joined at other times differ in those.

@@ -129,7 +129,7 @@ type Reserver struct {
 	links             []*link
 	lineup            config.Lineup
 	voters, recorders quorum // of the lineup
-	dispatchers       int    // in the membership
+	membership        membership
 	live              voters // answering promptly
 	whole, stranded   voters // as of their last votes
 	briefed           voters // the same

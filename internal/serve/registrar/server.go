@@ -80,7 +80,7 @@ func New(env node.Env, o Options) (*Server, error) {
 	s.addr, s.started, s.surveyed = addr, env.Now(), env.Now()
 	s.keys = newTable(cmp.Or(o.MaxKeys, DefaultMaxKeys), env.Rand())
 	s.recovery = recovery{env: env, keys: s.keys, started: s.started, horizon: s.started}
-	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]int{}}, env.Rand().Uint64()
+	s.briefing, s.run = briefing{briefed: o.Fresh, heard: map[string]uint64{}}, env.Rand().Uint64()
 	review := node.Every(env, heartbeatEvery, s.review)
 	if o.Fresh {
 		s.recovery.horizon, s.votingAt = s.started-Keep, s.started

@@ -69,7 +69,7 @@ func (n *session) greet(body []byte) {
 	n.reminds, n.lineup = h.Remind, max(n.lineup, h.Lineup.Number)
 	n.server.learn(h.Lineup, h.You)
 	if n.conn.Peer().Role == node.Dispatcher {
-		n.server.briefing.hearDispatcher(h.Dispatcher, h.Dispatchers)
+		n.server.briefing.hearDispatcher(h.Dispatcher, h.Membership)
 	}
 }
 
