@@ -69,6 +69,7 @@ The check advised closing idle connections from before a majority's loss of memo
 
 ## Wrong guesses
 
+- The audit took every streamed request to arrive when it was sent. Those behind a full window wait in the client, so their deadlines start later. It now marks them.
 - We first kept one ping under way. A client that reads every 30 s then answers one that is 30 s old, and its next request counts as 60 s old. So pings go every second, answered or not.
 - We first began a span at each ping. In a starved gateway every such span is empty, since the client's backlog falls between an answer and the next ping.
 - Without spoiled connections, a request that had waited out our pause got a prediction many deadlines late: the kernel gives merged segments the newest stamp. Bytes that come by HTTP/2 in a pause now arrive at its start.
@@ -85,6 +86,37 @@ An independent test lost a client's large packets for 35 to 65 s. Its copy waite
 | **End it with a 408** | Chosen. curl sends again only if it has read no byte. Some pools take an unasked 408 for their next answer, so every answer says `Keep-Alive: timeout=20` |
 
 A whole partition keeps the 408 from the client too, and the kernel's reset after 20 s had the same effect as a silent close: 12 of 28 cases with real curl still gave two responses, as they did with 0.4.0. So an idle connection gets no keep-alive probes, and its 408 is sent for up to 20 minutes. A dead client's socket stays that long, unless its place is needed. HTTP/2 has no status without a stream, so there only a date covers a library that sends again. With real curl over TLS and a majority's restart, HTTP/1.1 then gave two responses in 0 of 15 cases, against 6 with 0.4.0, and HTTP/2 in 6, against 7.
+
+## No timeout breaks a connection
+
+We then fixed the kind. **No timeout breaks a connection before the client's own kernel would give it up** (`httploop/patience.go`). There were six such timeouts.
+
+| we broke it | now | cost |
+| --- | --- | --- |
+| The kernel's reset after 20 s unacknowledged | It is 20 minutes. While an answer may be unacknowledged it is 100 s, which a running loop renews, so a stopped gateway's kernel still drops the answer within the registrars' pin | three system calls for each burst of answers; one packet a second to a dead peer |
+| 40 unanswered pings | Pings slow to one in 5 s, and the connection stays. What comes on it is too old | a place, which a newcomer can take |
+| An HTTP/1.1 body that took over 10 s | A 408 | |
+| A closing connection whose last bytes waited for 10 s | It waits for 20 minutes. The special case of the 408 is deleted | its socket's buffer |
+| A full HTTP/2 socket for 10 s | Its exchanges end, and its bytes stay | at most 32 connections of 1 MiB on each loop |
+| An idle connection's GOAWAY, which disowned a request on its way | A GOAWAY that disowns none, and the last one only after a later ping's answer | one round trip |
+
+A stop or an eviction dismisses a connection, and the short limits then apply again. Before, one dead HTTP/1.1 client could hold up a stop for 20 minutes, by reading. With real curl 7.88 and 8.23 and a majority's restart, 0 of 60 cases now give two responses.
+
+**Keeping the connection first hurt idle callers.** curl after 70 s of idling sends the same bytes as curl behind a paused TCP proxy, so it got a 503. Before, 7.88 had succeeded only by the very resend that we forbid, and 8.23 had failed. We guessed that a GOAWAY would do. But curl looks at little more than the first unread TLS record before it writes, and that was a ping. So a REST connection is pinged only during its requests, and its first unread record is a GOAWAY at 45 s. It costs such a connection one `unavailable` after a majority's restart, as by HTTP/1.1.
+
+| after 70 s of idling | closed at 40 s | kept and pinged | kept, quiet by REST |
+| --- | --- | --- | --- |
+| grpcio 1.67, grpc-js, httpx | served | served | served |
+| curl 7.88 | served, by a resend | 503 | served |
+| curl 8.23 | an error | 503 | served |
+| httpx with no expiry | a broken pipe | 503 | a protocol error |
+| grpc-js with a blocked loop | no result | `unavailable` | `unavailable` |
+
+The last two write before they read anything, so nothing that we send can warn them.
+
+**One reset must stay.** If an unacknowledged answer's hold lapses, the answer must never arrive, and only a reset takes it out of the kernel. A copy that waits behind it is then sent again (`TestKnownIssueACopyBehindAnAnswerWhoseHoldLapsesGetsNoSecondResponse`). Keeping the answer would trade that for a second response to the answer's own ID, which no date prevents. Muting the socket needs privileges, and would hang its caller for 15 minutes after the partition.
+
+**The tests were too weak to see any of this.** Their first attempts came by REST or gRPC, whose IDs are kept for 185 s, so a copy that was held for 70 s was a duplicate whatever the gateway did. Each held case now ends by showing that the ID is free.
 
 ## What is left
 
