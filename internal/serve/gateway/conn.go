@@ -19,13 +19,9 @@ import (
 // acceptAgainAfter is the wait after a failure to accept, which is most likely for want of descriptors.
 const acceptAgainAfter = 100 * time.Millisecond
 
-const (
-	// longestSilence is how long a client may stand still and be sure of service. With the time that a request may take to
-	// arrive and be decoded, it is within what the registrars remember.
-	longestSilence = 40 * time.Second
-	// If this process stands still, its kernel drops an unacknowledged answer after unattendedFor. The registrars allow for longer.
-	unattendedFor = 100 * time.Second
-)
+// longestSilence is how long a client may stand still and be sure of service. With the time that a request may take to
+// arrive and be decoded, it is within what the registrars remember.
+const longestSilence = 40 * time.Second
 
 // tcpLongestRetry is TCP_RTO_MAX_MS. At longestRetry, an answer leaves soon after a partition has ended.
 const tcpLongestRetry, longestRetry = 44, time.Second

@@ -44,7 +44,7 @@ func (o *outbound) add(j *Job) {
 	case !j.result.Outcome.IsResponse():
 		o.done, j.holder = append(o.done, j.holder), nil
 	default:
-		j.conn.served.AwaitDelivery(unattendedFor)
+		j.conn.served.AwaitDelivery(registrar.LongestSilence * 5 / 6) // the rest is slack for the kernel's timers
 		j.waitsAt, o.unsent = len(o.unsent), append(o.unsent, j)
 	}
 }
