@@ -94,6 +94,9 @@ type Query struct {
 	OutputParameters map[string]Parameters
 	// Deadline counts from the call. The query ends within twice this time, whatever happens to the cluster.
 	Deadline time.Duration
+	// LeastScored, from above 0 to 1, is the least share of the list that the caller would take in place of a refusal. While
+	// capacity is short, the Result may then be Short. 0 means the whole list or a refusal.
+	LeastScored float64
 }
 
 // Result is a prediction.
@@ -102,6 +105,9 @@ type Result struct {
 	// Scores are in the order of Products. If the model gives FP64, they are rounded, and Scores64 has them as given.
 	Scores   []float32 `json:"scores"`
 	Scores64 []float64 `json:"scores64,omitempty"`
+	// Scored is how many products, or rows of Inputs, were scored, from the first on. Short says that those aren't all.
+	Scored int  `json:"scored_products"`
+	Short  bool `json:"short,omitempty"`
 	// Outputs takes the place of Scores for a query with Inputs.
 	Outputs []Tensor `json:"outputs,omitempty"`
 	// Parameters are those of the model's response, and ScoreParameters those of its output for Scores. If the query was merged
@@ -122,6 +128,8 @@ func resultOf(c call, r *route.Result) (Result, error) {
 		return Result{}, &Error{Kind: kinds[r.Outcome], ID: id, Cause: string(r.Body), Dispatcher: r.Dispatcher, Local: r.Local}
 	}
 	result := Result{ID: id, Model: r.Model.Name, ModelVersion: r.Model.Version, Dispatcher: r.Dispatcher, Version: r.Version}
+	result.Scored = r.Rows(c.rows)
+	result.Short = result.Scored < c.rows
 	if err := result.read(c, r); err != nil {
 		return Result{}, &Error{Kind: ErrModel, ID: id, Cause: err.Error(), Dispatcher: r.Dispatcher}
 	}
@@ -131,11 +139,11 @@ func resultOf(c call, r *route.Result) (Result, error) {
 // read copies the model's answer out of a prediction.
 func (result *Result) read(c call, r *route.Result) error {
 	if c.hasInputs {
-		answer, err := tensor.Join(slices.Clone(r.Body), c.rows)
+		answer, err := tensor.Join(slices.Clone(r.Body), result.Scored)
 		result.Outputs, result.Parameters = answer.Outputs, answer.Parameters
 		return err
 	}
-	answer, err := tensor.JoinRanking(r.Body, c.rows, &r.Model)
+	answer, err := tensor.JoinRanking(r.Body, result.Scored, &r.Model)
 	result.Parameters, result.ScoreParameters = answer.Parameters, answer.ScoreParameters
 	if r.Model.Scores == wire.FP32 {
 		result.Scores = wire.Float32s(answer.Scores)
@@ -152,8 +160,9 @@ func (result *Result) read(c call, r *route.Result) error {
 // outgoing is a query on its way to the client's loop. It owns the one copy that is made of the caller's bytes.
 type outgoing struct {
 	route.Query
-	kept wire.Kept      // the rows of a ranking query
-	own  *route.Tensors // or else its tensors
+	kept        wire.Kept      // the rows of a ranking query
+	own         *route.Tensors // or else its tensors
+	leastScored float64
 }
 
 func (o *outgoing) release() {
@@ -165,7 +174,10 @@ func (o *outgoing) release() {
 
 // copy returns a query that points at nothing of the caller's.
 func (q *Query) copy(id string, deadline time.Duration) (o *outgoing, err error) {
-	o = new(outgoing)
+	if err := wire.CheckLeastScored(cmp.Or(q.LeastScored, 1)); err != nil {
+		return nil, err
+	}
+	o = &outgoing{leastScored: q.LeastScored}
 	if len(q.Inputs) > 0 {
 		o.own, err = q.own(id, deadline)
 		return o, err
@@ -177,6 +189,7 @@ func (q *Query) copy(id string, deadline time.Duration) (o *outgoing, err error)
 	if err == nil {
 		o.kept = o.Rows.Keep()
 		o.Rows = o.kept.Rows
+		o.Least = wire.Least(o.leastScored, o.Rows.Count)
 	}
 	return o, err
 }
@@ -309,7 +322,7 @@ func (c *Client) send(ctx context.Context, q Query, done func(Result, error)) (i
 			done(r, err)
 		}
 		if packed.own != nil {
-			c.core.sendTensors(&packed.Query, packed.own, model, version, ended)
+			c.core.sendTensors(packed, model, version, ended)
 		} else {
 			c.core.send(&packed.Query, id, ended)
 		}

@@ -126,7 +126,8 @@ func lacks(routes *config.Routes, model string) bool {
 }
 
 // sendTensors sends a query whose rows are still to be packed.
-func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version string, done func(Result, error)) {
+func (c *core) sendTensors(q *outgoing, model, version string, done func(Result, error)) {
+	own := q.own
 	if now := c.env.Now(); now >= c.served.until {
 		if models := slices.Concat(slices.Collect(maps.Values(c.router.Models()))...); len(models) > 0 {
 			c.served = served{models, now + wire.PingEvery}
@@ -151,5 +152,6 @@ func (c *core) sendTensors(q *route.Query, own *route.Tensors, model, version st
 		return
 	}
 	packed.Due, packed.Generated, packed.Trace = q.Due, q.Generated, q.Trace
+	packed.Least = wire.Least(q.leastScored, packed.Rows.Count)
 	c.send(&packed, own.ID, done)
 }

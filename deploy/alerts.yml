@@ -27,10 +27,10 @@ groups:
             {{ or $labels.model "The pool" }} serves nothing, though there is a budget. See 'larkspur status' and the leader's log.
       - alert: LarkspurNothingAnswered
         expr: |
-          sum by (job) (rate(larkspur_queries_total{outcome="in_time"}[1m])) == 0
+          sum by (job) (rate(larkspur_queries_total{outcome=~"in_time|short"}[1m])) == 0
           and sum by (job) (rate(larkspur_queries_total{outcome!~"duplicate|invalid"}[1m])) > 0
           or on (job)
-          sum by (job, model) (rate(larkspur_model_queries_total{outcome="in_time"}[1m])) == 0
+          sum by (job, model) (rate(larkspur_model_queries_total{outcome=~"in_time|short"}[1m])) == 0
           and sum by (job, model) (rate(larkspur_model_queries_total{outcome!="rejected"}[1m])) > 0
         for: 1m
         labels: {severity: page}

@@ -51,6 +51,9 @@ func (c *explainCommand) Run(ctx context.Context) error {
 		for _, e := range found {
 			t.row("%s, on version %d: %d products, due in %g ms; received at %.1f ms, %s at %.1f ms",
 				e.Dispatcher, e.Version, e.Products, milliseconds(e.Deadline), milliseconds(e.Received), e.Outcome, milliseconds(e.Answered))
+			if e.Scored > 0 {
+				t.row("  a short answer, for the first %d products", e.Scored)
+			}
 			if e.Cause != "" {
 				t.row("  cause: %s", e.Cause)
 			}

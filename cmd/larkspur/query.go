@@ -13,6 +13,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/wire"
 	"larkspur/internal/control/admin"
 	"larkspur/internal/serve/oip"
 )
@@ -30,6 +31,7 @@ type queryCommand struct {
 	Features64  []float64     `xor:"features" name:"features64" placeholder:"X" help:"The same, in FP64."`
 	ID          string        `help:"The query's ID. Default: a fresh one."`
 	Deadline    time.Duration `default:"60ms" help:"How long the answer may take."`
+	LeastScored float64       `default:"1" placeholder:"SHARE" help:"The least share of the products to score, from the first on, in place of a refusal."`
 	TokenFile   string        `env:"LARKSPUR_TOKEN_FILE" type:"existingfile" placeholder:"FILE" help:"A file that holds a tenant's token. Default: the cluster's client token."`
 	Dispatchers []string      `env:"LARKSPUR_DISPATCHERS" placeholder:"ADDR" help:"Some dispatchers' addresses. Default: ask the controllers."`
 }
@@ -38,6 +40,9 @@ type queryCommand struct {
 type exactScore float64
 
 func (s exactScore) MarshalJSON() ([]byte, error) { return oip.AppendFloat(nil, float64(s)), nil }
+
+// Validate is called once the flags have been parsed.
+func (c *queryCommand) Validate() error { return wire.CheckLeastScored(c.LeastScored) }
 
 func (c *queryCommand) Run(ctx context.Context) error {
 	var out struct {
@@ -54,7 +59,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		start, id := time.Now(), catalog.ParseModelID(c.Model)
 		out.Result, err = conn.Score(ctx, client.Query{
 			ID: c.ID, Shopper: c.Shopper, Products: c.Products, Features: c.Features, Features64: c.Features64, Deadline: c.Deadline,
-			Model: id.Model, ModelVersion: id.Version,
+			Model: id.Model, ModelVersion: id.Version, LeastScored: c.LeastScored,
 		})
 		out.Milliseconds = float64(time.Since(start).Microseconds()) / 1000
 		conn.Close()
@@ -70,6 +75,9 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		t.row("PRODUCT\tSCORE")
 		for i, score := range out.Exact {
 			t.row("%d\t%v", c.Products[i], score)
+		}
+		if out.Short {
+			t.row("\na short answer: there was room for %d of the %d products", out.Scored, len(c.Products))
 		}
 		t.row("\nquery %s: answered in %.1f ms by %s, on version %d, with model %s/%s",
 			out.ID, out.Milliseconds, out.Dispatcher, out.Version, out.Model, out.ModelVersion)

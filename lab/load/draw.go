@@ -23,6 +23,7 @@ type shape struct {
 	upTo     uint64 // the highest draw that gives it
 	deadline time.Duration
 	size     uint16
+	least    uint16 // as in wire.Query
 	class    uint8
 }
 
@@ -32,7 +33,11 @@ func newMix(at time.Duration, classes []catalog.Class) *mix {
 		for _, s := range c.Sizes {
 			if weight := c.Share * s.Weight; weight > 0 {
 				sum += weight
-				m.shapes = append(m.shapes, shape{uint64(min(sum, 1)*(1<<63-1024)) << 1, c.Deadline, uint16(s.Products), uint8(i)})
+				next := shape{upTo: uint64(min(sum, 1)*(1<<63-1024)) << 1, deadline: c.Deadline, size: uint16(s.Products), class: uint8(i)}
+				if c.MayDrop > 0 {
+					next.least = uint16(c.LeastScored(s.Products))
+				}
+				m.shapes = append(m.shapes, next)
 			}
 		}
 	}

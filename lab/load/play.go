@@ -45,8 +45,9 @@ type playing struct {
 type open struct {
 	number  uint64 // 0 in a free slot
 	shopper uint64
-	hollow  bool  // its rows have no products, and get no scores
-	twin    *twin // nil unless it is sent twice
+	least   uint16 // as in wire.Query
+	hollow  bool   // its rows have no products, and get no scores
+	twin    *twin  // nil unless it is sent twice
 	row     record.Query
 }
 
@@ -122,6 +123,7 @@ func (g *Generator) offer(now time.Duration) {
 	g.numbered++
 	q := p.open.add(g.numbered)
 	q.shopper, q.hollow, q.twin = 0, g.realEvery != 1 && q.number%g.realEvery != 0, nil
+	q.least = s.shape.least
 	q.row = record.Query{
 		ID: g.id(q.number), Due: s.due, Sent: record.RoundUp(now - s.due), Deadline: record.RoundUp(s.shape.deadline),
 		Client: uint16(g.seats[s.seat].client), Size: s.shape.size, Class: s.shape.class, Model: s.model, Outcome: record.Unanswered,
@@ -139,6 +141,7 @@ func (g *Generator) offer(now time.Duration) {
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
 		Handle: handle(q.number, 0), Key: q.row.ID, Due: p.zero + s.due, Deadline: s.shape.deadline, Rows: g.fill(q), ModelVersion: g.targets[s.model],
+		Least: int(q.least),
 	}
 	g.routers[s.seat].Send(&g.query)
 }
@@ -161,7 +164,7 @@ func (g *Generator) resend(t *twin, now time.Duration) {
 	p.busyTil = max(p.busyTil, now+2*q.row.Deadline)
 	g.query = route.Query{
 		Handle: handle(q.number, 1), Key: q.row.ID, Due: p.zero + now, Deadline: q.row.Deadline, Rows: g.fill(q), To: route.Random,
-		ModelVersion: g.targets[q.row.Model],
+		ModelVersion: g.targets[q.row.Model], Least: int(q.least),
 	}
 	g.routers[t.router].Send(&g.query)
 }
@@ -194,6 +197,12 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		return
 	}
 	row.ScoredBy = r.Model.Version
+	scored := r.Rows(int(row.Size)) // whether its caller would take so few is the checker's to judge
+	if scored > int(row.Size) {
+		row.Flags |= record.Wrong
+		return
+	}
+	row.Unscored = row.Size - uint16(scored)
 	if g.reference != nil {
 		row.Flags |= record.Checked
 		if !g.reference.Right(row.ID, int(row.Size), &r.Reply) {
@@ -210,21 +219,10 @@ func (g *Generator) settle(q *open, r *route.Result) {
 		g.scores = g.drawn.AppendScores(r.Model, g.scores, q.shopper)
 		row.Flags |= record.Checked
 	}
-	unscored, right := compareScores(g.scores, r.Body)
-	row.Unscored = unscored
-	if !right || !g.run.scoresFor(&r.Model, row.Model) {
+	want := g.scores[:len(g.scores)/int(row.Size)*scored]
+	if !bytes.Equal(want, r.Body) || !g.run.scoresFor(&r.Model, row.Model) {
 		row.Flags |= record.Wrong
 	}
-}
-
-// compareScores reports whether an answer has the right scores for the start of the list, and how many products it leaves
-// out. Whether its caller would take that is the checker's to judge.
-func compareScores(want, got []byte) (unscored uint16, right bool) {
-	size := wire.FP32.Bytes()
-	if !bytes.HasPrefix(want, got) || len(got)%size != 0 || len(got) == 0 && len(want) > 0 {
-		return 0, false
-	}
-	return uint16((len(want) - len(got)) / size), true
 }
 
 func (p *playing) close(q *open) {

@@ -79,20 +79,28 @@ func TestAnotherModelsScoresAreWrong(t *testing.T) {
 func TestAShortAnswerScoresTheStartOfTheList(t *testing.T) {
 	for name, c := range map[string]struct {
 		keep         func(scores []byte) []byte
+		admitted     bool // the reply gives its count
 		short, wrong uint64
 	}{
-		"the start":       {func(b []byte) []byte { return b[:len(b)-8] }, 1, 0},
-		"the end":         {func(b []byte) []byte { return b[8:] }, 0, 1},
-		"too little":      {func(b []byte) []byte { return b[:4] }, 0, 1},
-		"nothing":         {func([]byte) []byte { return nil }, 0, 1},
-		"half of a score": {func(b []byte) []byte { return b[:len(b)-2] }, 0, 1},
+		"the start":          {func(b []byte) []byte { return b[:len(b)-8] }, true, 1, 0},
+		"passed off as full": {func(b []byte) []byte { return b[:len(b)-8] }, false, 0, 1},
+		"the end":            {func(b []byte) []byte { return b[8:] }, true, 0, 1},
+		"too little":         {func(b []byte) []byte { return b[:4] }, true, 0, 1},
+		"too much":           {func(b []byte) []byte { return append(b, 0, 0, 0, 0) }, true, 0, 1},
+		"nothing":            {func([]byte) []byte { return nil }, true, 0, 1},
+		"half of a score":    {func(b []byte) []byte { return b[:len(b)-2] }, true, 0, 1},
 	} {
 		run := steady(500, time.Second)
 		for i := range run.Scenario.Workload.Classes {
 			run.Scenario.Workload.Classes[i].MayDrop = 0.5
 		}
 		r := newRig(t, Options{Scenario: run.Scenario})
-		r.server.spoil = func(_ node.Conn, reply *wire.Reply) { reply.Body = c.keep(reply.Body) }
+		r.server.spoil = func(_ node.Conn, reply *wire.Reply) {
+			reply.Body = c.keep(reply.Body)
+			if c.admitted {
+				reply.Scored = len(reply.Body) / 4
+			}
+		}
 		if tally, _ := r.play(t, run); tally.Totals.Short != c.short || tally.Totals.Wrong != c.wrong {
 			t.Errorf("%s: got %+v", name, tally.Totals)
 		}

@@ -171,8 +171,5 @@ func Unplayed(s *scenario.Scenario) (notes []string) {
 	if s.Models != nil {
 		notes = append(notes, "each machine holds one version of one model, so memory_gb and models.load play no part, and a new version needs a boot")
 	}
-	if slices.ContainsFunc(s.Workload.Classes, func(c catalog.Class) bool { return c.MayDrop > 0 }) {
-		notes = append(notes, "the cluster gives no short answers, so callers with least_scored are refused like any others")
-	}
 	return notes
 }

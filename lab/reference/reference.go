@@ -199,18 +199,29 @@ func (s *Set) Rows(id uint64, size int) wire.Rows { return s.query(id, size).row
 
 // Right reports whether a prediction for that query is the direct call's, from the same version.
 func (s *Set) Right(id uint64, size int, r *wire.Reply) bool {
-	q := s.query(id, size)
+	q, rows := s.query(id, size), r.Rows(size)
 	if r.Model.Name != s.model.Name || r.Model.Version != s.model.Version {
 		return false
 	}
 	if !q.rows.Format.IsColumnar() {
-		answer, err := tensor.JoinRanking(r.Body, size, &r.Model)
-		return err == nil && bytes.Equal(answer.Scores, q.scores)
+		answer, err := tensor.JoinRanking(r.Body, rows, &r.Model)
+		return err == nil && bytes.Equal(answer.Scores, q.scores[:len(q.scores)/size*rows])
 	}
-	answer, err := tensor.Join(r.Body, size)
+	answer, err := tensor.Join(r.Body, rows)
 	outputs := answer.Outputs
 	return err == nil && len(outputs) == len(q.outputs) && !slices.ContainsFunc(q.outputs, func(want tensor.Tensor) bool {
 		got := tensor.Find(outputs, want.Name)
+		want = firstRows(want, size, rows)
 		return got == nil || got.Datatype != want.Datatype || !slices.Equal(got.Shape, want.Shape) || !bytes.Equal(got.Raw, want.Raw)
 	})
+}
+
+// firstRows returns what a short answer with that many rows has of an output, given the output for the whole list.
+func firstRows(t tensor.Tensor, listed, rows int) tensor.Tensor {
+	if rows == listed || len(t.Shape) == 0 || t.Shape[0] != int64(listed) {
+		return t
+	}
+	t.Raw = t.Column(true).Slice(listed, 0, rows).Data
+	t.Shape = append([]int64{int64(rows)}, t.Shape[1:]...)
+	return t
 }

@@ -26,14 +26,6 @@ func TestALostZonesMachinesAreReplacedElsewhere(t *testing.T) {
 	keepsClause(t, s, check.InTimeQueries)
 }
 
-func TestKnownIssueQueriesAreShortenedBeforeAnyIsRefused(t *testing.T) {
-	known.Issue(t, "the cluster gives no short answers")
-	s := readScaled(t, "testdata/shop/zones.yaml", 1)
-	s.Load, s.Events = scenario.Load{{Rated: 1.5}, {At: 15 * time.Second, Rated: 1.5}}, nil
-	s.Workload.Classes[0].MayDrop = 0.7
-	keepsClause(t, s, check.ShortenFirst)
-}
-
 func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
 	known.Issue(t, "the planner is not told min_zones")
 	s := readScaled(t, "testdata/shop/models.yaml", 1)

@@ -37,6 +37,7 @@ func newCall(q *route.Query, model string, giveUp time.Time) *call {
 	rows := &q.Rows
 	c := &call{handle: q.Handle, giveUp: giveUp, shapes: [4]int64{1, int64(rows.Count), int64(rows.Format.Features)}, own: rows.Format.IsColumnar()}
 	c.request = oip.Request{Model: model, ID: hex.EncodeToString(binary.BigEndian.AppendUint64(nil, q.Key)), Timeout: q.Deadline}
+	c.request.LeastScored = float64(q.Least) / float64(rows.Count)
 	if c.own {
 		part, _ := tensor.ReadPart(rows) // a reference.Set has packed them, and keeps them
 		c.request.Inputs, c.request.Outputs = part.Inputs, part.Outputs
@@ -66,16 +67,23 @@ func (c *call) predicted(id, version string, parameter func(name string) string,
 	r := &route.Result{Dispatcher: parameter("dispatcher")}
 	r.Outcome, r.Model = wire.Predicted, wire.Model{Name: strings.TrimSuffix(parameter("scored_by"), "/"+version), Version: version}
 	r.Version, _ = strconv.ParseUint(parameter("config_version"), 10, 64) // 0 is a version that no controller saved
+	rows := c.shapes[1]
+	if c.request.LeastScored > 0 {
+		rows, _ = strconv.ParseInt(parameter("scored_products"), 10, 64) // 0 if it is missing
+	}
+	if rows != c.shapes[1] {
+		r.Scored = int(rows)
+	}
 	switch {
-	case id != c.request.ID:
+	case id != c.request.ID || rows < 1:
 	case c.own:
-		whole := wire.Piece{Count: int(c.shapes[1]), Table: wire.NewTable(nil)}
+		whole := wire.Piece{Count: int(rows), Table: wire.NewTable(nil)}
 		for i := range outputs {
 			whole.Table = whole.Table.Add(outputs[i].Column(false))
 		}
 		r.Body = make([]byte, whole.Size())
 		whole.Put(r.Body)
-	case len(outputs) == 1 && outputs[0].Name == scoresName && slices.Equal(outputs[0].Shape, c.shapes[1:2]):
+	case len(outputs) == 1 && outputs[0].Name == scoresName && slices.Equal(outputs[0].Shape, []int64{rows}):
 		if precision, err := outputs[0].Precision(); err == nil {
 			r.Model.Scores, r.Body = precision, outputs[0].Raw
 		}

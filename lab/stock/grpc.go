@@ -2,6 +2,7 @@ package stock
 
 import (
 	"context"
+	"strconv"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
@@ -42,7 +43,14 @@ func (c *call) fromProto(p *pb.ModelInferResponse) *route.Result {
 	if r, err := oip.ResponseFromProto(p); err == nil && len(p.GetRawOutputContents()) > 0 {
 		outputs = r.Outputs
 	}
-	return c.predicted(p.GetId(), p.GetModelVersion(), func(name string) string { return p.GetParameters()[name].GetStringParam() }, outputs)
+	parameter := func(name string) string {
+		value := p.GetParameters()[name]
+		if number := value.GetInt64Param(); number != 0 {
+			return strconv.FormatInt(number, 10)
+		}
+		return value.GetStringParam()
+	}
+	return c.predicted(p.GetId(), p.GetModelVersion(), parameter, outputs)
 }
 
 func failedRPC(err error) *route.Result { return failed(status.Convert(err).Message()) }

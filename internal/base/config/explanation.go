@@ -16,6 +16,7 @@ type Explanation struct {
 	Dispatcher string        `json:"dispatcher"`
 	Version    uint64        `json:"version"`
 	Products   int           `json:"products"`
+	Scored     int           `json:"scored_products,omitempty"` // by a short answer
 	Deadline   time.Duration `json:"deadline_ns"`
 	Received   time.Duration `json:"received_ns"`
 	Answered   time.Duration `json:"answered_ns"`

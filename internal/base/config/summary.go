@@ -28,6 +28,8 @@ type Summary struct {
 	// Outcomes counts replies, indexed by wire.Outcome. Late counts the predictions among them that missed the deadline.
 	Outcomes [wire.Outcomes]uint64 `json:"outcomes"`
 	Late     uint64                `json:"late,omitempty"`
+	// Short counts the predictions that were in time, and short.
+	Short Short `json:"short,omitzero"`
 	// Misses counts the queries that weren't in time by wire.Miss, as far as the dispatcher can tell: it allows for the
 	// usual way back, and can't see a reply that is held up. Duplicates and invalid queries are not misses.
 	// A query that expired on a machine is counted once that machine has answered or is lost, so maybe a summary later.
@@ -58,6 +60,12 @@ type Summary struct {
 	// Waiting and InFlight are the queries and batches that are open now. Both are 0 when it is idle.
 	Waiting  int `json:"waiting"`
 	InFlight int `json:"in_flight"`
+}
+
+// Short counts short answers, and the products that they left out.
+type Short struct {
+	Queries  uint64 `json:"queries"`
+	Unscored uint64 `json:"unscored"`
 }
 
 // MaxWorstMachines bounds Summary.WorstMachines, so that a summary doesn't grow with the pool.

@@ -32,7 +32,8 @@ func Cause(o wire.Outcome) string {
 type Totals struct {
 	Offered, InTime uint64
 	Missed          [wire.Outcomes]uint64 // named by Cause
-	Latency         []uint64              // by config.LatencyBucket
+	Short           config.Short
+	Latency         []uint64 // by config.LatencyBucket
 	Types           map[string]TypeTotals
 	Tenants         map[string]TenantTotals
 	Versions        map[catalog.ModelID]config.VersionUsage
@@ -55,7 +56,11 @@ func (t *Totals) add(s *config.Summary) {
 	t.Hedged, t.Ejections = t.Hedged+s.Hedged, t.Ejections+s.Ejections
 	missed := s.Outcomes
 	missed[wire.Predicted] = min(s.Late, s.Outcomes[wire.Predicted])
-	t.InTime += s.Outcomes[wire.Predicted] - missed[wire.Predicted]
+	answered := s.Outcomes[wire.Predicted] - missed[wire.Predicted]
+	short := min(s.Short.Queries, answered)
+	t.InTime += answered - short
+	t.Short.Queries += short
+	t.Short.Unscored += s.Short.Unscored
 	for o, n := range missed {
 		t.Missed[o] += n
 	}
@@ -156,6 +161,7 @@ func (m *Meter) Advance(now time.Duration) {
 		src.cell.OfferedQPS = rate(src.counts.Offered)
 		sample.OfferedQPS += src.cell.OfferedQPS
 		sample.InTimeQPS += rate(src.counts.InTime)
+		sample.MissedQPS[wire.MissShort.String()] += rate(src.counts.Short.Queries)
 		for o, n := range src.counts.Missed {
 			missed[o] += rate(n)
 		}

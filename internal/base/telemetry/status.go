@@ -80,7 +80,7 @@ type Sample struct {
 	Limits
 	OfferedQPS float64 `json:"offered_qps"`
 	InTimeQPS  float64 `json:"in_time_qps"`
-	// MissedQPS has the other outcomes, by the names that Cause gives.
+	// MissedQPS has the other outcomes, by the names that Cause gives, and "short" for short answers.
 	MissedQPS map[string]float64 `json:"missed_qps"`
 	// P50 and P99 are the predictions' latency in milliseconds, rounded up by at most a sixteenth.
 	P50 float64 `json:"p50_ms"`

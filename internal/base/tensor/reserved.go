@@ -17,7 +17,7 @@ const classification = "classification"
 
 // ForCluster reports whether a request's parameter of that name tells the cluster how to serve the query.
 func ForCluster(name string) bool {
-	return name == "timeout" || name == "priority" || name == "shopper" || name == "sent_at"
+	return name == "timeout" || name == "priority" || name == "shopper" || name == "sent_at" || name == "least_scored"
 }
 
 // ForOneHop reports whether a parameter of that name only says how one message is encoded, or which trace it belongs to.

@@ -25,12 +25,13 @@ const (
 	MissWayBack             // its scores were ready in time, and the reply was held up
 	MissOtherCell           // it was passed to another cell, which refused it or was too late
 	MissDispatcherFull      // a dispatcher or its gateway had no room for it, or no configuration yet
+	MissShort               // it got a short answer in place of a refusal
 	Misses                  // how many there are
 )
 
 var missNames = [Misses]string{
 	"", "backlog", "no_machines", "impossible", "to_dispatcher", "queue", "id", "trip", "model", "model_failed", "machine_lost",
-	"way_back", "other_cell", "dispatcher_full",
+	"way_back", "other_cell", "dispatcher_full", "short",
 }
 
 func (m Miss) String() string { return missNames[m] }

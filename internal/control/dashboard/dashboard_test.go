@@ -101,8 +101,8 @@ func TestPageIsLive(t *testing.T) {
 			t.Errorf("the page lacks %q: %s", want, text)
 		}
 	}
-	if lines := regexp.MustCompile(`d="M[\d.,]+L[\d.,]+"`).FindAllString(dom, -1); len(lines) != 14 {
-		t.Errorf("%d lines are drawn, want 14", len(lines))
+	if lines := regexp.MustCompile(`d="M[\d.,]+L[\d.,]+"`).FindAllString(dom, -1); len(lines) != 15 {
+		t.Errorf("%d lines are drawn, want 15", len(lines))
 	}
 }
 

@@ -78,6 +78,8 @@ func (out sink) totals(t *telemetry.Totals) {
 	for o, n := range t.Missed {
 		out.counter("queries_total", outcomes, n, "outcome", telemetry.Cause(wire.Outcome(o)))
 	}
+	out.counter("queries_total", outcomes, t.Short.Queries, "outcome", wire.MissShort.String())
+	out.counter("unscored_products_total", "Products that short answers left out.", t.Short.Unscored)
 	out.counter("hedged_products_total", "Products sent to a second machine because a batch was overdue.", t.Hedged)
 	out.counter("ejections_total", "Times that a machine was taken out of work for being slow or failing.", t.Ejections)
 	for name, work := range t.Types {

@@ -104,7 +104,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	}
 	b.alone = how == alone
 	frame.Alone = b.alone
-	frame.Unsplit = w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return p.Count < p.Query.Size })
+	frame.Unsplit = w.config.Model.Real && !slices.ContainsFunc(parts, func(p match.Part) bool { return !isWholeList(p) })
 	frame.StartBy -= 2 * m.Link.Hop // the worker reads this clock one hop late, and the result needs another
 	if b.products > m.Type.Curve.Max() {
 		w.d.noteWhole(now, b.products)

@@ -184,7 +184,7 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 		return
 	}
 	s := q.troubled()
-	f := retry.Failure{Strike: wire.StrikeErred, AsSent: p.Count == q.Size && !r.Reshaped, Retry: b.alone, Reason: r.Body}
+	f := retry.Failure{Strike: wire.StrikeErred, AsSent: isWholeList(p) && !r.Reshaped, Retry: b.alone, Reason: r.Body}
 	if r.End == wire.Rejected {
 		f.Strike = wire.StrikeRejected
 	}
@@ -227,8 +227,9 @@ func (w *worker) retryUnlessCopied(now time.Duration, p match.Part) {
 // recall returns the whole query in place of a part that the model has failed on. What its other parts bring is ignored.
 func (q *query) recall(p match.Part) match.Part {
 	q.undivided, q.setback.recalled = true, true
-	q.held += q.Size - p.Count
 	q.forgetScores()
+	q.uncut() // only the query as it was sent can be called invalid
+	q.held += q.Size - p.Count
 	return match.Part{Query: &q.Query, Count: q.Size}
 }
 

@@ -85,7 +85,7 @@ func (q *query) countScored(p match.Part) (fresh int) {
 		return p.Count
 	}
 	if len(q.hasScore) == 0 {
-		q.hasScore = make([]bool, q.Size)
+		q.hasScore = make([]bool, q.Listed())
 	}
 	for i, has := range q.hasScore[p.From:][:p.Count] {
 		if !has {

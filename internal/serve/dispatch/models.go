@@ -234,7 +234,7 @@ func (q *query) count(missed bool) {
 	if q.owed != nil && u != &q.owed.usage {
 		q.owed.usage.Diverted++
 	}
-	u.Queries, u.Products = u.Queries+1, u.Products+uint64(q.Size)
+	u.Queries, u.Products = u.Queries+1, u.Products+uint64(q.Listed())
 	switch {
 	case q.cause == rejected:
 		u.Rejected++

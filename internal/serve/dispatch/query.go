@@ -44,17 +44,18 @@ type query struct {
 	exposure
 	setback *setback // nil unless a batch of it has failed or been overdue
 
-	unscored int // products without a score
-	held     int // products that the policy or a batch holds, and one more while its reply waits
-	cause    cause
-	refusal  cause  // why this cell had no room for it, if it was passed on for that
-	hasScore []bool // for each product, from its first hedge on
-	hedged   bool
-	guest    bool // another zone or cell has spilled it here
-	apart    bool // its tenant was confined when it was last to be sent. See confine.go.
-	retried  bool // after a failed batch
-	unplaced bool // it waits for a machine. See place.go.
-	passedOn bool // it was sent on to another cell, which counts it in its summary
+	unscored  int // products without a score
+	held      int // products that the policy or a batch holds, and one more while its reply waits
+	cause     cause
+	refusal   cause  // why this cell had no room for it, if it was passed on for that
+	hasScore  []bool // for each product, from its first hedge on
+	hedged    bool
+	guest     bool // another zone or cell has spilled it here
+	apart     bool // its tenant was confined when it was last to be sent. See confine.go.
+	overdrawn bool // its party's share had room for only some of it
+	retried   bool // after a failed batch
+	unplaced  bool // it waits for a machine. See place.go.
+	passedOn  bool // it was sent on to another cell, which counts it in its summary
 }
 
 // queryPool reuses queries and their buffers, so that steady load allocates nothing.
@@ -111,6 +112,7 @@ func (d *Dispatcher) admit(now time.Duration, c *client, party *share.Party, in 
 	}
 	q.client, q.tag, q.limit, q.Way = c, in.Tag, in.Deadline, c.hop
 	q.Arrived, q.Deadline, q.Size, q.Ended = due, due+in.Deadline-margin, in.Rows.Count, false
+	q.Cut, q.Least, q.Tenant, q.overdrawn = 0, in.Least, party.Sender(), false
 	q.cause, q.retried, q.passedOn, q.unscored = undecided, false, false, q.Size
 	q.wanted, q.assignment = in.ModelVersion, a
 	q.guest = in.Spill == wire.Guest
@@ -153,8 +155,8 @@ func (q *query) setExpiry() {
 	q.d.alarms.set(&q.expiry, at)
 }
 
-// enqueue gives the query to the policy, or refuses it. While machines are moving, one that there is no room for
-// follows them, or waits for them.
+// enqueue gives the query to the policy, and reports whether it stays here. One that there is no room for goes in full wherever
+// there is some. Failing that it is cut short, if its caller allows, and only then refused.
 func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) bool {
 	q.timing.queued = toMicros(now - q.Arrived)
 	q.timing.idHold = q.timing.queued - q.trace.received
@@ -165,21 +167,42 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 		q.spill(now, rows, overShare)
 		return false
 	}
+	size := q.fittingSize(now)
+	short := size < q.Size
+	if short {
+		if q.joinMovingMachines(now, rows, passedHere) || q.passToRoom(now, rows, backlog) {
+			return q.unplaced
+		}
+		q.cutTo(size)
+	}
 	if q.d.congestion.sheds(now-q.Arrived-q.Way, q.limit) || !q.d.policy.Admit(now, &q.Query) {
+		q.uncut()
 		switch {
-		case q.followsMachines(now, passedHere):
-			q.passOn(rows)
-		case now < q.placeBy() && q.d.machinesArrive(now):
-			q.wait()
-			return true
-		default:
+		case short: // it has already looked for room elsewhere
+			q.noteRefused()
+			q.end(now, backlog)
+		case !q.joinMovingMachines(now, rows, passedHere):
 			q.noteRefused()
 			q.spill(now, rows, backlog)
 		}
-		return false
+		return q.unplaced
 	}
 	q.charge()
 	q.held, q.d.rematch = q.held+q.Size, true
+	return true
+}
+
+// joinMovingMachines has the query follow machines that are leaving the cell, or wait for those that are arriving. It reports
+// whether there are any.
+func (q *query) joinMovingMachines(now time.Duration, rows *wire.Rows, passedHere bool) bool {
+	switch {
+	case q.followsMachines(now, passedHere):
+		q.passOn(rows)
+	case now < q.placeBy() && q.d.machinesArrive(now):
+		q.wait()
+	default:
+		return false
+	}
 	return true
 }
 

@@ -69,6 +69,7 @@ func (q *query) adopt(now time.Duration, r *wire.Reply) {
 	case r.Outcome == wire.Predicted && !q.Ended:
 		why = scored
 		q.forgetScores()
+		q.cutTo(r.Rows(q.Listed()))
 		q.extendAnswer(new(r.Model), wire.KeepBytes(r.Buffer, r.Body))
 	case r.Outcome == wire.Invalid:
 		q.reject(now, new(r.Model), r.Body)
@@ -142,7 +143,8 @@ func (q *query) write(now time.Duration) {
 	}
 	d, c, why := q.d, q.client, &causes[q.cause]
 	took := now + c.hop - q.Arrived
-	missed := q.cause != seenBefore && q.cause != rejected && (q.cause != scored || took > q.limit)
+	q.timing.inTime = q.cause == scored && took <= q.limit
+	missed := q.cause != seenBefore && q.cause != rejected && (!q.timing.inTime || q.isShort())
 	if !q.passedOn {
 		if q.cause != seenBefore {
 			q.countOffered(now, missed)
@@ -151,6 +153,10 @@ func (q *query) write(now time.Duration) {
 			}
 		}
 		d.tally.answer(why.outcome, took, q.limit)
+		if q.isShort() && q.timing.inTime {
+			d.tally.short.Queries++
+			d.tally.short.Unscored += uint64(q.Cut)
+		}
 		if why.outcome != wire.Overloaded { // refusals are what the limit itself causes
 			d.recent.answer(why.outcome == wire.DeadlineExceeded || now > q.Deadline)
 		}
@@ -161,7 +167,7 @@ func (q *query) write(now time.Duration) {
 		q.account(q.trace.answered-q.timing.ready, missed)
 	}
 	if !c.closed {
-		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome}
+		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome, Scored: q.scoredIfShort()}
 		if q.cause == scored || q.cause == rejected {
 			r.Model, r.Body = *q.model, q.scores
 			r.Send(c.conn, 0, q.pieces...)

@@ -43,7 +43,7 @@ func (q *query) dropRows() {
 // rows lends all of the query's rows.
 func (q *query) rows() *wire.Rows {
 	rows := new(wire.Rows)
-	q.slice(rows, 0, q.Size)
+	q.slice(rows, 0, q.Listed())
 	return rows
 }
 
@@ -56,5 +56,5 @@ func (q *query) slice(rows *wire.Rows, from, count int) {
 	idBytes, featureBytes := int(q.format.IDBytes), q.format.FeatureBytes()
 	rows.Shopper, rows.Count, rows.Format = q.shopper, count, q.format
 	rows.IDs = q.small[from*idBytes:][:count*idBytes]
-	rows.Features = q.small[q.Size*idBytes+from*featureBytes:][:count*featureBytes]
+	rows.Features = q.small[q.Listed()*idBytes+from*featureBytes:][:count*featureBytes]
 }

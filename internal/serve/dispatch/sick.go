@@ -82,7 +82,7 @@ func (w *worker) offerCopy(now time.Duration, p match.Part) {
 func (w *worker) sendCopy(now time.Duration, p match.Part) {
 	b := w.d.batches.get()
 	b.copy, w.checkAfter = true, now+checkEvery
-	w.sendProbe(now, b, p.Count, &wire.Batch{Unsplit: p.Count == p.Query.Size, Parts: w.appendRows(nil, p)})
+	w.sendProbe(now, b, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: w.appendRows(nil, p)})
 	if w.serving {
 		w.d.policy.Freed(now, w.machine) // so that the policy looks again at when the machine is free
 	}

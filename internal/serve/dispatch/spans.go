@@ -39,7 +39,10 @@ func (q *query) endSpan() {
 	hop(wire.HopWayBack, t.ready, q.trace.answered-t.ready)
 	s.Text("key", e.Key).Text("outcome", e.Outcome).Text("miss", e.Miss).Text("machine", e.Machine)
 	s.Number("products", e.Products).Number("batches", e.BatchCount).Number("deadline_us", int(q.trace.deadline))
-	if q.cause != scored || e.Miss != "" {
+	if e.Scored > 0 {
+		s.Number("scored_products", e.Scored)
+	}
+	if q.cause != scored || (e.Miss != "" && q.trace.miss != wire.MissShort) {
 		s.Fail(cmp.Or(e.Cause, "late"))
 	}
 	s.End(e.Answered)

@@ -28,6 +28,7 @@ type tally struct {
 	since                   time.Duration
 	outcomes                [wire.Outcomes]uint64
 	late, hedged, ejections uint64
+	short                   config.Short
 	withdrawn               withdrawn
 	latency                 []uint32
 	offered                 offers // while no models are listed
@@ -147,9 +148,9 @@ func (t *tally) usageOf(machineType string) *config.Usage {
 
 func (d *Dispatcher) summarize(full bool) config.Summary {
 	t, now := &d.tally, d.env.Now()
-	t.outcomes[wire.Predicted] -= t.withdrawn.take(now, t.outcomes[wire.Predicted]-t.late)
+	t.outcomes[wire.Predicted] -= t.withdrawn.take(now, t.outcomes[wire.Predicted]-t.late-t.short.Queries)
 	s := config.Summary{
-		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Latency: t.latency,
+		Span: now - t.since, Full: full, Machines: t.changed, Outcomes: t.outcomes, Late: t.late, Short: t.short, Latency: t.latency,
 		Lent: t.lent, Zones: t.origins, Tenants: d.tenants.usage(),
 		Waiting: d.queries.open, InFlight: d.batches.open,
 		Misses: t.misses, WorstMachines: t.worstMachines(), Hops: t.hops, Slowest: d.slowQueries(now),

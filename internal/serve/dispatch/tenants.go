@@ -244,29 +244,29 @@ func (q *query) charge() {
 // countOffered counts a query that has ended, for its tenant and for the plan.
 func (q *query) countOffered(now time.Duration, missed bool) {
 	d, p := q.d, q.party
-	if q.cause == scored && !missed {
+	if q.timing.inTime {
 		d.recent.served += q.Size
 	}
 	p.Count(now, q.cause == scored && !missed, causes[q.cause].outcome == wire.Overloaded)
 	// A measured workload has only the mean size of each octave, so the largest query may be twice its largest size.
 	part, _ := q.divided()
-	unlike := q.Size > 2*part.largest || part.prices.Urgent(q.limit)
-	p.Judge(unlike || q.cause == overShare)
+	unlike := q.Listed() > 2*part.largest || part.prices.Urgent(q.limit)
+	p.Judge(unlike || q.cause == overShare || q.overdrawn)
 	switch {
 	case p.Weight == 0:
 		d.tally.lent.Queries++
 	case d.tenants.calm && (unlike || !p.Calm(now)):
 		d.tally.lent.Queries++
 		if q.cause == scored || q.cause == overShare { // more machines may do nothing for the others
-			d.tally.lent.Products += uint64(q.Size)
+			d.tally.lent.Products += uint64(q.Listed())
 			if q.track != nil {
-				q.track.usage.Lent += uint64(q.Size)
+				q.track.usage.Lent += uint64(q.Listed())
 			}
 		}
 	case q.track != nil:
-		q.track.model.offered.add(q.limit, q.Size, missed)
+		q.track.model.offered.add(q.limit, q.Listed(), missed)
 	default:
-		d.tally.offered.add(q.limit, q.Size, missed)
+		d.tally.offered.add(q.limit, q.Listed(), missed)
 	}
 }
 

@@ -16,7 +16,8 @@ type timing struct {
 	results uint16 // of its batches so far
 	// owed says that its miss has yet to be given a cause, because it expired while a machine had it. Only the result can
 	// tell a slow model from a slow trip, so the miss is counted when the query is freed.
-	owed bool
+	owed   bool
+	inTime bool // its reply has scores, all or some, and should reach its client by the deadline
 	// sent, trip and model describe the batch whose result came last.
 	sent, trip, model micros
 	worst             overrun
@@ -77,6 +78,8 @@ func (q *query) missCause(held micros) (wire.Miss, *config.Machine) {
 	switch miss := causes[q.cause].miss; {
 	case miss == wire.MissNoMachines || miss == wire.MissID || q.passedOn && q.cause != scored:
 		return miss, nil
+	case q.isShort() && t.inTime:
+		return wire.MissShort, nil
 	case q.impossible():
 		return wire.MissImpossible, nil
 	case miss != wire.NoMiss:
@@ -141,8 +144,9 @@ func (q *query) account(held micros, missed bool) {
 			d.tally.miss(out.Miss, machine)
 		}
 	}
-	// A refusal with no timing is known to be for the backlog, so an overload adds no frames.
-	if d.opts.SendTimings && !c.gateway && !c.closed && (timed || out.Miss != wire.MissBacklog) {
+	// A refusal with no timing is known to be for the backlog, and a short answer says what it is, so an overload adds no frames.
+	evident := out.Miss == wire.MissBacklog || out.Miss == wire.MissShort
+	if d.opts.SendTimings && !c.gateway && !c.closed && (timed || !evident) {
 		if machine != nil {
 			out.Machine = append(out.Machine, machine.Name...)
 		}

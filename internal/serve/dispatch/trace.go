@@ -33,6 +33,7 @@ type trace struct {
 	deadline, received, answered micros
 	space                        config.Space
 	products, batchCount         uint16
+	scored                       uint16 // as in wire.Reply
 	cause                        cause
 	miss                         wire.Miss
 	recorded                     bool // it has spans
@@ -86,7 +87,8 @@ func (r *traces) at(i int) *trace {
 
 func (r *traces) add(q *query, now time.Duration) {
 	t := &q.trace
-	t.version, t.products, t.cause, t.space = q.d.snapshot.Version, uint16(q.Size), q.cause, q.party.Tenant.Space()
+	t.version, t.products, t.cause, t.space = q.d.snapshot.Version, uint16(q.Listed()), q.cause, q.party.Tenant.Space()
+	t.scored = uint16(q.scoredIfShort())
 	t.deadline, t.answered = toMicros(q.limit), toMicros(now-q.Arrived)
 	t.hops, q.timing.traced = q.hops(t.answered-q.timing.ready), r.count
 	*r.at(r.count) = *t
@@ -129,7 +131,7 @@ func (d *Dispatcher) explain(t *trace) config.Explanation {
 		Dispatcher: d.env.Self().Name, Version: t.version, Products: int(t.products), Deadline: t.deadline.duration(),
 		Received: t.received.duration(), Answered: t.answered.duration(),
 		Outcome: why.outcome.String(), Cause: string(why.text), BatchCount: int(t.batchCount),
-		Miss: t.miss.String(), Hops: map[string]time.Duration{},
+		Scored: int(t.scored), Miss: t.miss.String(), Hops: map[string]time.Duration{},
 	}
 	if t.id != [16]byte{} {
 		e.TraceID = hex.EncodeToString(t.id[:])

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/retry"
+	"larkspur/internal/serve/share"
 )
 
 // version is the part of a cell that runs one version of the model. It has a policy of its own, which knows no other
@@ -28,6 +29,7 @@ type version struct {
 	machines  []*worker         // those that serve
 	slots     int               // that those have
 	capacity  float64           // products a second, by their profiles
+	rating    share.Rating      // see short.go
 	// booked is the machine time that it has been given, in seconds of its whole capacity. Only differences between
 	// versions matter: the one with the least gets the next query.
 	booked float64
@@ -46,6 +48,7 @@ type versions struct {
 	toPeers, toClients []wire.Model // as last told
 	lane               lane
 	gate               gate
+	askedUntil         time.Duration // see askedMemory
 }
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
@@ -106,6 +109,7 @@ func (vs *versions) relabel() {
 			p.Expect(workload)
 		}
 		v.workload, v.deadlines = workload, deadlinesOf(workload)
+		v.rating.Deadline, v.rating.Variance = workload.ShortestDeadline(), share.Variance(workload)
 	}
 }
 
@@ -214,6 +218,9 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 	}
 	var refused []*version
 	for v := vs.choose(now, q, nil); v != nil; v = vs.choose(now, q, refused) {
+		if q.Cut > 0 && v.takesWhole(q) {
+			q.uncut()
+		}
 		if v.Admit(now, mq) {
 			v.take(q)
 			return true
@@ -229,6 +236,7 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 func (v *version) take(q *query) {
 	q.version, v.queued = v, true
 	v.booked += float64(q.Size) / v.capacity
+	v.rating.Charge(float64(q.Size))
 }
 
 // choose returns the version that should score a query, or nil if none may. Versions get load in proportion to their
@@ -365,6 +373,9 @@ func (vs *versions) restart(now time.Duration, v *version) {
 			q.release(p.Count)
 		case other != nil && products[q] == q.held:
 			q.forgetScores()
+			if other.takesWhole(q) {
+				q.uncut()
+			}
 			q.held = q.Size
 			if s := q.setback; s != nil { // one version's word says nothing of another
 				s.strikes, s.struckOn = retry.Strikes{}, nil

@@ -72,6 +72,7 @@ func (g *Gateway) prepare(j *Job, r *oip.Request) *failure {
 	if f != nil {
 		return f
 	}
+	j.Query.Least = wire.Least(r.LeastScored, j.Query.Rows.Count)
 	j.Query.Rows.Buffer = m.body
 	j.rows = j.Query.Rows.Keep()
 	j.Query.Rows = j.rows.Rows

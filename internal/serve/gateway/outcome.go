@@ -50,7 +50,7 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 		g.statisticsOf(j.request.model).note(r.Model.Version, j.arrived, now)
 		return oip.Response{
 			Model: j.request.model, Version: r.Model.Version, ID: j.request.id,
-			Parameters: withModels(j.conn.front.parts.parametersOf(r), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
+			Parameters: withModels(j.conn.front.parts.parametersOf(r, &j.Query), answer.Parameters), Outputs: answer.Outputs, Plain: j.request.plain,
 		}, nil
 	}
 	g.statisticsOf(j.request.model).note("", j.arrived, now)
@@ -71,7 +71,7 @@ func (g *Gateway) outcome(j *Job, gone bool) (oip.Response, *failure) {
 
 // answerParts are what a front's latest outcome points to, beside its job's buffer.
 type answerParts struct {
-	parameters [3]oip.Parameter
+	parameters [4]oip.Parameter
 	version    uint64 // that they name
 	model      wire.Model
 	scores     [1]oip.Tensor
@@ -88,12 +88,20 @@ func (p *answerParts) failureOf(r *route.Result) *failure {
 	return &p.failure
 }
 
-func (p *answerParts) parametersOf(r *route.Result) []oip.Parameter {
+// parametersOf returns the cluster's own parameters of a response. Only a caller that takes a short answer gets the last.
+func (p *answerParts) parametersOf(r *route.Result, q *route.Query) []oip.Parameter {
 	if p.parameters[0].Name == "" || p.version != r.Version || p.model.Name != r.Model.Name || p.model.Version != r.Model.Version {
 		p.version, p.model = r.Version, r.Model
-		p.parameters = [...]oip.Parameter{{Name: "config_version", Value: strconv.FormatUint(r.Version, 10)}, {Name: "dispatcher"}, {Name: "scored_by", Value: r.Model.String()}}
+		p.parameters = [...]oip.Parameter{
+			{Name: "config_version", Value: strconv.FormatUint(r.Version, 10)}, {Name: "dispatcher"}, {Name: "scored_by", Value: r.Model.String()},
+			{Name: "scored_products", Kind: tensor.KindInt64},
+		}
 	}
 	p.parameters[1].Value = r.Dispatcher
+	if q.Least == 0 {
+		return p.parameters[:3]
+	}
+	p.parameters[3].Value = strconv.Itoa(r.Rows(q.Rows.Count))
 	return p.parameters[:]
 }
 

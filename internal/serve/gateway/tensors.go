@@ -108,7 +108,7 @@ func (s *State) goesAsSent(r *oip.Request, served []wire.Model) bool {
 
 // modelsAnswer returns what the model has said of a job that was predicted. The outputs point into the job's buffer.
 func (j *Job) modelsAnswer() (answer tensor.Answer, f *failure) {
-	r, rows := &j.result, j.Query.Rows.Count
+	r, rows := &j.result, j.result.Rows(j.Query.Rows.Count)
 	var err error
 	if j.Query.Rows.Format.IsColumnar() {
 		answer, err = tensor.Join(r.Body, rows)

@@ -6,6 +6,7 @@
 package match
 
 import (
+	"math"
 	"time"
 
 	"larkspur/internal/base/catalog"
@@ -34,6 +35,11 @@ type Query struct {
 
 // Listed is how many products the query's list has.
 func (q *Query) Listed() int { return q.Size + q.Cut }
+
+// SizeAt returns the Size that scores a portion of the list, from 0 to 1, or as little as its caller takes.
+func (q *Query) SizeAt(portion float64) int {
+	return max(q.Least, int(math.Ceil(portion*float64(q.Listed()))))
+}
 
 // Standing is a query's claim to a place in the queue.
 type Standing uint8
@@ -89,6 +95,14 @@ type Adaptive interface {
 	Observe(h Hosts)
 	// Hedges reports whether the parts of an overdue batch should be given to Retry while that batch is still open.
 	Hedges() bool
+}
+
+// Shortener is a Policy that gives short answers. The baselines don't.
+type Shortener interface {
+	// Fit returns the Size, from Least up, that a query should have when it is next given to Admit. It cuts only while some
+	// of the tenant's queries have no room in full. Rated is the portion of the list that is within the cell's rating, and
+	// a query gets less than that only if it has no room itself.
+	Fit(now time.Duration, q *Query, rated float64) int
 }
 
 // Hosts is what a cell has measured of the hosts that it runs on. A policy trades margin for CPU by it. Margin is the time

@@ -24,6 +24,9 @@ func (r *Request) Proto() *pb.ModelInferRequest {
 	if !r.SentAt.IsZero() {
 		setInteger(p, "sent_at", r.SentAt.UnixMicro())
 	}
+	if r.LeastScored > 0 {
+		setParameter(p, "least_scored", &pb.InferParameter{ParameterChoice: &pb.InferParameter_DoubleParam{DoubleParam: r.LeastScored}})
+	}
 	for i, t := range r.Inputs {
 		p.Inputs[i] = &pb.ModelInferRequest_InferInputTensor{Name: t.Name, Datatype: string(t.Datatype), Shape: t.Shape, Parameters: protoParameters(t.Parameters)}
 		p.RawInputContents[i] = t.Raw
@@ -35,10 +38,14 @@ func (r *Request) Proto() *pb.ModelInferRequest {
 }
 
 func setInteger(p *pb.ModelInferRequest, name string, value int64) {
+	setParameter(p, name, &pb.InferParameter{ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: value}})
+}
+
+func setParameter(p *pb.ModelInferRequest, name string, value *pb.InferParameter) {
 	if p.Parameters == nil {
 		p.Parameters = map[string]*pb.InferParameter{}
 	}
-	p.Parameters[name] = &pb.InferParameter{ParameterChoice: &pb.InferParameter_Int64Param{Int64Param: value}}
+	p.Parameters[name] = value
 }
 
 // ResponseFromProto converts a gRPC answer, whose tensors may be raw or typed.

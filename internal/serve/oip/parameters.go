@@ -157,6 +157,8 @@ func (r *Request) adopt(p parameter, others *passing) (err error) {
 			return p.wrong("a number of microseconds since 1970")
 		}
 		r.SentAt, err = sentAt(p.number)
+	case "least_scored":
+		r.LeastScored, err = p.leastScored()
 	case "priority":
 		r.Priority = 0
 		if isNumber {
@@ -177,6 +179,23 @@ func (r *Request) adopt(p parameter, others *passing) (err error) {
 		return others.add(p)
 	}
 	return err
+}
+
+// leastScored converts the "least_scored" parameter. It may be a number in a string, since older gRPC clients have no doubles.
+func (p parameter) leastScored() (float64, error) {
+	var share float64
+	switch p.kind {
+	case noValue:
+		return 0, nil
+	case integerValue, unsignedValue, floatValue:
+		share = p.number
+	case stringValue:
+		share, _ = strconv.ParseFloat(string(p.text), 64) // 0 if it is no number
+	}
+	if wire.CheckLeastScored(share) != nil {
+		return 0, p.wrong("a number above 0 and at most 1")
+	}
+	return share, nil
 }
 
 func (p parameter) wrong(want string) error {

@@ -90,13 +90,16 @@ func (r *Request) Write(h http.Header) []byte { return slices.Concat(r.WritePart
 // WriteParts is Write, without copying the raw inputs: the body is these slices, one after another.
 func (r *Request) WriteParts(h http.Header) [][]byte {
 	b := appendMember(append(make([]byte, 0, 512), '{'), "id", r.ID)
-	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() || !r.Parameters.IsZero() {
+	if r.Timeout > 0 || r.Binary || !r.SentAt.IsZero() || r.LeastScored > 0 || !r.Parameters.IsZero() {
 		b = appendParameters(append(b, `"parameters":{`...), r.Parameters)
 		if r.Binary {
 			b = append(b, `"binary_data_output":true,`...)
 		}
 		if r.Timeout > 0 {
 			b = append(strconv.AppendInt(append(b, `"timeout":`...), r.Timeout.Microseconds(), 10), ',')
+		}
+		if r.LeastScored > 0 {
+			b = append(strconv.AppendFloat(append(b, `"least_scored":`...), r.LeastScored, 'g', -1, 64), ',')
 		}
 		if !r.SentAt.IsZero() {
 			b = append(strconv.AppendInt(append(b, `"sent_at":`...), r.SentAt.UnixMicro(), 10), ',')

@@ -62,6 +62,13 @@ type Supply struct {
 
 func (s *Supply) span() time.Duration { return min(s.Deadline, maxSpan) }
 
+func (s *Supply) heldUp(age time.Duration) bool { return age.Seconds() > heldShare*s.span().Seconds() }
+
+// depth returns how much work an account with that share may borrow at once, while its queries are unusually large by lump.
+func (s *Supply) depth(share, lump float64) float64 {
+	return max(s.Rate*s.span().Seconds()*depthShare*max(share, minShare), minDepth*(s.Variance+lump))
+}
+
 // Pool is the ideal server. Its zero value is ready, once it has a Supply.
 type Pool struct {
 	Supply
@@ -70,8 +77,10 @@ type Pool struct {
 	short    bool
 	crowded  bool // the real queue is nearly full
 	headroom float64
-	leader   *Account   // is furthest ahead of its share
-	behind   []*Account // those with a backlog
+	// heldBackUntil is one span after an account was last refused in a flood.
+	heldBackUntil time.Duration
+	leader        *Account   // is furthest ahead of its share
+	behind        []*Account // those with a backlog
 }
 
 // Due reports whether Drain must be called before the next Admits.
@@ -127,7 +136,7 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	if a.excess.at != p.drained || p.leader == nil {
 		p.advance(a, p.drained)
 	}
-	heldUp := age.Seconds() > heldShare*p.span().Seconds()
+	heldUp := p.heldUp(age)
 	p.excess.add(work, &p.Supply, heldUp)
 	a.excess.add(work, &p.Supply, heldUp)
 	lump, unusual := a.excess.lump, max(0, work-p.Variance)
@@ -136,14 +145,18 @@ func (p *Pool) Admits(a *Account, work float64, age time.Duration) bool {
 	} else {
 		unusual = min(unusual, lump)
 	}
-	depth := max(p.Rate*p.span().Seconds()*depthShare*max(a.Share, minShare), minDepth*(p.Variance+lump))
+	depth := p.depth(a.Share, lump)
 	if !p.Borrows(a) {
 		a.backlog = min(a.backlog, depth+maxLent*p.Variance)
 		a.lent, a.depth = max(0, a.backlog-depth/2), depth
 		return true
 	}
 	a.lent, a.depth = max(0, min(a.lent+a.depth-depth, a.backlog)), depth
-	return a.backlog+unusual <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+	fits := a.backlog+unusual <= a.lent+p.headroom*depth+p.Rate*a.Share*min(age, p.span()).Seconds()
+	if !fits && p.Flooded() {
+		p.heldBackUntil = p.drained + p.span()
+	}
+	return fits
 }
 
 // Borrows reports whether the account is over its share while the pool is short. It and Favors follow Admits.

@@ -31,13 +31,14 @@ const causes = [
   ["overloaded", "orange"],
   ["deadline_exceeded", "red"],
   ["late", "purple"],
+  ["short", "teal"],
   ["unavailable", "blue"],
   ["model_error", "brown"],
   ["duplicate", "green"],
   ["invalid", "grey"],
 ];
 /** A duplicate or malformed query is the client's error, so it isn't a miss. */
-const misses = ["overloaded", "deadline_exceeded", "late", "unavailable", "model_error"];
+const misses = ["overloaded", "deadline_exceeded", "late", "short", "unavailable", "model_error"];
 
 const price = new Intl.NumberFormat("en", { style: "currency", currency: "USD", maximumFractionDigits: 4 }).format;
 

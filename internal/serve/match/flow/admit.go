@@ -20,15 +20,15 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.mix.note(&e)
 	index, ahead := p.queue.place(q.Deadline)
 	p.plan.noteGap(p, q.Arrived)
-	admitted := p.hasRoom(now, &e, index, ahead) || (index == 0 && p.express(now, &e) != nil)
+	admitted := p.hasRoom(now, &e, index, ahead, p.leeway(now, q)) || (index == 0 && p.express(now, &e) != nil)
 	if p.isExpress(now, &e) && e.allowed-p.transit() >= p.quickest {
 		p.expressUntil = now + expressMemory
 	}
 	if q.Standing == match.Borrowing {
 		p.lendsUntil = now + lendingMemory
 	}
-	p.noteFavored(q, !admitted)
-	p.plan.noteQuery(q.Size, admitted)
+	p.noteFavored(q, !admitted || q.Cut > 0)
+	p.plan.noteQuery(q, admitted)
 	if admitted {
 		p.queue.insert(index, e)
 		p.pressure.largest = max(p.pressure.largest, q.Size)
@@ -39,35 +39,38 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	return admitted
 }
 
-func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int) bool {
+// hasRoom reports whether an entry may join the queue at that index, if the limits of an overload are higher by leeway products.
+func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway float64) bool {
 	usable := e.deadline - now - p.transit()
 	wait, patience, borrows := p.maxWait(usable), p.pressure.patience, e.Query.Standing == match.Borrowing
 	if e.Query.Standing == match.Favored {
 		wait, patience = match.Scale(usable, p.waitShare), 1
+	} else if leeway > 0 {
+		wait = min(match.Scale(usable, p.waitShare), wait+match.Scale(time.Second, leeway/max(1, p.capacity)))
 	}
 	switch room := p.capacity * wait.Seconds(); {
 	case len(p.groups) == 0:
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
 		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
-	case p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
+	case leeway == 0 && p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
 		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
 		// since only a fresh one can still be refused at once.
 		return false
-	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit()):
+	case patience < 1 && len(p.mix.tiers) > 0 && float64(p.queue.products-p.idleProducts(now)) > p.room(p.mix.usual-p.transit())+leeway:
 		return false // in an overload all classes have one limit, or each could shut the others out
-	case borrows && p.slots > fewSlots && !p.lends(now, e):
+	case borrows && p.slots > fewSlots && !p.lends(now, e, leeway):
 		return false
 	case p.slots <= fewSlots || float64(e.Count) > room:
-		return p.plan.holds(p, now, e, index, ahead, wait) || p.worthTrying(e, usable)
+		return p.plan.holds(p, now, e, index, ahead, wait, leeway) || p.worthTrying(e, usable)
 	case float64(usable-p.quickest)*float64(p.slots) <= fewSlots/2*float64(p.held()):
 		// Long batches hold most of the slots, so few will free in time for this query.
-		return p.plan.holds(p, now, e, index, ahead, usable)
+		return p.plan.holds(p, now, e, index, ahead, usable, leeway)
 	default:
 		// Among many slots one is always about to free, so they drain the queue at an even rate.
 		even := !p.large(e) && now >= p.unevenUntil
 		return (float64(ahead) <= room || float64(ahead-p.idleProducts(now)) <= room) &&
-			(even || p.plan.holds(p, now, e, index, ahead, usable) || p.worthTrying(e, usable))
+			(even || p.plan.holds(p, now, e, index, ahead, usable, leeway) || p.worthTrying(e, usable))
 	}
 }
 

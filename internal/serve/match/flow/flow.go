@@ -45,12 +45,14 @@ type Policy struct {
 	utmost    float64       // the same at the longest, which is what an overload must exceed
 	slots     int
 	tie       float64 // the share of its best rate that a batch may give up to be larger
-	waitShare float64 // the share of its time that a query may wait before an overload shortens that
+	waitShare float64 // the share of its time that a query may wait before an overload squeezedUntil that
 
 	spare        float64       // see minSpare
 	lendsUntil   time.Duration // see lendingMemory
 	expressUntil time.Duration // see expressMemory
 	unevenUntil  time.Duration // see unevenQueries
+
+	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
 
 	hostLoad float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
 	idle     int     // products that the ready machines would take, or -1 if not counted since the last Match
@@ -62,7 +64,8 @@ type Policy struct {
 func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 	return &Policy{
 		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
+		squeezedUntil: map[uint32]time.Duration{},
+		idle:          -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
 

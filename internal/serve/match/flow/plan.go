@@ -33,7 +33,7 @@ type plan struct {
 	// lull is by how many products the latest arrivals fall short of a rate between the cell's and the overload's. That
 	// is a CUSUM test, which tells the start and the end of an overload within a few queries.
 	lull    float64
-	refused float64 // the share of about the last refusedMemory queries
+	refused float64 // the share of about the last refusedMemory queries. A short one counts for the share that was cut.
 	// Queries come out of order from several senders, so the one before this was due at previous, and the latest at arrived.
 	arrived, previous time.Duration
 	possible          float64 // the products that the cell could have scored in the time between the last two to come
@@ -50,18 +50,19 @@ func (pl *plan) noteGap(p *Policy, arrived time.Duration) {
 }
 
 // noteQuery counts the arrival itself, after its admission. Queries that come all at once are no overload, however many.
-func (pl *plan) noteQuery(products int, admitted bool) {
-	pl.lull, pl.refused = max(0, pl.lull-min(float64(products), maxLull*pl.possible)), pl.refused-pl.refused/refusedMemory
+func (pl *plan) noteQuery(q *match.Query, admitted bool) {
+	pl.lull, pl.refused = max(0, pl.lull-min(float64(q.Listed()), maxLull*pl.possible)), pl.refused-pl.refused/refusedMemory
 	if !admitted {
 		pl.refused += 1.0 / (refusedMemory + 1)
+	} else if q.Cut > 0 {
+		pl.refused += float64(q.Cut) / float64(q.Listed()) / (refusedMemory + 1)
 	}
 }
 
-// holds reports whether a new entry, at that index of the queue, would start within a wait and finish in time, and so
-// would those behind it.
-func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration) bool {
+// listSlots sets slots to when each slot next frees. For a small cell, it returns what the machines would score in the time
+// that their batches still take.
+func (pl *plan) listSlots(p *Policy, now time.Duration) (running float64) {
 	pl.slots = pl.slots[:0]
-	running := 0.0 // what the machines would score in the time that their batches still take
 	for _, g := range p.groups {
 		for m := range g.all {
 			pl.frees = m.AppendFrees(pl.frees[:0], now)
@@ -80,7 +81,14 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 			}
 		}
 	}
-	if p.slots <= fewSlots && pl.owesTooMuch(p, now, e, running) {
+	return running
+}
+
+// holds reports whether a new entry, at that index of the queue, would start within a wait and finish in time, and so
+// would those behind it.
+func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, wait time.Duration, leeway float64) bool {
+	running := pl.listSlots(p, now)
+	if p.slots <= fewSlots && pl.overOwed(p, now, e, running) > leeway {
 		return false
 	}
 	padded := p.padded(*e)
@@ -134,18 +142,18 @@ func (pl *plan) holds(p *Policy, now time.Duration, e *entry, index, ahead int, 
 	return true
 }
 
-// owesTooMuch reports whether a small cell must refuse an entry to keep its queue short in an overload.
-func (pl *plan) owesTooMuch(p *Policy, now time.Duration, e *entry, running float64) bool {
+// overOwed returns by how many products a small cell owes too much to take an entry, and keep its queue short in an overload.
+func (pl *plan) overOwed(p *Policy, now time.Duration, e *entry, running float64) float64 {
 	work := p.capacity * (p.mix.usual - p.transit()).Seconds()
 	switch e.Query.Standing {
 	case match.Favored:
-		return false
+		return 0
 	case match.Borrowing:
-		return running+float64(p.queue.products) > borrowedShare*work+p.aside(e)
+		return running + float64(p.queue.products) - (borrowedShare*work + p.aside(e))
 	default:
 		_, waiting := p.queue.place(max(e.deadline, p.mix.patientAfter(now)))
 		// Where one burst is much of a deadline's work, an overload has lulls of its own, and they must count for less.
-		return running+float64(waiting) > owedShare*work+p.aside(e)+min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull
+		return running + float64(waiting) - (owedShare*work + p.aside(e) + min(lullWorth, work/lullWorth/p.mix.burst)*pl.lull)
 	}
 }
 

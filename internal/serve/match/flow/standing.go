@@ -51,9 +51,14 @@ func (p *Policy) aside(e *entry) float64 {
 }
 
 // lends reports whether a large cell's queue is short enough for borrowed work.
-func (p *Policy) lends(now time.Duration, e *entry) bool {
-	limit := min(p.room(p.mix.usual-p.transit()), owedShare*p.capacity*p.mix.usual.Seconds()) + p.aside(e)
+func (p *Policy) lends(now time.Duration, e *entry, leeway float64) bool {
+	limit := p.lendingLimit(e) + leeway
 	return float64(p.queue.products) <= limit || float64(p.queue.products-p.idleProducts(now)) <= limit
+}
+
+// lendingLimit returns how many products may wait in a large cell that takes a borrowing query in full.
+func (p *Policy) lendingLimit(e *entry) float64 {
+	return min(p.room(p.mix.usual-p.transit()), owedShare*p.capacity*p.mix.usual.Seconds()) + p.aside(e)
 }
 
 // padded returns the entry that a plan must hold for a query to be admitted. A plan that only just holds is lost to any

@@ -280,6 +280,14 @@ func (a adaptive) Pressure() float64 { return max(a.fullness(), a.Adaptive.Press
 // Hedges is false in an overload, where a hedge would only take the place of another query.
 func (a adaptive) Hedges() bool { return a.fullness() < 0.5 && a.Adaptive.Hedges() }
 
+// Fit implements match.Shortener.
+func (a adaptive) Fit(now time.Duration, q *match.Query, rated float64) int {
+	if divide, ok := a.Adaptive.(match.Shortener); ok && !a.isWhole(q) {
+		return divide.Fit(now, q, rated)
+	}
+	return q.Size
+}
+
 func (a adaptive) Expect(w *catalog.Workload) {
 	a.largest = largest(w)
 	a.Adaptive.Expect(w)

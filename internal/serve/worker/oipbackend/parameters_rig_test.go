@@ -2,6 +2,7 @@ package oipbackend_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -103,7 +104,7 @@ func (h *hasher) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, `{"extensions": ["binary_tensor_data"]}`)
 	case r.Method == http.MethodGet:
 		_ = json.NewEncoder(w).Encode(h.metadata())
-	case err != nil || request.Timeout != 0 || request.Shopper != "" || bytes.Contains(body, []byte("trace_id")):
+	case err != nil || request.Timeout != 0 || request.LeastScored != 0 || request.Shopper != "" || bytes.Contains(body, []byte("trace_id")):
 		http.Error(w, "it got a parameter that isn't for it", http.StatusBadRequest)
 	default:
 		_, _ = w.Write(h.answer(request).Write(w.Header(), request.Binary))
@@ -183,11 +184,11 @@ func everyWay(t testing.TB, url string, first *oip.Request, curve ...catalog.Poi
 
 func goWay(t testing.TB, native *client.Client) way {
 	return func(r *oip.Request) (tensor.Answer, error) {
-		q := client.Query{Parameters: r.Parameters}
+		q := client.Query{Parameters: r.Parameters, Deadline: r.Timeout, LeastScored: r.LeastScored}
 		if r.Model != "ranker" {
 			q.Inputs, q.Outputs, q.OutputParameters = r.Inputs, r.Outputs, r.OutputParameters
 			result, err := native.Score(t.Context(), q)
-			return tensor.Answer{Parameters: result.Parameters, Outputs: result.Outputs}, err
+			return tensor.Answer{Parameters: withCount(&q, &result), Outputs: result.Outputs}, err
 		}
 		shopper, _ := client.Values[uint64](r.Inputs, "shopper")
 		q.Products, _ = client.Values[uint64](r.Inputs, "products")
@@ -195,8 +196,18 @@ func goWay(t testing.TB, native *client.Client) way {
 		result, err := native.Score(t.Context(), q)
 		scores := client.NewTensor("scores", result.Scores, len(result.Scores))
 		scores.Parameters = result.ScoreParameters
-		return tensor.Answer{Parameters: result.Parameters, Outputs: []oip.Tensor{scores}}, err
+		return tensor.Answer{Parameters: withCount(&q, &result), Outputs: []oip.Tensor{scores}}, err
 	}
+}
+
+// withCount returns a result's parameters as a stock client would get them.
+func withCount(q *client.Query, result *client.Result) tensor.Parameters {
+	if q.LeastScored == 0 {
+		return result.Parameters
+	}
+	count, _ := tensor.NewParameter("scored_products", result.Scored)
+	all, _ := tensor.NewParameters(append(slices.Collect(result.Parameters.All()), count)...)
+	return all
 }
 
 // modelsPart leaves out the cluster's own parameters, which must all be there.
@@ -220,7 +231,7 @@ func dressed(r *oip.Request) *oip.Request {
 	sent := *r
 	list := append(slices.Collect(r.Parameters.All()), oip.Parameter{Name: "trace_id", Value: fmt.Sprintf("%p", r)}, oip.Parameter{Name: "shopper", Value: "s"})
 	sent.Parameters, _ = tensor.NewParameters(list...)
-	sent.Timeout = 10 * tiny.Deadline
+	sent.Timeout = cmp.Or(r.Timeout, 10*tiny.Deadline)
 	return &sent
 }
 

@@ -1,0 +1,79 @@
+package dispatch
+
+import (
+	"time"
+
+	"larkspur/internal/serve/match"
+)
+
+// A query whose caller takes a short answer is cut once, before its policy takes it. From then on Size is all that the cell
+// scores of it. It keeps every row, so that another cell or version can still get the whole list, and it counts as offered in full.
+
+// askedMemory is how long after a query that takes a short answer the load is still compared with the rating. Other cells are
+// spared that work.
+const askedMemory = 10 * time.Second
+
+// fittingSize returns how many of the query's products there is room for, in the cell and in its party's share.
+func (q *query) fittingSize(now time.Duration) int {
+	vs, asks := q.d.policy, q.Least > 0 && q.Least < q.Size
+	if asks {
+		vs.askedUntil = now + askedMemory
+	}
+	if now >= vs.askedUntil || q.inLane() {
+		return q.Size
+	}
+	v := vs.choose(now, q, nil)
+	if v == nil {
+		return q.Size
+	}
+	v.rating.SetRate(v.weight, q.d.ratedPartOf(v))
+	rated := v.rating.Offer(now, float64(q.Size), now-q.Arrived)
+	policy, shortens := v.Policy.(match.Shortener)
+	if !asks || !shortens || v.takesWhole(q) {
+		return q.Size
+	}
+	if q.d.tenants.declared() {
+		rated = 1 // their shares already hold them to the rating, each by itself
+	}
+	allowed := q.SizeAt(q.portion())
+	q.overdrawn = allowed < q.Size
+	return min(allowed, policy.Fit(now, &q.Query, rated))
+}
+
+// ratedPartOf returns the version's rating as a part of its machines' capacity, or 0 if it has none.
+func (d *Dispatcher) ratedPartOf(v *version) float64 {
+	if d.listing.split && v.track != nil {
+		return v.track.RatedPart
+	}
+	return d.snapshot.RatedPart
+}
+
+// portion returns how much of the list its party's share has room for, from 0 to 1. It follows withinShare.
+func (q *query) portion() float64 {
+	account := q.d.tenants.charging
+	if account == nil {
+		return 1
+	}
+	part, _ := q.divided()
+	return part.pool.Portion(account)
+}
+
+// cutTo leaves that many products to be scored, from the start of the list.
+func (q *query) cutTo(size int) { q.Size, q.Cut, q.unscored = size, q.Listed()-size, size }
+
+// uncut has the whole list scored after all. The query must hold no scores.
+func (q *query) uncut() { q.cutTo(q.Listed()) }
+
+// isShort reports whether the query has ended with a short answer.
+func (q *query) isShort() bool { return q.cause == scored && q.Cut > 0 }
+
+// scoredIfShort is the reply's wire.Reply.Scored.
+func (q *query) scoredIfShort() int {
+	if q.isShort() {
+		return q.Size
+	}
+	return 0
+}
+
+// isWholeList reports whether a part holds every product that its caller sent.
+func isWholeList(p match.Part) bool { return p.Count == p.Query.Listed() }

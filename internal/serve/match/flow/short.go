@@ -1,0 +1,87 @@
+package flow
+
+import (
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/match"
+)
+
+// A tenant is squeezed while its queries that take short answers keep finding no room in full. The portion of each list that
+// is scored then follows from the work that the cell owes, which is its queue, and in a small cell its running batches too:
+//
+//	portion = max(rated, 1 − (owed − start) ÷ ramp)
+//
+// Rated is the portion that keeps the cell at its rating. The ramp ends well before the limit at which the cell refuses, so the
+// queries that can give nothing still have room. Size plays no part, so all give up like shares. Only a query that has no room
+// even so is cut further. journal/short-answers.md compares this with other rules.
+const (
+	// A tenant stays squeezed for squeezeMemory, or one deadline if that is longer. Meanwhile the start rises by one ramp, so
+	// that the cuts fade out. Without a memory the ramp could begin only at the limit, and a small cell would refuse 7%.
+	squeezeMemory = 250 * time.Millisecond
+	// In a small cell, the start and the ramp are these shares of the work in a deadline. The ramp ends under owedShare.
+	smallStart, smallRamp = 0.1, 0.2
+	// In a large cell, the start is the queue's room in an overload, and the ramp is rampRooms times that. Both shrink if the
+	// ramp would end beyond rampEnd of the room that the queue has otherwise.
+	rampRooms, rampEnd = 3, 0.6
+	// The limits of an overload are higher by leewayRamps for all of a squeezed tenant's queries. The last ramp of that is
+	// kept for those that can give no more.
+	leewayRamps = 2
+)
+
+// Fit implements match.Shortener.
+func (p *Policy) Fit(now time.Duration, q *match.Query, rated float64) int {
+	if p.reviewAt == -node.Never {
+		p.review(now)
+	}
+	e := newEntry(match.Part{Query: q, Count: q.Size}, now)
+	index, ahead := p.queue.place(q.Deadline)
+	memory := max(p.mix.usual, squeezeMemory)
+	fitsInFull := p.hasRoom(now, &e, index, ahead, 0)
+	if !fitsInFull {
+		p.squeezedUntil[q.Tenant] = now + memory
+	} else if rated == 1 || !p.squeezed(now, q) {
+		return q.Size
+	}
+	start, ramp := p.ramp()
+	faded := 1 - float64(p.squeezedUntil[q.Tenant]-now)/float64(memory)
+	portion := 1 + faded - (p.owed(now)-start)/ramp
+	e.Count = q.SizeAt(min(1, max(rated, portion)))
+	for !fitsInFull && e.Count > q.Least && !p.hasRoom(now, &e, index, ahead, (leewayRamps-1)*ramp) {
+		e.Count = max(q.Least, e.Count*3/4)
+	}
+	return e.Count
+}
+
+func (p *Policy) squeezed(now time.Duration, q *match.Query) bool {
+	return len(p.squeezedUntil) > 0 && now < p.squeezedUntil[q.Tenant]
+}
+
+// leeway returns by how many products the limits of an overload are higher for a query.
+func (p *Policy) leeway(now time.Duration, q *match.Query) float64 {
+	if !p.squeezed(now, q) {
+		return 0
+	}
+	_, ramp := p.ramp()
+	return leewayRamps * ramp
+}
+
+// ramp returns the owed products at which cuts start, and over how many more they grow to the whole list.
+func (p *Policy) ramp() (start, ramp float64) {
+	work := max(1, p.capacity*(p.mix.usual-p.transit()).Seconds())
+	if p.slots <= fewSlots {
+		return smallStart * work, smallRamp * work
+	}
+	generous := max(1, work*p.waitShare)
+	start = max(minPatience*generous, minBursts*p.mix.burst)
+	start = min(start, rampEnd*generous/(1+rampRooms))
+	return start, rampRooms * start
+}
+
+// owed returns the products that stand between a new query and a free slot.
+func (p *Policy) owed(now time.Duration) float64 {
+	if p.slots <= fewSlots {
+		return p.plan.listSlots(p, now) + float64(p.queue.products)
+	}
+	return float64(p.queue.products - p.idleProducts(now))
+}

@@ -1,0 +1,57 @@
+package share
+
+import "time"
+
+// A borrowing account's queries are cut short, where their callers allow it, before any is refused. The portion of each list
+// that is scored falls evenly from 1, when the backlog fills cutFrom of the account's depth, to 0 at cutAllAt. The rest of the
+// depth holds the queries that can give no more.
+const cutFrom, cutAllAt = 0.5, 0.9
+
+func portionAt(filled float64) float64 {
+	return max(0, min(1, (cutAllAt-filled)/(cutAllAt-cutFrom)))
+}
+
+// Portion returns how much of its list, from 0 to 1, the account has room for, after Admits has taken a query.
+func (p *Pool) Portion(a *Account) float64 {
+	switch {
+	case p.Senders && p.drained < p.heldBackUntil:
+		return 0 // all senders are one tenant, so none gets a full answer while another is refused
+	case p.Senders && !p.Flooded(), !p.Borrows(a):
+		return 1
+	}
+	return portionAt((a.backlog - a.lent) / (p.headroom * a.depth))
+}
+
+// Rating tells how much of a cell's load is within its rating. It is a Pool with one account, which refuses nothing: an ideal
+// server drains the scored work at the rated rate. Its zero value is ready, once it has a Supply.
+type Rating struct {
+	Supply
+	excess  excess
+	backlog float64
+}
+
+// SetRate takes the cell's capacity, and the part of it that is rated. That is 0 if the cell has no rating.
+func (r *Rating) SetRate(capacity, ratedPart float64) { r.Rate = overRating * ratedPart * capacity }
+
+// Offer counts a query that has been on its way for that long, and returns how much of it is within the rating, from 0 to 1.
+// That is all of it, unless the load is above the rating by more than chance explains.
+func (r *Rating) Offer(now time.Duration, work float64, age time.Duration) float64 {
+	if r.Rate <= 0 {
+		return 0
+	}
+	if passed := now - r.excess.at; passed >= tick {
+		r.backlog = max(0, r.backlog-r.Rate*passed.Seconds())
+		r.excess.advance(now, &r.Supply, 1)
+	}
+	r.excess.add(work, &r.Supply, r.heldUp(age))
+	depth := r.depth(1, r.excess.lump)
+	if !r.excess.over() {
+		r.backlog = min(r.backlog, cutFrom*depth)
+		return 1
+	}
+	r.backlog = min(r.backlog, depth)
+	return portionAt(r.backlog / depth)
+}
+
+// Charge adds the work of a query that has been admitted.
+func (r *Rating) Charge(work float64) { r.backlog += work }
