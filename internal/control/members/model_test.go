@@ -17,13 +17,15 @@ import (
 
 var schedules = flag.Uint64("schedules", 16, "how many random schedules to play")
 
-// storm changes the registrars without a pause, harms every node at random, and sends each key several times by any dispatcher.
+// storm changes the registrars again and again, harms every node at random, and sends each key several times by any dispatcher.
 type storm struct {
 	*cluster
 	*rand.Rand
 	// wild lets any number of registrars lose their memory at once, so only registrar.Window holds. Otherwise one does at a time.
 	wild bool
 	keys uint64
+	// restUntil keeps the operator from adding registrars that are out of use, which would tell them the lineup.
+	restUntil time.Duration
 }
 
 const tick = 100 * time.Millisecond
@@ -86,7 +88,8 @@ func (s *storm) leaveBehind(d string) {
 	heal := s.cut(d, allRegistrars...)
 	s.after(80*time.Second, func() {
 		inUse := slices.Concat(s.saved.Settings.Registrars, s.saved.Settings.Members.Handover.Next)
-		s.At(s.Now()+20*time.Second, s.cut(d, inUse...))
+		s.restUntil = s.Now() + 15*time.Second
+		s.At(s.restUntil, s.cut(d, inUse...))
 		for _, r := range allRegistrars {
 			if s.wild && !slices.Contains(inUse, r) {
 				s.start(r)
@@ -124,7 +127,7 @@ func TestNoIDIsWonTwiceWhileTheRegistrarsChangeUnderFaults(t *testing.T) {
 			for range 4000 {
 				s.sendKeys()
 				s.harm()
-				if s.IntN(3) == 0 {
+				if s.IntN(3) == 0 && s.Now() > s.restUntil {
 					s.operate()
 				}
 				s.RunFor(tick)
