@@ -48,9 +48,6 @@ func (c *Change) Edit() (controller.Edit, error) {
 		Drain: c.Drain, Undrain: c.Undrain, RemoveDispatcher: c.RemoveDispatcher, Floor: c.Floor, RemoveFloor: c.RemoveFloor,
 		Model: c.Model, Rollback: c.Rollback, Retire: c.Retire, InsureZone: c.InsureZone, Members: c.Members,
 	}
-	if err := checkNewcomer(c.Members); err != nil {
-		return e, err
-	}
 	if err := c.Rollout.edit(&e); err != nil {
 		return e, err
 	}

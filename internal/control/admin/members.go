@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -45,18 +43,6 @@ func (s *Service) operatorAddrs() (addrs []string) {
 		}
 	}
 	return addrs
-}
-
-// checkNewcomer refuses an address that the leader might reach on its own host, and no other node could.
-func checkNewcomer(e *members.Edit) error {
-	if e == nil {
-		return nil
-	}
-	host, _, err := net.SplitHostPort(e.Add)
-	if ip, _ := netip.ParseAddr(host); err == nil && (host == "" || ip.IsUnspecified()) {
-		return fmt.Errorf("other hosts can't dial %q; give a host's name or address", e.Add)
-	}
-	return nil
 }
 
 // Members returns the controllers and the registrars. The client calls any new controllers from then on, too.

@@ -3,6 +3,7 @@ package members
 import (
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -79,7 +80,15 @@ func (e Edit) after(addrs []string) ([]string, error) {
 	if len(next) == 0 || len(next) > max(Max, len(addrs)-1) {
 		return nil, fmt.Errorf("it would leave %d %ss, and there must be from 1 to %d", len(next), e.Role, Max)
 	}
+	if i := slices.IndexFunc(next, isWildcard); i >= 0 {
+		return nil, fmt.Errorf("other hosts can't dial %s: a %s needs a host's name or address", next[i], e.Role)
+	}
 	return next, nil
+}
+
+func isWildcard(addr string) bool {
+	host, _, err := net.SplitHostPort(addr)
+	return err == nil && (host == "" || net.ParseIP(host).IsUnspecified())
 }
 
 // Vet asks an edit's newcomer, if it has one, whether it can join. It may call done at once.

@@ -161,6 +161,7 @@ func TestRefusals(t *testing.T) {
 		"2 registrars would have no majority without r2":  {Role: node.Registrar, Remove: "r0"},
 		"2 controllers would have no majority without c2": {Role: node.Controller, Remove: "c0"},
 		"must be controller or registrar":                 {Role: node.Worker, Add: "r3"},
+		"other hosts can't dial 0.0.0.0:7200":             {Role: node.Registrar, Add: "0.0.0.0:7200"},
 		"names no address":                                {Role: node.Registrar},
 		"no change of the members is under way":           {Withdraw: true},
 	} {
@@ -234,18 +235,38 @@ func TestRemovedControllersThatAllReturnWithOldDisksSaveNothing(t *testing.T) {
 	}
 }
 
+// restore restores a controller from its own log, and returns the version that that makes.
+func (c *cluster) restore(name string, controllers int) uint64 {
+	log, _ := c.disks[name].Load()
+	state, _, err := controller.Replay(&log)
+	c.must(err)
+	restored, err := controller.Restore(state, state, time.Unix(1000, 0))
+	c.must(err)
+	c.must(c.disks[name].Save(consensus.Refound(controllers, restored.Version.Number, restored.Snapshot)))
+	return restored.Version.Number
+}
+
+func TestADispatcherRemembersTheMovedControllersThroughARestore(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.moveControllers()
+	c.kill(names("c", 6)...)
+	c.restore("c3", 1)
+	for range 2 {
+		c.start("c3")
+		c.RunFor(20 * time.Second)
+		if got := c.dispatchers["d0"].snapshot.Version; got != c.saved.Version.Number {
+			t.Fatalf("the dispatcher has version %d of %d", got, c.saved.Version.Number)
+		}
+	}
+}
+
 func TestARestoreKeepsTheRegistrarsThatReplacedThoseInItsFlags(t *testing.T) {
 	c := newCluster(t, 1, 4, 1)
 	c.change("r0", "r3")
 	c.start("c3")
 	c.change("c2", "c3")
 	c.kill("c0", "c1", "c2", "c3", "r0")
-	log, _ := c.disks["c0"].Load()
-	state, _, err := controller.Replay(&log)
-	c.must(err)
-	restored, err := controller.Restore(state, state, time.Unix(1000, 0))
-	c.must(err)
-	c.must(c.disks["c0"].Save(consensus.Refound(log.Members(), restored.Version.Number, restored.Snapshot)))
+	restored := c.restore("c0", 3)
 	c.start("c3", "c0", "c1", "c2")
 	c.RunFor(20 * time.Second)
 	for name, x := range c.controllers {
@@ -253,7 +274,7 @@ func TestARestoreKeepsTheRegistrarsThatReplacedThoseInItsFlags(t *testing.T) {
 			t.Errorf("%s says %q, though the restored one lists the first three", name, why)
 		}
 	}
-	if got := c.dispatchers["d0"].snapshot; got.Version < restored.Version.Number || !slices.Equal(got.Registrars, []string{"r3", "r1", "r2"}) {
+	if got := c.dispatchers["d0"].snapshot; got.Version < restored || !slices.Equal(got.Registrars, []string{"r3", "r1", "r2"}) {
 		t.Errorf("version %d has the registrars %v", got.Version, got.Registrars)
 	}
 	c.change("r1", "")

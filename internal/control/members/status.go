@@ -33,13 +33,17 @@ func stateOf(p consensus.Peer, s consensus.Standing) string {
 	return telemetry.ControllerVoting
 }
 
-// Registrars returns those of the lineup, given how dispatchers see them.
+// Registrars returns those of the lineup, given how dispatchers see them. It goes by the leader's own view of any other.
 func (d *Driver) Registrars(seen []telemetry.Registrar) []telemetry.Registrar {
 	all := []telemetry.Registrar{}
 	for _, addr := range slices.Sorted(slices.Values(d.lineup.All())) {
 		r := telemetry.Registrar{Name: addr, Addr: addr, State: telemetry.RegistrarSilent}
 		if i := slices.IndexFunc(seen, func(r telemetry.Registrar) bool { return r.Addr == addr }); i >= 0 {
 			r = seen[i]
+		} else if d.contact(addr).canVote() {
+			r.State = telemetry.RegistrarVoting
+		} else if d.contact(addr).answers() {
+			r.State = telemetry.RegistrarRecovering
 		}
 		if r.State != telemetry.RegistrarSilent && !slices.Contains(d.lineup.Voters(), addr) {
 			r.State = telemetry.RegistrarJoining

@@ -18,13 +18,24 @@ func (l *Link) controllers() []string {
 	if len(l.saved) == 0 || l.env.Now()-l.ackedAt >= seedsAfter {
 		addrs = slices.Concat(l.opts.Controllers, addrs)
 	}
-	var distinct []string
+	return distinct(addrs)
+}
+
+// useControllers takes a version's list. After a restore that is empty, and the controllers may be at any address known so far.
+func (l *Link) useControllers(saved []string) {
+	if len(saved) == 0 {
+		l.opts.Controllers = distinct(slices.Concat(l.opts.Controllers, l.saved, l.referred))
+	}
+	l.saved, l.referred = saved, nil
+}
+
+func distinct(addrs []string) (list []string) {
 	for _, addr := range addrs {
-		if !slices.Contains(distinct, addr) {
-			distinct = append(distinct, addr)
+		if !slices.Contains(list, addr) {
+			list = append(list, addr)
 		}
 	}
-	return distinct
+	return list
 }
 
 // SendNotLeader turns a dispatcher away. It names the controllers if they have been changed, so that one seed which still runs is enough.

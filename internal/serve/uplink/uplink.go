@@ -207,7 +207,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	l.fromLeader, l.referred = offered, nil
+	l.fromLeader = offered
 	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
@@ -231,7 +231,7 @@ func (l *Link) adopt(kind byte, body []byte) (Used, error) {
 		return offered, fmt.Errorf("version %d is in use with another content", v.Version)
 	case v.Version > l.used.Version:
 		l.used, l.snapshotJSON, l.relay.membership = offered, bytes.Clone(payload), v.Membership.Dispatchers
-		l.saved = v.Controllers
+		l.useControllers(v.Controllers)
 		l.opts.OnSnapshot(v)
 	}
 	return offered, nil
