@@ -8,11 +8,11 @@ import (
 	"larkspur/internal/serve/route"
 )
 
-// relay passes queries on while this cell has no machines: those that were waiting when the last one left, and those of
-// a client that reaches no dispatcher which has any.
+// relay passes on the queries that this cell has no room for, and those that it has no machines for: the ones that were waiting
+// when the last machine left, and those of a client that reaches no dispatcher which has any.
 // As in a gateway, the ID is reserved here, and a router does the rest.
 type relay struct {
-	router *route.Router // nil until it is needed, which is seldom
+	router *route.Router // nil until it is needed, which is seldom with one zone and one model version
 	opened time.Duration
 	used   time.Duration
 	seen   relayState

@@ -1,4 +1,8 @@
 // Package route is the core of every client: it spreads queries over the dispatchers, and ends each one exactly once.
+// A query goes to the cells that hold its model version, those of the router's own zone first, by weight.
+//
+// A spreader (spread.go) makes that choice for one version. It picks the dispatchers to connect to (subset.go), decides what
+// leaves the zone (spill.go), keeps a gateway's share at home (home.go), and deals out the rest (wheel.go, level.go).
 package route
 
 import (

@@ -9,16 +9,16 @@ import (
 
 // A query stays in its router's zone while that zone has room. Each cell measures its demand, which is all that its own
 // zone's callers have for it, wherever they send that (see wire.Spill). A zone's load is its demand over its capacity.
-// Routers fill every zone to one level: Full, or the mean load of all zones if that is higher. A zone above the level spills
+// Routers fill every zone to one level: fullLoad, or the mean load of all zones if that is higher. A zone above the level spills
 // its excess to those below it, in proportion to their room.
 //
-// So a pool that has room for its load takes no zone past Full. One that hasn't is equally short in every zone, as it would be
+// So a pool that has room for its load takes no zone past fullLoad. One that hasn't is equally short in every zone, as it would be
 // without zones. Spilling doesn't change what is measured, so nothing feeds back, and a spill ends with its cause.
 // See journal/spilling-between-zones.md.
 const (
-	// Full is the load, as a share of its weight, up to which a zone keeps its queries. Its cells pass on the bursts that
+	// fullLoad is the load, as a share of its weight, up to which a zone keeps its queries. Its cells pass on the bursts that
 	// they then have no room for.
-	Full = 0.99
+	fullLoad = 0.99
 	// overloadSlack is how much more overloaded than the mean a zone must be before it spills. Less is likely to be noise.
 	overloadSlack = 1.02
 	// fullFor is how long a cell counts as having no room after it has refused a query. By then a ping has asked it.
@@ -69,7 +69,7 @@ func (s *spreader) surveyZones(fit func(*outlet) bool) *survey {
 		demand += z.demand * z.scale
 		capacity += z.capacity * z.scale
 	}
-	v.level = max(Full, overloadSlack*demand/max(capacity, 1))
+	v.level = max(fullLoad, overloadSlack*demand/max(capacity, 1))
 	return v
 }
 
@@ -100,7 +100,7 @@ func (v *survey) partAbove(load float64) float64 {
 }
 
 // excess is the part of its demand that the own zone has no room for, whether or not another has.
-func (v *survey) excess() float64 { return v.partAbove(Full) }
+func (v *survey) excess() float64 { return v.partAbove(fullLoad) }
 
 // spill is the part that goes to other zones. If it is above 0, the own zone is above the mean, so another has room.
 func (v *survey) spill() wire.Spill {
@@ -162,7 +162,7 @@ func (o *outlet) appeal(crossed bool) (appeal int) {
 		appeal += 4
 	}
 	justRefused := o.link.router.env.Now() < o.link.fullUntil
-	if o.told.Demand <= Full*o.told.Weight && !justRefused {
+	if o.told.Demand <= fullLoad*o.told.Weight && !justRefused {
 		appeal += 2
 	}
 	if !o.link.far {

@@ -17,13 +17,14 @@ const (
 
 // outlet is a dispatcher as one spreader sees it.
 type outlet struct {
-	link   *link
+	// A wheel reads the first three of every member for each run, so they share a cache line.
+	link        *link
+	share, owed float64
+	wheel       *wheel // that it is a member of, or nil
+
 	weight float64
 	told   wire.Share // what the dispatcher last said of the spreader's machines
 	level
-
-	wheel       *wheel // that it is a member of, or nil
-	share, owed float64
 
 	intake wire.Intake
 	filled float64 // the share of the cell's fair rate that its own intake covers
