@@ -143,6 +143,9 @@ func (q *query) passToRoom(now time.Duration, rows *wire.Rows, why cause) bool {
 		target = q.track.target
 	}
 	to := d.relay.router.CellWithRoom(target, q.wanted, q.client.foreign)
+	if to == "" && why == overShare && d.relay.abroad.mayTry(q.party) {
+		to = d.relay.router.CellAbroad(target, q.wanted)
+	}
 	if to == "" {
 		return false
 	}

@@ -16,6 +16,7 @@ type relay struct {
 	opened time.Duration
 	used   time.Duration
 	seen   relayState
+	abroad abroad
 }
 
 type relayState struct {
@@ -29,7 +30,7 @@ func (d *Dispatcher) relayReady(now time.Duration) bool {
 	r.used = now
 	if r.router == nil {
 		r.router = route.New(relayEnv{d.env}, route.Options{Seeds: []string{d.addr}, Zone: d.opts.Zone, Except: d.env.Self().Name, Done: d.passedBack})
-		r.opened, r.seen = now, relayState{connecting: true}
+		r.opened, r.seen, r.abroad = now, relayState{connecting: true}, abroad{}
 	}
 	return d.relayServes(nil)
 }
@@ -92,6 +93,9 @@ func (d *Dispatcher) passedBack(r *route.Result) {
 	q := d.queries.all[r.Handle]
 	if c := q.client; r.Crossed && !c.foreign && !c.relay {
 		d.tally.origins.of(c.zone).Crossed += uint64(q.Size)
+	}
+	if r.Outcome == wire.Overloaded && q.refusal == overShare && r.Crossed {
+		d.relay.abroad.failed(q.party)
 	}
 	if r.Outcome == wire.Overloaded && q.refusal != undecided {
 		q.end(d.env.Now(), q.refusal)

@@ -32,6 +32,7 @@ type caller struct {
 	zone    string
 	router  *route.Router
 	qps     float64
+	sender  uint32   // as in route.Query
 	targets []uint64 // that it takes in turn
 	counted
 }
@@ -109,7 +110,7 @@ func (r *zonedRig) addCaller(env node.Env, zone string, o route.Options) *caller
 		dues = append(dues, env.Now())
 		c.router.Send(&route.Query{
 			Handle: uint64(len(dues) - 1), Key: env.Rand().Uint64(), Due: env.Now(), Deadline: deadline, Reserved: o.Home != "",
-			ModelVersion: c.targets[len(dues)%len(c.targets)], Rows: wire.Rows{Count: 200},
+			ModelVersion: c.targets[len(dues)%len(c.targets)], Rows: wire.Rows{Count: 200}, Sender: c.sender,
 		})
 		next.Set(env.Now() + time.Duration(env.Rand().ExpFloat64()/c.qps*float64(time.Second)))
 	})
@@ -251,6 +252,29 @@ func TestAClientWhoseZoneHasNoCellUsesTheOthers(t *testing.T) {
 	r.world.RunFor(time.Second)
 	r.load(2*time.Second, 1, 0.3, 0.3, 0.5)
 	r.expect("without zone a's cells", 1, 0, 0, 1)
+}
+
+// The tenant sends 1.1 times its zone's limit, which is within its half of the pool.
+func TestATenantInOneZoneGetsItsShareOfAFloodedPool(t *testing.T) {
+	r := newZones(t, true)
+	s := &r.snapshot
+	s.Tenants, s.RatedPart = config.Tenants{{Name: config.DefaultTenant}, {Name: "web", Weight: 1}, {Name: "bulk", Weight: 1}}, 0.9
+	s.Workload.Classes = []catalog.Class{{Share: 1, Deadline: deadline, Sizes: []catalog.Size{{Products: 200, Weight: 1}}}}
+	s.Tenants[1].Issue("web")
+	s.Tenants[2].Issue("bulk")
+	r.publishToAll()
+	for _, c := range r.callers {
+		c.sender = s.Tenants[2].Sender()
+	}
+	home := r.dispatchers["d3"].Addr()
+	web := r.addCaller(r.nodes["d3"], "a", route.Options{Seeds: []string{home}, Home: home})
+	web.sender = s.Tenants[1].Sender()
+	r.world.RunFor(time.Second)
+	r.load(time.Second, 0, 0, 0, 1.1)
+	r.load(10*time.Second, 2, 2, 2) // one window of promise 2
+	if b := r.origins()["b"]; web.share(web.inTime) < 0.99 || b.Crossed > b.Products/20 {
+		t.Errorf("it has %.4f in time, and of the flood's %d products in zone b, %d crossed", web.share(web.inTime), b.Products, b.Crossed)
+	}
 }
 
 // addModels lists models that each have one machine in each of some cells, and returns their targets.

@@ -21,8 +21,6 @@ const (
 	fullLoad = 0.99
 	// overloadSlack is how much more overloaded than the mean a zone must be before it spills. Less is likely to be noise.
 	overloadSlack = 1.02
-	// fullFor is how long a cell counts as having no room after it has refused a query. By then a ping has asked it.
-	fullFor = 2 * wire.PingEvery
 )
 
 // zoneView is what a router's members in one zone say of it.
@@ -125,48 +123,4 @@ func (s *spreader) spills(products int) bool {
 		s.spillOwed -= float64(products)
 	}
 	return goes
-}
-
-// CellWithRoom finds a cell for a query that another had no room for, and returns its dispatcher's name, or nothing. It picks by
-// weight among those that can score the target wanted and don't say that they are refusing. It prefers those whose own callers
-// leave room, and of those, the own zone's. For a query that has crossed already, the zone comes first, so it
-// crosses again only where it would otherwise be refused. Version is as Best's target.
-func (r *Router) CellWithRoom(version, wanted uint64, crossed bool) (name string) {
-	s := r.spreaderOf(version)
-	if s == nil {
-		return ""
-	}
-	s.prepare()
-	best, sum := 0, 0.0
-	for _, o := range s.outlets {
-		l := o.link
-		takes := o.weight > LastResort && s.able(l) && l.awakeMember() && !l.refusing && l.canScore(wanted)
-		appeal := o.appeal(crossed)
-		if !takes || appeal < best {
-			continue
-		}
-		if appeal > best {
-			best, sum = appeal, 0
-		}
-		sum += o.weight
-		if r.env.Rand().Float64()*sum < o.weight {
-			name = l.name
-		}
-	}
-	return name
-}
-
-// appeal ranks cells for CellWithRoom.
-func (o *outlet) appeal(crossed bool) (appeal int) {
-	if crossed && !o.link.far {
-		appeal += 4
-	}
-	justRefused := o.link.router.env.Now() < o.link.fullUntil
-	if o.told.Demand <= fullLoad*o.told.Weight && !justRefused {
-		appeal += 2
-	}
-	if !o.link.far {
-		appeal++
-	}
-	return appeal
 }
