@@ -29,7 +29,7 @@ const (
 	// recovery is the pause between two floods.
 	recovery = time.Second
 
-	floodHeading = "          times  offered/s  in time/s  of carried  refused at once  refused late  answered late  given up  bystander  cores  callers  RSS MB"
+	floodHeading = "          times  offered/s  in time/s  of carried  refused at once  refused late  answered late  given up  bystander  cores   others  RSS MB"
 	floodRow     = "%15.2f %10.0f %10.0f %10.0f%% %15.1f%% %12.1f%% %13.1f%% %8.1f%% %9.1f%% %6.2f %8.2f %7d\n"
 )
 
@@ -162,7 +162,7 @@ func (r *rig) floodAll(c *contender, shape sample.Shape, carried float64) error 
 		goodput := float64(flood.inTime+bystander.inTime) / r.Time.Seconds()
 		fmt.Printf(floodRow, times, times*carried, goodput, 100*goodput/carried,
 			flood.percent(flood.refusedAtOnce), flood.percent(flood.refusedLate), flood.percent(flood.answeredLate), flood.percent(flood.givenUp),
-			bystander.percent(bystander.inTime), used.cores(used.cpu), used.cores(used.callers), used.resident>>20)
+			bystander.percent(bystander.inTime), used.cores(used.cpu), used.cores(used.callers+used.behind), used.resident>>20)
 		if r.Causes {
 			flood.printCauses("the flood's")
 			bystander.printCauses("the bystander's")
