@@ -16,9 +16,15 @@ type flooding struct {
 	readAt    time.Duration // when it was last read, while it had a refusal
 }
 
+// isBacklogged reports whether the connection's queries queue for this process. A client that only sends in bursts fills its
+// windows too, so some thread must also be full.
+func (c *conn) isBacklogged() bool {
+	return !c.http1 && c.front.g.threads.strained.Load() && c.served.Backlogged()
+}
+
 // isStale reports whether the tenant's next query stands in a backlog that is being refused.
 func (c *conn) isStale(t *tenant) bool {
-	return c.flooding.catchesUp && c.flooding.refused == t && c.served.Backlogged()
+	return c.flooding.catchesUp && c.flooding.refused == t && c.isBacklogged()
 }
 
 // noteRefusal counts the work of refusing a query, of which that many bytes have been read.
@@ -26,7 +32,7 @@ func (c *conn) noteRefusal(t *tenant, size int64) {
 	if c.http1 { // its client waits for each answer
 		return
 	}
-	c.flooding.refused, c.flooding.catchesUp = t, c.served.Backlogged()
+	c.flooding.refused, c.flooding.catchesUp = t, c.isBacklogged()
 	c.front.refusing.Charge(c.front.g.tenants.flooder(t), c.workOfRefusal(size))
 }
 
@@ -46,7 +52,7 @@ func (c *conn) Defers() bool {
 	f := c.front
 	now, usual := f.loop.Now(), f.g.state.Load().usualDeadline()
 	limit := usual / burstDivisor
-	if c.served.Backlogged() {
+	if c.isBacklogged() {
 		limit /= 2
 	}
 	if now-c.flooding.readAt < usual && !f.refusing.HasRoom(f.g.tenants.flooder(c.flooding.refused), limit) {

@@ -82,7 +82,7 @@ func hurry(env node.Env) {
 func (f *forwarder) start(j *Job, age time.Duration) {
 	q, now, dated := &j.Query, f.env.Now(), !j.sending.date.IsZero()
 	f.pauses.notice(now)
-	f.lag.queries++
+	f.lag.took(j)
 	f.review(now)
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.lag.margin(q.Deadline), q.Deadline)
 	q.Sent = now - age - max(j.arrived.Sub(j.sentAfter), 0)

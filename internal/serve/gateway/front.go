@@ -39,6 +39,7 @@ type front struct {
 
 	refusing  debt.Book // see flood.go
 	debts     debt.Book // see shed.go
+	full      *tenant   // the latest that has found no room in this turn
 	shedsLeft float64
 	nextTurn  node.Timer
 
@@ -168,7 +169,7 @@ func (f *front) handOver() {
 	g.env.Post(func() {
 		now := time.Now()
 		for _, j := range jobs {
-			g.forwarder.lag.waited(now.Sub(j.arrived) - j.decoding)
+			g.forwarder.lag.waited((at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at))
 			g.forwarder.start(j, now.Sub(j.arrived))
 		}
 	})
@@ -219,7 +220,7 @@ func (f *front) handBack() {
 	f.ended, f.hurried = make([]*Job, 0, len(jobs)), false
 	f.hurry.Set(node.Never)
 	f.loop.Post(func() {
-		f.g.forwarder.lag.waited(time.Since(at) * time.Duration(len(jobs)))
+		f.g.forwarder.lag.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		f.releaseLater() // first, so that it is due after any pause that their reviews miss
 		for _, j := range jobs {
 			j.review(at, time.Now())

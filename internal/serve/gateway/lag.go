@@ -10,6 +10,8 @@ const (
 	reviewEvery, minSamples = 10 * time.Millisecond, 16
 	// wayBack is the time that is set aside for an answer to wait for its front's turn, and to be written and read.
 	wayBack = 3 * time.Millisecond
+	// A wait for a front counts for 1/frontLagDivisor, since wayBack covers the usual one.
+	frontLagDivisor = 2
 	// The margin is at most 1/marginDivisor of a deadline.
 	marginDivisor = 5
 )
@@ -17,13 +19,21 @@ const (
 // lag measures the mean time for which a query waits on this host: for its front to read it, for the backend's loop to take it, and
 // for its front to answer it. Only waited may be called off the backend's loop.
 type lag struct {
-	waitNS   atomic.Int64 // since the last review
-	queries  int
-	reviewed time.Duration
-	smooth   time.Duration // a running average
+	waitNS        atomic.Int64 // since the last review
+	queries, shed int
+	reviewed      time.Duration
+	smooth        time.Duration // a running average
 }
 
 func (l *lag) waited(d time.Duration) { l.waitNS.Add(int64(d)) }
+
+// took counts a job that has reached the loop.
+func (l *lag) took(j *Job) {
+	l.queries++
+	if j.Shed != nil {
+		l.shed++
+	}
+}
 
 // review returns the lag since the last review, if one is due.
 func (l *lag) review(now, usual time.Duration) (latest time.Duration, due bool) {
@@ -34,8 +44,12 @@ func (l *lag) review(now, usual time.Duration) (latest time.Duration, due bool) 
 	if waited := l.waitNS.Swap(0); l.queries >= minSamples {
 		latest = time.Duration(waited / int64(l.queries))
 	}
-	l.reviewed, l.queries = now, 0
-	l.smooth += (min(latest, usual/marginDivisor) - l.smooth) / 8
+	allowFor := min(latest, usual/marginDivisor)
+	if l.shed > l.queries/10 { // lag then comes in bursts, and the machines have time to spare
+		allowFor = max(allowFor, usual/marginDivisor-wayBack)
+	}
+	l.reviewed, l.queries, l.shed = now, 0, 0
+	l.smooth += (allowFor - l.smooth) / 8
 	return latest, true
 }
 

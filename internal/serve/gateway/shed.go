@@ -56,7 +56,7 @@ func (j *Job) leave() {
 // endTurn follows each of the backend's turns. It reports whether the next should come at once.
 func (b *backlog) endTurn(now, usual time.Duration) (hurry bool) {
 	if time.Duration(b.work.Load()) > usual/waitDivisor {
-		b.debts.WriteOff(now, maxTurnWork/2) // less than it sends on, so the queue drains
+		b.debts.WriteOff(now, maxTurnWork*7/8) // less than it sends on, so the queue drains
 		return false
 	}
 	return b.debts.WriteOff(now, usual/turnDivisor) > usual/turnDivisor
@@ -65,10 +65,18 @@ func (b *backlog) endTurn(now, usual time.Duration) (hurry bool) {
 // usualDeadline is what the rule's spans are measured in.
 func (s *State) usualDeadline() time.Duration { return max(s.Deadline, minDeadline) }
 
-// hasRoom reports whether there is CPU for the tenant's next query. There always is for one query at a time, however large.
+// hasRoom reports whether there is CPU for the tenant's next query. A tenant that has none has none for the rest of the
+// turn, which spares a flood the lock that all fronts share.
 func (f *front) hasRoom(t *tenant) bool {
+	if f.full == t {
+		return false
+	}
 	limit := f.g.state.Load().usualDeadline() / burstDivisor
-	return f.debts.HasRoom(t, limit) && f.g.forwarder.backlog.debts.HasRoom(t, limit)
+	if f.debts.HasRoom(t, limit) && f.g.forwarder.backlog.debts.HasRoom(t, limit) {
+		return true
+	}
+	f.full = t
+	return false
 }
 
 // turnsAway reports whether the tenant's next query should be refused before its body is read. If not, sheds follows.
@@ -93,7 +101,7 @@ func (c *conn) charge(t *tenant, work, deadline time.Duration) {
 	f.shedsLeft = min(f.shedsLeft+shedsPerQuery*float64(work)/float64(smallQueryWork), maxSheds)
 	f.debts.Charge(t, byUrgency(work, deadline, usual))
 	c.flooding.refused = nil
-	if !c.http1 && c.served.Backlogged() {
+	if c.isBacklogged() {
 		f.debts.Behind(t, f.loop.Now()+usual/waitDivisor)
 	}
 }
@@ -110,6 +118,7 @@ func (f *front) noteWait(j *Job, waited, now time.Duration) {
 // writeOff runs at the end of each of the front's turns. The front goes on turning while anything is owed.
 func (f *front) writeOff() {
 	now, turnWork := f.loop.Now(), f.g.state.Load().usualDeadline()/turnDivisor
+	f.full = nil
 	owed := f.debts.WriteOff(now, turnWork)
 	if f.refusing.WriteOff(now, turnWork)+owed > 0 {
 		f.nextTurn.Set(now + frontPace)

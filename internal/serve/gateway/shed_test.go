@@ -70,7 +70,7 @@ func TestTheBacklogTakesABurstAndKeepsAStandingQueueShort(t *testing.T) {
 			t.Errorf("%+v: %d were refused", c, refused[partner])
 		}
 	}
-	refused, longest := backendTurns(new(backlog), 200, map[*tenant]int{partner: 4000, web: 50}, usualDeadline)
+	refused, longest := backendTurns(new(backlog), 400, map[*tenant]int{partner: 4000, web: 50}, usualDeadline)
 	if refused[web] > 0 || longest > 5*time.Millisecond || longest < maxTurnWork {
 		t.Errorf("in a flood, the queue was %v long, and a tenant within its share had %d refused", longest, refused[web])
 	}

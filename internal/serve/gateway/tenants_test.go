@@ -36,6 +36,7 @@ func TestTheTenantOverItsShareOfCPUIsShed(t *testing.T) {
 		for range turns {
 			offer(partner, flood.queries, flood.bytes)
 			offer(web, 100, 0)
+			c.front.full = nil
 			c.front.debts.WriteOff(0, 200*smallQueryWork) // half of what they ask for
 		}
 		if shed := float64(partner.refused.Load()) / float64(turns*flood.queries); web.refused.Load() != 0 || math.Abs(shed-2.0/3) > 0.01 {

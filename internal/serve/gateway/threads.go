@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"larkspur/internal/base/netloop"
@@ -14,16 +15,17 @@ const (
 	// Threads are given up once those that remain would have been at work for under easyShare of the last calmSpan.
 	easyShare, calmSpan = 0.35, 500 * time.Millisecond
 	// One is added once any is at work for busyShare of a review, and every front gets its own at fullShare.
-	busyShare, fullShare = 0.7, 0.95
+	busyShare, fullShare = 0.7, 0.85
 )
 
-// threads decides which threads take the fronts' turns. It belongs to the backend's loop.
+// threads decides which threads take the fronts' turns. But for strained, it belongs to the backend's loop.
 type threads struct {
-	loops   []*netloop.Loop // the backend's, and then the fronts'
-	count   int             // of the fronts' own, which are those of the first fronts
-	most    int
-	recent  usage // at the last review
-	settled usage // at the start of this calmSpan
+	loops    []*netloop.Loop // the backend's, and then the fronts'
+	count    int             // of the fronts' own, which are those of the first fronts
+	strained atomic.Bool     // some thread was at work for over fullShare of the last review
+	most     int
+	recent   usage // at the last review
+	settled  usage // at the start of this calmSpan
 }
 
 // usage is each loop's time in turns, at some time.
@@ -71,6 +73,7 @@ func (t *threads) needed(now *usage) int {
 		busiest = max(busiest, byThread[t.threadOf(loop)])
 	}
 	t.recent = *now
+	t.strained.Store(busiest > fullShare)
 	count := t.count
 	switch {
 	case busiest > fullShare:
