@@ -11,7 +11,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/telemetry"
 	"larkspur/internal/control/admin"
-	"larkspur/internal/control/controller"
+	"larkspur/internal/control/rollout"
 )
 
 func init() {
@@ -91,7 +91,7 @@ const waitEvery = 250 * time.Millisecond
 
 // sendAndWait saves a change. With --wait it then reports progress until the model's rollout has ended, and fails unless
 // that is in the wanted phase.
-func (f *waitFlags) sendAndWait(ctx context.Context, change admin.Change, model string, wanted controller.Phase) error {
+func (f *waitFlags) sendAndWait(ctx context.Context, change admin.Change, model string, wanted rollout.Phase) error {
 	send := f.sendBriefly // the pool that follows is only the first of many
 	if change.DemandQPS != nil {
 		send = f.send
@@ -119,12 +119,12 @@ func (f *waitFlags) sendAndWait(ctx context.Context, change admin.Change, model 
 			said = line
 			fmt.Fprintln(os.Stderr, line)
 		}
-		switch phase := controller.Phase(m.Rollout.Phase); {
+		switch phase := rollout.Phase(m.Rollout.Phase); {
 		case change.Rollout != nil && m.Rollout.Version != change.Rollout.Version:
 			return errors.New("another rollout has taken its place")
 		case phase == wanted && m.RatedQPS > 0:
 			return nil
-		case phase != wanted && (phase == controller.Done || phase == controller.RolledBack):
+		case phase != wanted && (phase == rollout.Done || phase == rollout.RolledBack):
 			return errors.New(said)
 		}
 	}
@@ -158,7 +158,7 @@ func (c *rolloutCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return c.print(nil, err, nil)
 	}
-	return c.sendAndWait(ctx, change, id.Model, controller.Done)
+	return c.sendAndWait(ctx, change, id.Model, rollout.Done)
 }
 
 type rollbackCommand struct {
@@ -168,7 +168,7 @@ type rollbackCommand struct {
 }
 
 func (c *rollbackCommand) Run(ctx context.Context) error {
-	return c.sendAndWait(ctx, admin.Change{Rollback: &admin.Rollback{Model: c.Model, Now: c.Now}}, c.Model, controller.RolledBack)
+	return c.sendAndWait(ctx, admin.Change{Rollback: &admin.Rollback{Model: c.Model, Now: c.Now}}, c.Model, rollout.RolledBack)
 }
 
 type retireCommand struct {

@@ -135,13 +135,14 @@ func describeModels(v *record.Version, c *controller.Config) {
 	v.Models = map[string]record.Model{}
 	for i := range c.Settings.Models {
 		m := &c.Settings.Models[i]
+		if m.Open() {
+			v.Models[first] = record.Model{RatedQPS: v.RatedQPS}
+			continue
+		}
 		v.Models[m.Name] = record.Model{RatedQPS: c.ModelRating(m), Rollout: describeRollout(m)}
 		if i == 0 {
 			first, v.Rollout = m.Name, v.Models[m.Name].Rollout
 		}
-	}
-	if len(v.Models) == 0 {
-		v.Models[first] = record.Model{RatedQPS: v.RatedQPS}
 	}
 	for _, g := range v.Pool {
 		t, name := c.Settings.Catalog.Type(g.Type), first

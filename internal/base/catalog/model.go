@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -29,12 +28,23 @@ func ParseModelID(s string) ModelID {
 	return ModelID{model, version}
 }
 
-// Names go into URLs, tags and start commands, so they can be neither paths nor flags.
-var modelWord = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+// isModelWord reports whether a model or a version may have that name. Names go into URLs, tags and start commands, so they
+// can be neither paths nor flags.
+func isModelWord(word string) bool {
+	for i := range len(word) {
+		c := word[i]
+		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
+		joins := i > 0 && (c == '.' || c == '_' || c == '-')
+		if !alphanumeric && !joins {
+			return false
+		}
+	}
+	return len(word) >= 1 && len(word) <= 64
+}
 
 // Check says why a model and a version can't have these names, if they can't.
 func (id ModelID) Check() error {
-	if !modelWord.MatchString(id.Model) || !modelWord.MatchString(id.Version) {
+	if !isModelWord(id.Model) || !isModelWord(id.Version) {
 		return fmt.Errorf("%.140q is not NAME/VERSION: each needs 1 to 64 letters, digits, dots, dashes or underscores, and starts with a letter or a digit", id)
 	}
 	return nil

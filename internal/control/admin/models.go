@@ -75,9 +75,16 @@ func (r *Rollout) edit(e *controller.Edit) (err error) {
 
 func (s *Service) models() []telemetry.Model {
 	c, types, models := s.Config(), s.types(), []telemetry.Model{}
-	spent := c.SpendByTag()
+	spent, machines, serving := c.SpendByTag(), map[string]int{}, map[string]int{}
+	for _, t := range types {
+		machines[catalog.TagOf(t.Name)] += t.Machines
+		serving[catalog.TagOf(t.Name)] += t.Serving
+	}
 	for i := range c.Settings.Models {
 		m := &c.Settings.Models[i]
+		if m.Open() {
+			continue // the cluster's own figures are its
+		}
 		traffic := c.Settings.TrafficOf(m)
 		model := telemetry.Model{
 			Name: m.Name, Aliases: m.Aliases, DemandQPS: traffic.DemandQPS, AutoDemand: traffic.Auto, RatedQPS: c.ModelRating(m),
@@ -90,14 +97,10 @@ func (s *Service) models() []telemetry.Model {
 			v := &m.Versions[j]
 			version := telemetry.ModelVersion{
 				Version: v.Version, Weight: float64(v.Weight) / config.WholeWeight, Goal: float64(v.Goal) / config.WholeWeight, Retired: v.Retired,
-				DemandQPS: v.DemandQPS, RatedQPS: c.VersionRating(m, v).QPS, USD: spent[v.Tag].USD(),
+				DemandQPS: v.DemandQPS, RatedQPS: c.VersionRating(v).QPS, USD: spent[v.Tag].USD(),
 				VersionRates: s.meter.Rates(catalog.ModelID{Model: m.Name, Version: v.Version}),
 			}
-			for _, t := range types {
-				if _, tag := catalog.Untagged(t.Name); tag == v.Tag {
-					version.Machines, version.Serving = version.Machines+t.Machines, version.Serving+t.Serving
-				}
-			}
+			version.Machines, version.Serving = machines[v.Tag], serving[v.Tag]
 			model.Versions = append(model.Versions, version)
 		}
 		models = append(models, model)

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -69,29 +68,6 @@ func TestNoMachineGoesForMoneyThatCannotBeSpent(t *testing.T) {
 		r.addModel("ads", 20000, prepare(r))
 		r.RunFor(time.Minute)
 		r.expect(r.lowestRating(began) >= 3000 && r.modelRating("ranker") >= 3000, "machines were released for a type that %s", name)
-	}
-}
-
-func TestEntitlementsStayWithinTheBudgetAndUseIt(t *testing.T) {
-	t.Parallel()
-	random := rand.New(rand.NewPCG(1, 0))
-	for range 1000 {
-		all, budget, most := make([]*stake, 1+random.IntN(6)), money(random.IntN(1e7)), money(0)
-		for i := range all {
-			k := &stake{work: 1 + 1000*random.Float64(), ceiling: money(random.IntN(1e7)), rank: random.IntN(3)}
-			k.floor, all[i], most = min(k.ceiling, money(random.IntN(1e6))), k, most+k.ceiling
-		}
-		entitle(all, budget)
-		sum := money(0)
-		for _, k := range all {
-			sum += k.entitled
-			if k.entitled < k.floor || k.entitled > k.ceiling {
-				t.Fatalf("%+v is out of its bounds", k)
-			}
-		}
-		if sum > budget || sum < min(budget, most)-money(len(all)) {
-			t.Fatalf("%d of %d is given out, and %d could be spent", sum, budget, most)
-		}
 	}
 }
 

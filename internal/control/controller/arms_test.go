@@ -46,7 +46,7 @@ func common(a, b map[uint64]bool) (n int) {
 // settleOn makes a change, and returns each version's shoppers once the dispatchers have its last weights.
 func (r *rig) settleOn(e Edit) map[string]map[uint64]bool {
 	r.change(e)
-	r.await("the rollout's end", 2*time.Minute, func() bool { return !r.model("").Rollout.active() })
+	r.await("the rollout's end", 2*time.Minute, func() bool { return !r.model("").Rollout.Active() })
 	r.RunFor(time.Second)
 	return armsOf(r.t, r.dispatchers[0].snapshot.Models)
 }
@@ -120,11 +120,11 @@ func TestTheWeightsThatTheLastReleaseSavedKeepTheirShoppers(t *testing.T) {
 	if got := digest(); got != digestNow {
 		t.Errorf("the upgrade moved shoppers: the digest is %#x", got)
 	}
-	m.setWeights(m.each(goal))
+	m.SetWeights([]int{81, 19, 100})
 	if is := armsOf(t, c.listModels()); common(is["3"], was["3"]) != len(was["3"]) || common(is["2"], was["2"]) != len(is["2"]) {
 		t.Error("the rollout went on by moving shoppers that it had no need to")
 	}
-	m.setWeights(m.each(before))
+	m.SetWeights([]int{162, 38, 0})
 	if got := digest(); got != digestBefore {
 		t.Errorf("a rollback after the upgrade left shoppers elsewhere: the digest is %#x", got)
 	}

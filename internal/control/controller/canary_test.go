@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/rollout"
 )
 
 // canaryOf is a rollout to every shopper, after a canary of that weight.
@@ -36,7 +37,7 @@ func TestACanaryThatIsAskedForIsGiven(t *testing.T) {
 	t.Parallel()
 	rolledOut := func(r *rig, e Edit) {
 		r.change(e)
-		r.awaitPhase(Done, time.Minute)
+		r.awaitPhase(rollout.Done, time.Minute)
 	}
 	for name, before := range map[string]func(*rig){
 		"after a larger one": func(r *rig) {
@@ -63,7 +64,7 @@ func TestACanaryThatIsAskedForIsGiven(t *testing.T) {
 		r.change(canaryOf("ranker/2", whole/20, time.Hour))
 		r.awaitWeight("1", whole-whole/20)
 		r.RunFor(20 * time.Second)
-		r.expect(r.model("").Rollout.Phase == Canary && r.weight("2") == whole/20, "%s: %+v", name, r.model(""))
+		r.expect(r.model("").Rollout.Phase == rollout.Canary && r.weight("2") == whole/20, "%s: %+v", name, r.model(""))
 		r.expect(r.lowestRating(began) >= 3000, "%s: the rating fell to %.0f", name, r.lowestRating(began))
 	}
 }
@@ -72,25 +73,25 @@ func TestARepeatedRolloutKeepsTheCanaryThatItPassed(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(40, 3000))
 	r.change(rolloutOf("ranker/2"))
-	r.awaitPhase(Shifting, time.Minute)
+	r.awaitPhase(rollout.Shifting, time.Minute)
 	r.change(rolloutOf("ranker/2"))
-	r.expect(r.model("").Rollout.Phase == Shifting, "the same command began a second canary")
+	r.expect(r.model("").Rollout.Phase == rollout.Shifting, "the same command began a second canary")
 	r.change(canaryOf("ranker/2", whole/20, time.Hour))
-	r.expect(r.model("").Rollout.Phase == Canary, "a longer canary was skipped")
+	r.expect(r.model("").Rollout.Phase == rollout.Canary, "a longer canary was skipped")
 }
 
 func TestACanaryPassesOnlyIfItsShoppersAreAnswered(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		gets config.VersionUsage
-		want Phase
+		want rollout.Phase
 		says string
 	}{
-		"takes no query": {config.VersionUsage{Diverted: 10}, RolledBack, "left to other versions"},
-		"is often down":  {config.VersionUsage{Queries: 7, InTime: 7, Diverted: 3}, RolledBack, "left to other versions"},
-		"refuses all":    {config.VersionUsage{Queries: 10, Refused: 10}, Canary, "unanswered"},
-		"refuses some":   {config.VersionUsage{Queries: 10, InTime: 9, Refused: 1}, Canary, "unanswered"},
-		"gets no query":  {config.VersionUsage{}, Canary, "--canary 0"},
+		"takes no query": {config.VersionUsage{Diverted: 10}, rollout.RolledBack, "left to other versions"},
+		"is often down":  {config.VersionUsage{Queries: 7, InTime: 7, Diverted: 3}, rollout.RolledBack, "left to other versions"},
+		"refuses all":    {config.VersionUsage{Queries: 10, Refused: 10}, rollout.Canary, "unanswered"},
+		"refuses some":   {config.VersionUsage{Queries: 10, InTime: 9, Refused: 1}, rollout.Canary, "unanswered"},
+		"gets no query":  {config.VersionUsage{}, rollout.Canary, "--canary 0"},
 	} {
 		r := ready(t, quick(40, 3000))
 		r.canaryGets(c.gets)
@@ -99,8 +100,8 @@ func TestACanaryPassesOnlyIfItsShoppersAreAnswered(t *testing.T) {
 		detail := r.leader().RolloutDetail(r.model(""))
 		r.expect(r.model("").Rollout.Phase == c.want && strings.Contains(detail, c.says), "one that %s: %+v, %q", name, r.model("").Rollout, detail)
 		r.edit = nil
-		if c.want == Canary {
-			r.awaitPhase(Shifting, 25*time.Second)
+		if c.want == rollout.Canary {
+			r.awaitPhase(rollout.Shifting, 25*time.Second)
 		}
 	}
 }
@@ -114,7 +115,7 @@ func TestACanaryOutlastsOneShortAbsence(t *testing.T) {
 	r.canaryGets(config.VersionUsage{Diverted: 10})
 	r.RunFor(4 * time.Second)
 	r.edit = nil
-	r.awaitPhase(Shifting, 20*time.Second)
+	r.awaitPhase(rollout.Shifting, 20*time.Second)
 }
 
 func TestACanaryWhoseMachinesKeepDyingIsRolledBack(t *testing.T) {
@@ -131,7 +132,7 @@ func TestACanaryWhoseMachinesKeepDyingIsRolledBack(t *testing.T) {
 					delete(r.running, name)
 				}
 			}
-			return r.model("").Rollout.Phase == RolledBack
+			return r.model("").Rollout.Phase == rollout.RolledBack
 		})
 		r.expect(strings.Contains(r.model("").Rollout.Cause, "died or never came up"), "%+v", r.model("").Rollout)
 	}
@@ -162,8 +163,8 @@ func TestTimeBakedOutlastsLeadersAndSilences(t *testing.T) {
 		r.RunFor(45 * time.Second)
 		fault(r)
 		r.RunFor(10 * time.Second)
-		r.expect(r.model("").Rollout.Phase == Canary, "after %s, it passed early", name)
-		r.awaitPhase(Shifting, 20*time.Second)
+		r.expect(r.model("").Rollout.Phase == rollout.Canary, "after %s, it passed early", name)
+		r.awaitPhase(rollout.Shifting, 20*time.Second)
 	}
 }
 
@@ -175,7 +176,7 @@ func TestAFailedCanaryLosesItsShoppersEvenIfTheOthersAreShort(t *testing.T) {
 	r.change(Edit{Budget: new(20 * catalog.Dollar)})
 	r.RunFor(10 * time.Second)
 	r.canaryGets(config.VersionUsage{Queries: 50})
-	r.awaitPhase(RolledBack, 3*time.Second)
+	r.awaitPhase(rollout.RolledBack, 3*time.Second)
 	r.expect(r.weight("2") == 0, "%+v", r.model(""))
 }
 
@@ -188,7 +189,7 @@ func TestACanaryWhoseMachinesKeepCrashingAndComingBackIsRolledBack(t *testing.T)
 		for name, m := range r.running {
 			r.frozen[name] = m.Runs != nil && r.Now()%(4*time.Second) > time.Second
 		}
-		return r.model("").Rollout.Phase == RolledBack
+		return r.model("").Rollout.Phase == rollout.RolledBack
 	})
 }
 
@@ -203,7 +204,11 @@ func TestRetiringAVersionLeavesTheOthersUnearnedWeights(t *testing.T) {
 		}
 		d := newDraft(&c)
 		err := retireModel(d, catalog.ModelID{Model: "ranker", Version: retired})
-		if got := d.settings().Model("").each(func(v *ModelVersion) int { return v.Ahead }); err != nil || !slices.Equal(got, want) {
+		var got []int
+		for _, v := range d.settings().Model("").Versions {
+			got = append(got, v.Ahead)
+		}
+		if err != nil || !slices.Equal(got, want) {
 			t.Errorf("retiring %s left %v, %v", retired, got, err)
 		}
 	}

@@ -70,16 +70,19 @@ type Settings struct {
 	// Retiring names the types that the operator's catalog lacks, and that Catalog keeps until their machines have gone.
 	Retiring []string `json:"retiring,omitempty"`
 	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
-	RealModel bool `json:"real_model,omitempty"`
-	// SoleModel names the one real model of a cluster that lists none. See real.go.
-	SoleModel string         `json:"sole_model,omitempty"`
+	RealModel bool           `json:"real_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`
-	// Models is empty until the operator first rolls one out. See models.go.
+	// Models has the default model first. First settings may list none, and then get an open one. See models.go.
 	Models []Model `json:"models,omitempty"`
 }
 
 // Rating is the load that a version promises to answer in time.
-type Rating = pool.Rating
+type Rating struct {
+	// Its QPS is the sum over the models of the load at which the first of a model's versions is full.
+	pool.Rating
+	// Pools has the rating of each pool's machines, by tag.
+	Pools map[string]pool.Rating `json:"pools,omitempty"`
+}
 
 // Version sums up one saved version.
 type Version struct {
@@ -127,6 +130,7 @@ type Config struct {
 	passing map[string]struct{}
 	tallies map[group]tally
 	strays  map[string]struct{}
+	rented  map[string]int // the machines of each tag, in any stage
 }
 
 type group struct {
@@ -142,7 +146,7 @@ type tally struct {
 func newConfig() Config {
 	return Config{
 		machines: map[string]Machine{}, names: map[string]string{}, asked: map[string]struct{}{},
-		passing: map[string]struct{}{}, tallies: map[group]tally{}, strays: map[string]struct{}{},
+		passing: map[string]struct{}{}, tallies: map[group]tally{}, strays: map[string]struct{}{}, rented: map[string]int{},
 	}
 }
 
@@ -176,13 +180,18 @@ func (c *Config) Ready() bool {
 // ConfigSnapshot returns what dispatchers get of this version.
 func (c *Config) ConfigSnapshot() *config.Snapshot {
 	v := &config.Snapshot{
-		Cluster: c.Cluster, Epoch: c.Epoch, SoleModel: c.Settings.SoleModel,
+		Cluster: c.Cluster, Epoch: c.Epoch,
 		Version: c.Version.Number, Hash: c.Version.Hash, RatedQPS: c.Rating.QPS, Membership: c.Membership,
 		Policy: c.Settings.Policy, Catalog: c.Settings.Catalog, Workload: c.Settings.Workload, Registrars: c.Settings.Registrars,
-		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Models: c.listModels(), Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
+		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
+	}
+	v.Tenants, v.RatedPart = c.Settings.Tenants, c.Settings.asPool().RatedPart(c.Rating.Rating)
+	if m := c.Settings.Model(""); m != nil && m.Open() {
+		v.SoleModel = m.Name
+	} else {
+		v.Models = c.listModels()
 	}
 	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
-	v.Tenants, v.RatedPart = c.Settings.Tenants, c.ratedPart()
 	for name := range c.passing {
 		if c.machines[name].leaving() {
 			v.Draining = append(v.Draining, name)
@@ -239,6 +248,11 @@ func (c *Config) count(m Machine, n int) {
 	c.tallies[g] = t
 	if t.count == 0 {
 		delete(c.tallies, g)
+	}
+	tag := tagOf(m.Type)
+	c.rented[tag] += n
+	if c.rented[tag] == 0 {
+		delete(c.rented, tag)
 	}
 }
 

@@ -95,7 +95,7 @@ type Status struct {
 
 // New starts a controller.
 func New(env node.Env, opts Options) (*Controller, error) {
-	if err := opts.Initial.check(); err != nil {
+	if err := new(opts.Initial.listed()).check(); err != nil {
 		return nil, err
 	}
 	if opts.Clock == nil {
@@ -228,8 +228,8 @@ func (c *Controller) saved() {
 		c.opts.OnSaved(&c.state.Config)
 	}
 	if c.leader != nil {
-		c.leader.learnEfficiencies()
 		c.leader.members.Saved()
+		c.leader.learnSaved()
 		c.leader.publish()
 	}
 }

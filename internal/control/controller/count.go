@@ -58,11 +58,7 @@ func (l *leader) saveCount(d *draft) bool {
 	return is.Bill > was.Bill
 }
 
-// spendable returns the part of the whole budget that the predecessors leave.
+// spendable returns the part of the budget that the predecessors leave.
 func (d *draft) spendable() catalog.Money {
-	whole := d.settings()
-	if in := d.scope; in != nil {
-		whole = cmp.Or(in.whole.Settings, &in.whole.base.Settings)
-	}
-	return max(0, whole.Budget-cmp.Or(d.change.Predecessors, &d.base.Predecessors).Bill)
+	return max(0, d.settings().Budget-cmp.Or(d.change.Predecessors, &d.base.Predecessors).Bill)
 }

@@ -6,6 +6,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/rollout"
 )
 
 func TestEveryCutIsSavedBesideAnAutomaticDemand(t *testing.T) {
@@ -42,5 +43,5 @@ func TestARolloutEndsOnWorkersThatHoldOnlyTheLighterTraffic(t *testing.T) {
 	r.expect(r.latest().RatedQPS >= 3000, "the lighter mix isn't rated")
 	r.change(canaryOf("ranker/2", 0, 0))
 	r.startWorkers("2", 0, 4)
-	r.awaitPhase(Done, time.Minute)
+	r.awaitPhase(rollout.Done, time.Minute)
 }

@@ -19,7 +19,7 @@ const (
 )
 
 // draining has a machine released once it has no batches left, and removes it once the cloud has stopped billing it.
-func (l *leader) draining(d *draft, m Machine, age time.Duration) {
+func (l *leader) draining(d *draft, m Machine, age, timeout time.Duration) {
 	switch {
 	case m.Own:
 		// It isn't ours to stop. It stays listed while it runs, and for long enough that a restart doesn't put it back.
@@ -32,7 +32,7 @@ func (l *leader) draining(d *draft, m Machine, age time.Duration) {
 	case !l.ledger.Billed(m.id()):
 		d.remove(m, "released")
 	case l.ended(m): // and its minimum bill is still running
-	case m.Stage == Draining && (!l.health.attached(m.Name) || age > drainTimeout(d.settings())):
+	case m.Stage == Draining && (!l.health.attached(m.Name) || age > timeout):
 		l.ledger.Release(m.id(), m.Type, m.Price)
 	}
 }
@@ -67,18 +67,22 @@ func drainTimeout(s *Settings) time.Duration {
 			}
 		}
 	}
-	cover(s.traffic())
+	cover(&s.Traffic)
 	for i := range s.Models {
 		cover(s.TrafficOf(&s.Models[i]))
 	}
 	return drainSlack + 2*longest
 }
 
-// victims returns the machines that match, in the order in which to give them up: those that do no work, then the
+// victimsIn returns a pool's machines that match, as victims orders them.
+func (l *leader) victimsIn(d *draft, p *poolRound, match func(Machine) bool) []Machine {
+	return l.victims(d.findIn(p.tag(), match), d.cellCount(layoutOf(d.membership(), p.model, p.version)))
+}
+
+// victims puts machines in the order in which to give them up: those that do no work, then the
 // slow, then the dearer, and otherwise the highest seat of whichever cell has most.
-func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
-	found := d.find(match)
-	cells := max(1, cmp.Or(min(d.membership().Cells, len(d.membership().Dispatchers)), len(d.membership().Dispatchers)))
+func (l *leader) victims(found []Machine, cells int) []Machine {
+	cells = max(1, cells)
 	slices.SortStableFunc(found, func(a, b Machine) int { return cmp.Compare(a.Seat, b.Seat) })
 	depth, inCell := make(map[string]int, len(found)), make([]int, cells)
 	for _, m := range found {
@@ -104,15 +108,19 @@ func (l *leader) victims(d *draft, match func(Machine) bool) []Machine {
 	return found
 }
 
-// evict brings the pool under a budget that was cut. It takes what is going anyway, then what the target has no place
+// evict gives up a pool's part of a budget cut. It takes what is going anyway, then what the target has no place
 // for, dear types first, and then whatever it must.
-func (l *leader) evict(d *draft, s *pool.Situation, target map[string]int) {
-	over := -d.free()
+func (l *leader) evict(d *draft, p *poolRound, choice pool.Choice) {
+	over := -p.free(d)
+	if over <= 0 {
+		return
+	}
+	s, target := choice.Situation, choice.Kept()
 	take := func(most int, match func(Machine) bool) {
 		if over <= 0 || most <= 0 {
 			return
 		}
-		for i, m := range l.victims(d, func(m Machine) bool { return d.has(m.Type) && match(m) }) {
+		for i, m := range l.victimsIn(d, p, match) {
 			if over <= 0 || i == most {
 				return
 			}

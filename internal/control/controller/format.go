@@ -3,6 +3,8 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+
+	"larkspur/internal/control/oldformat"
 )
 
 // A build drops the fields that it doesn't know when it saves the settings again, so no field may be saved before every
@@ -40,4 +42,17 @@ func decode(data []byte, v any, got *int) error {
 		return fmt.Errorf("the saved configuration has format %d, and this build reads up to %d", *got, latestFormat)
 	}
 	return nil
+}
+
+// migrate brings up to date what a change or a snapshot of an earlier format has just put in the configuration.
+func (c *Config) migrate(data []byte) {
+	s := &c.Settings
+	settings, rating := oldformat.Parts(data)
+	if settings != nil {
+		s.Catalog.SortByTag()
+		s.Models = oldformat.Models(settings, s.Models, &s.Catalog)
+	}
+	if rating != nil {
+		c.Rating.Pools = oldformat.PoolRatings(rating, s.Models)
+	}
 }

@@ -7,12 +7,42 @@ import (
 	"time"
 
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/pool"
 )
+
+// asReleased lays a snapshot's models, types and ratings out as formats 1 to 5 did. It is the inverse of Config.migrate.
+func asReleased(snapshot []byte) []byte {
+	fieldsOf := func(data []byte) (fields map[string]json.RawMessage) {
+		if err := json.Unmarshal(data, &fields); err != nil {
+			panic(err)
+		}
+		return fields
+	}
+	s, err := open(snapshot)
+	if err != nil {
+		panic(err)
+	}
+	fields, config := fieldsOf(snapshot), fieldsOf(encode(s.Config))
+	settings, rating := fieldsOf(encode(s.Settings)), fieldsOf(encode(s.Rating.Rating))
+	if m := s.Settings.Model(""); m.Open() {
+		delete(settings, "models")
+		settings["sole_model"] = encode(m.Name)
+	} else {
+		versions := map[string]pool.Rating{}
+		s.Settings.eachVersion(func(m *Model, v *ModelVersion) { versions[m.ID(v)] = s.VersionRating(v) })
+		rating["versions"] = encode(versions)
+	}
+	config["settings"], config["rating"] = encode(settings), encode(rating)
+	fields["config"] = encode(config)
+	delete(fields, "patch")
+	delete(fields, "edits")
+	return encode(fields)
+}
 
 // inFormat4 returns a snapshot without what later formats have added to say whose it is, and where its limits come from.
 func inFormat4(snapshot []byte) []byte {
 	var fields, config map[string]json.RawMessage
-	if json.Unmarshal(snapshot, &fields) != nil || json.Unmarshal(fields["config"], &config) != nil {
+	if json.Unmarshal(asReleased(snapshot), &fields) != nil || json.Unmarshal(fields["config"], &config) != nil {
 		panic("not a snapshot")
 	}
 	for _, later := range []string{"eras", "origins", "limits", "key", "restoration", "waits", "cluster", "adopted", "epoch", "counted_epoch", "predecessors"} {

@@ -6,84 +6,169 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/rollout"
+	"larkspur/internal/control/watch"
 )
 
-// overloadMemory is how long after a refusal the cluster still counts as overloaded. It outlasts the two windows in which
-// a mix of queries is measured.
-const overloadMemory = 5 * observe.Every
-
-// beneathFlood is the share of the rating at which the rated mix must still arrive for lighter traffic to count as a flood
-// on top of it. Otherwise the traffic has changed.
-const beneathFlood = 0.1
-
-// gauges turn the dispatchers' summaries into changes of demand, workloads and speeds.
+// gauges measure what the models have in common: the machines' speeds, and the dispatchers'.
 type gauges struct {
 	next        time.Duration
 	meter       observe.Meter
-	scaling     scaling
-	mix         observe.Mix
-	speeds      observe.Speeds
-	delays      observe.Delays
-	provision   observe.Provision
-	reserving   reserving
-	dispatchers observe.DispatcherSpeed
 	origins     observe.Origins
+	speeds      observe.Speeds
+	dispatchers observe.DispatcherSpeed
+	boots       boots
 	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
 	parking observe.Speeds
-	// vetting is set while the planner looks at a measured workload. Rounds go on meanwhile.
-	vetting bool
-	vetted  *catalog.Workload // that the next draft should adopt
-	// Until overloadedUntil a flood of small queries isn't adopted as the mix. It would raise the rating just when load is
-	// being refused.
-	overloadedUntil time.Duration
-	overloadQPS     float64 // the highest load of that overload
+	// linkLost says that a dispatcher has lost its link since the previous sample.
+	linkLost bool
 }
 
 func newGauges(now time.Duration) *gauges { return &gauges{next: now + observe.Every} }
 
 // unparked takes the parked machines out of a pool.
 func (g *gauges) unparked(p plan.Pool) plan.Pool {
-	for name, share := range g.inUse {
-		if n := p[name]; n > 0 {
+	for name, n := range p {
+		if share, parks := g.inUse[name]; parks {
 			p[name] = max(1, int(math.Round(share*float64(n))))
 		}
 	}
 	return p
 }
 
+// modelState is what a leader keeps for one model from round to round.
+type modelState struct {
+	saved    *Model
+	watcher  *watch.Watcher
+	rollouts *rollout.Driver
+}
+
+func (l *leader) stateOf(m *Model) *modelState {
+	s := l.models[stream(m)]
+	if s == nil {
+		s = &modelState{m, watch.New(watch.Loop{Go: l.offLoop, Wake: l.wake, Log: l.env.Log()}), new(rollout.Driver)}
+		l.models[stream(m)] = s
+	}
+	return s
+}
+
+// offLoop runs work away from the node's goroutine, and then next if this term still lasts.
+func (l *leader) offLoop(work, next func()) {
+	l.env.Go(work, func() {
+		if !l.resigned {
+			next()
+		}
+	})
+}
+
+// stateNamed returns the state of the model that a summary names, or nil.
+func (l *leader) stateNamed(name string) *modelState {
+	if name == l.state.Settings.Models[0].Name {
+		name = ""
+	}
+	return l.models[name]
+}
+
+// hearTraffic gives a summary to the gauges, and each model's part of it to that model's state. Its work grows only with the
+// models that the summary names.
+func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
+	l.gauges.meter.Add(dispatcher, s)
+	if models := l.state.Settings.Models; len(models) == 1 {
+		l.stateOf(&models[0]).watcher.Hear(dispatcher, s)
+	} else {
+		for name, part := range watch.ByModel(s, models[0].Name) {
+			if m := l.stateNamed(name); m != nil {
+				m.watcher.Hear(dispatcher, part)
+			}
+		}
+	}
+	for name, products := range s.Places {
+		if m := l.stateNamed(name); m != nil {
+			m.rollouts.HearPlaces(products)
+		}
+	}
+	for _, u := range s.Versions {
+		if m := l.stateNamed(u.Model); m != nil {
+			m.rollouts.Hear(m.saved, u, l.env.Now())
+		}
+	}
+}
+
 // readGauges writes into a draft whatever the measurements call for.
 func (l *leader) readGauges(d *draft, now time.Duration) {
 	g := l.gauges
-	l.eachModel(d, func(w *watcher) { w.adoptVetted(d) })
+	for i := range d.settings().Models {
+		if m := &d.settings().Models[i]; l.stateOf(m).watcher.HasVetted() {
+			s := d.settings().poolSettings(m, m.Tags()...)
+			d.noteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
+			*d.editTraffic(m) = s.Traffic
+		}
+	}
 	if now < g.next {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
+	parts := make([]observe.Sample, len(d.settings().Models))
+	for i := range parts {
+		parts[i] = l.stateOf(&d.settings().Models[i]).watcher.Take(&g.meter)
+	}
 	sample := g.meter.Take()
 	l.troubles.speeds = sample.Degraded
 	l.followZones(d, sample)
-	samples := map[*watcher]observe.Sample{}
-	l.eachModel(d, func(w *watcher) {
-		samples[w] = sample
-		if d.scope != nil {
-			samples[w] = w.meter.Take()
-		}
-		w.followDelay(d, samples[w])
-		w.followMix(d, samples[w], now)
-		w.provision(d, samples[w])
-		w.followMisses(d, samples[w])
-	})
-	for i := range d.settings().Models {
-		m := &d.settings().Models[i]
-		l.watcherOf(m).followSpread(d, m, samples[l.watcherOf(m)])
+	g.boots.time(d, now)
+	c := l.takeCensus(d)
+	for i, part := range parts {
+		part.Heard, part.Delay, part.Dispatchers = sample.Heard, sample.Delay, sample.Dispatchers
+		l.followModel(d, c, &d.settings().Models[i], part)
 	}
-	was := *d.settings()
+	g.linkLost = false
+	l.followSpeeds(d, sample)
+}
+
+// followModel shows a model's watcher its sample, and writes what that changes into a draft.
+func (l *leader) followModel(d *draft, c *census, m *Model, sample observe.Sample) {
+	state, settings := l.stateOf(m), d.settings().poolSettings(m, m.Tags()...)
+	settings.Budget = d.spendable()
+	v := &watch.View{
+		Situation: l.survey(d, c, settings), Rating: m.Rating(d.base.VersionRating), Efficiency: l.stewardOf(m.Versions[0].Tag).Efficiency(),
+		Sample: sample, Now: l.env.Now(), TimeOfDay: l.opts.Clock(), Blind: l.health.blind, Fault: l.gauges.linkLost,
+	}
+	if whole := &d.base.Rating; whole.MachinesQPS > 0 { // the dispatchers limit every model by the same share
+		v.Rating.QPS, v.Rating.MachinesQPS = v.Rating.QPS*whole.QPS/whole.MachinesQPS, v.Rating.QPS
+	}
+	if settings.Auto {
+		v.Lead, v.Learnt = l.leadTime(d, c, settings.Catalog.Types), l.state.Learnt[stream(m)]
+	}
+	state.watcher.Follow(v)
+	if v.Unsaved != nil { // An update that is lost leaves a gap, which the scaler bridges.
+		l.propose(&change{Learning: &learning{stream(m), *v.Unsaved}}, func(any, error) {})
+	}
+	for _, note := range v.Notes {
+		d.noteFor(m, nil, note)
+		*d.editTraffic(m) = v.Settings.Traffic
+	}
+	if spread := state.rollouts.MeasureSpread(m, &v.Settings.Traffic, d.base.shared(m), &sample); spread != nil {
+		d.editModel(m.Name).Spread = spread
+		d.note("%s: the load's spread over the shoppers has changed", m.Name)
+	}
+}
+
+// followSpeeds measures the machines and the dispatchers.
+func (l *leader) followSpeeds(d *draft, sample observe.Sample) {
+	g, was := l.gauges, *d.settings()
 	g.dispatchers.Observe(sample.Dispatchers, was.Protocol, was.overModels(d.relay().Capacity))
-	observe.DiscountLuck(sample.Speeds, &was.Catalog, d.base.Rating.Healthy)
+	measured := new(catalog.Catalog)
+	for name := range sample.Speeds {
+		if t := was.Catalog.Find(name); t != nil {
+			measured.Types = append(measured.Types, *t)
+		}
+	}
+	observe.DiscountLuck(sample.Speeds, measured, d.base.Rating.Healthy)
 	if speeds, changed := g.speeds.Observe(sample.Speeds, was.Speeds); changed {
 		d.editSettings().Speeds = speeds
 		for _, name := range sortedKeys(sample.Speeds) {
@@ -95,5 +180,4 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	if inUse, changed := g.parking.Observe(sample.InUse, g.inUse); changed {
 		g.inUse = inUse
 	}
-	l.eachModel(d, func(w *watcher) { w.followLoad(d, samples[w]) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -22,7 +23,7 @@ func TestARolloutHoldsTheRatingThatItHasReachedSinceItBegan(t *testing.T) {
 	began := r.Now()
 	step.Rollout.Weight = whole
 	r.change(step)
-	r.awaitPhase(Done, 2*time.Minute)
+	r.awaitPhase(rollout.Done, 2*time.Minute)
 	r.expect(r.lowestRating(began) >= 2000, "the rating fell to %.0f", r.lowestRating(began))
 }
 

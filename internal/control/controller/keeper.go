@@ -25,7 +25,7 @@ func (k keeper) Wake()                         { k.l.wake() }
 func (k keeper) Wants(r provider.Request) bool { return k.l.state.wants(r) }
 
 func (k keeper) TypeOf(r provider.Request) *catalog.Type {
-	return k.l.state.Settings.Catalog.Type(k.l.state.machines[r.Machines[0].Name].Type)
+	return k.l.state.Settings.Catalog.Find(k.l.state.machines[r.Machines[0].Name].Type)
 }
 
 func (k keeper) Lists(id string) bool {

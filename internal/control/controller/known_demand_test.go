@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/cloud"
 	"larkspur/lab/known"
 	"larkspur/lab/long"
@@ -19,7 +20,7 @@ func TestAProvisionalRatingHoldsAFixedDemandInARollout(t *testing.T) {
 	began := r.Now()
 	r.slowness, r.delay = time.Second, everywhere(time.Millisecond, 6*time.Millisecond)
 	r.change(canaryOf("ranker/2", 0, 0))
-	r.awaitPhase(Done, 5*time.Minute)
+	r.awaitPhase(rollout.Done, 5*time.Minute)
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 }
 
@@ -100,6 +101,6 @@ func TestARolloutInLightTrafficKeepsTheMachinesOfTheDeclaredWorkload(t *testing.
 		if limit := plan.Limit(&s.Catalog, &s.Workload, serving); limit < 3000 {
 			t.Fatalf("the machines that serve have a limit of %.0f for the declared workload", limit)
 		}
-		return r.model("").Rollout.Phase == Done && r.steady()
+		return r.model("").Rollout.Phase == rollout.Done && r.steady()
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 )
 
 const (
@@ -35,15 +36,14 @@ type leader struct {
 	published published
 	// requests are the edits that wait to be saved, and dryRuns those that aren't to be (queue.go).
 	requests, dryRuns []*request
-	// dryRunning says that a dry run is being planned. isCopy marks the copy of the leader that plans it.
-	dryRunning, isCopy bool
+	// dryRunning says that a dry run is being planned.
+	dryRunning bool
 
 	// busy is set from the start of a round until its version is saved, so drafts never overlap.
 	// skipped says that a round was due meanwhile.
 	busy, skipped bool
 	// edited says that the latest round served an edit, and hurried that it made do without the planner's choice.
 	edited, hurried bool
-	began           time.Duration // the latest round
 	// entered is when this leader first saw each passing machine in its present stage.
 	entered     map[string]*entry
 	gathered    time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
@@ -51,17 +51,14 @@ type leader struct {
 	profiles    catalog.Catalog     // as of the previous round
 	troubles    troubles
 	outages     plan.Outages
-	sharedWaits time.Duration       // see shareWaits
-	stewards    map[string]*steward // by tag
-	watchers    map[string]*watcher // by listed model
-	baking      map[string]*baking  // the same
+	sharedWaits time.Duration          // see shareWaits
+	stewards    map[string]*steward    // by tag
+	models      map[string]*modelState // by stream
+	planner     *pool.Planner
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news         map[string]struct{}
 	firstVersion uint64 // that this term began on
 	adopted      bool   // machines have joined a restored pool in this term
-	// plannerTimer runs the function late, when the work that a round waits for takes too long.
-	plannerTimer node.Timer
-	late         func()
 }
 
 func newLeader(c *Controller, term uint64) *leader {
@@ -73,9 +70,9 @@ func newLeader(c *Controller, term uint64) *leader {
 	l.resumeWaits()
 	l.gauges = newGauges(c.env.Now())
 	l.timer = c.env.NewTimer(l.round)
-	l.plannerTimer = c.env.NewTimer(func() { l.late() })
-	l.stewards, l.watchers, l.baking = map[string]*steward{}, map[string]*watcher{}, map[string]*baking{}
-	l.learnEfficiencies()
+	l.planner = pool.NewPlanner(c.env, l.wake)
+	l.stewards, l.models = map[string]*steward{}, map[string]*modelState{}
+	l.learnSaved()
 	l.wake()
 	return l
 }
@@ -91,7 +88,7 @@ func (l *leader) resign() {
 	l.ledger.Close()
 	l.members.Close()
 	l.timer.Set(node.Never)
-	l.plannerTimer.Set(node.Never)
+	l.planner.Close()
 	for _, link := range l.links {
 		link.turnAway()
 	}
@@ -120,7 +117,11 @@ func (l *leader) round() {
 	}
 	r, squeezed := l.nextRequest(now), false
 	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
-	l.edited, l.hurried, l.began = r != nil, false, now
+	l.edited, l.hurried = r != nil, false
+	l.planner.Begin()
+	if l.holdsUpCut(r) {
+		l.planner.Hurry()
+	}
 	if r != nil {
 		var err error
 		d, err = l.draftOf(r)
@@ -168,7 +169,7 @@ func (l *leader) found(d *draft) {
 	if len(l.opts.Initial.Catalog.Types) == 0 || len(l.opts.Initial.Workload.Classes) == 0 {
 		return
 	}
-	*d.editSettings() = l.opts.Initial
+	*d.editSettings() = l.opts.Initial.listed()
 	now := l.opts.Clock()
 	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
 	d.change.Epoch, d.change.Key, d.change.Tag = max(1, millis(now)), l.newKey(), l.tag()

@@ -29,10 +29,7 @@ func (*link) Opened(node.Conn) {}
 func (k *link) Closed(node.Conn, error) {
 	if k.leader != nil {
 		k.leader.health.hungUp(k.join.Name, k.leader.env.Now())
-		k.leader.gauges.reserving.fault = true
-		for _, w := range k.leader.watchers {
-			w.gauges.reserving.fault = true
-		}
+		k.leader.gauges.linkLost = true
 	}
 	k.leave()
 }
@@ -168,7 +165,6 @@ func (l *leader) hear(dispatcher string, s *config.Summary) {
 	l.health.hear(dispatcher, s, l.env.Now())
 	l.members.Hear(dispatcher, s)
 	l.hearTraffic(dispatcher, s)
-	l.hearVersions(s)
 	if l.opts.OnSummary != nil {
 		l.opts.OnSummary(dispatcher, s)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/control/rollout"
 )
 
 // modelSetting, with a model's name, names its versions and weights among the settings that an edit can set.
@@ -66,8 +67,8 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		return errors.New("a fixed pool can't be shared among versions: set a demand first")
 	case len(d.find(func(m Machine) bool { return m.Stray })) > 0:
 		return errors.New("the machines of a version that the restore gave up are still being replaced: try again once they have gone")
-	case len(d.settings().Models) == 0:
-		if err := l.listFirst(d, e.ModelID); err != nil {
+	case d.settings().Model("").Open():
+		if err := l.nameOpenModel(d, e.ModelID); err != nil {
 			return err
 		}
 	}
@@ -79,57 +80,30 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 	switch {
 	case e.Deadline != 0 || e.Products != 0:
 		return fmt.Errorf("%s has a workload already, which follows its traffic", m.Name)
-	case slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.Retired && (v.Version == e.Version || m.heaviest().Retired) }):
-		return fmt.Errorf("%v is being retired: try again once its machines have gone", e.ModelID)
-	case m.Rollout.active() && m.Rollout.Phase != RollingBack && m.Rollout.Version != e.Version:
-		return fmt.Errorf("%s/%s is still being rolled out: wait for that, or roll it back", m.Name, m.Rollout.Version)
 	case known != nil && e.Catalog != nil && !d.base.dormant(m, known):
 		return fmt.Errorf("%v has machines, and so a catalog: 'larkspur catalog --model %[1]v' replaces it", e.ModelID)
 	case e.Catalog != nil && e.Catalog.Features != m.Features:
 		return fmt.Errorf("the catalog has %d features, and %s takes %d: a version that takes other inputs needs another model's name", e.Catalog.Features, m.Name, m.Features)
 	}
-	// A second command for the rollout that is under way changes its pace, and keeps what a rollback returns to.
-	// So does one that overtakes a rollback.
-	if !m.Rollout.active() {
-		m.markStart()
+	if err := m.Prepare(e.Version); err != nil {
+		return err
 	}
-	if !m.Rollout.active() || m.Rollout.Version != e.Version {
-		m.drawFor(e.Version)
-	}
-	if known != nil && known.Before == config.WholeWeight {
-		return fmt.Errorf("%v has all the queries, or is getting them back. To share them, roll out the version that should get the rest", e.ModelID)
-	}
-	if rated, demand := d.base.ModelRating(m), d.settings().TrafficOf(m).DemandQPS; m.HoldQPS == 0 && (demand == 0 || rated < demand) {
-		m.HoldQPS = rated
-	}
+	m.Hold(d.base.ModelRating(m), d.settings().TrafficOf(m).DemandQPS)
 	if known == nil || d.base.dormant(m, known) {
 		if err := l.addVersion(d, m.Name, e); err != nil {
 			return err
 		}
 	}
 	m = d.editModel(e.Model)
-	was, v := m.Rollout, m.Version(e.Version)
-	m.Rollout = Rollout{Version: e.Version, Weight: e.Weight, Bake: e.Bake, Phase: Shifting}
-	// A version that has a larger share already is compared at that. One that is to gain nothing needs no canary.
-	first, canary := e.Weight, max(min(e.Canary, e.Weight), v.Before)
-	if was.Phase == Shifting && was.Passed >= canary && was.Bake >= e.Bake {
-		m.Rollout.Passed, m.Rollout.Bake = was.Passed, was.Bake // it has had what is asked for
-	} else if e.Canary > 0 && e.Weight > v.Before {
-		m.Rollout.Phase, first = Canary, canary
-	}
-	m.aim(first)
-	delete(l.baking, m.Name)
-	d.note("%s to be rolled out to %s of the shoppers", m.ID(v), Percent(e.Weight))
+	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake})
+	l.stateOf(m).rollouts.ForgetCanary()
+	d.note("%s to be rolled out to %s of the shoppers", m.ID(m.Version(e.Version)), rollout.Percent(e.Weight))
 	return nil
 }
 
-func (m *Model) heaviest() *ModelVersion {
-	heaviest := slices.MaxFunc(m.Versions, func(a, b ModelVersion) int { return cmp.Or(a.Goal-b.Goal, a.Weight-b.Weight) })
-	return m.Version(heaviest.Version)
-}
-
-// listFirst lists the model that the machines run now. They may already run the version that is being rolled out, too.
-func (l *leader) listFirst(d *draft, next catalog.ModelID) error {
+// nameOpenModel gives the open model the name and the version that its machines run now.
+// They may already run the version that is being rolled out, too.
+func (l *leader) nameOpenModel(d *draft, next catalog.ModelID) error {
 	s, found := d.editSettings(), map[catalog.ModelID]bool{}
 	for name, m := range l.health.declared {
 		if l.health.attached(name) && m.Real == s.RealModel {
@@ -171,8 +145,8 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 	switch {
 	case edit.DemandQPS == nil && !edit.Auto:
 		return fmt.Errorf("the cluster has no model %q. To add it, give it a demand", e.Model)
-	case len(s.Models) == maxModels:
-		return fmt.Errorf("a cluster may have %d models", maxModels)
+	case len(s.Models) == MaxModels:
+		return fmt.Errorf("a cluster may have %d models", MaxModels)
 	}
 	profiles := cmp.Or(e.Catalog, &s.Catalog)
 	m := Model{Name: e.Model, Features: profiles.Features, Bytes: profiles.Bytes}
@@ -185,7 +159,7 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 		}
 		w.Classes = []catalog.Class{class}
 	}
-	m.Rollout = Rollout{Version: e.Version, Weight: config.WholeWeight, Phase: Done}
+	m.Rollout = rollout.Rollout{Version: e.Version, Weight: config.WholeWeight, Phase: rollout.Done}
 	s.Models = append(slices.Clone(s.Models), m)
 	if err := l.addVersion(d, m.Name, e); err != nil {
 		return err
@@ -201,15 +175,14 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 	m := d.editModel(model)
 	s, v := d.editSettings(), m.Version(e.Version)
 	if v == nil || e.Catalog != nil {
-		like := s.Model("").heaviest()
+		like := s.Model("").Heaviest()
 		if len(m.Versions) > 0 {
-			like = m.heaviest()
+			like = m.Heaviest()
 		}
-		profiles, profiled := s.Catalog.Only(like.Tag), like.Profiled
-		profiles.Types = slices.DeleteFunc(profiles.Types, func(t catalog.Type) bool { return slices.Contains(s.Retiring, t.Name) })
+		profiles, profiled := new(s.poolSettings(m, like.Tag)).Lasting().Types, like.Profiled
 		if e.Catalog != nil {
-			known := catalog.Catalog{Types: slices.Concat(profiles.Types, s.Catalog.Types)} // the model's own offers come first
-			profiles, profiled = withProfiles(retagged(known, ""), e.Catalog), true
+			known := slices.Concat(profiles, s.Catalog.Types) // the model's own offers come first
+			profiles, profiled = withProfiles(catalog.Retagged(known, ""), e.Catalog).Types, true
 			// The versions that serve meanwhile still carry what they did.
 			m.Bytes = catalog.Bytes{Row: max(m.Bytes.Row, e.Catalog.Bytes.Row), Request: max(m.Bytes.Request, e.Catalog.Bytes.Request)}
 			s.Catalog.Bytes = s.Model("").Bytes
@@ -219,10 +192,10 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 			v = m.Version(e.Version)
 		}
 		v.Profiled = profiled
-		s.replaceTypes([]string{v.Tag}, &Settings{Catalog: retagged(profiles, v.Tag)})
+		s.setTypes(v.Tag, profiles)
 	}
-	if n := s.narrowed(m, v.Tag); s.RealModel && l.opts.Provider != nil && len(l.health.own) == 0 &&
-		!slices.ContainsFunc(n.Catalog.Types, func(t catalog.Type) bool { return l.rents(s, t.Name) }) {
+	mustRent := s.RealModel && l.opts.Provider != nil && len(l.health.own) == 0
+	if mustRent && !slices.ContainsFunc(s.Catalog.TypesOf(v.Tag), func(t catalog.Type) bool { return l.rents(s, &t) }) {
 		return fmt.Errorf("no machine could be rented for %v: its catalog needs a type that the cloud has, with a start command", e.ModelID)
 	}
 	d.giveSlot(m, e.Version)
@@ -237,27 +210,12 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 	return nil
 }
 
-// giveSlot gives a version that has no machines the first slot that no version with machines has.
-func (d *draft) giveSlot(of *Model, version string) {
-	taken := map[int]bool{}
-	d.settings().eachVersion(func(m *Model, v *ModelVersion) {
-		if layout, ok := d.membership().Layouts[m.ID(v)]; ok && !d.base.dormant(m, v) && (m.Name != of.Name || v.Version != version) {
-			taken[layout.Slot] = true
-		}
-	})
-	slot := 0
-	for taken[slot] {
-		slot++
-	}
-	d.setLayout(of, version, config.Layout{Slot: slot, Cells: 1})
-}
-
 // withProfiles returns the types that a version's catalog names. Those that the cluster knows take only their profile from
 // it, and any boot time. They keep their offer, unless it names other instance types or another market for them.
-func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Catalog) {
+func withProfiles(known []catalog.Type, given *catalog.Catalog) (c catalog.Catalog) {
 	for _, p := range given.Types {
 		found := false
-		for _, t := range known.Types {
+		for _, t := range known {
 			if t.Name != p.Name && t.Family() != p.Name {
 				continue
 			}
@@ -277,88 +235,44 @@ func withProfiles(known catalog.Catalog, given *catalog.Catalog) (c catalog.Cata
 	return c
 }
 
-// retagged returns a catalog with its types named for one version.
-func retagged(c catalog.Catalog, tag string) catalog.Catalog {
-	c.Types = slices.Clone(c.Types)
-	for i := range c.Types {
-		c.Types[i].Name = catalog.Tagged(plainType(c.Types[i].Name), tag)
-	}
-	return c
-}
-
 func rollBack(d *draft, e *RollbackEdit) error {
-	m := d.settings().Model(e.Model)
-	switch {
-	case m == nil && e.Model != "" && len(d.settings().Models) > 0:
-		return fmt.Errorf("the cluster has no model %q", e.Model)
-	case m == nil || m.Version(m.Rollout.Version) == nil || m.Version(m.Rollout.Version).Before == config.WholeWeight:
-		return errors.New("there is no rollout to roll back")
-	case m.Rollout.Phase == RolledBack || (m.Rollout.Phase == RollingBack && !e.Now):
-		return fmt.Errorf("%s/%s is %s already", m.Name, m.Rollout.Version, m.Rollout.Phase)
+	was := d.settings().Model(e.Model)
+	if open := d.settings().Model(""); open.Open() {
+		was = open // whatever its name, it has had no rollout
 	}
-	m = d.editModel(m.Name)
-	whole := 0
+	if was == nil {
+		return fmt.Errorf("the cluster has no model %q", e.Model)
+	}
+	m := d.editModel(was.Name)
 	for _, v := range m.Versions {
 		if v.Before > 0 && d.base.dormant(m, &v) {
 			d.giveSlot(m, v.Version)
 		}
-		whole += v.Before * count(!v.Retired)
 	}
-	if whole != config.WholeWeight {
-		return fmt.Errorf("a version that %s would return to has been retired: roll it out again", m.Name)
-	}
-	if rated, demand := d.base.ModelRating(m), d.settings().TrafficOf(m).DemandQPS; m.HoldQPS == 0 && (demand == 0 || rated < demand) {
-		m.HoldQPS = rated
-	}
-	m.rollBack()
-	// A version without machines gets its weight with the first of them. The others answer until then, and so keep theirs.
-	m.Rollout.Now = e.Now && slices.ContainsFunc(m.Versions, func(v ModelVersion) bool {
-		return v.Goal > v.Weight && len(d.base.VersionRating(m, &v).Healthy) == 0
-	})
-	if e.Now && !m.Rollout.Now {
-		m.setWeights(m.each(goal))
-	}
+	m.Hold(d.base.ModelRating(m), d.settings().TrafficOf(m).DemandQPS)
 	d.note("%s/%s to be rolled back", m.Name, m.Rollout.Version)
-	return nil
+	return m.RollBack(e.Now, func(v *ModelVersion) bool { return len(d.base.VersionRating(v).Healthy) > 0 })
 }
 
 // retireModel has a version, or all of a model's, released and unlisted.
 func retireModel(d *draft, id catalog.ModelID) error {
 	m, v, err := d.settings().find(id)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case m == nil || (v == nil && m.Traffic == nil):
+	}
+	if v == nil && m.Traffic == nil {
 		return errors.New("the default model can't be retired; its versions can, once others have their queries")
-	case v != nil && (m.weighted(v) || (m.Rollout.active() && v.Before > 0)):
-		return fmt.Errorf("%v has a share of the queries, or may get one back: roll another version out first, or this one back", id)
-	}
-	m = d.editModel(m.Name)
-	waived := 0
-	for i := range m.Versions {
-		if old := &m.Versions[i]; v == nil || old.Version == v.Version {
-			waived -= old.Ahead
-			*old = ModelVersion{Version: old.Version, Tag: old.Tag, Profiled: old.Profiled, Retired: true}
-		}
-	}
-	for i := range m.Versions { // what the retired one might have got back is now the others' for good
-		earned := max(0, min(waived, m.Versions[i].Ahead))
-		m.Versions[i].Ahead, waived = m.Versions[i].Ahead-earned, waived-earned
-	}
-	if v == nil || v.Version == m.Rollout.Version {
-		m.Rollout = Rollout{}
 	}
 	d.note("%s to be retired", strings.TrimSuffix(id.String(), "/"))
-	return nil
+	return d.editModel(m.Name).Retire(v)
 }
 
-// find returns the model and the version that an operator names. Either is nil if the ID leaves it out, or if it stands
-// for what a cluster without listed models serves.
+// find returns the model and the version that an operator names. The version is nil if the ID leaves it out.
 func (s *Settings) find(id catalog.ModelID) (m *Model, v *ModelVersion, err error) {
 	m = s.Model(id.Model)
 	switch {
-	case m == nil && id == catalog.ModelID{}:
-	case len(s.Models) == 0:
+	case id == catalog.ModelID{}:
+	case s.Models[0].Open():
 		err = errors.New("no model has been rolled out, so the cluster has only the one that its machines run: leave the name out")
 	case m == nil:
 		err = fmt.Errorf("the cluster has no model %q", id.Model)
@@ -377,10 +291,7 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 	if err != nil {
 		return err
 	}
-	if m == nil {
-		return l.editTraffic(d, e)
-	}
-	if v == nil && e.Model != "" && m.heaviest().Retired {
+	if v == nil && e.Model != "" && m.Heaviest().Retired {
 		return fmt.Errorf("%s is being retired: roll it out again once its machines have gone", m.Name)
 	}
 	own := *e
@@ -388,7 +299,7 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 		if e.Auto || !(*e.DemandQPS >= 0 && *e.DemandQPS <= maxDemand) || v.Retired {
 			return fmt.Errorf("the demand for the queries that name %s is a rate from 0 up, and a retired version has none", m.ID(v))
 		}
-		if d.settings().demandOf(m) == 0 {
+		if m.Demand(d.settings().TrafficOf(m)) == 0 {
 			return fmt.Errorf("%s may spend the whole budget: give it a demand first", m.Name)
 		}
 		if d.base.dormant(m, v) {
@@ -397,14 +308,18 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 		d.editModel(m.Name).Version(v.Version).DemandQPS, own.DemandQPS = *e.DemandQPS, nil
 		d.note("demand for %s by name set to %.0f queries a second", m.ID(v), *e.DemandQPS)
 	}
-	v = cmp.Or(v, m.heaviest())
+	v = cmp.Or(v, m.Heaviest())
 	if e.Catalog != nil {
 		if e.Catalog.Features != m.Features && d.base.shared(m) {
 			return fmt.Errorf("the catalog has %d features, and the other versions of %s take %d", e.Catalog.Features, m.Name, m.Features)
 		}
-		own.Catalog, d.editModel(m.Name).Version(v.Version).Profiled = new(retagged(*e.Catalog, v.Tag)), v.Tag != ""
+		d.editModel(m.Name).Version(v.Version).Profiled = v.Tag != ""
 	}
-	d.withModel(m, []string{v.Tag}, func() { err = l.editTraffic(d, &own) })
+	noted := len(d.notes)
+	err = l.editVersion(d, stream(m), v.Tag, &own)
+	for i := noted; i < len(d.notes) && !m.Open(); i++ {
+		d.notes[i] = m.Name + ": " + d.notes[i]
+	}
 	if own.DemandQPS != nil || own.Auto {
 		hold := 0.0
 		m = d.editModel(m.Name)
@@ -425,20 +340,4 @@ func (e *Edit) For() string {
 		return e.Rollout.Model
 	}
 	return e.Model
-}
-
-// checkModels rejects listed models that nothing can be planned from.
-func (s *Settings) checkModels() (err error) {
-	s.eachVersion(func(m *Model, v *ModelVersion) {
-		if t := s.TrafficOf(m); len(s.Models) > 1 && t.DemandQPS == 0 && !v.Retired {
-			err = fmt.Errorf("models share the budget by their demands, so %s needs a rate, or 'auto' with a rate to start from", m.Name)
-		}
-		if n := s.narrowed(m, v.Tag); err == nil && m.wantsMachines(v) {
-			err = n.check()
-			if err != nil {
-				err = fmt.Errorf("%s: %w", m.ID(v), err)
-			}
-		}
-	})
-	return err
 }

@@ -2,131 +2,35 @@ package controller
 
 import (
 	"cmp"
+	"maps"
 	"slices"
-	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
-	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/rollout"
 )
 
-// A machine runs one version of one model. The settings list no models until the operator first rolls one out. From then
-// on the saved catalog has a copy of each type for each model version (catalog.Tagged), and the leader keeps a pool for
-// each version by the same rules as for a whole cluster. narrow.go shows those rules one version at a time, allowance.go
-// divides the budget, rollout.go and weights.go move the weights, arms.go says whose shoppers move, and canary.go judges a canary.
+// The settings always list a model, and each version of a model has a pool of machines, which its tag names. The catalog has
+// each pool's types under that tag (catalog.Tagged). pools.go has a round's work on the pools, stakes.go divides the budget among
+// them, and rollout.go moves the versions' weights.
 //
 // In these files a "version" is a model's, and not the configuration's.
 
-// Limits on what the settings list. They bound the size of a config snapshot.
-const maxModels, maxModelVersions = 16, 8
+// MaxModels is how many models a cluster may have.
+const MaxModels = 1000
 
-// Model is one model that the cluster serves. The first is the default one, for queries that name none.
-type Model struct {
-	Name string `json:"name"`
-	// Aliases are as in config.Model.
-	Aliases []string `json:"aliases,omitempty"`
-	// Features and Bytes are as in a catalog.
-	Features int           `json:"features,omitempty"`
-	Bytes    catalog.Bytes `json:"bytes,omitzero"`
-	// Traffic is nil for the first model, whose traffic is in the Settings' own fields.
-	Traffic  *Traffic       `json:"traffic,omitempty"`
-	Versions []ModelVersion `json:"versions"`
-	Rollout  Rollout        `json:"rollout,omitzero"` // the latest
-	// HoldQPS is the rating to keep while versions share the model's queries, if it has no demand or isn't rated for it.
-	HoldQPS float64 `json:"hold_qps,omitempty"`
-	// Spread was last measured while it had several versions.
-	Spread Spread `json:"spread,omitempty"`
-	// Control names the version that experiments take their shoppers from. Read it with control.
-	Control string `json:"control,omitempty"`
-	// Seed is as in a shoppers.Split, and Salt as in a config.Model.
-	Seed uint64 `json:"seed,omitempty"`
-	Salt uint64 `json:"salt,omitempty"`
-}
+const maxModelVersions = 8
 
-// Traffic has the Settings that each model has for itself.
-type Traffic = pool.Traffic
-
-func (s *Settings) traffic() *Traffic     { return new(s.Traffic) }
-func (s *Settings) setTraffic(t *Traffic) { s.Traffic = *t }
-
-func (s *Settings) asPool() *pool.Settings {
-	return &pool.Settings{Traffic: s.Traffic, Budget: s.Budget, Catalog: s.Catalog, Policy: s.Policy, InTime: s.InTime, Pool: s.Pool, Speeds: s.Speeds, Retiring: s.Retiring}
-}
-
-// ModelVersion is one version of a Model. Its weights are parts of config.WholeWeight.
-type ModelVersion struct {
-	Version string `json:"version"`
-	Tag     string `json:"tag,omitempty"` // of its types
-	// Weight is its part of the queries that name no version. Goal is where the leader is moving that, and Before is what
-	// it was before the latest rollout.
-	Weight int `json:"weight,omitempty"`
-	Goal   int `json:"goal,omitempty"`
-	Before int `json:"before,omitempty"`
-	// Places and PlacesBefore go with Weight and Before, and PlacesSettled is as in shoppers.Split. Read them with Model.split, and move them with Model.setWeights.
-	Places        shoppers.Places `json:"places,omitzero"`
-	PlacesBefore  shoppers.Places `json:"places_before,omitzero"`
-	PlacesSettled shoppers.Places `json:"places_settled,omitzero"`
-	// Ahead is the weight that it gained, or lost if negative, only because the versions that lose were short of machines.
-	// That move is undone if their machines come back.
-	Ahead int `json:"ahead,omitempty"`
-	// DemandQPS is the rate to rent for beyond its weight, for the queries that name it.
-	DemandQPS float64 `json:"demand_qps,omitempty"`
-	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
-	Profiled bool `json:"profiled,omitempty"`
-	// Retired says that it leaves the list once its rented machines have gone.
-	Retired bool `json:"retired,omitempty"`
-}
-
-// Phase is how far a rollout has come.
-type Phase string
-
-// The phases.
-const (
-	Canary      Phase = "canary" // the version has a small weight, and is compared with the others
-	Shifting    Phase = "shifting"
-	Done        Phase = "done"
-	RollingBack Phase = "rolling back"
-	RolledBack  Phase = "rolled back"
+type (
+	// Model is one model that the cluster serves.
+	Model = rollout.Model
+	// ModelVersion is one version of a Model.
+	ModelVersion = rollout.Version
+	// Traffic has the Settings that each model has for itself.
+	Traffic = pool.Traffic
 )
-
-// Rollout is the move of a model's weights to one version.
-type Rollout struct {
-	Version string        `json:"version"`
-	Weight  int           `json:"weight"` // that the version has at the end
-	Bake    time.Duration `json:"bake,omitempty"`
-	Phase   Phase         `json:"phase"`
-	// Baked is how much of Bake the canary is known to have served well. Passed is its goal when it passed.
-	Baked  time.Duration `json:"baked,omitempty"`
-	Passed int           `json:"passed,omitempty"`
-	// Now says that a rollback gives a version all its weight as soon as it has a machine.
-	Now bool `json:"now,omitempty"`
-	// Cause says why the leader rolled it back, unless an operator did.
-	Cause string `json:"cause,omitempty"`
-}
-
-func (r *Rollout) active() bool {
-	return r.Phase == Canary || r.Phase == Shifting || r.Phase == RollingBack
-}
-
-// ID returns the version's NAME/VERSION.
-func (m *Model) ID(v *ModelVersion) string { return m.Name + "/" + v.Version }
-
-// Version returns the version with that name, or nil.
-func (m *Model) Version(name string) *ModelVersion {
-	if i := slices.IndexFunc(m.Versions, func(v ModelVersion) bool { return v.Version == name }); i >= 0 {
-		return &m.Versions[i]
-	}
-	return nil
-}
-
-func (m *Model) tags() (tags []string) {
-	for _, v := range m.Versions {
-		tags = append(tags, v.Tag)
-	}
-	return tags
-}
 
 // Model returns the listed model with that name or alias, or nil. The empty name stands for the default model.
 func (s *Settings) Model(name string) *Model {
@@ -136,48 +40,19 @@ func (s *Settings) Model(name string) *Model {
 	return nil
 }
 
-// TrafficOf returns a listed model's traffic.
-func (s *Settings) TrafficOf(m *Model) *Traffic {
-	if m.Traffic != nil {
-		return m.Traffic
-	}
-	return s.traffic()
-}
-
-// Of returns the settings as one model, or one version, sees them. The name is as in Edit.Model.
-func (s *Settings) Of(name string) *Settings {
-	m, v, err := s.find(catalog.ParseModelID(name))
-	if m == nil || err != nil {
-		return s
-	}
-	n := s.narrowed(m, cmp.Or(v, m.heaviest()).Tag)
-	n.Catalog = retagged(n.Catalog, "")
-	if v != nil {
-		n.DemandQPS, n.Auto = v.DemandQPS, false
-	}
-	return &n
-}
-
-// versionOf returns the version that a type's machines run, or nil if no models are listed.
-func (s *Settings) versionOf(machineType string) (*Model, *ModelVersion) {
-	for i := range s.Models {
-		m := &s.Models[i]
-		if j := slices.Index(m.tags(), tagOf(machineType)); j >= 0 {
-			return m, &m.Versions[j]
-		}
-	}
-	return nil, nil
-}
-
 // plainType returns the name by which the cloud knows a type.
 func plainType(machineType string) string {
 	plain, _ := catalog.Untagged(machineType)
 	return plain
 }
 
-func tagOf(machineType string) string {
-	_, tag := catalog.Untagged(machineType)
-	return tag
+func (s *Settings) eachVersion(visit func(*Model, *ModelVersion)) {
+	models := s.Models // visit may give s another list
+	for i := range models {
+		for j := range models[i].Versions {
+			visit(&models[i], &models[i].Versions[j])
+		}
+	}
 }
 
 // runs returns what the cloud is told of the version that a type's machines run. It is nil for the one that the cloud's own
@@ -188,107 +63,123 @@ func (s *Settings) runs(machineType string) *provider.Runs {
 		return nil
 	}
 	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.Features}
-	if t := s.Catalog.Type(machineType); v.Profiled && t != nil {
+	if t := s.Catalog.Find(machineType); v.Profiled && t != nil {
 		r.Profile = &catalog.Type{Slots: t.Slots, Curve: t.Curve, NoiseCV: t.NoiseCV, Burst: t.Burst}
 	}
 	return r
 }
 
+func tagOf(machineType string) string { return catalog.TagOf(machineType) }
+
+// TrafficOf returns a model's traffic. The caller must not change it.
+func (s *Settings) TrafficOf(m *Model) *Traffic { return cmp.Or(m.Traffic, &s.Traffic) }
+
+// stream returns the key of a model's measurements: its name, or "" for the default one, which may get its name later.
+func stream(m *Model) string {
+	if m == nil || m.Traffic == nil {
+		return ""
+	}
+	return m.Name
+}
+
+// asPool returns the settings as if every type were in one pool for the default model.
+func (s *Settings) asPool() *pool.Settings {
+	return &pool.Settings{
+		Traffic: s.Traffic, Budget: s.Budget, Catalog: s.Catalog, Policy: s.Policy, InTime: s.InTime, Pool: s.Pool, Speeds: s.Speeds, Retiring: s.Retiring,
+		ClientZones: s.ClientZones, InsureZone: s.InsureZone,
+	}
+}
+
+// poolSettings returns what a model's machines with some tags are planned from. It has no budget, and the whole model's demand.
+func (s *Settings) poolSettings(m *Model, tags ...string) pool.Settings {
+	p := *s.asPool()
+	p.Traffic, p.Budget, p.Speeds, p.Retiring = *s.TrafficOf(m), 0, nil, nil
+	p.Catalog.Features, p.Catalog.Bytes, p.Catalog.Types = m.Features, m.Bytes, s.Catalog.TypesOf(tags[0])
+	for _, tag := range tags[1:] {
+		p.Catalog.Types = append(p.Catalog.Types, s.Catalog.TypesOf(tag)...)
+	}
+	for i := range p.Catalog.Types {
+		name := p.Catalog.Types[i].Name
+		if speed, measured := s.Speeds[name]; measured {
+			if p.Speeds == nil {
+				p.Speeds = map[string]float64{}
+			}
+			p.Speeds[name] = speed
+		}
+		if slices.Contains(s.Retiring, name) {
+			p.Retiring = append(p.Retiring, name)
+		}
+	}
+	return p
+}
+
+// setTypes gives a tag new types, of which none is retiring or has a measured speed.
+func (s *Settings) setTypes(tag string, types []catalog.Type) {
+	s.Catalog.SetTypes(tag, types)
+	s.Retiring = slices.DeleteFunc(slices.Clone(s.Retiring), func(name string) bool { return tagOf(name) == tag })
+	s.Speeds = maps.Clone(s.Speeds)
+	maps.DeleteFunc(s.Speeds, func(name string, _ float64) bool { return tagOf(name) == tag })
+}
+
+// versionOf returns the version that a type's machines run, or nil. Only the default model's first version has no tag.
+func (s *Settings) versionOf(machineType string) (*Model, *ModelVersion) {
+	tag := tagOf(machineType)
+	if m := s.Model(catalog.ParseModelID(tag).Model); m != nil {
+		if j := slices.Index(m.Tags(), tag); j >= 0 {
+			return m, &m.Versions[j]
+		}
+	}
+	return nil, nil
+}
+
 // editModel returns a listed model to change in the draft.
 func (d *draft) editModel(name string) *Model {
-	s := d.editSettings()
-	s.Models = slices.Clone(s.Models)
+	s, saved := d.editSettings(), d.base.Settings.Models
+	if len(saved) > 0 && &s.Models[0] == &saved[0] { // the draft has no list of its own yet
+		s.Models = slices.Clone(s.Models)
+	}
 	m := s.Model(name)
-	m.Versions = slices.Clone(m.Versions)
+	*m = *m.Clone()
 	return m
 }
 
-// demandOf returns the rate that a model's weights divide.
-func (s *Settings) demandOf(m *Model) float64 { return cmp.Or(s.TrafficOf(m).DemandQPS, m.HoldQPS) }
-
-// needs returns the rate that a version must be rated for at some weights. As in the Settings, 0 may stand for all that it
-// can be.
-func (s *Settings) needs(m *Model, v *ModelVersion, weight func(*ModelVersion) int) float64 {
-	if weight(v) > 0 && s.demandOf(m) == 0 {
-		return 0
+// editTraffic returns a model's traffic to change in the draft.
+func (d *draft) editTraffic(m *Model) *Traffic {
+	if m.Traffic == nil {
+		return &d.editSettings().Traffic
 	}
-	const rounding = 1 + 1e-9 // so that a rating of exactly this gives the model no less than its demand
-	return s.demandOf(m)*min(1, m.shares(weight)[v.Version]*rounding) + v.DemandQPS
-}
-
-// plannedFor returns the weights that machines are rented for. The old versions keep their machines while a canary is
-// judged, so that a rollback then takes no time.
-func (m *Model) plannedFor() []func(*ModelVersion) int {
-	if m.Rollout.Phase == Canary {
-		return []func(*ModelVersion) int{present, goal, before}
-	}
-	return []func(*ModelVersion) int{present, goal}
-}
-
-// planned returns the rate to rent a version's machines for.
-func (s *Settings) planned(m *Model, v *ModelVersion) (qps float64) {
-	for _, weight := range m.plannedFor() {
-		qps = max(qps, s.needs(m, v, weight))
-	}
-	return qps
-}
-
-// weighted reports whether a version has a share of its model's queries, or is meant to get one.
-func (m *Model) weighted(v *ModelVersion) bool {
-	return slices.ContainsFunc(m.plannedFor(), func(weight func(*ModelVersion) int) bool { return weight(v) > 0 })
-}
-
-func (m *Model) wantsMachines(v *ModelVersion) bool { return m.weighted(v) || v.DemandQPS > 0 }
-
-// rented counts the machines with a tag, in any stage.
-func (c *Config) rented(tag string) (n int) {
-	for g, t := range c.tallies {
-		n += t.count * count(tagOf(g.machineType) == tag)
-	}
-	return n
+	m = d.editModel(m.Name)
+	m.Traffic = new(*m.Traffic)
+	return m.Traffic
 }
 
 // dormant reports whether a version has no machines, and wants none.
 func (c *Config) dormant(m *Model, v *ModelVersion) bool {
-	return !m.wantsMachines(v) && c.rented(v.Tag) == 0 && len(c.VersionRating(m, v).Healthy) == 0
+	return !m.WantsMachines(v) && c.rented[v.Tag] == 0 && len(c.VersionRating(v).Healthy) == 0
+}
+
+// shared reports whether more than one of a model's versions has or wants machines.
+func (c *Config) shared(m *Model) bool {
+	awake := 0
+	for i := range m.Versions {
+		awake += count(!c.dormant(m, &m.Versions[i]))
+	}
+	return awake > 1
 }
 
 // VersionRating returns the rating of one version's machines.
-func (c *Config) VersionRating(m *Model, v *ModelVersion) Rating {
-	if c.Rating.Versions == nil && v.Tag == "" { // the models are only now being listed
-		r := c.Rating
-		r.QPS, r.MachinesQPS = r.OfMachines(), 0
-		return r
-	}
-	return c.Rating.Versions[m.ID(v)]
-}
+func (c *Config) VersionRating(v *ModelVersion) pool.Rating { return c.Rating.Pools[v.Tag] }
 
 // ModelRating returns the load that a model's machines hold in queries that name no version.
-func (c *Config) ModelRating(m *Model) float64 {
-	return m.rating(func(v *ModelVersion) Rating { return c.VersionRating(m, v) }, func(r Rating) float64 { return r.QPS })
-}
+func (c *Config) ModelRating(m *Model) float64 { return m.RatedQPS(c.VersionRating) }
 
-// rating returns the load at which the first of a model's versions reaches its own rating. A version without machines
-// leaves its weight to the heaviest that has some, as clients do.
-func (m *Model) rating(of func(*ModelVersion) Rating, qps func(Rating) float64) (least float64) {
-	var serving []*ModelVersion
-	shares, orphaned := m.shares(present), 0.0
-	for i := range m.Versions {
-		if v := &m.Versions[i]; len(of(v).Healthy) > 0 {
-			serving = append(serving, v)
-		} else {
-			orphaned += shares[v.Version]
-		}
+// SpendByTag returns the price of each pool.
+func (c *Config) SpendByTag() map[string]catalog.Money {
+	spent := map[string]catalog.Money{}
+	for g, t := range c.tallies {
+		spent[tagOf(g.machineType)] += t.price * money(count(g.stage != Evicted))
 	}
-	slices.SortStableFunc(serving, func(a, b *ModelVersion) int { return b.Weight - a.Weight })
-	for i, v := range serving {
-		if share := min(1, shares[v.Version]+orphaned*float64(count(i == 0))); share > 0 {
-			if holds := max(0, qps(of(v))-v.DemandQPS) / share; i == 0 || holds < least {
-				least = holds
-			}
-		}
-	}
-	return least
+	return spent
 }
 
 // listModels returns what dispatchers get of the models.
@@ -297,15 +188,15 @@ func (c *Config) listModels() (models []config.Model) {
 	for i := range s.Models {
 		m := &s.Models[i]
 		t := s.TrafficOf(m)
-		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(cmp.Or(t.Declared, &t.Workload)), Workload: &t.Workload, Salt: m.Salt}
-		for j, places := range m.places() {
+		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(t.DeclaredWorkload()), Workload: new(t.Workload), Salt: m.Salt}
+		for j, places := range m.Places() {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: v.Tag, Dormant: c.dormant(m, v)}
 			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
 				version.Places = places
 			}
 			if len(s.Tenants) > 0 {
-				version.RatedPart = (&Config{Settings: s.narrowed(m, v.Tag), Rating: c.VersionRating(m, v)}).ratedPart()
+				version.RatedPart = new(s.poolSettings(m, v.Tag)).RatedPart(c.VersionRating(v))
 			}
 			listed.Versions = append(listed.Versions, version)
 		}

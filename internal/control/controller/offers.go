@@ -20,12 +20,12 @@ func sameOffer(a, b *catalog.Type) bool {
 // default model's, and so needs its versions to agree.
 func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	plain, id := catalog.Untagged(name)
-	offer := s.Catalog.Type(name)
+	offer := s.Catalog.Find(name)
 	switch m, v, err := s.find(catalog.ParseModelID(id)); {
 	case err != nil:
 		return nil, err
 	case v != nil: // the first version's types have no tag
-		offer = s.Catalog.Type(catalog.Tagged(plain, v.Tag))
+		offer = s.Catalog.Find(catalog.Tagged(plain, v.Tag))
 	case m != nil:
 		sole, err := s.soleOffer(m, plain)
 		if err != nil {
@@ -44,7 +44,7 @@ func (s *Settings) soleOffer(m *Model, plain string) (offer *catalog.Type, err e
 	first := ""
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		switch t, name := s.Catalog.Type(catalog.Tagged(plain, v.Tag)), catalog.Tagged(plain, m.ID(v)); {
+		switch t, name := s.Catalog.Find(catalog.Tagged(plain, v.Tag)), catalog.Tagged(plain, m.ID(v)); {
 		case t == nil:
 		case offer == nil:
 			offer, first = t, name
@@ -61,12 +61,12 @@ func (s *Settings) withOffers(e *Edit) (*catalog.Catalog, error) {
 	c, tag := *e.Catalog, ""
 	m, v, _ := s.find(catalog.ParseModelID(e.For()))
 	if m != nil {
-		tag = cmp.Or(v, m.heaviest()).Tag
+		tag = cmp.Or(v, m.Heaviest()).Tag
 	}
 	c.Types = slices.Clone(c.Types)
 	for i := range c.Types {
 		t := &c.Types[i]
-		if old := s.Catalog.Type(catalog.Tagged(t.Name, tag)); old != nil && len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 {
+		if old := s.Catalog.Find(catalog.Tagged(t.Name, tag)); old != nil && len(t.InstanceTypes) == 0 && len(old.InstanceTypes) > 0 {
 			t.InstanceTypes, t.Preemptible = old.InstanceTypes, t.Preemptible || old.Preemptible
 			if m != nil && v == nil && e.Rollout == nil && t.Price != old.Price {
 				if _, err := s.soleOffer(m, t.Name); err != nil {
@@ -83,12 +83,12 @@ func (s *Settings) withOffers(e *Edit) (*catalog.Catalog, error) {
 func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool, before *Settings) {
 	tag := ""
 	if m := before.Model(""); m != nil {
-		tag = m.heaviest().Tag
+		tag = m.Heaviest().Tag
 	}
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
-		was := before.Catalog.Type(catalog.Tagged(plainType(t.Name), tag))
+		was := before.Catalog.Find(catalog.Tagged(plainType(t.Name), tag))
 		switch offer := c.Type(plainType(t.Name)); {
 		case offer == nil || (len(offer.InstanceTypes) == 0 && len(t.InstanceTypes) > 0):
 		case !ofOneModel && (len(t.InstanceTypes) == 0 || (was != nil && sameOffer(t, was))):

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -177,7 +178,7 @@ func onOtherInstanceTypes(t *testing.T, weight int) (r *ec2Rig, before uint64) {
 	next.Rollout.Catalog.Type("cheap").InstanceTypes = []string{"newer.large"}
 	before = r.latest().Number
 	r.change(next)
-	r.awaitPhase(Done, time.Minute)
+	r.awaitPhase(rollout.Done, time.Minute)
 	r.RunFor(5 * time.Second)
 	return r, before
 }

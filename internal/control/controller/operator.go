@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -12,6 +11,7 @@ import (
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/rollout"
 )
 
 // Edit is an operator's change. Fields that are unset leave things as they are.
@@ -72,24 +72,40 @@ type Outcome struct {
 // ErrInvalid is wrapped by the error of an edit that can't be right. Nothing was saved.
 var ErrInvalid = errors.New("invalid change")
 
+// listed returns first settings with their list of models. If they name none, that has one open model.
+func (s Settings) listed() Settings {
+	if len(s.Models) == 0 {
+		s.Models = []Model{rollout.NewOpen("", &s.Catalog)}
+	}
+	return s
+}
+
 // check rejects settings that nothing can be planned from.
 func (s *Settings) check() error {
-	switch {
-	case s.Budget < 0:
+	if s.Budget < 0 {
 		return errors.New("the budget is negative")
-	case s.DemandQPS < 0 || math.IsNaN(s.DemandQPS) || math.IsInf(s.DemandQPS, 0):
-		return fmt.Errorf("the demand is %v queries a second", s.DemandQPS)
-	case len(s.Models) > 0:
-		return s.checkModels()
 	}
-	for _, t := range s.Catalog.Types {
-		if t.Price < 0 || t.Slots < 1 || len(t.Curve) == 0 {
-			return fmt.Errorf("type %q needs a curve, a slot, and a price that isn't negative", t.Name)
+	for i := range s.Models {
+		if err := s.checkModel(&s.Models[i]); err != nil {
+			return err
 		}
 	}
-	for _, class := range s.DeclaredWorkload().Classes {
-		if err := plan.CheckDeadline(&s.Catalog, class.Deadline); err != nil {
+	return nil
+}
+
+func (s *Settings) checkModel(m *Model) error {
+	if len(s.Models) > 1 && s.TrafficOf(m).DemandQPS == 0 && !m.Heaviest().Retired {
+		return fmt.Errorf("models share the budget by their demands, so %s needs a rate, or 'auto' with a rate to start from", m.Name)
+	}
+	for i := range m.Versions {
+		v := &m.Versions[i]
+		if !m.WantsMachines(v) {
+			continue
+		}
+		if err := new(s.poolSettings(m, v.Tag)).Check(); err != nil && m.Open() {
 			return err
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", m.ID(v), err)
 		}
 	}
 	return nil
@@ -99,7 +115,7 @@ func (s *Settings) check() error {
 func (s *Settings) checkBudget(e *Edit) error {
 	switch w := s.DeclaredWorkload(); {
 	case e.Catalog != nil:
-		return plan.CheckBudget(s.lasting(), w, s.Budget)
+		return plan.CheckBudget(s.asPool().Lasting(), w, s.Budget)
 	case e.Budget != nil && plan.CheckDelay(&s.Catalog, w) == nil:
 		return plan.CheckBudget(&s.Catalog, w, s.Budget)
 	}
@@ -173,31 +189,35 @@ func (l *leader) edit(d *draft, e Edit) error {
 	return nil
 }
 
-// editTraffic writes the parts of an edit that each model has for itself.
-func (l *leader) editTraffic(d *draft, e *Edit) error {
+// editVersion writes the parts of an edit that each model has for itself. Its catalog is for the version with the tag.
+func (l *leader) editVersion(d *draft, model, tag string, e *Edit) error {
 	s := d.editSettings()
+	t := d.editTraffic(s.Model(model))
 	if e.DemandQPS != nil {
-		s.DemandQPS, s.Auto, s.Pool = *e.DemandQPS, false, nil
-		if s.DemandQPS == 0 {
+		t.DemandQPS, t.Auto, s.Pool = *e.DemandQPS, false, nil
+		if t.DemandQPS == 0 {
 			d.note("demand set to the most that the budget buys")
 		} else {
-			d.note("demand set to %.0f queries a second", s.DemandQPS)
+			d.note("demand set to %.0f queries a second", t.DemandQPS)
 		}
 	}
 	if e.Auto {
-		s.Auto, s.Pool = true, nil
+		t.Auto, s.Pool = true, nil
 		d.note("demand set to follow the load")
 	}
-	if err := l.editFloors(d, e); err != nil {
+	if err := l.editFloors(d, t, e); err != nil {
 		return err
 	}
 	if e.Catalog != nil {
-		if err := l.replaceCatalog(d, *e.Catalog); err != nil {
+		if err := l.replaceCatalog(d, s.Model(model), tag, *e.Catalog); err != nil {
 			return err
 		}
 		l.followCatalog(d, e.Catalog)
 	}
-	return declare(d, s, e.Workload)
+	p := s.poolSettings(s.Model(model), tag)
+	err := declare(d, &p, e.Workload)
+	*t = p.Traffic
+	return err
 }
 
 func editPrices(d *draft, s *Settings, e Edit) error {

@@ -165,7 +165,7 @@ func TestNoMixIsDeclaredThatOnlyARetiringTypeServes(t *testing.T) {
 	urgent := settings(100, 1000).Workload
 	urgent.Classes[0].Deadline, s.Retiring = 20*time.Millisecond, []string{"dear"}
 	s.SetRated(urgent)
-	if err := declare(d, s, &Declaration{AcceptMix: true}); err == nil {
+	if err := declare(d, s.asPool(), &Declaration{AcceptMix: true}); err == nil {
 		t.Error("it was declared")
 	}
 }
@@ -183,7 +183,7 @@ func TestNoCatalogIsSavedWhoseLastingTypesCannotMeetTheDeclaredDelay(t *testing.
 // An earlier release could save such settings.
 func TestABudgetIsCutThoughNoTypeMeetsTheDeclaredDelay(t *testing.T) {
 	l := &leader{Controller: &Controller{state: state{Config: newConfig()}}}
-	l.state.Settings, l.health = settings(100, 1000), newHealth(&l.state.Config, 0)
+	l.state.Settings, l.health = settings(100, 1000).listed(), newHealth(&l.state.Config, 0)
 	l.state.Settings.Workload.Delay.Path = 200 * time.Millisecond
 	if err := l.edit(newDraft(&l.state.Config), Edit{Budget: new(50 * catalog.Dollar)}); err != nil {
 		t.Error(err)

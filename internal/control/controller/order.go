@@ -40,6 +40,7 @@ const (
 	protocolSetting = "protocol"
 	catalogSetting  = "catalog"
 	profilesSetting = "profiles"
+	membersSetting  = "members"
 	// Each of these is followed by a name.
 	floorSetting      = "floor "
 	priceSetting      = "price of "
@@ -64,15 +65,17 @@ func (e *Edit) settings(s *Settings) (names []string) {
 		}
 	}
 	m, v, _ := s.find(catalog.ParseModelID(e.For())) // an edit for a model that isn't there is refused, or adds it
-	of := m.suffix()
-	if m == nil && e.Rollout != nil && len(s.Models) > 0 {
+	of := suffix(m)
+	if m == nil && e.Rollout != nil && !s.Models[0].Open() {
 		of = forModel + e.Rollout.Model
 	}
 	add(e.Budget != nil, budgetSetting)
 	add(e.InTime != nil, inTimeSetting)
+	add(e.InsureZone != nil, insureZoneSetting)
 	add(e.Protocol != nil, protocolSetting)
 	add(e.Workload != nil, workloadSetting+of)
 	add(e.RemoveFloor != "", floorSetting+e.RemoveFloor+of)
+	add(e.Members != nil, membersSetting)
 	add(e.Drain != "", workerSetting+e.Drain)
 	add(e.Undrain != "", workerSetting+e.Undrain)
 	add(e.RemoveDispatcher != "", dispatcherSetting+e.RemoveDispatcher)
@@ -89,8 +92,8 @@ func (e *Edit) settings(s *Settings) (names []string) {
 	}
 	if e.Catalog != nil {
 		names = append(names, catalogSetting+of)
-		if m != nil {
-			names = append(names, profilesSetting+forModel+m.ID(cmp.Or(v, m.heaviest())))
+		if m != nil && !m.Open() {
+			names = append(names, profilesSetting+forModel+m.ID(cmp.Or(v, m.Heaviest())))
 		}
 		for _, t := range e.Catalog.Types {
 			names = append(names, priceSetting+t.Name)
@@ -126,7 +129,7 @@ func (e *Edit) changesCatalogInUse() (model string, changes bool) {
 }
 
 // suffix returns what follows the name of a setting of the model, which may be nil.
-func (m *Model) suffix() string {
+func suffix(m *Model) string {
 	if m == nil || m.Traffic == nil {
 		return ""
 	}
@@ -168,9 +171,9 @@ func (e *Edit) modelSettings(s *Settings) (names []string) {
 		}
 	}
 	if id.Version == "" && m.Traffic != nil {
-		names = append(names, demandSetting+m.suffix(), workloadSetting+m.suffix())
+		names = append(names, demandSetting+suffix(m), workloadSetting+suffix(m))
 		for _, floor := range m.Traffic.Floors {
-			names = append(names, floorSetting+floor.Name+m.suffix())
+			names = append(names, floorSetting+floor.Name+suffix(m))
 		}
 	}
 	return names
@@ -215,7 +218,7 @@ func (s *state) checkBase(e *Edit) error {
 	}
 	// A catalog names no price for a type that it drops, and another version's catalog could bring that back.
 	if model, changes := e.changesCatalogInUse(); changes {
-		if set := catalogSetting + s.Settings.Model(model).suffix(); s.SetIn[set] > max(*e.Base, s.Restored) {
+		if set := catalogSetting + suffix(s.Settings.Model(model)); s.SetIn[set] > max(*e.Base, s.Restored) {
 			return conflict{set, s.SetIn[set], *e.Base}
 		}
 	}
@@ -293,9 +296,12 @@ func (c *Controller) dateVersions(s *state, idle time.Duration) {
 
 // timeEdits brings editedAt up to date with the latest version.
 func (c *Controller) timeEdits() {
-	versions := slices.Collect(maps.Values(c.state.SetIn))
-	maps.DeleteFunc(c.editedAt, func(version uint64, _ time.Duration) bool { return !slices.Contains(versions, version) })
-	for _, version := range versions {
+	versions := map[uint64]bool{}
+	for _, version := range c.state.SetIn {
+		versions[version] = true
+	}
+	maps.DeleteFunc(c.editedAt, func(version uint64, _ time.Duration) bool { return !versions[version] })
+	for version := range versions {
 		if _, timed := c.editedAt[version]; !timed {
 			c.editedAt[version] = c.env.Now()
 			for _, v := range c.state.History {

@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
 )
 
 // Operators' edits wait in one queue, and take turns with the leader's own rounds. Dry runs wait in another, and are planned
@@ -60,6 +61,9 @@ func (c *Controller) enqueue(r *request, dryRun bool) {
 		l.wake()
 	default:
 		l.requests = append(l.requests, r)
+		if r.cuts(&l.state.Settings) {
+			l.planner.Hurry()
+		}
 		l.wake()
 	}
 }
@@ -100,8 +104,17 @@ func (l *leader) cutting() bool {
 	if owed := l.state.owesCut(); owed || len(l.requests) == 0 {
 		return owed
 	}
-	e := l.requests[0].edit
-	return e != nil && e.Budget != nil && *e.Budget < l.state.Settings.Budget
+	return l.requests[0].cuts(&l.state.Settings)
+}
+
+func (r *request) cuts(s *Settings) bool {
+	return r.edit != nil && r.edit.Budget != nil && *r.edit.Budget < s.Budget
+}
+
+// holdsUpCut reports whether a budget cut waits behind the round that serves a request, or with nil, behind the leader's own.
+// Such a round does without the planner.
+func (l *leader) holdsUpCut(served *request) bool {
+	return slices.ContainsFunc(l.requests, func(r *request) bool { return r != served && r.cuts(&l.state.Settings) })
 }
 
 // draftOf returns a draft with a request's edit in it.
@@ -173,6 +186,10 @@ func (l *leader) startDryRun(now time.Duration) {
 		return
 	}
 	other.plan(d, true, func(p plan.Plan) {
+		if l.resigned {
+			r.done(Outcome{}, consensus.ErrNotLeader)
+			return
+		}
 		v, err := other.state.after(d.finish())
 		finish(Outcome{v, p}, err)
 	})
@@ -182,17 +199,22 @@ func (l *leader) startDryRun(now time.Duration) {
 // One that is to last beyond this turn gets a saved version of its own, too.
 func (l *leader) copy(lasting bool) *leader {
 	other := new(*l)
-	other.Controller, other.isCopy = new(*l.Controller), true
+	other.Controller = new(*l.Controller)
 	if c := &other.state.Config; lasting {
 		c.machines, c.names, c.asked = maps.Clone(c.machines), maps.Clone(c.names), maps.Clone(c.asked)
+		c.rented = maps.Clone(c.rented)
 		c.passing, c.tallies, c.Requests = maps.Clone(c.passing), maps.Clone(c.tallies), slices.Clone(c.Requests)
 	}
-	other.watchers, other.baking, other.stewards = maps.Clone(l.watchers), map[string]*baking{}, map[string]*steward{}
-	for name, b := range l.baking {
-		other.baking[name] = new(*b)
+	other.models, other.stewards = map[string]*modelState{}, map[string]*steward{}
+	if !lasting {
+		return other
+	}
+	other.planner = pool.NewPlanner(l.env, nil)
+	for name, m := range l.models {
+		other.models[name] = &modelState{m.saved, m.watcher, m.rollouts.Copy()}
 	}
 	for tag, s := range l.stewards {
-		other.stewards[tag] = &steward{other, steering{previous: s.previous}, rater{efficiency: s.efficiency}}
+		other.stewards[tag] = &steward{*s.Copy(), s.saved, s.lastSeen}
 	}
 	return other
 }

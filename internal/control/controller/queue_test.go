@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/schedule"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/long"
 )
 
@@ -102,10 +103,10 @@ func TestDryRunsChangeNothing(t *testing.T) {
 	before, released := r.latest(), len(r.store.Entries)
 	for _, e := range []Edit{{Budget: new(catalog.Money(0))}, {Retire: "ads"}, {Model: "ads", DemandQPS: new(2000.0)}} {
 		l := r.leader().leader
-		chosen := []*pool.Moves{l.stewards[""].previous, l.stewards["ads/1"].previous}
+		chosen := []*pool.Moves{l.stewards[""].Latest(), l.stewards["ads/1"].Latest()}
 		_, err := r.try(e, true)
 		r.must(err)
-		r.expect(l.stewards[""].previous == chosen[0] && l.stewards["ads/1"].previous == chosen[1], "%s left its moves behind", encode(e))
+		r.expect(l.stewards[""].Latest() == chosen[0] && l.stewards["ads/1"].Latest() == chosen[1], "%s left its moves behind", encode(e))
 		r.RunFor(5 * time.Second)
 	}
 	r.expect(r.latest() == before && len(r.store.Entries) == released, "the pool changed")
@@ -123,7 +124,7 @@ func TestAnEditThatIsNotSavedLeavesACanarysBakeAlone(t *testing.T) {
 		_, err := r.try(refused, false)
 		r.expect(errors.Is(err, ErrInvalid), "the edit gave %v", err)
 	}
-	r.expect(r.model("").Rollout.Phase != Canary, "it is still baking")
+	r.expect(r.model("").Rollout.Phase != rollout.Canary, "it is still baking")
 }
 
 func TestTheLeaderDoesItsOwnWorkUnderAStreamOfRequests(t *testing.T) {

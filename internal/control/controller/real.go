@@ -67,11 +67,11 @@ func (l *leader) keepToRealModel(d *draft) {
 	l.followWhole(d)
 }
 
-// keepToOneModel saves the name of the real model that a cluster without a list serves. Dispatchers then take no worker of
+// keepToOneModel gives the open model the name of the real one that its machines run. Dispatchers then take no worker of
 // another. Of several, it prefers one that serves already, then the catalog's, and then the one with most machines.
 func (l *leader) keepToOneModel(d *draft) {
 	s, h := d.settings(), l.health
-	if !h.sawReal || s.SoleModel != "" || len(s.Models) > 0 || !h.informed(l.env.Now()) {
+	if !h.sawReal || s.Models[0].Name != "" || !h.informed(l.env.Now()) {
 		return
 	}
 	machines, serving := map[string]int{}, map[string]bool{}
@@ -88,30 +88,34 @@ func (l *leader) keepToOneModel(d *draft) {
 	name := slices.MaxFunc(slices.Sorted(maps.Keys(machines)), func(a, b string) int {
 		return cmp.Or(count(serving[a])-count(serving[b]), count(a == described)-count(b == described), machines[a]-machines[b])
 	})
-	d.editSettings().SoleModel = name
+	d.editModel("").Name = name
 	d.note("the cluster serves model %q, and takes workers of another only after its rollout", name)
 }
 
-// followCatalog lets a new catalog that names its model put that one in the place of a sole model which no machine runs.
+// followCatalog lets a new catalog that names its model put that one in the place of an open model which no machine runs.
 func (l *leader) followCatalog(d *draft, c *catalog.Catalog) {
-	s := d.settings()
-	if c.Model == "" || s.SoleModel == "" || s.SoleModel == c.Model || len(s.Models) > 0 {
+	open := d.settings().Model("")
+	namesAnother := c.Model != "" && open.Name != "" && open.Name != c.Model
+	if !open.Open() || !namesAnother {
 		return
 	}
 	for name, m := range l.health.declared {
-		if m.Name == s.SoleModel && l.health.present(name, l.env.Now()) {
+		if m.Name == open.Name && l.health.present(name, l.env.Now()) {
 			return
 		}
 	}
-	d.editSettings().SoleModel = c.Model
+	d.editModel("").Name = c.Model
 	d.note("the cluster serves model %q from now on", c.Model)
 }
 
 // simulates reports whether a type's rented machines are simulated, as they are unless it says how to start a model.
 func (s *Settings) simulates(machineType string) bool {
-	t := s.Catalog.Type(machineType)
+	t := s.Catalog.Find(machineType)
 	return t == nil || len(t.Start) == 0
 }
 
-// soleName returns the name of the model that a cluster without a list serves.
-func (s *Settings) soleName() string { return cmp.Or(s.SoleModel, s.Catalog.First().Model) }
+// openTo reports whether the cluster takes any version of a model.
+func (s *Settings) openTo(model string) bool {
+	m := s.Model("")
+	return m.Open() && model == cmp.Or(m.Name, s.Catalog.First().Model)
+}

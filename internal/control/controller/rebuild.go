@@ -2,12 +2,10 @@ package controller
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/config"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
 )
@@ -51,7 +49,7 @@ func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) []provider.
 			if m, v := s.versionOf(name); m != nil && d.base.dormant(m, v) {
 				id, listed = m.ID(v), max(listed, m.ID(v))
 			}
-		} else if m != nil && m.Name == got.Runs.Model && got.Runs.Check() == nil && s.Catalog.Type(catalog.Tagged(got.Type, m.heaviest().Tag)) != nil {
+		} else if m != nil && !m.Open() && m.Name == got.Runs.Model && got.Runs.Check() == nil && s.Catalog.Find(catalog.Tagged(got.Type, m.Heaviest().Tag)) != nil {
 			id = got.Runs.String()
 		}
 		asleep[id] = append(asleep[id], got)
@@ -62,59 +60,20 @@ func (l *leader) wakeVersions(d *draft, orphans []provider.Instance) []provider.
 		return orphans
 	}
 	before, id, ready := *s, catalog.ParseModelID(next), append(asleep[""], asleep[next]...)
+	before.Models = slices.Clone(s.Models) // which a draft may change in place
 	if err := l.addVersion(d, id.Model, &RolloutEdit{ModelID: id}); err != nil {
 		*d.editSettings() = before
 		return ready
 	}
 	d.note("%s has machines that the backup lacks", next)
 	for _, got := range asleep[next] { // a new version gets no retiring type
-		if t := before.Catalog.Type(catalog.Tagged(got.Type, before.Model(id.Model).heaviest().Tag)); t != nil && d.settings().typeOf(got) == "" {
+		if t := before.Catalog.Find(catalog.Tagged(got.Type, before.Model(id.Model).Heaviest().Tag)); t != nil && d.settings().typeOf(got) == "" {
 			retagged := *t
 			retagged.Name = catalog.Tagged(got.Type, d.settings().Model(id.Model).Version(id.Version).Tag)
 			d.editSettings().addRetiring(retagged)
 		}
 	}
 	return ready
-}
-
-// followMachines shares a model's queries by its versions' ratings, if the restored weights leave it short and that holds more.
-// The goals stay the backup's, so the weights return as in any rollout, once machines can be rented.
-func (l *leader) followMachines(d *draft, m *Model, ratings map[string]Rating) {
-	s, total := l.scalesOf(d, m, ratings), 0.0
-	var upTo []float64
-	for i, v := range m.Versions {
-		total += max(0, s.ratings[i].QPS-v.DemandQPS) * float64(count(!v.Retired && (v.Goal > 0 || !m.Rollout.Now)))
-		upTo = append(upTo, total)
-	}
-	has, demand := s.carries(m.weights()), d.settings().TrafficOf(m).DemandQPS
-	enough := cmp.Or(demand, math.Inf(1))
-	if total == 0 || has >= enough || (has > 0 && !l.adopted) {
-		return
-	}
-	weights, given := make([]int, len(upTo)), 0
-	for i := range upTo {
-		weights[i] = int(math.Round(config.WholeWeight*upTo[i]/total)) - given
-		given += weights[i]
-	}
-	could := s.carries(weights)
-	if could <= minReturnGain*has && could < enough {
-		return
-	}
-	m = d.editModel(m.Name)
-	m.HoldQPS = 0
-	if could < enough {
-		m.HoldQPS = could
-	}
-	m.setWeights(weights)
-	for i := range m.Versions {
-		v := &m.Versions[i]
-		v.Ahead = 0
-		if v.Weight > 0 && v.Goal == 0 && !m.Rollout.active() {
-			m.markGoals()
-			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack}
-		}
-	}
-	d.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
 }
 
 // adopt puts orphans in the pool, those that serve first. Each may take the place of a queued machine, and one that serves that
@@ -124,7 +83,7 @@ func (l *leader) adopt(d *draft, orphans []provider.Instance) {
 	slices.SortFunc(orphans, func(x, y provider.Instance) int {
 		return cmp.Or(count(serves(y))-count(serves(x)), cmp.Compare(x.ID, y.ID))
 	})
-	idle, free := l.victims(d, func(m Machine) bool { return m.inPool() && !l.health.attached(m.Name) }), d.free()
+	idle, free := l.victims(d.find(func(m Machine) bool { return m.inPool() && !l.health.attached(m.Name) }), d.membership().CellCount()), d.free()
 	// A listing may show an instance before its name, so one that can't be placed may wait for the count, if the budget holds it.
 	mayWait := !d.base.Counted() && l.ledger.OrphansPrice() <= d.base.spare()+d.settings().Budget-d.base.Settings.Budget
 	for _, got := range orphans {
@@ -155,7 +114,7 @@ func (d *draft) machineOf(got provider.Instance, serves bool) (m Machine, usable
 		m.Stage = Serving
 	}
 	// A stray may be at no dispatcher just now, since the restored version gives it another type and it must join again.
-	if m.Type == "" && len(s.Models) == 0 && got.Runs.Model == s.soleName() && s.Catalog.Type(got.Type) != nil {
+	if m.Type == "" && s.openTo(got.Runs.Model) && s.Catalog.Find(got.Type) != nil {
 		m.Type, m.Stray = got.Type, true
 	}
 	_, taken := d.machine(m.Name)

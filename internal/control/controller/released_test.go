@@ -42,7 +42,7 @@ func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
 		for range 2 { // the second run reads what the first has rewritten
 			s.run()
 			for i, c := range s.controllers {
-				if !holds(parse(c.Snapshot()), want) {
+				if !holds(parse(asReleased(c.Snapshot())), want) {
 					t.Errorf("%s: controller %d has\n%s\nand the release had\n%s", name, i, c.Snapshot(), backup.State)
 				}
 			}
@@ -51,7 +51,7 @@ func TestLogsAndBackupsOfFormats3And4OpenWhole(t *testing.T) {
 		start, err := Restore(backup.State, backup.State, time.Now())
 		s.must(err)
 		settings := func(fields map[string]any) any { return fields["config"].(map[string]any)["settings"] }
-		if got := parse(start.Snapshot); !holds(settings(got), settings(want)) {
+		if got := parse(asReleased(start.Snapshot)); !holds(settings(got), settings(want)) {
 			t.Errorf("%s: the backup was restored as\n%s", name, start.Snapshot)
 		}
 
@@ -80,7 +80,7 @@ func TestALogAndBackupsOfFormat5OpenWhole(t *testing.T) {
 		s.run()
 		for i, c := range s.controllers {
 			var got map[string]any
-			s.must(json.Unmarshal(c.Snapshot(), &got))
+			s.must(json.Unmarshal(asReleased(c.Snapshot()), &got))
 			if !holds(got, want) {
 				t.Errorf("controller %d has\n%s\nand the release had\n%s", i, c.Snapshot(), final)
 			}

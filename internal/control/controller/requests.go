@@ -114,7 +114,7 @@ func (l *leader) addRequests(d *draft) {
 // dropIfOutdated removes a queued machine that was ordered from another catalog than the draft's, and reports whether it did.
 // The next round orders again, at the price that goes with the type's present market and instance types.
 func (d *draft) dropIfOutdated(m Machine) bool {
-	t := d.settings().Catalog.Type(m.Type)
+	t := d.settings().Catalog.Find(m.Type)
 	if t != nil && t.Price == m.Price {
 		return false
 	}
@@ -124,7 +124,7 @@ func (d *draft) dropIfOutdated(m Machine) bool {
 
 // newRequest returns a request, as yet without machines, for those of a type at a price.
 func (l *leader) newRequest(d *draft, machineType string, price catalog.Money) provider.Request {
-	version, t := d.change.Base+1, d.settings().Catalog.Type(machineType)
+	version, t := d.change.Base+1, d.settings().Catalog.Find(machineType)
 	r := provider.Request{
 		// The random part keeps a cluster that has lost versions from repeating their tokens.
 		Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), len(d.change.Requests), l.env.Rand().Uint32()),
@@ -238,7 +238,7 @@ func (d *draft) dropQueued(r provider.Request, cause string) {
 func (l *leader) order(d *draft, t *catalog.Type, n int) {
 	// A machine that is to go gives up its seat, so that its replacement lands in the same cell.
 	taken := map[int]bool{}
-	for _, m := range d.find(func(m Machine) bool { return m.Type == t.Name && l.stays(m) }) {
+	for _, m := range d.findIn(tagOf(t.Name), func(m Machine) bool { return m.Type == t.Name && l.stays(m) }) {
 		taken[m.Seat] = true
 	}
 	n = min(n, maxMachines-d.base.Version.Machines-d.rented)

@@ -77,6 +77,9 @@ func (s *state) renumber(version, id uint64) error {
 		Set: []string{budgetSetting, demandSetting, inTimeSetting, protocolSetting, catalogSetting, workloadSetting},
 	}
 	for _, m := range s.Settings.Models {
+		if m.Open() {
+			continue
+		}
 		ch.Set = append(ch.Set, modelSetting+m.Name, demandSetting+forModel+m.Name, catalogSetting+forModel+m.Name, workloadSetting+forModel+m.Name)
 	}
 	for _, m := range s.all() {

@@ -36,8 +36,8 @@ func (l *leader) expireSpeeds(d *draft, now time.Duration) {
 		}
 		return l.retrials[name]
 	}
-	for _, t := range d.settings().Catalog.Types {
-		if l.reprofiled(&t) {
+	for i := range d.settings().Catalog.Types {
+		if t := &d.settings().Catalog.Types[i]; l.reprofiled(d, t) {
 			r := track(t.Name)
 			r.onTrial, r.unused = true, now
 		} else if d.settings().Speeds[t.Name] != 0 {
@@ -62,13 +62,16 @@ func (l *leader) expireSpeeds(d *draft, now time.Duration) {
 	}
 }
 
-func (l *leader) onTrial(t *catalog.Type) bool {
+func (l *leader) onTrial(d *draft, t *catalog.Type) bool {
 	r := l.retrials[t.Name]
-	return (r != nil && r.onTrial) || l.reprofiled(t)
+	return (r != nil && r.onTrial) || l.reprofiled(d, t)
 }
 
 // reprofiled reports whether a type's profile has changed since the previous round.
-func (l *leader) reprofiled(t *catalog.Type) bool {
-	old := l.profiles.Type(t.Name)
+func (l *leader) reprofiled(d *draft, t *catalog.Type) bool {
+	if len(l.profiles.Types) > 0 && &l.profiles.Types[0] == &d.settings().Catalog.Types[0] {
+		return false // types are never changed in place
+	}
+	old := l.profiles.Find(t.Name)
 	return old != nil && !old.SameProfile(t)
 }

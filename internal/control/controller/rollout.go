@@ -1,85 +1,132 @@
 package controller
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
+	"time"
 
-	"larkspur/internal/base/config"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/pool"
+	"larkspur/internal/control/rollout"
 )
 
-// A rollout only sets each version's goal. The rest follows from two rules that hold in every round:
-//
-//   - Machines are rented for the greater of a version's weight and its goal, within its allowance.
-//   - Weights move towards the goals as far as the ratings of the machines that serve allow.
-//
-// So the new version grows with the spare money, its weight follows, the old version's machines are released, and their
-// money pays for the next wave. The weights and the rating are saved together, so a new leader simply carries on.
+// goneAfter is how long a version must have had none of the operator's workers before its weight goes for that reason.
+// Other versions stand in for it meanwhile.
+const goneAfter = 30 * time.Second
 
-// advanceRollout moves a model's weights, and its rollout from phase to phase. Ratings are by NAME/VERSION.
-func (l *leader) advanceRollout(d *draft, name string, ratings map[string]Rating) {
-	m := d.settings().Model(name)
-	if m.Rollout.Phase != Canary {
-		delete(l.baking, name)
+// advanceRollouts moves each model's weights as far as its pools' ratings allow, and drops what the models no longer need.
+func (l *leader) advanceRollouts(d *draft, c *census, pools []*poolRound) {
+	for _, p := range pools {
+		if len(p.rating.Healthy) > 0 || d.base.rented[p.tag()] > 0 || p.lastSeen == 0 {
+			p.lastSeen = l.env.Now()
+		}
 	}
-	if d.base.Rebuilding && d.base.rentsFor(m) {
-		l.followMachines(d, m, ratings)
-		m = d.settings().Model(name)
+	for rest := pools; len(rest) > 0; {
+		own := rest[:len(rest[0].model.Versions)]
+		l.advanceRollout(d, c, own)
+		rest = rest[len(own):]
 	}
-	if l.watcherOf(m).places.measures(m) || !d.base.shared(m) || m.Rollout.Phase == RollingBack {
-		l.moveWeights(d, m, ratings)
-		m = d.settings().Model(name)
+	var awake []*poolRound
+	for _, p := range pools {
+		switch m, v := p.model, p.version; {
+		case v.Retired && !l.awaitsMachines() && d.base.rented[v.Tag] == 0:
+			d.note("%s has been retired", m.ID(v))
+			d.unlist(m.Name, v.Version)
+		case !d.base.dormant(m, v) || len(p.rating.Healthy) > 0:
+			awake = append(awake, p)
+		}
 	}
-	loser := slices.IndexFunc(m.Versions, func(v ModelVersion) bool { return v.Weight > v.Goal })
-	switch phase, arrived := m.Rollout.Phase, loser < 0; {
-	case phase == Canary:
-		l.judgeCanary(d, m)
-	case phase == Done && !arrived:
-		d.editModel(name).Rollout.Phase = Shifting
-	case phase != Shifting && !arrived && (phase != RollingBack || m.Version(m.Rollout.Version) == nil):
-		// The rollback's own version may have been retired, and another has yet to give its weight back.
-		r := &d.editModel(name).Rollout
-		r.Version, r.Phase = m.Versions[loser].Version, RollingBack
-		d.note("%s/%s is still being rolled back", name, r.Version)
-	case phase == Shifting && arrived:
-		d.editModel(name).Rollout.Phase = Done
-		d.note("%s/%s is rolled out", name, m.Rollout.Version)
-	case phase == RollingBack && arrived:
-		r := &d.editModel(name).Rollout
-		r.Phase, r.Now = RolledBack, false
-		d.note("%s/%s is rolled back", name, m.Rollout.Version)
-	case !m.Rollout.active() && m.HoldQPS > 0 && !d.base.shared(m) && !m.ahead():
-		d.editModel(name).HoldQPS = 0
-		d.note("%s has one version again", name)
+	d.countCells(awake)
+}
+
+// advanceRollout takes the pools of one model's versions.
+func (l *leader) advanceRollout(d *draft, c *census, pools []*poolRound) {
+	m := pools[0].model
+	if m.AtRest() && (!d.base.Rebuilding || len(pools) == 1) {
+		return
+	}
+	facts := rollout.Facts{
+		SavedQPS: d.base.ModelRating(m), Rebuilding: d.base.Rebuilding, Adopted: l.adopted,
+		Now: l.env.Now(), Heard: l.health.heard, Watched: l.health.watched,
+	}
+	for _, p := range pools {
+		facts.Capacities = append(facts.Capacities, l.capacityOf(d, c, p))
+		if m.Rollout.Phase == rollout.Canary && p.version.Version == m.Rollout.Version {
+			facts.Losses = l.lossesOf(d, p.tag())
+		}
+	}
+	m = m.Clone()
+	if notes := l.stateOf(m).rollouts.Advance(m, d.settings().TrafficOf(m), &facts); len(notes) > 0 {
+		*d.editModel(m.Name), d.notes = *m, append(d.notes, notes...)
+		for i, p := range pools {
+			p.model, p.version = m, &m.Versions[i]
+		}
 	}
 }
 
-// shared reports whether more than one of a model's versions has or wants machines.
-func (c *Config) shared(m *Model) bool {
-	awake := 0
-	for i := range m.Versions {
-		awake += count(!c.dormant(m, &m.Versions[i]))
+// capacityOf returns what a rollout may know of a version's machines.
+func (l *leader) capacityOf(d *draft, c *census, p *poolRound) rollout.Capacity {
+	has := rollout.Capacity{Rating: p.rating, Rented: d.base.rented[p.tag()], Dormant: p.dormant, Growing: true}
+	if moves := p.Latest(); moves != nil {
+		has.DeclaredQPS, has.Growing = moves.DeclaredQPS, !moves.Target.Short || awaitsBoots(moves)
 	}
-	return awake > 1
+	if has.Rented == 0 {
+		has.Away = len(p.rating.Healthy) == 0 && l.health.watched(p.lastSeen) < goneAfter
+	} else {
+		has.Away = slices.ContainsFunc(p.settings.Catalog.Types, func(t catalog.Type) bool { return c.count(t.Name).outOfTouch })
+	}
+	return has
+}
+
+func awaitsBoots(m *pool.Moves) bool {
+	return !m.None() || m.Any(func(k pool.Stock) bool { return k.Coming > 0 })
+}
+
+// lossesOf returns what has become of the machines with a tag.
+func (l *leader) lossesOf(d *draft, tag string) rollout.Losses {
+	lost := rollout.Losses{Missing: map[string]bool{}, Excused: l.othersUnwell(tag)}
+	for name := range l.health.lost {
+		if m := d.base.machines[name]; m.Stage == Serving && tagOf(m.Type) == tag && l.health.unseen(name) >= missingAfter {
+			lost.Missing[name] = true
+		}
+	}
+	for name, m := range d.moved {
+		old, e := d.base.machines[name], l.entered[name]
+		givenUp := old.lasting() && !m.lasting() && m.Stage != Warned
+		if givenUp && tagOf(old.Type) == tag && !lost.Missing[name] {
+			t := d.settings().Catalog.Find(old.Type)
+			neverUp := e != nil && t != nil && e.waited > t.Boot+bootGrace
+			lost.Ended += count(l.ended(old) || neverUp)
+		}
+	}
+	return lost
+}
+
+// othersUnwell reports whether most machines are unwell, those of other versions among them, as in a fault of the network's.
+func (l *leader) othersUnwell(tag string) bool {
+	for name := range l.troubles.machines {
+		if l.troubles.shared && tagOf(l.state.machines[name].Type) != tag {
+			return true
+		}
+	}
+	return false
 }
 
 // RolloutDetail says what a model's rollout waits for, or why the leader rolled it back. It may be empty.
 func (c *Controller) RolloutDetail(m *Model) string {
 	l := c.leader
-	if l == nil || !m.Rollout.active() || m.Rollout.Cause != "" {
+	if l == nil || !m.Rollout.Active() || m.Rollout.Cause != "" {
 		return m.Rollout.Cause
 	}
-	if b := l.baking[m.Name]; b != nil && b.running && m.Rollout.Phase == Canary {
-		return cmp.Or(b.waitsFor, fmt.Sprintf("it is compared with the others for %v", m.Rollout.Bake))
+	if detail := l.stateOf(m).rollouts.CanaryDetail(m); detail != "" {
+		return detail
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		switch moves := l.stewardOf(v.Tag).previous; {
+		switch moves := l.stewardOf(v.Tag).Latest(); {
 		case v.Goal <= v.Weight || moves == nil:
 		case !moves.Any(func(k pool.Stock) bool { return !k.SoldOut || k.Scarce }):
 			return "waiting for more of your workers to run " + m.ID(v) + ", or for those of the other versions to stop"
-		case moves.Any(func(k pool.Stock) bool { return k.Coming > 0 }) || !moves.None():
+		case awaitsBoots(moves):
 			return "waiting for machines of " + m.ID(v) + " to boot"
 		case moves.Target.Short:
 			return "waiting for room in the budget or the quotas for more machines of " + m.ID(v)
@@ -88,12 +135,14 @@ func (c *Controller) RolloutDetail(m *Model) string {
 	return ""
 }
 
-func (m *Model) rollBack() {
-	m.Rollout.Phase = RollingBack
-	for i := range m.Versions {
-		m.Versions[i].Goal, m.Versions[i].Ahead = m.Versions[i].Before, 0
+// unlist takes a version out of the settings, with its types, and its model too if it was the last.
+func (d *draft) unlist(model, version string) {
+	m := d.editModel(model)
+	s := d.editSettings()
+	s.setTypes(m.Version(version).Tag, nil)
+	for _, name := range append([]string{m.Name}, m.Aliases...) {
+		delete(d.editMembership().Layouts, name+"/"+version)
 	}
+	m.Versions = slices.DeleteFunc(m.Versions, func(v ModelVersion) bool { return v.Version == version })
+	s.Models = slices.DeleteFunc(slices.Clone(s.Models), func(m Model) bool { return len(m.Versions) == 0 })
 }
-
-// Percent writes a weight as a share of the queries.
-func Percent(weight int) string { return fmt.Sprintf("%g%%", float64(weight)*100/config.WholeWeight) }

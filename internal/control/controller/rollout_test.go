@@ -14,6 +14,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/cloud"
 	"larkspur/lab/long"
 )
@@ -33,9 +34,11 @@ func quick(budget catalog.Money, demand float64) Settings {
 
 func (r *rig) model(name string) *Model { return r.leader().Config().Settings.Model(name) }
 
-func (r *rig) awaitPhase(p Phase, within time.Duration) {
+func (r *rig) awaitPhase(p rollout.Phase, within time.Duration) {
 	r.t.Helper()
-	r.await(string(p), within, func() bool { return r.model("").Rollout.Phase == p && (p == Canary || p == Shifting || r.steady()) })
+	r.await(string(p), within, func() bool {
+		return r.model("").Rollout.Phase == p && (p == rollout.Canary || p == rollout.Shifting || r.steady())
+	})
 }
 
 // runningAs counts the machines that run a version.
@@ -53,15 +56,15 @@ func TestARolloutAndItsRollbackKeepTheRatingOnATightBudget(t *testing.T) {
 	r.change(rolloutOf("ranker/2"))
 	r.await("a canary", 10*time.Second, func() bool { return r.model("").Version("2").Weight == whole/20 })
 	r.RunFor(8 * time.Second)
-	r.expect(r.model("").Version("2").Weight == whole/20 && r.leader().Config().VersionRating(r.model(""), r.model("").Version("1")).QPS >= 3000, "the canary didn't bake beside the whole old pool")
-	r.awaitPhase(Done, 2*time.Minute)
+	r.expect(r.model("").Version("2").Weight == whole/20 && r.leader().Config().VersionRating(r.model("").Version("1")).QPS >= 3000, "the canary didn't bake beside the whole old pool")
+	r.awaitPhase(rollout.Done, 2*time.Minute)
 	r.RunFor(5 * time.Second)
 	r.expect(r.runningAs("ranker/1") == 0 && r.latest().Spend == price, "%d old machines are left, and the pool costs %d", r.runningAs("ranker/1"), r.latest().Spend)
 	routes := r.dispatchers[0].snapshot.Routes()
 	r.expect(!routes.Split(), "clients are still told of two versions")
 
 	r.change(Edit{Rollback: &RollbackEdit{}})
-	r.awaitPhase(RolledBack, 2*time.Minute)
+	r.awaitPhase(rollout.RolledBack, 2*time.Minute)
 	r.RunFor(5 * time.Second)
 	r.expect(r.runningAs("ranker/2") == 0 && r.latest().Spend == price, "%d new machines are left, and the pool costs %d", r.runningAs("ranker/2"), r.latest().Spend)
 	r.expect(r.lowestRating(began) >= 3000 && len(r.undrained) == 0, "the rating fell to %.0f, and %v were released at work", r.lowestRating(began), r.undrained)
@@ -80,7 +83,7 @@ func TestARollbackDoesNotWaitForTheBadVersionToBoot(t *testing.T) {
 	r.RunFor(time.Second)
 	booting := r.leader().Config().Counts()["ranker/2:cheap"][Booting]
 	r.expect(booting == 0, "%d machines of the bad version still boot", booting)
-	r.awaitPhase(RolledBack, 2*time.Minute)
+	r.awaitPhase(rollout.RolledBack, 2*time.Minute)
 }
 
 func TestARolloutOutlastsItsLeaders(t *testing.T) {
@@ -96,7 +99,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 		r.RunFor(time.Second)
 		r.start(i)
 	}
-	r.awaitPhase(Done, 3*time.Minute)
+	r.awaitPhase(rollout.Done, 3*time.Minute)
 	r.expect(r.lowestRating(began) >= 3000, "the rating fell to %.0f", r.lowestRating(began))
 
 	restored := newState()
@@ -107,7 +110,7 @@ func TestARolloutOutlastsItsLeaders(t *testing.T) {
 
 func TestAFailingCanaryIsRolledBackAtOnce(t *testing.T) {
 	t.Parallel()
-	for failed, want := range map[uint64]Phase{0: Done, 1: Done, 10: RolledBack} {
+	for failed, want := range map[uint64]rollout.Phase{0: rollout.Done, 1: rollout.Done, 10: rollout.RolledBack} {
 		r := ready(t, quick(100, 3000))
 		r.edit = func(s *config.Summary) {
 			s.Versions = []config.VersionUsage{
@@ -118,8 +121,8 @@ func TestAFailingCanaryIsRolledBackAtOnce(t *testing.T) {
 		began := r.Now()
 		r.change(rolloutOf("ranker/2"))
 		r.awaitPhase(want, time.Minute)
-		r.expect((want == Done) == (r.model("").Rollout.Cause == "") && r.lowestRating(began) >= 3000, "%+v", r.model("").Rollout)
-		r.expect(want == Done || r.count(cloud.Rented) < 40, "a failed canary rented %d machines in all", r.count(cloud.Rented))
+		r.expect((want == rollout.Done) == (r.model("").Rollout.Cause == "") && r.lowestRating(began) >= 3000, "%+v", r.model("").Rollout)
+		r.expect(want == rollout.Done || r.count(cloud.Rented) < 40, "a failed canary rented %d machines in all", r.count(cloud.Rented))
 	}
 }
 
@@ -132,7 +135,7 @@ func TestWithoutRoomARolloutWaitsAndSaysSo(t *testing.T) {
 	detail := r.leader().RolloutDetail(r.model(""))
 	r.expect(r.model("").Version("2").Weight == 0 && strings.Contains(detail, "budget"), "it says %q", detail)
 	r.change(Edit{Budget: new(40 * catalog.Dollar)})
-	r.awaitPhase(Done, 2*time.Minute)
+	r.awaitPhase(rollout.Done, 2*time.Minute)
 	r.await("the whole budget in use again", 20*time.Second, func() bool { return r.latest().Spend == 40*catalog.Dollar })
 	r.expect(r.lowestRating(began) >= rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 }
@@ -155,12 +158,12 @@ func TestWeightsFollowTheOperatorsOwnWorkers(t *testing.T) {
 	began, rated := r.Now(), r.latest().RatedQPS
 	r.change(rolloutOf("ranker/2"))
 	start("2", 0, 4)
-	r.awaitPhase(Shifting, 30*time.Second)
+	r.awaitPhase(rollout.Shifting, 30*time.Second)
 	r.RunFor(5 * time.Second)
 	weight := r.model("").Version("2").Weight
 	r.expect(weight > whole/3 && weight <= whole/2, "half as many workers got a weight of %d", weight)
 	start("2", 4, 8)
-	r.awaitPhase(Done, 10*time.Second)
+	r.awaitPhase(rollout.Done, 10*time.Second)
 	r.expect(r.lowestRating(began) >= rated, "the rating fell from %.0f to %.0f", rated, r.lowestRating(began))
 
 	r.change(Edit{Rollback: &RollbackEdit{}})
@@ -195,9 +198,9 @@ func TestABusyShopperIsRentedFor(t *testing.T) {
 	edit.Rollout.Weight = whole / 20
 	r.change(edit)
 	busy = shoppers.Order(r.model("").Seed)[whole/20-1] // the last place that the canary gets
-	r.awaitPhase(Done, time.Minute)
+	r.awaitPhase(rollout.Done, time.Minute)
 	m := r.model("")
-	rated := r.leader().Config().VersionRating(m, m.Version("2")).QPS
+	rated := r.leader().Config().VersionRating(m.Version("2")).QPS
 	r.expect(rated >= 0.24*3000 && r.latest().RatedQPS >= 3000, "5%% of the shoppers bring 24%% of the load, and are rated for %.0f", rated)
 }
 
@@ -244,7 +247,7 @@ func TestAVersionHasItsOwnCurvesAndDemand(t *testing.T) {
 	slower.Types[0].Price, slower.Types[0].Boot = 1, 0 // as from a profile that gave neither
 	edit.Rollout.Catalog = &slower
 	r.change(edit)
-	r.awaitPhase(Done, time.Minute)
+	r.awaitPhase(rollout.Done, time.Minute)
 	r.expect(r.runningAs("ranker/2") >= 19*old/10, "a version half as fast has %d machines, against %d", r.runningAs("ranker/2"), old)
 	for _, m := range r.running {
 		r.expect(m.Runs == nil || m.Type.SameProfile(&slower.Types[0]), "the cloud started %+v", m.Type)
@@ -270,7 +273,7 @@ func TestBadChangesOfModelsSayWhy(t *testing.T) {
 	refused(rolloutOf("ranker/../x"), "is not NAME/VERSION")
 	refused(rolloutOf("ranker/1"), "has all the queries")
 	refused(Edit{Model: "ads", DemandQPS: new(1.0)}, "no model has been rolled out")
-	r.expect(len(r.leader().Config().Settings.Models) == 0, "a refused change listed the models")
+	r.expect(r.model("").Open(), "a refused change listed the models")
 
 	base := r.latest().Number
 	r.change(rolloutOf("ranker/2"))
@@ -316,7 +319,7 @@ func TestRandomChangesOfModelsKeepTheWeightsWholeAndSettle(t *testing.T) {
 		r.await(fmt.Sprint("every demand met, with seed ", seed), time.Minute, func() bool {
 			c := r.leader().Config()
 			return r.steady() && !slices.ContainsFunc(c.Settings.Models, func(m Model) bool {
-				return m.Rollout.active() || c.ModelRating(&m) < c.Settings.TrafficOf(&m).DemandQPS
+				return m.Rollout.Active() || c.ModelRating(&m) < c.Settings.TrafficOf(&m).DemandQPS
 			})
 		})
 	}

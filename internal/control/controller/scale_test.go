@@ -20,7 +20,7 @@ func BenchmarkIdleRound(b *testing.B) {
 			for b.Loop() {
 				l.round()
 			}
-			r.expect(!l.busy && l.stewardOf("").choosing == 0, "the rounds weren't idle")
+			r.expect(!l.busy && !l.hurried, "the rounds weren't idle")
 		})
 	}
 }
@@ -38,7 +38,7 @@ func BenchmarkRoundInAReclaim(b *testing.B) {
 			for b.Loop() {
 				l.round()
 			}
-			r.expect(!l.busy && l.stewardOf("").choosing == 0, "the rounds weren't idle")
+			r.expect(!l.busy && !l.hurried, "the rounds weren't idle")
 		})
 	}
 }

@@ -3,28 +3,21 @@ package controller
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
-	"larkspur/internal/control/observe"
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/scale"
 )
 
-const (
-	// floorMargin is how much sooner than a boot needs it the machines of a floor are ordered, in case some are refused.
-	floorMargin = time.Minute
-	// bootsKept is how many of a type's latest boots its boot time is the median of.
-	bootsKept = 15
-)
+// bootsKept is how many of a type's latest boots its boot time is the median of.
+const bootsKept = 15
 
-// scaling feeds one scale.Scaler. The scaler counts products, so that a change of sizes needs no time to show in it.
-type scaling struct {
-	stream  string                     // names its memory in the replicated state; empty for the default model
-	scaler  *scale.Scaler              // nil until it is first needed
+// boots measures how long machines take from their order until they serve, with any wait for the cloud.
+type boots struct {
 	ordered map[string]time.Duration   // when each machine that isn't up yet was first seen
-	boots   map[string][]time.Duration // by type, from order to service
+	took    map[string][]time.Duration // by type
 }
 
 // learning is a command that saves what a scaler has learnt. It makes no version, and it has no base, so an earlier
@@ -43,55 +36,20 @@ func (s *state) learn(l *learning) {
 	s.Learnt[l.Stream] = memory
 }
 
-// followLoad gives the scaler a sample, and writes its answer into a draft.
-func (l *watcher) followLoad(d *draft, sample observe.Sample) {
-	g, was := &l.gauges.scaling, d.settings()
-	if !was.Auto {
-		*g = scaling{stream: g.stream}
+// time follows the machines that are coming, for as long as some model's demand follows its load.
+func (g *boots) time(d *draft, now time.Duration) {
+	c, s := d.base, d.settings()
+	if !slices.ContainsFunc(s.Models, func(m Model) bool { return s.TrafficOf(&m).Auto }) {
+		*g = boots{}
 		return
 	}
-	if g.scaler == nil {
-		*g = scaling{g.stream, scale.New(l.state.Learnt[g.stream]), map[string]time.Duration{}, map[string][]time.Duration{}}
+	if g.took == nil {
+		*g = boots{map[string]time.Duration{}, map[string][]time.Duration{}}
 	}
-	g.timeBoots(d.base, l.env.Now())
-	now, lead, size := l.opts.Clock(), l.leadTime(d, g), was.PlannedWorkload().MeanSize()
-	floor := was.Floors.Within(now, lead+floorMargin)
-	demand := max(was.DemandQPS, floor)
-	if sample.Heard && (d.base.Rating.QPS > 0 || sample.Products > 0) {
-		demand = g.scaler.Observe(scale.Sample{
-			At: now, Load: sample.Products, Demand: was.DemandQPS * size, Floor: floor * size, Lead: lead, Partial: l.health.blind,
-		}) / size
-	}
-	if update, ok := g.scaler.Unsaved(); ok {
-		// An update that is lost leaves a gap, which the scaler bridges.
-		l.propose(&change{Learning: &learning{g.stream, update}}, func(any, error) {})
-	}
-	if demand == 0 && was.DemandQPS == 0 {
-		return // with no demand to start from, the pool stays at its largest until there is a load to follow
-	}
-	demand = max(1, demand)
-	if math.Abs(demand-was.DemandQPS) > 1e-6*demand {
-		d.editSettings().DemandQPS = demand
-		d.note("%s calls for %.0f queries a second", describeBasis(g.scaler.Forecast(), demand, floor), demand)
-	}
-}
-
-func describeBasis(f scale.Forecast, demand, floor float64) string {
-	switch {
-	case demand <= floor*(1+1e-6):
-		return "a scheduled floor"
-	case f.Basis == scale.Season:
-		return fmt.Sprintf("the load, which repeats every %v,", f.Period)
-	}
-	return "the load"
-}
-
-// timeBoots measures how long machines take from their order until they serve, with any wait for the cloud.
-func (g *scaling) timeBoots(c *Config, now time.Duration) {
 	for _, name := range sortedKeys(g.ordered) {
 		if m := c.machines[name]; !m.coming() {
-			if boots := g.boots[m.Type]; m.Stage == Serving {
-				g.boots[m.Type] = append(boots[max(0, len(boots)+1-bootsKept):], now-g.ordered[name])
+			if boots := g.took[m.Type]; m.Stage == Serving {
+				g.took[m.Type] = append(boots[max(0, len(boots)+1-bootsKept):], now-g.ordered[name])
 			}
 			discard(&g.ordered, name)
 		}
@@ -105,21 +63,21 @@ func (g *scaling) timeBoots(c *Config, now time.Duration) {
 
 // leadTime returns how long more capacity takes to serve. That is the longest boot among the types in use, or among all
 // that can be rented if those in use have little quota left.
-func (l *leader) leadTime(d *draft, g *scaling) time.Duration {
+func (l *leader) leadTime(d *draft, c *census, types []catalog.Type) time.Duration {
 	var inUse, all time.Duration
-	roomy, s := false, d.settings()
-	for _, t := range s.Catalog.Types {
-		if !l.rents(s, t.Name) {
+	roomy, g := false, &l.gauges.boots
+	for _, t := range types {
+		if !l.rents(d.settings(), &t) {
 			continue
 		}
 		boot, serving := t.Boot, d.base.tallies[group{t.Name, Serving}].count
-		if boots := slices.Sorted(slices.Values(g.boots[t.Name])); len(boots) > 0 {
+		if boots := slices.Sorted(slices.Values(g.took[t.Name])); len(boots) > 0 {
 			boot = max(boot, boots[len(boots)/2])
 		}
 		all = max(all, boot)
-		if serving > 0 || len(g.boots[t.Name]) > 0 {
+		if serving > 0 || len(g.took[t.Name]) > 0 {
 			inUse = max(inUse, boot)
-			roomy = roomy || (t.MaxCount == 0 || 2*serving <= t.MaxCount) && !l.ledger.Supply(t.Name).Scarce
+			roomy = roomy || (t.MaxCount == 0 || 2*serving <= t.MaxCount) && !l.supply(c, t.Name).Scarce
 		}
 	}
 	if roomy {
@@ -130,10 +88,10 @@ func (l *leader) leadTime(d *draft, g *scaling) time.Duration {
 
 // Forecast returns the leader's forecast, in queries a second. It reports false if there is none.
 func (c *Controller) Forecast() (scale.Forecast, bool) {
-	if c.leader == nil || c.leader.gauges.scaling.scaler == nil {
+	if c.leader == nil || c.leader.models[""] == nil {
 		return scale.Forecast{}, false
 	}
-	f := c.leader.gauges.scaling.scaler.Forecast()
+	f := c.leader.models[""].watcher.Forecast()
 	f.Load /= c.state.Settings.PlannedWorkload().MeanSize()
 	return f, f.Basis != ""
 }
@@ -142,8 +100,7 @@ func (c *Controller) Forecast() (scale.Forecast, bool) {
 func (c *Controller) Time() time.Time { return c.opts.Clock() }
 
 // editFloors writes an operator's change of the floors into a draft.
-func (l *leader) editFloors(d *draft, e *Edit) (err error) {
-	s := d.editSettings()
+func (l *leader) editFloors(d *draft, s *Traffic, e *Edit) (err error) {
 	if name := e.RemoveFloor; name != "" {
 		if _, ok := s.Floors.Find(name); !ok {
 			return fmt.Errorf("there is no floor %q", name)

@@ -30,6 +30,7 @@ func (l *leader) entry(m Machine, now time.Duration) *entry {
 
 // advance moves machines on in their lives. It visits only those that aren't simply serving.
 func (l *leader) advance(d *draft, now time.Duration) {
+	timeout := drainTimeout(d.settings())
 	for _, name := range l.unsettled() {
 		m, ok := d.machine(name)
 		if !ok {
@@ -48,7 +49,7 @@ func (l *leader) advance(d *draft, now time.Duration) {
 		case Warned:
 			l.warned(d, m)
 		case Draining, Evicted:
-			l.draining(d, m, now-e.at)
+			l.draining(d, m, now-e.at, timeout)
 		}
 	}
 }
@@ -70,7 +71,7 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 	}
 	e.asOf = max(e.asOf, l.health.heard)
 	_, warned := l.ledger.ReclaimAt(m.id())
-	switch t := d.settings().Catalog.Type(m.Type); {
+	switch t := d.settings().Catalog.Find(m.Type); {
 	case l.ended(m):
 		l.reclaimed(d, m)
 	case l.health.attached(m.Name):

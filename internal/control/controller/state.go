@@ -192,6 +192,9 @@ func (s *state) Apply(command []byte) any {
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
 	}
+	if ch.Format <= oldformat.Latest {
+		s.migrate(command)
+	}
 	if ch.Cutoff != nil {
 		s.Cutoff = *ch.Cutoff
 	}
@@ -243,6 +246,7 @@ func (s *state) Restore(data []byte) error {
 	}
 	if snap.Format <= oldformat.Latest {
 		s.Limits = oldformat.LimitsOf(data)
+		s.migrate(data)
 	}
 	s.onWaits()
 	for _, m := range snap.Machines {

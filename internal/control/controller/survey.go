@@ -1,13 +1,14 @@
 package controller
 
 import (
+	"cmp"
 	"iter"
 	"maps"
-	"slices"
 	"time"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/pool"
 )
@@ -16,58 +17,96 @@ import (
 // loop, and a larger one would keep it from its followers until they chose another.
 const maxMachines, maxOfType = 60_000, 40_000
 
-// survey returns the situation that a draft describes. Its work grows only with the machines that aren't simply serving.
-func (l *leader) survey(d *draft) *pool.Situation {
-	now, settings := l.env.Now(), d.settings()
-	s := &pool.Situation{
-		Settings: *settings.asPool(), Dispatchers: len(d.membership().Dispatchers), Free: d.free(),
-		Stock: make([]pool.Stock, len(settings.Catalog.Types)), MostWell: l.troubles.mostWell, Unsure: l.troubles.unsure,
-		MeetsDemand: d.base.Rating.OfMachines() >= settings.DemandQPS, Unheard: l.health.overdue(now),
+// census counts a draft's machines by type, for all pools at once.
+type census struct {
+	types   map[string]*headcount
+	inQuota map[string]int           // by plain type, since the pools share the cloud's quotas
+	supply  map[string]ledger.Supply // the same
+	ration  *pool.Ration
+	zones   []string // of the dispatchers
+	unheard bool     // as in a pool.Situation
+}
+
+// headcount is one type's part of a census.
+type headcount struct {
+	pool.Stock
+	// inPool are the machines that count against the budget, kept those of them that aren't draining, and up those that serve.
+	inPool, kept, up tally
+	inQuota          int
+	notice           time.Duration // the shortest of those that are Warned
+	outOfTouch       bool          // a machine that is meant to serve is at no dispatcher
+}
+
+// of returns a type's headcount, to add to.
+func (c *census) of(machineType string) *headcount {
+	k := c.types[machineType]
+	if k == nil {
+		k = new(headcount)
+		c.types[machineType] = k
 	}
-	if d.scope == nil || d.scope.version == "" {
-		s.Settings.Budget = d.spendable()
+	return k
+}
+
+func (c *census) count(machineType string) headcount {
+	if k := c.types[machineType]; k != nil {
+		return *k
 	}
-	s.Settings.Catalog = plan.Bounded(settings.Catalog, s.Settings.Budget, maxOfType)
-	s.Zones, s.Ration = dispatcherZones(d), l.ration(d, now)
-	of := func(machineType string) *pool.Stock {
-		if i := slices.IndexFunc(settings.Catalog.Types, func(t catalog.Type) bool { return t.Name == machineType }); i >= 0 {
-			return &s.Stock[i]
+	return headcount{}
+}
+
+func (t *tally) addIf(is bool, n int, price catalog.Money) {
+	if is {
+		t.count, t.price = t.count+n, t.price+price
+	}
+}
+
+// takeCensus does work that grows only with the types in use, and with the machines that aren't simply serving.
+func (l *leader) takeCensus(d *draft) *census {
+	now := l.env.Now()
+	c := &census{
+		types: make(map[string]*headcount, len(d.base.tallies)), inQuota: map[string]int{}, supply: map[string]ledger.Supply{},
+		ration: l.ration(d, now), zones: dispatcherZones(d), unheard: l.health.overdue(now),
+	}
+	d.eachGroup(func(m Machine, n int, price catalog.Money) {
+		if m.Stage == "" || m.Own {
+			return
 		}
-		return new(pool.Stock)
-	}
-	for i, t := range settings.Catalog.Types {
-		saved := d.base.tallies[group{t.Name, Serving}]
-		supply := l.ledger.Supply(t.Name)
-		rents, scarce := l.rents(settings, t.Name), supply.Scarce
-		s.Stock[i] = pool.Stock{
-			Serving: saved.count, HeldPrice: saved.price, SoldOut: !rents || scarce, Scarce: rents && scarce, OnTrial: l.onTrial(&t),
-			Refused: supply.Lately,
+		k := c.of(m.Type)
+		k.inPool.addIf(m.inPool(), n, price)
+		k.kept.addIf(!m.leaving(), n, price)
+		k.up.addIf(m.Stage == Serving, n, price)
+		k.inQuota += n
+		c.inQuota[plainType(m.Type)] += n
+	})
+	l.takeStock(d, c, now)
+	return c
+}
+
+// takeStock counts each type's machines as the planner sees them.
+func (l *leader) takeStock(d *draft, c *census, now time.Duration) {
+	for g, saved := range d.base.tallies {
+		if k := c.of(g.machineType); g.stage == Serving {
+			k.Serving, k.HeldPrice = saved.count, saved.price
 		}
 	}
-	if in := d.scope; in != nil {
-		s.Shifting, s.Growing, s.CarriesQPS = in.shifting, in.growing, in.carriesQPS
-		for i, t := range settings.Catalog.Types {
-			s.Stock[i].Others = in.others[plainType(t.Name)] * count(t.MaxCount > 0)
-		}
-	}
-	notice := node.Never
 	for name := range l.exceptions(d) {
 		if saved := d.base.machines[name]; saved.Stage == Serving {
-			of(saved.Type).Serving--
-			of(saved.Type).HeldPrice -= saved.Price
+			c.of(saved.Type).Serving--
+			c.of(saved.Type).HeldPrice -= saved.Price
 		}
 		m, ok := d.machine(name)
-		if !ok || m.Own || !d.has(m.Type) {
+		if !ok || m.Own {
 			continue
 		}
-		k, present := of(m.Type), l.rated(name, now)
+		k, present := c.of(m.Type), l.rated(name, now)
+		k.outOfTouch = k.outOfTouch || (m.Stage == Serving && !l.health.present(name, now))
 		if l.stays(m) {
 			k.HeldPrice += m.Price
 		}
 		switch {
 		case m.coming():
 			k.Coming++
-			k.Requested += count(m.Stage == Requested && s.Ration != nil)
+			k.Requested += count(m.Stage == Requested && c.ration != nil)
 		case l.troubles.replacing(m):
 			k.Unwell++
 			k.Expendable += count(l.expendable(d, name))
@@ -80,23 +119,23 @@ func (l *leader) survey(d *draft) *pool.Situation {
 			k.Missing++
 		case m.Stage == Warned && present && l.noticeLeft(name, now) > 0:
 			k.Warned++
-			notice = min(notice, l.noticeLeft(name, now))
+			k.notice = min(cmp.Or(k.notice, node.Never), l.noticeLeft(name, now))
 		default:
 			k.Leaving++
 		}
 	}
 	for name, m := range l.health.own {
-		if _, listed := d.machine(name); !listed && l.rated(name, now) && m.Model.Real == settings.RealModel {
+		if _, listed := d.machine(name); !listed && l.rated(name, now) && m.Model.Real == d.settings().RealModel {
 			unwell := l.troubles.machines[name].replace
-			of(m.Type).Own += count(!unwell)
-			of(m.Type).UnwellRated += count(unwell)
+			c.of(m.Type).Own += count(!unwell)
+			c.of(m.Type).UnwellRated += count(unwell)
 		}
 	}
 	// A machine that no dispatcher has reported in this term may keep a rating up, but not raise it: the previous leader
 	// may have found it missing.
 	for _, name := range sortedKeys(l.health.inherited) {
 		m, _ := d.machine(name)
-		switch k := of(m.Type); {
+		switch k := c.of(m.Type); {
 		case k.Serving+k.Warned+k.Own <= d.base.Rating.Healthy[m.Type]:
 		case m.Stage == Serving:
 			k.Serving, k.Missing = k.Serving-1, k.Missing+1
@@ -104,7 +143,42 @@ func (l *leader) survey(d *draft) *pool.Situation {
 			k.Warned, k.Leaving = k.Warned-1, k.Leaving+1
 		}
 	}
-	s.HeedOutages(&l.outages, now)
+}
+
+func (l *leader) supply(c *census, machineType string) ledger.Supply {
+	plain := plainType(machineType)
+	supply, known := c.supply[plain]
+	if !known {
+		supply = l.ledger.Supply(plain)
+		c.supply[plain] = supply
+	}
+	return supply
+}
+
+// survey returns the situation of a pool with some settings, as yet with no money free.
+func (l *leader) survey(d *draft, c *census, settings pool.Settings) *pool.Situation {
+	types, notice := settings.Catalog.Types, node.Never
+	s := &pool.Situation{
+		Settings: settings, Dispatchers: len(d.membership().Dispatchers), Stock: make([]pool.Stock, len(types)), Ration: c.ration,
+		MostWell: l.troubles.mostWell, Unsure: l.troubles.unsure, Unheard: c.unheard,
+	}
+	s.Settings.Catalog = plan.Bounded(settings.Catalog, settings.Budget, maxOfType)
+	for i := range types {
+		t := &types[i]
+		k, supply, rents := c.count(t.Name), l.supply(c, t.Name), l.rents(d.settings(), t)
+		k.SoldOut, k.Scarce, k.Refused, k.OnTrial = !rents || supply.Scarce, rents && supply.Scarce, supply.Lately, l.onTrial(d, t)
+		if t.MaxCount > 0 {
+			k.Others = c.inQuota[plainType(t.Name)] - k.inQuota
+		}
+		if k.notice > 0 {
+			notice = min(notice, k.notice)
+		}
+		if t.Zone != "" {
+			s.Zones = c.zones
+		}
+		s.Stock[i] = k.Stock
+	}
+	s.HeedOutages(&l.outages, l.env.Now())
 	if notice != node.Never {
 		s.Fit(notice)
 	}

@@ -5,10 +5,8 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/observe"
 )
 
 // tenantSetting, followed by a tenant's name, names the setting that an edit of that tenant sets.
@@ -102,34 +100,4 @@ func changeTenant(d *draft, e *TenantEdit, list config.Tenants, t *config.Tenant
 		d.note("tenant %s has a new token", t.Name)
 	}
 	return nil
-}
-
-// A few large queries can take a small pool's rating near 0, since two that meet are a miss however idle it is. Refusing the
-// other queries would do little for those. So while queries are larger than declared, tenants get at least leastPart of
-// the capacity, which is about what such a pool is rated for without them.
-const leastPart = 0.5
-
-// ratedPart returns the rating, in products, as a part of the capacity of the machines that it rests on. It counts
-// capacity as a dispatcher does, at the workload's longest deadline.
-func (c *Config) ratedPart() float64 {
-	s, capacity, longest := &c.Settings, 0.0, time.Duration(0)
-	for _, class := range s.Workload.Classes {
-		longest = max(longest, class.Deadline)
-	}
-	for i := range s.Catalog.Types {
-		t := &s.Catalog.Types[i]
-		speed, measured := s.Speeds[t.Name]
-		if !measured {
-			speed = 1
-		}
-		capacity += float64(c.Rating.Healthy[t.Name]) * speed * t.Limit(longest)
-	}
-	if capacity == 0 {
-		return 0
-	}
-	part := min(1, max(c.Rating.QPS, c.Rating.MachinesQPS)*s.Workload.MeanSize()/capacity)
-	if part > 0 && observe.Larger(&s.Workload, s.DeclaredWorkload()) {
-		return max(part, leastPart)
-	}
-	return part
 }

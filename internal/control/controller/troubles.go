@@ -60,26 +60,32 @@ func (l *leader) rated(name string, now time.Duration) bool {
 	return l.health.present(name, now) && (!l.health.ailing[name].TooSlow || l.troubles.machines[name].net < missingAfter)
 }
 
-// meanSpeeds returns what Rating.Degraded should be, for the machines that a draft's rating is based on.
-func (l *leader) meanSpeeds(d *draft, healthy plan.Pool) map[string]float64 {
-	const (
-		minChange = 0.02 // the least change, as a share of the speed
-		least     = 1e-3 // since a speed of 0 stands for 1
-	)
-	t, saved := &l.troubles, d.base.Rating.Degraded
-	if t.speeds == nil {
-		return saved
-	}
-	degraded, means := map[string]int{}, map[string]float64{}
-	for name, m := range t.machines {
+// countDegraded counts the degraded machines that are in the rating, by type.
+func (l *leader) countDegraded(d *draft) map[string]int {
+	degraded := map[string]int{}
+	for name, m := range l.troubles.machines {
 		if report := l.health.ailing[name]; report.Degraded && m.net >= missingAfter && l.rated(name, l.env.Now()) {
 			listed, _ := d.machine(name)
 			degraded[report.Type] += count(!listed.leaving())
 		}
 	}
+	return degraded
+}
+
+// meanSpeeds returns what Rating.Degraded should be, for the machines that a pool's rating is based on.
+func (l *leader) meanSpeeds(p *poolRound, healthy plan.Pool, degraded map[string]int) map[string]float64 {
+	const (
+		minChange = 0.02 // the least change, as a share of the speed
+		least     = 1e-3 // since a speed of 0 stands for 1
+	)
+	t, saved := &l.troubles, p.rating.Degraded
+	if t.speeds == nil {
+		return saved
+	}
+	means := map[string]float64{}
 	for name, all := range healthy {
 		if share := min(1, float64(degraded[name])/float64(all)); share > 0 {
-			others := cmp.Or(d.settings().Speeds[name], 1)
+			others := cmp.Or(p.settings.Speeds[name], 1)
 			meanAt := func(speed float64) float64 { return share*speed + (1-share)*others }
 			speed, sampled := t.speeds[name]
 			mean := max(least, meanAt(speed))

@@ -9,6 +9,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/cloud"
 )
 
@@ -196,7 +197,7 @@ func TestARestoreFromBeforeARolloutKeepsServingUntilItCanRent(t *testing.T) {
 		backup := r.leader().Snapshot()
 		r.change(Edit{Budget: new(100 * catalog.Dollar)})
 		r.change(canaryOf("ranker/2", 0, 0))
-		r.awaitPhase(Done, 2*time.Minute)
+		r.awaitPhase(rollout.Done, 2*time.Minute)
 		r.RunFor(time.Minute)
 		r.change(Edit{Budget: new(budget * catalog.Dollar)})
 		r.restoreAll(backup)

@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/provider"
+	"larkspur/internal/control/rollout"
 	"larkspur/lab/long"
 )
 
@@ -98,12 +99,12 @@ func TestARolloutEndsOnceTheOldWorkersHaveStoppedForGood(t *testing.T) {
 	for i := range 8 {
 		delete(r.running, fmt.Sprint("1-", i))
 	}
-	r.await("its end", goneAfter+10*time.Second, func() bool { return r.model("").Rollout.Phase == Done })
+	r.await("its end", goneAfter+10*time.Second, func() bool { return r.model("").Rollout.Phase == rollout.Done })
 	r.startWorkers("2", 4, 8)
 	r.RunFor(5 * time.Second)
 	r.startWorkers("1", 0, 8)
 	r.freezeVersion("ranker/2", 2, 6*time.Second)
-	r.expect(r.weight("2") == whole && r.model("").Rollout.Phase == Done, "a rollout that had earned its weight went back: %+v", r.model(""))
+	r.expect(r.weight("2") == whole && r.model("").Rollout.Phase == rollout.Done, "a rollout that had earned its weight went back: %+v", r.model(""))
 }
 
 func TestAnImmediateRollbackKeepsServingUntilTheOldVersionIsUp(t *testing.T) {
@@ -111,7 +112,7 @@ func TestAnImmediateRollbackKeepsServingUntilTheOldVersionIsUp(t *testing.T) {
 	for _, spare := range []catalog.Money{100 * catalog.Dollar, 0} {
 		r := ready(t, quick(100, 3000))
 		r.change(canaryOf("ranker/2", 0, 0))
-		r.awaitPhase(Done, time.Minute)
+		r.awaitPhase(rollout.Done, time.Minute)
 		r.await("the old machines' end", 10*time.Second, func() bool { return r.runningAs("ranker/1") == 0 && r.steady() })
 		r.change(Edit{Budget: new(r.latest().Spend + spare)})
 		began, had := r.Now(), r.runningAs("ranker/2")
@@ -128,13 +129,13 @@ func TestARollbackOutlastsTheRetirementOfItsVersion(t *testing.T) {
 	t.Parallel()
 	r := ready(t, quick(100, 3000))
 	r.change(canaryOf("ranker/2", 0, 0))
-	r.awaitPhase(Done, time.Minute)
+	r.awaitPhase(rollout.Done, time.Minute)
 	r.await("the old machines' end", 10*time.Second, func() bool { return r.runningAs("ranker/1") == 0 })
 	for _, e := range []Edit{{Rollback: &RollbackEdit{}}, rolloutOf("ranker/3"), {Rollback: &RollbackEdit{}}, {Retire: "ranker/3"}} {
 		r.change(e)
 	}
 	r.expect(r.weight("1") < whole, "the rollback was over too soon for this test")
-	r.awaitPhase(RolledBack, 20*time.Second)
+	r.awaitPhase(rollout.RolledBack, 20*time.Second)
 	r.expect(r.weight("1") == whole, "%+v", r.model(""))
 }
 
@@ -154,7 +155,7 @@ func TestAGrowingVersionIsNeverRatedLowerForHavingMoreCells(t *testing.T) {
 		r.startWorkers("2", i, i+1)
 		r.RunFor(time.Second)
 		was, m := rated, r.model("")
-		rated = r.leader().Config().VersionRating(m, m.Version("2")).QPS
+		rated = r.leader().Config().VersionRating(m.Version("2")).QPS
 		r.expect(rated >= was, "its rating fell from %.0f to %.0f with worker %d", was, rated, i+1)
 	}
 }

@@ -117,13 +117,13 @@ func (d *draft) keepTypes(types []catalog.Type) {
 		tag := tagOf(t.Name)
 		// The machines of a version that the backup lacks too are rated as those of one that it has.
 		model := catalog.ParseModelID(tag).Model
-		if m := s.Model(model); m != nil && !slices.Contains(m.tags(), tag) {
-			tag = m.heaviest().Tag
-		} else if len(s.Models) == 0 && model == s.soleName() {
+		if m := s.Model(model); m != nil && !slices.Contains(m.Tags(), tag) {
+			tag = m.Heaviest().Tag
+		} else if s.openTo(model) {
 			tag = ""
 		}
 		t.Name = catalog.Tagged(plainType(t.Name), tag)
-		if s.Catalog.Type(t.Name) != nil || len(s.Catalog.Only(tag).Types) == 0 {
+		if s.Catalog.Find(t.Name) != nil || len(s.Catalog.TypesOf(tag)) == 0 {
 			continue
 		}
 		s.addRetiring(t)

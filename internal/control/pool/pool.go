@@ -8,6 +8,9 @@ package pool
 
 import (
 	"cmp"
+	"fmt"
+	"math"
+	"slices"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
@@ -58,4 +61,32 @@ func (s *Settings) ReserveState() reserve.State {
 		return reserve.State{Share: inheritedReserve, Phase: reserve.Starting}
 	}
 	return reserve.Initial()
+}
+
+// Check rejects settings that nothing can be planned from.
+func (s *Settings) Check() error {
+	if s.DemandQPS < 0 || math.IsNaN(s.DemandQPS) || math.IsInf(s.DemandQPS, 0) {
+		return fmt.Errorf("the demand is %v queries a second", s.DemandQPS)
+	}
+	for _, t := range s.Catalog.Types {
+		if t.Price < 0 || t.Slots < 1 || len(t.Curve) == 0 {
+			return fmt.Errorf("type %q needs a curve, a slot, and a price that isn't negative", t.Name)
+		}
+	}
+	for _, class := range s.DeclaredWorkload().Classes {
+		if err := plan.CheckDeadline(&s.Catalog, class.Deadline); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Lasting returns the types that aren't retiring.
+func (s *Settings) Lasting() *catalog.Catalog {
+	return s.Only(func(t *catalog.Type) bool { return !slices.Contains(s.Retiring, t.Name) })
+}
+
+// Only returns the types that pass a test.
+func (s *Settings) Only(keep func(*catalog.Type) bool) *catalog.Catalog {
+	return &catalog.Catalog{Types: slices.DeleteFunc(slices.Clone(s.Catalog.Types), func(t catalog.Type) bool { return !keep(&t) })}
 }

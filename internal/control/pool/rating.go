@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"reflect"
+	"time"
 
+	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/reserve"
 )
@@ -24,9 +26,6 @@ type Rating struct {
 	Degraded map[string]float64 `json:"degraded,omitempty"`
 	// Provisional marks a rating that had to be saved before the planner had rehearsed its pool. A final one follows.
 	Provisional bool `json:"provisional,omitempty"`
-	// Versions has the rating of each listed model version's machines, by NAME/VERSION. QPS is then the sum over the
-	// models of the load at which the first of a model's versions is full.
-	Versions map[string]Rating `json:"versions,omitempty"`
 }
 
 // OfMachines returns the rating of the machines alone.
@@ -98,4 +97,34 @@ func Provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
 		r.QPS = max(r.QPS, old.QPS)
 	}
 	return &r
+}
+
+// A few large queries can take a small pool's rating near 0, since two that meet are a miss however idle it is. Refusing the
+// other queries would do little for those. So while queries are larger than declared, tenants get at least leastPart of
+// the capacity, which is about what such a pool is rated for without them.
+const leastPart = 0.5
+
+// RatedPart returns a rating, in products, as a part of the capacity of the machines that it rests on. It counts
+// capacity as a dispatcher does, at the workload's longest deadline.
+func (s *Settings) RatedPart(r Rating) float64 {
+	capacity, longest := 0.0, time.Duration(0)
+	for _, class := range s.Workload.Classes {
+		longest = max(longest, class.Deadline)
+	}
+	for i := range s.Catalog.Types {
+		t := &s.Catalog.Types[i]
+		speed, measured := s.Speeds[t.Name]
+		if !measured {
+			speed = 1
+		}
+		capacity += float64(r.Healthy[t.Name]) * speed * t.Limit(longest)
+	}
+	if capacity == 0 {
+		return 0
+	}
+	part := min(1, max(r.QPS, r.MachinesQPS)*s.Workload.MeanSize()/capacity)
+	if part > 0 && observe.Larger(&s.Workload, s.DeclaredWorkload()) {
+		return max(part, leastPart)
+	}
+	return part
 }

@@ -1,12 +1,12 @@
-package controller
+package rollout
 
 import (
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
-	"larkspur/internal/control/pool"
 )
 
 // A canary passes only on good news: its own shoppers were answered, as often as the others' were. It is rolled back on
@@ -80,60 +80,49 @@ func unansweredQueries(u *config.VersionUsage) (bad, of uint64) {
 	return u.Queries + u.Diverted - u.InTime, u.Queries + u.Diverted
 }
 
-// hearVersions adds a summary's counts to the canaries that are being judged.
-func (l *leader) hearVersions(s *config.Summary) {
-	now := l.env.Now()
-	for _, u := range s.Versions {
-		b, m := l.baking[u.Model], l.state.Settings.Model(u.Model)
-		if b == nil || m == nil || !b.counting {
-			continue
+// Hear adds one version's counts from a summary to those of the canary that is being judged.
+func (r *Driver) Hear(m *Model, u config.VersionUsage, now time.Duration) {
+	b := r.baking
+	if b == nil || !b.counting {
+		return
+	}
+	if now < b.weighed+routesSettle {
+		u.Diverted = 0
+	}
+	switch v := m.Version(u.Version); {
+	case u.Version == m.Rollout.Version:
+		b.all.canary.Add(&u)
+		b.trial.canary.Add(&u)
+		if u.Diverted > 0 && now >= b.absentUntil {
+			b.absence, b.absentUntil = b.absence+1, now+time.Second
 		}
-		if now < b.weighed+routesSettle {
-			u.Diverted = 0
-		}
-		switch v := m.Version(u.Version); {
-		case u.Version == m.Rollout.Version:
-			b.all.canary.Add(&u)
-			b.trial.canary.Add(&u)
-			if u.Diverted > 0 && now >= b.absentUntil {
-				b.absence, b.absentUntil = b.absence+1, now+time.Second
-			}
-		case v != nil && v.Before > 0: // one that is being rolled back is no standard
-			b.all.others.Add(&u)
-			b.trial.others.Add(&u)
-		}
+	case v != nil && v.Before > 0: // one that is being rolled back is no standard
+		b.all.others.Add(&u)
+		b.trial.others.Add(&u)
 	}
 }
 
-// lostMachines counts the machines with a tag that have just gone missing, though they may be back, and those that a draft gives up
-// because they ended unwarned or never came up.
-func (l *leader) lostMachines(d *draft, tag string, b *baking) (n int) {
-	was := b.missing
-	b.missing = map[string]bool{}
-	for name := range l.health.lost {
-		if m := d.base.machines[name]; m.Stage == Serving && tagOf(m.Type) == tag && l.health.unseen(name) >= missingAfter {
-			b.missing[name] = true
-			n += count(!was[name] && !l.othersUnwell(tag))
-		}
-	}
-	for name, m := range d.moved {
-		old, e := d.base.machines[name], l.entered[name]
-		if tagOf(old.Type) == tag && old.lasting() && !m.lasting() && m.Stage != Warned && !b.missing[name] {
-			t := d.settings().Catalog.Type(old.Type)
-			n += count(l.ended(old) || (e != nil && t != nil && e.waited > t.Boot+bootGrace))
-		}
-	}
-	return n
+// Losses are what has become of a canary's machines.
+type Losses struct {
+	// Missing names those that are at no dispatcher, though they may be back. Excused says that other versions' machines are
+	// unwell too, as in a fault of the network's.
+	Missing map[string]bool
+	Excused bool
+	// Ended counts those that this round gives up, because they ended unwarned or never came up.
+	Ended int
 }
 
-// othersUnwell reports whether most machines are unwell, those of other versions among them, as in a fault of the network's.
-func (l *leader) othersUnwell(tag string) bool {
-	for name := range l.troubles.machines {
-		if l.troubles.shared && tagOf(l.state.machines[name].Type) != tag {
-			return true
-		}
+// countLosses adds the machines that have ended, or have just gone missing.
+func (b *baking) countLosses(l *Losses, now time.Duration) {
+	n := l.Ended
+	for name := range l.Missing {
+		n += count(!b.missing[name] && !l.Excused)
 	}
-	return false
+	b.missing = l.Missing
+	b.lost += n
+	if n > 0 && (b.losses == 0 || now-b.lostAt > lossSpan) {
+		b.losses, b.lostAt = b.losses+1, now
+	}
 }
 
 // failure says how a canary with that many machines has failed, or returns "".
@@ -152,45 +141,34 @@ func (b *baking) failure(machines int) string {
 
 // judgeCanary ends the canary phase, one way or the other, when it is time to. The time runs while the canary has its
 // weight, or as much of it as the budget or the operator's workers can carry.
-func (l *leader) judgeCanary(d *draft, m *Model) {
-	v, now := m.Version(m.Rollout.Version), l.env.Now()
-	b := l.baking[m.Name]
-	if b == nil {
-		b = &baking{baked: m.Rollout.Baked}
-		l.baking[m.Name] = b
-	}
-	if n := l.lostMachines(d, v.Tag, b); n > 0 {
-		b.lost += n
-		if b.losses == 0 || now-b.lostAt > lossSpan {
-			b.losses, b.lostAt = b.losses+1, now
-		}
-	}
-	if cause := b.failure(d.base.rented(v.Tag)); cause != "" {
-		m = d.editModel(m.Name)
-		m.rollBack()
+func (s *step) judgeCanary(b *baking) {
+	m, now := s.Model, s.Now
+	v := m.Version(m.Rollout.Version)
+	machines := s.Capacities[slices.IndexFunc(m.Versions, func(other Version) bool { return other.Version == v.Version })]
+	b.countLosses(&s.Losses, now)
+	if cause := b.failure(machines.Rented); cause != "" {
+		m.aimBack()
 		m.Rollout.Cause, m.Rollout.Now = cause, true // its rating is worth nothing, so its shoppers don't wait for the others' to rise
-		d.note("%s is being rolled back: %s", m.ID(v), cause)
+		s.note("%s is being rolled back: %s", m.ID(v), cause)
 		return
 	}
 	if v.Weight != b.weight {
 		b.weight, b.weighed = v.Weight, now
 	}
 	if b.running {
-		b.baked += l.health.watched(b.asOf)
+		b.baked += s.Watched(b.asOf)
 	}
-	moves := l.stewardOf(v.Tag).previous
-	growing := moves == nil || !moves.Target.Short || !moves.None() || moves.Any(func(k pool.Stock) bool { return k.Coming > 0 })
 	weighted := v.Weight > v.Before || v.Weight >= v.Goal
-	b.running, b.counting = weighted && (b.running || v.Weight >= v.Goal || !growing), b.counting || weighted
-	b.asOf = max(b.asOf, l.health.heard)
+	b.running, b.counting = weighted && (b.running || v.Weight >= v.Goal || !machines.Growing), b.counting || weighted
+	b.asOf = max(b.asOf, s.Heard)
 
 	unanswered, share, usual := b.trial.worse(unansweredQueries)
 	switch bake := m.Rollout.Bake; {
 	case !b.running:
 	case b.baked < bake:
 		if unanswered == 0 && b.baked >= m.Rollout.Baked+max(minBakeStep, bake/bakeSteps) {
-			d.editModel(m.Name).Rollout.Baked = b.baked.Truncate(time.Second)
-			d.note("%s has been a canary for %v", m.ID(v), b.baked.Truncate(time.Second))
+			m.Rollout.Baked = b.baked.Truncate(time.Second)
+			s.note("%s has been a canary for %v", m.ID(v), b.baked.Truncate(time.Second))
 		}
 	case unanswered > 0:
 		b.waitsFor = fmt.Sprintf("it is compared again, since it left %.1f%% of its shoppers' queries unanswered, against %.1f%% of the others", 100*share, 100*usual)
@@ -198,9 +176,8 @@ func (l *leader) judgeCanary(d *draft, m *Model) {
 	case b.trial.canary.InTime < minCanaryQueries:
 		b.waitsFor = fmt.Sprintf("waiting for it to answer %d queries. Without traffic, roll it out with --canary 0", minCanaryQueries)
 	default:
-		m = d.editModel(m.Name)
 		m.Rollout.Phase, m.Rollout.Passed = Shifting, v.Goal
 		m.aim(m.Rollout.Weight)
-		d.note("%s has passed as a canary", m.ID(v))
+		s.note("%s has passed as a canary", m.ID(v))
 	}
 }

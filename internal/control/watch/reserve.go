@@ -1,8 +1,7 @@
-package controller
+package watch
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"math"
 	"reflect"
@@ -29,21 +28,6 @@ const (
 	// shortOfCPU is how busy a dispatcher must be for that to explain late answers. It is what the planner allows one at most.
 	shortOfCPU = 0.4
 )
-
-// setInTime writes an operator's target into a draft. What was found for the old one no longer holds.
-func setInTime(d *draft, share float64) error {
-	if !(share >= reserve.MinInTime && share <= reserve.MaxInTime) {
-		return fmt.Errorf("the share in time to aim for must be from %v to %v, not %v", reserve.MinInTime, reserve.MaxInTime, share)
-	}
-	s := d.editSettings()
-	if state := s.ReserveState(); state.Phase == reserve.Futile {
-		state.Phase, state.Incurable = reserve.Holding, 0
-		s.Reserve = &state
-	}
-	s.InTime = share
-	d.note("the target set to %.6g%% in time", 100*share)
-	return nil
-}
 
 // reserving feeds the control law of package reserve: it turns what the leader knows into the law's samples.
 type reserving struct {
@@ -72,15 +56,15 @@ func (r *reserving) hear(s *config.Summary) {
 	r.curable -= float64(s.Misses[wire.MissImpossible] + s.Misses[wire.MissModelFailed] + s.Misses[wire.MissID] + s.Misses[wire.MissDispatcherFull])
 }
 
-// followMisses gives the law a sample, and writes its answer into a draft.
-func (l *watcher) followMisses(d *draft, sample observe.Sample) {
-	r, s, rating := &l.gauges.reserving, l.survey(d), d.base.Rating
-	settings, serving, fault, curable, refused, late := &s.Settings, s.Healthy(), r.fault, r.curable, r.refused, r.late
+// followMisses gives the law a sample, and writes its answer into a view.
+func (w *Watcher) followMisses(v *View) {
+	r, s, rating, sample := &w.reserving, v.Situation, &v.Rating, &v.Sample
+	settings, serving, fault, curable, refused, late := &s.Settings, s.Healthy(), r.fault || v.Fault, r.curable, r.refused, r.late
 	r.fault, r.curable, r.refused, r.late = false, 0, 0, 0
 	if rating.UnreservedQPS > 0 {
 		r.efficiency = rating.UnreservedQPS / rating.LimitQPS
 	} else if r.efficiency == 0 {
-		r.efficiency = l.stewardOf(tagOf(settings.Catalog.Types[0].Name)).efficiency * (1 + settings.ReserveState().Share)
+		r.efficiency = v.Efficiency * (1 + settings.ReserveState().Share)
 	}
 	if plan.FirstReserve(settings.Policy) == 0 || rating.QPS == 0 {
 		return
@@ -105,7 +89,7 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 		Target: target, Spare: spare, Jitter: settings.Workload.Delay.Jitter,
 		Overloaded: load > (1+tolerance)*meant || spare < -maxShortfall || rating.MachinesQPS > 0 && load > rating.QPS*size,
 		Loaded:     settings.Auto || load > (1-tolerance)*meant,
-		Fault:      fault || l.health.blind || !sample.Heard || lost || r.workChanged(settings),
+		Fault:      fault || v.Blind || !sample.Heard || lost || r.workChanged(settings),
 	}
 	// An overload's refusals say nothing of the hosts. But if too many of the admitted queries are late, the rating is too high
 	// to leave the cells any margin. Those queries then stand for a load at the rating. That is unless the overload itself
@@ -120,8 +104,8 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 	}
 	r.serving, r.settings = serving, *settings
 	if state, reason := r.law.Observe(settings.ReserveState(), next); reason != "" {
-		d.editSettings().Reserve = &state
-		d.note("%s", reason)
+		settings.Reserve = &state
+		v.note("%s", reason)
 	}
 }
 
@@ -129,9 +113,3 @@ func (l *watcher) followMisses(d *draft, sample observe.Sample) {
 func (r *reserving) workChanged(s *pool.Settings) bool {
 	return r.serving != nil && (!maps.Equal(s.Speeds, r.settings.Speeds) || !reflect.DeepEqual(s.Workload.Classes, r.settings.Workload.Classes))
 }
-
-// InTimeTarget returns the share of queries in time that the reserve aims for.
-func (s *Settings) InTimeTarget() float64 { return s.asPool().InTimeTarget() }
-
-// ReserveState returns the default model's reserve.
-func (s *Settings) ReserveState() reserve.State { return s.asPool().ReserveState() }

@@ -1,4 +1,4 @@
-package controller
+package rollout
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/shoppers"
 	"larkspur/internal/control/observe"
+	"larkspur/internal/control/pool"
 )
 
 // A weight is a share of the shoppers, and a few shoppers may send much of the load: by Zipf's law the busiest of 40
@@ -41,20 +42,20 @@ func (s Spread) share(places *shoppers.Places) float64 {
 	return min(1, float64(sum)/1e6)
 }
 
-// shares returns each version's part of the load, at those weights.
-func (m *Model) shares(weight func(*ModelVersion) int) map[string]float64 {
-	shares := map[string]float64{}
-	for i, places := range m.split().At(m.each(weight)) {
-		shares[m.Versions[i].Version] = m.Spread.share(&places)
+// share returns a version's part of the load, at those weights.
+func (m *Model) share(v *Version, weight func(*Version) int) float64 {
+	if w := weight(v); w == 0 || w == config.WholeWeight {
+		return float64(w) / config.WholeWeight
 	}
-	return shares
+	i := slices.IndexFunc(m.Versions, func(other Version) bool { return other.Version == v.Version })
+	return m.Spread.share(&m.split().At(m.each(weight))[i])
 }
 
-func present(v *ModelVersion) int { return v.Weight }
-func goal(v *ModelVersion) int    { return v.Goal }
-func before(v *ModelVersion) int  { return v.Before }
+func present(v *Version) int { return v.Weight }
+func goal(v *Version) int    { return v.Goal }
+func before(v *Version) int  { return v.Before }
 
-// places is what a leader has measured of one model's spread.
+// Places is what a leader has measured of one model's spread.
 type places struct {
 	products [config.WholeWeight]float64 // fading by spreadMemory
 	samples  int
@@ -64,39 +65,41 @@ type places struct {
 // measures reports whether enough has been counted to move the model's weights by.
 func (p *places) measures(m *Model) bool { return p.salt == m.Salt && p.samples >= minSpreadSamples }
 
-func (p *places) hear(products []uint32) {
-	for place, n := range products[:min(len(products), len(p.products))] {
-		p.products[place] += float64(n)
+// HearPlaces takes the products that one dispatcher was offered at each place.
+func (r *Driver) HearPlaces(products []uint32) {
+	for place, n := range products[:min(len(products), len(r.places.products))] {
+		r.places.products[place] += float64(n)
 	}
 }
 
-// followSpread saves a model's spread if the measured one differs.
-func (l *watcher) followSpread(d *draft, m *Model, sample observe.Sample) {
-	p, total := &l.places, 0.0
-	if !d.base.shared(m) || p.salt != m.Salt {
+// MeasureSpread takes one sample of a model. It returns the measured spread if that differs from the saved one, and otherwise nil.
+// Shared says that more than one of its versions has or wants machines.
+func (r *Driver) MeasureSpread(m *Model, t *pool.Traffic, shared bool, sample *observe.Sample) Spread {
+	p, total := &r.places, 0.0
+	if !shared || p.salt != m.Salt {
 		*p = places{salt: m.Salt}
-		return
+		return nil
 	}
 	for _, n := range p.products {
 		total += n
 	}
 	// A trickle from one shopper says nothing of the load that the pool is for, so under half the demand it counts in part.
-	measured, trust := make(Spread, config.WholeWeight), min(1, 2*sample.Queries/max(1, d.settings().demandOf(m)))
+	measured, trust := make(Spread, config.WholeWeight), min(1, 2*sample.Queries/max(1, m.Demand(t)))
 	for place, n := range p.products {
 		even := 1.0 / config.WholeWeight
 		measured[place] = int(math.Ceil(1e6 * max(minPlace*even, even+trust*(n/max(1, total)-even))))
 		p.products[place] *= spreadMemory
 	}
 	p.samples += count(sample.Heard)
-	queries := total / d.settings().TrafficOf(m).Workload.MeanSize()
+	queries := total / t.Workload.MeanSize()
 	differs := func(places shoppers.Places) bool {
 		was, is := m.Spread.share(&places), measured.share(&places)
 		return math.Abs(is-was) > max(minSpreadDrift*is, spreadSigmas*math.Sqrt(sizeVariance*max(is, was)/max(1, queries)))
 	}
 	if total > 0 && slices.ContainsFunc(m.placesAhead(), differs) {
-		d.editModel(m.Name).Spread = measured
-		d.note("%s: the load's spread over the shoppers has changed", m.Name)
+		return measured
 	}
+	return nil
 }
 
 // placesAhead returns the sets of places that the model's versions hold now, or may come to hold in the latest rollout

@@ -1,4 +1,4 @@
-package controller
+package rollout
 
 import (
 	"reflect"
@@ -15,7 +15,7 @@ func TestWeightsThatFollowMachinesGiveShoppersBack(t *testing.T) {
 	} {
 		m := &Model{Name: "ranker", Control: "1"}
 		for i, version := range []string{"1", "2", "3"} {
-			m.Versions = append(m.Versions, ModelVersion{Version: version, Before: c.before[i], Weight: c.before[i], Goal: c.weights[i]})
+			m.Versions = append(m.Versions, Version{Version: version, Before: c.before[i], Weight: c.before[i], Goal: c.weights[i]})
 		}
 		if name == "an earlier release's arms" {
 			for i := range m.Versions {
@@ -24,18 +24,18 @@ func TestWeightsThatFollowMachinesGiveShoppersBack(t *testing.T) {
 		} else {
 			m.markStart()
 			m.drawFor("3")
-			m.setWeights(c.weights)
+			m.SetWeights(c.weights)
 		}
-		had := m.places()
-		m.setWeights(c.followed)
-		m.setWeights(c.weights)
-		if !reflect.DeepEqual(had, m.places()) {
+		had := m.Places()
+		m.SetWeights(c.followed)
+		m.SetWeights(c.weights)
+		if !reflect.DeepEqual(had, m.Places()) {
 			t.Errorf("%s: the weights are back at once, and the shoppers aren't", name)
 		}
-		m.setWeights(c.followed)
-		m.setWeights([]int{0, 200 - c.weights[2], c.weights[2]}) // the control's machines come up last
-		m.setWeights(c.weights)
-		if !reflect.DeepEqual(had, m.places()) {
+		m.SetWeights(c.followed)
+		m.SetWeights([]int{0, 200 - c.weights[2], c.weights[2]}) // the control's machines come up last
+		m.SetWeights(c.weights)
+		if !reflect.DeepEqual(had, m.Places()) {
 			t.Errorf("%s: the weights are back in two steps, and the shoppers aren't", name)
 		}
 	}

@@ -1,26 +1,23 @@
-package controller
+package rollout
 
 import (
+	"cmp"
 	"math"
 	"slices"
-	"time"
 
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/shoppers"
+	"larkspur/internal/control/pool"
 )
 
-const (
-	// goneAfter is how long a version must have had none of the operator's workers before its weight goes for that reason.
-	// Other versions stand in for it meanwhile.
-	goneAfter = 30 * time.Second
-	// minReturnGain is the least factor by which a move back must raise a rating that still falls short.
-	minReturnGain = 1.02
-)
+// minReturnGain is the least factor by which a move back must raise a rating that still falls short.
+const minReturnGain = 1.02
 
 // scales weighs one model's versions against their ratings. Its slices are in the order of the versions.
 type scales struct {
 	*Model
 	places  *shoppers.Split
-	ratings []Rating
+	ratings []pool.Rating
 	hold    float64 // the rating to keep
 	// away marks the versions whose machines may be back at any moment, so that their rating is no reason to move a weight.
 	away []bool
@@ -28,7 +25,7 @@ type scales struct {
 
 func (m *Model) weights() []int { return m.each(present) }
 
-func (m *Model) each(weight func(*ModelVersion) int) (weights []int) {
+func (m *Model) each(weight func(*Version) int) (weights []int) {
 	for i := range m.Versions {
 		weights = append(weights, weight(&m.Versions[i]))
 	}
@@ -36,90 +33,65 @@ func (m *Model) each(weight func(*ModelVersion) int) (weights []int) {
 }
 
 func (m *Model) ahead() bool {
-	return slices.ContainsFunc(m.Versions, func(v ModelVersion) bool { return v.Ahead != 0 })
+	return slices.ContainsFunc(m.Versions, func(v Version) bool { return v.Ahead != 0 })
 }
 
-func (l *leader) scalesOf(d *draft, m *Model, ratings map[string]Rating) scales {
-	s := scales{Model: m, places: m.split(), hold: d.settings().demandOf(m)}
-	if m.HoldQPS > 0 {
-		s.hold = min(s.hold, max(m.HoldQPS, d.base.ModelRating(m))) // it may have reached more since that was noted
+func (s *step) scales() scales {
+	w := scales{Model: s.Model, places: s.split(), hold: s.Demand(s.traffic)}
+	if s.HoldQPS > 0 {
+		w.hold = min(w.hold, max(s.HoldQPS, s.SavedQPS)) // it may have reached more since that was noted
 	}
-	for i := range m.Versions {
-		v := &m.Versions[i]
-		r := ratings[m.ID(v)]
-		if p := l.stewardOf(v.Tag).previous; p != nil && p.DeclaredQPS != nil && d.settings().TrafficOf(m).Declared != nil && d.base.rentsFor(m) {
-			r.QPS = min(r.QPS, *p.DeclaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
+	for _, c := range s.Capacities {
+		r := c.Rating
+		if c.DeclaredQPS != nil && s.traffic.Declared != nil && s.rents() {
+			r.QPS = min(r.QPS, *c.DeclaredQPS) // lighter traffic may end at any moment, and the other versions' machines go with their weight
 		}
-		s.ratings, s.away = append(s.ratings, r), append(s.away, l.away(d, v, r))
+		w.ratings, w.away = append(w.ratings, r), append(w.away, c.Away)
 	}
-	return s
+	return w
 }
 
 // moveWeights gives a model the weights that are furthest on the way to its goals.
 //
 // Weights go back only to raise a rating that falls short, and then only those of a canary, beside which the old versions
 // keep their machines, and those that are ahead of what their versions are rated for.
-func (l *leader) moveWeights(d *draft, m *Model, ratings map[string]Rating) {
-	s := l.scalesOf(d, m, ratings)
-	earned := m.each(func(v *ModelVersion) int { return v.Weight - v.Ahead })
-	if !m.Rollout.active() && !m.ahead() {
+func (s *step) moveWeights() {
+	m, w := s.Model, s.scales()
+	earned := m.each(func(v *Version) int { return v.Weight - v.Ahead })
+	if !m.Rollout.Active() && !m.ahead() {
 		return
 	}
-	next, origin := s.advance(m.weights()), earned
+	next, origin := w.advance(m.weights()), earned
 	if m.Rollout.Phase == Canary {
 		origin = m.each(before)
 	}
-	if has := s.carries(next); has < s.hold {
-		back := s.advance(origin)
-		if could := s.carries(back); could >= s.hold || could > minReturnGain*has {
+	if has := w.carries(next); has < w.hold {
+		back := w.advance(origin)
+		if could := w.carries(back); could >= w.hold || could > minReturnGain*has {
 			next = back
 		}
 	}
-	ahead, holds := make([]int, len(next)), s.holds(next)
+	ahead, holds := make([]int, len(next)), w.holds(next)
 	for i := range next {
-		if next[i] > earned[i] && holds[i] < s.hold && m.Rollout.Phase != Canary && !m.Rollout.Now {
+		if next[i] > earned[i] && holds[i] < w.hold && m.Rollout.Phase != Canary && !m.Rollout.Now {
 			for j := range next {
 				ahead[j] = next[j] - earned[j]
 			}
 		}
 	}
 	moved := !slices.Equal(next, m.weights())
-	if !moved && slices.Equal(ahead, m.each(func(v *ModelVersion) int { return v.Ahead })) {
+	if !moved && slices.Equal(ahead, m.each(func(v *Version) int { return v.Ahead })) {
 		return
 	}
-	m = d.editModel(m.Name)
-	m.setWeights(next)
+	m.SetWeights(next)
 	for i := range next {
 		m.Versions[i].Ahead = ahead[i]
 	}
 	if v := m.Version(m.Rollout.Version); moved && v != nil {
-		d.note("%s has %s of the shoppers", m.ID(v), Percent(v.Weight))
+		s.note("%s has %s of the shoppers", m.ID(v), Percent(v.Weight))
 	} else {
-		d.note("%s's weights have been checked against the ratings", m.Name)
+		s.note("%s's weights have been checked against the ratings", m.Name)
 	}
-}
-
-// rentsFor reports whether any of a model's machines are rented. The operator's own don't go with their version's weight.
-func (c *Config) rentsFor(m *Model) bool {
-	return slices.ContainsFunc(m.tags(), func(tag string) bool { return c.rented(tag) > 0 })
-}
-
-// away reports whether a version is out of touch with machines that haven't been given up.
-func (l *leader) away(d *draft, v *ModelVersion, r Rating) bool {
-	s := l.stewardOf(v.Tag)
-	rented := d.base.rented(v.Tag) > 0
-	if len(r.Healthy) > 0 || rented || s.lastSeen == 0 {
-		s.lastSeen = l.env.Now()
-	}
-	if !rented {
-		return len(r.Healthy) == 0 && l.health.watched(s.lastSeen) < goneAfter
-	}
-	for name := range l.exceptions(d) {
-		if m, _ := d.machine(name); m.Stage == Serving && tagOf(m.Type) == v.Tag && !l.health.present(name, l.env.Now()) {
-			return true
-		}
-	}
-	return false
 }
 
 // holds returns the model's load at which each version reaches its rating, at some weights.
@@ -188,4 +160,43 @@ func (s *scales) allows(from, to []int, gainer int) bool {
 		}
 	}
 	return gaining > 0 && gaining >= min(s.hold, losing)
+}
+
+// followMachines shares a model's queries by its versions' ratings, if the restored weights leave it short and that holds more.
+// The goals stay the backup's, so the weights return as in any rollout, once machines can be rented.
+func (s *step) followMachines() {
+	m, w, total := s.Model, s.scales(), 0.0
+	var upTo []float64
+	for i, v := range m.Versions {
+		total += max(0, w.ratings[i].QPS-v.DemandQPS) * float64(count(!v.Retired && (v.Goal > 0 || !m.Rollout.Now)))
+		upTo = append(upTo, total)
+	}
+	has, demand := w.carries(m.weights()), s.traffic.DemandQPS
+	enough := cmp.Or(demand, math.Inf(1))
+	if total == 0 || has >= enough || (has > 0 && !s.Adopted) {
+		return
+	}
+	weights, given := make([]int, len(upTo)), 0
+	for i := range upTo {
+		weights[i] = int(math.Round(config.WholeWeight*upTo[i]/total)) - given
+		given += weights[i]
+	}
+	could := w.carries(weights)
+	if could <= minReturnGain*has && could < enough {
+		return
+	}
+	m.HoldQPS = 0
+	if could < enough {
+		m.HoldQPS = could
+	}
+	m.SetWeights(weights)
+	for i := range m.Versions {
+		v := &m.Versions[i]
+		v.Ahead = 0
+		if v.Weight > 0 && v.Goal == 0 && !m.Rollout.Active() {
+			m.markGoals()
+			m.Rollout = Rollout{Version: v.Version, Phase: RollingBack}
+		}
+	}
+	s.note("%s's weights follow the machines that the restore found, until those are replaced", m.Name)
 }

@@ -1,4 +1,4 @@
-package controller
+package rollout
 
 import (
 	"slices"
@@ -23,11 +23,11 @@ func (m *Model) split() *shoppers.Split {
 	}
 }
 
-// places returns the places that each version holds.
-func (m *Model) places() []shoppers.Places { return m.split().At(m.weights()) }
+// Places returns the places that each version holds.
+func (m *Model) Places() []shoppers.Places { return m.split().At(m.weights()) }
 
-// setWeights gives the versions those weights, and the places that go with them.
-func (m *Model) setWeights(weights []int) {
+// SetWeights gives the versions those weights, and the places that go with them.
+func (m *Model) SetWeights(weights []int) {
 	split, leavesGoals := m.split(), slices.Equal(m.weights(), m.each(goal))
 	for i, places := range split.At(weights) {
 		if leavesGoals {
@@ -41,7 +41,7 @@ func (m *Model) setWeights(weights []int) {
 // had most takes its part.
 func (m *Model) control() int {
 	weights := m.each(before)
-	saved := slices.IndexFunc(m.Versions, func(v ModelVersion) bool { return v.Version == m.Control && v.Before > 0 })
+	saved := slices.IndexFunc(m.Versions, func(v Version) bool { return v.Version == m.Control && v.Before > 0 })
 	if saved >= 0 || len(weights) == 0 {
 		return saved
 	}
@@ -50,7 +50,7 @@ func (m *Model) control() int {
 
 // markStart notes what a rollback of the coming rollout returns to.
 func (m *Model) markStart() {
-	for i, places := range m.places() {
+	for i, places := range m.Places() {
 		v := &m.Versions[i]
 		v.Before, v.PlacesBefore, v.PlacesSettled = v.Weight, places, shoppers.Places{}
 	}
@@ -63,7 +63,7 @@ func (m *Model) markStart() {
 // place would be an earlier arm over again, once in 200 times.
 func (m *Model) drawFor(version string) {
 	m.Seed = shoppers.NextSeed(m.Seed, wire.Key(version))
-	hasAll := func(v ModelVersion) bool { return v.Weight == config.WholeWeight && v.Before == config.WholeWeight }
+	hasAll := func(v Version) bool { return v.Weight == config.WholeWeight && v.Before == config.WholeWeight }
 	if slices.ContainsFunc(m.Versions, hasAll) {
 		m.Salt, m.Spread = m.Seed, nil
 	}
@@ -73,7 +73,7 @@ func (m *Model) drawFor(version string) {
 // control has too little, or is itself rolled out, do the other arms change, in proportion to their weights from before.
 func (m *Model) aim(weight int) {
 	rolled, control := m.Version(m.Rollout.Version), &m.Versions[m.control()]
-	var arms []*ModelVersion
+	var arms []*Version
 	had := 0
 	for i := range m.Versions {
 		v := &m.Versions[i]

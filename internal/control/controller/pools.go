@@ -1,0 +1,312 @@
+package controller
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/control/plan"
+	"larkspur/internal/control/pool"
+)
+
+// A round tends all the pools together. It counts the machines once, divides the budget once, has every pool that isn't idle
+// planned, and carries their moves out. It then rates what is left. So it waits for the planner at most twice, however many pools
+// there are.
+
+// steward is what a leader keeps for one pool from round to round.
+type steward struct {
+	pool.Reconciler
+	saved    pool.Settings // that its saved rating is for
+	lastSeen time.Duration // when it last had a machine, or else when this leader first looked
+}
+
+// stewardOf returns the steward of the types with a tag.
+func (l *leader) stewardOf(tag string) *steward {
+	s := l.stewards[tag]
+	if s == nil {
+		s = new(steward)
+		l.stewards[tag] = s
+	}
+	return s
+}
+
+// learnSaved gives each steward its pool's saved rating, and forgets the pools and the models that have gone.
+func (l *leader) learnSaved() {
+	c := &l.state.Config
+	stewards, models := make(map[string]*steward, len(l.stewards)), make(map[string]*modelState, len(l.models))
+	c.Settings.eachVersion(func(m *Model, v *ModelVersion) {
+		s := l.stewardOf(v.Tag)
+		s.saved = c.Settings.poolSettings(m, v.Tag)
+		s.Learn(c.VersionRating(v), s.saved.Workload)
+		stewards[v.Tag], models[stream(m)] = s, l.stateOf(m)
+		l.stateOf(m).saved = m
+	})
+	l.stewards, l.models = stewards, models
+}
+
+// poolRound is one pool in one round.
+type poolRound struct {
+	*steward
+	settings pool.Settings
+	// Machines are rented for demandQPS, and must be rated for carriesQPS meanwhile.
+	demandQPS, carriesQPS float64
+	dormant               bool
+	// Its machines run this version.
+	model   *Model
+	version *ModelVersion
+
+	allowance, spent catalog.Money
+	situation        *pool.Situation
+	target           plan.Plan
+	rating           pool.Rating // the saved one, until the round has a newer
+}
+
+// poolsOf returns the pools that a draft's models need: one for each version, for that version's part of the load.
+func (l *leader) poolsOf(d *draft) (pools []*poolRound) {
+	s := d.settings()
+	s.eachVersion(func(m *Model, v *ModelVersion) {
+		t := s.TrafficOf(m)
+		pools = append(pools, &poolRound{
+			steward: l.stewardOf(v.Tag), settings: s.poolSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
+			dormant: d.base.dormant(m, v), model: m, version: v, rating: d.base.VersionRating(v),
+		})
+	})
+	return pools
+}
+
+func (p *poolRound) tag() string   { return p.version.Tag }
+func (p *poolRound) growing() bool { return p.version.Goal > p.version.Weight }
+
+// free returns the money that the pool may still grow by. It is negative after a budget cut, until enough has been evicted.
+// A pool that is only over its allowance shrinks without evictions.
+func (p *poolRound) free(d *draft) catalog.Money {
+	spare, left := d.free(), p.allowance-p.spent
+	if spare < 0 {
+		return min(0, max(spare, left))
+	}
+	return max(0, min(spare, left))
+}
+
+// tend steers and rates every pool, moves the versions' weights, and calls next with the pools' targets as one plan.
+func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
+	pools, c := l.poolsOf(d), l.takeCensus(d)
+	l.divideBudget(d, c, pools)
+	for _, p := range pools {
+		l.situate(d, c, p)
+	}
+	l.steer(d, pools, edited, func(moved []*poolRound) {
+		if len(moved) > 0 {
+			c = l.takeCensus(d)
+		}
+		for _, p := range moved {
+			l.situate(d, c, p)
+		}
+		l.rate(d, pools, func(rerated bool) {
+			if l.health.informed(l.env.Now()) {
+				l.advanceRollouts(d, c, pools)
+			}
+			if rerated || d.change.Settings != nil {
+				d.change.Rating = d.settings().wholeRating(pools)
+			}
+			if edited {
+				next(d.settings().wholePlan(pools))
+			} else {
+				next(plan.Plan{}) // which nobody has asked for
+			}
+		})
+	})
+}
+
+// situate gives a pool its situation.
+func (l *leader) situate(d *draft, c *census, p *poolRound) {
+	settings := p.settings
+	settings.Budget, settings.DemandQPS = p.allowance, p.demandQPS
+	if sharesBudget := p.allowance > 0 && p.allowance < d.spendable(); sharesBudget && d.free() >= 0 {
+		settings.Budget = p.SteadyBudget(p.allowance, p.spent, p.demandQPS)
+	}
+	s := l.survey(d, c, settings)
+	s.Free, s.MeetsDemand = p.free(d), p.rating.QPS >= p.demandQPS
+	s.Shifting, s.Growing = p.model.Rollout.Active(), p.growing()
+	if s.Growing {
+		s.CarriesQPS = p.carriesQPS
+	}
+	p.situation = s
+}
+
+// steer adds to a draft the evictions that a cut calls for, and the moves that bring each pool closer to its target. It calls
+// next with the pools that it may have changed.
+func (l *leader) steer(d *draft, pools []*poolRound, edited bool, next func(moved []*poolRound)) {
+	able := l.ableToSteer(d)
+	if !edited && !able {
+		next(nil)
+		return
+	}
+	var awake []*poolRound
+	var choices []func() pool.Choice
+	// Versions that carry their whole load have the first call on spare money, to replace what they have lost.
+	for _, growing := range []bool{false, true} {
+		for _, p := range pools {
+			if p.dormant {
+				p.Sleep()
+			} else if p.growing() == growing {
+				awake, choices = append(awake, p), append(choices, p.Choose(l.planner, p.situation, edited))
+			}
+		}
+	}
+	l.planner.Await(func() {
+		var moved []*poolRound
+		taken := pool.Taken{ByType: map[string]int{}}
+		for i, p := range awake {
+			choice := choices[i]()
+			if choice.Moves == nil && p.free(d) >= 0 {
+				p.target = choice.Target
+				continue
+			}
+			p.target, moved, l.hurried = choice.Target, append(moved, p), l.hurried || choice.Late
+			l.evict(d, p, choice)
+			switch {
+			case !able || choice.Moves == nil:
+			case taken.Take(choice.Moves, d.free()):
+				l.carryOut(d, p, choice.Moves)
+				p.Adopt(choice, edited)
+			default:
+				p.Adopt(choice, edited)
+				l.skipped = true // so that it is planned again at once
+			}
+		}
+		next(moved)
+	})
+}
+
+// ableToSteer reports whether the leader knows enough to change the pools.
+func (l *leader) ableToSteer(d *draft) bool {
+	now, joined := l.env.Now(), len(d.membership().Dispatchers)
+	if joined == 0 {
+		return false
+	}
+	if l.gathered == 0 {
+		l.gathered = now + gatherFor
+	}
+	if joined < l.opts.Dispatchers && l.state.Version.Machines == 0 && now < l.gathered {
+		return false
+	}
+	return l.health.informed(now) && (l.opts.Provider == nil || l.ledger.Listed())
+}
+
+// carryOut picks the machines for a pool's moves.
+func (l *leader) carryOut(d *draft, p *poolRound, m *pool.Moves) {
+	drain := func(n int, cause string, match func(Machine) bool) {
+		if n > 0 {
+			victims := l.victimsIn(d, p, match)
+			for _, v := range victims[:min(n, len(victims))] {
+				d.move(v, Draining, cause)
+			}
+		}
+	}
+	for i := range m.Stock {
+		t := &m.Settings.Catalog.Types[i]
+		// Until the cloud has been counted, nothing could be rented in the place of a machine that looks spare.
+		drain(m.DropIdle[i]+m.DropServing[i], "not needed", func(x Machine) bool {
+			return x.Type == t.Name && l.stays(x) && ((l.state.Counted() && !l.state.Rebuilding) || x.Stage == Requested)
+		})
+		drain(m.DropExpendable[i], "unwell, and making room for their replacements", func(x Machine) bool {
+			return x.Type == t.Name && l.troubles.replacing(x) && l.expendable(d, x.Name) && (l.state.Counted() || l.failed(x.Name))
+		})
+		drain(m.DropReplaced[i], "unwell, and replaced", func(x Machine) bool { return x.Type == t.Name && l.troubles.replacing(x) })
+		drain(m.DropWarned[i], "drained ahead of their reclaim", func(x Machine) bool { return x.Type == t.Name && x.Stage == Warned })
+		if m.Rent[i] > 0 {
+			l.order(d, t, m.Rent[i])
+		}
+	}
+	d.arrange(p, m)
+}
+
+// rate gives each pool the rating of its healthy machines, and tells next whether any is new. Machines that the draft drains
+// are out of it, so the lower rating is saved no later than the order that takes them away.
+func (l *leader) rate(d *draft, pools []*poolRound, next func(rerated bool)) {
+	if !l.health.informed(l.env.Now()) && d.change.Settings == nil {
+		next(false)
+		return
+	}
+	was, is := &d.base.Membership, d.membership()
+	newDispatchers, degraded := !slices.Equal(was.Dispatchers, is.Dispatchers), l.countDegraded(d)
+	ratings := make([]func() *pool.Rating, len(pools))
+	for i, p := range pools {
+		healthy := p.situation.Healthy()
+		review := pool.Review{Saved: p.rating, Degraded: l.meanSpeeds(p, healthy, degraded), NewCells: newDispatchers}
+		review.Healthy = l.gauges.unparked(healthy)
+		review.NewSettings = d.change.Settings != nil && !reflect.DeepEqual(&p.settings, &p.saved)
+		if is != was && !reflect.DeepEqual(layoutOf(was, p.model, p.version), layoutOf(is, p.model, p.version)) {
+			review.NewCells = true
+		}
+		ratings[i] = p.Rate(l.planner, p.situation, review)
+	}
+	l.planner.Await(func() {
+		rerated := false
+		for i, p := range pools {
+			if r := ratings[i](); r != nil {
+				if why := explainRating(&p.rating, r); why != "" && d.empty() {
+					d.noteFor(p.model, p.version, why)
+				}
+				p.rating, rerated = *r, true
+			}
+		}
+		next(rerated)
+	})
+}
+
+// explainRating says why a new rating is worth a version, if it is.
+func explainRating(was, is *pool.Rating) string {
+	switch {
+	case !maps.Equal(is.Healthy, was.Healthy):
+		return fmt.Sprintf("%d machines are healthy, against %d before", is.Healthy.Machines(), was.Healthy.Machines())
+	case len(is.Degraded) < len(was.Degraded):
+		return "degraded machines have recovered"
+	case !maps.Equal(is.Degraded, was.Degraded):
+		return "degraded machines are rated at their speed"
+	case !is.Provisional:
+		return "the provisional rating was rehearsed"
+	}
+	return ""
+}
+
+// wholeRating rates the cluster at the settings' weights.
+func (s *Settings) wholeRating(pools []*poolRound) *Rating {
+	whole, rated := &Rating{Pools: make(map[string]pool.Rating, len(pools))}, byTag(pools)
+	for i := range s.Models {
+		whole.Add(s.Models[i].Rating(func(v *ModelVersion) pool.Rating { return rated[v.Tag].rating }))
+	}
+	s.eachVersion(func(_ *Model, v *ModelVersion) { whole.Pools[v.Tag] = rated[v.Tag].rating })
+	return whole
+}
+
+// wholePlan returns the pools' targets as one plan, at the settings' weights.
+func (s *Settings) wholePlan(pools []*poolRound) plan.Plan {
+	if len(pools) == 1 {
+		return pools[0].target // with its layout and its insurance, which can't be summed
+	}
+	all, planned := plan.Plan{Policy: s.Policy, Pool: plan.Pool{}}, byTag(pools)
+	for _, p := range pools {
+		maps.Copy(all.Pool, p.target.Pool)
+		all.Price += p.target.Price
+		all.Short = all.Short || (p.target.Short && p.target.RatedQPS < p.carriesQPS)
+	}
+	for i := range s.Models {
+		all.RatedQPS += s.Models[i].Rating(func(v *ModelVersion) pool.Rating {
+			qps := planned[v.Tag].target.RatedQPS
+			return pool.Rating{QPS: qps, Healthy: plan.Pool{v.Tag: count(qps > 0)}}
+		}).QPS
+	}
+	return all
+}
+
+func byTag(pools []*poolRound) map[string]*poolRound {
+	index := make(map[string]*poolRound, len(pools))
+	for _, p := range pools {
+		index[p.tag()] = p
+	}
+	return index
+}

@@ -1,0 +1,13 @@
+package observe
+
+// TakePart is Take for a meter that was given one model's part of only those summaries that had any. The whole meter, which got
+// all of them and has yet to be taken, knows how long each dispatcher has counted for.
+func (m *Meter) TakePart(whole *Meter) Sample {
+	if len(m.readings) == 0 {
+		return Sample{}
+	}
+	for name, r := range m.readings {
+		r.span, r.types = whole.readings[name].span, nil
+	}
+	return m.Take()
+}

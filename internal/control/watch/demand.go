@@ -1,0 +1,61 @@
+package watch
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"larkspur/internal/control/scale"
+)
+
+// floorMargin is how much sooner than a boot needs it the machines of a floor are ordered, in case some are refused.
+const floorMargin = time.Minute
+
+// followLoad gives the scaler a sample, and writes its answer into a view. The scaler counts products, so that a change of sizes
+// needs no time to show in it.
+func (w *Watcher) followLoad(v *View) {
+	s, sample := &v.Settings, &v.Sample
+	if !s.Auto {
+		w.scaler = nil
+		return
+	}
+	if w.scaler == nil {
+		w.scaler = scale.New(v.Learnt)
+	}
+	size, floor := s.PlannedWorkload().MeanSize(), s.Floors.Within(v.TimeOfDay, v.Lead+floorMargin)
+	demand := max(s.DemandQPS, floor)
+	if sample.Heard && (v.Rating.QPS > 0 || sample.Products > 0) {
+		demand = w.scaler.Observe(scale.Sample{
+			At: v.TimeOfDay, Load: sample.Products, Demand: s.DemandQPS * size, Floor: floor * size, Lead: v.Lead, Partial: v.Blind,
+		}) / size
+	}
+	if update, ok := w.scaler.Unsaved(); ok {
+		v.Unsaved = &update
+	}
+	if demand == 0 && s.DemandQPS == 0 {
+		return // with no demand to start from, the pool stays at its largest until there is a load to follow
+	}
+	demand = max(1, demand)
+	if math.Abs(demand-s.DemandQPS) > 1e-6*demand {
+		s.DemandQPS = demand
+		v.note("%s calls for %.0f queries a second", describeBasis(w.scaler.Forecast(), demand, floor), demand)
+	}
+}
+
+func describeBasis(f scale.Forecast, demand, floor float64) string {
+	switch {
+	case demand <= floor*(1+1e-6):
+		return "a scheduled floor"
+	case f.Basis == scale.Season:
+		return fmt.Sprintf("the load, which repeats every %v,", f.Period)
+	}
+	return "the load"
+}
+
+// Forecast returns the forecast of the load, in products a second. It has no basis unless the demand follows the load.
+func (w *Watcher) Forecast() scale.Forecast {
+	if w.scaler == nil {
+		return scale.Forecast{}
+	}
+	return w.scaler.Forecast()
+}
