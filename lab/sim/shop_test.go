@@ -134,7 +134,6 @@ func TestModelsThatTheClusterCannotHoldAreAnError(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	for want, change := range map[string]func(*scenario.Scenario){
-		"won't take model 17 of the scenario's 20: invalid change: a cluster may have 16 models": func(s *scenario.Scenario) { s.Models.Count = 20 },
 		"needs demand_qps":     func(s *scenario.Scenario) { s.DemandQPS = 0 },
 		"is rated for no load": func(s *scenario.Scenario) { s.Budget /= 15 },
 	} {

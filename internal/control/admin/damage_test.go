@@ -64,6 +64,7 @@ func restoresWhole(t *testing.T, backup, log string, version uint64) {
 	snapshot, _, err := controller.Replay(new(consensus.Found(1, 1, must(readBackup(backup)).State)))
 	must(0, errors.Join(err, json.Unmarshal(snapshot, &opened)))
 	settings := func(state map[string]any) any { return state["config"].(map[string]any)["settings"] }
+	delete(settings(state).(map[string]any), "models") // the open one, which those formats leave unsaid
 	if !reflect.DeepEqual(settings(state), settings(old)) || !reflect.DeepEqual(opened["machines"], old["machines"]) {
 		t.Errorf("the backup holds\n%v\nand the restored state is\n%v", old, state)
 	}
