@@ -62,17 +62,16 @@ type Player struct {
 	history
 	replacements replacements
 
-	leader      string
-	term        uint64
-	clientsUp   bool
-	modelsAdded bool
-	faults      []*record.Fault
-	moves       []move
-	wanted      map[string]*record.Fault // the operator's latest command, by setting
-	harms       map[node.Peer]*harm
-	rules       noise.Rules // in force
-	progress    progress
-	zero        time.Duration // of the latest offer; Never before the first
+	leader    string
+	term      uint64
+	clientsUp bool
+	faults    []*record.Fault
+	moves     []move
+	wanted    map[string]*record.Fault // the operator's latest command, by setting
+	harms     map[node.Peer]*harm
+	rules     noise.Rules // in force
+	progress  progress
+	zero      time.Duration // of the latest offer; Never before the first
 }
 
 // Play starts the stage, waits for its first pool, plays the scenario, and calls done once. It leaves the stage running.
@@ -137,12 +136,9 @@ func (p *Player) awaitPool(limit time.Duration) {
 	}
 	missing := p.missing()
 	switch {
-	case missing == "" && p.scenario.ModelCount() > 1 && !p.modelsAdded:
-		p.modelsAdded = true
-		p.addModels(func() { p.awaitPool(node.Never) })
 	case missing == "":
 		p.begun = true
-		p.followLoads(p.poolIsReady)
+		p.poolIsReady()
 	case p.env.Now() > limit:
 		p.Fail(fmt.Errorf("the cluster was not ready after %v: %s", p.patience(), missing))
 	default:

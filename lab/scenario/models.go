@@ -9,6 +9,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
+	"larkspur/internal/control/controller"
 	"larkspur/internal/control/settings"
 )
 
@@ -152,6 +153,9 @@ func (s *Scenario) readModels(v input.Value) *Models {
 	}
 	if every := v.Get("refresh_every"); every.Given() {
 		m.RefreshEvery = every.Duration(minRefreshGap*time.Duration(m.Count), longestRun)
+	}
+	for index, share := range m.shares() {
+		s.FirstModels = append(s.FirstModels, controller.ModelShare{ModelID: s.ModelID(index), Share: share})
 	}
 	for index := 1; index < m.Count; index++ {
 		if name := s.ModelID(index).Model; name == s.ModelID(0).Model {

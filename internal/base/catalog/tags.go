@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 )
@@ -13,12 +12,6 @@ import (
 func TagOf(name string) string {
 	_, tag := Untagged(name)
 	return tag
-}
-
-// SortByTag puts the types in the order of their tags, in a new slice.
-func (c *Catalog) SortByTag() {
-	c.Types = slices.Clone(c.Types)
-	slices.SortStableFunc(c.Types, func(a, b Type) int { return cmp.Compare(TagOf(a.Name), TagOf(b.Name)) })
 }
 
 func (c *Catalog) span(tag string) (from, to int) {

@@ -33,7 +33,7 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		BudgetUSD: c.Version.Budget.USD(), CommittedUSD: c.Version.Spend.USD(),
 		LedgerUSD: live.LedgerRate.USD(), CloudAnswers: live.CloudAnswers, CutPending: s.cutPending(),
 		PredecessorsUSD: c.Predecessors.Bill.USD(), Predecessors: c.Predecessors.Clusters,
-		DemandQPS: c.Settings.DemandQPS, AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
+		DemandQPS: c.Settings.Demand(), AutoDemand: c.Settings.Auto, RatedQPS: c.Rating.QPS, Workloads: workloads(&c.Settings),
 		Reserve: describeReserve(&c.Settings), Protocol: c.Settings.Protocol.String(), MachinesRatedQPS: c.Rating.MachinesQPS,
 		Traffic: history[len(history)-1], Types: s.types(), Dispatchers: []telemetry.Dispatcher{},
 		Forecast: s.forecast(), Floors: s.floors(),

@@ -72,6 +72,8 @@ type Settings struct {
 	// RealModel says that a real model has joined or been described, so no simulated machine is rented, rated or given batches.
 	RealModel bool           `json:"real_model,omitempty"`
 	Tenants   config.Tenants `json:"tenants,omitempty"`
+	// SharedQPS is the demand that the models with a Share have in common. See shares.go.
+	SharedQPS float64 `json:"shared_qps,omitempty"`
 	// Models has the default model first. First settings may list none, and then get an open one. See models.go.
 	Models []Model `json:"models,omitempty"`
 }

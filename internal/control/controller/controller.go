@@ -149,8 +149,12 @@ func (c *Controller) Member() *consensus.Member { return c.member }
 // Config returns the latest version that this controller has applied. Its number is 0 before the first.
 func (c *Controller) Config() *Config { return &c.state.Config }
 
-// History returns the latest versions, oldest first.
-func (c *Controller) History() []Version { return slices.Clone(c.state.History) }
+// History returns the latest versions, oldest first. Before them come the earlier ones that operators made.
+func (c *Controller) History() []Version {
+	s := &c.state
+	earlier := slices.DeleteFunc(slices.Clone(s.Edits), func(v Version) bool { return v.Number >= s.History[0].Number })
+	return append(earlier, s.History...)
+}
 
 // Snapshot encodes the configuration, for a backup. Restore reads it.
 func (c *Controller) Snapshot() []byte { return c.state.Snapshot() }

@@ -22,7 +22,7 @@ const (
 // propose saves a change in the latest format that every controller is known to read.
 func (c *Controller) propose(ch *change, done func(result any, err error)) {
 	ch.Format = max(protocolFormat, c.state.format, c.member.AllRead())
-	c.member.Propose(encode(ch), done)
+	c.member.Propose(encode(ch.packed(&c.state.Config)), done)
 }
 
 func encode(v any) []byte {
@@ -49,7 +49,7 @@ func (c *Config) migrate(data []byte) {
 	s := &c.Settings
 	settings, rating := oldformat.Parts(data)
 	if settings != nil {
-		s.Catalog.SortByTag()
+		s.Catalog.Types = oldformat.Types(s.Catalog.Types)
 		s.Models = oldformat.Models(settings, s.Models, &s.Catalog)
 	}
 	if rating != nil {

@@ -21,6 +21,7 @@ type gauges struct {
 	speeds      observe.Speeds
 	dispatchers observe.DispatcherSpeed
 	boots       boots
+	shares      watch.Shares
 	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
@@ -125,6 +126,9 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 	for i, part := range parts {
 		part.Heard, part.Delay, part.Dispatchers = sample.Heard, sample.Delay, sample.Dispatchers
 		l.followModel(d, c, &d.settings().Models[i], part)
+	}
+	if !l.health.blind && !g.linkLost {
+		l.followShares(d, parts)
 	}
 	g.linkLost = false
 	l.followSpeeds(d, sample)

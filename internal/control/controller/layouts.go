@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 
 	"larkspur/internal/base/config"
@@ -32,9 +33,15 @@ func (d *draft) setLayout(m *Model, version string, layout config.Layout) {
 	if r.Layouts == nil {
 		r.Layouts = map[string]config.Layout{}
 	}
+	maps.Copy(r.Layouts, underEachName(m, version, layout))
+}
+
+func underEachName(m *Model, version string, layout config.Layout) map[string]config.Layout {
+	layouts := map[string]config.Layout{}
 	for _, name := range append([]string{m.Name}, m.Aliases...) {
-		r.Layouts[name+"/"+version] = layout
+		layouts[name+"/"+version] = layout
 	}
+	return layouts
 }
 
 // arrange gives a pool the cells that its moves call for, and tells its machines which of them they belong to.

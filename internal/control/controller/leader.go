@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/ledger"
@@ -19,6 +20,8 @@ const (
 	roundEvery = 250 * time.Millisecond
 	// gatherFor is how long the first pool waits for the expected dispatchers, once one has joined.
 	gatherFor = 5 * time.Second
+	// firstPlanWithin is how much longer it may wait for every model's part of the plan.
+	firstPlanWithin = time.Minute
 )
 
 // leader is one term of leadership. All that it holds is relearned by the next one.
@@ -42,8 +45,9 @@ type leader struct {
 	// busy is set from the start of a round until its version is saved, so drafts never overlap.
 	// skipped says that a round was due meanwhile.
 	busy, skipped bool
-	// edited says that the latest round served an edit, and hurried that it made do without the planner's choice.
-	edited, hurried bool
+	// edited says that the latest round served an edit, and hurried that it made do without the planner's choice
+	// for some pool. deferred says that some pool's choice must be made again.
+	edited, hurried, deferred bool
 	// entered is when this leader first saw each passing machine in its present stage.
 	entered     map[string]*entry
 	gathered    time.Duration       // when to stop waiting for dispatchers; 0 until one has joined
@@ -117,7 +121,7 @@ func (l *leader) round() {
 	}
 	r, squeezed := l.nextRequest(now), false
 	l.skipped = l.edited && len(l.requests) > 0 // an edit waits for this round
-	l.edited, l.hurried = r != nil, false
+	l.edited, l.hurried, l.deferred = r != nil, false, false
 	l.planner.Begin()
 	if l.holdsUpCut(r) {
 		l.planner.Hurry()
@@ -170,6 +174,11 @@ func (l *leader) found(d *draft) {
 		return
 	}
 	*d.editSettings() = l.opts.Initial.listed()
+	for slot := range d.settings().Models {
+		if m := &d.settings().Models[slot]; !m.Open() {
+			d.setLayout(m, m.Versions[0].Version, config.Layout{Slot: slot, Cells: 1})
+		}
+	}
 	now := l.opts.Clock()
 	d.change.Cluster = clusterName(l.opts.Secret, now.UnixNano(), l.env.Now(), l.opts.Consensus.Peers)
 	d.change.Epoch, d.change.Key, d.change.Tag = max(1, millis(now)), l.newKey(), l.tag()
@@ -218,7 +227,7 @@ func (l *leader) conclude(d *draft, r *request, p plan.Plan) {
 
 func (l *leader) endRound() {
 	l.busy = false
-	if l.skipped {
+	if l.skipped || l.deferred {
 		l.wake()
 	}
 }

@@ -86,7 +86,7 @@ func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
 	v.Budget, v.Origins = new(s.Settings.Budget), encode(legacy{&s.Limits, s.Predecessors.Later, s.Restoration.Inherits})
 	if s.Key != "" {
-		v.Proof = s.proof(uplink.UsedOf(v))
+		v.Proof = s.proof(s.describer.UsedOf(v))
 	}
 	return v
 }

@@ -141,19 +141,31 @@ func (l *leader) publish() {
 			k.turnAway()
 			continue
 		}
-		k.sent = l.state.Version.Number
-		if l.published.version != k.sent {
-			l.published = published{k.sent, encode(l.state.published())}
+		if p := &l.published; p.snapshot == nil || p.snapshot.Version != l.state.Version.Number {
+			*p = published{snapshot: l.state.published(), previous: p.snapshot}
 		}
-		checked.Send(k.conn, uplink.KindSnapshot, l.published.snapshot)
+		checked.Send(k.conn, uplink.KindSnapshot, l.published.since(k.sent))
+		k.sent = l.state.Version.Number
 	}
 }
 
-// published is the latest config snapshot that was sent. Making one reads every machine that is coming or going, so
-// a new leader must not do that for each dispatcher that joins.
+// published is the latest config snapshot that was sent, and the one before. Making one reads every machine that is coming or
+// going, so a new leader must not do that for each dispatcher that joins.
 type published struct {
-	version  uint64
-	snapshot []byte
+	snapshot, previous *config.Snapshot
+	whole, changes     []byte // each is encoded when it is first needed
+}
+
+// since returns the update for a dispatcher that was last sent a version.
+func (p *published) since(version uint64) []byte {
+	base, encoded := p.previous, &p.changes
+	if base == nil || base.Version != version {
+		base, encoded = nil, &p.whole
+	}
+	if *encoded == nil {
+		*encoded = encode(p.snapshot.Since(base))
+	}
+	return *encoded
 }
 
 // maxBacklog bounds the bytes of config snapshots that pile up for a frozen dispatcher. It gets the latest when it joins

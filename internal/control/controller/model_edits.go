@@ -222,7 +222,7 @@ func withProfiles(known []catalog.Type, given *catalog.Catalog) (c catalog.Catal
 			found = true
 			if c.Type(t.Name) == nil {
 				t.Slots, t.Curve, t.NoiseCV, t.Burst, t.Whole, t.Boot = p.Slots, p.Curve, p.NoiseCV, p.Burst, p.Whole, cmp.Or(p.Boot, t.Boot)
-				if len(p.InstanceTypes) > 0 && !sameOffer(&t, &p) {
+				if len(p.InstanceTypes) > 0 && (!slices.Equal(t.InstanceTypes, p.InstanceTypes) || t.Preemptible != p.Preemptible) {
 					t.Price, t.Preemptible, t.InstanceTypes = p.Price, p.Preemptible, p.InstanceTypes
 				}
 				c.Types = append(c.Types, t)
@@ -263,6 +263,9 @@ func retireModel(d *draft, id catalog.ModelID) error {
 	if v == nil && m.Traffic == nil {
 		return errors.New("the default model can't be retired; its versions can, once others have their queries")
 	}
+	if v == nil {
+		d.stopSharing(m.Name)
+	}
 	d.note("%s to be retired", strings.TrimSuffix(id.String(), "/"))
 	return d.editModel(m.Name).Retire(v)
 }
@@ -294,8 +297,14 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 	if v == nil && e.Model != "" && m.Heaviest().Retired {
 		return fmt.Errorf("%s is being retired: roll it out again once its machines have gone", m.Name)
 	}
-	own := *e
-	if v != nil && (e.DemandQPS != nil || e.Auto) {
+	own, setsDemand := *e, e.DemandQPS != nil || e.Auto
+	if setsDemand && e.For() == "" && m.Share > 0 {
+		d.editSharedDemand(e)
+		own.DemandQPS, own.Auto = nil, false
+	} else if setsDemand && v == nil {
+		d.stopSharing(m.Name)
+	}
+	if v != nil && setsDemand {
 		if e.Auto || !(*e.DemandQPS >= 0 && *e.DemandQPS <= maxDemand) || v.Retired {
 			return fmt.Errorf("the demand for the queries that name %s is a rate from 0 up, and a retired version has none", m.ID(v))
 		}

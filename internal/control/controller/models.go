@@ -7,6 +7,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/delta"
 	"larkspur/internal/control/pool"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/rollout"
@@ -113,9 +114,10 @@ func (s *Settings) poolSettings(m *Model, tags ...string) pool.Settings {
 	return p
 }
 
-// setTypes gives a tag new types, of which none is retiring or has a measured speed.
+// setTypes gives a tag new types, of which none is retiring or has a measured speed. Their prices become those of their offers.
 func (s *Settings) setTypes(tag string, types []catalog.Type) {
 	s.Catalog.SetTypes(tag, types)
+	s.Catalog.SetPrices(catalog.Prices(types))
 	s.Retiring = slices.DeleteFunc(slices.Clone(s.Retiring), func(name string) bool { return tagOf(name) == tag })
 	s.Speeds = maps.Clone(s.Speeds)
 	maps.DeleteFunc(s.Speeds, func(name string, _ float64) bool { return tagOf(name) == tag })
@@ -134,8 +136,8 @@ func (s *Settings) versionOf(machineType string) (*Model, *ModelVersion) {
 
 // editModel returns a listed model to change in the draft.
 func (d *draft) editModel(name string) *Model {
-	s, saved := d.editSettings(), d.base.Settings.Models
-	if len(saved) > 0 && &s.Models[0] == &saved[0] { // the draft has no list of its own yet
+	s := d.editSettings()
+	if delta.Same(s.Models, d.base.Settings.Models) { // the draft has no list of its own yet
 		s.Models = slices.Clone(s.Models)
 	}
 	m := s.Model(name)

@@ -8,16 +8,11 @@ import (
 	"larkspur/internal/base/catalog"
 )
 
-// A type's offer is the cloud's side of it: its price, market, instance types and quota. Each model version has a copy of
-// each type, with a profile of its own. The budget holds only while a price goes with its market and instance types.
+// A price belongs to an offer (catalog.Type.Offer), and operators name types. This file finds the offers that an edit means, where
+// model versions rent different instance types under one type's name.
 
-// sameOffer reports whether two copies of a type rent the same thing, so that one price holds for both.
-func sameOffer(a, b *catalog.Type) bool {
-	return slices.Equal(a.InstanceTypes, b.InstanceTypes) && (len(a.InstanceTypes) == 0 || a.Preemptible == b.Preemptible)
-}
-
-// offerNamed returns the copy of a type that a price is for, or nil if that is no model's in particular. A plain name means the
-// default model's, and so needs its versions to agree.
+// offerNamed returns a type with the offer that a price is for. A plain name means the default model's, and so needs its versions to
+// agree. If that model lacks the type, all that have it must agree.
 func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	plain, id := catalog.Untagged(name)
 	offer := s.Catalog.Find(name)
@@ -36,6 +31,24 @@ func (s *Settings) offerNamed(name string) (*catalog.Type, error) {
 	if offer == nil && id != "" {
 		return nil, fmt.Errorf("%s has no type %q", id, plain)
 	}
+	if offer == nil {
+		return s.onlyOffer(plain)
+	}
+	return offer, nil
+}
+
+func (s *Settings) onlyOffer(plain string) (offer *catalog.Type, err error) {
+	for i := range s.Catalog.Types {
+		if t := &s.Catalog.Types[i]; plainType(t.Name) == plain {
+			offer = cmp.Or(offer, t)
+			if offer.Offer() != t.Offer() {
+				return nil, fmt.Errorf("%s and %s have different instance types or markets, so name one of them", offer.Name, t.Name)
+			}
+		}
+	}
+	if offer == nil {
+		return nil, fmt.Errorf("the catalog has no type %q", plain)
+	}
 	return offer, nil
 }
 
@@ -48,7 +61,7 @@ func (s *Settings) soleOffer(m *Model, plain string) (offer *catalog.Type, err e
 		case t == nil:
 		case offer == nil:
 			offer, first = t, name
-		case !sameOffer(offer, t):
+		case offer.Offer() != t.Offer():
 			return nil, fmt.Errorf("%s could mean %s or %s, which have different instance types or markets", plain, first, name)
 		}
 	}
@@ -78,23 +91,19 @@ func (s *Settings) withOffers(e *Edit) (*catalog.Catalog, error) {
 	return &c, nil
 }
 
-// shareOffers gives the offers of the cluster's new catalog to every model version but those with instance types of their own.
-// Those, and the others beside one model's catalog, get only its prices, where they rent the same thing.
-func (s *Settings) shareOffers(c *catalog.Catalog, ofOneModel bool, before *Settings) {
-	tag := ""
-	if m := before.Model(""); m != nil {
-		tag = m.Heaviest().Tag
-	}
+// shareOffers gives the offers and quotas of the cluster's new catalog to every model version but those with instance types of their own.
+func (s *Settings) shareOffers(c *catalog.Catalog, before *Settings) {
+	usual := &catalog.Catalog{Types: catalog.Retagged(before.Catalog.TypesOf(before.Model("").Heaviest().Tag), "")}
 	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for i := range s.Catalog.Types {
 		t := &s.Catalog.Types[i]
-		was := before.Catalog.Find(catalog.Tagged(plainType(t.Name), tag))
-		switch offer := c.Type(plainType(t.Name)); {
-		case offer == nil || (len(offer.InstanceTypes) == 0 && len(t.InstanceTypes) > 0):
-		case !ofOneModel && (len(t.InstanceTypes) == 0 || (was != nil && sameOffer(t, was))):
-			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = offer.Price, offer.Preemptible, offer.InstanceTypes, offer.MaxCount
-		case sameOffer(t, offer):
-			t.Price = offer.Price
+		was, is := usual.Type(plainType(t.Name)), c.Type(plainType(t.Name))
+		if is == nil {
+			continue
+		}
+		rentsTheUsual := was != nil && was.Offer() == t.Offer()
+		if len(t.InstanceTypes) == 0 || (rentsTheUsual && len(is.InstanceTypes) > 0) {
+			t.Price, t.Preemptible, t.InstanceTypes, t.MaxCount = is.Price, is.Preemptible, is.InstanceTypes, is.MaxCount
 		}
 	}
 }

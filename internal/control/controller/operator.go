@@ -166,8 +166,8 @@ func (l *leader) edit(d *draft, e Edit) error {
 			return err
 		}
 	}
-	if e.Catalog != nil && e.Rollout == nil {
-		s.shareOffers(e.Catalog, e.Model != "", &d.base.Settings)
+	if e.Catalog != nil && e.For() == "" {
+		s.shareOffers(e.Catalog, &d.base.Settings)
 	}
 	if err := editPrices(d, s, e); err != nil {
 		return err
@@ -221,29 +221,12 @@ func (l *leader) editVersion(d *draft, model, tag string, e *Edit) error {
 }
 
 func editPrices(d *draft, s *Settings, e Edit) error {
-	s.Catalog.Types = slices.Clone(s.Catalog.Types)
 	for _, name := range sortedKeys(e.Prices) {
-		named, err := s.offerNamed(name)
+		t, err := s.offerNamed(name)
 		if err != nil {
 			return err
 		}
-		offer := named
-		for i := range s.Catalog.Types {
-			t := &s.Catalog.Types[i]
-			if plainType(t.Name) != plainType(name) {
-				continue
-			}
-			// The cloud has one price for all model versions that rent the same thing.
-			offer = cmp.Or(offer, t)
-			if sameOffer(t, offer) {
-				t.Price = e.Prices[name]
-			} else if named == nil {
-				return fmt.Errorf("%s and %s have different instance types or markets, so name one of them", offer.Name, t.Name)
-			}
-		}
-		if offer == nil {
-			return fmt.Errorf("the catalog has no type %q", name)
-		}
+		s.Catalog.SetPrices(map[string]catalog.Money{t.Offer(): e.Prices[name]})
 		d.note("price of %s set to $%.4f an hour", name, e.Prices[name].USD())
 	}
 	return nil

@@ -174,7 +174,7 @@ func (l *leader) steer(d *draft, pools []*poolRound, edited bool, next func(move
 				p.Adopt(choice, edited)
 			default:
 				p.Adopt(choice, edited)
-				l.skipped = true // so that it is planned again at once
+				l.deferred = true
 			}
 		}
 		next(moved)

@@ -96,6 +96,9 @@ func (l *leader) addRequests(d *draft) {
 		l.ledger.Rest()
 		return
 	}
+	if l.awaitsFirstPlan(d) {
+		return
+	}
 	ch := d.change
 	ch.Put, ch.Remove = d.machineChanges()
 	picked := l.ledger.Pick(queued, d.base.requestsAfter(&ch), d.spendable()-d.base.liabilityAfter(&ch))
@@ -109,6 +112,13 @@ func (l *leader) addRequests(d *draft) {
 	if len(picked) > 0 && d.empty() {
 		d.note("%d queued machines asked for", len(picked))
 	}
+}
+
+// awaitsFirstPlan reports whether a cluster that has asked the cloud for nothing still has pools to plan. A cloud limits its
+// launches, and the models that happened to be planned first would otherwise take them all.
+func (l *leader) awaitsFirstPlan(d *draft) bool {
+	askedNothing := len(d.base.Requests) == 0 && d.base.inStage(Requested) == len(d.base.machines)
+	return askedNothing && (l.hurried || l.deferred) && l.env.Now() < l.gathered+firstPlanWithin
 }
 
 // dropIfOutdated removes a queued machine that was ordered from another catalog than the draft's, and reports whether it did.
@@ -128,7 +138,10 @@ func (l *leader) newRequest(d *draft, machineType string, price catalog.Money) p
 	r := provider.Request{
 		// The random part keeps a cluster that has lost versions from repeating their tokens.
 		Token:   fmt.Sprintf("%s-%d-%08x", d.base.mark(version), len(d.change.Requests), l.env.Rand().Uint32()),
-		Version: version, Type: plainType(machineType), Runs: d.settings().runs(machineType), Spot: t.Preemptible, MaxPrice: price, Membership: *d.membership(),
+		Version: version, Type: plainType(machineType), Runs: d.settings().runs(machineType), Spot: t.Preemptible, MaxPrice: price, Membership: d.membership().Only(""),
+	}
+	if m, v := d.settings().versionOf(machineType); m != nil && !m.Open() {
+		r.Membership.Layouts = underEachName(m, v.Version, layoutOf(d.membership(), m, v))
 	}
 	r.Membership.Version = cmp.Or(r.Membership.Version, version) // which is 0 if the draft changes it
 	if l.ledger.Terms().ByInstanceType {

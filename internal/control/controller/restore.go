@@ -95,7 +95,7 @@ func (s *state) renumber(version, id uint64) error {
 	s.setRequests(nil)
 	s.Waits = waits{}
 	s.Restored, s.Loss, s.Rebuilding = version, nil, true
-	err, _ := s.Apply(encode(ch)).(error)
+	err, _ := s.Apply(encode(ch.packed(&s.Config))).(error)
 	return err
 }
 
@@ -105,7 +105,7 @@ func (s *state) apply(d *draft) error {
 		return nil
 	}
 	d.change.Format = latestFormat
-	err, _ := s.Apply(encode(d.finish())).(error)
+	err, _ := s.Apply(encode(d.finish().packed(&s.Config))).(error)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/delta"
 )
 
 // A type's speed is measured only while it has machines, and a low speed makes the planner give them up. Nothing would
@@ -69,8 +70,8 @@ func (l *leader) onTrial(d *draft, t *catalog.Type) bool {
 
 // reprofiled reports whether a type's profile has changed since the previous round.
 func (l *leader) reprofiled(d *draft, t *catalog.Type) bool {
-	if len(l.profiles.Types) > 0 && &l.profiles.Types[0] == &d.settings().Catalog.Types[0] {
-		return false // types are never changed in place
+	if delta.Same(l.profiles.Types, d.settings().Catalog.Types) {
+		return false
 	}
 	old := l.profiles.Find(t.Name)
 	return old != nil && !old.SameProfile(t)

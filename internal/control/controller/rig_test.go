@@ -72,6 +72,7 @@ type rig struct {
 	cloudNode *virtual.Node
 	cloud     *cloud.Cloud
 	habits    *cloud.Habits
+	sold      *catalog.Catalog // the cloud's, if the first settings have tagged their types
 	store     cloud.Memory
 	billed    catalog.Money
 	live      map[string]string // types, by name
@@ -148,7 +149,7 @@ func (r *rig) startCloud() {
 	r.cloudNode = r.world.Start(node.Peer{Role: node.Cloud, Name: "cloud"})
 	var err error
 	r.cloud, err = cloud.New(r.cloudNode, cloud.Options{
-		Listen: "cloud", Catalog: r.initial.Catalog, Store: &r.store, Launcher: r.fleet, Clock: r.Now, OnEntry: r.onEntry,
+		Listen: "cloud", Catalog: *cmp.Or(r.sold, &r.initial.Catalog), Store: &r.store, Launcher: r.fleet, Clock: r.Now, OnEntry: r.onEntry,
 		Habits: r.habits,
 	})
 	r.must(err)

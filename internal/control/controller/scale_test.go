@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/plan"
 )
 
@@ -39,6 +41,63 @@ func BenchmarkRoundInAReclaim(b *testing.B) {
 				l.round()
 			}
 			r.expect(!l.busy && !l.hurried, "the rounds weren't idle")
+		})
+	}
+}
+
+// founded returns a rig that is founded with many models, whose shares follow Zipf's law. As in scenarios/many-models.yaml,
+// its catalog has nine types.
+func founded(t tester, models int) *rig {
+	s, shares := withoutReserve(settings(money(20*models), 100*float64(models))), []ModelShare(nil)
+	for i := range 7 {
+		dearer := s.Catalog.Types[0]
+		dearer.Name, dearer.Price = fmt.Sprint("dearer-", i), dearer.Price+money(i+1)*catalog.Dollar
+		s.Catalog.Types = append(s.Catalog.Types, dearer)
+	}
+	for i := range models {
+		shares = append(shares, ModelShare{catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, 1 / float64(i+1)})
+	}
+	plain := s.Catalog
+	s.ListModels(shares)
+	r := newRigOn(t, 1, s, nil, func(r *rig) { r.sold = &plain })
+	r.await("the first pools", 20*time.Second, r.steady)
+	r.RunFor(2 * time.Second)
+	return r
+}
+
+// BenchmarkModels times the leader's work in a cluster of many models.
+func BenchmarkModels(b *testing.B) {
+	for _, models := range []int{16, 64, 200, 1000} {
+		b.Run(strconv.Itoa(models), func(b *testing.B) {
+			r := founded(b, models)
+			l, summary := r.leader().leader, r.dispatchers[0].summarize(false)
+			b.Run("idle round", func(b *testing.B) {
+				for b.Loop() {
+					l.round()
+				}
+				r.expect(!l.busy && !l.hurried, "the rounds weren't idle")
+			})
+			b.Run("idle round that reads the gauges", func(b *testing.B) {
+				for b.Loop() {
+					l.gauges.next = 0
+					l.round()
+				}
+				r.expect(!l.busy && !l.hurried, "the rounds weren't idle")
+			})
+			b.Run("summary of every model", func(b *testing.B) {
+				for b.Loop() {
+					l.hear("d0", &summary)
+				}
+			})
+			b.Run("saving one demand", func(b *testing.B) {
+				for b.Loop() {
+					d := newDraft(&l.state.Config)
+					d.editTraffic(d.settings().Model("m1")).DemandQPS++
+					d.note("a new demand")
+					l.opts.OnSaved = nil // the rig's own checks
+					r.must(l.state.apply(d))
+				}
+			})
 		})
 	}
 }

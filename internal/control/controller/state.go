@@ -16,9 +16,10 @@ import (
 	"larkspur/internal/control/oldformat"
 	"larkspur/internal/control/provider"
 	"larkspur/internal/control/scale"
+	"larkspur/internal/serve/uplink"
 )
 
-// historyLength is how many versions are remembered.
+// historyLength is how many of the latest versions are remembered, and how many earlier ones that operators made.
 const historyLength = 256
 
 // change is the difference between one version and the next: a command in the log.
@@ -45,6 +46,8 @@ type change struct {
 	Membership *config.Membership `json:"roster,omitempty"`
 	Retired    []string           `json:"retired,omitempty"` // goes with Membership
 	Cutoff     *Cutoff            `json:"cutoff,omitempty"`
+	// In a saved change, Patch has what grows with the models in Settings, Rating and Membership.
+	Patch *patch `json:"patch,omitempty"`
 	// A name appears at most once in Put and Remove together.
 	Put    []Machine `json:"put,omitempty"`
 	Remove []string  `json:"remove,omitempty"`
@@ -68,6 +71,7 @@ type change struct {
 type state struct {
 	Config
 	annals
+	describer                  uplink.Describer
 	onSaved, onHalted, onWaits func()
 	// onUnreadable is told of a command that this build can't read, or that breaks the hash chain. To skip it would fork the versions.
 	onUnreadable func(error)
@@ -81,6 +85,8 @@ func newState() *state {
 // annals is what the state keeps beside the latest version.
 type annals struct {
 	History []Version `json:"history"`
+	// Edits has the latest versions that operators made, which the leader's own would push out of History within minutes.
+	Edits []Version `json:"edits,omitempty"`
 	// SetIn gives, by setting, the version in which an operator last set it (order.go).
 	SetIn       map[string]uint64       `json:"set_in,omitempty"`
 	Restored    uint64                  `json:"restored,omitempty"` // the version that the latest restore made
@@ -95,6 +101,7 @@ type annals struct {
 type snapshot struct {
 	Format   int       `json:"format"`
 	Config   Config    `json:"config"`
+	Patch    *patch    `json:"patch,omitempty"`
 	Machines []Machine `json:"machines"`
 	annals
 }
@@ -159,6 +166,7 @@ func (s *state) Apply(command []byte) any {
 		s.learn(ch.Learning)
 		return nil
 	}
+	ch.unpack(&s.Config)
 	v, err := s.after(&ch)
 	if err != nil {
 		return err
@@ -212,6 +220,9 @@ func (s *state) Apply(command []byte) any {
 		s.setRequests(s.requestsAfter(&ch))
 	}
 	s.History = append(s.History[max(0, len(s.History)+1-historyLength):], v)
+	if len(ch.Set) > 0 {
+		s.Edits = append(s.Edits[max(0, len(s.Edits)+1-historyLength):], v)
+	}
 	s.onSaved()
 	return nil
 }
@@ -228,7 +239,10 @@ func (s *state) noteLimits(ch *change) {
 
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
-	return encode(snapshot{max(protocolFormat, s.format), s.Config, s.all(), s.annals})
+	c := s.Config
+	ch := (&change{Settings: &s.Settings, Rating: &s.Rating, Membership: &s.Membership}).packed(new(Config))
+	c.Settings, c.Rating, c.Membership = *s.Settings.bare(), *ch.Rating, *ch.Membership
+	return encode(snapshot{max(protocolFormat, s.format), c, ch.Patch, s.all(), s.annals})
 }
 
 // Restore implements consensus.StateMachine.
@@ -237,7 +251,10 @@ func (s *state) Restore(data []byte) error {
 	if err := decode(data, &snap, &snap.Format); err != nil {
 		return err
 	}
+	ch := change{Settings: &snap.Config.Settings, Rating: &snap.Config.Rating, Membership: &snap.Config.Membership, Patch: snap.Patch}
+	ch.unpack(new(Config))
 	s.Config, s.annals = snap.Config, snap.annals
+	s.Settings = *ch.Settings
 	s.format = snap.Format
 	if len(s.Eras) == 0 {
 		for _, v := range s.History {
@@ -247,6 +264,8 @@ func (s *state) Restore(data []byte) error {
 	if snap.Format <= oldformat.Latest {
 		s.Limits = oldformat.LimitsOf(data)
 		s.migrate(data)
+		edited := slices.Collect(maps.Values(s.SetIn))
+		s.Edits = slices.DeleteFunc(slices.Clone(s.History), func(v Version) bool { return !slices.Contains(edited, v.Number) })
 	}
 	s.onWaits()
 	for _, m := range snap.Machines {

@@ -67,7 +67,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 	left := legacyOf(used)
 	s.keepLimits(d, *left.Limits)
 	if s.Restoration.Unheard {
-		d.keepTypes(used.Limits.Types)
+		d.keepTypes(used.Limits.Types.Apply(nil))
 	}
 	was := *cmp.Or(d.change.Predecessors, &s.Predecessors)
 	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {

@@ -54,3 +54,7 @@ func Parts(data []byte) (settings, rating []byte) {
 	p := cmp.Or(s.Config, &s.parts)
 	return p.Settings, p.Rating
 }
+
+// Types returns a saved catalog's types in the order of their tags, with one price for each offer. Those formats had a price in
+// each version's copy of a type, and if two differ, the higher holds.
+func Types(saved []catalog.Type) []catalog.Type { return catalog.Compare(nil, saved).Apply(nil) }

@@ -37,6 +37,8 @@ type Model struct {
 	Traffic  *pool.Traffic `json:"traffic,omitempty"`
 	Versions []Version     `json:"versions"`
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
+	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
+	Share float64 `json:"share,omitempty"`
 	// HoldQPS is the rating to keep while versions share the model's queries, if it has no demand or isn't rated for it.
 	HoldQPS float64 `json:"hold_qps,omitempty"`
 	// Spread was last measured while it had several versions.
@@ -153,4 +155,13 @@ func count(is bool) int {
 		return 1
 	}
 	return 0
+}
+
+// New returns a model whose one version has all its queries, and a tag of its own.
+func New(id catalog.ModelID, c *catalog.Catalog, t *pool.Traffic) Model {
+	const all = config.WholeWeight
+	return Model{
+		Name: id.Model, Features: c.Features, Bytes: c.Bytes, Traffic: t, Rollout: Rollout{Version: id.Version, Weight: all, Phase: Done},
+		Versions: []Version{{Version: id.Version, Tag: id.String(), Weight: all, Goal: all, Before: all}},
+	}
 }

@@ -1,12 +1,13 @@
 package settings
 
 import (
+	"strconv"
+
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/input"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/control/plan"
 	"larkspur/internal/control/reserve"
-	"strconv"
 )
 
 // Limits on a file. They are far above any real use, and keep sums from overflowing.
@@ -58,6 +59,9 @@ func (s *Cluster) ReadValue(v input.Value) {
 	s.readFloors(v.Get("floors"))
 	s.readPool(v.Get("pool"))
 	s.readZones(v.Get("client_zones"), v.Get("insure_zone"))
+	if models := v.Get("models"); models.IsList() { // or else it is a scenario's
+		s.readModels(models)
+	}
 	for _, key := range []string{"demand_qps", "pool"} {
 		if v.Get(key).Blank() && !v.Get("demand_qps").Given() && !v.Get("pool").Given() {
 			v.Get(key).Failf("is empty; give it a value, or write demand_qps: max to spend the whole budget")

@@ -12,6 +12,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/schedule"
+	"larkspur/internal/control/controller"
 	"larkspur/internal/control/plan"
 )
 
@@ -38,6 +39,8 @@ type Cluster struct {
 	ClientZones catalog.ZoneShares `json:"client_zones,omitempty"`
 	// InsureZone is as in plan.Request.
 	InsureZone bool `json:"insure_zone,omitempty"`
+	// FirstModels share the demand. Without any, the cluster serves whichever one model its machines run.
+	FirstModels []controller.ModelShare `json:"first_models,omitempty"`
 	// Origin is the place in the file that decides the pool, for messages.
 	Origin string `json:"origin,omitempty"`
 }

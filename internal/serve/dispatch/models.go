@@ -64,7 +64,7 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 	}
 	if len(routes.Models) > 0 {
 		l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
-			t := keptTrack(slices.Concat(old, l.tracks), catalog.ModelID{Model: m.Name, Version: v.Version})
+			t := old.of(catalog.ModelID{Model: m.Name, Version: v.Version})
 			t.ModelVersion, t.model.Model, t.model.first = v, m, m == &d.snapshot.Models[0]
 			l.tracks = append(l.tracks, t)
 			return t
@@ -94,18 +94,29 @@ func (d *Dispatcher) dropStrangers() {
 	}
 }
 
-// keptTrack returns a version's track from a list, or else a new one.
-func keptTrack(list []*track, id catalog.ModelID) *track {
-	model := &listedModel{target: wire.Target(id.Model, "")}
-	for _, t := range list {
-		if t.usage.ModelID == id {
-			return t
-		}
-		if t.usage.Model == id.Model {
-			model = t.model
-		}
+// trackKeeper hands out the tracks of a new listing, so that a model or a version that stays keeps its counts.
+type trackKeeper struct {
+	tracks map[catalog.ModelID]*track
+	models map[string]*listedModel
+}
+
+func keepTracks(old []*track) trackKeeper {
+	k := trackKeeper{make(map[catalog.ModelID]*track, len(old)), make(map[string]*listedModel, len(old))}
+	for _, t := range old {
+		k.tracks[t.usage.ModelID], k.models[t.usage.Model] = t, t.model
 	}
-	return &track{model: model, target: wire.Target(id.Model, id.Version), usage: config.VersionUsage{ModelID: id}}
+	return k
+}
+
+// of returns a version's old track, or else a new one.
+func (k trackKeeper) of(id catalog.ModelID) *track {
+	if t := k.tracks[id]; t != nil {
+		return t
+	}
+	if k.models[id.Model] == nil {
+		k.models[id.Model] = &listedModel{target: wire.Target(id.Model, "")}
+	}
+	return &track{model: k.models[id.Model], target: wire.Target(id.Model, id.Version), usage: config.VersionUsage{ModelID: id}}
 }
 
 // trackOf returns the track of what a machine has declared, or nil.

@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ const (
 	KindRelayed
 )
 
-// KindPassed goes from one dispatcher to another, and holds a config.Snapshot as JSON.
+// KindPassed goes from one dispatcher to another, and holds a whole config.Update as JSON.
 const KindPassed byte = 90
 
 // Relayed is a summary that came through a peer.
@@ -102,8 +103,8 @@ func (l *Link) ServeRelay(from node.Conn, body []byte) error {
 		if l.joined && r.Full {
 			checked.SendJSON(l.conn, KindRelayed, Relayed{from.Peer().Name, r.Summary, r.Used, r.Passed})
 		}
-		if r.Version < l.used.Version && from.Pending() < len(l.snapshotJSON) {
-			checked.Send(from, KindPassed, l.snapshotJSON)
+		if r.Version < l.used.Version && from.Pending() < len(l.whole()) {
+			checked.Send(from, KindPassed, l.whole())
 		}
 	}
 	return nil
@@ -168,7 +169,7 @@ func (p *peer) Closed(node.Conn, error) {
 func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
 	r, l := p.relay, p.relay.link
 	if kind == KindPassed {
-		if _, err := l.adopt(kind, body); err != nil {
+		if _, _, err := l.adopt(kind, body, nil); err != nil {
 			l.env.Log().Warn("refusing a peer's config snapshot", "peer", p.addr, "err", err)
 		}
 	}
@@ -186,4 +187,12 @@ func (p *peer) Frame(_ node.Conn, kind byte, body []byte) {
 	default:
 		checked.SendJSON(p.conn, KindRelay, config.Summary{Version: l.used.Version})
 	}
+}
+
+// whole returns the config snapshot in use, as a peer is sent it.
+func (l *Link) whole() []byte {
+	if l.snapshotJSON == nil {
+		l.snapshotJSON, _ = json.Marshal(l.inUse.Since(nil)) // it came from JSON
+	}
+	return l.snapshotJSON
 }

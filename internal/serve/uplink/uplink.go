@@ -2,7 +2,6 @@
 package uplink
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/delta"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/checked"
 	"larkspur/internal/base/node/handshake"
@@ -20,7 +20,8 @@ import (
 const (
 	KindJoin    byte = iota + 48 // dispatcher: Join as JSON
 	KindSummary                  // dispatcher: config.Summary as JSON, from the first config snapshot on
-	// KindSnapshot holds a config.Snapshot as JSON. A leader sends the first one only after a majority has confirmed, later
+	// KindSnapshot holds a config.Update as JSON, which is whole, or has the changes since the previous one on the connection.
+	// A leader sends the first one only after a majority has confirmed, later
 	// than the Join, that it still leads. So a restarted dispatcher never gets an older version than it used before.
 	KindSnapshot
 	KindAck       // controller, empty: answers each summary
@@ -54,16 +55,28 @@ type Limits struct {
 	Tenants config.Tenants  `json:"tenants,omitempty"`
 	Origins json.RawMessage `json:"origins,omitempty"`
 	// Types let a restore rate machines of a type that its backup lacks.
-	Types []catalog.Type `json:"types,omitempty"`
+	Types catalog.Changes `json:"all_types,omitzero"`
 }
 
 // UsedOf returns what a dispatcher says of a config snapshot that it uses.
-func UsedOf(v *config.Snapshot) Used {
-	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, v.Catalog.Types}}
+func UsedOf(v *config.Snapshot) Used { return new(Describer).UsedOf(v) }
+
+// Describer is UsedOf for one snapshot after another. It reads their types, of which there may be thousands, only when they change.
+type Describer struct {
+	types  []catalog.Type
+	packed catalog.Changes
+}
+
+// UsedOf is as the function.
+func (d *Describer) UsedOf(v *config.Snapshot) Used {
+	if !delta.Same(d.types, v.Catalog.Types) {
+		d.types, d.packed = v.Catalog.Types, catalog.Compare(nil, v.Catalog.Types)
+	}
+	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed}}
 }
 
 // SendSnapshot writes a config snapshot to a dispatcher.
-func SendSnapshot(c node.Conn, v *config.Snapshot) { checked.SendJSON(c, KindSnapshot, v) }
+func SendSnapshot(c node.Conn, v *config.Snapshot) { checked.SendJSON(c, KindSnapshot, v.Since(nil)) }
 
 // ReadSummary decodes the body of a KindSummary frame.
 func ReadSummary(body []byte, s *config.Summary) error { return checked.ReadJSON(KindSummary, body, s) }
@@ -94,9 +107,11 @@ type Link struct {
 	next    int               // index of the controller to dial next
 	refusal handshake.Refusal // the latest that was logged
 	joined  bool
-	// used is the version in use, and snapshotJSON its content. fromLeader is the latest that a leader has sent.
+	// used is the version in use, and fromLeader the latest that a leader has sent. inUse and sent are their contents.
 	used, fromLeader Used
-	snapshotJSON     []byte
+	inUse, sent      *config.Snapshot
+	describer        Describer
+	snapshotJSON     []byte // inUse as a whole update, once a peer has needed that
 	// silence gives up on the connection, or if there is none, dials.
 	silence, report node.Timer
 	relay           *relay
@@ -198,7 +213,7 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 }
 
 func (l *Link) snapshot(body []byte) {
-	offered, err := l.adopt(KindSnapshot, body)
+	v, offered, err := l.adopt(KindSnapshot, body, l.sent)
 	if err == nil && offered.Version < l.fromLeader.Version {
 		err = fmt.Errorf("it is version %d, and %d was sent before", offered.Version, l.fromLeader.Version)
 	}
@@ -215,24 +230,25 @@ func (l *Link) snapshot(body []byte) {
 }
 
 // adopt reads a frame with a config snapshot, and uses that if it is newer than the one in use.
-func (l *Link) adopt(kind byte, body []byte) (Used, error) {
-	v := new(config.Snapshot)
-	payload, err := checked.Read(kind, body)
-	if err == nil {
-		err = json.Unmarshal(payload, v)
+func (l *Link) adopt(kind byte, body []byte, base *config.Snapshot) (*config.Snapshot, Used, error) {
+	var update config.Update
+	if err := checked.ReadJSON(kind, body, &update); err != nil {
+		return nil, Used{}, err
 	}
-	offered := UsedOf(v)
+	v, err := update.Apply(base)
+	if err != nil {
+		return nil, Used{}, err
+	}
+	offered := l.describer.UsedOf(v)
 	switch {
-	case err != nil:
-		return offered, err
 	case config.OtherCluster(v.Cluster, l.used.Cluster):
-		return offered, fmt.Errorf("it is of cluster %s, and this dispatcher serves %s until it restarts", v.Cluster, l.used.Cluster)
+		return v, offered, fmt.Errorf("it is of cluster %s, and this dispatcher serves %s until it restarts", v.Cluster, l.used.Cluster)
 	case v.Version == l.used.Version && v.Hash != l.used.Hash:
-		return offered, fmt.Errorf("version %d is in use with another content", v.Version)
+		return v, offered, fmt.Errorf("version %d is in use with another content", v.Version)
 	case v.Version > l.used.Version:
-		l.used, l.snapshotJSON, l.relay.membership = offered, bytes.Clone(payload), v.Membership.Dispatchers
 		l.useControllers(v.Controllers)
+		l.used, l.inUse, l.snapshotJSON, l.relay.membership = offered, v, nil, v.Membership.Dispatchers
 		l.opts.OnSnapshot(v)
 	}
-	return offered, nil
+	return v, offered, nil
 }
