@@ -32,11 +32,3 @@ func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
 	s.Models.MinZones = 2
 	keepsClause(t, s, check.ModelZones)
 }
-
-func TestKnownIssueAFixedDemandFollowsTheModelsShares(t *testing.T) {
-	known.Issue(t, "each model has a fixed demand of its own, which a swap of shares doesn't move")
-	s := readScaled(t, "testdata/shop/models.yaml", 1)
-	s.Models.Zipf, s.Models.RefreshEvery, s.Events = 2, 0, s.Events[:1]
-	s.Load = scenario.Load{{QPS: 1400}, {At: time.Minute, QPS: 1400}}
-	keepsClause(t, s, check.ModelShare)
-}

@@ -181,3 +181,12 @@ events:
 		}
 	})
 }
+
+func TestAFixedDemandFollowsTheModelsShares(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	s := readScaled(t, "testdata/shop/models.yaml", 1)
+	s.Models.Zipf, s.Models.RefreshEvery, s.Events = 2, 0, s.Events[:1]
+	s.Load = scenario.Load{{QPS: 1400}, {At: time.Minute, QPS: 1400}}
+	keepsClause(t, s, check.ModelShare)
+}

@@ -37,7 +37,12 @@ type Membership struct {
 // Supersedes reports whether the membership should replace an older one. One from another cluster does, whatever its
 // number, since the cluster has been founded anew.
 func (r *Membership) Supersedes(old *Membership) bool {
-	return r.Version > old.Version || OtherCluster(r.Cluster, old.Cluster) || (r.Version == old.Version && old.Cluster == "" && r.Cluster != "")
+	adds := old.Cluster == "" && r.Cluster != ""
+	for id := range r.Layouts { // a worker is sent only that of the version which it runs, and may have run another
+		_, had := old.Layouts[id]
+		adds = adds || !had
+	}
+	return r.Version > old.Version || OtherCluster(r.Cluster, old.Cluster) || (r.Version == old.Version && adds)
 }
 
 // Layout says which dispatchers hold one model version's machines. A small version keeps to a few, since its machines

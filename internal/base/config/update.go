@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"larkspur/internal/base/catalog"
@@ -72,4 +73,11 @@ func (r *Membership) Only(id string) Membership {
 		only.Layouts = map[string]Layout{id: layout}
 	}
 	return only
+}
+
+// SaysTheSame reports whether two memberships differ in nothing but their numbers.
+func (r *Membership) SaysTheSame(other *Membership) bool {
+	renumbered := *r
+	renumbered.Version = other.Version
+	return reflect.DeepEqual(&renumbered, other)
 }

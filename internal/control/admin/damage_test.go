@@ -64,7 +64,11 @@ func restoresWhole(t *testing.T, backup, log string, version uint64) {
 	snapshot, _, err := controller.Replay(new(consensus.Found(1, 1, must(readBackup(backup)).State)))
 	must(0, errors.Join(err, json.Unmarshal(snapshot, &opened)))
 	settings := func(state map[string]any) any { return state["config"].(map[string]any)["settings"] }
-	delete(settings(state).(map[string]any), "models") // the open one, which those formats leave unsaid
+	var patch struct{ Types catalog.Changes } // where today's format keeps the catalog's types
+	var types any
+	must(0, json.Unmarshal(must(json.Marshal(state["patch"])), &patch))
+	must(0, json.Unmarshal(must(json.Marshal(patch.Types.Apply(nil))), &types))
+	settings(state).(map[string]any)["catalog"].(map[string]any)["types"] = types
 	if !reflect.DeepEqual(settings(state), settings(old)) || !reflect.DeepEqual(opened["machines"], old["machines"]) {
 		t.Errorf("the backup holds\n%v\nand the restored state is\n%v", old, state)
 	}

@@ -56,3 +56,10 @@ func (c *Config) migrate(data []byte) {
 		c.Rating.Pools = oldformat.PoolRatings(rating, s.Models)
 	}
 }
+
+// migrate is as a Config's, for a loss that may be nil.
+func (l *loss) migrate(data []byte) {
+	if l != nil && l.Limits != nil {
+		l.Limits.Types = oldformat.TypesOfLoss(data)
+	}
+}

@@ -153,6 +153,9 @@ func (s *state) Apply(command []byte) any {
 	}
 	if s.Loss == nil && ch.Loss != nil {
 		s.Loss = ch.Loss
+		if ch.Format <= oldformat.Latest {
+			s.Loss.migrate(command)
+		}
 		s.onHalted()
 	}
 	switch {
@@ -264,6 +267,7 @@ func (s *state) Restore(data []byte) error {
 	if snap.Format <= oldformat.Latest {
 		s.Limits = oldformat.LimitsOf(data)
 		s.migrate(data)
+		s.Loss.migrate(data)
 		edited := slices.Collect(maps.Values(s.SetIn))
 		s.Edits = slices.DeleteFunc(slices.Clone(s.History), func(v Version) bool { return !slices.Contains(edited, v.Number) })
 	}

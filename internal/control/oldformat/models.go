@@ -58,3 +58,14 @@ func Parts(data []byte) (settings, rating []byte) {
 // Types returns a saved catalog's types in the order of their tags, with one price for each offer. Those formats had a price in
 // each version's copy of a type, and if two differ, the higher holds.
 func Types(saved []catalog.Type) []catalog.Type { return catalog.Compare(nil, saved).Apply(nil) }
+
+// TypesOfLoss returns the types of the lost version for which a change or a snapshot halts the controllers.
+func TypesOfLoss(data []byte) catalog.Changes {
+	var s struct {
+		Loss struct {
+			Limits struct{ Types []catalog.Type }
+		}
+	}
+	_ = json.Unmarshal(data, &s) // it has been decoded before
+	return catalog.Compare(nil, s.Loss.Limits.Types)
+}

@@ -67,7 +67,8 @@ type Dispatcher struct {
 	reserver *registrar.Reserver
 
 	// membershipJSON is encoded once, since every client and worker gets it, and it grows with the cluster.
-	membershipJSON []byte
+	membershipJSON    []byte
+	clientsMembership config.Membership // as they were last told
 
 	types             map[string]*catalog.Type
 	cutProfiles       map[cutProfile]*catalog.Type
@@ -235,8 +236,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	}
 	d.adoptTenants(v.Tenants)
 	if newMembership {
-		membership := v.Membership
-		membership.Cluster = v.Cluster
+		membership := d.membershipFor("")
 		d.membershipJSON, _ = json.Marshal(&membership) // strings and integers, which can't fail
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
 		s := &d.readiness
@@ -245,8 +245,11 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 		if !s.removed && !s.stopping {
 			s.leaving, s.reweigh = false, true
 		}
-		for _, c := range d.clients {
-			d.sendMembership(c.conn)
+		if !membership.SaysTheSame(&d.clientsMembership) {
+			d.clientsMembership = membership
+			for _, c := range d.clients {
+				d.sendMembership(c.conn)
+			}
 		}
 		d.spreadMembership()
 	}

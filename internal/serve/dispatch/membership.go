@@ -1,5 +1,12 @@
 package dispatch
 
+import (
+	"encoding/json"
+
+	"larkspur/internal/base/config"
+	"larkspur/internal/base/wire"
+)
+
 // spreadBytes is how much of a new membership goes to the cell's workers at each review. A membership grows with the
 // cluster, and among 74 cells of 500 machines each dispatcher would otherwise hold up its queries for 4 MB of writes. There
 // it takes about 1.5 s, and a worker needs it only for its next move (journal/control-at-scale.md).
@@ -16,14 +23,44 @@ func (d *Dispatcher) spreadMembership() {
 	}
 }
 
-// updateMembership sends the membership unless the worker has it, and returns the bytes sent. A worker with a higher number
-// gets it too, since that may be another cluster's.
+// updateMembership sends the membership if it has news for a worker that was welcomed, and returns the bytes sent. Another model
+// version's layout is none.
 func (w *worker) updateMembership() int {
 	d := w.d
-	if d.snapshot == nil || w.membership == d.snapshot.Membership.Version {
+	if d.snapshot == nil || w.usage == nil || w.membership.Version == d.snapshot.Membership.Version {
 		return 0
 	}
-	w.membership = d.snapshot.Membership.Version
-	d.sendMembership(w.conn)
-	return len(d.membershipJSON)
+	had := w.membership
+	w.membership = d.membershipFor(w.config.Model.String())
+	if w.membership.SaysTheSame(&had) {
+		return 0
+	}
+	return w.sendMembership()
+}
+
+// greetWithMembership sends the membership unless the worker is known to have it. One with a higher number gets it too, since that
+// may be another cluster's. So does one whose version has a layout, since it may have been given this number while it ran another.
+func (w *worker) greetWithMembership(h *wire.Hello) {
+	if w.d.snapshot == nil {
+		return
+	}
+	w.membership = w.d.membershipFor(h.Model.String())
+	if m := &w.membership; h.Cluster != m.Cluster || h.Membership != m.Version || m.Layouts != nil {
+		w.sendMembership()
+	}
+}
+
+func (w *worker) sendMembership() int {
+	body := w.d.membershipJSON
+	if w.membership.Layouts != nil {
+		body, _ = json.Marshal(&w.membership) // strings and integers, which can't fail
+	}
+	return copy(w.conn.Reserve(wire.KindMembership, len(body), 0), body)
+}
+
+// membershipFor returns what the workers of a model version are told, or with "", the clients.
+func (d *Dispatcher) membershipFor(id string) config.Membership {
+	m := d.snapshot.Membership.Only(id)
+	m.Cluster = d.snapshot.Cluster
+	return m
 }

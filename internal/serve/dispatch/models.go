@@ -55,7 +55,7 @@ type track struct {
 // Clients may have their routes, so they need these under the new number even if nothing has changed here.
 func (d *Dispatcher) adoptModels(skipped bool) {
 	l, routes := &d.listing, d.snapshot.Routes()
-	unchanged, old := l.routes, l.tracks
+	unchanged, old := l.routes, keepTracks(l.tracks)
 	unchanged.Version = routes.Version
 	changed := skipped || !reflect.DeepEqual(routes, unchanged)
 	l.table, l.tracks = nil, nil

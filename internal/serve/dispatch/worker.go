@@ -46,8 +46,8 @@ type worker struct {
 	parked         bool          // by the concurrency limit
 	ejectedOutlier bool          // it is an outlier, and gets no batches because the cell can do without it
 	retireAt       time.Duration
-	reclaimAt      time.Duration // if it has been warned
-	membership     uint64        // the version that it has
+	reclaimAt      time.Duration     // if it has been warned
+	membership     config.Membership // as it was last told
 }
 
 func (w *worker) Opened(node.Conn) {
@@ -118,10 +118,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		return err
 	}
 	d := w.d
-	if d.snapshot != nil && h.Cluster == d.snapshot.Cluster {
-		w.membership = h.Membership
-	}
-	w.updateMembership()
+	w.greetWithMembership(&h)
 	why := d.unfit(now, &h)
 	machineType, err := d.typeOf(h.Type, h.Model)
 	err = cmp.Or(h.Model.Check(), err)

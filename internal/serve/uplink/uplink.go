@@ -222,7 +222,7 @@ func (l *Link) snapshot(body []byte) {
 		l.hangUp()
 		return
 	}
-	l.fromLeader = offered
+	l.sent, l.fromLeader = v, offered
 	if !l.joined && l.conn != nil { // OnSnapshot may have closed the link
 		l.joined = true
 		l.summarize(true)
