@@ -56,8 +56,7 @@ func targetsOf(s *scenario.Scenario) []uint64 {
 // versionsOf maps each simulated model version that a scenario ever has to the index of its model.
 func versionsOf(s *scenario.Scenario) map[wire.Model]uint16 {
 	versions, indexes := map[wire.Model]uint16{twotower.Model: 0}, map[string]uint16{}
-	for i := 1; i < s.ModelCount(); i++ {
-		id := s.ModelID(i)
+	for i, id := range s.FirstModels {
 		indexes[id.Model] = uint16(i)
 		versions[wire.Model{Name: id.Model, Version: id.Version}] = uint16(i)
 	}

@@ -155,7 +155,9 @@ func (s *Scenario) readModels(v input.Value) *Models {
 		m.RefreshEvery = every.Duration(minRefreshGap*time.Duration(m.Count), longestRun)
 	}
 	for index, share := range m.shares() {
-		s.FirstModels = append(s.FirstModels, controller.ModelShare{ModelID: s.ModelID(index), Share: share})
+		if m.Count > 1 { // or it is whichever the machines run, as without the key
+			s.FirstModels = append(s.FirstModels, controller.ModelShare{ModelID: s.ModelID(index), Share: share})
+		}
 	}
 	for index := 1; index < m.Count; index++ {
 		if name := s.ModelID(index).Model; name == s.ModelID(0).Model {

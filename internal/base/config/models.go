@@ -48,6 +48,7 @@ type VersionUsage struct {
 	Queries  uint64 `json:"queries"`
 	Products uint64 `json:"products"`
 	InTime   uint64 `json:"in_time"`
+	Short    uint64 `json:"short,omitempty"` // short answers in time, which InTime leaves out
 	// Refused counts those refused as overloaded, and Rejected those that the model called invalid.
 	Refused  uint64 `json:"refused,omitempty"`
 	Rejected uint64 `json:"rejected,omitempty"`
@@ -60,6 +61,7 @@ type VersionUsage struct {
 // Add adds the counts of another.
 func (u *VersionUsage) Add(other *VersionUsage) {
 	u.Queries, u.Products, u.InTime = u.Queries+other.Queries, u.Products+other.Products, u.InTime+other.InTime
+	u.Short += other.Short
 	u.Refused, u.Rejected, u.Lent = u.Refused+other.Refused, u.Rejected+other.Rejected, u.Lent+other.Lent
 	u.Diverted += other.Diverted
 }

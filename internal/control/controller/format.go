@@ -3,6 +3,8 @@ package controller
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
+	"slices"
 
 	"larkspur/internal/control/oldformat"
 )
@@ -45,19 +47,21 @@ func decode(data []byte, v any, got *int) error {
 }
 
 // migrate brings up to date what a change or a snapshot of an earlier format has just put in the configuration.
-func (c *Config) migrate(data []byte) {
-	s := &c.Settings
+func (s *state) migrate(data []byte) {
 	settings, rating := oldformat.Parts(data)
 	if settings != nil {
-		s.Catalog.Types = oldformat.Types(s.Catalog.Types)
-		s.Models = oldformat.Models(settings, s.Models, &s.Catalog)
+		s.Settings.Catalog.Types = oldformat.Types(s.Settings.Catalog.Types)
+		s.Settings.Models = oldformat.Models(settings, s.Settings.Models, &s.Settings.Catalog)
 	}
 	if rating != nil {
-		c.Rating.Pools = oldformat.PoolRatings(rating, s.Models)
+		s.Rating.Pools = oldformat.PoolRatings(rating, s.Settings.Models)
 	}
+	// A snapshot knows only the edits that still stand. A log must lead to the same state.
+	standing := slices.Collect(maps.Values(s.SetIn))
+	s.Edits = slices.DeleteFunc(slices.Clone(s.History), func(v Version) bool { return !slices.Contains(standing, v.Number) })
 }
 
-// migrate is as a Config's, for a loss that may be nil.
+// migrate is as a state's, for a loss that may be nil.
 func (l *loss) migrate(data []byte) {
 	if l != nil && l.Limits != nil {
 		l.Limits.Types = oldformat.TypesOfLoss(data)

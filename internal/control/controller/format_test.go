@@ -10,7 +10,7 @@ import (
 	"larkspur/internal/control/pool"
 )
 
-// asReleased lays a snapshot's models, types and ratings out as formats 1 to 5 did. It is the inverse of Config.migrate.
+// asReleased lays a snapshot's models, types and ratings out as formats 1 to 5 did. It is the inverse of state.migrate.
 func asReleased(snapshot []byte) []byte {
 	fieldsOf := func(data []byte) (fields map[string]json.RawMessage) {
 		if err := json.Unmarshal(data, &fields); err != nil {

@@ -14,12 +14,14 @@ import (
 // patch has the parts of a change that grow with the models, as their difference from the change's base. A snapshot has
 // them as their difference from nothing. So the log grows only with what each version changes.
 type patch struct {
-	Types     catalog.Changes          `json:"types,omitzero"`
-	Models    delta.List[Model]        `json:"models,omitzero"` // without their workloads
-	Workloads delta.Map[workloads]     `json:"workloads,omitzero"`
-	Speeds    delta.Map[float64]       `json:"speeds,omitzero"`
-	Ratings   delta.Map[pool.Rating]   `json:"ratings,omitzero"`
-	Layouts   delta.Map[config.Layout] `json:"layouts,omitzero"`
+	// HasSettings says that the change has Settings, though the rest of them is left out if it is the base's.
+	HasSettings bool                     `json:"has_settings,omitempty"`
+	Types       catalog.Changes          `json:"types,omitzero"`
+	Models      delta.List[Model]        `json:"models,omitzero"` // without their workloads
+	Workloads   delta.Map[workloads]     `json:"workloads,omitzero"`
+	Speeds      delta.Map[float64]       `json:"speeds,omitzero"`
+	Ratings     delta.Map[pool.Rating]   `json:"ratings,omitzero"`
+	Layouts     delta.Map[config.Layout] `json:"layouts,omitzero"`
 }
 
 // workloads are the largest part of a model. Many models have the same, and they stay while its demand and weights move.
@@ -39,7 +41,7 @@ func (ch *change) packed(base *Config) *change {
 			isModels, isWorkloads := withoutWorkloads(is.Models)
 			p.Models, p.Workloads = delta.OfLists(wasModels, isModels, modelName), delta.OfMaps(wasWorkloads, isWorkloads)
 		}
-		out.Settings = is.bare()
+		out.Settings, p.HasSettings = is.bare(), true
 		if reflect.DeepEqual(out.Settings, was.bare()) {
 			out.Settings = nil
 		}
@@ -64,9 +66,11 @@ func (ch *change) unpack(base *Config) {
 	if p == nil {
 		return
 	}
-	s := *cmp.Or(ch.Settings, was)
-	s.Catalog.Types, s.Speeds, s.Models = p.Types.Apply(was.Catalog.Types), p.Speeds.Apply(was.Speeds), p.models(was.Models)
-	ch.Settings = &s
+	if p.HasSettings {
+		s := *cmp.Or(ch.Settings, was)
+		s.Catalog.Types, s.Speeds, s.Models = p.Types.Apply(was.Catalog.Types), p.Speeds.Apply(was.Speeds), p.models(was.Models)
+		ch.Settings = &s
+	}
 	if r := ch.Rating; r != nil {
 		r.Pools = p.Ratings.Apply(base.Rating.Pools)
 		var all pool.Rating

@@ -203,9 +203,6 @@ func (s *state) Apply(command []byte) any {
 	if ch.Rating != nil {
 		s.Rating = *ch.Rating
 	}
-	if ch.Format <= oldformat.Latest {
-		s.migrate(command)
-	}
 	if ch.Cutoff != nil {
 		s.Cutoff = *ch.Cutoff
 	}
@@ -225,6 +222,9 @@ func (s *state) Apply(command []byte) any {
 	s.History = append(s.History[max(0, len(s.History)+1-historyLength):], v)
 	if len(ch.Set) > 0 {
 		s.Edits = append(s.Edits[max(0, len(s.Edits)+1-historyLength):], v)
+	}
+	if ch.Format <= oldformat.Latest {
+		s.migrate(command)
 	}
 	s.onSaved()
 	return nil
@@ -268,8 +268,6 @@ func (s *state) Restore(data []byte) error {
 		s.Limits = oldformat.LimitsOf(data)
 		s.migrate(data)
 		s.Loss.migrate(data)
-		edited := slices.Collect(maps.Values(s.SetIn))
-		s.Edits = slices.DeleteFunc(slices.Clone(s.History), func(v Version) bool { return !slices.Contains(edited, v.Number) })
 	}
 	s.onWaits()
 	for _, m := range snap.Machines {

@@ -32,7 +32,7 @@ func (w *worker) updateMembership() int {
 	}
 	had := w.membership
 	w.membership = d.membershipFor(w.config.Model.String())
-	if w.membership.SaysTheSame(&had) {
+	if isOthers := len(d.snapshot.Membership.Layouts) > 1 && w.membership.SaysTheSame(&had); isOthers {
 		return 0
 	}
 	return w.sendMembership()
