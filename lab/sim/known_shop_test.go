@@ -32,3 +32,11 @@ func TestKnownIssueEachModelServesFromItsFewestZones(t *testing.T) {
 	s.Models.MinZones = 2
 	keepsClause(t, s, check.ModelZones)
 }
+
+func TestKnownIssueAFixedDemandFollowsTheModelsShares(t *testing.T) {
+	known.Issue(t, "a model whose share rises has to wait for machines of its own to boot")
+	s := readScaled(t, "testdata/shop/models.yaml", 1)
+	s.Models.Zipf, s.Models.RefreshEvery, s.Events = 2, 0, s.Events[:1]
+	s.Load = scenario.Load{{QPS: 1400}, {At: time.Minute, QPS: 1400}}
+	keepsClause(t, s, check.ModelShare)
+}

@@ -182,11 +182,23 @@ events:
 	})
 }
 
-func TestAFixedDemandFollowsTheModelsShares(t *testing.T) {
+func TestAFixedDemandFollowsTheModelsSharesWithinABoot(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	s := readScaled(t, "testdata/shop/models.yaml", 1)
 	s.Models.Zipf, s.Models.RefreshEvery, s.Events = 2, 0, s.Events[:1]
 	s.Load = scenario.Load{{QPS: 1400}, {At: time.Minute, QPS: 1400}}
-	keepsClause(t, s, check.ModelShare)
+	_, r := playShop(t, s, 200)
+	const measured = 3 * time.Second
+	followed := s.Events[0].At + s.Events[0].SwapShares.Over + measured + s.Catalog.Types[0].Boot
+	for _, v := range r.Violations {
+		if v.Clause == check.ModelShare && v.At >= followed.Seconds() {
+			t.Error(v)
+		}
+	}
+	for _, m := range r.Models { // a model that kept its first machines would miss most of its load
+		if m.InTimeShare < 0.9 {
+			t.Errorf("over the run, %+v", m)
+		}
+	}
 }

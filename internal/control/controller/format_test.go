@@ -24,7 +24,7 @@ func asReleased(snapshot []byte) []byte {
 	}
 	fields, config := fieldsOf(snapshot), fieldsOf(encode(s.Config))
 	settings, rating := fieldsOf(encode(s.Settings)), fieldsOf(encode(s.Rating.Rating))
-	if m := s.Settings.Model(""); m.Open() {
+	if m := s.Settings.Model(""); m != nil && m.Open() {
 		delete(settings, "models")
 		settings["sole_model"] = encode(m.Name)
 	} else {
