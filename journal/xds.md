@@ -18,7 +18,7 @@ gRPC's libraries speak xDS, but three of their habits stand in the way:
 | both, with detection held off by constant heartbeats | 0.07 to 0.1 s | 0.48 to 0.68 s | **the whole fault** | no harm |
 | **both, with heartbeats only while a gateway errs** | 0.08 to 0.25 s | 0.33 to 0.44 s | 0.43 to 0.65 s | no harm |
 
-The times are from the fault to the sending of the last call that failed, with three dispatchers, deadlines of 100 ms and timeouts of 180 to 200 ms. In the last row grpc-go made 18 freezes, and grpcio's were 0.08 to 0.43 s.
+The times are from the fault to the sending of the last call that failed, with three dispatchers, deadlines of 100 ms and timeouts of 180 to 200 ms. In the last row grpc-go made 18 freezes, and grpcio's were 0.06 to 0.47 s.
 The tests' freezes fall at about the same point of the caller's round. The bound is two rounds, 0.7 s.
 
 A *heartbeat* is two cluster updates in one write: detection off, and then on. By A50 that ends every ejection, and starts the timer anew. Heartbeats 250 ms apart keep a timer of 350 ms from ever running out, so detection starts by itself when the server falls silent.
@@ -36,6 +36,8 @@ What is left: the flag takes up to 0.15 s to reach a caller, so a very slow call
 Hashing the node ID gives all pods of a deployment one subset. Random subsets of 3 among 11 gateways would leave 20 callers' load about 37% uneven, by the binomial formula.
 So each server deals its own callers of a zone and a target evenly round a ring on which a gateway is as long as its weight. Each server's callers are level by themselves, and servers share no state.
 A property test holds every gateway within 6% of its due, with at most three connections a caller and two more for each gateway.
+
+With a cell in each of three zones, `bench --protocol grpc` gave a `cross_zone_share` of 0.029 at 900 queries a second. With one cell for all three it gave 1.4, and the Go client 1.5 to 1.6.
 
 A dispatcher without machines weighs as the mean cell, because the rating counts its CPU for reading requests.
 
@@ -69,3 +71,5 @@ Against the workers, callers take 1 to 10% more, and dispatchers the same. The b
 grpc-go's xDS can only be imported whole, and `bench` needs it in the same binary.
 
 While a dispatcher steers any caller, it pings every other ten times a second.
+
+A stream keeps its gateway, so `bench` holds eight and replaces each after 50 ms. Dealing them one query at a time took 0.57 writes a query at 15,000 a second. Dealing a millisecond at a time takes 0.12, and 12% less CPU.

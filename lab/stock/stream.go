@@ -21,7 +21,6 @@ type streaming struct {
 	*channel
 	mu      sync.Mutex // also guards each stream's fields, and its calls'
 	current [openStreams]*stream
-	turn    int
 }
 
 // stream is the queries of one gRPC stream.
@@ -50,11 +49,12 @@ func newStreaming(c *Caller) (*streaming, error) {
 func (t *streaming) start(c *call) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.turn = (t.turn + 1) % openStreams
-	s := t.current[t.turn]
+	// A millisecond's queries share a stream, and so a write.
+	turn := int(t.caller.env.Now() / time.Millisecond % openStreams)
+	s := t.current[turn]
 	if s == nil || s.retired {
 		s = &stream{endpoint: t.nowhere, wake: make(chan struct{}, 1), waiting: map[string][]*streamed{}}
-		t.current[t.turn] = s
+		t.current[turn] = s
 		go t.run(s)
 	}
 	if c.giveUp.After(s.giveUp) {
