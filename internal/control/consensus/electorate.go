@@ -16,6 +16,9 @@ type electorate struct {
 	voters  []survey // the answers, for each of those
 	// unshown says that a peer has told of a committed roster that the best log lacks. That roster is then the only one.
 	unshown bool
+	// leftOut says that the member knows of a saved roster, and the best log has none. That log comes from a restore which didn't ask
+	// this member, or it would have saved one. So this member's flags aren't that cluster's list.
+	leftOut bool
 }
 
 // electorate takes the answers as the named cluster does.
@@ -31,7 +34,7 @@ func (r *recovery) electorate(cluster string, ours survey) (e electorate) {
 		}
 	}
 	if !e.rosters[0].saved() {
-		e.rosters[0] = r.m.given
+		e.rosters[0], e.leftOut = r.m.given, told.saved() && !otherCluster(told.Cluster, cluster)
 	}
 	for _, roster := range e.rosters {
 		var voters survey

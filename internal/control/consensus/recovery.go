@@ -163,6 +163,8 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 	switch {
 	case r.check != nil && r.check.dispute != "":
 		return r.check.dispute
+	case e.leftOut:
+		return "the cluster was restored without this controller: stop it, or empty its folder and add it with 'larkspur members'"
 	case !committed.has(r.m.about.Addr):
 		return notListed(r.m.about.Addr, committed)
 	case !committed.saved() && !best.Empty() && len(best.Snapshot.GetMetadata().GetConfState().GetVoters()) != len(committed.Peers):

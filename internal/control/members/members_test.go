@@ -297,3 +297,18 @@ func TestADispatcherThatIsGoneLeavesTheMembership(t *testing.T) {
 	c.nodes["d1"].Resume()
 	expectListed(5*time.Second, 2)
 }
+
+// Their own flags happen to list as many controllers as the restored log has.
+func TestControllersThatARestoreLeftOutDoNotTakeItsLogForTheirOwn(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.moveControllers()
+	c.kill(names("c", 6)...)
+	c.restore("c3", 1)
+	c.start("c3", "c4", "c5")
+	c.RunFor(20 * time.Second)
+	for _, name := range []string{"c3", "c4", "c5"} {
+		if why := c.controllers[name].Status().Recovering; (why == "") != (name == "c3") {
+			t.Errorf("%s says %q", name, why)
+		}
+	}
+}
