@@ -27,6 +27,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [cells](cells.md) | Each worker belongs to one dispatcher, which knows it exactly | stands |
 | [routing](routing.md) | Clients spread products by the cells' announced weights | stands |
 | [subsets](subsets.md) | With over 8 cells, a client uses a subset of them | stands |
+| [subsets-by-version](subsets-by-version.md) | Each model version has a subset, and pings carry only what has changed | stands |
+| [spilling-between-zones](spilling-between-zones.md) | A query stays in its zone, and a zone spills only its excess | stands |
 | [control-at-scale](control-at-scale.md) | Work off the query path must not grow with the square of the cluster | stands |
 | [stalled-dispatchers](stalled-dispatchers.md) | The Go client moves a query whose dispatcher stalls | stands |
 | [starved-dispatchers](starved-dispatchers.md) | What clients do about a dispatcher that seldom runs | stands |
