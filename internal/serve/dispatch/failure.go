@@ -228,7 +228,8 @@ func (w *worker) retryUnlessCopied(now time.Duration, p match.Part) {
 func (q *query) recall(p match.Part) match.Part {
 	q.undivided, q.setback.recalled = true, true
 	q.forgetScores()
-	q.uncut() // only the query as it was sent can be called invalid
+	q.uncut()   // only the query as it was sent can be called invalid
+	q.Least = 0 // and the rest of it that still waits mustn't be trimmed
 	q.held += q.Size - p.Count
 	return match.Part{Query: &q.Query, Count: q.Size}
 }

@@ -175,17 +175,21 @@ func (q *query) enqueue(now time.Duration, rows *wire.Rows, passedHere bool) boo
 		}
 		q.cutTo(size)
 	}
-	if q.d.congestion.sheds(now-q.Arrived-q.Way, q.limit) || !q.d.policy.Admit(now, &q.Query) {
-		q.uncut()
-		switch {
-		case short: // it has already looked for room elsewhere
-			q.noteRefused()
-			q.end(now, backlog)
-		case !q.joinMovingMachines(now, rows, passedHere):
-			q.noteRefused()
-			q.spill(now, rows, backlog)
+	shed := q.d.congestion.sheds(now-q.Arrived-q.Way, q.limit)
+	admitted := !shed && q.d.policy.Admit(now, &q.Query)
+	if !admitted && !short { // a short one has already looked elsewhere
+		if q.joinMovingMachines(now, rows, passedHere) {
+			return q.unplaced
 		}
-		return q.unplaced
+		if q.passToRoom(now, rows, backlog) {
+			q.noteRefused()
+			return false
+		}
+	}
+	if !admitted && (shed || !q.admitByTrimming(now)) {
+		q.noteRefused()
+		q.end(now, backlog)
+		return false
 	}
 	q.charge()
 	q.held, q.d.rematch = q.held+q.Size, true

@@ -169,7 +169,7 @@ func (q *query) write(now time.Duration) {
 	if !c.closed {
 		r := wire.Reply{Tag: q.tag, Version: d.snapshot.Version, Outcome: why.outcome, Scored: q.scoredIfShort()}
 		if q.cause == scored || q.cause == rejected {
-			r.Model, r.Body = *q.model, q.scores
+			r.Model, r.Body = *q.model, q.body()
 			r.Send(c.conn, 0, q.pieces...)
 		} else {
 			r.Body = q.errorText()

@@ -6,8 +6,9 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// A query whose caller takes a short answer is cut once, before its policy takes it. From then on Size is all that the cell
-// scores of it. It keeps every row, so that another cell or version can still get the whole list, and it counts as offered in full.
+// A query whose caller takes a short answer is cut before its policy takes it, and may be trimmed further while it waits. Size
+// is all that the cell scores of it. It keeps every row, so that another cell or version can still get the whole list, and it
+// counts as offered in full.
 
 // askedMemory is how long after a query that takes a short answer the load is still compared with the rating. Other cells are
 // spared that work.
@@ -15,7 +16,7 @@ const askedMemory = 10 * time.Second
 
 // fittingSize returns how many of the query's products there is room for, in the cell and in its party's share.
 func (q *query) fittingSize(now time.Duration) int {
-	vs, asks := q.d.policy, q.Least > 0 && q.Least < q.Size
+	vs, asks := q.d.policy, q.MayBeCut()
 	if asks {
 		vs.askedUntil = now + askedMemory
 	}
@@ -38,6 +39,34 @@ func (q *query) fittingSize(now time.Duration) int {
 	allowed := q.SizeAt(q.portion())
 	q.overdrawn = allowed < q.Size
 	return min(allowed, policy.Fit(now, &q.Query, rated))
+}
+
+// admitByTrimming offers a query that the policy has refused again, if its tenant's waiting queries can make room for it.
+func (q *query) admitByTrimming(now time.Duration) bool {
+	vs := q.d.policy
+	if now >= vs.askedUntil {
+		return false
+	}
+	v := vs.choose(now, q, nil)
+	if v == nil {
+		return false
+	}
+	policy, shortens := v.Policy.(match.Shortener)
+	return shortens && policy.MakeRoom(now, &q.Query) && vs.Admit(now, &q.Query)
+}
+
+// Trimmed implements match.TrimOwner.
+func (q *query) Trimmed(products int) {
+	q.unscored -= products
+	q.held -= products
+}
+
+// body returns the start of the reply's body. The first scores may have come, and sized their buffer, before a trim.
+func (q *query) body() []byte {
+	if !q.isShort() || len(q.scores) == 0 {
+		return q.scores
+	}
+	return q.scores[:q.Size*q.format.ScoreBytes(q.model.Scores)]
 }
 
 // ratedPartOf returns the version's rating as a part of its machines' capacity, or 0 if it has none.

@@ -188,3 +188,52 @@ func TestAQueryIsNotInvalidBecauseTheModelRejectsTheStartOfItsList(t *testing.T)
 		}
 	}
 }
+
+func TestTheStartOfABurstMakesRoomForItsEnd(t *testing.T) {
+	refused := func(share float64) (queries int) {
+		c := newShortClient(newRig(t, map[string]int{"small": 80}))
+		for i := range 100 {
+			c.ask(0, deadline, 400, share, "a")
+			c.ask(time.Duration(i), deadline, 20, 0, "a")
+		}
+		c.world.RunFor(time.Second)
+		for _, a := range c.asked {
+			if a.outcome == wire.Overloaded {
+				queries++
+			}
+		}
+		return queries
+	}
+	if without, with := refused(0), refused(0.05); without < 50 || with > 0 {
+		t.Errorf("%d queries were refused without short answers, and %d with them", without, with)
+	}
+}
+
+func TestHopelessQueriesShortenNoOthers(t *testing.T) {
+	c := newShortClient(newRig(t, shortPool))
+	for i := range 20 {
+		at := time.Duration(i) * 200 * ms
+		for range 5 {
+			c.ask(at, deadline, 100, 0.1, "a")
+		}
+		c.ask(at, deadline, wire.MaxProducts, 0, "a")
+	}
+	c.world.RunFor(5 * time.Second)
+	small := c.scoredShare(func(_ int, a asked) bool { return a.least > 0 })
+	if huge := c.scoredShare(func(_ int, a asked) bool { return a.least == 0 }); small < 1 || huge > 0 {
+		t.Errorf("the small queries got %.3f of their products, and the huge ones %.3f", small, huge)
+	}
+}
+
+func TestAListIsTrimmedAfterItsFirstScoresHaveCome(t *testing.T) {
+	c := newShortClient(newRig(t, map[string]int{"small": 1}))
+	c.ask(0, 2*time.Second, wire.MaxProducts, 0.1, "")
+	for range 3 {
+		c.ask(150*ms, 700*ms, 3000, 0, "")
+		c.ask(151*ms, 2*time.Second, wire.MaxProducts, 0, "")
+	}
+	c.world.RunFor(5 * time.Second)
+	if first := c.asked[0]; first.scored <= first.least || first.scored == first.size {
+		t.Errorf("the first query ended as %v, with %d scores", first.outcome, first.scored)
+	}
+}

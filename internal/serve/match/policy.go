@@ -36,6 +36,23 @@ type Query struct {
 // Listed is how many products the query's list has.
 func (q *Query) Listed() int { return q.Size + q.Cut }
 
+// MayBeCut reports whether its caller would take a smaller Size.
+func (q *Query) MayBeCut() bool { return q.Least > 0 && q.Least < q.Size }
+
+// Trim cuts products off the end of an admitted query. Its policy must hold them, and lets go of them by this call.
+func (q *Query) Trim(products int) {
+	q.Size -= products
+	q.Cut += products
+	if owner, ok := q.Owner.(TrimOwner); ok {
+		owner.Trimmed(products)
+	}
+}
+
+// TrimOwner is a query's Owner that counts the products which its policy holds.
+type TrimOwner interface {
+	Trimmed(products int)
+}
+
 // SizeAt returns the Size that scores a portion of the list, from 0 to 1, or as little as its caller takes.
 func (q *Query) SizeAt(portion float64) int {
 	return max(q.Least, int(math.Ceil(portion*float64(q.Listed()))))
@@ -59,7 +76,7 @@ type Part struct {
 }
 
 // Sink carries out a policy's decisions. Each part that a policy is given leaves it exactly once, through a Sink,
-// whole or in pieces. A Sink never calls back into the policy.
+// whole or in pieces, but for what it trims. A Sink never calls back into the policy.
 type Sink interface {
 	// Send starts one batch. It books the batch on the machine before it returns, and doesn't keep parts.
 	Send(m *Machine, parts []Part)
@@ -103,6 +120,9 @@ type Shortener interface {
 	// of the tenant's queries have no room in full. Rated is the portion of the list that is within the cell's rating, and
 	// a query gets less than that only if it has no room itself.
 	Fit(now time.Duration, q *Query, rated float64) int
+	// MakeRoom follows a refusal by Admit. If trimming the tenant's waiting queries would let this one in, it does that, and
+	// returns true.
+	MakeRoom(now time.Duration, q *Query) bool
 }
 
 // Hosts is what a cell has measured of the hosts that it runs on. A policy trades margin for CPU by it. Margin is the time

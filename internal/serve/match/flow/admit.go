@@ -30,6 +30,10 @@ func (p *Policy) Admit(now time.Duration, q *match.Query) bool {
 	p.noteFavored(q, !admitted || q.Cut > 0)
 	p.plan.noteQuery(q, admitted)
 	if admitted {
+		if q.MayBeCut() {
+			e.trimmable = true
+			p.mayGive[q.Tenant] = true
+		}
 		p.queue.insert(index, e)
 		p.pressure.largest = max(p.pressure.largest, q.Size)
 		if float64(q.Size)*unevenQueries > p.capacity*e.allowed.Seconds() {

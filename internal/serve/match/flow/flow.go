@@ -53,6 +53,7 @@ type Policy struct {
 	unevenUntil  time.Duration // see unevenQueries
 
 	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
+	mayGive       map[uint32]bool          // the tenants that may have an entry with products to spare
 
 	hostLoad float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
 	idle     int     // products that the ready machines would take, or -1 if not counted since the last Match
@@ -64,8 +65,8 @@ type Policy struct {
 func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
 	return &Policy{
 		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		squeezedUntil: map[uint32]time.Duration{},
-		idle:          -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
+		squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{},
+		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
 

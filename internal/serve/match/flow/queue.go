@@ -13,11 +13,13 @@ type entry struct {
 	deadline time.Duration // the query's, repeated here to save a cache miss
 	allowed  time.Duration // the time that the query has on arrival, if nothing holds it up
 	queued   time.Duration
+	// trimmable says that it is the end of a list that may be cut, and that no batch has had these products.
+	trimmable bool
 }
 
 func newEntry(p match.Part, queued time.Duration) entry {
 	q := p.Query
-	return entry{p, q.Deadline, q.Deadline - q.Arrived - q.Way - q.Slack, queued}
+	return entry{Part: p, deadline: q.Deadline, allowed: q.Deadline - q.Arrived - q.Way - q.Slack, queued: queued}
 }
 
 // queue holds entries in order of deadline. A change moves the entries on its shorter side: most are at the front, and
@@ -58,6 +60,12 @@ func (q *queue) insert(index int, e entry) {
 	q.entries = q.backing[start-1 : start+n]
 	copy(q.entries, q.entries[1:index+1])
 	q.entries[index] = e
+}
+
+// resize adds products to an entry, or takes some off.
+func (q *queue) resize(index, products int) {
+	q.entries[index].Count += products
+	q.products += products
 }
 
 // recentre leaves room on each side for at least as many entries as there are.

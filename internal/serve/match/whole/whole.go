@@ -288,6 +288,12 @@ func (a adaptive) Fit(now time.Duration, q *match.Query, rated float64) int {
 	return q.Size
 }
 
+// MakeRoom implements match.Shortener.
+func (a adaptive) MakeRoom(now time.Duration, q *match.Query) bool {
+	divide, ok := a.Adaptive.(match.Shortener)
+	return ok && !a.isWhole(q) && divide.MakeRoom(now, q)
+}
+
 func (a adaptive) Expect(w *catalog.Workload) {
 	a.largest = largest(w)
 	a.Adaptive.Expect(w)
