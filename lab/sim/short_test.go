@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"larkspur/lab/check"
+	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/scenario"
 )
@@ -59,6 +60,14 @@ func TestNoAnswerIsShortenedForAnotherTenantsFlood(t *testing.T) {
 		if web := r.Tenants["web"]; len(r.Violations) > 0 || web.InTimeShare < 0.998 || r.Short == 0 {
 			t.Errorf("web got %.4f in full, %d answers were short, and %v", web.InTimeShare, r.Short, r.Violations)
 		}
+	}
+}
+
+func TestKnownIssueShortAnswersAreInTimeOnHostsThatStallOften(t *testing.T) {
+	known.Issue(t, "the queries that a stall has held up are shortened instead of refused, and many end late")
+	r, _ := playText(t, surge(21.6, 1.67, "events: [{at: 0s, noise: {delay: 3ms, stalls: [{every: 100ms, for: 10ms}]}}]"), 1)
+	for _, v := range r.Violations {
+		t.Error(v)
 	}
 }
 

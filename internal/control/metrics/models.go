@@ -13,7 +13,8 @@ func (out sink) versionTotals(totals map[catalog.ModelID]config.VersionUsage) {
 	const outcomes = "A model version's queries: in time, refused for want of room, rejected by the model, or missed in any other way."
 	for id, u := range totals {
 		for outcome, n := range map[string]uint64{
-			"in_time": u.InTime, "refused": u.Refused, "rejected": u.Rejected, "missed": u.Queries - u.InTime - u.Refused - u.Rejected,
+			"in_time": u.InTime, "refused": u.Refused, "rejected": u.Rejected, "short": u.Short,
+			"missed": u.Queries - u.InTime - u.Short - u.Refused - u.Rejected,
 		} {
 			out.counter("model_queries_total", outcomes, n, "model", id.Model, "version", id.Version, "outcome", outcome)
 		}

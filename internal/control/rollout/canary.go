@@ -69,7 +69,7 @@ func (c *comparison) worse(judge func(*config.VersionUsage) (bad, of uint64)) (e
 }
 
 func failedQueries(u *config.VersionUsage) (bad, of uint64) {
-	return u.Queries - u.Refused - u.InTime, u.Queries - u.Refused
+	return u.Queries - u.Refused - u.InTime - u.Short, u.Queries - u.Refused
 }
 
 func divertedQueries(u *config.VersionUsage) (bad, of uint64) {

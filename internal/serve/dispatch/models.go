@@ -253,6 +253,8 @@ func (q *query) count(missed bool) {
 		u.Refused++
 	case !missed:
 		u.InTime++
+	case q.timing.inTime:
+		u.Short++
 	}
 }
 

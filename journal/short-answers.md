@@ -1,0 +1,64 @@
+# Short answers
+
+## The problem
+
+In `dark-zone` at a tenth of its scale, the worst 10 s answered 62% of the queries, though nine in ten of them would have taken three tenths of their list. The machines had room for that twice over.
+Cutting lists is easy. The hard part is that four demands pull against each other:
+
+- No query may be refused while others of its tenant could give, so the cuts must begin *before* the queue is full.
+- A short answer is a miss, and a shortfall that costs one refusal costs many small cuts. So at the rating there must be next to none.
+- Above the rating the machines must still score 97% of it, so the cuts mustn't idle them.
+- When the overload ends, 100 ms more of cuts use up a window's whole 1%.
+
+## The options
+
+Each run is `sim` on the reference catalog for 35 s, with a step from 0.9 of the rating to the stated multiple for 22 s. Nine queries in ten take 0.3 of their list. The *small* pool is rated at 824 queries a second, and the *large* one at 12,847.
+*Tight* has a deadline of 25 ms, *mixed* three deadlines and bursts, and *huge* lists of up to 10,000. Those three are at 1.67 times their own ratings. The figure is the share answered in the worst 10 s, from one run each. A star marks a broken promise.
+
+| | refuse | A: ramp past the limit | B: ramp under the limit | C: cut as batches form | D: B, and trim before refusing |
+| --- | --- | --- | --- | --- | --- |
+| small, 1.67 | 0.683 | 0.926* | 0.995 | 1.000* | 1.000 |
+| small, 2.8 | | 0.837* | 0.997 | 1.000 | 0.999 |
+| small, tight | 0.769 | 0.918* | 0.992 | 0.998* | 1.000 |
+| small, mixed | 0.921 | 0.905* | 0.988* | 0.999 | 1.000 |
+| large, 1.67 | 0.675 | 0.996 | 0.997 | 1.000 | 0.999 |
+| large, 2.8 | 0.425 | 0.906* | 0.994 | 1.000 | 0.998 |
+| large, mixed | 0.719 | 0.960* | 1.000 | 1.000 | 1.000 |
+| large, huge | 0.676 | 0.687* | 1.000 | 1.000 | 1.000 |
+| products scored over the rating: small, tight | 1.33 | 1.30 | 1.20 | 0.94* | 1.20 |
+| the same: small, 1.67 | 1.16 | 1.16 | 1.13 | 1.10 | 1.13 |
+| the same: large, 1.67 | 1.07 | 1.07 | 1.07 | 1.07 | 1.07 |
+
+**A** cut only a query that would have been refused, to 1 − (backlog − limit) ÷ ramp, and refused at the ramp's end. My guess was that this would do. It fails wherever the limit is already as much as the deadline allows, which is in every small cell: there is no room past the limit to put a ramp in.
+Where there was room, the ramp ended just where refusals began, so one batch's worth of chance crossed it. B is this code with the ramp moved.
+
+**B** puts the ramp under the limit. That would cut at the rating too, so it has two guards. The ramp acts only for 250 ms after one of the tenant's queries had no room in full. And it never cuts below the portion that keeps the cell at its rating, which `share.Rating` works out with the ideal server that tenants already use.
+Its weakness is the start of a burst, which it admits in full and can't take back.
+
+**C** admits lists whole, and before each round of batches cuts all that wait to one portion. It refuses least, since it can take back. But it only ever ratchets down, and as built it knows nothing of the rating, so in a small cell it idles the machines, and goes on cutting after the overload. It also walks the queue eight times in each turn.
+[Its patch](short-answers-at-batches.patch) applies to `167b0d63`.
+
+**D** was chosen. It is B, with C's one advantage as a last resort: just before a refusal, the latest waiting queries give what they can, and only if that lets the query in.
+
+## What each part gains
+
+| part | without it |
+| --- | --- |
+| Trimming before a refusal | Column B. Mixed deadlines on the small pool break the promise |
+| A memory of 250 ms that fades | With the time of 200 queries and no fading, a pool rated at 133 a second cut 4% of the queries in the window after the overload. With 25 queries, the mixed pool answered 0.979 |
+| A ramp three times as long as the queue's room | With one time, the large pool at 2.8 answered 0.919 |
+| No floor for a cell with no rating | With its capacity as the floor, which a small cell can't reach, the queries that didn't ask got 97.9% |
+| Passing a query to another cell from the first excess | `dark-zone` had 0.26% of short answers within its rating, where it would have refused 0.10%. Starting the ramp three times later, or skipping cuts of under 15%, only got that to 0.19% and 0.22%. The cause was uneven cells, and no ramp cures that |
+
+## The invariants, and their cost
+
+- A query keeps all its rows, and counts as offered in full. So the scaler, the routers and another cell see what the caller sent. The rows are held no longer than a full query's.
+- Only a list as it was sent can be called invalid. If the model rejects the start of one, it is tried whole.
+- A trim leaves one product waiting, and never touches a part that a batch has had. So a result still ends every query, and a hedge never brings scores past the end.
+- The portion is a function of the work owed now, of the time since a query last had no room, and of the load over the rating. No miss moves it.
+- A cell whose callers don't ask pays a few comparisons for each query, and 2 bytes in each query and reply. One that asks is checked for room twice.
+
+## What is left
+
+Where every host is frozen for a tenth of the time, with 3 ms more on each hop, an overload has 2 to 3% of its answers late, against under 1% with refusals. Refusing drops the queries that a stall has held up, and those are the ones that end late.
+Refusing only those again changed little (3.2% late in the whole run either way), and a shorter ramp traded the late ones for 2% of needless refusals. With a fiftieth of the time frozen, every promise holds.
