@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/chart"
 	"larkspur/internal/control/plan/explain"
+	"larkspur/lab/play"
 	"larkspur/lab/scenario"
 )
 
@@ -29,7 +30,8 @@ func (c *planCommand) Run() error {
 	if opts.Scenario.ModelCount() > 1 {
 		fmt.Fprintln(os.Stderr, "This plan takes no account of the key models: it is for one model.")
 	}
-	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first)
+	quorums := explain.Quorums{Registrars: play.Registrars, Controllers: opts.Scenario.Controllers}
+	summary := explain.New(opts.Scenario.Name, opts.Scenario.Request(opts.Policy), first, quorums)
 	page := summary.Page()
 	// The plan is shown first, because the others that it is set beside take longer to rate.
 	if err := c.print(summary, nil, func(t table) { showPage(t, page) }); err != nil || (c.JSON && c.HTML == "") {

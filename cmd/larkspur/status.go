@@ -35,6 +35,7 @@ func showStatus(t table, s telemetry.Status) {
 	}
 	t.row("version\t%d (%.12s), policy %s, led by %s in term %d", s.Version, s.Hash, s.Policy, s.Controller.Name, s.Controller.Term)
 	t.row("spend\t$%.2f an hour, of a budget of $%.2f; the cloud bills at most $%.2f", s.CommittedUSD, s.BudgetUSD, s.LedgerUSD)
+	showAllIn(t, &s.AllIn)
 	if left := s.CountsInSeconds; left != nil && *left > 0 {
 		t.row("renting\twaits %v more, until the cloud must have listed every machine from before the founding, the restore or the restart. "+
 			"Until then the bill may be higher", time.Duration(*left)*time.Second)
@@ -76,6 +77,7 @@ func showStatus(t table, s telemetry.Status) {
 		showTenants(t, s.Tenants)
 	}
 	showTroubles(t, &s)
+	showZones(t, &s)
 	t.row("\nWORKLOAD\tMEAN SIZE\tDEADLINES FROM\tDELAY\tJITTER")
 	showWorkload(t, "declared", s.Workloads.Declared)
 	showWorkload(t, "rated", s.Workloads.Rated)

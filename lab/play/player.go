@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/node"
+	"larkspur/internal/control/plan"
 	"larkspur/lab/check"
 	"larkspur/lab/load"
 	"larkspur/lab/noise"
@@ -45,9 +46,10 @@ type Options struct {
 // Registrars is how many a stage starts.
 const Registrars = 3
 
-// PlannedCores counts the cores of dispatchers, registrars and controllers. The last two are given one each.
+// PlannedCores counts the cores of dispatchers, registrars and controllers.
 func (o *Options) PlannedCores() int {
-	return o.Dispatchers*o.Scenario.DispatcherCores() + Registrars + o.Scenario.Controllers
+	s := o.Scenario
+	return plan.Relay{Protocol: s.Protocol}.ClusterCores(&s.Catalog, &s.Workload, o.Dispatchers, Registrars+s.Controllers)
 }
 
 // Player plays one scenario. Its methods are for the stage, which passes on what the roles report.

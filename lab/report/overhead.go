@@ -5,11 +5,9 @@ import (
 	"strings"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 )
-
-// corePrice is in dollars an hour: a core of a general-purpose cloud machine, on demand.
-const corePrice = 0.0425
 
 // CountCores sets the result's all-in cost, from the cores planned for dispatchers, registrars and controllers.
 // Call it before CountFrom.
@@ -24,8 +22,9 @@ func (r *Result) allIn(billed float64, from time.Duration, inTime uint64) *float
 	if r.PlannedCores == 0 {
 		return nil
 	}
-	cores := float64(r.PlannedCores) * corePrice * (r.end - from).Hours()
-	return perBillion(billed+cores+r.traffic.usd(from, r.end), inTime)
+	hours := (r.end - from).Hours()
+	hourly := catalog.NewAllIn(billed/hours, r.PlannedCores, r.traffic.usd(from, r.end)/hours, 0)
+	return perBillion(hourly.TotalUSD*hours, inTime)
 }
 
 func costText(machines, allIn *float64) string {

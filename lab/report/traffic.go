@@ -9,9 +9,6 @@ import (
 	"larkspur/lab/scenario"
 )
 
-// gigabyte is the unit in which clouds bill traffic.
-const gigabyte = 1 << 30
-
 // traffic is what crossed between zones, with the price of a gigabyte.
 type traffic struct {
 	crossings record.Crossings
@@ -19,7 +16,7 @@ type traffic struct {
 }
 
 func (t *traffic) usd(from, to time.Duration) float64 {
-	return t.crossings.Between(from, to) / gigabyte * t.price.USD()
+	return catalog.TrafficUSD(t.crossings.Between(from, to), t.price)
 }
 
 func (r *Result) countTraffic(s *scenario.Scenario, all *check.Counts) {
@@ -34,5 +31,5 @@ func (r *Result) trafficText() string {
 		return ""
 	}
 	return format("%.2f GB crossed a zone, for $%.4f: %.3f times the bytes of the queries and answers",
-		r.traffic.crossings.Between(0, r.end)/gigabyte, r.TrafficUSD, r.CrossZoneShare)
+		r.traffic.crossings.Between(0, r.end)/catalog.Gigabyte, r.TrafficUSD, r.CrossZoneShare)
 }

@@ -74,7 +74,4 @@ func (c *Catalog) QueryCrossingUSD(products float64) float64 {
 	return c.trafficUSD(c.Bytes.Request) + products*c.CrossingUSD()
 }
 
-func (c *Catalog) trafficUSD(bytes int) float64 {
-	const gigabyte = 1 << 30
-	return c.ZoneTraffic.USD() * float64(bytes) / gigabyte
-}
+func (c *Catalog) trafficUSD(bytes int) float64 { return TrafficUSD(float64(bytes), c.ZoneTraffic) }

@@ -88,6 +88,7 @@ type Meter struct {
 	shares   map[string]float64
 	tenants  map[string]TenantTotals          // rates, in the last sample
 	versions map[catalog.ModelID]VersionRates // the same
+	origins  map[string]ZoneRates             // the same
 	seconds  []*second                        // the recent ones; the last is being filled
 	workers  map[string]*sighting
 	departed map[string]departure // by worker
@@ -105,6 +106,8 @@ type source struct {
 	// quarter, as it caught three summaries or five.
 	span   time.Duration
 	counts Totals
+	zones  []config.ZoneLoad
+	scored map[string]float64 // products a second in the last sample, by type
 }
 
 // NewMeter returns a Meter that asks limits for the configuration in force.
@@ -130,6 +133,7 @@ func (m *Meter) Observe(now time.Duration, dispatcher string, s *config.Summary)
 	}
 	src.usage, src.heard, src.span = append(src.usage[:0], s.Types...), now, src.span+s.Span
 	src.counts.add(s)
+	src.zones = append(src.zones, s.Zones...)
 	m.totals.add(s)
 	for miss, n := range s.Misses {
 		m.totals.Misses[miss] += n
@@ -148,6 +152,7 @@ func (m *Meter) Advance(now time.Duration) {
 	}
 	m.opened, m.shares, m.tenants = now, map[string]float64{}, map[string]TenantTotals{}
 	m.versions = map[catalog.ModelID]VersionRates{}
+	m.origins = map[string]ZoneRates{}
 	sample := Sample{Limits: m.limits(), MissedQPS: map[string]float64{}, at: now}
 	var latency []uint64
 	var missed [wire.Outcomes]float64
@@ -169,7 +174,9 @@ func (m *Meter) Advance(now time.Duration) {
 		for bucket, n := range src.counts.Latency {
 			latency[bucket] += n
 		}
+		src.scored = map[string]float64{}
 		for name, t := range src.counts.Types {
+			src.scored[name] = rate(t.Products)
 			m.shares[name] += rate(t.Products)
 			products += rate(t.Products)
 		}
@@ -179,7 +186,10 @@ func (m *Meter) Advance(now time.Duration) {
 		for id, u := range src.counts.Versions {
 			m.versions[id] = m.versions[id].plus(&u, rate)
 		}
-		src.span, src.counts = 0, Totals{}
+		for _, z := range src.zones {
+			m.origins[z.Zone] = m.origins[z.Zone].plus(z, rate)
+		}
+		src.span, src.counts, src.zones = 0, Totals{}, nil
 	}
 	m.openSecond(now)
 	m.forgetWorkers(now)

@@ -1,7 +1,11 @@
 // Package telemetry describes a running cluster to its operators, from what the dispatchers report.
 package telemetry
 
-import "time"
+import (
+	"time"
+
+	"larkspur/internal/base/catalog"
+)
 
 // Status is the cluster as its leader sees it. Prices are in dollars an hour.
 type Status struct {
@@ -24,7 +28,11 @@ type Status struct {
 	Predecessors    []string `json:"predecessors,omitempty"`
 	CloudAnswers    bool     `json:"cloud_answers"`
 	// CutPending says that the budget was cut, and that machines or requests from before may still be billed above it.
-	CutPending bool `json:"cut_pending"`
+	CutPending bool          `json:"cut_pending"`
+	AllIn      catalog.AllIn `json:"all_in"`
+	// InsureZone says that the pool is to meet the demand without any one zone.
+	InsureZone bool   `json:"insure_zone"`
+	Zones      []Zone `json:"zones,omitempty"`
 
 	DemandQPS  float64   `json:"demand_qps"` // 0 asks for the most that the budget buys
 	AutoDemand bool      `json:"auto_demand"`

@@ -50,6 +50,8 @@ func (s *Service) status(withHistory bool) telemetry.Status {
 		status.Dispatchers = append(status.Dispatchers,
 			telemetry.Dispatcher{Name: d.Name, Addr: d.Addr, HTTP: d.HTTP, GRPC: d.GRPC, Cell: s.meter.Cell(d.Name)})
 	}
+	status.AllIn = s.allIn(&status)
+	status.Zones, status.InsureZone = s.zones(), c.Settings.InsureZone
 	if withHistory {
 		versions := s.versions()
 		status.History, status.Versions = history, versions[max(0, len(versions)-shownVersions):]

@@ -81,6 +81,8 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 		d.move(m, Draining, "warned while booting")
 	case !sharesAddress(e.dispatchers, d.base.Membership.Dispatchers):
 		d.move(m, Draining, "booting with no address that a dispatcher still has")
+	case t != nil && l.outages.LaunchedInTheDark(t.Zone, e.at):
+		d.move(m, Draining, "launched while their zone was lost")
 	case t == nil || e.waited > t.Boot+bootGrace:
 		d.move(m, Draining, "never came up")
 		l.outages.NeverUp(m.Type, e.at, l.env.Now())

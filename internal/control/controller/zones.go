@@ -72,3 +72,17 @@ func insureZone(d *draft, on *bool) error {
 	d.note("%s turned on", insureZoneSetting)
 	return plan.CheckZoneInsurance(&s.Catalog, s.DemandQPS)
 }
+
+// AvoidedZones lists the zones that the leader takes for lost, by the machines of all models together.
+func (c *Controller) AvoidedZones() []string {
+	if c.leader == nil {
+		return nil
+	}
+	known := &c.state.Settings.Catalog
+	present := make([]plan.Presence, len(known.Types))
+	for i, t := range known.Types {
+		healthy := c.state.Rating.Healthy[t.Name]
+		present[i] = plan.Presence{Rentable: true, Answering: healthy > 0, Missing: c.state.tallies[group{t.Name, Serving}].count > healthy}
+	}
+	return c.leader.outages.LostZones(known, present, c.env.Now())
+}

@@ -62,6 +62,7 @@ func (read collector) Collect(ch chan<- prometheus.Metric) {
 	out.versionTotals(r.Totals.Versions)
 	if r.Controller.Leading && r.Version > 0 {
 		out.cluster(&r.Status)
+		out.zones(&r.Status)
 		out.forecast(r.Forecast)
 		out.troubles(&r.Status)
 		out.tenants(r.Tenants)

@@ -10,11 +10,13 @@ const (
 	idleWeight = 1e-4
 	// moveSlack is how much fuller than another a zone may be, for its load, before a machine that is held is swapped for one there.
 	moveSlack = 1.02
+	// cellsSlack is the same where callers have no zones. Cells may then differ a good deal before any batch crosses.
+	cellsSlack = 1.6
 )
 
 // deal turns a pool of groups into one of the original types. It starts from the machines that are held, and adds or takes
 // one at a time, so as to level both the capacity pools of a group and the zones. Where callers have zones, it levels the zones
-// for their load, and also swaps machines that are held for that.
+// for their load. It swaps machines that are held only if the zones would otherwise stay too uneven.
 func (r *Request) deal(n counts) counts {
 	g := r.grouping
 	if g == nil {
@@ -24,7 +26,7 @@ func (r *Request) deal(n counts) counts {
 	for t, set := range g.members {
 		d.resize(set, n[t])
 	}
-	for moved := g.shares != nil; moved; {
+	for moved := true; moved; {
 		moved = false
 		for _, set := range g.members {
 			moved = d.moveOne(set) || moved
@@ -133,6 +135,9 @@ func (d *dealer) moveOne(set []int) bool {
 			return false
 		}
 		slack = moveSlack
+		if d.shares == nil {
+			slack = cellsSlack
+		}
 	}
 	if d.fullness(from, -1) <= slack*d.fullness(to, 0)+1 {
 		return false

@@ -71,6 +71,11 @@ func (y Relay) Cores(c *catalog.Catalog, w *catalog.Workload) int {
 	return max(dispatcherCosts[y.Protocol].cores, y.byteCores(c, w))
 }
 
+// ClusterCores returns the cores that are planned for all roles but the workers. Each registrar and controller gets one.
+func (y Relay) ClusterCores(c *catalog.Catalog, w *catalog.Workload, dispatchers, registrarsAndControllers int) int {
+	return dispatchers*y.Cores(c, w) + registrarsAndControllers
+}
+
 // Capacity returns the most queries a second that one dispatcher's CPU answers.
 func (y Relay) Capacity(c *catalog.Catalog, w *catalog.Workload) float64 {
 	return cmp.Or(y.Speed, 1) / (y.queryTime(w) + y.byteTime(c, w))

@@ -18,14 +18,15 @@ const outageMemory = 5 * time.Minute
 // the package, it isn't safe for concurrent use.
 type Outages struct {
 	up, died, neverUp map[string]time.Duration // the latest time of each, by the type's name
+	back              map[string]time.Duration // by zone: when its dispatchers ended an outage by reporting again
 	silent            map[string]bool          // by zone: all of its dispatchers have stopped reporting
 }
 
-func mark(times *map[string]time.Duration, machineType string, now time.Duration) {
+func mark(times *map[string]time.Duration, name string, now time.Duration) {
 	if *times == nil {
 		*times = map[string]time.Duration{}
 	}
-	(*times)[machineType] = now
+	(*times)[name] = now
 }
 
 // CameUp notes that a new machine serves, which clears its type.
@@ -59,9 +60,17 @@ func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, now time
 	for _, t := range c.Types {
 		if back[t.Zone] && t.Zone != "" {
 			o.CameUp(t.Name, now)
+			mark(&o.back, t.Zone, now)
 		}
 	}
 	o.silent = silent
+}
+
+// LaunchedInTheDark reports whether a machine was launched before its zone came back. It won't come up, and a pool that waited
+// for it would keep all the machines that stood in for the zone.
+func (o *Outages) LaunchedInTheDark(zone string, launched time.Duration) bool {
+	back, ok := o.back[zone]
+	return ok && launched < back
 }
 
 // Presence is what a cluster has of one type just now.
@@ -105,6 +114,16 @@ func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duratio
 	return verdicts
 }
 
+// LostZones lists the zones that Judge finds to be out.
+func (o *Outages) LostZones(c *catalog.Catalog, present []Presence, now time.Duration) (zones []string) {
+	for i, verdict := range o.Judge(c, present, now) {
+		if verdict.ZoneLost {
+			zones = append(zones, c.Types[i].Zone)
+		}
+	}
+	return distinct(zones)
+}
+
 func lately(times map[string]time.Duration, machineType string, now time.Duration) bool {
 	at, ok := times[machineType]
 	return ok && now < at+outageMemory
@@ -113,19 +132,21 @@ func lately(times map[string]time.Duration, machineType string, now time.Duratio
 // zonesOut returns the zones in which a machine has died and none answers, and those in which a launch never came up and none has since.
 // Where the dispatchers are silent too, a missing machine counts as dead at once, which starts the replacements 6 s sooner.
 func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) map[string]bool {
-	out := map[string]bool{}
-	for index, t := range c.Types {
-		died, neverUp := lately(o.died, t.Name, now), lately(o.neverUp, t.Name, now)
-		dark := o.silent[t.Zone] && present[index].Missing
-		for i, other := range c.Types {
-			if other.Zone == t.Zone {
-				up, cameUp := o.up[other.Name]
-				died = died && !present[i].Answering && (!cameUp || up <= o.died[t.Name])
-				dark = dark && !present[i].Answering
-				neverUp = neverUp && (!cameUp || up <= o.neverUp[t.Name])
-			}
+	answers, lastUp := map[string]bool{}, map[string]time.Duration{}
+	for i, t := range c.Types {
+		answers[t.Zone] = answers[t.Zone] || present[i].Answering
+		if up, ok := o.up[t.Name]; ok {
+			lastUp[t.Zone] = max(lastUp[t.Zone], up)
 		}
-		if t.Zone != "" && (died || dark || neverUp) {
+	}
+	out := map[string]bool{}
+	for i, t := range c.Types {
+		stands := func(times map[string]time.Duration) bool {
+			up, cameUp := lastUp[t.Zone]
+			return lately(times, t.Name, now) && (!cameUp || up <= times[t.Name])
+		}
+		died := stands(o.died) || (o.silent[t.Zone] && present[i].Missing)
+		if t.Zone != "" && ((died && !answers[t.Zone]) || stands(o.neverUp)) {
 			out[t.Zone] = true
 		}
 	}

@@ -165,11 +165,14 @@ func (r *Request) products(typeIndex int) float64 {
 	return r.speed(typeIndex) * r.Catalog.Types[typeIndex].Limit(longest.Deadline)
 }
 
-// usdPerProductRate is what it costs an hour to send one product a second to another zone.
-func (r *Request) usdPerProductRate() float64 {
-	size := r.Workload.MeanSize()
-	return r.Catalog.QueryCrossingUSD(size) / size * 3600
+// CrossingPrice returns what it costs an hour to send one product a second to another zone, with its part of the query's own
+// bytes, and its score back.
+func CrossingPrice(c *catalog.Catalog, w *catalog.Workload) float64 {
+	size := w.MeanSize()
+	return c.QueryCrossingUSD(size) / size * 3600
 }
+
+func (r *Request) usdPerProductRate() float64 { return CrossingPrice(r.Catalog, r.Workload) }
 
 // cost is what the planner minimises: a pool's price, and the model's estimate of its traffic between zones.
 func (r *Request) cost(n counts) catalog.Money {

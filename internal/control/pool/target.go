@@ -90,7 +90,7 @@ func (s *Situation) steady(p plan.Plan) plan.Plan {
 		return p // odd queries may leave both rated at 0, and the pool must follow the others' load all the same
 	case demand > 0 && !p.Short:
 		cheaper := (p.Price + p.Traffic).USD() < (1-minSwapGain)*(held.Price+s.traffic(held)).USD()
-		if held.Short || cheaper || p.Insurance.Cost > 0 || s.insuresBetter(p, held) {
+		if held.Short || cheaper || p.Insurance.Cost > 0 || s.insuresBetter(p, held) || s.zonesOf(p) > s.zonesOf(held) {
 			return p
 		}
 	case (p.RatedQPS > (1+minSwapGain)*held.RatedQPS && s.repaysItsDip(p, held)) || (p.RatedQPS > held.RatedQPS && s.onlyAdds(p.Pool)):
@@ -109,6 +109,16 @@ func (s *Situation) withOwn(rented plan.Pool) plan.Pool {
 func (s *Situation) traffic(p plan.Plan) catalog.Money {
 	p.Pool = s.withOwn(p.Pool)
 	return plan.Traffic(s.Request(), p)
+}
+
+// zonesOf counts the zones in which a plan has machines.
+func (s *Situation) zonesOf(p plan.Plan) int {
+	zones := map[string]bool{}
+	for name := range s.withOwn(p.Pool) {
+		zones[s.Settings.Catalog.Type(name).Zone] = true
+	}
+	delete(zones, "")
+	return len(zones)
 }
 
 // insuresBetter reports whether the held pool lacks the insurance against a lost zone, and a plan gives it or comes clearly nearer.

@@ -15,10 +15,14 @@ import { drawTroubles, drawWorkers } from "./troubles.js";
  *   waiting: number, in_flight: number}} Dispatcher
  * @typedef {{name: string, state: string, weight: number, share: number, offered_qps: number, in_time_qps: number,
  *   refused_qps: number, bill_share: number, usd_per_hour: number}} Tenant
+ * @typedef {{usd_per_hour: number, cores_usd_per_hour: number, traffic_usd_per_hour: number}} AllIn
+ * @typedef {{name: string, avoided: boolean, offered_qps: number, planned_share: number, crossed_share: number,
+ *   serving: number, dispatchers: number}} Zone
  * @typedef {import("./models.js").Model} Model
  * @typedef {Limits & {version: number, hash: string, reason: string, machines: number}} Version
  * @typedef {Limits & import("./troubles.js").Troubles & {controller: {name: string, term: number}, version: number, policy: string,
  *   ledger_usd_per_hour: number, cut_pending: boolean, traffic: Sample, history?: Sample[], types: MachineType[],
+ *   all_in: AllIn, zones?: Zone[],
  *   dispatchers: Dispatcher[], models?: Model[], tenants?: Tenant[], versions?: Version[]} & import("./forecast.js").Outlook} Status
  */
 
@@ -56,7 +60,8 @@ function drawCharts(status) {
   drawPanel("spend", ages, {
     figure: `${usd(status.usd_per_hour)} an hour`,
     note: `budget ${usd(status.budget_usd_per_hour)}${status.cut_pending ? " (cut pending)" : ""}; ` +
-      `the cloud bills at most ${usd(status.ledger_usd_per_hour)}`,
+      `the cloud bills at most ${usd(status.ledger_usd_per_hour)}; ${usd(status.all_in.usd_per_hour)} all in, ` +
+      `with ${usd(status.all_in.cores_usd_per_hour)} of cores and ${usd(status.all_in.traffic_usd_per_hour)} of traffic`,
     alarm: status.ledger_usd_per_hour > status.budget_usd_per_hour,
     series: [line("committed", "blue", (s) => s.usd_per_hour), line("budget", "limit", (s) => s.budget_usd_per_hour)],
   });
@@ -104,6 +109,16 @@ function drawTables(status) {
     { title: "refused/s", cell: (t) => warning(t.refused_qps) },
     { title: "share of bill", cell: (t) => bar(t.bill_share) },
     { title: "an hour", cell: (t) => usd(t.usd_per_hour) },
+  ]);
+  const zones = status.zones ?? [];
+  byId("zoned").hidden = zones.length === 0;
+  drawTable("zones", zones, [
+    { title: "zone", text: true, cell: (z) => (z.avoided ? html("b", "red", `${z.name} (avoided)`) : z.name) },
+    { title: "queries/s", cell: (z) => count(z.offered_qps) },
+    { title: "crossing", cell: (z) => percent(z.crossed_share) },
+    { title: "machines", cell: (z) => count(z.serving) },
+    { title: "dispatchers", cell: (z) => count(z.dispatchers) },
+    { title: "rented for", cell: (z) => bar(z.planned_share) },
   ]);
   drawTable("types", status.types, [
     { title: "type", text: true, cell: (t) => t.name },

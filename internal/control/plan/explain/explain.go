@@ -4,7 +4,6 @@ package explain
 import (
 	"fmt"
 	"math"
-	"strings"
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
@@ -23,7 +22,7 @@ type Summary struct {
 	Policy     string    `json:"policy"`
 	Pool       plan.Pool `json:"pool"`
 	USDPerHour float64   `json:"usd_per_hour"`
-	// TrafficUSD is for the batches that cross between zones. It is outside USDPerHour and the budget, and in USDPerBillion.
+	// TrafficUSD is for the queries and batches that cross between zones. It is outside USDPerHour and the budget, and in USDPerBillion.
 	TrafficUSD float64 `json:"traffic_usd_per_hour,omitempty"`
 	RatedQPS   float64 `json:"rated_qps"`
 	LimitQPS   float64 `json:"limit_qps"` // of this pool
@@ -44,11 +43,15 @@ type Summary struct {
 	plan.Layout
 	Protocol catalog.Protocol `json:"protocol"`
 	// DispatcherCores is the cores planned for each dispatcher, and DispatchersQPS what all of them are rated for.
-	DispatcherCores int        `json:"cores_per_dispatcher"`
-	DispatchersQPS  float64    `json:"dispatchers_rated_qps"`
-	Method          string     `json:"method"`
-	Insurance       *Insurance `json:"insurance,omitempty"`
+	DispatcherCores int            `json:"cores_per_dispatcher"`
+	DispatchersQPS  float64        `json:"dispatchers_rated_qps"`
+	Method          string         `json:"method"`
+	Insurance       *Insurance     `json:"insurance,omitempty"`
+	AllIn           catalog.AllIn  `json:"all_in"`
+	Zones           []Zone         `json:"zones,omitempty"`
+	ZoneInsurance   *ZoneInsurance `json:"zone_insurance,omitempty"`
 
+	quorums Quorums
 	request plan.Request
 	plan    plan.Plan
 }
@@ -63,11 +66,11 @@ type Insurance struct {
 }
 
 // New sums up the plan that answered a request.
-func New(name string, r plan.Request, p plan.Plan) *Summary {
+func New(name string, r plan.Request, p plan.Plan, q Quorums) *Summary {
 	s := &Summary{
 		Scenario: name, Policy: p.Policy, Pool: p.Pool, USDPerHour: p.Price.USD(), RatedQPS: p.RatedQPS, LimitQPS: p.LimitQPS,
 		BudgetUSD: r.Budget.USD(), BudgetLimitQPS: plan.BudgetLimit(r.Catalog, r.Workload, r.Budget),
-		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p,
+		DemandQPS: r.DemandQPS, Short: p.Short, Layout: p.Layout, Method: p.Method, request: r, plan: p, quorums: q,
 	}
 	s.Protocol, s.DispatcherCores = r.Protocol, r.Relay().Cores(r.Catalog, r.Workload)
 	s.DispatchersQPS = r.Relay().Rating(p.Layout, r.Catalog, r.Workload)
@@ -75,6 +78,10 @@ func New(name string, r plan.Request, p plan.Plan) *Summary {
 	s.MeanSize = r.Workload.MeanSize()
 	s.DelayMS, s.JitterMS = r.Workload.Delay.Milliseconds()
 	s.USDPerBillion = s.perBillion(p)
+	cores := r.Relay().ClusterCores(r.Catalog, r.Workload, p.Dispatchers, q.Registrars+q.Controllers)
+	s.AllIn = catalog.NewAllIn(s.USDPerHour, cores, s.TrafficUSD, s.served(p))
+	s.Zones = placement(&r, &p, q)
+	s.ZoneInsurance = priceZoneInsurance(r, p)
 	if plan.IsBaseline(p.Policy) && r.DemandQPS == 0 {
 		s.ByQueriesQPS = plan.ByQueries(r, p.Pool)
 	}
@@ -87,17 +94,21 @@ func New(name string, r plan.Request, p plan.Plan) *Summary {
 	return s
 }
 
-func (s *Summary) perBillion(p plan.Plan) float64 {
-	served := p.RatedQPS
+// served returns the queries a second that a plan's cost is spread over.
+func (s *Summary) served(p plan.Plan) float64 {
 	if s.DemandQPS > 0 {
-		served = min(served, s.DemandQPS)
+		return min(p.RatedQPS, s.DemandQPS)
 	}
-	return (p.Price + p.Traffic).USD() / (served * 3600) * 1e9
+	return p.RatedQPS
+}
+
+func (s *Summary) perBillion(p plan.Plan) float64 {
+	return catalog.NewAllIn(p.Price.USD(), 0, p.Traffic.USD(), s.served(p)).PerBillionUSD
 }
 
 // Page describes the plan and the reasons for it.
 func (s *Summary) Page() *chart.Page {
-	return &chart.Page{
+	page := &chart.Page{
 		Title:    fmt.Sprintf("%s: %s", s.Scenario, s.Pool.Describe(s.request.Catalog)),
 		Subtitle: format("%s, under %s, from profiles alone", s.goal(), s.Policy),
 		Figures: []chart.Figure{
@@ -108,9 +119,16 @@ func (s *Summary) Page() *chart.Page {
 			{Value: format("%g ms", s.DelayMS), Label: s.delayLabel()},
 			{Value: format("%d", s.Dispatchers), Label: format("dispatchers, %d of them with machines", s.Cells)},
 			{Value: format("%d", s.Dispatchers*s.DispatcherCores), Label: format("cores for them, rated for %.0f queries a second by %v with TLS", s.DispatchersQPS, s.Protocol)},
+			{Value: dollars(s.AllIn.TotalUSD), Label: format("an hour all in, with %s for the cores of dispatchers, registrars and controllers, and %s for traffic",
+				dollars(s.AllIn.CoresUSD), dollars(s.AllIn.TrafficUSD))},
+			{Value: format("$%.0f", s.AllIn.PerBillionUSD), Label: "a billion answers, all in"},
 		},
 		Sections: []chart.Section{{Title: "Why", Table: s.types(), Text: s.reasons(), Plots: []chart.Plot{s.costPlot()}}},
 	}
+	if s.Zones != nil {
+		page.Sections = append(page.Sections, s.zoneSection())
+	}
+	return page
 }
 
 func (s *Summary) delayLabel() string {
@@ -198,7 +216,7 @@ func (s *Summary) reasons() []string {
 		}
 		text = append(text, fmt.Sprintf("If the cloud takes back %s, %s.", loss, s.Insurance.outcome(s.BudgetUSD-s.USDPerHour)))
 	}
-	return append(text, s.zones()...)
+	return text
 }
 
 // capacityPools counts the preemptible types with a zone that the pool uses, and gives the largest one's share of its limit.
@@ -209,24 +227,6 @@ func (s *Summary) capacityPools() (count int, largest float64) {
 		}
 	}
 	return count, largest
-}
-
-func (s *Summary) zones() (text []string) {
-	zones := s.request.Catalog.Zones()
-	if len(zones) == 0 {
-		return nil
-	}
-	if pools, largest := s.capacityPools(); pools > 0 {
-		text = append(text, format("Preemptible capacity pools in use: %d. The largest has %.0f%% of the capacity.", pools, 100*largest))
-		if s.Insurance != nil {
-			text[0] += fmt.Sprintf(" Spreading over them adds %s an hour.", dollars(s.Insurance.SpreadUSD))
-		}
-	}
-	placement := fmt.Sprintf("With the dispatchers placed in turn in %s,", strings.Join(zones[:min(len(zones), s.Dispatchers)], ", "))
-	if s.TrafficUSD == 0 {
-		return append(text, placement+" every cell stays in one zone.")
-	}
-	return append(text, fmt.Sprintf("%s batches between zones cost %s an hour, outside the budget.", placement, dollars(s.TrafficUSD)))
 }
 
 func (s *Summary) hasPreemptible() bool {

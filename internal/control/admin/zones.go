@@ -1,0 +1,46 @@
+package admin
+
+import (
+	"slices"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/telemetry"
+	"larkspur/internal/control/plan"
+)
+
+// zones lists the catalog's zones.
+func (s *Service) zones() (zones []telemetry.Zone) {
+	c, avoided := s.Config(), s.AvoidedZones()
+	for _, name := range c.Settings.Catalog.Zones() {
+		load := s.meter.Origin(name)
+		z := telemetry.Zone{Name: name, Avoided: slices.Contains(avoided, name), OfferedQPS: load.Queries, PlannedShare: c.Settings.ClientZones[name]}
+		if load.Products > 0 {
+			z.CrossedShare = min(1, load.Crossed/load.Products)
+		}
+		for _, t := range c.Settings.Catalog.Types {
+			if t.Zone == name {
+				z.Serving += c.Rating.Healthy[t.Name]
+			}
+		}
+		for _, d := range c.Membership.Dispatchers {
+			if d.Zone == name && s.meter.Cell(d.Name).Reporting {
+				z.Dispatchers++
+			}
+		}
+		zones = append(zones, z)
+	}
+	return zones
+}
+
+// allIn prices the saved pool, the planned cores of the nodes in a status, and the traffic of the last second. Each product
+// that crossed is priced at the default model's bytes.
+func (s *Service) allIn(status *telemetry.Status) catalog.AllIn {
+	c := s.Config()
+	known, w := &c.Settings.Catalog, &c.Settings.Workload
+	if len(w.Classes) == 0 {
+		return catalog.AllIn{} // nothing has been saved yet
+	}
+	cores := plan.Relay{Protocol: c.Settings.Protocol}.ClusterCores(known, w, len(status.Dispatchers), len(status.Registrars)+len(status.Controllers))
+	traffic := s.meter.Crossing(known, c.Membership.Dispatchers) * plan.CrossingPrice(known, w)
+	return catalog.NewAllIn(status.CommittedUSD, cores, traffic, status.Traffic.InTimeQPS)
+}
