@@ -18,7 +18,7 @@ func TestThePeakIsExplained(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	summary := New(s.Name, s.Request("pack"), p)
+	summary := New(s.Name, s.Request("pack"), p, Quorums{Registrars: 3, Controllers: 3})
 
 	var fields map[string]any
 	if b, err := json.Marshal(summary); err != nil || json.Unmarshal(b, &fields) != nil {
@@ -42,5 +42,29 @@ func TestThePeakIsExplained(t *testing.T) {
 		if !strings.Contains(html.String(), want) {
 			t.Errorf("the page lacks %q", want)
 		}
+	}
+}
+
+func TestAPlanPlacesEveryRoleAndPricesTheZoneInsurance(t *testing.T) {
+	s, err := scenario.ReadScaled("wide-rows", 0.03)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Budget *= 2
+	p, err := s.Plan("pack")
+	if err != nil {
+		t.Fatal(err)
+	}
+	summary := New(s.Name, s.Request("pack"), p, Quorums{Registrars: 3, Controllers: 4})
+	if a := summary.Zones[0]; a != (Zone{"a", 0.45, p.Pool["small/a"], 1, 1, 2}) || !strings.HasPrefix(summary.majorityText(), "Losing a would") {
+		t.Errorf("%+v: %s", a, summary.majorityText())
+	}
+	if i := summary.ZoneInsurance; i.On || !i.Covered || i.CostUSD < 0.4*p.Price.USD() || i.CostUSD > 0.8*p.Price.USD() {
+		t.Errorf("%+v, for a pool of $%g", i, p.Price.USD())
+	}
+	cores := 3*s.DispatcherCores() + 7
+	want := ((p.Price + p.Traffic).USD() + 0.0425*float64(cores)) / (3000 * 3600) * 1e9
+	if got := summary.AllIn; got.Cores != cores || got.PerBillionUSD < want-0.01 || got.PerBillionUSD > want+0.01 {
+		t.Errorf("%+v, want $%.2f a billion", got, want)
 	}
 }
