@@ -84,5 +84,5 @@ func (c *Controller) AvoidedZones() []string {
 		healthy := c.state.Rating.Healthy[t.Name]
 		present[i] = plan.Presence{Rentable: true, Answering: healthy > 0, Missing: c.state.tallies[group{t.Name, Serving}].count > healthy}
 	}
-	return c.leader.outages.LostZones(known, present, c.env.Now())
+	return c.leader.outages.AvoidedZones(known, present, c.env.Now())
 }

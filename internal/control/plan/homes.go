@@ -135,8 +135,8 @@ func (r *Request) dues(n counts, zones []string, local bool) []float64 {
 		open++
 		left -= dues[cell]
 	}
-	if open == 0 {
-		return slices.Repeat([]float64{1}, len(zones))
+	if open == 0 || open*most < cells {
+		return slices.Repeat([]float64{1}, len(zones)) // the open cells couldn't carry the pool, so any dispatcher that is left must help
 	}
 	for cell, due := range dues {
 		if due > 0 {

@@ -87,14 +87,16 @@ type Verdict struct {
 	Avoid bool
 	// Probe asks for one machine all the same, to find out. A zone has one such machine at a time.
 	Probe bool
-	// ZoneLost says that its whole zone is out, so that its missing machines aren't worth waiting for.
-	ZoneLost bool
+	// ZoneAvoided says that its whole zone is avoided. ZoneLost says that no machine answers there either, so that those
+	// which are missing aren't worth waiting for.
+	ZoneAvoided, ZoneLost bool
 }
 
 // Judge returns a verdict for each type of a catalog. It avoids a type whose launch never came up, and every type of a zone
 // that is out. It drops either rule if that would leave nothing to rent, since waiting for a probe then only costs a boot.
 func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duration) []Verdict {
-	verdicts, out := make([]Verdict, len(c.Types)), o.zonesOut(c, present, now)
+	verdicts := make([]Verdict, len(c.Types))
+	out, answers := o.zonesOut(c, present, now)
 	avoid := func(matches func(*catalog.Type) bool) {
 		next, left := slices.Clone(verdicts), false
 		for i := range c.Types {
@@ -108,16 +110,17 @@ func (o *Outages) Judge(c *catalog.Catalog, present []Presence, now time.Duratio
 	avoid(func(t *catalog.Type) bool { return lately(o.neverUp, t.Name, now) })
 	avoid(func(t *catalog.Type) bool { return out[t.Zone] })
 	for i, t := range c.Types {
-		verdicts[i].ZoneLost = out[t.Zone] && (verdicts[i].Avoid || !present[i].Rentable)
+		verdicts[i].ZoneAvoided = out[t.Zone] && (verdicts[i].Avoid || !present[i].Rentable)
+		verdicts[i].ZoneLost = verdicts[i].ZoneAvoided && !answers[t.Zone]
 	}
 	o.chooseProbes(c, present, verdicts, now)
 	return verdicts
 }
 
-// LostZones lists the zones that Judge finds to be out.
-func (o *Outages) LostZones(c *catalog.Catalog, present []Presence, now time.Duration) (zones []string) {
+// AvoidedZones lists the zones that Judge finds to be out.
+func (o *Outages) AvoidedZones(c *catalog.Catalog, present []Presence, now time.Duration) (zones []string) {
 	for i, verdict := range o.Judge(c, present, now) {
-		if verdict.ZoneLost {
+		if verdict.ZoneAvoided {
 			zones = append(zones, c.Types[i].Zone)
 		}
 	}
@@ -131,7 +134,8 @@ func lately(times map[string]time.Duration, machineType string, now time.Duratio
 
 // zonesOut returns the zones in which a machine has died and none answers, and those in which a launch never came up and none has since.
 // Where the dispatchers are silent too, a missing machine counts as dead at once, which starts the replacements 6 s sooner.
-func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) map[string]bool {
+// It also returns the zones in which some machine answers.
+func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Duration) (out, answers map[string]bool) {
 	answers, lastUp := map[string]bool{}, map[string]time.Duration{}
 	for i, t := range c.Types {
 		answers[t.Zone] = answers[t.Zone] || present[i].Answering
@@ -139,7 +143,7 @@ func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Dura
 			lastUp[t.Zone] = max(lastUp[t.Zone], up)
 		}
 	}
-	out := map[string]bool{}
+	out = map[string]bool{}
 	for i, t := range c.Types {
 		stands := func(times map[string]time.Duration) bool {
 			up, cameUp := lastUp[t.Zone]
@@ -150,7 +154,7 @@ func (o *Outages) zonesOut(c *catalog.Catalog, present []Presence, now time.Dura
 			out[t.Zone] = true
 		}
 	}
-	return out
+	return out, answers
 }
 
 // chooseProbes picks the cheapest avoided type of each zone in which none boots. Those that have failed to come up go last,
