@@ -66,6 +66,9 @@ func (r *Membership) For(id string) *Membership {
 	if layout.Slot%2 == 1 {
 		slices.Reverse(order)
 	}
+	if layout.Slot > 0 { // the list may end with the further dispatchers of the busiest zones alone
+		TakeTurns(order, func(d Dispatcher) string { return d.Zone })
+	}
 	return &Membership{Version: r.Version, Dispatchers: order, Cells: layout.Cells, Homes: layout.Homes}
 }
 

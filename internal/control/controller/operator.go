@@ -281,6 +281,7 @@ func retire(d *draft, name string) error {
 	last := len(r.Dispatchers) - 1
 	r.Dispatchers[i] = r.Dispatchers[last]
 	r.Dispatchers = r.Dispatchers[:last]
+	alternateZones(r.Dispatchers)
 	d.change.Retired = append(d.change.Retired[max(0, len(d.change.Retired)+1-maxRetired):], name)
 	d.note("dispatcher %s removed", name)
 	return nil

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"larkspur/internal/base/config"
@@ -11,7 +13,8 @@ import (
 
 // alternateZones puts dispatchers in the order that plans assume, in which the zones take turns.
 func alternateZones(dispatchers []config.Dispatcher) {
-	plan.TakeTurns(dispatchers, func(d config.Dispatcher) string { return d.Zone })
+	slices.SortStableFunc(dispatchers, func(a, b config.Dispatcher) int { return cmp.Compare(a.Zone, b.Zone) })
+	config.TakeTurns(dispatchers, func(d config.Dispatcher) string { return d.Zone })
 }
 
 // dispatcherZones returns each dispatcher's zone, or nil if the catalog has none.

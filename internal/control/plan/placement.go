@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/config"
 )
 
 // QuorumZone returns the zone for the registrar or the controller with an index. They take the catalog's zones in turn, so
@@ -57,25 +58,6 @@ func sharesAmong(zones []string, clients catalog.ZoneShares) catalog.ZoneShares 
 	return shares
 }
 
-// TakeTurns orders dispatchers so that the zones take turns. However many of the first hold machines, they then cover the
-// zones evenly. Each zone's own order stays as it is.
-func TakeTurns[D any](dispatchers []D, zoneOf func(D) string) {
-	byZone, zones := map[string][]D{}, make([]string, len(dispatchers))
-	for i, d := range dispatchers {
-		zones[i] = zoneOf(d)
-		byZone[zones[i]] = append(byZone[zones[i]], d)
-	}
-	zones = distinct(zones)
-	ordered := dispatchers[:0]
-	for turn := 0; len(ordered) < len(dispatchers); turn++ {
-		for _, zone := range zones {
-			if turn < len(byZone[zone]) {
-				ordered = append(ordered, byZone[zone][turn])
-			}
-		}
-	}
-}
-
 // dispatcherZones lists the zones that have a dispatcher, or will once they are placed as the plan says.
 func (r *Request) dispatcherZones() []string {
 	return distinct(r.cellZones(cmp.Or(len(r.Zones), r.Dispatchers, len(r.Catalog.Zones()))))
@@ -86,7 +68,8 @@ func (r *Request) cellZones(cells int) []string {
 	zones := r.Zones
 	if len(zones) == 0 {
 		zones = DispatcherZones(r.Catalog, r.ClientZones, max(cells, r.Dispatchers))
-		TakeTurns(zones, func(zone string) string { return zone })
+		slices.Sort(zones)
+		config.TakeTurns(zones, func(zone string) string { return zone })
 	}
 	return zones[:min(cells, len(zones))]
 }
