@@ -24,6 +24,7 @@ type snapshotRecord struct {
 	Metadata struct {
 		Members struct {
 			Voters    []uint64 `json:"voters,omitempty"`
+			Learners  []uint64 `json:"learners,omitempty"`
 			AutoLeave *bool    `json:"auto_leave,omitempty"` // never true
 		} `json:"conf_state"`
 		Index uint64 `json:"index"`
@@ -34,7 +35,7 @@ type snapshotRecord struct {
 type entryRecord struct {
 	Term  uint64 `json:"Term"`
 	Index uint64 `json:"Index"`
-	Type  *int32 `json:"Type,omitempty"` // never other than 0, a command
+	Type  *int32 `json:"Type,omitempty"` // 0 for a command, and 1 for a change of the roster
 	Data  []byte `json:"Data,omitempty"`
 }
 
@@ -46,7 +47,7 @@ func (s State) MarshalJSON() ([]byte, error) {
 		from, to := s.Snapshot.GetMetadata(), &r.Snapshot.Metadata
 		to.Index, to.Term = from.GetIndex(), from.GetTerm()
 		if members := from.GetConfState(); members != nil {
-			to.Members.Voters, to.Members.AutoLeave = members.Voters, members.AutoLeave
+			to.Members.Voters, to.Members.Learners, to.Members.AutoLeave = members.Voters, members.Learners, members.AutoLeave
 		}
 	}
 	for _, e := range s.Entries {
@@ -70,7 +71,8 @@ func (r *stateRecord) state() State {
 	if r.Snapshot != nil {
 		meta := r.Snapshot.Metadata
 		s.Snapshot = &pb.Snapshot{Data: r.Snapshot.Data, Metadata: &pb.SnapshotMetadata{
-			Index: &meta.Index, Term: &meta.Term, ConfState: &pb.ConfState{Voters: meta.Members.Voters, AutoLeave: meta.Members.AutoLeave},
+			Index: &meta.Index, Term: &meta.Term,
+			ConfState: &pb.ConfState{Voters: meta.Members.Voters, Learners: meta.Members.Learners, AutoLeave: meta.Members.AutoLeave},
 		}}
 	}
 	for _, e := range r.Entries {

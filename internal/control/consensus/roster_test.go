@@ -167,8 +167,11 @@ func TestNoStepLosesTheMajority(t *testing.T) {
 func TestALogWithRostersIsReadBackFromItsFile(t *testing.T) {
 	c := boot(t, 1, 3)
 	c.changeTo(0, 1, 2, c.newcomer())
-	c.mustSave(snapshotEvery + 1)
-	c.changeTo(0, 1, 2, 3, c.newcomer())
+	c.kill(c.newcomer())
+	c.approach(0, 1, 2, 3, 4)
+	c.mustSave(snapshotEvery + 1) // so the snapshot has a learner
+	c.start(4)
+	c.changeTo(0, 1, 2, 3, 4)
 	saved, _ := c.seats[c.leader()].disk.Load()
 	disk, err := OpenDisk(t.TempDir())
 	check(t, err, disk.Save(saved))
