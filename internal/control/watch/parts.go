@@ -25,7 +25,7 @@ func ByModel(s *config.Summary, defaultModel string) iter.Seq2[string, *config.S
 		part := *s
 		for name, u := range used {
 			part.Offered, part.Lent = offered[name], config.Lent{Products: u.Lent}
-			part.Outcomes = [wire.Outcomes]uint64{wire.Overloaded: u.Refused, wire.Predicted: u.InTime}
+			part.Outcomes = [wire.Outcomes]uint64{wire.Overloaded: u.Refused, wire.Predicted: u.InTime + u.Short}
 			if !yield(name, &part) {
 				return
 			}
