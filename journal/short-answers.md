@@ -21,7 +21,7 @@ Each run is `sim` on the reference catalog for 35 s, with a step from 0.9 of the
 | small, 2.8 | | 0.837* | 0.997 | 1.000 | 0.999 |
 | small, tight | 0.769 | 0.918* | 0.992 | 0.998* | 1.000 |
 | small, mixed | 0.921 | 0.905* | 0.988* | 0.999 | 1.000 |
-| large, 1.67 | 0.675 | 0.996 | 0.997 | 1.000 | 0.999 |
+| large, 1.67 | 0.675 | 0.996 | 0.997 | 1.000 | 1.000 |
 | large, 2.8 | 0.425 | 0.906* | 0.994 | 1.000 | 0.998 |
 | large, mixed | 0.719 | 0.960* | 1.000 | 1.000 | 1.000 |
 | large, huge | 0.676 | 0.687* | 1.000 | 1.000 | 1.000 |
@@ -47,6 +47,7 @@ Its weakness is the start of a burst, which it admits in full and can't take bac
 | Trimming before a refusal | Column B. Mixed deadlines on the small pool break the promise |
 | A memory of 250 ms that fades | With the time of 200 queries and no fading, a pool rated at 133 a second cut 4% of the queries in the window after the overload. With 25 queries, the mixed pool answered 0.979 |
 | A ramp three times as long as the queue's room | With one time, the large pool at 2.8 answered 0.919 |
+| No floor at the rating in a large cell, which only D lacks | On hosts that stall the rating is too high. The floor then held the queue at 11.5 ms, and 3.3% of the answers were late, against 1.5% without it and 1.2% with an earlier ramp too. I first blamed the queries that stalls hold up, but refusing those changed nothing |
 | No floor for a cell with no rating | With its capacity as the floor, which a small cell can't reach, the queries that didn't ask got 97.9% |
 | Passing a query to another cell from the first excess | `dark-zone` had 0.26% of short answers within its rating, where it would have refused 0.10%. Starting the ramp three times later, or skipping cuts of under 15%, only got that to 0.19% and 0.22%. The cause was uneven cells, and no ramp cures that |
 
@@ -60,5 +61,5 @@ Its weakness is the start of a burst, which it admits in full and can't take bac
 
 ## What is left
 
-Where every host is frozen for a tenth of the time, with 3 ms more on each hop, an overload has 2 to 3% of its answers late, against under 1% with refusals. Refusing drops the queries that a stall has held up, and those are the ones that end late.
-Refusing only those again changed little (3.2% late in the whole run either way), and a shorter ramp traded the late ones for 2% of needless refusals. With a fiftieth of the time frozen, every promise holds.
+Where every host is frozen for a tenth of the time, with 3 ms more on each hop, promise 2 is missed narrowly: 98.0 to 98.9% are in time in the worst window or group, mostly just after the overload.
+Stalls use most of the 1% there, and the cuts that fade out use the rest. With refusals alone the large pool passes, and the small one fails too. With a fiftieth of the time frozen, every promise holds.

@@ -63,9 +63,9 @@ func TestNoAnswerIsShortenedForAnotherTenantsFlood(t *testing.T) {
 	}
 }
 
-func TestKnownIssueShortAnswersAreInTimeOnHostsThatStallOften(t *testing.T) {
-	known.Issue(t, "the queries that a stall has held up are shortened instead of refused, and many end late")
-	r, _ := playText(t, surge(21.6, 1.67, "events: [{at: 0s, noise: {delay: 3ms, stalls: [{every: 100ms, for: 10ms}]}}]"), 1)
+func TestKnownIssueShortAnswersKeepPromise2OnHostsThatStallOften(t *testing.T) {
+	known.Issue(t, "stalls take most of the 1% that may be missed, and the cuts that outlast an overload take the rest")
+	r, _ := playText(t, surge(1.6, 1.67, "events: [{at: 0s, noise: {delay: 3ms, stalls: [{every: 100ms, for: 10ms}]}}]"), 1)
 	for _, v := range r.Violations {
 		t.Error(v)
 	}

@@ -28,17 +28,18 @@ func (q *query) fittingSize(now time.Duration) int {
 		return q.Size
 	}
 	v.rating.SetRate(v.weight, q.d.ratedPartOf(v))
-	rated := v.rating.Offer(now, float64(q.Size), now-q.Arrived)
+	var rating match.Rating
+	rating.Portion, rating.Exceeded = v.rating.Offer(now, float64(q.Size), now-q.Arrived)
 	policy, shortens := v.Policy.(match.Shortener)
 	if !asks || !shortens || v.takesWhole(q) {
 		return q.Size
 	}
 	if q.d.tenants.declared() {
-		rated = 1 // their shares already hold them to the rating, each by itself
+		rating.Exceeded = false // their shares already hold them to the rating, each by itself
 	}
 	allowed := q.SizeAt(q.portion())
 	q.overdrawn = allowed < q.Size
-	return min(allowed, policy.Fit(now, &q.Query, rated))
+	return min(allowed, policy.Fit(now, &q.Query, rating))
 }
 
 // admitByTrimming offers a query that the policy has refused again, if its tenant's waiting queries can make room for it.

@@ -117,12 +117,17 @@ type Adaptive interface {
 // Shortener is a Policy that gives short answers. The baselines don't.
 type Shortener interface {
 	// Fit returns the Size, from Least up, that a query should have when it is next given to Admit. It cuts only while some
-	// of the tenant's queries have no room in full. Rated is the portion of the list that is within the cell's rating, and
-	// a query gets less than that only if it has no room itself.
-	Fit(now time.Duration, q *Query, rated float64) int
+	// of the tenant's queries have no room in full.
+	Fit(now time.Duration, q *Query, rating Rating) int
 	// MakeRoom follows a refusal by Admit. If trimming the tenant's waiting queries would let this one in, it does that, and
 	// returns true.
 	MakeRoom(now time.Duration, q *Query) bool
+}
+
+// Rating says how the load stands to the cell's rating as a query arrives.
+type Rating struct {
+	Exceeded bool
+	Portion  float64 // of the query's list, from 0 to 1, that keeps the cell at a rating which is Exceeded
 }
 
 // Hosts is what a cell has measured of the hosts that it runs on. A policy trades margin for CPU by it. Margin is the time

@@ -33,11 +33,11 @@ type Rating struct {
 // SetRate takes the cell's capacity, and the part of it that is rated. That is 0 if the cell has no rating.
 func (r *Rating) SetRate(capacity, ratedPart float64) { r.Rate = overRating * ratedPart * capacity }
 
-// Offer counts a query that has been on its way for that long, and returns how much of it is within the rating, from 0 to 1.
-// That is all of it, unless the load is above the rating by more than chance explains.
-func (r *Rating) Offer(now time.Duration, work float64, age time.Duration) float64 {
+// Offer counts a query that has been on its way for that long. It reports whether the load is above the rating by more than
+// chance explains, and returns the portion of the query, from 0 to 1, that keeps the scored work at the rating.
+func (r *Rating) Offer(now time.Duration, work float64, age time.Duration) (portion float64, exceeded bool) {
 	if r.Rate <= 0 {
-		return 0
+		return 0, true
 	}
 	if passed := now - r.excess.at; passed >= tick {
 		r.backlog = max(0, r.backlog-r.Rate*passed.Seconds())
@@ -47,10 +47,10 @@ func (r *Rating) Offer(now time.Duration, work float64, age time.Duration) float
 	depth := r.depth(1, r.excess.lump)
 	if !r.excess.over() {
 		r.backlog = min(r.backlog, cutFrom*depth)
-		return 1
+		return 1, false
 	}
 	r.backlog = min(r.backlog, depth)
-	return portionAt(r.backlog / depth)
+	return portionAt(r.backlog / depth), true
 }
 
 // Charge adds the work of a query that has been admitted.

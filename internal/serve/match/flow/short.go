@@ -10,9 +10,9 @@ import (
 // A tenant is squeezed while its queries that take short answers keep finding no room in full. The portion of each list that
 // is scored then follows from the work that the cell owes, which is its queue, and in a small cell its running batches too:
 //
-//	portion = max(rated, 1 − (owed − start) ÷ ramp)
+//	portion = max(floor, 1 − (owed − start) ÷ ramp)
 //
-// Rated is the portion that keeps the cell at its rating. The ramp ends well before the limit at which the cell refuses, so the
+// The floor is 1 while the load is within the rating. The ramp ends well before the limit at which the cell refuses, so the
 // queries that can give nothing still have room. Size plays no part, so all give up like shares. Only a query that has no room
 // even so is cut further. journal/short-answers.md compares this with other rules.
 const (
@@ -21,16 +21,16 @@ const (
 	squeezeMemory = 250 * time.Millisecond
 	// In a small cell, the start and the ramp are these shares of the work in a deadline. The ramp ends under owedShare.
 	smallStart, smallRamp = 0.1, 0.2
-	// In a large cell, the start is the queue's room in an overload, and the ramp is rampRooms times that. Both shrink if the
+	// In a large cell, they are startRooms and rampRooms times the queue's room in an overload. Both shrink if the
 	// ramp would end beyond rampEnd of the room that the queue has otherwise.
-	rampRooms, rampEnd = 3, 0.6
+	startRooms, rampRooms, rampEnd = 0.25, 3, 0.5
 	// The limits of an overload are higher by leewayRamps for all of a squeezed tenant's queries. The last ramp of that is
 	// kept for those that can give no more.
 	leewayRamps = 2
 )
 
 // Fit implements match.Shortener.
-func (p *Policy) Fit(now time.Duration, q *match.Query, rated float64) int {
+func (p *Policy) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
 	if p.reviewAt == -node.Never {
 		p.review(now)
 	}
@@ -40,17 +40,30 @@ func (p *Policy) Fit(now time.Duration, q *match.Query, rated float64) int {
 	fitsInFull := p.hasRoom(now, &e, index, ahead, 0)
 	if !fitsInFull {
 		p.squeezedUntil[q.Tenant] = now + memory
-	} else if rated == 1 || !p.squeezed(now, q) {
+	} else if !rating.Exceeded || !p.squeezed(now, q) {
 		return q.Size
 	}
 	start, ramp := p.ramp()
 	faded := 1 - float64(p.squeezedUntil[q.Tenant]-now)/float64(memory)
 	portion := 1 + faded - (p.owed(now)-start)/ramp
-	e.Count = q.SizeAt(min(1, max(rated, portion)))
+	e.Count = q.SizeAt(min(1, max(p.floor(rating), portion)))
 	for !fitsInFull && e.Count > q.Least && !p.hasRoom(now, &e, index, ahead, (leewayRamps-1)*ramp) {
 		e.Count = max(q.Least, e.Count*3/4)
 	}
 	return e.Count
+}
+
+// floor returns the least portion that the ramp may give. A small cell can owe much while some of its slots idle, so it is
+// never cut below its rating. A large cell owes nothing until every slot is busy. A floor would only lengthen its queue
+// whenever the rating is too high.
+func (p *Policy) floor(rating match.Rating) float64 {
+	switch {
+	case !rating.Exceeded:
+		return 1
+	case p.slots <= fewSlots:
+		return rating.Portion
+	}
+	return 0
 }
 
 func (p *Policy) squeezed(now time.Duration, q *match.Query) bool {
@@ -73,9 +86,9 @@ func (p *Policy) ramp() (start, ramp float64) {
 		return smallStart * work, smallRamp * work
 	}
 	generous := max(1, work*p.waitShare)
-	start = max(minPatience*generous, minBursts*p.mix.burst)
-	start = min(start, rampEnd*generous/(1+rampRooms))
-	return start, rampRooms * start
+	room := max(minPatience*generous, minBursts*p.mix.burst)
+	room = min(room, rampEnd*generous/(startRooms+rampRooms))
+	return startRooms * room, rampRooms * room
 }
 
 // owed returns the products that stand between a new query and a free slot.

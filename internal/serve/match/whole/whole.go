@@ -281,9 +281,9 @@ func (a adaptive) Pressure() float64 { return max(a.fullness(), a.Adaptive.Press
 func (a adaptive) Hedges() bool { return a.fullness() < 0.5 && a.Adaptive.Hedges() }
 
 // Fit implements match.Shortener.
-func (a adaptive) Fit(now time.Duration, q *match.Query, rated float64) int {
+func (a adaptive) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
 	if divide, ok := a.Adaptive.(match.Shortener); ok && !a.isWhole(q) {
-		return divide.Fit(now, q, rated)
+		return divide.Fit(now, q, rating)
 	}
 	return q.Size
 }
