@@ -20,7 +20,7 @@ func workOf(rows *wire.Rows) time.Duration {
 
 // workOf estimates the time for which a query holds up the connection's front, if its body has that size and that much text.
 func (c *conn) workOf(size, text int64) time.Duration {
-	const ownReadAndWrite, textByte = 15 * time.Microsecond, 4 * time.Nanosecond
+	const ownReadAndWrite, textByte = 15 * time.Microsecond, 6 * time.Nanosecond
 	work := smallQueryWork + 2*c.workOfReading(size) + time.Duration(text)*textByte // sending the bytes on takes as long as reading them
 	if c.http1 {
 		work += ownReadAndWrite

@@ -1,10 +1,13 @@
 package oip
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"larkspur/internal/base/tensor"
 	pb "larkspur/internal/serve/oip/inference"
@@ -31,6 +34,44 @@ func contentsField(d Datatype) protowire.Number {
 		return 8
 	default:
 		return 0
+	}
+}
+
+// readContents returns the raw elements of a tensor's encoded InferTensorContents. They may point into those.
+func readContents(encoded [][]byte, d Datatype) ([]byte, error) {
+	if len(encoded) == 1 {
+		if raw, usual := usualContents(encoded[0], d); usual {
+			return raw, nil
+		}
+	}
+	var contents *pb.InferTensorContents
+	for _, part := range encoded {
+		contents = cmp.Or(contents, new(pb.InferTensorContents))
+		if err := (proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}).Unmarshal(part, contents); err != nil {
+			return nil, err
+		}
+	}
+	return rawContents(contents, d)
+}
+
+// usualContents reads floats and strings as libraries write them, without the lists that the protobuf library would make.
+func usualContents(encoded []byte, d Datatype) (raw []byte, usual bool) {
+	var f field
+	switch d {
+	case Float32, Float64: // one packed run is their raw bytes
+		isOneRun := f.cut(&encoded) && f.is(contentsField(d)) && len(encoded) == 0
+		return f.bytes, isOneRun && len(f.bytes) > 0 && len(f.bytes)%d.Size() == 0
+	case tensor.Bytes:
+		raw = slices.Grow(raw, len(encoded))
+		for len(encoded) > 0 {
+			if !f.cut(&encoded) || !f.is(contentsField(d)) {
+				return nil, false
+			}
+			raw = tensor.AppendString(raw, f.bytes)
+		}
+		return raw, true
+	default:
+		return nil, false
 	}
 }
 

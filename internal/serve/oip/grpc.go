@@ -11,10 +11,8 @@ import (
 	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
 	"larkspur/internal/base/tensor"
-	pb "larkspur/internal/serve/oip/inference"
 )
 
 // The generated code would copy every raw tensor, and allocate for every name and parameter. So a request's outer
@@ -199,7 +197,7 @@ func (r *Request) readWantedOutput(message []byte) (err error) {
 
 // readProtoTensor reads an InferInputTensor. If raw is set, the tensor already has its elements.
 func readProtoTensor(t *Tensor, message []byte, raw bool) (err error) {
-	var contents *pb.InferTensorContents
+	contents := make([][]byte, 0, 1) // encoded, and merged if there are several
 	var list passing
 	for f := (field{}); err == nil && f.cut(&message); {
 		switch {
@@ -218,15 +216,14 @@ func readProtoTensor(t *Tensor, message []byte, raw bool) (err error) {
 		case f.is(fieldContents) && raw && len(f.bytes) > 0:
 			err = errors.New("it has both contents and raw_input_contents")
 		case f.is(fieldContents):
-			contents = cmp.Or(contents, new(pb.InferTensorContents))
-			err = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(f.bytes, contents)
+			contents = append(contents, f.bytes)
 		}
 	}
 	if err == nil {
 		t.Parameters, err = list.forModel()
 	}
 	if err == nil && !raw {
-		t.Raw, err = rawContents(contents, t.Datatype)
+		t.Raw, err = readContents(contents, t.Datatype)
 	}
 	if err != nil {
 		return inTensor(t.Name, err)

@@ -110,31 +110,37 @@ func parseNumbers(data []byte, d Datatype) ([]byte, error) {
 	return raw, nil
 }
 
-// readDecimal reads a number with a point and no exponent as FP32 or FP64, and reports whether it could. It does so only
-// where one division gives the nearest value: both its operands are exact.
+// readDecimal reads a number with no exponent as FP32 or FP64, and reports whether it could. It does so only where one division
+// is sure to give the nearest value.
 func readDecimal(text []byte, i, size int) (bits uint64, end int, ok bool) {
 	negative := 0
 	if text[i] == '-' {
 		negative = 1
 	}
 	start := i + negative
-	whole, point := readDigits(text, start)
-	if size < 4 || point == start || point == len(text) || text[point] != '.' {
+	all, point := readDigits(text, start)
+	if size < 4 || point == start || point == len(text) {
 		return 0, i, false
 	}
-	fraction, end := readDigits(text, point+1)
-	places := end - point - 1
-	if places == 0 || point-start+places > safeDigits {
+	var fraction uint64
+	end, places := point, 0
+	if text[point] == '.' {
+		fraction, end = readDigits(text, point+1)
+		places = end - point - 1
+	}
+	if end == point+1 || point-start+places > safeDigits {
 		return 0, i, false
 	}
-	all := whole*powersOfTen[places] + fraction
-	v := float64(int64(all)) / float64(int64(powersOfTen[places]))
-	bits, ok = math.Float64bits(v), all <= 1<<53
+	all = all*powersOfTen[places] + fraction
+	v := float64(all) / float64(int64(powersOfTen[places]))
+	bits = math.Float64bits(v)
 	if size == 8 {
-		return bits | uint64(negative)<<63, end, ok
+		return bits | uint64(negative)<<63, end, all <= 1<<53 // both operands are then exact
 	}
-	const dropped = 52 - 23 // bits of the mantissa; rounding twice errs only if they are exactly a half
-	return uint64(math.Float32bits(float32(v))) | uint64(negative)<<31, end, ok && bits%(1<<dropped) != 1<<(dropped-1)
+	// The quotient is within two steps of the true value. Rounding it again errs only if the dropped bits are that near a half.
+	const dropped, half, steps = 52 - 23, 1 << (52 - 23 - 1), 2
+	low := bits % (1 << dropped)
+	return uint64(math.Float32bits(float32(v))) | uint64(negative)<<31, end, low < half-steps || low > half+steps
 }
 
 func separates(c byte) bool { return c == ',' || c <= ' ' || c == '[' || c == ']' }

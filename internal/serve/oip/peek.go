@@ -62,15 +62,30 @@ func PeekProtoTimeout(message []byte) (asked time.Duration) {
 	return asked
 }
 
-// ProtoText returns how many bytes of an encoded ModelInferRequest lie outside its raw tensors. Only those take time to decode.
+// ProtoText returns how many bytes of an encoded ModelInferRequest lie outside its raw tensors and runs of floats. Only those
+// take time to decode.
 func ProtoText(message []byte) int {
 	text := len(message)
 	for f, fields := (field{}), 0; fields < maxFields && f.cut(&message); fields++ {
 		if f.is(fieldRawInputs) {
 			text -= len(f.bytes)
+		} else if f.is(fieldInputs) {
+			text -= packedFloatBytes(f.bytes)
 		}
 	}
 	return text
+}
+
+// packedFloatBytes returns the size of an encoded input's typed contents, if they are a long run of floats.
+func packedFloatBytes(input []byte) int {
+	const long, usualFields = 1 << 10, 16
+	for f, fields := (field{}), 0; len(input) > long && fields < usualFields && f.cut(&input); fields++ {
+		var run field
+		if f.is(fieldContents) && run.cut(&f.bytes) && (run.is(contentsField(Float32)) || run.is(contentsField(Float64))) {
+			return len(run.bytes)
+		}
+	}
+	return 0
 }
 
 // PeekJSONID is PeekProtoID for the body of a REST request, with that value of LengthHeader. It leaves escapes to ReadRequest: they make it unsure.
