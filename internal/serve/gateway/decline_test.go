@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -77,4 +78,22 @@ func TestLargeCallsThatAreShedAreNeverSentWhole(t *testing.T) {
 	}
 	_ = stream.CloseSend()
 	awaitIdle(t, d.Gateway)
+}
+
+func TestAConnectionThatIsLeftUnreadIsStillAnsweredAndRecovers(t *testing.T) {
+	t.Parallel()
+	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	service := dialGRPC(t, d, insecure.NewCredentials())
+	release := d.Gateway.FillBacklog()
+	d.Gateway.OweForRefusals(10000 * time.Hour)
+	for i := range 3 {
+		if _, err := service.ModelInfer(t.Context(), message(fmt.Sprint(i))); !strings.Contains(fmt.Sprint(err), "overloaded") {
+			t.Errorf("in the flood: %v", err)
+		}
+	}
+	release()
+	d.Gateway.OweForRefusals(0)
+	if _, err := service.ModelInfer(t.Context(), message("after")); err != nil {
+		t.Errorf("after it: %v", err)
+	}
 }

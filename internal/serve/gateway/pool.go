@@ -86,7 +86,7 @@ func (p *pool) State() State {
 	if p.reserver == nil {
 		p.reserver = registrar.NewReserver(p.env, snapshot.Registrars, p.decided)
 		p.reserver.Config = d.ConfigSnapshot
-		p.reserver.WritesAtOnce, p.awaitsRegistrars = true, p.env.Now()+registrarsStartWithin
+		p.awaitsRegistrars = p.env.Now() + registrarsStartWithin
 		p.detour.unneeded, p.reserver.Peers = p.env.Now(), p.peers
 	}
 	p.reviewDetour()
@@ -148,6 +148,7 @@ func (p *pool) Start(job *Job) {
 		// A query that is late already still gets a short try, so that it can be refused.
 		wait := max(route.GiveUpReservedAfter(q.Deadline), p.env.Now()-q.Due+q.Deadline/4)
 		request := registrar.Request{Key: j.tenant.spaced(q.Key), Attempt: p.env.Rand().Uint32(), SentAfter: q.Sent, By: q.Due + wait, Stock: true}
+		p.reserver.WritesAtOnce = len(p.jobs) > 1 // a lone query's batch goes first, since it has the longer way
 		p.reserver.Reserve(request, &j.hold, q.Handle)
 	}
 	switch {

@@ -36,12 +36,18 @@ func (g *Gateway) FillBacklog() (release func()) {
 // UseUpSheds has the queries that find no room turned away.
 func (g *Gateway) UseUpSheds() { g.onFronts(func(f *front) { f.shedsLeft = -maxSheds }) }
 
+type offered struct {
+	tenant  *tenant
+	queries int
+}
+
 // backendTurns plays a backend's loop that sends on maxTurnWork in each turn. It returns the longest queue in the second half.
-func backendTurns(b *backlog, turns int, perTurn map[*tenant]int, deadline time.Duration) (refused map[*tenant]int, longest time.Duration) {
+func backendTurns(b *backlog, turns int, perTurn []offered, deadline time.Duration) (refused map[*tenant]int, longest time.Duration) {
 	refused = map[*tenant]int{}
 	for turn := range turns {
-		for t, queries := range perTurn {
-			for range queries {
+		for _, o := range perTurn {
+			t := o.tenant
+			for range o.queries {
 				if b.debts.HasRoom(t, usualDeadline/burstDivisor) {
 					b.join(&Job{tenant: t, Query: route.Query{Deadline: deadline, Rows: wire.Rows{Count: 250}}}, usualDeadline)
 				} else {
@@ -66,11 +72,11 @@ func TestTheBacklogTakesABurstAndKeepsAStandingQueueShort(t *testing.T) {
 		deadline time.Duration
 		fits     bool
 	}{{burst, usualDeadline, true}, {burst + 2, usualDeadline, false}, {10 * burst, 10 * usualDeadline, true}} {
-		if refused, _ := backendTurns(new(backlog), 1, map[*tenant]int{partner: c.queries}, c.deadline); (refused[partner] == 0) != c.fits {
+		if refused, _ := backendTurns(new(backlog), 1, []offered{{partner, c.queries}}, c.deadline); (refused[partner] == 0) != c.fits {
 			t.Errorf("%+v: %d were refused", c, refused[partner])
 		}
 	}
-	refused, longest := backendTurns(new(backlog), 400, map[*tenant]int{partner: 4000, web: 50}, usualDeadline)
+	refused, longest := backendTurns(new(backlog), 400, []offered{{partner, 4000}, {web, 50}}, usualDeadline)
 	if refused[web] > 0 || longest > 5*time.Millisecond || longest < maxTurnWork {
 		t.Errorf("in a flood, the queue was %v long, and a tenant within its share had %d refused", longest, refused[web])
 	}

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+// OweForRefusals makes the senders without a tenant owe that much for their refusals, on every front.
+func (g *Gateway) OweForRefusals(work time.Duration) {
+	g.onFronts(func(f *front) {
+		f.refusing.WriteOff(0, 1<<62)
+		f.refusing.Charge(&g.tenants.groups[0], work)
+	})
+}
+
+func TestOnlyAFloodersConnectionsAreLeftUnreadAndNeverForLong(t *testing.T) {
+	g, web, partner := withTenants()
+	g.state.Store(&State{Deadline: time.Minute})
+	if err := g.newFronts(); err != nil {
+		t.Fatal(err)
+	}
+	defer g.Close()
+	f := g.fronts[0]
+	f.refusing.Charge(partner, time.Hour)
+	f.refusing.Charge(web, time.Millisecond)
+	for name, c := range map[string]struct {
+		flooding
+		want bool
+	}{
+		"the flooder's":                {flooding{refused: partner, readAt: f.loop.Now()}, true},
+		"one unread for a deadline":    {flooding{refused: partner, readAt: f.loop.Now() - time.Minute}, false},
+		"another tenant's, if refused": {flooding{refused: web, readAt: f.loop.Now()}, false},
+		"one whose query was admitted": {flooding{readAt: f.loop.Now()}, false},
+	} {
+		if got := (&conn{front: f, flooding: c.flooding}).Defers(); got != c.want {
+			t.Errorf("%s: left unread is %v", name, got)
+		}
+	}
+}
