@@ -57,10 +57,11 @@ They cost one byte in each frame of votes, two counts of bits for each verdict, 
 - The leader first also waited, at each step, for a majority of registrars to acknowledge it. Removing that wait as a planted fault broke nothing, and on a second look R2 implies it. It is gone.
 - A restore with no saved roster let a controller that it had left out copy its log, and take its own flags for the list. With a list of the same length that made a second cluster. Such a controller now waits.
 - A restore also emptied the dispatchers' list of controllers, which left them with seeds that had all been removed.
+- The stored snapshot had no place for learners. One taken while a newcomer was joining dropped it from Raft's list, and would have been read back as damaged. The random schedules found that as a change which never ended.
 
 ## What shows it
 
-Two seeded tests run the real code in virtual time. One changes the registrars again and again under cuts, pauses and restarts, and sends each key five times: 600 seeds had no second winner. The other changes six controllers' roster under kills, cuts and old or empty disks, with flags that never change. Each fault below was planted by hand.
+Two seeded tests run the real code in virtual time. One changes the registrars again and again under cuts, pauses and restarts, and sends each key five times: 600 seeds had no second winner. The other changes six controllers' roster under kills, cuts and old or empty disks, with flags that never change: 500 seeds, which added 17,000 members, lost no version. Each fault below was planted by hand.
 
 | planted fault | random seeds that fail | a scripted test fails |
 | --- | --- | --- |
@@ -74,10 +75,10 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 | No wait for the dispatchers, or for past memberships | none | yes |
 | No R4 | none | yes |
 | A recovery asks the voters of its flags | 39 of 40, with two contents for a version | yes |
-| It asks those of its own disk | 3 of 40 | no |
-| It ignores a roster that isn't committed yet | 2 of 40 | no |
-| Controllers ignore each other's rosters | 28 of 40 | yes |
-| A removed controller keeps its ID | 38 of 40 | yes |
+| It asks those of its own disk | none | yes |
+| It ignores a roster that isn't committed yet | none | no, so that rule rests on the argument alone |
+| Controllers ignore each other's rosters | 27 of 40 | yes |
+| A removed controller keeps its ID | 36 of 40 | yes |
 | A snapshot has no roster | 22 of 40 | yes |
 
 [`moving-house`](../scenarios/extra/moving-house.yaml) replaces all six members at 99% of the rating, and then again with four kills and a paused dispatcher, while 1% of IDs are sent twice. In `sim` at scales 1 and 0.1, and in `bench` at 0.02, every promise held, and only the dispatcher's pause took the share in time below 99%. A registrar's move takes about 7 s from its start, of which 6 s are the wait before any copy.

@@ -142,6 +142,25 @@ func TestRemovedMembersFormNoClusterOfTheirOwn(t *testing.T) {
 	}
 }
 
+// Member 0 saves a version with the two newcomers alone. It returns with a disk that lists only the first three, and reaches those.
+func TestAnOldDisksListOfMembersDoesNotEndARecovery(t *testing.T) {
+	c := boot(t, 1, 2)
+	c.changeTo(0, 1, c.newcomer())
+	c.world.RunFor(time.Second)
+	old := c.seats[0].disk.Copy()
+	c.changeTo(0, 1, 2, c.newcomer(), c.newcomer())
+	c.world.RunFor(time.Second)
+	c.kill(1, 2)
+	c.mustSave(1)
+	c.kill(0, 3, 4)
+	c.seats[0].disk = old
+	c.start(0, 1, 2)
+	c.world.RunFor(10 * time.Second)
+	c.expectOut("waiting to hear from controller-3, controller-4", 0)
+	c.start(3, 4)
+	c.awaitAgreement()
+}
+
 func TestNoStepLosesTheMajority(t *testing.T) {
 	c := boot(t, 1, 3)
 	c.awaitAgreement()
