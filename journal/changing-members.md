@@ -47,7 +47,7 @@ They cost one byte in each frame of votes, two counts of bits for each verdict, 
 
 **Plain joint majorities,** in which both lists vote at once, would make the newcomer's vote needed 6 s or more before it can give one, whenever one of those that stay is down. Hence recorders. With one registrar dead throughout, no reservation failed while all three were moved.
 
-**Raft's joint consensus** would make a move one step. Single steps have only one or two rosters for C2 to cover, and a move of three steps takes 0.6 to 1.1 s.
+**Raft's joint consensus** would make a move one step. Single steps have only one or two rosters for C2 to cover, and a move of three steps takes about a second.
 
 **Saving the controllers' addresses from the start** would be one path. But folders of earlier releases have none, and some clusters spell an address differently on each host, which positions allow and addresses don't. So the first change saves them, and is refused unless all agree.
 
@@ -81,7 +81,7 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 | A removed controller keeps its ID | 36 of 40 | yes |
 | A snapshot has no roster | 22 of 40 | yes |
 
-[`moving-house`](../scenarios/extra/moving-house.yaml) replaces all six members at 99% of the rating, and then again with four kills and a paused dispatcher, while 1% of IDs are sent twice. In `sim` at scales 1 and 0.1, and in `bench` at 0.02, every promise held, and only the dispatcher's pause took the share in time below 99%. A registrar's move takes about 7 s from its start, of which 6 s are the wait before any copy.
+[`moving-house`](../scenarios/extra/moving-house.yaml) replaces all six members at 99% of the rating, and then again with four kills and a paused dispatcher, while 1% of IDs are sent twice. In `sim` at scales 1 and 0.1, and in `bench` at 0.02, every promise held, and only the dispatcher's pause took the share in time below 99%. A registrar's move takes 7 s from its start at scale 0.1, and 8 to 13 s at scale 1, of which 6 s are the wait before any copy.
 
 ## What is left
 
