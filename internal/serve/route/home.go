@@ -101,7 +101,7 @@ func (r *Router) rebalance() {
 		return
 	}
 	home, intakes := r.links[i], wire.Shares{Whole: true}
-	r.spread.rebalance(&home.outlet)
+	r.spread.rebalance(home.outlet)
 	for _, s := range r.versions.inUse {
 		own := home.outlets[s.target]
 		s.rebalance(own)

@@ -108,7 +108,7 @@ type link struct {
 	roundPing     time.Duration // when it was pinged for the latest round of leveling
 	condition     condition     // when the router last looked
 
-	outlet                           // for the whole cell
+	*outlet                          // for the whole cell
 	outlets       map[uint64]*outlet // for each model version that it names, by wire.Target
 	byVersion     bool               // it gives each version a weight
 	otherVersions float64            // the weight of those that it doesn't name
@@ -138,10 +138,10 @@ func (r *Router) linkTo(addr string) *link {
 		return r.links[i]
 	}
 	l := &link{router: r, addr: addr}
-	l.link = l
+	l.outlet = &outlet{link: l}
 	l.overdue, l.probeDue = r.env.NewTimer(l.stall), r.env.NewTimer(l.sendProbe)
 	l.main, r.links = l, append(r.links, l)
-	r.spread.outlets = append(r.spread.outlets, &l.outlet)
+	r.spread.outlets = append(r.spread.outlets, l.outlet)
 	l.dial()
 	return l
 }

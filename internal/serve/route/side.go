@@ -76,7 +76,7 @@ func (l *link) side(band band) *link {
 func (l *link) sideFor(band band, deadline, now time.Duration) *link {
 	s := l.side(band)
 	if s == nil {
-		s = &link{router: l.router, addr: l.addr, main: l, band: band}
+		s = &link{router: l.router, addr: l.addr, main: l, band: band, outlet: new(outlet)}
 		l.sides = append(l.sides, s)
 	}
 	s.neededUntil = now + wire.GiveUpAfter(deadline) + forgetAfter
