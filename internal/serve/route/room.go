@@ -16,7 +16,8 @@ func (r *Router) CellWithRoom(version, wanted uint64, crossed bool) string {
 		if !o.link.far {
 			rank += inZone
 		}
-		if o.told.Demand <= fullLoad*o.told.Weight && now >= o.link.fullUntil {
+		// Only a cell with a zone tells its demand. That lags a step in the load, which a refusal shows sooner.
+		if o.told.Demand < fullLoad*o.told.Weight && now >= o.link.fullUntil {
 			rank += hasRoom
 		}
 		if crossed && !o.link.far {
