@@ -34,6 +34,10 @@ With two versions in 30 cells and 600 small clients, the cells got 0.77 to 1.35 
 The frames for routes and shares had the same numbers as the uplink's snapshot and acknowledgement. A dispatcher that lacks a leader dials its peers as a client does, and took a peer's shares for word that the peer had a leader. With one version no shares had been sent, so no test had seen it.
 Once every connection began with a list of shares, `TestDispatchersThatLoseTheLeaderTogetherSendTheirMachinesToOneThatHasIt` failed. The frames have other numbers now.
 
+## A slower wheel
+
+The new fields made a link 904 bytes, which Go allocates in blocks of 1,024. Choosing among 740 cells then took 300 ns a query instead of 110, most likely since every member's fields fell in the same few cache sets. With each outlet allocated apart from its link, it takes 112 ns.
+
 ## What still grows with the versions
 
 The routes, the membership's layouts and the list of served models each go whole to every client when they change. A router parses the first two once, though every member sends them.

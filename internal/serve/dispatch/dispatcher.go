@@ -236,7 +236,7 @@ func (d *Dispatcher) use(v *config.Snapshot) {
 	}
 	d.adoptTenants(v.Tenants)
 	if newMembership {
-		membership := d.membershipFor("")
+		membership := d.membershipForClients()
 		d.membershipJSON, _ = json.Marshal(&membership) // strings and integers, which can't fail
 		self := func(x config.Dispatcher) bool { return x.Name == d.env.Self().Name }
 		s := &d.readiness

@@ -52,15 +52,27 @@ func (w *worker) greetWithMembership(h *wire.Hello) {
 
 func (w *worker) sendMembership() int {
 	body := w.d.membershipJSON
-	if w.membership.Layouts != nil {
+	if len(w.d.snapshot.Membership.Layouts) > 0 {
 		body, _ = json.Marshal(&w.membership) // strings and integers, which can't fail
 	}
 	return copy(w.conn.Reserve(wire.KindMembership, len(body), 0), body)
 }
 
-// membershipFor returns what the workers of a model version are told, or with "", the clients.
+// membershipFor returns what the workers of a model version are told.
 func (d *Dispatcher) membershipFor(id string) config.Membership {
 	m := d.snapshot.Membership.Only(id)
 	m.Cluster = d.snapshot.Cluster
+	return m
+}
+
+// membershipForClients returns what clients are told. They pick each version's subset among its layout's cells, and have no use
+// for its homes, which change more often.
+func (d *Dispatcher) membershipForClients() config.Membership {
+	m := d.membershipFor("")
+	m.Layouts = map[string]config.Layout{}
+	for id, layout := range d.snapshot.Membership.Layouts {
+		layout.Homes = nil
+		m.Layouts[id] = layout
+	}
 	return m
 }
