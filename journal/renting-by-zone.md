@@ -37,6 +37,8 @@ A small pool used to have one cell, so most queries would cross twice. It now ge
 | one cell | 93% | $1.69 | $10.02 |
 | three cells | 88% | $1.65 | $0.16 |
 
+The rule for that is arithmetic, and a random fault schedule found where it errs. After a change to large and urgent queries, 68 machines in three cells rehearsed at 75% of their limit, which is under-rated. A rehearsal has one cell, which can pass no burst on. So such a pool now keeps the floor that it would have uncut. A like pool, played at that rating for a minute, had 100% in time, and 0.003 of its bytes crossed.
+
 Each zone gets dispatchers for its share after the worst loss of another. That also carries `wide-rows`' move, since zone c is planned for 0.2 / 0.55 of the load. Zones then have unequal numbers, so the end of the list lacks some. A model version that takes its cells from there orders them by turns again.
 
 ## A lost zone

@@ -102,7 +102,7 @@ const deadAfter = 8 * time.Second
 // serving watches for the end of a machine, announced or not.
 func (l *leader) serving(d *draft, m Machine) {
 	if l.health.unseen(m.Name) > deadAfter {
-		l.outages.Died(m.Type, l.env.Now())
+		l.outages.Died(m.Type, l.env.Now()-l.health.unseen(m.Name))
 	}
 	switch _, warned := l.reclaimAt(m.Name); {
 	case l.ended(m):

@@ -35,7 +35,7 @@ func (l *leader) followZones(d *draft, sample observe.Sample) {
 	if len(zones) == 0 || !l.health.informed(now) {
 		return
 	}
-	l.outages.SetSilent(&s.Catalog, l.silentZones(d), now)
+	l.outages.SetSilent(&s.Catalog, l.silentZones(d), d.base.Rating.Healthy, now)
 	var boot time.Duration
 	for _, t := range s.Catalog.Types {
 		if d.base.Rating.Healthy[t.Name] > 0 {

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const outageMemory = 5 * time.Minute
 type Outages struct {
 	up, died, neverUp map[string]time.Duration // the latest time of each, by the type's name
 	back              map[string]time.Duration // by zone: when its dispatchers ended an outage by reporting again
-	silent            map[string]bool          // by zone: all of its dispatchers have stopped reporting
+	silent, dark      map[string]bool          // by zone; see SetSilent
 }
 
 func mark(times *map[string]time.Duration, name string, now time.Duration) {
@@ -36,8 +37,10 @@ func (o *Outages) CameUp(machineType string, now time.Duration) {
 	delete(o.neverUp, machineType)
 }
 
-// Died notes that a machine has stopped answering with no notice.
-func (o *Outages) Died(machineType string, now time.Duration) { mark(&o.died, machineType, now) }
+// Died notes that a machine stopped answering, with no notice, at some time.
+func (o *Outages) Died(machineType string, at time.Duration) {
+	mark(&o.died, machineType, max(at, o.died[machineType]))
+}
 
 // NeverUp notes that a machine has been given up while booting. If another of its type has come up since it was launched,
 // the fault was its own.
@@ -47,23 +50,21 @@ func (o *Outages) NeverUp(machineType string, launched, now time.Duration) {
 	}
 }
 
-// SetSilent says in which zones all dispatchers have stopped reporting. A zone whose machines died while they were silent is
-// cleared when they report again: its callers are coming back, and a probe that was launched in the dark would take minutes to fail.
-func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, now time.Duration) {
-	back := map[string]bool{}
+// SetSilent says, of each zone that has dispatchers, whether all of them have stopped reporting. A zone that has no healthy machine
+// meanwhile is dark, and is cleared when one reports again: its callers are coming back, and a probe that was launched in the dark
+// would take minutes to fail.
+func (o *Outages) SetSilent(c *catalog.Catalog, silent map[string]bool, healthy Pool, now time.Duration) {
+	dark := maps.Clone(silent)
 	for _, t := range c.Types {
-		if _, died := o.died[t.Name]; died && o.silent[t.Zone] {
-			stillSilent, hasDispatchers := silent[t.Zone]
-			back[t.Zone] = hasDispatchers && !stillSilent
+		if healthy[t.Name] > 0 || t.Zone == "" {
+			delete(dark, t.Zone)
 		}
-	}
-	for _, t := range c.Types {
-		if back[t.Zone] && t.Zone != "" {
+		if stillSilent, hasDispatchers := silent[t.Zone]; o.dark[t.Zone] && hasDispatchers && !stillSilent {
 			o.CameUp(t.Name, now)
 			mark(&o.back, t.Zone, now)
 		}
 	}
-	o.silent = silent
+	o.silent, o.dark = silent, dark
 }
 
 // LaunchedInTheDark reports whether a machine was launched before its zone came back. It won't come up, and a pool that waited
