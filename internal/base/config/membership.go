@@ -67,7 +67,7 @@ func (r *Membership) For(id string) *Membership {
 		slices.Reverse(order)
 	}
 	if layout.Slot > 0 { // the list may end with the further dispatchers of the busiest zones alone
-		TakeTurns(order, func(d Dispatcher) string { return d.Zone })
+		catalog.TakeTurns(order, func(d Dispatcher) string { return d.Zone })
 	}
 	return &Membership{Version: r.Version, Dispatchers: order, Cells: layout.Cells, Homes: layout.Homes}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/observe"
 	"larkspur/internal/control/plan"
@@ -14,7 +15,7 @@ import (
 // alternateZones puts dispatchers in the order that plans assume, in which the zones take turns.
 func alternateZones(dispatchers []config.Dispatcher) {
 	slices.SortStableFunc(dispatchers, func(a, b config.Dispatcher) int { return cmp.Compare(a.Zone, b.Zone) })
-	config.TakeTurns(dispatchers, func(d config.Dispatcher) string { return d.Zone })
+	catalog.TakeTurns(dispatchers, func(d config.Dispatcher) string { return d.Zone })
 }
 
 // dispatcherZones returns each dispatcher's zone, or nil if the catalog has none.

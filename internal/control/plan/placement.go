@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
-	"larkspur/internal/base/config"
 )
 
 // QuorumZone returns the zone for the registrar or the controller with an index. They take the catalog's zones in turn, so
@@ -69,7 +68,7 @@ func (r *Request) cellZones(cells int) []string {
 	if len(zones) == 0 {
 		zones = DispatcherZones(r.Catalog, r.ClientZones, max(cells, r.Dispatchers))
 		slices.Sort(zones)
-		config.TakeTurns(zones, func(zone string) string { return zone })
+		catalog.TakeTurns(zones, func(zone string) string { return zone })
 	}
 	return zones[:min(cells, len(zones))]
 }

@@ -1,4 +1,4 @@
-package config
+package catalog
 
 // TakeTurns orders dispatchers so that the zones take turns, in the order in which they first appear. However many of the first
 // dispatchers hold machines, they then cover the zones evenly. Each zone's own order stays as it is.
