@@ -16,6 +16,8 @@ type Summary struct {
 	Full     bool      `json:"full,omitempty"`
 	Machines []Machine `json:"machines,omitempty"`
 	Types    []Usage   `json:"types,omitempty"`
+	// Holdings has the reports of the shared machines that have attached or changed, or with Full, of all.
+	Holdings []Holdings `json:"holdings,omitempty"`
 	// Offered counts valid queries as they end, refused ones too, but not duplicates.
 	Offered  []Offered      `json:"offered,omitempty"`
 	Lent     Lent           `json:"lent,omitzero"`
@@ -104,6 +106,8 @@ type Machine struct {
 	State MachineState `json:"state"`
 	// Model is what the machine has declared that it runs. Model.Real tells a model server from a simulated machine.
 	Model wire.Model `json:"model,omitzero"`
+	// Shared is as in wire.Hello.
+	Shared bool `json:"shared,omitempty"`
 	// Slow says that it runs well under its profile, so it should be the first of its type to be released.
 	Slow bool `json:"slow,omitempty"`
 	// Degraded says that it has lost over half of its speed, or is TooSlow: none of its batches would be back by any

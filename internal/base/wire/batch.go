@@ -11,6 +11,8 @@ import (
 type Hello struct {
 	Type  string `json:"type"`
 	Model Model  `json:"model"` // that scores every batch on this connection
+	// Shared says that the machine holds whichever versions an Order names. Its Model then says only whether they are Real.
+	Shared bool `json:"shared,omitempty"`
 	// LargestBatch, unless it is 0, is the most products that it takes in a batch, whatever the catalog says by now.
 	LargestBatch int `json:"largest_call,omitempty"`
 	// Own marks a machine that the operator started, and that no cloud bills.
@@ -50,6 +52,8 @@ type Attach struct {
 	Running []Running `json:"running,omitempty"`
 	// Warned is the time left until the machine is reclaimed, or 0.
 	Warned time.Duration `json:"warned,omitempty"`
+	// Holdings is zero unless the machine is shared.
+	Holdings Holdings `json:"holdings,omitzero"`
 }
 
 // Running is an unfinished batch.

@@ -95,6 +95,8 @@ type Options struct {
 	Self        config.Dispatcher
 	// OnSnapshot gets each new version, in rising order. It may keep the config snapshot.
 	OnSnapshot func(*config.Snapshot)
+	// OnOrders gets the leader's orders for shared machines.
+	OnOrders func([]config.Order)
 	// Summarize returns what happened since its last call. It isn't called before the first config snapshot.
 	Summarize func(full bool) config.Summary
 }
@@ -205,6 +207,8 @@ func (l *Link) Frame(_ node.Conn, kind byte, body []byte) {
 	case kind == wire.KindFirstDispatcher:
 		held, _ := wire.ParseHeartbeat(body) // 0 if it is malformed, which is safe
 		l.first, l.unusedAt = true, l.dialed+held
+	case kind == KindOrders:
+		l.readOrders(body)
 	case kind == KindSnapshot:
 		l.snapshot(body)
 	default:

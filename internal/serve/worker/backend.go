@@ -22,11 +22,24 @@ type Backend interface {
 	Start(j *Job)
 }
 
+// Loader is the Backend of a shared machine, which holds several versions. Its Model says only whether they are Real, and each
+// Job names its own. The worker makes one call of Load or Unload at a time. Each must call done once, on the node's goroutine,
+// and never before it returns.
+type Loader interface {
+	Backend
+	// Load makes a version ready for jobs, and describes it. After an error the version takes no memory.
+	Load(v wire.Wanted, done func(wire.Model, error))
+	// Unload frees the memory of a version that was loaded. None of its jobs is running.
+	Unload(m wire.Model, done func())
+}
+
 var errSize = errors.New("wrong size")
 
 // Job is one batch, from its arrival to its result. The backend owns it from Start to Finish, and reads none
 // of its rows afterwards.
 type Job struct {
+	// Model is the version that must score it.
+	Model    wire.Model
 	Parts    []wire.Rows
 	Products int  // in all parts
 	Alone    bool // as in wire.Batch
