@@ -70,6 +70,13 @@ func (x *Exchange) Refuse() {
 	}
 }
 
+// MayTurnAway reports whether TurnAway leaves the connection well within maxUnreadReplies. One turn can bring thousands of calls that
+// their caller has cancelled, and answering them all that way would close the connection of a client that does read.
+func (x *Exchange) MayTurnAway() bool {
+	h := x.http2()
+	return h.taken >= h.repliedAt || h.replies < maxUnreadReplies/2
+}
+
 // TurnAway is Refuse with trailers for an answer. Like Decline, it rations the connection's next requests.
 func (x *Exchange) TurnAway(trailers []Field) {
 	x.Finish(trailers)

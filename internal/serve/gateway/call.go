@@ -56,7 +56,7 @@ func (c *conn) Request(x *httploop.Exchange) httploop.Receiver {
 	if who.denied == nil {
 		c.know(who.tenant)
 		isUnaryQuery := c.listener == g.grpc && x.Field(":path") == pb.GRPCInferenceService_ModelInfer_FullMethodName
-		if isUnaryQuery && c.turnsAway(who.tenant) {
+		if isUnaryQuery && x.MayTurnAway() && c.turnsAway(who.tenant) {
 			g.refusals[wire.Unavailable].Add(1)
 			c.noteStatus(codes.Unavailable)
 			x.TurnAway(c.appendLoadReport(slices.Clip(grpcTurnedAway)))

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -95,5 +98,37 @@ func TestAConnectionThatIsLeftUnreadIsStillAnsweredAndRecovers(t *testing.T) {
 	d.Gateway.OweForRefusals(0)
 	if _, err := service.ModelInfer(t.Context(), message("after")); err != nil {
 		t.Errorf("after it: %v", err)
+	}
+}
+
+func TestABacklogOfCancelledCallsCostsNoConnection(t *testing.T) {
+	t.Parallel()
+	d := tiny.Start(t, tiny.Options{}).Dispatchers[0]
+	defer d.Gateway.FillBacklog()()
+	d.Gateway.UseUpSheds()
+	conn := dial(t, d.GRPC)
+	var all, block bytes.Buffer
+	all.WriteString(http2.ClientPreface)
+	framer, encoder := http2.NewFramer(&all, conn), hpack.NewEncoder(&block)
+	_ = framer.WriteSettings()
+	for id := uint32(1); id < 12000; id += 2 {
+		block.Reset()
+		for name, value := range map[string]string{":method": "POST", ":scheme": "http", ":path": pb.GRPCInferenceService_ModelInfer_FullMethodName} {
+			_ = encoder.WriteField(hpack.HeaderField{Name: name, Value: value})
+		}
+		_ = encoder.WriteField(hpack.HeaderField{Name: "content-type", Value: "application/grpc"})
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block.Bytes(), EndHeaders: true})
+		_ = framer.WriteRSTStream(id, http2.ErrCodeCancel)
+	}
+	_ = framer.WritePing(false, [8]byte{})
+	_, _ = conn.Write(all.Bytes())
+	for {
+		frame, err := framer.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		if ping, ok := frame.(*http2.PingFrame); ok && ping.IsAck() {
+			return
+		}
 	}
 }
