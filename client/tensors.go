@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"strconv"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
@@ -113,16 +111,32 @@ func (q *Query) own(id string, deadline time.Duration) (*route.Tensors, error) {
 type served struct {
 	models []wire.Model
 	until  time.Duration
+	// byModel has each model's part of them under the routes, so that no query reads every model.
+	byModel map[string]route.Choice
+	routes  *config.Routes
 }
 
-// lacks reports whether the cluster is known to have no model of that name.
-func lacks(routes *config.Routes, model string) bool {
-	if routes == nil || model == "" {
-		return false
-	} else if len(routes.Models) > 0 {
-		return routes.Model(model) == nil
+// choice returns what a query may be scored by, given routes that may be nil.
+func (s *served) choice(routes *config.Routes, model, version string) route.Choice {
+	c, known := s.byModel[model]
+	if routes != s.routes {
+		s.routes, s.byModel, known = routes, nil, false
 	}
-	return routes.Sole != "" && model != routes.Sole && model != catalog.FirstModel.Model
+	if !known {
+		c = route.Choice{Model: model}
+		if routes != nil {
+			c.Listed = routes.Model(model)
+		}
+	}
+	if !known && c.Listed != nil {
+		if s.byModel == nil {
+			s.byModel = map[string]route.Choice{}
+		}
+		c.Served = slices.Clone(route.Candidates(s.models, c.Listed, ""))
+		s.byModel[model] = c
+	}
+	c.Version, c.Served = version, route.Candidates(c.Served, nil, version)
+	return c
 }
 
 // sendTensors sends a query whose rows are still to be packed.
@@ -130,16 +144,14 @@ func (c *core) sendTensors(q *outgoing, model, version string, done func(Result,
 	own := q.own
 	if now := c.env.Now(); now >= c.served.until {
 		if models := slices.Concat(slices.Collect(maps.Values(c.router.Models()))...); len(models) > 0 {
-			c.served = served{models, now + wire.PingEvery}
+			c.served = served{models: models, until: now + wire.PingEvery}
 		}
 	}
 	routes := c.router.Routes()
-	choice := route.Choice{Model: model, Version: version, Served: route.Candidates(c.served.models, routes, model, version)}
-	if routes != nil && len(routes.Models) > 0 {
-		choice.Listed = routes.Model(cmp.Or(model, routes.Models[0].Name))
-	}
+	choice := c.served.choice(routes, model, version)
+	lacksModel := routes != nil && choice.Listed == nil && !slices.ContainsFunc(routes.Models, func(m config.Model) bool { return m.Unnamed })
 	packed, err := choice.Pack(own)
-	if errors.Is(err, route.ErrNotServing) && lacks(routes, model) {
+	if errors.Is(err, route.ErrNotServing) && lacksModel {
 		err = fmt.Errorf("there is no model %.64q", model)
 	}
 	if errors.Is(err, route.ErrNotServing) { // a refusal is a response, which is a dispatcher's to give

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,8 +14,7 @@ import (
 // WholeWeight is what the weights of a model's versions sum to. One unit is one place of its shoppers.
 const WholeWeight = shoppers.PlaceCount
 
-// Model is one model that a cluster serves. A configuration lists none until the operator first rolls one out. Until then
-// the cluster serves one model, in whichever versions its workers run.
+// Model is one model that a cluster serves.
 type Model struct {
 	Name string `json:"name"`
 	// Aliases are other names that requests may use for it. Only the default model has any.
@@ -25,6 +26,33 @@ type Model struct {
 	Versions []ModelVersion    `json:"versions"`
 	// Salt is mixed into the hash that gives a shopper its place.
 	Salt uint64 `json:"salt,omitempty"`
+	// Unnamed says that the model is open, and has its catalog's name only until a machine has run a real one.
+	Unnamed bool `json:"unnamed,omitempty"`
+}
+
+// OpenModel returns a default model whose one version is open. With no name, it is Unnamed.
+func OpenModel(name string, c *catalog.Catalog) Model {
+	m := Model{Name: cmp.Or(name, c.First().Model), Unnamed: name == "", Features: c.Features, Versions: []ModelVersion{{Weight: WholeWeight}}}
+	if m.Name != catalog.FirstModel.Model {
+		m.Aliases = []string{catalog.FirstModel.Model}
+	}
+	return m
+}
+
+// Open reports whether the model's one version has no name, and so stands for whichever versions its workers run. A cluster that
+// was founded without a list has only such a model, until the first rollout.
+func (m *Model) Open() bool { return len(m.Versions) == 1 && m.Versions[0].Version == "" }
+
+// RunBy reports whether a machine runs the model. A real model is known by its own name alone. Simulated machines have a name of
+// their own, which the default model keeps as an alias once it is no longer open.
+func (m *Model) RunBy(machine wire.Model) bool {
+	switch {
+	case machine.Name == m.Name || (machine.Real && m.Unnamed):
+		return true
+	case machine.Real || machine.Name == catalog.FirstModel.Model:
+		return false
+	}
+	return slices.Contains(m.Aliases, machine.Name) || (m.Open() && machine.Name == wire.SimulatedModel)
 }
 
 // ModelVersion is one version of a Model.
@@ -72,15 +100,11 @@ type Routes struct {
 	Version uint64  `json:"version"`
 	Cluster string  `json:"cluster,omitempty"`
 	Models  []Model `json:"models"`
-	Sole    string  `json:"sole,omitempty"` // Snapshot.SoleModel, while there are no Models
 }
 
 // Routes returns what clients are told of the snapshot's models.
 func (s *Snapshot) Routes() Routes {
 	r := Routes{Version: s.Version, Cluster: s.Cluster, Models: slices.Clone(s.Models)}
-	if len(r.Models) == 0 {
-		r.Models, r.Sole = nil, s.SoleModel
-	}
 	for i := range r.Models {
 		m := &r.Models[i]
 		m.Workload, m.Versions = nil, slices.Clone(m.Versions)
@@ -91,31 +115,30 @@ func (s *Snapshot) Routes() Routes {
 	return r
 }
 
-// Model returns the model with that name or alias, or nil.
+// Model returns the model with that name or alias, or nil. The empty name stands for the default model.
 func (r *Routes) Model(name string) *Model {
-	if i := slices.IndexFunc(r.Models, func(m Model) bool { return m.Name == name || slices.Contains(m.Aliases, name) }); i >= 0 {
+	if i := slices.IndexFunc(r.Models, func(m Model) bool { return name == "" || m.Name == name || slices.Contains(m.Aliases, name) }); i >= 0 {
 		return &r.Models[i]
 	}
 	return nil
 }
 
-// RunBy returns the listed model that a machine runs, or nil. A real model is known by its own name alone. Simulated
-// machines have a name of their own, which is an alias of the default model.
-func (r *Routes) RunBy(m wire.Model) *Model {
-	listed := r.Model(m.Name)
-	if listed != nil && listed.Name != m.Name && (m.Real || m.Name == catalog.FirstModel.Model) {
-		return nil
+// RunBy returns the model that a machine runs, or nil.
+func (r *Routes) RunBy(machine wire.Model) *Model {
+	for i := range r.Models {
+		if r.Models[i].RunBy(machine) {
+			return &r.Models[i]
+		}
 	}
-	return listed
+	return nil
 }
 
-// Answers reports whether a machine's scores may answer a query with that wire.Query.ModelVersion. Where no model is
-// listed or known to be the sole one, any may be the default.
+// Answers reports whether a machine's scores may answer a query with that wire.Query.ModelVersion.
 func (r *Routes) Answers(target uint64, m wire.Model) bool {
 	names, listed := []string{m.Name}, r.RunBy(m)
 	switch {
 	case listed != nil:
-		names = append([]string{listed.Name}, listed.Aliases...)
+		names = append([]string{m.Name, listed.Name}, listed.Aliases...)
 		if listed == &r.Models[0] {
 			names = append(names, "")
 		}
@@ -124,8 +147,6 @@ func (r *Routes) Answers(target uint64, m wire.Model) bool {
 		}
 	case r.Model(m.Name) != nil:
 		return false
-	case len(r.Models) == 0 && (!m.Real || r.Sole == "" || r.Sole == m.Name):
-		names = append(names, "", catalog.FirstModel.Model)
 	case m.Name == catalog.FirstModel.Model:
 		return false // as a request's name, that is the default model's
 	}
@@ -160,11 +181,15 @@ func (m *Model) places() []shoppers.Places {
 	return shoppers.Held(listed, weights)
 }
 
-// IDs lists every version as NAME/VERSION.
+// IDs lists the versions as NAME/VERSION, for a message. Of many it gives only the first, since any caller can ask for that message.
 func (r *Routes) IDs() (ids []string) {
-	for _, m := range r.Models {
-		for _, v := range m.Versions {
-			ids = append(ids, m.Name+"/"+v.Version)
+	const most = 32
+	for i := range r.Models {
+		if len(ids) >= most {
+			return append(ids, fmt.Sprintf("and %d more models", len(r.Models)-i))
+		}
+		for _, v := range r.Models[i].Versions {
+			ids = append(ids, r.Models[i].Name+"/"+v.Version)
 		}
 	}
 	return ids

@@ -32,14 +32,12 @@ type Snapshot struct {
 	Budget *catalog.Money `json:"budget,omitempty"`
 	// Origins says where the budget and the revocations come from. Dispatchers only hand it back.
 	Origins json.RawMessage `json:"origins,omitempty"`
-	// SoleModel names the one real model of a cluster that lists none. It is empty until a machine has run one.
-	SoleModel string `json:"sole_model,omitempty"`
 	// RealModel says that a machine with a real model has joined, so simulated machines get no batches. Once set, it stays set.
 	RealModel bool    `json:"real_model,omitempty"`
 	Tenants   Tenants `json:"tenants,omitempty"`
 	// RatedPart is the rating as a part of its machines' capacity, from 0 to 1. It is set only with Tenants.
 	RatedPart float64 `json:"rated_part,omitempty"`
-	// Models is empty until one has been rolled out. The first is the one that Workload describes.
+	// Models is never empty. The first is the default one, and the one that Workload describes.
 	Models []Model `json:"models,omitempty"`
 	// Draining names the machines that must get no more batches.
 	Draining []string `json:"draining,omitempty"`

@@ -142,7 +142,7 @@ type Usage struct {
 
 // Offered counts the queries with one deadline and about one size: those whose sizes have the same number of bits.
 type Offered struct {
-	Model    string        `json:"model,omitempty"` // empty while the configuration lists none
+	Model    string        `json:"model,omitempty"`
 	Deadline time.Duration `json:"deadline"`
 	Queries  uint64        `json:"queries"`
 	Products uint64        `json:"products"`

@@ -188,11 +188,7 @@ func (c *Config) ConfigSnapshot() *config.Snapshot {
 		RealModel: c.Settings.RealModel || c.Settings.Catalog.Real, Deadline: config.DefaultDeadline(c.Settings.DeclaredWorkload()),
 	}
 	v.Tenants, v.RatedPart = c.Settings.Tenants, c.Settings.asPool().RatedPart(c.Rating.Rating)
-	if m := c.Settings.Model(""); m != nil && m.Open() {
-		v.SoleModel = m.Name
-	} else {
-		v.Models = c.listModels()
-	}
+	v.Models = c.listModels()
 	v.Handover, v.Controllers = c.Settings.Members.Handover, c.Settings.Members.ControllerAddrs()
 	for name := range c.passing {
 		if c.machines[name].leaving() {

@@ -137,7 +137,7 @@ func (d *standIn) typeOf(m cloud.Machine) (name string, listed bool) {
 			}
 		}
 	}
-	return m.Type.Name, len(d.snapshot.Models) == 0
+	return m.Type.Name, d.snapshot.Models[0].Open()
 }
 
 func (d *standIn) summarize(full bool) config.Summary {

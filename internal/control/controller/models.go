@@ -191,6 +191,10 @@ func (c *Config) listModels() (models []config.Model) {
 		m := &s.Models[i]
 		t := s.TrafficOf(m)
 		listed := config.Model{Name: m.Name, Aliases: m.Aliases, Features: m.Features, Deadline: config.DefaultDeadline(t.DeclaredWorkload()), Workload: new(t.Workload), Salt: m.Salt}
+		if m.Open() {
+			open := config.OpenModel(m.Name, &s.Catalog)
+			listed.Name, listed.Aliases, listed.Unnamed = open.Name, open.Aliases, open.Unnamed
+		}
 		for j, places := range m.Places() {
 			v := &m.Versions[j]
 			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: v.Tag, Dormant: c.dormant(m, v)}

@@ -16,7 +16,7 @@ func TestAClusterWithoutAListKeepsToItsFirstRealModel(t *testing.T) {
 		m.Runs = &provider.Runs{ModelID: catalog.ModelID{Model: model, Version: "1"}}
 		r.running[model] = m
 	}
-	sole := func() string { return r.dispatchers[0].snapshot.SoleModel }
+	sole := func() string { return r.dispatchers[0].snapshot.Models[0].Name }
 	start("shop")
 	r.await("its name", 2*time.Second, func() bool { return sole() == "shop" })
 	r.Kill("shop")

@@ -258,8 +258,6 @@ func (c *client) check(q *wire.Query) (assignment, error) {
 			return a, fmt.Errorf("%s; it has %q", wire.NoSuchModel, c.d.listing.routes.IDs())
 		}
 		features = a.track.model.Features
-	} else if c.d.snapshot != nil {
-		features = c.d.snapshot.Catalog.Features
 	}
 	if err := c.d.opts.CheckFormat(q.Rows.Format, features); err != nil && !q.Unpacked {
 		return a, err

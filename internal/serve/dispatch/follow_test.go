@@ -167,9 +167,8 @@ func TestOnlyItsOwnModelScoresAQuery(t *testing.T) {
 		workers []string
 		want    map[string]string // by the name that a query gives
 	}{
-		"the sole model is saved":       {func(s *config.Snapshot) { s.SoleModel = "shop" }, []string{"ranker", "ads", "shop"}, map[string]string{"": "shop/1", "ranker": "shop/1", "shop": "shop/1", "ads": "overloaded"}},
+		"the sole model is saved":       {func(s *config.Snapshot) { s.Catalog.Model = "shop" }, []string{"ranker", "ads", "shop"}, map[string]string{"": "shop/1", "ranker": "shop/1", "shop": "shop/1", "ads": "overloaded"}},
 		"it is about to be saved":       {func(s *config.Snapshot) { s.Cluster = "c" }, []string{"ads", "shop"}, map[string]string{"": "overloaded", "ads": "overloaded"}},
-		"controllers can't save it":     {func(*config.Snapshot) {}, []string{"ranker", "ads"}, map[string]string{"": "ranker/1", "ranker": "ranker/1", "ads": "ads/1"}},
 		"a worker is named as an alias": {listShop, []string{"ranker", "shop"}, map[string]string{"": "shop/1", "ranker": "shop/1", "shop": "shop/1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -222,7 +221,10 @@ func TestAClientThatIsCutOffFromAModelsCellLearnsWhatItTakes(t *testing.T) {
 	r := newListedRig(t)
 	route.New(r.start(node.Client, "other"), route.Options{Seeds: []string{r.dispatchers["b"].Addr()}})
 	r.client.Cut(cut.Rule{ID: 1, Peers: []node.Peer{r.nodes["b"].Self()}})
-	knowsAds := func() bool { return len(route.Candidates(r.router.Models()["a"], r.router.Routes(), "ads", "")) > 0 }
+	knowsAds := func() bool {
+		ads := r.router.Routes().Model("ads")
+		return ads != nil && len(route.Candidates(r.router.Models()["a"], ads, "")) > 0
+	}
 	r.world.RunFor(2 * time.Second)
 	if !knowsAds() {
 		t.Errorf("it knows of %v", r.router.Models())

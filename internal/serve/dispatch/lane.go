@@ -120,7 +120,7 @@ func (d *Dispatcher) cellWith(now time.Duration, v *version, key uint64) (name s
 	if !d.servedElsewhere(now, v) {
 		return "", false
 	}
-	if d.listing.table != nil {
+	if !d.listing.open() {
 		return "", true
 	}
 	return d.relay.router.CellFor(v.target(), key)

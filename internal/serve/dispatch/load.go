@@ -74,7 +74,7 @@ func (o *offered) memory(span time.Duration) time.Duration {
 	return min(max(span*demandQueries/time.Duration(max(o.queries, 1)), wire.DemandMemory), longestDemandMemory)
 }
 
-// noteOffered measures a query that has just arrived. Its track is nil while no models are listed.
+// noteOffered measures a query that has just arrived.
 func (d *Dispatcher) noteOffered(c *client, q *wire.Query, t *track) {
 	d.readiness.offered.add(q)
 	if t != nil {

@@ -253,7 +253,7 @@ func TestSimulatedMachinesNeverServeInAPoolOfRealOnes(t *testing.T) {
 	r.addBackends(pool, 0, simulated)
 	servers := r.addBackends(pool, 10, func(_ node.Env, b *machine.Backend) worker.Backend { return genuine{upgraded{b}} })
 	expect("before the controllers know of the real ones", 0, 20)
-	r.snapshot.RealModel = true
+	r.snapshot.RealModel, r.snapshot.Catalog.Model = true, "m"
 	r.publish()
 	expect("once they do", 20, 0)
 	r.addBackends(pool, 20, simulated)

@@ -14,11 +14,11 @@ import (
 	"larkspur/internal/serve/match"
 )
 
-// Until the operator first rolls a model out, the configuration lists none, and a cell serves any version of one model.
-// From then on it takes only workers of the listed versions, and gives each query to the version that config.Table finds.
+// A cell takes only workers of the listed versions, and gives each query to the version that config.Table finds.
 // Clients use the same table, so a query seldom reaches a cell that lacks its version. One that does is passed on.
+// An open model has one track, whose machines may run any versions.
 
-// listing is the dispatcher's state for the listed models. It has only its routes while there are none.
+// listing is the dispatcher's state for the listed models.
 type listing struct {
 	routes config.Routes
 	split  bool
@@ -62,14 +62,12 @@ func (d *Dispatcher) adoptModels(skipped bool) {
 	if changed {
 		l.routes, l.split = routes, routes.Split()
 	}
-	if len(routes.Models) > 0 {
-		l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
-			t := old.of(catalog.ModelID{Model: m.Name, Version: v.Version})
-			t.ModelVersion, t.model.Model, t.model.first = v, m, m == &d.snapshot.Models[0]
-			l.tracks = append(l.tracks, t)
-			return t
-		})
-	}
+	l.table = config.NewTable(&config.Routes{Models: d.snapshot.Models}, func(m *config.Model, v *config.ModelVersion) *track {
+		t := old.of(catalog.ModelID{Model: m.Name, Version: v.Version})
+		t.ModelVersion, t.model.Model, t.model.first = v, m, m == &d.snapshot.Models[0]
+		l.tracks = append(l.tracks, t)
+		return t
+	})
 	d.policy.relabel()
 	d.sortTracks(d.env.Now())
 	d.postShares()
@@ -119,48 +117,43 @@ func (k trackKeeper) of(id catalog.ModelID) *track {
 	return &track{model: k.models[id.Model], target: wire.Target(id.Model, id.Version), usage: config.VersionUsage{ModelID: id}}
 }
 
+// open reports whether the cluster's one model is open.
+func (l *listing) open() bool { return len(l.tracks) == 1 && l.tracks[0].open() }
+
+func (t *track) open() bool { return t.Version == "" }
+
 // trackOf returns the track of what a machine has declared, or nil.
-func (l *listing) trackOf(m wire.Model) *track {
-	if l.routes.RunBy(m) == nil {
+func (l *listing) trackOf(m wire.Model) (t *track) {
+	if l.open() {
+		t = l.tracks[0]
+	} else if l.table != nil {
+		t, _, _ = l.table.Find(wire.Target(m.Name, m.Version), 0)
+	}
+	if t == nil || !t.model.RunBy(m) {
 		return nil
 	}
-	t, _, _ := l.table.Find(wire.Target(m.Name, m.Version), 0)
 	return t
 }
 
 // typeOf returns the name of the type that describes a machine, or why the cell can't take it.
 func (d *Dispatcher) typeOf(plain string, m wire.Model) (string, error) {
-	name := plain
-	if t := d.listing.trackOf(m); t != nil {
-		name = catalog.Tagged(plain, t.Tag)
-	} else if d.listing.table != nil {
+	t := d.listing.trackOf(m)
+	switch {
+	case t == nil && d.listing.open():
+		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, d.snapshot.Models[0].Name)
+	case t == nil:
 		return "", fmt.Errorf("model %v is not one that the cluster serves: 'larkspur rollout %[1]v' adds it", m)
-	} else if sole := d.soleModel(m); sole != "" && sole != m.Name {
-		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, sole)
 	}
-	if d.snapshot == nil || d.snapshot.Catalog.Type(name) == nil {
+	name := catalog.Tagged(plain, t.Tag)
+	if d.snapshot.Catalog.Find(name) == nil {
 		return "", fmt.Errorf("the catalog has no type %q", name)
 	}
 	return name, nil
 }
 
-// soleModel returns the name of the one model that machines like this may run while none is listed, if that is known.
-func (d *Dispatcher) soleModel(like wire.Model) string {
-	switch {
-	case d.snapshot == nil || (!like.Real && like.Name == wire.SimulatedModel):
-		return ""
-	case like.Real:
-		return d.snapshot.SoleModel
-	}
-	return d.snapshot.Catalog.First().Model
-}
-
 // awaitsName reports whether the machine must wait for the controllers to save which model the cluster serves, so that
-// no two cells take different ones for it. Controllers that have named no cluster can't save that yet.
-func (w *worker) awaitsName() bool {
-	s := w.d.snapshot
-	return w.version == nil && w.config.Model.Real && s.Cluster != "" && s.SoleModel == "" && len(s.Models) == 0
-}
+// no two cells take different ones for it.
+func (w *worker) awaitsName() bool { return w.config.Model.Real && w.d.snapshot.Models[0].Unnamed }
 
 func (d *Dispatcher) sendRoutes(c node.Conn) {
 	if c.Peer().Role != node.Worker {
@@ -168,7 +161,7 @@ func (d *Dispatcher) sendRoutes(c node.Conn) {
 	}
 }
 
-// assignment is the version that should score a query. It is zero while no models are listed.
+// assignment is the version that should score a query. It is zero for a query that has none.
 type assignment struct {
 	track *track
 	named bool   // the query names it, so no other version will do
@@ -177,7 +170,13 @@ type assignment struct {
 
 // assign finds a query's version among the listed ones. The result has no track if there is none.
 func (d *Dispatcher) assign(q *wire.Query) assignment {
+	if q.ModelVersion == 0 && len(d.listing.tracks) == 1 { // the usual case, which needs no look-up
+		return assignment{track: d.listing.tracks[0]}
+	}
 	t, place, known := d.listing.table.Find(q.ModelVersion, q.Rows.Shopper)
+	if !known && d.listing.open() { // only its machines know its versions
+		return assignment{track: d.listing.tracks[0], named: true}
+	}
 	if !known {
 		return assignment{}
 	}
@@ -213,7 +212,7 @@ func (q *query) elsewhere(now time.Duration) bool {
 		}
 		// Cells judge themselves as they judge each other, so the one that it goes to won't send it back.
 		fits := func(m wire.Model) bool { return d.listing.routes.Answers(q.wanted, m) }
-		if d.listing.table != nil || d.policy.canScore(q) || slices.ContainsFunc(d.policy.served, fits) || !d.relayReady(now) {
+		if !d.listing.open() || d.policy.canScore(q) || slices.ContainsFunc(d.policy.served, fits) || !d.relayReady(now) {
 			return false
 		}
 		_, ok := d.relay.router.CellFor(q.wanted, q.trace.key)

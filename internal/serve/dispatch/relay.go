@@ -58,7 +58,7 @@ func (r *relay) connecting(now time.Duration) bool {
 // passOn sends a query to another cell. The relay must be ready.
 func (q *query) passOn(rows *wire.Rows) {
 	to := ""
-	if q.d.listing.table == nil {
+	if q.d.listing.open() {
 		to, _ = q.d.relay.router.CellFor(q.wanted, q.trace.key)
 	}
 	q.passTo(to, rows)

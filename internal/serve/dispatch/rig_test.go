@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -124,6 +125,9 @@ func (r *rig) addMachine(kind catalog.Type, seat int) {
 }
 
 func (r *rig) publish() {
+	if s := &r.snapshot; s.RealModel && s.Cluster == "" { // most real models here are simulated ones that say otherwise
+		s.Catalog.Model = cmp.Or(s.Catalog.Model, wire.SimulatedModel)
+	}
 	r.snapshot.Version++
 	r.nodes["controller"].Post(func() {
 		for _, name := range []string{"a", "b"} {

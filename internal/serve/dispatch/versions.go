@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"reflect"
 	"slices"
 	"time"
@@ -20,9 +19,8 @@ import (
 type version struct {
 	match.Policy
 	model     wire.Model
-	track     *track            // nil while the configuration lists no models
-	targets   []uint64          // the wire.Targets that it answers to, of queries that came while no models were listed
-	first     bool              // it is of the default model
+	track     *track            // nil once the configuration has withdrawn it
+	targets   []uint64          // the wire.Targets that it answers to, of queries for an open model
 	workload  *catalog.Workload // that its policy expects
 	deadlines deadlines         // in that
 	weight    float64           // what its machines add to the cell's capacity
@@ -78,7 +76,8 @@ func (vs *versions) Add(m *match.Machine) {
 func (vs *versions) newVersion(m wire.Model) *version {
 	v, types := &version{model: m, track: vs.d.listing.trackOf(m)}, &vs.d.snapshot.Catalog
 	if v.track != nil {
-		types = new(types.Only(v.track.Tag))
+		types = new(*types)
+		types.Types = types.TypesOf(v.track.Tag)
 	}
 	v.workload = vs.workloadOf(v)
 	v.deadlines = deadlinesOf(v.workload)
@@ -97,12 +96,11 @@ func (vs *versions) workloadOf(v *version) *catalog.Workload {
 func (vs *versions) relabel() {
 	for _, v := range vs.list {
 		v.track = vs.d.listing.trackOf(v.model)
-		v.targets, v.first = nil, vs.isDefault(v)
-		if v.first || v.model.Name != catalog.FirstModel.Model {
-			v.targets = config.Targets(v.model.Name, v.model.Version)
-		}
-		if v.first {
-			v.targets = slices.Concat(v.targets, config.Targets("", v.model.Version), config.Targets(catalog.FirstModel.Model, v.model.Version))
+		v.targets = nil
+		if v.track != nil && v.track.model.first {
+			for _, name := range append([]string{"", v.model.Name, v.track.model.Name}, v.track.model.Aliases...) {
+				v.targets = append(v.targets, config.Targets(name, v.model.Version)...)
+			}
 		}
 		workload := vs.workloadOf(v)
 		if p, ok := v.Policy.(match.Adaptive); ok && !reflect.DeepEqual(v.workload, workload) {
@@ -113,24 +111,11 @@ func (vs *versions) relabel() {
 	}
 }
 
-// isDefault reports whether a version is of the model that a query gets if it names none. Until the controllers have
-// saved which that is, it is the one with the default model's name, or else the cell's only one.
-func (vs *versions) isDefault(v *version) bool {
-	switch d, name := vs.d, v.model.Name; {
-	case d.listing.table != nil:
-		return v.track != nil && v.track.model.first
-	case !v.model.Real || d.snapshot.SoleModel != "":
-		return name == cmp.Or(d.soleModel(v.model), name)
-	default:
-		return name == catalog.FirstModel.Model || !slices.ContainsFunc(vs.served, func(m wire.Model) bool { return m.Real && m.Name != name })
-	}
-}
-
 // mayScore reports whether the version may score a query. If the query is assigned to a version that has machines here,
 // only that one may.
 func (vs *versions) mayScore(v *version, q *query) bool {
 	switch {
-	case q.track == nil: // it may have come just before the models were listed
+	case q.track == nil || q.track.open(): // its model may have got named versions since it came
 		return slices.Contains(v.targets, q.wanted)
 	case v.track == q.track:
 		return true
@@ -243,7 +228,7 @@ func (v *version) take(q *query) {
 // capacity, except that one with few machines is spared the queries that it would be slow to finish.
 func (vs *versions) choose(now time.Duration, q *query, except []*version) (best *version) {
 	if len(vs.list) == 1 && except == nil { // the usual case, in which there is nothing to compare
-		if v := vs.list[0]; v.track == q.track && (q.track != nil || (q.wanted == 0 && v.first)) && len(v.machines) > 0 {
+		if v := vs.list[0]; v.track == q.track && q.track != nil && !q.named && len(v.machines) > 0 {
 			return v
 		}
 	}

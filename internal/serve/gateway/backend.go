@@ -31,14 +31,14 @@ type State struct {
 	Features  int                     // that the model needs for each product
 	Deadline  time.Duration           // of a query that names none; 0 until there is a configuration
 	Models    map[string][]wire.Model // what each live cell serves, by dispatcher
-	Routes    *config.Routes          // nil unless the configuration lists its models
+	Routes    *config.Routes          // nil until a dispatcher has sent them
 	// Tenants is nil if the backend knows nothing of tenants, or has no configuration yet.
 	Tenants *config.Tenants
 	// Refused says that the dispatchers refuse a proxy's own token, and Uninformed that it has no other with which to hear them.
 	Refused, Uninformed bool
 
 	known []wire.Model // see remember
-	// byName has each listed model's part of the state. Such a part has listed set, and key too unless it is the default model.
+	// byName has each model's part of the state. Such a part has listed set, and key too unless it is the default model.
 	byName map[string]*State
 	listed *config.Model
 	key    string

@@ -1,77 +1,75 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
-	"larkspur/internal/serve/route"
 )
 
 // divide gives each model a State of its own, which has only that model's defaults and machines.
 func (s *State) divide(old *State) {
+	if s.Routes == nil || s.Routes.Model("") == nil { // so the default model can only be known by its machines
+		s.Routes = &config.Routes{Models: []config.Model{s.openModel("")}}
+	}
+	routes := s.Routes
 	s.byName = map[string]*State{}
-	if s.Routes == nil || len(s.Routes.Models) == 0 {
-		s.divideUnlisted()
-		return
+	for i := range routes.Models {
+		s.addPart(&routes.Models[i], i == 0)
 	}
-	for i := range s.Routes.Models {
-		m := &s.Routes.Models[i]
-		part := s.part(m.Name)
-		part.Features, part.Deadline, part.listed = m.Features, m.Deadline, m
-		if i > 0 {
-			part.key = m.Name
-		}
-		part.remember(nil)
-		if len(part.known) == 0 && old != nil && old.byName[m.Name] != nil {
-			part.known = old.byName[m.Name].known
-		}
-		for _, name := range append([]string{m.Name}, m.Aliases...) {
-			s.byName[name] = part
-		}
-	}
-}
-
-// divideUnlisted is divide where no models are listed. Machines then run one model, or several only until the
-// controllers have saved which. Until then the default one is that with the default name, or else the only one.
-func (s *State) divideUnlisted() {
-	var names []string
+	first := s.byName[routes.Models[0].Name]
 	for _, m := range s.known {
-		if m.Real || m.Name != Model { // simulated machines are all of the default model
-			names = append(names, m.Name)
+		if first.listed.Unnamed && s.byName[m.Name] == nil { // it goes by its machines' names too
+			s.addPart(new(s.openModel(m.Name)), true)
 		}
 	}
-	names = slices.Compact(names)
-	several := len(names) > 1 && slices.ContainsFunc(s.known, func(m wire.Model) bool { return m.Real })
-	if s.Routes != nil && s.Routes.Sole != "" {
-		names, several = []string{s.Routes.Sole}, false
+	for dispatcher, served := range s.Models {
+		for _, m := range served {
+			first.addIfRun(dispatcher, m)
+			if part := s.byName[m.Name]; part != nil && part != first {
+				part.addIfRun(dispatcher, m)
+			}
+		}
 	}
-	for _, name := range names {
-		part := s.part(name)
-		part.known, s.byName[name] = route.Candidates(s.known, s.Routes, name, ""), part
-	}
-	switch {
-	case several:
-	case s.Routes != nil && s.Routes.Sole != "":
-		s.byName[Model] = s.byName[s.Routes.Sole]
-	default:
-		part := s.part("")
-		part.known, s.byName[Model] = s.known, part
+	for name, part := range s.byName {
+		if name == part.listed.Name {
+			part.remember(cmp.Or(old, new(State)).byName[name])
+		}
 	}
 }
 
-// part returns a state with one sole model, and its machines.
-func (s *State) part(name string) *State {
-	part := &State{Features: s.Features, Deadline: s.Deadline, Models: map[string][]wire.Model{}, Routes: &config.Routes{Sole: name}}
-	for dispatcher, served := range s.Models {
-		part.Models[dispatcher] = route.Candidates(served, s.Routes, name, "")
+func (s *State) openModel(name string) config.Model {
+	m := config.OpenModel(name, &catalog.Catalog{Features: s.Features})
+	m.Deadline, m.Aliases = s.Deadline, nil
+	return m
+}
+
+func (s *State) addPart(m *config.Model, isDefault bool) {
+	part := &State{Features: m.Features, Deadline: m.Deadline, Models: map[string][]wire.Model{}, listed: m}
+	if !isDefault {
+		part.key = m.Name
 	}
-	return part
+	for _, name := range append([]string{m.Name}, m.Aliases...) {
+		s.byName[name] = part
+	}
+}
+
+func (s *State) addIfRun(dispatcher string, m wire.Model) {
+	if s.listed.RunBy(m) {
+		s.Models[dispatcher] = append(s.Models[dispatcher], m)
+	}
 }
 
 // model returns the name of a part's model. It is empty for a default model whose name only the cells know.
-func (s *State) model() string { return s.Routes.Sole }
+func (s *State) model() string {
+	if s.listed.Unnamed {
+		return ""
+	}
+	return s.listed.Name
+}
 
 // of returns the state of a model, or an empty one if there is no such model.
 func (s *State) of(name string) *State {
@@ -99,5 +97,5 @@ func (s *State) runs(version string) bool {
 // hasMachines reports false for a listed model or version that no machine runs.
 func (g *Gateway) hasMachines(name, version string) bool {
 	s := g.state.Load().of(name)
-	return s.listed == nil || s.runs(version)
+	return s.listed == nil || s.listed.Open() || s.runs(version)
 }

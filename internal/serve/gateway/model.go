@@ -37,15 +37,13 @@ func (g *Gateway) checkServed(name, version string) *failure {
 func (s *State) resolve(name, version string) (*State, *failure) {
 	part := s.byName[name]
 	switch {
-	case part != nil && part.listed != nil:
-		return part, part.checkListed(name, version)
-	case part != nil:
+	case part != nil && part.listed.Open():
 		return part, part.checkVersion(name, version)
-	case s.Routes != nil && len(s.Routes.Models) > 0:
+	case part != nil:
+		return part, part.checkListed(name, version)
+	case !s.Routes.Models[0].Open():
 		return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the cluster has %q", name, s.Routes.IDs()))
-	case name == Model:
-		return nil, unavailable.because("machines run several models, and the controllers have yet to save which is the default one")
-	case len(s.known) == 0 && s.byName[Model].model() == "":
+	case len(s.known) == 0 && s.byName[Model].listed.Unnamed:
 		return nil, unavailable.because("no machine has said yet which model the cluster serves")
 	}
 	return nil, notFound.because(fmt.Sprintf("there is no model %.64q; the names are %q", name, slices.Sorted(maps.Keys(s.byName))))

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
@@ -19,6 +20,9 @@ func TestARequestIsResolvedToOneModelOrRefused(t *testing.T) {
 		}
 		return cells
 	}
+	open := func(name string) *config.Routes {
+		return &config.Routes{Models: []config.Model{config.OpenModel(name, new(catalog.Catalog))}}
+	}
 	listed := &config.Routes{Models: []config.Model{{Name: Model, Versions: []config.ModelVersion{{Version: "1", Weight: config.WholeWeight}, {Version: "2"}}}}}
 	for name, c := range map[string]struct {
 		state          State
@@ -27,11 +31,9 @@ func TestARequestIsResolvedToOneModelOrRefused(t *testing.T) {
 		fails          kind
 	}{
 		"one of two names":         {state: State{Models: running("clicks", "returns")}, model: "clicks", scorer: "clicks"},
-		"the default of two":       {state: State{Models: running("clicks", "returns")}, model: Model, fails: unavailable},
-		"the default name of two":  {state: State{Models: running(Model, "returns")}, model: Model, scorer: Model},
-		"the sole model":           {state: State{Models: running("clicks", Model), Routes: &config.Routes{Sole: "clicks"}}, model: Model, scorer: "clicks"},
-		"not the sole model":       {state: State{Models: running("clicks", "returns"), Routes: &config.Routes{Sole: "clicks"}}, model: "returns", fails: notFound},
-		"nor its version":          {state: State{Models: running(Model, "ads"), Routes: &config.Routes{Sole: Model}}, model: "ads", version: "1", fails: notFound},
+		"the sole model":           {state: State{Models: running("clicks", Model), Routes: open("clicks")}, model: Model, scorer: "clicks"},
+		"not the sole model":       {state: State{Models: running("clicks", "returns"), Routes: open("clicks")}, model: "returns", fails: notFound},
+		"nor its version":          {state: State{Models: running(Model, "ads"), Routes: open(Model)}, model: "ads", version: "1", fails: notFound},
 		"a retired model":          {state: State{Models: running(Model, "ads"), Routes: listed}, model: "ads", fails: notFound},
 		"nothing is known yet":     {model: "ads", fails: unavailable},
 		"a version has no machine": {state: State{Models: running(Model), Routes: listed}, model: Model, version: "2", fails: unavailable},

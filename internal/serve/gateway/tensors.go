@@ -30,7 +30,7 @@ func (s *State) remember(old *State) {
 
 // candidates returns the versions of the state's model that may score a request for that version, which may be empty.
 func (s *State) candidates(version string) []wire.Model {
-	return route.Candidates(s.known, nil, "", version)
+	return route.Candidates(s.known, nil, version)
 }
 
 func takesRanking(m wire.Model) bool {

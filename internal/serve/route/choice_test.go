@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/tensor"
@@ -43,10 +44,11 @@ func TestAQueryGoesByWeightAmongTheVersionsThatTakeIt(t *testing.T) {
 	}
 }
 
-func TestTheDefaultNameFindsTheSoleModelsTensors(t *testing.T) {
+func TestTheDefaultNameFindsTheOpenModelsTensors(t *testing.T) {
 	served := []wire.Model{{Name: "dlrm", Version: "1", Real: true}}
-	for _, routes := range []*config.Routes{nil, {}, {Sole: "dlrm"}} {
-		if len(Candidates(served, routes, "ranker", "")) != 1 || len(Candidates(served, routes, "ads", "")) != 0 {
+	for _, name := range []string{"", "dlrm"} {
+		routes := &config.Routes{Models: []config.Model{config.OpenModel(name, new(catalog.Catalog))}}
+		if m := routes.Model("ranker"); m == nil || len(Candidates(served, m, "")) != 1 || routes.Model("ads") != nil {
 			t.Errorf("with the routes %+v, a name finds the wrong versions", routes)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/payload"
 	"larkspur/internal/base/tensor"
@@ -31,24 +30,11 @@ var ErrNotServing = errors.New("no machine is serving the model")
 
 var errSimulated = errors.New("simulated machines take only a shopper, products and features")
 
-// Candidates returns the served versions that may score a query which names that model and version. Either may be empty,
-// as in wire.Target. routes may be nil.
-func Candidates(served []wire.Model, routes *config.Routes, name, version string) []wire.Model {
-	var listed *config.Model
-	if routes != nil && len(routes.Models) > 0 {
-		listed = routes.Model(cmp.Or(name, routes.Models[0].Name))
-	} else if routes != nil && routes.Sole != "" && (name == "" || name == catalog.FirstModel.Model) {
-		name = routes.Sole
-	} else if name == catalog.FirstModel.Model && !slices.ContainsFunc(served, func(m wire.Model) bool { return m.Name == name }) {
-		name = ""
-	}
+// Candidates returns the served versions that may score a query which names that model and version. A nil model or an empty
+// version stands for any.
+func Candidates(served []wire.Model, model *config.Model, version string) []wire.Model {
 	other := func(m wire.Model) bool {
-		if version != "" && m.Version != version {
-			return true
-		} else if listed != nil {
-			return routes.RunBy(m) != listed
-		}
-		return name != "" && m.Name != name
+		return (version != "" && m.Version != version) || (model != nil && !model.RunBy(m))
 	}
 	if !slices.ContainsFunc(served, other) {
 		return served
@@ -59,7 +45,7 @@ func Candidates(served []wire.Model, routes *config.Routes, name, version string
 // Choice is what a query may be scored by.
 type Choice struct {
 	Model, Version string        // that it names, as in wire.Target
-	Listed         *config.Model // that model, if the configuration lists it
+	Listed         *config.Model // that model, if it is known
 	Served         []wire.Model  // its Candidates
 }
 
@@ -67,7 +53,7 @@ type Choice struct {
 // shoppers' queries leaves it to the heaviest that can. One with no weight only stands in for one with no machine.
 func (c *Choice) Pack(t *Tensors) (Query, error) {
 	q, fitting, err := PackTensors(t, c.Served)
-	if c.Listed == nil || c.Version != "" || (err == nil && fitting == "") {
+	if c.Listed == nil || c.Listed.Open() || c.Version != "" || (err == nil && fitting == "") {
 		q.ModelVersion = wire.Target(c.Model, cmp.Or(c.Version, fitting))
 		return q, err
 	}
@@ -83,9 +69,9 @@ func (c *Choice) Pack(t *Tensors) (Query, error) {
 	}
 	slices.SortStableFunc(order, func(a, b config.ModelVersion) int { return rank(b) - rank(a) })
 	var refusal, unknown error
-	ownServes := len(Candidates(c.Served, nil, "", own.Version)) > 0
+	ownServes := len(Candidates(c.Served, nil, own.Version)) > 0
 	for _, v := range order {
-		switch served := Candidates(c.Served, nil, "", v.Version); {
+		switch served := Candidates(c.Served, nil, v.Version); {
 		case v.Weight == 0 && (ownServes || len(served) == 0):
 		case len(served) == 0:
 			unknown = ErrNotServing // it may take the tensors

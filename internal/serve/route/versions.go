@@ -95,7 +95,7 @@ func (v *versions) vet(p *pending, r *wire.Reply) {
 	}
 	switch {
 	case v.routes == nil:
-	case turnedAway && r.Version < v.routes.Version && len(v.routes.Models) > 0:
+	case turnedAway && r.Version < v.routes.Version:
 		tryAgain(causeBehind)
 	case turnedAway && p.preferred && bytes.HasPrefix(r.Body, []byte(wire.NoSuchModel)):
 		tryAgain(causeGone)
@@ -211,7 +211,7 @@ func (r *Router) listCellModels(more []wire.Model) []wire.Model {
 	return slices.Compact(models)
 }
 
-// CellFor finds a cell for a query where no models are listed, and cells may run different versions. It reports whether
+// CellFor finds a cell for a query for an open model, whose cells may run different versions. It reports whether
 // any that is in use can score it. The dispatcher's name is empty if all can.
 func (r *Router) CellFor(target, key uint64) (name string, ok bool) {
 	s := &r.spread

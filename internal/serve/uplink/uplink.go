@@ -75,8 +75,17 @@ func (d *Describer) UsedOf(v *config.Snapshot) Used {
 	return Used{v.Version, v.Hash, v.Cluster, v.Epoch, v.Proof, &Limits{v.Budget, v.Tenants, v.Origins, d.packed}}
 }
 
-// SendSnapshot writes a config snapshot to a dispatcher.
-func SendSnapshot(c node.Conn, v *config.Snapshot) { checked.SendJSON(c, KindSnapshot, v.Since(nil)) }
+// SendSnapshot writes a whole config snapshot to a dispatcher, for a leader that keeps no log. One that lists no model gets an
+// open one, with the catalog's name for it.
+func SendSnapshot(c node.Conn, v *config.Snapshot) {
+	if len(v.Models) == 0 {
+		open := config.OpenModel(v.Catalog.Model, &v.Catalog)
+		open.Deadline, open.Workload, open.Versions[0].RatedPart = v.Defaults().Deadline, &v.Workload, v.RatedPart
+		v = new(*v)
+		v.Models = []config.Model{open}
+	}
+	checked.SendJSON(c, KindSnapshot, v.Since(nil))
+}
 
 // ReadSummary decodes the body of a KindSummary frame.
 func ReadSummary(body []byte, s *config.Summary) error { return checked.ReadJSON(KindSummary, body, s) }
