@@ -110,6 +110,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [two-strikes](two-strikes.md) | A query is judged by two tries, and a model's failure is a `model error` | stands |
 | [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
 | [rollouts](rollouts.md) | Several models and versions share one budget | stands |
+| [a-thousand-models](a-thousand-models.md) | Each pool has a reconciler, the budget is divided once a round, and a version carries only what changed | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
 
 ## Planning and rating

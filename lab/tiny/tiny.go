@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -123,7 +124,8 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	// The leader runs only once the membership is complete.
 	c.start(node.Controller, 0, func(loop *netloop.Loop) {
-		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return leader{&c.snapshot, o.Summarized} })
+		l := &leader{snapshot: &c.snapshot, summarized: o.Summarized}
+		addr, err := loop.Listen("127.0.0.1:0", func(node.Conn) node.Handler { return l })
 		c.check(err)
 		for i := range 2 {
 			c.startDispatcher(i, addr)
@@ -203,22 +205,41 @@ func (c *Cluster) startDispatcher(i int, controller string) {
 
 func loopback(bound string) string { return "127.0.0.1" + bound[strings.LastIndex(bound, ":"):] }
 
-// leader gives every dispatcher the one config snapshot.
+// leader gives every dispatcher the one config snapshot. As a real leader does, it names an open model after the first real one
+// that a machine runs.
 type leader struct {
 	snapshot   *config.Snapshot
 	summarized func(*config.Summary)
+	links      []node.Conn
 }
 
-func (leader) Opened(node.Conn)        {}
-func (leader) Closed(node.Conn, error) {}
-func (l leader) Frame(c node.Conn, kind byte, body []byte) {
-	if s := new(config.Summary); kind == uplink.KindSummary && l.summarized != nil && uplink.ReadSummary(body, s) == nil {
+func (*leader) Opened(node.Conn) {}
+
+func (l *leader) Closed(c node.Conn, _ error) {
+	l.links = slices.DeleteFunc(l.links, func(link node.Conn) bool { return link == c })
+}
+
+func (l *leader) Frame(c node.Conn, kind byte, body []byte) {
+	if kind == uplink.KindJoin {
+		l.links = append(l.links, c)
+		uplink.SendSnapshot(c, l.snapshot)
+		return
+	}
+	c.Reserve(uplink.KindAck, 0, 0)
+	s := new(config.Summary)
+	if kind != uplink.KindSummary || uplink.ReadSummary(body, s) != nil {
+		return
+	}
+	if l.summarized != nil {
 		l.summarized(s)
 	}
-	if kind == uplink.KindJoin {
-		uplink.SendSnapshot(c, l.snapshot)
-	} else {
-		c.Reserve(uplink.KindAck, 0, 0)
+	for _, m := range s.Machines {
+		if m.Model.Real && l.snapshot.Catalog.Model == "" {
+			l.snapshot.Version, l.snapshot.Catalog.Model = l.snapshot.Version+1, m.Model.Name
+			for _, link := range l.links {
+				uplink.SendSnapshot(link, l.snapshot)
+			}
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -39,5 +40,21 @@ func TestALargeMembershipReachesTheCellGradually(t *testing.T) {
 	r.world.RunFor(time.Second)
 	if informed() != machines {
 		t.Errorf("after a second it had reached %d of %d machines", informed(), machines)
+	}
+}
+
+func TestAWorkerHearsOnlyOfItsOwnVersionsLayout(t *testing.T) {
+	t.Parallel()
+	r := newListedRig(t)
+	m := &r.snapshot.Membership
+	m.Version, m.Layouts = m.Version+1, maps.Clone(m.Layouts)
+	m.Layouts["ads/1"] = config.Layout{Slot: 1, Cells: 1, Homes: config.Homes{"mid": {0}}}
+	r.publish()
+	r.world.RunFor(time.Second)
+	if got := r.byID["ads/1"][0].Membership(); got.Version != m.Version || len(got.Layouts) != 1 || got.Layouts["ads/1"].Homes == nil {
+		t.Errorf("its own worker has %+v", got)
+	}
+	if got := r.byID["ranker/2"][0].Membership(); got.Version == m.Version {
+		t.Errorf("another version's worker was sent %+v", got)
 	}
 }

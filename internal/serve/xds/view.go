@@ -88,7 +88,7 @@ func (v *View) healthiest() []Gateway {
 func (v *View) holders(model string) map[string]bool {
 	routes := config.Routes{Models: v.Snapshot.Models}
 	listed := routes.Model(model)
-	if listed == nil {
+	if model == "" || listed == nil || listed.Open() {
 		return nil
 	}
 	names := map[string]bool{}
