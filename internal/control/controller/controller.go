@@ -1,7 +1,10 @@
 // Package controller is the controller role: the versioned configuration, and the leader that keeps the pool true to it.
 //
-// The leader works in rounds (leader.go). It notes what happened to each machine (stages.go), chooses what to rent and to
-// drop (moves.go), rates what is healthy (rating.go), and saves all that before it calls the cloud (package ledger).
+// Its invariant is that nothing is rented, released or promised before a version that says so is saved, within the budget.
+//
+// The leader works in rounds (leader.go). It notes what happened to each machine (stages.go) and to the traffic (package watch),
+// divides the budget (package budget), has each pool choose and rate its machines (pools.go, package pool), moves the model versions'
+// weights (package rollout), and saves all that before it calls the cloud (package ledger). None of those packages can reach the leader.
 //
 // These words recur:
 //

@@ -105,3 +105,12 @@ func TestEditsOfACommonDemand(t *testing.T) {
 	_, err := r.try(Edit{DemandQPS: new(0.0)}, false)
 	r.expect(errors.Is(err, ErrInvalid), "no rate gave %v", err)
 }
+
+func TestARestoreFindsEveryModelsMachines(t *testing.T) {
+	long.Test(t)
+	r := founded(t, 200)
+	was := r.latest()
+	r.restoreAll(r.leader().Snapshot())
+	r.await("the rebuilt pools", time.Minute, func() bool { return r.steady() && r.latest().Number > 1<<40 && !r.leader().Config().Rebuilding })
+	r.expect(r.count(cloud.Released) == 0 && r.latest().Spend == was.Spend, "%d machines were released", r.count(cloud.Released))
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/delta"
 	"larkspur/internal/base/tensor"
 )
 
@@ -42,10 +43,13 @@ func (l *leader) followWhole(d *draft) {
 			lead[tagOf(machineType)] += 2*count(s.Whole) - 1
 		}
 	}
-	for i, t := range d.settings().Catalog.Types {
+	was := d.settings().Catalog.Types
+	for i, t := range was {
 		if n, known := lead[tagOf(t.Name)]; known && t.Whole != (n >= 0) {
 			s := d.editSettings()
-			s.Catalog.Types = slices.Clone(s.Catalog.Types)
+			if delta.Same(s.Catalog.Types, was) {
+				s.Catalog.Types = slices.Clone(was)
+			}
 			s.Catalog.Types[i].Whole = n >= 0
 			if n >= 0 {
 				d.note("%s takes its queries whole, and is rated for that", t.Name)

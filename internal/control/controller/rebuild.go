@@ -133,13 +133,13 @@ func (l *leader) replaceStrays(d *draft) {
 
 // typeOf returns the name that the catalog has for an instance's type and model version, if it has one.
 func (s *Settings) typeOf(got provider.Instance) string {
-	for _, t := range s.Catalog.Types {
+	for _, name := range []string{got.Type, catalog.Tagged(got.Type, got.Runs.String())} {
 		var runs catalog.ModelID
-		if r := s.runs(t.Name); r != nil {
+		if r := s.runs(name); r != nil {
 			runs = r.ModelID
 		}
-		if plainType(t.Name) == got.Type && runs == got.Runs {
-			return t.Name
+		if s.Catalog.Find(name) != nil && runs == got.Runs {
+			return name
 		}
 	}
 	return ""

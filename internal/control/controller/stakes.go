@@ -36,13 +36,12 @@ func (l *leader) divideBudget(d *draft, c *census, pools []*poolRound) {
 func (p *poolRound) rollsBackAtOnce() bool { return p.model.Rollout.Now && p.growing() }
 
 func (l *leader) stakeOf(d *draft, c *census, p *poolRound) *budget.Stake {
-	k := &budget.Stake{Unsure: p.Latest() == nil, Auto: p.settings.Auto, Cost: p.Cost(p.carriesQPS, d.spendable())}
+	k := &budget.Stake{Spent: c.spent[p.tag()], Unsure: p.Latest() == nil, Auto: p.settings.Auto, Cost: p.Cost(p.carriesQPS, d.spendable())}
 	least := func(a, b catalog.Money) catalog.Money { return min(cmp.Or(a, b), b) }
 	best := 0.0 // the most queries a second for the money
 	for i, limit := range p.Limits(&p.settings) {
 		t := &p.settings.Catalog.Types[i]
 		has := c.count(t.Name)
-		k.Spent += has.inPool.price
 		k.Kept += has.kept.price
 		if has.kept.count > 0 {
 			// Those that are booting go first. If a cheaper one lowered the floor, renting it would be a reason to release it.

@@ -19,6 +19,7 @@ const maxMachines, maxOfType = 60_000, 40_000
 
 // census counts a draft's machines by type, for all pools at once.
 type census struct {
+	spent   map[string]catalog.Money // by tag
 	types   map[string]*headcount
 	inQuota map[string]int           // by plain type, since the pools share the cloud's quotas
 	supply  map[string]ledger.Supply // the same
@@ -30,11 +31,11 @@ type census struct {
 // headcount is one type's part of a census.
 type headcount struct {
 	pool.Stock
-	// inPool are the machines that count against the budget, kept those of them that aren't draining, and up those that serve.
-	inPool, kept, up tally
-	inQuota          int
-	notice           time.Duration // the shortest of those that are Warned
-	outOfTouch       bool          // a machine that is meant to serve is at no dispatcher
+	// kept are the machines that aren't draining, and up those of them that serve.
+	kept, up   tally
+	inQuota    int
+	notice     time.Duration // the shortest of those that are Warned
+	outOfTouch bool          // a machine that is meant to serve is at no dispatcher
 }
 
 // of returns a type's headcount, to add to.
@@ -64,7 +65,8 @@ func (t *tally) addIf(is bool, n int, price catalog.Money) {
 func (l *leader) takeCensus(d *draft) *census {
 	now := l.env.Now()
 	c := &census{
-		types: make(map[string]*headcount, len(d.base.tallies)), inQuota: map[string]int{}, supply: map[string]ledger.Supply{},
+		types: make(map[string]*headcount, len(d.base.tallies)), spent: map[string]catalog.Money{},
+		inQuota: map[string]int{}, supply: map[string]ledger.Supply{},
 		ration: l.ration(d, now), zones: dispatcherZones(d), unheard: l.health.overdue(now),
 	}
 	d.eachGroup(func(m Machine, n int, price catalog.Money) {
@@ -72,7 +74,7 @@ func (l *leader) takeCensus(d *draft) *census {
 			return
 		}
 		k := c.of(m.Type)
-		k.inPool.addIf(m.inPool(), n, price)
+		c.spent[tagOf(m.Type)] += price * money(count(m.inPool()))
 		k.kept.addIf(!m.leaving(), n, price)
 		k.up.addIf(m.Stage == Serving, n, price)
 		k.inQuota += n

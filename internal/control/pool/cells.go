@@ -5,9 +5,9 @@ import (
 	"larkspur/internal/control/plan"
 )
 
-// CellsOnTheWay returns the cells for a version that a rollout makes many times larger or smaller. They follow the machines
+// cellsOnTheWay returns the cells for a version that a rollout makes many times larger or smaller. They follow the machines
 // that serve and not the target, since the rating assumes that, but a machine that is being replaced changes nothing.
-func (m *Moves) CellsOnTheWay(was int) int {
+func (m *Moves) cellsOnTheWay(was int) int {
 	cells := func(with func(Stock) int) int {
 		return plan.Arrange(m.Request(), m.Count(func(i int, k Stock) int {
 			return k.Serving + k.Warned + k.Own + k.UnwellRated - m.DropServing[i] + with(k)

@@ -43,10 +43,10 @@ func newMoves(s *Situation, target plan.Plan) *Moves {
 	return &Moves{s, target, 0, nil, none(), none(), none(), none(), none(), none()}
 }
 
-// Choose works out the moves. It rents new machines before it releases old ones, unless money or a quota leaves no room
+// choose works out the moves. It rents new machines before it releases old ones, unless money or a quota leaves no room
 // for both. It keeps the target of the previous moves, which may be nil, if nothing that the target depends on has
 // changed.
-func Choose(s *Situation, previous *Moves) *Moves {
+func choose(s *Situation, previous *Moves) *Moves {
 	m := newMoves(s, plan.Plan{})
 	if previous.settles(s) {
 		m.Target, m.floor = previous.Target, previous.floor
@@ -213,7 +213,7 @@ func (m *Moves) dropUnwell(paid, blocked catalog.Money, leaving bool) bool {
 		k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price
 		lack := m.wanted(i) - k.Held() - m.Rent[i]
 		if !waiting || m.Free-paid < price { // or only the quota calls for a dearer replacement, and the next swap frees it
-			m.DropExpendable[i] = min(k.Expendable, MachinesFor(unpaid, price))
+			m.DropExpendable[i] = min(k.Expendable, machinesFor(unpaid, price))
 		}
 		if heldDown {
 			m.DropExpendable[i] = k.Failed
@@ -251,7 +251,7 @@ func (m *Moves) makeRoom(paid, blocked catalog.Money) {
 	waiting := m.Any(func(k Stock) bool { return k.Coming > 0 }) // the last wave is still on its way
 	freed, short := money(0), m.Waves == 0 && !waiting && m.ratingLeft() < goal
 	for _, l := range slices.Concat(warned, spare) {
-		most := min(l.count, MachinesFor(blocked-freed, l.price))
+		most := min(l.count, machinesFor(blocked-freed, l.price))
 		*l.drop = sort.Search(most, func(n int) bool {
 			*l.drop = n + 1
 			return m.ratingLeft() < goal && (!short || m.baseline() < m.floor)
@@ -341,7 +341,7 @@ func (m *Moves) cancelBoots(goal float64, amount catalog.Money) {
 	}
 	for _, i := range m.DearFirst() {
 		if k, price := m.Stock[i], m.Settings.Catalog.Types[i].Price; !k.Scarce {
-			m.DropIdle[i] = max(m.DropIdle[i], min(k.Coming, k.Held()-m.DropServing[i]-m.wanted(i), MachinesFor(amount, price)))
+			m.DropIdle[i] = max(m.DropIdle[i], min(k.Coming, k.Held()-m.DropServing[i]-m.wanted(i), machinesFor(amount, price)))
 			amount -= price * money(m.DropIdle[i])
 		}
 	}
@@ -362,8 +362,8 @@ func dip(lots []lot, amount catalog.Money, stuck bool) {
 	}
 }
 
-// MachinesFor returns how many machines of a price it takes to free an amount.
-func MachinesFor(amount, price catalog.Money) int {
+// machinesFor returns how many machines of a price it takes to free an amount.
+func machinesFor(amount, price catalog.Money) int {
 	price = max(1, price)
 	return int(max(0, amount+price-1) / price)
 }

@@ -34,11 +34,11 @@ func TestATargetStandsWhileThePoolMovesTowardsIt(t *testing.T) {
 	previous := newMoves(before, plan.Plan{Pool: plan.Pool{"dear": 9}}) // not what the planner would say now
 	after := *before
 	after.Stock = []Stock{{Coming: 4, HeldPrice: 32 * catalog.Dollar}, {}}
-	if got := Choose(&after, previous).Rent; !slices.Equal(got, []int{5, 0}) {
+	if got := choose(&after, previous).Rent; !slices.Equal(got, []int{5, 0}) {
 		t.Fatalf("it rents %v", got)
 	}
 	after.Stock[0].SoldOut = true
-	if got := Choose(&after, previous).Rent; got[1] == 0 {
+	if got := choose(&after, previous).Rent; got[1] == 0 {
 		t.Fatalf("with its type sold out, it rents %v", got)
 	}
 }

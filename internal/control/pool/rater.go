@@ -65,7 +65,7 @@ func (r *Reconciler) Rate(p *Planner, situation *Situation, in Review) func() *R
 	blank := Rating{Healthy: in.Healthy, Degraded: in.Degraded}
 	rating := new(blank) // which a rehearsal writes to on another goroutine
 	j := &job{
-		work: func() { s.Rehearse(rating) }, patient: unlike || r.efficiency == 0, passedOver: &r.unstarted,
+		work: func() { s.rehearse(rating) }, patient: unlike || r.efficiency == 0, passedOver: &r.unstarted,
 		late: func() { r.overdue++ },
 		finally: func() {
 			r.overdue--
@@ -86,7 +86,7 @@ func (r *Reconciler) Rate(p *Planner, situation *Situation, in Review) func() *R
 		if j.done {
 			return r.prop(s, &in, rating)
 		}
-		return r.prop(s, &in, Provisional(s, blank, *old, r.efficiency))
+		return r.prop(s, &in, provisional(s, blank, *old, r.efficiency))
 	}
 }
 
@@ -96,10 +96,10 @@ func (r *Reconciler) prop(s *Situation, in *Review, rating *Rating) *Rating {
 	old := &in.Saved
 	r.propped = rating.Provisional || rating.QPS < old.QPS
 	if s.Shifting && len(rating.Degraded) == 0 {
-		rating.QPS = max(rating.QPS, r.previous.VouchesFor(s, rating))
+		rating.QPS = max(rating.QPS, r.previous.vouchesFor(s, rating))
 	}
 	sameBasis := !in.NewSettings && !in.NewCells && !old.Provisional
-	if s.Shifting && sameBasis && rating.Includes(old) {
+	if s.Shifting && sameBasis && rating.includes(old) {
 		rating.QPS = max(rating.QPS, old.QPS)
 	}
 	if s.Growing {

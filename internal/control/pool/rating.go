@@ -42,8 +42,8 @@ func (r *Rating) Add(other Rating) {
 	r.Provisional = r.Provisional || other.Provisional
 }
 
-// Includes reports whether a rating has all of another's machines, at the same speeds.
-func (r *Rating) Includes(other *Rating) bool {
+// includes reports whether a rating has all of another's machines, at the same speeds.
+func (r *Rating) includes(other *Rating) bool {
 	for name, n := range other.Healthy {
 		if r.Healthy[name] < n {
 			return false
@@ -52,15 +52,15 @@ func (r *Rating) Includes(other *Rating) bool {
 	return maps.Equal(r.Degraded, other.Degraded)
 }
 
-// VouchesFor returns the rating of the moves' target if a pool includes that, and its work is no harder. Otherwise it
+// vouchesFor returns the rating of the moves' target if a pool includes that, and its work is no harder. Otherwise it
 // returns 0. The moves may be nil.
-func (m *Moves) VouchesFor(s *Situation, r *Rating) float64 {
+func (m *Moves) vouchesFor(s *Situation, r *Rating) float64 {
 	if m == nil {
 		return 0
 	}
 	was, is := &m.Settings, &s.Settings
 	target := Rating{Healthy: m.Count(func(i int, k Stock) int { return m.wanted(i) + k.Own })}
-	if r.Includes(&target) && maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share &&
+	if r.includes(&target) && maps.Equal(was.Speeds, is.Speeds) && was.ReserveState().Share >= is.ReserveState().Share &&
 		was.Workload.Delay.AtLeast(is.Workload.Delay) == was.Workload.Delay && m.Dispatchers == s.Dispatchers &&
 		reflect.DeepEqual(was.Workload.Classes, is.Workload.Classes) && reflect.DeepEqual(was.Catalog, is.Catalog) {
 		return m.Target.RatedQPS
@@ -75,11 +75,11 @@ func (s *Situation) withoutReserve() *Situation {
 	return &bare
 }
 
-// Rehearse fills in the rating of its healthy machines.
+// rehearse fills in the rating of its healthy machines.
 //
 // Machines that are ejected or parked aren't among those, and the reserve is what stands in for them. So it never takes
 // the rating under plan.MinShare of the limit of all that serve.
-func (s *Situation) Rehearse(r *Rating) {
+func (s *Situation) rehearse(r *Rating) {
 	r.QPS, r.UnreservedQPS, r.LimitQPS = s.rating(r.Healthy), s.withoutReserve().rating(r.Healthy), s.Limit(r.Healthy)
 	if all := s.Healthy(); !maps.Equal(all, r.Healthy) {
 		r.QPS = min(r.UnreservedQPS, s.rating(all))
@@ -89,8 +89,8 @@ func (s *Situation) Rehearse(r *Rating) {
 // provisionalShare is the share of the last rehearsed efficiency that a provisional rating counts on.
 const provisionalShare = 0.97
 
-// Provisional rates a pool without a rehearsal. More capacity never lowers the rating.
-func Provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
+// provisional rates a pool without a rehearsal. More capacity never lowers the rating.
+func provisional(s *Situation, r, old Rating, efficiency float64) *Rating {
 	r.Provisional, r.LimitQPS = true, s.Limit(r.Healthy)
 	r.QPS = provisionalShare * efficiency * r.LimitQPS
 	if r.LimitQPS >= old.LimitQPS {

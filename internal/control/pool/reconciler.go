@@ -44,10 +44,10 @@ type Choice struct {
 // Choose asks the planner for the moves that bring a pool closer to its target, unless they are known. Call the result once the
 // planner has been awaited. A round that serves an operator's edit waits longer.
 func (r *Reconciler) Choose(p *Planner, rated *Situation, edited bool) func() Choice {
-	s, m, previous := rated.ForPlanning(), r.chosen, r.previous
+	s, m, previous := rated.forPlanning(), r.chosen, r.previous
 	r.chosen = nil
 	j := &job{
-		work: func() { m = Choose(s, previous) }, patient: edited, passedOver: &r.passedOver,
+		work: func() { m = choose(s, previous) }, patient: edited, passedOver: &r.passedOver,
 		late:    func() { r.choosing++ },
 		finally: func() { r.choosing, r.chosen, r.previous = r.choosing-1, m, m },
 	}
@@ -65,7 +65,7 @@ func (r *Reconciler) Choose(p *Planner, rated *Situation, edited bool) func() Ch
 		if j.done {
 			return Choice{Situation: s, Moves: m, Target: m.Target}
 		}
-		return Choice{Situation: s, Late: true, Moves: Stopgap(s, r.plannedEfficiency(s, rated)).Within(previous)}
+		return Choice{Situation: s, Late: true, Moves: stopgap(s, r.plannedEfficiency(s, rated)).within(previous)}
 	}
 }
 
@@ -83,7 +83,7 @@ func (r *Reconciler) Adopt(c Choice, edited bool) {
 // Kept returns the machines that a budget cut should leave. Without a target, that is the mix that works, made smaller.
 func (c Choice) Kept() plan.Pool {
 	if s := c.Situation; c.Late {
-		return s.Affordable(s.Count(func(_ int, k Stock) int { return k.Held() }))
+		return s.affordable(s.Count(func(_ int, k Stock) int { return k.Held() }))
 	}
 	return c.Target.Pool
 }
@@ -184,7 +184,7 @@ func (r *Reconciler) Cells(m *Moves, was int, saved *Rating) int {
 	settled := m.None() && !m.Any(func(k Stock) bool { return k.Coming+k.Warned+k.Leaving+k.Unwell > 0 })
 	cells := m.Target.Cells
 	if m.Shifting {
-		cells, settled = m.CellsOnTheWay(was), true
+		cells, settled = m.cellsOnTheWay(was), true
 		if cells > was && r.cellsMayDip(m, was, saved) {
 			return was
 		}
@@ -200,6 +200,6 @@ func (r *Reconciler) Cells(m *Moves, was int, saved *Rating) int {
 func (r *Reconciler) cellsMayDip(m *Moves, cells int, old *Rating) bool {
 	const littleGrowth = 1.1
 	now := Rating{Healthy: m.Healthy(), Degraded: old.Degraded}
-	barelyGrown := m.Growing && now.Includes(old) && m.Limit(now.Healthy) < littleGrowth*old.LimitQPS
+	barelyGrown := m.Growing && now.includes(old) && m.Limit(now.Healthy) < littleGrowth*old.LimitQPS
 	return barelyGrown && (r.propped || plan.Arrange(m.Request(), old.Healthy).Cells <= cells)
 }

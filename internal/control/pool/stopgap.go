@@ -8,9 +8,9 @@ import (
 	"larkspur/internal/control/plan"
 )
 
-// Stopgap returns moves that only rent: enough to meet the demand at an efficiency, from the types that boot in time
+// stopgap returns moves that only rent: enough to meet the demand at an efficiency, from the types that boot in time
 // if they can. It takes the cheapest first, or the largest if that would exceed the ration of launches.
-func Stopgap(s *Situation, efficiency float64) *Moves {
+func stopgap(s *Situation, efficiency float64) *Moves {
 	order := s.DearFirst()
 	m := stopgapFrom(s, efficiency, order)
 	if !s.exceeds(s.Count(func(i int, k Stock) int { return k.Held() + m.Rent[i] })) {
@@ -21,9 +21,9 @@ func Stopgap(s *Situation, efficiency float64) *Moves {
 	return stopgapFrom(s, efficiency, order)
 }
 
-// Within cuts a stopgap down to the target of the previous moves, if the next choice will keep that. Otherwise a machine
+// within cuts a stopgap down to the target of the previous moves, if the next choice will keep that. Otherwise a machine
 // that the target has no place for would be rented, released and rented again for as long as the planner is slow.
-func (m *Moves) Within(previous *Moves) *Moves {
+func (m *Moves) within(previous *Moves) *Moves {
 	if previous.settles(m.Situation) {
 		for i, k := range m.Stock {
 			m.Rent[i] = min(m.Rent[i], max(0, previous.wanted(i)-k.Held()))

@@ -41,7 +41,7 @@ func (s *Situation) question() *Situation {
 // the pool that is best once they have gone.
 func (s *Situation) target() plan.Plan {
 	if len(s.Settings.Pool) > 0 {
-		return s.describe(s.Affordable(s.Settings.Pool))
+		return s.describe(s.affordable(s.Settings.Pool))
 	}
 	if s.Waves > 0 && s.Settings.DemandQPS > 0 {
 		for _, lim := range []obstacles{{inTime: true, quota: true}, {inTime: s.Brief, quota: true}} {
@@ -272,8 +272,8 @@ func (s *Situation) withoutSwap(r plan.Request, p plan.Plan) plan.Plan {
 	return kept
 }
 
-// Affordable returns as much of a pool as the budget pays for.
-func (s *Situation) Affordable(whole plan.Pool) plan.Pool {
+// affordable returns as much of a pool as the budget pays for.
+func (s *Situation) affordable(whole plan.Pool) plan.Pool {
 	return plan.Afford(s.holding(obstacles{}), whole)
 }
 

@@ -89,10 +89,10 @@ func (s *Settings) Servable(w catalog.Workload, delay catalog.Delay) catalog.Wor
 	return w
 }
 
-// ForPlanning returns the situation with the planned workload in place of the rated one, so that nothing which chooses
+// forPlanning returns the situation with the planned workload in place of the rated one, so that nothing which chooses
 // machines sees a change of traffic that hasn't lasted. Its declared workload is set only if there is a demand and
 // the mix is another, and its planned one only if the mix or the delay is.
-func (s *Situation) ForPlanning() *Situation {
+func (s *Situation) forPlanning() *Situation {
 	p, planned, declared := *s, s.Settings.PlannedWorkload(), s.Settings.DeclaredWorkload()
 	delay := planned.Delay
 	if s.Shifting { // a weight leaves its version nothing to spare, so no machine may go that the rated delay needs

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -19,8 +21,12 @@ func (g *Gateway) publish(s State) {
 		g.tenants.adopt(*s.Tenants)
 	}
 	old := g.state.Load()
-	s.remember(old)
-	s.divide(old)
+	if old != nil && s.Routes == old.Routes && maps.EqualFunc(s.Models, old.Models, slices.Equal) {
+		s.known, s.byName = old.known, old.byName // which take milliseconds to work out for a thousand models
+	} else {
+		s.remember(old)
+		s.divide(old)
+	}
 	if old != nil && reflect.DeepEqual(*old, s) {
 		return
 	}
