@@ -59,6 +59,13 @@ Its weakness is the start of a burst, which it admits in full and can't take bac
 - The portion is a function of the work owed now, of the time since a query last had no room, and of the load over the rating. No miss moves it.
 - A cell whose callers don't ask pays a few comparisons for each query, and 2 bytes in each query and reply. One that asks is checked for room twice.
 
+## Results
+
+`sim dark-zone --scale 0.1` keeps every promise. Its worst 10 s answer 99.94% of the queries, 94.9% of all products are scored, and `checkout` gets 99.999% in full. Within the rating, 0.0005% of the ranking queries are short or missed.
+`peak` at that scale costs the same to the last digit as before, and four runs of it took 13.1 to 14.0 s of CPU, against 12.7 to 13.7 s.
+
+`bench` on four cores, at 1.7 times a rating of 1,050 queries a second, refused nothing by any of the five protocols, and every score was right. Rows had 128 features, except as JSON, where the run was invalid with them.
+
 ## What is left
 
 Where every host is frozen for a tenth of the time, with 3 ms more on each hop, promise 2 is missed narrowly: 98.0 to 98.9% are in time in the worst window or group, mostly just after the overload.
