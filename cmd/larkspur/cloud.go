@@ -11,6 +11,7 @@ import (
 	"larkspur/lab/bench"
 	"larkspur/lab/cloud"
 	"larkspur/lab/host"
+	"larkspur/lab/machine"
 	"larkspur/lab/scenario"
 )
 
@@ -55,7 +56,7 @@ func (c *cloudCmd) Run(ctx context.Context) (err error) {
 			return running{}, err
 		}
 		fleet.Running, fleet.Scatter, fleet.Features = provider.Running, c.Scatter, s.Actual.Features
-		fleet.Evacuate = provider.Evacuate
+		fleet.Evacuate, fleet.Loading = provider.Evacuate, machine.Loading(s.Loading())
 		return running{Addrs: map[string]string{"addr": provider.Addr()}, Control: bench.ServeCloud(provider, os.Stdout)}, nil
 	}), ledger.Close())
 }

@@ -26,6 +26,8 @@ type Machine struct {
 	Membership config.Membership `json:"roster"`
 	// Runs is nil for the model version that the cloud's catalog describes.
 	Runs *provider.Runs `json:"runs,omitempty"`
+	// First says that it is in the cluster's first pool.
+	First bool `json:"first,omitempty"`
 }
 
 // Launcher runs the workers, which outlive the cloud. It is called on the cloud's goroutine, after the ledger is
@@ -62,6 +64,7 @@ type lease struct {
 	runs       *provider.Runs
 	bootAt     time.Duration // Never in a lost zone
 	booted     bool
+	first      bool          // it is in the first pool
 	mark       string        // of its release
 	reclaimAt  time.Duration // Never unless warned
 	// Listings show its launch from listedAt, and its end from endListedAt, which is Never until it has ended.
@@ -196,7 +199,7 @@ func (c *Cloud) writeBy(expires time.Duration, entries []Entry) error {
 		}
 		switch l := c.leases[e.Name]; {
 		case e.Event == Booted:
-			c.opts.Launcher.Start(Machine{e.Name, c.typeOf(l), e.Seat, *l.membership, l.runs})
+			c.opts.Launcher.Start(Machine{e.Name, c.typeOf(l), e.Seat, *l.membership, l.runs, l.first})
 			c.warn([]*lease{l})
 		case (e.Event == Released || e.Event == Reclaimed) && l.booted:
 			c.opts.Launcher.Kill(e.Name)
@@ -215,7 +218,7 @@ func (c *Cloud) apply(e Entry) {
 			c.firstRequest = c.request
 		}
 		if c.request != nil {
-			l.runs = c.request.Runs
+			l.runs, l.first = c.request.Runs, c.inFirstPool(c.request)
 		}
 		if c.request != nil && !c.inFirstPool(c.request) {
 			c.rents.Spend(e.At)

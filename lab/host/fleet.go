@@ -39,6 +39,8 @@ type Fleet struct {
 	Scatter bool
 	// Features is the catalog's, for machines that run a real model.
 	Features int
+	// Loading is what a load costs a simulated machine.
+	Loading machine.Loading
 
 	membership config.Membership // that machines last booted with
 	hosts      []*member
@@ -102,6 +104,7 @@ func (f *Fleet) Start(m cloud.Machine) {
 	p := &placement{spec: &machine.Spec{Name: m.Name, Type: m.Type, Seat: m.Seat, Membership: m.Membership, Features: f.Features, Seed: f.seed}}
 	if m.Runs != nil {
 		p.spec.Runs, p.spec.Features = m.Runs.ModelID, m.Runs.Features
+		p.spec.Loading, p.spec.Preloaded = f.Loading, m.First
 	}
 	f.placed[m.Name], f.membership = p, m.Membership
 	f.place(p)

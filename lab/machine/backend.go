@@ -2,6 +2,7 @@ package machine
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ type Backend struct {
 	profile catalog.Type
 	model   wire.Model
 	box     *catalog.Box
+	slow    float64
+	memory  memory
 
 	running []run // earliest finish first
 	timer   node.Timer
@@ -35,7 +38,7 @@ type run struct {
 // NewBackend boots a machine. Its speed and noise follow from the seed and the node's name.
 func NewBackend(env node.Env, t catalog.Type, seed uint64) *Backend {
 	random := rand.New(rand.NewPCG(seed, xxhash.Sum64String(env.Self().Name)))
-	b := &Backend{env: env, profile: t, model: twotower.Model, box: catalog.NewBox(&t, env.Now(), random.Float64(), random)}
+	b := &Backend{env: env, profile: t, model: twotower.Model, slow: 1, box: catalog.NewBox(&t, env.Now(), random.Float64(), random)}
 	b.timer = env.NewTimer(b.finishDue)
 	return b
 }
@@ -48,7 +51,7 @@ func (b *Backend) Run(id catalog.ModelID) {
 }
 
 // Slow multiplies the work of batches that start from now on. A factor of 1 ends the slowdown.
-func (b *Backend) Slow(factor float64) { b.box.Slow = factor }
+func (b *Backend) Slow(factor float64) { b.slow = factor }
 
 // Throttled reports whether the latest batch was throttled. It is for checkers: serving code never sees it.
 func (b *Backend) Throttled() bool { return b.box.Throttled() }
@@ -64,6 +67,9 @@ func (b *Backend) Slots() int { return b.profile.Slots }
 
 // Check implements worker.Backend.
 func (b *Backend) Check(j *worker.Job) error {
+	if b.memory.lacks(j.Model) {
+		return fmt.Errorf("model %v is not loaded", j.Model)
+	}
 	for i := range j.Parts {
 		if j.Parts[i].Format.IsColumnar() {
 			return errors.New("simulated machines take only a shopper, products and features")
@@ -76,10 +82,15 @@ func (b *Backend) Check(j *worker.Job) error {
 func (b *Backend) Start(j *worker.Job) {
 	r := run{job: j}
 	b.batches++
+	b.box.Slow = b.slow * b.memory.slowdown()
 	j.Started, r.finish = b.box.Batch(j.Started, j.Products)
 	j.Expected = r.finish
+	model := b.model
+	if b.memory.sizes != nil {
+		model = j.Model
+	}
 	for i := range j.Parts {
-		j.Scores = twotower.AppendAs(b.model, j.Scores, &j.Parts[i])
+		j.Scores = twotower.AppendAs(model, j.Scores, &j.Parts[i])
 	}
 	i := len(b.running)
 	for i > 0 && b.running[i-1].finish > r.finish {

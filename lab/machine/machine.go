@@ -2,6 +2,7 @@
 package machine
 
 import (
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/internal/serve/worker"
 )
@@ -16,7 +17,12 @@ type Machine struct {
 func New(env node.Env, s Spec) *Machine {
 	b := NewBackend(env, s.Type, s.Seed)
 	b.Run(s.Runs)
-	return &Machine{worker.New(env, worker.Options{Type: s.Type.Name, LargestBatch: s.Type.Curve.Max(), Seat: s.Seat, Membership: s.Membership, Backend: b}), b}
+	o := worker.Options{Type: s.Type.Name, LargestBatch: s.Type.Curve.Max(), Seat: s.Seat, Membership: s.Membership, Backend: b}
+	if s.Runs == catalog.SharedModels {
+		b.Share(s.Loading, s.Preloaded)
+		o.Loader, o.MemoryGB = b, s.Type.MemoryGB
+	}
+	return &Machine{worker.New(env, o), b}
 }
 
 // Obey carries out an order's Warn, Slow and Membership.

@@ -19,6 +19,10 @@ type Spec struct {
 	Features   int               `json:"features,omitempty"` // the catalog's
 	// Runs is the model version that it runs. Zero means the one that simulated machines start with.
 	Runs catalog.ModelID `json:"runs,omitzero"`
+	// Loading is what each load costs a machine that Runs catalog.SharedModels. The first order costs nothing if the machine is
+	// Preloaded, as those of a cluster's first pool are.
+	Loading   Loading `json:"loading,omitzero"`
+	Preloaded bool    `json:"preloaded,omitempty"`
 	// Seed may be the same for every machine, because the name is mixed in.
 	Seed uint64 `json:"seed"`
 }

@@ -42,6 +42,14 @@ type Loading struct {
 	SlowsCallsBy float64       `json:"slows_calls_by"`
 }
 
+// Loading returns what it costs a running machine to load a model. Without the key models it costs nothing.
+func (s *Scenario) Loading() Loading {
+	if s.Models == nil {
+		return Loading{}
+	}
+	return s.Models.Load
+}
+
 // SwapShares has two models trade their shares of the load, linearly and unannounced.
 type SwapShares struct {
 	Models [2]int        `json:"models"` // their indexes

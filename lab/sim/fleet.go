@@ -40,9 +40,11 @@ func (f *fleet) Start(m cloud.Machine) {
 	f.machines[m.Name] = r
 	if m.Runs != nil {
 		r.spec.Runs = m.Runs.ModelID
+		r.spec.Loading, r.spec.Preloaded = machine.Loading(s.opts.Scenario.Loading()), m.First
 	}
 	s.add(pick(s.lanes.workers, m.Seat), node.Peer{Role: node.Worker, Name: m.Name}, m.Type.Zone, func(p *process, _ scenario.Disk) error {
 		r.process, r.Machine = p, machine.New(p.Node, r.spec)
+		r.spec.Preloaded = false // a worker that restarts loads its models again
 		p.stop, f.backends = r.Stop, append(f.backends, r.Backend)
 		f.zones.watch(s, r)
 		if r.reclaimAt != node.Never {

@@ -2,8 +2,16 @@ package config
 
 import "larkspur/internal/base/wire"
 
-// SharedPool is the key in Membership.Layouts that shared machines follow. No model version has that name.
-const SharedPool = "shared"
+// SharedPool is the key in Membership.Layouts that shared machines follow. It is catalog.SharedModels as text.
+const SharedPool = "larkspur/shared"
+
+// PoolOf returns the key in Membership.Layouts of a machine that has declared these.
+func PoolOf(m wire.Model, shared bool) string {
+	if shared {
+		return SharedPool
+	}
+	return m.String()
+}
 
 // Order tells one shared machine what to hold. A dispatcher that doesn't have the machine drops the order, so the leader sends it
 // again until the machine's Holdings show it.

@@ -65,6 +65,7 @@ type Running struct {
 // Batch is one run of the model.
 type Batch struct {
 	ID         uint64
+	Version    uint64        // the Model.Key of the version that must score it, or 0 on a machine that isn't shared
 	Sent       time.Duration // on the dispatcher's clock
 	StartBy    time.Duration // likewise. The worker doesn't start it later, and answers Expired.
 	FlushDelay time.Duration // how long its result may wait for those of the other slots
@@ -76,7 +77,7 @@ type Batch struct {
 	Parts []Rows
 }
 
-const batchHeader = 50
+const batchHeader = 58
 
 // Send writes the batch.
 func (c *Batch) Send(conn node.Conn) {
@@ -92,6 +93,7 @@ func (c *Batch) Send(conn node.Conn) {
 	putTime(b[24:], c.FlushDelay)
 	copy(b[32:], c.Notes[:])
 	b[48], b[49] = flag(c.Unsplit), flag(c.Alone)
+	le.PutUint64(b[50:], c.Version)
 	appendParts(&d, c.Parts)
 }
 
@@ -100,7 +102,10 @@ func (c *Batch) Parse(b []byte) (err error) {
 	if len(b) < batchHeader || max(b[48], b[49]) > 1 {
 		return ErrMalformed
 	}
-	*c = Batch{le.Uint64(b), getTime(b[8:]), getTime(b[16:]), getTime(b[24:]), Notes(b[32:48]), b[48] == 1, b[49] == 1, c.Parts[:0]}
+	*c = Batch{
+		ID: le.Uint64(b), Sent: getTime(b[8:]), StartBy: getTime(b[16:]), FlushDelay: getTime(b[24:]), Notes: Notes(b[32:48]),
+		Unsplit: b[48] == 1, Alone: b[49] == 1, Version: le.Uint64(b[50:]), Parts: c.Parts[:0],
+	}
 	from := reader{piece: b[batchHeader:]}
 	if from.left() > 0 {
 		c.Parts, err = parseParts(&from, c.Parts, node.MaxFrame)
@@ -134,6 +139,7 @@ const (
 // Result ends a batch.
 type Result struct {
 	ID                         uint64
+	Version                    uint64        // as in Batch, of the version that ran it
 	Arrived, Started, Finished time.Duration // on the worker's clock
 	FlushWait                  time.Duration // how long it then waited for other results
 	End                        BatchEnd
@@ -143,7 +149,7 @@ type Result struct {
 	Buffer payload.Ref
 }
 
-const resultHeader = 42
+const resultHeader = 50
 
 // Send writes the result.
 func (r *Result) Send(c node.Conn) {
@@ -155,6 +161,7 @@ func (r *Result) Send(c node.Conn) {
 	putTime(b[24:], r.Finished)
 	putTime(b[32:], r.FlushWait)
 	b[40], b[41] = byte(r.End), flag(r.Reshaped)
+	le.PutUint64(b[42:], r.Version)
 	appendBytes(&d, &r.Buffer, r.Body)
 }
 
@@ -168,7 +175,7 @@ func (r *Result) Parse(b []byte) error {
 	}
 	*r = Result{
 		ID: le.Uint64(b), Arrived: getTime(b[8:]), Started: getTime(b[16:]), Finished: getTime(b[24:]), FlushWait: getTime(b[32:]),
-		End: BatchEnd(b[40]), Reshaped: b[41] == 1, Body: b[resultHeader:],
+		End: BatchEnd(b[40]), Reshaped: b[41] == 1, Version: le.Uint64(b[42:]), Body: b[resultHeader:],
 	}
 	return nil
 }

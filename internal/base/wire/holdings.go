@@ -14,11 +14,24 @@ type Order struct {
 	Versions []Wanted `json:"versions,omitempty"`
 }
 
+// Find returns the listed version that has a key, or nil.
+func (o *Order) Find(key uint64) *Wanted {
+	for i := range o.Versions {
+		if o.Versions[i].Key() == key {
+			return &o.Versions[i]
+		}
+	}
+	return nil
+}
+
 // Wanted is one version in an Order.
 type Wanted struct {
 	Name     string  `json:"name"`
 	Version  string  `json:"version"`
 	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// Share is the part of the machine's time that is planned for the version, from 0 to 1. Cells ask for the version's load in
+	// proportion to it, and a version that is sent more gives way to the others. With 0, it is one part for each version held.
+	Share float64 `json:"share,omitempty"`
 }
 
 func (w Wanted) String() string { return w.Name + "/" + w.Version }

@@ -57,7 +57,7 @@ type Job struct {
 	Done func(j *Job, at time.Duration, err error)
 
 	from             *link
-	id               uint64
+	id, version      uint64 // as in wire.Batch
 	unsplit          bool
 	arrived, startBy time.Duration
 	frame            payload.Ref // holds the parts' data

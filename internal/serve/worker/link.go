@@ -201,6 +201,12 @@ func (l *link) handle(now time.Duration, kind byte, body []byte) error {
 		if isNew && w.serving == nil && l.state == greeting && w.rank(l.name) > 0 {
 			w.drop(l, nil)
 		}
+	case wire.KindOrder:
+		var o wire.Order
+		if err := json.Unmarshal(body, &o); err != nil {
+			return fmt.Errorf("reading its order: %w", err)
+		}
+		l.w.queue.store.follow(o)
 	case wire.KindClock:
 		var m wire.Clock
 		if err := m.Parse(body); err != nil {

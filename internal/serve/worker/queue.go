@@ -29,6 +29,7 @@ var errFull = errors.New("too many batches are waiting")
 // queue gives batches to the backend's slots in order of arrival.
 type queue struct {
 	backend                  Backend
+	store                    store
 	running, waiting, spares []*Job
 	held                     int
 	heldResults              heldResults
@@ -57,7 +58,7 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	frame, batch := node.Hold(from.conn, body), wire.Batch{Parts: j.Parts}
 	err := batch.Parse(frame.Bytes())
 	*j = Job{Parts: batch.Parts, Scores: j.Scores[:0], FlushDelay: min(batch.FlushDelay, maxFlushDelay), Done: j.Done, from: from, id: batch.ID, frame: frame}
-	j.Alone, j.unsplit = batch.Alone, batch.Unsplit
+	j.Alone, j.unsplit, j.version = batch.Alone, batch.Unsplit, batch.Version
 	for i := range j.Parts {
 		j.Products += j.Parts[i].Count
 		j.Parts[i].Buffer = frame
@@ -68,7 +69,19 @@ func (q *queue) newJob(from *link, body []byte) (*Job, wire.Batch, error) {
 	return j, batch, err
 }
 
+// holds reports whether a job of that version waits or runs.
+func (q *queue) holds(version uint64) bool {
+	isOf := func(j *Job) bool { return j.version == version }
+	return slices.ContainsFunc(q.running, isOf) || slices.ContainsFunc(q.waiting, isOf)
+}
+
 func (q *queue) add(j *Job) {
+	model, err := q.store.find(j.version)
+	if err != nil {
+		q.fail(j, j.arrived, j.arrived, err)
+		return
+	}
+	j.Model = model
 	switch err := q.backend.Check(j); {
 	case errors.Is(err, errSize):
 		q.fail(j, j.arrived, j.arrived, err)
@@ -138,11 +151,13 @@ func (q *queue) fail(j *Job, started, finished time.Duration, err error) {
 
 func (q *queue) end(j *Job, started, finished time.Duration, r wire.Result) {
 	r.ID, r.Arrived, r.Started, r.Finished = j.id, j.arrived, started, finished
+	r.Version = j.version
 	j.result = r
 	if r.End != wire.Scored {
 		j.FlushDelay = 0 // it may be retried elsewhere
 	}
 	q.report(j)
+	q.store.jobEnded()
 }
 
 func (q *queue) recycle(j *Job) {

@@ -29,6 +29,9 @@ type Options struct {
 	// address. They default to the dispatchers of a Membership with version 0.
 	Seeds   []config.Dispatcher
 	Backend Backend
+	// Loader is the Backend again if the machine is shared, and otherwise nil. MemoryGB, unless it is 0, is its room for models.
+	Loader   Loader
+	MemoryGB float64
 	// LargestBatch, if known, is the most products in a batch.
 	LargestBatch int
 }
@@ -59,6 +62,10 @@ func New(env node.Env, o Options) *Worker {
 	}
 	w := &Worker{env: env, options: o, queue: queue{backend: o.Backend}, reclaimAt: node.Never}
 	w.queue.heldResults.timer = env.NewTimer(func() { w.queue.release(w.queue.heldResults.until) })
+	w.queue.store = store{loader: o.Loader, memoryGB: o.MemoryGB, inUse: w.queue.holds, changed: w.reportHoldings}
+	if o.Loader == nil {
+		w.queue.store.held = []loaded{{model: o.Backend.Model()}}
+	}
 	w.queue.warm(o.LargestBatch)
 	w.orderDispatchers()
 	w.nextWarning = env.Now() + time.Second
@@ -118,7 +125,19 @@ func (w *Worker) SetMembership(r config.Membership) {
 // orderDispatchers works out this machine's order of preference.
 func (w *Worker) orderDispatchers() {
 	o := &w.options
-	w.order = o.Membership.For(o.Backend.Model().String()).Preference(o.Type, o.Seat)
+	w.order = o.Membership.For(config.PoolOf(o.Backend.Model(), o.Loader != nil)).Preference(o.Type, o.Seat)
+}
+
+// Holdings says which versions a shared machine holds.
+func (w *Worker) Holdings() wire.Holdings { return w.queue.store.holdings() }
+
+// Lose says that one of a shared machine's versions has broken. The worker unloads it and reports it as failed, and the others go on.
+func (w *Worker) Lose(m wire.Model, cause error) { w.queue.store.lose(m, cause) }
+
+func (w *Worker) reportHoldings() {
+	if w.serving != nil {
+		node.SendJSON(w.serving.conn, wire.KindHoldings, w.Holdings())
+	}
 }
 
 // Warn says that the machine will be reclaimed after left.
@@ -208,7 +227,7 @@ func (w *Worker) greet(d config.Dispatcher, insist bool, wait time.Duration) *li
 	node.SendJSON(l.conn, wire.KindHello, wire.Hello{
 		Type: w.options.Type, Model: w.options.Backend.Model(), Own: w.options.Own, LargestBatch: w.options.LargestBatch,
 		Settled: !w.needsDispatcher(), Insist: insist && unattached, Evicted: insist && !unattached && w.serving.evicted,
-		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster,
+		Membership: w.options.Membership.Version, Cluster: w.options.Membership.Cluster, Shared: w.options.Loader != nil,
 	})
 	w.links = append(w.links, l)
 	return l
@@ -262,7 +281,7 @@ func (w *Worker) attach(l *link) {
 	now := w.env.Now()
 	w.serving, w.next, l.heard = l, nil, now
 	l.enter(attached, wire.WorkerPatience)
-	a := wire.Attach{Now: now, Notes: w.notes, Running: w.queue.unfinished(now)}
+	a := wire.Attach{Now: now, Notes: w.notes, Running: w.queue.unfinished(now), Holdings: w.Holdings()}
 	if w.notes != (wire.Notes{}) {
 		a.NotesAge = now - w.notesAt
 	}
