@@ -91,7 +91,9 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [gateway](gateway.md) | Any dispatcher takes stock queries for the whole pool | stands, but for its servers ([stock-path](stock-path.md)) |
 | [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands |
 | [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands |
-| [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands |
+| [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands, but for its rules ([overload](overload.md)) |
+| [overload](overload.md) | A gateway admits what each of its turns writes off | stands |
+| [front-threads](front-threads.md) | Fronts get only the threads that they need | stands |
 | [xds](xds.md) | Dispatchers steer stock gRPC callers, and hold their ejection off while gateways refuse | stands |
 | [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |

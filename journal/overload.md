@@ -1,0 +1,60 @@
+# One rule for a gateway that is short of CPU
+
+**The problem.** Nobody had measured goodput past a dispatcher's CPU with wide rows, since `bench`'s callers take more CPU than the dispatcher does. So `tools/haproxy-compare --flood 1,1.5,2,4` now offers multiples of what one pinned core carries,
+from lean callers that send whatever is answered, and give up after two deadlines. A *bystander* sends 100 queries a second beside them. At twice the load, 15 to 80% of the goodput was left, and at four times often none. The bystander lost as much.
+
+The gateway had four rules for this: a controller of lag with two gains, a bounded backlog with three sizes, a second refusal for stale queries, and an estimate of each tenant's demand ([stock-floods](stock-floods.md)).
+
+## The roofline
+
+If a refusal takes r of an answer's CPU, a load of L leaves (1 - rL) / (1 - r) for answers. Without features an answer took 10.5 µs, `overloaded` about 6, and `unavailable` on the headers about 2.7. So no rule that answers every call can keep anything at four times the load.
+
+## The causes
+
+| what a trace of the turns, or a profile, showed | change |
+| --- | --- |
+| On one core, a front went on turning while requests came, and the dispatcher's loop waited. The cell took that for slow machines, and refused the bystander | The two [share a thread](front-threads.md), and alternate |
+| A wide call was admitted on its start, and counted only once all of it had come. One turn admitted hundreds | It counts as it is admitted |
+| Four of five queries were refused as `overloaded` before any was turned away | Two for each answer, which three times the rating needs |
+| A refusal's headers went through HPACK's tables, and its token was hashed | Both are remembered. With no call's state built either, turning one away takes about 1.3 µs |
+| A refused wide call still brought 16 KiB | It brings 4 KiB, and up to 16 only if its ID isn't sure by then |
+| A stream's queue stood in its client, behind the window, where no lag shows | A stream that fills its window while some thread is full counts as behind |
+
+## The rule
+
+**An admitted query adds its work to its tenant's debt, and each turn of a loop writes off 1/40 of the usual deadline, by weight. A query is refused while the debts are at a quarter of the deadline, and its tenant has its share of that.**
+The loop's own turns are the clock, so nothing estimates capacity. A wrong estimate of a query's work only scales the turn. The rule acts within a turn, and ends with its cause. It costs a lock for each query, and 40 bytes for each tenant in debt.
+
+The work of refusing is a second debt with the same rule. At its limit, the flood's HTTP/2 connections are left unread, but for one read in each deadline. Their callers then time out, which they would have anyway.
+
+## What it came to
+
+Queries in time, as a percentage of what the core carried, before and after. In brackets is the bystander's percentage. Each is one run of 1.5 s, in turn, on a shared AMD EPYC virtual machine whose speed varied by half within a minute. So only the large steps are sure.
+
+| unary gRPC, features | 1 | 1.5 | 2 | 4 |
+| --- | --- | --- | --- | --- |
+| 0 | 57 (48), 92 (100) | 54 (92), 46 (36) | 16 (62), 34 (99) | 0 (9), see below |
+| 32 | 101 (100), 101 (100) | 69 (100), 106 (100) | 73 (36), 100 (97) | 25 (87), 37 (82) |
+| 128 | 99 (100), 99 (100) | 91 (96), 98 (100) | 80 (93), 72 (100) | 39 (75), 52 (100) |
+| 0, TLS | 42 (41), 50 (95) | 19 (87), 41 (96) | 15 (77), 49 (96) | 0 (6), 16 (59) |
+| 32, TLS | 99 (100), 96 (100) | 71 (100), 91 (100) | 35 (82), 118 (100) | 1 (26), 88 (100) |
+| 128, TLS | 85 (100), 64 (100) | 63 (99), 89 (100) | 41 (67), 65 (100) | 30 (77), 49 (100) |
+
+With features and at up to twice the load, at most 4% of the queries were refused late, where it was up to 47%. The process stayed under 240 MB.
+Without TLS the senders are connections, hashed into 64 groups, so one run in eight puts the bystander in a flooder's group. That may explain the two figures of 36.
+
+**Goodput is not kept without features,** where a refusal is dearest. At 340,000 calls a second to one core, the gateway closed a flooder's connection, which ends the measurement. An earlier run at 239,000 kept 45 (96).
+
+## What failed, and what is left
+
+- Turning calls away first counted against the limit on unread replies. One turn can read 4,096 calls that their caller has cancelled, so that closed the connections of clients that did read. Only half of that limit is now used so.
+- Counting every filled window as a backlog held back callers that only send in bursts, while the front was idle much of the time.
+- A stream's refused messages are still read whole. At 128 features it kept 80% at 1.5 times the load, where it had kept 1%. At twice the load the callers' own cores were full.
+- **The Go client's wide rows** keep 28 to 38% at 1.5 times the load, since reading them is up to half of their cost. Refusing those that had waited, while the dispatcher was full, gained nothing. The client would have to keep the rows back, and that isn't built.
+- In the simulator's `cpu-flood`, a refusal waits for three and a half turns of 3 ms, so 6% take over 15 ms. Sending reservations twice as often made the turns longer, and 8% late.
+- A storm of REST retries still didn't end with its callers on three cores, which they filled.
+
+## A storm that rented machines
+
+Large queries are refused most, so 4 s of retries raised the measured mean from 244 products to 302. At 590 queries a second it took 10 s to prove that wrong, and 6 s to rent for it.
+A larger mix is now rented for only while the last 6 s of queries are nearer to it than to the planned one. The rating still dips until the proof is in.
