@@ -7,13 +7,14 @@ import (
 	"context"
 	"flag"
 	"log"
-	"net"
 	"runtime/debug"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
 	pb "larkspur/internal/serve/oip/inference"
+
+	"larkspur/internal/base/burst"
 )
 
 const (
@@ -45,7 +46,7 @@ func main() {
 		}
 		options = append(options, grpc.Creds(security))
 	}
-	l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", *addr)
+	l, err := burst.ListenConfig().Listen(context.Background(), "tcp", *addr)
 	if err != nil {
 		log.Fatal(err)
 	}

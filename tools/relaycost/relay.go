@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+
+	"larkspur/internal/base/burst"
 )
 
 // relayCommand, as the first argument, makes this program the bare relay.
@@ -15,11 +17,11 @@ const relayBufferBytes = 256 << 10
 // least that a Go program can do for a query. Its arguments are its address, the server's, and a PEM file or nothing.
 func serveRelay(args []string) error {
 	addr, server, pem := args[0], args[1], args[2]
-	l, err := new(net.ListenConfig).Listen(context.Background(), "tcp", addr)
+	l, err := burst.ListenConfig().Listen(context.Background(), "tcp", addr)
 	if err != nil {
 		return err
 	}
-	dial := new(net.Dialer).DialContext
+	dial := burst.Dialer().DialContext
 	if pem != "" {
 		pair, err := tls.LoadX509KeyPair(pem, pem)
 		if err != nil {
@@ -27,7 +29,7 @@ func serveRelay(args []string) error {
 		}
 		//nolint:gosec // the server is this program's own, and HAProxy doesn't verify it either
 		config := &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2"}, InsecureSkipVerify: true, MinVersion: tls.VersionTLS13}
-		l, dial = tls.NewListener(l, config), (&tls.Dialer{Config: config}).DialContext
+		l, dial = tls.NewListener(l, config), (&tls.Dialer{NetDialer: burst.Dialer(), Config: config}).DialContext
 	}
 	for {
 		caller, err := l.Accept()

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 	"larkspur/lab/proc"
 )
@@ -89,11 +90,13 @@ func (r *rig) addr(port int) string { return net.JoinHostPort(r.host, strconv.It
 // dial connects, with TLS for that application protocol unless the address is on loopback.
 func (r *rig) dial(addr, protocol string) (net.Conn, error) {
 	if strings.HasPrefix(addr, "127.") {
-		return new(net.Dialer).DialContext(context.Background(), "tcp", addr)
+		return burst.Dialer().DialContext(context.Background(), "tcp", addr)
 	}
 	config := r.clientTLS.Clone()
 	config.NextProtos = []string{protocol}
-	return (&tls.Dialer{NetDialer: &net.Dialer{LocalAddr: r.source}, Config: config}).DialContext(context.Background(), "tcp", addr)
+	dialer := burst.Dialer()
+	dialer.LocalAddr = r.source
+	return (&tls.Dialer{NetDialer: dialer, Config: config}).DialContext(context.Background(), "tcp", addr)
 }
 
 // process is a child, which ends when this program does.

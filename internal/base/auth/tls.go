@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 
+	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 )
 
@@ -28,9 +29,7 @@ func (c *Credentials) Listen(addr string) (l net.Listener, config *tls.Config, e
 		}
 		config = c.ServerTLS()
 	}
-	var lc net.ListenConfig
-	lc.SetMultipathTCP(false)
-	l, err = lc.Listen(context.Background(), "tcp", tcp.String())
+	l, err = burst.ListenConfig().Listen(context.Background(), "tcp", tcp.String())
 	return l, config, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/alarm"
 	"larkspur/internal/base/node/frame"
@@ -64,7 +65,7 @@ func (l *Loop) Dial(addr string, role node.Role, h node.Handler) node.Conn {
 func (c *conn) serve(ctx context.Context, addr string, role node.Role) error {
 	connecting, cancel := context.WithTimeout(ctx, handshake.Timeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(connecting, "tcp", addr)
+	socket, err := burst.Dialer().DialContext(connecting, "tcp", addr)
 	if err != nil {
 		return err
 	}

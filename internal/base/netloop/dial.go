@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"larkspur/internal/base/burst"
 	"larkspur/internal/base/node"
 )
 
@@ -27,7 +28,7 @@ const dialStagger = 50 * time.Millisecond
 func dialAny(ctx context.Context, resolver Resolver, addr string, role node.Role) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if _, notLiteral := netip.ParseAddr(host); err != nil || host == "" || notLiteral == nil {
-		return new(net.Dialer).DialContext(ctx, "tcp", addr)
+		return burst.Dialer().DialContext(ctx, "tcp", addr)
 	}
 	ips, err := resolver.LookupNetIP(ctx, "ip", host)
 	if err != nil {
@@ -75,7 +76,7 @@ func dialFirst(ctx context.Context, ips []netip.Addr, port string) (socket net.C
 			ips, next = ips[1:], time.After(dialStagger)
 			open++
 			go func() {
-				s, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+				s, err := burst.Dialer().DialContext(ctx, "tcp", addr)
 				ended <- attempt{s, err}
 			}()
 		}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"larkspur/internal/base/auth"
+	"larkspur/internal/base/burst"
 )
 
 const modelsPath = "/v2/models/"
@@ -197,7 +198,7 @@ func (t *target) readToken() error {
 
 // dial connects, short of TLS.
 func (t *target) dial(ctx context.Context) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, t.network, t.address)
+	conn, err := burst.Dialer().DialContext(ctx, t.network, t.address)
 	if err != nil {
 		return nil, err
 	}
