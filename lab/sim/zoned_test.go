@@ -3,6 +3,7 @@ package sim_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -64,19 +65,23 @@ func (s *schedule) zoneShares() string {
 func TestZonesKeepEveryPromiseUnderOneFaultAtATime(t *testing.T) {
 	long.Test(t)
 	eachSeed(t, func(t *testing.T, seed uint64) {
-		if seed == ratingDips {
+		if slices.Contains(knownZonedSeeds, seed) {
 			t.Skip("this schedule shows a known issue, whose test plays it")
 		}
 		wantZonesKept(t, seed)
 	})
 }
 
-// ratingDips is the seed of a schedule that loses a zone just after its queries have grown.
-const ratingDips = 3
+var knownZonedSeeds = []uint64{24, 58}
 
-func TestKnownIssueTheRatingHoldsWhileALostZonesMachinesAreReplaced(t *testing.T) {
-	known.Issue(t, "the rating dips for 6 s just before the new machines serve")
-	wantZonesKept(t, ratingDips)
+func TestKnownIssueAFewSchedulesWithZonesBreakPromise2(t *testing.T) {
+	known.Issue(t, "a fixed demand is met late after a third lost zone, and small cells are under-rated once queries grow")
+	for _, seed := range knownZonedSeeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			wantZonesKept(t, seed)
+		})
+	}
 }
 
 // In this schedule one zone has no cell, so all its queries cross, and the cell that takes them is full.
