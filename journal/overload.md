@@ -49,10 +49,10 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 
 - Turning calls away first counted against the limit on unread replies. One turn can read 4,096 calls that their caller has cancelled, so that closed the connections of clients that did read. Only half of that limit is now used so.
 - Counting every filled window as a backlog held back callers that only send in bursts, while the front was idle much of the time.
-- A stream's refused messages are still read whole. At 128 features it kept 80% at 1.5 times the load, where it had kept 1%. At twice the load the callers' own cores were full.
+- A stream's refused messages are still read whole. At 128 features it kept 80 and 86% at 1.25 and 1.5 times the load, where it had kept 1 and 43%. Binary REST kept 10 and 91%, where it had kept 42 and 0%: once its callers close connections, it collapses. At twice the load the callers' own cores were full.
 - **The Go client's wide rows** keep 28 to 38% at 1.5 times the load, since reading them is up to half of their cost. Refusing those that had waited, while the dispatcher was full, gained nothing. The client would have to keep the rows back, and that isn't built.
 - In the simulator's `cpu-flood`, a refusal waits for three and a half turns of 3 ms, so 6% take over 15 ms. Sending reservations twice as often made the turns longer, and 8% late.
-- A storm of REST retries still didn't end with its callers on three cores, which they filled.
+- With REST callers that retry three times, two dispatchers on one core kept 4,200 a second through a spike from 3,500 to 7,000, and recovered at once. Before, they kept 100, and took 4 s. From 5,000 to 10,000 the storm still didn't end, with or without the door's limit on new connections. There the callers filled their own three cores.
 
 ## A storm that rented machines
 

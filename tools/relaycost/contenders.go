@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -19,6 +20,7 @@ const (
 	nativePort
 	restPort
 	grpcPort
+	proxyPort
 	registrarPort // the first of three
 )
 
@@ -110,10 +112,12 @@ classes: [{name: ranking, share: 1, deadline: %v, sizes: [[%d, 1]]}]
 type cluster struct {
 	*rig
 	dispatcher *process
+	proxy      *process // nil unless it is measured
 	others     group
 	simulated  bool
 }
 
+func proxyAddr() string { return fmt.Sprint("127.0.0.1:", proxyPort) }
 func modelAddr() string { return fmt.Sprint("127.0.0.1:", modelPort) }
 
 func (r *rig) startCluster(p pool) (*cluster, error) {
@@ -136,6 +140,10 @@ func (r *rig) startCluster(p pool) (*cluster, error) {
 	c.startRole("controller", controller...)
 	c.dispatcher = r.start("dispatcher", r.measuredCores, r.Bin, "dispatcher", "--controllers", r.addr(controllerPort), "--listen", r.addr(nativePort),
 		"--http", r.addr(restPort), "--grpc", r.addr(grpcPort), "--not-ready-for=0s", "--cpu-profile="+r.Profile, fmt.Sprint("--name=features-", p.features))
+	if slices.Contains(r.Protocol, "proxy") {
+		c.proxy = r.start("proxy", r.measuredCores, r.Bin, "proxy", "--dispatchers", r.addr(nativePort), "--http=", "--grpc", proxyAddr())
+		c.others = append(c.others, c.proxy)
+	}
 	backend := "--simulate"
 	if p.real {
 		backend = "--model=grpc://" + modelAddr() + "/v2/models/bare?per_row=*"
@@ -155,10 +163,14 @@ func (c *cluster) startRole(role string, flags ...string) {
 func (c *cluster) contenders() (all []contender) {
 	ports := map[string]int{"grpc": grpcPort, "stream": grpcPort, "rest": restPort, "go": nativePort}
 	for _, protocol := range c.Protocol {
-		all = append(all, contender{
+		next := contender{
 			name: "larkspur " + protocol, protocol: protocol, addr: c.addr(ports[protocol]), measured: c.dispatcher, behind: c.others,
 			hasMachines: true, ignoresFeatures: c.IgnoresFeatures && c.simulated,
-		})
+		}
+		if protocol == "proxy" {
+			next.addr, next.measured = proxyAddr(), c.proxy
+		}
+		all = append(all, next)
 	}
 	return all
 }

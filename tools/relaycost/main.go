@@ -18,7 +18,7 @@ type options struct {
 	Features        []int         `default:"0,32,128,300" help:"The features of each product. Each size is compared by itself."`
 	Products        int           `default:"244" help:"The products in a query."`
 	RequestBytes    int           `help:"What each query carries once."`
-	Protocol        []string      `default:"grpc,go" enum:"grpc,stream,rest,go" help:"How larkspur is called: unary gRPC, a gRPC stream, REST with binary tensors, or the Go client. Its peers are called by gRPC."`
+	Protocol        []string      `default:"grpc,go" enum:"grpc,stream,rest,go,proxy" help:"How larkspur is called: unary gRPC, a gRPC stream, REST with binary tensors, the Go client, or unary gRPC to a proxy, whose own CPU is then shown. Its peers are called by gRPC."`
 	Peers           []string      `default:"haproxy,relay" enum:"haproxy,relay,none" help:"What to compare with. The relay copies bytes between connections, on crypto/tls if that is on."`
 	IDs             bool          `name:"ids" default:"true" negatable:"" help:"Give each query an ID of its own, which the registrars must grant. Without one, larkspur generates it."`
 	TLS             bool          `help:"Use TLS on both sides."`
