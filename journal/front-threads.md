@@ -48,3 +48,4 @@ A lone query's batch now leaves before its reservations. Over half of the rest i
 | other JSON | 1,800 to 7,400 | | |
 
 Over a tuned HAProxy that relays gRPC, in one run each: at 15 products, unary calls take 0.74 of its CPU, streams 0.63 and binary REST 2.3. At 3,000 products they take 1.27, 1.18 and 1.62, and with 19 features too, 0.97, 0.98 and 1.17.
+A proxy takes 0.67, 0.78 and 0.82 at 0, 7 and 128 features, where a dispatcher took 0.80, 0.86 and 0.90 in the same run.
