@@ -19,6 +19,7 @@ const maxBatchBytes = node.MaxFrame - 1<<20
 type batch struct {
 	id        uint64
 	machine   *match.Machine
+	holding   *holding // the version that scores it
 	ticket    match.Ticket
 	sent      time.Duration
 	products  int
@@ -61,7 +62,7 @@ func (p *batchPool) put(b *batch) {
 		p.open--
 	}
 	b.abandonSpans()
-	b.machine, b.alone, b.copy, b.parts = nil, false, false, b.parts[:0]
+	b.machine, b.holding, b.alone, b.copy, b.parts = nil, nil, false, false, b.parts[:0]
 	p.free = append(p.free, b)
 }
 
@@ -86,6 +87,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 	}
 	now, b, frame := s.env.Now(), s.batches.get(), &s.batches.frame
 	b.products, b.parts = 0, append(b.parts, parts...)
+	b.holding = w.servingAs(owner(parts[0]).version)
 	s.batches.open++
 	*frame = wire.Batch{StartBy: parts[0].Query.Deadline, Parts: frame.Parts[:0]}
 	size := 0
@@ -126,14 +128,16 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 }
 
 // probe sends a batch whose scores nobody waits for, to see how the machine and its path fare now.
-func (w *worker) probe(now time.Duration) {
+func (w *worker) probe(now time.Duration, h *holding) {
 	products := min(probeProducts, w.machine.Type.Curve.Max())
-	w.sendProbe(now, w.d.batches.get(), products, &wire.Batch{Parts: []wire.Rows{wire.Trial(products)}})
+	w.sendProbe(now, h, products, &wire.Batch{Parts: []wire.Rows{wire.Trial(products)}})
 }
 
-func (w *worker) sendProbe(now time.Duration, b *batch, products int, frame *wire.Batch) {
-	b.products, b.hedgeAt, frame.StartBy = products, node.Never, node.Never
+func (w *worker) sendProbe(now time.Duration, h *holding, products int, frame *wire.Batch) *batch {
+	b := w.d.batches.get()
+	b.holding, b.products, b.hedgeAt, frame.StartBy = h, products, node.Never, node.Never
 	w.send(now, b, frame)
+	return b
 }
 
 // send books a batch on the machine, and writes it.
@@ -141,6 +145,7 @@ func (w *worker) send(now time.Duration, b *batch, frame *wire.Batch) {
 	m := w.machine
 	b.machine, b.sent, b.hedged, b.takes, b.ticket = m, now, false, m.Predict(b.products), m.Book(now, b.products)
 	frame.ID, frame.Sent, frame.FlushDelay, frame.Notes = b.id, now, m.FlushDelay, m.Notes(now)
+	frame.Version = b.holding.key
 	frame.Send(w.conn)
 	w.batches, w.spoke, w.probedAt, w.toldParked = append(w.batches, b), now, now, false
 }
@@ -167,6 +172,9 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		return errors.New("a result for no open batch")
 	}
 	d, b := w.d, w.batches[i]
+	if r.Version != b.holding.key {
+		return errors.New("a result from another model version than its batch named")
+	}
 	probe := len(b.parts) == 0
 	boundTimes(&r, now-b.sent)
 	excess := w.timeTrip(now, b.sent, &r)
@@ -192,11 +200,12 @@ func (w *worker) result(now time.Duration, body []byte) error {
 		w.batches = slices.Delete(w.batches, i, i+1)
 	}
 	w.noteResult(now, b, r.End)
-	if r.End == wire.Failed && w.ejection.Ejected() && w.serving {
-		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "error", string(r.Body))
+	if r.End == wire.Failed && b.holding.ejection.Ejected() && b.holding.serving {
+		d.env.Log().Warn("a worker's model keeps failing", "worker", w.config.Name, "model", b.holding.model, "error", string(r.Body))
 	}
+	w.probeBesideOthers(now)
 	if w.serving && b.machine == w.machine {
-		d.policy.Freed(now, w.machine)
+		w.freed(now)
 	}
 	d.policy.lane.letGo(b)
 	d.batches.put(b)
@@ -206,7 +215,7 @@ func (w *worker) result(now time.Duration, body []byte) error {
 
 // deliver gives each part's scores to its query.
 func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
-	want, model, scores := 0, &w.version.model, r.Body
+	want, model, scores := 0, &b.holding.version.model, r.Body
 	for _, p := range b.parts {
 		if format := owner(p).format; !format.IsColumnar() {
 			want += p.Count * format.ScoreBytes(tensor.Scoring(model, format).Scores)
@@ -234,7 +243,7 @@ func (w *worker) deliver(now time.Duration, b *batch, r *wire.Result) error {
 			parameters = q.collectParameters(now, by, p, parameters)
 		}
 		if len(w.d.policy.lane.awaitingCopy) > 0 {
-			w.offerCopy(now, p)
+			w.offerCopy(now, b.holding, p)
 		}
 		if !superseded(p) {
 			q.unscored -= q.countScored(p)

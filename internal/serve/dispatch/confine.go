@@ -102,7 +102,7 @@ func (q *query) billSender(now time.Duration) {
 
 // weight returns the products that a query counts for. One that goes whole pays for a batch's fixed time, as the mean query does.
 func (q *query) weight() float64 {
-	for _, v := range q.d.policy.list {
+	for _, v := range q.d.policy.ofModel(q) {
 		if !v.model.Real || v.track != q.track || len(v.machines) == 0 {
 			continue
 		}

@@ -61,7 +61,7 @@ func (w *worker) noteScored(now time.Duration, q *query) {
 		crashes.Scored(q.content(q.rows()))
 		w.d.tellCrashesSoon(now)
 	}
-	if len(w.version.machines) <= fewServers {
+	if len(q.version.machines) <= fewServers {
 		crashes.Sample(now, q.content(q.rows()))
 	}
 }

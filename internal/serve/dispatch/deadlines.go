@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
 	"larkspur/internal/serve/match"
 )
 
@@ -18,12 +19,18 @@ func deadlinesOf(w *catalog.Workload) deadlines {
 	return d
 }
 
-// deadlines returns those that a machine is judged by: its own model's, so that no other model's make it look slow or strong.
+// deadlines returns those that a machine is judged by: its own models', so that no other model's make it look slow or strong.
 func (w *worker) deadlines() deadlines {
-	if w.version == nil {
+	own := deadlines{shortest: node.Never}
+	for _, h := range w.held {
+		if v := h.version; v != nil {
+			own = deadlines{min(own.shortest, v.deadlines.shortest), max(own.longest, v.deadlines.longest)}
+		}
+	}
+	if own.longest == 0 {
 		return deadlines{w.d.shortest, w.d.longest}
 	}
-	return w.version.deadlines
+	return own
 }
 
 // share returns that share of the machine's shortest deadline.

@@ -16,7 +16,7 @@ func (d *Dispatcher) describeWorkers(now time.Duration, s *config.Summary) {
 		if w := d.workers[*next]; w.machine != nil && !w.left {
 			state, reason := w.describe(now)
 			s.Workers = append(s.Workers, config.WorkerReport{
-				Name: w.config.Name, Type: w.config.Type, Own: w.config.Own, State: state, Reason: reason, Model: w.config.Model.String(),
+				Name: w.config.Name, Type: w.config.Type, Own: w.config.Own, State: state, Reason: reason, Model: w.pool(),
 				Speed: math.Round(100*w.machine.Strength()) / 100, TripMS: math.Round(1e4*w.path.trips.Median().Seconds()) / 10,
 			})
 		}
@@ -47,7 +47,7 @@ func (w *worker) describe(now time.Duration) (state config.WorkerState, reason s
 		return config.WorkerSilent, "it answers heartbeats, but its model has not finished an overdue batch"
 	case now >= w.silentAt():
 		return config.WorkerSilent, fmt.Sprintf("nothing has come from it for %v", (now - w.heard).Round(time.Millisecond))
-	case w.ejection.Ejected():
+	case w.ejected():
 		return config.WorkerEjected, "its model fails its batches; the dispatcher's log has the error"
 	case w.config.TooSlow:
 		return config.WorkerEjected, slow() + ", which is too slow for any deadline"

@@ -140,6 +140,7 @@ func New(env node.Env, opts Options) (*Dispatcher, error) {
 		Controllers: opts.Controllers,
 		Self:        config.Dispatcher{Name: env.Self().Name, Addr: d.addr, HTTP: opts.HTTP, GRPC: opts.GRPC, Zone: opts.Zone},
 		OnSnapshot:  d.use,
+		OnOrders:    d.passOrders,
 		Summarize:   d.summarize,
 	})
 	return d, nil

@@ -61,7 +61,7 @@ func (w *worker) unscored(now time.Duration, b *batch, r *wire.Result) {
 	switch r.End {
 	case wire.Rejected, wire.Erred:
 		if slices.ContainsFunc(b.parts, func(p match.Part) bool { return p.Query.Ended }) {
-			w.check(now) // no second try will show whose fault this was
+			w.check(now, b.holding.model) // no second try will show whose fault this was
 		}
 		if len(b.parts) == 1 {
 			w.strike(now, b, r)
@@ -117,7 +117,7 @@ func (w *worker) retryElsewhere(now time.Duration, parts []match.Part, reason []
 	if len(again) == 0 {
 		return
 	}
-	sent := w.d.sendToEarliest(now, again, w.peers(), merged)
+	sent := w.d.sendToEarliest(now, again, owner(again[0]).version.candidates(w), merged)
 	for _, p := range again {
 		if q := owner(p); sent {
 			q.retried, q.setback.failedOn = true, w
@@ -142,7 +142,7 @@ func (w *worker) split(now time.Duration, parts []match.Part) {
 	})
 	for _, group := range bySender(parts) {
 		free := slices.ContainsFunc(group, func(p match.Part) bool { return !owner(p).confined(now) })
-		if !free || !w.d.sendToEarliest(now, group, append(w.peers(), w), merged) {
+		if !free || !w.d.sendToEarliest(now, group, append(owner(group[0]).version.candidates(w), w), merged) {
 			for _, p := range group {
 				w.d.policy.Retry(now, p)
 			}
@@ -172,7 +172,7 @@ func bySender(parts []match.Part) (groups [][]match.Part) {
 // strike handles a batch of one part that has failed on a server which is well.
 func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	p := b.parts[0]
-	q, model := owner(p), &w.version.model
+	q, model := owner(p), &b.holding.version.model
 	if !model.Real { // a simulated machine rejects only what any other would
 		q.reject(now, model, r.Body)
 	}
@@ -188,7 +188,7 @@ func (w *worker) strike(now time.Duration, b *batch, r *wire.Result) {
 	if r.End == wire.Rejected {
 		f.Strike = wire.StrikeRejected
 	}
-	if f.Retry && w.repeatsItself(now, s) {
+	if f.Retry && w.repeatsItself(now, s, *model) {
 		f.Retry, s.repeatedOn = false, w
 	}
 	if f.AsSent {
@@ -238,12 +238,12 @@ func (q *query) recall(p match.Part) match.Part {
 func (q *query) settleStrikes(now time.Duration) {
 	struckOn := q.setback.struckOn
 	if q.cause == scored && struckOn != nil {
-		struckOn.overrule(now)
+		struckOn.overrule(now, q.version.model)
 		return
 	}
 	q.billSender(now)
 	if struckOn != nil && q.cause != rejected && q.cause != modelFailed {
-		struckOn.check(now)
+		struckOn.check(now, q.version.model)
 	}
 }
 

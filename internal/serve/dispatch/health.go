@@ -45,7 +45,7 @@ func (w *worker) state(now time.Duration, retired bool) config.MachineState {
 	switch {
 	case w.left:
 		return config.Gone
-	case now >= w.silentAt() || w.ejection.Ejected():
+	case now >= w.silentAt() || w.ejected():
 		return config.Silent
 	case retired && len(w.batches) == 0:
 		return config.Drained
@@ -123,8 +123,11 @@ func (w *worker) watch() {
 	}
 	if w.serving {
 		at = min(at, w.retireAt, w.silentAt())
-	} else if w.ejection.Ejected() && w.ejection.ProbeAt() > w.d.env.Now() {
-		at = min(at, w.ejection.ProbeAt())
+	}
+	for _, h := range w.held {
+		if h.ejection.Ejected() && h.ejection.ProbeAt() > w.d.env.Now() {
+			at = min(at, h.ejection.ProbeAt())
+		}
 	}
 	w.d.alarms.set(&w.alarm, at)
 }
@@ -145,9 +148,9 @@ func (w *worker) ring(now time.Duration) {
 	}
 	w.reconsider() // first, so that no hedge goes to the same machine
 	w.hedgeOverdue(now, now >= silentAt)
-	switch {
-	case w.probeDue(now):
-		w.probe(now)
+	switch h := w.probeDue(now); {
+	case h != nil:
+		w.probe(now, h)
 	case now >= w.heartbeatDue():
 		kind := wire.KindHeartbeat
 		w.toldParked = w.parked

@@ -31,7 +31,7 @@ func (b *hedgeBudget) earn(products int) { b.spent = max(0, b.spent-hedgeShare*f
 
 // hedgeAt returns when to hedge a batch that is predicted to finish at end, if it is still open by then.
 func (w *worker) hedgeAt(b *batch, end time.Duration) time.Duration {
-	if p, ok := w.version.Policy.(match.Adaptive); !ok || !p.Hedges() {
+	if p, ok := b.holding.version.Policy.(match.Adaptive); !ok || !p.Hedges() {
 		return node.Never
 	}
 	// On an erratic path it doesn't wait out the whole allowance, since that would leave no time.
@@ -68,7 +68,7 @@ func (w *worker) hedgeOverdue(now time.Duration, silent bool) {
 			}
 		}
 		if w.config.Model.Real {
-			copies = w.sendCopies(now, copies, i < w.machine.Type.Slots)
+			copies = w.sendCopies(now, b.holding.version, copies, i < w.machine.Type.Slots)
 		}
 		for _, p := range copies {
 			d.policy.Retry(now, p)
@@ -100,7 +100,7 @@ func (q *query) countScored(p match.Part) (fresh int) {
 // down. So its batch is hedged only once, and only if a third machine would survive both.
 func (w *worker) mayHedge(b *batch) bool {
 	hedged := func(p match.Part) bool { return owner(p).hedged }
-	return !w.config.Model.Real || (w.d.servingLike(w.version) > 2 && !slices.ContainsFunc(b.parts, hedged))
+	return !w.config.Model.Real || (w.d.servingLike(b.holding.version) > 2 && !slices.ContainsFunc(b.parts, hedged))
 }
 
 // mayCopy reports whether the query may be in the hedge of one of the machine's batches. A real model that is silent on a hedge
@@ -115,17 +115,17 @@ func (w *worker) mayCopy(q *query) bool {
 		return q.troubled().hedgedFrom == w
 	}
 	// Until some of it has been scored, every part may be fatal.
-	return q.unscored < q.Size || w.d.machinesRunning(q) < q.mostExposed(w, len(w.version.machines)+1)
+	return q.unscored < q.Size || w.d.machinesRunning(q) < q.mostExposed(w, len(q.version.machines)+1)
 }
 
 // sendCopies sends a real model's hedge, and returns the parts that no machine can take. The policy would split them, and
 // merge them with others. A query's copies all go to one machine, and if the batch is running, one of its queries may be
 // fatal. So they go apart, as far as there is time. That takes a batch's fixed time for each, so most machines must be idle.
-func (w *worker) sendCopies(now time.Duration, parts []match.Part, running bool) (unsent []match.Part) {
-	if len(w.version.machines) == 0 || w.machine.PrefersSizes() { // only the policy knows the sizes that such servers don't stall on
+func (w *worker) sendCopies(now time.Duration, v *version, parts []match.Part, running bool) (unsent []match.Part) {
+	if len(v.machines) == 0 || w.machine.PrefersSizes() { // only the policy knows the sizes that such servers don't stall on
 		return parts
 	}
-	peers := w.peers()
+	peers := v.candidates(w)
 	idle := len(slices.DeleteFunc(slices.Clone(peers), func(p *worker) bool { return len(p.batches) >= p.machine.Type.Slots }))
 	queued := len(parts)
 	if !running || 2*idle <= len(peers) {

@@ -28,7 +28,7 @@ type lane struct {
 	toldAt       time.Duration     // when the other dispatchers were last told of crashes
 	telling      bool              // they are about to be
 	confined     map[slotShare]int // open batches
-	awaitingCopy []*worker         // see sick.go
+	awaitingCopy []patient         // see sick.go
 	sightings    sightings         // see lone.go
 }
 
@@ -68,9 +68,7 @@ func (vs *versions) runLane(now time.Duration) {
 			vs.Retry(now, p)
 		case len(q.version.machines) == 0: // it starts again on another version, or in another cell
 			q.version.stranded = append(q.version.stranded, p)
-			if !slices.Contains(vs.list, q.version) {
-				vs.list = append(vs.list, q.version)
-			}
+			vs.keep(q.version)
 		case q.suspected():
 			suspects = append(suspects, p)
 		case !q.sendRetry(now, p):
@@ -98,7 +96,7 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 	}
 	parts, others := []match.Part{p}, v.candidates(s.struckOn)
 	if len(others) > 0 {
-		credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.credible(now) })
+		credible := slices.DeleteFunc(slices.Clone(others), func(w *worker) bool { return !w.servingAs(v).credible(now) })
 		return d.sendToEarliest(now, parts, credible, alone) || d.sendToEarliest(now, parts, others, alone)
 	}
 	// A slice's failure ends nothing, and nor does the word of a version that only stands in for the query's own.
@@ -108,7 +106,7 @@ func (q *query) sendRetry(now time.Duration, p match.Part) bool {
 			q.release(p.Count)
 			return true
 		}
-		if d.mayHaveAnother(now, v) || (s.repeatedOn != nil && !s.repeatedOn.knownAlone(now)) {
+		if d.mayHaveAnother(now, v) || (s.repeatedOn != nil && !s.repeatedOn.knownAlone(now, v.model)) {
 			return false
 		}
 	}
@@ -135,7 +133,9 @@ func (d *Dispatcher) servedElsewhere(now time.Duration, v *version) bool {
 // relay has yet to hear from.
 func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 	silent := func(w *worker) bool {
-		return w.version == v && !w.serving && !w.left && !w.ejection.Ejected() && now >= w.silentAt()
+		h := w.holdingOf(v.model)
+		hasServed := h != nil && h.version == v && !h.ejection.Ejected()
+		return hasServed && !w.serving && !w.left && now >= w.silentAt()
 	}
 	return d.relay.connecting(now) || slices.ContainsFunc(d.workers, silent)
 }
@@ -144,9 +144,6 @@ func (d *Dispatcher) mayHaveAnother(now time.Duration, v *version) bool {
 func (vs *versions) hasLoneServer() bool {
 	return slices.ContainsFunc(vs.list, (*version).hasLoneServer)
 }
-
-// peers returns some of the other machines of the worker's version.
-func (w *worker) peers() []*worker { return w.version.candidates(w) }
 
 // candidates returns up to maxCandidates of the version's machines, but for one, which may have attached again since.
 func (v *version) candidates(except *worker) []*worker {
@@ -173,7 +170,7 @@ func earliest(now time.Duration, parts []match.Part, candidates []*worker) (best
 	for _, c := range candidates {
 		m := c.machine
 		fits := whole || products <= m.Type.Curve.Max()
-		if !c.serving || !fits || slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
+		if !c.serves(q.version) || !fits || slices.ContainsFunc(parts, func(p match.Part) bool { return c.isLastSpared(now, owner(p)) }) {
 			continue
 		}
 		if end := max(m.FreeAt(now), m.CooldownUntil()) + m.Predict(products); best == nil || end < bestEnd {
@@ -193,6 +190,6 @@ func (d *Dispatcher) sendToEarliest(now time.Duration, parts []match.Part, candi
 	for _, p := range parts {
 		owner(p).ranOn(w.machine)
 	}
-	d.policy.Freed(now, w.machine) // so that the policy looks again at when the machine is free
+	w.freed(now) // so that the policy looks again at when the machine is free
 	return true
 }

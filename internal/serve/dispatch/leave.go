@@ -30,13 +30,15 @@ func (w *worker) leave(now time.Duration, moving bool) {
 		d.sayLeaving()
 	case s.serving == 1:
 		s.closingUntil, last = now+clientGracePeriod, true
-	case d.listing.split && len(w.version.machines) == 1:
-		last = true
+	case d.listing.split:
+		last = slices.ContainsFunc(w.held, (*holding).isLast)
 	}
 	if last {
 		w.releaseAt, s.reweigh = now+clientGracePeriod, true
-		if t := w.version.track; t != nil {
-			t.closingUntil = w.releaseAt
+		for _, h := range w.held {
+			if h.isLast() && h.version.track != nil {
+				h.version.track.closingUntil = w.releaseAt
+			}
 		}
 	}
 	w.releaseIfDue(now)
@@ -44,6 +46,9 @@ func (w *worker) leave(now time.Duration, moving bool) {
 		d.env.NewTimer(w.release).Set(w.releaseAt)
 	}
 }
+
+// isLast reports whether no other machine of the cell serves the version.
+func (h *holding) isLast() bool { return h.serving && len(h.version.machines) == 1 }
 
 // leavesOneOfManyCells reports whether the machine goes unasked from a cell of a large cluster that will keep others. When a
 // dispatcher returns, every cell gives it a few at the same instant. None needs a relay for that, and each would dial all the rest.
@@ -65,7 +70,9 @@ func (d *Dispatcher) releaseLast(now time.Duration) {
 
 func (w *worker) releaseIfDue(now time.Duration) {
 	d := w.d
-	if !w.serving || now >= w.releaseAt || (d.readiness.handingOver(now) && !d.readiness.leaving && d.relayServes(w.version.track)) {
+	needed := func(h *holding) bool { return h.serving && !d.relayServes(h.version.track) }
+	handingOver := d.readiness.handingOver(now) && !d.readiness.leaving
+	if !w.serving || now >= w.releaseAt || (handingOver && !slices.ContainsFunc(w.held, needed)) {
 		w.release()
 	}
 }
@@ -81,7 +88,7 @@ func (w *worker) release() {
 // keepsTogether reports whether the machines of its pool belong in one cell, being too few to be shared even for a second.
 func (w *worker) keepsTogether() bool {
 	m := &w.d.snapshot.Membership
-	if layout, ok := m.Layouts[w.config.Model.String()]; ok {
+	if layout, ok := m.Layouts[w.pool()]; ok {
 		return layout.Cells == 1
 	}
 	return m.Cells == 1

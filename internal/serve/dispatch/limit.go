@@ -146,7 +146,7 @@ func (d *Dispatcher) reviewCongestion() {
 
 func (d *Dispatcher) applyConcurrencyLimit() {
 	cell := slices.DeleteFunc(slices.Clone(d.workers), func(w *worker) bool { return w.machine == nil || w.left })
-	slices.SortStableFunc(cell, func(a, b *worker) int { return cmp.Compare(b.profiled, a.profiled) })
+	slices.SortStableFunc(cell, func(a, b *worker) int { return cmp.Compare(b.profiled(), a.profiled()) })
 	working := int(math.Round(d.congestion.Share() * float64(len(cell))))
 	for i, w := range cell {
 		if parked := i >= working; parked != w.parked {

@@ -46,13 +46,15 @@ func (vs *versions) reviewSightings(now time.Duration) {
 	}
 }
 
-// knownAlone reports whether no other machine can be running the worker's version. Every other dispatcher that runs must be in reach.
+// knownAlone reports whether no other machine can be running one of the worker's versions. Every other dispatcher that runs must be in reach.
 // A machine that has been overruled doesn't count, since its word would add nothing.
-func (w *worker) knownAlone(now time.Duration) bool {
-	d, model := w.d, w.config.Model
+func (w *worker) knownAlone(now time.Duration, model wire.Model) bool {
+	d := w.d
 	isOther := func(name string, m wire.Model) bool { return m == model && name != w.config.Name }
 	attached := func(o *worker) bool {
-		return isOther(o.config.Name, o.config.Model) && o.version != nil && !o.left && o.credible(now)
+		h := o.holdingOf(model)
+		hasServed := h != nil && h.version != nil
+		return hasServed && o.config.Name != w.config.Name && !o.left && h.credible(now)
 	}
 	if slices.ContainsFunc(d.workers, attached) {
 		return false
@@ -66,9 +68,9 @@ func (w *worker) knownAlone(now time.Duration) bool {
 }
 
 // repeatsItself reports whether a failure of the whole query is only the same machine's word again, though there may be another.
-func (w *worker) repeatsItself(now time.Duration, s *setback) bool {
+func (w *worker) repeatsItself(now time.Duration, s *setback, model wire.Model) bool {
 	sameMachine := s.struckOn != nil && s.struckOn.config.Name == w.config.Name
-	return sameMachine && s.strikes.Last() != wire.NoStrike && !w.knownAlone(now)
+	return sameMachine && s.strikes.Last() != wire.NoStrike && !w.knownAlone(now, model)
 }
 
 func (v *version) hasLoneServer() bool { return v.model.Real && len(v.machines) == 1 }

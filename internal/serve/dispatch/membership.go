@@ -31,7 +31,7 @@ func (w *worker) updateMembership() int {
 		return 0
 	}
 	had := w.membership
-	w.membership = d.membershipFor(w.config.Model.String())
+	w.membership = d.membershipFor(w.pool())
 	if isOthers := len(d.snapshot.Membership.Layouts) > 1 && w.membership.SaysTheSame(&had); isOthers {
 		return 0
 	}
@@ -44,7 +44,7 @@ func (w *worker) greetWithMembership(h *wire.Hello) {
 	if w.d.snapshot == nil {
 		return
 	}
-	w.membership = w.d.membershipFor(h.Model.String())
+	w.membership = w.d.membershipFor(config.PoolOf(h.Model, h.Shared))
 	if m := &w.membership; h.Cluster != m.Cluster || h.Membership != m.Version || m.Layouts != nil {
 		w.sendMembership()
 	}

@@ -29,18 +29,20 @@ type listing struct {
 // listedModel is one model.
 type listedModel struct {
 	*config.Model
-	first   bool   // it is the default model
-	target  uint64 // the wire.Target that names it, and no version
-	offered offers
-	places  []uint32 // as in config.Summary; nil if there were none
+	first    bool   // it is the default model
+	target   uint64 // the wire.Target that names it, and no version
+	offered  offers
+	versions []*version // that the cell has
+	places   []uint32   // as in config.Summary; nil if there were none
 }
 
 // track is one listed version of a model, whether or not this cell has machines for it.
 type track struct {
 	*config.ModelVersion
-	model  *listedModel
-	target uint64 // the wire.Target that names it
-	usage  config.VersionUsage
+	model    *listedModel
+	target   uint64 // the wire.Target that names it
+	usage    config.VersionUsage
+	versions []*version // that the cell has for it
 	division
 	offered offered
 	leveled bool // it has more cells than a client's subset, so clients level them
@@ -86,7 +88,7 @@ func (d *Dispatcher) dropStrangers() {
 			continue
 		}
 		plain, _ := catalog.Untagged(w.config.Type)
-		if name, err := d.typeOf(plain, w.config.Model); err != nil || name != w.config.Type {
+		if name, err := d.typeOf(plain, w.config.Model, w.config.Shared); err != nil || name != w.config.Type {
 			w.drop(cmp.Or(err, fmt.Errorf("the configuration now gives it the type %q", name)))
 		}
 	}
@@ -136,15 +138,17 @@ func (l *listing) trackOf(m wire.Model) (t *track) {
 }
 
 // typeOf returns the name of the type that describes a machine, or why the cell can't take it.
-func (d *Dispatcher) typeOf(plain string, m wire.Model) (string, error) {
-	t := d.listing.trackOf(m)
+func (d *Dispatcher) typeOf(plain string, m wire.Model, shared bool) (string, error) {
+	t, name := d.listing.trackOf(m), plain
 	switch {
+	case shared && d.snapshot != nil:
 	case t == nil && d.listing.open():
 		return "", fmt.Errorf("model %v is not one that the cluster serves, which is only %q: 'larkspur rollout %[1]v --demand QPS' adds it", m, d.snapshot.Models[0].Name)
 	case t == nil:
 		return "", fmt.Errorf("model %v is not one that the cluster serves: 'larkspur rollout %[1]v' adds it", m)
+	default:
+		name = catalog.Tagged(plain, t.Tag)
 	}
-	name := catalog.Tagged(plain, t.Tag)
 	if d.snapshot.Catalog.Find(name) == nil {
 		return "", fmt.Errorf("the catalog has no type %q", name)
 	}
@@ -275,8 +279,12 @@ func (l *listing) summarize(s *config.Summary) {
 
 // pressure is the highest match.Adaptive.Pressure among a track's policies, or with nil, among all.
 func (vs *versions) pressure(t *track) (pressure float64) {
-	for _, v := range vs.list {
-		if p, ok := v.Policy.(match.Adaptive); ok && (t == nil || v.track == t) {
+	list := vs.list
+	if t != nil {
+		list = t.versions
+	}
+	for _, v := range list {
+		if p, ok := v.Policy.(match.Adaptive); ok {
 			pressure = max(pressure, p.Pressure())
 		}
 	}
@@ -284,21 +292,17 @@ func (vs *versions) pressure(t *track) (pressure float64) {
 }
 
 // machinesOf counts the machines that serve a track.
-func (vs *versions) machinesOf(t *track) (n int) {
-	for _, v := range vs.list {
-		if v.track == t {
-			n += len(v.machines)
-		}
+func (*versions) machinesOf(t *track) (n int) {
+	for _, v := range t.versions {
+		n += len(v.machines)
 	}
 	return n
 }
 
 // capacityOf is their part of the cell's capacity.
-func (vs *versions) capacityOf(t *track) (capacity float64) {
-	for _, v := range vs.list {
-		if v.track == t {
-			capacity += v.weight
-		}
+func (*versions) capacityOf(t *track) (capacity float64) {
+	for _, v := range t.versions {
+		capacity += v.weight
 	}
 	return capacity
 }

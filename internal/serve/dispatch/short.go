@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"larkspur/internal/serve/match"
@@ -11,7 +12,7 @@ import (
 // counts as offered in full.
 
 // askedMemory is how long after a query that takes a short answer the load is still compared with the rating. Other cells are
-// spared that work.
+// spared that work, unless they have shared machines.
 const askedMemory = 10 * time.Second
 
 // fittingSize returns how many of the query's products there is room for, in the cell and in its party's share.
@@ -20,7 +21,8 @@ func (q *query) fittingSize(now time.Duration) int {
 	if asks {
 		vs.askedUntil = now + askedMemory
 	}
-	if now >= vs.askedUntil || q.inLane() {
+	compares := now < vs.askedUntil || vs.shared != nil
+	if !compares || q.inLane() {
 		return q.Size
 	}
 	v := vs.choose(now, q, nil)
@@ -30,6 +32,7 @@ func (q *query) fittingSize(now time.Duration) int {
 	v.rating.SetRate(v.weight, q.d.ratedPartOf(v))
 	var rating match.Rating
 	rating.Portion, rating.Exceeded = v.rating.Offer(now, float64(q.Size), now-q.Arrived)
+	q.OverRating = v.shared && rating.Exceeded
 	policy, shortens := v.Policy.(match.Shortener)
 	if !asks || !shortens || v.takesWhole(q) {
 		return q.Size
@@ -72,6 +75,9 @@ func (q *query) body() []byte {
 
 // ratedPartOf returns the version's rating as a part of its machines' capacity, or 0 if it has none.
 func (d *Dispatcher) ratedPartOf(v *version) float64 {
+	if v.shared && v.track != nil {
+		return cmp.Or(v.track.RatedPart, 1)
+	}
 	if d.listing.split && v.track != nil {
 		return v.track.RatedPart
 	}

@@ -20,23 +20,30 @@ const (
 	copyWait = 5 * time.Second
 )
 
-// sickness is what a dispatcher knows of a machine that has failed queries.
+// sickness is what a dispatcher knows of a machine's version that has failed queries.
 type sickness struct {
 	overruledUntil, checkAfter time.Duration
 }
 
-// credible reports whether no other machine has lately scored a query that this one failed.
-func (w *worker) credible(now time.Duration) bool { return now >= w.overruledUntil }
+// patient is a machine that waits for a copy in one of its versions.
+type patient struct {
+	w *worker
+	h *holding
+}
 
-// overrule notes that another machine has scored a query that this one failed.
-func (w *worker) overrule(now time.Duration) {
-	if w.left {
+// credible reports whether no other machine has lately scored a query that this one failed.
+func (s *sickness) credible(now time.Duration) bool { return now >= s.overruledUntil }
+
+// overrule notes that another machine has scored a query of that version which this one failed.
+func (w *worker) overrule(now time.Duration, m wire.Model) {
+	h := w.holdingOf(m)
+	if w.left || h == nil {
 		return
 	}
-	w.overruledUntil = now + overruledFor
-	w.noteOutcome(now, false, true)
-	if w.ejection.Ejected() {
-		w.awaitCopy()
+	h.overruledUntil = now + overruledFor
+	w.noteOutcome(now, h, false, true)
+	if h.ejection.Ejected() {
+		w.awaitCopy(h)
 	}
 	w.reconsider()
 	w.watch()
@@ -44,55 +51,53 @@ func (w *worker) overrule(now time.Duration) {
 
 // check has a copy sent to a machine whose failure has had no second try. The failed query itself can't be sent to another
 // for that: its server may yet be dying of it.
-func (w *worker) check(now time.Duration) {
-	if w.config.Model.Real && now >= w.checkAfter {
-		w.awaitCopy()
+func (w *worker) check(now time.Duration, m wire.Model) {
+	if h := w.holdingOf(m); m.Real && h != nil && now >= h.checkAfter {
+		w.awaitCopy(h)
 	}
 }
 
-func (w *worker) awaitCopy() {
-	if l := &w.d.policy.lane; !slices.Contains(l.awaitingCopy, w) {
-		l.awaitingCopy = append(l.awaitingCopy, w)
+func (w *worker) awaitCopy(h *holding) {
+	if l := &w.d.policy.lane; !slices.Contains(l.awaitingCopy, patient{w, h}) {
+		l.awaitingCopy = append(l.awaitingCopy, patient{w, h})
 	}
 }
 
-// failedCopy ejects a machine that has failed a copy. Only another copy can show that it is cured.
-func (w *worker) failedCopy(now time.Duration) {
-	w.overruledUntil = now + overruledFor
-	w.eject(now)
-	w.awaitCopy()
+// failedCopy ejects a version that has failed a copy. Only another copy can show that it is cured.
+func (w *worker) failedCopy(now time.Duration, h *holding) {
+	h.overruledUntil = now + overruledFor
+	w.eject(now, h)
+	w.awaitCopy(h)
 }
 
 // offerCopy sends a part that this machine has scored to those that are due for a copy.
-func (w *worker) offerCopy(now time.Duration, p match.Part) {
+func (w *worker) offerCopy(now time.Duration, scoredBy *holding, p match.Part) {
 	l := &w.d.policy.lane
-	l.awaitingCopy = slices.DeleteFunc(l.awaitingCopy, func(other *worker) bool {
-		if other.left {
+	l.awaitingCopy = slices.DeleteFunc(l.awaitingCopy, func(waiting patient) bool {
+		other, h := waiting.w, waiting.h
+		if other.left || !slices.Contains(other.held, h) {
 			return true
 		}
-		suits := other != w && other.config.Model == w.config.Model && p.Count <= other.machine.Type.Curve.Max()
-		due := !other.ejection.Ejected() || (len(other.batches) == 0 && now >= other.ejection.ProbeAt())
+		suits := other != w && h.model == scoredBy.model && p.Count <= other.machine.Type.Curve.Max()
+		due := !h.ejection.Ejected() || (!other.runsAs(h) && now >= h.ejection.ProbeAt())
 		if suits && due {
-			other.sendCopy(now, p)
+			other.sendCopy(now, h, p)
 		}
 		return suits && due
 	})
 }
 
-func (w *worker) sendCopy(now time.Duration, p match.Part) {
-	b := w.d.batches.get()
-	b.copy, w.checkAfter = true, now+checkEvery
-	w.sendProbe(now, b, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: w.appendRows(nil, p)})
-	if w.serving {
-		w.d.policy.Freed(now, w.machine) // so that the policy looks again at when the machine is free
-	}
+func (w *worker) sendCopy(now time.Duration, h *holding, p match.Part) {
+	b := w.sendProbe(now, h, p.Count, &wire.Batch{Unsplit: isWholeList(p), Parts: w.appendRows(nil, p)})
+	b.copy, h.checkAfter = true, now+checkEvery
+	w.freed(now)
 	w.watch()
 }
 
-// trialAt returns when an ejected machine is probed with its trial batch.
-func (w *worker) trialAt() time.Duration {
-	if slices.Contains(w.d.policy.lane.awaitingCopy, w) && len(w.version.machines) > 0 {
-		return w.ejection.ProbeAt() + copyWait
+// trialAt returns when an ejected version is probed with its trial batch.
+func (w *worker) trialAt(h *holding) time.Duration {
+	if slices.Contains(w.d.policy.lane.awaitingCopy, patient{w, h}) && len(h.version.machines) > 0 {
+		return h.ejection.ProbeAt() + copyWait
 	}
-	return w.ejection.ProbeAt()
+	return h.ejection.ProbeAt()
 }

@@ -73,7 +73,7 @@ func (w *worker) endSpans(now time.Duration, b *batch, r *wire.Result) {
 		trip := max(0, now-b.sent-(r.Finished+r.FlushWait-r.Arrived))
 		started := b.sent + trip/2 + r.Started - r.Arrived - s.began
 		if r.End != wire.Expired {
-			s.Child("model", started).Text("model", w.config.Model.String()).Number("predicted_us", int(toMicros(b.takes))).End(started + r.Finished - r.Started)
+			s.Child("model", started).Text("model", b.holding.model.String()).Number("predicted_us", int(toMicros(b.takes))).End(started + r.Finished - r.Started)
 		}
 		if r.End != wire.Scored {
 			s.Fail(string(causes[causeOf(r.End)].text))

@@ -80,16 +80,15 @@ func (q *query) exposedEnough(w *worker) bool {
 // those over the limits above, and those of a query that has become a suspect while they were queued.
 type gate struct {
 	match.Sink
-	version *version
-	held    []match.Part
-	passed  []match.Part // scratch
+	held   []match.Part
+	passed []match.Part // scratch
 }
 
-func (vs *versions) sinkFor(v *version, out match.Sink) match.Sink {
-	if !v.model.Real {
+func (vs *versions) sinkFor(realModel bool, out match.Sink) match.Sink {
+	if !realModel {
 		return out
 	}
-	vs.gate.Sink, vs.gate.version = out, v
+	vs.gate.Sink = out
 	return &vs.gate
 }
 
@@ -123,7 +122,7 @@ func (s *gate) Send(m *match.Machine, parts []match.Part) {
 
 // overLimit reports whether a part must wait for one of its query's others to be scored, and if so notes until when.
 func (s *gate) overLimit(m *match.Machine, p match.Part) bool {
-	q, v := owner(p), s.version
+	q, v := owner(p), owner(p).version
 	if q.unlimited || q.unscored < q.Size || q.latest == m || q.machines < q.mostExposed(m.Owner.(*worker), len(v.machines)) {
 		return false
 	}

@@ -31,7 +31,11 @@ func (q *query) suspectedElsewhere() bool {
 
 // serverLost handles a batch whose model server has gone down.
 func (w *worker) serverLost(now time.Duration, b *batch, r *wire.Result) {
-	w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
+	if w.config.Shared {
+		w.eject(now, b.holding) // its other versions may have servers of their own
+	} else {
+		w.left = true // even the cell's last machine, which would otherwise take batches for a moment longer
+	}
 	w.reconsider()
 	// Only a query that was alone in its batch is told that the model failed on it. The others may be innocent.
 	verdict := lostTwice

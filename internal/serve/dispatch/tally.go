@@ -161,6 +161,7 @@ func (d *Dispatcher) summarize(full bool) config.Summary {
 		s.Registrars = d.reserver.Reports()
 		d.describeWorkers(now, &s)
 	}
+	s.Holdings = d.summarizeHoldings(full)
 	if full {
 		s.Machines = nil
 	}

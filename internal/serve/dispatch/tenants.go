@@ -191,6 +191,7 @@ func (q *query) withinShare(now time.Duration) bool {
 		if track != nil {
 			part.pool.New = t.declared() && now < track.openedAt+newCellFor
 			part.pool.Rate = d.policy.capacityOf(track) * share.RatedPart(&config.Snapshot{Tenants: t.list, RatedPart: track.RatedPart})
+			part.pool.Rate += d.policy.spareFor(track, part.pool.Rate)
 		}
 		part.pool.Drain(now, d.policy.pressure(track))
 	}
@@ -304,7 +305,7 @@ func (t *division) review(d *Dispatcher, workload *catalog.Workload, of *track) 
 	}
 	t.prices.Reset(t.pool.Deadline)
 	for _, w := range d.workers {
-		if w.serving && (of == nil || w.version.track == of) {
+		if w.serving && (of == nil || w.servesTrack(of)) {
 			t.prices.Add(w.machine.Type, d.usualLink.Transit())
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
+	"larkspur/internal/serve/match/flow"
 	"larkspur/internal/serve/retry"
 	"larkspur/internal/serve/share"
 )
@@ -19,6 +20,8 @@ import (
 type version struct {
 	match.Policy
 	model     wire.Model
+	shared    bool              // its machines hold other versions too
+	awake     bool              // see versions.awake
 	track     *track            // nil once the configuration has withdrawn it
 	targets   []uint64          // the wire.Targets that it answers to, of queries for an open model
 	workload  *catalog.Workload // that its policy expects
@@ -39,9 +42,13 @@ type version struct {
 // versions is the dispatcher's policy. It admits each query to one version, and passes everything else on to the
 // policy of the query's or the machine's version. Most clusters have one version, except during a rollout.
 type versions struct {
-	d                  *Dispatcher
-	factory            match.Factory
-	list               []*version
+	d       *Dispatcher
+	factory match.Factory
+	list    []*version
+	// awake has the versions that Match looks at. One on shared machines is there only while it has work that shared doesn't do.
+	awake              []*version
+	shared             *flow.Shared // nil until a shared machine serves
+	regrouped          bool         // see settle
 	served             []wire.Model // by this cell's machines
 	toPeers, toClients []wire.Model // as last told
 	lane               lane
@@ -51,38 +58,62 @@ type versions struct {
 
 func (v *version) target() uint64 { return wire.Target(v.model.Name, v.model.Version) }
 
-func versionOf(m *match.Machine) *version { return m.Owner.(*worker).version }
-
-// Add implements match.Policy.
-func (vs *versions) Add(m *match.Machine) {
-	w, _ := m.Owner.(*worker)
-	i := slices.IndexFunc(vs.list, func(v *version) bool { return v.model == w.config.Model })
+// add gives a machine to the policy of one of its versions.
+func (vs *versions) add(w *worker, h *holding) {
+	i := slices.IndexFunc(vs.list, func(v *version) bool { return v.model == h.model && v.shared == w.config.Shared })
 	if i < 0 {
-		i, vs.list = len(vs.list), append(vs.list, vs.newVersion(w.config.Model))
+		i, vs.list = len(vs.list), append(vs.list, vs.newVersion(h.model, w.config.Shared))
 	}
-	v := vs.list[i]
-	w.version, w.profiled = v, max(m.Type.Limit(v.deadlines.longest), 1)
-	v.machines, v.capacity = append(v.machines, w), v.capacity+w.profiled
+	v, m := vs.list[i], w.machine
+	h.version, h.profiled = v, max(m.Type.Limit(v.deadlines.longest), 1)
+	v.machines, v.capacity = append(v.machines, w), v.capacity+h.profiled
 	v.slots += m.Type.Slots
 	v.Add(m)
+	vs.wake(v)
 	if len(v.machines) == 1 {
 		if v.track != nil {
 			v.track.openedAt = vs.d.env.Now()
 		}
-		vs.changed()
+		vs.regrouped = true
 	}
 }
 
-func (vs *versions) newVersion(m wire.Model) *version {
-	v, types := &version{model: m, track: vs.d.listing.trackOf(m)}, &vs.d.snapshot.Catalog
-	if v.track != nil {
-		types = new(*types)
-		types.Types = types.TypesOf(v.track.Tag)
-	}
+func (vs *versions) newVersion(m wire.Model, shared bool) *version {
+	v := &version{model: m, shared: shared, track: vs.d.listing.trackOf(m)}
 	v.workload = vs.workloadOf(v)
 	v.deadlines = deadlinesOf(v.workload)
-	v.Policy = v.keepingWhole(vs.factory(types, v.workload), v.workload)
+	v.Policy = v.keepingWhole(vs.newPolicy(v), v.workload)
 	return v
+}
+
+// newPolicy returns the policy for a version's queries that may be divided. Only the default policy can share machines.
+func (vs *versions) newPolicy(v *version) match.Policy {
+	if v.shared {
+		if vs.shared == nil {
+			vs.shared = flow.NewShared(v.workload)
+		}
+		return vs.shared.Version(v.workload)
+	}
+	types := vs.d.snapshot.Catalog
+	if v.track != nil {
+		types.Types = types.TypesOf(v.track.Tag)
+	}
+	return vs.factory(&types, v.workload)
+}
+
+// wake has the next Match look at a version.
+func (vs *versions) wake(v *version) {
+	if !v.awake {
+		v.awake, vs.awake = true, append(vs.awake, v)
+	}
+}
+
+// keep lists a version again, if it was forgotten while one of its batches was open, and wakes it.
+func (vs *versions) keep(v *version) {
+	if len(v.machines) == 0 && !slices.Contains(vs.list, v) {
+		vs.list = append(vs.list, v)
+	}
+	vs.wake(v)
 }
 
 func (vs *versions) workloadOf(v *version) *catalog.Workload {
@@ -94,9 +125,15 @@ func (vs *versions) workloadOf(v *version) *catalog.Workload {
 
 // relabel works out again what each version is to the configuration, after that or the versions have changed.
 func (vs *versions) relabel() {
+	for _, t := range vs.d.listing.tracks {
+		t.versions, t.model.versions = nil, nil
+	}
 	for _, v := range vs.list {
 		v.track = vs.d.listing.trackOf(v.model)
 		v.targets = nil
+		if t := v.track; t != nil {
+			t.versions, t.model.versions = append(t.versions, v), append(t.model.versions, v)
+		}
 		if v.track != nil && v.track.model.first {
 			for _, name := range append([]string{"", v.model.Name, v.track.model.Name}, v.track.model.Aliases...) {
 				v.targets = append(v.targets, config.Targets(name, v.model.Version)...)
@@ -123,9 +160,17 @@ func (vs *versions) mayScore(v *version, q *query) bool {
 	return !q.named && v.track != nil && v.track.model == q.track.model && vs.machinesOf(q.track) == 0
 }
 
+// ofModel returns the versions that mayScore need be asked about.
+func (vs *versions) ofModel(q *query) []*version {
+	if q.track == nil || q.track.open() {
+		return vs.list
+	}
+	return q.track.model.versions
+}
+
 // canScore reports whether some machine of the cell may score the query.
 func (vs *versions) canScore(q *query) bool {
-	for _, v := range vs.list {
+	for _, v := range vs.ofModel(q) {
 		if len(v.machines) > 0 && vs.mayScore(v, q) {
 			return true
 		}
@@ -133,23 +178,25 @@ func (vs *versions) canScore(q *query) bool {
 	return false
 }
 
-// Remove implements match.Policy.
-func (vs *versions) Remove(m *match.Machine) {
-	w, _ := m.Owner.(*worker)
-	v := w.version
-	v.machines, v.capacity = remove(v.machines, w), v.capacity-w.profiled
-	v.slots -= m.Type.Slots
-	if now := vs.d.env.Now(); v.model.Real && w.credible(now) {
+// remove takes a machine out of the policy of one of its versions.
+func (vs *versions) remove(w *worker, h *holding) {
+	v := h.version
+	v.machines, v.capacity = remove(v.machines, w), v.capacity-h.profiled
+	v.slots -= w.machine.Type.Slots
+	if now := vs.d.env.Now(); v.model.Real && h.credible(now) {
 		vs.lane.sight(now, v.model, w.config.Name)
 	}
-	v.Remove(m)
-	if len(v.machines) == 0 {
-		vs.changed()
-	}
+	v.Remove(w.machine)
+	vs.wake(v)
+	vs.regrouped = vs.regrouped || len(v.machines) == 0
 }
 
-// changed tells the gateways which versions are served, after one has got its first machine or lost its last.
-func (vs *versions) changed() {
+// settle tells the gateways which versions are served, if one has got its first machine or lost its last.
+func (vs *versions) settle() {
+	if !vs.regrouped {
+		return
+	}
+	vs.regrouped = false
 	vs.served, vs.d.readiness.regrouped = nil, true
 	for _, v := range vs.list {
 		v.booked = 0
@@ -192,8 +239,18 @@ func (vs *versions) sendServed(c node.Conn) {
 	}
 }
 
-// Freed implements match.Policy.
-func (vs *versions) Freed(now time.Duration, m *match.Machine) { versionOf(m).Freed(now, m) }
+// freed has the policies look again at when the machine is free. Only a real model's keeps an account of that beside the shared one.
+func (w *worker) freed(now time.Duration) {
+	for _, h := range w.held {
+		if !h.serving {
+			continue
+		}
+		h.version.Freed(now, w.machine)
+		if !h.model.Real {
+			return
+		}
+	}
+}
 
 // Admit implements match.Policy. A query that one version refuses is offered to the next best.
 func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
@@ -210,7 +267,7 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 			v.take(q)
 			return true
 		}
-		if len(vs.list) == 1 {
+		if len(vs.ofModel(q)) == 1 {
 			break
 		}
 		refused = append(refused, v)
@@ -220,6 +277,7 @@ func (vs *versions) Admit(now time.Duration, mq *match.Query) bool {
 
 func (v *version) take(q *query) {
 	q.version, v.queued = v, true
+	q.d.policy.wake(v)
 	v.booked += float64(q.Size) / v.capacity
 	v.rating.Charge(float64(q.Size))
 }
@@ -227,14 +285,15 @@ func (v *version) take(q *query) {
 // choose returns the version that should score a query, or nil if none may. Versions get load in proportion to their
 // capacity, except that one with few machines is spared the queries that it would be slow to finish.
 func (vs *versions) choose(now time.Duration, q *query, except []*version) (best *version) {
-	if len(vs.list) == 1 && except == nil { // the usual case, in which there is nothing to compare
-		if v := vs.list[0]; v.track == q.track && q.track != nil && !q.named && len(v.machines) > 0 {
+	candidates := vs.ofModel(q)
+	if len(candidates) == 1 && except == nil { // the usual case, in which there is nothing to compare
+		if v := candidates[0]; v.track == q.track && q.track != nil && !q.named && len(v.machines) > 0 {
 			return v
 		}
 	}
 	// A version is large enough if the query would take it half of the time that is left, or less.
 	needed := 2 * float64(q.Size) / max(q.Deadline-now, time.Millisecond).Seconds()
-	for _, v := range vs.list {
+	for _, v := range candidates {
 		switch {
 		case len(v.machines) == 0 || !vs.mayScore(v, q) || slices.Contains(except, v):
 		case best == nil:
@@ -247,9 +306,9 @@ func (vs *versions) choose(now time.Duration, q *query, except []*version) (best
 			best = v
 		}
 	}
-	if best != nil && len(vs.list) > 1 {
+	if best != nil && len(candidates) > 1 {
 		// A version that was spared, or that refused, doesn't make up for it later with a long run of queries.
-		for _, v := range vs.list {
+		for _, v := range candidates {
 			v.booked = max(v.booked, best.booked-q.limit.Seconds()/2)
 		}
 	}
@@ -264,9 +323,7 @@ func (vs *versions) Retry(now time.Duration, p match.Part) {
 	}
 	v := owner(p).version
 	owner(p).unlimited = true // the part has lost time already
-	if !slices.Contains(vs.list, v) {
-		vs.list = append(vs.list, v) // its last machine left while that batch was open
-	}
+	vs.keep(v)
 	v.queued = true
 	v.Retry(now, p)
 }
@@ -277,15 +334,22 @@ func (vs *versions) Match(now time.Duration, out match.Sink) time.Duration {
 		vs.runLane(now) // first, so that a confined tenant's retries go before its new queries
 	}
 	vs.releaseHeld(now)
-	next := node.Never
 	if len(vs.list) > 1 || (len(vs.list) == 1 && len(vs.list[0].stranded) > 0) {
 		vs.moveStranded(now)
 	}
-	for _, v := range vs.list {
-		next = min(next, v.Match(now, vs.sinkFor(v, out)))
+	next := node.Never
+	for _, v := range vs.awake {
+		due := v.Match(now, vs.sinkFor(v.model.Real, out))
 		for _, p := range v.stranded {
-			next = min(next, max(p.Query.Deadline, now+time.Millisecond))
+			due = min(due, max(p.Query.Deadline, now+time.Millisecond))
 		}
+		leftToShared := v.shared && len(v.machines) > 0
+		forgotten := v.isEmpty() && !slices.Contains(vs.list, v)
+		next, v.awake = min(next, due), due != node.Never || (!leftToShared && !forgotten)
+	}
+	vs.awake = slices.DeleteFunc(vs.awake, func(v *version) bool { return !v.awake })
+	if vs.shared != nil {
+		next = min(next, vs.shared.Match(now, vs.sinkFor(vs.d.snapshot.RealModel, out)))
 	}
 	return min(next, vs.gate.next(now), vs.lane.next(now))
 }
@@ -302,7 +366,7 @@ func (vs *versions) adapt(tell func(match.Adaptive)) {
 // moveStranded saves the queries of a version that has lost its last machine. Each starts again, whole, in another
 // cell or on another version, once none of it is in a batch. Versions with nothing left are forgotten.
 func (vs *versions) moveStranded(now time.Duration) {
-	for _, v := range vs.list {
+	for _, v := range vs.awake {
 		if v.queued && len(v.machines) == 0 {
 			v.recall(now, vs.d.queries.all)
 		}
@@ -310,8 +374,12 @@ func (vs *versions) moveStranded(now time.Duration) {
 			vs.restart(now, v)
 		}
 	}
-	vs.list = slices.DeleteFunc(vs.list, func(v *version) bool { return len(v.machines)+len(v.stranded) == 0 })
+	if slices.ContainsFunc(vs.awake, (*version).isEmpty) {
+		vs.list = slices.DeleteFunc(vs.list, (*version).isEmpty)
+	}
 }
+
+func (v *version) isEmpty() bool { return len(v.machines)+len(v.stranded) == 0 }
 
 // recall moves every part from the version's policy to stranded. A policy lets go only of queries that have ended, so
 // they are marked as such for the moment.

@@ -12,7 +12,6 @@ import (
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/outlier"
 	"larkspur/internal/serve/retry"
 )
 
@@ -27,17 +26,14 @@ type worker struct {
 	usage    *config.Usage
 	snapshot *config.Snapshot // in which its profile was last looked up
 	machine  *match.Machine   // nil until it attaches
-	version  *version         // nil until it first serves
-	profiled float64          // what it adds to its version's capacity
 	path     path
-	ejection outlier.State // for failed batches
 	batches  []*batch
 	health
-	sickness
+	holdings
 	opened time.Duration
 
 	largestBatch   int       // as it declared, or 0
-	serving        bool      // the policy has it
+	serving        bool      // it may get batches of the versions that it holds
 	weight         float64   // what it adds to the cell's capacity while serving
 	left           bool      // it has gone to another dispatcher, and is finishing its batches here
 	asked          wire.Move // how it has been asked to move, or 0
@@ -104,6 +100,8 @@ func (w *worker) handle(now time.Duration, kind byte, body []byte) error {
 		left, err := wire.ParseHeartbeat(body)
 		w.warn(now, left)
 		return err
+	case wire.KindHoldings:
+		return w.readHoldings(body)
 	case wire.KindLeave:
 		w.leave(now, len(body) > 0)
 		return nil
@@ -120,8 +118,10 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	d := w.d
 	w.greetWithMembership(&h)
 	why := d.unfit(now, &h)
-	machineType, err := d.typeOf(h.Type, h.Model)
-	err = cmp.Or(h.Model.Check(), err)
+	machineType, err := d.typeOf(h.Type, h.Model, h.Shared)
+	if !h.Shared {
+		err = cmp.Or(h.Model.Check(), err)
+	}
 	if why == "" && err != nil {
 		why = err.Error()
 	}
@@ -129,7 +129,10 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 		copy(w.conn.Reserve(wire.KindReject, len(why), 0), why)
 		return nil
 	}
-	w.largestBatch = h.LargestBatch
+	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
+	if !h.Shared {
+		w.held = []*holding{{model: h.Model, share: 1}}
+	}
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
 	d.readiness.lastWelcomed = now
 	wire.SendHeartbeat(w.conn, wire.KindWelcome, now)
@@ -151,6 +154,7 @@ func (w *worker) attach(now time.Duration, body []byte) error {
 	w.path.link, w.batchSentAt, w.probedAt = w.d.usualLink, now, now
 	w.newMachine(now)
 	w.machine.Inherit(now, &a)
+	w.takeReport(a.Holdings)
 	if a.Warned > 0 {
 		w.warn(now, a.Warned)
 	}
@@ -207,6 +211,7 @@ func (w *worker) reconsider() {
 	d, now := w.d, w.d.env.Now()
 	if w.snapshot != d.snapshot {
 		w.snapshot = d.snapshot
+		w.sortHoldings()
 		if w.machine.Type != w.profile() {
 			w.serve(false)
 			w.newMachine(now)
@@ -219,7 +224,8 @@ func (w *worker) reconsider() {
 		w.unpark()
 	}
 	state, served := w.state(now, retired), w.serving
-	w.serve(state == config.Serving && !retired && !w.parked && !w.ejectedOutlier && !w.tooSlow())
+	sidelined := retired || w.parked || w.ejectedOutlier
+	w.serve(state == config.Serving && len(w.held) > 0 && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired
 	}
@@ -227,24 +233,34 @@ func (w *worker) reconsider() {
 }
 
 func (w *worker) serve(on bool) {
-	if on == w.serving {
-		return
+	changed := on != w.serving
+	if changed {
+		w.countServing(on)
 	}
+	for _, h := range w.held {
+		changed = w.serveAs(h, on && !h.ejection.Ejected()) || changed
+	}
+	if changed {
+		w.weigh()
+	}
+	w.d.policy.settle()
+}
+
+func (w *worker) countServing(on bool) {
 	d := w.d
-	w.serving, d.rematch, d.readiness.reweigh = on, true, true
+	w.serving, d.readiness.reweigh = on, true
 	if on {
-		d.policy.Add(w.machine)
-		d.readiness.regrouped = d.readiness.regrouped || len(d.unplaced) > 0
 		d.readiness.serving++
 		if d.readiness.serving == 1 {
 			d.readiness.openedAt = d.env.Now()
 		}
 	} else {
-		d.policy.Remove(w.machine)
 		d.readiness.serving--
 	}
-	w.weigh()
 }
+
+// profiled is the capacity of its profile.
+func (w *worker) profiled() float64 { return max(w.machine.Type.Limit(w.deadlines().longest), 1) }
 
 // capacity is in products a second.
 func (w *worker) capacity() float64 {
@@ -258,8 +274,12 @@ func (w *worker) weigh() {
 		weight = w.capacity()
 	}
 	w.d.readiness.capacity += weight - w.weight
-	w.version.weight += weight - w.weight
 	w.weight = weight
+	for _, h := range w.held {
+		if h.serving {
+			h.weigh(weight)
+		}
+	}
 }
 
 func (w *worker) drop(err error) {

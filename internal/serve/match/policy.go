@@ -28,6 +28,8 @@ type Query struct {
 	Tenant uint32
 	// Standing says who should bear the refusals of an overload.
 	Standing Standing
+	// OverRating says that its version is being sent more than it is rated for. It is set only where machines are shared.
+	OverRating bool
 	// Ended is set once the query has been answered some other way. A policy drops what it still holds of it.
 	Ended bool
 	Owner any

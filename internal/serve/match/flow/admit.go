@@ -57,6 +57,8 @@ func (p *Policy) hasRoom(now time.Duration, e *entry, index, ahead int, leeway f
 		return ahead == 0 // machines may yet come
 	case usable < p.quickest:
 		return !borrows // the deadline is at fault and not the load, so it will end as past its deadline
+	case p.shared:
+		return p.stakeHasRoom(now, e, ahead, leeway)
 	case leeway == 0 && p.hosts.Wariness <= p.hosts.Load && patience < 0.5 && p.queue.products > 0 && e.allowed-(e.deadline-now) > max(p.margin(usable), usable/4)/2:
 		// In an overload, a query that a stall has held up would take the place of a fresh one. A wary cell prefers that,
 		// since only a fresh one can still be refused at once.

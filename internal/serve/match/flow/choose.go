@@ -35,7 +35,7 @@ func (p *Policy) batchFor(s *slot, e *entry, backlog int) fit {
 	usable := e.allowed - p.transit()
 	length := match.Scale(p.length(s.group, usable, backlog), 1/s.caution)
 	length = min(length, max(s.left(e.deadline-p.margin(usable)), s.group.efficient, match.Scale(length, minCut)))
-	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)))
+	length = min(length, s.left(e.deadline-match.Scale(usable, minMargin)), s.hold)
 	return s.group.fit(length, s.left(e.deadline), p.tie)
 }
 
@@ -67,7 +67,7 @@ func (p *Policy) choose(now time.Duration, s *slot) (index, size int) {
 // of the slots pays a batch's fixed cost again. One round is then tried, without caution, if it is expected to be in time.
 func (p *Policy) lastResort(s *slot, e *entry, size int) int {
 	round, curve := size*p.slots, s.Type.Curve
-	if round == 0 || e.Count <= round || len(p.queue.entries) > 1 || len(p.groups) > 1 {
+	if p.shared || round == 0 || e.Count <= round || len(p.queue.entries) > 1 || len(p.groups) > 1 {
 		return size
 	}
 	rounds, rest, share := (e.Count-1)/round, (e.Count-1)%round/p.slots+1, (e.Count-1)/p.slots+1
@@ -125,6 +125,7 @@ func (p *Policy) othersFor(now time.Duration, g *group) []slot {
 	others := p.plan.slots[:0]
 	for _, other := range p.groups {
 		switch {
+		case p.shared: // the other type may not hold the version
 		case other.fixedCost >= g.fixedCost:
 		case p.slots <= fewSlots:
 			for m := range other.all {
@@ -197,6 +198,10 @@ func (p *Policy) fillUntil(g *group, index, size, reserved int) time.Duration {
 		return -node.Never
 	}
 	e := &p.queue.entries[index]
+	if p.shared { // the slot serves other versions meanwhile, so waiting costs it nothing
+		lastStart := e.deadline - p.transit() - 2*g.Curve.Time(min(size, p.queue.products))
+		return min(lastStart, e.queued+match.Scale(e.deadline-e.queued, deferShare*p.pressure.load()))
+	}
 	saved := max(retryEvery, p.groups[0].fixedCost, g.fixedCost)
 	return min(e.deadline-p.transit()-2*g.table.quickest, e.queued+min(saved, match.Scale(e.deadline-e.queued, fillShare*p.pressure.load())))
 }

@@ -17,7 +17,7 @@ const expressMemory, expressIdle = 10 * time.Second, 2
 
 func (p *Policy) isExpress(now time.Duration, e *entry) bool {
 	return e.allowed*expressRatio <= p.mix.usual && e.deadline-now-p.transit() <= expressBatches*p.quickest &&
-		e.Query.Standing != match.Borrowing && p.hostLoad == 0
+		e.Query.Standing != match.Borrowing && p.hostLoad == 0 && !p.shared
 }
 
 // keepsIdle reports whether an idle machine must stay so, for the next such query. None does in an overload.

@@ -27,11 +27,21 @@ const (
 	maxWaitShare = 0.62
 )
 
-// Policy implements match.Policy and match.Adaptive.
+// Policy is the queue of one model version. It implements match.Policy and match.Adaptive.
 type Policy struct {
+	*pool
+	queue queue
+	stake *stake // nil unless other versions share the pool
+
+	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
+	mayGive       map[uint32]bool          // the tenants that may have an entry with products to spare
+}
+
+// pool is the machines, and what has been observed of them.
+type pool struct {
+	shared   bool     // see Shared
 	groups   []*group // the types that have machines, in the order in which they choose
 	tables   map[*catalog.Type]*table
-	queue    queue
 	pressure pressure
 	mix      mix
 	hosts    match.Hosts
@@ -52,9 +62,6 @@ type Policy struct {
 	expressUntil time.Duration // see expressMemory
 	unevenUntil  time.Duration // see unevenQueries
 
-	squeezedUntil map[uint32]time.Duration // by tenant: see short.go
-	mayGive       map[uint32]bool          // the tenants that may have an entry with products to spare
-
 	hostLoad float64 // from 0 to 1, as the hosts are short of CPU, or have a long stall's work to catch up on
 	idle     int     // products that the ready machines would take, or -1 if not counted since the last Match
 	parts    []match.Part
@@ -62,10 +69,15 @@ type Policy struct {
 }
 
 // New returns the policy for one cell.
-func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy {
-	return &Policy{
+func New(_ *catalog.Catalog, w *catalog.Workload) match.Policy { return newPolicy(newPool(w)) }
+
+func newPolicy(machines *pool) *Policy {
+	return &Policy{pool: machines, squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{}}
+}
+
+func newPool(w *catalog.Workload) *pool {
+	return &pool{
 		tables: map[*catalog.Type]*table{}, pressure: newPressure(), mix: newMix(w), plan: plan{lull: math.Inf(1)},
-		squeezedUntil: map[uint32]time.Duration{}, mayGive: map[uint32]bool{},
 		idle: -1, spare: minSpare, lendsUntil: -node.Never, unevenUntil: -node.Never, expressUntil: -node.Never, reviewAt: -node.Never,
 	}
 }
@@ -117,16 +129,12 @@ func (p *Policy) Retry(now time.Duration, part match.Part) {
 
 // Match implements match.Policy.
 func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
-	p.noteRush(now)
+	p.noteRush(now, p.queue.products)
 	if now >= p.reviewAt {
 		p.review(now)
 	}
 	p.idle = -1
-	lastChance := 2*p.link.Hop + p.quickest/2 // even a machine at twice its profile's speed needs this long
-	for i := 0; i < len(p.queue.entries) && p.queue.entries[i].deadline < now+lastChance; i++ {
-		p.noteFavored(p.queue.entries[i].Query, true)
-	}
-	p.queue.dropBefore(now+lastChance, out)
+	p.dropHopeless(now, out)
 	p.sendExpress(now, out)
 	next, reserved := node.Never, 0
 	for _, g := range p.groups {
@@ -137,7 +145,19 @@ func (p *Policy) Match(now time.Duration, out match.Sink) time.Duration {
 	if len(p.queue.entries) == 0 {
 		return node.Never
 	}
-	return min(next, max(now+retryEvery, p.queue.entries[0].deadline-lastChance))
+	return min(next, max(now+retryEvery, p.queue.entries[0].deadline-p.lastChance()))
+}
+
+// lastChance is the time that a query needs even on a machine at twice its profile's speed.
+func (p *pool) lastChance() time.Duration { return 2*p.link.Hop + p.quickest/2 }
+
+// dropHopeless gives up on the queries at the front of the queue that have ended, or have less time left than that.
+func (p *Policy) dropHopeless(now time.Duration, out match.Sink) {
+	limit := now + p.lastChance()
+	for i := 0; i < len(p.queue.entries) && p.queue.entries[i].deadline < limit; i++ {
+		p.noteFavored(p.queue.entries[i].Query, true)
+	}
+	p.queue.dropBefore(limit, out)
 }
 
 // serve gives batches to a group's ready machines. It returns when to look again, and how many of the products that
@@ -200,7 +220,7 @@ func (p *Policy) send(now time.Duration, m *member, index, size int, out match.S
 }
 
 // review moves the pressure, sizes each type's batches for it, and orders the types.
-func (p *Policy) review(now time.Duration) {
+func (p *pool) review(now time.Duration) {
 	p.link = p.typicalLink()
 	p.updatePressure(now)
 	p.mix.update(p.throughput())
@@ -230,7 +250,9 @@ func (p *Policy) review(now time.Duration) {
 		p.waitShare = min(p.waitShare, maxWaitShare)
 	}
 	for _, g := range p.groups {
-		g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
+		if !p.shared { // a version with two machines needs their slots to free one by one
+			g.coalesce(p.mix.usual, p.mix.shortest(), p.throughput())
+		}
 		g.spare = p.mix.shortest() - p.transit() - match.Scale(g.Curve.Time(g.full.size), g.slowness)
 		g.lead = 0
 		if p.slots > fewSlots {
@@ -246,7 +268,7 @@ func (p *Policy) review(now time.Duration) {
 
 // typicalLink returns the median of a few machines' links. It keeps no memory, since a bad figure here would stop every
 // batch, and so the results that could correct it.
-func (p *Policy) typicalLink() match.Link {
+func (p *pool) typicalLink() match.Link {
 	links := make([]*match.Link, 0, fewSlots)
 	for _, g := range p.groups {
 		for _, h := range [...]members{g.warm, g.cold} {
@@ -263,4 +285,4 @@ func (p *Policy) typicalLink() match.Link {
 }
 
 // transit is the part of a query's time that goes on the way to a machine and back. The rest is its usable time.
-func (p *Policy) transit() time.Duration { return p.link.Transit() + turnSlack(&p.link) }
+func (p *pool) transit() time.Duration { return p.link.Transit() + turnSlack(&p.link) }

@@ -36,7 +36,7 @@ func (g *group) machines() int { return len(g.warm) + len(g.cold) }
 
 // add makes the machine due at once, since it isn't told the time. next schedules it.
 func (g *group) add(machine *match.Machine) {
-	m := &member{Machine: machine, group: g}
+	m := &member{Machine: machine, group: g, hold: node.Never}
 	machine.State = m
 	m.reweigh()
 	m.place(&g.cold, -node.Never)
@@ -105,7 +105,7 @@ func (g *group) next(now time.Duration) *member {
 		switch {
 		case m.ready == -node.Never:
 			m.schedule(now)
-		case m.ready <= now && m.overdue(now):
+		case m.ready <= now && !m.vacant && m.overdue(now):
 			m.place(&g.cold, node.Never) // until its result comes
 		case m.heap == &g.warm && m.frees < now:
 			m.place(&g.cold, m.ready)

@@ -28,7 +28,13 @@ type member struct {
 	frees    time.Duration // when that batch would start
 	heap     *members
 	index    int
-	strength float64 // as counted in the group
+	strength float64       // as counted in the group
+	hold     time.Duration // the longest that a batch may take, for the sake of the machine's other versions
+
+	// These are for a shared machine. See Shared.
+	versions    []*Policy
+	vacant      bool
+	vacantSince time.Duration
 }
 
 func (m *member) remove() {

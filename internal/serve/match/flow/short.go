@@ -60,7 +60,7 @@ func (p *Policy) floor(rating match.Rating) float64 {
 	switch {
 	case !rating.Exceeded:
 		return 1
-	case p.slots <= fewSlots:
+	case p.shared || p.slots <= fewSlots:
 		return rating.Portion
 	}
 	return 0
@@ -81,6 +81,10 @@ func (p *Policy) leeway(now time.Duration, q *match.Query) float64 {
 
 // ramp returns the owed products at which cuts start, and over how many more they grow to the whole list.
 func (p *Policy) ramp() (start, ramp float64) {
+	if p.shared {
+		room := max(1, p.stakeRoom(p.stake.shortest-p.transit())) / (startRooms + rampRooms)
+		return startRooms * room, rampRooms * room
+	}
 	work := max(1, p.capacity*(p.mix.usual-p.transit()).Seconds())
 	if p.slots <= fewSlots {
 		return smallStart * work, smallRamp * work
@@ -93,6 +97,9 @@ func (p *Policy) ramp() (start, ramp float64) {
 
 // owed returns the products that stand between a new query and a free slot.
 func (p *Policy) owed(now time.Duration) float64 {
+	if p.shared {
+		return float64(p.queue.products - p.stake.vacantProducts(now))
+	}
 	if p.slots <= fewSlots {
 		return p.plan.listSlots(p, now) + float64(p.queue.products)
 	}

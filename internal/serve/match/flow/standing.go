@@ -38,7 +38,7 @@ func (p *Policy) noteFavored(q *match.Query, lost bool) {
 
 // leastMargin is a share of the usable time. A flood would have a small cell pack its batches right up to their deadlines,
 // where any stall loses the other tenants' queries too. Its rating leaves it the time for lendingMargin.
-func (p *Policy) leastMargin() float64 {
+func (p *pool) leastMargin() float64 {
 	if p.slots <= fewSlots && p.pressure.since < p.lendsUntil {
 		return lendingMargin
 	}
@@ -91,7 +91,7 @@ func (p *Policy) guard(e *entry, behind []entry) {
 func (p *Policy) yield(now time.Duration, s *slot, index, size int) int {
 	entries, patient := p.queue.entries, p.mix.patientAfter(now)
 	last := &entries[len(entries)-1]
-	if size == 0 || last.deadline <= patient || now > p.mix.listedAt+max(time.Second, p.mix.longest) {
+	if size == 0 || p.shared || last.deadline <= patient || now > p.mix.listedAt+max(time.Second, p.mix.longest) {
 		return size
 	}
 	usable := p.mix.longest - p.transit()

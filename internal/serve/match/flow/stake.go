@@ -1,0 +1,154 @@
+package flow
+
+import (
+	"math"
+	"time"
+
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/match"
+)
+
+// These rules keep the versions on shared machines apart. journal/sharing-machines.md has what each gains.
+const (
+	// A batch can't be interrupted, so it takes at most holdShare of the shortest deadline among its machine's versions.
+	holdShare = 0.5
+	// A version with few slots waits long for its next chance. So it counts as more urgent by gapShare of the mean time between the
+	// ends of their batches.
+	gapShare = 0.5
+	// In a busy pool, a batch that isn't full waits for more products for up to deferShare of its first query's time.
+	deferShare = 0.2
+	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
+	// short, to meet their deadlines, just when its machines have no time to spare.
+	staleShare = 0.65
+	// A version that is over its rating yields. Its work never counts as more urgent than a query that has used yieldAfter of its
+	// time, so it gets a slot only while the machine's other versions are keeping up.
+	yieldAfter = 0.15
+	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
+	yieldWait  = 0.35
+	sentMemory = 100 * time.Millisecond
+)
+
+// stake is a version's part in the shared machines.
+type stake struct {
+	machines []*member // that hold it
+	vacant   int       // of those
+	stirred  bool
+	shortest time.Duration // of its workload's deadlines
+	burst    float64       // as in mix
+	yields   bool          // its latest query was over its rating
+
+	reach      float64       // the products a second that its machines would score if they served it alone
+	gap        time.Duration // the mean time between the ends of their batches
+	reachUntil time.Duration
+	sent       float64 // the products in its batches, each faded over sentMemory
+	sentAt     time.Duration
+}
+
+// idlest returns the machine that has been vacant for longest.
+func (s *stake) idlest() (best *member) {
+	for _, m := range s.machines {
+		if m.vacant && (best == nil || m.vacantSince < best.vacantSince) {
+			best = m
+		}
+	}
+	return best
+}
+
+func (s *stake) noteSent(now time.Duration, products int) {
+	s.sent = s.sent*math.Exp(-float64(max(0, now-s.sentAt))/float64(sentMemory)) + float64(products)
+	s.sentAt = now
+}
+
+// limitHold sets how long a batch may hold one of the machine's slots.
+func (m *member) limitHold() {
+	m.hold = node.Never
+	if len(m.versions) < 2 {
+		return
+	}
+	for _, p := range m.versions {
+		m.hold = min(m.hold, match.Scale(p.stake.shortest, holdShare))
+	}
+}
+
+// precedes reports whether the version's work goes before another's. Both have some.
+func (p *Policy) precedes(now time.Duration, other *Policy) bool {
+	mine, theirs := p.due(now), other.due(now)
+	return mine < theirs || (mine == theirs && p.queue.entries[0].deadline < other.queue.entries[0].deadline)
+}
+
+// due returns the deadline that the version competes with.
+func (p *Policy) due(now time.Duration) time.Duration {
+	e := &p.queue.entries[0]
+	if p.stake.yields {
+		return max(e.deadline, now+match.Scale(max(e.allowed, p.mix.usual), 1-yieldAfter))
+	}
+	p.measureStake()
+	return e.deadline - match.Scale(p.stake.gap, gapShare)
+}
+
+// measureStake works out the stake's reach and gap, once for each review.
+func (p *Policy) measureStake() {
+	s := p.stake
+	if s.reachUntil != p.reviewAt || p.reviewAt == -node.Never {
+		s.reach, s.reachUntil = 0, p.reviewAt
+		batches := 0.0 // a second
+		for _, m := range s.machines {
+			rate := m.group.rate * m.strength / m.group.strength
+			s.reach += rate
+			batches += rate / float64(max(1, m.group.full.size))
+		}
+		s.gap = match.Scale(time.Second, 1/max(1, batches))
+	}
+}
+
+// stakeRoom returns how many of the version's products may wait ahead of a query with that much usable time.
+func (p *Policy) stakeRoom(usable time.Duration) float64 {
+	s := p.stake
+	p.measureStake()
+	room := s.reach * usable.Seconds() * p.waitShare
+	if s.yields {
+		served := s.sent / sentMemory.Seconds() * usable.Seconds() * yieldWait
+		room = min(room, max(served, minBursts*s.burst))
+	}
+	return room
+}
+
+// stakeHasRoom is hasRoom on shared machines.
+func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway float64) bool {
+	usable := e.deadline - now - p.transit()
+	p.measureStake()
+	if float64(ahead+e.Count) > p.stake.reach*usable.Seconds() || p.isStale(now, ahead) {
+		return false
+	}
+	p.stake.noteSent(now, 0)
+	room := p.stakeRoom(usable) + leeway
+	if e.Query.Standing == match.Borrowing {
+		room *= borrowedShare
+	}
+	if p.stake.yields && e.Query.Standing != match.Favored {
+		ahead = p.queue.products // all its classes have one limit, or each could shut the others out
+	}
+	return float64(ahead) <= room || float64(ahead-p.stake.vacantProducts(now)) <= room
+}
+
+// isStale reports whether over one burst of products waits ahead of a query, and has waited too long.
+func (p *Policy) isStale(now time.Duration, ahead int) bool {
+	if ahead == 0 || float64(ahead) <= p.stake.burst {
+		return false
+	}
+	first := &p.queue.entries[0]
+	return first.deadline-now < match.Scale(first.allowed, 1-staleShare)
+}
+
+// vacantProducts returns how many products the version's vacant machines will take at the next Match.
+func (s *stake) vacantProducts(now time.Duration) (products int) {
+	if s.vacant == 0 {
+		return 0
+	}
+	for _, m := range s.machines {
+		if m.vacant {
+			products += m.group.full.size * max(1, m.FreeBy(m.FreeAt(now)))
+		}
+	}
+	return products
+}
