@@ -77,6 +77,8 @@ type Job struct {
 	holder    Holder        // of its ID, if any
 	waitsAt   int           // its place in its front's outbound.unsent, if it has a holder
 	denied    bool          // its Token is no good
+	started   time.Duration // when it reached the backend's loop, on that one's clock
+	lag       time.Duration // how long it had waited for CPU by then
 	decoding  time.Duration // that it spent away from its front, if it was large
 	trip      trip          // to its client and back
 	result    route.Result

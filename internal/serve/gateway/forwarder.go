@@ -82,6 +82,7 @@ func hurry(env node.Env) {
 func (f *forwarder) start(j *Job, age time.Duration) {
 	q, now, dated := &j.Query, f.env.Now(), !j.sending.date.IsZero()
 	f.pauses.notice(now)
+	j.started = now
 	f.lag.took(j)
 	f.review(now)
 	j.forwarder, q.Due = f, now-age-j.trip.addTo(f.lag.margin(q.Deadline), q.Deadline)

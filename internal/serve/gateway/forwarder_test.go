@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -129,6 +130,29 @@ func TestABurstOfLongQueriesHoldsUpNoShortOne(t *testing.T) {
 	w.RunFor(200 * time.Millisecond)
 	if len(f.backend.(*pool).jobs) != 0 {
 		t.Errorf("%d queries of the burst have no answer", len(f.backend.(*pool).jobs))
+	}
+}
+
+func TestAStandingQueueShedsWhatHasWaitedTooLong(t *testing.T) {
+	const deadline = 60 * time.Millisecond
+	w, n, f := beforeARefuser(t, nil, func(State) {})
+	heavy, light := new(tenant), new(tenant)
+	for i, c := range []struct {
+		owed, waited time.Duration
+		tenant       *tenant
+		shed         bool
+	}{{0, deadline / 3, heavy, false}, {deadline, deadline / 10, heavy, false}, {deadline, deadline / 3, heavy, true}, {deadline, deadline / 3, light, false}} {
+		q, _ := route.Pack(fmt.Sprint(i), 1, []uint64{1}, nil, deadline)
+		j := newJob(q, &conn{})
+		j.tenant, j.lag = c.tenant, c.waited
+		n.Post(func() {
+			f.backlog.debts.Charge(heavy, c.owed)
+			f.start(j.Job, c.waited)
+		})
+		w.RunFor(time.Second)
+		if len(j.answer) == 0 || bytes.Equal(j.result.Body, causeNoCPU) != c.shed {
+			t.Errorf("%+v: it ended %v: %s", c, j.result.Outcome, j.result.Body)
+		}
 	}
 }
 

@@ -106,7 +106,7 @@ func (g *Gateway) startFronts() {
 		backend.ServedBy(f.loop)
 		g.threads.loops = append(g.threads.loops, f.loop)
 	}
-	g.threads.most = min(len(g.fronts), runtime.GOMAXPROCS(0)-1)
+	g.threads.most = min(len(g.fronts), threadsToSpare(runtime.GOMAXPROCS(0)))
 	g.threads.set(0)
 	backend.EachTurn(g.threads.review)
 }
@@ -169,7 +169,8 @@ func (f *front) handOver() {
 	g.env.Post(func() {
 		now := time.Now()
 		for _, j := range jobs {
-			g.forwarder.lag.waited((at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at))
+			j.lag = (at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at)
+			g.forwarder.lag.waited(j.lag)
 			g.forwarder.start(j, now.Sub(j.arrived))
 		}
 	})

@@ -164,7 +164,7 @@ func (p *pool) Start(job *Job) {
 
 // send gives the query to the router. If this turn has sent enough, it waits behind those with earlier deadlines.
 func (p *pool) send(j *pooled) {
-	if len(p.unsent) == 0 && p.turnWork < maxTurnWork {
+	if len(p.unsent) == 0 && p.turnWork < maxTurnWork && !j.forwarder.isOverdue(j.Job, j.started) {
 		p.sendNow(j)
 		return
 	}
@@ -181,10 +181,19 @@ func (p *pool) sendNow(j *pooled) {
 
 // sendSome runs at the end of each turn.
 func (p *pool) sendSome() {
-	for ; len(p.unsent) > 0 && p.turnWork < maxTurnWork; p.unsent = p.unsent[1:] {
+	for now := p.env.Now(); len(p.unsent) > 0; p.unsent = p.unsent[1:] {
 		if j := p.unsent[0]; j.Job != nil { // or else its reservation has failed
+			overdue := j.forwarder.isOverdue(j.Job, now)
+			if !overdue && p.turnWork >= maxTurnWork {
+				break
+			}
 			j.waiting = false
-			p.sendNow(j)
+			if overdue {
+				j.tenant.refused.Add(1)
+				p.shed(j, causeNoCPU)
+			} else {
+				p.sendNow(j)
+			}
 		}
 		p.unsent[0] = nil
 	}

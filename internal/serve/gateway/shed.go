@@ -19,6 +19,8 @@ const (
 	burstDivisor = 4
 	// A loop is behind once queries wait for it for 1/waitDivisor of their deadline.
 	waitDivisor = 15
+	// overdueDivisor has such a refusal reach its client within a quarter of the deadline, which promise 2 calls at once.
+	overdueDivisor = 6
 	// A shorter deadline counts as minDeadline, for these spans must cover the turns that a query waits for anyway.
 	minDeadline = 45 * time.Millisecond
 )
@@ -60,6 +62,13 @@ func (b *backlog) endTurn(now, usual time.Duration) (hurry bool) {
 		return false
 	}
 	return b.debts.WriteOff(now, usual/turnDivisor) > usual/turnDivisor
+}
+
+// isOverdue reports whether an admitted job should be shed after all: it has waited for 1/overdueDivisor of its deadline, and its
+// tenant is deep in debt. Sent late, it would need a short batch of its own, whose write would make the next ones late too.
+func (f *forwarder) isOverdue(j *Job, now time.Duration) bool {
+	waited := j.lag + now - j.started
+	return waited > j.Query.Deadline/overdueDivisor && !f.backlog.debts.HasRoom(j.tenant, f.usual/burstDivisor*3/4)
 }
 
 // usualDeadline is what the rule's spans are measured in.

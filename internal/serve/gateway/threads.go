@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 // backend's loop, and a query wakes no second thread. journal/front-threads.md has the gain.
 const (
 	// Threads are given up once those that remain would have been at work for under easyShare of the last calmSpan.
-	easyShare, calmSpan = 0.35, 500 * time.Millisecond
-	// One is added once any is at work for busyShare of a review, and every front gets its own at fullShare.
+	easyShare, calmSpan = 0.4, 500 * time.Millisecond
+	// One is added once any that has a front is at work for busyShare of a review. At fullShare, a thread is full.
 	busyShare, fullShare = 0.7, 0.85
 )
 
@@ -27,6 +28,10 @@ type threads struct {
 	recent   usage // at the last review
 	settled  usage // at the start of this calmSpan
 }
+
+// threadsToSpare returns how many threads the fronts may have beside the backend's. A loop keeps its place in the runtime while it
+// naps, so if loops had all the places, one that has waited for a lock would wait up to 10 ms more for a place.
+func threadsToSpare(cores int) int { return max(cores-2, min(cores-1, 1)) }
 
 // usage is each loop's time in turns, at some time.
 type usage struct {
@@ -67,17 +72,13 @@ func (t *threads) review() {
 // needed takes the latest usage, and returns how many threads the fronts should have.
 func (t *threads) needed(now *usage) int {
 	var byThread [1 + maxFronts]float64
-	busiest := 0.0
 	for loop, share := range now.sharesSince(&t.recent) {
 		byThread[t.threadOf(loop)] += share
-		busiest = max(busiest, byThread[t.threadOf(loop)])
 	}
 	t.recent = *now
-	t.strained.Store(busiest > fullShare)
-	count := t.count
+	t.strained.Store(slices.Max(byThread[:]) > fullShare)
+	count, busiest := t.count, slices.Max(byThread[t.threadOf(1):]) // of those that have fronts
 	switch {
-	case busiest > fullShare:
-		count = t.most
 	case busiest > busyShare:
 		count = min(count+1, t.most)
 	case now.at-t.settled.at >= calmSpan:

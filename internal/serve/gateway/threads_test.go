@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestFrontsGetThreadsAtOnceAndGiveThemUpSlowly(t *testing.T) {
+func TestFrontsGetThreadsQuicklyAndGiveThemUpSlowly(t *testing.T) {
 	threads, now := &threads{most: maxFronts}, usage{}
 	for _, step := range []struct {
 		name               string
@@ -14,12 +14,12 @@ func TestFrontsGetThreadsAtOnceAndGiveThemUpSlowly(t *testing.T) {
 		want               int
 	}{
 		{"a light load", 0.1, 0.02, time.Second, 0},
-		{"a flood", 0.1, 0.11, reviewEvery, maxFronts},
+		{"a flood", 0.1, 0.8, maxFronts * reviewEvery, maxFronts},
 		{"a gap in it", 0, 0, calmSpan / 2, maxFronts},
 		{"the flood again", 1, 0.8, time.Second, maxFronts},
 		{"a usual load", 0.4, 0.06, 2 * calmSpan, 2},
 		{"a rise", 0.4, 0.19, reviewEvery, 3},
-		{"a busy backend with idle fronts", 0.6, 0.001, 2 * calmSpan, 1},
+		{"a full backend with idle fronts", 1, 0.001, 2 * calmSpan, 1},
 		{"calm", 0.01, 0.001, 2 * calmSpan, 0},
 	} {
 		for range step.lasts / reviewEvery {
