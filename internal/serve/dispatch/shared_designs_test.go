@@ -13,15 +13,17 @@ import (
 
 // These reproduce the tables of journal/sharing-machines.md.
 var (
-	hundredLoad  = flag.Float64("hundred.load", 0.85, "the load, as a share of the pool's limit")
-	hundredFlood = flag.Float64("hundred.flood", 3000, "the queries a second that flood model 79")
-	hundredCells = flag.Int("hundred.cells", 2, "cells, up to 3")
-	hundredGPUs  = flag.Int("hundred.gpus", 7, "accelerators")
-	hundredMids  = flag.Int("hundred.mids", 43, "machines with four slots")
-	hundredSeed  = flag.Uint64("hundred.seed", 1, "the seed")
+	hundredLoad   = flag.Float64("hundred.load", 0.85, "the load, as a share of the pool's limit")
+	hundredFlood  = flag.Float64("hundred.flood", 3000, "the queries a second that flood model 79")
+	hundredCells  = flag.Int("hundred.cells", 2, "cells, up to 3")
+	hundredGPUs   = flag.Int("hundred.gpus", 7, "accelerators")
+	hundredMids   = flag.Int("hundred.mids", 43, "machines with four slots")
+	hundredFixed  = flag.Bool("hundred.fixed", false, "give each slot to one model, which is the design that lost")
+	hundredModels = flag.Int("hundred.models", 100, "models, whose sizes shrink as they grow in number")
+	hundredSeed   = flag.Uint64("hundred.seed", 1, "the seed")
 )
 
-const hundred, floodedModel = 100, 79
+const floodedModel = 79
 
 func (b *sharedBox) limit() float64 { return b.kind.Limit(deadline) }
 
@@ -36,7 +38,7 @@ func (b *sharedBox) planned() (share, gigabytes float64) {
 // a cell that has none yet if it is the second.
 func (r *sharedRig) place(model int, productsPerSecond float64) {
 	const copyShare = 0.35
-	want := wire.Wanted{Name: modelName(model), Version: "1", MemoryGB: []float64{4, 1, 8, 0.5, 2}[model%5]}
+	want := wire.Wanted{Name: modelName(model), Version: "1", MemoryGB: []float64{4, 1, 8, 0.5, 2}[model%5] * 100 / float64(*hundredModels)}
 	copies, firstCell := min(len(r.boxes), max(2, int(productsPerSecond/copyShare/r.boxes[len(r.boxes)-1].limit())+1)), ""
 	fullness := func(b *sharedBox) float64 {
 		share, gigabytes := b.planned()
@@ -60,24 +62,56 @@ func (r *sharedRig) place(model int, productsPerSecond float64) {
 	}
 }
 
+// separateSlots makes each slot of a family a machine by itself, and returns how many there were.
+func (r *sharedRig) separateSlots(family string) (slots int) {
+	c := &r.snapshot.Catalog
+	c.Types = slices.Clone(c.Types)
+	kind := c.Find(c.Named(family)[0])
+	slots, kind.Slots = kind.Slots, 1
+	r.publishToAll()
+	return slots
+}
+
+// dedicateSlots gives each machine one model: one to every model, and each of the rest to the model that is busiest.
+func (r *sharedRig) dedicateSlots() {
+	capacity := make([]float64, len(r.snapshot.Models)) // over the model's load
+	for i, b := range r.boxes {
+		model := slices.Index(capacity, slices.Min(capacity))
+		if i < *hundredGPUs && *hundredMids > 0 {
+			model = i % 2 // only the two largest models fill an accelerator
+		}
+		capacity[model] += b.limit() * float64(model+1)
+		b.order.Versions = []wire.Wanted{{Name: modelName(model), Version: "1"}}
+	}
+}
+
 func TestAHundredModelsKeepTheirShareThroughAFlood(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	const length = 20 * time.Second
-	r := newSharedRig(t, *hundredSeed, hundred, []string{"a", "b", "c"}[:*hundredCells]...)
+	r := newSharedRig(t, *hundredSeed, *hundredModels, []string{"a", "b", "c"}[:*hundredCells]...)
+	mids := *hundredMids
+	if *hundredFixed {
+		mids *= r.separateSlots("mid")
+	}
 	r.rent("gpu-spot", *hundredGPUs)
-	r.rent("mid", *hundredMids)
+	r.rent("mid", mids)
 	var limit, harmonic float64
 	for _, b := range r.boxes {
 		limit += b.limit()
 	}
-	for model := range hundred {
+	for model := range *hundredModels {
 		harmonic += 1 / float64(model+1)
 	}
-	for model := range hundred {
+	if *hundredFixed {
+		r.dedicateSlots()
+	}
+	for model := range *hundredModels {
 		const ratedOver = 1.05
 		products := *hundredLoad * limit / float64(model+1) / harmonic
-		r.place(model, ratedOver*products)
+		if !*hundredFixed {
+			r.place(model, ratedOver*products)
+		}
 		r.offer(stream{model: model, qps: products / r.snapshot.Workload.MeanSize(), from: time.Second, until: time.Second + length})
 	}
 	if *hundredFlood > 0 {

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -62,12 +63,7 @@ func newSharedRig(t *testing.T, seed uint64, models int, cells ...string) *share
 		versions := []config.ModelVersion{{Version: "1", Weight: config.WholeWeight}, {Version: "2"}}
 		r.snapshot.Models = append(r.snapshot.Models, config.Model{Name: modelName(model), Workload: &r.snapshot.Workload, Versions: versions})
 	}
-	r.snapshot.Version++
-	r.nodes["controller"].Post(func() {
-		for _, name := range cells {
-			uplink.SendSnapshot(r.links[name], &r.snapshot)
-		}
-	})
+	r.publishToAll()
 	r.client = r.start(node.Client, "client")
 	r.router = route.New(r.client, route.Options{
 		Seeds: []string{r.dispatchers["a"].Addr()}, Done: r.ended,
@@ -75,6 +71,15 @@ func newSharedRig(t *testing.T, seed uint64, models int, cells ...string) *share
 	})
 	r.world.RunFor(100 * time.Millisecond)
 	return r
+}
+
+func (r *sharedRig) publishToAll() {
+	r.snapshot.Version++
+	r.nodes["controller"].Post(func() {
+		for _, name := range r.cells {
+			uplink.SendSnapshot(r.links[name], &r.snapshot)
+		}
+	})
 }
 
 // rent starts empty machines of a family, whose first orders take no time, and lets them attach.
@@ -127,6 +132,7 @@ type stream struct {
 	qps         float64
 	from, until time.Duration // from now
 	products    int           // 0 draws from the workload
+	within      time.Duration // the deadline of those products, or 0 for the usual one
 	least       float64       // the share of a list that its callers take, or 0 for all
 }
 
@@ -161,7 +167,7 @@ func (r *sharedRig) draw() (products int, within time.Duration) {
 
 func (r *sharedRig) ask(s *stream) {
 	handle := uint64(len(r.asked))
-	a := sharedAsk{model: s.model, version: s.version, due: r.client.Now(), products: s.products, deadline: deadline}
+	a := sharedAsk{model: s.model, version: s.version, due: r.client.Now(), products: s.products, deadline: cmp.Or(s.within, deadline)}
 	if s.products == 0 {
 		a.products, a.deadline = r.draw()
 	}

@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/match/flow"
+	"larkspur/internal/serve/match/whole"
 	"larkspur/internal/serve/retry"
 	"larkspur/internal/serve/share"
 )
@@ -82,23 +83,27 @@ func (vs *versions) newVersion(m wire.Model, shared bool) *version {
 	v := &version{model: m, shared: shared, track: vs.d.listing.trackOf(m)}
 	v.workload = vs.workloadOf(v)
 	v.deadlines = deadlinesOf(v.workload)
-	v.Policy = v.keepingWhole(vs.newPolicy(v), v.workload)
+	v.Policy = vs.newPolicy(v)
 	return v
 }
 
-// newPolicy returns the policy for a version's queries that may be divided. Only the default policy can share machines.
+// newPolicy returns a version's policy. Only the default policy can share machines.
 func (vs *versions) newPolicy(v *version) match.Policy {
 	if v.shared {
 		if vs.shared == nil {
 			vs.shared = flow.NewShared(v.workload)
 		}
-		return vs.shared.Version(v.workload)
+		return vs.shared.Version(v.workload, v.wholeTest())
 	}
 	types := vs.d.snapshot.Catalog
 	if v.track != nil {
 		types.Types = types.TypesOf(v.track.Tag)
 	}
-	return vs.factory(&types, v.workload)
+	p := vs.factory(&types, v.workload)
+	if isWhole := v.wholeTest(); isWhole != nil {
+		return whole.Beside(p, v.workload, isWhole)
+	}
+	return p
 }
 
 // wake has the next Match look at a version.
@@ -239,14 +244,11 @@ func (vs *versions) sendServed(c node.Conn) {
 	}
 }
 
-// freed has the policies look again at when the machine is free. Only a real model's keeps an account of that beside the shared one.
+// freed has the policy look again at when the machine is free. All of a machine's versions have one account of that.
 func (w *worker) freed(now time.Duration) {
 	for _, h := range w.held {
-		if !h.serving {
-			continue
-		}
-		h.version.Freed(now, w.machine)
-		if !h.model.Real {
+		if h.serving {
+			h.version.Freed(now, w.machine)
 			return
 		}
 	}

@@ -1,11 +1,9 @@
 package dispatch
 
 import (
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/tensor"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/match"
-	"larkspur/internal/serve/match/whole"
 )
 
 // A real model's query is merged and split only where the operator has declared its rows independent. Any other is a
@@ -25,16 +23,16 @@ func (q *query) examine(rows *wire.Rows) {
 	q.parameters = parameterSet{hash: tensor.HashParameters(rows)}
 }
 
-// keepingWhole returns the version's policy, given the one for the queries that may be divided.
-func (v *version) keepingWhole(p match.Policy, w *catalog.Workload) match.Policy {
+// wholeTest returns the test of whether a query is a batch of its own, or nil if none of the version's is.
+func (v *version) wholeTest() func(*match.Query) bool {
 	if !v.model.Real {
-		return p
+		return nil
 	}
 	var sets parameterSets
-	return whole.Beside(p, w, func(matched *match.Query) bool {
+	return func(matched *match.Query) bool {
 		q := matched.Owner.(*query)
 		return v.takesWhole(q) || v.keepsApart(q) || sets.keepApart(v, q)
-	})
+	}
 }
 
 func (v *version) takesWhole(q *query) bool {

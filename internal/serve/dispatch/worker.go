@@ -224,7 +224,7 @@ func (w *worker) reconsider() {
 		w.unpark()
 	}
 	state, served := w.state(now, retired), w.serving
-	sidelined := retired || w.parked || w.ejectedOutlier
+	sidelined := retired || ((w.parked || w.ejectedOutlier) && !w.hasOnlyCopy())
 	w.serve(state == config.Serving && len(w.held) > 0 && !sidelined && !w.tooSlow())
 	if served && d.readiness.serving == 0 {
 		d.readiness.lastRetired = retired

@@ -198,6 +198,9 @@ func (p *Policy) fillUntil(g *group, index, size, reserved int) time.Duration {
 		return -node.Never
 	}
 	e := &p.queue.entries[index]
+	if p.shared && p.stake.whole {
+		return -node.Never
+	}
 	if p.shared { // the slot serves other versions meanwhile, so waiting costs it nothing
 		lastStart := e.deadline - p.transit() - 2*g.Curve.Time(min(size, p.queue.products))
 		return min(lastStart, e.queued+match.Scale(e.deadline-e.queued, deferShare*p.pressure.load()))

@@ -137,6 +137,14 @@ func (q *queue) take(parts []match.Part, index, size int, out match.Sink) (_ []m
 	return parts, taken
 }
 
+// drop gives up on one entry.
+func (q *queue) drop(index int, out match.Sink) {
+	part := q.entries[index].Part
+	q.products -= part.Count
+	q.remove(index, index+1)
+	out.Drop(part)
+}
+
 // dropBefore gives up on the entries at the front that have ended, or whose deadline is earlier than that.
 func (q *queue) dropBefore(deadline time.Duration, out match.Sink) {
 	n := 0

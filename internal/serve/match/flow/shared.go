@@ -28,9 +28,17 @@ func NewShared(w *catalog.Workload) *Shared {
 }
 
 // Version returns the policy of one more version. Its Match only drops queries, and Shared.Match sends its batches.
-func (s *Shared) Version(w *catalog.Workload) match.Policy {
+// Each query for which isWhole holds is a batch of its own. If isWhole is nil, none is.
+func (s *Shared) Version(w *catalog.Workload, isWhole func(*match.Query) bool) match.Policy {
+	if isWhole == nil {
+		return s.newGuest(w, &stake{})
+	}
+	return pair{s.newGuest(w, &stake{}), s.newGuest(w, &stake{whole: true}), isWhole}
+}
+
+func (s *Shared) newGuest(w *catalog.Workload, part *stake) guest {
 	p := newPolicy(s.pool)
-	p.stake = &stake{}
+	p.stake = part
 	g := guest{p, s}
 	g.Expect(w)
 	return g
@@ -43,7 +51,7 @@ type guest struct {
 }
 
 func (g guest) Expect(w *catalog.Workload) {
-	g.stake.shortest, g.stake.burst = w.ShortestDeadline(), newMix(w).burst
+	g.stake.shortest, g.stake.size, g.stake.burst = w.ShortestDeadline(), w.MeanSize(), newMix(w).burst
 	for _, m := range g.stake.machines {
 		m.limitHold()
 	}
@@ -157,10 +165,10 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 		if len(p.queue.entries) > 0 {
 			p.dropHopeless(now, out)
 		}
-		if len(p.queue.entries) == 0 || (best != nil && !p.precedes(now, best)) {
+		if len(p.queue.entries) == 0 || (best != nil && !p.precedes(best)) {
 			continue
 		}
-		index, size := p.choose(now, &slot)
+		index, size := p.bid(now, &slot, out)
 		switch until := p.fillUntil(m.group, index, size, 0); {
 		case size == 0:
 			again = min(again, now+retryEvery)
@@ -168,6 +176,8 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 				m.vacantSince = now // so that the version's other machines are asked before this one
 				s.stir(p)
 			}
+		case p.stake.yields && now < p.stake.blocksUntil && m.blocks(size):
+			again = min(again, p.stake.blocksUntil)
 		case now < until:
 			again = min(again, until)
 		default:
@@ -179,10 +189,21 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 		return
 	}
 	waiting := best.queue.products
+	if m.blocks(bestSize) {
+		best.stake.blocksUntil = m.FreeAt(now) + m.Predict(bestSize)
+	}
 	m.setVacant(false)
 	best.send(now, m, bestIndex, bestSize, out)
 	best.stake.noteSent(now, waiting-best.queue.products)
 	s.stirAll(m)
+}
+
+// bid returns the batch that a version would give a slot, as choose does.
+func (p *Policy) bid(now time.Duration, s *slot, out match.Sink) (index, size int) {
+	if p.stake.whole {
+		return p.chooseWhole(now, s, out)
+	}
+	return p.choose(now, s)
 }
 
 // stirAll passes the work that waited for a machine on to the vacant ones.

@@ -20,28 +20,28 @@ const (
 	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
 	// short, to meet their deadlines, just when its machines have no time to spare.
 	staleShare = 0.65
-	// A version that is over its rating yields. Its work never counts as more urgent than a query that has used yieldAfter of its
-	// time, so it gets a slot only while the machine's other versions are keeping up.
-	yieldAfter = 0.15
-	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
+	// A version that is over its rating yields: it gets a slot only if the machine's other versions have no batch for it. Its queue
+	// holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
 	yieldWait  = 0.35
 	sentMemory = 100 * time.Millisecond
 )
 
 // stake is a version's part in the shared machines.
 type stake struct {
-	machines []*member // that hold it
-	vacant   int       // of those
-	stirred  bool
-	shortest time.Duration // of its workload's deadlines
-	burst    float64       // as in mix
-	yields   bool          // its latest query was over its rating
+	machines    []*member // that hold it
+	vacant      int       // of those
+	stirred     bool
+	shortest    time.Duration // of its workload's deadlines
+	whole       bool          // each of its queries is a batch of its own
+	size, burst float64       // as in mix
+	yields      bool          // its latest query was over its rating
 
-	reach      float64       // the products a second that its machines would score if they served it alone
-	gap        time.Duration // the mean time between the ends of their batches
-	reachUntil time.Duration
-	sent       float64 // the products in its batches, each faded over sentMemory
-	sentAt     time.Duration
+	reach       float64       // the products a second that its machines would score if they served it alone
+	gap         time.Duration // the mean time between the ends of their batches
+	reachUntil  time.Duration
+	sent        float64       // the products in its batches, each faded over sentMemory
+	blocksUntil time.Duration // when its latest batch that blocks a slot ends: see blocks
+	sentAt      time.Duration
 }
 
 // idlest returns the machine that has been vacant for longest.
@@ -70,20 +70,30 @@ func (m *member) limitHold() {
 	}
 }
 
-// precedes reports whether the version's work goes before another's. Both have some.
-func (p *Policy) precedes(now time.Duration, other *Policy) bool {
-	mine, theirs := p.due(now), other.due(now)
-	return mine < theirs || (mine == theirs && p.queue.entries[0].deadline < other.queue.entries[0].deadline)
+// blocks reports whether a batch would hold a slot for longer than some version's whole deadline, as only a whole query can. A
+// version that yields runs one such batch at a time, or it would take every slot that was free for an instant.
+func (m *member) blocks(products int) bool {
+	return match.Scale(m.Predict(products), holdShare) > m.hold
 }
 
-// due returns the deadline that the version competes with.
-func (p *Policy) due(now time.Duration) time.Duration {
-	e := &p.queue.entries[0]
-	if p.stake.yields {
-		return max(e.deadline, now+match.Scale(max(e.allowed, p.mix.usual), 1-yieldAfter))
+// precedes reports whether the version's work goes before another's. Both have some.
+func (p *Policy) precedes(other *Policy) bool {
+	if p.stake.yields != other.stake.yields {
+		return other.stake.yields
 	}
+	return p.due() < other.due()
+}
+
+// due returns the deadline that the version competes with. A whole query can't be cut to fit the time that is left, so it must
+// start that much sooner.
+func (p *Policy) due() time.Duration {
 	p.measureStake()
-	return e.deadline - match.Scale(p.stake.gap, gapShare)
+	e := &p.queue.entries[0]
+	due := e.deadline - match.Scale(p.stake.gap, gapShare)
+	if p.stake.whole {
+		due -= p.quickestFor(e.Count)
+	}
+	return due
 }
 
 // measureStake works out the stake's reach and gap, once for each review.
@@ -93,9 +103,14 @@ func (p *Policy) measureStake() {
 		s.reach, s.reachUntil = 0, p.reviewAt
 		batches := 0.0 // a second
 		for _, m := range s.machines {
-			rate := m.group.rate * m.strength / m.group.strength
+			batch := m.group.full
+			if s.whole {
+				batch.size = max(1, int(s.size))
+				batch.rate = m.Type.Curve.Rate(batch.size)
+			}
+			rate := batch.rate * m.strength * float64(m.Type.Slots) * m.Type.SustainedShare()
 			s.reach += rate
-			batches += rate / float64(max(1, m.group.full.size))
+			batches += rate / float64(max(1, batch.size))
 		}
 		s.gap = match.Scale(time.Second, 1/max(1, batches))
 	}
@@ -117,7 +132,8 @@ func (p *Policy) stakeRoom(usable time.Duration) float64 {
 func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway float64) bool {
 	usable := e.deadline - now - p.transit()
 	p.measureStake()
-	if float64(ahead+e.Count) > p.stake.reach*usable.Seconds() || p.isStale(now, ahead) {
+	tooLarge := !p.stake.whole && float64(ahead+e.Count) > p.stake.reach*usable.Seconds()
+	if tooLarge || p.isStale(now, ahead) {
 		return false
 	}
 	p.stake.noteSent(now, 0)
@@ -146,8 +162,12 @@ func (s *stake) vacantProducts(now time.Duration) (products int) {
 		return 0
 	}
 	for _, m := range s.machines {
+		batch := m.group.full.size
+		if s.whole {
+			batch = int(s.size)
+		}
 		if m.vacant {
-			products += m.group.full.size * max(1, m.FreeBy(m.FreeAt(now)))
+			products += batch * max(1, m.FreeBy(m.FreeAt(now)))
 		}
 	}
 	return products

@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"time"
+
+	"larkspur/internal/base/catalog"
+	"larkspur/internal/base/node"
+	"larkspur/internal/serve/match"
+)
+
+// pair is a version on shared machines that has some queries which may be neither merged nor split. Those wait in a second queue,
+// which competes for slots as any other does, and gives one query to a batch.
+type pair struct {
+	divided, whole guest
+	isWhole        func(*match.Query) bool
+}
+
+func (p pair) queueOf(q *match.Query) guest {
+	if p.isWhole(q) {
+		return p.whole
+	}
+	return p.divided
+}
+
+func (p pair) Add(m *match.Machine) {
+	p.divided.Add(m)
+	p.whole.Add(m)
+}
+
+func (p pair) Remove(m *match.Machine) {
+	p.divided.Remove(m)
+	p.whole.Remove(m)
+}
+
+func (p pair) Expect(w *catalog.Workload) {
+	p.divided.Expect(w)
+	p.whole.Expect(w)
+}
+
+func (p pair) Match(now time.Duration, out match.Sink) time.Duration {
+	return min(p.divided.Match(now, out), p.whole.Match(now, out))
+}
+
+func (p pair) Freed(now time.Duration, m *match.Machine)    { p.divided.Freed(now, m) }
+func (p pair) Observe(h match.Hosts)                        { p.divided.Observe(h) }
+func (p pair) Admit(now time.Duration, q *match.Query) bool { return p.queueOf(q).Admit(now, q) }
+func (p pair) Retry(now time.Duration, part match.Part)     { p.queueOf(part.Query).Retry(now, part) }
+func (p pair) Pressure() float64                            { return max(p.divided.Pressure(), p.whole.Pressure()) }
+func (p pair) Hedges() bool                                 { return p.divided.Hedges() && p.whole.Hedges() }
+
+func (p pair) Fit(now time.Duration, q *match.Query, rating match.Rating) int {
+	if p.isWhole(q) {
+		return q.Size
+	}
+	return p.divided.Fit(now, q, rating)
+}
+
+func (p pair) MakeRoom(now time.Duration, q *match.Query) bool {
+	return !p.isWhole(q) && p.divided.MakeRoom(now, q)
+}
+
+// chooseWhole is choose for a queue of whole queries. It picks the first that the slot is sure to finish in time, or else the first
+// that it would finish by its profile. It drops those on its way that no machine would.
+func (p *Policy) chooseWhole(now time.Duration, s *slot, out match.Sink) (index, size int) {
+	for i := 0; i < min(len(p.queue.entries), scanExactly); {
+		e := &p.queue.entries[i]
+		if e.Query.Ended || now+2*p.link.Hop+p.quickestFor(e.Count) > e.deadline {
+			p.queue.drop(i, out)
+			continue
+		}
+		takes := s.Type.Curve.Time(e.Count)
+		if takes <= s.left(e.deadline) {
+			return i, e.Count
+		}
+		if size == 0 && s.FreeAt(now)+takes+s.Link.Hop <= e.deadline {
+			index, size = i, e.Count
+		}
+		i++
+	}
+	return index, size
+}
+
+// quickestFor returns the least time that any type's profile gives a batch of that many products.
+func (p *pool) quickestFor(products int) time.Duration {
+	quickest := node.Never
+	for _, g := range p.groups {
+		quickest = min(quickest, g.Curve.Time(products))
+	}
+	return quickest
+}
