@@ -74,3 +74,10 @@ func TestAnInsuredPoolAnswersEveryoneThroughALostZone(t *testing.T) {
 		}
 	}
 }
+
+// In this schedule the queries grow, until a zone's cell alone rehearses at 58% of its limit.
+func TestCellsThatAreSmallForTheirZonesSakeAreNotUnderRated(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	wantZonesKept(t, 58)
+}

@@ -72,10 +72,10 @@ func TestZonesKeepEveryPromiseUnderOneFaultAtATime(t *testing.T) {
 	})
 }
 
-var knownZonedSeeds = []uint64{24, 58}
+var knownZonedSeeds = []uint64{24}
 
 func TestKnownIssueAFewSchedulesWithZonesBreakPromise2(t *testing.T) {
-	known.Issue(t, "a fixed demand is met late after a third lost zone, and small cells are under-rated once queries grow")
+	known.Issue(t, "machines that die while booting, in a zone that is lost for a second, are waited for until a minute past their boot")
 	for _, seed := range knownZonedSeeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()

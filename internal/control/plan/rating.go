@@ -68,7 +68,7 @@ func (r *Request) rating(n counts) float64 {
 		rated = min(rated, held*(1-allowance)*found.lasting())
 	}
 	floor := r.minRating(n, limit, found) // caution alone must not under-rate a pool
-	if floor == 0 && r.ClientZones != nil && n.machines() >= minMachines && found.share >= nearFloor*MinShare {
+	if floor == 0 && r.ClientZones != nil && n.machines() >= minMachines && found.share > 0 {
 		// Nor must cells that are small only so that each zone has one. They pass bursts to each other, which a rehearsal lacks.
 		uncut := *r
 		uncut.ClientZones = nil
