@@ -59,9 +59,12 @@ func (s *Scenario) read(v input.Value, needLoad bool) {
 	s.Cloud = readHabits(v.Get("cloud"))
 	s.Clients = readPopulation(v.Get("clients"), "8", "0", maxClients)
 	s.Shoppers = readPopulation(v.Get("shoppers"), "40000000", "1", maxShoppers)
-	s.Models = s.readModels(v.Get("models"))
-	load, events := v.Get("load"), v.Get("events")
-	if !needLoad && !load.Given() && !events.Given() {
+	models, load, events := v.Get("models"), v.Get("load"), v.Get("events")
+	onlySettings := !needLoad && !load.Given() && !events.Given()
+	if !onlySettings || !models.IsList() { // the settings' own list has been read
+		s.Models = s.readModels(models)
+	}
+	if onlySettings {
 		s.Load = Load{{At: time.Second}}
 		return
 	}
