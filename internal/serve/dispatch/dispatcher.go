@@ -177,6 +177,7 @@ func (d *Dispatcher) turn() {
 	if s := &d.readiness; d.relay.changed(now) || s.regrouped {
 		s.regrouped, s.reweigh, d.rematch = false, true, true
 		d.shares.sorted = false
+		d.policy.tellServed()
 		d.releaseLast(now)
 		d.reviewWaiting(now)
 		d.placeAgain(now)

@@ -196,7 +196,7 @@ func (vs *versions) remove(w *worker, h *holding) {
 	vs.regrouped = vs.regrouped || len(v.machines) == 0
 }
 
-// settle tells the gateways which versions are served, if one has got its first machine or lost its last.
+// settle works out which versions are served, if one has got its first machine or lost its last. Clients are told as the turn ends.
 func (vs *versions) settle() {
 	if !vs.regrouped {
 		return
@@ -210,7 +210,6 @@ func (vs *versions) settle() {
 		}
 	}
 	vs.relabel()
-	vs.tellServed()
 }
 
 // tellServed tells the clients of any change in what the cell serves. It also names what it can pass queries on to, since

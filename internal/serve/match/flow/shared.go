@@ -89,9 +89,10 @@ func (g guest) Freed(now time.Duration, machine *match.Machine) {
 }
 
 func (g guest) Admit(now time.Duration, q *match.Query) bool {
-	g.stake.yields = q.OverRating
+	g.stake.noteArrival(now, q, g.queue.products)
 	admitted := g.Policy.Admit(now, q)
 	if admitted {
+		g.stake.fillsUntil = now
 		g.host.stir(g.Policy)
 	}
 	return admitted
@@ -99,6 +100,7 @@ func (g guest) Admit(now time.Duration, q *match.Query) bool {
 
 func (g guest) Retry(now time.Duration, part match.Part) {
 	g.Policy.Retry(now, part)
+	g.stake.fillsUntil = now
 	g.host.stir(g.Policy)
 }
 
@@ -168,6 +170,10 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 		if len(p.queue.entries) == 0 || (best != nil && !p.precedes(best)) {
 			continue
 		}
+		if now < p.stake.fillsUntil {
+			again = min(again, p.stake.fillsUntil)
+			continue
+		}
 		index, size := p.bid(now, &slot, out)
 		switch until := p.fillUntil(m.group, index, size, 0); {
 		case size == 0:
@@ -179,7 +185,7 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 		case p.stake.yields && now < p.stake.blocksUntil && m.blocks(size):
 			again = min(again, p.stake.blocksUntil)
 		case now < until:
-			again = min(again, until)
+			again, p.stake.fillsUntil = min(again, until), until
 		default:
 			best, bestIndex, bestSize = p, index, size
 		}

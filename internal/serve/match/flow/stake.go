@@ -24,6 +24,8 @@ const (
 	// holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
 	yieldWait  = 0.35
 	sentMemory = 100 * time.Millisecond
+	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts.
+	yieldBursts = 3
 )
 
 // stake is a version's part in the shared machines.
@@ -34,7 +36,9 @@ type stake struct {
 	shortest    time.Duration // of its workload's deadlines
 	whole       bool          // each of its queries is a batch of its own
 	size, burst float64       // as in mix
-	yields      bool          // its latest query was over its rating
+	yields      bool          // see yieldWait
+	// fillsUntil is when its batch stops waiting for more products, unless more come first.
+	fillsUntil time.Duration
 
 	reach       float64       // the products a second that its machines would score if they served it alone
 	gap         time.Duration // the mean time between the ends of their batches
@@ -52,6 +56,12 @@ func (s *stake) idlest() (best *member) {
 		}
 	}
 	return best
+}
+
+// noteArrival decides whether the version yields, as a query arrives with that many products waiting.
+func (s *stake) noteArrival(now time.Duration, q *match.Query, waiting int) {
+	s.noteSent(now, 0)
+	s.yields = q.OverRating && s.sent+float64(waiting) > yieldBursts*s.burst
 }
 
 func (s *stake) noteSent(now time.Duration, products int) {
@@ -136,7 +146,6 @@ func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway flo
 	if tooLarge || p.isStale(now, ahead) {
 		return false
 	}
-	p.stake.noteSent(now, 0)
 	room := p.stakeRoom(usable) + leeway
 	if e.Query.Standing == match.Borrowing {
 		room *= borrowedShare
