@@ -167,7 +167,7 @@ func (s *Shared) offer(now time.Duration, m *member, out match.Sink) {
 		if len(p.queue.entries) > 0 {
 			p.dropHopeless(now, out)
 		}
-		if len(p.queue.entries) == 0 || (best != nil && !p.precedes(best)) {
+		if len(p.queue.entries) == 0 || (best != nil && !p.precedes(now, best)) {
 			continue
 		}
 		if now < p.stake.fillsUntil {

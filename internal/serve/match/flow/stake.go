@@ -20,8 +20,9 @@ const (
 	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
 	// short, to meet their deadlines, just when its machines have no time to spare.
 	staleShare = 0.65
-	// A version that is over its rating yields: it gets a slot only if the machine's other versions have no batch for it. Its queue
-	// holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
+	// A version that is over its rating yields: it goes after any other whose first query has used yieldAfter of its time.
+	yieldAfter = 0.15
+	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
 	yieldWait  = 0.35
 	sentMemory = 100 * time.Millisecond
 	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts.
@@ -36,7 +37,7 @@ type stake struct {
 	shortest    time.Duration // of its workload's deadlines
 	whole       bool          // each of its queries is a batch of its own
 	size, burst float64       // as in mix
-	yields      bool          // see yieldWait
+	yields      bool          // see yieldAfter
 	// fillsUntil is when its batch stops waiting for more products, unless more come first.
 	fillsUntil time.Duration
 
@@ -87,11 +88,20 @@ func (m *member) blocks(products int) bool {
 }
 
 // precedes reports whether the version's work goes before another's. Both have some.
-func (p *Policy) precedes(other *Policy) bool {
-	if p.stake.yields != other.stake.yields {
-		return other.stake.yields
+func (p *Policy) precedes(now time.Duration, other *Policy) bool {
+	if p.yieldsTo(now, other) {
+		return false
 	}
-	return p.due() < other.due()
+	return other.yieldsTo(now, p) || p.due() < other.due()
+}
+
+func (p *Policy) yieldsTo(now time.Duration, other *Policy) bool {
+	return p.stake.yields && !other.stake.yields && other.queue.entries[0].hasUsed(now, yieldAfter)
+}
+
+// hasUsed reports whether that share of the entry's time has gone.
+func (e *entry) hasUsed(now time.Duration, share float64) bool {
+	return e.deadline-now < match.Scale(e.allowed, 1-share)
 }
 
 // due returns the deadline that the version competes with. A whole query can't be cut to fit the time that is left, so it must
@@ -158,11 +168,7 @@ func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway flo
 
 // isStale reports whether over one burst of products waits ahead of a query, and has waited too long.
 func (p *Policy) isStale(now time.Duration, ahead int) bool {
-	if ahead == 0 || float64(ahead) <= p.stake.burst {
-		return false
-	}
-	first := &p.queue.entries[0]
-	return first.deadline-now < match.Scale(first.allowed, 1-staleShare)
+	return float64(ahead) > max(0, p.stake.burst) && p.queue.entries[0].hasUsed(now, staleShare)
 }
 
 // vacantProducts returns how many products the version's vacant machines will take at the next Match.
