@@ -65,7 +65,7 @@ func (w *worker) tooSlow() bool {
 // The controllers replace a degraded machine. One that was slow from the start isn't degraded: its profile is wrong, and
 // its replacement's would be too.
 func (w *worker) report(state config.MachineState) {
-	strength, c := w.machine.Strength(), &w.config
+	strength, c := w.strength(), &w.config
 	slow := strength < slowStrength
 	if !slow && w.healthyBatches < minHealthyBatches && w.healthyAt != w.batchSentAt {
 		w.healthyBatches, w.healthyAt = w.healthyBatches+1, w.batchSentAt
@@ -81,7 +81,7 @@ func (w *worker) report(state config.MachineState) {
 // speed returns the machine's capacity as a multiple of its profile's. A slow machine loses more than its strength says,
 // because fewer products fit in a batch, and share the batch's fixed cost. A batch gets about half of the deadline.
 func (w *worker) speed() float64 {
-	strength, t, batch := w.machine.Strength(), w.machine.Type, w.deadlines().longest/2
+	strength, t, batch := w.strength(), w.machine.Type, w.deadlines().longest/2
 	if usual := t.Limit(batch); w.config.Slow && usual > 0 {
 		return strength * t.Limit(match.Scale(batch, strength)) / usual
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
@@ -15,6 +16,9 @@ import (
 // A machine gets batches only of the versions that it has a holding for. One that isn't shared has one holding, for the version that
 // it declared. A shared machine has one for each version that it reports as held, that its latest order names, and that the
 // configuration lists. So an order stops a version's batches before the machine hears that it should unload it.
+
+// afterLoad is how long a machine's speed takes to be learned again once a load has ended.
+const afterLoad = 3 * time.Second
 
 // holding is one version on one machine.
 type holding struct {
@@ -36,6 +40,9 @@ type holdings struct {
 	reported wire.Holdings
 	ordered  wire.Order // the latest that it was sent, or has reported
 	untold   bool       // the controllers haven't had reported
+
+	usualStrength float64       // before its latest load
+	slowedUntil   time.Duration // by that load
 }
 
 // holdingOf returns the machine's holding of a version, or nil.
@@ -104,11 +111,29 @@ func (w *worker) readHoldings(body []byte) error {
 }
 
 func (w *worker) takeReport(h wire.Holdings) {
+	w.noteLoading(h.Loading != wire.Wanted{})
 	w.reported, w.untold = h, w.config.Shared
 	if h.Order.Number >= w.ordered.Number {
 		w.ordered = h.Order
 	}
 	w.sortHoldings()
+}
+
+func (w *worker) noteLoading(loading bool) {
+	if loading {
+		w.usualStrength, w.slowedUntil = w.strength(), node.Never
+	} else if w.slowedUntil == node.Never {
+		w.slowedUntil = w.d.env.Now() + afterLoad
+	}
+}
+
+// strength is the machine's Strength as the controllers are told it. It leaves out what a load costs, or they would rent and
+// replace machines for that. Batches and weights follow the real one.
+func (w *worker) strength() float64 {
+	if w.usualStrength > 0 && w.d.env.Now() < w.slowedUntil {
+		return w.usualStrength
+	}
+	return w.machine.Strength()
 }
 
 // sortHoldings brings a shared machine's holdings up to date. reconsider must follow.

@@ -318,3 +318,22 @@ func TestSharedMachinesTakeTheirModelsToAnotherCell(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadDoesNotMakeAMachineLookSlowToTheControllers(t *testing.T) {
+	t.Parallel()
+	r := newSharedRig(t, 1, 2, "a")
+	r.loading.SlowsCallsBy = 2.5
+	r.rent("mid", 1)
+	r.holdEverywhere(0.6)
+	r.offer(stream{qps: 150, until: 12 * time.Second})
+	r.world.RunFor(2 * time.Second)
+	b := r.boxes[0]
+	b.order.Versions = append(b.order.Versions, wire.Wanted{Name: modelName(1), Version: "1", MemoryGB: 1})
+	r.sendOrders(b)
+	for range 40 {
+		r.world.RunFor(250 * time.Millisecond)
+		if s := r.summaries["a"]; s.Types[0].Speed < 0.95 || len(s.Machines) > 0 {
+			t.Fatalf("the summary has %+v and %+v", s.Types, s.Machines)
+		}
+	}
+}

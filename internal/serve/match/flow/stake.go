@@ -21,7 +21,7 @@ const (
 	// short, to meet their deadlines, just when its machines have no time to spare.
 	staleShare = 0.65
 	// A version that is over its rating yields: it goes after any other whose first query has used yieldAfter of its time.
-	yieldAfter = 0.15
+	yieldAfter = 0.3
 	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
 	yieldWait  = 0.35
 	sentMemory = 100 * time.Millisecond
