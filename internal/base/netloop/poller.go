@@ -110,6 +110,7 @@ func (p *poller) nap(d time.Duration) {
 			p.stats.Sleeps++
 		}
 	} else if d > 0 {
+		p.blocked = true
 		p.stats.Sleeps++
 		p.stats.Syscalls++
 		ts := unix.NsecToTimespec(int64(d))

@@ -32,8 +32,9 @@ type outflow struct {
 // passage takes the loop's frames to a chore that is under way.
 type passage struct {
 	staged payload.Queue
-	mu     sync.Mutex // guards handed
+	mu     sync.Mutex // guards the rest
 	handed payload.Queue
+	left   int // the bytes that the chore has taken over, and had not written when it last said
 }
 
 // tail returns the queue that takes the loop's next bytes.
@@ -77,6 +78,7 @@ func (c *conn) lendOutflow() {
 	if c.out.passage == nil {
 		c.out.passage = &passage{}
 	}
+	c.out.left = c.unsent()
 	if !c.out.listed {
 		c.out.listed, l.lent = true, append(l.lent, c)
 	}
@@ -101,8 +103,13 @@ func (c *conn) sendSome(w *workspace) outcome {
 	out := &c.out
 	out.mu.Lock()
 	out.handed.MoveTo(&out.queue)
+	out.left = c.unsent()
 	out.mu.Unlock()
-	if refused := c.send(w, choreBytes); refused {
+	refused := c.send(w, choreBytes)
+	out.mu.Lock()
+	out.left = c.unsent()
+	out.mu.Unlock()
+	if refused {
 		return outcome{needsLoop: true}
 	}
 	return outcome{cost: costOf(c.link, c.unsent())}

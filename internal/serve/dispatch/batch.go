@@ -115,6 +115,7 @@ func (s *sink) send(m *match.Machine, parts []match.Part, how company) {
 		s.policy.lane.hold(b, q.slotShare())
 	}
 	w.startSpans(now, b)
+	w.gaugeLink(now, size, b.products)
 	w.send(now, b, frame)
 	b.predicted = m.LastEnd()
 	for _, p := range parts {

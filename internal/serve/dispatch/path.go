@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/delay"
+	"larkspur/internal/serve/feed"
 	"larkspur/internal/serve/match"
 	"larkspur/internal/serve/outlier"
 )
@@ -31,6 +32,7 @@ type path struct {
 	trips delay.Path      // the time that a batch and its result spend on the way
 	long  outlier.History // which of them took long
 	link  match.Link      // what the policy allows for them
+	feed  feed.Gauge      // how fast batches can go
 	// offset turns the worker's clock into ours. It is taken from the quickest trips, which are the most even.
 	offset    time.Duration
 	sampledAt time.Duration // when long last got a sample
@@ -84,7 +86,8 @@ func (w *worker) setLink() {
 	d, p := w.d, &w.path
 	// The spread is of both ways together. A late batch only idles the machine, so the result gets more of it.
 	spread := allowance(p.trips.Spread(), w.deadlines().shortest)
-	p.link = match.Link{Hop: p.trips.Quickest() / 2, Out: spread / 2, Back: max(wakeUp, spread*3/4), Turn: d.turnGap}
+	p.link.Hop, p.link.Turn = p.trips.Quickest()/2, d.turnGap
+	p.link.Out, p.link.Back = spread/2, max(wakeUp, spread*3/4)
 	d.usualLink.Hop = min(p.trips.Baseline()/2, d.shortest/4)
 }
 

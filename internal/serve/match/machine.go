@@ -18,6 +18,10 @@ type Link struct {
 	Out, Back time.Duration
 	// Turn is the gap between the turns of the dispatcher's event loop, if it has spaced them out to save CPU.
 	Turn time.Duration
+	// Rate is the products a second that the link may be sent, if it has been found slower than the machine, and otherwise 0.
+	Rate float64
+
+	free time.Duration // when it will have carried the batches that were sent at that rate
 }
 
 // Machine predicts one machine from its profile and from the start and finish times that it reports.
@@ -102,7 +106,9 @@ func (m *Machine) Strength() float64 {
 func (m *Machine) InFlight() int { return len(m.open) }
 
 // FreeAt returns when a batch sent now would start.
-func (m *Machine) FreeAt(now time.Duration) time.Duration { return max(m.free, now+m.Link.Hop) }
+func (m *Machine) FreeAt(now time.Duration) time.Duration {
+	return max(m.free, m.Link.free, now+m.Link.Hop)
+}
 
 // FreeBy returns how many slots will have run their booked batches by then.
 func (m *Machine) FreeBy(at time.Duration) int {
@@ -141,7 +147,7 @@ func (m *Machine) Ending() time.Duration {
 
 // AppendFrees appends, for each slot, when it will have run its booked batches and any cooldown will be over.
 func (m *Machine) AppendFrees(frees []time.Duration, now time.Duration) []time.Duration {
-	earliest := max(now, m.CooldownUntil())
+	earliest := max(now, m.Link.free, m.CooldownUntil())
 	for i := range m.Type.Slots {
 		at := earliest
 		if i < len(m.slots) {
@@ -206,6 +212,7 @@ func (m *Machine) Book(now time.Duration, n int) Ticket {
 	b := booking{ticket: m.tickets, size: n, arrives: now + m.Link.Hop, start: m.FreeAt(now), profile: m.Type.Curve.Time(n)}
 	b.takes = Scale(b.profile, m.pace.expected())
 	m.credit.spend(b.start, b.takes)
+	m.bookLink(now, n)
 	m.open = append(m.open, b)
 	m.replan()
 	return b.ticket

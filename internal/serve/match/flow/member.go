@@ -43,7 +43,7 @@ func (m *member) remove() {
 }
 
 func (m *member) reweigh() {
-	strength := m.Strength()
+	strength := m.Yield()
 	m.group.strength, m.strength = m.group.strength+strength-m.strength, strength
 }
 

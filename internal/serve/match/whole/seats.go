@@ -43,7 +43,7 @@ func (ss *seats) add(m *match.Machine) {
 	if i < 0 {
 		i, ss.groups = len(ss.groups), append(ss.groups, &group{Type: m.Type})
 	}
-	s := &seat{Machine: m, group: ss.groups[i], ready: -node.Never, strength: m.Strength()}
+	s := &seat{Machine: m, group: ss.groups[i], ready: -node.Never, strength: m.Yield()}
 	ss.of[m], s.group.strength = s, s.group.strength+s.strength
 	heap.Push(s.group, s)
 }
@@ -76,7 +76,7 @@ func (ss *seats) schedule(now time.Duration, s *seat) {
 	if rest := s.CooldownUntil(); rest > frees {
 		s.ready = max(s.ready, rest-l.Hop) // no sooner, since an idle machine starts a batch as it arrives
 	}
-	strength := s.Strength()
+	strength := s.Yield()
 	s.group.strength, s.strength = s.group.strength+strength-s.strength, strength
 	heap.Fix(s.group, s.index)
 }
