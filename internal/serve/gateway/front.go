@@ -11,6 +11,7 @@ import (
 	"larkspur/internal/base/httploop"
 	"larkspur/internal/base/netloop"
 	"larkspur/internal/base/node"
+	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/gateway/debt"
 )
@@ -168,12 +169,31 @@ func (f *front) handOver() {
 	}
 	g.env.Post(func() {
 		now := time.Now()
-		for _, j := range jobs {
+		for i, j := range jobs {
+			prefetchJobs(jobs[i+1:])
 			j.lag = (at.Sub(j.arrived)-j.decoding)/frontLagDivisor + now.Sub(at)
 			g.forwarder.lag.waited(j.lag)
 			g.forwarder.start(j, now.Sub(j.arrived))
 		}
 	})
+}
+
+// prefetchJobs asks for the memory of the next jobs, which another core wrote last.
+func prefetchJobs(next []*Job) {
+	if len(next) > 1 {
+		prefetch.Value(next[1])
+	}
+	if len(next) > 0 {
+		next[0].prefetchBytes()
+	}
+}
+
+// prefetchBytes asks for the IDs of a job that has yet to be sent, or for the scores of one that has ended.
+func (j *Job) prefetchBytes() {
+	const usualBytes = 1 << 10
+	for _, b := range [...][]byte{j.Query.Rows.IDs, j.result.Body} {
+		prefetch.Slice(b[:min(len(b), usualBytes)])
+	}
 }
 
 // releaseIfDue has the backend let go of the IDs whose answers have arrived. It runs ahead of each turn's writes, and not as a
@@ -223,7 +243,8 @@ func (f *front) handBack() {
 	f.loop.Post(func() {
 		f.g.forwarder.lag.waited(time.Since(at) * time.Duration(len(jobs)) / frontLagDivisor)
 		f.releaseLater() // first, so that it is due after any pause that their reviews miss
-		for _, j := range jobs {
+		for i, j := range jobs {
+			prefetchJobs(jobs[i+1:])
 			j.review(at, time.Now())
 			f.outbound.add(j)
 			j.request.caller.answer(j)

@@ -8,6 +8,7 @@ import (
 
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/node/pipe"
+	"larkspur/internal/base/node/prefetch"
 	"larkspur/internal/base/wire"
 	"larkspur/internal/serve/registrar"
 	"larkspur/internal/serve/route"
@@ -169,7 +170,10 @@ func (p *pool) send(j *pooled) {
 		return
 	}
 	j.waiting = true
-	i := sort.Search(len(p.unsent), func(i int) bool { return p.unsent[i].due > j.due })
+	i := len(p.unsent)
+	if i > 0 && p.unsent[i-1].due > j.due {
+		i = sort.Search(i, func(i int) bool { return p.unsent[i].due > j.due })
+	}
 	p.unsent = slices.Insert(p.unsent, i, j)
 }
 
@@ -182,6 +186,9 @@ func (p *pool) sendNow(j *pooled) {
 // sendSome runs at the end of each turn.
 func (p *pool) sendSome() {
 	for now := p.env.Now(); len(p.unsent) > 0; p.unsent = p.unsent[1:] {
+		if len(p.unsent) > 1 && p.unsent[1].Job != nil {
+			prefetch.Value(p.unsent[1].Job)
+		}
 		if j := p.unsent[0]; j.Job != nil { // or else its reservation has failed
 			overdue := j.forwarder.isOverdue(j.Job, now)
 			if !overdue && p.turnWork >= maxTurnWork {
@@ -226,6 +233,7 @@ func (p *pool) decided(handle uint64, v registrar.Verdict) {
 
 func (p *pool) replied(r *route.Result) {
 	if j := p.jobs[r.Handle]; j != nil { // or else its reservation has failed
+		prefetch.Value(j.Job) // it has left the cache while it was scored
 		j.keep(r)
 		p.settle(j)
 	}
