@@ -19,6 +19,8 @@ var ballast []byte
 // The garbage is how many of them it lets fill between collections. The runtime returns those that neither that nor live data needs.
 func warmHeap(size, garbage int) {
 	ballast = make([]byte, garbage)
+	// If one of its pages has been used before, the runtime clears them all, and the system then backs them.
+	_ = unix.Madvise(ballast, unix.MADV_DONTNEED) // it fails only with larger pages than the runtime's
 	pages := make([]byte, size)
 	// Huge pages save a dispatcher 4% of its time in address translation. A kernel without them refuses, which is fine.
 	_ = unix.Madvise(pages, unix.MADV_HUGEPAGE)
