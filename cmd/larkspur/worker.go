@@ -223,10 +223,10 @@ func limitThreads(slots int) {
 	}
 }
 
-// addThreadsForBytes gives a simulated machine, which starts with one thread, another for each 2 GB of features that it can score
-// in a second. One thread reads no more than that, and a real machine of that speed has the cores.
+// addThreadsForBytes gives a simulated machine, which starts with one thread, another for each GB of features that it can score
+// in a second. One thread reads and scores little more than that, and a real machine of that speed has the cores.
 func addThreadsForBytes(s *machine.Spec) {
-	const bytesPerThread, featureBytes = 2e9, 4
+	const bytesPerThread, featureBytes = 1e9, 4
 	threads := 1 + int(s.Type.Limit(time.Second)*float64(featureBytes*s.Features)/bytesPerThread)
 	if threads > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(min(threads, runtime.NumCPU()))

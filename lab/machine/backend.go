@@ -33,6 +33,35 @@ type Backend struct {
 type run struct {
 	job    *worker.Job
 	finish time.Duration
+	scored chan struct{} // closed once another goroutine has computed the scores, or nil if none does
+}
+
+// asideBytes of rows take about 100 µs to score. From there on another goroutine scores a batch, as a real server would on its
+// own cores. The worker's loop would otherwise read nothing meanwhile, which was two fifths of a very fast machine's time.
+const asideBytes = 1 << 20
+
+// score computes a job's scores, or starts to, and returns what run.scored holds.
+func score(model wire.Model, j *worker.Job) (scored chan struct{}) {
+	bytes := 0
+	for i := range j.Parts {
+		bytes += len(j.Parts[i].Features)
+	}
+	if bytes < asideBytes {
+		appendScores(model, j)
+		return nil
+	}
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		appendScores(model, j)
+	}()
+	return done
+}
+
+func appendScores(model wire.Model, j *worker.Job) {
+	for i := range j.Parts {
+		j.Scores = twotower.AppendAs(model, j.Scores, &j.Parts[i])
+	}
 }
 
 // NewBackend boots a machine. Its speed and noise follow from the seed and the node's name.
@@ -89,9 +118,7 @@ func (b *Backend) Start(j *worker.Job) {
 	if b.memory.sizes != nil {
 		model = j.Model
 	}
-	for i := range j.Parts {
-		j.Scores = twotower.AppendAs(model, j.Scores, &j.Parts[i])
-	}
+	r.scored = score(model, j)
 	i := len(b.running)
 	for i > 0 && b.running[i-1].finish > r.finish {
 		i--
@@ -116,6 +143,9 @@ func (b *Backend) finishDue() {
 	for now := b.env.Now(); len(b.running) > 0 && b.running[0].finish <= now; {
 		r := b.running[0]
 		b.running = slices.Delete(b.running, 0, 1)
+		if r.scored != nil {
+			<-r.scored
+		}
 		r.job.Finish(r.finish, nil)
 	}
 	b.arm()
