@@ -60,14 +60,17 @@ These are one run each in `sim`, with seed 1.
 | run | crossed | machines, a billion | all in | other |
 | --- | --- | --- | --- | --- |
 | `wide-rows` | 0.003 | $432 | $453 | 100% in time |
+| `wide-rows --scale 0.1` | 0.004 | $432 | $470 | 100% in time |
 | `wide-rows --scale 0.1`, with the first thresholds | 0.003 | $443 | $479 | 100% in time |
 | `dark-zone --scale 0.1`, before, with no routing by zone and no short answers | 0.733 | $513 | $1,030 | 95.6% scored |
 | the same with routing and renting by zone | 0.022 | $549 | $583 | 96.6% scored |
+| `dark-zone`, with short answers too | 0.023 | $583 | $611 | 94.9% scored, and 99.7% answered in the worst 10 s |
 | `extra/insured-zone.yaml --scale 0.1` | 0.024 | $639 | $677 | 99.76% in full in the worst 10 s |
 
 ## What is left
 
 - The shrinking zone's machines go only when the whole target serves, so they stay through a long climb. That is most of the $18 by which `wide-rows`' machines cost more than its first pool.
+- With `dark-zone`'s surge moved to 30 s, and no lost zone, the worst 10 s at full scale had only 95.9% answered. A pool that never changed had 96.8%, so renting isn't the cause. The cause wasn't found.
 - The shares are the cluster's, and not each model's.
 - Insuring a pool of about ten machines took 23 s of rehearsals on a busy host.
 - A pool at its budget has no money to overlap with, and doesn't move.
