@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -136,6 +137,9 @@ type membersMove struct {
 }
 
 func (c *membersMove) Run(ctx context.Context) error {
+	if c.From == "" || c.To == "" { // or a script's unset variable would turn the move into a removal
+		return errors.New("a move needs both the old address and the new one, and one is empty")
+	}
 	return c.change(ctx, members.Edit{Role: c.Role, Remove: c.From, Add: c.To})
 }
 
