@@ -59,6 +59,11 @@ func (e electorate) has(addr string) bool {
 	return slices.ContainsFunc(e.rosters, func(r Roster) bool { return slices.Contains(r.Voters(), addr) })
 }
 
+// alone reports whether no roster has a second voter.
+func (e electorate) alone() bool {
+	return !slices.ContainsFunc(e.voters, func(s survey) bool { return len(s) > 1 })
+}
+
 func (e electorate) complete() bool {
 	return !slices.ContainsFunc(e.voters, func(s survey) bool { return !s.complete() })
 }

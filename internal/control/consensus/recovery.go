@@ -17,6 +17,8 @@ const (
 	unlistedAskEvery = 5 * time.Second
 	// ballotWait outlasts every election that was open when the member started, with room for clocks that run apart.
 	ballotWait = ballotLife + ballotLife/4
+	// loneWait outlasts the longest pause between two dials of any peer that can reach the member.
+	loneWait = 2 * linkCheck
 )
 
 // recovery is the start of every member's life. Its disk may be empty or old, so it may have forgotten votes that it
@@ -191,6 +193,23 @@ func (r *recovery) obstacle(s survey, e electorate) string {
 	return ""
 }
 
+// loneObstacle is like obstacle, for a member that the best log makes the only voter. It is then its own majority, so no other voter
+// can show that its disk is from before it got company. It would lead beside the real leader, and rent on an old budget. So it
+// hears from all that its flags name, and leaves any others the time to dial it.
+func (r *recovery) loneObstacle(s survey, e electorate) string {
+	best := s.best()
+	if !e.alone() || best.Empty() || best.Founding {
+		return ""
+	}
+	if silent := r.names(func(a *answer) bool { return a == nil }); silent != "" {
+		return "waiting to hear from " + silent + ". If this is still the only controller, list no other in its --controllers"
+	}
+	if r.m.env.Now()-r.started < loneWait {
+		return "waiting for any other controller to connect"
+	}
+	return ""
+}
+
 // names lists the addresses of the members whose answers match.
 func (r *recovery) names(match func(*answer) bool) string {
 	var names []string
@@ -239,7 +258,7 @@ func (r *recovery) tryToJoin() error {
 	}
 	cluster, ours := r.survey()
 	e := r.electorate(cluster, ours)
-	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e))
+	why = cmp.Or(why, r.strangerObstacle(cluster, ours, e), r.obstacle(ours, e), r.loneObstacle(ours, e))
 	if why != "" {
 		m.setStatus(Status{Term: r.disk.Term, Leader: NoLeader, Recovering: why})
 		return nil
