@@ -58,6 +58,7 @@ They cost one byte in each frame of votes, two counts of bits for each verdict, 
 - A restore with no saved roster let a controller that it had left out copy its log, and take its own flags for the list. With a list of the same length that made a second cluster. Such a controller now waits.
 - A restore also emptied the dispatchers' list of controllers, which left them with seeds that had all been removed.
 - C2 gives nothing where the best log has one voter, who is its own majority. An independent check shrank a cluster to one controller, grew it to three, and restarted that one with its disk from between. It led beside the real leader, although they reached each other, and the cloud billed $0.80 on a budget of $0.30. A lone voter now hears from all that its flags name, and waits 2 s for others to dial it. Excusing the addresses that its roster lists as former would spare the operator an edit, but those are the likeliest to have been added again.
+- A restore took the registrars from its backup. The same check moved two, left the old ones running, and restored an earlier backup with the first flags. The dispatchers exited, came back to the old list, and answered IDs again 3 s after their first answers. The registrars are now part of what any folder or dispatcher leaves to a restore, like a budget cut.
 - The stored snapshot had no place for learners. One taken while a newcomer was joining dropped it from Raft's list, and would have been read back as damaged. The random schedules found that as a change which never ended.
 
 ## What shows it
@@ -88,4 +89,4 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 
 - If most controllers of an old roster come back with disks from before their removal, nothing in them shows the change. The leader dials former members each second, which is within their roll call of 4 s. Where it can't reach them, they are a majority with old disks, as in [lost-versions](lost-versions.md).
 - The same goes for a lone controller that has been given company, and returns with both its old disk and its old flags. With new flags it waits for those that they list.
-- A restore that names other registrars hands no IDs over, and still has the dispatchers exit.
+- A restore that names other registrars hands no IDs over, and still has the dispatchers exit. Those registrars must start after the dispatchers have stopped, or they take their memory for whole.

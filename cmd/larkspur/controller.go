@@ -30,7 +30,7 @@ func init() {
 
 type controllerCommand struct {
 	nodeFlags
-	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere. After 'larkspur members' has changed them, only its own must be right."`
+	Controllers     []string  `required:"" placeholder:"ADDR" help:"Every controller's address, this one's too, in the same order everywhere. After 'larkspur members' has changed them, only its own must be right, but a lone controller must list no other."`
 	Index           int       `required:"" help:"This controller's place in that list, from 0."`
 	Listen          string    `placeholder:"ADDR" help:"The address to bind. Default: its own in the list."`
 	Admin           string    `default:"127.0.0.1:0" placeholder:"ADDR" help:"The address of the operator API, the metrics and the dashboard."`

@@ -84,7 +84,8 @@ func (s *state) inEra(epoch, version uint64) bool {
 // published returns what dispatchers get of the latest version. Its proof lets a later leader tell that they didn't make it up.
 func (s *state) published() *config.Snapshot {
 	v := s.ConfigSnapshot()
-	v.Budget, v.Origins = new(s.Settings.Budget), encode(legacy{&s.Limits, s.Predecessors.Later, s.Restoration.Inherits})
+	v.Budget = new(s.Settings.Budget)
+	v.Origins = encode(legacy{&s.Limits, s.Predecessors.Later, s.Restoration.Inherits, s.Settings.memberLists().Keepers()})
 	if s.Key != "" {
 		v.Proof = s.proof(s.describer.UsedOf(v))
 	}

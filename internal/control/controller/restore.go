@@ -27,6 +27,10 @@ type restoration struct {
 	Replaces []string `json:"replaces,omitempty"` // once for each folder
 	// Inherits names the clusters that lost most of their folders to a restore of this one. Their machines are this one's now.
 	Inherits []string `json:"inherits,omitempty"`
+	// Lineup is the number of the latest lineup of registrars that the source or a witness had. GivenRegistrars are those in the
+	// restored controller's flags.
+	Lineup          uint64   `json:"lineup,omitempty"`
+	GivenRegistrars []string `json:"given_registrars,omitempty"`
 }
 
 // Restored is the start of a restored cluster.
@@ -89,7 +93,7 @@ func (s *state) renumber(version, id uint64) error {
 	}
 	ch.Epoch = max(version, s.Epoch+1)
 	ch.Restoration = &restoration{
-		Epoch: ch.Epoch, Version: version, Unheard: true,
+		Epoch: ch.Epoch, Version: version, Unheard: true, Lineup: s.Settings.Members.Handover.Number,
 		Restores: append(slices.Clone(s.Restoration.Restores), id), Inherits: s.Restoration.Inherits,
 	}
 	s.setRequests(nil)
@@ -133,6 +137,8 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 	if err != nil {
 		return nil, err
 	}
+	given := c.opts.Initial.Registrars
+	s.Restoration.GivenRegistrars = given
 	s.Settings.setMemberLists(s.Settings.memberLists().Restored(s.Version.Number))
 	d := s.hearFolders(others)
 	r := cmp.Or(d.change.Restoration, &s.Restoration)
@@ -142,8 +148,7 @@ func (c *Controller) finishRestore(snapshot []byte, others []consensus.Identity)
 			r.Inherits = append(r.Inherits, name)
 		}
 	}
-	given := c.opts.Initial.Registrars
-	if s.Settings.memberLists().YieldTo(given) {
+	if d.settings().memberLists().YieldTo(given) {
 		d.editSettings().Registrars = given
 		d.note("the registrars are now %s", strings.Join(given, ", "))
 	}

@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/limits"
+	"larkspur/internal/control/members"
 	"larkspur/internal/control/oldformat"
 	"larkspur/internal/serve/uplink"
 )
@@ -22,8 +24,9 @@ import (
 type legacy struct {
 	Limits *limits.Limits `json:"limits"`
 	// Later and Inherits are those of the predecessors and of the restoration.
-	Later    []string `json:"later,omitempty"`
-	Inherits []string `json:"inherits,omitempty"`
+	Later      []string        `json:"later,omitempty"`
+	Inherits   []string        `json:"inherits,omitempty"`
+	Registrars members.Keepers `json:"registrars,omitzero"`
 }
 
 func legacyOf(used *uplink.Used) (l legacy) {
@@ -68,6 +71,7 @@ func (s *state) hearWitness(d *draft, used *uplink.Used) {
 	s.keepLimits(d, *left.Limits)
 	if s.Restoration.Unheard {
 		d.keepTypes(used.Limits.Types.Apply(nil))
+		s.keepRegistrars(d, left.Registrars)
 	}
 	was := *cmp.Or(d.change.Predecessors, &s.Predecessors)
 	if is := was.WithLater(left.Later); !slices.Equal(is.Later, was.Later) {
@@ -107,6 +111,21 @@ func (s *state) keepLimits(d *draft, heard limits.Limits) {
 	if d.empty() {
 		d.note("the limits that the restore gave up are remembered, in case a later backup is restored")
 	}
+}
+
+// keepRegistrars writes a witness's registrars into a draft, if they are the latest that the restore has heard of. The backup's
+// may have been replaced and still run. They lack the IDs that were won since, and would grant them again.
+func (s *state) keepRegistrars(d *draft, heard members.Keepers) {
+	if heard.Number <= cmp.Or(d.change.Restoration, &s.Restoration).Lineup {
+		return
+	}
+	s.editRestoration(d).Lineup = heard.Number
+	lists := d.settings().memberLists().WithKeepers(heard)
+	if given := s.Restoration.GivenRegistrars; lists.YieldTo(given) {
+		lists.Registrars = given
+	}
+	d.editSettings().setMemberLists(lists)
+	d.note("the registrars stay %s", strings.Join(lists.Registrars, ", "))
 }
 
 // keepTypes adds to a draft the types that a witness has and the backup lacks. They are retiring, so machines of theirs are rated

@@ -54,6 +54,24 @@ func (l Lists) Restored(version uint64) Lists {
 	return l
 }
 
+// Keepers is what a version tells a later restore about the registrars.
+type Keepers struct {
+	Number uint64   `json:"number"` // of the lineup
+	Voters []string `json:"voters"`
+	Past   []string `json:"past,omitempty"`
+}
+
+// Keepers returns the registrars of which a majority has every ID.
+func (l Lists) Keepers() Keepers {
+	return Keepers{l.Handover.Number, l.lineup().Voters(), l.PastRegistrars}
+}
+
+// WithKeepers returns the lists of a backup with the registrars of a later version, and no handover.
+func (l Lists) WithKeepers(k Keepers) Lists {
+	l.Handover.Number, l.PastRegistrars = max(l.Handover.Number, k.Number), k.Past
+	return l.endedWith(k.Voters)
+}
+
 // YieldTo reports whether the registrars in a restored controller's flags replace the saved ones. Flags that name only registrars
 // which have been in handovers don't, since they were written before those.
 func (l Lists) YieldTo(given []string) bool {
