@@ -11,7 +11,7 @@
 **The invariant.** Only one goroutine takes a loop's turns at a time, and the order within a turn is the same wherever it runs. A host watches its guest's epoll set, so a guest costs one more system call in a turn in which it has work.
 A guest's time isn't counted as its host's, so the leader's rating of the dispatcher doesn't depend on where the fronts run.
 
-All fronts start as guests of the dispatcher's loop. Every 10 ms, a thread that was over 70% busy adds one, and one over 85% gives every front its own. Every 500 ms, they shrink to what would be 35% busy.
+All fronts start as guests of the dispatcher's loop. Every 10 ms, they get one more thread if one of theirs was over 70% busy. Every 500 ms, they shrink to what would be 40% busy.
 
 On four shared cores, one run each, together with [the new shedding](overload.md):
 
@@ -21,7 +21,14 @@ On four shared cores, one run each, together with [the new shedding](overload.md
 | the same at 0.1, by `grpc-stream` | 0.69 | 0.74 | 0.64 |
 | 60,000 a second by streams, on two cores | 1.07 | 1.04 | 0.77 |
 
+On eight cores, with 128 features by unary gRPC, a dispatcher on four relayed 3.5 to 4.0 GB a second before, and 4.4 to 4.8 after, in four runs each. With a third thread for the fronts it was 4.1 to 4.2, so they leave two cores.
+One core relayed 1.5 to 1.9, so the ratio is 2.5 to 3.1. The dispatcher used three of its four cores, and the callers and workers nearly filled theirs.
+
+Fetching the next jobs' memory ahead, on both sides of the hand-over, took a dispatcher at 57,000 queries a second from 1.24, 1.29 and 1.19 cores to 1.14, 1.14 and 1.21. That is within the noise.
+
 ## Wrong guesses
+
+**At first any full thread gave every front its own,** even the dispatcher's loop, which more fronts can't help. In `bench peak --scale 0.5 --protocol grpc` on 32 cores, the dispatchers took 9.7 to 10.4 cores that way, and 7.8 to 8.0 with two threads at most.
 
 **We expected an idle cluster to answer sooner,** with two wake-ups fewer. It added 0.94 to 1.29 ms, against 0.92 to 1.08. A capture of the packets showed where the time goes, in µs:
 

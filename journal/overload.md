@@ -25,6 +25,8 @@ If a refusal takes r of an answer's CPU, a load of L leaves (1 - rL) / (1 - r) f
 **An admitted query adds its work to its tenant's debt, and each turn of a loop writes off 1/40 of the usual deadline, by weight. A query is refused while the debts are at a quarter of the deadline, and its tenant has its share of that.**
 The loop's own turns are the clock, so nothing estimates capacity. A wrong estimate of a query's work only scales the turn. The rule acts within a turn, and ends with its cause. It costs a lock for each query, and 40 bytes for each tenant in debt.
 
+One older rule stays: an admitted query that has waited for a sixth of its deadline is shed after all, if its tenant is deep in debt.
+
 The work of refusing is a second debt with the same rule. At its limit, the flood's HTTP/2 connections are left unread, but for one read in each deadline. Their callers then time out, which they would have anyway.
 
 ## What it came to
@@ -47,12 +49,15 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 
 ## What failed, and what is left
 
+- **We took the rule for stale queries to be needless,** and the table above was measured without it. Its few large machines hid the cost. With `peak`'s 900 small ones, late queries need short batches, whose writes make the next ones late. One dispatcher at twice its rating, by streams on eight cores,
+  had 32 to 81% in time and up to 40,000 past their deadline. With the rule it had 66 to 85% and under 900, and release 0.4.0 had 84 to 95%. The branch `front-trial` has the switches that cleared the other suspects.
 - Turning calls away first counted against the limit on unread replies. One turn can read 4,096 calls that their caller has cancelled, so that closed the connections of clients that did read. Only half of that limit is now used so.
 - Counting every filled window as a backlog held back callers that only send in bursts, while the front was idle much of the time.
 - A stream's refused messages are still read whole. At 128 features it kept 80 and 86% at 1.25 and 1.5 times the load, where it had kept 1 and 43%. Binary REST kept 10 and 91%, where it had kept 42 and 0%: once its callers close connections, it collapses. At twice the load the callers' own cores were full.
 - **The Go client's wide rows** keep 28 to 38% at 1.5 times the load, since reading them is up to half of their cost. Refusing those that had waited, while the dispatcher was full, gained nothing. The client would have to keep the rows back, and that isn't built.
 - In the simulator's `cpu-flood`, a refusal waits for three and a half turns of 3 ms, so 6% take over 15 ms. Sending reservations twice as often made the turns longer, and 8% late.
-- With REST callers that retry three times, two dispatchers on one core kept 4,200 a second through a spike from 3,500 to 7,000, and recovered at once. Before, they kept 100, and took 4 s. From 5,000 to 10,000 the storm still didn't end, with or without the door's limit on new connections. There the callers filled their own three cores.
+- With REST callers that retry three times, two dispatchers on one core kept 4,200 a second through a spike from 3,500 to 7,000, and recovered at once. Before, they kept 100, and took 4 s. From 5,000 to 10,000, **goodput still falls to nothing during the spike,** as before. With the callers on seven cores it returns 1 to 4 s after it, and on three, which they fill, it doesn't.
+  Without the door's limit on new connections it hadn't returned after 5 s, in four runs. A short listen queue would make refusing a connection free, but would drop the balancers' probes too, and wasn't built.
 
 ## A storm that rented machines
 
