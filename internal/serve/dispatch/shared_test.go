@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/base/wire"
@@ -334,6 +335,27 @@ func TestALoadDoesNotMakeAMachineLookSlowToTheControllers(t *testing.T) {
 		r.world.RunFor(250 * time.Millisecond)
 		if s := r.summaries["a"]; s.Types[0].Speed < 0.95 || len(s.Machines) > 0 {
 			t.Fatalf("the summary has %+v and %+v", s.Types, s.Machines)
+		}
+	}
+}
+
+func TestAPatientModelLeavesAnUrgentOneTimeOnItsMachine(t *testing.T) {
+	t.Parallel()
+	const length, urgent, patient = 10 * time.Second, 25 * ms, 500 * ms
+	r := newSharedRig(t, 1, 2, "a")
+	for model, within := range []time.Duration{urgent, patient} {
+		class := catalog.Class{Share: 1, Deadline: within, Sizes: []catalog.Size{{Products: 50 + 4000*model, Weight: 1}}}
+		r.snapshot.Models[model].Workload = &catalog.Workload{GapCV: 1, Classes: []catalog.Class{class}}
+	}
+	r.publishToAll()
+	r.rent("gpu", 1)
+	r.holdEverywhere(0.3, 0.6)
+	r.offer(stream{model: 0, qps: 200, products: 50, within: urgent, until: length})
+	r.offer(stream{model: 1, qps: 15, products: 4050, within: patient, until: length})
+	r.world.RunFor(length + 2*time.Second)
+	for model, m := range r.tallies() {
+		if m.share() < 0.99 {
+			t.Errorf("model %d has %+v", model, m)
 		}
 	}
 }
