@@ -19,11 +19,13 @@ const (
 	deferShare = 0.2
 	// A version takes no more queries while the first that waits has used staleShare of its time. Its batches would otherwise all be
 	// short, to meet their deadlines, just when its machines have no time to spare.
-	staleShare = 0.65
+	staleShare = 0.55
+	// A queue of up to smallBursts may wait for staleSmall longer. Refusing it frees little time, and costs its version a large share.
+	staleSmall, smallBursts = 0.2, 6
 	// A version that is over its rating yields: it goes after any other whose first query has used yieldAfter of its time.
 	yieldAfter = 0.3
 	// Its queue holds what it is served in yieldWait of a query's time, at the rate of about the last sentMemory.
-	yieldWait  = 0.35
+	yieldWait  = 0.7
 	sentMemory = 100 * time.Millisecond
 	// One large query can take a tiny version over its rating. So a version yields only once it has had, or waits for, yieldBursts.
 	yieldBursts = 3
@@ -168,7 +170,8 @@ func (p *Policy) stakeHasRoom(now time.Duration, e *entry, ahead int, leeway flo
 
 // isStale reports whether over one burst of products waits ahead of a query, and has waited too long.
 func (p *Policy) isStale(now time.Duration, ahead int) bool {
-	return float64(ahead) > max(0, p.stake.burst) && p.queue.entries[0].hasUsed(now, staleShare)
+	bursts := float64(ahead) / max(1, p.stake.burst)
+	return bursts > 1 && p.queue.entries[0].hasUsed(now, staleShare+staleSmall*min(1, smallBursts/bursts))
 }
 
 // vacantProducts returns how many products the version's vacant machines will take at the next Match.
