@@ -118,6 +118,18 @@ The last two write before they read anything, so nothing that we send can warn t
 
 **The tests were too weak to see any of this.** Their first attempts came by REST or gRPC, whose IDs are kept for 185 s, so a copy that was held for 70 s was a duplicate whatever the gateway did. Each held case now ends by showing that the ID is free.
 
+## Two waits in a row
+
+An independent check found that the two covers didn't add up. A Go client's ID is kept for 65 s. An undated copy waited 50 s in a balancer, and then 14 to 30 s for a paused gateway or proxy. Its connection proved it younger than a minute, so it won the forgotten ID. On real processes 472 of 1,101 such copies got a second response.
+
+| option | what it covers | its cost |
+| --- | --- | --- |
+| **Add the 50 s to the time that a request has spent on our host** | Our pauses: none of 1,115 copies was answered | An undated request with an ID that has waited here for 10 s is `unavailable`. Most were past their deadline anyway |
+| Add them to the age that its connection allows | Partitions and TCP proxies too | A caller that stands still for 10 s would get an error, and is promised none for 40 s. Not built |
+| Keep a Go client's IDs for 115 s | All of it, as the 185 s of other IDs do | 3.9 GB for each registrar in place of 2.2, at a million IDs a second, by arithmetic. Not built |
+
+So a partition after a balancer is still open, for callers who send one ID both by the Go client and undated: `TestKnownIssueACopyThatWaitsInABalancerAndThenBehindAPartitionGetsNoSecondResponse`.
+
 ## What is left
 
 - A caller that keeps our limits full for a minute gets `unavailable` for undated IDs, though its own queue may be short. Before, it was served, and a copy in its queue could be answered twice.

@@ -90,7 +90,11 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	if !dated {
 		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))
 	}
-	switch tooOld := now-q.Sent > registrar.MaxAge; {
+	mayHaveWaited := now - q.Sent
+	if !dated { // a balancer may have held it up before it began to wait here, as it does while this process is paused
+		mayHaveWaited = max(mayHaveWaited, registrar.Cover+age)
+	}
+	switch tooOld := mayHaveWaited > registrar.MaxAge; {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
 	case tooOld && dated:

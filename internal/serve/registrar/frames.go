@@ -27,6 +27,8 @@ const (
 	Keep = Window + time.Minute
 	// MaxAge is the age past which a query can't win its ID, since another attempt may have won it and been forgotten.
 	MaxAge = Keep - Window - Keep/driftDivisor
+	// Cover is how long a request without a date may have waited before it reached our host, while the registrars are whole.
+	Cover = 50 * time.Second
 	// LeastCover is the least age that a request without a date is taken to have. It may have waited where no one saw it.
 	LeastCover = 3 * time.Second
 	// Patience is the longest that a reservation may take. A registrar passes over one that has waited for longer.

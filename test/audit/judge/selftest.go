@@ -297,6 +297,13 @@ var plants = []struct {
 		e.lateCopy(5000, kill("registrar", "r0"), kill("registrar", "r1"))
 		e.Faults[0].Kind = "pause"
 	}},
+	{"1.one-response", func(e *Evidence) { // a rolling restart
+		e.lateCopy(5000, kill("registrar", "r0"), kill("registrar", "r1"))
+		for i := range e.Faults {
+			at := time.Duration(1+10*i) * time.Second
+			e.Faults[i].Kind, e.Faults[i].At, e.Faults[i].Until = "restart", at, at+time.Second
+		}
+	}},
 	{"1.one-response", func(e *Evidence) { e.lateCopy(1500, kill("registrar", "r0", "r1")) }},
 	{"1.bystander", func(e *Evidence) {
 		e.reject(Invalid, "no such shopper")
@@ -398,6 +405,10 @@ var plants = []struct {
 	{"1.one-response", func(e *Evidence) { e.holdUp(Predicted); e.Attempts[501].ID = e.Attempts[500].ID }},
 	{"1.one-response", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Attempts[501].ID = e.Attempts[500].ID }},
 	{"", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind, e.Attempts[500].PastWindow = "pause", true }},
+	{"1.one-response", func(e *Evidence) { // a full window excuses a late prediction, and never a second one
+		e.holdUp(Predicted)
+		e.Faults[0].Kind, e.Attempts[500].PastWindow, e.Attempts[501].ID = "pause", true, e.Attempts[500].ID
+	}},
 	{"1.held-up", func(e *Evidence) { e.holdUp(Predicted); e.Faults[0].Kind = "pause" }},
 	{"", func(e *Evidence) { e.holdUp(DeadlineExceeded); e.Faults[0].Kind = "pause" }},
 	{"1.unavailable", func(e *Evidence) {
