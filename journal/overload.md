@@ -51,6 +51,8 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 
 - **We took the rule for stale queries to be needless,** and the table above was measured without it. Its few large machines hid the cost. With `peak`'s 900 small ones, late queries need short batches, whose writes make the next ones late. One dispatcher at twice its rating, by streams on eight cores,
   had 32 to 81% in time and up to 40,000 past their deadline. With the rule it had 66 to 85% and under 900, and release 0.4.0 had 84 to 95%. The branch `front-trial` has the switches that cleared the other suspects.
+- **On 32 cores, small gRPC queries still do worse than in 0.4.0, and we don't know why.** One dispatcher at three times its rating by streams had 36 to 43% in time, against 60%. `peak --scale 0.5 --protocol grpc` had 12 to 39%, against 81 to 91%.
+  The hypervisor withheld about a core in our runs, and none in the release's. The callers also take 10 to 30% more CPU than the release's. On eight cores at 60,000 a second, both dispatchers' loops take the same CPU.
 - Turning calls away first counted against the limit on unread replies. One turn can read 4,096 calls that their caller has cancelled, so that closed the connections of clients that did read. Only half of that limit is now used so.
 - Counting every filled window as a backlog held back callers that only send in bursts, while the front was idle much of the time.
 - A stream's refused messages are still read whole. At 128 features it kept 80 and 86% at 1.25 and 1.5 times the load, where it had kept 1 and 43%. Binary REST kept 10 and 91%, where it had kept 42 and 0%: once its callers close connections, it collapses. At twice the load the callers' own cores were full.
