@@ -41,8 +41,7 @@ type holdings struct {
 	ordered  wire.Order // the latest that it was sent, or has reported
 	untold   bool       // the controllers haven't had reported
 
-	usualStrength float64       // before its latest load
-	slowedUntil   time.Duration // by that load
+	usualStrength float64 // before its latest load
 }
 
 // holdingOf returns the machine's holding of a version, or nil.
@@ -121,16 +120,16 @@ func (w *worker) takeReport(h wire.Holdings) {
 
 func (w *worker) noteLoading(loading bool) {
 	if loading {
-		w.usualStrength, w.slowedUntil = w.strength(), node.Never
-	} else if w.slowedUntil == node.Never {
-		w.slowedUntil = w.d.env.Now() + afterLoad
+		w.usualStrength, w.machine.LoadingUntil = w.strength(), node.Never
+	} else if w.machine.LoadingUntil == node.Never {
+		w.machine.LoadingUntil = w.d.env.Now() + afterLoad
 	}
 }
 
 // strength is the machine's Strength as the controllers are told it. It leaves out what a load costs, or they would rent and
 // replace machines for that. Batches and weights follow the real one.
 func (w *worker) strength() float64 {
-	if w.usualStrength > 0 && w.d.env.Now() < w.slowedUntil {
+	if w.machine.Loading(w.d.env.Now()) {
 		return w.usualStrength
 	}
 	return w.machine.Strength()

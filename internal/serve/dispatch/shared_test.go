@@ -359,3 +359,20 @@ func TestAPatientModelLeavesAnUrgentOneTimeOnItsMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyMachineThatLoadsIsNotRestedAsIfItWereThrottled(t *testing.T) {
+	t.Parallel()
+	r := newSharedRig(t, 1, 2, "a")
+	r.rent("mid", 1)
+	r.holdEverywhere(0.3, 0.3)
+	r.offer(stream{model: 0, qps: 2000, until: 8 * time.Second})
+	r.offer(stream{model: 1, qps: 150, until: 8 * time.Second})
+	r.world.RunFor(2 * time.Second)
+	b := r.boxes[0]
+	b.order.Versions = append(b.order.Versions, wire.Wanted{Name: modelName(1), Version: "2", MemoryGB: 1})
+	r.sendOrders(b)
+	r.world.RunFor(7 * time.Second)
+	if m := r.tallies()[1]; m.share() < 0.995 {
+		t.Errorf("through the load, the model within its rating has %+v", m)
+	}
+}

@@ -87,6 +87,9 @@ func (m *Machine) noteWork(booked, started, finished time.Duration) {
 // machine was busy, has slowed no more than throttling would explain, and either has a knee or is otherwise steady. Pausing
 // every machine whose model turned slow would empty a cell that had time for all its queries.
 func (m *Machine) suspectKnee(now time.Duration, before float64) {
+	if m.Loading(now) { // a cooldown would idle it for nothing, and some model may have no other machine
+		return
+	}
 	k, c := &m.knee, &m.credit
 	if m.pace.mean < maxStep*before && k.duty > c.share/2 && (m.Type.Burst != nil || m.pace.noise <= steadyNoise) {
 		k.latest = slowdown{now, k.worked, c.limit - c.balance, before, k.duty, 0, 0}
@@ -98,7 +101,7 @@ func (m *Machine) suspectKnee(now time.Duration, before float64) {
 // once if two such tests have shown a knee. In much noise no two batches stand out, so it goes by the mean of the last few.
 func (m *Machine) watchNoisy(now, took time.Duration, multiple float64) {
 	k, c := &m.knee, &m.credit
-	if m.Type.Burst != nil || k.cooldowns > 0 {
+	if m.Type.Burst != nil || k.cooldowns > 0 || m.Loading(now) {
 		return
 	}
 	k.recent += recentGain * (min(multiple, maxStep*k.recent) - k.recent)

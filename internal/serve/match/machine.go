@@ -39,6 +39,8 @@ type Machine struct {
 	Link *Link
 	// FlushDelay is how long a result may wait at the machine for those of its other slots. The policy sets it.
 	FlushDelay time.Duration
+	// LoadingUntil is when the slowness of loading a model should be over, or 0 if it has loaded none. The dispatcher sets it.
+	LoadingUntil time.Duration
 	// Owner belongs to whoever runs the policy, and State to the policy.
 	Owner, State any
 
@@ -101,6 +103,9 @@ func (m *Machine) Noise() float64 { return m.pace.noise }
 func (m *Machine) Strength() float64 {
 	return m.credit.share / m.Type.SustainedShare() / m.pace.mean
 }
+
+// Loading reports whether the machine may be slow because it loads a model.
+func (m *Machine) Loading(now time.Duration) bool { return m.LoadingUntil != 0 && now < m.LoadingUntil }
 
 // InFlight is the number of unfinished batches.
 func (m *Machine) InFlight() int { return len(m.open) }
