@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"larkspur/internal/base/catalog"
 	"larkspur/internal/base/node"
 	"larkspur/lab/proc"
 )
@@ -33,8 +32,8 @@ func (a *Agent) start(s *Start) error {
 		return err
 	}
 	spec := proc.Spec{Args: args, Log: h.log(), Line: a.relay(s.Node), Prepare: func() error { return h.prepare(s.Disk, s.Cluster.Scenario) }}
-	if s.Node.Role == node.Dispatcher && s.Cluster.Scenario.Protocol != catalog.Native {
-		// A gateway would spread over every core of its host, and the cost counts only those that are planned.
+	if s.Node.Role == node.Dispatcher && s.Cluster.Scenario.DispatcherCores() > 1 {
+		// A gateway, or wide rows, would spread over every core of the host, and the cost counts only those that are planned.
 		spec.Env = []string{"GOMAXPROCS=" + strconv.Itoa(min(s.Cluster.Scenario.DispatcherCores(), runtime.GOMAXPROCS(0)))}
 	}
 	a.spawn(s.Node, spec)

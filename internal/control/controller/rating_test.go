@@ -41,7 +41,7 @@ func TestTheDispatchersAreRatedForEveryModelsBytes(t *testing.T) {
 	s := quick(200, 3000)
 	r, add := ready(t, s), rolloutOf("images/1")
 	heavy := s.Catalog
-	heavy.Bytes = catalog.Bytes{Row: 16_000, Request: 400_000}
+	heavy.Bytes = catalog.Bytes{Row: 18_000, Request: 450_000}
 	add.Rollout.Catalog, add.DemandQPS = &heavy, new(3000.0)
 	r.change(add)
 	r.await("its machines", time.Minute, func() bool { return r.steady() && r.leader().Config().ModelRating(r.model("images")) >= 3000 })

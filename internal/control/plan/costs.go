@@ -7,17 +7,17 @@ import (
 )
 
 // dispatcherCosts is all that a plan assumes of a dispatcher's CPU. See journal/protocols.md for the queries, and
-// journal/honest-benchmark.md for the bytes.
+// journal/bytes-and-cores.md for the bytes.
 //
-// To measure the bytes again, run tools/haproxy-compare --features 128, with and without --tls. Divide µs/query by 126 KB,
-// and add a quarter, since a dispatcher that isn't kept busy has fewer bytes in each read. Then raise --cores: byteCores
-// is the most GB/s, over that of one core.
+// To measure the bytes again, run tools/haproxy-compare --features 128 on byteCores cores, with and without --tls. A byte costs
+// more there than on one. Divide µs/query by 126 KB, and add a quarter, since a dispatcher that isn't kept busy has fewer bytes
+// in each read.
 var dispatcherCosts = [...]dispatcherCost{
-	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 0.7, tlsByte: 1.7, byteCores: 4},
-	catalog.GRPC:       {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.1, tlsByte: 1.9, byteCores: 4},
-	catalog.GRPCStream: {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 1.5, tlsByte: 2.9, byteCores: 2},
+	catalog.Native:     {query: 7 * time.Microsecond, product: 36, cores: 1, plainByte: 0.7, tlsByte: 1.5, byteCores: 4},
+	catalog.GRPC:       {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 0.95, tlsByte: 1.75, byteCores: 4},
+	catalog.GRPCStream: {query: 11 * time.Microsecond, product: 36, cores: 6, plainByte: 0.95, tlsByte: 2.2, byteCores: 4},
 	catalog.REST:       {query: 12 * time.Microsecond, product: 50, cores: 8, plainByte: 90, tlsByte: 95, byteCores: 4},
-	catalog.RESTBinary: {query: 15 * time.Microsecond, product: 36, cores: 8, plainByte: 1.5, tlsByte: 3.2, byteCores: 2},
+	catalog.RESTBinary: {query: 15 * time.Microsecond, product: 36, cores: 8, plainByte: 1.1, tlsByte: 3.2, byteCores: 2},
 }
 
 // dispatcherCost is what one protocol's queries cost.
