@@ -23,6 +23,10 @@ const (
 // MaxIdleBytes bounds the large buffers that wait in the pool, so that memory returns after a burst.
 const MaxIdleBytes = 64 << 20
 
+// While buffers are in use, swingFactor times their bytes may be idle too, up to swingBytes for both together. At 2.5 GB a second
+// one stall of 30 ms takes more than MaxIdleBytes, and dropping those buffers each time took 170 MB more as garbage.
+const swingFactor, swingBytes = 8, 192 << 20
+
 var (
 	small [smallClasses]sync.Pool
 	large shelves
@@ -45,7 +49,7 @@ func take(size int) (b *buffer) {
 	case class < smallClasses:
 		b, _ = small[class].Get().(*buffer)
 	case class < classes:
-		b = large.take(class)
+		b = large.take(class, rounded)
 	default:
 		rounded = size
 	}
@@ -70,9 +74,10 @@ type shelves struct {
 	takenAt [classes]uint64 // the value of takes when each class was last asked for
 	takes   uint64
 	bytes   int
+	inUse   int // the bytes of the buffers that have been taken, and not given back
 }
 
-func (s *shelves) take(class int) *buffer {
+func (s *shelves) take(class, size int) *buffer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.takes++
@@ -83,6 +88,10 @@ func (s *shelves) take(class int) *buffer {
 			b = s.pop(larger)
 		}
 	}
+	if b != nil {
+		size = len(b.memory)
+	}
+	s.inUse += size
 	return b
 }
 
@@ -102,7 +111,9 @@ func (s *shelves) give(b *buffer) {
 	defer s.mu.Unlock()
 	s.stacks[b.class] = append(s.stacks[b.class], b)
 	s.bytes += len(b.memory)
-	for s.bytes > MaxIdleBytes {
+	s.inUse -= len(b.memory)
+	swing := min(swingFactor*s.inUse, swingBytes-MaxIdleBytes-s.inUse)
+	for s.bytes > MaxIdleBytes+max(swing, 0) {
 		s.pop(s.stalest())
 	}
 }
