@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -29,6 +30,7 @@ const (
 	askForStrands = iota + 1 // from the worker
 	offerStrands             // the answer, followed by a token. A strand's ticket is that token and its number
 	markFrame                // followed by the number of the strand whose next frame belongs here
+	reportUnread             // from the worker, followed by the bytes that have reached its host and wait there, as a uint32
 )
 
 var errBadMarker = errors.New("the peer has marked a frame on a strand that doesn't exist")
@@ -40,11 +42,13 @@ type braid struct {
 
 	// At the listener's end.
 	token    string
-	drafting *conn // takes the pieces of the frame that is being written
+	drafting *conn  // takes the pieces of the frame that is being written
+	unread   [2]int // as the worker last reported, and the time before
 
 	// At the worker's end.
 	behind []heldFrame // of the connection, from a marker whose frame hasn't come
 	end    error       // of the connection, behind those
+	owed   int         // the reports of nothing unread that the listener has yet to get
 }
 
 // strand is the Handler of one more socket.
@@ -217,6 +221,7 @@ func (b *braid) advance() {
 			next.body.Release()
 			next = s.arrived[0]
 			s.arrived = slices.Delete(s.arrived, 0, 1)
+			b.reportUnread()
 		}
 		b.behind = slices.Delete(b.behind, 0, 1)
 		b.main.hand(next.kind, next.body.Bytes(), next.body)
@@ -256,6 +261,8 @@ func (c *conn) hearOfStrands(body []byte) bool {
 		c.loop.offerStrandsTo(c)
 	case body[0] == offerStrands && dialled && c.braid != nil:
 		c.braid.dialStrands(string(body[1:]))
+	case len(body) == 5 && body[0] == reportUnread && c.braid.isSending():
+		c.braid.unread = [2]int{int(binary.LittleEndian.Uint32(body[1:])), c.braid.unread[0]}
 	default:
 		return false
 	}

@@ -34,6 +34,9 @@ func (l *Loop) readAll(events []unix.EpollEvent) {
 		if c != nil && events[i].Events&unix.EPOLLOUT != 0 {
 			c.full = false
 			c.markDirty()
+			if c.isSendingStrand() { // its machine mustn't wait for this turn's reads
+				c.Flush()
+			}
 		}
 		if events[i].Events == unix.EPOLLOUT {
 			l.ready[i] = nil

@@ -109,7 +109,7 @@ func (c *conn) sendSome(w *workspace) outcome {
 	out.mu.Lock()
 	out.left = c.unsent()
 	out.mu.Unlock()
-	if refused {
+	if refused && !c.awaitRoom(w) {
 		return outcome{needsLoop: true}
 	}
 	return outcome{cost: costOf(c.link, c.unsent())}
