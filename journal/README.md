@@ -84,6 +84,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [event-loop](event-loop.md) | Every role is a state machine on an event loop | stands, and [transport](transport.md) adds wide frames and more cores |
 | [transport](transport.md) | A payload lands once, and leaves by reference | stands |
 | [rows-by-reference](rows-by-reference.md) | Rows point at their bytes, and a batch is sent column by column | stands |
+| [bursts](bursts.md) | Sockets avoid BBR, and a machine is sent no more than its link carries | stands |
+| [bytes-and-cores](bytes-and-cores.md) | What a byte costs by protocol, and why payloads still pass through the dispatcher | stands |
 | [dispatch-cost](dispatch-cost.md) | Where a dispatcher's CPU goes on small queries | stands, but for its pacing ([transport](transport.md)) |
 | [fewer-writes](fewer-writes.md) | Replies and reservations share writes | stands |
 | [runtime-tricks](runtime-tricks.md) | Which tricks below the language pay for themselves | stands |
