@@ -40,7 +40,8 @@ func TestMisuseIsCaught(t *testing.T) {
 		r := New(1 << 20)
 		moved := r
 		moved.Release()
-		New(1 << 20) // the buffer has a new owner
+		next := New(1 << 20) // the buffer has a new owner
+		t.Cleanup(next.Release)
 		return r
 	}
 	for name, misuse := range map[string]func(){

@@ -31,8 +31,9 @@ func TestWideRowsAreRatedWithinWhatTheDispatchersCanRelay(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if each := p.RatedQPS * s.Workload.MeanSize() * 4 * float64(c.features) / float64(p.Cells); each > relayed {
-			t.Errorf("%s: at the rating, each of %d cells must relay %.1f GB a second", name, p.Cells, each/1e9)
+		cores := p.Cells * s.DispatcherCores()
+		if each := p.RatedQPS * s.Workload.MeanSize() * 4 * float64(c.features) / float64(cores); each > relayed {
+			t.Errorf("%s: at the rating, each of %d cores must relay %.2f GB a second", name, cores, each/1e9)
 		}
 		if c.dispatchers == 0 && p.MachinesQPS > 0 {
 			t.Errorf("%s: the planner chose too few dispatchers: %+v", name, p)
