@@ -48,6 +48,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [erratic-models](erratic-models.md) | The model of a machine allows for throttled and erratic servers | stands |
 | [whole-queries](whole-queries.md) | Queries that can't be split have a queue of their own | stands |
 | [tenants](tenants.md) | Tenants share whatever is short by their weights | stands |
+| [sharing-machines](sharing-machines.md) | A free slot takes the most urgent version that its machine holds, and a flooded one yields | stands |
 | [short-answers](short-answers.md) | Lists are cut by the work that waits, and trimmed again before any refusal | stands |
 | [baselines](baselines.md) | The policies that larkspur is compared with are tuned | stands |
 

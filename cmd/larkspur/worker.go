@@ -125,6 +125,9 @@ func (c *workerCmd) startRented(ctx context.Context, loop *netloop.Loop) (runnin
 		case o.Warn != nil && booted:
 			c.notice.hear(loop, *o.Warn)
 		case o.Boot == nil || booted:
+		case len(o.Boot.Type.Start) > 0 && o.Boot.Runs == catalog.SharedModels:
+			c.failure = errRealShared
+			loop.Stop()
 		case len(o.Boot.Type.Start) > 0:
 			s := o.Boot
 			c.ModelVersion = cmp.Or(s.Runs.Version, c.ModelVersion)
@@ -147,6 +150,8 @@ func (c *workerCmd) startPack(_ context.Context, loop *netloop.Loop) (running, e
 		}
 	}}, nil
 }
+
+var errRealShared = errors.New("only simulated machines can hold several models: take memory_gb out of the catalog's types")
 
 func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, error) {
 	if len(c.Dispatchers) == 0 || c.Catalog == "" {
@@ -180,10 +185,16 @@ func (c *workerCmd) startOwn(ctx context.Context, loop *netloop.Loop) (running, 
 		backend := machine.NewBackend(loop, *t, 1)
 		backend.Run(runs)
 		options.Backend = backend
+		if runs == catalog.SharedModels {
+			backend.Share(machine.Loading{}, false)
+			options.Loader, options.MemoryGB = backend, t.MemoryGB
+		}
 		w := worker.New(loop, options)
 		c.notice.listen(loop, w.Warn)
 		c.endIfOrphaned(loop, options, func() bool { return w.Dispatcher() != "" })
 		return running{Stop: w.Stop, Health: health.Role{Obstacle: func() string { return unless(w.Dispatcher() != "", unattached) }}}, nil
+	case runs == catalog.SharedModels:
+		return running{}, errRealShared
 	case c.Model == "" && len(t.Start) > 0:
 		stop := c.startServer(ctx, loop, new(t.Running(cmp.Or(runs, cat.First()))), cat.Features, options)
 		return running{Stop: stop, Health: health.Role{Obstacle: c.serverObstacle}}, nil

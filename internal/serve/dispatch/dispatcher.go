@@ -5,6 +5,7 @@
 //
 //   - A cell is one dispatcher and the machines attached to it. A worker is the process that runs one machine.
 //   - A batch is one run of the model. It holds parts of one or more queries.
+//   - A holding is one model version on one machine. A shared machine has several.
 //   - A trip is the time that a batch and its result spend on the network, without the time at the worker.
 //   - A turn is one pass of the event loop. A review is the adjustment of every protection, ten times a second.
 //   - The weight is the load that the cell asks clients for: its capacity, in products a second.

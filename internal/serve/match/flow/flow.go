@@ -2,6 +2,8 @@
 // frees, the policy packs a batch for it, merging small queries and splitting large ones, so that the batch is
 // predicted to finish in time for all of them.
 //
+// Where machines hold several model versions, each version has such a queue, and they share the slots: see shared.go.
+//
 // It keeps no estimate of the offered load. Batch length and queue length follow from how busy the machines are, and
 // from whether the queue drains: see pressure.go. journal/two-policies.md compares it with a policy that has one.
 package flow
