@@ -30,6 +30,7 @@ A heartbeat costs the server 20 µs of encoding and decoding. What it costs the 
 What is left: the flag takes up to 0.15 s to reach a caller, so a very slow caller may eject for that long. And a cut path during a flood isn't left until the flood ends.
 
 **Spares.** A caller may eject its whole subset, since a zone may have one gateway. An aggregate cluster then falls to spares that have no detection, and are never the server itself while there is another.
+At first they were of the caller's zone if it had any. An independent check then cut off a zone that had a grpcio caller's server and both of its gateways, and every call failed for the whole 18 s. Spares are now outside the server's zone. The price is that such a caller crosses zones, even if its own has a gateway left beyond its subset.
 
 ## Subsets
 

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 
 	"larkspur/internal/base/catalog"
 	"larkspur/internal/control/admin"
@@ -59,6 +60,9 @@ func (c *bootstrapCmd) checkServer(addr string) error {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil || host == "" || port == "" {
 		return fmt.Errorf("%q is not a host and a port", addr)
+	}
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
+		return fmt.Errorf("the port in %q must be a number from 1 to 65535", addr)
 	}
 	onLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
 	if !onLoopback && c.CA == "" {

@@ -63,14 +63,15 @@ func (v *View) candidates(g group) []Gateway {
 
 // spares returns the gateways that a caller in a zone turns to once all of its own have failed. Its server has then most
 // likely failed too, or it would have sent others. So they are those least likely to have gone with the server.
+// That comes before the caller's zone, or a caller whose server is in that zone would have no way out of it.
 func (v *View) spares(zone string) []Gateway {
 	serverZone := ""
 	if i := slices.IndexFunc(v.Gateways, v.isSelf); i >= 0 {
 		serverZone = v.Gateways[i].Zone
 	}
 	gateways := prefer(v.healthiest(), func(w Gateway) bool { return !v.isSelf(w) })
-	gateways = prefer(gateways, func(w Gateway) bool { return zone != "" && w.Zone == zone })
 	gateways = prefer(gateways, func(w Gateway) bool { return w.Zone != serverZone })
+	gateways = prefer(gateways, func(w Gateway) bool { return zone != "" && w.Zone == zone })
 	return weighStandbys(gateways)
 }
 

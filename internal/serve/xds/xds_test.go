@@ -84,14 +84,14 @@ func TestWhichGatewaysACallerGets(t *testing.T) {
 	}{
 		"no zone":                     {subset: "01234", spares: "234"},
 		"an unknown zone":             {zone: "z", subset: "01234", spares: "234"},
-		"the server's zone":           {zone: "a", subset: "01", spares: "1"},
+		"the server's zone":           {zone: "a", subset: "01", spares: "234"},
 		"another zone":                {zone: "b", subset: "23", spares: "23"},
 		"one of its zone is draining": {zone: "b", health: []Health{2: NotReady}, subset: "3", spares: "3"},
 		"its zone is silent":          {zone: "b", health: []Health{2: Silent, 3: Silent}, subset: "014", spares: "4"},
 		"the server is cut off":       {health: []Health{NotReady, Silent, Silent, Silent, Silent}, subset: "1234", spares: "234"},
 		"a small model":               {target: "ads", subset: "34", spares: "234"},
 		"a small model in its zone":   {zone: "b", target: "ads", subset: "3", spares: "23"},
-		"a small model elsewhere":     {zone: "a", target: "ads", subset: "01", spares: "1"},
+		"a small model elsewhere":     {zone: "a", target: "ads", subset: "01", spares: "234"},
 	} {
 		v := viewOf("a", "a", "b", "b", "c")
 		v.Snapshot.Models = []config.Model{{Name: "ads", Versions: []config.ModelVersion{{Version: "1", Weight: config.WholeWeight}, {Version: "2"}}}}
