@@ -60,7 +60,12 @@ func (l *leader) editMembers(d *draft, v *members.Vetted) error {
 }
 
 // stepMembers writes the next step of such a change into a draft, and takes out the dispatchers that are gone for good.
+// A step changes the settings, which has the pools rated. So the leader that takes over from a removed one first hears from the
+// dispatchers, or it would rate the operator's own machines at nothing.
 func (l *leader) stepMembers(d *draft) {
+	if !l.health.informed(l.env.Now()) {
+		return
+	}
 	if next, note := l.members.Step(); note != "" {
 		d.editSettings().setMemberLists(next)
 		d.note("%s", note)
