@@ -50,7 +50,7 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 ## What failed, and what is left
 
 - **We took the rule for stale queries to be needless,** and the table above was measured without it. Its few large machines hid the cost. With `peak`'s 900 small ones, late queries need short batches, whose writes make the next ones late. One dispatcher at twice its rating, by streams on eight cores,
-  had 32 to 81% in time and up to 40,000 past their deadline. With the rule it had 66 to 85% and under 900, and release 0.4.0 had 84 to 95%. The branch `front-trial` has the switches that cleared the other suspects.
+  had 32 to 81% in time and up to 40,000 past their deadline. With the rule it had 66 to 85% and under 900, and release 0.4.0 had 84 to 95%.
 - **On 32 cores, small gRPC queries still do worse than in 0.4.0, and we don't know why.** One dispatcher at three times its rating by streams had 36 to 43% in time, against 60%. `peak --scale 0.5 --protocol grpc` had 12 to 39%, against 81 to 91%.
   The hypervisor withheld about a core in our runs, and none in the release's. The callers also take 10 to 30% more CPU than the release's. On eight cores at 60,000 a second, both dispatchers' loops take the same CPU.
 - Turning calls away first counted against the limit on unread replies. One turn can read 4,096 calls that their caller has cancelled, so that closed the connections of clients that did read. Only half of that limit is now used so.
