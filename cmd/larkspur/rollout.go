@@ -140,13 +140,15 @@ type rolloutCommand struct {
 	Demand   float64       `placeholder:"RATE" help:"The model's demand, in queries a second. A new model needs one."`
 	Deadline time.Duration `placeholder:"D" help:"A new model's deadline. Default: the default model's."`
 	Products int           `placeholder:"N" help:"The products in each of a new model's queries. Default: the default model's sizes."`
+	MemoryGB float64       `name:"memory-gb" placeholder:"GB" help:"Its size, where models share machines. Default: the present version's."`
+	MinZones int           `placeholder:"N" help:"The fewest zones that the model serves from, where models share machines. Default: as it is, or 1."`
 }
 
 func (c *rolloutCommand) Run(ctx context.Context) error {
 	id := catalog.ParseModelID(c.ID)
 	r := &admin.Rollout{
 		Model: id.Model, Version: id.Version, Canary: new(c.Canary / 100), To: new(c.To / 100), BakeSeconds: new(c.Bake.Seconds()),
-		DeadlineMS: float64(c.Deadline) / float64(time.Millisecond), Products: c.Products,
+		DeadlineMS: float64(c.Deadline) / float64(time.Millisecond), Products: c.Products, MemoryGB: c.MemoryGB, MinZones: c.MinZones,
 	}
 	change, err := admin.Change{Rollout: r}, id.Check()
 	if c.Demand != 0 {

@@ -65,10 +65,13 @@ func describeModels(v *record.Version, c *controller.Config) {
 			v.Models[first] = record.Model{RatedQPS: v.RatedQPS}
 			continue
 		}
-		v.Models[m.Name] = record.Model{RatedQPS: c.ModelRating(m), Rollout: describeRollout(m)}
+		v.Models[m.Name] = record.Model{RatedQPS: c.ModelRating(m), Rollout: describeRollout(m), Zones: zonesOfCopies(c, m)}
 		if i == 0 {
 			first, v.Rollout = m.Name, v.Models[m.Name].Rollout
 		}
+	}
+	if c.Settings.SharesMachines {
+		return
 	}
 	for _, g := range v.Pool {
 		t, name := c.Settings.Catalog.Type(g.Type), first
@@ -84,6 +87,23 @@ func describeModels(v *record.Version, c *controller.Config) {
 	}
 }
 
+// zonesOfCopies lists the zones in which shared machines hold a model. Of its versions with weight, it takes the one in fewest.
+func zonesOfCopies(c *controller.Config, m *controller.Model) (fewest []string) {
+	for _, v := range m.Versions {
+		var zones []string
+		for name := range c.Rating.Versions[v.Tag].Healthy {
+			if t := c.Settings.Catalog.Type(name); t != nil && t.Zone != "" && !slices.Contains(zones, t.Zone) {
+				zones = append(zones, t.Zone)
+			}
+		}
+		if v.Weight > 0 && (fewest == nil || len(zones) < len(fewest)) {
+			fewest = zones
+		}
+	}
+	slices.Sort(fewest)
+	return fewest
+}
+
 func describeRollout(m *controller.Model) record.Rollout {
 	r, rolled := m.Rollout, m.Version(m.Rollout.Version)
 	if rolled == nil {
@@ -95,7 +115,7 @@ func describeRollout(m *controller.Model) record.Rollout {
 
 // Unplayed says what a scenario allows that the cluster makes no use of.
 func Unplayed(s *scenario.Scenario) (notes []string) {
-	if s.Models != nil {
+	if s.Models != nil && !controller.CanShare(&s.Catalog, s.FirstModels) {
 		notes = append(notes, "each machine holds one version of one model, so memory_gb and models.load play no part, and a new version needs a boot")
 	}
 	return notes

@@ -164,7 +164,11 @@ func (s *Scenario) readModels(v input.Value) *Models {
 	}
 	for index, share := range m.shares() {
 		if m.Count > 1 { // or it is whichever the machines run, as without the key
-			s.FirstModels = append(s.FirstModels, controller.ModelShare{ModelID: s.ModelID(index), Share: share})
+			first := controller.ModelShare{ModelID: s.ModelID(index), Share: share}
+			if len(m.MemoryGB) > 0 {
+				first.MemoryGB, first.MinZones = m.MemoryGB[index%len(m.MemoryGB)], m.MinZones
+			}
+			s.FirstModels = append(s.FirstModels, first)
 		}
 	}
 	for index := 1; index < m.Count; index++ {

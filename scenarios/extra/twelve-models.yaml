@@ -1,4 +1,4 @@
-# The scenario `many-models` with twelve models, which a cluster can hold while each machine runs only one.
+# The scenario `many-models` with twelve models.
 name: twelve-models
 catalog: ../../catalogs/gpu-fleet.yaml
 budget_usd_per_hour: 300

@@ -36,6 +36,10 @@ type Rollout struct {
 	// DeadlineMS and Products declare a new model's queries. Without them it has the default model's declared workload.
 	DeadlineMS float64 `json:"deadline_ms,omitempty"`
 	Products   int     `json:"products,omitempty"`
+	// Where models share machines, MemoryGB is the version's size and MinZones the fewest zones that the model must serve from.
+	// Without them, the model keeps what it has.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
+	MinZones int     `json:"min_zones,omitempty"`
 }
 
 // Rollback returns a model's weights to what they were before its latest rollout.
@@ -66,6 +70,7 @@ func (r *Rollout) edit(e *controller.Edit) (err error) {
 	e.Rollout = &controller.RolloutEdit{
 		ModelID: catalog.ModelID{Model: r.Model, Version: r.Version}, Canary: weight(canary), Weight: weight(to),
 		Bake: time.Duration(bake * float64(time.Second)), Deadline: time.Duration(r.DeadlineMS * float64(time.Millisecond)), Products: r.Products,
+		Footprint: controller.Footprint{MemoryGB: r.MemoryGB, MinZones: r.MinZones},
 	}
 	if r.Catalog != "" {
 		e.Rollout.Catalog, err = catalog.Parse("the catalog", []byte(r.Catalog))
@@ -101,6 +106,11 @@ func (s *Service) models() []telemetry.Model {
 				VersionRates: s.meter.Rates(catalog.ModelID{Model: m.Name, Version: v.Version}),
 			}
 			version.Machines, version.Serving = machines[v.Tag], serving[v.Tag]
+			if rated := c.Rating.OfMachines() * c.Settings.Workload.MeanSize(); c.Settings.SharesMachines && rated > 0 {
+				version.Machines = c.VersionRating(v).Healthy.Machines()
+				version.Serving = version.Machines
+				version.USD = c.Version.Spend.USD() * version.RatedQPS * traffic.Workload.MeanSize() / rated
+			}
 			model.Versions = append(model.Versions, version)
 		}
 		models = append(models, model)

@@ -41,7 +41,9 @@ func (l *leader) replaceCatalog(d *draft, m *Model, tag string, c catalog.Catalo
 			s.addRetiring(t)
 		}
 	}
-	m = d.editModel(m.Name)
+	if !s.SharesMachines {
+		m = d.editModel(m.Name)
+	}
 	m.Features, m.Bytes = c.Features, c.Bytes
 	if m.Traffic == nil { // the default model's catalog speaks for the cluster
 		c.Types = s.Catalog.Types

@@ -50,7 +50,7 @@ func (m Machine) id() string { return cmp.Or(m.ID, m.Name) }
 type Settings struct {
 	Budget  catalog.Money   `json:"budget"`
 	Catalog catalog.Catalog `json:"catalog"`
-	// Traffic is the default model's.
+	// Traffic is the default model's, or the one pool's if the models share machines.
 	Traffic
 	Policy string `json:"policy"`
 	// Protocol is how most queries arrive, which decides what a dispatcher is assumed to carry.
@@ -74,6 +74,8 @@ type Settings struct {
 	Tenants   config.Tenants `json:"tenants,omitempty"`
 	// SharedQPS is the demand that the models with a Share have in common. See shares.go.
 	SharedQPS float64 `json:"shared_qps,omitempty"`
+	// SharesMachines says that all the models are on one pool. It is set when the cluster is founded. See sharing.go.
+	SharesMachines bool `json:"shares_machines,omitempty"`
 	// Models has the default model first. First settings may list none, and then get an open one. See models.go.
 	Models []Model `json:"models,omitempty"`
 }
@@ -84,6 +86,8 @@ type Rating struct {
 	pool.Rating
 	// Pools has the rating of each pool's machines, by tag.
 	Pools map[string]pool.Rating `json:"pools,omitempty"`
+	// Versions has each version's part of a shared pool's rating, by tag, with the machines that hold it.
+	Versions map[string]pool.Rating `json:"parts,omitempty"`
 }
 
 // Version sums up one saved version.

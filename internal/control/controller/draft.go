@@ -40,7 +40,7 @@ func (d *draft) note(format string, args ...any) {
 // noteFor is note for a model, and for a version unless that is nil. An open model is the only one, so it isn't named.
 func (d *draft) noteFor(m *Model, v *ModelVersion, note string) {
 	switch {
-	case m.Open():
+	case m.Open(), m.Traffic == nil && d.settings().SharesMachines:
 		d.note("%s", note)
 	case v == nil:
 		d.note("%s: %s", m.Name, note)

@@ -25,6 +25,7 @@ type fleet struct {
 	frozen      map[string]bool
 	ailments    map[string]func(*config.Machine) // changes to the reports of some machines, which every summary lists
 	notices     map[string]time.Duration         // when they end
+	holdings    map[string]wire.Holdings         // of the shared machines
 	// undrained names the machines that were killed while a dispatcher was still sending them batches.
 	undrained []string
 
@@ -55,7 +56,7 @@ type standIn struct {
 func newFleet(w *virtual.World, dispatchers int) *fleet {
 	f := &fleet{
 		world: w, running: map[string]cloud.Machine{}, own: map[string]bool{}, frozen: map[string]bool{},
-		real: map[string]bool{}, notices: map[string]time.Duration{},
+		real: map[string]bool{}, notices: map[string]time.Duration{}, holdings: map[string]wire.Holdings{},
 		qps: func(time.Duration) float64 { return 0 }, size: 100, deadline: 100 * time.Millisecond, answered: 1,
 	}
 	for range dispatchers {
@@ -77,7 +78,7 @@ func (d *standIn) boot() {
 	}
 	d.uplink = uplink.New(d.node, uplink.Options{
 		Controllers: peers, Self: config.Dispatcher{Name: d.name, Addr: d.name},
-		OnSnapshot: func(v *config.Snapshot) { d.snapshot = v }, Summarize: d.summarize,
+		OnSnapshot: func(v *config.Snapshot) { d.snapshot = v }, Summarize: d.summarize, OnOrders: d.obey,
 	})
 }
 
@@ -137,7 +138,7 @@ func (d *standIn) typeOf(m cloud.Machine) (name string, listed bool) {
 			}
 		}
 	}
-	return m.Type.Name, d.snapshot.Models[0].Open()
+	return m.Type.Name, d.snapshot.Models[0].Open() || runs(m) == catalog.SharedModels
 }
 
 func (d *standIn) summarize(full bool) config.Summary {
@@ -159,6 +160,10 @@ func (d *standIn) summarize(full bool) config.Summary {
 		d.types[name] = machineType
 		report := config.Machine{Name: name, Type: machineType, Own: d.own[name], State: states[name]}
 		report.Model = wire.Model{Name: runs(m).Model, Version: runs(m).Version, Real: d.real[name]}
+		report.Shared = runs(m) == catalog.SharedModels
+		if report.Shared {
+			s.Holdings = append(s.Holdings, config.Holdings{Machine: name, Holdings: d.holdings[name]})
+		}
 		if end, warned := d.notices[name]; warned {
 			report.Notice = max(1, end-d.world.Now())
 		}

@@ -22,6 +22,8 @@ type gauges struct {
 	dispatchers observe.DispatcherSpeed
 	boots       boots
 	shares      watch.Shares
+	// flooded names the models whose queries a shared pool's watcher doesn't hear, so that they can't move its mix or its reserve.
+	flooded map[string]bool
 	// inUse has the share of each type that isn't parked, if that has stayed under 1. It lowers the rating and leaves the
 	// plan alone, unlike a speed: more machines would only add to those hosts' load.
 	inUse   map[string]float64
@@ -69,8 +71,8 @@ func (l *leader) offLoop(work, next func()) {
 
 // stateNamed returns the state of the model that a summary names, or nil.
 func (l *leader) stateNamed(name string) *modelState {
-	if name == l.state.Settings.Models[0].Name {
-		name = ""
+	if first := &l.state.Settings.Models[0]; name == first.Name || name == "" {
+		name = stream(first)
 	}
 	return l.models[name]
 }
@@ -88,6 +90,9 @@ func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
 			}
 		}
 	}
+	if settings := &l.state.Settings; settings.SharesMachines {
+		l.stateOf(&settings.pooled()[0]).watcher.Hear(dispatcher, watch.Without(s, l.gauges.flooded, settings.Models[0].Name))
+	}
 	for name, products := range s.Places {
 		if m := l.stateNamed(name); m != nil {
 			m.rollouts.HearPlaces(products)
@@ -103,8 +108,8 @@ func (l *leader) hearTraffic(dispatcher string, s *config.Summary) {
 // readGauges writes into a draft whatever the measurements call for.
 func (l *leader) readGauges(d *draft, now time.Duration) {
 	g := l.gauges
-	for i := range d.settings().Models {
-		if m := &d.settings().Models[i]; l.stateOf(m).watcher.HasVetted() {
+	for i := range d.settings().pooled() {
+		if m := &d.settings().pooled()[i]; l.stateOf(m).watcher.HasVetted() {
 			s := d.settings().poolSettings(m, m.Tags()...)
 			d.noteFor(m, nil, l.stateOf(m).watcher.AdoptVetted(&s))
 			*d.editTraffic(m) = s.Traffic
@@ -114,24 +119,49 @@ func (l *leader) readGauges(d *draft, now time.Duration) {
 		return
 	}
 	g.next = max(g.next+observe.Every, now+observe.Every/2)
-	parts := make([]observe.Sample, len(d.settings().Models))
-	for i := range parts {
-		parts[i] = l.stateOf(&d.settings().Models[i]).watcher.Take(&g.meter)
+	parts := l.takeSamples(d.settings().Models)
+	pooled := parts
+	if d.settings().SharesMachines {
+		pooled = l.takeSamples(d.settings().pooled())
+		g.flooded = d.flooded(parts)
 	}
 	sample := g.meter.Take()
 	l.troubles.speeds = sample.Degraded
 	l.followZones(d, sample)
 	g.boots.time(d, now)
 	c := l.takeCensus(d)
-	for i, part := range parts {
+	for i, part := range pooled {
 		part.Heard, part.Delay, part.Dispatchers = sample.Heard, sample.Delay, sample.Dispatchers
-		l.followModel(d, c, &d.settings().Models[i], part)
+		l.followModel(d, c, &d.settings().pooled()[i], part)
+	}
+	for i := range parts {
+		parts[i].Heard = sample.Heard
+		l.followSpread(d, &d.settings().Models[i], &parts[i])
 	}
 	if !l.health.blind && !g.linkLost {
 		l.followShares(d, parts)
 	}
 	g.linkLost = false
 	l.followSpeeds(d, sample)
+}
+
+func (l *leader) takeSamples(models []Model) []observe.Sample {
+	samples := make([]observe.Sample, len(models))
+	for i := range models {
+		samples[i] = l.stateOf(&models[i]).watcher.Take(&l.gauges.meter)
+	}
+	return samples
+}
+
+// flooded names the models that are sent far more than their part of a fixed demand. The samples are in the order of the models.
+func (d *draft) flooded(samples []observe.Sample) map[string]bool {
+	s, names := d.settings(), map[string]bool{}
+	for i := range s.Models {
+		if m := &s.Models[i]; !s.Auto && watch.Floods(samples[i].Queries, m.Traffic.DemandQPS) {
+			names[m.Name] = true
+		}
+	}
+	return names
 }
 
 // followModel shows a model's watcher its sample, and writes what that changes into a draft.
@@ -156,7 +186,11 @@ func (l *leader) followModel(d *draft, c *census, m *Model, sample observe.Sampl
 		d.noteFor(m, nil, note)
 		*d.editTraffic(m) = v.Settings.Traffic
 	}
-	if spread := state.rollouts.MeasureSpread(m, &v.Settings.Traffic, d.base.shared(m), &sample); spread != nil {
+}
+
+// followSpread writes into a draft how a model's load is spread over its shoppers, if that has changed.
+func (l *leader) followSpread(d *draft, m *Model, sample *observe.Sample) {
+	if spread := l.stateOf(m).rollouts.MeasureSpread(m, d.settings().TrafficOf(m), d.base.shared(m), sample); spread != nil {
 		d.editModel(m.Name).Spread = spread
 		d.note("%s: the load's spread over the shoppers has changed", m.Name)
 	}

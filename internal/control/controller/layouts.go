@@ -79,6 +79,9 @@ func plainHomes(homes config.Homes) config.Homes {
 
 // giveSlot gives a version that has no machines the first slot that no version with machines has.
 func (d *draft) giveSlot(of *Model, version string) {
+	if d.settings().SharesMachines {
+		return // it goes where the pool's machines are
+	}
 	taken := map[int]bool{}
 	d.settings().eachVersion(func(m *Model, v *ModelVersion) {
 		if layout, ok := d.membership().Layouts[m.ID(v)]; ok && !d.base.dormant(m, v) && (m.Name != of.Name || v.Version != version) {

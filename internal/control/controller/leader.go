@@ -8,6 +8,7 @@ import (
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/node"
 	"larkspur/internal/control/consensus"
+	"larkspur/internal/control/holdings"
 	"larkspur/internal/control/ledger"
 	"larkspur/internal/control/members"
 	"larkspur/internal/control/plan"
@@ -59,6 +60,7 @@ type leader struct {
 	stewards    map[string]*steward    // by tag
 	models      map[string]*modelState // by stream
 	planner     *pool.Planner
+	holdings    *holdings.Tracker // nil in a dry run
 	// news names the machines whose instance changed in a way that no round has dealt with yet.
 	news         map[string]struct{}
 	firstVersion uint64 // that this term began on
@@ -76,6 +78,7 @@ func newLeader(c *Controller, term uint64) *leader {
 	l.timer = c.env.NewTimer(l.round)
 	l.planner = pool.NewPlanner(c.env, l.wake)
 	l.stewards, l.models = map[string]*steward{}, map[string]*modelState{}
+	l.holdings = holdings.New()
 	l.learnSaved()
 	l.wake()
 	return l
@@ -174,9 +177,9 @@ func (l *leader) found(d *draft) {
 		return
 	}
 	*d.editSettings() = l.opts.Initial.listed()
-	for slot := range d.settings().Models {
-		if m := &d.settings().Models[slot]; !m.Open() {
-			d.setLayout(m, m.Versions[0].Version, config.Layout{Slot: slot, Cells: 1})
+	for slot, m := range d.settings().pooled() {
+		if !m.Open() {
+			d.setLayout(&m, m.Versions[0].Version, config.Layout{Slot: slot, Cells: 1})
 		}
 	}
 	now := l.opts.Clock()

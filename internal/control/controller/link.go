@@ -175,6 +175,7 @@ const maxBacklog = 4 << 20
 // hear takes one dispatcher's summary, by whichever path it came.
 func (l *leader) hear(dispatcher string, s *config.Summary) {
 	l.health.hear(dispatcher, s, l.env.Now())
+	l.holdings.Hear(dispatcher, s, l.env.Now())
 	l.members.Hear(dispatcher, s)
 	l.hearTraffic(dispatcher, s)
 	if l.opts.OnSummary != nil {

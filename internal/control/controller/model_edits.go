@@ -29,6 +29,8 @@ type RolloutEdit struct {
 	Canary int           `json:"canary,omitempty"`
 	Bake   time.Duration `json:"bake,omitempty"`
 	Weight int           `json:"weight"`
+	// What the Footprint leaves at 0 stays as the model has it.
+	Footprint
 }
 
 // RollbackEdit returns a model's weights to what they were before its latest rollout.
@@ -82,6 +84,8 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		return fmt.Errorf("%s has a workload already, which follows its traffic", m.Name)
 	case known != nil && e.Catalog != nil && !d.base.dormant(m, known):
 		return fmt.Errorf("%v has machines, and so a catalog: 'larkspur catalog --model %[1]v' replaces it", e.ModelID)
+	case known != nil && e.MemoryGB != 0 && e.MemoryGB != known.MemoryGB && !d.base.dormant(m, known):
+		return fmt.Errorf("%v is loaded with a size of %v GB: another size needs another version", e.ModelID, known.MemoryGB)
 	case e.Catalog != nil && e.Catalog.Features != m.Features:
 		return fmt.Errorf("the catalog has %d features, and %s takes %d: a version that takes other inputs needs another model's name", e.Catalog.Features, m.Name, m.Features)
 	}
@@ -95,6 +99,7 @@ func (l *leader) rollOut(d *draft, edit *Edit) error {
 		}
 	}
 	m = d.editModel(e.Model)
+	m.MinZones = cmp.Or(e.MinZones, m.MinZones)
 	m.Start(rollout.Command{Version: e.Version, Canary: e.Canary, Weight: e.Weight, Bake: e.Bake})
 	l.stateOf(m).rollouts.ForgetCanary()
 	d.note("%s to be rolled out to %s of the shoppers", m.ID(m.Version(e.Version)), rollout.Percent(e.Weight))
@@ -149,7 +154,7 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 		return fmt.Errorf("a cluster may have %d models", MaxModels)
 	}
 	profiles := cmp.Or(e.Catalog, &s.Catalog)
-	m := Model{Name: e.Model, Features: profiles.Features, Bytes: profiles.Bytes}
+	m := Model{Name: e.Model, Features: profiles.Features, Bytes: profiles.Bytes, MinZones: e.MinZones}
 	m.Traffic = &Traffic{Workload: *s.DeclaredWorkload(), Reserve: new(s.ReserveState())}
 	if w := &m.Traffic.Workload; e.Deadline != 0 || e.Products != 0 {
 		class := slices.MaxFunc(w.Classes, func(a, b catalog.Class) int { return cmp.Compare(a.Share, b.Share) })
@@ -174,7 +179,9 @@ func (l *leader) addModel(d *draft, edit *Edit) error {
 func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 	m := d.editModel(model)
 	s, v := d.editSettings(), m.Version(e.Version)
-	if v == nil || e.Catalog != nil {
+	if s.SharesMachines {
+		v = sizedVersion(m, e)
+	} else if v == nil || e.Catalog != nil {
 		like := s.Model("").Heaviest()
 		if len(m.Versions) > 0 {
 			like = m.Heaviest()
@@ -195,7 +202,7 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 		s.setTypes(v.Tag, profiles)
 	}
 	mustRent := s.RealModel && l.opts.Provider != nil && len(l.health.own) == 0
-	if mustRent && !slices.ContainsFunc(s.Catalog.TypesOf(v.Tag), func(t catalog.Type) bool { return l.rents(s, &t) }) {
+	if mustRent && !slices.ContainsFunc(s.Catalog.TypesOf(s.poolTag(v.Tag)), func(t catalog.Type) bool { return l.rents(s, &t) }) {
 		return fmt.Errorf("no machine could be rented for %v: its catalog needs a type that the cloud has, with a start command", e.ModelID)
 	}
 	d.giveSlot(m, e.Version)
@@ -208,6 +215,16 @@ func (l *leader) addVersion(d *draft, model string, e *RolloutEdit) error {
 		return fmt.Errorf("a model may have %d versions: retire one first", maxModelVersions)
 	}
 	return nil
+}
+
+// sizedVersion lists a version on shared machines, unless it is listed. Without a size it has that of the version with most weight.
+func sizedVersion(m *Model, e *RolloutEdit) *ModelVersion {
+	if m.Version(e.Version) == nil {
+		m.Versions = append(m.Versions, ModelVersion{Version: e.Version, Tag: m.Name + "/" + e.Version})
+	}
+	v := m.Version(e.Version)
+	v.MemoryGB = cmp.Or(e.MemoryGB, v.MemoryGB, m.Heaviest().MemoryGB)
+	return v
 }
 
 // withProfiles returns the types that a version's catalog names. Those that the cluster knows take only their profile from
@@ -260,7 +277,7 @@ func retireModel(d *draft, id catalog.ModelID) error {
 	if err != nil {
 		return err
 	}
-	if v == nil && m.Traffic == nil {
+	if v == nil && m == d.settings().Model("") {
 		return errors.New("the default model can't be retired; its versions can, once others have their queries")
 	}
 	if v == nil {
@@ -298,7 +315,11 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 		return fmt.Errorf("%s is being retired: roll it out again once its machines have gone", m.Name)
 	}
 	own, setsDemand := *e, e.DemandQPS != nil || e.Auto
-	if setsDemand && e.For() == "" && m.Share > 0 {
+	forPool := e.For() == "" && d.settings().SharesMachines
+	if forPool {
+		m = &d.settings().pooled()[0]
+	}
+	if setsDemand && e.For() == "" && (m.Share > 0 || forPool) {
 		d.editSharedDemand(e)
 		own.DemandQPS, own.Auto = nil, false
 	} else if setsDemand && v == nil {
@@ -318,7 +339,7 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 		d.note("demand for %s by name set to %.0f queries a second", m.ID(v), *e.DemandQPS)
 	}
 	v = cmp.Or(v, m.Heaviest())
-	if e.Catalog != nil {
+	if e.Catalog != nil && !forPool {
 		if e.Catalog.Features != m.Features && d.base.shared(m) {
 			return fmt.Errorf("the catalog has %d features, and the other versions of %s take %d", e.Catalog.Features, m.Name, m.Features)
 		}
@@ -326,7 +347,7 @@ func (l *leader) editOneModel(d *draft, e *Edit) error {
 	}
 	noted := len(d.notes)
 	err = l.editVersion(d, stream(m), v.Tag, &own)
-	for i := noted; i < len(d.notes) && !m.Open(); i++ {
+	for i := noted; i < len(d.notes) && !m.Open() && !forPool; i++ {
 		d.notes[i] = m.Name + ": " + d.notes[i]
 	}
 	if own.DemandQPS != nil || own.Auto {

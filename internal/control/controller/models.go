@@ -47,8 +47,9 @@ func plainType(machineType string) string {
 	return plain
 }
 
-func (s *Settings) eachVersion(visit func(*Model, *ModelVersion)) {
-	models := s.Models // visit may give s another list
+func (s *Settings) eachVersion(visit func(*Model, *ModelVersion)) { eachVersionOf(s.Models, visit) }
+
+func eachVersionOf(models []Model, visit func(*Model, *ModelVersion)) {
 	for i := range models {
 		for j := range models[i].Versions {
 			visit(&models[i], &models[i].Versions[j])
@@ -60,7 +61,7 @@ func (s *Settings) eachVersion(visit func(*Model, *ModelVersion)) {
 // catalog describes.
 func (s *Settings) runs(machineType string) *provider.Runs {
 	m, v := s.versionOf(machineType)
-	if m == nil || (v.Tag == "" && !v.Profiled) {
+	if m == nil || (v.Tag == "" && !v.Profiled && !s.SharesMachines) {
 		return nil
 	}
 	r := &provider.Runs{ModelID: catalog.ModelID{Model: m.Name, Version: v.Version}, Features: m.Features}
@@ -83,6 +84,14 @@ func stream(m *Model) string {
 	return m.Name
 }
 
+// withStream is the inverse of stream.
+func (s *Settings) withStream(key string) *Model {
+	if key == "" {
+		return &s.pooled()[0]
+	}
+	return s.Model(key)
+}
+
 // asPool returns the settings as if every type were in one pool for the default model.
 func (s *Settings) asPool() *pool.Settings {
 	return &pool.Settings{
@@ -93,6 +102,9 @@ func (s *Settings) asPool() *pool.Settings {
 
 // poolSettings returns what a model's machines with some tags are planned from. It has no budget, and the whole model's demand.
 func (s *Settings) poolSettings(m *Model, tags ...string) pool.Settings {
+	if s.SharesMachines {
+		tags = []string{""}
+	}
 	p := *s.asPool()
 	p.Traffic, p.Budget, p.Speeds, p.Retiring = *s.TrafficOf(m), 0, nil, nil
 	p.Catalog.Features, p.Catalog.Bytes, p.Catalog.Types = m.Features, m.Bytes, s.Catalog.TypesOf(tags[0])
@@ -101,7 +113,11 @@ func (s *Settings) poolSettings(m *Model, tags ...string) pool.Settings {
 	}
 	for i := range p.Catalog.Types {
 		name := p.Catalog.Types[i].Name
-		if speed, measured := s.Speeds[name]; measured {
+		speed, differs := s.Speeds[name]
+		if s.SharesMachines {
+			speed, differs = sharedSpeed*cmp.Or(speed, 1), true
+		}
+		if differs {
 			if p.Speeds == nil {
 				p.Speeds = map[string]float64{}
 			}
@@ -125,6 +141,10 @@ func (s *Settings) setTypes(tag string, types []catalog.Type) {
 
 // versionOf returns the version that a type's machines run, or nil. Only the default model's first version has no tag.
 func (s *Settings) versionOf(machineType string) (*Model, *ModelVersion) {
+	if s.SharesMachines {
+		m := &s.pooled()[0]
+		return m, &m.Versions[0]
+	}
 	tag := tagOf(machineType)
 	if m := s.Model(catalog.ParseModelID(tag).Model); m != nil {
 		if j := slices.Index(m.Tags(), tag); j >= 0 {
@@ -170,7 +190,12 @@ func (c *Config) shared(m *Model) bool {
 }
 
 // VersionRating returns the rating of one version's machines.
-func (c *Config) VersionRating(v *ModelVersion) pool.Rating { return c.Rating.Pools[v.Tag] }
+func (c *Config) VersionRating(v *ModelVersion) pool.Rating {
+	if c.Settings.SharesMachines {
+		return c.Rating.Versions[v.Tag]
+	}
+	return c.Rating.Pools[v.Tag]
+}
 
 // ModelRating returns the load that a model's machines hold in queries that name no version.
 func (c *Config) ModelRating(m *Model) float64 { return m.RatedQPS(c.VersionRating) }
@@ -187,6 +212,10 @@ func (c *Config) SpendByTag() map[string]catalog.Money {
 // listModels returns what dispatchers get of the models.
 func (c *Config) listModels() (models []config.Model) {
 	s := &c.Settings
+	var sharedPart float64
+	if s.SharesMachines {
+		sharedPart = s.asPool().RatedPart(c.Rating.Rating)
+	}
 	for i := range s.Models {
 		m := &s.Models[i]
 		t := s.TrafficOf(m)
@@ -197,11 +226,13 @@ func (c *Config) listModels() (models []config.Model) {
 		}
 		for j, places := range m.Places() {
 			v := &m.Versions[j]
-			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: v.Tag, Dormant: c.dormant(m, v)}
+			version := config.ModelVersion{Version: v.Version, Weight: v.Weight, Tag: s.poolTag(v.Tag), Dormant: c.dormant(m, v)}
 			if v.Weight < config.WholeWeight { // so a model that has one version costs a snapshot nothing more
 				version.Places = places
 			}
-			if len(s.Tenants) > 0 {
+			if s.SharesMachines {
+				version.RatedPart = sharedPart
+			} else if len(s.Tenants) > 0 {
 				version.RatedPart = new(s.poolSettings(m, v.Tag)).RatedPart(c.VersionRating(v))
 			}
 			listed.Versions = append(listed.Versions, version)

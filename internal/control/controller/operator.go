@@ -85,6 +85,9 @@ func (s *Settings) check() error {
 	if s.Budget < 0 {
 		return errors.New("the budget is negative")
 	}
+	if err := s.checkSharing(); err != nil {
+		return err
+	}
 	for i := range s.Models {
 		if err := s.checkModel(&s.Models[i]); err != nil {
 			return err
@@ -128,6 +131,9 @@ func (l *leader) edit(d *draft, e Edit) error {
 		return err
 	}
 	s := d.editSettings()
+	if err := s.checkSharedEdit(&e); err != nil {
+		return err
+	}
 	if e.Catalog != nil {
 		var err error
 		e.Catalog, err = s.withOffers(&e)
@@ -154,6 +160,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 	if err := l.editOneModel(d, &e); err != nil {
 		return err
 	}
+	s.sumDemands()
 	if err := insureZone(d, e.InsureZone); err != nil {
 		return err
 	}
@@ -192,7 +199,7 @@ func (l *leader) edit(d *draft, e Edit) error {
 // editVersion writes the parts of an edit that each model has for itself. Its catalog is for the version with the tag.
 func (l *leader) editVersion(d *draft, model, tag string, e *Edit) error {
 	s := d.editSettings()
-	t := d.editTraffic(s.Model(model))
+	t := d.editTraffic(s.withStream(model))
 	if e.DemandQPS != nil {
 		t.DemandQPS, t.Auto, s.Pool = *e.DemandQPS, false, nil
 		if t.DemandQPS == 0 {
@@ -209,12 +216,12 @@ func (l *leader) editVersion(d *draft, model, tag string, e *Edit) error {
 		return err
 	}
 	if e.Catalog != nil {
-		if err := l.replaceCatalog(d, s.Model(model), tag, *e.Catalog); err != nil {
+		if err := l.replaceCatalog(d, s.withStream(model), tag, *e.Catalog); err != nil {
 			return err
 		}
 		l.followCatalog(d, e.Catalog)
 	}
-	p := s.poolSettings(s.Model(model), tag)
+	p := s.poolSettings(s.withStream(model), tag)
 	err := declare(d, &p, e.Workload)
 	*t = p.Traffic
 	return err

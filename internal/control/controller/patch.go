@@ -21,6 +21,7 @@ type patch struct {
 	Workloads   delta.Map[workloads]     `json:"workloads,omitzero"`
 	Speeds      delta.Map[float64]       `json:"speeds,omitzero"`
 	Ratings     delta.Map[pool.Rating]   `json:"ratings,omitzero"`
+	Parts       delta.Map[pool.Rating]   `json:"parts,omitzero"`
 	Layouts     delta.Map[config.Layout] `json:"layouts,omitzero"`
 }
 
@@ -48,6 +49,7 @@ func (ch *change) packed(base *Config) *change {
 	}
 	if ch.Rating != nil {
 		p.Ratings = delta.OfMaps(base.Rating.Pools, ch.Rating.Pools)
+		p.Parts = delta.OfMaps(base.Rating.Versions, ch.Rating.Versions)
 		out.Rating = &Rating{Rating: ch.Rating.Rating}
 		out.Rating.Healthy, out.Rating.Degraded = nil, nil // which are the pools' together
 	}
@@ -73,6 +75,7 @@ func (ch *change) unpack(base *Config) {
 	}
 	if r := ch.Rating; r != nil {
 		r.Pools = p.Ratings.Apply(base.Rating.Pools)
+		r.Versions = p.Parts.Apply(base.Rating.Versions)
 		var all pool.Rating
 		for _, one := range r.Pools {
 			all.Add(one)

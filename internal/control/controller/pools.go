@@ -37,13 +37,18 @@ func (l *leader) stewardOf(tag string) *steward {
 func (l *leader) learnSaved() {
 	c := &l.state.Config
 	stewards, models := make(map[string]*steward, len(l.stewards)), make(map[string]*modelState, len(l.models))
-	c.Settings.eachVersion(func(m *Model, v *ModelVersion) {
+	c.Settings.eachPool(func(m *Model, v *ModelVersion) {
 		s := l.stewardOf(v.Tag)
 		s.saved = c.Settings.poolSettings(m, v.Tag)
-		s.Learn(c.VersionRating(v), s.saved.Workload)
+		s.Learn(c.Rating.Pools[v.Tag], s.saved.Workload)
 		stewards[v.Tag], models[stream(m)] = s, l.stateOf(m)
-		l.stateOf(m).saved = m
 	})
+	for i := range c.Settings.Models {
+		m := &c.Settings.Models[i]
+		models[stream(m)] = l.stateOf(m)
+		l.stateOf(m).saved = m
+	}
+	l.holdings.Touch()
 	l.stewards, l.models = stewards, models
 }
 
@@ -64,16 +69,22 @@ type poolRound struct {
 	rating           pool.Rating // the saved one, until the round has a newer
 }
 
-// poolsOf returns the pools that a draft's models need: one for each version, for that version's part of the load.
+// poolsOf returns the pools that a draft's models need: one for each version, for that version's part of the load, or one for all.
 func (l *leader) poolsOf(d *draft) (pools []*poolRound) {
 	s := d.settings()
-	s.eachVersion(func(m *Model, v *ModelVersion) {
+	s.eachPool(func(m *Model, v *ModelVersion) {
 		t := s.TrafficOf(m)
 		pools = append(pools, &poolRound{
 			steward: l.stewardOf(v.Tag), settings: s.poolSettings(m, v.Tag), demandQPS: m.Planned(t, v), carriesQPS: m.Needs(t, v),
-			dormant: d.base.dormant(m, v), model: m, version: v, rating: d.base.VersionRating(v),
+			dormant: d.base.dormant(m, v), model: m, version: v, rating: d.base.Rating.Pools[v.Tag],
 		})
 	})
+	if s.SharesMachines {
+		p := pools[0]
+		gigabytes, machines := s.memoryNeeded()
+		p.demandQPS = max(p.demandQPS, p.DemandForMemory(&p.settings, p.rating.Healthy, gigabytes, machines))
+		p.carriesQPS = p.demandQPS
+	}
 	return pools
 }
 
@@ -105,11 +116,18 @@ func (l *leader) tend(d *draft, edited bool, next func(plan.Plan)) {
 			l.situate(d, c, p)
 		}
 		l.rate(d, pools, func(rerated bool) {
-			if l.health.informed(l.env.Now()) {
+			var parts map[string]pool.Rating
+			if d.settings().SharesMachines {
+				parts = l.placeVersions(d, pools[0], rerated)
+			} else if l.health.informed(l.env.Now()) {
 				l.advanceRollouts(d, c, pools)
 			}
-			if rerated || d.change.Settings != nil {
+			if rerated || parts != nil || d.change.Settings != nil {
 				d.change.Rating = d.settings().wholeRating(pools)
+				d.change.Rating.Versions = d.base.Rating.Versions
+			}
+			if parts != nil {
+				d.change.Rating.Versions = parts
 			}
 			if edited {
 				next(d.settings().wholePlan(pools))
@@ -202,7 +220,9 @@ func (l *leader) carryOut(d *draft, p *poolRound, m *pool.Moves) {
 		if n > 0 {
 			victims := l.victimsIn(d, p, match)
 			for _, v := range victims[:min(n, len(victims))] {
-				d.move(v, Draining, cause)
+				if l.vacated(v) {
+					d.move(v, Draining, cause)
+				}
 			}
 		}
 	}
@@ -276,10 +296,10 @@ func explainRating(was, is *pool.Rating) string {
 // wholeRating rates the cluster at the settings' weights.
 func (s *Settings) wholeRating(pools []*poolRound) *Rating {
 	whole, rated := &Rating{Pools: make(map[string]pool.Rating, len(pools))}, byTag(pools)
-	for i := range s.Models {
-		whole.Add(s.Models[i].Rating(func(v *ModelVersion) pool.Rating { return rated[v.Tag].rating }))
+	for _, m := range s.pooled() {
+		whole.Add(m.Rating(func(v *ModelVersion) pool.Rating { return rated[v.Tag].rating }))
 	}
-	s.eachVersion(func(_ *Model, v *ModelVersion) { whole.Pools[v.Tag] = rated[v.Tag].rating })
+	s.eachPool(func(_ *Model, v *ModelVersion) { whole.Pools[v.Tag] = rated[v.Tag].rating })
 	return whole
 }
 

@@ -199,7 +199,7 @@ func (l *leader) startDryRun(now time.Duration) {
 // One that is to last beyond this turn gets a saved version of its own, too.
 func (l *leader) copy(lasting bool) *leader {
 	other := new(*l)
-	other.Controller = new(*l.Controller)
+	other.Controller, other.holdings = new(*l.Controller), nil
 	if c := &other.state.Config; lasting {
 		c.machines, c.names, c.asked = maps.Clone(c.machines), maps.Clone(c.names), maps.Clone(c.asked)
 		c.rented = maps.Clone(c.rented)

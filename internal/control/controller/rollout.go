@@ -44,23 +44,37 @@ func (l *leader) advanceRollout(d *draft, c *census, pools []*poolRound) {
 	if m.AtRest() && (!d.base.Rebuilding || len(pools) == 1) {
 		return
 	}
-	facts := rollout.Facts{
-		SavedQPS: d.base.ModelRating(m), Rebuilding: d.base.Rebuilding, Adopted: l.adopted,
-		Now: l.env.Now(), Heard: l.health.heard, Watched: l.health.watched,
-	}
+	facts := l.rolloutFacts(d, m)
 	for _, p := range pools {
 		facts.Capacities = append(facts.Capacities, l.capacityOf(d, c, p))
 		if m.Rollout.Phase == rollout.Canary && p.version.Version == m.Rollout.Version {
 			facts.Losses = l.lossesOf(d, p.tag())
 		}
 	}
-	m = m.Clone()
-	if notes := l.stateOf(m).rollouts.Advance(m, d.settings().TrafficOf(m), &facts); len(notes) > 0 {
-		*d.editModel(m.Name), d.notes = *m, append(d.notes, notes...)
+	if moved := l.moveWeights(d, m, &facts); moved != nil {
 		for i, p := range pools {
-			p.model, p.version = m, &m.Versions[i]
+			p.model, p.version = moved, &moved.Versions[i]
 		}
 	}
+}
+
+// rolloutFacts returns a model's facts, as yet without its versions' capacities.
+func (l *leader) rolloutFacts(d *draft, m *Model) rollout.Facts {
+	return rollout.Facts{
+		SavedQPS: d.base.ModelRating(m), Rebuilding: d.base.Rebuilding, Adopted: l.adopted,
+		Now: l.env.Now(), Heard: l.health.heard, Watched: l.health.watched,
+	}
+}
+
+// moveWeights writes a model's next step into a draft, and returns the model after it. It returns nil if there is none.
+func (l *leader) moveWeights(d *draft, m *Model, facts *rollout.Facts) *Model {
+	m = m.Clone()
+	notes := l.stateOf(m).rollouts.Advance(m, d.settings().TrafficOf(m), facts)
+	if len(notes) == 0 {
+		return nil
+	}
+	*d.editModel(m.Name), d.notes = *m, append(d.notes, notes...)
+	return m
 }
 
 // capacityOf returns what a rollout may know of a version's machines.
@@ -122,8 +136,10 @@ func (c *Controller) RolloutDetail(m *Model) string {
 	}
 	for i := range m.Versions {
 		v := &m.Versions[i]
-		switch moves := l.stewardOf(v.Tag).Latest(); {
+		switch moves := l.stewardOf(c.state.Settings.poolTag(v.Tag)).Latest(); {
 		case v.Goal <= v.Weight || moves == nil:
+		case c.state.Settings.SharesMachines:
+			return "waiting for machines to find room for " + m.ID(v) + ", and to load it"
 		case !moves.Any(func(k pool.Stock) bool { return !k.SoldOut || k.Scarce }):
 			return "waiting for more of your workers to run " + m.ID(v) + ", or for those of the other versions to stop"
 		case awaitsBoots(moves):

@@ -55,7 +55,7 @@ func founded(t tester, models int) *rig {
 		s.Catalog.Types = append(s.Catalog.Types, dearer)
 	}
 	for i := range models {
-		shares = append(shares, ModelShare{catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, 1 / float64(i+1)})
+		shares = append(shares, ModelShare{ModelID: catalog.ModelID{Model: fmt.Sprint("m", i), Version: "1"}, Share: 1 / float64(i+1)})
 	}
 	plain := s.Catalog
 	s.ListModels(shares)

@@ -17,6 +17,7 @@ import (
 type ModelShare struct {
 	catalog.ModelID
 	Share float64 `json:"share"`
+	Footprint
 }
 
 // ListModels gives first settings their models, of which the first is the default one. Each has the catalog's profiles and the
@@ -30,19 +31,27 @@ func (s *Settings) ListModels(models []ModelShare) {
 	for _, first := range models {
 		total += first.Share
 	}
+	s.SharesMachines = CanShare(&s.Catalog, models)
 	var tags []string
 	for _, first := range models {
 		t := common
 		m := rollout.New(first.ModelID, &s.Catalog, &t)
 		m.Share = first.Share / total
 		t.DemandQPS *= m.Share
+		if s.SharesMachines {
+			t.Auto, m.MinZones, m.Versions[0].MemoryGB = false, first.MinZones, first.MemoryGB
+		}
 		s.Models, tags = append(s.Models, m), append(tags, m.Versions[0].Tag)
 	}
 	first := &s.Models[0]
-	s.SharedQPS, s.DemandQPS, first.Traffic = common.DemandQPS, first.Traffic.DemandQPS, nil
+	s.SharedQPS = common.DemandQPS
 	if s.Model(catalog.FirstModel.Model) == nil {
 		first.Aliases = []string{catalog.FirstModel.Model}
 	}
+	if s.SharesMachines {
+		return
+	}
+	s.DemandQPS, first.Traffic = first.Traffic.DemandQPS, nil
 	types := s.Catalog.Types
 	s.Catalog.Types = nil
 	for _, tag := range slices.Sorted(slices.Values(tags)) {
@@ -53,7 +62,7 @@ func (s *Settings) ListModels(models []ModelShare) {
 // Demand returns the rate that an edit which names no model has set, or that has followed the load since.
 func (s *Settings) Demand() (qps float64) {
 	switch {
-	case len(s.Models) == 0 || s.Models[0].Share == 0:
+	case len(s.Models) == 0 || s.Models[0].Share == 0 || s.SharesMachines:
 		return s.DemandQPS
 	case !s.Auto:
 		return s.SharedQPS
@@ -78,6 +87,9 @@ func (d *draft) editSharedDemand(e *Edit) {
 		s.SharedQPS = *e.DemandQPS
 		d.note("the models' common demand set to %.0f queries a second", s.SharedQPS)
 	}
+	if s.SharesMachines {
+		s.Auto = e.Auto
+	}
 	if e.Auto {
 		d.note("the models' demands set to follow their loads")
 	}
@@ -87,7 +99,7 @@ func (d *draft) editSharedDemand(e *Edit) {
 			continue
 		}
 		t := d.editTraffic(m)
-		t.Auto, d.editModel(m.Name).HoldQPS = e.Auto, 0
+		t.Auto, d.editModel(m.Name).HoldQPS = e.Auto && !s.SharesMachines, 0
 		if e.DemandQPS != nil && had > 0 {
 			t.DemandQPS *= s.SharedQPS / had
 		} else if e.DemandQPS != nil { // as only a lone model may have had none
@@ -121,8 +133,19 @@ func (l *leader) followShares(d *draft, samples []observe.Sample) {
 			parts = append(parts, watch.Part{Model: m.Name, Declared: m.Share, LoadQPS: samples[i].Queries, DemandQPS: t.DemandQPS})
 		}
 	}
-	for _, part := range l.gauges.shares.Follow(s.SharedQPS, parts) {
+	demand, follow := s.SharedQPS, l.gauges.shares.Follow
+	if s.SharesMachines && s.Auto { // no load is a flood, since the pool grows with it
+		demand = max(s.DemandQPS, watch.Load(parts))
+	} else if s.SharesMachines {
+		follow = l.gauges.shares.FollowLate
+	}
+	wereRising := len(l.gauges.shares.Rising)
+	changed := follow(demand, parts)
+	if wereRising+len(l.gauges.shares.Rising) > 0 {
+		l.holdings.Touch()
+	}
+	for _, part := range changed {
 		d.editTraffic(d.settings().Model(part.Model)).DemandQPS = part.DemandQPS
-		d.note("%s has %.3g%% of the demand", part.Model, 100*part.DemandQPS/s.SharedQPS)
+		d.note("%s has %.3g%% of the demand", part.Model, 100*part.DemandQPS/demand)
 	}
 }

@@ -37,6 +37,9 @@ func (l *leader) advance(d *draft, now time.Duration) {
 			discard(&l.entered, name)
 			discard(&l.news, name)
 			l.health.forget(name, now)
+			if _, known := l.health.declared[name]; !known {
+				l.holdings.Forget(name)
+			}
 			continue
 		}
 		e := l.entry(m, now)
@@ -74,6 +77,7 @@ func (l *leader) booting(d *draft, m Machine, e *entry) {
 	switch t := d.settings().Catalog.Find(m.Type); {
 	case l.ended(m):
 		l.reclaimed(d, m)
+	case l.health.attached(m.Name) && l.holdings.Empty(m.Name): // it can take no other machine's place yet
 	case l.health.attached(m.Name):
 		d.move(m, Serving, "up")
 		l.outages.CameUp(m.Type, l.env.Now())

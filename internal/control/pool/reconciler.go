@@ -18,12 +18,13 @@ type Reconciler struct {
 	passedOver int        // as in a job
 
 	rater
-	limits typeLimits
+	limits                   typeLimits
+	qpsPerGB, qpsForMachines float64 // see DemandForMemory
 }
 
 // Copy returns a reconciler for a dry run, which starts from the same target.
 func (r *Reconciler) Copy() *Reconciler {
-	return &Reconciler{previous: r.previous, idle: r.idle, limits: r.limits, rater: rater{efficiency: r.efficiency}}
+	return &Reconciler{previous: r.previous, idle: r.idle, limits: r.limits, qpsPerGB: r.qpsPerGB, rater: rater{efficiency: r.efficiency}}
 }
 
 // Latest returns the latest choice, or nil. The caller must not change it.
@@ -169,7 +170,7 @@ type typeLimits struct {
 func (r *Reconciler) Limits(s *Settings) []float64 {
 	l := typeLimits{new(s.Catalog), new(*s.PlannedWorkload()), r.limits.qps}
 	if !reflect.DeepEqual(l.catalog, r.limits.catalog) || !reflect.DeepEqual(l.workload, r.limits.workload) {
-		l.qps = nil
+		l.qps, r.qpsPerGB = nil, 0
 		for _, t := range s.Catalog.Types {
 			l.qps = append(l.qps, plan.Limit(l.catalog, l.workload, plan.Pool{t.Name: 1}))
 		}

@@ -33,12 +33,14 @@ type Model struct {
 	// Features and Bytes are as in a catalog.
 	Features int           `json:"features,omitempty"`
 	Bytes    catalog.Bytes `json:"bytes,omitzero"`
-	// Traffic is nil for the first model, whose traffic is in the cluster's own settings.
+	// Traffic is nil for the first model, whose traffic is in the cluster's own settings, unless the models share machines.
 	Traffic  *pool.Traffic `json:"traffic,omitempty"`
 	Versions []Version     `json:"versions"`
 	Rollout  Rollout       `json:"rollout,omitzero"` // the latest
 	// Share is its declared part of a demand that several models have in common. It is 0 if its demand is its own.
 	Share float64 `json:"share,omitempty"`
+	// MinZones is as in a Footprint.
+	MinZones int `json:"min_zones,omitempty"`
 	// HoldQPS is the rating to keep while versions share the model's queries, if it has no demand or isn't rated for it.
 	HoldQPS float64 `json:"hold_qps,omitempty"`
 	// Spread was last measured while it had several versions.
@@ -68,10 +70,20 @@ type Version struct {
 	Ahead int `json:"ahead,omitempty"`
 	// DemandQPS is the rate to rent for beyond its weight, for the queries that name it.
 	DemandQPS float64 `json:"demand_qps,omitempty"`
+	// MemoryGB is as in a Footprint.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
 	// Profiled says that its profiles came with a rollout, so a cloud's own catalog doesn't describe it.
 	Profiled bool `json:"profiled,omitempty"`
 	// Retired says that it leaves the list once its rented machines have gone.
 	Retired bool `json:"retired,omitempty"`
+}
+
+// Footprint is what a model takes of machines that it shares with others.
+type Footprint struct {
+	// MemoryGB is the size of one copy of a version.
+	MemoryGB float64 `json:"memory_gb,omitempty"`
+	// MinZones is the fewest zones that the model must serve from. 0 stands for 1.
+	MinZones int `json:"min_zones,omitempty"`
 }
 
 // Phase is how far a rollout has come.

@@ -3,6 +3,8 @@ package watch
 import (
 	"cmp"
 	"iter"
+	"math"
+	"slices"
 
 	"larkspur/internal/base/config"
 	"larkspur/internal/base/wire"
@@ -24,11 +26,37 @@ func ByModel(s *config.Summary, defaultModel string) iter.Seq2[string, *config.S
 	return func(yield func(string, *config.Summary) bool) {
 		part := *s
 		for name, u := range used {
-			part.Offered, part.Lent = offered[name], config.Lent{Products: u.Lent}
-			part.Outcomes = [wire.Outcomes]uint64{wire.Overloaded: u.Refused, wire.Predicted: u.InTime + u.Short}
+			narrow(&part, offered[name], &u)
 			if !yield(name, &part) {
 				return
 			}
 		}
 	}
+}
+
+// Floods reports whether one sample of a model's load is over twice its demand, beyond chance.
+func Floods(loadQPS, demandQPS float64) bool {
+	return loadQPS > 2*demandQPS+shareSigmas*math.Sqrt(max(1, demandQPS))
+}
+
+// Without returns a summary that doesn't count some models' queries.
+func Without(s *config.Summary, models map[string]bool, defaultModel string) *config.Summary {
+	if len(models) == 0 {
+		return s
+	}
+	var used config.VersionUsage
+	for _, u := range s.Versions {
+		if !models[u.Model] {
+			used.Add(&u)
+		}
+	}
+	part := *s
+	narrow(&part, slices.DeleteFunc(slices.Clone(s.Offered), func(o config.Offered) bool { return models[cmp.Or(o.Model, defaultModel)] }), &used)
+	return &part
+}
+
+// narrow makes a summary count only some of its queries.
+func narrow(s *config.Summary, offered []config.Offered, u *config.VersionUsage) {
+	s.Offered, s.Lent = offered, config.Lent{Products: u.Lent}
+	s.Outcomes = [wire.Outcomes]uint64{wire.Overloaded: u.Refused, wire.Predicted: u.InTime + u.Short}
 }

@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"math"
+	"slices"
 )
 
 // Shares divides a fixed demand among models by their shares of the load. Its zero value is ready.
@@ -12,10 +13,15 @@ import (
 // anyone's flood. Up to the demand, every part is at least its model's own load.
 type Shares struct {
 	models map[string]*shareMeans
+	// For FollowLate: the previous sample's loads, and how many samples in a row have been within the demand.
+	previous map[string]float64
+	calm     int
+	// Rising has the rate that each model whose share is climbing would reach within half a minute, as of the latest sample.
+	Rising map[string]float64
 }
 
-// shareMeans are two fading means of one model's share.
-type shareMeans struct{ quick, slow float64 }
+// shareMeans are fading means of one model's share.
+type shareMeans struct{ quick, recent, slow float64 }
 
 // Part is one model's part of a demand.
 type Part struct {
@@ -27,17 +33,48 @@ type Part struct {
 const (
 	// quickGain and slowGain are the weights of a new sample. The means span about 3 s, and 2 minutes.
 	quickGain, slowGain = 0.5, 1.0 / 120
+	// The recent mean trails a steady climb by about 5 s, so lookAhead times its lag is half a minute of that climb.
+	recentGain, lookAhead = 1.0 / 7, 6
 	// A part changes only by minShareDrift of itself, and by shareSigmas standard deviations of the mean that calls for it.
 	minShareDrift, shareSigmas = 0.02, 4
 )
 
+// Load returns the load of all the parts.
+func Load(parts []Part) (qps float64) {
+	for _, p := range parts {
+		qps += p.LoadQPS
+	}
+	return qps
+}
+
+func exceeds(loadQPS, demandQPS float64) bool {
+	return loadQPS > demandQPS+shareSigmas*math.Sqrt(demandQPS)
+}
+
+// FollowLate is Follow for the previous sample, if the samples on both sides of it were within the demand too. A flood that fills only
+// a part of its first or last sample would pass for a rise. On shared machines it would then take the others' time at once.
+func (s *Shares) FollowLate(demandQPS float64, parts []Part) (changed []Part) {
+	late, previous := slices.Clone(parts), s.previous
+	s.previous = make(map[string]float64, len(parts))
+	for i, p := range parts {
+		late[i].LoadQPS, s.previous[p.Model] = previous[p.Model], p.LoadQPS
+	}
+	s.calm++
+	if exceeds(Load(parts), demandQPS) {
+		s.calm = 0
+	}
+	if s.calm < 3 {
+		s.Rising = nil
+		return nil
+	}
+	return s.Follow(demandQPS, late)
+}
+
 // Follow takes one sample of every model, and returns the parts whose demand should change.
 func (s *Shares) Follow(demandQPS float64, parts []Part) (changed []Part) {
-	load := 0.0
-	for _, p := range parts {
-		load += p.LoadQPS
-	}
-	if load == 0 || load > demandQPS+shareSigmas*math.Sqrt(demandQPS) {
+	load := Load(parts)
+	s.Rising = map[string]float64{}
+	if load == 0 || exceeds(load, demandQPS) {
 		return nil
 	}
 	// A trickle says little of the load that the demand is for, so under half the demand it counts in part.
@@ -45,13 +82,18 @@ func (s *Shares) Follow(demandQPS float64, parts []Part) (changed []Part) {
 	s.models = make(map[string]*shareMeans, len(parts))
 	for _, p := range parts {
 		has, sample := p.DemandQPS/demandQPS, p.Declared+trust*(p.LoadQPS/load-p.Declared)
-		mean := cmp.Or(was[p.Model], &shareMeans{has, has})
+		mean := cmp.Or(was[p.Model], &shareMeans{has, has, has})
 		mean.quick += quickGain * (sample - mean.quick)
+		mean.recent += recentGain * (sample - mean.recent)
 		mean.slow += slowGain * (sample - mean.slow)
 		s.models[p.Model] = mean
 		differs := func(share, gain float64) bool {
 			variance := trust * max(share, has) / load * gain / (2 - gain) // of a fading mean of counts
 			return math.Abs(share-has) > max(minShareDrift*has, shareSigmas*math.Sqrt(variance))
+		}
+		noise := math.Sqrt(mean.quick / load * quickGain / (2 - quickGain))
+		if lag := mean.quick - mean.recent; lag > (shareSigmas-1)*noise { // the two means share part of their noise
+			s.Rising[p.Model] = min(1, mean.quick+lookAhead*lag) * demandQPS
 		}
 		switch {
 		case mean.quick > has && differs(mean.quick, quickGain):

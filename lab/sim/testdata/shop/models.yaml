@@ -4,7 +4,7 @@ catalog: catalog.yaml
 budget_usd_per_hour: 3
 demand_qps: 1500
 dispatchers: 3
-models: {count: 3, zipf: 0.5, memory_gb: [4, 1], refresh_every: 30s}
+models: {count: 3, zipf: 0.5, refresh_every: 30s}
 classes: [{name: ranking, share: 1, deadline: 200ms, sizes: [[50, 1], [150, 1]]}]
 load: [{at: 0s, qps: 500}, {at: 39s, qps: 500}]
 events:
