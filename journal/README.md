@@ -116,6 +116,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
 | [rollouts](rollouts.md) | Several models and versions share one budget | stands |
 | [a-thousand-models](a-thousand-models.md) | Each pool has a reconciler, the budget is divided once a round, and a version carries only what changed | stands |
+| [placing](placing.md) | Versions are placed on shared machines by ranked needs, and rated for their part of the time | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
 
 ## Planning and rating
