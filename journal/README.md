@@ -25,8 +25,8 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | entry | decision | status |
 | --- | --- | --- |
 | [cells](cells.md) | Each worker belongs to one dispatcher, which knows it exactly | stands |
-| [routing](routing.md) | Clients spread products by the cells' announced weights | stands |
-| [subsets](subsets.md) | With over 8 cells, a client uses a subset of them | stands |
+| [routing](routing.md) | Clients spread products by the cells' announced weights | stands, within a zone first ([spilling-between-zones](spilling-between-zones.md)) |
+| [subsets](subsets.md) | With over 8 cells, a client uses a subset of them | stands, and [subsets-by-version](subsets-by-version.md) extends it to many versions |
 | [subsets-by-version](subsets-by-version.md) | Each model version has a subset, and pings carry only what has changed | stands |
 | [spilling-between-zones](spilling-between-zones.md) | A query stays in its zone, and a zone spills only its excess | stands |
 | [control-at-scale](control-at-scale.md) | Work off the query path must not grow with the square of the cluster | stands |
@@ -75,7 +75,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [one-response](one-response.md) | No fault allows a second response | stands, but for its lease file ([registrar-restarts](registrar-restarts.md)) and its times ([long-id-memory](long-id-memory.md)) |
 | [registrar-restarts](registrar-restarts.md) | A registrar keeps nothing on disk, and abstains after a start | stands, and [long-id-memory](long-id-memory.md) adds the copy |
 | [registrars-at-scale](registrars-at-scale.md) | One group of three registrars is enough | stands, with the figures of [long-id-memory](long-id-memory.md) |
-| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands |
+| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands, and [changing-members](changing-members.md) lets their list change |
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands |
 
 ## Transport and stock protocols
@@ -92,13 +92,13 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [runtime-tricks](runtime-tricks.md) | Which tricks below the language pay for themselves | stands |
 | [datagrams](datagrams.md) | Batches could travel by UDP | removed: see [transport](transport.md) |
 | [gateway](gateway.md) | Any dispatcher takes stock queries for the whole pool | stands, but for its servers ([stock-path](stock-path.md)) |
-| [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands |
-| [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands |
+| [stock-path](stock-path.md) | The gateway serves HTTP and gRPC on event loops of its own | stands, but for their threads ([front-threads](front-threads.md)) |
+| [wide-requests](wide-requests.md) | A stock request's bytes land once, and a flood's are never sent | stands, and [overload](overload.md) has today's rule for shedding |
 | [stock-floods](stock-floods.md) | A gateway refuses a flood before it decodes it | stands, but for its rules ([overload](overload.md)) |
 | [overload](overload.md) | A gateway admits what each of its turns writes off | stands |
 | [front-threads](front-threads.md) | Fronts get only the threads that they need | stands |
 | [xds](xds.md) | Dispatchers steer stock gRPC callers, and hold their ejection off while gateways refuse | stands |
-| [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands |
+| [protocols](protocols.md) | Dispatchers are planned and rated for the callers' protocol | stands, with the costs of [bytes-and-cores](bytes-and-cores.md), and [xds](xds.md) replaces our gRPC balancer |
 | [error-texts](error-texts.md) | An error's text has at most 1,024 bytes | stands |
 | [damaged-frames](damaged-frames.md) | No signal or damaged frame may make a role panic | stands |
 
@@ -114,7 +114,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [rejections](rejections.md) | A failed batch is split until the bad query is alone | stands, but [two-strikes](two-strikes.md) decides whose fault it is |
 | [two-strikes](two-strikes.md) | A query is judged by two tries, and a model's failure is a `model error` | stands |
 | [fatal-queries](fatal-queries.md) | A query that crashes servers may cost two, and never the last | stands |
-| [rollouts](rollouts.md) | Several models and versions share one budget | stands |
+| [rollouts](rollouts.md) | Several models and versions share one budget | stands, as [a-thousand-models](a-thousand-models.md) and [sharing-machines](sharing-machines.md) extend it |
 | [a-thousand-models](a-thousand-models.md) | Each pool has a reconciler, the budget is divided once a round, and a version carries only what changed | stands |
 | [placing](placing.md) | Versions are placed on shared machines by ranked needs, and rated for their part of the time | stands |
 | [own-shoppers](own-shoppers.md) | Each experiment draws its own shoppers | stands |
@@ -130,7 +130,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [delay-in-the-plan](delay-in-the-plan.md) | Lasting delay changes the rating and the plan | stands, but for its fitted allowance ([reserve](reserve.md)) |
 | [reserve](reserve.md) | Spare capacity follows the measured misses | stands |
 | [scaler](scaler.md) | The demand follows a forecast of the load | stands |
-| [zones](zones.md) | Spot machines are spread so that any one pool may run dry | stands |
+| [zones](zones.md) | Spot machines are spread so that any one pool may run dry | stands, and [renting-by-zone](renting-by-zone.md) adds callers' zones and a lost zone |
 | [reclaims](reclaims.md) | How the leader moves from one pool to the next | stands |
 | [replacing-machines](replacing-machines.md) | What may be released, and when | stands |
 | [slow-machines](slow-machines.md) | A slow machine is rated lower, and isn't taken for dead | stands |
