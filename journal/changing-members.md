@@ -63,7 +63,7 @@ They cost one byte in each frame of votes, two counts of bits for each verdict, 
 
 ## What shows it
 
-Two seeded tests run the real code in virtual time. One changes the registrars again and again under cuts, pauses and restarts, and sends each key five times: 600 seeds had no second winner. The other changes six controllers' roster under kills, cuts and old or empty disks, with flags that never change: 500 seeds, which added 17,000 members, lost no version. Each fault below was planted by hand.
+Two seeded tests run the real code in virtual time. One changes the registrars again and again under cuts, pauses and restarts, and sends each key five times: 600 seeds had no second winner. The other changes six controllers' roster under kills, cuts and old or empty disks, with flags that never change: 500 seeds, which added 17,000 members, lost no version. Each fault below was planted in the code.
 
 | planted fault | random seeds that fail | a scripted test fails |
 | --- | --- | --- |
