@@ -9,8 +9,8 @@ const shopScenarios = "../lab/sim/testdata/shop/"
 
 func TestAZoneIsLostUnderStockCallers(t *testing.T) {
 	r, _ := newUrgentUser(t).benchInTime(shopScenarios+"zones.yaml", "--protocol=grpc")
-	// Over half of the callers are outside the zone that has the machines, and no query can cross more than twice.
-	if r.CrossZoneShare < 0.4 || r.CrossZoneShare > 2 || len(r.Events) != 2 || r.LostWithZone == 0 {
+	// Every zone has machines, so little crosses beside the nodes' own messages. Callers that ignored zones would give 0.67.
+	if r.CrossZoneShare <= 0 || r.CrossZoneShare > 0.2 || len(r.Events) != 2 || r.LostWithZone == 0 {
 		t.Errorf("%v crossed a zone, and %d queries went with one, in %+v", r.CrossZoneShare, r.LostWithZone, r.Events)
 	}
 }
