@@ -36,12 +36,22 @@ type holding struct {
 
 // holdings is what a dispatcher knows of the versions on a machine.
 type holdings struct {
-	held     []*holding
+	held []*holding
+	// sole is the room for held on a machine that isn't shared. Apart from the worker, it would cost each frame two cache misses.
+	sole struct {
+		list [1]*holding
+		holding
+	}
 	reported wire.Holdings
 	ordered  wire.Order // the latest that it was sent, or has reported
 	untold   bool       // the controllers haven't had reported
 
 	usualStrength float64 // before its latest load
+}
+
+func (h *holdings) holdOnly(m wire.Model) {
+	h.sole.holding = holding{model: m, share: 1}
+	h.held = append(h.sole.list[:0], &h.sole.holding)
 }
 
 // holdingOf returns the machine's holding of a version, or nil.

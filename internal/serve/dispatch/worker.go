@@ -131,7 +131,7 @@ func (w *worker) hello(now time.Duration, body []byte) error {
 	}
 	w.largestBatch, w.config.Shared, w.held = h.LargestBatch, h.Shared, nil
 	if !h.Shared {
-		w.held = []*holding{{model: h.Model, share: 1}}
+		w.holdOnly(h.Model)
 	}
 	w.config.Type, w.config.Own, w.config.Model, w.usage = machineType, h.Own, h.Model, d.tally.usageOf(machineType)
 	d.readiness.lastWelcomed = now
