@@ -73,7 +73,8 @@ Cells matter more than any rule. With 45 accelerators the worst model has 0.998 
 - **A version stays loaded until its last job has ended.** The dispatcher stops its batches before it passes the order on, and the worker waits for those that it has.
 - **A failure belongs to a version on a machine.** Ejection and probes are kept for each such pair. A machine is reported as failing only if all of its versions do.
 - **A Match visits no version but those of a ready machine.** Matching took 1.0 µs a query with 100 models, and 2.4 µs with 1,000 on the same 50 machines. Each then holds 40 versions in place of 5, and the batches are smaller.
-- **One model is served as before.** `sim peak --scale 0.1` printed the same report, with the same number of turns. Its CPU time was within the noise of a busy host.
+- **One model is served as before.** `sim peak --scale 0.1` printed the same report, with the same number of turns.
+  The dispatcher's part of the CPU samples of `sim peak --scale 0.3` rose from 17.4% to 19.4%, over three runs each, and fell to 18.0% once a machine's only holding was stored beside its worker.
 
 Queues, batch sizes, pressure and short answers are the same code for both kinds of machine. The loop that picks a machine, and the test of room, are not: `Policy.serve` leaves work to other types of machine, which needs every machine to hold the version.
 
