@@ -58,14 +58,14 @@ func TestAPlanCountsTheBytesThatAProfileMeasured(t *testing.T) {
 			t.Errorf("with %q, it measured %+v", declared, b)
 		}
 	}
-	// Two dispatchers pass on 3.4 GB a second, and a query of 80 rows has 196 KB.
-	settings := u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 100, demand_qps: 27000, dispatchers: 2,
+	// Two dispatchers of four cores pass on 4 GB a second, and a query of 80 rows has 196 KB.
+	settings := u.write("s.yaml", `{name: s, catalog: catalog.yaml, budget_usd_per_hour: 100, demand_qps: 32000, dispatchers: 2,
 classes: [{name: c, share: 1, deadline: 1s, sizes: [[80, 1]]}]}`)
 	var plan struct {
 		RatedQPS float64 `json:"rated_qps"`
 	}
 	text := u.start("plan", settings, "--json").succeed()
-	if err := json.NewDecoder(strings.NewReader(text)).Decode(&plan); err != nil || plan.RatedQPS < 12000 || plan.RatedQPS > 17340 {
+	if err := json.NewDecoder(strings.NewReader(text)).Decode(&plan); err != nil || plan.RatedQPS < 14000 || plan.RatedQPS > 20400 {
 		t.Errorf("the plan is %s: %v", text, err)
 	}
 }
