@@ -131,7 +131,7 @@ func TestBadChangesOfASharedPoolSayWhy(t *testing.T) {
 }
 
 func BenchmarkIdleRoundOfASharedPool(b *testing.B) {
-	r := sharing(b, MaxModels, 30000)
+	r := sharing(b, MaxModels, 200_000)
 	l := r.leader().leader
 	r.RunFor(10 * time.Second)
 	for b.Loop() {
