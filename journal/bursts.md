@@ -59,3 +59,8 @@ At 2.5 GB a second, one stall takes more buffers than the 64 MiB that might lie 
 A helper that filled a strand's socket gave it back to the loop, which watched it in one turn and wrote at the end of the next. Now the helper waits a millisecond for room, and the loop writes such a strand before its reads.
 
 These two and the worker's report weren't timed apart. One machine at 16,000 a second on four cores went from 87.7 and 88.4% to 96.6 and 94.4%.
+
+## What it came to
+
+Three runs of 10 s on the quiet host had 99.3, 96.6 and 96.3% in time at 40,000 a second, and the median trip took 6 ms. **So the target of 99% is met in one run of three,** and the rating is now under 40,000.
+The misses may be of the first half second, while the buffers are cold and the strands aren't dialled. That wasn't checked. At 55,000 a second, 27 to 39% were in time before the last two changes, and it wasn't run again.

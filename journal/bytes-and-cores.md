@@ -11,11 +11,12 @@ In a profile of one cell of `bench fast`, the kernel's sends take 41% of the dis
 | | one core | four | one, with TLS | four, with TLS | planned, in ns a byte: clear; TLS |
 | --- | --- | --- | --- | --- | --- |
 | a bare relay | 35, 36 | 63, 57 | 183, 150 | 170, 171 | |
-| the Go client | 50, 52 | 66, 64 | 136, 129 | 145, 152 | 0.7; 1.5 |
-| unary gRPC | 61, 67 | 90, 82 | 194, 131 | 174, 178 | 0.95; 1.75 |
-| a gRPC stream | 70, 75 | 92, 83 | 186, 162 | 239, 201 | 0.95; 2.2 |
+| the Go client | 50, 52 | 66, 64 | 136, 129 | 145, 152 | 1.0; 1.5 |
+| unary gRPC | 61, 67 | 90, 82 | 194, 131 | 174, 178 | 1.05; 1.75 |
+| a gRPC stream | 70, 75 | 92, 83 | 186, 162 | 239, 201 | 1.05; 2.2 |
 | binary REST | 64, 84 | 173, 142 | 180, 212 | 679, 641 | 1.1; 3.2 |
 
+The costs in the clear come from another, quiet host, where four cores took 99 µs by the Go client and 104 to 109 by gRPC. At 0.7 ns, `bench fast` was rated for 42,559, which it did not hold ([bursts](bursts.md)).
 REST on four cores was refusing most of its requests, so its plan stays an estimate for two. JSON, the cost of a query apart from its bytes, and the cores for refusing a flood weren't measured again.
 
 The Go client's ratio was 2.4 and 2.7 here, with 3.1 to 3.3 cores in use, and about 2.0 on a quiet host. **The target is missed.** On that host the bare relay's query cost 53 µs on one core and 89 on four, so its own ratio can be at most 2.4.

@@ -36,12 +36,13 @@ func TestOnlyTheLastReleasePoisonsABuffer(t *testing.T) {
 }
 
 func TestMisuseIsCaught(t *testing.T) {
+	inUse := large.inUse
+	defer func() { large.inUse = inUse }() // misused buffers never come back
 	stale := func() Ref {
 		r := New(1 << 20)
 		moved := r
 		moved.Release()
-		next := New(1 << 20) // the buffer has a new owner
-		t.Cleanup(next.Release)
+		New(1 << 20) // the buffer has a new owner
 		return r
 	}
 	for name, misuse := range map[string]func(){
