@@ -89,4 +89,4 @@ Two seeded tests run the real code in virtual time. One changes the registrars a
 
 - If most controllers of an old roster come back with disks from before their removal, nothing in them shows the change. The leader dials former members each second, which is within their roll call of 4 s. Where it can't reach them, they are a majority with old disks, as in [lost-versions](lost-versions.md).
 - The same goes for a lone controller that has been given company, and returns with both its old disk and its old flags. With new flags it waits for those that they list.
-- A restore that names other registrars hands no IDs over, and still has the dispatchers exit. Those registrars must start after the dispatchers have stopped, or they take their memory for whole.
+- A restore that names other registrars hands no IDs over, and still has the dispatchers exit. Registrars that had run for a minute took their memory for whole, and granted IDs again. Now each acts as if it had restarted when it learns of such a list. Nothing tells the old registrars, so a dispatcher that is cut off can still use them until they are stopped.

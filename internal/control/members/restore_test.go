@@ -7,7 +7,7 @@ import (
 
 	"larkspur/internal/control/consensus"
 	"larkspur/internal/control/controller"
-	"larkspur/lab/known"
+	"larkspur/internal/serve/registrar"
 )
 
 // The backup and the flags both name the first registrars. Two of those have been replaced, and still run.
@@ -51,15 +51,21 @@ func TestARestoreOfAnEarlierBackupKeepsTheRegistrarsThatHaveTheIDs(t *testing.T)
 	}
 }
 
-func TestKnownIssueARestoreThatNamesOtherRegistrarsGrantsNoIDAgain(t *testing.T) {
-	known.Issue(t, "registrars that have run for a minute take their memory for whole, though no dispatcher has used them")
-	c := newCluster(t, 1, 6, 1)
-	c.expect("d0", 7, won)
-	c.kill(firstControllers...)
-	c.restore("c0", 3)
+func TestARestoreThatNamesOtherRegistrarsGrantsNoIDAgain(t *testing.T) {
 	defer func(flags []string) { firstRegistrars = flags }(firstRegistrars)
-	firstRegistrars = []string{"r3", "r4", "r5"}
-	c.start("c0", "c1", "c2", "d0")
-	c.RunFor(4 * time.Second)
-	c.expect("d0", 7, duplicate, unknown)
+	for _, given := range [][]string{{"r3", "r4", "r5"}, {"r0", "r4", "r5"}, {"r0", "r1", "r5"}} {
+		firstRegistrars = names("r", 3)
+		c := newCluster(t, 1, 6, 1)
+		c.cut("d0", "r1")
+		c.expect("d0", 7, won)
+		c.kill(firstControllers...)
+		c.restore("c0", 3)
+		firstRegistrars = given
+		c.start("c0", "c1", "c2", "d0")
+		c.cut("d0", "r0") // the only one of any new list that has the key
+		c.RunFor(3 * time.Second)
+		c.expect("d0", 7, duplicate, unknown)
+		c.RunFor(registrar.LookBack)
+		c.expect("d0", 8, won)
+	}
 }

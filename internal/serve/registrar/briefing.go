@@ -1,7 +1,10 @@
 package registrar
 
 import (
+	"slices"
+
 	"larkspur/internal/base/config"
+	"larkspur/internal/base/node"
 )
 
 // briefing is what a registrar knows of the lineup. Its invariant is that a briefed registrar knows every lineup that the leader has
@@ -33,10 +36,22 @@ func (s *Server) learn(lineup config.Lineup, addr string) {
 	if !isNews || len(lineup.Addrs) == 0 {
 		return
 	}
+	if s.wasHandedNothing(lineup, addr) {
+		s.recovery.startAgain()
+		s.voting, s.votingAt = false, node.Never
+		s.opts.MayBeFresh = false // the first dispatcher may still run, and say that the cluster was new when this registrar started
+	}
 	s.briefing.lineup, s.briefing.addr, s.briefing.since = lineup, addr, s.keys.now
 	if s.stop == nil {
 		s.recovery.follow(lineup, addr)
 	}
+}
+
+// wasHandedNothing reports whether a restore may have made this registrar a voter of a new list. The IDs that the earlier list
+// granted are then at no majority of this one, however long its registrars have run, so each acts as if it had just restarted.
+func (s *Server) wasHandedNothing(lineup config.Lineup, addr string) bool {
+	nothingToForget := s.opts.Fresh && s.briefing.addr == ""
+	return !nothingToForget && lineup.BreaksWith(s.briefing.lineup) && slices.Contains(lineup.Voters(), addr)
 }
 
 // hearDispatcher counts the word of a dispatcher whose lineup has been learned.

@@ -36,6 +36,13 @@ func (r *recovery) complete() bool {
 	return r.whole() || (c != nil && r.env.Now()-r.started >= copyAfter && c.copies() >= min(c.needs(), len(c.sources)))
 }
 
+// startAgain gives up the claim to remember anything from before now. The keys stay, since they can only show duplicates.
+func (r *recovery) startAgain() {
+	r.stop()
+	r.restart, r.handover = nil, nil
+	r.started, r.horizon = r.env.Now(), r.env.Now()
+}
+
 // follow takes a later lineup. A voter starts to recover from the other voters, unless it has already.
 func (r *recovery) follow(lineup config.Lineup, self string) {
 	r.handover.stop()
