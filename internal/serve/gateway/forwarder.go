@@ -57,6 +57,7 @@ func (f *forwarder) look() {
 
 func (f *forwarder) review(now time.Duration) {
 	if latest, due := f.lag.review(now, f.usual); due {
+		f.backlog.floods.review(f.lag.shedMuch)
 		for _, d := range f.doors {
 			d.review(now, f.usual, latest)
 		}

@@ -21,6 +21,7 @@ const (
 type lag struct {
 	waitNS        atomic.Int64 // since the last review
 	queries, shed int
+	shedMuch      bool // over a tenth, at the last review
 	reviewed      time.Duration
 	smooth        time.Duration // a running average
 }
@@ -45,7 +46,8 @@ func (l *lag) review(now, usual time.Duration) (latest time.Duration, due bool) 
 		latest = time.Duration(waited / int64(l.queries))
 	}
 	allowFor := min(latest, usual/marginDivisor)
-	if l.shed > l.queries/10 { // lag then comes in bursts, and the machines have time to spare
+	l.shedMuch = l.shed > l.queries/10
+	if l.shedMuch { // lag then comes in bursts, and the machines have time to spare
 		allowFor = max(allowFor, usual/marginDivisor-wayBack)
 	}
 	l.reviewed, l.queries, l.shed = now, 0, 0

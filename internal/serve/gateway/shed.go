@@ -34,10 +34,11 @@ const (
 	maxSheds = 4096
 )
 
-// backlog is the backend's side of the rule. It is safe on any goroutine.
+// backlog is the backend's side of the rule. But for the review of its floods, it is safe on any goroutine.
 type backlog struct {
-	debts debt.Book
-	work  atomic.Int64 // of the queries that have been decoded and not yet sent on, in nanoseconds
+	debts  debt.Book
+	work   atomic.Int64 // of the queries that have been decoded and not yet sent on, in nanoseconds
+	floods floods
 }
 
 // join counts a job, until its leave.
@@ -57,7 +58,8 @@ func (j *Job) leave() {
 
 // endTurn follows each of the backend's turns. It reports whether the next should come at once.
 func (b *backlog) endTurn(now, usual time.Duration) (hurry bool) {
-	if time.Duration(b.work.Load()) > usual/waitDivisor {
+	growth := usual/turnDivisor - maxTurnWork // of the queue, in a turn that writes off a whole turn's work
+	if time.Duration(b.work.Load())+growth > usual/waitDivisor {
 		b.debts.WriteOff(now, maxTurnWork*7/8) // less than it sends on, so the queue drains
 		return false
 	}
@@ -68,7 +70,7 @@ func (b *backlog) endTurn(now, usual time.Duration) (hurry bool) {
 // tenant is deep in debt. Sent late, it would need a short batch of its own, whose write would make the next ones late too.
 func (f *forwarder) isOverdue(j *Job, now time.Duration) bool {
 	waited := j.lag + now - j.started
-	return waited > j.Query.Deadline/overdueDivisor && !f.backlog.debts.HasRoom(j.tenant, f.usual/burstDivisor*3/4)
+	return waited > j.Query.Deadline/overdueDivisor && f.backlog.isDeepInDebt(j.tenant, f.usual)
 }
 
 // usualDeadline is what the rule's spans are measured in.
@@ -80,8 +82,8 @@ func (f *front) hasRoom(t *tenant) bool {
 	if f.full == t {
 		return false
 	}
-	limit := f.g.state.Load().usualDeadline() / burstDivisor
-	if f.debts.HasRoom(t, limit) && f.g.forwarder.backlog.debts.HasRoom(t, limit) {
+	usual := f.g.state.Load().usualDeadline()
+	if f.debts.HasRoom(t, usual/burstDivisor) && f.g.forwarder.backlog.hasRoom(t, usual) {
 		return true
 	}
 	f.full = t
@@ -98,7 +100,7 @@ func (c *conn) sheds(t *tenant, size int64) bool {
 		return false
 	}
 	f.shedsLeft = max(f.shedsLeft-1, -maxSheds)
-	t.refused.Add(1)
+	f.g.forwarder.backlog.noteShed(t)
 	c.noteRefusal(t, size)
 	return true
 }

@@ -48,9 +48,10 @@ func backendTurns(b *backlog, turns int, perTurn []offered, deadline time.Durati
 		for _, o := range perTurn {
 			t := o.tenant
 			for range o.queries {
-				if b.debts.HasRoom(t, usualDeadline/burstDivisor) {
+				if b.hasRoom(t, usualDeadline) {
 					b.join(&Job{tenant: t, Query: route.Query{Deadline: deadline, Rows: wire.Rows{Count: 250}}}, usualDeadline)
 				} else {
+					b.noteShed(t)
 					refused[t]++
 				}
 			}
@@ -77,7 +78,7 @@ func TestTheBacklogTakesABurstAndKeepsAStandingQueueShort(t *testing.T) {
 		}
 	}
 	refused, longest := backendTurns(new(backlog), 400, []offered{{partner, 4000}, {web, 50}}, usualDeadline)
-	if refused[web] > 0 || longest > 5*time.Millisecond || longest < maxTurnWork {
+	if refused[web] > 0 || longest > 4*time.Millisecond || longest < maxTurnWork {
 		t.Errorf("in a flood, the queue was %v long, and a tenant within its share had %d refused", longest, refused[web])
 	}
 }
@@ -101,6 +102,35 @@ func TestRefusalsWinTheirIDsUpToThreeTimesWhatIsAdmitted(t *testing.T) {
 		}
 		if (away > 0) != wantAway {
 			t.Errorf("with %d refusals for each answer, %d were turned away", refusalsEach, away)
+		}
+	}
+}
+
+func TestOnlyAFloodersBurstsGetLessRoom(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		reviews string // x sheds much
+		wasShed bool
+		want    time.Duration
+	}{
+		{"a burst", ".", true, 15 * time.Millisecond},
+		{"two stalls", "xx.x", true, 15 * time.Millisecond},
+		{"a flood, with a gap", "xxxx.", true, 5 * time.Millisecond},
+		{"a flood that has ended", "xxxxxxxxxxxx........", true, 15 * time.Millisecond},
+		{"a tenant within its share, in a flood", "xxxxx", false, 15 * time.Millisecond},
+	} {
+		b, owner := new(backlog), new(tenant)
+		for _, review := range c.reviews {
+			b.floods.review(review == 'x')
+			if c.wasShed {
+				b.noteShed(owner)
+			}
+		}
+		for b.hasRoom(owner, usualDeadline) {
+			b.join(&Job{tenant: owner, Query: route.Query{Deadline: usualDeadline, Rows: wire.Rows{Count: 250}}}, usualDeadline)
+		}
+		if room := time.Duration(b.work.Load()).Truncate(time.Millisecond); room != c.want {
+			t.Errorf("%s: the room is %v, and not %v", c.name, room, c.want)
 		}
 	}
 }

@@ -35,6 +35,8 @@ type tenant struct {
 	refused     atomic.Uint64 // since the last report
 	undecoded   atomic.Int64  // bodies; see front.decodeElsewhere
 	decodedLate atomic.Bool
+
+	shedInFlood atomic.Int64 // the flood in which it was last shed; see floods
 }
 
 // fits reports whether the tenant, which holds that much, may have more of a limit. Without tenants anyone may.
