@@ -61,6 +61,29 @@ Without TLS the senders are connections, hashed into 64 groups, so one run in ei
 - With REST callers that retry three times, two dispatchers on one core kept 4,200 a second through a spike from 3,500 to 7,000, and recovered at once. Before, they kept 100, and took 4 s. From 5,000 to 10,000, **goodput still falls to nothing during the spike,** as before. With the callers on seven cores it returns 1 to 4 s after it, and on three, which they fill, it doesn't.
   Without the door's limit on new connections it hadn't returned after 5 s, in four runs. A short listen queue would make refusing a connection free, but would drop the balancers' probes too, and wasn't built.
 
+## A flood's bursts, and the burst after a stall
+
+An independent check counted the refusals by cause, and found that one limit of debt served both cases badly.
+
+- **A flood comes in bursts, and each filled the whole 15 ms again.** A third as many queries were admitted and then shed as overdue as were sent on. So a tenant that is shed during a flood now has 5 ms at the backend, much as in 0.4.0. That halved the overdue ones. It costs 8 bytes for each tenant.
+- **A burst of over three quarters of the limit was shed as overdue, though it fitted.** In simulated time, with 30% of the CPU to spare and stalls of 20 to 40 ms, 4 to 12% was shed. Outside a flood that rule now needs the whole limit, and none is.
+
+Each figure is the percentage in time of one run of 4 s, by `peak --scale 0.25 --pack 200 --dispatchers 1`. The builds took turns, with all roles on four cores of a busy host. A stall stops the dispatcher's process about three times a second.
+
+| load | before | after |
+| --- | --- | --- |
+| streams at 80,000 a second | 20, 20, 20 | 25, 27, 34 |
+| streams at 45,000, with stalls of 5 to 15 ms | 81, 90, 91 | 81, 86, 88 |
+| unary calls at 22,000, with stalls of 5 to 30 ms | 76, 78, 83 | 66, 88, 93 |
+
+So the flood gains, and with stalls any difference is within the noise. Most misses there are late answers, and not refusals. The gap to 0.4.0 on 32 cores has not been measured again.
+
+These did not help:
+
+- Shedding overdue queries only after 45 turns deep in debt. A flood's debt dips between its bursts, so the rule hardly acted: 6 to 26% were in time, against 13 to 38%. The branch `overdue-trial` has it.
+- Sending on 2 ms of work in a turn, and not 1. With stalls, 60 and 85% were in time, against 90% twice.
+- Refusing no stale queries and leaving no connection unread. In the flood, 19 to 24% were in time, against 14 to 25%. The smaller room alone, for all tenants, gave 24 to 30%.
+
 ## A storm that rented machines
 
 Large queries are refused most, so 4 s of retries raised the measured mean from 244 products to 302. At 590 queries a second it took 10 s to prove that wrong, and 6 s to rent for it.
