@@ -80,7 +80,7 @@ So the flood gains, and with stalls any difference is within the noise. Most mis
 
 These did not help:
 
-- Shedding overdue queries only after 45 turns deep in debt. A flood's debt dips between its bursts, so the rule hardly acted: 6 to 26% were in time, against 13 to 38%. The branch `overdue-trial` has it.
+- Shedding overdue queries only after 45 turns deep in debt. A flood's debt dips between its bursts, so the rule hardly acted: 6 to 26% were in time, against 13 to 38%. `overload-overdue.patch` has it, and applies to `dd1ecb71`.
 - Sending on 2 ms of work in a turn, and not 1. With stalls, 60 and 85% were in time, against 90% twice.
 - Refusing no stale queries and leaving no connection unread. In the flood, 19 to 24% were in time, against 14 to 25%. The smaller room alone, for all tenants, gave 24 to 30%.
 
@@ -88,3 +88,17 @@ These did not help:
 
 Large queries are refused most, so 4 s of retries raised the measured mean from 244 products to 302. At 590 queries a second it took 10 s to prove that wrong, and 6 s to rent for it.
 A larger mix is now rented for only while the last 6 s of queries are nearer to it than to the planned one. The rating still dips until the proof is in.
+
+## On 32 cores, beside 0.4.0
+
+Each cell is three runs in turn, as the percentage in time. *Half* is `peak --scale 0.5 --protocol grpc`, and *flood* is one dispatcher at three times its rating, by streams.
+
+| commit | what had changed | half | 0.4.0 | flood | 0.4.0 |
+| --- | --- | --- | --- | --- | --- |
+| `dfe9834a` | the one rule, with no shedding of stale queries | 39 to 65 | 89 to 96 | 31 to 38 | 59 to 60 |
+| `72a97afd` | stale queries are shed, and a full loop gives the fronts no more threads. The hypervisor withheld a core from ours only | 12 to 39 | 81 to 91 | 36 to 43 | 59 to 61 |
+| `dd1ecb71` | much the same code, on a quiet host | 76 to 88 | 92 to 96 | 45 to 47 | 52 to 62 |
+| `d6b3f653` | less room for a flooder's bursts. One pair, since the host starved the other two | 50 | 81 | | |
+
+Between the first two, a trial build switched off one thing at a time. The earlier callers, no hurrying, no notice of backlogs, and a thread for each front all left *half* at 40 to 64. Two threads at most for the fronts gave 72 to 81,
+and took the six dispatchers from about 10 cores to 7.9. None of the switches helped the flood. The rest of the gap is unexplained: most of it is answers that are late on the way back, while the callers take up to a core more.

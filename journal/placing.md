@@ -44,3 +44,5 @@ Each row has several changes, and they weren't measured apart.
 | up to 3, but in every zone first | 96.6% | 0.06 |
 
 None keeps the promise, so none was adopted. With gathered copies, one zone's callers bore most of the misses. Routers keep a query in its own zone if they can, and `Divide` doesn't know that. The next steps are a division by version and zone, and fewer, larger cells for a shared pool.
+
+`placing-cell-groups.patch` has the try that reached 97.9% on `market`, and applies to `d6b3f653`.
