@@ -22,7 +22,7 @@ type registrarCmd struct {
 	memberZoneFlag
 	Listen  string `default:"127.0.0.1:0" help:"The address for dispatchers, controllers and the other registrars."`
 	Fresh   bool   `help:"Vote without the wait of 8 s, if the cluster's first dispatcher joins after this start. It is safe on a restart, and has no effect then."`
-	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in a quarter of the host's memory, or three quarters of the container's."`
+	MaxKeys uint32 `placeholder:"N" help:"The most IDs to hold, at up to 40 bytes each. Memory follows the load up to that. Default: what fits in half of the host's memory, or three quarters of the container's."`
 }
 
 func (c *registrarCmd) Run(ctx context.Context) error {

@@ -41,10 +41,11 @@ controller:
     requests: {cpu: 500m, memory: 768Mi}
     limits: {memory: 768Mi}
 registrar:
-  # There are always three. Their memory follows the load: see docs/deploying.md.
+  # There are always three. Their memory follows the load: see docs/ids.md. The limit has room for a million IDs a second
+  # from Go clients, and the request for 200,000. Raise the request with the load, or a node that is short of memory may evict one.
   resources:
-    requests: {cpu: 250m, memory: 512Mi}
-    limits: {memory: 512Mi}
+    requests: {cpu: 250m, memory: 1Gi}
+    limits: {memory: 6Gi}
 dispatcher:
   replicas: 3
   resources:

@@ -58,7 +58,7 @@ func TestAnIDIsHeldWhileItsQueryIsOpen(t *testing.T) {
 		y.send(registrar.Keep+35*time.Second, "same", time.Minute, "a")
 		r.world.RunFor(19 * time.Second)
 		r.nodes["x"].Pause()
-		r.world.RunFor(2 * time.Minute)
+		r.world.RunFor(registrar.Keep + 55*time.Second)
 		expectKinds(t, table["same"], wire.Duplicate, wire.Duplicate)
 	})
 }

@@ -99,7 +99,7 @@ func (e *episode) upset(id int, victims []string) {
 	if slices.Contains(episodeRegistrars, names[0]) {
 		names = oneOf(e.random, names, episodeRegistrars, episodeRegistrars[1:])
 	}
-	how, length := oneOf(e.random, "pause", "suspend", "cut", "restart", "restart"), oneOf(e.random, 200*ms, 2*time.Second, 9*time.Second, 70*time.Second)
+	how, length := oneOf(e.random, "pause", "suspend", "cut", "restart", "restart"), oneOf(e.random, 200*ms, 2*time.Second, 9*time.Second, registrar.Keep+5*time.Second)
 	e.story = append(e.story, fmt.Sprint(e.world.Now(), " ", how, names, " for ", length))
 	for _, name := range names {
 		switch n := e.nodes[name]; {

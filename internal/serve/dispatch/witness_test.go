@@ -135,7 +135,7 @@ func TestALongQuerysIDIsKeptForTwoDeadlinesAndThenAsAnyOther(t *testing.T) {
 	r, table := newRig(t, few), outcomes{}
 	x := r.sender("x", table)
 	x.send(0, "same", time.Minute, "a")
-	x.send(2*time.Minute+registrar.MaxAge, "same", deadline, "b")
+	x.send(2*time.Minute+registrar.Cover+registrar.MaxAge, "same", deadline, "b")
 	x.send(pastEveryPin, "same", deadline, "b")
 	r.world.RunFor(pastEveryPin + time.Second)
 	expectKinds(t, table["same"], wire.Predicted, wire.Duplicate, wire.Predicted)

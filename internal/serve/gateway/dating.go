@@ -8,8 +8,9 @@ import (
 	"larkspur/internal/base/httploop"
 )
 
-// Every query gets a time before which it can't have been sent, as its Query.Sent. The registrars either remember that far
-// back, or the query is unavailable. So however long a copy has waited, it gets no second response.
+// Every query gets a time before which it can't have been sent, as its Query.Sent. The query is unavailable if that is
+// over registrar.MaxAge ago, or further back than the registrars remember. Whole ones remember registrar.Cover more, for a wait in a
+// balancer. So however long a copy has waited since that time, it gets no second response.
 //
 // The time is the earliest of three: the one that its connection proves (httploop.Earliest), the date that its caller gives,
 // and the start of a pause from which this process has just woken. An undated request also counts as

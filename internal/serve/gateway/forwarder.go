@@ -14,7 +14,7 @@ const lookEvery = 50 * time.Millisecond
 
 var (
 	causeTooOld     = []byte("the request may have waited for so long that its ID has been answered and forgotten")
-	causeDateTooOld = []byte("its date, or the last proof that its connection was open, is older than the registrars remember")
+	causeDateTooOld = []byte("its date, or the last proof that its connection was open, is about a minute old, or older")
 	causeYielded    = []byte("queries of a higher priority need the room")
 )
 
@@ -91,11 +91,7 @@ func (f *forwarder) start(j *Job, age time.Duration) {
 	if !dated {
 		q.Sent = f.pauses.earliest(min(q.Sent, now-age-registrar.LeastCover))
 	}
-	mayHaveWaited := now - q.Sent
-	if !dated { // a balancer may have held it up before it began to wait here, as it does while this process is paused
-		mayHaveWaited = max(mayHaveWaited, registrar.Cover+age)
-	}
-	switch tooOld := mayHaveWaited > registrar.MaxAge; {
+	switch tooOld := now-q.Sent > registrar.MaxAge; {
 	case q.Returned():
 		j.turnAway(wire.Duplicate, []byte(route.CauseReturned))
 	case tooOld && dated:

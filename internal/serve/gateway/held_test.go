@@ -17,6 +17,7 @@ import (
 	"larkspur/client"
 	"larkspur/internal/base/auth"
 	"larkspur/internal/base/node"
+	"larkspur/internal/serve/registrar"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
@@ -180,6 +181,9 @@ func (c *lateFinish) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// untilForgotten outlasts the registrars' memory of a Go client's ID.
+const untilForgotten = registrar.Keep + 2*time.Second
+
 // byGoClient is the first attempt whose ID the registrars forget soonest.
 func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
 	c, err := client.Dial(t.Context(), client.Config{Addrs: []string{d.Addr}, Deadline: tiny.Deadline})
@@ -195,8 +199,8 @@ func byGoClient(t *testing.T, d tiny.Dispatcher) asker {
 	}
 }
 
-// heldCopy has an ID answered directly while a copy of it waits. Its unlock is called once the registrars have forgotten the ID.
-func heldCopy(t *testing.T, held, direct asker, lock func() (unlock func())) {
+// heldCopy has an ID answered directly while a copy of it waits. The registrars must have forgotten the ID by the end of the wait.
+func heldCopy(t *testing.T, held, direct asker, wait time.Duration, lock func() (unlock func())) {
 	id := t.Name()[max(len(t.Name())-100, 0):]
 	if held("1"+id) != gotPrediction {
 		t.Fatal("no response before the wait")
@@ -208,7 +212,7 @@ func heldCopy(t *testing.T, held, direct asker, lock func() (unlock func())) {
 	unlock := lock()
 	second := make(chan reply, 1)
 	go func() { second <- held(id) }()
-	time.Sleep(70 * time.Second)
+	time.Sleep(wait)
 	unlock()
 	expectRefusedForItsAge(t, id, <-second, direct)
 }
@@ -242,7 +246,7 @@ func heldByHTTP2(fault func(*partition) (heal func())) func(*testing.T) {
 		c, creds := withTLS(t, 0)
 		p := new(partition)
 		direct := func(id string) reply { return resending(t, c.Dispatchers[1].HTTP, creds)(id) }
-		heldCopy(t, resending(t, p.before(t, c.Dispatchers[0].HTTP), creds), direct, func() func() {
+		heldCopy(t, resending(t, p.before(t, c.Dispatchers[0].HTTP), creds), direct, 70*time.Second, func() func() {
 			c.RestartRegistrars()
 			return fault(p)
 		})
@@ -303,11 +307,11 @@ func TestNoCopyGetsASecondResponseAndNoCallerThatStandsStillGetsAnError(t *testi
 	for name, connect := range stockClients {
 		cases[name+" in a TCP proxy"] = func(t *testing.T) {
 			p := new(partition)
-			heldCopy(t, connect(t, p.relay(t, d)), byGoClient(t, other), p.cut)
+			heldCopy(t, connect(t, p.relay(t, d)), byGoClient(t, other), untilForgotten, p.cut)
 		}
 		cases[name+" before a paused gateway"] = func(t *testing.T) {
 			own := tiny.Start(t, tiny.Options{}).Dispatchers
-			heldCopy(t, connect(t, own[0]), byGoClient(t, own[1]), own[0].Gateway.FreezeFronts)
+			heldCopy(t, connect(t, own[0]), byGoClient(t, own[1]), untilForgotten, own[0].Gateway.FreezeFronts)
 		}
 		cases[name+" stands still"] = func(t *testing.T) {
 			ask := connect(t, d)

@@ -1,45 +1,58 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
-	"larkspur/lab/known"
 	"larkspur/lab/long"
 	"larkspur/lab/tiny"
 )
 
-// heldTwice has an undated copy wait in a balancer, and then on its connection. Each wait by itself is covered.
-func heldTwice(t *testing.T, connect func() asker, direct asker, lock func() (unlock func())) {
-	const id, inBalancer, onConnection = "twice", 50 * time.Second, 20 * time.Second
+// twoWaits are those of an undated copy. The first counts from the first attempt, so it may include the ID window.
+type twoWaits struct{ inBalancer, onConnection time.Duration }
+
+// play has a copy wait in a balancer, and then on its connection.
+func (w twoWaits) play(t *testing.T, connect func() asker, direct asker, lock func() (unlock func())) {
+	id := t.Name()[max(len(t.Name())-100, 0):]
 	if got := direct(id); got != gotPrediction {
 		t.Fatalf("the first attempt got %s", got)
 	}
-	time.Sleep(inBalancer)
+	time.Sleep(w.inBalancer)
 	held := connect()
-	if got := held("another"); got != gotPrediction {
+	if got := held("1" + id); got != gotPrediction {
 		t.Fatalf("a new query got %s", got)
 	}
 	time.Sleep(100 * time.Millisecond)
-	time.AfterFunc(onConnection, lock())
-	expectRefusedForItsAge(t, id, held(id), direct)
+	time.AfterFunc(w.onConnection, lock())
+	if got := held(id); w.inBalancer+w.onConnection >= untilForgotten {
+		expectRefusedForItsAge(t, id, got, direct)
+	} else if got != gotNoResponse {
+		t.Errorf("the copy got %s", got)
+	}
 }
 
-func TestACopyThatWaitsInABalancerAndThenForAPausedGatewayGetsNoSecondResponse(t *testing.T) {
+func TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondResponse(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
+	shared := tiny.Start(t, tiny.Options{}).Dispatchers
 	cases := map[string]func(*testing.T){}
-	for name, connect := range stockClients {
-		cases[name] = func(t *testing.T) {
-			own := tiny.Start(t, tiny.Options{}).Dispatchers
-			heldTwice(t, func() asker { return connect(t, own[0]) }, byGoClient(t, own[1]), own[0].Gateway.FreezeFronts)
+	for _, w := range []twoWaits{
+		{50 * time.Second, 20 * time.Second},
+		{55 * time.Second, 57 * time.Second},                // nearly the longest that its connection doesn't show to be too old
+		{55 * time.Second, untilForgotten - 55*time.Second}, // nearly the shortest that finds its ID forgotten
+	} {
+		for client, connect := range stockClients {
+			name := fmt.Sprint(client, " for ", w.onConnection)
+			cases[name+" in a partition"] = func(t *testing.T) {
+				p := new(partition)
+				w.play(t, func() asker { return connect(t, p.relay(t, shared[0])) }, byGoClient(t, shared[1]), p.cut)
+			}
+			cases[name+" in a pause"] = func(t *testing.T) {
+				own := tiny.Start(t, tiny.Options{}).Dispatchers
+				w.play(t, func() asker { return connect(t, own[0]) }, byGoClient(t, own[1]), own[0].Gateway.FreezeFronts)
+			}
 		}
 	}
 	atOnce(t, cases)
-}
-
-func TestKnownIssueACopyThatWaitsInABalancerAndThenBehindAPartitionGetsNoSecondResponse(t *testing.T) {
-	known.Issue(t, "it looks like the request of a caller that has stood still, and a Go client's ID is kept for only 65 s")
-	own, p := tiny.Start(t, tiny.Options{}).Dispatchers, new(partition)
-	heldTwice(t, func() asker { return stockClients["gRPC"](t, p.relay(t, own[0])) }, byGoClient(t, own[1]), p.cut)
 }

@@ -4,7 +4,7 @@
 // only way to a second winner, and three rules shut it:
 //
 //   - A response leaves only while its key has a recent grant. See Hold.
-//   - A registrar keeps a key for a minute after its response can last arrive. See table, and Request.Stock.
+//   - A registrar keeps a key for as long as a copy may be held up, after its response can last arrive. See Keep, and Request.Stock.
 //   - Each vote says how far back its registrar remembers, and counts only for a query that was sent late enough. See link.record.
 //     A registrar that has restarted gets its memory back from the others. See recovery.
 //
@@ -22,12 +22,14 @@ import (
 const (
 	// Window is the promise: of the queries with one ID that are sent within this time, at most one is responded to.
 	Window = 5 * time.Second
-	// Keep is how long a registrar keeps a key after its last grant: the Window in which the response may leave, and a minute.
-	// A registrar that remembers so far back is called whole.
-	Keep = Window + time.Minute
+	// Keep is how long a registrar keeps a key after its last grant: the Window in which the response may leave, and both the
+	// waits of a copy. It may wait for Cover in a balancer, and then for a minute behind a partition, where it looks like the request
+	// of a caller that has stood still. A registrar that remembers so far back is called whole.
+	Keep = Window + Cover + time.Minute
 	// MaxAge is the age past which a query can't win its ID, since another attempt may have won it and been forgotten.
-	MaxAge = Keep - Window - Keep/driftDivisor
-	// Cover is how long a request without a date may have waited before it reached our host, while the registrars are whole.
+	// A query's age leaves out any wait that no one saw, so it must leave room for Cover.
+	MaxAge = Keep - Window - Cover - Keep/driftDivisor
+	// Cover is how long a request without a date may have waited before it reached a connection of ours, while the registrars are whole.
 	Cover = 50 * time.Second
 	// LeastCover is the least age that a request without a date is taken to have. It may have waited where no one saw it.
 	LeastCover = 3 * time.Second

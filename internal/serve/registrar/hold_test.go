@@ -22,7 +22,7 @@ func (c *cluster) held() *Hold {
 func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h := c.held()
-	for range 25 {
+	for range 30 { // longer than Keep
 		c.RunFor(4 * time.Second)
 		c.expect(1, 7, Duplicate, ms)
 		if !h.Stands(c.nodes[0].Now()) {
@@ -30,7 +30,7 @@ func TestAHeldKeyHasNoOtherWinnerUntilItIsReleased(t *testing.T) {
 		}
 	}
 	h.Release()
-	c.RunFor(MaxAge)
+	c.RunFor(Cover + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
 	c.RunFor(Keep)
 	c.expect(1, 7, Won, ms)
@@ -44,7 +44,7 @@ func TestAHoldOutlastsARestartOfEachRegistrarInTurn(t *testing.T) {
 		c.start(i, false)
 		c.RunFor(Window)
 	}
-	c.RunFor(Keep + Window*3)
+	c.RunFor(Keep - Window + time.Second) // over Keep after the last restart, and still within longestHold
 	c.expect(1, 7, Duplicate, ms)
 	if !h.Stands(c.nodes[0].Now()) {
 		t.Error("the hold has lapsed")
@@ -192,7 +192,7 @@ func TestAPinnedKeyOutlastsItsHolderUntilThePinEnds(t *testing.T) {
 			r.Pause()
 			c.At(c.Now()+pause, r.Resume)
 		}
-		c.RunFor(30*time.Second + MaxAge - 200*ms)
+		c.RunFor(30*time.Second + Cover + MaxAge - 200*ms)
 		c.expect(1, 7, Duplicate, ms)
 		c.RunFor(Keep)
 		c.expect(1, 7, Won, ms)
@@ -203,9 +203,9 @@ func TestAPinIsNotShortenedByItsHoldsEndOrAnotherRenewal(t *testing.T) {
 	c := newCluster(t, 1, 3, 2)
 	h, n := c.pinned(), c.nodes[0]
 	n.Post(func() { h.Confirm(n.Now(), n.Now()+time.Second, func(bool) { h.Release() }) })
-	c.RunFor(30*time.Second + MaxAge)
+	c.RunFor(30*time.Second + Cover + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
-	c.RunFor(Keep - MaxAge + 2*tickLength)
+	c.RunFor(Keep - Cover - MaxAge + 2*tickLength)
 	c.expect(1, 7, Won, ms)
 }
 
@@ -221,7 +221,7 @@ func TestAPinThatLingersIsMadeAgainAtRegistrarsThatRestart(t *testing.T) {
 	for i := range c.registrars {
 		c.start(i, false)
 	}
-	c.RunFor(22*time.Second + MaxAge)
+	c.RunFor(22*time.Second + Cover + MaxAge)
 	c.expect(1, 7, Duplicate, ms)
 }
 

@@ -264,7 +264,8 @@ func (l *link) record(b *batch, f []byte) bool {
 	}
 	c, remembers := l.reserver, l.standing.remembers
 	// It voted before now, so it remembers from earlier than this supposes.
-	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-remembers+remembers/driftDivisor+Window
+	oldest := min(remembers-remembers/driftDivisor-Window, MaxAge)
+	b.ticks[l.index], l.horizon = l.standing.tick, c.env.Now()-oldest
 	b.awaited &^= l.bit
 	b.answered |= l.bit
 	c.briefed = c.briefed.with(l.bit, l.standing.briefed)

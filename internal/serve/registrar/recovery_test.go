@@ -59,7 +59,7 @@ func TestARollingRestartForgetsNoKeyAndRefusesNoOldQuery(t *testing.T) {
 		if took := c.Now() - won; took > 3*(copyAfter+time.Second) {
 			t.Errorf("the restart took %v", took)
 		}
-		for key := uint64(8); c.Now() < won+MaxAge; key++ {
+		for key := uint64(8); c.Now() < won+Cover+MaxAge; key++ {
 			if again, other := c.verdictOn(7, 0), c.verdictOn(key, 50*time.Second); again != Duplicate || other != Won {
 				t.Fatalf("%v after its win, the key is %v, and another that is 50 s old is %v", c.Now()-won, again, other)
 			}

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// DefaultMaxKeys is enough for 4,000,000 queries a second from Go clients, or 1,400,000 from stock ones.
+	// DefaultMaxKeys is enough for 2,300,000 queries a second from Go clients, or 1,100,000 from stock ones.
 	DefaultMaxKeys = 256 << 20
 	// MaxKeys is the most that Options.MaxKeys may be.
 	MaxKeys = 1 << 30

@@ -35,8 +35,8 @@ func TestAStockAnswersKeyOutlastsItsServersSilenceButIsNotKeptForGood(t *testing
 			c.stock()
 			c.RunFor(stopsAfter)
 			stop(c)
-			c.expectKeptFor(LongestSilence + MaxAge)
-			c.RunFor(Keep - MaxAge + time.Second)
+			c.expectKeptFor(LongestSilence + Cover + MaxAge)
+			c.RunFor(Keep - Cover - MaxAge + time.Second)
 			c.expect(1, 7, Won, ms)
 		}
 	}
@@ -46,7 +46,7 @@ func TestAStockAnswersKeyOutlastsARollingRestartInItsServersSilence(t *testing.T
 	c := newCluster(t, 1, 3, 2)
 	c.stock()
 	c.nodes[0].Pause()
-	end := c.Now() + LongestSilence + MaxAge
+	end := c.Now() + LongestSilence + Cover + MaxAge
 	c.roll()
 	c.expectKeptFor(end - c.Now())
 }
@@ -74,7 +74,7 @@ func TestAClientsRenewalKeepsAStockKeyAsLong(t *testing.T) {
 	if got != Won {
 		t.Fatalf("the renewal ended %v", got)
 	}
-	c.expectKeptFor(LongestSilence + MaxAge)
+	c.expectKeptFor(LongestSilence + Cover + MaxAge)
 }
 
 // carrier is a peer's end of a tunnel.
@@ -105,5 +105,5 @@ func TestAStockKeyThatWasWonThroughATunnelIsKeptAsLong(t *testing.T) {
 	c.stock()
 	c.nodes[0].Pause()
 	c.nodes[2].Kill()
-	c.expectKeptFor(LongestSilence + MaxAge)
+	c.expectKeptFor(LongestSilence + Cover + MaxAge)
 }

@@ -1,0 +1,35 @@
+package registrar
+
+import (
+	"testing"
+	"time"
+)
+
+// The copy is sent at the end of the Window, and waits for Cover where no one sees it. Its age counts only from then.
+func TestNoCopyWinsAfterAWaitUnseenAndAnyWaitThatIsSeen(t *testing.T) {
+	for name, upset := range map[string]func(*cluster){
+		"no restart":        func(*cluster) {},
+		"a rolling restart": (*cluster).roll,
+		"a restart without a copy": func(c *cluster) {
+			c.restart(0)
+			c.cut(2, c.registrars[0], c.registrars[1])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 3, 2)
+			seen := c.Now() + Window + Cover
+			c.winWithout(2)
+			upset(c)
+			c.Run(seen)
+			for key := uint64(8); c.Now() < seen+Keep; key++ {
+				age := c.Now() - seen
+				if c.verdictOn(7, age) == Won {
+					t.Fatalf("the copy won at an age of %v", age)
+				}
+				if v := c.verdictOn(key, age); v != Won && age < time.Minute-time.Second/2 {
+					t.Fatalf("a new query that may be %v old is %v", age, v)
+				}
+			}
+		})
+	}
+}
