@@ -75,7 +75,7 @@ To learn the design, read [job-and-target](job-and-target.md), [cells](cells.md)
 | [one-response](one-response.md) | No fault allows a second response | stands, but for its lease file ([registrar-restarts](registrar-restarts.md)) and its times ([long-id-memory](long-id-memory.md)) |
 | [registrar-restarts](registrar-restarts.md) | A registrar keeps nothing on disk, and abstains after a start | stands, and [long-id-memory](long-id-memory.md) adds the copy |
 | [registrars-at-scale](registrars-at-scale.md) | One group of three registrars is enough | stands, with the figures of [long-id-memory](long-id-memory.md) |
-| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands, and [changing-members](changing-members.md) lets their list change |
+| [long-id-memory](long-id-memory.md) | Registrars remember an ID for a minute, and copy each other | stands, but [dating-requests](dating-requests.md#two-waits-in-a-row) adds 50 s, and [changing-members](changing-members.md) lets their list change |
 | [dating-requests](dating-requests.md) | Each stock request gets a proved time of sending | stands |
 
 ## Transport and stock protocols

@@ -120,15 +120,38 @@ The last two write before they read anything, so nothing that we send can warn t
 
 ## Two waits in a row
 
-An independent check found that the two covers didn't add up. A Go client's ID is kept for 65 s. An undated copy waited 50 s in a balancer, and then 14 to 30 s for a paused gateway or proxy. Its connection proved it younger than a minute, so it won the forgotten ID. On real processes 472 of 1,101 such copies got a second response.
+An independent check found that the two covers didn't add up. A Go client's ID was kept for 65 s. An undated copy waited 50 s in a balancer, and then 14 to 30 s for a paused gateway or proxy. Its connection proved it younger than a minute, so it won the forgotten ID. On real processes 472 of 1,101 such copies got a second response.
 
 | option | what it covers | its cost |
 | --- | --- | --- |
-| **Add the 50 s to the time that a request has spent on our host** | Our pauses: none of 1,115 copies was answered | An undated request with an ID that has waited here for 10 s is `unavailable`. Most were past their deadline anyway |
+| Add the 50 s to the time that a request has spent on our host | Our pauses: none of 1,115 copies was answered | An undated request with an ID that has waited here for 10 s is `unavailable`. Most were past their deadline anyway |
 | Add them to the age that its connection allows | Partitions and TCP proxies too | A caller that stands still for 10 s would get an error, and is promised none for 40 s. Not built |
-| Keep a Go client's IDs for 115 s | All of it, as the 185 s of other IDs do | 3.9 GB for each registrar in place of 2.2, at a million IDs a second, by arithmetic. Not built |
+| **Keep every ID for 50 s more** | All of it | 3.9 GB for each registrar in place of 2.2, at a million IDs a second, by arithmetic |
 
-So a partition after a balancer is still open, for callers who send one ID both by the Go client and undated: `TestKnownIssueACopyThatWaitsInABalancerAndThenBehindAPartitionGetsNoSecondResponse`.
+We built the first, which left a partition after a balancer open. The third has replaced it, so a request that has waited here for 10 s is served again.
+
+**A key is kept for the sum of what may follow its grant: the window of 5 s, 50 s that no one sees, and a minute that a connection or a date shows.** The age at which a query is too old stays a minute: 59.77 s after the allowance for drift, where it was 59.87. Three things that look alike would be wrong.
+
+| the look-alike | why not |
+| --- | --- |
+| Let a vote speak for as far back as its registrar remembers, as it did | The longer memory would admit ages of 110 s, and have nothing left for the balancer. The gateway checks the age too, but a proxy's query can wait after that |
+| Date each undated request 50 s earlier | After a majority's restart, such requests would be refused for 55 s and more, and not for 8 |
+| Keep keys longer, but call a registrar whole after 65 s | One that has restarted and can't copy would then join one that missed the key, and the two would grant it again |
+
+| cost, by arithmetic | before | after |
+| --- | --- | --- |
+| A million IDs a second from Go clients | 65 s, 2.2 GB | 115 s, 3.9 GB |
+| The same by REST or gRPC | 185 s, 6.3 GB | 235 s, 8.0 GB |
+| A restarted registrar's copy of the former | 40 s | 70 s |
+| Until one that can't copy says that it votes, though its votes count from 6 s as before | 65 s | 115 s |
+
+One run of `BenchmarkRealSockets` on four cores agrees. At a million IDs a second, a registrar that a peer was copying took 3,875 MB and 0.39 cores, and no reservation was lost. The peer voted after 69 s.
+
+**A wrong guess** was that 185 s already sufficed for stock IDs. Two minutes of those are for an answer in a paused gateway's kernel. Its query is open until then, so a copy may be sent that late, and then wait twice.
+
+A quarter of a host of 4 GiB would no longer hold the peak's 300,000 IDs a second, so the default `--max-keys` is now what fits in half.
+
+`TestACopyThatWaitsInABalancerAndThenBehindAPartitionOrAPauseGetsNoSecondResponse` plays both sides of the minute on sockets. `TestNoCopyWinsAfterAWaitUnseenAndAnyWaitThatIsSeen` sweeps the second wait in virtual time, with restarts.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # Registrars remember for a minute, and copy each other
 
-**Problem.** A registrar kept an ID for 8 s and promised 5 s, so every request had to be proved under 3 s old. The gateway guessed that from clients' habits, and was wrong both ways: HAProxy, paused for 9 s, gave one ID two predictions, and a Node client that had stood still for 2.2 s was refused. Pins, silent owners and awaited queries each kept keys alive by a mechanism of their own. [dating-requests.md](dating-requests.md) has the gateway's half.
+**Problem.** A registrar kept an ID for 8 s and promised 5 s, so every request had to be proved under 3 s old. The gateway guessed that from clients' habits, and was wrong both ways: HAProxy, paused for 9 s, gave one ID two predictions, and a Node client that had stood still for 2.2 s was refused. Pins, silent owners and awaited queries each kept keys alive by a mechanism of their own. [dating-requests.md](dating-requests.md) has the gateway's half. It also [adds 50 s](dating-requests.md#two-waits-in-a-row) to the 65 and 185 s below, and has the figures for that.
 
 ## The invariants, and what they cost
 
