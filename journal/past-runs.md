@@ -475,3 +475,13 @@ No client that sends under a tenth of a cell's load used more than 8 dispatchers
 | 1 | 0.12, 0.42, 0.32, 0.006 | 0.45, 0.69, 0.31, 0.006 |
 | 3.33 | 0.08, 0.41, 0.31, 0.005 | 0.43, 0.68, 0.31, 0.005 |
 | 10 | 0.07, 0.42, 0.31, 0.005 | 0.41, 0.69, 0.31, 0.005 |
+
+## Overload in the simulator, up to release 0.4.0
+
+Each cell is the queries answered in time, as a share of the first pool's rating, in one run of `larkspur sim NAME --scale 0.1 --rated F --duration 30s --seed 101`.
+`peak` kept every promise. `rough` broke promise 2 at each load: above the rating, 1.5 to 2.7% of what it admitted was late.
+
+| NAME | F = 1 | 1.1 | 1.5 | 3 |
+| --- | --- | --- | --- | --- |
+| `peak` | 100% | 105% | 105% | 105% |
+| `rough` | 99% | 100% | 101% | 101% |
