@@ -1,6 +1,7 @@
 package netloop_test
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -10,16 +11,23 @@ import (
 
 func TestTheBacklogIsWhatAStalledPeerHasNotTaken(t *testing.T) {
 	const count, size = 40, 1 << 19 // too few bytes for strands
+	const greeting = 2
 	inClearAndUnderTLS(t, func(t *testing.T, server, client netloop.Options) {
 		sender, peer, accepted := start(t, node.Dispatcher, server), start(t, node.Worker, client), newProbe()
 		addr, resume, arrived := sender.listen(t, accepted), make(chan struct{}), make(chan struct{}, count)
 		peer.do(func() {
-			peer.Dial(addr, node.Dispatcher, frames(func(node.Conn, byte, []byte) {
-				<-resume
+			peer.Dial(addr, node.Dispatcher, frames(func(c node.Conn, kind byte, _ []byte) {
+				if kind == greeting {
+					fixReceiveBuffer(t, c)
+				} else {
+					<-resume
+				}
 				arrived <- struct{}{}
 			}))
 		})
 		c := next(t, accepted.opened)
+		sender.do(func() { sendNoise(c, greeting, 0, 8) })
+		next(t, arrived)
 		expect := func(least, most int) {
 			if got := node.Backlog(c); got < least || got > most {
 				t.Errorf("the backlog is %d, want %d to %d", got, least, most)
@@ -43,4 +51,11 @@ func TestTheBacklogIsWhatAStalledPeerHasNotTaken(t *testing.T) {
 			expect(0, 0)
 		})
 	})
+}
+
+// fixReceiveBuffer stops the kernel from growing the buffer, which could otherwise take over half of a test's bytes.
+func fixReceiveBuffer(t *testing.T, c node.Conn) {
+	if err := syscall.SetsockoptInt(netloop.FD(c), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 1<<20); err != nil {
+		t.Error(err)
+	}
 }

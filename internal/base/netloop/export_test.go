@@ -12,3 +12,6 @@ func StrandFD(c node.Conn) int { return c.(*conn).braid.strands[0].conn.link.fd 
 
 // StrandToken returns the token that a listener has offered.
 func StrandToken(c node.Conn) string { return c.(*conn).braid.token }
+
+// FD returns a connection's socket.
+func FD(c node.Conn) int { return c.(*conn).link.fd }
