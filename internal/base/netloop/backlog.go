@@ -2,6 +2,7 @@ package netloop
 
 import (
 	"encoding/binary"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +38,10 @@ func (b *braid) backlog() int {
 	return here + there
 }
 
+// reportHold makes a report wait for the worker's next frame. Sent by itself, it could reach a peer that has just closed, whose
+// reset would cut off the last frames.
+const reportHold = time.Second
+
 // reportUnread follows each frame that a strand brings. The kernel lets a fast socket hold megabytes, so a worker that is short of
 // CPU can be half a deadline behind before any byte waits at the sender.
 func (b *braid) reportUnread() {
@@ -55,7 +60,7 @@ func (b *braid) reportUnread() {
 	default:
 		return
 	}
-	body := b.main.Reserve(kindLink, 5, 0)
+	body := b.main.Reserve(kindLink, 5, reportHold)
 	body[0] = reportUnread
 	binary.LittleEndian.PutUint32(body[1:], uint32(bytes))
 }
