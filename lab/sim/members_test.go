@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"larkspur/internal/serve/registrar"
 	"larkspur/lab/check"
 	"larkspur/lab/long"
 	"larkspur/lab/report"
@@ -26,6 +27,13 @@ func withReplacements(text string, seed uint64) (changed string, count int) {
 		count++
 	}
 	return strings.Replace(text, "events:\n", added, 1), count
+}
+
+var lastLoadPoint = regexp.MustCompile(`(?m)^(load: .*\{at: )\S+(, [^{]*\}\])$`)
+
+// prolonged keeps a random scenario's steady load on until a later end.
+func prolonged(text string, end time.Duration) string {
+	return lastLoadPoint.ReplaceAllString(text, "${1}"+end.String()+"${2}")
 }
 
 func checkReplaced(t *testing.T, r *report.Result, want int) {
@@ -57,6 +65,10 @@ func TestStormsWhileMembersAreReplacedAreSafeAndEndInRecovery(t *testing.T) {
 	eachSeed(t, func(t *testing.T, seed uint64) {
 		text, end := randomScenario(seed, true, false)
 		text, count := withReplacements(text, seed)
+		if strings.Contains(text, "kill: {role: registrar") {
+			// Once registrars have lost their memory, a move waits until they have all of it again, which includes their cover.
+			text = prolonged(text, end+registrar.Cover)
+		}
 		r, _ := playText(t, text, 1)
 		checkSafe(t, r)
 		checkRecovered(t, r, end-check.Window)

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"strconv"
@@ -20,7 +21,7 @@ import (
 func cCore(t *testing.T, addr string) (ask asker, read func(frames int, within time.Duration) reply) {
 	conn := dial(t, addr)
 	_, _ = io.WriteString(conn, http2.ClientPreface)
-	framer, stream := http2.NewFramer(conn, conn), uint32(1)
+	framer, stream := http2.NewFramer(conn, bufio.NewReader(conn)), uint32(1) // or a short deadline could fall inside a frame
 	_ = framer.WriteSettings()
 	read = func(frames int, within time.Duration) reply {
 		_ = conn.SetReadDeadline(time.Now().Add(within))
