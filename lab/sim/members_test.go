@@ -71,6 +71,9 @@ func TestStormsWhileMembersAreReplacedAreSafeAndEndInRecovery(t *testing.T) {
 		}
 		r, _ := playText(t, text, 1)
 		checkSafe(t, r)
+		for r.Series[len(r.Series)-1].At >= end.Seconds() { // the added time must not dilute a late recovery
+			r.Series = r.Series[:len(r.Series)-1]
+		}
 		checkRecovered(t, r, end-check.Window)
 		checkReplaced(t, r, count)
 	})
